@@ -1,0 +1,96 @@
+package change
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+)
+
+// ErrMalformed is wrapped by every decoding error of this package.
+var ErrMalformed = errors.New("malformed change encoding")
+
+// TableID is the primary's OID of a table. A partitioned table replicates as its leaf partitions.
+type TableID uint32
+
+// Layout is a hash of a table's replicated columns. Every row change carries it, so a replica
+// detects a schema that differs from the primary's without relation records in the log.
+type Layout uint32
+
+// HashLayout returns the layout of columns with these names and these type OIDs of the primary.
+func HashLayout(names []string, typeOIDs []uint32) Layout {
+	var encoded []byte
+	for index, name := range names {
+		encoded = binary.BigEndian.AppendUint32(append(append(encoded, name...), 0), typeOIDs[index])
+	}
+	return Layout(xxh3.Hash(encoded))
+}
+
+// Op is the kind of a change.
+type Op byte
+
+// The kinds of change.
+const (
+	OpInsert   Op = 'I'
+	OpUpdate   Op = 'U'
+	OpDelete   Op = 'D'
+	OpTruncate Op = 'T'
+	OpSchema   Op = 'S'
+)
+
+// Change is one change of a transaction. It is encoded as the Op byte followed by
+//
+//	OpInsert, OpUpdate, OpDelete: Table (4), Layout (4), Old, New
+//	OpTruncate:                   Table (4)
+//	OpSchema:                     Payload
+//
+// Integers are big-endian. Old, New and Payload have a uvarint length prefix.
+type Change struct {
+	Op     Op
+	Table  TableID
+	Layout Layout
+	// Old identifies the row of a delete, and of an update whose key may have changed; it is
+	// empty otherwise. It has every column: NULL outside the key, unless the replica identity
+	// is FULL. It never holds an unchanged marker.
+	Old Tuple
+	// New is the row after an insert or an update. Only an update can hold unchanged markers.
+	New Tuple
+	// Payload is a schema change, in the format of package schema.
+	Payload []byte
+}
+
+// AppendTo appends the encoded change to buffer.
+func (c *Change) AppendTo(buffer []byte) []byte {
+	buffer = append(buffer, byte(c.Op))
+	if c.Op == OpSchema {
+		return appendBytes(buffer, c.Payload)
+	}
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(c.Table))
+	if c.Op == OpTruncate {
+		return buffer
+	}
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(c.Layout))
+	return appendBytes(appendBytes(buffer, c.Old), c.New)
+}
+
+// Decode sets c to the first change in encoded and returns the remaining bytes.
+func (c *Change) Decode(encoded []byte) ([]byte, error) {
+	input := decoder{rest: encoded}
+	*c = Change{Op: Op(input.readByte())}
+	switch c.Op {
+	case OpInsert, OpUpdate, OpDelete:
+		c.Table, c.Layout = TableID(input.readUint32()), Layout(input.readUint32())
+		c.Old, c.New = input.readBytes(), input.readBytes()
+	case OpTruncate:
+		c.Table = TableID(input.readUint32())
+	case OpSchema:
+		c.Payload = input.readBytes()
+	default:
+		return nil, fmt.Errorf("%w: unknown change operation %#x", ErrMalformed, byte(c.Op))
+	}
+	if input.truncated {
+		return nil, fmt.Errorf("%w: change %q is truncated at %d bytes", ErrMalformed, byte(c.Op), len(encoded))
+	}
+	return input.rest, nil
+}

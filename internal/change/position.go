@@ -1,0 +1,88 @@
+// Package change defines the change model that every stage shares, and its encoding.
+//
+// The encoding is part of the change log's on-disk format and of the relay's wire format.
+// Decoders never copy: the slices of a decoded value point into the input.
+package change
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// ErrGap means that the changes after a requested position are no longer available.
+var ErrGap = errors.New("gap in the change stream")
+
+// ErrHistory means that a position is not part of the primary's history.
+var ErrHistory = errors.New("position is not in the primary's history")
+
+// Position is the end LSN of a commit record on the primary. It is valid at any relay.
+type Position uint64
+
+// String formats the position as PostgreSQL formats a pg_lsn.
+func (p Position) String() string {
+	return fmt.Sprintf("%X/%X", uint32(p>>32), uint32(p))
+}
+
+// ParsePosition parses the text form of a pg_lsn.
+func ParsePosition(text string) (Position, error) {
+	highText, lowText, _ := strings.Cut(text, "/")
+	high, highErr := strconv.ParseUint(highText, 16, 32)
+	low, lowErr := strconv.ParseUint(lowText, 16, 32)
+	if highErr != nil || lowErr != nil {
+		return 0, fmt.Errorf("invalid LSN %q: expected two hexadecimal numbers such as 0/16B3748", text)
+	}
+	return Position(high<<32 | low), nil
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (p Position) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *Position) UnmarshalText(text []byte) (err error) {
+	*p, err = ParsePosition(string(text))
+	return err
+}
+
+// History identifies the sequence of commits that a position belongs to.
+type History struct {
+	SystemID    uint64 `json:"system_id,string"`
+	DatabaseOID uint32 `json:"database_oid"`
+	Timeline    uint32 `json:"timeline"`
+}
+
+// Fork is the position at which the primary's history left an earlier timeline.
+type Fork struct {
+	Timeline uint32   `json:"timeline"`
+	Position Position `json:"position"`
+}
+
+// Lineage is the primary's current history together with the timelines that it descends from.
+type Lineage struct {
+	History
+	Forks []Fork `json:"forks,omitempty"`
+}
+
+// CheckPosition returns an error that wraps ErrHistory unless position, read on history,
+// is a prefix of the lineage.
+func (l Lineage) CheckPosition(history History, position Position) error {
+	if history.SystemID != l.SystemID || history.DatabaseOID != l.DatabaseOID {
+		return fmt.Errorf("%w: position %s is from system %d, database OID %d, but the primary is system %d, database OID %d",
+			ErrHistory, position, history.SystemID, history.DatabaseOID, l.SystemID, l.DatabaseOID)
+	}
+	if history.Timeline == l.Timeline {
+		return nil
+	}
+	for _, fork := range l.Forks {
+		if fork.Timeline != history.Timeline {
+			continue
+		}
+		if position > fork.Position {
+			return fmt.Errorf("%w: position %s is on timeline %d, which the primary left at %s",
+				ErrHistory, position, history.Timeline, fork.Position)
+		}
+		return nil
+	}
+	return fmt.Errorf("%w: timeline %d is not an ancestor of the primary's timeline %d", ErrHistory, history.Timeline, l.Timeline)
+}
