@@ -1,0 +1,60 @@
+package schema
+
+import (
+	"errors"
+
+	"slipstream/internal/change"
+)
+
+// ErrReseed is wrapped by an error of Apply when the primary could not capture a schema change.
+// The replica has to seed again.
+var ErrReseed = errors.New("the replica has to seed again")
+
+// Options selects what a replica holds.
+type Options struct {
+	// IncludeTables and ExcludeTables are patterns of the form "table" or "schema.table", in
+	// which * matches any characters. An empty IncludeTables selects every table. A partition
+	// matches if it or one of its ancestors does.
+	IncludeTables, ExcludeTables []string
+	// ReplicaIndexes are CREATE INDEX statements for indexes that exist on this replica only.
+	ReplicaIndexes []string
+}
+
+// TableState says whether the store holds a table's rows.
+type TableState string
+
+// The states of a table.
+const (
+	// TableReady tables hold the primary's rows and receive row changes.
+	TableReady TableState = "ready"
+	// TableCopying tables need their rows copied. Reading one is an error.
+	TableCopying TableState = "copying"
+	// TableUnreplicated tables cannot be replicated or are not selected. Reading one is an error.
+	TableUnreplicated TableState = "unreplicated"
+)
+
+// Table is a table or leaf partition of the primary, as the store has it.
+type Table struct {
+	ID           change.TableID
+	StoreOID     uint32
+	Schema, Name string
+	Layout       change.Layout
+	// Columns are the non-generated columns, in tuple order.
+	Columns []string
+	// KeyColumns have a unique index on the store. They are empty for a keyless table under
+	// REPLICA IDENTITY FULL.
+	KeyColumns []string
+	State      TableState
+	// Reason says why State is not TableReady.
+	Reason string
+	// Generation increases whenever a running copy of the table becomes invalid.
+	Generation int64
+}
+
+// SeedPlan is the work that remains after CreateObjects.
+type SeedPlan struct {
+	// Tables lists every table. The seed copies those whose State is TableReady.
+	Tables []Table
+	// IndexStatements are run on the store, in any order, after the table's rows are copied.
+	IndexStatements map[change.TableID][]string
+}
