@@ -1,0 +1,117 @@
+package admin
+
+import "slipstream/internal/change"
+
+// ReplicaState is the phase that a replica is in.
+type ReplicaState string
+
+// The states of a replica.
+const (
+	// ReplicaStarting: the store is starting or recovering.
+	ReplicaStarting ReplicaState = "starting"
+	// ReplicaSeeding: the store is being filled from the primary or from a peer.
+	ReplicaSeeding ReplicaState = "seeding"
+	// ReplicaServing: the published snapshot meets the default freshness demand.
+	ReplicaServing ReplicaState = "serving"
+	// ReplicaStale: only reads with a lower freshness demand are served.
+	ReplicaStale ReplicaState = "stale"
+	// ReplicaDiskFull: apply resumes when space returns.
+	ReplicaDiskFull ReplicaState = "disk_full"
+	// ReplicaFailed: the latest attempt to start or to seed failed, and is repeated.
+	ReplicaFailed ReplicaState = "failed"
+)
+
+// ReplicaStatus is the /status document of a replica.
+type ReplicaStatus struct {
+	Role  string       `json:"role"`
+	State ReplicaState `json:"state"`
+	// Reason and NextAction are set unless the state is ReplicaServing.
+	Reason     string `json:"reason,omitempty"`
+	NextAction string `json:"next_action,omitempty"`
+
+	GatewayAddress string `json:"gateway_address"`
+	RelayAddress   string `json:"relay_address,omitempty"`
+	Database       string `json:"database,omitempty"`
+	StorePID       int    `json:"store_pid,omitempty"`
+
+	ReceivedLSN change.Position `json:"received_lsn"`
+	VisibleLSN  change.Position `json:"visible_lsn"`
+	// DurableLSN survives a crash or a power loss. It is 0/0 until the store has recovered.
+	DurableLSN change.Position `json:"durable_lsn"`
+	// StalenessSeconds is null until a heartbeat has proven the published snapshot's freshness.
+	StalenessSeconds *float64 `json:"staleness_seconds"`
+
+	AppliedTransactions uint64 `json:"applied_transactions"`
+	AppliedRows         uint64 `json:"applied_rows"`
+	// SpilledBytes counts the chunk bytes that workers read from disk and not from their queue.
+	SpilledBytes uint64 `json:"spilled_bytes"`
+	// SpeculativeRollbacks counts the times that a stream gave way after an error or a lock wait.
+	SpeculativeRollbacks uint64 `json:"speculative_rollbacks"`
+	WatchdogResolutions  uint64 `json:"watchdog_resolutions"`
+	// SeedCount counts the seeds that this process has started, and SeedReason explains the latest.
+	SeedCount  uint64 `json:"seed_count"`
+	SeedReason string `json:"seed_reason,omitempty"`
+
+	Streams []StreamStatus `json:"streams"`
+	// WaitGraph has one line per current wait; StallGraph is the graph of the latest stall.
+	WaitGraph  []string `json:"wait_graph"`
+	StallGraph []string `json:"stall_graph,omitempty"`
+
+	Seed *SeedProgress `json:"seed,omitempty"`
+	// UnavailableTables lists the tables that are not replicated or are being copied.
+	UnavailableTables []TableStatus `json:"unavailable_tables,omitempty"`
+}
+
+// StreamStatus describes one open streamed transaction on a replica.
+type StreamStatus struct {
+	TransactionID   uint32 `json:"xid"`
+	ReceivedChanges uint64 `json:"received_changes"`
+	// AppliedChanges is the index that the slowest worker has reached.
+	AppliedChanges uint64 `json:"applied_changes"`
+	WorkerCount    int    `json:"workers"`
+	RetainedBytes  int64  `json:"retained_bytes"`
+}
+
+// TableStatus explains why a table cannot be read.
+type TableStatus struct {
+	Name   string `json:"name"`
+	State  string `json:"state"`
+	Reason string `json:"reason"`
+}
+
+// SeedProgress describes a running seed.
+type SeedProgress struct {
+	Phase       string `json:"phase"`
+	Source      string `json:"source,omitempty"`
+	CopiedBytes int64  `json:"copied_bytes"`
+	TotalBytes  int64  `json:"total_bytes"`
+	CopiedRows  int64  `json:"copied_rows"`
+	// RemainingSeconds is an estimate, and null until there is a basis for one.
+	RemainingSeconds *float64 `json:"remaining_seconds"`
+}
+
+// RelayStatus is the /status document of a relay.
+type RelayStatus struct {
+	Role       string `json:"role"`
+	State      string `json:"state"`
+	Reason     string `json:"reason,omitempty"`
+	NextAction string `json:"next_action,omitempty"`
+
+	Source       string `json:"source"`
+	SourceReason string `json:"source_reason,omitempty"`
+
+	CompleteFromLSN change.Position `json:"complete_from_lsn"`
+	ReceivedLSN     change.Position `json:"received_lsn"`
+	DurableLSN      change.Position `json:"durable_lsn"`
+	LogBytes        int64           `json:"log_bytes"`
+
+	Subscribers []SubscriberStatus `json:"subscribers"`
+}
+
+// SubscriberStatus describes a replica or a relay that follows a relay.
+type SubscriberStatus struct {
+	Name           string          `json:"name"`
+	GatewayAddress string          `json:"gateway_address,omitempty"`
+	AdminURL       string          `json:"admin_url,omitempty"`
+	DurableLSN     change.Position `json:"durable_lsn"`
+}

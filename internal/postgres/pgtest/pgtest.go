@@ -1,0 +1,126 @@
+// Package pgtest starts real PostgreSQL servers for tests.
+package pgtest
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/postgres"
+)
+
+// Database is the database that a Server's methods use.
+const Database = "postgres"
+
+// Server is a running server that is removed when its test ends.
+type Server struct {
+	*postgres.Server
+}
+
+// Start starts a server with small memory settings that trusts every connection, on a Unix
+// socket and on a free loopback port. The settings override the defaults.
+func Start(t testing.TB, settings map[string]string, initdbArguments ...string) *Server {
+	t.Helper()
+	installation, err := postgres.Find("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	config := postgres.Config{
+		Installation: installation, Directory: t.TempDir(), Port: FindFreePort(t), HostAuthentication: "trust",
+		Settings:        map[string]string{"shared_buffers": "64MB", "fsync": "off", "max_prepared_transactions": "100", "max_connections": "200"},
+		InitdbArguments: initdbArguments,
+	}
+	maps.Copy(config.Settings, settings)
+	server, err := postgres.Open(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		server.Kill()
+		_ = server.Close()
+		if log, _ := os.ReadFile(server.LogPath()); t.Failed() {
+			t.Logf("end of the PostgreSQL log:\n%s", log[max(0, len(log)-3000):])
+		}
+	})
+	if err := server.Initialize(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if err := server.Start(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return &Server{server}
+}
+
+// StartPrimary starts a server with the settings that a relay requires.
+func StartPrimary(t testing.TB, settings map[string]string, initdbArguments ...string) *Server {
+	t.Helper()
+	merged := map[string]string{"wal_level": "logical", "max_slot_wal_keep_size": "4GB"}
+	maps.Copy(merged, settings)
+	return Start(t, merged, initdbArguments...)
+}
+
+// FindFreePort returns an unused loopback port below the range of ephemeral ports, so that no
+// outgoing connection takes it while its server restarts.
+func FindFreePort(t testing.TB) int {
+	t.Helper()
+	for range 100 {
+		port := 10000 + rand.IntN(10000)
+		if listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
+			_ = listener.Close()
+			return port
+		}
+	}
+	t.Fatal("no free port in 100 attempts")
+	return 0
+}
+
+// TCPDSN returns a connection URL for the superuser on the loopback port.
+func (s *Server) TCPDSN() string {
+	return fmt.Sprintf("postgres://postgres@127.0.0.1:%d/%s?sslmode=disable", s.Port(), Database)
+}
+
+// Open returns a superuser connection that is closed when the test ends.
+func (s *Server) Open(t testing.TB) *pgx.Conn {
+	t.Helper()
+	conn, err := s.Connect(t.Context(), Database, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.Close(context.Background()) })
+	return conn
+}
+
+// Exec runs SQL, which may hold several statements if it has no arguments.
+func Exec(t testing.TB, conn *pgx.Conn, sql string, arguments ...any) {
+	t.Helper()
+	if _, err := conn.Exec(t.Context(), sql, arguments...); err != nil {
+		t.Fatalf("%s: %v", sql, err)
+	}
+}
+
+// QueryValue returns the single value of a query.
+func QueryValue[T any](t testing.TB, conn *pgx.Conn, sql string, arguments ...any) T {
+	t.Helper()
+	var value T
+	if err := conn.QueryRow(t.Context(), sql, arguments...).Scan(&value); err != nil {
+		t.Fatalf("%s: %v", sql, err)
+	}
+	return value
+}
+
+// WaitUntil polls condition until it holds, and fails the test after two minutes.
+func WaitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}

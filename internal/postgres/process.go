@@ -1,0 +1,201 @@
+package postgres
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	// shutdownTimeout bounds a fast shutdown. After it the server is killed, and recovers at its next start.
+	shutdownTimeout = 20 * time.Second
+	pollInterval    = 20 * time.Millisecond
+	maximumLogBytes = 16 << 20
+)
+
+// Start starts the server and waits until it accepts connections. It first ends any server that
+// an earlier parent left on the directory. The server shuts down when this process exits.
+func (s *Server) Start(ctx context.Context) error {
+	s.Stop()
+	if err := s.prepareFiles(); err != nil {
+		return fmt.Errorf("prepare %s: %w", s.DataDirectory(), err)
+	}
+	logFlags := os.O_WRONLY | os.O_CREATE | os.O_APPEND
+	if info, err := os.Stat(s.LogPath()); err == nil && info.Size() > maximumLogBytes {
+		logFlags |= os.O_TRUNC
+	}
+	logFile, err := os.OpenFile(s.LogPath(), logFlags, 0o600)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+
+	command := s.NewCommand(context.WithoutCancel(ctx), "postgres", "-D", ChildDirectory+"/data", "-c", "cluster_name="+s.clusterName)
+	command.Stdout, command.Stderr = logFile, logFile
+	command.SysProcAttr.Pdeathsig = syscall.SIGINT
+	started, exited := make(chan error), make(chan struct{})
+	go func() {
+		// Pdeathsig fires when the parent thread exits, so that thread must outlive the child.
+		runtime.LockOSThread()
+		defer close(exited)
+		err := command.Start()
+		started <- err
+		if err == nil {
+			_ = command.Wait() // The log has the reason.
+		}
+	}()
+	if err := <-started; err != nil {
+		return fmt.Errorf("start PostgreSQL: %w", err)
+	}
+	s.mutex.Lock()
+	s.process, s.exited = command.Process, exited
+	s.mutex.Unlock()
+
+	for !s.isReady() {
+		select {
+		case <-exited:
+			log, _ := os.ReadFile(s.LogPath())
+			return fmt.Errorf("PostgreSQL in %s exited during start-up: %s", s.config.Directory, getLastLines(log))
+		case <-ctx.Done():
+			s.Kill()
+			return context.Cause(ctx)
+		case <-time.After(pollInterval):
+		}
+	}
+	return nil
+}
+
+// isReady reads the status line of postmaster.pid, as pg_ctl does.
+func (s *Server) isReady() bool {
+	content, _ := os.ReadFile(filepath.Join(s.DataDirectory(), "postmaster.pid"))
+	fields := strings.Fields(string(content))
+	return len(fields) > 0 && (fields[len(fields)-1] == "ready" || fields[len(fields)-1] == "standby")
+}
+
+// prepareFiles writes the configuration and removes the lock files of the server that Stop
+// ended. Their process id may belong to a zombie or, after a reboot, to another program.
+func (s *Server) prepareFiles() error {
+	settings := map[string]string{
+		"listen_addresses": "", "port": strconv.Itoa(s.Port()), "unix_socket_directories": ChildDirectory + "/socket",
+		"timezone": "UTC", "log_timezone": "UTC", "default_text_search_config": "pg_catalog.english",
+	}
+	if s.config.Port != 0 {
+		settings["listen_addresses"] = "127.0.0.1"
+	}
+	maps.Copy(settings, s.config.Settings)
+	var configuration strings.Builder
+	escaper := strings.NewReplacer(`\`, `\\`, `'`, `''`, "\n", `\n`)
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		fmt.Fprintf(&configuration, "%s = '%s'\n", name, escaper.Replace(settings[name]))
+	}
+	method := cmp.Or(s.config.HostAuthentication, "scram-sha-256")
+	for name, content := range map[string]string{
+		"postgresql.conf": configuration.String(),
+		"pg_hba.conf":     fmt.Sprintf("local all,replication all trust\nhost all,replication all all %s\n", method),
+	} {
+		path := filepath.Join(s.DataDirectory(), name)
+		if err := errors.Join(os.WriteFile(path, []byte(content), 0o600), s.changeOwner(path)); err != nil {
+			return err
+		}
+	}
+	for _, path := range []string{filepath.Join(s.DataDirectory(), "postmaster.pid"), s.SocketPath() + ".lock"} {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// PID returns the process id of the latest postmaster that Start started, or zero.
+func (s *Server) PID() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.process == nil {
+		return 0
+	}
+	return s.process.Pid
+}
+
+// Exited returns a channel that is closed while no postmaster started by Start is running.
+func (s *Server) Exited() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.exited
+}
+
+// Stop requests a fast shutdown and waits for every process of the server to exit. It kills
+// them if that takes longer than shutdownTimeout.
+func (s *Server) Stop() {
+	for deadline := time.Now().Add(shutdownTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		postmaster, children := s.FindProcesses()
+		if postmaster == 0 {
+			break
+		}
+		signalProcesses(append(children, postmaster), syscall.SIGCONT)
+		signalProcesses([]int{postmaster}, syscall.SIGINT)
+	}
+	s.Kill()
+}
+
+// Kill ends every process of the server at once, as a crash would, and waits for their exit.
+func (s *Server) Kill() {
+	for {
+		postmaster, processes := s.FindProcesses()
+		if postmaster != 0 {
+			processes = append([]int{postmaster}, processes...)
+		}
+		if len(processes) == 0 {
+			break
+		}
+		signalProcesses(processes, syscall.SIGKILL)
+		time.Sleep(pollInterval)
+	}
+	s.mutex.Lock()
+	process, exited := s.process, s.exited
+	s.mutex.Unlock()
+	if process != nil {
+		_ = process.Kill() // Fails if it has exited.
+	}
+	<-exited
+}
+
+// FindProcesses returns the process ids of the server on this directory, whoever started it.
+// Process groups do not identify them, because each backend starts its own session.
+func (s *Server) FindProcesses() (postmaster int, children []int) {
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil {
+			continue
+		}
+		commandLine, _ := os.ReadFile("/proc/" + entry.Name() + "/cmdline")
+		switch {
+		case bytes.HasPrefix(commandLine, []byte("postgres: "+s.clusterName+": ")):
+			children = append(children, pid)
+		case !bytes.Contains(commandLine, []byte("\x00cluster_name="+s.clusterName+"\x00")):
+		case postmaster == 0:
+			postmaster = pid
+		default: // A backend that has not set its title yet.
+			children = append(children, pid)
+		}
+	}
+	return postmaster, children
+}
+
+func signalProcesses(pids []int, signal syscall.Signal) {
+	for _, pid := range pids {
+		_ = syscall.Kill(pid, signal) // Fails if it has exited.
+	}
+}

@@ -1,0 +1,224 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// ChildDirectory is Config.Directory as the programs started by Server.NewCommand see it.
+//
+// PostgreSQL refuses to run as root, and the unprivileged account often cannot traverse the
+// parents of a directory that root chose. An inherited descriptor needs no access to them. It
+// also keeps the socket path within the kernel's limit of 107 bytes.
+const ChildDirectory = "/proc/self/fd/3"
+
+const defaultPort = 5432
+
+// Config describes one server.
+type Config struct {
+	Installation Installation
+	// Directory holds data/, socket/ and postgres.log.
+	Directory string
+	// Superuser is the name of the bootstrap superuser. The default is "postgres".
+	Superuser string
+	// Port is the TCP port on 127.0.0.1. With zero the server listens only on its Unix socket,
+	// which trusts every connection and is accessible only to the server's account and root.
+	Port int
+	// HostAuthentication is the pg_hba.conf method for TCP connections. The default is scram-sha-256.
+	HostAuthentication string
+	// Settings are server parameters. ALTER SYSTEM overrides them.
+	Settings map[string]string
+	// InitdbArguments follow, and so override, the defaults: encoding UTF8 and locale C.
+	InitdbArguments []string
+}
+
+// Server is a PostgreSQL data directory and, between Start and its exit, the server on it.
+type Server struct {
+	config     Config
+	directory  *os.File
+	credential *syscall.Credential // nil unless this process runs as root
+	// clusterName appears in the title of each of the server's processes and identifies them.
+	clusterName string
+
+	mutex   sync.Mutex
+	process *os.Process
+	exited  chan struct{}
+}
+
+// Open creates the server's directory if necessary. The caller must be its only user.
+func Open(config Config) (*Server, error) {
+	config.Superuser = cmp.Or(config.Superuser, "postgres")
+	credential, err := findCredential()
+	if err != nil {
+		return nil, err
+	}
+	server := &Server{config: config, credential: credential, exited: make(chan struct{})}
+	close(server.exited)
+	for _, path := range []string{config.Directory, filepath.Join(config.Directory, "socket")} {
+		if err := errors.Join(os.MkdirAll(path, 0o700), os.Chmod(path, 0o700), server.changeOwner(path)); err != nil {
+			return nil, fmt.Errorf("create the PostgreSQL directory: %w", err)
+		}
+	}
+	var status syscall.Stat_t
+	if err := syscall.Stat(config.Directory, &status); err != nil {
+		return nil, fmt.Errorf("stat %s: %w", config.Directory, err)
+	}
+	server.clusterName = fmt.Sprintf("slipstream-%x-%x", status.Dev, status.Ino)
+	if server.directory, err = os.Open(config.Directory); err != nil {
+		return nil, err
+	}
+	return server, nil
+}
+
+// findCredential returns the unprivileged account that a root process runs PostgreSQL as.
+func findCredential() (*syscall.Credential, error) {
+	if os.Geteuid() != 0 {
+		return nil, nil
+	}
+	account, err := user.Lookup("postgres")
+	if err != nil {
+		if account, err = user.Lookup("nobody"); err != nil {
+			return nil, fmt.Errorf("PostgreSQL cannot run as root, and neither the account postgres nor nobody exists: %w", err)
+		}
+	}
+	userID, userErr := strconv.ParseUint(account.Uid, 10, 32)
+	groupID, groupErr := strconv.ParseUint(account.Gid, 10, 32)
+	return &syscall.Credential{Uid: uint32(userID), Gid: uint32(groupID)}, errors.Join(userErr, groupErr)
+}
+
+func (s *Server) changeOwner(path string) error {
+	if s.credential == nil {
+		return nil
+	}
+	return os.Lchown(path, int(s.credential.Uid), int(s.credential.Gid))
+}
+
+// Close stops the server and releases the directory.
+func (s *Server) Close() error {
+	s.Stop()
+	return s.directory.Close()
+}
+
+// Installation returns the installation that the server runs from.
+func (s *Server) Installation() Installation { return s.config.Installation }
+
+// DataDirectory returns the path of PGDATA.
+func (s *Server) DataDirectory() string { return filepath.Join(s.config.Directory, "data") }
+
+// LogPath returns the path of the server's log.
+func (s *Server) LogPath() string { return filepath.Join(s.config.Directory, "postgres.log") }
+
+// Port returns the TCP port, which is also the number in the socket's name.
+func (s *Server) Port() int { return cmp.Or(s.config.Port, defaultPort) }
+
+// SocketDirectory returns the host parameter for Unix socket connections. It is valid until
+// Close, for this process and for others of the same user.
+func (s *Server) SocketDirectory() string {
+	return fmt.Sprintf("/proc/%d/fd/%d/socket", os.Getpid(), s.directory.Fd())
+}
+
+// SocketPath returns the path of the Unix socket in SocketDirectory.
+func (s *Server) SocketPath() string {
+	return fmt.Sprintf("%s/.s.PGSQL.%d", s.SocketDirectory(), s.Port())
+}
+
+// DSN returns a connection URL for the superuser on the Unix socket.
+func (s *Server) DSN(database string) string {
+	parameters := url.Values{
+		"host": {s.SocketDirectory()}, "port": {strconv.Itoa(s.Port())}, "user": {s.config.Superuser},
+		"sslmode": {"disable"}, "target_session_attrs": {"any"},
+	}
+	return "postgres:///" + url.PathEscape(database) + "?" + parameters.Encode()
+}
+
+// Connect opens a superuser connection with the given session parameters.
+func (s *Server) Connect(ctx context.Context, database string, parameters map[string]string) (*pgx.Conn, error) {
+	config, err := pgx.ParseConfig(s.DSN(database))
+	if err != nil {
+		return nil, err
+	}
+	config.RuntimeParams = parameters // Also discards PGOPTIONS, which is meant for the primary.
+	return pgx.ConnectConfig(ctx, config)
+}
+
+// NewCommand prepares one of the installation's programs to run as the server's account, with
+// the server's directory at ChildDirectory.
+func (s *Server) NewCommand(ctx context.Context, program string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, s.config.Installation.GetProgramPath(program), arguments...)
+	command.Dir = "/"
+	command.ExtraFiles = []*os.File{s.directory}
+	command.Env = []string{"LC_ALL=C"}
+	for _, variable := range os.Environ() {
+		// The other variables can hold the primary's password.
+		if name, _, _ := strings.Cut(variable, "="); name == "PATH" || name == "LD_LIBRARY_PATH" || name == "LOCPATH" || name == "TZ" {
+			command.Env = append(command.Env, variable)
+		}
+	}
+	command.SysProcAttr = &syscall.SysProcAttr{Credential: s.credential, Setpgid: true}
+	return command
+}
+
+// ReadDataVersion returns the major version of the data directory, or zero if there is none.
+func (s *Server) ReadDataVersion() (int, error) {
+	content, err := os.ReadFile(filepath.Join(s.DataDirectory(), "PG_VERSION"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(strings.TrimSpace(string(content)))
+}
+
+// Initialize replaces the data directory, if there is one, with a new and empty one. The
+// directory appears atomically, but is on disk only after Sync.
+func (s *Server) Initialize(ctx context.Context) error {
+	s.Kill()
+	// A killed parent can leave an initdb running, so each attempt has its own directory.
+	abandoned, _ := fs.Glob(os.DirFS(s.config.Directory), "data.*") // Fails only for a malformed pattern.
+	for _, path := range abandoned {
+		_ = os.RemoveAll(filepath.Join(s.config.Directory, path))
+	}
+	name := fmt.Sprintf("data.%d", os.Getpid())
+	staging := filepath.Join(s.config.Directory, name)
+	if err := os.Rename(s.DataDirectory(), staging); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.RemoveAll(staging); err != nil {
+		return err
+	}
+	arguments := append([]string{
+		"--pgdata", ChildDirectory + "/" + name, "--username", s.config.Superuser,
+		"--auth", "trust", "--encoding", "UTF8", "--locale", "C", "--no-sync",
+	}, s.config.InitdbArguments...)
+	if output, err := s.NewCommand(ctx, "initdb", arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("initdb in %s: %w: %s", s.config.Directory, err, getLastLines(output))
+	}
+	return os.Rename(staging, s.DataDirectory())
+}
+
+// Sync flushes the whole data directory to disk.
+func (s *Server) Sync(ctx context.Context) error {
+	if output, err := s.NewCommand(ctx, "initdb", "--sync-only", "--pgdata", ChildDirectory+"/data").CombinedOutput(); err != nil {
+		return fmt.Errorf("sync %s: %w: %s", s.DataDirectory(), err, getLastLines(output))
+	}
+	return s.directory.Sync()
+}
+
+func getLastLines(output []byte) string {
+	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+	return strings.Join(lines[max(0, len(lines)-6):], "\n")
+}
