@@ -1,0 +1,205 @@
+// Package primary holds what Slipstream does on the primary apart from decoding: connections,
+// the preflight check, set-up, teardown, heartbeats and the timeline history.
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// ApplicationName is the application_name of ordinary connections, unless the DSN sets one.
+	ApplicationName = "slipstream"
+	// ReplicationApplicationName is the application_name of every replication connection.
+	ReplicationApplicationName = "slipstream_replication"
+
+	// WALSenderTimeout is the wal_sender_timeout of replication connections. It bounds how long a
+	// paused or disconnected client keeps its slot active and delays a shutdown of the primary.
+	// A client must send status updates more often, also while it does not read.
+	WALSenderTimeout = 10 * time.Second
+
+	defaultConnectTimeout = 5 * time.Second
+	keepaliveInterval     = 3 * time.Second
+	keepaliveCount        = 3
+	// unacknowledgedTimeout closes a TCP connection whose sent data stays unacknowledged.
+	unacknowledgedTimeout = 15 * time.Second
+
+	databaseOIDKey = "slipstream.database_oid"
+)
+
+// sessionSettings override role and database defaults that would break or subvert a session.
+var sessionSettings = map[string]string{
+	"search_path":                         "pg_catalog",
+	"default_transaction_isolation":       "read committed",
+	"default_transaction_read_only":       "off",
+	"statement_timeout":                   "0",
+	"lock_timeout":                        "0",
+	"idle_in_transaction_session_timeout": "0",
+	"standard_conforming_strings":         "on",
+	"DateStyle":                           "ISO, MDY",
+	"IntervalStyle":                       "postgres",
+	"extra_float_digits":                  "3",
+}
+
+// Connect opens an ordinary connection to the host of dsn that is not in recovery. The session
+// has search_path pg_catalog, no timeouts, and the database's encoding as its client encoding.
+func Connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
+	config, err := parseDSN(dsn)
+	if err != nil {
+		return nil, err
+	}
+	return connectConfig(ctx, config)
+}
+
+func connectConfig(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, error) {
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("connect to the primary: %w", err)
+	}
+	return conn, nil
+}
+
+// ConnectReplication opens a logical or a physical replication connection to the host of dsn that
+// is not in recovery. It fails if synchronous_standby_names would select the connection.
+func ConnectReplication(ctx context.Context, dsn string, logical bool) (*pgconn.PgConn, error) {
+	config, err := parseDSN(dsn)
+	if err != nil {
+		return nil, err
+	}
+	var databaseOID uint32
+	if !logical {
+		// A physical replication connection has no database and cannot run SQL.
+		if databaseOID, err = fetchDatabaseOID(ctx, config); err != nil {
+			return nil, err
+		}
+	}
+	config.RuntimeParams["replication"] = "true"
+	if logical {
+		config.RuntimeParams["replication"] = "database"
+	}
+	config.RuntimeParams["application_name"] = ReplicationApplicationName
+	config.RuntimeParams["wal_sender_timeout"] = fmt.Sprint(WALSenderTimeout.Milliseconds())
+	conn, err := pgconn.ConnectConfig(ctx, &config.Config)
+	if err != nil {
+		return nil, fmt.Errorf("open a replication connection to the primary: %w", err)
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, config.ConnectTimeout)
+	defer cancel()
+	err = checkSynchronousStandby(ctx, conn)
+	if err == nil && logical {
+		databaseOID, err = readDatabaseOID(ctx, conn)
+	}
+	if err != nil {
+		Close(conn)
+		return nil, err
+	}
+	conn.CustomData()[databaseOIDKey] = databaseOID
+	return conn, nil
+}
+
+// Close closes a *pgx.Conn or a *pgconn.PgConn without waiting long for an unreachable server.
+func Close(conn interface{ Close(context.Context) error }) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_ = conn.Close(ctx)
+}
+
+func parseDSN(dsn string) (*pgx.ConnConfig, error) {
+	config, err := pgx.ParseConfig(dsn)
+	if err != nil {
+		// The parser's message quotes the DSN, and its password redaction is best effort.
+		if cause := errors.Unwrap(err); cause != nil && !quotesInput(cause) {
+			return nil, fmt.Errorf("invalid primary DSN: %w", cause)
+		}
+		return nil, errors.New("invalid primary DSN: expected postgres://user@host:port/database or keyword=value pairs")
+	}
+	if config.ConnectTimeout == 0 {
+		config.ConnectTimeout = defaultConnectTimeout
+	}
+	dialer := net.Dialer{
+		Timeout:         config.ConnectTimeout,
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: keepaliveInterval, Interval: keepaliveInterval, Count: keepaliveCount},
+		Control:         setUnacknowledgedTimeout,
+	}
+	config.DialFunc = dialer.DialContext
+	config.ValidateConnect = validateSession
+	for name, value := range sessionSettings {
+		config.RuntimeParams[name] = value
+	}
+	if config.RuntimeParams["application_name"] == "" {
+		config.RuntimeParams["application_name"] = ApplicationName
+	}
+	return config, nil
+}
+
+// quotesInput reports whether the message of err may contain a part of the DSN.
+func quotesInput(err error) bool { return strings.ContainsAny(err.Error(), "\"`") }
+
+func setUnacknowledgedTimeout(network, _ string, raw syscall.RawConn) error {
+	if network == "unix" {
+		return nil
+	}
+	var optionErr error
+	err := raw.Control(func(fd uintptr) {
+		optionErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
+	})
+	return errors.Join(err, optionErr)
+}
+
+// validateSession rejects a standby, so that the next host of the DSN is tried, and turns off
+// encoding conversion: values travel in the database's encoding.
+func validateSession(ctx context.Context, conn *pgconn.PgConn) error {
+	if conn.ParameterStatus("in_hot_standby") == "on" {
+		return errors.New("server is a standby (in_hot_standby=on)")
+	}
+	encoding := conn.ParameterStatus("server_encoding")
+	// A physical replication connection reports SQL_ASCII and cannot run SET.
+	if conn.ParameterStatus("client_encoding") == encoding || encoding == "SQL_ASCII" {
+		return nil
+	}
+	return conn.Exec(ctx, "SET client_encoding = "+pgx.Identifier{encoding}.Sanitize()).Close()
+}
+
+func fetchDatabaseOID(ctx context.Context, config *pgx.ConnConfig) (uint32, error) {
+	conn, err := connectConfig(ctx, config)
+	if err != nil {
+		return 0, err
+	}
+	defer Close(conn)
+	ctx, cancel := context.WithTimeout(ctx, config.ConnectTimeout)
+	defer cancel()
+	return readDatabaseOID(ctx, conn.PgConn())
+}
+
+func readDatabaseOID(ctx context.Context, conn *pgconn.PgConn) (uint32, error) {
+	row, err := queryRow(ctx, conn, "SELECT oid FROM pg_database WHERE datname = current_database()", 1)
+	if err != nil {
+		return 0, err
+	}
+	oid, err := strconv.ParseUint(string(row[0]), 10, 32)
+	return uint32(oid), err
+}
+
+// queryRow runs command with the simple protocol, the only one that a replication connection
+// accepts, and returns its only row, which has at least columnCount columns.
+func queryRow(ctx context.Context, conn *pgconn.PgConn, command string, columnCount int) ([][]byte, error) {
+	results, err := conn.Exec(ctx, command).ReadAll()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", command, err)
+	}
+	if len(results) != 1 || len(results[0].Rows) != 1 || len(results[0].Rows[0]) < columnCount {
+		return nil, fmt.Errorf("%s: expected one row with %d columns", command, columnCount)
+	}
+	return results[0].Rows[0], nil
+}

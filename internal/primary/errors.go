@@ -1,0 +1,24 @@
+package primary
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// SQLSTATE codes that this package handles.
+const (
+	codeDeadlockDetected      = "40P01"
+	codeLockNotAvailable      = "55P03"
+	codeObjectInUse           = "55006"
+	codeUndefinedFile         = "58P01"
+	codeUndefinedObject       = "42704"
+	codeInvalidAuthorization  = "28000"
+	codeInsufficientPrivilege = "42501"
+)
+
+func hasErrorCode(err error, codes ...string) bool {
+	var serverErr *pgconn.PgError
+	return errors.As(err, &serverErr) && slices.Contains(codes, serverErr.Code)
+}

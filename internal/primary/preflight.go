@@ -1,0 +1,101 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// The supported major versions of the primary.
+const (
+	MinimumMajorVersion = 14
+	MaximumMajorVersion = 18
+)
+
+// Preflight inspects the primary without changing it and reports every problem with its fix.
+// The error is non-nil only if the inspection itself failed.
+func Preflight(ctx context.Context, dsn string) (Report, error) {
+	report := Report{Problems: []Problem{}}
+	conn, err := Connect(ctx, dsn)
+	if err != nil {
+		return report, err
+	}
+	defer Close(conn)
+
+	var majorVersion int
+	err = conn.QueryRow(ctx, "SELECT current_setting('server_version'), current_setting('server_version_num')::int / 10000, current_database()::text").
+		Scan(&report.ServerVersion, &majorVersion, &report.Database)
+	if err != nil {
+		return report, fmt.Errorf("read the primary's version: %w", err)
+	}
+	if majorVersion < MinimumMajorVersion || majorVersion > MaximumMajorVersion {
+		report.addProblem(SeverityError, fmt.Sprintf("Use PostgreSQL %d to %d.", MinimumMajorVersion, MaximumMajorVersion),
+			"PostgreSQL %s is not supported", report.ServerVersion)
+		return report, nil
+	}
+	for _, check := range []func(context.Context, *pgx.Conn, *Report) error{checkSettings, checkSlots} {
+		if err := check(ctx, conn, &report); err != nil {
+			return report, fmt.Errorf("inspect the primary: %w", err)
+		}
+	}
+	return report, nil
+}
+
+func checkSettings(ctx context.Context, conn *pgx.Conn, report *Report) error {
+	var walLevel, keepSize, standbyNames, fsync string
+	err := conn.QueryRow(ctx, `
+		SELECT current_setting('wal_level'), current_setting('max_slot_wal_keep_size'),
+		       current_setting('synchronous_standby_names'), current_setting('fsync')`).
+		Scan(&walLevel, &keepSize, &standbyNames, &fsync)
+	if err != nil {
+		return err
+	}
+	if walLevel != "logical" {
+		report.addProblem(SeverityError, "ALTER SYSTEM SET wal_level = logical; then restart the primary.",
+			"wal_level is %s, but replication needs logical", walLevel)
+	}
+	if keepSize == "-1" {
+		report.addProblem(SeverityError,
+			"ALTER SYSTEM SET max_slot_wal_keep_size = '50GB'; SELECT pg_reload_conf(); choose a size that the WAL volume can spare.",
+			"max_slot_wal_keep_size is -1 (unlimited), so the slot of a dead relay would fill the primary's disk")
+	}
+	if selectsRelay(standbyNames) {
+		report.addProblem(SeverityError, synchronousStandbyFix,
+			"synchronous_standby_names is %q, so commits would wait for a relay", standbyNames)
+	}
+	if fsync != "on" {
+		report.addProblem(SeverityWarning, "ALTER SYSTEM SET fsync = on; SELECT pg_reload_conf();",
+			"fsync is off, so after a power loss replicas can hold commits that the primary lost")
+	}
+	return nil
+}
+
+func checkSlots(ctx context.Context, conn *pgx.Conn, report *Report) error {
+	// A relay needs one slot and one walsender, and a replica that seeds from the primary another.
+	const requiredCount = 2
+	for _, resource := range []struct{ setting, usageSQL string }{
+		{"max_replication_slots", "SELECT count(*) FROM pg_replication_slots WHERE NOT starts_with(slot_name, '" + SlotPrefix + "')"},
+		{"max_wal_senders", "SELECT count(*) FROM pg_stat_replication WHERE application_name <> '" + ReplicationApplicationName + "'"},
+	} {
+		var limit, usedCount int
+		if err := conn.QueryRow(ctx, "SELECT current_setting($1)::int, ("+resource.usageSQL+")", resource.setting).Scan(&limit, &usedCount); err != nil {
+			return err
+		}
+		if limit-usedCount < requiredCount {
+			report.addProblem(SeverityError, fmt.Sprintf("ALTER SYSTEM SET %s = %d; then restart the primary.", resource.setting, usedCount+10),
+				"%s is %d and other clients use %d, but a relay and a seeding replica need %d", resource.setting, limit, usedCount, requiredCount)
+		}
+	}
+
+	rows, _ := conn.Query(ctx, `
+		SELECT slot_name::text, coalesce(pg_size_pretty(pg_current_wal_lsn() - restart_lsn), '0 bytes')
+		FROM pg_replication_slots WHERE starts_with(slot_name, $1) AND NOT active ORDER BY slot_name`, SlotPrefix)
+	var name, retainedSize string
+	_, err := pgx.ForEachRow(rows, []any{&name, &retainedSize}, func() error {
+		report.addProblem(SeverityWarning, fmt.Sprintf("Start its relay. If that relay is gone for good: SELECT pg_drop_replication_slot('%s');", name),
+			"replication slot %s is inactive and retains %s of WAL", name, retainedSize)
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,45 @@
+package primary
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Session is an ordinary connection to the primary that is opened on demand and replaced when it
+// breaks. It is not safe for concurrent use.
+type Session struct {
+	dsn  string
+	conn *pgx.Conn
+}
+
+// NewSession returns a Session that has not connected yet.
+func NewSession(dsn string) *Session { return &Session{dsn: dsn} }
+
+// Run calls query with a connection and a context that expires after timeout. If an existing
+// connection turns out to be broken, Run repeats query on a new one, so query must be idempotent.
+func (s *Session) Run(ctx context.Context, timeout time.Duration, query func(context.Context, *pgx.Conn) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if s.conn != nil {
+		if err := query(ctx, s.conn); !s.conn.IsClosed() {
+			return err
+		}
+		s.conn = nil
+	}
+	conn, err := Connect(ctx, s.dsn)
+	if err != nil {
+		return err
+	}
+	s.conn = conn
+	return query(ctx, conn)
+}
+
+// Close closes the connection, if there is one.
+func (s *Session) Close() {
+	if s.conn != nil {
+		Close(s.conn)
+		s.conn = nil
+	}
+}

@@ -1,0 +1,37 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// SlotPrefix begins the name of every replication slot that Slipstream creates.
+const SlotPrefix = "slipstream_"
+
+const (
+	dropSlotTimeout       = 30 * time.Second
+	dropSlotRetryInterval = 20 * time.Millisecond
+)
+
+// DropSlot drops a replication slot, after terminating the process that uses it. A missing slot
+// is not an error.
+func DropSlot(ctx context.Context, conn *pgx.Conn, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, dropSlotTimeout)
+	defer cancel()
+	for {
+		_, err := conn.Exec(ctx, "SELECT pg_drop_replication_slot($1)", name)
+		if err == nil || hasErrorCode(err, codeUndefinedObject) {
+			return nil
+		}
+		if hasErrorCode(err, codeObjectInUse) {
+			_, err = conn.Exec(ctx, "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = $1", name)
+		}
+		if err != nil {
+			return fmt.Errorf("drop replication slot %q: %w", name, err)
+		}
+		time.Sleep(dropSlotRetryInterval)
+	}
+}

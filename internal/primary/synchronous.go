@@ -1,0 +1,69 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// ErrSynchronousStandby means that the primary would make commits wait for a relay. A replication
+// client cannot opt out of synchronous_standby_names, so Slipstream does not connect.
+var ErrSynchronousStandby = errors.New("synchronous_standby_names would make the relay a synchronous standby")
+
+const (
+	synchronousStandbyFix = "List your standbys by name in synchronous_standby_names, without * or " +
+		ReplicationApplicationName + ", and reload the configuration."
+	synchronousCheckInterval = time.Second
+)
+
+// standbyNamePattern matches a quoted or a bare name in synchronous_standby_names.
+var standbyNamePattern = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,()"]+`)
+
+func selectsRelay(standbyNames string) bool {
+	for _, token := range standbyNamePattern.FindAllString(standbyNames, -1) {
+		if name := strings.Trim(token, `"`); name == "*" || strings.EqualFold(name, ReplicationApplicationName) {
+			return true
+		}
+	}
+	return false
+}
+
+func checkSynchronousStandby(ctx context.Context, conn *pgconn.PgConn) error {
+	row, err := queryRow(ctx, conn, "SHOW synchronous_standby_names", 1)
+	if err != nil {
+		return err
+	}
+	if standbyNames := string(row[0]); selectsRelay(standbyNames) {
+		return fmt.Errorf("%w: its value is %q. %s", ErrSynchronousStandby, standbyNames, synchronousStandbyFix)
+	}
+	return nil
+}
+
+// WatchSynchronousStandby returns an error that wraps ErrSynchronousStandby once a configuration
+// reload makes synchronous_standby_names select the relay, or ctx's error. A source runs it beside
+// its replication connection. It reconnects after any other error.
+func WatchSynchronousStandby(ctx context.Context, dsn string) error {
+	session := NewSession(dsn)
+	defer session.Close()
+	ticker := time.NewTicker(synchronousCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+		}
+		err := session.Run(ctx, defaultConnectTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+			return checkSynchronousStandby(ctx, conn.PgConn())
+		})
+		if errors.Is(err, ErrSynchronousStandby) {
+			return err
+		}
+	}
+}

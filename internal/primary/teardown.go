@@ -1,0 +1,131 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// TeardownReport says what Teardown removed.
+type TeardownReport struct {
+	// DroppedSchema is false if the database had no schema slipstream.
+	DroppedSchema bool     `json:"dropped_schema"`
+	DroppedSlots  []string `json:"dropped_slots"`
+	// ActiveSlots are the dropped slots that were in use. Their nodes are still running and must
+	// be stopped, or they prepare the primary again.
+	ActiveSlots []string `json:"active_slots"`
+}
+
+type slotEntry struct {
+	Name     string
+	Active   bool
+	Physical bool
+}
+
+// Teardown removes everything that Slipstream created for the database of dsn: replication slots,
+// event triggers, the publication and the schema slipstream. It needs no relay and is idempotent.
+func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
+	report := TeardownReport{DroppedSlots: []string{}, ActiveSlots: []string{}}
+	conn, err := Connect(ctx, dsn)
+	if err != nil {
+		return report, err
+	}
+	defer Close(conn)
+
+	// Slots go first: they retain WAL, and dropping them needs no table lock.
+	slots, err := listOwnSlots(ctx, conn)
+	if err != nil {
+		return report, fmt.Errorf("list replication slots: %w", err)
+	}
+	for _, slot := range slots {
+		if err := DropSlot(ctx, conn, slot.Name); err != nil {
+			return report, err
+		}
+		report.DroppedSlots = append(report.DroppedSlots, slot.Name)
+		if slot.Active {
+			report.ActiveSlots = append(report.ActiveSlots, slot.Name)
+		}
+	}
+
+	var hasSchema bool
+	if err := conn.QueryRow(ctx, "SELECT to_regclass('slipstream.heartbeat') IS NOT NULL").Scan(&hasSchema); err != nil || !hasSchema {
+		return report, err
+	}
+	if err := runScript(ctx, conn, wrapInTransaction("DROP SCHEMA IF EXISTS slipstream CASCADE;")); err != nil {
+		return report, fmt.Errorf("drop the schema slipstream: %w", err)
+	}
+	report.DroppedSchema = true
+	return report, nil
+}
+
+// listOwnSlots returns Slipstream's slots for the connection's database. A physical slot has no
+// database, so it is included unless its relay writes heartbeats to another one.
+func listOwnSlots(ctx context.Context, conn *pgx.Conn) ([]slotEntry, error) {
+	rows, _ := conn.Query(ctx, `
+		SELECT slot_name::text, active, slot_type = 'physical' FROM pg_replication_slots
+		WHERE starts_with(slot_name, $1) AND (database IS NULL OR database = current_database())
+		ORDER BY slot_name`, SlotPrefix)
+	slots, err := pgx.CollectRows(rows, pgx.RowToStructByPos[slotEntry])
+	if err != nil {
+		return nil, err
+	}
+	ownNames, err := listRelaySlots(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	isUnclaimed := func(slot slotEntry) bool { return slot.Physical && !slices.Contains(ownNames, slot.Name) }
+	if !slices.ContainsFunc(slots, isUnclaimed) {
+		return slots, nil
+	}
+	foreignNames, err := listForeignRelaySlots(ctx, conn)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slots, func(slot slotEntry) bool {
+		return isUnclaimed(slot) && slices.Contains(foreignNames, slot.Name)
+	}), nil
+}
+
+// listRelaySlots returns the slot names of the relays that wrote a heartbeat to conn's database.
+func listRelaySlots(ctx context.Context, conn *pgx.Conn) ([]string, error) {
+	// In another database the name could be a view that runs an ordinary user's code.
+	var isTable bool
+	err := conn.QueryRow(ctx, `
+		SELECT EXISTS (SELECT FROM pg_class c JOIN pg_roles r ON r.oid = c.relowner
+		               WHERE c.oid = to_regclass('slipstream.heartbeat') AND (r.rolsuper OR r.rolname = current_user))`).Scan(&isTable)
+	if err != nil || !isTable {
+		return nil, err
+	}
+	rows, _ := conn.Query(ctx, "SELECT $1 || relay FROM slipstream.heartbeat", SlotPrefix)
+	return pgx.CollectRows(rows, pgx.RowTo[string])
+}
+
+// listForeignRelaySlots is listRelaySlots for the other databases that the role can read.
+func listForeignRelaySlots(ctx context.Context, conn *pgx.Conn) ([]string, error) {
+	rows, _ := conn.Query(ctx, "SELECT datname::text FROM pg_database WHERE datallowconn AND NOT datistemplate AND datname <> current_database()")
+	databases, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, database := range databases {
+		config := conn.Config()
+		config.Database = database
+		other, err := connectConfig(ctx, config)
+		if hasErrorCode(err, codeInvalidAuthorization, codeInsufficientPrivilege) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		databaseNames, err := listRelaySlots(ctx, other)
+		Close(other)
+		if err != nil {
+			return nil, fmt.Errorf("read the relays of database %q: %w", database, err)
+		}
+		names = append(names, databaseNames...)
+	}
+	return names, nil
+}

@@ -1,0 +1,340 @@
+package source
+
+import (
+	"iter"
+	"time"
+
+	"slipstream/internal/change"
+)
+
+const (
+	// maxPooledBytes and maxPooledTransactions bound the buffers kept for later transactions.
+	maxPooledBytes        = 64 << 10
+	maxPooledTransactions = 1024
+)
+
+// assemblerLimits are the thresholds of an Assembler. Tests lower them.
+type assemblerLimits struct {
+	// chunkChanges and chunkBytes close a batch, whichever is reached first.
+	chunkChanges, chunkBytes int
+	// withheldBytes bounds the sum over all open transactions.
+	withheldBytes int
+	// idleTimeout is how long a large transaction adds no change before its tail is emitted.
+	idleTimeout time.Duration
+}
+
+var defaultLimits = assemblerLimits{chunkChanges: 4096, chunkBytes: 1 << 20, withheldBytes: 64 << 20, idleTimeout: time.Second}
+
+// transaction is an open top-level transaction. Its changes, in index order, are the emitted
+// ones, then sealed, then open.
+type transaction struct {
+	xid uint32
+	// emitted is the number of changes that chunks have carried. It is positive for a stream.
+	emitted uint64
+	// sealed is empty or a full batch, which is emitted when open is full too.
+	sealed, open batch
+	runs         runStack
+	hasHeartbeat bool
+	nonce        change.Nonce
+	// active is set by each change and cleared by each idle check.
+	active bool
+}
+
+func (t *transaction) withheldBytes() int { return len(t.sealed.encoded) + len(t.open.encoded) }
+
+func (t *transaction) endIndex() uint64 { return t.emitted + uint64(t.sealed.count()+t.open.count()) }
+
+// Assembler turns the changes of interleaved transactions into records: one Commit for a small
+// transaction, and Chunk, Rollback and StreamCommit or StreamAbort records for a large one.
+//
+// It withholds between one and two chunks of each transaction's newest changes. Delaying a change
+// is always safe, and a rollback within the withheld changes never reaches a replica.
+//
+// An Assembler is not safe for concurrent use. After an error, only Reset may be called.
+type Assembler struct {
+	sink         Sink
+	limits       assemblerLimits
+	transactions map[uint32]*transaction
+	// recent caches the latest lookup in transactions.
+	recent *transaction
+	pool   []*transaction
+	// withheldBytes is the sum of withheldBytes() over transactions.
+	withheldBytes int
+	lastIdleCheck time.Time
+	// record is reused, because an argument of an interface method escapes to the heap.
+	record change.Record
+}
+
+// NewAssembler returns an Assembler that appends its records to sink.
+func NewAssembler(sink Sink) *Assembler {
+	return &Assembler{sink: sink, limits: defaultLimits, transactions: map[uint32]*transaction{}}
+}
+
+// AddChange adds a copy of c to the transaction top. sub is the id of the innermost
+// subtransaction that made the change; it equals top outside subtransactions.
+func (a *Assembler) AddChange(top, sub uint32, c *change.Change) error {
+	t := a.openTransaction(top)
+	t.active = true
+	xidOffset := sub - top
+	beginsSubtransaction := xidOffset > t.runs.last.xidOffset
+	if xidOffset != t.runs.last.xidOffset {
+		t.runs.push(run{xidOffset: xidOffset, firstIndex: t.endIndex()})
+	}
+	previousSize := len(t.open.encoded)
+	t.open.add(c, beginsSubtransaction)
+	a.withheldBytes += len(t.open.encoded) - previousSize
+
+	if t.open.count() >= a.limits.chunkChanges || len(t.open.encoded) >= a.limits.chunkBytes {
+		if err := a.emitBatch(t, &t.sealed); err != nil {
+			return err
+		}
+		t.sealed, t.open = t.open, t.sealed
+	}
+	for a.withheldBytes > a.limits.withheldBytes {
+		if err := a.evictTail(a.findLargestTail()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AbortSubtransaction removes the changes of sub and of its descendants. It must be called at the
+// abort's position among the transaction's changes, and may be called for the released
+// descendants too, in any order. An unknown top or sub is ignored.
+//
+// Ids are assigned in increasing order and parents first. While a subtransaction is open, every
+// later id of its transaction therefore belongs to a descendant and no earlier id makes a change,
+// so the aborted changes are exactly the trailing runs whose id is not below sub.
+func (a *Assembler) AbortSubtransaction(top, sub uint32) error {
+	if sub == top {
+		return a.Abort(top)
+	}
+	t := a.transactions[top]
+	if t == nil {
+		return nil
+	}
+	firstIndex := t.endIndex()
+	for t.runs.last.xidOffset >= sub-top {
+		firstIndex = t.runs.last.firstIndex
+		t.runs.pop()
+	}
+
+	a.withheldBytes -= t.withheldBytes()
+	keepCount := int(max(firstIndex, t.emitted) - t.emitted)
+	if keepCount < t.sealed.count() {
+		t.sealed, t.open = t.open, t.sealed
+		t.sealed.truncate(0)
+	}
+	t.open.truncate(keepCount - t.sealed.count())
+	a.withheldBytes += t.withheldBytes()
+	return a.emitRollback(t, firstIndex, t.emitted)
+}
+
+// Subtransactions yields the ids of the subtransactions of top whose changes no abort has
+// removed. An id can be repeated.
+func (a *Assembler) Subtransactions(top uint32) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		t := a.transactions[top]
+		if t == nil {
+			return
+		}
+		for current := range t.runs.all(t.endIndex()) {
+			if current.xidOffset != 0 && !yield(top+current.xidOffset) {
+				return
+			}
+		}
+	}
+}
+
+// SetHeartbeat marks top as the transaction that writes the heartbeat with this nonce.
+func (a *Assembler) SetHeartbeat(top uint32, nonce change.Nonce) {
+	t := a.openTransaction(top)
+	t.hasHeartbeat, t.nonce = true, nonce
+}
+
+// Commit ends the transaction top. It emits nothing for one without changes or a heartbeat.
+// A position is emitted once, so a transaction that has both is not a heartbeat.
+func (a *Assembler) Commit(top uint32, position change.Position) error {
+	t := a.transactions[top]
+	if t == nil {
+		return nil
+	}
+	defer a.closeTransaction(t)
+	switch {
+	case t.emitted > 0:
+		if err := a.emitTail(t); err != nil {
+			return err
+		}
+		return a.emit(change.Record{Kind: change.KindStreamCommit, Stream: change.StreamID(top), Position: position})
+	case t.sealed.count() > 0:
+		return a.emit(change.Record{Kind: change.KindCommit, Position: position, Changes: append(t.sealed.encoded, t.open.encoded...)})
+	case t.open.count() > 0:
+		return a.emit(change.Record{Kind: change.KindCommit, Position: position, Changes: t.open.encoded})
+	case t.hasHeartbeat:
+		return a.emit(change.Record{Kind: change.KindHeartbeat, Position: position, Nonce: t.nonce})
+	}
+	return nil
+}
+
+// CommitExcept is Commit without the changes of the subtransactions for which isAborted returns
+// true. It serves a source that learns of aborts late, when their changes are no longer a suffix.
+func (a *Assembler) CommitExcept(top uint32, position change.Position, isAborted func(sub uint32) bool) error {
+	t := a.transactions[top]
+	if t == nil {
+		return nil
+	}
+	dead := make([]bool, t.endIndex()-t.emitted)
+	// Adjacent aborted runs are merged into the range [firstIndex, endIndex).
+	var firstIndex, endIndex uint64
+	for current, currentEnd := range t.runs.all(t.endIndex()) {
+		if current.xidOffset == 0 || !isAborted(top+current.xidOffset) {
+			continue
+		}
+		for index := max(current.firstIndex, t.emitted); index < currentEnd; index++ {
+			dead[index-t.emitted] = true
+		}
+		if current.firstIndex != endIndex {
+			if err := a.emitRollback(t, firstIndex, endIndex); err != nil {
+				return err
+			}
+			firstIndex = current.firstIndex
+		}
+		endIndex = currentEnd
+	}
+	if err := a.emitRollback(t, firstIndex, endIndex); err != nil {
+		return err
+	}
+
+	a.withheldBytes -= t.withheldBytes()
+	sealedCount := t.sealed.count()
+	t.sealed.retain(func(index int) bool { return !dead[index] })
+	t.open.retain(func(index int) bool { return !dead[sealedCount+index] })
+	a.withheldBytes += t.withheldBytes()
+	return a.Commit(top, position)
+}
+
+// Abort discards the transaction top. An unknown top is ignored.
+func (a *Assembler) Abort(top uint32) error {
+	t := a.transactions[top]
+	if t == nil {
+		return nil
+	}
+	defer a.closeTransaction(t)
+	if t.emitted == 0 {
+		return nil
+	}
+	return a.emit(change.Record{Kind: change.KindStreamAbort, Stream: change.StreamID(top)})
+}
+
+// Reset discards every open transaction and emits a Reset that names history.
+func (a *Assembler) Reset(history change.History) error {
+	for _, t := range a.transactions {
+		a.closeTransaction(t)
+	}
+	return a.emit(change.Record{Kind: change.KindReset, History: history})
+}
+
+// Flush emits the tail of each large transaction that has gone idle, so that replicas apply it
+// before the commit, and then flushes the sink. A source calls it whenever it has no more input,
+// and at least once per second. A small transaction stays withheld, however long it is idle.
+func (a *Assembler) Flush() error {
+	if now := time.Now(); now.Sub(a.lastIdleCheck) >= a.limits.idleTimeout {
+		a.lastIdleCheck = now
+		for _, t := range a.transactions {
+			if !t.active && (t.emitted > 0 || t.sealed.count() > 0) {
+				if err := a.evictTail(t); err != nil {
+					return err
+				}
+			}
+			t.active = false
+		}
+	}
+	return a.sink.Flush()
+}
+
+func (a *Assembler) openTransaction(xid uint32) *transaction {
+	if a.recent != nil && a.recent.xid == xid {
+		return a.recent
+	}
+	t := a.transactions[xid]
+	if t == nil {
+		if last := len(a.pool) - 1; last >= 0 {
+			t, a.pool = a.pool[last], a.pool[:last]
+		} else {
+			t = &transaction{}
+		}
+		t.xid = xid
+		a.transactions[xid] = t
+	}
+	a.recent = t
+	return t
+}
+
+func (a *Assembler) closeTransaction(t *transaction) {
+	delete(a.transactions, t.xid)
+	a.recent = nil
+	a.withheldBytes -= t.withheldBytes()
+	if cap(t.open.encoded)+cap(t.runs.deltas) <= maxPooledBytes && len(a.pool) < maxPooledTransactions {
+		t.open.truncate(0)
+		*t = transaction{open: t.open, runs: runStack{deltas: t.runs.deltas[:0]}}
+		a.pool = append(a.pool, t)
+	}
+}
+
+func (a *Assembler) findLargestTail() *transaction {
+	var largest *transaction
+	for _, t := range a.transactions {
+		if largest == nil || t.withheldBytes() > largest.withheldBytes() {
+			largest = t
+		}
+	}
+	return largest
+}
+
+// evictTail emits the withheld changes of t and frees their buffers.
+func (a *Assembler) evictTail(t *transaction) error {
+	if err := a.emitTail(t); err != nil {
+		return err
+	}
+	t.sealed, t.open = batch{}, batch{}
+	return nil
+}
+
+func (a *Assembler) emitTail(t *transaction) error {
+	if err := a.emitBatch(t, &t.sealed); err != nil {
+		return err
+	}
+	return a.emitBatch(t, &t.open)
+}
+
+// emitBatch emits b, which holds the oldest withheld changes of t, as a chunk and empties it.
+func (a *Assembler) emitBatch(t *transaction, b *batch) error {
+	if b.count() == 0 {
+		return nil
+	}
+	firstIndex := t.emitted
+	t.emitted += uint64(b.count())
+	err := a.emit(change.Record{
+		Kind: change.KindChunk, Stream: change.StreamID(t.xid),
+		FirstIndex: firstIndex, EndIndex: t.emitted, Savepoint: b.savepointEnd > 0, Changes: b.encoded,
+	})
+	a.withheldBytes -= len(b.encoded)
+	b.truncate(0)
+	return err
+}
+
+// emitRollback voids the part of [firstIndex, endIndex) that chunks have carried.
+func (a *Assembler) emitRollback(t *transaction, firstIndex, endIndex uint64) error {
+	endIndex = min(endIndex, t.emitted)
+	if firstIndex >= endIndex {
+		return nil
+	}
+	return a.emit(change.Record{Kind: change.KindRollback, Stream: change.StreamID(t.xid), FirstIndex: firstIndex, EndIndex: endIndex})
+}
+
+func (a *Assembler) emit(record change.Record) error {
+	a.record = record
+	err := a.sink.Append(&a.record)
+	a.record.Changes = nil
+	return err
+}
