@@ -1,0 +1,78 @@
+package checker
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Promise names one of the promises.
+type Promise string
+
+// The promises.
+const (
+	Prefix        Promise = "P1"
+	Durability    Promise = "P2"
+	Liveness      Promise = "P3"
+	Freshness     Promise = "P4"
+	PrimarySafety Promise = "P5"
+)
+
+// Violation is evidence that a promise was broken.
+type Violation struct {
+	Promise Promise `json:"promise"`
+	Node    string  `json:"node"`
+	Time    Time    `json:"time"`
+	Message string  `json:"message"`
+}
+
+type violationList []Violation
+
+func (l *violationList) add(promise Promise, node string, at Time, format string, arguments ...any) {
+	*l = append(*l, Violation{promise, node, at, fmt.Sprintf(format, arguments...)})
+}
+
+// Check checks history against every promise. It returns an error if the history is incomplete or
+// inconsistent in itself, so that neither a pass nor a violation would mean anything.
+func Check(history *History) (*Report, error) {
+	oracle, err := buildOracle(history)
+	if err == nil {
+		err = validateHistory(history, oracle)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the history cannot be checked: %w", err)
+	}
+	episodes := buildEpisodes(history, oracle)
+	report := buildReport(history, oracle, episodes)
+	report.Violations = slices.Concat(
+		checkPrefix(history, oracle),
+		checkDurability(history, episodes),
+		checkLiveness(history, oracle, episodes),
+		checkFreshness(history, oracle),
+		checkPrimarySafety(history, episodes),
+	)
+	slices.SortStableFunc(report.Violations, func(a, b Violation) int { return int(a.Time - b.Time) })
+	return report, nil
+}
+
+// validateHistory checks the oracle against the primary's own final state, and rejects an empty test.
+func validateHistory(history *History, oracle *oracle) error {
+	if history.LoadEnd == 0 {
+		return errors.New("the recording did not finish")
+	}
+	primaryReads := history.listReads(PrimaryNode)
+	if len(primaryReads) == 0 {
+		return errors.New("the primary's final state was not read")
+	}
+	for _, read := range primaryReads {
+		if mismatch := findMismatch(read, oracle); mismatch != "" {
+			return fmt.Errorf("the oracle disagrees with the primary: %s", mismatch)
+		}
+	}
+	for _, node := range history.Run.Replicas {
+		if !slices.ContainsFunc(history.Reads, func(read Read) bool { return read.Node == node && len(read.Digests) == len(Tables) }) {
+			return fmt.Errorf("%s answered no read of all tables", node)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,294 @@
+package checker
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const (
+	replica = "replica-0"
+	relay   = "relay-0"
+	// lastSecond is the length of the history that buildHistory returns.
+	lastSecond = 200
+)
+
+func seconds(count float64) Time { return Time(count * float64(time.Second)) }
+
+func positionAt(second int) LSN { return LSN(1000 * second) }
+
+// buildHistory returns a correct history. In second n, transaction n commits at positionAt(n),
+// and half a second later the replica is read and every node is sampled.
+func buildHistory(t *testing.T) *History {
+	t.Helper()
+	history := &History{
+		Run:     Run{FormatVersion: FormatVersion, Relays: []string{relay}, Replicas: []string{replica}},
+		LoadEnd: seconds(lastSecond + 1),
+	}
+	state := newModel()
+	for second := 1; second <= lastSecond; second++ {
+		id, now, position := int64(second), seconds(float64(second)), positionAt(second)
+		operations := []Operation{
+			{Kind: Insert, Table: Account, First: id, Last: id, Argument: id, RowCount: 1},
+			{Kind: Update, Table: Account, First: 1, Last: 1, Argument: id, RowCount: 1},
+			{Kind: Insert, Table: Keyless, First: 1, Last: 1, RowCount: 1},
+		}
+		if err := state.applyTransaction(operations); err != nil {
+			t.Fatal(err)
+		}
+		digests := map[Table]Digest{}
+		for _, table := range Tables {
+			digests[table] = state[table].digest
+		}
+		history.Transactions = append(history.Transactions, Transaction{ID: id, Start: now, End: now + 1, Operations: operations, Outcome: Committed})
+		history.Commits = append(history.Commits, Commit{id, position})
+		now += seconds(0.5)
+		history.Reads = append(history.Reads, Read{Node: replica, Start: now, End: now + 1, MaxStaleness: time.Second, Position: position, Digests: digests})
+		for _, node := range []string{relay, replica} {
+			history.Samples = append(history.Samples, Sample{Node: node, Start: now, End: now + 1, Reachable: true, Healthy: true, Visible: position, Durable: position})
+		}
+		history.PrimarySamples = append(history.PrimarySamples, PrimarySample{Time: now, Flushed: position, Slots: []Slot{{Name: "slot", Confirmed: position, Restart: position}}})
+	}
+	final := history.Reads[lastSecond-1]
+	final.Node = PrimaryNode
+	history.Reads = append(history.Reads, final)
+	return history
+}
+
+func (h *History) readAt(second int) *Read            { return &h.Reads[second-1] }
+func (h *History) relaySampleAt(second int) *Sample   { return &h.Samples[2*second-2] }
+func (h *History) replicaSampleAt(second int) *Sample { return &h.Samples[2*second-1] }
+
+// serveOldState makes the read in second return the correct state of an earlier second.
+func (h *History) serveOldState(second, earlier int, maxStaleness time.Duration) {
+	read := h.readAt(second)
+	read.Position, read.Digests, read.MaxStaleness = positionAt(earlier), h.readAt(earlier).Digests, maxStaleness
+}
+
+// freezeReplica keeps the replica at the position of second first until second last.
+func (h *History) freezeReplica(first, last int) {
+	for second := first; second <= last; second++ {
+		h.serveOldState(second, first, 0)
+		h.replicaSampleAt(second).Visible, h.replicaSampleAt(second).Durable = positionAt(first), positionAt(first)
+	}
+}
+
+func (h *History) restartReplica(second int) {
+	for ; second <= lastSecond; second++ {
+		h.replicaSampleAt(second).Incarnation++
+	}
+}
+
+func (h *History) addFault(fault Fault, start, end float64) {
+	fault.Start, fault.End = seconds(start), seconds(end)
+	h.Faults = append(h.Faults, fault)
+}
+
+// computeDigests returns the state that results from the transactions of the given seconds.
+func (h *History) computeDigests(t *testing.T, order ...int) map[Table]Digest {
+	state := newModel()
+	for _, second := range order {
+		if err := state.applyTransaction(h.Transactions[second-1].Operations); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return map[Table]Digest{Account: state[Account].digest, Keyless: state[Keyless].digest}
+}
+
+func TestCheck(t *testing.T) {
+	t.Parallel()
+	const accepted Promise = ""
+	for _, test := range []struct {
+		name     string
+		expected Promise
+		modify   func(*testing.T, *History)
+	}{
+		{"correct history", accepted, func(*testing.T, *History) {}},
+
+		{"partial transaction", Prefix, func(_ *testing.T, h *History) { h.readAt(5).Digests[Keyless] = h.readAt(4).Digests[Keyless] }},
+		{"reordered commits", Prefix, func(t *testing.T, h *History) { h.readAt(3).Digests = h.computeDigests(t, 1, 3, 2) }},
+		{"skipped commit", Prefix, func(t *testing.T, h *History) { h.readAt(3).Digests = h.computeDigests(t, 1, 3) }},
+		{"keyless row applied twice", Prefix, func(_ *testing.T, h *History) { h.readAt(5).Digests[Keyless] = h.readAt(6).Digests[Keyless] }},
+		{"position just before its commit", Prefix, func(_ *testing.T, h *History) { h.readAt(5).Position-- }},
+		{"position between commits", accepted, func(_ *testing.T, h *History) { h.readAt(5).Position++ }},
+		{"state from the future", Prefix, func(_ *testing.T, h *History) { h.serveOldState(5, 7, 0) }},
+		{"rows without a position", Prefix, func(_ *testing.T, h *History) { h.readAt(5).Position = 0 }},
+
+		{"durable position goes back", Durability, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica}, 9.6, 9.7)
+			h.restartReplica(10)
+			h.replicaSampleAt(10).Durable = positionAt(8)
+		}},
+		{"durable position goes back with an old disk", accepted, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, LosesData: true}, 9.6, 9.7)
+			h.replicaSampleAt(10).Durable = positionAt(8)
+		}},
+		{"read lacks a durable position after a restart", Durability, func(_ *testing.T, h *History) {
+			h.restartReplica(10)
+			h.serveOldState(11, 8, 0)
+		}},
+		{"seed after a crash", Durability, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica}, 9.6, 10.6)
+			h.replicaSampleAt(10).Seeding = true
+		}},
+		{"seed after a lost slot", accepted, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: relay, LosesData: true}, 9.6, 10.6)
+			h.replicaSampleAt(10).Seeding = true
+		}},
+		{"second seed after one damaged disk", Durability, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, LosesData: true}, 9.6, 9.7)
+			h.replicaSampleAt(10).Seeding, h.replicaSampleAt(50).Seeding = true, true
+		}},
+
+		{"stall of 9 s", accepted, func(_ *testing.T, h *History) { h.freezeReplica(10, 19) }},
+		{"stall of 11 s", Liveness, func(_ *testing.T, h *History) { h.freezeReplica(10, 21) }},
+		{"stall until the end", Liveness, func(_ *testing.T, h *History) { h.freezeReplica(180, lastSecond) }},
+		{"stopped backend stalls for 11 s", Liveness, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, StallsApply: true}, 10, 22)
+			h.freezeReplica(10, 21)
+		}},
+		{"recovery in 58 s", accepted, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: relay}, 10, 20)
+			h.freezeReplica(10, 77)
+		}},
+		{"recovery in 62 s", Liveness, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: relay}, 10, 20)
+			h.freezeReplica(10, 81)
+		}},
+		{"later fault does not excuse an overdue recovery", Liveness, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica}, 10, 20)
+			h.addFault(Fault{Node: replica}, 85, 86)
+			h.freezeReplica(10, 90)
+		}},
+		{"progress with a constant lag of 3 s", Liveness, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica}, 10, 20)
+			for second := 100; second >= 10; second-- {
+				h.serveOldState(second, second-4, 0)
+			}
+		}},
+		{"relay never recovers", Liveness, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: relay}, 10, 20)
+			for second := 10; second <= lastSecond; second++ {
+				h.relaySampleAt(second).Healthy = false
+			}
+		}},
+		{"watchdog without a fault", Liveness, func(_ *testing.T, h *History) { h.replicaSampleAt(lastSecond).WatchdogResolutions = 1 }},
+		{"process exits", Liveness, func(_ *testing.T, h *History) { h.Exits = []Exit{{Node: relay}} }},
+
+		{"stale read", Freshness, func(_ *testing.T, h *History) { h.serveOldState(10, 8, time.Second) }},
+		{"read within its demand", accepted, func(_ *testing.T, h *History) { h.serveOldState(10, 8, 2*time.Second) }},
+		{"read lacks its own write", Freshness, func(_ *testing.T, h *History) {
+			h.serveOldState(10, 9, 0)
+			h.readAt(10).MinLSN, h.readAt(10).AfterTransaction = positionAt(10), 10
+		}},
+
+		{"failed write", PrimarySafety, func(_ *testing.T, h *History) {
+			h.Transactions = append(h.Transactions, Transaction{ID: 999, Outcome: Aborted, MayConflict: true, Failure: &Failure{SQLState: "55000"}})
+		}},
+		{"deadlock of an uncontended write", PrimarySafety, func(_ *testing.T, h *History) {
+			h.Transactions = append(h.Transactions, Transaction{ID: 999, Outcome: Aborted, Failure: &Failure{SQLState: "40P01"}})
+		}},
+		{"unique violation of a contended write", accepted, func(_ *testing.T, h *History) {
+			h.Transactions = append(h.Transactions, Transaction{ID: 999, Outcome: Aborted, MayConflict: true, Failure: &Failure{SQLState: "23505"}})
+		}},
+		{"synchronous standby", PrimarySafety, func(_ *testing.T, h *History) { h.PrimarySamples[9].SynchronousStandbys = 1 }},
+		{"slot holds an xmin", PrimarySafety, func(_ *testing.T, h *History) { h.PrimarySamples[9].Slots[0].HoldsXmin = true }},
+		{"paused replica holds a snapshot", PrimarySafety, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica}, 10, 40)
+			h.PrimarySamples[30].OldestSnapshotAge = 20 * time.Second
+		}},
+		{"copy holds a snapshot", accepted, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, LosesData: true}, 10, 40)
+			h.PrimarySamples[30].OldestSnapshotAge = 20 * time.Second
+		}},
+		{"paused replica holds back a slot", PrimarySafety, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica}, 10, 40)
+			h.PrimarySamples[30].Slots[0].Confirmed = positionAt(10)
+		}},
+		{"slot retains WAL", PrimarySafety, func(_ *testing.T, h *History) { h.PrimarySamples[150].Slots[0].Restart = positionAt(10) }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			history := buildHistory(t)
+			test.modify(t, history)
+			report, err := Check(history)
+			if err != nil {
+				t.Fatal(err)
+			}
+			isOther := func(violation Violation) bool { return violation.Promise != test.expected }
+			if slices.ContainsFunc(report.Violations, isOther) || test.expected != accepted && len(report.Violations) == 0 {
+				t.Errorf("violations = %+v, expected only and at least one of %q", report.Violations, test.expected)
+			}
+		})
+	}
+}
+
+func TestCheckRejectsInconsistentRecording(t *testing.T) {
+	t.Parallel()
+	for expected, modify := range map[string]func(*History){
+		"not in the commit order":    func(h *History) { h.Commits = h.Commits[:lastSecond-1] },
+		"recorded as aborted":        func(h *History) { h.Transactions[3].Outcome = Aborted },
+		"the model changed 1 rows":   func(h *History) { h.Transactions[3].Operations[1].RowCount = 2 },
+		"disagrees with the primary": func(h *History) { h.Transactions[3].Operations[1].Argument++ },
+		"answered no read":           func(h *History) { h.Reads = h.Reads[lastSecond:] },
+		"did not finish":             func(h *History) { h.LoadEnd = 0 },
+	} {
+		history := buildHistory(t)
+		modify(history)
+		if _, err := Check(history); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestReportMeasuresDetectionAndRecovery(t *testing.T) {
+	t.Parallel()
+	history := buildHistory(t)
+	history.addFault(Fault{Kind: "partition", Node: replica}, 10.5, 20.5)
+	history.freezeReplica(10, 24)
+	history.replicaSampleAt(13).Healthy = false
+	report, err := Check(history)
+	if err != nil {
+		t.Fatal(err)
+	}
+	summary := report.Faults["partition"]
+	if summary.Detection.Round(time.Second) != 3*time.Second || summary.Recovery.Round(time.Second) != 5*time.Second {
+		t.Errorf("summary = %+v, expected detection after 3 s and recovery after 5 s", summary)
+	}
+}
+
+func TestModelDiscardsRolledBackOperations(t *testing.T) {
+	t.Parallel()
+	insert := func(id int64) Operation {
+		return Operation{Kind: Insert, Table: Claim, First: id, Last: id, RowCount: 1}
+	}
+	state := newModel()
+	err := state.applyTransaction([]Operation{
+		insert(1), {Kind: Savepoint, Argument: 1}, insert(2), {Kind: Savepoint, Argument: 2}, insert(3),
+		{Kind: RollbackTo, Argument: 1}, insert(3),
+	})
+	if rows := state[Claim].rows; err != nil || len(rows) != 2 || rows[1].copies != 1 || rows[3].copies != 1 {
+		t.Errorf("rows = %v, error = %v, expected ids 1 and 3", rows, err)
+	}
+}
+
+func FuzzReadHistory(f *testing.F) {
+	var valid bytes.Buffer
+	for _, event := range []Event{{Run: &Run{FormatVersion: FormatVersion}}, {Commit: &Commit{1, 2}}, {LoadEnd: 1}} {
+		if err := json.NewEncoder(&valid).Encode(event); err != nil {
+			f.Fatal(err)
+		}
+	}
+	if history, err := ReadHistory(bytes.NewReader(valid.Bytes())); err != nil || len(history.Commits) != 1 {
+		f.Fatalf("history = %+v, error = %v, expected one commit", history, err)
+	}
+	f.Add(valid.Bytes())
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if history, err := ReadHistory(bytes.NewReader(content)); err == nil && history.Run.FormatVersion != FormatVersion {
+			t.Errorf("accepted format_version %d", history.Run.FormatVersion)
+		}
+	})
+}

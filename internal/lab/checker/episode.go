@@ -1,0 +1,87 @@
+package checker
+
+import "slices"
+
+// episode is a period in which one node was affected by faults, up to its recovery. A fault that begins
+// before the node has recovered from the previous one joins the same episode.
+type episode struct {
+	faults    []Fault
+	start     Time
+	healed    Time // when the last of the faults ended
+	recovered Time // never, if the history shows no recovery
+}
+
+func (e *episode) losesData() bool {
+	return slices.ContainsFunc(e.faults, func(fault Fault) bool { return fault.LosesData })
+}
+
+// getLastHealed returns the fault whose end started the recovery.
+func (e *episode) getLastHealed() Fault {
+	return slices.MaxFunc(e.faults, func(a, b Fault) int { return int(a.End - b.End) })
+}
+
+func findEpisode(episodes []episode, at Time) *episode {
+	for index := range episodes {
+		if episodes[index].start <= at && at <= episodes[index].recovered {
+			return &episodes[index]
+		}
+	}
+	return nil
+}
+
+// buildEpisodes returns the episodes of every relay and replica.
+//
+// A replica has recovered when a read of all tables succeeds that includes a write begun after the fault
+// healed and lags by less than LagBound. A relay has recovered when it reports such a position as durable.
+func buildEpisodes(history *History, oracle *oracle) map[string][]episode {
+	episodes := map[string][]episode{}
+	for _, node := range slices.Concat(history.Run.Relays, history.Run.Replicas) {
+		var proofs []progress
+		if slices.Contains(history.Run.Replicas, node) {
+			for _, read := range history.listReads(node) {
+				if read.Failure == nil && len(read.Digests) == len(Tables) && oracle.getLag(read.Position, read.Start) < LagBound {
+					proofs = append(proofs, progress{read.End, read.Position})
+				}
+			}
+		} else {
+			for _, sample := range history.listSamples(node) {
+				if sample.Healthy && oracle.getLag(sample.Durable, sample.Start) < LagBound {
+					proofs = append(proofs, progress{sample.End, sample.Durable})
+				}
+			}
+		}
+		var list []episode
+		for _, fault := range history.listFaultsAffecting(node) {
+			if len(list) == 0 || list[len(list)-1].recovered < fault.Start {
+				list = append(list, episode{start: fault.Start})
+			}
+			current := &list[len(list)-1]
+			if len(current.faults) > 0 && fault.Start > current.healed+RecoveryBound {
+				// A later fault must not restart the clock of a recovery that is overdue already.
+				list = append(list, episode{start: fault.Start})
+				current = &list[len(list)-1]
+			}
+			current.faults = append(current.faults, fault)
+			current.healed = max(current.healed, fault.End)
+			current.recovered = findRecovery(proofs, oracle, current.healed)
+		}
+		episodes[node] = list
+	}
+	return episodes
+}
+
+// progress is evidence that a node had reached position by time.
+type progress struct {
+	time     Time
+	position LSN
+}
+
+func findRecovery(proofs []progress, oracle *oracle, healed Time) Time {
+	first, _ := slices.BinarySearchFunc(proofs, healed, func(proof progress, at Time) int { return int(proof.time - at) })
+	for _, proof := range proofs[first:] {
+		if oracle.includesWriteAfter(proof.position, healed) {
+			return proof.time
+		}
+	}
+	return never
+}

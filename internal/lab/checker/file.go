@@ -1,0 +1,68 @@
+package checker
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+)
+
+// FormatVersion is the version of the history file: JSON lines, one Event each, the first a Run.
+const FormatVersion = 1
+
+const maxEventBytes = 16 << 20
+
+// Event is one line of a history file. Exactly one field is set.
+type Event struct {
+	Run           *Run           `json:"run,omitempty"`
+	Transaction   *Transaction   `json:"transaction,omitempty"`
+	Commit        *Commit        `json:"commit,omitempty"`
+	Read          *Read          `json:"read,omitempty"`
+	Sample        *Sample        `json:"sample,omitempty"`
+	PrimarySample *PrimarySample `json:"primary_sample,omitempty"`
+	Fault         *Fault         `json:"fault,omitempty"`
+	Exit          *Exit          `json:"exit,omitempty"`
+	LoadEnd       Time           `json:"load_end,omitempty"`
+}
+
+// ReadHistory parses a history file.
+func ReadHistory(reader io.Reader) (*History, error) {
+	history := &History{}
+	scanner := bufio.NewScanner(reader)
+	scanner.Buffer(nil, maxEventBytes)
+	for lineNumber := 1; scanner.Scan(); lineNumber++ {
+		var event Event
+		if err := json.Unmarshal(scanner.Bytes(), &event); err != nil {
+			return nil, fmt.Errorf("history line %d: %w", lineNumber, err)
+		}
+		switch {
+		case event.Run != nil:
+			history.Run = *event.Run
+		case event.Transaction != nil:
+			history.Transactions = append(history.Transactions, *event.Transaction)
+		case event.Commit != nil:
+			history.Commits = append(history.Commits, *event.Commit)
+		case event.Read != nil:
+			history.Reads = append(history.Reads, *event.Read)
+		case event.Sample != nil:
+			history.Samples = append(history.Samples, *event.Sample)
+		case event.PrimarySample != nil:
+			history.PrimarySamples = append(history.PrimarySamples, *event.PrimarySample)
+		case event.Fault != nil:
+			history.Faults = append(history.Faults, *event.Fault)
+		case event.Exit != nil:
+			history.Exits = append(history.Exits, *event.Exit)
+		case event.LoadEnd != 0:
+			history.LoadEnd = event.LoadEnd
+		default:
+			return nil, fmt.Errorf("history line %d holds no known event", lineNumber)
+		}
+	}
+	if err := scanner.Err(); err != nil {
+		return nil, fmt.Errorf("read history: %w", err)
+	}
+	if history.Run.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("history has format_version %d, expected %d", history.Run.FormatVersion, FormatVersion)
+	}
+	return history, nil
+}

@@ -1,0 +1,117 @@
+package checker
+
+import (
+	"slices"
+	"time"
+)
+
+// The bounds of P3.
+const (
+	StallBound    = 10 * time.Second
+	RecoveryBound = 60 * time.Second
+	LagBound      = 2 * time.Second
+)
+
+// checkLiveness checks P3:
+//   - every relay and replica recovers within RecoveryBound after its faults heal;
+//   - a replica's visible position never stands still for StallBound while commits are pending,
+//     unless a fault other than a stall of apply is in force or being recovered from;
+//   - the watchdog fires only during a fault, and no process exits by itself.
+func checkLiveness(history *History, oracle *oracle, episodes map[string][]episode) []Violation {
+	var violations violationList
+	for _, node := range slices.Concat(history.Run.Relays, history.Run.Replicas) {
+		for _, episode := range episodes[node] {
+			if episode.recovered-episode.healed <= RecoveryBound {
+				continue
+			}
+			fault, result := episode.getLastHealed(), "never"
+			if episode.recovered != never {
+				result = "after " + (episode.recovered - episode.healed).String()
+			}
+			violations.add(Liveness, node, episode.healed, "expected lag under %s within %s after %s of %s healed; recovered %s",
+				LagBound, RecoveryBound, fault.Kind, fault.Node, result)
+		}
+	}
+	for _, node := range history.Run.Replicas {
+		for _, stall := range listStalls(history, oracle, node, episodes[node]) {
+			if stall.end-stall.start > StallBound {
+				violations.add(Liveness, node, stall.start, "the visible position stood at %s for %s, expected at most %s",
+					stall.position, stall.end-stall.start, StallBound)
+			}
+		}
+		for _, sample := range listWatchdogResolutions(history.listSamples(node)) {
+			if findEpisode(episodes[node], sample.Start) == nil && findEpisode(episodes[node], sample.End) == nil {
+				violations.add(Liveness, node, sample.End, "the watchdog fired without a fault")
+			}
+		}
+	}
+	for _, exit := range history.Exits {
+		violations.add(Liveness, exit.Node, exit.Time, "the process exited by itself: %s", exit.Status)
+	}
+	return violations
+}
+
+// stall is a period in which a replica had pending commits, no excuse, and made no progress.
+type stall struct {
+	start, end Time
+	position   LSN
+}
+
+func listStalls(history *History, oracle *oracle, node string, episodes []episode) []stall {
+	var observations []progress
+	for _, sample := range history.listSamples(node) {
+		observations = append(observations, progress{sample.End, sample.Visible})
+	}
+	for _, read := range history.listReads(node) {
+		observations = append(observations, progress{read.End, read.Position})
+	}
+	slices.SortStableFunc(observations, func(a, b progress) int { return int(a.time - b.time) })
+
+	var stalls []stall
+	var last progress
+	addStall := func(end Time) {
+		start := max(last.time, oracle.earliestAcknowledgment[oracle.countCommits(last.position)])
+		for _, episode := range episodes {
+			excused := slices.ContainsFunc(episode.faults, func(fault Fault) bool { return !fault.StallsApply })
+			if excused && episode.start < end && start < episode.recovered {
+				if start < episode.start {
+					stalls = append(stalls, stall{start, episode.start, last.position})
+				}
+				start = episode.recovered
+			}
+		}
+		if start < end {
+			stalls = append(stalls, stall{start, end, last.position})
+		}
+	}
+	for _, observation := range observations {
+		if observation.position > last.position {
+			addStall(observation.time)
+			last = observation
+		}
+	}
+	addStall(history.LoadEnd)
+	return stalls
+}
+
+// listWatchdogResolutions returns, for each increment of the counter, the sample that shows it.
+// Its Start is moved back to the previous sample, so that it spans the time of the increment.
+func listWatchdogResolutions(samples []Sample) []Sample {
+	var resolutions []Sample
+	var previous Sample
+	for _, sample := range samples {
+		if !sample.Reachable {
+			continue
+		}
+		if sample.Incarnation != previous.Incarnation {
+			previous.WatchdogResolutions = 0
+		}
+		spanning := sample
+		spanning.Start = previous.Start
+		for range sample.WatchdogResolutions - previous.WatchdogResolutions {
+			resolutions = append(resolutions, spanning)
+		}
+		previous = sample
+	}
+	return resolutions
+}

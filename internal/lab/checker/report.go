@@ -1,0 +1,150 @@
+package checker
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+	"time"
+)
+
+const maxPrintedViolationsPerNode = 3
+
+// FaultSummary holds the worst times of one kind of fault.
+type FaultSummary struct {
+	Count int `json:"count"`
+	// Detection is the time from injection until a status endpoint first showed the fault. It is taken
+	// only from faults that overlapped no other, and is absent where no status changed.
+	Detection time.Duration `json:"detection,omitempty"`
+	// Recovery is the time from healing until the affected node's lag was under LagBound, for a fault
+	// that overlapped no other; OverlappedRecovery is for one that healed last among several.
+	Recovery           time.Duration `json:"recovery,omitempty"`
+	OverlappedRecovery time.Duration `json:"overlapped_recovery,omitempty"`
+	// Stall is the longest period without progress on a replica during a fault that overlapped no other.
+	Stall time.Duration `json:"stall,omitempty"`
+}
+
+// Report is the result of checking a history.
+type Report struct {
+	Run          Run                      `json:"run"`
+	Duration     time.Duration            `json:"duration"`
+	Transactions map[Outcome]int          `json:"transactions"`
+	CheckedReads int                      `json:"checked_reads"`
+	FailedReads  map[string]int           `json:"failed_reads"` // by SQLSTATE
+	FaultCount   int                      `json:"fault_count"`
+	Faults       map[string]*FaultSummary `json:"faults"`
+	Seeds        int                      `json:"seeds"`
+	// WatchdogResolutions counts all resolutions; one without a fault is also a violation.
+	WatchdogResolutions int         `json:"watchdog_resolutions"`
+	MaxSpilledBytes     int64       `json:"max_spilled_bytes"`
+	Violations          []Violation `json:"violations"`
+}
+
+func buildReport(history *History, oracle *oracle, episodes map[string][]episode) *Report {
+	report := &Report{
+		Run: history.Run, Duration: history.LoadEnd, FaultCount: len(history.Faults),
+		Transactions: map[Outcome]int{}, FailedReads: map[string]int{}, Faults: map[string]*FaultSummary{},
+	}
+	for _, transaction := range history.Transactions {
+		report.Transactions[transaction.Outcome]++
+	}
+	for _, read := range history.Reads {
+		if len(read.Digests) > 0 {
+			report.CheckedReads++
+		}
+		if read.Failure != nil {
+			report.FailedReads[read.Failure.SQLState]++
+		}
+	}
+	for _, fault := range history.Faults {
+		if report.Faults[fault.Kind] == nil {
+			report.Faults[fault.Kind] = &FaultSummary{}
+		}
+		report.Faults[fault.Kind].Count++
+	}
+	for node, nodeEpisodes := range episodes {
+		samples := history.listSamples(node)
+		report.Seeds += len(listSeeds(samples))
+		report.WatchdogResolutions += len(listWatchdogResolutions(samples))
+		for _, sample := range samples {
+			report.MaxSpilledBytes = max(report.MaxSpilledBytes, sample.SpilledBytes)
+		}
+		var stalls []stall
+		if slices.Contains(history.Run.Replicas, node) {
+			stalls = listStalls(history, oracle, node, nil)
+		}
+		for _, episode := range nodeEpisodes {
+			if episode.recovered != never {
+				report.addEpisode(episode, samples, stalls)
+			}
+		}
+	}
+	return report
+}
+
+func (r *Report) addEpisode(episode episode, samples []Sample, stalls []stall) {
+	summary := r.Faults[episode.getLastHealed().Kind]
+	if len(episode.faults) > 1 {
+		summary.OverlappedRecovery = max(summary.OverlappedRecovery, episode.recovered-episode.healed)
+		return
+	}
+	summary.Recovery = max(summary.Recovery, episode.recovered-episode.healed)
+	summary.Detection = max(summary.Detection, measureDetection(episode, samples))
+	for _, stall := range stalls {
+		if stall.start < episode.recovered && episode.start < stall.end {
+			summary.Stall = max(summary.Stall, stall.end-stall.start)
+		}
+	}
+}
+
+// measureDetection returns the time until the node's own status first showed the episode, or 0.
+func measureDetection(episode episode, samples []Sample) time.Duration {
+	first, _ := slices.BinarySearchFunc(samples, episode.start, func(sample Sample, at Time) int { return int(sample.End - at) })
+	if first == 0 {
+		return 0
+	}
+	before := samples[first-1]
+	for _, sample := range samples[first:] {
+		if sample.End > episode.recovered || !sample.Reachable {
+			break
+		}
+		if !sample.Healthy || sample.Upstream != before.Upstream || sample.WatchdogResolutions > before.WatchdogResolutions {
+			return sample.End - episode.start
+		}
+	}
+	return 0
+}
+
+// Print writes the report as text, with the first few violations of each promise and node.
+func (r *Report) Print(output io.Writer) {
+	fmt.Fprintf(output, "seed %d, source %s, %d relays, %d replicas, %s\n",
+		r.Run.Seed, r.Run.Source, len(r.Run.Relays), len(r.Run.Replicas), r.Duration.Round(time.Second))
+	fmt.Fprintf(output, "transactions: %v\nreads checked: %d; failed, by SQLSTATE: %v\n", r.Transactions, r.CheckedReads, r.FailedReads)
+	fmt.Fprintf(output, "faults: %d; seeds: %d; watchdog_resolutions: %d; highest spilled_bytes: %d\n\n",
+		r.FaultCount, r.Seeds, r.WatchdogResolutions, r.MaxSpilledBytes)
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "fault (worst times)\tcount\tdetection\tstall\trecovery\trecovery when overlapped")
+	for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
+		summary := r.Faults[kind]
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", kind, summary.Count, formatSeconds(summary.Detection),
+			formatSeconds(summary.Stall), formatSeconds(summary.Recovery), formatSeconds(summary.OverlappedRecovery))
+	}
+	table.Flush()
+	fmt.Fprintf(output, "\nviolations: %d\n", len(r.Violations))
+	printed := map[string]int{}
+	for _, violation := range r.Violations {
+		key := string(violation.Promise) + violation.Node
+		if printed[key]++; printed[key] <= maxPrintedViolationsPerNode {
+			fmt.Fprintf(output, "  %s %s at %.3fs (%s UTC): %s\n", violation.Promise, violation.Node, violation.Time.Seconds(),
+				r.Run.StartedAt.Add(violation.Time).UTC().Format("15:04:05.000"), violation.Message)
+		}
+	}
+}
+
+func formatSeconds(duration time.Duration) string {
+	if duration == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f s", duration.Seconds())
+}
