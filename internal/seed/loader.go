@@ -1,0 +1,238 @@
+package seed
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"slipstream/internal/change"
+	"slipstream/internal/schema"
+	"slipstream/internal/seed/scan"
+)
+
+const (
+	maxCopyWorkers  = 8
+	maxStepWorkers  = 4
+	copyBufferBytes = 256 << 10
+	// stepWorkDivisor is how many times faster than a table's copy an index build or a vacuum is
+	// assumed to be, for the estimate of the remaining time.
+	stepWorkDivisor = 2
+)
+
+// loader copies tables from a snapshot into empty tables of the store. Copy workers take block
+// ranges in physical order. As soon as a table's last range is in, its indexes are built and it is
+// vacuumed, while other tables are still being copied.
+type loader struct {
+	config          Config
+	database        string
+	snapshot        *scan.Snapshot
+	indexStatements map[change.TableID][]string
+}
+
+type tableLoad struct {
+	*scan.Table
+	remainingRanges atomic.Int64
+	isChanged       atomic.Bool
+}
+
+type rangeTask struct {
+	table  *tableLoad
+	blocks scan.BlockRange
+}
+
+// load closes the snapshot as soon as every row is copied. It returns the tables that it left empty
+// because the source changed them meanwhile.
+func (l *loader) load(ctx context.Context, tables []schema.Table) (changed []schema.Table, err error) {
+	var loads []*tableLoad
+	// A table is sent to copied once, so a copy worker never waits for an index build.
+	copied := make(chan *tableLoad, len(tables))
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer l.snapshot.Close()
+		defer close(copied)
+		return l.snapshot.RunMonitored(ctx, func(ctx context.Context) (err error) {
+			if loads, err = l.prepareTables(ctx, tables); err != nil {
+				return err
+			}
+			if err := l.copyRanges(ctx, loads, copied); err != nil {
+				return err
+			}
+			l.config.Progress.setPhase(phaseIndexing)
+			return l.snapshot.CheckTypes(ctx)
+		})
+	})
+	group.Go(func() error { return l.finishTables(ctx, copied) })
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for _, load := range loads {
+		if load.isChanged.Load() {
+			changed = append(changed, load.Table.Table)
+		}
+	}
+	return changed, nil
+}
+
+func (l *loader) prepareTables(ctx context.Context, tables []schema.Table) ([]*tableLoad, error) {
+	reader, err := l.snapshot.OpenReader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	store, err := connectStore(ctx, l.config, l.database)
+	if err != nil {
+		return nil, err
+	}
+	defer scan.CloseConnection(store)
+
+	var loads []*tableLoad
+	var totalBytes, totalWork int64
+	for _, table := range tables {
+		load := &tableLoad{}
+		if load.Table, err = reader.Describe(ctx, table); errors.Is(err, scan.ErrTableChanged) {
+			load.Table = &scan.Table{Table: table, Ranges: []scan.BlockRange{{}}}
+			load.isChanged.Store(true)
+		} else if err != nil {
+			return nil, err
+		} else if l.config.PrepareTable != nil {
+			if err := l.config.PrepareTable(ctx, store, table, load.Statistics); err != nil {
+				return nil, fmt.Errorf("prepare table %s: %w", load.QualifiedName(), err)
+			}
+		}
+		load.remainingRanges.Store(int64(len(load.Ranges)))
+		loads = append(loads, load)
+		totalBytes += load.Statistics.TotalBytes
+		totalWork += load.Statistics.TotalBytes + int64(len(l.indexStatements[table.ID])+1)*load.getStepWork()
+	}
+	l.config.Progress.startCopy(totalBytes, totalWork)
+	return loads, nil
+}
+
+func (t *tableLoad) getStepWork() int64 { return t.Statistics.HeapBytes / stepWorkDivisor }
+
+func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, copied chan<- *tableLoad) error {
+	var tasks []rangeTask
+	var totalBytes int64
+	// The largest table goes first, because its index builds take longest.
+	slices.SortStableFunc(loads, func(a, b *tableLoad) int { return cmp.Compare(b.Statistics.TotalBytes, a.Statistics.TotalBytes) })
+	for _, load := range loads {
+		totalBytes += load.Statistics.TotalBytes
+		for _, blocks := range load.Ranges {
+			tasks = append(tasks, rangeTask{load, blocks})
+		}
+	}
+	var nextIndex atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(len(tasks), maxCopyWorkers, runtime.GOMAXPROCS(0), int(totalBytes>>22)+1) {
+		group.Go(func() error {
+			reader, err := l.snapshot.OpenReader(ctx)
+			if err != nil {
+				return err
+			}
+			defer reader.Close()
+			return useStore(ctx, l.config, l.database, func(store *pgx.Conn) error {
+				for index := nextIndex.Add(1) - 1; index < int64(len(tasks)); index = nextIndex.Add(1) - 1 {
+					task := tasks[index]
+					if err := l.copyRange(ctx, reader, store, task); errors.Is(err, scan.ErrTableChanged) {
+						task.table.isChanged.Store(true)
+					} else if err != nil {
+						return err
+					}
+					if task.table.remainingRanges.Add(-1) == 0 {
+						copied <- task.table
+					}
+				}
+				return nil
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask) error {
+	table := task.table
+	if table.isChanged.Load() {
+		return nil
+	}
+	target := table.QualifiedName()
+	if len(table.Columns) > 0 {
+		target += " (" + table.ColumnList() + ")"
+	}
+	pipeReader, pipeWriter := io.Pipe()
+	readResult := make(chan error, 1)
+	go func() {
+		buffered := bufio.NewWriterSize(pipeWriter, copyBufferBytes)
+		err := reader.CopyRange(ctx, table.Table, task.blocks, table.ColumnList(), table.IsBinary, buffered)
+		if err == nil {
+			err = buffered.Flush()
+		}
+		pipeWriter.CloseWithError(err)
+		readResult <- err
+	}()
+	tag, writeErr := store.PgConn().CopyFrom(ctx, pipeReader, "COPY "+target+" FROM STDIN "+scan.FormatCopyOptions(table.IsBinary))
+	// If the store rejected the rows, the read still has to finish: a changed table explains the rejection.
+	_, _ = io.Copy(io.Discard, pipeReader)
+	if err := <-readResult; err != nil {
+		return err
+	}
+	if writeErr != nil {
+		return fmt.Errorf("write table %s to the store: %w", table.QualifiedName(), writeErr)
+	}
+	l.config.Progress.addCopied(task.blocks.Bytes, tag.RowsAffected())
+	return nil
+}
+
+// finishTables builds the indexes of each copied table, and then freezes and analyzes it, so that
+// the first readers set no hint bits and index-only scans work at once.
+func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) error {
+	pool := newStorePool(min(maxStepWorkers, runtime.GOMAXPROCS(0)), func(ctx context.Context) (*pgx.Conn, error) {
+		return connectStore(ctx, l.config, l.database)
+	})
+	defer pool.close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxStepWorkers)
+	for {
+		select {
+		case table, isOpen := <-copied:
+			if !isOpen {
+				return group.Wait()
+			}
+			group.Go(func() error { return l.finishTable(ctx, pool, table) })
+		case <-ctx.Done():
+			return cmp.Or(group.Wait(), ctx.Err())
+		}
+	}
+}
+
+func (l *loader) finishTable(ctx context.Context, pool *storePool, table *tableLoad) error {
+	if table.isChanged.Load() {
+		if err := pool.execute(ctx, "TRUNCATE ONLY "+table.QualifiedName()); err != nil {
+			return err
+		}
+	}
+	runStep := func(ctx context.Context, statement string) error {
+		defer l.config.Progress.addWork(table.getStepWork())
+		return pool.execute(ctx, statement)
+	}
+	indexes, indexCtx := errgroup.WithContext(ctx)
+	for _, statement := range l.indexStatements[table.ID] {
+		indexes.Go(func() error { return runStep(indexCtx, statement) })
+	}
+	if err := indexes.Wait(); err != nil {
+		return err
+	}
+	if table.Statistics.TotalBytes == 0 || table.isChanged.Load() {
+		// Statistics of an empty table would make the planner scan it sequentially after it has grown.
+		return nil
+	}
+	return runStep(ctx, "VACUUM (FREEZE, ANALYZE) "+table.QualifiedName())
+}

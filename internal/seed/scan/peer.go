@@ -1,0 +1,93 @@
+package scan
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"slipstream/internal/change"
+)
+
+const peerConnectTimeout = 5 * time.Second
+
+// OpenPeer takes the published snapshot of the replica whose gateway is at address. It logs in
+// with the credentials of primaryDSN. The snapshot is fresh and not before minimum.
+func OpenPeer(ctx context.Context, primaryDSN, address string, minimum change.Position) (_ *Snapshot, err error) {
+	config, err := buildPeerConfig(primaryDSN, address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	snapshot, err := newSnapshot(ctx, func(ctx context.Context) (*pgx.Conn, error) { return pgx.ConnectConfig(ctx, config) })
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.closeOnError(&err)
+	if snapshot.exporter, err = snapshot.openSession(ctx); err != nil {
+		return nil, err
+	}
+	if _, err := snapshot.exporter.Exec(ctx, fmt.Sprintf(
+		"SET slipstream.max_staleness = '10s'; SET slipstream.wait_timeout = '3s'; SET slipstream.min_lsn = '%s'", minimum)); err != nil {
+		return nil, fmt.Errorf("set the freshness demand: %w", err)
+	}
+	if _, err := snapshot.exporter.Exec(ctx, beginSQL); err != nil {
+		return nil, err
+	}
+	var position, systemID string
+	if err := snapshot.exporter.QueryRow(ctx,
+		"SELECT slipstream.position()::text, system_id::text, database_oid::int8, timeline::int8 FROM slipstream.progress",
+	).Scan(&position, &systemID, &snapshot.History.DatabaseOID, &snapshot.History.Timeline); err != nil {
+		return nil, fmt.Errorf("read the peer's position: %w", err)
+	}
+	if snapshot.History.SystemID, err = strconv.ParseUint(systemID, 10, 64); err != nil {
+		return nil, fmt.Errorf("read the peer's system identifier: %w", err)
+	}
+	if snapshot.Position, err = change.ParsePosition(position); err != nil {
+		return nil, err
+	}
+	return snapshot, snapshot.export(ctx)
+}
+
+// buildPeerConfig points the primary's DSN at a gateway. The DSN's TLS requirements stay, so its
+// password is protected as well as on the way to the primary.
+func buildPeerConfig(primaryDSN, address string) (*pgx.ConnConfig, error) {
+	config, err := pgx.ParseConfig(primaryDSN)
+	if err != nil {
+		return nil, fmt.Errorf("parse the primary's DSN: %w", err)
+	}
+	host, portText, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, fmt.Errorf("invalid peer address %q: %w", address, err)
+	}
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil {
+		return nil, fmt.Errorf("invalid port in peer address %q: %w", address, err)
+	}
+	retarget := func(original *tls.Config) *tls.Config {
+		clone := original.Clone()
+		if clone != nil {
+			clone.ServerName = host
+		}
+		return clone
+	}
+	var fallbacks []*pgconn.FallbackConfig
+	for _, fallback := range config.Fallbacks {
+		if fallback.Host == config.Host && fallback.Port == config.Port {
+			fallbacks = append(fallbacks, &pgconn.FallbackConfig{Host: host, Port: uint16(port), TLSConfig: retarget(fallback.TLSConfig)})
+		}
+	}
+	config.Host, config.Port, config.TLSConfig, config.Fallbacks = host, uint16(port), retarget(config.TLSConfig), fallbacks
+	config.ValidateConnect = nil
+	config.ConnectTimeout = peerConnectTimeout
+	// The other connections import the exporter's snapshot or read the catalog, at any staleness.
+	config.RuntimeParams["slipstream.max_staleness"] = "off"
+	config.RuntimeParams["application_name"] = "slipstream seed"
+	return config, nil
+}

@@ -1,0 +1,156 @@
+package scan
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"slipstream/internal/change"
+	"slipstream/internal/primary"
+)
+
+const (
+	// MaxPrimaryScans is the number of scans that a primary serves at once, across the fleet.
+	MaxPrimaryScans = 4
+	// advisoryLockClass is "slsd" in ASCII. The second key of a scan's lock is below MaxPrimaryScans.
+	advisoryLockClass = 0x736c7364
+
+	admissionPollInterval = 50 * time.Millisecond
+	slotRetryInterval     = 250 * time.Millisecond
+	visibilityTimeout     = 5 * time.Second
+)
+
+// OpenPrimary takes the snapshot of a temporary logical slot. The slot exists only during this
+// call. reportWait receives a description of what the call is waiting for.
+func OpenPrimary(ctx context.Context, dsn string, reportWait func(description string)) (_ *Snapshot, err error) {
+	snapshot, err := newSnapshot(ctx, func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, dsn) })
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.closeOnError(&err)
+	if err := snapshot.acquireAdmission(ctx, reportWait); err != nil {
+		return nil, err
+	}
+	err = snapshot.RunMonitored(ctx, func(ctx context.Context) error {
+		for {
+			reportWait("waiting for the primary's open write transactions to end")
+			err := snapshot.importSlotSnapshot(ctx, dsn)
+			if !isTemporarySlotError(err) {
+				return err
+			}
+			reportWait("waiting for a replication slot or connection on the primary: " + err.Error())
+			if err := sleep(ctx, slotRetryInterval); err != nil {
+				return err
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// acquireAdmission takes one of the advisory locks that limit concurrent scans. It polls, because
+// a session that waits for a lock holds a snapshot, which would hold back vacuum.
+func (s *Snapshot) acquireAdmission(ctx context.Context, reportWait func(string)) error {
+	for {
+		for index := range MaxPrimaryScans {
+			var acquired bool
+			if err := s.observe(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+				return conn.QueryRow(ctx, "SELECT pg_try_advisory_lock($1::int4, $2::int4)", advisoryLockClass, index).Scan(&acquired)
+			}); err != nil {
+				return fmt.Errorf("acquire a scan lock on the primary: %w", err)
+			}
+			if acquired {
+				return nil
+			}
+		}
+		reportWait(fmt.Sprintf("waiting for one of the %d copies that are reading the primary to finish", MaxPrimaryScans))
+		if err := sleep(ctx, admissionPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// isTemporarySlotError recognizes the limits on connections and slots, and a snapshot with too
+// many subtransactions to export.
+func isTemporarySlotError(err error) bool {
+	pgErr, isPgErr := errors.AsType[*pgconn.PgError](err)
+	return isPgErr && (pgErr.Code == "53300" || pgErr.Code == "53400" || pgErr.Message == "initial slot snapshot too large")
+}
+
+func (s *Snapshot) importSlotSnapshot(ctx context.Context, dsn string) (err error) {
+	replication, err := primary.ConnectReplication(ctx, dsn, true)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		closeCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+		defer cancel()
+		// Ending the session drops the temporary slot.
+		_ = replication.Close(closeCtx)
+	}()
+	lineage, err := primary.ReadHistory(ctx, replication)
+	if err != nil {
+		return err
+	}
+	// The timeouts end the session, and so the slot, if this process is paused or disappears.
+	if _, err := replication.Exec(ctx, `SET statement_timeout = 0; SET lock_timeout = 0; SET client_connection_check_interval = '1s';
+		SET idle_in_transaction_session_timeout = '1min'`).ReadAll(); err != nil {
+		return fmt.Errorf("configure the replication session: %w", err)
+	}
+	slotName := "slipstream_seed_" + strings.ToLower(rand.Text())
+	slot, err := pglogrepl.CreateReplicationSlot(ctx, replication, slotName, "pgoutput",
+		pglogrepl.CreateReplicationSlotOptions{Temporary: true, Mode: pglogrepl.LogicalReplication, SnapshotAction: "EXPORT_SNAPSHOT"})
+	if err != nil {
+		return fmt.Errorf("create temporary slot %s: %w", slotName, err)
+	}
+	s.History = lineage.History
+	if s.Position, err = change.ParsePosition(slot.ConsistentPoint); err != nil {
+		return err
+	}
+	CloseConnection(s.exporter)
+	if s.exporter, err = s.openSession(ctx); err != nil {
+		return err
+	}
+	if err := importSnapshot(ctx, s.exporter, slot.SnapshotName); err != nil {
+		return err
+	}
+	if err := s.waitUntilCommitsComplete(ctx); err != nil {
+		return err
+	}
+	return s.export(ctx)
+}
+
+// waitUntilCommitsComplete waits for the transactions that the slot's snapshot counts as committed
+// because their commit record is in the WAL, but whose backends have not marked them committed
+// yet. A scan would take their rows for aborted. A backend that is still listed after
+// visibilityTimeout is waiting for a synchronous standby, which comes after that mark.
+func (s *Snapshot) waitUntilCommitsComplete(ctx context.Context) error {
+	var slotSnapshot string
+	if err := s.exporter.QueryRow(ctx, "SELECT pg_current_snapshot()::text").Scan(&slotSnapshot); err != nil {
+		return fmt.Errorf("read the slot's snapshot: %w", err)
+	}
+	for deadline := time.Now().Add(visibilityTimeout); time.Now().Before(deadline); {
+		var isComplete bool
+		if err := s.observe(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+			return conn.QueryRow(ctx, `
+				SELECT pg_snapshot_xmax(present) >= pg_snapshot_xmax(slot)
+				   AND NOT EXISTS (SELECT FROM pg_snapshot_xip(present) running WHERE pg_visible_in_snapshot(running, slot))
+				FROM pg_current_snapshot() present, CAST($1::text AS pg_snapshot) slot`, slotSnapshot).Scan(&isComplete)
+		}); err != nil || isComplete {
+			return err
+		}
+		if err := sleep(ctx, 5*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package scan
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/schema"
+)
+
+// rangeBytes is the amount of data, TOAST included, in one block range. It bounds how long a table
+// lock is held, and how far a parallel copy departs from the physical order.
+const rangeBytes = 16 << 20
+
+// Statistics describes a table on the server that is read. Counts are since its statistics were last reset.
+type Statistics struct {
+	InsertedRows, UpdatedRows, LiveRows int64
+	// HeapBytes excludes TOAST; TotalBytes includes it. Neither includes indexes.
+	HeapBytes, TotalBytes int64
+}
+
+// Table is a replicated table as a snapshot has it.
+type Table struct {
+	schema.Table
+	Statistics Statistics
+	// IsBinary is false if a column's type has no binary format. The table is then read as text.
+	IsBinary bool
+	// ColumnTypes are the type OIDs of Columns on the server that is read.
+	ColumnTypes []uint32
+	// Ranges cover the table, in physical order. There is at least one.
+	Ranges []BlockRange
+
+	oid     uint32
+	version string
+}
+
+// BlockRange is the heap blocks [First, End) of a table. The last range has End 0 and no upper bound.
+type BlockRange struct {
+	First, End int64
+	// Bytes is the range's share of Statistics.TotalBytes.
+	Bytes int64
+}
+
+// versionExpression changes with every TRUNCATE, rewrite, rename and column change of relation c.
+// It uses xmin, so a change that was undone by a second one is noticed too.
+const versionExpression = `concat_ws('/', c.xmin, c.relfilenode, (SELECT n.xmin FROM pg_namespace n WHERE n.oid = c.relnamespace),
+    (SELECT string_agg(a.xmin::text, ',' ORDER BY a.attnum) FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0))`
+
+// describeSQL reads no table and takes no lock that outlives it. A type has a binary format if it
+// and every type that it contains has send and receive functions.
+const describeSQL = `
+SELECT c.oid, ` + versionExpression + `,
+    ARRAY(SELECT a.atttypid FROM unnest($3::text[]) WITH ORDINALITY AS listed(name, ordinal)
+          JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = listed.name::name ORDER BY ordinal),
+    NOT EXISTS (
+        WITH RECURSIVE contained(oid) AS (
+            SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND attname = ANY ($3::text[]::name[])
+            UNION
+            SELECT part.oid FROM contained JOIN pg_type t ON t.oid = contained.oid, LATERAL (
+                VALUES (t.typbasetype), (t.typelem)
+                UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+                UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) part(oid))
+        SELECT FROM contained JOIN pg_type t USING (oid) WHERE t.typsend::oid = 0 OR t.typreceive::oid = 0),
+    pg_stat_get_tuples_inserted(c.oid), pg_stat_get_tuples_updated(c.oid), greatest(pg_stat_get_live_tuples(c.oid), c.reltuples::int8),
+    current_setting('block_size')::int8, c.reltoastrelid
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE n.nspname = $1::text::name AND c.relname = $2::text::name`
+
+// Describe looks a table up by name in the snapshot and divides it into ranges. It returns an
+// error that wraps ErrTableChanged if the table is locked by a long schema change.
+func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, error) {
+	described := &Table{Table: table}
+	statistics := &described.Statistics
+	var blockSize int64
+	var toastOID uint32
+	err := r.runAndUnlock(ctx, described, func() error {
+		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
+			&described.oid, &described.version, &described.ColumnTypes, &described.IsBinary,
+			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID); err != nil {
+			return err
+		}
+		return r.conn.QueryRow(ctx, `SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_relation_size($1::oid), 0) + coalesce(pg_relation_size($2::oid), 0)`,
+			described.oid, toastOID).Scan(&statistics.HeapBytes, &statistics.TotalBytes)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("describe table %s: %w", described.QualifiedName(), err)
+	}
+	described.Ranges = divideBlocks(statistics.HeapBytes/blockSize, statistics.TotalBytes)
+	return described, nil
+}
+
+func divideBlocks(blockCount, totalBytes int64) []BlockRange {
+	count := max(1, min(blockCount, (totalBytes+rangeBytes-1)/rangeBytes))
+	ranges := make([]BlockRange, count)
+	for index := range count {
+		ranges[index] = BlockRange{
+			First: blockCount * index / count,
+			End:   blockCount * (index + 1) / count,
+			Bytes: totalBytes*(index+1)/count - totalBytes*index/count,
+		}
+	}
+	ranges[count-1].End = 0
+	return ranges
+}
+
+// QualifiedName returns the table's name, quoted for SQL.
+func (t *Table) QualifiedName() string { return pgx.Identifier{t.Schema, t.Name}.Sanitize() }
+
+// ColumnList returns Columns, quoted for SQL and separated by commas.
+func (t *Table) ColumnList() string {
+	quoted := make([]string, len(t.Columns))
+	for index, column := range t.Columns {
+		quoted[index] = pgx.Identifier{column}.Sanitize()
+	}
+	return strings.Join(quoted, ", ")
+}

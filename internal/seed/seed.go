@@ -1,0 +1,201 @@
+// Package seed fills a replica's store from a snapshot with a known position: a peer replica's
+// published snapshot if there is a peer, and otherwise a temporary logical slot's on the primary.
+package seed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+	"slipstream/internal/schema"
+	"slipstream/internal/seed/scan"
+)
+
+const (
+	maintenanceDatabase = "template1"
+	primarySourceName   = "primary"
+	maxPeerAttempts     = 2
+)
+
+// TableStatistics describes a table on the server that it is copied from.
+type TableStatistics = scan.Statistics
+
+// Config is the input of Run and CopyTables.
+type Config struct {
+	PrimaryDSN string
+	// Peers are the gateway addresses of replicas that serve reads.
+	Peers []string
+	// MinimumPosition is the earliest position from which the replica can follow the log.
+	MinimumPosition change.Position
+	Schema          schema.Options
+	// ConnectStore connects to a database of the store as its superuser.
+	ConnectStore func(ctx context.Context, database string) (*pgx.Conn, error)
+	// PrepareTable, if set, is called for each table while it is empty, one call at a time.
+	PrepareTable func(ctx context.Context, store *pgx.Conn, table schema.Table, statistics TableStatistics) error
+	// Progress and Logger are optional.
+	Progress *Progress
+	Logger   *slog.Logger
+}
+
+func (c *Config) setDefaults() {
+	if c.Progress == nil {
+		c.Progress = &Progress{}
+	}
+	if c.Logger == nil {
+		c.Logger = slog.Default()
+	}
+}
+
+// Result says which state of the primary the store holds.
+type Result struct {
+	Database string
+	History  change.History
+	Position change.Position
+}
+
+// Run creates the primary's database on a freshly initialized store, with its schema, rows, indexes
+// and statistics. A table that the primary truncates or alters meanwhile is left in the state
+// schema.TableCopying. Run's last commit is synchronous, so its result is durable.
+func Run(ctx context.Context, config Config) (Result, error) {
+	config.setDefaults()
+	for _, index := range rand.Perm(len(config.Peers))[:min(len(config.Peers), maxPeerAttempts)] {
+		address := config.Peers[index]
+		result, err := seedFrom(ctx, config, "peer "+address, func() (*scan.Snapshot, error) {
+			return scan.OpenPeer(ctx, config.PrimaryDSN, address, config.MinimumPosition)
+		})
+		if err == nil || ctx.Err() != nil {
+			return result, err
+		}
+		config.Logger.Warn("seeding from a peer failed; using another source", "peer", address, "reason", err)
+	}
+	for {
+		result, err := seedFrom(ctx, config, primarySourceName, func() (*scan.Snapshot, error) { return openPrimary(ctx, config) })
+		if !errors.Is(err, scan.ErrTypeChanged) {
+			return result, err
+		}
+		config.Logger.Warn("repeating the seed", "reason", err)
+	}
+}
+
+// openPrimary takes a snapshot of the primary, and logs each distinct wait that lasts.
+func openPrimary(ctx context.Context, config Config) (*scan.Snapshot, error) {
+	timer := time.AfterFunc(3*time.Second, func() {
+		config.Logger.Info("waiting for a snapshot of the primary", "phase", config.Progress.Get().Phase)
+	})
+	defer timer.Stop()
+	return scan.OpenPrimary(ctx, config.PrimaryDSN, config.Progress.setPhase)
+}
+
+func seedFrom(ctx context.Context, config Config, sourceName string, openSnapshot func() (*scan.Snapshot, error)) (Result, error) {
+	started := time.Now()
+	config.Progress.start(sourceName)
+	snapshot, err := openSnapshot()
+	if err != nil {
+		return Result{}, fmt.Errorf("take a snapshot of the %s: %w", sourceName, err)
+	}
+	defer snapshot.Close()
+	config.Logger.Info("seeding", "source", sourceName, "position", snapshot.Position)
+
+	config.Progress.setPhase(phaseSchema)
+	var database schema.Database
+	var plan schema.SeedPlan
+	if err := snapshot.RunMonitored(ctx, func(ctx context.Context) (err error) {
+		if database, err = createDatabase(ctx, config, snapshot); err != nil {
+			return err
+		}
+		return useStore(ctx, config, database.Name, func(store *pgx.Conn) (err error) {
+			plan, err = schema.CreateObjects(ctx, snapshot.Conn(), store, config.Schema)
+			return err
+		})
+	}); err != nil {
+		return Result{}, fmt.Errorf("create the schema from the %s: %w", sourceName, err)
+	}
+
+	var tables []schema.Table
+	for _, table := range plan.Tables {
+		if table.State == schema.TableReady {
+			tables = append(tables, table)
+		}
+	}
+	loader := &loader{config: config, database: database.Name, snapshot: snapshot, indexStatements: plan.IndexStatements}
+	changed, err := loader.load(ctx, tables)
+	if err != nil {
+		return Result{}, fmt.Errorf("copy from the %s: %w", sourceName, err)
+	}
+	if err := useStore(ctx, config, database.Name, func(store *pgx.Conn) error {
+		return finishSeed(ctx, config, store, plan, tables, changed)
+	}); err != nil {
+		return Result{}, err
+	}
+	config.Progress.setPhase(phaseComplete)
+	progress := config.Progress.Get()
+	config.Logger.Info("seeded", "source", sourceName, "tables", len(tables), "rows", progress.CopiedRows,
+		"bytes", progress.CopiedBytes, "duration", time.Since(started).Round(time.Millisecond))
+	return Result{Database: database.Name, History: snapshot.History, Position: snapshot.Position}, nil
+}
+
+func createDatabase(ctx context.Context, config Config, snapshot *scan.Snapshot) (schema.Database, error) {
+	database, err := schema.ReadDatabase(ctx, snapshot.Conn())
+	if err != nil {
+		return schema.Database{}, err
+	}
+	return database, useStore(ctx, config, maintenanceDatabase, func(store *pgx.Conn) error { return database.Create(ctx, store) })
+}
+
+func finishSeed(ctx context.Context, config Config, store *pgx.Conn, plan schema.SeedPlan, copied, changed []schema.Table) error {
+	// Tables without rows need their indexes too, for the time when they are copied.
+	for _, table := range copied {
+		delete(plan.IndexStatements, table.ID)
+	}
+	for _, statements := range plan.IndexStatements {
+		for _, statement := range statements {
+			if _, err := store.Exec(ctx, statement); err != nil {
+				return fmt.Errorf("%s: %w", statement, err)
+			}
+		}
+	}
+	if err := schema.FinishSeed(ctx, store, config.Schema); err != nil {
+		return fmt.Errorf("finish the schema: %w", err)
+	}
+	for _, table := range changed {
+		config.Logger.Info("the table changed during the seed and will be copied again", "schema", table.Schema, "table", table.Name)
+		if err := schema.RequestCopy(ctx, store, table.ID, "it was truncated or altered during the seed"); err != nil {
+			return err
+		}
+	}
+	// A transaction that has written WAL flushes all earlier WAL when it commits.
+	_, err := store.Exec(ctx, "SET synchronous_commit = on; SELECT pg_logical_emit_message(true, 'slipstream', '')")
+	return err
+}
+
+// storeSettingsSQL makes a session fire no trigger, and build indexes in parallel.
+const storeSettingsSQL = scan.FormatSettingsSQL + `
+SET session_replication_role = replica; SET synchronous_commit = off; SET lock_timeout = 0; SET default_transaction_read_only = off;
+SET idle_session_timeout = 0; SET maintenance_work_mem = '256MB'; SET max_parallel_maintenance_workers = 4`
+
+func connectStore(ctx context.Context, config Config, database string) (*pgx.Conn, error) {
+	store, err := config.ConnectStore(ctx, database)
+	if err != nil {
+		return nil, fmt.Errorf("connect to database %q of the store: %w", database, err)
+	}
+	if _, err := store.Exec(ctx, storeSettingsSQL); err != nil {
+		scan.CloseConnection(store)
+		return nil, fmt.Errorf("configure a store session: %w", err)
+	}
+	return store, nil
+}
+
+func useStore(ctx context.Context, config Config, database string, use func(*pgx.Conn) error) error {
+	store, err := connectStore(ctx, config, database)
+	if err != nil {
+		return err
+	}
+	defer scan.CloseConnection(store)
+	return use(store)
+}
