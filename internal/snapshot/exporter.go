@@ -1,0 +1,239 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+const (
+	// rotationInterval is how long one transaction keeps exporting. Its first export pins xmin.
+	rotationInterval = 50 * time.Millisecond
+	// lingerTime is how long an exporter stays open after its last import.
+	lingerTime = 50 * time.Millisecond
+	// importTimeout is how long a retired exporter waits for FinishImport, which for a long query
+	// comes long after the import itself. An import that really is this late fails.
+	importTimeout = 5 * time.Second
+	// maxExporters bounds the connections. When all are in use, the newest one keeps exporting.
+	maxExporters       = 6
+	retirementInterval = 25 * time.Millisecond
+	storeTimeout       = 4 * time.Second
+
+	// Settings of the replicated database must not end an exporter.
+	disableTimeoutsSQL = `SELECT pg_catalog.set_config(name, '0', false) FROM pg_catalog.pg_settings WHERE name IN
+		('statement_timeout', 'lock_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout')`
+	// Under READ COMMITTED each export takes a new snapshot.
+	beginSQL  = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY;"
+	exportSQL = "SELECT pg_catalog.pg_export_snapshot()"
+	// An import and a horizon computation both hold ProcArrayLock in share mode, and a transaction
+	// without an ID clears its xmin with no lock, so a concurrent VACUUM could miss the xmin of
+	// both importer and exporter. A transaction with an ID ends under the exclusive lock.
+	endSQL = "SELECT pg_catalog.pg_current_xact_id(); ROLLBACK"
+)
+
+// exportedSnapshot can be imported while its exporter is open.
+type exportedSnapshot struct {
+	id       string
+	exporter *exporter
+}
+
+// exporter is one open transaction that has exported snapshots.
+type exporter struct {
+	conn      *pgconn.PgConn
+	startedAt time.Time
+	retiredAt time.Time // zero while it may export or holds the newest snapshot
+	exporting bool      // exportSnapshot is using conn
+
+	importCount  atomic.Int64 // leases whose import has not finished
+	lastImportAt atomic.Int64 // nanoseconds after startedAt
+}
+
+func (e *exporter) finishImport() {
+	e.lastImportAt.Store(int64(time.Since(e.startedAt)))
+	e.importCount.Add(-1)
+}
+
+func (e *exporter) canEnd(now time.Time) bool {
+	if e.retiredAt.IsZero() {
+		return false
+	}
+	return now.Sub(e.retiredAt) >= importTimeout ||
+		e.importCount.Load() == 0 && now.Sub(e.startedAt)-time.Duration(e.lastImportAt.Load()) >= lingerTime
+}
+
+// exporterPool rotates exporters over a few connections. Its mutex is never held during I/O.
+type exporterPool struct {
+	connect    func(context.Context) (*pgconn.PgConn, error)
+	logger     *slog.Logger
+	background sync.WaitGroup
+
+	mutex      sync.Mutex
+	generation uint64      // incremented by closeAll
+	open       []*exporter // includes newest
+	newest     *exporter
+	idle       []*pgconn.PgConn
+}
+
+// exportSnapshot tries a second time on a new connection, because one backend can fail by itself.
+func (p *exporterPool) exportSnapshot(ctx context.Context) (*exportedSnapshot, error) {
+	exported, err := p.tryExport(ctx, false)
+	if err != nil && ctx.Err() == nil {
+		p.logger.Warn("snapshot export failed; trying a new connection", "error", err)
+		exported, err = p.tryExport(ctx, true)
+	}
+	return exported, err
+}
+
+func (p *exporterPool) tryExport(ctx context.Context, reconnect bool) (*exportedSnapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+
+	p.mutex.Lock()
+	generation, selected, sql := p.generation, p.newest, exportSQL
+	// Without an idle connection the newest exporter continues, so that apply does not wait for a connect.
+	if selected == nil || reconnect || len(p.idle) > 0 && time.Since(selected.startedAt) >= rotationInterval {
+		selected, sql = &exporter{startedAt: time.Now()}, beginSQL+exportSQL
+		if !reconnect && len(p.idle) > 0 {
+			selected.conn, p.idle = p.idle[len(p.idle)-1], p.idle[:len(p.idle)-1]
+		}
+		p.open = append(p.open, selected)
+	}
+	selected.exporting = true
+	p.mutex.Unlock()
+
+	id, err := p.runExport(ctx, selected, sql)
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	selected.exporting = false
+	if err == nil && generation != p.generation {
+		err = errors.New("the exporters were closed during the export")
+	}
+	if err != nil {
+		p.open = slices.DeleteFunc(p.open, func(e *exporter) bool { return e == selected })
+		if p.newest == selected {
+			p.newest = nil
+		}
+		p.closeConnection(selected.conn)
+		return nil, err
+	}
+	return &exportedSnapshot{id: id, exporter: selected}, nil
+}
+
+func (p *exporterPool) runExport(ctx context.Context, selected *exporter, sql string) (id string, err error) {
+	if selected.conn == nil {
+		if selected.conn, err = p.openConnection(ctx); err != nil {
+			return "", err
+		}
+	}
+	results, err := selected.conn.Exec(ctx, sql).ReadAll()
+	if err != nil {
+		return "", err
+	}
+	return string(results[len(results)-1].Rows[0][0]), nil
+}
+
+// markNewest retires every other exporter. No new lease may refer to their snapshots.
+func (p *exporterPool) markNewest(newest *exporter) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.newest = newest
+	for _, e := range p.open {
+		if e != newest && e.retiredAt.IsZero() {
+			e.retiredAt = time.Now()
+		}
+	}
+}
+
+// retireExporters ends retired exporters and keeps one connection ready, until ctx ends.
+func (p *exporterPool) retireExporters(ctx context.Context) {
+	ticker := time.NewTicker(retirementInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		var ended []*pgconn.PgConn
+		now := time.Now()
+		p.mutex.Lock()
+		p.open = slices.DeleteFunc(p.open, func(e *exporter) bool {
+			canEnd := e.canEnd(now)
+			if canEnd {
+				ended = append(ended, e.conn)
+			}
+			return canEnd
+		})
+		generation := p.generation
+		needsConnection := p.newest != nil && len(p.idle)+len(ended) == 0 && len(p.open) < maxExporters
+		p.mutex.Unlock()
+
+		for _, conn := range ended {
+			p.addIdleConnection(ctx, generation, func(ctx context.Context) (*pgconn.PgConn, error) {
+				return conn, conn.Exec(ctx, endSQL).Close()
+			})
+		}
+		if needsConnection {
+			p.addIdleConnection(ctx, generation, p.openConnection)
+		}
+	}
+}
+
+func (p *exporterPool) addIdleConnection(ctx context.Context, generation uint64, prepare func(context.Context) (*pgconn.PgConn, error)) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	conn, err := prepare(ctx)
+	if err != nil {
+		p.logger.Debug("could not prepare a snapshot exporter", "error", err)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err != nil || generation != p.generation || len(p.open)+len(p.idle) >= maxExporters {
+		p.closeConnection(conn)
+		return
+	}
+	p.idle = append(p.idle, conn)
+}
+
+func (p *exporterPool) openConnection(ctx context.Context) (*pgconn.PgConn, error) {
+	conn, err := p.connect(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("connect to the store: %w", err)
+	}
+	return conn, conn.Exec(ctx, disableTimeoutsSQL).Close()
+}
+
+// closeAll closes every connection in the background. One that is in use is closed by its user.
+func (p *exporterPool) closeAll() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.generation++
+	for _, e := range p.open {
+		if !e.exporting {
+			p.closeConnection(e.conn)
+		}
+	}
+	for _, conn := range p.idle {
+		p.closeConnection(conn)
+	}
+	p.open, p.newest, p.idle = nil, nil, nil
+}
+
+func (p *exporterPool) closeConnection(conn *pgconn.PgConn) {
+	if conn == nil {
+		return
+	}
+	p.background.Go(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_ = conn.Close(ctx) // The socket is closed even if the store is gone.
+	})
+}

@@ -1,0 +1,102 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"slipstream/internal/change"
+)
+
+const (
+	heartbeatInterval = 100 * time.Millisecond
+	// minHeartbeatSpacing merges the requests of readers that start to wait at about the same time.
+	minHeartbeatSpacing = 2 * time.Millisecond
+	maxConfirmations    = 4096
+)
+
+// Instant is a reading of CLOCK_BOOTTIME in nanoseconds. Unlike Go's monotonic clock, it
+// advances while the machine is suspended.
+type Instant int64
+
+// Now returns the present Instant.
+func Now() Instant {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
+		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", err))
+	}
+	return Instant(now.Nano())
+}
+
+// Sub returns the time from earlier to i.
+func (i Instant) Sub(earlier Instant) time.Duration { return time.Duration(i - earlier) }
+
+// confirmation states that every commit before requestedAt is at or before position.
+type confirmation struct {
+	requestedAt Instant
+	position    change.Position
+}
+
+// confirmationQueue holds the confirmations whose positions are not published yet.
+// Dropping one is always safe: the snapshot then only appears staler than it is.
+type confirmationQueue struct {
+	notBefore Instant
+	pending   []confirmation
+}
+
+// reset discards all confirmations, including future ones for requests before notBefore.
+func (q *confirmationQueue) reset(notBefore Instant) {
+	q.notBefore, q.pending = notBefore, q.pending[:0]
+}
+
+func (q *confirmationQueue) add(added confirmation) {
+	if added.requestedAt < q.notBefore {
+		return
+	}
+	if len(q.pending) == maxConfirmations {
+		for index := range maxConfirmations / 2 {
+			q.pending[index] = q.pending[2*index+1]
+		}
+		q.pending = q.pending[:maxConfirmations/2]
+	}
+	q.pending = append(q.pending, added)
+}
+
+// takeThrough removes the confirmations at or before position and returns their latest request time.
+func (q *confirmationQueue) takeThrough(position change.Position) (freshAsOf Instant) {
+	q.pending = slices.DeleteFunc(q.pending, func(candidate confirmation) bool {
+		if candidate.position > position {
+			return false
+		}
+		freshAsOf = max(freshAsOf, candidate.requestedAt)
+		return true
+	})
+	return freshAsOf
+}
+
+// demandHeartbeat causes a heartbeat request whose token is later than this call.
+func (p *Publisher) demandHeartbeat() {
+	select {
+	case p.heartbeatDemands <- struct{}{}:
+	default:
+	}
+}
+
+func (p *Publisher) requestHeartbeats(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		case <-p.heartbeatDemands:
+		}
+		p.config.RequestHeartbeat(uint64(Now()))
+		timer.Reset(heartbeatInterval)
+		time.Sleep(minHeartbeatSpacing)
+	}
+}

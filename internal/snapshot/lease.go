@@ -1,0 +1,224 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"slipstream/internal/change"
+)
+
+// AnyStaleness is the value of Demand.MaxStaleness that accepts any prefix.
+const AnyStaleness = time.Duration(math.MaxInt64)
+
+// minBarrierWait is how long a read waits for the end of a barrier even when its WaitTimeout is shorter.
+const minBarrierWait = 5 * time.Second
+
+// Demand is what a read requires of its snapshot.
+type Demand struct {
+	// MaxStaleness is also met by a snapshot that holds everything committed before the read
+	// arrived, so zero and other values below one heartbeat round trip can be satisfied.
+	MaxStaleness time.Duration
+	MinPosition  change.Position
+	WaitTimeout  time.Duration
+}
+
+func (d Demand) isMetBy(position change.Position, freshAsOf, arrivedAt, now Instant) bool {
+	if position < d.MinPosition {
+		return false
+	}
+	return d.MaxStaleness == AnyStaleness ||
+		freshAsOf != 0 && (freshAsOf >= arrivedAt || now.Sub(freshAsOf) <= d.MaxStaleness)
+}
+
+// explainRefusal describes a snapshot that does not meet the demand.
+func (d Demand) explainRefusal(position change.Position, freshAsOf, now Instant) *RefusedError {
+	switch {
+	case position < d.MinPosition:
+		return &RefusedError{CauseMinPosition, fmt.Sprintf("the snapshot's position %s is before slipstream.min_lsn = %s", position, d.MinPosition)}
+	case freshAsOf == 0:
+		return &RefusedError{CauseStaleness, fmt.Sprintf(
+			"the snapshot's staleness is unknown because no heartbeat has arrived, and slipstream.max_staleness = %s", d.MaxStaleness)}
+	default:
+		return &RefusedError{CauseStaleness, fmt.Sprintf("the snapshot's staleness %s exceeds slipstream.max_staleness = %s",
+			now.Sub(freshAsOf).Round(100*time.Microsecond), d.MaxStaleness)}
+	}
+}
+
+// RefusalCause classifies a RefusedError.
+type RefusalCause string
+
+// The causes of a refusal.
+const (
+	CauseStaleness   RefusalCause = "max_staleness"
+	CauseMinPosition RefusalCause = "min_lsn"
+	CauseBarrier     RefusalCause = "schema_change"
+	CauseWithdrawn   RefusalCause = "withdrawn"
+)
+
+// RefusedError means that no snapshot meets a read's demand.
+type RefusedError struct {
+	Cause  RefusalCause
+	Reason string
+}
+
+func (e *RefusedError) Error() string { return e.Reason }
+
+// RevokedError means that a leased snapshot may no longer be read.
+type RevokedError struct{ Reason string }
+
+func (e *RevokedError) Error() string { return e.Reason }
+
+// Reader is the holder of a lease.
+type Reader interface {
+	// Interrupt tells the reader to stop returning results and to release its lease soon.
+	// It must not block or call the Publisher or the Lease.
+	Interrupt(cause error)
+}
+
+// Lease is the right to read one snapshot. Only Share may be called from another goroutine than the holder's.
+type Lease struct {
+	publisher *Publisher
+	reader    Reader
+	snapshot  *exportedSnapshot
+	position  change.Position
+	importing bool // the lease keeps the snapshot's exporter open
+
+	// Written by the holder under publisher.mutex.
+	freshAsOf, arrivedAt, grantedAt Instant
+
+	revoked bool // guarded by publisher.mutex
+}
+
+// TryAcquire returns a lease on the newest snapshot, or nil if Acquire would wait or refuse.
+func (p *Publisher) TryAcquire(demand Demand, reader Reader) *Lease {
+	now := Now()
+	lease, _ := p.grantLease(demand, reader, now, now)
+	return lease
+}
+
+// Acquire waits until the newest snapshot meets demand and returns a lease on it.
+// The error is a *RefusedError, or the cause of the end of ctx.
+func (p *Publisher) Acquire(ctx context.Context, demand Demand, reader Reader) (*Lease, error) {
+	arrivedAt := Now()
+	timer := time.NewTimer(demand.WaitTimeout)
+	defer timer.Stop()
+	for now := arrivedAt; ; now = Now() {
+		lease, current := p.grantLease(demand, reader, arrivedAt, now)
+		if lease != nil {
+			return lease, nil
+		}
+		if current.snapshot == nil {
+			return nil, &RefusedError{CauseWithdrawn, current.reason}
+		}
+		if now == arrivedAt {
+			// The heartbeat also supplies a commit after a MinPosition that lies past the last commit.
+			p.demandHeartbeat()
+		}
+		timeout := demand.WaitTimeout
+		if current.barrier {
+			timeout = max(timeout, minBarrierWait)
+		}
+		remaining := timeout - now.Sub(arrivedAt)
+		if remaining <= 0 {
+			if current.barrier {
+				return nil, &RefusedError{CauseBarrier, "the replica is applying a schema change or TRUNCATE"}
+			}
+			return nil, demand.explainRefusal(current.position, current.freshAsOf, now)
+		}
+		timer.Reset(remaining)
+		select {
+		case <-current.replaced:
+		case <-timer.C:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// grantLease returns the state that it tested, and a lease if that state meets demand.
+func (p *Publisher) grantLease(demand Demand, reader Reader, arrivedAt, now Instant) (*Lease, *state) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	current := p.state.Load()
+	if current.snapshot == nil || current.barrier || !demand.isMetBy(current.position, current.freshAsOf, arrivedAt, now) {
+		return nil, current
+	}
+	lease := &Lease{
+		publisher: p, reader: reader, snapshot: current.snapshot, position: current.position, importing: true,
+		freshAsOf: current.freshAsOf, arrivedAt: arrivedAt, grantedAt: now,
+	}
+	current.snapshot.exporter.importCount.Add(1)
+	p.leases[lease] = struct{}{}
+	return lease, current
+}
+
+// SnapshotID returns the identifier for SET TRANSACTION SNAPSHOT.
+func (l *Lease) SnapshotID() string { return l.snapshot.id }
+
+// Position returns the position of the leased snapshot.
+func (l *Lease) Position() change.Position { return l.position }
+
+// FinishImport reports that the store has executed or skipped the import.
+func (l *Lease) FinishImport() {
+	if l.importing {
+		l.importing = false
+		l.snapshot.exporter.finishImport()
+	}
+}
+
+// Renew reports whether TryAcquire(demand) would return the leased snapshot again.
+// If so, the lease counts as granted now.
+func (l *Lease) Renew(demand Demand) bool {
+	if l.publisher.state.Load().snapshot != l.snapshot {
+		return false
+	}
+	now := Now()
+	l.publisher.mutex.Lock()
+	defer l.publisher.mutex.Unlock()
+	current := l.publisher.state.Load()
+	if current.snapshot != l.snapshot || current.barrier || !demand.isMetBy(l.position, current.freshAsOf, now, now) {
+		return false
+	}
+	l.freshAsOf, l.arrivedAt, l.grantedAt = current.freshAsOf, now, now
+	return true
+}
+
+// CheckDemand returns a *RefusedError unless the snapshot met demand when the lease was granted.
+func (l *Lease) CheckDemand(demand Demand) error {
+	if demand.isMetBy(l.position, l.freshAsOf, l.arrivedAt, l.grantedAt) {
+		return nil
+	}
+	return demand.explainRefusal(l.position, l.freshAsOf, l.grantedAt)
+}
+
+// Share returns another lease on the same snapshot, for a reader that imports it from the holder's
+// transaction. The snapshot must meet demand now. The error is a *RefusedError or a *RevokedError.
+func (l *Lease) Share(demand Demand, reader Reader) (*Lease, error) {
+	p, now := l.publisher, Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if _, held := p.leases[l]; !held || l.revoked || p.state.Load().barrier {
+		return nil, &RevokedError{Reason: "the transaction that exported the snapshot has ended or is being ended"}
+	}
+	shared := &Lease{publisher: p, reader: reader, snapshot: l.snapshot, position: l.position, freshAsOf: l.freshAsOf, arrivedAt: now, grantedAt: now}
+	if err := shared.CheckDemand(demand); err != nil {
+		return nil, err
+	}
+	p.leases[shared] = struct{}{}
+	return shared, nil
+}
+
+// Release ends the lease. The reader must return no further result from the snapshot.
+func (l *Lease) Release() {
+	l.FinishImport()
+	p := l.publisher
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.leases, l)
+	if p.leasesReleased != nil && len(p.leases) == 0 {
+		close(p.leasesReleased)
+		p.leasesReleased = nil
+	}
+}

@@ -1,0 +1,225 @@
+// Package snapshot publishes snapshots of the store and tracks how fresh they are.
+//
+// The leader calls Publish between commits, so a published snapshot is exactly the primary's
+// state at its position. Readers take a Lease on the newest one and import it.
+//
+// Freshness uses no shared clock. A heartbeat token is this machine's CLOCK_BOOTTIME at the time
+// of the request, and the relay answers with a position that covers every commit before the
+// request. A snapshot at or after that position is therefore fresh as of the token.
+//
+// Invariants:
+//
+//  1. Leases are granted only on the newest snapshot, and only while there is no barrier and no
+//     withdrawal. Both are tested under the mutex that registers the lease, so BeginBarrier and
+//     Withdraw see every lease that could read an older snapshot.
+//  2. A state is immutable. Each change replaces it and closes its channel. A waiter tests a state
+//     and then waits on that same state's channel, so no wakeup can be lost.
+//  3. The exporter of the newest snapshot is closed only by Withdraw and when Run returns.
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"slipstream/internal/change"
+)
+
+const (
+	// barrierGraceTime is how long BeginBarrier lets older readers finish by themselves.
+	barrierGraceTime = 200 * time.Millisecond
+	initialReason    = "the replica is starting"
+)
+
+// Config configures a Publisher.
+type Config struct {
+	// Connect opens a superuser connection to the store's replicated database.
+	Connect func(context.Context) (*pgconn.PgConn, error)
+	// RequestHeartbeat asks the relay for a heartbeat. It must not block.
+	RequestHeartbeat func(token uint64)
+	Logger           *slog.Logger
+}
+
+// Status describes the newest published snapshot.
+type Status struct {
+	Published      bool
+	Position       change.Position
+	Staleness      time.Duration
+	StalenessKnown bool
+	// Reason says why no snapshot is published.
+	Reason string
+}
+
+// state is what readers can see of the publisher at one moment.
+type state struct {
+	snapshot  *exportedSnapshot // nil while withdrawn
+	position  change.Position
+	freshAsOf Instant // zero while unknown
+	barrier   bool
+	reason    string
+	replaced  chan struct{}
+}
+
+// Publisher publishes the store's snapshots. It starts withdrawn.
+type Publisher struct {
+	config           Config
+	exporters        *exporterPool
+	heartbeatDemands chan struct{}
+	state            atomic.Pointer[state] // written under mutex
+
+	mutex           sync.Mutex
+	withdrawalCount uint64
+	confirmations   confirmationQueue
+	leases          map[*Lease]struct{}
+	leasesReleased  chan struct{} // non-nil while a barrier waits; closed when leases becomes empty
+}
+
+// NewPublisher returns a withdrawn Publisher.
+func NewPublisher(config Config) *Publisher {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	p := &Publisher{
+		config:           config,
+		exporters:        &exporterPool{connect: config.Connect, logger: config.Logger},
+		heartbeatDemands: make(chan struct{}, 1),
+		leases:           make(map[*Lease]struct{}),
+	}
+	p.state.Store(&state{reason: initialReason, replaced: make(chan struct{})})
+	return p
+}
+
+// Run requests heartbeats and retires exporters until ctx ends. It then withdraws and returns nil.
+func (p *Publisher) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	group.Go(func() { p.requestHeartbeats(ctx) })
+	p.exporters.retireExporters(ctx)
+	group.Wait()
+	p.Withdraw("the replica is shutting down")
+	p.exporters.background.Wait()
+	return nil
+}
+
+// Publish exports a snapshot of the store, which must hold exactly the commits through position,
+// and ends a barrier or withdrawal. No commit may be in flight during the call, and calls must
+// not overlap.
+func (p *Publisher) Publish(ctx context.Context, position change.Position) error {
+	p.mutex.Lock()
+	withdrawalCount := p.withdrawalCount
+	p.mutex.Unlock()
+
+	exported, err := p.exporters.exportSnapshot(ctx)
+	if err != nil {
+		return fmt.Errorf("export a snapshot at position %s: %w", position, err)
+	}
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	previous := p.state.Load()
+	if p.withdrawalCount != withdrawalCount {
+		return errors.New("snapshots were withdrawn during the export: " + previous.reason)
+	}
+	next := state{snapshot: exported, position: position, freshAsOf: previous.freshAsOf}
+	if previous.snapshot == nil || position < previous.position {
+		// Earlier confirmations may refer to another history of the primary.
+		next.freshAsOf = 0
+		p.confirmations.reset(Now())
+		p.demandHeartbeat()
+	}
+	next.freshAsOf = max(next.freshAsOf, p.confirmations.takeThrough(position))
+	p.replaceState(next)
+	p.exporters.markNewest(exported.exporter)
+	return nil
+}
+
+// ConfirmFresh records that every commit before RequestHeartbeat(token) is at or before position.
+func (p *Publisher) ConfirmFresh(token uint64, position change.Position) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	next := *p.state.Load()
+	if next.snapshot == nil || token > uint64(Now()) {
+		return
+	}
+	p.confirmations.add(confirmation{requestedAt: Instant(token), position: position})
+	if freshAsOf := p.confirmations.takeThrough(next.position); freshAsOf > next.freshAsOf {
+		next.freshAsOf = freshAsOf
+		p.replaceState(next)
+	}
+}
+
+// BeginBarrier holds new leases until the next Publish, interrupts the readers that outlast a
+// short grace time, and returns when no lease is left. It is idempotent.
+func (p *Publisher) BeginBarrier(ctx context.Context) error {
+	p.mutex.Lock()
+	if next := *p.state.Load(); !next.barrier {
+		next.barrier = true
+		p.replaceState(next)
+	}
+	if len(p.leases) == 0 {
+		p.mutex.Unlock()
+		return nil
+	}
+	if p.leasesReleased == nil {
+		p.leasesReleased = make(chan struct{})
+	}
+	released := p.leasesReleased
+	p.mutex.Unlock()
+
+	graceTimer := time.NewTimer(barrierGraceTime)
+	defer graceTimer.Stop()
+	for {
+		select {
+		case <-released:
+			return nil
+		case <-graceTimer.C:
+			p.mutex.Lock()
+			p.revokeLeases("the replica has to apply a schema change or TRUNCATE")
+			p.mutex.Unlock()
+		case <-ctx.Done():
+			return fmt.Errorf("wait for readers of older snapshots: %w", ctx.Err())
+		}
+	}
+}
+
+// Withdraw refuses all reads with reason until the next Publish, interrupts running readers,
+// closes the exporters and forgets freshness. It does not wait for the store.
+func (p *Publisher) Withdraw(reason string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.withdrawalCount++
+	p.replaceState(state{reason: reason})
+	p.revokeLeases(reason)
+	p.exporters.closeAll()
+}
+
+// Status returns the position and staleness of the newest snapshot.
+func (p *Publisher) Status() Status {
+	current := p.state.Load()
+	status := Status{Published: current.snapshot != nil, Position: current.position, Reason: current.reason}
+	if current.freshAsOf != 0 {
+		status.Staleness, status.StalenessKnown = Now().Sub(current.freshAsOf), true
+	}
+	return status
+}
+
+// replaceState requires mutex.
+func (p *Publisher) replaceState(next state) {
+	next.replaced = make(chan struct{})
+	close(p.state.Swap(&next).replaced)
+}
+
+// revokeLeases requires mutex.
+func (p *Publisher) revokeLeases(reason string) {
+	for lease := range p.leases {
+		if !lease.revoked {
+			lease.revoked = true
+			lease.reader.Interrupt(&RevokedError{Reason: reason})
+		}
+	}
+}
