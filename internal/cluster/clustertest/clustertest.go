@@ -1,0 +1,233 @@
+// Package clustertest starts clusters of real processes for end-to-end tests.
+package clustertest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/cluster"
+	"slipstream/internal/postgres"
+)
+
+// Timeout bounds each wait of this package. It allows for the race detector on two busy cores.
+const Timeout = 3 * time.Minute
+
+const (
+	pollInterval = 50 * time.Millisecond
+	logTailBytes = 4000
+)
+
+// Options describes a test cluster. The zero value gives an empty primary, one relay and one replica.
+type Options struct {
+	// RelayCount and ReplicaCount default to 1. A negative value means none.
+	RelayCount, ReplicaCount int
+	// Source is "wal", "pgoutput" or, by default, "auto".
+	Source string
+	// Fixture is SQL that runs on the primary, in one transaction, before any node starts.
+	Fixture string
+	// PrimaryDSN names a primary that the test has started. Without it the cluster runs its own.
+	PrimaryDSN                     string
+	PrimarySettings, StoreSettings map[string]string
+	InitdbArguments                []string
+	// ReplicaArguments are appended to each replica's command line.
+	ReplicaArguments []string
+	// ConfigureNode may change a node's configuration before its first start.
+	ConfigureNode func(*cluster.NodeConfig)
+	// SkipReadyWait makes Start return as soon as the processes exist.
+	SkipReadyWait bool
+}
+
+// Cluster is a running cluster that is removed when its test ends.
+type Cluster struct {
+	*cluster.Cluster
+}
+
+// ForEachSource runs test as two parallel subtests, one for each source.
+func ForEachSource(t *testing.T, test func(t *testing.T, source string)) {
+	for _, source := range []string{"pgoutput", "wal"} {
+		t.Run(source, func(t *testing.T) {
+			t.Parallel()
+			if installation, err := postgres.Find(""); err == nil && source == "wal" && installation.MajorVersion < 15 {
+				t.Skipf("the WAL decoder does not support PostgreSQL %d", installation.MajorVersion)
+			}
+			test(t, source)
+		})
+	}
+}
+
+// GetSmallSettings returns server parameters that let many servers share a small machine, overridden by settings.
+func GetSmallSettings(settings map[string]string) map[string]string {
+	merged := map[string]string{"shared_buffers": "64MB", "wal_buffers": "4MB", "maintenance_work_mem": "64MB", "max_wal_size": "512MB", "min_wal_size": "32MB"}
+	maps.Copy(merged, settings)
+	return merged
+}
+
+// Start starts a cluster on free ports and waits until it is ready. When the test ends, a data
+// race or a panic in any node fails it, and a failed test prints the end of every log.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	executable := BuildExecutable(t)
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	started, err := cluster.Start(ctx, cluster.Options{
+		Directory: t.TempDir(), Executable: executable, PrimaryDSN: options.PrimaryDSN, Source: options.Source,
+		RelayCount: max(0, cmp.Or(options.RelayCount, 1)), ReplicaCount: max(0, cmp.Or(options.ReplicaCount, 1)),
+		PrimarySettings: GetSmallSettings(options.PrimarySettings), StoreSettings: GetSmallSettings(options.StoreSettings),
+		InitdbArguments: options.InitdbArguments,
+		PreparePrimary: func(ctx context.Context, dsn string) error {
+			conn, err := pgx.Connect(ctx, dsn)
+			if err != nil {
+				return err
+			}
+			defer conn.Close(ctx)
+			_, err = conn.Exec(ctx, options.Fixture)
+			return err
+		},
+		ConfigureNode: func(config *cluster.NodeConfig) {
+			config.Environment = append(config.Environment, "GORACE=atexit_sleep_ms=0")
+			if config.Role == cluster.RoleReplica {
+				config.Arguments = append(config.Arguments, options.ReplicaArguments...)
+			}
+			if options.ConfigureNode != nil {
+				options.ConfigureNode(config)
+			}
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &Cluster{started}
+	t.Cleanup(func() {
+		if err := c.Kill(); err != nil {
+			t.Error(err)
+		}
+		c.inspectLogs(t)
+	})
+	if !options.SkipReadyWait {
+		c.AwaitReady(t)
+	}
+	return c
+}
+
+var crashPattern = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )`)
+
+func (c *Cluster) inspectLogs(t testing.TB) {
+	var paths []string
+	if c.Primary != nil {
+		paths = append(paths, c.Primary.LogPath())
+	}
+	for _, node := range c.Nodes() {
+		log, _ := os.ReadFile(node.LogPath())
+		if match := crashPattern.FindIndex(log); match != nil {
+			t.Errorf("%s reported:\n%s", node.Name, bytes.TrimSpace(log[match[0]:min(len(log), match[0]+2*logTailBytes)]))
+		}
+		paths = append(paths, node.LogPath())
+		if node.Role == cluster.RoleReplica {
+			paths = append(paths, filepath.Join(node.StoreDirectory(), "postgres.log"))
+		}
+	}
+	if t.Failed() {
+		for _, path := range paths {
+			name, _ := filepath.Rel(c.Directory, path)
+			t.Logf("end of %s:\n%s", name, cluster.ReadLogTail(path, logTailBytes))
+		}
+	}
+}
+
+// AwaitReady waits until every node is ready. It fails the test if one is not running.
+func (c *Cluster) AwaitReady(t testing.TB) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	if err := c.WaitUntilReady(ctx); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Connect opens a connection that is closed when the test ends.
+func Connect(t testing.TB, dsn string) *pgx.Conn {
+	t.Helper()
+	conn, err := pgx.Connect(t.Context(), dsn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.Close(context.Background()) })
+	return conn
+}
+
+// ConnectPrimary opens a connection to the primary.
+func (c *Cluster) ConnectPrimary(t testing.TB) *pgx.Conn {
+	t.Helper()
+	return Connect(t, c.PrimaryDSN)
+}
+
+// ConnectReplica opens a connection to a replica's gateway.
+func (c *Cluster) ConnectReplica(t testing.TB, index int) *pgx.Conn {
+	t.Helper()
+	return Connect(t, c.Replicas[index].DSN())
+}
+
+// ExecPrimary runs SQL on a new connection to the primary. It may hold several statements if it has no arguments.
+func (c *Cluster) ExecPrimary(t testing.TB, sql string, arguments ...any) {
+	t.Helper()
+	conn := c.ConnectPrimary(t)
+	defer conn.Close(t.Context())
+	if _, err := conn.Exec(t.Context(), sql, arguments...); err != nil {
+		t.Fatalf("%s: %v", sql, err)
+	}
+}
+
+// GetReplicaStatus returns a replica's /status.
+func (c *Cluster) GetReplicaStatus(t testing.TB, index int) admin.ReplicaStatus {
+	t.Helper()
+	return getStatus[admin.ReplicaStatus](t, c.Replicas[index])
+}
+
+// GetRelayStatus returns a relay's /status.
+func (c *Cluster) GetRelayStatus(t testing.TB, index int) admin.RelayStatus {
+	t.Helper()
+	return getStatus[admin.RelayStatus](t, c.Relays[index])
+}
+
+func getStatus[T any](t testing.TB, node *cluster.Node) (status T) {
+	t.Helper()
+	retryUntilSuccess(t, node, "answers /status", func(ctx context.Context) (err error) {
+		status, err = admin.GetStatus[T](ctx, node.AdminURL())
+		return err
+	})
+	return status
+}
+
+// retryUntilSuccess calls attempt until it returns nil. It fails the test after Timeout, or when node exits.
+func retryUntilSuccess(t testing.TB, node *cluster.Node, description string, attempt func(context.Context) error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	var reason error
+	for {
+		err := attempt(ctx)
+		if err == nil {
+			return
+		}
+		if reason == nil || ctx.Err() == nil {
+			reason = err
+		}
+		select {
+		case <-node.Exited():
+			t.Fatalf("%s exited during the wait until it %s: %v", node.Name, description, reason)
+		case <-ctx.Done():
+			t.Fatalf("timeout during the wait until %s %s: %v", node.Name, description, reason)
+		case <-time.After(pollInterval):
+		}
+	}
+}
