@@ -9,6 +9,7 @@ import (
 
 // SQLSTATE codes that this package handles.
 const (
+	codeCannotConnectNow      = "57P03"
 	codeDeadlockDetected      = "40P01"
 	codeLockNotAvailable      = "55P03"
 	codeObjectInUse           = "55006"

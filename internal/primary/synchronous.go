@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
-	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
@@ -16,11 +14,8 @@ import (
 // client cannot opt out of synchronous_standby_names, so Slipstream does not connect.
 var ErrSynchronousStandby = errors.New("synchronous_standby_names would make the relay a synchronous standby")
 
-const (
-	synchronousStandbyFix = "List your standbys by name in synchronous_standby_names, without * or " +
-		ReplicationApplicationName + ", and reload the configuration."
-	synchronousCheckInterval = time.Second
-)
+const synchronousStandbyFix = "List your standbys by name in synchronous_standby_names, without * or " +
+	ReplicationApplicationName + ", and reload the configuration."
 
 // standbyNamePattern matches a quoted or a bare name in synchronous_standby_names.
 var standbyNamePattern = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,()"]+`)
@@ -43,27 +38,4 @@ func checkSynchronousStandby(ctx context.Context, conn *pgconn.PgConn) error {
 		return fmt.Errorf("%w: its value is %q. %s", ErrSynchronousStandby, standbyNames, synchronousStandbyFix)
 	}
 	return nil
-}
-
-// WatchSynchronousStandby returns an error that wraps ErrSynchronousStandby once a configuration
-// reload makes synchronous_standby_names select the relay, or ctx's error. A source runs it beside
-// its replication connection. It reconnects after any other error.
-func WatchSynchronousStandby(ctx context.Context, dsn string) error {
-	session := NewSession(dsn)
-	defer session.Close()
-	ticker := time.NewTicker(synchronousCheckInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-ticker.C:
-		}
-		err := session.Run(ctx, defaultConnectTimeout, func(ctx context.Context, conn *pgx.Conn) error {
-			return checkSynchronousStandby(ctx, conn.PgConn())
-		})
-		if errors.Is(err, ErrSynchronousStandby) {
-			return err
-		}
-	}
 }

@@ -1,0 +1,276 @@
+package pgoutput
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+
+	"slipstream/internal/change"
+	"slipstream/internal/source"
+)
+
+// maxScratchBytes is the largest tuple buffer that is kept for the next change.
+const maxScratchBytes = 4 << 20
+
+// abortChecker asks the primary about aborts that pgoutput omits or reports late.
+type abortChecker interface {
+	// findAborted returns those of xids that have aborted.
+	findAborted(xids iter.Seq[uint32]) (map[uint32]bool, error)
+	// isOrphaned reports whether xid aborted, or ended in a crash, before this connection began.
+	isOrphaned(xid uint32) (bool, error)
+}
+
+type decoderState string
+
+const (
+	stateIdle          decoderState = "outside a transaction"
+	stateInTransaction decoderState = "between Begin and Commit"
+	stateInChunk       decoderState = "between Stream Start and Stream Stop"
+)
+
+// stream is an open transaction that pgoutput streams.
+type stream struct {
+	// relations are private to the stream, which can have altered its tables.
+	relations relationMap
+	// orphaned is set if the transaction is known to have aborted. Its changes are dropped.
+	orphaned bool
+}
+
+// decoder is the state machine of one pgoutput connection. It allocates nothing per row.
+type decoder struct {
+	assembler *source.Assembler
+	checker   abortChecker
+	// position is that of the latest commit, or the position after which the connection started.
+	position change.Position
+
+	state decoderState
+	// top is the current top-level transaction, unless state is stateIdle.
+	top uint32
+	// chunkStream is streams[top] in stateInChunk.
+	chunkStream *stream
+	streams     map[uint32]*stream
+	// relations serves transactions that are not streamed.
+	relations        relationMap
+	relationSequence uint64
+
+	row    change.Change
+	values []change.Value
+}
+
+func newDecoder(assembler *source.Assembler, checker abortChecker, after change.Position) *decoder {
+	return &decoder{
+		assembler: assembler, checker: checker, position: after,
+		state: stateIdle, streams: map[uint32]*stream{}, relations: relationMap{},
+	}
+}
+
+// decode processes one pgoutput message. It keeps no reference to it.
+func (d *decoder) decode(message []byte) error {
+	input := cursor{rest: message}
+	kind := input.readByte()
+	var err error
+	switch {
+	case d.state == stateIdle:
+		err = d.decodeBoundary(kind, &input)
+	case d.state == stateInTransaction && kind == messageCommit:
+		d.state = stateIdle
+		err = d.decodeCommit(d.top, &input)
+	case d.state == stateInChunk && kind == messageStreamStop:
+		d.state, err = stateIdle, input.checkEnd()
+	case kind == messageOrigin:
+	case d.state == stateInTransaction:
+		err = d.decodeContent(kind, &input, d.top, d.relations)
+	case !d.chunkStream.orphaned:
+		err = d.decodeContent(kind, &input, input.readUint32(), d.chunkStream.relations)
+	}
+	if err != nil {
+		return fmt.Errorf("message %q after position %s: %w", kind, d.position, err)
+	}
+	return nil
+}
+
+// decodeBoundary processes the messages that are valid outside a transaction.
+func (d *decoder) decodeBoundary(kind byte, input *cursor) error {
+	switch kind {
+	case messageBegin:
+		input.readBytes(8 + 8) // commit LSN, commit time
+		d.state, d.top = stateInTransaction, input.readUint32()
+		return input.checkEnd()
+	case messageStreamStart:
+		return d.decodeStreamStart(input)
+	case messageStreamCommit:
+		return d.decodeCommit(input.readUint32(), input)
+	case messageStreamAbort:
+		top, sub := input.readUint32(), input.readUint32()
+		if err := input.checkEnd(); err != nil {
+			return err
+		}
+		if sub == top {
+			delete(d.streams, top)
+		}
+		return d.assembler.AbortSubtransaction(top, sub)
+	}
+	return fmt.Errorf("%w: unexpected %s", errProtocol, d.state)
+}
+
+func (d *decoder) decodeStreamStart(input *cursor) error {
+	d.top = input.readUint32()
+	input.readByte() // first-segment flag
+	if err := input.checkEnd(); err != nil {
+		return err
+	}
+	if d.streams[d.top] == nil {
+		// A transaction that ended in a crash has no abort record. pgoutput can stream it again,
+		// and reports the abort only after later commits to the same rows.
+		orphaned, err := d.checker.isOrphaned(d.top)
+		if err != nil {
+			return err
+		}
+		d.streams[d.top] = &stream{relations: relationMap{}, orphaned: orphaned}
+	}
+	d.state, d.chunkStream = stateInChunk, d.streams[d.top]
+	return nil
+}
+
+func (d *decoder) decodeCommit(top uint32, input *cursor) error {
+	position := input.readCommitPosition()
+	if err := input.checkEnd(); err != nil {
+		return err
+	}
+	if position <= d.position {
+		return fmt.Errorf("%w: transaction %d commits at the earlier position %s", errProtocol, top, position)
+	}
+	d.position = position
+	committed := d.streams[top]
+	if committed == nil {
+		return d.assembler.Commit(top, position)
+	}
+	if committed.orphaned {
+		return fmt.Errorf("%w: transaction %d commits, but pg_xact_status reported it as aborted", errProtocol, top)
+	}
+	delete(d.streams, top)
+
+	// The server now assumes that the stream's definitions are known globally. One that was sent
+	// globally in the meantime is newer: a rollback released the table, and it was altered.
+	for id, streamed := range committed.relations {
+		if global := d.relations[id]; global == nil || global.sequence < streamed.sequence {
+			d.relations[id] = streamed
+		}
+	}
+
+	// pgoutput omits the Stream Abort of a subtransaction that had spilled to disk.
+	aborted, err := d.checker.findAborted(d.assembler.Subtransactions(top))
+	if err != nil {
+		return err
+	}
+	if len(aborted) == 0 {
+		return d.assembler.Commit(top, position)
+	}
+	return d.assembler.CommitExcept(top, position, func(sub uint32) bool { return aborted[sub] })
+}
+
+// decodeContent processes the messages that are valid inside a transaction or a chunk.
+func (d *decoder) decodeContent(kind byte, input *cursor, sub uint32, relations relationMap) error {
+	switch kind {
+	case messageInsert, messageUpdate, messageDelete:
+		table, err := findRelation(relations, input.readUint32())
+		if err != nil {
+			return err
+		}
+		if err := d.readRow(change.Op(kind), input, table); err != nil {
+			return fmt.Errorf("table with OID %d: %w", table.id, err)
+		}
+		if table.role != roleUserTable {
+			return d.addInternalRow(table, sub)
+		}
+		return d.assembler.AddChange(d.top, sub, &d.row)
+	case messageTruncate:
+		return d.decodeTruncate(input, sub, relations)
+	case messageRelation:
+		table, err := input.readRelation()
+		if err != nil {
+			return err
+		}
+		d.relationSequence++
+		table.sequence, relations[table.id] = d.relationSequence, table
+		return nil
+	case messageType:
+		return nil
+	}
+	return fmt.Errorf("%w: unexpected %s", errProtocol, d.state)
+}
+
+func findRelation(relations relationMap, oid uint32) (*relation, error) {
+	if table := relations[change.TableID(oid)]; table != nil {
+		return table, nil
+	}
+	return nil, fmt.Errorf("%w: no Relation message has described the table with OID %d", errProtocol, oid)
+}
+
+// readRow reads the tuples of an Insert, Update or Delete into d.row.
+func (d *decoder) readRow(op change.Op, input *cursor, table *relation) (err error) {
+	row := &d.row
+	if cap(row.Old)+cap(row.New) > maxScratchBytes {
+		*row, d.values = change.Change{}, nil
+	}
+	row.Op, row.Table, row.Layout, row.Old, row.New = op, table.id, table.layout, row.Old[:0], row.New[:0]
+
+	tag := input.readByte()
+	if op != change.OpInsert && (tag == tupleKey || tag == tupleOld) {
+		if row.Old, err = input.readTuple(row.Old, table.columnCount, false); err != nil {
+			return err
+		}
+		if op == change.OpDelete {
+			return input.checkEnd()
+		}
+		tag = input.readByte()
+	}
+	if op == change.OpDelete || tag != tupleNew {
+		return fmt.Errorf("%w: unexpected tuple tag %q", errProtocol, tag)
+	}
+	if row.New, err = input.readTuple(row.New, table.columnCount, op == change.OpUpdate); err != nil {
+		return err
+	}
+	return input.checkEnd()
+}
+
+// addInternalRow turns d.row, a row of one of Slipstream's tables, into what it stands for.
+func (d *decoder) addInternalRow(table *relation, sub uint32) (err error) {
+	if d.row.Op == change.OpDelete {
+		return nil
+	}
+	if d.values, err = d.row.New.Split(d.values[:0]); err != nil {
+		return err
+	}
+	value := d.values[table.payloadColumn]
+	switch {
+	case table.role == roleHeartbeat:
+		if len(value.Data()) != len(change.Nonce{}) {
+			return fmt.Errorf("%w: the heartbeat's nonce has %d bytes", errProtocol, len(value.Data()))
+		}
+		d.assembler.SetHeartbeat(d.top, change.Nonce(value.Data()))
+	case d.row.Op == change.OpInsert && !value.IsNull():
+		return d.assembler.AddChange(d.top, sub, &change.Change{Op: change.OpSchema, Payload: value.Data()})
+	}
+	return nil
+}
+
+func (d *decoder) decodeTruncate(input *cursor, sub uint32, relations relationMap) error {
+	count := int(input.readUint32())
+	input.readByte() // CASCADE and RESTART IDENTITY; the list already has the cascaded tables
+	oids := input.readBytes(4 * count)
+	if err := input.checkEnd(); err != nil {
+		return err
+	}
+	for oid := range slices.Chunk(oids, 4) {
+		table, err := findRelation(relations, binary.BigEndian.Uint32(oid))
+		if err == nil && table.role == roleUserTable {
+			err = d.assembler.AddChange(d.top, sub, &change.Change{Op: change.OpTruncate, Table: table.id})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

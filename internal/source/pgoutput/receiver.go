@@ -1,0 +1,186 @@
+package pgoutput
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"slipstream/internal/change"
+	"slipstream/internal/primary"
+)
+
+// The backend messages that can occur during replication, and the kinds of CopyData.
+const (
+	backendCopyBothResponse = 'W'
+	backendCopyData         = 'd'
+	backendCopyDone         = 'c'
+	backendCommandComplete  = 'C'
+	backendError            = 'E'
+	backendNotice           = 'N'
+	backendParameterStatus  = 'S'
+
+	copyWALData   = 'w'
+	copyKeepalive = 'k'
+)
+
+const (
+	frameHeaderSize = 1 + 4
+	// maxFrameSize is PostgreSQL's allocation limit, which no message exceeds.
+	maxFrameSize   = 1<<30 + frameHeaderSize
+	readBufferSize = 1 << 20
+)
+
+// receiver reads the backend messages of a replication connection without allocating.
+type receiver struct {
+	conn     net.Conn
+	feedback *feedback
+	// flush is called before each read from conn.
+	flush func() error
+	// isSenderBusy says whether silence since a time is caused by the walsender's work.
+	isSenderBusy   func(since time.Time) bool
+	silenceTimeout time.Duration
+	pacer          *pacer
+
+	// buffer[begin:end] is the input that has not been returned yet.
+	buffer     []byte
+	begin, end int
+}
+
+func newReceiver(conn net.Conn, feedback *feedback, flush func() error, isSenderBusy func(time.Time) bool) *receiver {
+	return &receiver{
+		conn: conn, feedback: feedback, flush: flush, isSenderBusy: isSenderBusy,
+		silenceTimeout: primary.WALSenderTimeout / 2, pacer: newPacer(conn), buffer: make([]byte, readBufferSize),
+	}
+}
+
+// start sends a START_REPLICATION command and waits until the server has acquired the slot.
+func (r *receiver) start(command string) error {
+	query, err := (&pgproto3.Query{String: command}).Encode(nil)
+	if err != nil {
+		return err
+	}
+	if _, err := r.conn.Write(query); err != nil {
+		return err
+	}
+	_, err = r.readMessage(backendCopyBothResponse)
+	return err
+}
+
+// run passes each pgoutput message to decoder, until an error occurs.
+func (r *receiver) run(decoder *decoder) error {
+	for {
+		body, err := r.readMessage(backendCopyData)
+		if err != nil {
+			return err
+		}
+		input := cursor{rest: body}
+		switch kind := input.readByte(); kind {
+		case copyWALData:
+			input.readBytes(3 * 8) // start of the data, end of WAL, send time
+			err = decoder.decode(input.rest)
+		case copyKeepalive:
+			walEnd := change.Position(input.readUint64())
+			input.readBytes(8) // send time
+			r.feedback.handleKeepalive(walEnd, input.readByte() != 0)
+			err = input.checkEnd()
+		default:
+			err = fmt.Errorf("%w: unknown replication message %q", errProtocol, kind)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// readMessage returns the body of the next message, which must be of the expected kind. The body is
+// valid until the next call.
+func (r *receiver) readMessage(expected byte) ([]byte, error) {
+	for {
+		if err := r.fill(frameHeaderSize); err != nil {
+			return nil, err
+		}
+		kind, size := r.buffer[r.begin], 1+int(binary.BigEndian.Uint32(r.buffer[r.begin+1:]))
+		if size < frameHeaderSize || size > maxFrameSize {
+			return nil, fmt.Errorf("%w: backend message %q has %d bytes, expected %d to %d", errProtocol, kind, size, frameHeaderSize, maxFrameSize)
+		}
+		if err := r.fill(size); err != nil {
+			return nil, err
+		}
+		body := r.buffer[r.begin+frameHeaderSize : r.begin+size]
+		r.begin += size
+		r.pacer.messageCount++
+
+		switch kind {
+		case expected:
+			return body, nil
+		case backendNotice, backendParameterStatus:
+		case backendError:
+			var response pgproto3.ErrorResponse
+			if err := response.Decode(body); err != nil {
+				return nil, fmt.Errorf("%w: %w", errProtocol, err)
+			}
+			return nil, pgconn.ErrorResponseToPgError(&response)
+		case backendCopyDone, backendCommandComplete:
+			return nil, errors.New("the primary ended replication, as it does when it shuts down")
+		default:
+			return nil, fmt.Errorf("%w: backend message %q, expected %q", errProtocol, kind, expected)
+		}
+	}
+}
+
+// fill reads until at least size bytes are buffered.
+func (r *receiver) fill(size int) error {
+	for r.end-r.begin < size {
+		if err := r.flush(); err != nil {
+			return err
+		}
+		r.makeRoom(size)
+		r.pacer.wait()
+		if err := r.read(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// makeRoom moves the unread input to the front of the buffer. For a message of more than the
+// usual buffer size, the buffer grows as the data arrives and shrinks afterwards.
+func (r *receiver) makeRoom(size int) {
+	unread := r.buffer[r.begin:r.end]
+	switch {
+	case len(unread) == len(r.buffer):
+		r.buffer = make([]byte, min(size, 4*len(r.buffer)))
+	case len(r.buffer) > readBufferSize && size <= readBufferSize:
+		r.buffer = make([]byte, readBufferSize)
+	case r.begin == 0:
+		return
+	}
+	r.begin, r.end = 0, copy(r.buffer, unread)
+}
+
+// read reads from conn once. Each status update requests a reply, so silence means a half-open
+// connection, unless the walsender is too busy to read them: reconnecting would repeat its work.
+func (r *receiver) read() error {
+	for silenceStart := time.Now(); ; {
+		if err := r.conn.SetReadDeadline(time.Now().Add(r.silenceTimeout)); err != nil {
+			return err
+		}
+		count, err := r.conn.Read(r.buffer[r.end:])
+		r.end += count
+		if count > 0 {
+			return nil
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		if !r.isSenderBusy(silenceStart.Add(r.silenceTimeout / 2)) {
+			return fmt.Errorf("the primary has sent nothing for %s", time.Since(silenceStart).Round(time.Millisecond))
+		}
+	}
+}

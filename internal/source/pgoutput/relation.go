@@ -1,0 +1,68 @@
+package pgoutput
+
+import (
+	"fmt"
+	"slices"
+
+	"slipstream/internal/change"
+	"slipstream/internal/primary"
+)
+
+// maxColumnCount is PostgreSQL's limit on the columns of a table.
+const maxColumnCount = 1600
+
+// relationRole says what the changes of a relation become.
+type relationRole int
+
+const (
+	roleUserTable relationRole = iota
+	roleHeartbeat
+	roleSchemaChange
+)
+
+// relation is what the decoder keeps of a Relation message.
+type relation struct {
+	id          change.TableID
+	layout      change.Layout
+	columnCount int
+	role        relationRole
+	// payloadColumn is the index of the heartbeat's nonce or of the schema change's definition.
+	payloadColumn int
+	// sequence orders the Relation messages of one connection.
+	sequence uint64
+}
+
+type relationMap map[change.TableID]*relation
+
+func (c *cursor) readRelation() (*relation, error) {
+	r := &relation{id: change.TableID(c.readUint32())}
+	schemaName, tableName := c.readString(), c.readString()
+	c.readByte() // replica identity
+	r.columnCount = int(c.readUint16())
+	if r.columnCount > maxColumnCount {
+		return nil, fmt.Errorf("%w: relation %d has %d columns", errProtocol, r.id, r.columnCount)
+	}
+	names, typeOIDs := make([]string, r.columnCount), make([]uint32, r.columnCount)
+	for index := range r.columnCount {
+		c.readByte() // flags
+		names[index], typeOIDs[index] = c.readString(), c.readUint32()
+		c.readUint32() // type modifier
+	}
+	if err := c.checkEnd(); err != nil {
+		return nil, err
+	}
+	r.layout = change.HashLayout(names, typeOIDs)
+
+	if schemaName == primary.SchemaName {
+		switch tableName {
+		case primary.HeartbeatTable:
+			r.role, r.payloadColumn = roleHeartbeat, slices.Index(names, "nonce")
+		case primary.SchemaChangeTable:
+			r.role, r.payloadColumn = roleSchemaChange, slices.Index(names, "definition")
+		}
+	}
+	if r.payloadColumn < 0 {
+		return nil, fmt.Errorf("%w: table %s.%s has the unexpected columns %q", errProtocol, schemaName, tableName, names)
+	}
+	return r, nil
+}

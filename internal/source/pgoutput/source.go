@@ -1,0 +1,174 @@
+// Package pgoutput is the source that reads PostgreSQL's logical replication protocol. It needs
+// only a logical slot, so it also works with managed services.
+//
+// The stream alone is not a faithful account of the primary, in three ways that this package
+// corrects:
+//
+//   - The server starts at the slot's confirmed position without an error if that is later than
+//     the requested one. Run compares the two first.
+//   - The abort of a subtransaction that had spilled to disk can be missing. The subtransactions
+//     of a streamed transaction are checked with pg_xact_status at its commit.
+//   - A transaction that ended in a crash can be streamed again long before its abort. A stream
+//     that is older than the connection is checked at its first chunk.
+package pgoutput
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
+
+	"slipstream/internal/change"
+	"slipstream/internal/primary"
+	"slipstream/internal/source"
+)
+
+const (
+	// configureSQL makes the server stream a transaction in chunks of about 1 MB, unless the DSN
+	// sets another size. No commit is sent during a chunk, and the last one follows the commit.
+	configureSQL = `SELECT set_config(name, '1MB', false) FROM pg_settings WHERE name = 'logical_decoding_work_mem' AND source <> 'client'`
+
+	startTimeout = 15 * time.Second
+	// slotCreationLogDelay is after how long Initialize says what it waits for.
+	slotCreationLogDelay = 3 * time.Second
+)
+
+var slotNamePattern = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
+
+type logicalSource struct {
+	config source.Config
+	// durable is the argument of the latest Confirm.
+	durable atomic.Uint64
+}
+
+// New returns a source that reads the logical slot config.SlotName. It keeps no state on disk.
+func New(config source.Config) source.Source {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	return &logicalSource{config: config}
+}
+
+// Confirm implements source.Source.
+func (s *logicalSource) Confirm(durable change.Position) { s.durable.Store(uint64(durable)) }
+
+// Initialize implements source.Source.
+func (s *logicalSource) Initialize(ctx context.Context) (change.History, change.Position, error) {
+	conn, lineage, err := s.connect(ctx)
+	if err != nil {
+		return change.History{}, 0, err
+	}
+	defer primary.Close(conn)
+	session := primary.NewSession(s.config.PrimaryDSN)
+	defer session.Close()
+	err = session.Run(ctx, startTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+		return primary.DropSlot(ctx, conn, s.config.SlotName)
+	})
+	if err != nil {
+		return change.History{}, 0, err
+	}
+	s.durable.Store(0)
+
+	notice := time.AfterFunc(slotCreationLogDelay, func() {
+		s.config.Logger.Info("slot creation waits for open write transactions on the primary to end; see pg_stat_activity and pg_prepared_xacts",
+			"slot", s.config.SlotName)
+	})
+	defer notice.Stop()
+	position, err := createSlot(ctx, conn, s.config.SlotName)
+	return lineage.History, position, err
+}
+
+// Run implements source.Source.
+func (s *logicalSource) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
+	conn, lineage, err := s.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer primary.Close(conn)
+	if err := lineage.CheckPosition(history, after); err != nil {
+		return err
+	}
+	// The log can have lost its end since the last Confirm. The slot must never be ahead of it.
+	if s.durable.Load() > uint64(after) {
+		s.durable.Store(uint64(after))
+	}
+	server, confirmed, err := s.prepare(ctx, conn, after)
+	if err != nil {
+		return err
+	}
+
+	group, groupCtx := errgroup.WithContext(ctx)
+	inspector := &inspector{ctx: groupCtx, session: primary.NewSession(s.config.PrimaryDSN), server: server, walSenderPID: conn.PID()}
+	defer inspector.session.Close()
+	hijacked, err := conn.Hijack()
+	if err != nil {
+		return err
+	}
+	defer hijacked.Conn.Close()
+	context.AfterFunc(groupCtx, func() { _ = hijacked.Conn.Close() })
+
+	assembler := source.NewAssembler(sink)
+	feedback := newFeedback(hijacked.Conn, &s.durable, confirmed)
+	receiver := newReceiver(hijacked.Conn, feedback, assembler.Flush, inspector.isWALSenderBusy)
+	group.Go(func() error {
+		err := receiver.start(fmt.Sprintf(
+			`START_REPLICATION SLOT "%s" LOGICAL %s (proto_version '2', publication_names '%s', binary 'true', streaming 'on')`,
+			s.config.SlotName, after, primary.PublicationName))
+		if err != nil {
+			return fmt.Errorf("start replication from slot %s: %w", s.config.SlotName, err)
+		}
+		group.Go(func() error { return feedback.run(groupCtx) })
+		group.Go(func() error { return primary.Watch(groupCtx, s.config.PrimaryDSN) })
+		if err := assembler.Reset(lineage.History); err != nil {
+			return err
+		}
+		return fmt.Errorf("read replication slot %s: %w", s.config.SlotName, receiver.run(newDecoder(assembler, inspector, after)))
+	})
+	err = group.Wait()
+	return cmp.Or(ctx.Err(), err)
+}
+
+func (s *logicalSource) connect(ctx context.Context) (*pgconn.PgConn, change.Lineage, error) {
+	if !slotNamePattern.MatchString(s.config.SlotName) {
+		return nil, change.Lineage{}, fmt.Errorf("invalid slot name %q: expected %s", s.config.SlotName, slotNamePattern)
+	}
+	conn, err := primary.ConnectReplication(ctx, s.config.PrimaryDSN, true)
+	if err != nil {
+		return nil, change.Lineage{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	lineage, err := primary.ReadHistory(ctx, conn)
+	if err != nil {
+		primary.Close(conn)
+		return nil, change.Lineage{}, err
+	}
+	return conn, lineage, nil
+}
+
+// prepare checks that the server can deliver every commit after after, and leaves conn idle with
+// nothing buffered. It returns the server's state and the slot's confirmed position.
+func (s *logicalSource) prepare(ctx context.Context, conn *pgconn.PgConn, after change.Position) (serverState, change.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	server, err := readServerState(ctx, conn)
+	if err != nil {
+		return server, 0, err
+	}
+	if after > server.flushPosition {
+		return server, 0, fmt.Errorf("%w: the log ends at %s, but the primary's WAL ends at %s", change.ErrHistory, after, server.flushPosition)
+	}
+	confirmed, err := checkSlot(ctx, conn, s.config.SlotName, after)
+	if err != nil {
+		return server, 0, err
+	}
+	if _, err := queryRows(ctx, conn, configureSQL); err != nil {
+		return server, 0, fmt.Errorf("set logical_decoding_work_mem: %w", err)
+	}
+	return server, confirmed, conn.SyncConn(ctx)
+}
