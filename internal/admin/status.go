@@ -43,7 +43,7 @@ type ReplicaStatus struct {
 
 	AppliedTransactions uint64 `json:"applied_transactions"`
 	AppliedRows         uint64 `json:"applied_rows"`
-	// SpilledBytes counts the chunk bytes that workers read from disk and not from their queue.
+	// SpilledBytes counts the chunk bytes that have moved from memory to chunk files.
 	SpilledBytes uint64 `json:"spilled_bytes"`
 	// SpeculativeRollbacks counts the times that a stream gave way after an error or a lock wait.
 	SpeculativeRollbacks uint64 `json:"speculative_rollbacks"`

@@ -1,0 +1,163 @@
+package apply
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+	"slipstream/internal/queue"
+)
+
+// DefaultMaxWorkers is the default size of the worker pool.
+const DefaultMaxWorkers = 64
+
+// MaxLanes is the largest number of sessions that apply one batch.
+const MaxLanes = 8
+
+const (
+	defaultQueueBytes    = 32 << 20
+	defaultBatchInterval = 10 * time.Millisecond
+)
+
+// Config describes one run of an Engine. Zero limits mean the defaults.
+type Config struct {
+	Store     Store
+	Log       Log
+	Publisher Publisher
+	// Start is the store's committed state.
+	Start Decision
+	// MaxWorkers limits the workers of all open streams together.
+	MaxWorkers int
+	// WorkersPerTransaction limits the workers of one stream.
+	WorkersPerTransaction int
+	// QueueBytes limits the memory for chunks. The rest spills to files in SpillDirectory.
+	QueueBytes     int64
+	SpillDirectory string
+	// BatchInterval is the least time between the starts of two batches. It bounds the CPU time
+	// that their fixed costs take, and delays nothing on an idle replica.
+	BatchInterval time.Duration
+	// KeepForeignSessions stops the monitor from terminating other sessions that block committed
+	// work. It is for an Engine that shares its store with one that has priority.
+	KeepForeignSessions bool
+	Counters            *Counters
+	Logger              *slog.Logger
+}
+
+// Counters accumulate over the Engines that share them.
+type Counters struct {
+	Transactions, Changes, SpilledBytes       atomic.Uint64
+	SpeculativeRollbacks, WatchdogResolutions atomic.Uint64
+	// StallGraph is the wait-for graph of the latest stall.
+	StallGraph atomic.Pointer[[]string]
+}
+
+// Engine is the leader, its workers, the monitor and the watchdog. It runs once.
+type Engine struct {
+	config     Config
+	queues     *queue.Pool
+	maxLanes   int
+	goroutines sync.WaitGroup
+	fail       context.CancelCauseFunc
+	done       chan struct{}
+
+	// Only the leader uses these.
+	history  change.History
+	batch    batch
+	builders [MaxLanes]rowset.Builder
+
+	mutex sync.Mutex
+	// leaderWake signals the leader; readerWake signals that the inbox has room.
+	leaderWake, readerWake sync.Cond
+	stopped                bool
+	inbox                  []change.Record
+	inboxBytes             int
+	requests               []*request
+	// committed <= received: the positions of the latest commit in the store, and taken from the log.
+	committed, received change.Position
+	catalog             rowset.Catalog
+	streams             map[change.StreamID]*stream
+	unassigned          []*stream // waiting for workers, oldest first
+	workerCount         int
+	idleSessions        []Session
+	leaderWait          leaderWait
+	lockWaits           []LockWait // the monitor's latest observation
+
+	// beforeWorkerWait, if a test sets it, runs between a worker's test of its predicate and its wait.
+	beforeWorkerWait func()
+}
+
+// New returns an Engine that has not started.
+func New(config Config) *Engine {
+	processorCount := runtime.GOMAXPROCS(0)
+	config.MaxWorkers = cmp.Or(config.MaxWorkers, DefaultMaxWorkers)
+	config.WorkersPerTransaction = cmp.Or(config.WorkersPerTransaction, min(max(processorCount, 2), 4))
+	config.QueueBytes = cmp.Or(config.QueueBytes, defaultQueueBytes)
+	config.BatchInterval = cmp.Or(config.BatchInterval, defaultBatchInterval)
+	config.Counters = cmp.Or(config.Counters, &Counters{})
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	engine := &Engine{
+		config:    config,
+		queues:    queue.NewPool(config.SpillDirectory, config.QueueBytes, &config.Counters.SpilledBytes),
+		maxLanes:  min(max(processorCount, 2), MaxLanes),
+		done:      make(chan struct{}),
+		history:   config.Start.History,
+		committed: config.Start.Position,
+		received:  config.Start.Position,
+		streams:   map[change.StreamID]*stream{},
+	}
+	engine.leaderWake.L, engine.readerWake.L = &engine.mutex, &engine.mutex
+	return engine
+}
+
+// Run publishes the store's state and applies the log until ctx ends or an error occurs. It
+// closes its sessions without waiting for the store, so the store needs recovery afterwards.
+func (e *Engine) Run(ctx context.Context) error {
+	defer close(e.done)
+	ctx, e.fail = context.WithCancelCause(ctx)
+	e.goroutines.Go(func() {
+		<-ctx.Done()
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.stopped = true
+		e.leaderWake.Broadcast()
+		e.readerWake.Broadcast()
+		e.wakeAllWorkers()
+	})
+	for _, run := range []func(context.Context) error{e.readLog, e.runMonitor, e.runWatchdog} {
+		e.goroutines.Go(func() { e.fail(run(ctx)) })
+	}
+	e.fail(e.runLeader(ctx))
+	e.goroutines.Wait()
+	for _, open := range e.streams {
+		open.queue.Close()
+	}
+	return context.Cause(ctx)
+}
+
+// acquireSession returns an idle session or opens one.
+func (e *Engine) acquireSession(ctx context.Context) (Session, error) {
+	e.mutex.Lock()
+	if last := len(e.idleSessions) - 1; last >= 0 {
+		session := e.idleSessions[last]
+		e.idleSessions = e.idleSessions[:last]
+		e.mutex.Unlock()
+		return session, nil
+	}
+	e.mutex.Unlock()
+	return e.config.Store.Connect(ctx)
+}
+
+// releaseSessions keeps sessions without a transaction for reuse. The first is reused first.
+func (e *Engine) releaseSessions(sessions ...Session) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for index := range sessions {
+		e.idleSessions = append(e.idleSessions, sessions[len(sessions)-1-index])
+	}
+}

@@ -1,0 +1,287 @@
+package rowset
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"unsafe"
+
+	"slipstream/internal/change"
+)
+
+// ErrMismatch means that a change does not fit the table's definition or its rows. For committed
+// data that proves divergence; for an open transaction it does not.
+var ErrMismatch = errors.New("change does not match the replica")
+
+// Kind is the kind of an operation.
+type Kind uint8
+
+// The kinds of operation.
+const (
+	// Insert adds Values.
+	Insert Kind = iota
+	// Update sets the non-key columns of the row with Key to Values, except unchanged ones.
+	Update
+	// Move is an Update of one row that also sets the key columns.
+	Move
+	// Delete removes the row with Key or, from a keyless table, Count rows identical to Values.
+	Delete
+)
+
+// Row is one row of an operation.
+type Row struct {
+	// Key holds the key columns, in the order of Table.Key.
+	Key    change.Tuple
+	Values change.Tuple
+	Count  int
+}
+
+// Operation is a set of rows with distinct keys that one statement writes.
+type Operation struct {
+	Table *Table
+	Kind  Kind
+	// Unchanged has one byte per column, 1 where every row has an unchanged marker. It is empty
+	// if no column is unchanged.
+	Unchanged string
+	Rows      []Row
+}
+
+// Builder merges the changes of one partition. It refers to the changes' memory until Reset.
+type Builder struct {
+	catalog    Catalog
+	partition  Partition
+	operations []Operation
+
+	tables     []*tableChanges // in order of first use
+	byID       map[change.TableID]*tableChanges
+	spare      []*tableChanges
+	rowStorage []Row
+	arena      change.Tuple // keys and tuples that are not contiguous in a change
+
+	oldValues, newValues, earlierValues []change.Value
+}
+
+type tableChanges struct {
+	id      change.TableID
+	table   *Table // nil if the table's changes are skipped
+	rows    []netRow
+	indexes map[string]int32 // by key, or by whole row in a keyless table
+}
+
+// netRow is the net effect on one key. In a keyless table, Count is the change in the number of copies.
+type netRow struct {
+	Row
+	existedBefore, existsAfter, hasUnchanged bool
+}
+
+// Reset empties the builder, and invalidates the operations that it returned.
+func (b *Builder) Reset(catalog Catalog, partition Partition) {
+	for _, changes := range b.tables {
+		changes.clearRows()
+	}
+	clear(b.operations)
+	clear(b.rowStorage)
+	b.spare = append(b.spare, b.tables...)
+	b.catalog, b.partition, b.byID = catalog, partition, map[change.TableID]*tableChanges{}
+	b.operations, b.tables, b.rowStorage, b.arena = b.operations[:0], b.tables[:0], b.rowStorage[:0], b.arena[:0]
+}
+
+func (t *tableChanges) clearRows() {
+	// Clearing a map costs its capacity, so one that a large batch grew is replaced.
+	if len(t.rows) < cap(t.rows)/16 {
+		t.rows, t.indexes = nil, map[string]int32{}
+	}
+	clear(t.rows)
+	clear(t.indexes)
+	t.rows = t.rows[:0]
+}
+
+// ListTables returns the tables that the added changes name, skipped ones included.
+func (b *Builder) ListTables() []change.TableID {
+	ids := make([]change.TableID, len(b.tables))
+	for index, changes := range b.tables {
+		ids[index] = changes.id
+	}
+	return ids
+}
+
+func (b *Builder) findTable(id change.TableID) *tableChanges {
+	changes := b.byID[id]
+	if changes != nil {
+		return changes
+	}
+	if last := len(b.spare) - 1; last >= 0 {
+		changes, b.spare = b.spare[last], b.spare[:last]
+	} else {
+		changes = &tableChanges{indexes: map[string]int32{}}
+	}
+	changes.id, changes.table = id, b.catalog[id]
+	b.byID[id], b.tables = changes, append(b.tables, changes)
+	return changes
+}
+
+// Add merges an insert, an update or a delete.
+func (b *Builder) Add(added *change.Change) error {
+	changes := b.findTable(added.Table)
+	table := changes.table
+	if table == nil {
+		return nil
+	}
+	if added.Layout != table.Layout {
+		return fmt.Errorf("%w: table %s has the column layout %08x on the primary and %08x here", ErrMismatch, table.Name, added.Layout, table.Layout)
+	}
+	var err error
+	hasOld := added.Op == change.OpDelete || added.Op == change.OpUpdate && (len(added.Old) > 0 || len(table.Key) == 0)
+	if hasOld {
+		if b.oldValues, err = splitTuple(table, added.Old, b.oldValues); err != nil {
+			return err
+		}
+	}
+	newTuple := added.New
+	if added.Op != change.OpDelete {
+		if b.newValues, err = splitTuple(table, newTuple, b.newValues); err != nil {
+			return err
+		}
+		if hasOld && hasUnchanged(b.newValues) {
+			// An out-of-line value is never NULL, so a NULL in the old tuple is a column that was not logged.
+			newTuple = b.fillUnchanged(b.oldValues, func(old change.Value) bool { return !old.IsNull() })
+		}
+	}
+	switch {
+	case len(table.Key) == 0:
+		return b.addKeyless(changes, added, newTuple)
+	case added.Op == change.OpInsert:
+		return b.writeRow(changes, newTuple, false)
+	case added.Op == change.OpDelete:
+		return b.deleteRow(changes)
+	case !hasOld || b.isKeyKept(table):
+		return b.writeRow(changes, newTuple, true)
+	case hasUnchanged(b.newValues):
+		return b.moveRow(changes, newTuple)
+	}
+	return errors.Join(b.deleteRow(changes), b.writeRow(changes, newTuple, false))
+}
+
+func splitTuple(table *Table, tuple change.Tuple, values []change.Value) ([]change.Value, error) {
+	values, err := tuple.Split(values[:0])
+	if err == nil && len(values) != table.ColumnCount {
+		err = fmt.Errorf("%w: a row of table %s has %d columns; expected %d", ErrMismatch, table.Name, len(values), table.ColumnCount)
+	}
+	return values, err
+}
+
+func hasUnchanged(values []change.Value) bool {
+	return slices.ContainsFunc(values, change.Value.IsUnchanged)
+}
+
+func (b *Builder) isKeyKept(table *Table) bool {
+	return !slices.ContainsFunc(table.Key, func(column KeyColumn) bool {
+		return !bytes.Equal(b.oldValues[column.Index], b.newValues[column.Index])
+	})
+}
+
+// fillUnchanged replaces the unchanged markers in newValues with the usable values of source.
+func (b *Builder) fillUnchanged(source []change.Value, isUsable func(change.Value) bool) change.Tuple {
+	start := len(b.arena)
+	for index, value := range b.newValues {
+		if value.IsUnchanged() && isUsable(source[index]) {
+			b.newValues[index] = source[index]
+		}
+		b.arena = append(b.arena, b.newValues[index]...)
+	}
+	return b.arena[start:]
+}
+
+func (b *Builder) extractKey(table *Table, values []change.Value) change.Tuple {
+	if len(table.Key) == 1 {
+		return change.Tuple(values[table.Key[0].Index])
+	}
+	start := len(b.arena)
+	for _, column := range table.Key {
+		b.arena = append(b.arena, values[column.Index]...)
+	}
+	return b.arena[start:]
+}
+
+// findRow returns the entry for key. A new entry starts in the state that its first change implies.
+func (t *tableChanges) findRow(key change.Tuple, exists bool) *netRow {
+	index, found := t.indexes[string(key)]
+	if !found {
+		index = int32(len(t.rows))
+		// The key's memory is not modified before the map is cleared.
+		t.indexes[unsafe.String(unsafe.SliceData(key), len(key))] = index
+		t.rows = append(t.rows, netRow{Row: Row{Key: key}, existedBefore: exists, existsAfter: exists})
+	}
+	return &t.rows[index]
+}
+
+// writeRow merges an insert, or an update that keeps the key.
+func (b *Builder) writeRow(changes *tableChanges, tuple change.Tuple, isUpdate bool) (err error) {
+	table := changes.table
+	if !b.partition.containsKey(table, b.newValues) {
+		return nil
+	}
+	row := changes.findRow(b.extractKey(table, b.newValues), isUpdate)
+	if row.existsAfter != isUpdate {
+		return newRowError(table, row)
+	}
+	row.hasUnchanged = hasUnchanged(b.newValues)
+	if row.hasUnchanged && row.Values != nil {
+		if b.earlierValues, err = splitTuple(table, row.Values, b.earlierValues); err != nil {
+			return err
+		}
+		tuple = b.fillUnchanged(b.earlierValues, func(change.Value) bool { return true })
+		row.hasUnchanged = hasUnchanged(b.newValues)
+	}
+	row.Values, row.existsAfter = tuple, true
+	return nil
+}
+
+func (b *Builder) deleteRow(changes *tableChanges) error {
+	if !b.partition.containsKey(changes.table, b.oldValues) {
+		return nil
+	}
+	row := changes.findRow(b.extractKey(changes.table, b.oldValues), true)
+	if !row.existsAfter {
+		return newRowError(changes.table, row)
+	}
+	row.Values, row.existsAfter, row.hasUnchanged = nil, false, false
+	return nil
+}
+
+func newRowError(table *Table, row *netRow) error {
+	problem := "is missing"
+	if row.existsAfter {
+		problem = "already exists"
+	}
+	return fmt.Errorf("%w: the row of table %s with the encoded key %.64x %s", ErrMismatch, table.Name, []byte(row.Key), problem)
+}
+
+// moveRow handles a key change that keeps a value which only the store has. It cannot be merged,
+// so it follows the table's earlier changes as an operation of its own.
+func (b *Builder) moveRow(changes *tableChanges, tuple change.Tuple) error {
+	if b.partition.Count != 1 {
+		return fmt.Errorf("a key change with an unchanged value in table %s reached one of %d partitions", changes.table.Name, b.partition.Count)
+	}
+	row := Row{Key: b.extractKey(changes.table, b.oldValues), Values: tuple}
+	b.emitOperations(changes)
+	b.operations = append(b.operations, Operation{Table: changes.table, Kind: Move, Unchanged: markUnchanged(b.newValues), Rows: []Row{row}})
+	return nil
+}
+
+func (b *Builder) addKeyless(changes *tableChanges, added *change.Change, newTuple change.Tuple) error {
+	if added.Op != change.OpInsert && b.partition.containsRow(added.Old) {
+		changes.findRow(added.Old, false).Count--
+	}
+	if added.Op == change.OpDelete {
+		return nil
+	}
+	if hasUnchanged(b.newValues) {
+		return fmt.Errorf("%w: an update of the keyless table %s lacks the old value of an unchanged column", ErrMismatch, changes.table.Name)
+	}
+	if b.partition.containsRow(newTuple) {
+		changes.findRow(newTuple, false).Count++
+	}
+	return nil
+}

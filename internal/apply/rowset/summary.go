@@ -1,0 +1,43 @@
+package rowset
+
+import "slipstream/internal/change"
+
+// Summary says how a sequence of changes can be applied.
+type Summary struct {
+	ChangeCount int
+	// ChangesCatalog is set by a schema change or a truncation, which a Builder does not accept.
+	ChangesCatalog bool
+	// NeedsWhole is set by an update that may change a key while it keeps an out-of-line value.
+	// Only the connection that owns the old key can read that value, so partitioning is impossible.
+	NeedsWhole bool
+}
+
+// Add extends the summary with encoded changes.
+func (s *Summary) Add(encoded []byte) (err error) {
+	var decoded change.Change
+	var oldValues, newValues []change.Value
+	for len(encoded) > 0 {
+		if encoded, err = decoded.Decode(encoded); err != nil {
+			return err
+		}
+		s.ChangeCount++
+		if decoded.Op == change.OpSchema || decoded.Op == change.OpTruncate {
+			s.ChangesCatalog = true
+		}
+		if decoded.Op != change.OpUpdate || len(decoded.Old) == 0 {
+			continue
+		}
+		if oldValues, err = decoded.Old.Split(oldValues[:0]); err != nil {
+			return err
+		}
+		if newValues, err = decoded.New.Split(newValues[:0]); err != nil {
+			return err
+		}
+		for index := range min(len(oldValues), len(newValues)) {
+			if newValues[index].IsUnchanged() && oldValues[index].IsNull() {
+				s.NeedsWhole = true
+			}
+		}
+	}
+	return nil
+}

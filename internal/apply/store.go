@@ -1,0 +1,81 @@
+package apply
+
+import (
+	"context"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+)
+
+// Log is the change log from the position at which an Engine starts.
+type Log interface {
+	// Next waits for records. The caller owns their memory.
+	Next(ctx context.Context) ([]change.Record, error)
+}
+
+// Publisher makes committed states visible to readers.
+type Publisher interface {
+	// Publish exposes the store's present state, which is the primary's at position.
+	Publish(ctx context.Context, position change.Position) error
+	// BeginBarrier keeps readers out until the next Publish.
+	BeginBarrier(ctx context.Context) error
+}
+
+// SessionID identifies a connection to the store, whoever opened it.
+type SessionID int
+
+// LockWait is an edge of the store's wait-for graph.
+type LockWait struct {
+	Waiter, Holder SessionID
+}
+
+// Store is the database that an Engine writes. The monitor alone calls ListLockWaits, Interrupt and Terminate.
+type Store interface {
+	// Connect opens a session. When ctx ends, the session closes and its running call fails.
+	Connect(ctx context.Context) (Session, error)
+	// ListLockWaits returns the waits for locks that are held until a transaction ends.
+	ListLockWaits(ctx context.Context) ([]LockWait, error)
+	// Interrupt fails the session's running statement, if there is one.
+	Interrupt(ctx context.Context, id SessionID) error
+	// Terminate closes a session that Connect did not open.
+	Terminate(ctx context.Context, id SessionID) error
+	// MeasureActivity returns a value that keeps changing while one of the sessions makes
+	// progress or the store waits for its disk. It does not depend on the store to answer.
+	MeasureActivity(ids []SessionID) uint64
+	// ResumeStopped continues the store's stopped processes and returns their number.
+	ResumeStopped() int
+}
+
+// Decision names the commit of one unit.
+type Decision struct {
+	History  change.History
+	Position change.Position
+}
+
+// Session is one connection with at most one transaction, which the first write begins.
+// After an error, only a rollback is valid.
+type Session interface {
+	ID() SessionID
+	// IsBroken reports whether the connection is lost.
+	IsBroken() bool
+
+	// Apply runs the operations in order. It fails if a row is missing or a key is duplicated.
+	Apply(ctx context.Context, operations []rowset.Operation) error
+	// Truncate and ChangeSchema call barrier before they do what older snapshots must not see.
+	Truncate(ctx context.Context, table *rowset.Table, barrier func(context.Context) error) error
+	ChangeSchema(ctx context.Context, payload []byte, barrier func(context.Context) error) error
+	// LoadCatalog returns the tables as this session sees them. It keeps the entries of
+	// previous whose definition is unchanged.
+	LoadCatalog(ctx context.Context, previous rowset.Catalog) (rowset.Catalog, error)
+
+	// SetSavepoint defines the savepoint with this number, and RollBackToSavepoint returns to it and keeps it.
+	SetSavepoint(ctx context.Context, number int) error
+	RollBackToSavepoint(ctx context.Context, number int) error
+	RollBack(ctx context.Context) error
+
+	// Prepare ends the transaction as a part that recovery commits if and only if the decision committed.
+	Prepare(ctx context.Context, decision Decision, part int) error
+	// Commit commits the transaction together with the decision.
+	Commit(ctx context.Context, decision Decision) error
+	CommitPrepared(ctx context.Context, decision Decision, part int) error
+}

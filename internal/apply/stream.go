@@ -1,0 +1,257 @@
+package apply
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+	"slipstream/internal/queue"
+)
+
+// stream is an open streamed transaction. Engine.mutex guards it; only the leader modifies
+// chunks, voided, summary, workers and isCommitted.
+type stream struct {
+	id    change.StreamID
+	queue *queue.Queue
+	// wake signals the stream's workers.
+	wake    sync.Cond
+	chunks  []chunkHeader // by sequence number
+	bytes   int64
+	voided  rangeSet
+	summary rowset.Summary
+	// tables holds every table whose changes a worker has merged or skipped.
+	tables  map[change.TableID]struct{}
+	workers []*worker
+	// isCommitted is set once every earlier commit is in the store and the leader waits for this one.
+	isCommitted bool
+}
+
+type chunkHeader struct {
+	indexRange
+	// precedingCommit must be committed in the store before the chunk is applied.
+	precedingCommit   change.Position
+	hasSubtransaction bool
+	size              int
+}
+
+func (s *stream) getEndIndex() uint64 {
+	if len(s.chunks) == 0 {
+		return 0
+	}
+	return s.chunks[len(s.chunks)-1].end
+}
+
+// visitChunks calls visit for the surviving changes of the chunks from firstSequence on.
+func (s *stream) visitChunks(firstSequence int, headers []chunkHeader, voided rangeSet, visit func(*change.Change) error) error {
+	for offset, header := range headers {
+		encoded, err := s.queue.Read(firstSequence + offset)
+		if err != nil {
+			return err
+		}
+		if err := visitChanges(encoded, header.first, voided.copyTouching(header.indexRange), visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Engine) addChunk(ctx context.Context, record *change.Record) error {
+	open := e.streams[record.Stream]
+	isNew := open == nil
+	if isNew {
+		open = &stream{id: record.Stream, queue: e.queues.NewQueue(), tables: map[change.TableID]struct{}{}}
+		open.wake.L = &e.mutex
+		e.mutex.Lock()
+		e.streams[open.id] = open
+		e.mutex.Unlock()
+	}
+	summary := open.summary
+	if err := summary.Add(record.Changes); err != nil {
+		return err
+	}
+	if record.FirstIndex != open.getEndIndex() || record.EndIndex != uint64(summary.ChangeCount) {
+		return fmt.Errorf("stream %d: a chunk has the indexes [%d, %d); expected [%d, %d)",
+			open.id, record.FirstIndex, record.EndIndex, open.getEndIndex(), summary.ChangeCount)
+	}
+	// Workers that cannot apply this chunk make way before they can see it.
+	mustReassign := summary.ChangesCatalog && len(open.workers) > 0 || summary.NeedsWhole && len(open.workers) > 1
+	if mustReassign {
+		if err := e.retireWorkers(ctx, open); err != nil {
+			return err
+		}
+	}
+	if err := open.queue.Append(record.Changes); err != nil {
+		return err
+	}
+
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	open.summary = summary
+	open.bytes += int64(len(record.Changes))
+	open.chunks = append(open.chunks, chunkHeader{
+		indexRange:        indexRange{record.FirstIndex, record.EndIndex},
+		precedingCommit:   max(e.batch.position, e.committed),
+		hasSubtransaction: record.Savepoint,
+		size:              len(record.Changes),
+	})
+	open.wake.Broadcast()
+	if isNew || mustReassign {
+		e.unassigned = append(e.unassigned, open)
+		e.assignFreeWorkers(ctx)
+	}
+	return nil
+}
+
+// assignFreeWorkers gives the free workers to waiting streams. It requires the mutex.
+func (e *Engine) assignFreeWorkers(ctx context.Context) {
+	for len(e.unassigned) > 0 && e.workerCount < e.config.MaxWorkers {
+		next := e.unassigned[0]
+		e.unassigned = e.unassigned[1:]
+		e.startWorkers(ctx, next, e.config.MaxWorkers-e.workerCount)
+	}
+}
+
+// startWorkers starts at most limit workers, and none for a stream that changes the catalog. It requires the mutex.
+func (e *Engine) startWorkers(ctx context.Context, open *stream, limit int) {
+	count := min(limit, e.config.WorkersPerTransaction)
+	if open.summary.ChangesCatalog {
+		count = 0
+	} else if open.summary.NeedsWhole {
+		count = 1
+	}
+	for index := range count {
+		started := newWorker(e, open, rowset.Partition{Index: index, Count: count})
+		open.workers = append(open.workers, started)
+		e.goroutines.Go(func() {
+			if err := started.run(ctx); err != nil {
+				e.fail(fmt.Errorf("stream %d, worker %d: %w", open.id, index, err))
+			}
+		})
+	}
+	e.workerCount += count
+}
+
+func (e *Engine) wakeAllWorkers() {
+	for _, open := range e.streams {
+		open.wake.Broadcast()
+	}
+}
+
+// rollBackRange voids changes, and returns when no worker holds or can take their locks.
+func (e *Engine) rollBackRange(ctx context.Context, open *stream, voided indexRange) error {
+	e.mutex.Lock()
+	open.voided.addRange(voided)
+	sequence := sort.Search(len(open.chunks), func(index int) bool { return open.chunks[index].end > voided.first })
+	isAffected := false
+	for _, assigned := range open.workers {
+		assigned.requestRewind(sequence)
+		assigned.cancelRetryDelay() // The voided changes may have caused its error.
+		isAffected = isAffected || assigned.isRewinding()
+	}
+	open.wake.Broadcast()
+	e.mutex.Unlock()
+	if !isAffected {
+		return nil
+	}
+	return e.waitForWorkers(ctx, open, "roll back to a savepoint", func(w *worker) bool { return !w.isRewinding() })
+}
+
+// retireWorkers rolls back all that the stream's workers have applied, and frees them.
+func (e *Engine) retireWorkers(ctx context.Context, open *stream) error {
+	e.mutex.Lock()
+	for _, assigned := range open.workers {
+		assigned.requestRewind(0)
+		assigned.isRetired = true
+	}
+	open.wake.Broadcast()
+	e.mutex.Unlock()
+	if err := e.waitForWorkers(ctx, open, "roll back", func(w *worker) bool { return w.session != nil && !w.isRewinding() }); err != nil {
+		return err
+	}
+	e.releaseSessions(e.detachWorkers(open)...)
+	return nil
+}
+
+// detachWorkers ends the stream's idle workers and returns their sessions.
+func (e *Engine) detachWorkers(open *stream) []Session {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	var sessions []Session
+	for _, assigned := range open.workers {
+		assigned.isDetached = true
+		sessions = append(sessions, assigned.session)
+	}
+	e.workerCount -= len(open.workers)
+	open.workers = nil
+	open.wake.Broadcast()
+	return sessions
+}
+
+func (e *Engine) abortStream(ctx context.Context, open *stream) error {
+	if len(open.workers) > 0 {
+		if err := e.retireWorkers(ctx, open); err != nil {
+			return err
+		}
+	}
+	e.removeStream(ctx, open)
+	return nil
+}
+
+func (e *Engine) removeStream(ctx context.Context, open *stream) {
+	open.queue.Close()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.streams, open.id)
+	e.unassigned = slices.DeleteFunc(e.unassigned, func(waiting *stream) bool { return waiting == open })
+	e.assignFreeWorkers(ctx)
+}
+
+func (e *Engine) commitStream(ctx context.Context, open *stream, position change.Position) error {
+	if err := e.flushBatch(ctx); err != nil {
+		return err
+	}
+	if open.summary.ChangesCatalog {
+		defer e.removeStream(ctx, open)
+		return e.applySerially(ctx, position, func(apply func(*change.Change) error) error {
+			return open.visitChunks(0, open.chunks, open.voided, apply)
+		})
+	}
+	e.mutex.Lock()
+	e.received, open.isCommitted = position, true
+	if len(open.workers) == 0 {
+		e.startWorkers(ctx, open, e.config.WorkersPerTransaction)
+	}
+	open.wake.Broadcast()
+	e.mutex.Unlock()
+	if err := e.waitForWorkers(ctx, open, "finish a committed stream", (*worker).isFinished); err != nil {
+		return err
+	}
+	e.config.Counters.Transactions.Add(1)
+	e.config.Counters.Changes.Add(open.getEndIndex())
+	sessions := e.detachWorkers(open)
+	defer e.removeStream(ctx, open)
+	return e.commitUnit(ctx, sessions, position, nil)
+}
+
+// replaceCatalog installs a catalog. A stream that has met a table whose definition differs
+// starts again, because it may have skipped that table's changes or used an outdated name.
+func (e *Engine) replaceCatalog(catalog rowset.Catalog) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, open := range e.streams {
+		for id := range open.tables {
+			if e.catalog[id] == catalog[id] {
+				continue
+			}
+			for _, assigned := range open.workers {
+				assigned.requestRewind(0)
+			}
+			open.wake.Broadcast()
+		}
+	}
+	e.catalog = catalog
+}

@@ -1,0 +1,236 @@
+package apply
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+)
+
+const (
+	noRewind = math.MaxInt
+	// maxStepBytes bounds the chunks that a worker merges into one call of the store.
+	maxStepBytes = 2 << 20
+
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = 5 * time.Second
+)
+
+// worker applies one partition of a stream. Engine.mutex guards its fields, except builder.
+type worker struct {
+	engine    *Engine
+	stream    *stream
+	partition rowset.Partition
+	builder   rowset.Builder
+	session   Session // nil while it connects
+
+	// The session holds the effects of the chunks before next, and perhaps of those before reached.
+	// next < reached during a step and after a failed one.
+	next, reached int
+	savepoints    savepointList
+	// rewindTarget asks the worker to undo every chunk from that sequence number on.
+	rewindTarget int
+	// isRetired forbids further steps. isDetached means that the leader has taken the session.
+	isRetired, isDetached bool
+
+	// isInStatement is set while the monitor may interrupt the session, and isInterrupting while it does.
+	isInStatement, isInterrupting bool
+
+	// A speculative step waits for retryTimer, and for a commit after yieldedAt.
+	retryTimer   *time.Timer
+	retryDelay   time.Duration
+	yieldedAt    change.Position
+	yieldedCount int // savepoints given up at yieldedAt
+	// failedAt is where the latest failed step began. A savepoint there makes retries cheap.
+	failedAt int
+}
+
+func newWorker(engine *Engine, open *stream, partition rowset.Partition) *worker {
+	return &worker{engine: engine, stream: open, partition: partition, savepoints: savepointList{0}, rewindTarget: noRewind}
+}
+
+func (w *worker) isRewinding() bool { return w.rewindTarget != noRewind }
+
+func (w *worker) isFinished() bool { return w.next == len(w.stream.chunks) && !w.isRewinding() }
+
+// requestRewind has no effect on a worker that has not reached the chunk.
+func (w *worker) requestRewind(sequence int) {
+	if sequence < w.reached {
+		w.rewindTarget = min(w.rewindTarget, sequence)
+	}
+}
+
+func (w *worker) isChunkDue(sequence int) bool {
+	return sequence < len(w.stream.chunks) && w.stream.chunks[sequence].precedingCommit <= w.engine.committed
+}
+
+func (w *worker) canStep() bool {
+	isDelayed := w.retryTimer != nil || w.yieldedCount > 0 && w.yieldedAt == w.engine.committed
+	return !w.isRetired && w.isChunkDue(w.next) && (w.stream.isCommitted || !isDelayed)
+}
+
+// delayRetry postpones the next speculative step, twice as long each time.
+func (w *worker) delayRetry() {
+	w.engine.config.Counters.SpeculativeRollbacks.Add(1)
+	w.cancelRetryDelay()
+	w.retryDelay = min(max(2*w.retryDelay, minRetryDelay), maxRetryDelay)
+	var timer *time.Timer
+	timer = time.AfterFunc(w.retryDelay, func() {
+		w.engine.mutex.Lock()
+		defer w.engine.mutex.Unlock()
+		if w.retryTimer == timer {
+			w.retryTimer = nil
+			w.stream.wake.Broadcast()
+		}
+	})
+	w.retryTimer = timer
+}
+
+func (w *worker) cancelRetryDelay() {
+	if w.retryTimer != nil {
+		w.retryTimer.Stop()
+		w.retryTimer = nil
+	}
+}
+
+// yieldLocks rolls the worker back because it blocks committed work. The store does not say
+// which chunk took the lock, so each call for the same blocked commit undoes twice as much.
+func (w *worker) yieldLocks() {
+	if w.isRewinding() || w.reached == 0 {
+		return
+	}
+	if w.yieldedCount == 0 || w.yieldedAt != w.engine.committed {
+		w.yieldedAt, w.yieldedCount = w.engine.committed, 0
+		w.delayRetry()
+	}
+	w.yieldedCount = max(2*w.yieldedCount, 1)
+	latest := w.savepoints.findLatest(w.reached - 1)
+	w.requestRewind(w.savepoints[max(latest+1-w.yieldedCount, 0)])
+	w.stream.wake.Broadcast()
+}
+
+func (w *worker) run(ctx context.Context) error {
+	engine := w.engine
+	session, err := engine.acquireSession(ctx)
+	if err != nil {
+		return err
+	}
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	defer w.cancelRetryDelay()
+	w.session = session
+	for err == nil && !engine.stopped && !w.isDetached {
+		switch {
+		case w.isRewinding():
+			err = w.rewindChunks(ctx)
+		case w.canStep():
+			err = w.applyStep(ctx)
+		default:
+			if engine.leaderWait.stream == w.stream {
+				engine.leaderWake.Signal()
+			}
+			if engine.beforeWorkerWait != nil {
+				engine.beforeWorkerWait()
+			}
+			w.stream.wake.Wait()
+		}
+	}
+	return err
+}
+
+// runUnlocked releases the mutex for the duration of run.
+func (w *worker) runUnlocked(run func() error) error {
+	w.engine.mutex.Unlock()
+	defer w.engine.mutex.Lock()
+	return run()
+}
+
+// rewindChunks returns to the latest savepoint at or before rewindTarget.
+func (w *worker) rewindChunks(ctx context.Context) error {
+	number := w.savepoints.findLatest(w.rewindTarget)
+	if err := w.runUnlocked(func() error {
+		if number == 0 {
+			return w.session.RollBack(ctx)
+		}
+		return w.session.RollBackToSavepoint(ctx, number)
+	}); err != nil {
+		return err
+	}
+	w.savepoints = w.savepoints[:number+1]
+	w.next, w.reached = w.savepoints[number], w.savepoints[number]
+	if w.rewindTarget >= w.next { // Otherwise a further request arrived meanwhile.
+		w.rewindTarget = noRewind
+		w.engine.leaderWake.Signal()
+	}
+	return nil
+}
+
+// applyStep applies the next chunks: one per worker of the stream if that many are due, so
+// that the size of a statement does not depend on the number of partitions.
+func (w *worker) applyStep(ctx context.Context) error {
+	open, first := w.stream, w.next
+	needsSavepoint := w.needsSavepoint(first)
+	if needsSavepoint {
+		w.savepoints = append(w.savepoints, first)
+	}
+	end, size := first+1, open.chunks[first].size
+	for end < first+w.partition.Count && size < maxStepBytes && w.isChunkDue(end) && !w.needsSavepoint(end) {
+		end, size = end+1, size+open.chunks[end].size
+	}
+	w.reached = end
+	headers, catalog, savepointNumber := open.chunks[first:end], w.engine.catalog, len(w.savepoints)-1
+	voided := open.voided.copyTouching(indexRange{headers[0].first, headers[len(headers)-1].end})
+	isCommitted := open.isCommitted
+
+	if needsSavepoint {
+		if err := w.runUnlocked(func() error { return w.session.SetSavepoint(ctx, savepointNumber) }); err != nil {
+			return err
+		}
+	}
+	w.builder.Reset(catalog, w.partition)
+	defer w.builder.Reset(nil, rowset.Whole)
+	err := w.runUnlocked(func() error { return open.visitChunks(first, headers, voided, w.builder.Add) })
+	for _, id := range w.builder.ListTables() {
+		open.tables[id] = struct{}{}
+		if catalog[id] != w.engine.catalog[id] {
+			w.requestRewind(first)
+		}
+	}
+	if err == nil && !w.isRewinding() {
+		err = w.runStatements(ctx)
+	}
+
+	switch {
+	case w.session.IsBroken():
+		return err
+	case w.isRewinding():
+		w.requestRewind(first)
+	case err == nil:
+		w.next = end
+		w.engine.leaderWait.noteProgress(open)
+	case isCommitted:
+		return err
+	default:
+		w.engine.config.Logger.Debug("speculative apply failed and will be retried", "stream", open.id, "chunk", first, "error", err)
+		if first != w.failedAt {
+			w.failedAt, w.retryDelay = first, 0
+		}
+		w.requestRewind(first)
+		w.delayRetry()
+	}
+	return nil
+}
+
+// runStatements is the only call that the monitor interrupts. It returns after any interrupt
+// has been delivered, so that none can hit a later statement.
+func (w *worker) runStatements(ctx context.Context) error {
+	w.isInStatement = true
+	err := w.runUnlocked(func() error { return w.session.Apply(ctx, w.builder.Finish()) })
+	w.isInStatement = false
+	for w.isInterrupting {
+		w.stream.wake.Wait()
+	}
+	return err
+}

@@ -1,0 +1,46 @@
+// Package crashpoint lets a fault test kill a node at a named step.
+//
+// With SLIPSTREAM_CRASH_POINT=name or name:count, the process sends itself SIGKILL when it
+// passes that point for the count-th time.
+package crashpoint
+
+import (
+	"os"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+)
+
+// Point names a step.
+type Point string
+
+// The steps of a commit, and the middle of a write to a chunk file.
+const (
+	BeforePrepare       Point = "before-prepare"
+	AfterPrepare        Point = "after-prepare"
+	AfterDecision       Point = "after-decision"
+	AfterCommitPrepared Point = "after-commit-prepared"
+	BeforePublish       Point = "before-publish"
+	MidSpill            Point = "mid-spill"
+)
+
+var (
+	armedPoint      Point
+	remainingPasses atomic.Int64
+)
+
+func init() {
+	name, countText, _ := strings.Cut(os.Getenv("SLIPSTREAM_CRASH_POINT"), ":")
+	count, _ := strconv.ParseInt(countText, 10, 64)
+	armedPoint = Point(name)
+	remainingPasses.Store(max(count, 1))
+}
+
+// Pass kills the process if the point is armed and its count is reached.
+func Pass(point Point) {
+	if point == armedPoint && remainingPasses.Add(-1) == 0 {
+		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+		select {}
+	}
+}
