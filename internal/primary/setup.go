@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/schema"
 )
 
 // Names of the objects that set-up creates and that the sources read.
@@ -67,7 +69,7 @@ $setup$;
 `
 
 // SetupSQL returns the script that Setup runs.
-func SetupSQL() string { return wrapInTransaction(createObjectsSQL) }
+func SetupSQL() string { return wrapInTransaction(createObjectsSQL + schema.InstallSQL()) }
 
 // Setup creates the schema slipstream, its tables, the publication and the event triggers in one
 // transaction. It is idempotent, and several relays may call it at once.

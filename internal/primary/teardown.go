@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/schema"
 )
 
 // TeardownReport says what Teardown removed.
@@ -53,7 +55,7 @@ func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 	if err := conn.QueryRow(ctx, "SELECT to_regclass('slipstream.heartbeat') IS NOT NULL").Scan(&hasSchema); err != nil || !hasSchema {
 		return report, err
 	}
-	if err := runScript(ctx, conn, wrapInTransaction("DROP SCHEMA IF EXISTS slipstream CASCADE;")); err != nil {
+	if err := runScript(ctx, conn, wrapInTransaction(schema.UninstallSQL()+"\nDROP SCHEMA IF EXISTS slipstream CASCADE;")); err != nil {
 		return report, fmt.Errorf("drop the schema slipstream: %w", err)
 	}
 	report.DroppedSchema = true
