@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"slipstream/internal/primary"
+)
+
+func newPreflightCommand() *cobra.Command {
+	command := newOperatorCommand(&cobra.Command{
+		Use: "preflight --primary DSN", Args: cobra.NoArgs,
+		Short: "Check a primary, and name each problem with its fix",
+		Long:  "Checks a primary without changing it. The exit status is 1 if a problem would keep a relay from starting.",
+	})
+	dsnFlags := addPrimaryFlags(command.Flags())
+	printsSQL := command.Flags().Bool("sql", false, "print the SQL that a relay runs on its first start, without connecting")
+	markCommandLineOnly(command.Flags(), "sql")
+
+	command.RunE = func(*cobra.Command, []string) error {
+		if *printsSQL {
+			return printResult(command, map[string]string{"sql": primary.SetupSQL()}, func(output io.Writer) { fmt.Fprintln(output, primary.SetupSQL()) })
+		}
+		dsn, err := dsnFlags.readDSN()
+		if err != nil {
+			return err
+		}
+		report, err := primary.Preflight(command.Context(), dsn)
+		if err != nil {
+			return err
+		}
+		if err := printResult(command, report, func(output io.Writer) { printPreflightReport(output, report) }); err != nil || report.Err() == nil {
+			return err
+		}
+		return errReported
+	}
+	return command
+}
+
+func printPreflightReport(output io.Writer, report primary.Report) {
+	for _, problem := range report.Problems {
+		fmt.Fprintf(output, "%s: %s\n  fix: %s\n", problem.Severity, problem.Message, problem.Fix)
+	}
+	verdict := "is ready for Slipstream"
+	if report.Err() != nil {
+		verdict = "is not ready: fix the errors above"
+	}
+	fmt.Fprintf(output, "Database %q on PostgreSQL %s %s.\n", report.Database, report.ServerVersion, verdict)
+}
+
+func newTeardownCommand() *cobra.Command {
+	command := newOperatorCommand(&cobra.Command{
+		Use: "teardown --primary DSN", Args: cobra.NoArgs,
+		Short: "Remove Slipstream's slots, triggers, publication and schema from a primary",
+		Long:  "Removes everything that Slipstream created on the primary. Stop the relays first: a running one prepares the primary again.",
+	})
+	dsnFlags := addPrimaryFlags(command.Flags())
+	command.RunE = func(*cobra.Command, []string) error {
+		dsn, err := dsnFlags.readDSN()
+		if err != nil {
+			return err
+		}
+		report, err := primary.Teardown(command.Context(), dsn)
+		if err != nil {
+			return err
+		}
+		return printResult(command, report, func(output io.Writer) { printTeardownReport(output, report) })
+	}
+	return command
+}
+
+func printTeardownReport(output io.Writer, report primary.TeardownReport) {
+	for _, slot := range report.DroppedSlots {
+		fmt.Fprintf(output, "Dropped replication slot %s.\n", slot)
+	}
+	if report.DroppedSchema {
+		fmt.Fprintln(output, "Dropped the event triggers, the publication and the schema slipstream.")
+	} else if len(report.DroppedSlots) == 0 {
+		fmt.Fprintln(output, "The database holds nothing of Slipstream's.")
+	}
+	if len(report.ActiveSlots) > 0 {
+		fmt.Fprintf(output, "warning: %s in use. Stop those nodes and run teardown again, or they prepare the primary anew.\n",
+			strings.Join(report.ActiveSlots, ", "))
+	}
+}

@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"slipstream/internal/admin"
+)
+
+const (
+	clearScreen = "\x1b[H\x1b[2J"
+	// maxListedItems limits the streams and the tables that the text output lists for one replica.
+	maxListedItems = 8
+)
+
+func newStatusCommand() *cobra.Command {
+	command := newOperatorCommand(&cobra.Command{
+		Use: "status {--admin-url URL | --data-dir DIR}", Args: cobra.NoArgs,
+		Short: "Show the state, lag and positions of every node",
+		Long:  "Shows the fleet, with the reason and the next action for anything unhealthy. The exit status is 1 unless every node is healthy.",
+	})
+	flags := command.Flags()
+	targets := addFleetFlags(flags)
+	isWatching := flags.Bool("watch", false, "repeat until interrupted; with --json, print one line each time")
+	interval := flags.Duration("interval", time.Second, "time between the updates of --watch")
+	markCommandLineOnly(flags, "watch", "interval")
+
+	command.RunE = func(*cobra.Command, []string) error {
+		if *interval <= 0 {
+			return newUsageError("--interval is %s, but must be positive", *interval)
+		}
+		urls, err := targets.listURLs()
+		if err != nil {
+			return err
+		}
+		ctx := command.Context()
+		for {
+			fleet := fetchFleet(ctx, urls)
+			if ctx.Err() != nil && *isWatching {
+				return nil
+			}
+			if err := printResult(command, fleet, func(output io.Writer) {
+				var frame bytes.Buffer
+				if *isWatching {
+					if isTerminal(output) {
+						frame.WriteString(clearScreen)
+					}
+					fmt.Fprintf(&frame, "%s\n\n", time.Now().Format(time.DateTime))
+				}
+				printFleet(&frame, fleet)
+				_, _ = frame.WriteTo(output)
+			}); err != nil {
+				return err
+			}
+			if !*isWatching {
+				if fleet.IsHealthy {
+					return nil
+				}
+				return errReported
+			}
+			// A relay stops listing a node that has died, but the display must not.
+			urls = fleet.listURLs()
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-time.After(*interval):
+			}
+		}
+	}
+	return command
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return false
+	}
+	_, err := unix.IoctlGetTermios(int(file.Fd()), unix.TCGETS)
+	return err == nil
+}
+
+func printFleet(output io.Writer, fleet *fleet) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	if len(fleet.Relays) > 0 {
+		fmt.Fprintln(table, "RELAY\tSTATE\tSOURCE\tRECEIVED\tDURABLE\tCOMPLETE FROM\tLOG\tSUBSCRIBERS")
+		for _, relay := range fleet.Relays {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\n", formatNodeName(relay.AdminURL), relay.State, cmp.Or(relay.Source, "-"),
+				relay.ReceivedLSN, relay.DurableLSN, relay.CompleteFromLSN, formatBytes(relay.LogBytes), len(relay.Subscribers))
+		}
+		fmt.Fprintln(table)
+	}
+	if len(fleet.Replicas) > 0 {
+		fmt.Fprintln(table, "REPLICA\tSTATE\tGATEWAY\tLAG\tVISIBLE\tDURABLE\tSTREAMS\tSPILLED\tWATCHDOG")
+		for _, replica := range fleet.Replicas {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\t%d\n", formatNodeName(replica.AdminURL), replica.State, replica.GatewayAddress,
+				formatSeconds(replica.StalenessSeconds, time.Millisecond), replica.VisibleLSN, replica.DurableLSN, len(replica.Streams),
+				formatBytes(int64(replica.SpilledBytes)), replica.WatchdogResolutions)
+		}
+		fmt.Fprintln(table)
+	}
+	_ = table.Flush()
+
+	for _, relay := range fleet.Relays {
+		printNotes(output, "relay "+formatNodeName(relay.AdminURL), listReasonNotes(relay.Reason, relay.NextAction))
+	}
+	for _, replica := range fleet.Replicas {
+		printNotes(output, "replica "+formatNodeName(replica.AdminURL), listReplicaNotes(replica.ReplicaStatus))
+	}
+	for _, node := range fleet.Unreachable {
+		printNotes(output, "unreachable "+formatNodeName(node.AdminURL), listReasonNotes(node.Reason, node.NextAction))
+	}
+}
+
+func listReasonNotes(reason, nextAction string) (notes []string) {
+	if reason != "" {
+		notes = append(notes, "reason: "+reason)
+	}
+	if nextAction != "" {
+		notes = append(notes, "next action: "+nextAction)
+	}
+	return notes
+}
+
+func listReplicaNotes(status admin.ReplicaStatus) []string {
+	notes := listReasonNotes(status.Reason, status.NextAction)
+	if seed := status.Seed; seed != nil {
+		notes = append(notes, fmt.Sprintf("seeding from %s: %s, %s of %s, %d rows, time remaining %s", seed.Source, seed.Phase,
+			formatBytes(seed.CopiedBytes), formatBytes(seed.TotalBytes), seed.CopiedRows, formatSeconds(seed.RemainingSeconds, time.Second)))
+	}
+	notes = appendItemNotes(notes, status.Streams, func(stream admin.StreamStatus) string {
+		return fmt.Sprintf("open transaction %d: %d of %d changes applied by %d workers, %s retained",
+			stream.TransactionID, stream.AppliedChanges, stream.ReceivedChanges, stream.WorkerCount, formatBytes(stream.RetainedBytes))
+	})
+	return appendItemNotes(notes, status.UnavailableTables, func(table admin.TableStatus) string {
+		return fmt.Sprintf("table %s is %s: %s", table.Name, table.State, table.Reason)
+	})
+}
+
+func appendItemNotes[T any](notes []string, items []T, format func(T) string) []string {
+	for index, item := range items {
+		if index == maxListedItems {
+			return append(notes, fmt.Sprintf("and %d more, which --json lists", len(items)-index))
+		}
+		notes = append(notes, format(item))
+	}
+	return notes
+}
+
+func printNotes(output io.Writer, heading string, notes []string) {
+	if len(notes) > 0 {
+		fmt.Fprintf(output, "%s\n  %s\n", heading, strings.Join(notes, "\n  "))
+	}
+}
+
+func formatNodeName(adminURL string) string { return strings.TrimPrefix(adminURL, "http://") }
+
+func formatSeconds(seconds *float64, precision time.Duration) string {
+	if seconds == nil {
+		return "unknown"
+	}
+	return time.Duration(*seconds * float64(time.Second)).Round(precision).String()
+}
