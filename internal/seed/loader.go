@@ -171,14 +171,14 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 	readResult := make(chan error, 1)
 	go func() {
 		buffered := bufio.NewWriterSize(pipeWriter, copyBufferBytes)
-		err := reader.CopyRange(ctx, table.Table, task.blocks, table.ColumnList(), table.IsBinary, buffered)
+		err := reader.CopyRange(ctx, table.Table, task.blocks, table.ColumnList(), table.IsBinary(), buffered)
 		if err == nil {
 			err = buffered.Flush()
 		}
 		pipeWriter.CloseWithError(err)
 		readResult <- err
 	}()
-	tag, writeErr := store.PgConn().CopyFrom(ctx, pipeReader, "COPY "+target+" FROM STDIN "+scan.FormatCopyOptions(table.IsBinary))
+	tag, writeErr := store.PgConn().CopyFrom(ctx, pipeReader, "COPY "+target+" FROM STDIN "+scan.FormatCopyOptions(table.IsBinary()))
 	// If the store rejected the rows, the read still has to finish: a changed table explains the rejection.
 	_, _ = io.Copy(io.Discard, pipeReader)
 	if err := <-readResult; err != nil {

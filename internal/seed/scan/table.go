@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -25,10 +26,10 @@ type Statistics struct {
 type Table struct {
 	schema.Table
 	Statistics Statistics
-	// IsBinary is false if a column's type has no binary format. The table is then read as text.
-	IsBinary bool
 	// ColumnTypes are the type OIDs of Columns on the server that is read.
 	ColumnTypes []uint32
+	// HasBinaryFormat is false for each of Columns whose type can only be sent as text.
+	HasBinaryFormat []bool
 	// Ranges cover the table, in physical order. There is at least one.
 	Ranges []BlockRange
 
@@ -51,21 +52,23 @@ const versionExpression = `concat_ws('/', c.xmin, c.relfilenode, (SELECT n.xmin 
 // describeSQL reads no table and takes no lock that outlives it. A type has a binary format if it
 // and every type that it contains has send and receive functions.
 const describeSQL = `
-SELECT c.oid, ` + versionExpression + `,
-    ARRAY(SELECT a.atttypid FROM unnest($3::text[]) WITH ORDINALITY AS listed(name, ordinal)
-          JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = listed.name::name ORDER BY ordinal),
-    NOT EXISTS (
+SELECT c.oid, ` + versionExpression + `, columns.types, columns.has_binary_format,
+    pg_stat_get_tuples_inserted(c.oid), pg_stat_get_tuples_updated(c.oid), greatest(pg_stat_get_live_tuples(c.oid), c.reltuples::int8),
+    current_setting('block_size')::int8, c.reltoastrelid
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
+    SELECT array_agg(a.atttypid ORDER BY ordinal) AS types, array_agg(NOT EXISTS (
         WITH RECURSIVE contained(oid) AS (
-            SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND attname = ANY ($3::text[]::name[])
+            SELECT a.atttypid
             UNION
             SELECT part.oid FROM contained JOIN pg_type t ON t.oid = contained.oid, LATERAL (
                 VALUES (t.typbasetype), (t.typelem)
                 UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
                 UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) part(oid))
-        SELECT FROM contained JOIN pg_type t USING (oid) WHERE t.typsend::oid = 0 OR t.typreceive::oid = 0),
-    pg_stat_get_tuples_inserted(c.oid), pg_stat_get_tuples_updated(c.oid), greatest(pg_stat_get_live_tuples(c.oid), c.reltuples::int8),
-    current_setting('block_size')::int8, c.reltoastrelid
-FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE n.nspname = $1::text::name AND c.relname = $2::text::name`
+        SELECT FROM contained WHERE (SELECT t.typsend::oid = 0 OR t.typreceive::oid = 0 FROM pg_type t WHERE t.oid = contained.oid)
+    ) ORDER BY ordinal) AS has_binary_format
+    FROM unnest($3::text[]) WITH ORDINALITY AS listed(name, ordinal) JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = listed.name::name
+) columns
+WHERE n.nspname = $1::text::name AND c.relname = $2::text::name`
 
 // Describe looks a table up by name in the snapshot and divides it into ranges. It returns an
 // error that wraps ErrTableChanged if the table is locked by a long schema change.
@@ -76,7 +79,7 @@ func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, erro
 	var toastOID uint32
 	err := r.runAndUnlock(ctx, described, func() error {
 		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
-			&described.oid, &described.version, &described.ColumnTypes, &described.IsBinary,
+			&described.oid, &described.version, &described.ColumnTypes, &described.HasBinaryFormat,
 			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID); err != nil {
 			return err
 		}
@@ -103,6 +106,9 @@ func divideBlocks(blockCount, totalBytes int64) []BlockRange {
 	ranges[count-1].End = 0
 	return ranges
 }
+
+// IsBinary reports whether the whole table can be copied in the binary format.
+func (t *Table) IsBinary() bool { return !slices.Contains(t.HasBinaryFormat, false) }
 
 // QualifiedName returns the table's name, quoted for SQL.
 func (t *Table) QualifiedName() string { return pgx.Identifier{t.Schema, t.Name}.Sanitize() }

@@ -1,0 +1,244 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"slipstream/internal/change"
+	"slipstream/internal/schema"
+	"slipstream/internal/seed/scan"
+)
+
+const (
+	maxReadersPerSide = 2
+	// A table gets one bucket for each bucketBytes of its heap, up to maxBucketCount.
+	bucketBytes    = 4096
+	maxBucketCount = 1 << 20
+)
+
+// side is the primary's or the replica's part in a comparison.
+type side int
+
+const (
+	primarySide side = iota
+	replicaSide
+)
+
+// visitFunc receives rows from several goroutines. count is -1 for a row that the window removes.
+type visitFunc func(side side, row *row, count int64)
+
+// comparer compares tables of two snapshots.
+type comparer struct {
+	readers [2][]*scan.Reader
+	store   *pgx.Conn
+	types   containerTypes
+}
+
+// comparison is one table on both sides, with the changes that the primary's side lacks.
+type comparison struct {
+	*comparer
+	tables  [2]*scan.Table
+	changes []change.Change
+}
+
+func newComparer(ctx context.Context, primary, store *scan.Snapshot) (_ *comparer, err error) {
+	c := &comparer{store: store.Conn()}
+	if c.types, err = loadContainerTypes(ctx, c.store); err != nil {
+		return nil, err
+	}
+	for side, snapshot := range []*scan.Snapshot{primarySide: primary, replicaSide: store} {
+		for range min(maxReadersPerSide, max(1, runtime.GOMAXPROCS(0)/4)) {
+			reader, err := snapshot.OpenReader(ctx)
+			if err != nil {
+				c.close()
+				return nil, err
+			}
+			c.readers[side] = append(c.readers[side], reader)
+		}
+	}
+	return c, nil
+}
+
+func (c *comparer) close() {
+	for _, reader := range slices.Concat(c.readers[:]...) {
+		reader.Close()
+	}
+}
+
+func (c *comparer) compareTable(ctx context.Context, table schema.Table, changes []change.Change) (TableResult, error) {
+	switch table.State {
+	case schema.TableUnreplicated:
+		return TableResult{Outcome: OutcomeNotReplicated, Reason: table.Reason}, nil
+	case schema.TableCopying:
+		return TableResult{Outcome: OutcomeUnverified, Reason: "it is being copied: " + table.Reason}, nil
+	}
+	result, err := (&comparison{comparer: c, changes: changes}).run(ctx, table)
+	switch {
+	case errors.Is(err, scan.ErrTableChanged):
+		return TableResult{Outcome: OutcomeUnverified, Reason: scan.ErrTableChanged.Error()}, nil
+	case errors.Is(err, pgx.ErrNoRows):
+		return TableResult{Outcome: OutcomeDifferent, Reason: "the primary has no table of this name"}, nil
+	}
+	return result, err
+}
+
+func (c *comparison) run(ctx context.Context, table schema.Table) (result TableResult, err error) {
+	for side := range c.tables {
+		if c.tables[side], err = c.readers[side][0].Describe(ctx, table); err != nil {
+			return result, err
+		}
+		if len(c.tables[side].ColumnTypes) != len(table.Columns) {
+			return TableResult{Outcome: OutcomeDifferent, Reason: "the columns differ"}, nil
+		}
+	}
+	heapBytes := max(c.tables[primarySide].Statistics.HeapBytes, c.tables[replicaSide].Statistics.HeapBytes)
+	// The primary's rows add to a bucket and the replica's subtract, so equal rows leave zero.
+	buckets := make([]atomic.Uint64, min(maxBucketCount, heapBytes/bucketBytes+1))
+	var rowCounts [2]atomic.Int64
+	if err := c.visitRows(ctx, func(side side, row *row, count int64) {
+		rowCounts[side].Add(count)
+		buckets[row.keyHash%uint64(len(buckets))].Add(getSignedHash(side, row, count))
+	}); err != nil {
+		return result, err
+	}
+	result = TableResult{Outcome: OutcomeEqual, PrimaryRows: rowCounts[primarySide].Load(), ReplicaRows: rowCounts[replicaSide].Load()}
+	var differing []int
+	for index := range buckets {
+		if buckets[index].Load() != 0 {
+			differing = append(differing, index)
+		}
+	}
+	if len(differing) > 0 {
+		result.Outcome = OutcomeDifferent
+		err = c.listDifferences(ctx, len(buckets), differing, &result)
+	}
+	return result, err
+}
+
+func getSignedHash(side side, row *row, count int64) uint64 {
+	if side == replicaSide {
+		count = -count
+	}
+	return row.hash * uint64(count)
+}
+
+func (c *comparison) newHasher() *rowHasher { return newRowHasher(c.tables[replicaSide], c.types) }
+
+// visitRows visits the rows of both sides as they are at the replica's position.
+func (c *comparison) visitRows(ctx context.Context, visit visitFunc) error {
+	isChanged, err := c.listChangedKeys()
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	found := map[uint64][]byte{}
+	// An error on one side does not cancel the other: that would close readers that later tables need.
+	var group errgroup.Group
+	group.Go(func() error {
+		return c.scanSide(ctx, replicaSide, func(row *row) { visit(replicaSide, row, 1) })
+	})
+	group.Go(func() error {
+		return c.scanSide(ctx, primarySide, func(row *row) {
+			if isChanged[row.keyHash] {
+				mutex.Lock()
+				found[row.keyHash] = slices.Clone(row.columnHashes)
+				mutex.Unlock()
+			}
+			visit(primarySide, row, 1)
+		})
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return c.replayChanges(found, visit)
+}
+
+// getIdentity returns the tuple that holds the key of the row that an update or a delete finds.
+func getIdentity(c change.Change) change.Tuple {
+	if len(c.Old) > 0 {
+		return c.Old
+	}
+	return c.New
+}
+
+func (c *comparison) listChangedKeys() (map[uint64]bool, error) {
+	keys, hasher := map[uint64]bool{}, c.newHasher()
+	for _, rowChange := range c.changes {
+		if rowChange.Op == change.OpTruncate || rowChange.Layout != c.tables[replicaSide].Layout {
+			return nil, scan.ErrTableChanged
+		}
+		if rowChange.Op != change.OpInsert {
+			row, err := hasher.hashTuple(getIdentity(rowChange), nil)
+			if err != nil {
+				return nil, err
+			}
+			keys[row.keyHash] = true
+		}
+	}
+	return keys, nil
+}
+
+// replayChanges visits the primary's rows that the changes remove and add. rows holds the column
+// hashes of the rows that they find, by key hash. An entry is never deleted, because a keyless
+// table can have several copies of a row.
+func (c *comparison) replayChanges(rows map[uint64][]byte, visit visitFunc) error {
+	hasher := c.newHasher()
+	for _, rowChange := range c.changes {
+		var previousHashes []byte
+		if rowChange.Op != change.OpInsert {
+			removed, err := hasher.hashTuple(getIdentity(rowChange), nil)
+			if err != nil {
+				return err
+			}
+			var exists bool
+			if previousHashes, exists = rows[removed.keyHash]; !exists {
+				return fmt.Errorf("the log changes a row of table %s that the primary's snapshot lacks", c.tables[replicaSide].QualifiedName())
+			}
+			copy(removed.columnHashes, previousHashes)
+			hasher.hashColumns(removed)
+			visit(primarySide, removed, -1)
+		}
+		if rowChange.Op != change.OpDelete {
+			added, err := hasher.hashTuple(rowChange.New, previousHashes)
+			if err != nil {
+				return err
+			}
+			rows[added.keyHash] = slices.Clone(added.columnHashes)
+			visit(primarySide, added, 1)
+		}
+	}
+	return nil
+}
+
+func (c *comparison) scanSide(ctx context.Context, side side, visit func(*row)) error {
+	table := c.tables[side]
+	expressions := make([]string, len(table.Columns))
+	for index, column := range table.Columns {
+		if expressions[index] = (pgx.Identifier{column}).Sanitize(); !table.HasBinaryFormat[index] {
+			expressions[index] += "::text"
+		}
+	}
+	var nextIndex atomic.Int64
+	var group errgroup.Group
+	for _, reader := range c.readers[side] {
+		group.Go(func() error {
+			hasher := c.newHasher()
+			for index := nextIndex.Add(1) - 1; index < int64(len(table.Ranges)); index = nextIndex.Add(1) - 1 {
+				if err := reader.CopyRange(ctx, table, table.Ranges[index], strings.Join(expressions, ", "), true, &copyParser{hasher: hasher, visit: visit}); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

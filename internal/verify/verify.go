@@ -1,0 +1,166 @@
+// Package verify compares a replica's tables with the primary's at one position, online.
+//
+// A snapshot of the primary has a known position only if a replication slot made it, and a replica
+// commits in batches, so it may never stop at that position. Verification therefore takes the
+// primary's snapshot first and the store's next one after it, and replays the commits between the
+// two positions, from the relay's log, on the primary's rows in memory. The result is what the
+// store must hold, to the last row. Apply never waits for it.
+//
+// Both sides are reduced to sums of row hashes in buckets that are chosen by key. Only if a bucket
+// differs is the table read again, to name the keys.
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"slipstream/internal/change"
+	"slipstream/internal/schema"
+	"slipstream/internal/seed/scan"
+)
+
+// maxAttempts bounds the snapshots that are taken for a table that schema changes keep invalidating.
+const maxAttempts = 5
+
+// Config is the input of Run.
+type Config struct {
+	PrimaryDSN string
+	// OpenStore returns a snapshot of the store at the first possible position that is not before minimum.
+	OpenStore func(ctx context.Context, history change.History, minimum change.Position) (*scan.Snapshot, error)
+	// Subscribe returns the log after a position.
+	Subscribe func(history change.History, after change.Position) Subscription
+	// Tables are the tables to compare.
+	Tables []schema.Table
+}
+
+// Subscription is a relay's subscription.
+type Subscription interface {
+	Next(ctx context.Context) ([]change.Record, error)
+	Close()
+}
+
+// Outcome is the verdict on one table.
+type Outcome string
+
+// The verdicts on a table.
+const (
+	OutcomeEqual     Outcome = "equal"
+	OutcomeDifferent Outcome = "different"
+	// OutcomeNotReplicated tables are refused to readers, so they have no rows to compare.
+	OutcomeNotReplicated Outcome = "not_replicated"
+	// OutcomeUnverified tables are being copied, or were changed by DDL during every attempt.
+	OutcomeUnverified Outcome = "unverified"
+)
+
+// TableResult is the comparison of one table.
+type TableResult struct {
+	Name    string  `json:"name"`
+	Outcome Outcome `json:"outcome"`
+	Reason  string  `json:"reason,omitempty"`
+	// Position is where both sides were compared. It is the same for all tables, except for those
+	// that a schema change made Run compare again.
+	Position    change.Position `json:"position"`
+	PrimaryRows int64           `json:"primary_rows"`
+	ReplicaRows int64           `json:"replica_rows"`
+	Differences []Difference    `json:"differences,omitempty"`
+	// HasMoreDifferences is set if Differences is only a sample.
+	HasMoreDifferences bool `json:"has_more_differences,omitempty"`
+}
+
+// DifferenceKind says how the replica's row differs.
+type DifferenceKind string
+
+// The kinds of difference.
+const (
+	RowMissing DifferenceKind = "missing"
+	RowExtra   DifferenceKind = "extra"
+	RowChanged DifferenceKind = "changed"
+)
+
+// Difference names a differing row by its key, such as (id)=(7). The key of a keyless table is the whole row.
+type Difference struct {
+	Key  string         `json:"key"`
+	Kind DifferenceKind `json:"kind"`
+}
+
+// Run compares config.Tables, and returns one result for each.
+func Run(ctx context.Context, config Config) ([]TableResult, error) {
+	results := make([]TableResult, len(config.Tables))
+	pending := map[change.TableID]*TableResult{}
+	for index, table := range config.Tables {
+		results[index] = TableResult{Name: table.Schema + "." + table.Name, Outcome: OutcomeUnverified}
+		pending[table.ID] = &results[index]
+	}
+	for attempt := 0; attempt < maxAttempts && len(pending) > 0; attempt++ {
+		err := comparePending(ctx, config, pending)
+		if errors.Is(err, errWindowUnusable) || errors.Is(err, scan.ErrTypeChanged) {
+			for _, result := range pending {
+				result.Reason = err.Error()
+			}
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return results, nil
+}
+
+// comparePending compares the pending tables at one position, and removes those that have a verdict.
+func comparePending(ctx context.Context, config Config, pending map[change.TableID]*TableResult) error {
+	primary, err := scan.OpenPrimary(ctx, config.PrimaryDSN, func(string) {})
+	if err != nil {
+		return fmt.Errorf("take a snapshot of the primary: %w", err)
+	}
+	defer primary.Close()
+	store, err := config.OpenStore(ctx, primary.History, primary.Position)
+	if err != nil {
+		return fmt.Errorf("take a snapshot of the replica at %s: %w", primary.Position, err)
+	}
+	defer store.Close()
+
+	subscription := config.Subscribe(primary.History, primary.Position)
+	window, err := readWindow(ctx, subscription, primary.Position, store.Position, func(id change.TableID) bool { return pending[id] != nil })
+	subscription.Close()
+	if err != nil {
+		return err
+	}
+	tables, err := schema.LoadTables(ctx, store.Conn())
+	if err != nil {
+		return err
+	}
+	tables = slices.DeleteFunc(tables, func(table schema.Table) bool { return pending[table.ID] == nil })
+
+	verdicts := map[change.TableID]TableResult{}
+	if err := primary.RunMonitored(ctx, func(ctx context.Context) error {
+		return store.RunMonitored(ctx, func(ctx context.Context) error {
+			comparer, err := newComparer(ctx, primary, store)
+			if err != nil {
+				return err
+			}
+			defer comparer.close()
+			for _, table := range tables {
+				if verdicts[table.ID], err = comparer.compareTable(ctx, table, window[table.ID]); err != nil {
+					return err
+				}
+			}
+			if err := primary.CheckTypes(ctx); err != nil {
+				return err
+			}
+			return store.CheckTypes(ctx)
+		})
+	}); err != nil {
+		return err
+	}
+	for id, result := range pending {
+		verdict, exists := verdicts[id]
+		if !exists {
+			verdict = TableResult{Outcome: OutcomeNotReplicated, Reason: "it was dropped"}
+		}
+		verdict.Name, verdict.Position = result.Name, store.Position
+		if *result = verdict; verdict.Outcome != OutcomeUnverified {
+			delete(pending, id)
+		}
+	}
+	return nil
+}
