@@ -1,0 +1,225 @@
+package pgoutput
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"slipstream/internal/change"
+	"slipstream/internal/postgres/pgtest"
+)
+
+func insertItems(first, last int) string {
+	return fmt.Sprintf("INSERT INTO items SELECT id, 'item ' || id FROM generate_series(%d, %d) id;", first, last)
+}
+
+func TestRowChanges(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, itemsDDL+`;
+		CREATE TABLE wide (id int PRIMARY KEY, dropped int, amount numeric, tags text[], twice int GENERATED ALWAYS AS (id * 2) STORED, privilege aclitem);
+		ALTER TABLE wide DROP dropped;
+		CREATE TABLE copies (id int, body text); ALTER TABLE copies REPLICA IDENTITY FULL`)
+	h.start()
+	h.exec("INSERT INTO items VALUES (1, ''), (2, NULL), (3, repeat('x', 3000000)), (4, 'deleted')")
+	h.exec("UPDATE items SET id = 5 WHERE id = 3; UPDATE items SET body = 'changed' WHERE id = 1; DELETE FROM items WHERE id = 4")
+	h.exec("INSERT INTO copies VALUES (1, 'a'), (2, 'b'); UPDATE copies SET body = 'c'; DELETE FROM copies WHERE id = 1")
+	h.exec("INSERT INTO wide (id, amount, tags, privilege) VALUES (1, 1.5, '{a}', 'postgres=r/postgres')")
+	h.assertTableMatches("items")
+	h.assertTableMatches("copies")
+	if keyChange := h.listChanges("items")[4]; !h.splitTuple(keyChange.New)[1].IsUnchanged() || !h.splitTuple(keyChange.Old)[1].IsNull() {
+		t.Errorf("the key change has Old %x and New %x, expected only the key and an unchanged marker", keyChange.Old, keyChange.New)
+	}
+
+	row := h.listChanges("wide")[0]
+	if expected := change.HashLayout([]string{"id", "amount", "tags", "privilege"}, []uint32{23, 1700, 1009, 1033}); row.Layout != expected {
+		t.Errorf("layout %d, expected %d", row.Layout, expected)
+	}
+	if text := string(h.splitTuple(row.New)[3].Data()); text != "postgres=r/postgres" {
+		t.Errorf("the value of a type without a send function is %q, expected its text", text)
+	}
+
+	h.exec("TRUNCATE items, copies;" + insertItems(1, 10))
+	h.assertTableMatches("items")
+	h.assertTableMatches("copies")
+	if count := h.recorder.CountRecords(change.KindChunk); count != 0 {
+		t.Errorf("small transactions produced %d chunks", count)
+	}
+}
+
+func TestValuesKeepTheDatabaseEncoding(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, itemsDDL+"; ALTER DATABASE postgres SET client_encoding = 'UTF8'", "--encoding=LATIN1")
+	h.start()
+	h.exec("INSERT INTO items VALUES (1, chr(233))")
+	h.catchUp()
+	if text := string(h.splitTuple(h.listChanges("items")[0].New)[1].Data()); text != "\xe9" {
+		t.Errorf("value %q, expected the LATIN1 byte", text)
+	}
+}
+
+func TestSchemaChangeRows(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, itemsDDL)
+	h.start()
+	h.exec(insertItems(1, 1) + `
+		INSERT INTO slipstream.schema_change (id, definition, layouts) VALUES (-1, 'payload', NULL), (-2, NULL, 'layouts');
+		UPDATE slipstream.schema_change SET definition = 'updated' WHERE id < 0;
+		DELETE FROM slipstream.schema_change WHERE id < 0;
+		SELECT pg_logical_emit_message(true, 'slipstream', 'forged');` + insertItems(2, 2))
+	h.catchUp()
+	var summary []string
+	for _, c := range h.recorder.GetCommitted()[0].Changes {
+		summary = append(summary, string(c.Op)+string(c.Payload))
+	}
+	if expected := []string{"I", "Spayload", "I"}; !slices.Equal(summary, expected) {
+		t.Errorf("changes %q, expected %q", summary, expected)
+	}
+}
+
+func TestStreamedTransactions(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, itemsDDL)
+	h.start()
+	large := h.server.Open(t)
+	pgtest.Exec(t, large, "BEGIN;"+insertItems(1, 100)+"SAVEPOINT a; SAVEPOINT b;"+insertItems(101, 10000)+"RELEASE b;"+insertItems(10001, 20000))
+	h.catchUp()
+	if count := h.recorder.CountOpenChanges(); count < 10000 {
+		t.Fatalf("%d changes arrived before the commit, expected at least 10000", count)
+	}
+	pgtest.Exec(t, large, "ROLLBACK TO a")
+	h.exec(insertItems(101, 200))
+	pgtest.Exec(t, large, insertItems(201, 9000)+"COMMIT")
+	h.assertTableMatches("items")
+
+	for _, ending := range []string{"ROLLBACK", "PREPARE TRANSACTION 'p'"} {
+		pgtest.Exec(t, large, "BEGIN;"+insertItems(30000, 40000))
+		h.catchUp()
+		pgtest.Exec(t, large, ending)
+		h.assertTableMatches("items")
+	}
+	h.exec("COMMIT PREPARED 'p'")
+	h.assertTableMatches("items")
+	for kind, expected := range map[change.Kind]int{change.KindStreamCommit: 2, change.KindStreamAbort: 1} {
+		if count := h.recorder.CountRecords(kind); count != expected {
+			t.Errorf("%d records of kind %q, expected %d", count, kind, expected)
+		}
+	}
+}
+
+func TestExceptionBlocks(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, itemsDDL)
+	h.start()
+	h.exec(`DO $$ BEGIN FOR i IN 1..70000 LOOP
+		BEGIN INSERT INTO items VALUES (i - (i % 7 = 0)::int, 'v' || i); EXCEPTION WHEN unique_violation THEN NULL; END;
+		END LOOP; END $$`)
+	h.assertTableMatches("items")
+}
+
+func TestLostSubtransactionAbortAfterReconnect(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, itemsDDL)
+	h.start()
+	large := h.server.Open(t)
+	pgtest.Exec(t, large, "BEGIN;"+insertItems(1, 1)+"SAVEPOINT a;"+insertItems(2, 50001))
+	h.catchUp()
+	h.confirmAll()
+	h.stop()
+	h.start()
+	pgtest.Exec(t, large, insertItems(50002, 50002))
+	h.catchUp()
+	pgtest.Exec(t, large, "ROLLBACK TO a; RELEASE a")
+	h.exec(insertItems(2, 10))
+	pgtest.Exec(t, large, insertItems(11, 9000)+"COMMIT")
+	h.assertTableMatches("items")
+}
+
+func TestLostSubtransactionAbortOfToastedValue(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, itemsDDL)
+	h.start()
+	large := h.server.Open(t)
+	pgtest.Exec(t, large, "BEGIN;"+insertItems(1, 1)+"SAVEPOINT a; INSERT INTO items VALUES (2, repeat('x', 12000000))")
+	h.catchUp()
+	pgtest.Exec(t, large, "ROLLBACK TO a; RELEASE a")
+	h.exec(insertItems(2, 2))
+	pgtest.Exec(t, large, insertItems(3, 3)+"COMMIT")
+	h.assertTableMatches("items")
+}
+
+// The commit is decoded while pg_xact_status reports its subtransactions as in progress.
+func TestCommitThatWaitsForSynchronousStandby(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, itemsDDL)
+	h.exec("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
+	h.server.Stop()
+	h.requireNoError(h.server.Start(t.Context()))
+	h.conn = h.server.Open(t)
+	h.start()
+	large := h.server.Open(t)
+	pgtest.Exec(t, large, "BEGIN; SAVEPOINT a;"+insertItems(1, 9000)+"SAVEPOINT b; INSERT INTO items VALUES (0, repeat('x', 12000000))")
+	h.catchUp()
+	committed := make(chan error, 1)
+	go func() { committed <- large.PgConn().Exec(t.Context(), "ROLLBACK TO b; COMMIT").Close() }()
+	h.waitUntil("the commit arrives", func() bool { return h.recorder.CountRecords(change.KindStreamCommit) == 1 })
+	if count := pgtest.QueryValue[int](t, h.conn, "SELECT count(*) FROM items"); count != 0 {
+		t.Fatalf("%d rows are visible on the primary, expected the commit to be waiting", count)
+	}
+	h.exec("ALTER SYSTEM RESET synchronous_standby_names")
+	h.exec("SELECT pg_reload_conf()")
+	h.requireNoError(<-committed)
+	h.assertTableMatches("items")
+}
+
+func TestRelationDefinitionsOfStreams(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, itemsDDL+"; CREATE TABLE others (id int PRIMARY KEY)")
+	h.start()
+	large := h.server.Open(t)
+
+	// The definition of others reaches the client only inside the stream.
+	pgtest.Exec(t, large, "INSERT INTO others SELECT generate_series(1, 5000)")
+	h.exec("INSERT INTO others VALUES (0)")
+	h.assertTableMatches("others")
+
+	// The stream's definition of items is outdated when it commits.
+	pgtest.Exec(t, large, "BEGIN; UPDATE others SET id = id; SAVEPOINT a;"+insertItems(1, 5000))
+	h.catchUp()
+	pgtest.Exec(t, large, "ROLLBACK TO a")
+	h.exec("ALTER TABLE items ADD extra int")
+	h.exec("INSERT INTO items VALUES (1, 'a', 1)")
+	pgtest.Exec(t, large, "COMMIT")
+	h.exec("INSERT INTO items VALUES (2, 'b', 2)")
+	h.assertTableMatches("items")
+
+	// The stream's definition is rolled back.
+	pgtest.Exec(t, large, "BEGIN; UPDATE others SET id = id; SAVEPOINT a; ALTER TABLE items ADD discarded int;"+insertItems(3, 5000))
+	h.catchUp()
+	pgtest.Exec(t, large, "ROLLBACK TO a; COMMIT")
+	h.exec("INSERT INTO items VALUES (3, 'c', 3)")
+	h.assertTableMatches("items")
+}
+
+func TestTransactionEndedByCrash(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, itemsDDL)
+	h.start()
+	h.exec(insertItems(1, 20000))
+	pgtest.Exec(t, h.server.Open(t), "BEGIN; UPDATE items SET body = 'lost'")
+	h.catchUp()
+	h.stop()
+	// WAL after the log's end makes the server stream the transaction again.
+	pgtest.Exec(t, h.server.Open(t), "BEGIN;"+insertItems(20001, 40000))
+	h.writeHeartbeat()
+	h.server.Kill()
+	h.requireNoError(h.server.Start(t.Context()))
+	h.conn = h.server.Open(t)
+
+	chunkCount := h.recorder.CountRecords(change.KindChunk)
+	h.start()
+	h.exec("UPDATE items SET body = 'survives' WHERE id < 10")
+	h.assertTableMatches("items")
+	if count := h.recorder.CountRecords(change.KindChunk) - chunkCount; count != 0 {
+		t.Errorf("%d chunks of dead transactions arrived after the crash", count)
+	}
+}
