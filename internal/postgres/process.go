@@ -199,3 +199,17 @@ func signalProcesses(pids []int, signal syscall.Signal) {
 		_ = syscall.Kill(pid, signal) // Fails if it has exited.
 	}
 }
+
+// ListRunningProcesses returns the process ids of the postmaster that Start started and of its
+// children. Unlike FindProcesses, its cost does not grow with the other processes of the machine.
+func (s *Server) ListRunningProcesses() []int {
+	postmaster := s.PID()
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", postmaster))
+	pids := []int{postmaster}
+	for field := range strings.FieldsSeq(string(content)) {
+		if pid, err := strconv.Atoi(field); err == nil {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}

@@ -31,7 +31,7 @@ const (
 
 // Row is one row of an operation.
 type Row struct {
-	// Key holds the key columns, in the order of Table.Key.
+	// Key holds the key columns, in the order of Table.Key. It is empty for a keyless table.
 	Key    change.Tuple
 	Values change.Tuple
 	Count  int

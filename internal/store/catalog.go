@@ -1,0 +1,218 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+	"slipstream/internal/schema"
+)
+
+// tableDefinition is the store's part of a rowset.Table.
+type tableDefinition struct {
+	storeOID uint32
+	name     string
+	layout   change.Layout
+	columns  []column
+	key      []int // indexes into columns
+	// copyStatement is nil if a column travels as text.
+	copyStatement *statement
+
+	mutex      sync.Mutex
+	statements map[statementKey]*rowStatement
+}
+
+// column is a row of listColumnsSQL.
+type column struct {
+	TableOID         uint32
+	Name, QuotedName string
+	Type             uint32
+	TypeName         string
+	// ElementType and ArrayType are those of the column's parameter. ElementType differs from Type
+	// for a type that travels as text, and for an array, which travels as a domain over it
+	// because an array cannot hold arrays. Both are zero until that domain exists.
+	ElementType, ArrayType uint32
+	IsBinary               bool
+	// BaseType is Type without one level of domain, and zero under a nondeterministic collation.
+	BaseType uint32
+	// KeyOperator and KeyCollation are those of the unique index, for a column that is in one.
+	KeyOperator, KeyCollation string
+}
+
+const listColumnsSQL = `
+SELECT a.attrelid, a.attname::text, quote_ident(a.attname), a.atttypid, format_type(a.atttypid, -1),
+	coalesce(element.oid, 0), coalesce(element.typarray, 0), t.typsend <> 0,
+	CASE WHEN NOT coalesce(c.collisdeterministic, true) THEN 0::oid WHEN t.typtype = 'd' THEN t.typbasetype ELSE t.oid END,
+	coalesce(key.operator, '='), coalesce(key.collate_clause, '')
+FROM pg_attribute a
+JOIN pg_type t ON t.oid = a.atttypid
+LEFT JOIN pg_collation c ON c.oid = a.attcollation
+LEFT JOIN pg_type element ON element.oid =
+	CASE WHEN t.typsend = 0 THEN 'text'::regtype WHEN t.typarray <> 0 THEN t.oid::regtype ELSE to_regtype('slipstream.array_' || t.oid) END
+LEFT JOIN LATERAL (
+	SELECT format('OPERATOR(%s.%s)', o.oprnamespace::regnamespace, o.oprname) AS operator,
+		(SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = i.indcollation[n] AND oid <> a.attcollation) AS collate_clause
+	FROM pg_index i CROSS JOIN generate_series(0, i.indnkeyatts - 1) n
+	JOIN pg_opclass class ON class.oid = i.indclass[n]
+	JOIN pg_amop m ON m.amopfamily = class.opcfamily AND m.amoplefttype = class.opcintype AND m.amoprighttype = class.opcintype AND m.amopstrategy = 3
+	JOIN pg_operator o ON o.oid = m.amopopr
+	WHERE i.indrelid = a.attrelid AND i.indisunique AND i.indkey[n] = a.attnum
+	ORDER BY i.indisreplident DESC, i.indisprimary DESC LIMIT 1) key ON true
+WHERE a.attrelid = ANY ($1) AND a.attnum > 0 AND NOT a.attisdropped`
+
+func (c column) getHashing() rowset.Hashing {
+	switch c.BaseType {
+	case pgtype.Int4OID, pgtype.Int8OID:
+		return rowset.HashInteger
+	case pgtype.Int2OID, pgtype.TextOID, pgtype.VarcharOID, pgtype.UUIDOID, pgtype.ByteaOID, pgtype.BoolOID, pgtype.OIDOID,
+		pgtype.DateOID, pgtype.TimeOID, pgtype.TimestampOID, pgtype.TimestamptzOID:
+		return rowset.HashBytes
+	}
+	return rowset.HashNone
+}
+
+// isHashable reports whether the server can hash the column without running a user's code.
+func (c column) isHashable() bool {
+	return c.getHashing() != rowset.HashNone ||
+		slices.Contains([]uint32{pgtype.NumericOID, pgtype.Float4OID, pgtype.Float8OID, pgtype.BPCharOID, pgtype.JSONBOID, pgtype.InetOID, pgtype.IntervalOID}, c.BaseType)
+}
+
+// LoadCatalog also creates what applying to the tables requires: domains for array columns, and
+// an index on each keyless table.
+func (s *session) LoadCatalog(ctx context.Context, previous rowset.Catalog) (rowset.Catalog, error) {
+	wasInTransaction := s.isInTransaction()
+	if err := s.beginCatalogWork(); err != nil {
+		return nil, err
+	}
+	tables, err := schema.LoadTables(ctx, s.conn)
+	if err != nil {
+		return nil, fmt.Errorf("list the store's tables: %w", err)
+	}
+	tables = slices.DeleteFunc(tables, func(table schema.Table) bool {
+		if s.store.isAuxiliary() {
+			return !slices.Contains(s.store.config.AuxiliaryTables, table.ID)
+		}
+		return table.State != schema.TableReady
+	})
+	columns, err := s.loadColumns(ctx, tables)
+	if err != nil {
+		return nil, fmt.Errorf("list the store's columns: %w", err)
+	}
+	catalog := rowset.Catalog{}
+	for _, table := range tables {
+		definition, err := newTableDefinition(table, columns[table.StoreOID])
+		if err != nil {
+			return nil, err
+		}
+		if kept := previous[table.ID]; kept != nil && definition.isEqual(kept.Definition.(*tableDefinition)) {
+			catalog[table.ID] = kept
+			continue
+		}
+		if err := s.updateRowIndex(ctx, table, definition); err != nil {
+			return nil, err
+		}
+		catalog[table.ID] = definition.newTable(table.ID)
+	}
+	if !wasInTransaction {
+		err = s.runCommand(ctx, "COMMIT")
+	}
+	return catalog, err
+}
+
+func (s *session) loadColumns(ctx context.Context, tables []schema.Table) (map[uint32][]column, error) {
+	storeOIDs := make([]uint32, len(tables))
+	for index, table := range tables {
+		storeOIDs[index] = table.StoreOID
+	}
+	rows, _ := s.conn.Query(ctx, listColumnsSQL, storeOIDs) // CollectRows returns the error.
+	columns, err := pgx.CollectRows(rows, pgx.RowToStructByPos[column])
+	if err != nil {
+		return nil, err
+	}
+	byTable, missingDomains := map[uint32][]column{}, map[uint32]string{}
+	for _, listed := range columns {
+		byTable[listed.TableOID] = append(byTable[listed.TableOID], listed)
+		if listed.ElementType == 0 {
+			missingDomains[listed.Type] = listed.TypeName
+		}
+	}
+	if len(missingDomains) == 0 {
+		return byTable, nil
+	}
+	for typeOID, typeName := range missingDomains {
+		if err := s.runCommand(ctx, fmt.Sprintf("CREATE DOMAIN slipstream.array_%d AS %s", typeOID, typeName)); err != nil {
+			return nil, err
+		}
+	}
+	return s.loadColumns(ctx, tables)
+}
+
+func newTableDefinition(table schema.Table, available []column) (*tableDefinition, error) {
+	definition := &tableDefinition{
+		storeOID: table.StoreOID, name: pgx.Identifier{table.Schema, table.Name}.Sanitize(), layout: table.Layout,
+		statements: map[statementKey]*rowStatement{},
+	}
+	for _, name := range table.Columns {
+		index := slices.IndexFunc(available, func(candidate column) bool { return candidate.Name == name })
+		if index < 0 {
+			return nil, fmt.Errorf("%w: table %s has no column %q", rowset.ErrMismatch, definition.name, name)
+		}
+		definition.columns = append(definition.columns, available[index])
+	}
+	for _, name := range table.KeyColumns {
+		index := slices.Index(table.Columns, name)
+		if index < 0 {
+			return nil, fmt.Errorf("%w: the key column %q of table %s is not replicated", rowset.ErrMismatch, name, definition.name)
+		}
+		definition.key = append(definition.key, index)
+	}
+	if !slices.ContainsFunc(definition.columns, func(candidate column) bool { return !candidate.IsBinary }) {
+		var columnList string
+		if len(definition.columns) > 0 {
+			columnList = "(" + strings.Join(definition.listColumnNames(""), ", ") + ")"
+		}
+		definition.copyStatement = &statement{
+			sql: fmt.Sprintf("COPY %s %s FROM STDIN (FORMAT binary)", definition.name, columnList), description: "COPY into " + definition.name,
+		}
+	}
+	return definition, nil
+}
+
+func (d *tableDefinition) isEqual(other *tableDefinition) bool {
+	return d.storeOID == other.storeOID && d.name == other.name && d.layout == other.layout &&
+		slices.Equal(d.columns, other.columns) && slices.Equal(d.key, other.key)
+}
+
+func (d *tableDefinition) newTable(id change.TableID) *rowset.Table {
+	table := &rowset.Table{ID: id, Name: d.name, Layout: d.layout, ColumnCount: len(d.columns), Definition: d}
+	for _, index := range d.key {
+		table.Key = append(table.Key, rowset.KeyColumn{Index: index, Hashing: d.columns[index].getHashing()})
+	}
+	return table
+}
+
+// updateRowIndex keeps an index on the hash of a keyless table's rows. Without it, each deleted
+// or updated row would cost a scan of the table. The index's comment records its expression.
+func (s *session) updateRowIndex(ctx context.Context, table schema.Table, definition *tableDefinition) error {
+	var expected, actual string
+	if len(definition.key) == 0 {
+		expected = definition.formatRowHash(definition.listColumnNames(""))
+	}
+	name := fmt.Sprintf("slipstream_row_%d", table.StoreOID)
+	qualifiedName := pgx.Identifier{table.Schema, name}.Sanitize()
+	if err := s.conn.QueryRow(ctx, "SELECT coalesce(obj_description(to_regclass($1), 'pg_class'), '')", qualifiedName).Scan(&actual); err != nil || actual == expected {
+		return err
+	}
+	sql := "DROP INDEX IF EXISTS " + qualifiedName
+	if expected != "" {
+		sql += fmt.Sprintf("; CREATE INDEX %s ON %s (%s); COMMENT ON INDEX %s IS %s", name, definition.name, expected, qualifiedName, quoteLiteral(expected))
+	}
+	return s.runCommand(ctx, sql)
+}

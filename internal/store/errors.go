@@ -1,0 +1,52 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"slipstream/internal/apply/rowset"
+)
+
+// ErrDamaged means that the store's files do not hold what was written to them.
+var ErrDamaged = errors.New("the store is damaged")
+
+// IsDiskFull reports whether err comes from a full disk, in this process or in the server.
+func IsDiskFull(err error) bool {
+	var serverErr *pgconn.PgError
+	return errors.As(err, &serverErr) && serverErr.Code == "53100" || errors.Is(err, syscall.ENOSPC) ||
+		err != nil && strings.Contains(err.Error(), "No space left on device")
+}
+
+// IsPermanent reports whether repeating the committed work that caused err would fail again,
+// because the store's contents are not the primary's or are damaged.
+func IsPermanent(err error) bool {
+	var serverErr *pgconn.PgError
+	if !errors.As(err, &serverErr) {
+		return errors.Is(err, rowset.ErrMismatch) || errors.Is(err, ErrDamaged)
+	}
+	switch serverErr.Code[:2] {
+	case "08", "40", "53", "57": // Connection, rollback, resources, intervention.
+		return false
+	case "58": // An I/O error can pass, but a missing file does not return.
+		return serverErr.Code == "58P01"
+	}
+	return serverErr.Code != "55P03" // Lock not available.
+}
+
+// CheckPages returns an error that wraps ErrDamaged if any session has read a page with a wrong checksum.
+func CheckPages(ctx context.Context, conn *pgx.Conn) error {
+	var failureCount int64
+	if err := conn.QueryRow(ctx, "SELECT coalesce(sum(checksum_failures), 0)::bigint FROM pg_stat_database").Scan(&failureCount); err != nil {
+		return err
+	}
+	if failureCount > 0 {
+		return fmt.Errorf("%w: %d page reads failed their checksum", ErrDamaged, failureCount)
+	}
+	return nil
+}

@@ -1,0 +1,32 @@
+package store
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/apply"
+)
+
+// listLockWaitsSQL leaves out the locks that are released within a statement, such as relation extension.
+const listLockWaitsSQL = `
+SELECT pid, unnest(pg_blocking_pids(pid)) FROM pg_locks
+WHERE NOT granted AND locktype IN ('transactionid', 'tuple', 'relation', 'object', 'virtualxid', 'advisory')`
+
+// ListLockWaits implements apply.Store.
+func (s *Store) ListLockWaits(ctx context.Context) ([]apply.LockWait, error) {
+	rows, _ := s.control.Query(ctx, listLockWaitsSQL) // CollectRows returns the error.
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[apply.LockWait])
+}
+
+// Interrupt implements apply.Store.
+func (s *Store) Interrupt(ctx context.Context, id apply.SessionID) error {
+	_, err := s.control.Exec(ctx, "SELECT pg_cancel_backend($1)", id)
+	return err
+}
+
+// Terminate implements apply.Store.
+func (s *Store) Terminate(ctx context.Context, id apply.SessionID) error {
+	_, err := s.control.Exec(ctx, "SELECT pg_terminate_backend($1)", id)
+	return err
+}

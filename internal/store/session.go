@@ -1,0 +1,203 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"slipstream/internal/apply"
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+	"slipstream/internal/schema"
+)
+
+const (
+	// minCopyRows is the row count from which COPY is faster than INSERT, whose plan is cached.
+	minCopyRows = 24
+	// maxDeletedTableBytes is the size up to which a truncation runs as a DELETE, which readers
+	// on older snapshots survive.
+	maxDeletedTableBytes = 1 << 20
+)
+
+var (
+	beginStatement    = &statement{sql: "BEGIN", description: "BEGIN"}
+	commitStatement   = &statement{sql: "COMMIT", description: "COMMIT"}
+	progressStatement = &statement{sql: insertProgressSQL, parameterTypes: slices.Repeat([]uint32{pgtype.TextOID}, 5), description: "record the position"}
+	// The plans of row changes are cached, so they must not depend on the present size of a table:
+	// each is an index lookup per row. Catalog queries need the ordinary planner.
+	rowPlannerStatement     = newPlannerStatement("off", "force_generic_plan")
+	catalogPlannerStatement = newPlannerStatement("on", "auto")
+)
+
+func newPlannerStatement(isEnabled, cacheMode string) *statement {
+	return &statement{description: "configure the planner", sql: fmt.Sprintf(`
+		SELECT set_config('enable_seqscan', '%s', true), set_config('enable_bitmapscan', '%[1]s', true), set_config('enable_hashjoin', '%[1]s', true),
+			set_config('enable_mergejoin', '%[1]s', true), set_config('enable_memoize', '%[1]s', true), set_config('plan_cache_mode', '%s', true)`, isEnabled, cacheMode)}
+}
+
+// session implements apply.Session.
+type session struct {
+	store    *Store
+	conn     *pgx.Conn
+	pipeline *pipeline
+	values   []change.Value
+}
+
+func (s *session) ID() apply.SessionID { return apply.SessionID(s.conn.PgConn().PID()) }
+
+func (s *session) IsBroken() bool { return s.pipeline.isBroken || s.conn.IsClosed() }
+
+func (s *session) isInTransaction() bool { return s.conn.PgConn().TxStatus() != 'I' }
+
+// addBegin queues a BEGIN unless a transaction is open.
+func (s *session) addBegin() {
+	if !s.isInTransaction() {
+		s.pipeline.addStatement(beginStatement, anyRowCount, nil)
+	}
+}
+
+func (s *session) runCommand(ctx context.Context, sql string) error {
+	if err := s.conn.PgConn().Exec(ctx, sql).Close(); err != nil {
+		return fmt.Errorf("%s: %w", sql, err)
+	}
+	return nil
+}
+
+func (s *session) runInTransaction(ctx context.Context, sql string) error {
+	if !s.isInTransaction() {
+		sql = "BEGIN; " + sql
+	}
+	return s.runCommand(ctx, sql)
+}
+
+func (s *session) Apply(_ context.Context, operations []rowset.Operation) error {
+	if len(operations) == 0 {
+		return nil
+	}
+	s.addBegin()
+	s.pipeline.addStatement(rowPlannerStatement, anyRowCount, nil)
+	for index := range operations {
+		if s.pipeline.isFull() {
+			if err := s.pipeline.runStatements(); err != nil {
+				return err
+			}
+		}
+		s.addOperation(&operations[index])
+	}
+	return s.pipeline.runStatements()
+}
+
+func (s *session) addOperation(operation *rowset.Operation) {
+	definition, rows := operation.Table.Definition.(*tableDefinition), operation.Rows
+	if operation.Kind == rowset.Insert && definition.copyStatement != nil && (len(rows) >= minCopyRows || len(definition.columns) == 0) {
+		s.pipeline.addCopy(definition.copyStatement, len(definition.columns), rows)
+		return
+	}
+	// values holds each row's key columns and then its columns. The builder has validated the tuples.
+	values, rowCount := s.values[:0], 0
+	for _, row := range rows {
+		values, _ = row.Key.Split(values)
+		if operation.Kind != rowset.Delete || len(definition.key) == 0 {
+			values, _ = row.Values.Split(values)
+		}
+		rowCount += max(row.Count, 1)
+	}
+	stride := len(values) / len(rows)
+	prepared := definition.findStatement(operation.Kind, operation.Unchanged)
+	s.pipeline.addStatement(&prepared.statement, rowCount, func(index int) {
+		parameter, buffer := prepared.parameters[index], s.pipeline.buffer
+		// A one-dimensional array: dimensions, flags, element type, length, lower bound.
+		for _, field := range [...]uint32{1, 0, parameter.elementType, uint32(len(rows)), 1} {
+			buffer = binary.BigEndian.AppendUint32(buffer, field)
+		}
+		if parameter.valueIndex == countValueIndex {
+			for _, row := range rows {
+				buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(buffer, 8), uint64(row.Count))
+			}
+		} else {
+			for offset := parameter.valueIndex; offset < len(values); offset += stride {
+				buffer = append(buffer, values[offset]...)
+			}
+		}
+		s.pipeline.buffer = buffer
+	})
+	clear(values)
+	s.values = values
+}
+
+// beginCatalogWork opens a transaction, if necessary, with the ordinary planner.
+func (s *session) beginCatalogWork() error {
+	s.addBegin()
+	s.pipeline.addStatement(catalogPlannerStatement, anyRowCount, nil)
+	return s.pipeline.runStatements()
+}
+
+func (s *session) Truncate(ctx context.Context, table *rowset.Table, barrier func(context.Context) error) error {
+	if err := s.beginCatalogWork(); err != nil {
+		return err
+	}
+	definition := table.Definition.(*tableDefinition)
+	var size int64
+	if err := s.conn.QueryRow(ctx, "SELECT pg_table_size($1::oid)", definition.storeOID).Scan(&size); err != nil {
+		return err
+	}
+	if size <= maxDeletedTableBytes {
+		return s.runCommand(ctx, "DELETE FROM ONLY "+table.Name)
+	}
+	if err := barrier(ctx); err != nil {
+		return err
+	}
+	return s.runCommand(ctx, "TRUNCATE ONLY "+table.Name)
+}
+
+func (s *session) ChangeSchema(ctx context.Context, payload []byte, barrier func(context.Context) error) error {
+	if s.store.isAuxiliary() {
+		return nil
+	}
+	if err := s.beginCatalogWork(); err != nil {
+		return err
+	}
+	return schema.Apply(ctx, s.conn, payload, s.store.config.Schema, barrier)
+}
+
+func (s *session) SetSavepoint(ctx context.Context, number int) error {
+	return s.runInTransaction(ctx, fmt.Sprintf("SAVEPOINT chunk_%d", number))
+}
+
+func (s *session) RollBackToSavepoint(ctx context.Context, number int) error {
+	return s.runCommand(ctx, fmt.Sprintf("ROLLBACK TO chunk_%d", number))
+}
+
+func (s *session) RollBack(ctx context.Context) error { return s.runCommand(ctx, "ROLLBACK") }
+
+func (s *session) formatPart(decision apply.Decision, part int) string {
+	return quoteLiteral(fmt.Sprint(formatPartPrefix(s.store.name, s.store.incarnation, decision.Position), part))
+}
+
+// Prepare and CommitPrepared flush the WAL, whatever synchronous_commit is. So the decision, which
+// lies between them in the WAL, is never lost while a part has committed.
+func (s *session) Prepare(ctx context.Context, decision apply.Decision, part int) error {
+	if s.conn.PgConn().TxStatus() == 'E' {
+		// PREPARE TRANSACTION would roll back and report success.
+		return fmt.Errorf("part %d of the commit at %s is a failed transaction", part, decision.Position)
+	}
+	return s.runInTransaction(ctx, "PREPARE TRANSACTION "+s.formatPart(decision, part))
+}
+
+func (s *session) Commit(_ context.Context, decision apply.Decision) error {
+	s.addBegin()
+	if !s.store.isAuxiliary() {
+		values := formatProgress(decision, s.store.incarnation)
+		s.pipeline.addStatement(progressStatement, 1, func(index int) { s.pipeline.buffer = append(s.pipeline.buffer, values[index]...) })
+	}
+	s.pipeline.addStatement(commitStatement, anyRowCount, nil)
+	return s.pipeline.runStatements()
+}
+
+func (s *session) CommitPrepared(ctx context.Context, decision apply.Decision, part int) error {
+	return s.runCommand(ctx, "COMMIT PREPARED "+s.formatPart(decision, part))
+}

@@ -1,0 +1,162 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"slipstream/internal/apply/rowset"
+)
+
+// countValueIndex marks the parameter that carries rowset.Row.Count.
+const countValueIndex = -1
+
+// rowStatement takes one array per column, so one plan serves any number of rows.
+type rowStatement struct {
+	statement
+	parameters []arrayParameter
+}
+
+type arrayParameter struct {
+	// valueIndex counts a row's key columns first and then, unless the row has only a key, its columns.
+	valueIndex  int
+	elementType uint32
+}
+
+type statementKey struct {
+	kind      rowset.Kind
+	unchanged string
+}
+
+func (d *tableDefinition) findStatement(kind rowset.Kind, unchanged string) *rowStatement {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	key := statementKey{kind, unchanged}
+	if d.statements[key] == nil {
+		if len(d.statements) >= maxPreparedStatements {
+			clear(d.statements)
+		}
+		d.statements[key] = d.buildStatement(kind, unchanged)
+	}
+	return d.statements[key]
+}
+
+// addColumn adds a parameter for a column and returns the expression for one of its values.
+func (r *rowStatement) addColumn(source column, valueIndex int) string {
+	r.parameters = append(r.parameters, arrayParameter{valueIndex, source.ElementType})
+	r.parameterTypes = append(r.parameterTypes, source.ArrayType)
+	value := fmt.Sprintf("source.value_%d", len(r.parameters))
+	if source.ElementType != source.Type {
+		value += "::" + source.TypeName
+	}
+	return value
+}
+
+// formatSource returns the parameters as rows. In a select list, unnest does not materialize them.
+func (r *rowStatement) formatSource() string {
+	arrays := make([]string, len(r.parameters))
+	for index := range arrays {
+		arrays[index] = fmt.Sprintf("unnest($%d) AS value_%[1]d", index+1)
+	}
+	return "(SELECT " + strings.Join(arrays, ", ") + ") AS source"
+}
+
+func (d *tableDefinition) buildStatement(kind rowset.Kind, unchanged string) *rowStatement {
+	built := &rowStatement{}
+	switch {
+	case kind == rowset.Insert:
+		// The rows of a keyless table have no key columns before their columns.
+		values := d.addAllColumns(built, len(d.key))
+		built.description = "INSERT into " + d.name
+		built.sql = fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s",
+			d.name, strings.Join(d.listColumnNames(""), ", "), strings.Join(values, ", "), built.formatSource())
+	case kind == rowset.Delete && len(d.key) == 0:
+		d.buildKeylessDelete(built)
+	case kind == rowset.Delete:
+		condition := d.addKeyCondition(built)
+		built.description = "DELETE from " + d.name
+		built.sql = fmt.Sprintf("DELETE FROM ONLY %s AS target USING %s WHERE %s", d.name, built.formatSource(), condition)
+	default:
+		d.buildUpdate(built, kind == rowset.Move, unchanged)
+	}
+	return built
+}
+
+func (d *tableDefinition) addAllColumns(built *rowStatement, firstValueIndex int) []string {
+	values := make([]string, len(d.columns))
+	for index, source := range d.columns {
+		values[index] = built.addColumn(source, firstValueIndex+index)
+	}
+	return values
+}
+
+func (d *tableDefinition) listColumnNames(prefix string) []string {
+	names := make([]string, len(d.columns))
+	for index, listed := range d.columns {
+		names[index] = prefix + listed.QuotedName
+	}
+	return names
+}
+
+func (d *tableDefinition) addKeyCondition(built *rowStatement) string {
+	conditions := make([]string, len(d.key))
+	for valueIndex, columnIndex := range d.key {
+		key := d.columns[columnIndex]
+		conditions[valueIndex] = fmt.Sprintf("target.%s %s %s%s", key.QuotedName, key.KeyOperator, built.addColumn(key, valueIndex), key.KeyCollation)
+	}
+	return strings.Join(conditions, " AND ")
+}
+
+func (d *tableDefinition) buildUpdate(built *rowStatement, setsKey bool, unchanged string) {
+	condition := d.addKeyCondition(built)
+	var assignments []string
+	for index, assigned := range d.columns {
+		if (unchanged == "" || unchanged[index] == 0) && (setsKey || !slices.Contains(d.key, index)) {
+			assignments = append(assignments, assigned.QuotedName+" = "+built.addColumn(assigned, len(d.key)+index))
+		}
+	}
+	built.description = "UPDATE of " + d.name
+	if len(assignments) == 0 {
+		// Nothing changes, but the rows must exist.
+		built.sql = fmt.Sprintf("SELECT FROM ONLY %s AS target, %s WHERE %s", d.name, built.formatSource(), condition)
+		return
+	}
+	built.sql = fmt.Sprintf("UPDATE ONLY %s AS target SET %s FROM %s WHERE %s", d.name, strings.Join(assignments, ", "), built.formatSource(), condition)
+}
+
+// buildKeylessDelete compares binary images, because some types have no equality and others
+// equate different values. Among identical rows it prefers one that no other transaction has
+// deleted, and then the newest, which is the transaction's own if it has one.
+func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
+	values := d.addAllColumns(built, 0)
+	count := built.addColumn(column{Type: pgtype.Int8OID, ElementType: pgtype.Int8OID, ArrayType: pgtype.Int8ArrayOID}, countValueIndex)
+	columns := d.listColumnNames("candidate.")
+	condition := fmt.Sprintf("record_image_eq(ROW(%s), ROW(%s))", strings.Join(columns, ", "), strings.Join(values, ", "))
+	if hash := d.formatRowHash(columns); hash != "" {
+		condition = fmt.Sprintf("%s = %s AND %s", hash, d.formatRowHash(values), condition)
+	}
+	built.description = "DELETE from " + d.name
+	built.sql = fmt.Sprintf(`
+		DELETE FROM ONLY %s WHERE ctid = ANY (ARRAY(
+			SELECT chosen.ctid FROM %s, LATERAL (
+				SELECT candidate.ctid FROM ONLY %[1]s AS candidate WHERE %[3]s
+				ORDER BY candidate.xmax = '0' DESC, age(candidate.xmin) LIMIT %s) AS chosen))`,
+		d.name, built.formatSource(), condition, count)
+}
+
+// formatRowHash returns the expression that a keyless table is indexed by, over one expression
+// per column, or "" if no column is hashable.
+func (d *tableDefinition) formatRowHash(expressions []string) string {
+	var hashed []string
+	for index, candidate := range d.columns {
+		if candidate.isHashable() {
+			hashed = append(hashed, expressions[index])
+		}
+	}
+	if len(hashed) == 0 {
+		return ""
+	}
+	return "hash_record_extended(ROW(" + strings.Join(hashed, ", ") + "), 0)"
+}

@@ -1,0 +1,109 @@
+// Package store implements apply.Store on the replica's private PostgreSQL server: the SQL of
+// row changes, the commit protocol, and recovery.
+//
+// Commits are asynchronous. The server's WAL reaches the disk in order, so a crash loses only a
+// suffix of the commits, together with their rows in slipstream.progress. Flusher establishes
+// which position is durable.
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/apply"
+	"slipstream/internal/change"
+	"slipstream/internal/postgres"
+	"slipstream/internal/schema"
+)
+
+// Superuser is the store's only superuser.
+const Superuser = "slipstream_store"
+
+const (
+	applicationName          = "slipstream-apply"
+	auxiliaryApplicationName = applicationName + "-auxiliary"
+)
+
+// Config selects a database of a running server.
+type Config struct {
+	Server   *postgres.Server
+	Database string
+	Schema   schema.Options
+	// AuxiliaryTables, if not nil, makes this an auxiliary store for catching up after a table
+	// copy. It writes only these tables, whatever their state, ignores schema changes and
+	// records no position, so its work is void after a failure.
+	AuxiliaryTables []change.TableID
+}
+
+// Store is one incarnation of the apply sessions on a database.
+type Store struct {
+	config Config
+	// name is the application_name of the sessions, and the prefix of their prepared transactions.
+	name string
+	// incarnation keeps this Store's prepared transactions apart from those of earlier ones.
+	incarnation string
+	control     *pgx.Conn
+}
+
+var _ apply.Store = (*Store)(nil)
+
+// Open ends the work of earlier incarnations and returns a Store without uncommitted work.
+func Open(ctx context.Context, config Config) (*Store, error) {
+	store := &Store{config: config, name: applicationName, incarnation: rand.Text()}
+	if store.isAuxiliary() {
+		store.name = auxiliaryApplicationName
+	}
+	var err error
+	if store.control, err = ConnectSuperuser(ctx, config.Server, config.Database, map[string]string{"application_name": store.name}); err != nil {
+		return nil, err
+	}
+	if err := store.recover(ctx); err != nil {
+		store.Close()
+		return nil, fmt.Errorf("recover the store: %w", err)
+	}
+	return store, nil
+}
+
+// Close closes the connection for lock monitoring. Sessions close with the context of their Connect.
+func (s *Store) Close() { _ = s.control.PgConn().Conn().Close() }
+
+func (s *Store) isAuxiliary() bool { return s.config.AuxiliaryTables != nil }
+
+// ConnectSuperuser opens a connection that no role or database setting of the primary affects.
+func ConnectSuperuser(ctx context.Context, server *postgres.Server, database string, parameters map[string]string) (*pgx.Conn, error) {
+	merged := map[string]string{
+		"search_path": "pg_catalog", "session_replication_role": "replica", "row_security": "off", "role": "none",
+		"default_transaction_read_only": "off", "default_transaction_isolation": "read committed",
+		"statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0", "idle_session_timeout": "0",
+		"synchronous_commit": "off", "client_min_messages": "error", "standard_conforming_strings": "on", "jit": "off",
+		"DateStyle": "ISO", "IntervalStyle": "postgres", "TimeZone": "UTC", "xmloption": "content",
+	}
+	if server.Installation().MajorVersion >= 17 {
+		merged["transaction_timeout"] = "0"
+	}
+	maps.Copy(merged, parameters)
+	conn, err := server.Connect(ctx, database, merged)
+	if err != nil {
+		return nil, fmt.Errorf("connect to the store: %w", err)
+	}
+	return conn, nil
+}
+
+// Connect implements apply.Store.
+func (s *Store) Connect(ctx context.Context) (apply.Session, error) {
+	conn, err := ConnectSuperuser(ctx, s.config.Server, s.config.Database, map[string]string{
+		"application_name": s.name,
+		// The monitor resolves lock waits. The server's detector could choose committed work as its victim.
+		"deadlock_timeout": "1h",
+	})
+	if err != nil {
+		return nil, err
+	}
+	socket := conn.PgConn().Conn()
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	return &session{store: s, conn: conn, pipeline: newPipeline(conn.PgConn())}, nil
+}
