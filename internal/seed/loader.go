@@ -36,6 +36,8 @@ type loader struct {
 	database        string
 	snapshot        *scan.Snapshot
 	indexStatements map[change.TableID][]string
+	// isLive means that apply is running on the store, and may rename a table at any time.
+	isLive bool
 }
 
 type tableLoad struct {
@@ -49,8 +51,8 @@ type rangeTask struct {
 	blocks scan.BlockRange
 }
 
-// load closes the snapshot as soon as every row is copied. It returns the tables that it left empty
-// because the source changed them meanwhile.
+// load closes the snapshot as soon as every row is copied. It returns the tables that it gave up
+// on because the source changed them meanwhile.
 func (l *loader) load(ctx context.Context, tables []schema.Table) (changed []schema.Table, err error) {
 	var loads []*tableLoad
 	// A table is sent to copied once, so a copy worker never waits for an index build.
@@ -98,15 +100,17 @@ func (l *loader) prepareTables(ctx context.Context, tables []schema.Table) ([]*t
 	var totalBytes, totalWork int64
 	for _, table := range tables {
 		load := &tableLoad{}
-		if load.Table, err = reader.Describe(ctx, table); errors.Is(err, scan.ErrTableChanged) {
+		load.Table, err = reader.Describe(ctx, table)
+		if l.isLive && (errors.Is(err, pgx.ErrNoRows) || err == nil && load.SourceOID != uint32(table.ID)) {
+			err = scan.ErrTableChanged
+		}
+		if errors.Is(err, scan.ErrTableChanged) {
 			load.Table = &scan.Table{Table: table, Ranges: []scan.BlockRange{{}}}
 			load.isChanged.Store(true)
 		} else if err != nil {
 			return nil, err
-		} else if l.config.PrepareTable != nil {
-			if err := l.config.PrepareTable(ctx, store, table, load.Statistics); err != nil {
-				return nil, fmt.Errorf("prepare table %s: %w", load.QualifiedName(), err)
-			}
+		} else if err := l.prepareTable(ctx, store, load.Table); err != nil {
+			return nil, fmt.Errorf("prepare table %s: %w", load.QualifiedName(), err)
 		}
 		load.remainingRanges.Store(int64(len(load.Ranges)))
 		loads = append(loads, load)
@@ -115,6 +119,41 @@ func (l *loader) prepareTables(ctx context.Context, tables []schema.Table) ([]*t
 	}
 	l.config.Progress.startCopy(totalBytes, totalWork)
 	return loads, nil
+}
+
+func (l *loader) prepareTable(ctx context.Context, store *pgx.Conn, table *scan.Table) error {
+	return l.writeTable(ctx, store, table, func() error {
+		if l.isLive {
+			if _, err := store.Exec(ctx, "TRUNCATE ONLY "+table.QualifiedName()); err != nil {
+				return err
+			}
+		}
+		if l.config.PrepareTable == nil {
+			return nil
+		}
+		return l.config.PrepareTable(ctx, store, table.Table, table.Statistics)
+	})
+}
+
+// writeTable calls write. On a live store it does so in a transaction in which the table's name
+// cannot come to mean another table.
+func (l *loader) writeTable(ctx context.Context, store *pgx.Conn, table *scan.Table, write func() error) error {
+	if !l.isLive {
+		return write()
+	}
+	return pgx.BeginFunc(ctx, store, func(pgx.Tx) error {
+		if _, err := store.Exec(ctx, "LOCK TABLE ONLY "+table.QualifiedName()+" IN ACCESS SHARE MODE"); err != nil {
+			return err
+		}
+		var oid uint32
+		if err := store.QueryRow(ctx, "SELECT $1::text::regclass::oid", table.QualifiedName()).Scan(&oid); err != nil {
+			return err
+		}
+		if oid != table.StoreOID {
+			return scan.ErrTableChanged
+		}
+		return write()
+	})
 }
 
 func (t *tableLoad) getStepWork() int64 { return t.Statistics.HeapBytes / stepWorkDivisor }
@@ -142,7 +181,11 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, copied chan
 			return useStore(ctx, l.config, l.database, func(store *pgx.Conn) error {
 				for index := nextIndex.Add(1) - 1; index < int64(len(tasks)); index = nextIndex.Add(1) - 1 {
 					task := tasks[index]
-					if err := l.copyRange(ctx, reader, store, task); errors.Is(err, scan.ErrTableChanged) {
+					var err error
+					if !task.table.isChanged.Load() {
+						err = l.writeTable(ctx, store, task.table.Table, func() error { return l.copyRange(ctx, reader, store, task) })
+					}
+					if errors.Is(err, scan.ErrTableChanged) {
 						task.table.isChanged.Store(true)
 					} else if err != nil {
 						return err
@@ -160,9 +203,6 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, copied chan
 
 func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask) error {
 	table := task.table
-	if table.isChanged.Load() {
-		return nil
-	}
 	target := table.QualifiedName()
 	if len(table.Columns) > 0 {
 		target += " (" + table.ColumnList() + ")"
@@ -214,7 +254,7 @@ func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) err
 }
 
 func (l *loader) finishTable(ctx context.Context, pool *storePool, table *tableLoad) error {
-	if table.isChanged.Load() {
+	if table.isChanged.Load() && !l.isLive {
 		if err := pool.execute(ctx, "TRUNCATE ONLY "+table.QualifiedName()); err != nil {
 			return err
 		}

@@ -94,7 +94,7 @@ func (r *Reader) runAndUnlock(ctx context.Context, table *Table, read func() err
 	}
 	var version string
 	if err := r.snapshot.observe(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, "SELECT coalesce((SELECT "+versionExpression+" FROM pg_class c WHERE c.oid = $1), '')", table.oid).Scan(&version)
+		return conn.QueryRow(ctx, "SELECT coalesce((SELECT "+versionExpression+" FROM pg_class c WHERE c.oid = $1), '')", table.SourceOID).Scan(&version)
 	}); err != nil {
 		return errors.Join(readErr, fmt.Errorf("check the table's definition: %w", err))
 	}

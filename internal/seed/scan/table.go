@@ -25,6 +25,8 @@ type Statistics struct {
 // Table is a replicated table as a snapshot has it.
 type Table struct {
 	schema.Table
+	// SourceOID is the table's OID on the server that is read.
+	SourceOID  uint32
 	Statistics Statistics
 	// ColumnTypes are the type OIDs of Columns on the server that is read.
 	ColumnTypes []uint32
@@ -33,7 +35,6 @@ type Table struct {
 	// Ranges cover the table, in physical order. There is at least one.
 	Ranges []BlockRange
 
-	oid     uint32
 	version string
 }
 
@@ -71,7 +72,7 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
 WHERE n.nspname = $1::text::name AND c.relname = $2::text::name`
 
 // Describe looks a table up by name in the snapshot and divides it into ranges. It returns an
-// error that wraps ErrTableChanged if the table is locked by a long schema change.
+// error that wraps pgx.ErrNoRows if there is no such table, or ErrTableChanged.
 func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, error) {
 	described := &Table{Table: table}
 	statistics := &described.Statistics
@@ -79,12 +80,12 @@ func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, erro
 	var toastOID uint32
 	err := r.runAndUnlock(ctx, described, func() error {
 		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
-			&described.oid, &described.version, &described.ColumnTypes, &described.HasBinaryFormat,
+			&described.SourceOID, &described.version, &described.ColumnTypes, &described.HasBinaryFormat,
 			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID); err != nil {
 			return err
 		}
 		return r.conn.QueryRow(ctx, `SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_relation_size($1::oid), 0) + coalesce(pg_relation_size($2::oid), 0)`,
-			described.oid, toastOID).Scan(&statistics.HeapBytes, &statistics.TotalBytes)
+			described.SourceOID, toastOID).Scan(&statistics.HeapBytes, &statistics.TotalBytes)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("describe table %s: %w", described.QualifiedName(), err)
