@@ -100,7 +100,7 @@ type Sample struct {
 	Start     Time   `json:"start"`
 	End       Time   `json:"end"`
 	Reachable bool   `json:"reachable"`
-	// Incarnation identifies the process; counters start at zero in each incarnation.
+	// Incarnation increases when the node's process has restarted.
 	Incarnation int64  `json:"incarnation,omitempty"`
 	State       string `json:"state,omitempty"`
 	Reason      string `json:"reason,omitempty"`

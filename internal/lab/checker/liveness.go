@@ -70,6 +70,9 @@ func listStalls(history *History, oracle *oracle, node string, episodes []episod
 	var stalls []stall
 	var last progress
 	addStall := func(end Time) {
+		if last.position == 0 {
+			return
+		}
 		start := max(last.time, oracle.earliestAcknowledgment[oracle.countCommits(last.position)])
 		for _, episode := range episodes {
 			excused := slices.ContainsFunc(episode.faults, func(fault Fault) bool { return !fault.StallsApply })
@@ -102,9 +105,6 @@ func listWatchdogResolutions(samples []Sample) []Sample {
 	for _, sample := range samples {
 		if !sample.Reachable {
 			continue
-		}
-		if sample.Incarnation != previous.Incarnation {
-			previous.WatchdogResolutions = 0
 		}
 		spanning := sample
 		spanning.Start = previous.Start

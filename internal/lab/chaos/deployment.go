@@ -1,0 +1,188 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"slipstream/internal/cluster"
+	"slipstream/internal/lab/checker"
+)
+
+const startTimeout = 3 * time.Minute
+
+// link is the proxy through which one node reaches another.
+type link struct {
+	*proxy
+	from, to string
+}
+
+// deployment is a local cluster whose every link is a proxy, and whose disks can be filled.
+type deployment struct {
+	*cluster.Cluster
+	options   Options
+	recording *recording
+	links     []link
+	// mountPoints lists the data directories that are file systems of their own.
+	mountPoints []string
+}
+
+func getServerSettings() map[string]string {
+	return map[string]string{"shared_buffers": "64MB", "wal_buffers": "4MB", "maintenance_work_mem": "64MB", "max_wal_size": "128MB", "min_wal_size": "32MB"}
+}
+
+func startDeployment(ctx context.Context, options Options, recording *recording) (*deployment, error) {
+	d := &deployment{options: options, recording: recording}
+	directory := filepath.Join(options.OutputDirectory, "cluster")
+	for role, count := range map[cluster.Role]int{cluster.RoleRelay: options.RelayCount, cluster.RoleReplica: options.ReplicaCount} {
+		for index := range count {
+			if path := filepath.Join(directory, formatNodeName(role, index)); options.Tmpfs {
+				if err := mountDisk(path); err != nil {
+					return nil, errors.Join(err, d.close())
+				}
+				d.mountPoints = append(d.mountPoints, path)
+			}
+		}
+	}
+	primarySettings := getServerSettings()
+	primarySettings["deadlock_timeout"], primarySettings["max_slot_wal_keep_size"] = "200ms", "2GB"
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	var linkError, err error
+	d.Cluster, err = cluster.Start(ctx, cluster.Options{
+		Directory: directory, Executable: options.Executable, BasePort: options.BasePort, PostgresBinDirectory: options.PostgresBinDirectory,
+		RelayCount: options.RelayCount, ReplicaCount: options.ReplicaCount, Source: options.Source,
+		PrimarySettings: primarySettings, StoreSettings: getServerSettings(), PreparePrimary: recording.preparePrimary,
+		ConfigureNode: d.newNodeConfigurer(&linkError),
+	})
+	if err = errors.Join(err, linkError); err == nil {
+		err = d.WaitUntilReady(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.close())
+	}
+	return d, nil
+}
+
+// newNodeConfigurer returns a function that routes a node's connections through new proxies.
+func (d *deployment) newNodeConfigurer(failure *error) func(*cluster.NodeConfig) {
+	relayNames := map[string]string{}
+	addLink := func(from, to, target string) string {
+		proxy, err := startProxy(target)
+		if err != nil {
+			*failure = errors.Join(*failure, err)
+			return target
+		}
+		d.links = append(d.links, link{proxy, from, to})
+		return proxy.getAddress()
+	}
+	return func(config *cluster.NodeConfig) {
+		config.Environment = append(config.Environment, "GORACE=halt_on_error=1 atexit_sleep_ms=0")
+		dsn, err := url.Parse(config.PrimaryDSN)
+		if err != nil {
+			*failure = errors.Join(*failure, errors.New("the primary's DSN is not a URL"))
+			return
+		}
+		dsn.Host = addLink(config.Name, checker.PrimaryNode, dsn.Host)
+		config.PrimaryDSN = dsn.String()
+		for index, address := range config.RelayAddresses {
+			config.RelayAddresses[index] = addLink(config.Name, relayNames[address], address)
+		}
+		switch {
+		case config.Role == cluster.RoleRelay:
+			relayNames[config.ListenAddress] = config.Name
+			// Small enough that retention removes segments during a run.
+			config.Arguments = append(config.Arguments, "--retention", "256MiB")
+		case config.Index%2 == 0:
+			// Half of the replicas have queues smaller than a large transaction, so they spill.
+			config.Arguments = append(config.Arguments, "--queue-size", "64KiB")
+		}
+	}
+}
+
+func (d *deployment) findNode(name string) *cluster.Node {
+	nodes := d.Nodes()
+	return nodes[slices.IndexFunc(nodes, func(node *cluster.Node) bool { return node.Name == name })]
+}
+
+// listStoreProcesses returns the processes of a replica's store. Each runs in the store's data directory.
+func listStoreProcesses(node *cluster.Node) []int {
+	dataDirectory, err := os.Stat(filepath.Join(node.StoreDirectory(), "data"))
+	if err != nil {
+		return nil
+	}
+	var pids []int
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil {
+			if directory, err := os.Stat("/proc/" + entry.Name() + "/cwd"); err == nil && os.SameFile(directory, dataDirectory) && isPostgres(pid) {
+				pids = append(pids, pid)
+			}
+		}
+	}
+	return pids
+}
+
+func isPostgres(pid int) bool {
+	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
+	return string(name) == "postgres\n"
+}
+
+// getDiagnosticPath returns the path of a file that is kept beside the nodes' logs.
+func (d *deployment) getDiagnosticPath(name string) string {
+	return filepath.Join(d.Directory, "logs", name)
+}
+
+// saveStoreLog moves the store's log to the logs directory, before its disk is replaced or unmounted.
+func (d *deployment) saveStoreLog(node *cluster.Node) {
+	path := filepath.Join(node.StoreDirectory(), "postgres.log")
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return
+	}
+	if saved, err := os.OpenFile(d.getDiagnosticPath(node.Name+".store.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
+		_, _ = saved.Write(content)
+		_, _ = saved.Close(), os.Truncate(path, 0)
+	}
+}
+
+// saveDiagnostics keeps each node's status and goroutine stacks, as far as it answers.
+func (d *deployment) saveDiagnostics() {
+	client := http.Client{Timeout: statusTimeout}
+	for _, node := range d.Nodes() {
+		for suffix, path := range map[string]string{".status.json": "/status", ".goroutines.txt": "/debug/pprof/goroutine?debug=2"} {
+			if response, err := client.Get(node.AdminURL() + path); err == nil {
+				content, _ := io.ReadAll(response.Body)
+				_, _ = response.Body.Close(), os.WriteFile(d.getDiagnosticPath(node.Name+suffix), content, 0o600)
+			}
+		}
+	}
+}
+
+// close ends every process and removes the data directories. The logs stay.
+func (d *deployment) close() (err error) {
+	if d.Cluster != nil {
+		err = d.Kill()
+		err = errors.Join(err, os.Rename(d.Primary.LogPath(), d.getDiagnosticPath("primary.log")))
+		for _, node := range d.Replicas {
+			d.saveStoreLog(node)
+		}
+	}
+	for _, link := range d.links {
+		link.close()
+	}
+	for _, path := range d.mountPoints {
+		err = errors.Join(err, unmountDisk(path))
+	}
+	directory := filepath.Join(d.options.OutputDirectory, "cluster")
+	_ = os.Rename(filepath.Join(directory, "logs"), filepath.Join(d.options.OutputDirectory, "logs")) // Absent if nothing started.
+	return errors.Join(err, os.RemoveAll(directory))
+}

@@ -1,0 +1,334 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/cluster"
+	"slipstream/internal/lab/checker"
+)
+
+const (
+	// backendPauseDuration exceeds the checker's stall bound, so resuming the backend cannot hide a stall.
+	backendPauseDuration = checker.StallBound + 4*time.Second
+	crashPointTimeout    = 20 * time.Second
+	rolePrimary          = cluster.Role(checker.PrimaryNode)
+)
+
+// faultKind is one kind of fault. inject returns when the fault has healed.
+type faultKind struct {
+	name        string
+	role        cluster.Role
+	inject      func(*injection) error
+	losesData   bool
+	stallsApply bool
+	needsTmpfs  bool
+}
+
+var faultKinds = slices.Concat([]faultKind{
+	{name: "replica-kill", role: cluster.RoleReplica, inject: killNode},
+	{name: "replica-restart", role: cluster.RoleReplica, inject: restartNode},
+	{name: "replica-pause", role: cluster.RoleReplica, inject: pauseNode},
+	{name: "replica-partition", role: cluster.RoleReplica, inject: partitionNode},
+	{name: "replica-empty-disk", role: cluster.RoleReplica, inject: emptyDisk, losesData: true},
+	{name: "replica-old-disk", role: cluster.RoleReplica, inject: restoreOldDisk, losesData: true},
+	{name: "replica-damaged-disk", role: cluster.RoleReplica, inject: damageDisk, losesData: true},
+	{name: "replica-full-disk", role: cluster.RoleReplica, inject: exhaustDisk, needsTmpfs: true},
+	{name: "store-kill", role: cluster.RoleReplica, inject: killStore},
+	{name: "store-pause", role: cluster.RoleReplica, inject: pauseStore},
+	{name: "backend-kill", role: cluster.RoleReplica, inject: killBackend},
+	{name: "backend-pause", role: cluster.RoleReplica, inject: pauseBackend, stallsApply: true},
+	{name: "relay-kill", role: cluster.RoleRelay, inject: killNode},
+	{name: "relay-restart", role: cluster.RoleRelay, inject: restartNode},
+	{name: "relay-pause", role: cluster.RoleRelay, inject: pauseNode},
+	{name: "relay-partition", role: cluster.RoleRelay, inject: partitionNode},
+	{name: "relay-empty-disk", role: cluster.RoleRelay, inject: emptyDisk, losesData: true},
+	{name: "relay-old-disk", role: cluster.RoleRelay, inject: restoreOldDisk, losesData: true},
+	{name: "relay-damaged-disk", role: cluster.RoleRelay, inject: damageDisk, losesData: true},
+	{name: "relay-full-disk", role: cluster.RoleRelay, inject: exhaustDisk, needsTmpfs: true},
+	{name: "relay-lost-slot", role: cluster.RoleRelay, inject: dropSlot, losesData: true},
+	{name: "primary-kill", role: rolePrimary, inject: killPrimary},
+	{name: "primary-restart", role: rolePrimary, inject: restartPrimary},
+	{name: "primary-pause", role: rolePrimary, inject: pausePrimary},
+	{name: "primary-partition", role: rolePrimary, inject: partitionNode},
+}, listCrashPointFaults())
+
+func listCrashPointFaults() (kinds []faultKind) {
+	for _, point := range []string{"before-prepare", "after-prepare", "after-decision", "after-commit-prepared", "before-publish", "mid-spill"} {
+		kinds = append(kinds, faultKind{name: "crash-" + point, role: cluster.RoleReplica, inject: func(i *injection) error { return crashAt(i, point) }})
+	}
+	return kinds
+}
+
+// injection is one fault in progress.
+type injection struct {
+	ctx        context.Context
+	deployment *deployment
+	node       *cluster.Node // nil for the primary
+	duration   time.Duration
+	random     *rand.Rand
+	// fault is recorded when inject returns, with the changes that inject made to it.
+	fault checker.Fault
+}
+
+func (i *injection) hold() { sleep(i.ctx, i.duration) }
+
+func (i *injection) flipCoin() bool { return i.random.IntN(2) == 0 }
+
+// kill ends the node's process and, if withStore, its store. It records an exit that came first.
+func (i *injection) kill(withStore bool) error {
+	i.deployment.recordExit(i.node)
+	i.node.Kill()
+	if withStore {
+		return i.node.KillStore()
+	}
+	return nil
+}
+
+// stop shuts the node down, and records it if that does not end cleanly.
+func (i *injection) stop() error {
+	i.deployment.recordExit(i.node)
+	if err := i.node.Stop(); err != nil {
+		i.deployment.recording.record(checker.Event{Exit: &checker.Exit{Node: i.node.Name, Time: i.deployment.recording.now(), Status: err.Error()}})
+	}
+	return i.node.KillStore()
+}
+
+func signalProcesses(pids []int, signal syscall.Signal) {
+	for _, pid := range pids {
+		_ = syscall.Kill(pid, signal) // Fails if it has exited.
+	}
+}
+
+// pauseProcesses stops processes until wait returns. Handles keep a reused process id from being signalled.
+func pauseProcesses(pids []int, wait func()) {
+	for _, pid := range pids {
+		if process, err := os.FindProcess(pid); err == nil {
+			_ = process.Signal(syscall.SIGSTOP)
+			defer func() { _, _ = process.Signal(syscall.SIGCONT), process.Release() }()
+		}
+	}
+	wait()
+}
+
+func killNode(i *injection) error {
+	withStore := i.flipCoin()
+	i.fault.Detail = fmt.Sprintf("with store: %t", withStore)
+	if !withStore && i.flipCoin() {
+		// The store's backends outlive the replica, and resume whatever they were committing after its restart.
+		i.fault.Detail = "store paused across the restart"
+		var err error
+		pauseProcesses(listStoreProcesses(i.node), func() {
+			err = errors.Join(i.kill(false), i.node.Start())
+			i.hold()
+		})
+		return err
+	}
+	err := i.kill(withStore)
+	i.hold()
+	return errors.Join(err, i.node.Start())
+}
+
+func restartNode(i *injection) error { return errors.Join(i.stop(), i.node.Start()) }
+
+func pauseNode(i *injection) error {
+	var pids []int
+	if i.node.IsRunning() {
+		pids = append(pids, i.node.PID())
+	}
+	if i.flipCoin() {
+		pids = append(pids, listStoreProcesses(i.node)...)
+	}
+	pauseProcesses(pids, i.hold)
+	return nil
+}
+
+// partitionNode cuts all links of a node or a random subset.
+func partitionNode(i *injection) error {
+	links := slices.DeleteFunc(slices.Clone(i.deployment.links), func(link link) bool { return link.from != i.fault.Node && link.to != i.fault.Node })
+	if i.flipCoin() {
+		i.random.Shuffle(len(links), func(a, b int) { links[a], links[b] = links[b], links[a] })
+		links = links[:1+i.random.IntN(len(links))]
+	}
+	halfOpen := i.flipCoin()
+	i.fault.Detail = fmt.Sprintf("half-open: %t; links:", halfOpen)
+	for _, link := range links {
+		i.fault.Detail += fmt.Sprintf(" %s>%s", link.from, link.to)
+		link.cut()
+		defer link.heal(halfOpen)
+	}
+	i.hold()
+	return nil
+}
+
+func emptyDisk(i *injection) error {
+	err := i.kill(true)
+	i.deployment.saveStoreLog(i.node)
+	return errors.Join(err, emptyDirectory(i.node.DataDirectory), i.node.Start())
+}
+
+// restoreOldDisk returns the node to a copy of its disk: from an earlier fault, or from a moment ago.
+func restoreOldDisk(i *injection) error {
+	saved := filepath.Join(i.deployment.Directory, "old-"+i.node.Name)
+	i.fault.Detail = "copy from an earlier fault"
+	if _, err := os.Stat(saved); i.flipCoin() || err != nil {
+		i.fault.Detail = "recent copy"
+		err := i.kill(true)
+		i.deployment.saveStoreLog(i.node)
+		if err := errors.Join(err, copyDirectory(i.node.DataDirectory, saved), i.node.Start()); err != nil {
+			return err
+		}
+		sleep(i.ctx, i.duration+2*time.Second)
+	}
+	err := i.kill(true)
+	i.deployment.saveStoreLog(i.node)
+	return errors.Join(err, copyDirectory(saved, i.node.DataDirectory), i.node.Start())
+}
+
+func damageDisk(i *injection) (err error) {
+	damages, isClean := relayDamages, i.flipCoin()
+	if i.node.Role == cluster.RoleReplica {
+		damages = replicaDamages
+	}
+	if isClean {
+		err = i.stop()
+	} else {
+		err = i.kill(true)
+	}
+	description, damageError := damageDirectory(i.node.DataDirectory, damages, i.random)
+	i.fault.Detail = fmt.Sprintf("%s; after a clean shutdown: %t", description, isClean)
+	return errors.Join(err, damageError, i.node.Start())
+}
+
+func exhaustDisk(i *injection) error {
+	err := fillDisk(i.node.DataDirectory)
+	sleep(i.ctx, i.duration+time.Second)
+	return errors.Join(err, resizeDisk(i.node.DataDirectory, diskBytes))
+}
+
+func killStore(i *injection) error {
+	signalProcesses(listStoreProcesses(i.node), syscall.SIGKILL)
+	return nil
+}
+
+func pauseStore(i *injection) error {
+	pauseProcesses(listStoreProcesses(i.node), i.hold)
+	return nil
+}
+
+// chooseBackend picks one of the replica's own store backends. It prefers one that is at work.
+func (i *injection) chooseBackend() []int {
+	var candidates []int
+	titles := map[int]string{}
+	for attempt := 0; attempt <= 200 && len(candidates) == 0; attempt++ {
+		for _, pid := range listStoreProcesses(i.node) {
+			commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+			titles[pid] = strings.Trim(string(commandLine), "\x00 ")
+			if strings.Contains(titles[pid], ": slipstream_store ") && (attempt == 200 || !strings.HasSuffix(titles[pid], " idle")) {
+				candidates = append(candidates, pid)
+			}
+		}
+	}
+	if len(candidates) == 0 {
+		i.fault.Kind = "" // The store is down because of another fault.
+		return nil
+	}
+	pid := candidates[i.random.IntN(len(candidates))]
+	i.fault.Detail, i.fault.Start = fmt.Sprintf("process %d, %s", pid, titles[pid]), i.deployment.recording.now()
+	return []int{pid}
+}
+
+func killBackend(i *injection) error {
+	signal := []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGINT}[i.random.IntN(3)]
+	signalProcesses(i.chooseBackend(), signal)
+	i.fault.Detail += ", " + signal.String()
+	return nil
+}
+
+func pauseBackend(i *injection) error {
+	pids := i.chooseBackend()
+	pauseProcesses(pids, func() {
+		for deadline := time.Now().Add(backendPauseDuration); time.Now().Before(deadline) && slices.ContainsFunc(pids, isPostgres); {
+			if !sleep(i.ctx, retryInterval) {
+				return
+			}
+		}
+	})
+	return nil
+}
+
+// crashAt restarts a replica so that it kills itself at a step of the commit, and then starts it normally.
+func crashAt(i *injection, point string) error {
+	environment := i.node.Environment
+	i.fault.Detail = fmt.Sprintf("%s:%d", point, 1+i.random.IntN(3))
+	i.node.Environment = append(slices.Clone(environment), "SLIPSTREAM_CRASH_POINT="+i.fault.Detail)
+	err := errors.Join(i.kill(false), i.node.Start())
+	i.node.Environment = environment
+	select {
+	case <-i.node.Exited():
+		if strings.Contains(cluster.ReadLogTail(i.node.LogPath(), 500), ".go:") { // The end of a panic's stack trace.
+			i.deployment.recordExit(i.node)
+		}
+	case <-i.ctx.Done():
+	case <-time.After(crashPointTimeout):
+		i.fault.Kind, i.fault.Detail = "replica-kill", "crash point not reached: "+i.fault.Detail
+	}
+	i.node.Kill()
+	if i.flipCoin() {
+		err = errors.Join(err, i.node.KillStore())
+	}
+	return errors.Join(err, i.node.Start())
+}
+
+// dropSlot drops the slot that the relay is using, as an operator or max_slot_wal_keep_size would.
+func dropSlot(i *injection) error {
+	primary := session{dsn: i.deployment.PrimaryDSN}
+	defer primary.close()
+	ctx, cancel := context.WithTimeout(i.ctx, recoveryTimeout)
+	defer cancel()
+	status, err := admin.GetStatus[struct {
+		SlotName string `json:"slot_name"`
+	}](ctx, i.node.AdminURL())
+	if err != nil || status.SlotName == "" {
+		return errors.Join(err, errors.New("the relay's status names no slot"))
+	}
+	i.fault.Detail = status.SlotName
+	return poll(ctx, func() error {
+		conn, err := primary.connect(ctx)
+		if err != nil {
+			return err
+		}
+		_, err = conn.Exec(ctx, `SELECT pg_terminate_backend(active_pid), pg_sleep(0.01), pg_drop_replication_slot(slot_name)
+			FROM pg_replication_slots WHERE slot_name = $1`, status.SlotName)
+		return err
+	})
+}
+
+func killPrimary(i *injection) error {
+	i.deployment.Primary.Kill()
+	i.hold()
+	return i.deployment.Primary.Start(context.WithoutCancel(i.ctx))
+}
+
+func restartPrimary(i *injection) error {
+	i.deployment.Primary.Stop()
+	return i.deployment.Primary.Start(context.WithoutCancel(i.ctx))
+}
+
+func pausePrimary(i *injection) error {
+	postmaster, children := i.deployment.Primary.FindProcesses()
+	if postmaster == 0 {
+		return errors.New("the primary is not running")
+	}
+	pauseProcesses(append(children, postmaster), i.hold)
+	return nil
+}

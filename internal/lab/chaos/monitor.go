@@ -1,0 +1,114 @@
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/lab/checker"
+)
+
+const (
+	statusInterval        = 100 * time.Millisecond
+	statusTimeout         = 2 * time.Second
+	primarySampleInterval = 500 * time.Millisecond
+)
+
+// monitor samples one node's status endpoint.
+type monitor struct {
+	node      string
+	adminURL  string
+	isReplica bool
+	recorder  *recorder
+	latest    atomic.Pointer[checker.Sample]
+
+	incarnation int64
+	previous    *admin.ReplicaStatus
+}
+
+func (m *monitor) run(ctx context.Context) {
+	for {
+		sample := checker.Sample{Node: m.node, Start: m.recorder.now()}
+		err := m.readStatus(ctx, &sample)
+		if ctx.Err() != nil {
+			return
+		}
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			m.incarnation++
+		}
+		sample.End, sample.Reachable, sample.Incarnation = m.recorder.now(), err == nil, m.incarnation
+		m.recorder.record(checker.Event{Sample: &sample})
+		m.latest.Store(&sample)
+		sleep(ctx, statusInterval)
+	}
+}
+
+func (m *monitor) readStatus(ctx context.Context, sample *checker.Sample) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	if !m.isReplica {
+		status, err := admin.GetStatus[admin.RelayStatus](ctx, m.adminURL)
+		sample.State, sample.Reason, sample.Durable = string(status.State), status.Reason, checker.LSN(status.DurableLSN)
+		sample.Healthy = status.State == "streaming"
+		return err
+	}
+	status, err := admin.GetStatus[admin.ReplicaStatus](ctx, m.adminURL)
+	if err != nil {
+		return err
+	}
+	previous := cmp.Or(m.previous, &status)
+	m.previous = &status
+	if status.AppliedTransactions < previous.AppliedTransactions {
+		m.incarnation++
+	}
+	sample.State, sample.Reason, sample.Upstream = string(status.State), status.Reason, status.RelayAddress
+	sample.Healthy = status.State == admin.ReplicaServing
+	if sample.Seeding = status.State == admin.ReplicaSeeding || status.SeedCount > previous.SeedCount; sample.Seeding {
+		sample.Reason = cmp.Or(status.SeedReason, status.Reason)
+	}
+	sample.Visible, sample.Durable = checker.LSN(status.VisibleLSN), checker.LSN(status.DurableLSN)
+	sample.WatchdogResolutions, sample.SpilledBytes = int64(status.WatchdogResolutions), int64(status.SpilledBytes)
+	return nil
+}
+
+const primarySampleSQL = `
+SELECT pg_current_wal_flush_lsn() - '0/0',
+       (SELECT json_agg(json_build_object('name', slot_name, 'confirmed', confirmed_flush_lsn - '0/0',
+                                          'restart', restart_lsn - '0/0', 'holds_xmin', xmin IS NOT NULL))
+        FROM pg_replication_slots WHERE starts_with(slot_name, 'slipstream_') AND NOT temporary),
+       coalesce(clock_timestamp() - oldest.xact_start, '0'), coalesce(oldest.owner, ''),
+       (SELECT count(*) FROM pg_stat_replication WHERE sync_state <> 'async')
+FROM (SELECT) AS one_row LEFT JOIN (
+    SELECT xact_start, format('%s (%s)', application_name, left(query, 100)) AS owner FROM pg_stat_activity
+    WHERE backend_type IN ('client backend', 'walsender') AND application_name <> $1
+      AND (backend_xmin IS NOT NULL OR backend_xid IS NOT NULL)
+    ORDER BY xact_start LIMIT 1) AS oldest ON true`
+
+// samplePrimary records what Slipstream holds on the primary, until ctx ends.
+func samplePrimary(ctx context.Context, dsn string, recorder *recorder) {
+	primary := session{dsn: dsn}
+	defer primary.close()
+	for sleep(ctx, primarySampleInterval) {
+		// Errors are expected while the primary is down.
+		if conn, err := primary.connect(ctx); err == nil {
+			if sample, err := queryPrimarySample(ctx, conn); err == nil {
+				sample.Time = recorder.now()
+				recorder.record(checker.Event{PrimarySample: &sample})
+			}
+		}
+	}
+}
+
+func queryPrimarySample(ctx context.Context, conn *pgx.Conn) (sample checker.PrimarySample, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	err = conn.QueryRow(ctx, primarySampleSQL, applicationName).Scan(
+		&sample.Flushed, &sample.Slots, &sample.OldestSnapshotAge, &sample.OldestSnapshotOwner, &sample.SynchronousStandbys)
+	return sample, err
+}

@@ -1,0 +1,151 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/lab/checker"
+)
+
+// readTimeout is longer than any pause, so that the answers of a resumed node are recorded.
+const readTimeout = 30 * time.Second
+
+// readerMeanPauses has one entry for each reader of a replica. The slow readers are idle when a node is
+// paused and send their next read during the pause, which is when a stale answer would pass for fresh.
+var readerMeanPauses = []time.Duration{40 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second, 5 * time.Second}
+
+var stalenessDemands = []time.Duration{0, 0, 100 * time.Millisecond, 300 * time.Millisecond, time.Second, 2 * time.Second}
+
+// smallTables are cheap to read, so frequent reads of them catch short-lived states.
+var smallTables = []checker.Table{checker.Account, checker.Booking, checker.Claim, checker.Document, checker.Keyless}
+
+// readRequest is the plan of one read.
+type readRequest struct {
+	tables       []checker.Table
+	maxStaleness time.Duration
+	waitTimeout  time.Duration
+	// after, if set, is a write that the read demands through min_lsn.
+	after *write
+	// explicit uses a transaction block with one query for each table, and not a single query.
+	explicit   bool
+	useIndexes bool
+	// pause follows the first query of an explicit transaction.
+	pause time.Duration
+}
+
+// reader reads one replica and records the results.
+type reader struct {
+	session
+	node     string
+	recorder *recorder
+}
+
+func (r *reader) run(ctx context.Context, random *rand.Rand, meanPause time.Duration, log *writeLog) {
+	defer r.close()
+	for sleep(ctx, time.Duration(random.ExpFloat64()*float64(meanPause))) {
+		request := readRequest{
+			tables: smallTables, maxStaleness: stalenessDemands[random.IntN(len(stalenessDemands))],
+			waitTimeout: time.Duration(random.IntN(3)) * 200 * time.Millisecond,
+			explicit:    random.IntN(2) == 0, useIndexes: random.IntN(4) == 0,
+		}
+		if random.IntN(5) == 0 {
+			request.tables = checker.Tables
+		}
+		if random.IntN(5) == 0 {
+			request.after = log.latest.Load()
+		}
+		if random.IntN(40) == 0 {
+			request.pause = time.Duration(random.Int64N(int64(3 * time.Second)))
+		}
+		if read := r.read(ctx, request); read.Failure != nil {
+			sleep(ctx, retryInterval)
+		}
+	}
+}
+
+// read runs and records one read.
+func (r *reader) read(parent context.Context, request readRequest) checker.Read {
+	ctx, cancel := context.WithTimeout(parent, readTimeout)
+	defer cancel()
+	read := checker.Read{Node: r.node, Start: r.recorder.now(), MaxStaleness: request.maxStaleness, Digests: map[checker.Table]checker.Digest{}}
+	if request.after != nil {
+		read.MinLSN, read.AfterTransaction = request.after.minLSN, request.after.transactionID
+	}
+	conn, err := r.connect(ctx)
+	if err == nil {
+		err = r.sendQueries(ctx, conn, request, &read)
+	}
+	read.End, read.Failure = r.recorder.now(), describeFailure(err)
+	r.rollBack(ctx)
+	if parent.Err() == nil {
+		r.recorder.record(checker.Event{Read: &read})
+	}
+	return read
+}
+
+func (r *reader) sendQueries(ctx context.Context, conn *pgx.Conn, request readRequest, read *checker.Read) error {
+	if _, err := conn.Exec(ctx, formatSettings(request, read.MinLSN)); err != nil {
+		return err
+	}
+	read.Start = r.recorder.now()
+	if !request.explicit {
+		return queryDigests(ctx, conn, "slipstream.position()", request.tables, read)
+	}
+	for index := range request.tables {
+		// Only the first query reports the position, so a later one that sees another snapshot is found.
+		positionSQL := "NULL"
+		if index == 0 {
+			positionSQL = "slipstream.position()"
+		}
+		if err := queryDigests(ctx, conn, positionSQL, request.tables[index:index+1], read); err != nil {
+			return err
+		}
+		if index == 0 {
+			sleep(ctx, request.pause)
+		}
+	}
+	_, err := conn.Exec(ctx, "COMMIT")
+	return err
+}
+
+func formatSettings(request readRequest, minLSN checker.LSN) string {
+	sql, set, maxStaleness := "", "SET", "off"
+	if request.explicit {
+		sql, set = "BEGIN; ", "SET LOCAL"
+	}
+	if request.maxStaleness > 0 {
+		maxStaleness = fmt.Sprintf("%dms", request.maxStaleness.Milliseconds())
+	}
+	return sql + fmt.Sprintf("%[1]s slipstream.max_staleness = '%[2]s'; %[1]s slipstream.min_lsn = '%[3]s'; "+
+		"%[1]s slipstream.wait_timeout = '%[4]dms'; %[1]s enable_seqscan = %[5]t; %[1]s jit = off",
+		set, maxStaleness, minLSN, request.waitTimeout.Milliseconds(), !request.useIndexes)
+}
+
+// queryDigests reads a position and the digests of tables in one query, and adds them to read.
+func queryDigests(ctx context.Context, conn *pgx.Conn, positionSQL string, tables []checker.Table, read *checker.Read) error {
+	var position *string
+	digests := make([]checker.Digest, len(tables))
+	destinations := []any{&position}
+	var subqueries []string
+	for index, table := range tables {
+		subqueries = append(subqueries, fmt.Sprintf("(SELECT count(*), coalesce(sum(%s), 0)::bigint FROM %s WHERE id >= 0) t%d", checker.RowHashSQL, table, index))
+		destinations = append(destinations, &digests[index].RowCount, &digests[index].HashSum)
+	}
+	sql := fmt.Sprintf("SELECT (%s)::text, * FROM %s", positionSQL, strings.Join(subqueries, ", "))
+	err := conn.QueryRow(ctx, sql).Scan(destinations...)
+	if err != nil {
+		return err
+	}
+	for index, table := range tables {
+		read.Digests[table] = digests[index]
+	}
+	if position != nil {
+		read.Position, err = checker.ParseLSN(*position)
+	}
+	return err
+}

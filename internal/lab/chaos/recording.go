@@ -1,0 +1,222 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"slipstream/internal/cluster"
+	"slipstream/internal/lab/checker"
+)
+
+const (
+	// recoveryTimeout exceeds the checker's bound, so that the history shows by how much a recovery is late.
+	recoveryTimeout = checker.RecoveryBound + 15*time.Second
+	probeTimeout    = 500 * time.Millisecond
+)
+
+// recording drives the load against a deployment and records everything that the checker needs.
+// It reaches the nodes only as a client or an operator would.
+type recording struct {
+	*recorder
+	seed       uint64
+	load       float64
+	primaryDSN string
+
+	writeLog    writeLog
+	commitOrder commitOrder
+	probes      []*reader
+	relays      []*monitor
+
+	writers, observers         sync.WaitGroup
+	stopWriters, stopObservers context.CancelFunc
+}
+
+func formatNodeName(role cluster.Role, index int) string { return fmt.Sprintf("%s-%d", role, index) }
+
+func createRecording(historyPath string, options Options) (*recording, error) {
+	run := checker.Run{Seed: options.Seed, Source: options.Source}
+	for index := range options.RelayCount {
+		run.Relays = append(run.Relays, formatNodeName(cluster.RoleRelay, index))
+	}
+	for index := range options.ReplicaCount {
+		run.Replicas = append(run.Replicas, formatNodeName(cluster.RoleReplica, index))
+	}
+	recorder, err := createRecorder(historyPath, run)
+	if err != nil {
+		return nil, err
+	}
+	return &recording{recorder: recorder, seed: options.Seed, load: options.Load}, nil
+}
+
+// preparePrimary creates the workload's tables, the test_decoding slot and the initial rows.
+// It fails if one of the tables exists, so it never touches data that it did not create.
+func (r *recording) preparePrimary(ctx context.Context, dsn string) error {
+	r.primaryDSN, r.commitOrder.dsn, r.commitOrder.recorder = dsn, dsn, r.recorder
+	writer := newWriter(0, r.seed, dsn, &r.writeLog, r.recorder)
+	defer writer.close()
+	conn, err := writer.connect(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := conn.Exec(ctx, buildSchemaSQL()); err != nil {
+		return fmt.Errorf("create the workload's tables: %w", err)
+	}
+	if _, err := conn.Exec(ctx, "SELECT pg_create_logical_replication_slot($1, 'test_decoding')", oracleSlotName); err != nil {
+		return fmt.Errorf("create slot %s: %w", oracleSlotName, err)
+	}
+	if _, err := queryPrimarySample(ctx, conn); err != nil {
+		return fmt.Errorf("sample the primary: %w", err)
+	}
+	return writer.write(ctx, writerProfile{kind: "initial", generate: generateInitialRows})
+}
+
+// start waits until every replica has the initial rows, and then starts the load. finish must follow.
+func (r *recording) start(ctx context.Context, manifest cluster.Manifest) error {
+	observerContext, stopObservers := context.WithCancel(context.WithoutCancel(ctx))
+	writerContext, stopWriters := context.WithCancel(ctx)
+	r.stopObservers, r.stopWriters = stopObservers, stopWriters
+	r.observers.Go(func() { r.commitOrder.run(observerContext) })
+	for index, entry := range manifest.Relays {
+		r.relays = append(r.relays, &monitor{node: formatNodeName(cluster.RoleRelay, index), adminURL: entry.AdminURL, recorder: r.recorder})
+		relay := r.relays[index]
+		r.observers.Go(func() { relay.run(observerContext) })
+	}
+	for index, entry := range manifest.Replicas {
+		r.probes = append(r.probes, &reader{session: session{dsn: entry.DSN}, node: formatNodeName(cluster.RoleReplica, index), recorder: r.recorder})
+	}
+	if err := r.waitUntilApplied(ctx, 0); err != nil {
+		return err
+	}
+
+	r.observers.Go(func() { samplePrimary(observerContext, r.primaryDSN, r.recorder) })
+	streamIndex := 0 // Each writer and reader has its own stream of random numbers.
+	for _, profile := range writerProfiles {
+		for range profile.count {
+			streamIndex++
+			writer := newWriter(streamIndex, r.seed, r.primaryDSN, &r.writeLog, r.recorder)
+			r.writers.Go(func() { writer.run(writerContext, profile, r.load) })
+		}
+	}
+	for index, probe := range r.probes {
+		replica := &monitor{node: probe.node, adminURL: manifest.Replicas[index].AdminURL, isReplica: true, recorder: r.recorder}
+		r.observers.Go(func() { replica.run(observerContext) })
+		for _, meanPause := range readerMeanPauses {
+			streamIndex++
+			random := rand.New(rand.NewPCG(r.seed, uint64(streamIndex)))
+			reader := &reader{session: session{dsn: probe.dsn}, node: probe.node, recorder: r.recorder}
+			r.observers.Go(func() { reader.run(observerContext, random, time.Duration(float64(meanPause)/r.load), &r.writeLog) })
+		}
+	}
+	return nil
+}
+
+// poll calls attempt until it returns nil or ctx ends, and then returns its last error.
+func poll(ctx context.Context, attempt func() error) error {
+	var last error
+	for {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		if !sleep(ctx, retryInterval/2) {
+			return fmt.Errorf("%w: %w", context.Cause(ctx), last)
+		}
+	}
+}
+
+// waitUntilApplied waits until every node has a write that began at or after since, and each replica
+// answers a fresh read of all tables. This only paces the run: the checker judges the recorded reads.
+func (r *recording) waitUntilApplied(ctx context.Context, since checker.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	var demanded *write
+	err := poll(ctx, func() error {
+		if demanded = r.writeLog.latest.Load(); demanded.start < since {
+			return errors.New("no write succeeds on the primary")
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	for _, probe := range r.probes {
+		request := readRequest{tables: checker.Tables, maxStaleness: checker.LagBound, waitTimeout: probeTimeout, after: demanded}
+		group.Go(func() error {
+			return poll(ctx, func() error {
+				if read := probe.read(ctx, request); read.Failure != nil {
+					return fmt.Errorf("%s: %s", probe.node, read.Failure.Message)
+				}
+				return nil
+			})
+		})
+	}
+	for _, relay := range r.relays {
+		group.Go(func() error {
+			return poll(ctx, func() error {
+				if sample := relay.latest.Load(); sample == nil || !sample.Healthy || sample.Durable < demanded.minLSN {
+					return fmt.Errorf("%s has not reached %s: %+v", relay.node, demanded.minLSN, sample)
+				}
+				return nil
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// finish stops the load, completes the commit order, records the primary's final state and drops the slot.
+func (r *recording) finish(ctx context.Context) error {
+	r.record(checker.Event{LoadEnd: r.now()})
+	r.stopWriters()
+	r.writers.Wait()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryTimeout)
+	defer cancel()
+	writer := newWriter(0, r.seed, r.primaryDSN, &r.writeLog, r.recorder)
+	defer writer.close()
+	err := r.recordFinalState(ctx, writer)
+	r.stopObservers()
+	r.observers.Wait()
+	for _, probe := range r.probes {
+		probe.close()
+	}
+	return errors.Join(err, poll(ctx, func() error {
+		conn, err := writer.connect(ctx)
+		if err == nil {
+			_, err = conn.Exec(ctx, "SELECT pg_drop_replication_slot($1)", oracleSlotName)
+		}
+		return err
+	}))
+}
+
+func (r *recording) recordFinalState(ctx context.Context, writer *writer) error {
+	// The last transaction flushes every earlier one, and marks the end of the commit order.
+	last := writerProfile{kind: "final", generate: func(g *generator) { g.change(checker.Update, checker.Account, 0, 0) }}
+	if err := poll(ctx, func() error { return writer.write(ctx, last) }); err != nil {
+		return fmt.Errorf("write the final transaction: %w", err)
+	}
+	read := checker.Read{Node: checker.PrimaryNode, Start: r.now(), Digests: map[checker.Table]checker.Digest{}}
+	if err := queryDigests(ctx, writer.conn, "pg_current_wal_insert_lsn()", checker.Tables, &read); err != nil {
+		return fmt.Errorf("read the primary's final state: %w", err)
+	}
+	read.End = r.now()
+	r.record(checker.Event{Read: &read})
+	return poll(ctx, func() error {
+		if r.commitOrder.lastTransactionID.Load() == r.writeLog.latest.Load().transactionID {
+			return nil
+		}
+		err := fmt.Errorf("slot %s has delivered only %s", oracleSlotName, checker.LSN(r.commitOrder.position.Load()))
+		if cause := r.commitOrder.lastError.Load(); cause != nil {
+			err = errors.Join(err, *cause)
+		}
+		return err
+	})
+}

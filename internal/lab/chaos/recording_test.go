@@ -1,0 +1,102 @@
+package chaos
+
+import (
+	"context"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"slipstream/internal/cluster"
+	"slipstream/internal/lab/checker"
+	"slipstream/internal/postgres/pgtest"
+)
+
+// TestOracleMatchesPrimaryAcrossCrashes checks the oracle without the product: after a crash and a restart
+// under load, the state computed from what the clients sent must equal the primary's.
+func TestOracleMatchesPrimaryAcrossCrashes(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.StartPrimary(t, map[string]string{"deadlock_timeout": "200ms"})
+	directory := t.TempDir()
+	recording, err := createRecording(filepath.Join(directory, historyFileName), Options{Seed: 1, Load: 4})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := recording.preparePrimary(t.Context(), primary.TCPDSN()); err != nil {
+		t.Fatal(err)
+	}
+	if err := recording.start(t.Context(), cluster.Manifest{}); err != nil {
+		t.Fatal(err)
+	}
+	waitForTransactions := func() {
+		target := recording.writeLog.lastTransactionID.Load() + 2000
+		pgtest.WaitUntil(t, "the writers make progress", func() bool { return recording.writeLog.latest.Load().transactionID > target })
+	}
+	for _, stop := range []func(){primary.Kill, primary.Stop} {
+		waitForTransactions()
+		fault := checker.Fault{Kind: "primary-crash", Node: checker.PrimaryNode, Start: recording.now()}
+		stop()
+		if err := primary.Start(t.Context()); err != nil {
+			t.Error(err)
+		}
+		fault.End = recording.now()
+		recording.record(checker.Event{Fault: &fault})
+	}
+	waitForTransactions()
+	if err := recording.finish(context.Background()); err != nil {
+		t.Fatal(err)
+	}
+	if err := recording.close(); err != nil {
+		t.Fatal(err)
+	}
+	report, err := CheckDirectory(directory, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(report.Violations) > 0 || report.Transactions[checker.Committed] < 1000 || report.Transactions[checker.Aborted] == 0 {
+		t.Errorf("transactions = %v, violations = %+v; expected commits, aborts and no violation", report.Transactions, report.Violations)
+	}
+}
+
+func TestScheduleIsSeededAndCoversEveryKind(t *testing.T) {
+	t.Parallel()
+	options := Options{Seed: 7, RelayCount: 2, ReplicaCount: 4, FaultCount: 200, MaxFaultDuration: time.Second, Tmpfs: true}
+	first, err := buildSchedule(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if second, _ := buildSchedule(options); !reflect.DeepEqual(first, second) {
+		t.Error("the same seed gave two schedules")
+	}
+	kinds, faultCount := map[string]bool{}, 0
+	for _, faults := range first {
+		nodes := map[string]bool{}
+		for _, fault := range faults {
+			kinds[fault.kind.name], nodes[fault.node] = true, true
+		}
+		if faultCount += len(faults); len(nodes) != len(faults) {
+			t.Errorf("a round has %d faults on %d nodes", len(faults), len(nodes))
+		}
+	}
+	if faultCount != options.FaultCount || len(kinds) != len(faultKinds) {
+		t.Errorf("%d faults of %d kinds, expected %d of %d", faultCount, len(kinds), options.FaultCount, len(faultKinds))
+	}
+	options.Kinds = []string{"relay-*", "misspelled"}
+	if _, err := buildSchedule(options); err == nil || !strings.Contains(err.Error(), "misspelled") {
+		t.Errorf("error = %v, expected one that names the unknown kind", err)
+	}
+}
+
+func FuzzReadExternalFaults(f *testing.F) {
+	f.Add(`{"kind": "power-loss", "node": "relay-0", "start": 1.5, "end": 2}`)
+	f.Add(`{"kind": "power-loss", "node": "relay-0", "start": 3, "end": 2}`)
+	f.Fuzz(func(t *testing.T, content string) {
+		faults, _ := ReadExternalFaults(strings.NewReader(content))
+		for _, fault := range faults {
+			if fault.End < fault.Start {
+				t.Errorf("accepted %+v, which ends before it starts", fault)
+			}
+		}
+	})
+}

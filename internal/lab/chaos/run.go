@@ -1,0 +1,158 @@
+// Package chaos runs a cluster under load and faults, and records a history for package checker.
+//
+// Run starts its own cluster and injects a seeded schedule of faults. Observe applies the same load and
+// recording to a deployment that someone else runs and faults. CheckDirectory checks the result of either.
+// The seed fixes the schedule and every client's statements; the interleaving is the operating system's.
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"slipstream/internal/cluster"
+	"slipstream/internal/lab/checker"
+)
+
+const historyFileName = "history.jsonl"
+
+// Options describes a run.
+type Options struct {
+	// OutputDirectory receives the history, the report and the logs. It must hold no earlier run.
+	OutputDirectory string
+	Seed            uint64
+	// Load scales the rate of writes and reads. At 1 the primary commits about 300 transactions a second.
+	Load   float64
+	Logger *slog.Logger
+
+	// The remaining fields apply only to Run.
+	Executable, PostgresBinDirectory, Source string
+	RelayCount, ReplicaCount, BasePort       int
+	FaultCount                               int
+	// Kinds are glob patterns of fault kinds. The default is all kinds.
+	Kinds            []string
+	MaxFaultDuration time.Duration
+	// WarmUp is the time under load before the first fault.
+	WarmUp time.Duration
+	// Tmpfs puts each relay and replica on a tmpfs, which full-disk faults need.
+	Tmpfs bool
+}
+
+func (o Options) startRecording() (*recording, error) {
+	if o.Load <= 0 || o.RelayCount < 1 || o.ReplicaCount < 1 {
+		return nil, fmt.Errorf("load (%g), relay count (%d) and replica count (%d) must be positive", o.Load, o.RelayCount, o.ReplicaCount)
+	}
+	if err := os.MkdirAll(o.OutputDirectory, 0o755); err != nil {
+		return nil, err
+	}
+	return createRecording(filepath.Join(o.OutputDirectory, historyFileName), o)
+}
+
+// Run runs the schedule and checks the history. It stops early when a node does not recover.
+// It can return both a report and an error; a run has passed only without an error and without violations.
+func Run(ctx context.Context, options Options) (*checker.Report, error) {
+	if options.MaxFaultDuration < minFaultDuration {
+		return nil, fmt.Errorf("the maximum fault duration is %s, expected at least %s", options.MaxFaultDuration, minFaultDuration)
+	}
+	recording, err := options.startRecording()
+	if err != nil {
+		return nil, err
+	}
+	rounds, err := buildSchedule(options)
+	if err != nil {
+		return nil, errors.Join(err, recording.close())
+	}
+	deployment, err := startDeployment(ctx, options, recording)
+	if err != nil {
+		return nil, errors.Join(err, recording.close())
+	}
+	if err = recording.start(ctx, deployment.GetManifest()); err == nil {
+		err = deployment.runRounds(ctx, rounds)
+	}
+	if err != nil {
+		deployment.saveDiagnostics()
+	}
+	err = errors.Join(err, recording.finish(ctx), deployment.close(), recording.close())
+	report, checkError := CheckDirectory(options.OutputDirectory, nil)
+	return report, errors.Join(err, checkError)
+}
+
+func (d *deployment) runRounds(ctx context.Context, rounds []round) error {
+	sleep(ctx, d.options.WarmUp)
+	if err := d.waitUntilRecovered(ctx); err != nil {
+		return fmt.Errorf("before the first fault: %w", err)
+	}
+	for number, faults := range rounds {
+		failures := make([]error, len(faults))
+		var group sync.WaitGroup
+		for index, planned := range faults {
+			group.Go(func() { failures[index] = d.injectFault(ctx, planned) })
+		}
+		group.Wait()
+		if err := errors.Join(append(failures, d.waitUntilRecovered(ctx))...); err != nil {
+			return fmt.Errorf("round %d of %d: %w", number+1, len(rounds), err)
+		}
+		d.options.Logger.Info("all nodes recovered", "round", number+1, "round_count", len(rounds))
+	}
+	return nil
+}
+
+func (d *deployment) injectFault(ctx context.Context, planned plannedFault) error {
+	if !sleep(ctx, planned.delay) {
+		return nil
+	}
+	injection := &injection{
+		ctx: ctx, deployment: d, duration: planned.duration, random: rand.New(rand.NewPCG(planned.seed, 0)),
+		fault: checker.Fault{
+			Kind: planned.kind.name, Node: planned.node, Start: d.recording.now(),
+			LosesData: planned.kind.losesData, StallsApply: planned.kind.stallsApply,
+		},
+	}
+	if planned.kind.role != rolePrimary {
+		injection.node = d.findNode(planned.node)
+	}
+	err := planned.kind.inject(injection)
+	if fault := &injection.fault; fault.Kind != "" {
+		fault.End = d.recording.now()
+		d.recording.record(checker.Event{Fault: fault})
+		d.options.Logger.Info("fault healed", "kind", fault.Kind, "node", fault.Node,
+			"start", fault.Start.Round(time.Millisecond).Seconds(), "duration", (fault.End - fault.Start).Round(time.Millisecond), "detail", fault.Detail)
+	}
+	if err != nil {
+		return fmt.Errorf("inject %s on %s: %w", planned.kind.name, planned.node, err)
+	}
+	return nil
+}
+
+// waitUntilRecovered waits until every node has caught up. It fails early if a node has exited.
+func (d *deployment) waitUntilRecovered(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watchers sync.WaitGroup
+	for _, node := range d.Nodes() {
+		watchers.Go(func() {
+			select {
+			case <-node.Exited():
+				d.recordExit(node)
+				cancel(fmt.Errorf("%s exited", node.Name))
+			case <-ctx.Done():
+			}
+		})
+	}
+	err := d.recording.waitUntilApplied(ctx, d.recording.now())
+	cancel(nil)
+	watchers.Wait()
+	return err
+}
+
+// recordExit records that a node which should be running has exited, if it has.
+func (d *deployment) recordExit(node *cluster.Node) {
+	if !node.IsRunning() {
+		d.recording.record(checker.Event{Exit: &checker.Exit{Node: node.Name, Time: d.recording.now(), Status: cluster.ReadLogTail(node.LogPath(), 500)}})
+	}
+}

@@ -1,0 +1,244 @@
+package chaos
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"slipstream/internal/lab/checker"
+)
+
+// Sizes of the workload's tables. Transactions of more than about 8,000 changes are streamed.
+const (
+	accountRowCount  = 200
+	ledgerRowCount   = 24_000
+	documentRowCount = 8
+	claimKeyCount    = 24
+	bookingKeyCount  = 200
+	keylessKeyCount  = 20
+	batchRowCount    = 9_000
+	scratchRowCount  = 500
+	// privateRangeSize separates the id ranges that belong to one writer each.
+	privateRangeSize = 1_000_000
+)
+
+func buildSchemaSQL() string {
+	var sql strings.Builder
+	for _, table := range checker.Tables {
+		key := "PRIMARY KEY"
+		if table == checker.Keyless {
+			key = "NOT NULL"
+		}
+		fmt.Fprintf(&sql, "CREATE TABLE %s (id bigint %s, value bigint NOT NULL, payload text);\n", table, key)
+	}
+	return sql.String() + "ALTER TABLE keyless REPLICA IDENTITY FULL; CREATE INDEX ON account (value);"
+}
+
+// step is a statement to send, or a pause inside the transaction.
+type step struct {
+	operation checker.Operation
+	// sql is the statement of a checker.SchemaChange.
+	sql   string
+	pause time.Duration
+	// recoverTo is the savepoint to return to after a unique violation; 0 aborts the transaction.
+	recoverTo int64
+}
+
+// script is the plan of one transaction.
+type script struct {
+	kind         string
+	steps        []step
+	abort        bool
+	asynchronous bool
+	mayConflict  bool
+}
+
+// generator draws the scripts of one writer.
+type generator struct {
+	script
+	random *rand.Rand
+	// firstPrivateID starts the ids that only this writer uses in booking, keyless and batch.
+	firstPrivateID int64
+	savepointCount int64
+}
+
+func (g *generator) generate(profile writerProfile) script {
+	g.script, g.savepointCount = script{kind: profile.kind, mayConflict: profile.mayConflict}, 0
+	profile.generate(g)
+	return g.script
+}
+
+func (g *generator) chance(probability float64) bool { return g.random.Float64() < probability }
+
+func (g *generator) add(kind checker.OperationKind, table checker.Table, first, last, argument int64) {
+	g.steps = append(g.steps, step{operation: checker.Operation{Kind: kind, Table: table, First: first, Last: last, Argument: argument}})
+}
+
+// change adds an operation with a random argument.
+func (g *generator) change(kind checker.OperationKind, table checker.Table, first, last int64) {
+	g.add(kind, table, first, last, g.random.Int64N(checker.Modulus))
+}
+
+func (g *generator) changeRandomRow(kind checker.OperationKind, table checker.Table, keyCount int64) {
+	id := g.random.Int64N(keyCount)
+	g.change(kind, table, id, id)
+}
+
+func (g *generator) addSavepoint() int64 {
+	g.savepointCount++
+	g.add(checker.Savepoint, "", 0, 0, g.savepointCount)
+	return g.savepointCount
+}
+
+func (g *generator) rollBackTo(savepoint int64) { g.add(checker.RollbackTo, "", 0, 0, savepoint) }
+
+// pauseSometimes leaves the transaction idle, long enough for a relay to send what it withholds.
+func (g *generator) pauseSometimes(probability float64) {
+	if g.chance(probability) {
+		g.steps = append(g.steps, step{pause: time.Duration(g.random.Int64N(int64(1800 * time.Millisecond)))})
+	}
+}
+
+// insertClaim inserts a key that other writers insert and delete too, and survives a unique violation.
+func (g *generator) insertClaim() {
+	savepoint := g.addSavepoint()
+	g.changeRandomRow(checker.Insert, checker.Claim, claimKeyCount)
+	g.steps[len(g.steps)-1].recoverTo = savepoint
+}
+
+func (g *generator) addSchemaChange(sql string) {
+	g.steps = append(g.steps, step{operation: checker.Operation{Kind: checker.SchemaChange, Table: checker.Scratch}, sql: sql})
+}
+
+// writerProfile is one kind of writer.
+type writerProfile struct {
+	kind        string
+	count       int
+	meanPause   time.Duration // between transactions, at load 1
+	mayConflict bool
+	generate    func(*generator)
+}
+
+var writerProfiles = []writerProfile{
+	{"small", 4, 10 * time.Millisecond, false, generateSmall},
+	{"contended", 3, 30 * time.Millisecond, true, generateContended},
+	{"large", 3, 1500 * time.Millisecond, true, generateLarge},
+	{"schema", 1, 4 * time.Second, false, generateSchemaChange},
+}
+
+func generateInitialRows(g *generator) {
+	g.change(checker.Insert, checker.Account, 0, accountRowCount-1)
+	g.change(checker.Insert, checker.Ledger, 0, ledgerRowCount-1)
+	g.change(checker.Insert, checker.Document, 0, documentRowCount-1)
+	g.change(checker.SetPayload, checker.Document, 0, documentRowCount-1)
+	g.change(checker.Insert, checker.Scratch, 0, scratchRowCount-1)
+}
+
+// generateSmall never waits for a large transaction, so commits continue at all times and lag is measurable.
+func generateSmall(g *generator) {
+	booking := g.firstPrivateID + g.random.Int64N(bookingKeyCount)
+	g.change(checker.Delete, checker.Booking, booking, booking)
+	if g.chance(0.8) {
+		g.change(checker.Insert, checker.Booking, booking, booking)
+	}
+	keyless := g.firstPrivateID + g.random.Int64N(keylessKeyCount)
+	if g.chance(0.75) {
+		g.add(checker.Insert, checker.Keyless, keyless, keyless, 0)
+	} else {
+		g.change(checker.Delete, checker.Keyless, keyless, keyless)
+	}
+	g.changeRandomRow(checker.Update, checker.Account, 1+g.random.Int64N(accountRowCount))
+	g.abort, g.asynchronous = g.chance(0.03), g.chance(0.2)
+}
+
+// generateContended writes rows that large transactions lock and release, and races for unique keys.
+func generateContended(g *generator) {
+	for range 1 + g.random.IntN(3) {
+		switch document := g.random.Int64N(2 * documentRowCount); g.random.IntN(8) {
+		case 0:
+			g.changeRandomRow(checker.Insert, checker.Claim, claimKeyCount)
+		case 1:
+			g.insertClaim()
+		case 2, 3:
+			g.changeRandomRow(checker.Delete, checker.Claim, claimKeyCount)
+		case 4:
+			g.changeRandomRow(checker.Update, checker.Ledger, ledgerRowCount)
+		case 5:
+			g.change(checker.Update, checker.Document, document, document)
+		case 6:
+			g.change(checker.SetPayload, checker.Document, document, document)
+		case 7:
+			g.moveDocument(document)
+		}
+	}
+	g.pauseSometimes(0.02)
+	g.abort = g.chance(0.1)
+}
+
+// moveDocument changes a key and leaves the out-of-line payload as it is.
+func (g *generator) moveDocument(id int64) {
+	g.add(checker.Move, checker.Document, id, id, (id+documentRowCount)%(2*documentRowCount)-id)
+}
+
+// generateLarge makes a streamed transaction with nested savepoints, rollbacks and idle periods.
+func generateLarge(g *generator) {
+	var savepoints []int64
+	for range 1 + g.random.IntN(4) {
+		if g.chance(0.5) {
+			savepoints = append(savepoints, g.addSavepoint())
+		}
+		first := g.firstPrivateID
+		switch g.random.IntN(6) {
+		case 0, 1, 2:
+			count := 2000 + g.random.Int64N(ledgerRowCount/2)
+			start := g.random.Int64N(ledgerRowCount - count)
+			g.change(checker.Update, checker.Ledger, start, start+count-1)
+		case 3:
+			g.change(checker.Delete, checker.Batch, first, first+2*batchRowCount-1)
+			g.change(checker.Insert, checker.Batch, first, first+g.random.Int64N(batchRowCount))
+		case 4:
+			g.change(checker.Delete, checker.Batch, first+batchRowCount, first+2*batchRowCount-1)
+			g.add(checker.Move, checker.Batch, first, first+batchRowCount-1, batchRowCount)
+		case 5:
+			g.change(checker.Update, checker.Batch, first, first+2*batchRowCount-1)
+			g.change(checker.Delete, checker.Keyless, first, first+g.random.Int64N(keylessKeyCount))
+			g.add(checker.Insert, checker.Keyless, first, first+keylessKeyCount-1, 0)
+		}
+		if g.chance(0.3) {
+			g.insertClaim()
+		}
+		if g.chance(0.1) {
+			g.moveDocument(g.random.Int64N(2 * documentRowCount))
+		}
+		g.pauseSometimes(0.2)
+		if len(savepoints) > 0 && g.chance(0.4) {
+			savepoints = savepoints[:1+g.random.IntN(len(savepoints))]
+			g.rollBackTo(savepoints[len(savepoints)-1])
+			g.pauseSometimes(0.3)
+		}
+	}
+	g.abort = g.chance(0.15)
+}
+
+// generateSchemaChange mixes DDL and TRUNCATE with row changes of the same table.
+func generateSchemaChange(g *generator) {
+	g.change(checker.Update, checker.Scratch, 0, g.random.Int64N(scratchRowCount))
+	switch g.random.IntN(8) {
+	case 0, 1:
+		g.add(checker.Truncate, checker.Scratch, 0, 0, 0)
+		g.change(checker.Insert, checker.Scratch, 0, scratchRowCount-1)
+	case 2, 3:
+		g.addSchemaChange("ALTER TABLE scratch ADD COLUMN IF NOT EXISTS extra integer DEFAULT 7")
+	case 4:
+		g.addSchemaChange("ALTER TABLE scratch DROP COLUMN IF EXISTS extra")
+	case 5:
+		g.addSchemaChange("DROP INDEX IF EXISTS scratch_value; CREATE INDEX scratch_value ON scratch (value)")
+	case 6:
+		g.addSchemaChange("CLUSTER scratch USING scratch_pkey")
+	case 7:
+		g.change(checker.Rewrite, checker.Scratch, 0, scratchRowCount-1)
+	}
+	g.change(checker.Update, checker.Scratch, g.random.Int64N(scratchRowCount), scratchRowCount-1)
+	g.abort = g.chance(0.15)
+}
