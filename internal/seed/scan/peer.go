@@ -40,14 +40,11 @@ func OpenPeer(ctx context.Context, primaryDSN, address string, minimum change.Po
 	if _, err := snapshot.exporter.Exec(ctx, beginSQL); err != nil {
 		return nil, err
 	}
-	var position, systemID string
+	var position string
 	if err := snapshot.exporter.QueryRow(ctx,
-		"SELECT slipstream.position()::text, system_id::text, database_oid::int8, timeline::int8 FROM slipstream.progress",
-	).Scan(&position, &systemID, &snapshot.History.DatabaseOID, &snapshot.History.Timeline); err != nil {
+		"SELECT position::text, system_id, database_oid, timeline FROM slipstream.progress p ORDER BY p.position DESC LIMIT 1",
+	).Scan(&position, &snapshot.History.SystemID, &snapshot.History.DatabaseOID, &snapshot.History.Timeline); err != nil {
 		return nil, fmt.Errorf("read the peer's position: %w", err)
-	}
-	if snapshot.History.SystemID, err = strconv.ParseUint(systemID, 10, 64); err != nil {
-		return nil, fmt.Errorf("read the peer's system identifier: %w", err)
 	}
 	if snapshot.Position, err = change.ParsePosition(position); err != nil {
 		return nil, err

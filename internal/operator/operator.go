@@ -1,0 +1,105 @@
+// Package operator defines the admin endpoints through which an operator acts on a replica: their
+// paths, their JSON bodies and who may call them.
+package operator
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/verify"
+)
+
+// The endpoints. Each takes a POST request.
+const (
+	VerifyPath    = "/verify"
+	ResyncPath    = "/resync"
+	StalenessPath = "/default-staleness"
+)
+
+// TablesRequest is the body for VerifyPath and ResyncPath.
+type TablesRequest struct {
+	// Tables are names of the form table or schema.table. For VerifyPath, none means all.
+	Tables []string `json:"tables"`
+}
+
+// VerifyResponse is the answer of VerifyPath.
+type VerifyResponse struct {
+	Tables []verify.TableResult `json:"tables"`
+}
+
+// ResyncResponse is the answer of ResyncPath. The copies have been requested, not completed.
+type ResyncResponse struct {
+	// Tables are named as in admin.ReplicaStatus.UnavailableTables.
+	Tables []string `json:"tables"`
+}
+
+// Staleness is the body and the answer of StalenessPath.
+type Staleness struct {
+	// MaxStaleness is a value of slipstream.max_staleness. An empty one ends the override.
+	MaxStaleness string `json:"max_staleness"`
+}
+
+// ErrInvalidRequest is wrapped by an error for which the request is at fault.
+var ErrInvalidRequest = errors.New("invalid request")
+
+// NewHandler serves one endpoint. If token is empty, it serves only clients on this machine;
+// otherwise only those that send token as their bearer token.
+func NewHandler[Request, Response any](token string, serve func(context.Context, Request) (Response, error)) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if err := authorize(request, token); err != nil {
+			http.Error(response, err.Error(), http.StatusForbidden)
+			return
+		}
+		var input Request
+		decoder := json.NewDecoder(request.Body)
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&input); err != nil {
+			http.Error(response, fmt.Sprintf("%v: %v", ErrInvalidRequest, err), http.StatusBadRequest)
+			return
+		}
+		switch output, err := serve(request.Context(), input); {
+		case errors.Is(err, ErrInvalidRequest):
+			http.Error(response, err.Error(), http.StatusBadRequest)
+		case err != nil:
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+		default:
+			admin.WriteJSON(response, output)
+		}
+	})
+}
+
+func authorize(request *http.Request, token string) error {
+	// Browsers send Origin with every POST, also after DNS rebinding has made it the same origin.
+	if request.Header.Get("Origin") != "" {
+		return errors.New("this endpoint does not serve browsers")
+	}
+	if token != "" {
+		sent, _ := strings.CutPrefix(request.Header.Get("Authorization"), "Bearer ")
+		sentHash, expectedHash := sha256.Sum256([]byte(sent)), sha256.Sum256([]byte(token))
+		if subtle.ConstantTimeCompare(sentHash[:], expectedHash[:]) != 1 {
+			return errors.New("the admin token is missing or wrong: pass the replica's --admin-token-file")
+		}
+		return nil
+	}
+	// A reverse proxy on this machine connects from loopback on behalf of anyone.
+	isForwarded := request.Header.Get("X-Forwarded-For") != "" || request.Header.Get("Forwarded") != ""
+	if !isLoopback(request.RemoteAddr) || isForwarded {
+		return errors.New("this endpoint serves only its own machine, unless the replica is started with --admin-token-file")
+	}
+	return nil
+}
+
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	ip, err := netip.ParseAddr(host)
+	return err == nil && ip.IsLoopback()
+}
