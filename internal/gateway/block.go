@@ -1,0 +1,299 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"slipstream/internal/gateway/statement"
+	"slipstream/internal/snapshot"
+)
+
+const (
+	// retentionTime bounds both how long a block can start further transactions of the client,
+	// and so how far now() can lag inside a view, and how long an idle session keeps it.
+	retentionTime       = 25 * time.Millisecond
+	maxRollbackAttempts = 4
+
+	// READ COMMITTED holds no snapshot between statements.
+	beginStagingSQL = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY"
+)
+
+var verifySQL = "SELECT pg_catalog.pg_current_xact_id_if_assigned(), pg_catalog.current_setting('transaction_read_only'), " +
+	"pg_catalog.current_setting('transaction_isolation'), pg_catalog.current_setting('" +
+	strings.Join(settingNames[:], "'), pg_catalog.current_setting('") + "')"
+
+// block is a read-only transaction block in a session's backend. A reading block has imported the
+// snapshot of its lease. A staging block has no lease, and runs only statements that read no data.
+type block struct {
+	session *session
+	// lease and startedAt are set before the block is stored in session.block.
+	lease        *snapshot.Lease
+	startedAt    time.Time
+	interruption atomic.Pointer[sqlError]
+
+	// isShared is set if the snapshot comes from another session's transaction.
+	isShared bool
+	// isRetained is set while the block outlives the client's transaction, to save the next one an import.
+	isRetained     bool
+	hasNamedPortal bool
+	// isUnverified is set if a query was analyzed or run since verifyBlock.
+	isUnverified bool
+	// hasUncheckedEffects is set if a statement since verifyBlock may have changed settings unseen.
+	hasUncheckedEffects bool
+}
+
+// ensureBlock opens a staging block unless the client's transaction has a block.
+func (s *session) ensureBlock() bool {
+	if current := s.block.Load(); current != nil {
+		if !current.isRetained {
+			return !s.hasError
+		}
+		s.backend.queueBoundary(boundaryRollback)
+	}
+	s.backend.queueBoundaryCommand(beginStagingSQL)
+	s.replaceBlock(&block{session: s})
+	return s.replayPrologue()
+}
+
+// prepareRead makes the current block one whose snapshot meets the session's demand.
+func (s *session) prepareRead(next *statement.Statement) bool {
+	if current := s.block.Load(); current != nil && current.hasUncheckedEffects && !s.verifyBlock() {
+		return false
+	}
+	if !s.readSettings() {
+		return false
+	}
+	demand := s.getDemand(s.server.DefaultMaxStaleness())
+	switch current := s.block.Load(); {
+	case current == nil || current.lease == nil:
+		s.beginRead(demand)
+	case !current.isRetained:
+		s.checkLaterDemand(current)
+	case !next.HasEffects && !next.NeedsNewTransaction && time.Since(current.startedAt) < retentionTime &&
+		current.getInterruption() == nil && current.lease.Renew(demand):
+		current.isRetained = false
+		s.server.metrics.reusedSnapshots.Inc()
+	default:
+		s.beginRead(demand)
+	}
+	if s.hasError {
+		return false
+	}
+	s.block.Load().isUnverified = true
+	return true
+}
+
+// checkLaterDemand refuses a query if its transaction has raised its demand beyond its snapshot.
+func (s *session) checkLaterDemand(current *block) {
+	if !s.transaction.changedSettings {
+		return
+	}
+	if err := current.lease.CheckDemand(s.getDemand(snapshot.AnyStaleness)); err != nil {
+		refusal := s.noteRefusal(err)
+		refusal.hint = "The transaction already has its snapshot. State the demand before its first query."
+		s.fail(refusal)
+	}
+}
+
+func (s *session) noteRefusal(err error) *sqlError {
+	if refused, ok := errors.AsType[*snapshot.RefusedError](err); ok {
+		s.server.metrics.refusals.WithLabelValues(string(refused.Cause)).Inc()
+	}
+	return convertError(err)
+}
+
+// beginRead replaces the current block with one on the newest snapshot that meets demand.
+func (s *session) beginRead(demand snapshot.Demand) {
+	// Earlier requests go first: they could fail, or delay the import until its exporter has ended.
+	if current := s.block.Load(); current != nil && !current.isRetained && !s.drain() {
+		return
+	}
+	next := &block{session: s}
+	if next.lease = s.server.config.Publisher.TryAcquire(demand, next); next.lease == nil {
+		// A barrier may be waiting for the current block's lease, or a schema change for its locks.
+		if s.rollbackBlock(); s.hasError {
+			return
+		}
+		var err error
+		if next.lease, err = s.waitForSnapshot(demand, next); err != nil {
+			s.fail(s.noteRefusal(err))
+			return
+		}
+	}
+	s.openReadingBlock(next, next.lease.SnapshotID())
+}
+
+func (s *session) waitForSnapshot(demand snapshot.Demand, reader snapshot.Reader) (*snapshot.Lease, error) {
+	s.flushClient()
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	s.mutex.Lock()
+	s.cancelWait = cancel
+	s.mutex.Unlock()
+	if cause := s.termination.Load(); cause != nil {
+		return nil, cause
+	}
+	startedAt := time.Now()
+	defer func() { s.server.metrics.waitSeconds.Observe(time.Since(startedAt).Seconds()) }()
+	return s.server.config.Publisher.Acquire(ctx, demand, reader)
+}
+
+// openReadingBlock queues the import, so that it shares one write with the client's query.
+func (s *session) openReadingBlock(next *block, snapshotID string) {
+	b := &s.backend
+	switch current := s.block.Load(); {
+	case current == nil:
+		b.queueBoundary(boundaryBegin)
+	case current.lease != nil:
+		b.queueBoundary(boundaryRestart)
+	default:
+		b.queueBoundary(boundaryRollback)
+		b.queueBoundary(boundaryBegin)
+	}
+	importing := b.queueBoundaryCommand("SET TRANSACTION SNAPSHOT '" + snapshotID + "'")
+	if !next.isShared {
+		importing.importingLease = next.lease
+	}
+	s.replaceBlock(next)
+	s.server.metrics.importedSnapshots.Inc()
+	if s.replayPrologue() {
+		s.transaction.prologue = nil
+	}
+}
+
+// replayPrologue repeats the transaction's earlier statements in a new block, or drops that block.
+func (s *session) replayPrologue() bool {
+	prologue := s.transaction.prologue
+	if len(prologue) == 0 {
+		return !s.hasError
+	}
+	for _, earlier := range prologue {
+		if len(s.backend.output) > maxQueuedBytes && !s.drain() {
+			break
+		}
+		s.backend.queueCommand(earlier, responseDiscard)
+	}
+	if !s.drain() {
+		s.rollbackBlock()
+	}
+	return !s.hasError
+}
+
+var snapshotIDPattern = regexp.MustCompile(`^([0-9A-F]{8})-([0-9A-F]{8})-[0-9]{1,10}$`)
+
+// importClientSnapshot runs SET TRANSACTION SNAPSHOT. Only a snapshot that a session of this
+// gateway exported can be imported: its position and freshness are known, and barriers cover it.
+func (s *session) importClientSnapshot(snapshotID string) {
+	if current := s.block.Load(); current != nil && current.lease != nil && !current.isRetained {
+		s.fail(newError(codeActiveTransaction, "SET TRANSACTION SNAPSHOT must be called before any query"))
+		return
+	}
+	if !s.readSettings() {
+		return
+	}
+	// If the import succeeds, the exporting transaction was open throughout, so this is its lease.
+	exporterLease, err := s.server.findExporterLease(snapshotID)
+	next := &block{session: s, isShared: true}
+	if err == nil {
+		next.lease, err = exporterLease.Share(s.getDemand(snapshot.AnyStaleness), next)
+	}
+	if err != nil {
+		s.fail(s.noteRefusal(err))
+		return
+	}
+	s.openReadingBlock(next, snapshotID)
+	if !s.drain() {
+		s.rollbackBlock()
+	}
+}
+
+// verifyBlock checks what the block's queries may have done inside functions, and reads the settings.
+// Before PostgreSQL 16, RESET in a function can make a transaction writable or READ COMMITTED.
+func (s *session) verifyBlock() bool {
+	current := s.block.Load()
+	if !current.isUnverified && !current.hasUncheckedEffects {
+		return !s.hasError
+	}
+	current.isUnverified, current.hasUncheckedEffects = false, false
+	s.backend.queueCommand(command{sql: verifySQL}, responseCollect)
+	if !s.drain() {
+		current.isUnverified = true
+		return false
+	}
+	values := s.backend.takeValues(3 + len(settingNames))
+	transactionID, readOnly, isolation, settings := values[0], values[1], values[2], settingValues(values[3:])
+	if settings != s.settings.values {
+		s.transaction.changedSettings = true
+	}
+	switch {
+	case transactionID != "" || readOnly != "on":
+		s.fail(newError(codeReadOnlyTransaction, "cannot write, assign a transaction ID or leave read-only mode on a replica"))
+	case current.lease != nil && isolation != "repeatable read":
+		s.fail(newError(codeActiveTransaction, "cannot change the isolation level of a transaction on a replica"))
+	default:
+		return s.check(s.settings.update(settings))
+	}
+	s.rollbackBlock() // No savepoint may revive this block.
+	return false
+}
+
+// canRetainBlock reports whether the client could not tell the block from a new one.
+func (s *session) canRetainBlock(current *block) bool {
+	t := &s.transaction
+	return s.isBusy && current.lease != nil && !current.isShared && !current.hasNamedPortal &&
+		!t.needsCommit && !t.hasSavepoint && !t.isFailed && current.getInterruption() == nil
+}
+
+// canDropBlock reports whether the block holds locks that the client's transaction does not need.
+func (s *session) canDropBlock() bool {
+	current := s.block.Load()
+	if current == nil {
+		return false
+	}
+	isAfterAnalysis := current.lease == nil && current.isUnverified && !current.hasNamedPortal && !s.isInGroup
+	return current.isRetained || isAfterAnalysis
+}
+
+func (s *session) dropIdleBlock() {
+	if s.canDropBlock() {
+		s.rollbackBlock()
+	}
+}
+
+// rollbackBlock ends the current block, if there is one, and leaves the backend idle.
+func (s *session) rollbackBlock() {
+	s.drain()
+	s.isRollingBack = true
+	for attempt := 0; s.backend.status != 'I' && s.fatalError == nil; attempt++ {
+		if attempt == maxRollbackAttempts {
+			s.abort(newError(codeInternalError, "the store did not roll back in %d attempts", attempt))
+			break
+		}
+		s.backend.queueBoundaryCommand("ROLLBACK")
+		s.drain()
+	}
+	s.isRollingBack = false
+	s.releaseBlock()
+}
+
+func (s *session) releaseBlock() { s.replaceBlock(nil) }
+
+// replaceBlock waits for a cancel request in flight, so that it cannot hit the next block.
+func (s *session) replaceBlock(next *block) {
+	if next != nil {
+		next.startedAt = time.Now()
+	}
+	s.mutex.Lock()
+	previous := s.block.Swap(next)
+	s.mutex.Unlock()
+	if previous != nil && previous.lease != nil {
+		previous.lease.Release()
+	}
+	if next != nil && next.getInterruption() != nil {
+		go next.enforceInterruption() // It was interrupted before it became current.
+	}
+}

@@ -1,0 +1,174 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/semaphore"
+)
+
+const catalogTimeout = 5 * time.Second
+
+// catalog is the gateway's own superuser connection to the store. It runs no client SQL.
+type catalog struct {
+	getAddress func() (StoreAddress, error)
+	lock       *semaphore.Weighted // guards conn
+	conn       *pgx.Conn
+}
+
+func newCatalog(getAddress func() (StoreAddress, error)) *catalog {
+	return &catalog{getAddress: getAddress, lock: semaphore.NewWeighted(1)}
+}
+
+// login is what the store knows about a role that wants to connect.
+type login struct {
+	roleOID uint32
+	name    string
+	// verifier is empty if no password can authenticate the role.
+	verifier string
+	// settingNames lists the gateway's settings for which the role or database has a default.
+	settingNames []string
+	// parameters are the client's startup parameters, by lower-case name.
+	parameters map[string]string
+	store      StoreAddress
+}
+
+// findLogin returns the zero login for a role that does not exist or is a superuser of the store.
+func (c *catalog) findLogin(name string) (found login, err error) {
+	const sql = `
+		SELECT role.oid, coalesce(CASE WHEN rolvaliduntil IS NULL OR rolvaliduntil > now() THEN rolpassword END, ''),
+			ARRAY(SELECT lower(split_part(setting, '=', 1)) FROM pg_db_role_setting, unnest(setconfig) setting
+				WHERE setrole IN (0, role.oid) AND setdatabase IN (0, database.oid) AND starts_with(lower(setting), $2))
+		FROM pg_authid role, pg_database database
+		WHERE rolname = $1 AND NOT rolsuper AND datname = current_database()`
+	err = c.run(func(ctx context.Context, conn *pgx.Conn) error {
+		return ignoreNoRows(conn.QueryRow(ctx, sql, name, settingPrefix).Scan(&found.roleOID, &found.verifier, &found.settingNames))
+	})
+	return found, err
+}
+
+// findRevokedRoles returns, for each of the roles that may no longer connect, the reason.
+func (c *catalog) findRevokedRoles(roleOIDs []uint32) (reasons map[uint32]string, err error) {
+	const sql = `
+		SELECT * FROM (
+			SELECT role_oid, CASE
+				WHEN pg_authid.oid IS NULL THEN 'was dropped'
+				WHEN NOT rolcanlogin OR rolsuper THEN 'is no longer permitted to log in'
+				WHEN rolvaliduntil <= now() THEN 'has expired'
+				WHEN NOT has_database_privilege(role_oid, current_database(), 'CONNECT') THEN 'lost the CONNECT privilege'
+			END AS reason
+			FROM unnest($1::oid[]) role_oid LEFT JOIN pg_authid ON pg_authid.oid = role_oid
+		) roles WHERE reason IS NOT NULL`
+	reasons = make(map[uint32]string)
+	err = c.run(func(ctx context.Context, conn *pgx.Conn) error {
+		var roleOID uint32
+		var reason string
+		rows, _ := conn.Query(ctx, sql, roleOIDs)
+		_, err := pgx.ForEachRow(rows, []any{&roleOID, &reason}, func() error {
+			reasons[roleOID] = reason
+			return nil
+		})
+		return err
+	})
+	return reasons, err
+}
+
+// findStrongLockers returns the backends that hold or await a table lock that can block a write.
+func (c *catalog) findStrongLockers() (processIDs []uint32, err error) {
+	const sql = `SELECT DISTINCT pid FROM pg_locks WHERE locktype = 'relation' AND pid IS NOT NULL
+		AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')`
+	err = c.run(func(ctx context.Context, conn *pgx.Conn) (err error) {
+		rows, _ := conn.Query(ctx, sql)
+		processIDs, err = pgx.CollectRows(rows, pgx.RowTo[uint32])
+		return err
+	})
+	return processIDs, err
+}
+
+// findTransaction returns the backend that runs a virtual transaction, or zero. The arguments are
+// the two hexadecimal numbers that start a snapshot identifier.
+func (c *catalog) findTransaction(backendNumber, localTransactionID string) (processID uint32, err error) {
+	number, numberErr := strconv.ParseUint(backendNumber, 16, 32)
+	localID, localIDErr := strconv.ParseUint(localTransactionID, 16, 32)
+	if err := errors.Join(numberErr, localIDErr); err != nil {
+		return 0, err
+	}
+	const sql = `SELECT pid FROM pg_locks WHERE locktype = 'virtualxid' AND virtualxid = $1 AND virtualtransaction = $1`
+	err = c.run(func(ctx context.Context, conn *pgx.Conn) error {
+		return ignoreNoRows(conn.QueryRow(ctx, sql, fmt.Sprintf("%d/%d", number, localID)).Scan(&processID))
+	})
+	return processID, err
+}
+
+// terminateBackend spares a backend that has reused processID since the call, and the replica's own.
+func (c *catalog) terminateBackend(processID uint32) error {
+	const sql = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+		WHERE pid = $1 AND backend_type = 'client backend' AND usename IS DISTINCT FROM session_user AND backend_start < $2`
+	calledAt := time.Now()
+	return c.run(func(ctx context.Context, conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, sql, processID, calledAt)
+		return err
+	})
+}
+
+func ignoreNoRows(err error) error {
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil
+	}
+	return err
+}
+
+// run calls query with the connection, and once more if the store had closed it.
+func (c *catalog) run(query func(context.Context, *pgx.Conn) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), catalogTimeout)
+	defer cancel()
+	if err := c.lock.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("wait for the gateway's connection to the store: %w", err)
+	}
+	defer c.lock.Release(1)
+	if c.conn != nil && !c.conn.IsClosed() {
+		if err := query(ctx, c.conn); err == nil || !c.conn.IsClosed() {
+			return err
+		}
+	}
+	if err := c.connect(ctx); err != nil {
+		return err
+	}
+	return query(ctx, c.conn)
+}
+
+func (c *catalog) connect(ctx context.Context) error {
+	address, err := c.getAddress()
+	if err != nil {
+		return err
+	}
+	config, err := pgx.ParseConfig("host=/store sslmode=disable target_session_attrs=any")
+	if err != nil {
+		return err
+	}
+	config.User, config.Database = address.Superuser, address.Database
+	// These override the settings of the replicated database, which its owner controls.
+	config.RuntimeParams = map[string]string{
+		"application_name": "slipstream gateway", "search_path": "pg_catalog", "role": "none", "client_encoding": "UTF8",
+		"statement_timeout": "0", "idle_session_timeout": "0", "default_transaction_isolation": "read committed", "jit": "off",
+	}
+	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return (&net.Dialer{}).DialContext(ctx, "unix", address.SocketPath)
+	}
+	c.conn, err = pgx.ConnectConfig(ctx, config)
+	return err
+}
+
+// close must follow every other call.
+func (c *catalog) close() {
+	if c.conn != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+		defer cancel()
+		_ = c.conn.Close(ctx)
+	}
+}

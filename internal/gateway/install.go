@@ -1,0 +1,10 @@
+package gateway
+
+import _ "embed"
+
+//go:embed install.sql
+var installSQL string
+
+// InstallSQL returns the statements that prepare the store's database for the gateway's clients.
+// They are idempotent, need the superuser, and should follow the creation of slipstream.position().
+func InstallSQL() string { return installSQL }

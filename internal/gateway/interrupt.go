@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"io"
+	"net"
+	"time"
+)
+
+const (
+	interruptInterval = 50 * time.Millisecond
+	// interruptTimeout is how long an interrupted block may last before its session is terminated.
+	// That happens to a client that does not read, or a function that catches query_canceled.
+	interruptTimeout = 500 * time.Millisecond
+	cancelTimeout    = 250 * time.Millisecond
+)
+
+// Interrupt ends the block: no further result of it reaches the client, which receives cause.
+// It is safe on any goroutine and does not block.
+func (b *block) Interrupt(cause error) {
+	if b.interruption.CompareAndSwap(nil, convertError(cause)) {
+		go b.enforceInterruption()
+	}
+}
+
+// getInterruption accepts a nil block.
+func (b *block) getInterruption() *sqlError {
+	if b == nil {
+		return nil
+	}
+	return b.interruption.Load()
+}
+
+// enforceInterruption ends whichever wait the session is in, until the block is gone.
+func (b *block) enforceInterruption() {
+	s := b.session
+	for deadline := time.Now().Add(interruptTimeout); ; time.Sleep(interruptInterval) {
+		s.mutex.Lock()
+		isCurrent := s.block.Load() == b
+		if isCurrent {
+			s.wake()
+			s.cancelBackend()
+		}
+		s.mutex.Unlock()
+		if !isCurrent {
+			return
+		}
+		if time.Now().After(deadline) {
+			s.terminate(b.getInterruption())
+			return
+		}
+	}
+}
+
+// handleInterruption rolls back an interrupted block and keeps the cause for the next statement.
+func (s *session) handleInterruption() {
+	current := s.block.Load()
+	cause := current.getInterruption()
+	if cause == nil {
+		return
+	}
+	s.rollbackBlock()
+	if t := &s.transaction; !current.isRetained {
+		t.prologue, t.hasSavepoint, t.changedSettings = nil, false, true
+		if !s.hasError && !t.isFailed {
+			t.interruption = cause
+		}
+	}
+}
+
+// wake ends the session's wait for its client.
+func (s *session) wake() { _ = s.socket.SetReadDeadline(time.Unix(1, 0)) }
+
+// cancelStatement serves a client's cancel request.
+func (s *session) cancelStatement() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.cancelWait != nil {
+		s.cancelWait(errCanceledByUser)
+	}
+	s.cancelBackend()
+}
+
+// cancelBackend returns when the store has signalled the backend. It requires mutex.
+func (s *session) cancelBackend() {
+	if !s.isExecuting.Load() {
+		return
+	}
+	conn, err := net.DialTimeout("unix", s.backend.socketPath, cancelTimeout)
+	if err != nil {
+		return // The store is down, and the session is about to notice.
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(cancelTimeout))
+	body := encodeUint32(cancelRequestCode) + encodeUint32(s.backend.processID) + s.backend.cancelKey
+	if _, err := io.WriteString(conn, encodeUint32(uint32(4+len(body)))+body); err == nil {
+		_, _ = io.Copy(io.Discard, conn)
+	}
+}
+
+// terminate ends an established session from another goroutine, whatever it is waiting for.
+func (s *session) terminate(cause *sqlError) {
+	if !s.termination.CompareAndSwap(nil, cause) {
+		return
+	}
+	_ = s.backend.conn.SetDeadline(time.Unix(1, 0))
+	_ = s.socket.SetWriteDeadline(time.Now().Add(closeTimeout))
+	s.wake()
+	s.mutex.Lock()
+	if s.cancelWait != nil {
+		s.cancelWait(cause)
+	}
+	s.mutex.Unlock()
+	// The session may have replaced the deadlines just before it would have seen the cause.
+	time.AfterFunc(2*closeTimeout, func() { _ = s.socket.Close() })
+}

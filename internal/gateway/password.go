@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"crypto"
+	"crypto/hmac"
+	"crypto/md5"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/hex"
+	"regexp"
+	"strings"
+)
+
+// Codes of authentication requests.
+const (
+	authenticationOK           = 0
+	authenticationMD5          = 5
+	authenticationSASL         = 10
+	authenticationSASLContinue = 11
+	authenticationSASLFinal    = 12
+)
+
+const (
+	scramMechanism     = "SCRAM-SHA-256"
+	scramPlusMechanism = "SCRAM-SHA-256-PLUS"
+)
+
+var (
+	scramVerifierPattern = regexp.MustCompile(`^SCRAM-SHA-256\$([0-9]+):([^$]+)\$([^:]+):(.+)$`)
+	// The groups are the GS2 header, its channel binding flag, the bare message and the nonce.
+	scramFirstPattern = regexp.MustCompile(`^((n|y|p=tls-server-end-point),,)(n=[^,]*,r=([^,]+)(?:,.*)?)$`)
+	// The groups are the message without the proof, the channel binding, the nonce and the proof.
+	scramFinalPattern = regexp.MustCompile(`^(c=([^,]*),r=([^,]*)(?:,.*)?),p=([^,]*)$`)
+)
+
+// checkPassword authenticates the client against its role's verifier.
+func (s *session) checkPassword() bool {
+	var isCorrect bool
+	if hash, isMD5 := strings.CutPrefix(s.login.verifier, "md5"); isMD5 {
+		isCorrect = s.exchangeMD5(hash)
+	} else {
+		isCorrect = s.exchangeSCRAM()
+	}
+	if !isCorrect && s.fatalError == nil {
+		s.server.metrics.failedLogins.Inc()
+		s.server.config.Logger.Info("password authentication failed", "role", s.login.name, "client", s.socket.RemoteAddr().String())
+		s.abort(newError(codeInvalidPassword, "password authentication failed for user %q", s.login.name))
+	}
+	return s.fatalError == nil
+}
+
+// requestPassword sends an authentication request and returns the body of the client's answer.
+func (s *session) requestPassword(code uint32, data ...string) []byte {
+	s.clientOutput = appendMessage(s.clientOutput, 'R', encodeUint32(code), strings.Join(data, ""))
+	if messageType := s.readHandshakeBytes(1)[0]; messageType != 'p' {
+		s.abort(newError(codeProtocolViolation, "expected a password response, got message type %d", messageType))
+	}
+	return s.readHandshakeBody()
+}
+
+func (s *session) exchangeMD5(hash string) bool {
+	salt := make([]byte, 4)
+	_, _ = rand.Read(salt)
+	expected := md5.Sum(append([]byte(hash), salt...))
+	response := s.requestPassword(authenticationMD5, string(salt))
+	return subtle.ConstantTimeCompare(response, []byte("md5"+hex.EncodeToString(expected[:])+terminator)) == 1
+}
+
+// scramVerifier is a role's stored secret (RFC 5802).
+type scramVerifier struct {
+	iterations, salt     string
+	storedKey, serverKey []byte
+}
+
+// getSCRAMVerifier returns, for a role without one, a verifier that accepts no proof but looks the
+// same to a client, so that the exchange does not reveal which roles exist.
+func (s *session) getSCRAMVerifier() scramVerifier {
+	if parts := scramVerifierPattern.FindStringSubmatch(s.login.verifier); parts != nil {
+		return scramVerifier{iterations: parts[1], salt: parts[2], storedKey: decodeBase64(parts[3]), serverKey: decodeBase64(parts[4])}
+	}
+	salt := computeHMAC([]byte(s.server.mockSaltKey), s.login.name)[:16]
+	return scramVerifier{iterations: "4096", salt: base64.StdEncoding.EncodeToString(salt)}
+}
+
+func (s *session) exchangeSCRAM() bool {
+	_, isEncrypted := s.client.(*tls.Conn)
+	offersBinding := isEncrypted && s.server.channelBinding != nil
+	mechanisms := scramMechanism + terminator
+	if offersBinding {
+		mechanisms = scramPlusMechanism + terminator + mechanisms
+	}
+	fields := fieldReader{rest: s.requestPassword(authenticationSASL, mechanisms, terminator)}
+	mechanism := string(fields.readCString())
+	first := scramFirstPattern.FindStringSubmatch(string(fields.readValue()))
+	if first == nil {
+		s.abort(newError(codeProtocolViolation, "malformed SCRAM message"))
+		return false
+	}
+	bindingData, bindingFlag, clientFirst, nonce := first[1], first[2][0], first[3], first[4]+rand.Text()
+	switch {
+	case mechanism == scramPlusMechanism && bindingFlag == 'p' && offersBinding:
+		bindingData += string(s.server.channelBinding)
+	case mechanism == scramMechanism && (bindingFlag == 'n' || bindingFlag == 'y' && !offersBinding):
+	default:
+		s.abort(newError(codeInvalidAuthorization, "SCRAM mechanism or channel binding negotiation error"))
+		return false
+	}
+
+	verifier := s.getSCRAMVerifier()
+	serverFirst := "r=" + nonce + ",s=" + verifier.salt + ",i=" + verifier.iterations
+	final := scramFinalPattern.FindStringSubmatch(string(s.requestPassword(authenticationSASLContinue, serverFirst)))
+	if final == nil || string(decodeBase64(final[2])) != bindingData || final[3] != nonce {
+		return false
+	}
+	transcript := clientFirst + "," + serverFirst + "," + final[1]
+	clientKey := decodeBase64(final[4])
+	subtle.XORBytes(clientKey, clientKey, computeHMAC(verifier.storedKey, transcript))
+	if storedKey := sha256.Sum256(clientKey); subtle.ConstantTimeCompare(storedKey[:], verifier.storedKey) != 1 {
+		return false
+	}
+	s.clientOutput = appendMessage(s.clientOutput, 'R', encodeUint32(authenticationSASLFinal),
+		"v=", base64.StdEncoding.EncodeToString(computeHMAC(verifier.serverKey, transcript)))
+	return true
+}
+
+func computeHMAC(key []byte, message string) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write([]byte(message))
+	return mac.Sum(nil)
+}
+
+// decodeBase64 returns nil for invalid input.
+func decodeBase64(text string) []byte {
+	decoded, err := base64.StdEncoding.DecodeString(text)
+	if err != nil {
+		return nil
+	}
+	return decoded
+}
+
+// hashCertificate returns the tls-server-end-point channel binding data (RFC 5929), or nil if the
+// certificate's signature algorithm defines none.
+func hashCertificate(certificate *x509.Certificate) []byte {
+	var algorithm crypto.Hash
+	switch certificate.SignatureAlgorithm {
+	case x509.SHA1WithRSA, x509.ECDSAWithSHA1, x509.SHA256WithRSA, x509.ECDSAWithSHA256:
+		algorithm = crypto.SHA256
+	case x509.SHA384WithRSA, x509.ECDSAWithSHA384:
+		algorithm = crypto.SHA384
+	case x509.SHA512WithRSA, x509.ECDSAWithSHA512:
+		algorithm = crypto.SHA512
+	default:
+		return nil
+	}
+	hash := algorithm.New()
+	hash.Write(certificate.Raw)
+	return hash.Sum(nil)
+}

@@ -1,0 +1,229 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+)
+
+const (
+	backendBufferSize = 32 << 10
+	// flushThreshold is how much of a result may wait for more, as in PostgreSQL's send buffer.
+	flushThreshold = 8 << 10
+	// maxIdleBufferSize is the largest output buffer that a session keeps for reuse.
+	maxIdleBufferSize = 128 << 10
+)
+
+// drain sends the queued requests and relays all their responses. Afterwards the backend is idle.
+// It reports whether the client's current group of messages is still free of errors.
+//
+// It may add a Sync that the client did not send. The client cannot tell, because its portals
+// live in a transaction block and the gateway itself skips messages after an error.
+func (s *session) drain() bool {
+	b := &s.backend
+	if len(b.requests) == 0 || s.fatalError != nil {
+		return !s.hasError
+	}
+	s.isExecuting.Store(true)
+	if b.requests[len(b.requests)-1].messageType != 'Q' {
+		b.queue('S', responseDiscard)
+	}
+	for answered := 0; answered < len(b.requests) && s.fatalError == nil; {
+		if len(b.output) > 0 {
+			// After a failed write the read below returns the backend's last error, or fails too.
+			_, _ = b.conn.Write(b.output)
+			b.output = recycleBuffer(b.output)
+		}
+		answered = s.relayResponse(answered)
+	}
+	if s.fatalError == nil {
+		clear(b.requests)
+		b.requests = b.requests[:0]
+		s.isExecuting.Store(false)
+	}
+	return !s.hasError
+}
+
+func recycleBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxIdleBufferSize {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// relayResponse handles the next backend message, given the index of the oldest unanswered
+// request, and returns the new index.
+func (s *session) relayResponse(index int) int {
+	b := &s.backend
+	prefix, size := s.peekResponse()
+	if prefix == nil {
+		return index
+	}
+	pending := &b.requests[index]
+	responseType, body := prefix[0], prefix[headerSize:]
+	isForwarded := false
+	switch responseType {
+	case 'E':
+		s.relayError(pending, prefix, size)
+		return s.skipFailedRequests(index)
+	case 'N':
+		s.transferResponse(size, pending.mode != responseDiscard)
+		s.flushClient()
+		return index
+	case 'S':
+		s.relayParameterStatus(body)
+	case 'Z':
+		b.status = body[0]
+	case 'A': // Only LISTEN inside a function can cause a notification.
+	case 'G', 'W':
+		s.abort(newError(codeInternalError, "the store unexpectedly started COPY FROM"))
+		return index
+	default:
+		isForwarded = s.shouldForward(pending, responseType)
+		if responseType == 'D' && pending.mode == responseCollect {
+			fields := fieldReader{rest: body}
+			for range fields.readUint16() {
+				b.values = append(b.values, string(fields.readValue()))
+			}
+		}
+		if isForwarded && (responseType == 'D' || responseType == 'd') {
+			size = max(size, measureRows(b.reader.unread(), responseType))
+		}
+	}
+	s.transferResponse(size, isForwarded)
+	if !pending.isAnsweredBy(responseType) {
+		return index
+	}
+	if pending.importingLease != nil {
+		pending.importingLease.FinishImport()
+	}
+	return index + 1
+}
+
+func (s *session) shouldForward(pending *request, responseType byte) bool {
+	if pending.mode != responseForward && (pending.mode != responseForwardRows || responseType == 'n') {
+		return false
+	}
+	if isResult := pending.messageType == 'E' || pending.messageType == 'Q'; isResult {
+		s.check(s.block.Load().getInterruption())
+	}
+	return !s.hasError
+}
+
+// measureRows returns the size of the complete messages of one type at the start of data.
+func measureRows(data []byte, rowType byte) (size int) {
+	for rest := data; len(rest) >= headerSize && rest[0] == rowType && getMessageSize(rest) <= len(rest); rest = data[size:] {
+		size += getMessageSize(rest)
+	}
+	return size
+}
+
+// peekResponse returns as much of the next backend message as fits in the buffer, and its size.
+// It returns nil after a fatal error.
+func (s *session) peekResponse() (prefix []byte, size int) {
+	for {
+		if unread := s.backend.reader.unread(); len(unread) >= headerSize {
+			size = getMessageSize(unread)
+			if prefixSize := min(size, backendBufferSize); len(unread) >= prefixSize {
+				return unread[:prefixSize], size
+			}
+		}
+		if !s.fillBackendBuffer() {
+			return nil, 0
+		}
+	}
+}
+
+func (s *session) fillBackendBuffer() bool {
+	if len(s.clientOutput) >= flushThreshold {
+		s.flushClient()
+	}
+	if s.fatalError == nil {
+		if err := s.backend.reader.fill(backendBufferSize); err != nil {
+			s.abort(newError(codeAdminShutdown, "terminating connection because the replica's store closed it: %v", err))
+		}
+	}
+	return s.fatalError == nil
+}
+
+// transferResponse consumes size bytes from the backend in constant memory.
+func (s *session) transferResponse(size int, isForwarded bool) {
+	reader := &s.backend.reader
+	for {
+		piece := reader.unread()[:min(size, len(reader.unread()))]
+		if isForwarded {
+			s.clientOutput = append(s.clientOutput, piece...)
+		}
+		reader.start += len(piece)
+		if size -= len(piece); size == 0 {
+			return
+		}
+		if !s.fillBackendBuffer() {
+			s.isClientOutputClosed = s.isClientOutputClosed || isForwarded // in the middle of a message
+			return
+		}
+	}
+}
+
+func (s *session) relayParameterStatus(body []byte) {
+	fields := fieldReader{rest: body}
+	name, value := string(fields.readCString()), string(fields.readCString())
+	switch name {
+	case "in_hot_standby":
+		value = "on"
+	case "standard_conforming_strings":
+		s.backslashEscapes = value == "off"
+	}
+	s.clientOutput = appendMessage(s.clientOutput, 'S', name, terminator, value, terminator)
+}
+
+// relayError sends the client the first error of its group, or a clearer one in its place.
+func (s *session) relayError(pending *request, prefix []byte, size int) {
+	body := prefix[headerSize:]
+	code, _ := findErrorField(body, 'C')
+	if severity, _ := findErrorField(body, 'V'); string(severity) != "ERROR" {
+		s.transferResponse(size, s.termination.Load() == nil)
+		if s.termination.Load() == nil {
+			s.flushClient()
+			s.isClientOutputClosed = true
+		}
+		s.abort(newError(string(code), "the store ended the session"))
+		return
+	}
+	if s.isRollingBack {
+		s.transferResponse(size, false) // A late cancel request; rollbackBlock tries again.
+		return
+	}
+	if s.check(s.block.Load().getInterruption()) && pending.importingLease != nil && string(code) != codeQueryCanceled {
+		message, _ := findErrorField(body, 'M')
+		s.fail(&sqlError{codeSerializationFailure, fmt.Sprintf("could not import the published snapshot: %s", message), "Retry the transaction."})
+	}
+	positionText, positionIndex := findErrorField(body, 'P')
+	if position, err := strconv.Atoi(string(positionText)); err == nil && pending.positionOffset > 0 && size == len(prefix) && !s.hasError {
+		s.clientOutput = appendMessage(s.clientOutput, 'E', string(body[:positionIndex]),
+			strconv.Itoa(position+pending.positionOffset), string(body[positionIndex+len(positionText):]))
+		s.hasError = true
+	}
+	s.transferResponse(size, !s.hasError)
+	s.hasError = true
+}
+
+// skipFailedRequests drops the requests that the backend ignores after the one at index failed,
+// and returns the index of the next one that it answers.
+func (s *session) skipFailedRequests(index int) int {
+	b := &s.backend
+	b.values = nil
+	b.forgetBoundaries()
+	if failed := b.requests[index].messageType; failed == 'Q' || failed == 'S' {
+		return index
+	}
+	for _, skipped := range slices.Backward(b.requests[index:]) {
+		if skipped.changesStatement {
+			s.setStatement(skipped.statementName, skipped.previousStatement)
+		}
+	}
+	if b.requests[len(b.requests)-1].messageType != 'S' {
+		b.queue('S', responseDiscard)
+	}
+	return len(b.requests) - 1
+}

@@ -1,0 +1,320 @@
+// Package gateway serves the PostgreSQL wire protocol in front of a replica's store.
+//
+// Each client gets its own backend, logged in as the client's role, and one goroutine that relays
+// messages in both directions without decoding rows.
+//
+// The client's transaction exists only in the gateway: BEGIN, COMMIT, ROLLBACK and transaction
+// modes never reach the store. The gateway opens transaction blocks there itself, and keeps these
+// invariants:
+//
+//  1. Client SQL runs only inside a READ ONLY block, where a procedure cannot commit either.
+//  2. A statement that can read data runs only in a block that has imported a leased snapshot,
+//     chosen at the transaction's first such statement. Settings and savepoints before it run in a
+//     staging block and are repeated after the import.
+//  3. A block is committed only to keep changes of the session, and only after a check that it
+//     has written nothing. Every other block is rolled back.
+//  4. The store receives one statement at a time, and only kinds on an allowlist.
+//  5. No result of an interrupted block reaches the client. Its lease is released within
+//     interruptTimeout, by terminating the session if necessary.
+//
+// A session waits for its client, its backend or a snapshot. Another goroutine ends these waits
+// with a read deadline, a cancel request and a context respectively, and a blocked write with a
+// write deadline.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"slipstream/internal/snapshot"
+)
+
+// Defaults for the zero values of Config.
+const (
+	DefaultListenAddress  = "127.0.0.1:6432"
+	DefaultMaxSnapshotAge = time.Hour
+	DefaultMaxConnections = 500
+)
+
+const (
+	// drainTimeout is how long open transactions may continue after a shutdown has begun.
+	drainTimeout = 10 * time.Second
+	// maxHandshakes bounds the connections beyond MaxConnections that have not authenticated.
+	maxHandshakes    = 1024
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// StoreAddress locates the store.
+type StoreAddress struct {
+	// SocketPath is the path of the Unix socket file. The store must trust every role on it.
+	SocketPath string
+	Database   string
+	Superuser  string
+}
+
+// Config configures a Server.
+type Config struct {
+	// ListenAddress is host:port. An empty host means loopback.
+	ListenAddress string
+	// TLSCertFile and TLSKeyFile enable TLS, which clients on other hosts must then use.
+	TLSCertFile, TLSKeyFile string
+	// MaxSnapshotAge is how long one transaction may last.
+	MaxSnapshotAge time.Duration
+	MaxConnections int
+	Publisher      *snapshot.Publisher
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
+	// Store returns the store's address, or the reason why it accepts no clients.
+	Store func() (StoreAddress, error)
+}
+
+// Server is a listening gateway.
+type Server struct {
+	config   Config
+	listener net.Listener
+	// tlsConfig is nil without TLS.
+	tlsConfig *tls.Config
+	// channelBinding is the tls-server-end-point data of the certificate, or nil.
+	channelBinding []byte
+	// mockSaltKey derives the salts shown for roles that do not exist.
+	mockSaltKey string
+	catalog     *catalog
+	metrics     metrics
+
+	defaultMaxStaleness atomic.Int64
+	isDraining          atomic.Bool
+	largeMessages       *semaphore.Weighted
+	sockets             *semaphore.Weighted
+	logins              *semaphore.Weighted
+	// goroutines covers the sessions and the backend terminations that they start.
+	goroutines sync.WaitGroup
+
+	mutex    sync.Mutex
+	sessions map[uint32]*session // established sessions by the process ID of their backend
+}
+
+// Listen validates config and opens the listening socket.
+func Listen(config Config) (*Server, error) {
+	if config.Publisher == nil || config.Store == nil {
+		return nil, errors.New("gateway: Config.Publisher and Config.Store are required")
+	}
+	if config.MaxSnapshotAge < 0 || config.MaxConnections < 0 {
+		return nil, fmt.Errorf("gateway: the maximum snapshot age (%s) and connection count (%d) must not be negative",
+			config.MaxSnapshotAge, config.MaxConnections)
+	}
+	config.MaxSnapshotAge = cmp.Or(config.MaxSnapshotAge, DefaultMaxSnapshotAge)
+	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	host, port, err := net.SplitHostPort(cmp.Or(config.ListenAddress, DefaultListenAddress))
+	if err != nil {
+		return nil, fmt.Errorf("gateway listen address: %w", err)
+	}
+	s := &Server{
+		config:        config,
+		mockSaltKey:   rand.Text(),
+		catalog:       newCatalog(config.Store),
+		metrics:       newMetrics(),
+		largeMessages: semaphore.NewWeighted(largeMessageBudget),
+		sockets:       semaphore.NewWeighted(int64(config.MaxConnections + maxHandshakes)),
+		logins:        semaphore.NewWeighted(int64(config.MaxConnections)),
+		sessions:      make(map[uint32]*session),
+	}
+	s.SetDefaultMaxStaleness(DefaultMaxStaleness)
+	if config.TLSCertFile != "" || config.TLSKeyFile != "" {
+		certificate, err := tls.LoadX509KeyPair(config.TLSCertFile, config.TLSKeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("load the gateway's TLS certificate %q and key %q: %w", config.TLSCertFile, config.TLSKeyFile, err)
+		}
+		s.tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"postgresql"}}
+		s.channelBinding = hashCertificate(certificate.Leaf)
+	}
+	if s.listener, err = net.Listen("tcp", net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port)); err != nil {
+		return nil, fmt.Errorf("gateway: %w", err)
+	}
+	if err := s.metrics.register(config.Registerer); err != nil {
+		_ = s.listener.Close()
+		return nil, fmt.Errorf("register the gateway's metrics: %w", err)
+	}
+	if s.tlsConfig == nil && !isLoopback(s.listener.Addr()) {
+		config.Logger.Warn("the gateway accepts clients from other hosts without TLS", "address", s.Address())
+	}
+	return s, nil
+}
+
+func isLoopback(address net.Addr) bool {
+	tcpAddress, ok := address.(*net.TCPAddr)
+	return ok && tcpAddress.IP.IsLoopback()
+}
+
+// Address returns the address that the server listens on.
+func (s *Server) Address() string { return s.listener.Addr().String() }
+
+// SetDefaultMaxStaleness sets the staleness that reads accept when they state no
+// slipstream.max_staleness. snapshot.AnyStaleness accepts any. It applies to open sessions too.
+func (s *Server) SetDefaultMaxStaleness(maxStaleness time.Duration) {
+	s.defaultMaxStaleness.Store(int64(maxStaleness))
+}
+
+// DefaultMaxStaleness returns the value of SetDefaultMaxStaleness.
+func (s *Server) DefaultMaxStaleness() time.Duration {
+	return time.Duration(s.defaultMaxStaleness.Load())
+}
+
+// Serve accepts clients until ctx ends. It then closes each session when its transaction has
+// ended, or after drainTimeout, and returns nil.
+func (s *Server) Serve(ctx context.Context) error {
+	monitorCtx, stopMonitor := context.WithCancel(context.WithoutCancel(ctx))
+	var monitor sync.WaitGroup
+	monitor.Go(func() { s.monitorSessions(monitorCtx) })
+	context.AfterFunc(ctx, func() { _ = s.listener.Close() })
+
+	for ctx.Err() == nil {
+		conn, err := s.listener.Accept()
+		switch {
+		case err != nil && ctx.Err() == nil:
+			s.config.Logger.Warn("the gateway could not accept a connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		case err != nil:
+		case !s.sockets.TryAcquire(1):
+			_ = conn.Close()
+		default:
+			s.goroutines.Go(func() {
+				defer s.sockets.Release(1)
+				s.serveConnection(ctx, conn)
+			})
+		}
+	}
+	_ = s.listener.Close()
+	s.drainSessions()
+	stopMonitor()
+	monitor.Wait()
+	s.catalog.close()
+	return nil
+}
+
+func (s *Server) drainSessions() {
+	s.isDraining.Store(true)
+	drained := make(chan struct{})
+	go func() {
+		s.goroutines.Wait()
+		close(drained)
+	}()
+	for deadline := time.Now().Add(drainTimeout); ; {
+		for _, open := range s.listSessions() {
+			if open.wake(); time.Now().After(deadline) {
+				open.terminate(errShutdown)
+			}
+		}
+		select {
+		case <-drained:
+			return
+		case <-time.After(interruptInterval):
+		}
+	}
+}
+
+func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
+	client := &session{
+		server: s, socket: conn, client: conn,
+		statements: make(map[string]*preparedStatement), portals: make(map[string]portal),
+	}
+	defer client.close()
+	defer func() {
+		// One client's input must not end the replica, which also applies changes.
+		if recovered := recover(); recovered != nil {
+			s.config.Logger.Error("a gateway session panicked", "panic", recovered, "stack", string(debug.Stack()))
+			client.abort(newError(codeInternalError, "internal error in the gateway"))
+		}
+	}()
+	if !client.authenticate(ctx) {
+		return
+	}
+	if !s.logins.TryAcquire(1) {
+		client.abort(newError(codeTooManyConnections, "sorry, too many clients already: the replica's limit is %d", s.config.MaxConnections))
+		return
+	}
+	defer s.logins.Release(1)
+	if !client.connectBackend() {
+		return
+	}
+	s.addSession(client)
+	defer s.removeSession(client)
+	client.flushClient()
+	client.run()
+}
+
+func (s *Server) addSession(added *session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sessions[added.backend.processID] = added
+	s.metrics.sessions.Inc()
+}
+
+func (s *Server) removeSession(removed *session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.sessions[removed.backend.processID] == removed {
+		delete(s.sessions, removed.backend.processID)
+	}
+	s.metrics.sessions.Dec()
+}
+
+func (s *Server) findSession(processID uint32) *session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sessions[processID]
+}
+
+func (s *Server) listSessions() []*session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Values(s.sessions))
+}
+
+func (s *Server) cancelStatement(processID uint32, cancelKey []byte) {
+	if target := s.findSession(processID); target != nil && subtle.ConstantTimeCompare([]byte(target.cancelKey), cancelKey) == 1 {
+		target.cancelStatement()
+	}
+}
+
+// terminateBackend ends a client's backend in the background.
+func (s *Server) terminateBackend(processID uint32) {
+	s.goroutines.Go(func() {
+		if err := s.catalog.terminateBackend(processID); err != nil {
+			s.config.Logger.Debug("could not terminate a client's backend", "pid", processID, "error", err)
+		}
+	})
+}
+
+// findExporterLease returns the lease of the session whose transaction exported a snapshot.
+func (s *Server) findExporterLease(snapshotID string) (*snapshot.Lease, error) {
+	if parts := snapshotIDPattern.FindStringSubmatch(snapshotID); parts != nil {
+		processID, err := s.catalog.findTransaction(parts[1], parts[2])
+		if err != nil {
+			return nil, err
+		}
+		if exporter := s.findSession(processID); exporter != nil {
+			if exporting := exporter.block.Load(); exporting != nil && exporting.lease != nil {
+				return exporting.lease, nil
+			}
+		}
+	}
+	return nil, newError(codeInvalidParameterValue,
+		"invalid snapshot identifier %.64q: no open transaction of this replica's clients exported it", snapshotID)
+}

@@ -1,0 +1,271 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	clientBufferSize = 8 << 10
+	maxMessageSize   = 16 << 20
+	// Messages above largeMessageSize share largeMessageBudget, which bounds the gateway's memory.
+	largeMessageSize    = 64 << 10
+	largeMessageBudget  = 4 * maxMessageSize
+	largeMessageTimeout = 5 * time.Second
+	// maxQueuedBytes keeps the requests of one write well within the socket's buffer. A write
+	// could otherwise wait for a backend that itself waits to write responses.
+	maxQueuedBytes = 32 << 10
+	// closeTimeout bounds the last write to a client.
+	closeTimeout = 200 * time.Millisecond
+)
+
+// session relays one client to one backend of the store, on one goroutine.
+//
+// A group is the client's messages up to a Sync, or one simple query. Methods that return a bool
+// report whether the group is still free of errors; the client has then been sent the error.
+type session struct {
+	server *Server
+	// socket is the TCP connection under client. Other goroutines only set its deadlines.
+	socket net.Conn
+	client net.Conn
+
+	clientReader         messageReader
+	clientOutput         []byte
+	isClientOutputClosed bool
+	reservedBytes        int // the session's share of largeMessageBudget
+	backend              backend
+	login                login
+	cancelKey            string
+
+	statements       map[string]*preparedStatement
+	portals          map[string]portal
+	transaction      transaction
+	settings         sessionSettings
+	backslashEscapes bool
+
+	// hasError is set from a group's first error to its end.
+	hasError      bool
+	fatalError    *sqlError
+	isRollingBack bool
+
+	// isInGroup is set from a group's first message to its end.
+	isInGroup bool
+	// isBusy is set when the current group followed the previous one within retentionTime.
+	isBusy                     bool
+	groupStartedAt, answeredAt time.Time
+	idleDeadline               time.Time
+
+	// State that other goroutines use to interrupt the session.
+	block       atomic.Pointer[block] // written under mutex
+	isExecuting atomic.Bool           // the backend has unanswered requests
+	termination atomic.Pointer[sqlError]
+	mutex       sync.Mutex
+	cancelWait  context.CancelCauseFunc // ends the wait for a snapshot; guarded by mutex
+}
+
+// run relays messages until the client leaves or a fatal error occurs.
+func (s *session) run() {
+	for s.fatalError == nil {
+		message := s.readMessage()
+		if message == nil || message[0] == 'X' {
+			return
+		}
+		if !s.isInGroup {
+			s.isInGroup, s.groupStartedAt = true, time.Now()
+			s.isBusy = s.groupStartedAt.Sub(s.answeredAt) < retentionTime
+		}
+		if len(s.backend.output)+len(message) > maxQueuedBytes {
+			s.drain()
+		}
+		s.handleInterruption()
+		s.handleMessage(message)
+		if s.reservedBytes > 0 {
+			s.drain()
+			s.releaseMessageMemory()
+			s.clientReader.resize(max(clientBufferSize, len(s.clientReader.unread())))
+		}
+	}
+}
+
+// readMessage returns the next client message, which is valid until the next call, or nil.
+// The backend is idle whenever the session waits for its client.
+func (s *session) readMessage() []byte {
+	reader := &s.clientReader
+	for s.fatalError == nil {
+		if cause := s.termination.Load(); cause != nil {
+			s.abort(cause)
+			break
+		}
+		size := headerSize
+		if unread := reader.unread(); len(unread) >= headerSize {
+			if size = getMessageSize(unread); size < headerSize || size > maxMessageSize {
+				s.abort(newError(codeProtocolViolation, "invalid message length %d: the limit is %d bytes", size-1, maxMessageSize))
+				break
+			}
+			if size <= len(unread) {
+				reader.start += size
+				return unread[:size]
+			}
+		}
+		s.drain()
+		s.flushClient()
+		if s.server.isDraining.Load() && !s.isInGroup && !s.transaction.isExplicit {
+			s.abort(errShutdown)
+		}
+		if s.reserveMessageMemory(size); s.fatalError != nil {
+			break
+		}
+		s.setIdleDeadline()
+		if err := reader.fill(size); errors.Is(err, os.ErrDeadlineExceeded) {
+			s.handleWakeup()
+		} else if err != nil {
+			s.isClientOutputClosed = true
+			break
+		}
+	}
+	return nil
+}
+
+func (s *session) reserveMessageMemory(size int) {
+	if size <= largeMessageSize || s.reservedBytes > 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), largeMessageTimeout)
+	defer cancel()
+	if !s.server.largeMessages.TryAcquire(int64(size)) {
+		s.dropIdleBlock()
+		if s.server.largeMessages.Acquire(ctx, int64(size)) != nil {
+			s.abort(newError(codeOutOfMemory, "no memory for a message of %d bytes: large messages of all sessions share %d bytes", size, largeMessageBudget))
+			return
+		}
+	}
+	s.reservedBytes = size
+}
+
+func (s *session) releaseMessageMemory() {
+	s.server.largeMessages.Release(int64(s.reservedBytes))
+	s.reservedBytes = 0
+}
+
+// setIdleDeadline makes the session wake up to drop a block that it keeps only as an optimization.
+// Moving the deadline has a cost, so a busy session does it only once in several queries.
+func (s *session) setIdleDeadline() {
+	if s.canDropBlock() && s.idleDeadline.Sub(s.answeredAt) < retentionTime/2 {
+		s.idleDeadline = time.Now().Add(retentionTime)
+		_ = s.socket.SetReadDeadline(s.idleDeadline)
+	}
+}
+
+// handleWakeup runs when the read deadline has passed. Whoever sets it to wake the session repeats
+// that until it has an effect, so clearing the deadline here loses no wakeup.
+func (s *session) handleWakeup() {
+	s.idleDeadline = time.Time{}
+	_ = s.socket.SetReadDeadline(s.idleDeadline)
+	s.handleInterruption()
+	s.dropIdleBlock()
+}
+
+// finishGroup ends an implicit transaction and sends ReadyForQuery.
+func (s *session) finishGroup() {
+	current := s.block.Load()
+	if s.transaction.isExplicit {
+		if current != nil && current.hasUncheckedEffects && !s.hasError {
+			s.verifyBlock()
+		}
+		if !s.drain() {
+			s.failTransaction()
+		}
+	} else {
+		s.endTransaction(true)
+	}
+	if isOpen := s.block.Load() != nil; isOpen == (s.backend.status == 'I') {
+		s.abort(newError(codeInternalError, "the store's transaction status is %q, but the gateway's transaction block is open: %t", s.backend.status, isOpen))
+	}
+	if s.fatalError != nil {
+		return
+	}
+	s.hasError, s.isInGroup, s.answeredAt = false, false, time.Now()
+	s.clientOutput = appendMessage(s.clientOutput, 'Z', s.transaction.getStatus())
+	s.flushClient()
+}
+
+// fail sends err after the responses to all earlier messages, unless one of them is an error.
+// While responses are being relayed it sends err at once.
+func (s *session) fail(err *sqlError) {
+	if !s.isExecuting.Load() {
+		s.drain()
+	}
+	if !s.hasError {
+		s.hasError = true
+		s.clientOutput = err.appendResponse(s.clientOutput, "ERROR")
+	}
+}
+
+// check fails the group if err is not nil.
+func (s *session) check(err *sqlError) bool {
+	if err != nil {
+		s.fail(err)
+	}
+	return !s.hasError
+}
+
+// abort ends the session with err.
+func (s *session) abort(err *sqlError) {
+	if s.fatalError == nil {
+		s.fatalError = err
+	}
+	s.hasError = true
+}
+
+// reply sends a response of the gateway's own after the responses to all earlier messages.
+func (s *session) reply(messageType byte, parts ...string) {
+	if s.drain() {
+		s.clientOutput = appendMessage(s.clientOutput, messageType, parts...)
+	}
+}
+
+func (s *session) warn(warning *sqlError) {
+	if s.drain() {
+		s.clientOutput = warning.appendResponse(s.clientOutput, "WARNING")
+	}
+}
+
+func (s *session) flushClient() {
+	if len(s.clientOutput) > 0 && !s.isClientOutputClosed {
+		if _, err := s.client.Write(s.clientOutput); err != nil {
+			s.isClientOutputClosed = true
+			s.abort(convertError(err))
+		}
+	}
+	s.clientOutput = recycleBuffer(s.clientOutput)
+}
+
+// close sends the fatal error, if there is one, and releases everything that the session holds.
+func (s *session) close() {
+	if s.backend.conn != nil {
+		if s.isExecuting.Load() {
+			// A backend notices a closed socket only when it next uses it.
+			s.server.terminateBackend(s.backend.processID)
+		} else {
+			_ = s.backend.conn.SetWriteDeadline(time.Now().Add(closeTimeout))
+			_, _ = s.backend.conn.Write(appendMessage(nil, 'X'))
+		}
+		_ = s.backend.conn.Close()
+	}
+	s.releaseBlock()
+	s.releaseMessageMemory()
+	if cause := s.termination.Load(); cause != nil {
+		s.fatalError = cause
+	}
+	if s.fatalError != nil {
+		s.clientOutput = s.fatalError.appendResponse(s.clientOutput, "FATAL")
+	}
+	_ = s.socket.SetWriteDeadline(time.Now().Add(closeTimeout))
+	s.flushClient()
+	_ = s.client.Close()
+}

@@ -1,0 +1,234 @@
+package gateway
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"slipstream/internal/change"
+	"slipstream/internal/gateway/statement"
+	"slipstream/internal/snapshot"
+)
+
+// DefaultMaxStaleness is the default of slipstream.max_staleness.
+const DefaultMaxStaleness = 2 * time.Second
+
+const (
+	settingPrefix       = "slipstream."
+	maxStalenessSetting = settingPrefix + "max_staleness"
+	minLSNSetting       = settingPrefix + "min_lsn"
+	waitTimeoutSetting  = settingPrefix + "wait_timeout"
+
+	// maxDuration is the upper bound of PostgreSQL's own settings in milliseconds.
+	maxDuration = math.MaxInt32 * time.Millisecond
+)
+
+// settingValues holds the text of each of settingNames.
+type settingValues [3]string
+
+var (
+	settingNames    = settingValues{maxStalenessSetting, minLSNSetting, waitTimeoutSetting}
+	defaultSettings = settingValues{DefaultMaxStaleness.String(), "0/0", "1s"}
+
+	durationUnits = map[string]time.Duration{
+		"": time.Millisecond, "us": time.Microsecond, "ms": time.Millisecond, "s": time.Second,
+		"min": time.Minute, "h": time.Hour, "d": 24 * time.Hour,
+	}
+)
+
+// ParseMaxStaleness parses a value of slipstream.max_staleness. For "off" it returns snapshot.AnyStaleness.
+func ParseMaxStaleness(text string) (time.Duration, error) {
+	if statement.LowerASCII(strings.TrimSpace(text)) == "off" {
+		return snapshot.AnyStaleness, nil
+	}
+	return parseDuration(text)
+}
+
+// FormatMaxStaleness is the inverse of ParseMaxStaleness.
+func FormatMaxStaleness(maxStaleness time.Duration) string {
+	if maxStaleness == snapshot.AnyStaleness {
+		return "off"
+	}
+	for _, unit := range []string{"h", "min", "s", "ms"} {
+		if maxStaleness%durationUnits[unit] == 0 {
+			return fmt.Sprintf("%d%s", maxStaleness/durationUnits[unit], unit)
+		}
+	}
+	return fmt.Sprintf("%dus", maxStaleness.Microseconds())
+}
+
+// parseDuration accepts what PostgreSQL accepts for a setting in milliseconds.
+func parseDuration(text string) (time.Duration, error) {
+	trimmed := strings.TrimSpace(text)
+	numberText := strings.TrimRight(trimmed, "dhimnsu")
+	unit, isUnit := durationUnits[trimmed[len(numberText):]]
+	number, err := strconv.ParseFloat(strings.TrimSpace(numberText), 64)
+	if nanoseconds := number * float64(unit); isUnit && err == nil && nanoseconds >= 0 && nanoseconds <= float64(maxDuration) {
+		return time.Duration(math.Round(nanoseconds)), nil
+	}
+	return 0, fmt.Errorf("invalid duration %.64q: expected a number with the unit us, ms, s, min, h or d, from 0 to 24d", text)
+}
+
+// applySetting validates one of the gateway's settings and stores it in demand.
+func applySetting(demand *snapshot.Demand, name, value string) *sqlError {
+	var err error
+	var hint string
+	switch name {
+	case maxStalenessSetting:
+		demand.MaxStaleness, err = ParseMaxStaleness(value)
+		hint = `Use a duration such as "500ms" or "2s", or "off".`
+	case minLSNSetting:
+		if demand.MinPosition = 0; value != "" {
+			demand.MinPosition, err = change.ParsePosition(value)
+		}
+		hint = `Use a value of pg_current_wal_insert_lsn() on the primary, such as "0/16B3748".`
+	case waitTimeoutSetting:
+		demand.WaitTimeout, err = parseDuration(value)
+		hint = `Use a duration such as "500ms" or "2s".`
+	default:
+		return checkSettingName(name)
+	}
+	if err != nil {
+		return &sqlError{codeInvalidParameterValue, fmt.Sprintf("invalid value for parameter %q: %.64q", name, value), hint}
+	}
+	return nil
+}
+
+// checkSettingName refuses a lower-case name that has the gateway's prefix but is not one of its settings.
+func checkSettingName(name string) *sqlError {
+	if !strings.HasPrefix(name, settingPrefix) || name == maxStalenessSetting || name == minLSNSetting || name == waitTimeoutSetting {
+		return nil
+	}
+	return &sqlError{codeUndefinedObject, fmt.Sprintf("unrecognized configuration parameter %.128q", name),
+		"The settings are " + strings.Join(settingNames[:], ", ") + "."}
+}
+
+// checkAssignments refuses the assignments that are known to be invalid before they run.
+func checkAssignments(assignments []statement.Assignment) *sqlError {
+	for _, assignment := range assignments {
+		name := statement.LowerASCII(assignment.Name.Value)
+		err := checkSettingName(name)
+		if assignment.Value.IsKnown {
+			err = applySetting(&snapshot.Demand{}, name, assignment.Value.Value)
+		}
+		if statement.IsTransactionMode(name) {
+			err = newError(codeActiveTransaction, "parameter %q cannot be changed on a replica", name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// bindAssignments returns the assignments with their parameters replaced by the arguments of a
+// Bind message, which start at its format codes.
+func bindAssignments(assignments []statement.Assignment, arguments []byte) []statement.Assignment {
+	if len(assignments) == 0 {
+		return nil
+	}
+	fields := fieldReader{rest: arguments}
+	fields.readBytes(2 * fields.readUint16()) // Text has the same encoding in both formats.
+	values := make([][]byte, min(fields.readUint16(), len(arguments)/4))
+	for index := range values {
+		values[index] = fields.readValue()
+	}
+	bind := func(operand *statement.Operand) (isNull bool) {
+		if operand.Parameter < 1 || operand.Parameter > len(values) {
+			return false
+		}
+		value := values[operand.Parameter-1]
+		*operand = statement.Operand{Value: string(value[:min(len(value), maxSettingSize)]), IsKnown: value != nil}
+		return value == nil
+	}
+	bound := make([]statement.Assignment, len(assignments))
+	for index, assignment := range assignments {
+		bind(&assignment.Name)
+		assignment.IsReset = bind(&assignment.Value) || assignment.IsReset
+		bound[index] = assignment
+	}
+	return bound
+}
+
+// maxSettingSize is longer than any valid name or value of the gateway's settings.
+const maxSettingSize = 256
+
+// sessionSettings caches the values that the gateway's settings have in a session's backend.
+// The backend is the authority, which gives them PostgreSQL's scoping and rollback rules.
+type sessionSettings struct {
+	values settingValues
+	demand snapshot.Demand
+	// isCurrent is cleared by anything that may have changed the backend's values.
+	isCurrent bool
+
+	// The operator's default staleness applies only to sessions that state none. A value equal to
+	// the built-in default is stated if the login or a committed assignment named it.
+	loginStatesStaleness, sessionStatesStaleness bool
+}
+
+// update stores values that were read from the backend.
+func (s *sessionSettings) update(values settingValues) *sqlError {
+	var demand snapshot.Demand
+	for index, name := range settingNames {
+		if err := applySetting(&demand, name, values[index]); err != nil {
+			s.isCurrent = false
+			return err
+		}
+	}
+	s.values, s.demand, s.isCurrent = values, demand, true
+	return nil
+}
+
+// noteAssignments records assignments that are about to run in the current transaction.
+// It reports whether one of them may give a setting of the gateway a value that was not checked.
+func (s *session) noteAssignments(assignments []statement.Assignment) (isUnchecked bool) {
+	for _, assignment := range assignments {
+		name := statement.LowerASCII(assignment.Name.Value)
+		if assignment.Name.IsKnown && !strings.HasPrefix(name, settingPrefix) && name != statement.AllSettings {
+			continue
+		}
+		s.settings.isCurrent, s.transaction.changedSettings = false, true
+		isUnchecked = isUnchecked || !assignment.Name.IsKnown || !assignment.Value.IsKnown && !assignment.IsReset
+		if name != maxStalenessSetting && name != statement.AllSettings {
+			continue
+		}
+		s.transaction.statesStaleness = s.transaction.statesStaleness || !assignment.IsReset
+		if !assignment.IsLocal {
+			s.transaction.commitStatesStaleness = new(!assignment.IsReset)
+		}
+	}
+	return isUnchecked
+}
+
+// readSettings brings s.settings up to date. SHOW takes no snapshot, so it can precede an import.
+func (s *session) readSettings() bool {
+	if s.settings.isCurrent {
+		return true
+	}
+	if len(s.transaction.prologue) > 0 && !s.ensureBlock() {
+		return false
+	}
+	values, ok := s.showSettings()
+	return ok && s.check(s.settings.update(values))
+}
+
+func (s *session) showSettings() (settingValues, bool) {
+	for _, name := range settingNames {
+		s.backend.queueCommand(command{sql: "SHOW " + name}, responseCollect)
+	}
+	ok := s.drain()
+	return settingValues(s.backend.takeValues(len(settingNames))), ok
+}
+
+// getDemand returns the demand of current settings, with defaultMaxStaleness unless they state one.
+func (s *session) getDemand(defaultMaxStaleness time.Duration) snapshot.Demand {
+	settings := &s.settings
+	demand := settings.demand
+	if demand.MaxStaleness == DefaultMaxStaleness &&
+		!settings.loginStatesStaleness && !settings.sessionStatesStaleness && !s.transaction.statesStaleness {
+		demand.MaxStaleness = defaultMaxStaleness
+	}
+	return demand
+}

@@ -1,0 +1,185 @@
+package statement
+
+import (
+	"strconv"
+	"strings"
+)
+
+// Operand is a constant or a parameter. The zero value is an expression whose value is unknown.
+type Operand struct {
+	Value   string
+	IsKnown bool
+	// Parameter is the number of the parameter that supplies the value, or zero.
+	Parameter int
+}
+
+func makeConstant(value string) Operand { return Operand{Value: strings.Clone(value), IsKnown: true} }
+
+// AllSettings is the name in the Assignment of RESET ALL.
+const AllSettings = "all"
+
+// Assignment is one change of a setting.
+type Assignment struct {
+	Name, Value Operand
+	// IsLocal is set when the change is known to end with the transaction.
+	IsLocal bool
+	// IsReset is set when the setting returns to its default.
+	IsReset bool
+}
+
+// IsTransactionMode reports whether a lower-case setting name is a mode of the current transaction.
+func IsTransactionMode(name string) bool {
+	return name == "transaction_isolation" || name == "transaction_read_only" || name == "transaction_deferrable"
+}
+
+// classifySet reads what follows SET.
+func (s *Scanner) classifySet() Statement {
+	isLocal := s.acceptWords("local")
+	if !isLocal {
+		s.acceptWords("session")
+	}
+	if s.acceptWords("transaction", "snapshot") {
+		name, ok := s.current.decode()
+		if !ok || s.current.kind != tokenString {
+			return s.refuseSyntax()
+		}
+		s.advance()
+		return s.expectEnd(Statement{Kind: ImportSnapshot, Tag: "SET", Name: name})
+	}
+	if lookahead := *s; lookahead.acceptWords("transaction") && !lookahead.current.isSymbol('.') {
+		*s = lookahead
+		if s.current.endsStatement() {
+			return s.refuseSyntax()
+		}
+		return s.classifyModes(Statement{Kind: SetTransactionMode, Tag: "SET"})
+	}
+	assignment := Assignment{Name: makeConstant(s.acceptName()), IsLocal: isLocal}
+	if s.acceptWords("to") || s.acceptSymbol('=') {
+		assignment.IsReset = s.acceptWords("default")
+		if lookahead := *s; !assignment.IsReset {
+			value, ok := lookahead.current.decode()
+			if lookahead.advance(); ok && lookahead.current.endsStatement() {
+				assignment.Value = makeConstant(value)
+			}
+		}
+	}
+	return s.classifyAssignment(assignment, "SET")
+}
+
+// classifyReset reads what follows RESET.
+func (s *Scanner) classifyReset() Statement {
+	name := "transaction_isolation"
+	if !s.acceptWords("transaction", "isolation", "level") {
+		name = s.acceptName()
+	}
+	return s.classifyAssignment(Assignment{Name: makeConstant(name), IsReset: true}, "RESET")
+}
+
+func (s *Scanner) classifyAssignment(assignment Assignment, tag string) Statement {
+	switch {
+	case s.current.isSymbol('&'): // A U&"..." name could hide any setting.
+		return s.refuseSyntax()
+	case IsTransactionMode(assignment.Name.Value):
+		return Statement{Kind: SetTransactionMode, Tag: tag, Serializable: LowerASCII(assignment.Value.Value) == "serializable"}
+	default:
+		return Statement{Kind: Setting, Assignments: []Assignment{assignment}}
+	}
+}
+
+// classifySettingsSelect recognizes a select list of only set_config and current_setting calls
+// on constants and parameters. Such a statement runs without a published snapshot, so its text is
+// rewritten to call the functions of pg_catalog whatever the search path.
+func (s *Scanner) classifySettingsSelect() (Statement, bool) {
+	if !s.current.isWord("set_config") && !s.current.isWord("current_setting") && !s.current.isWord("pg_catalog") {
+		return Statement{}, false
+	}
+	lookahead := *s
+	statement := Statement{Kind: Session, IsRewritten: true}
+	var calls []string
+	for hasNext := true; hasNext; hasNext = lookahead.acceptSymbol(',') {
+		if lookahead.acceptWords("pg_catalog") && !lookahead.acceptSymbol('.') || len(calls) == maxAssignments {
+			return Statement{}, false
+		}
+		start, ok := lookahead.current.offset, false
+		if lookahead.acceptWords("set_config") {
+			var assignment Assignment
+			assignment, ok = lookahead.acceptSetConfigArguments()
+			statement.Kind, statement.Assignments = Setting, append(statement.Assignments, assignment)
+		} else if lookahead.acceptWords("current_setting") {
+			_, ok = lookahead.acceptOperands()
+		}
+		if !ok {
+			return Statement{}, false
+		}
+		if lookahead.acceptWords("as") {
+			if !lookahead.current.isIdentifier() {
+				return Statement{}, false
+			}
+			lookahead.advance()
+		}
+		calls = append(calls, "pg_catalog."+s.input[start:lookahead.previousEnd])
+	}
+	statement.Text = "SELECT " + strings.Join(calls, ", ")
+	if !lookahead.current.endsStatement() || strings.Contains(statement.Text, `\`) {
+		return Statement{}, false
+	}
+	*s = lookahead
+	return statement, true
+}
+
+// acceptSetConfigArguments returns as much as the argument list reveals, and whether that is all of it.
+func (s *Scanner) acceptSetConfigArguments() (Assignment, bool) {
+	arguments, ok := s.acceptOperands()
+	return Assignment{
+		Name: arguments[0].Operand, Value: arguments[1].Operand,
+		IsReset: arguments[1].isNull, IsLocal: arguments[2].Value == "true",
+	}, ok
+}
+
+type argument struct {
+	Operand
+	isNull bool
+}
+
+// acceptOperands reads up to three arguments in parentheses, as far as they are constants or parameters.
+func (s *Scanner) acceptOperands() (arguments [3]argument, ok bool) {
+	if !s.acceptSymbol('(') {
+		return arguments, false
+	}
+	for index := range arguments {
+		var next argument
+		switch value, isDecoded := s.current.decode(); {
+		case s.current.kind == tokenParameter:
+			next.Parameter, _ = strconv.Atoi(s.current.text[1:])
+		case s.current.isWord("null"):
+			next.isNull = true
+		case isDecoded && (s.current.kind == tokenString || s.current.isWord("true") || s.current.isWord("false")):
+			next.Operand = makeConstant(value)
+		default:
+			return arguments, false
+		}
+		s.advance()
+		for s.acceptSymbol(':') {
+			if !s.acceptSymbol(':') || !s.acceptCastType(&next) {
+				return arguments, false
+			}
+		}
+		if !s.current.isSymbol(',') && !s.current.isSymbol(')') {
+			return arguments, false
+		}
+		arguments[index] = next
+		if s.acceptSymbol(')') {
+			return arguments, true
+		}
+		s.advance()
+	}
+	return arguments, false
+}
+
+func (s *Scanner) acceptCastType(cast *argument) bool {
+	if s.acceptWords("pg_lsn") {
+		cast.Operand = Operand{} // A parameter of this type may be binary.
+		return true
+	}
+	return s.acceptWords("text") || s.acceptWords("varchar") || s.acceptWords("boolean") || s.acceptWords("bool")
+}

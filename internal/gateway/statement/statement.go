@@ -1,0 +1,276 @@
+// Package statement splits SQL into statements and classifies them for the gateway.
+//
+// It is a lexer with a few grammar rules, not a parser. Classification is an allowlist of leading
+// keywords, which no session setting can make the store read differently. The gateway sends each
+// statement in a form that the store cannot execute as two, so a disagreement about where a
+// string ends causes a syntax error and never an unclassified command.
+package statement
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Kind says how the gateway executes a statement.
+type Kind uint8
+
+// The store receives the first three kinds as they are. The gateway executes the others itself.
+const (
+	// Query can read data, and so needs a snapshot.
+	Query Kind = iota
+	// Setting only changes settings: SET, RESET, or a SELECT of nothing but set_config calls.
+	Setting
+	// Session reads no data and has no transactional effect, such as SHOW or DEALLOCATE.
+	Session
+
+	Empty
+	Begin
+	Commit
+	Rollback
+	// Savepoint is SAVEPOINT or RELEASE.
+	Savepoint
+	RollbackToSavepoint
+	// SetTransactionMode requests an isolation level or access mode. It is accepted and has no effect.
+	SetTransactionMode
+	ImportSnapshot
+	DiscardAll
+	Refused
+)
+
+// IsForwarded reports whether the store receives statements of this kind as they are.
+func (k Kind) IsForwarded() bool { return k <= Session }
+
+// Statement is one classified statement.
+type Statement struct {
+	Kind Kind
+	// Text is the statement without its terminator. It differs from the input if IsRewritten is set.
+	Text        string
+	IsRewritten bool
+	// Offset is the index of Text in the input.
+	Offset int
+	// Tag is the command tag of a statement that is not forwarded.
+	Tag string
+
+	// HasEffects is set for a Query that may change the session: any but a SELECT or COPY that
+	// calls only well-known built-in functions.
+	HasEffects bool
+	// NeedsNewTransaction is set for a Query that reads values fixed per transaction, such as now().
+	NeedsNewTransaction bool
+	// CopyTable is the table of COPY ... TO, as written.
+	CopyTable string
+	// Assignments lists the settings that the statement visibly changes.
+	Assignments []Assignment
+
+	// Chain is set by AND CHAIN.
+	Chain bool
+	// Serializable is set when that isolation level is requested.
+	Serializable bool
+	// Name is the snapshot of ImportSnapshot, or the prepared statement of DEALLOCATE.
+	Name           string
+	DeallocatesAll bool
+
+	// RefusalCode and RefusalMessage are the SQLSTATE and message of a Refused statement.
+	RefusalCode, RefusalMessage string
+}
+
+// Scanner returns the statements of a query string in order.
+type Scanner struct{ lexer }
+
+// NewScanner returns a Scanner for sql. backslashEscapes is set when standard_conforming_strings is off.
+func NewScanner(sql string, backslashEscapes bool) Scanner {
+	scanner := Scanner{lexer{input: sql, backslashEscapes: backslashEscapes}}
+	scanner.advance()
+	return scanner
+}
+
+// HasNext reports whether a non-empty statement remains.
+func (s *Scanner) HasNext() bool {
+	for s.current.isSymbol(';') {
+		s.advance()
+	}
+	return s.current.kind != tokenEnd
+}
+
+// Next returns the next statement, or one of kind Empty if none remains.
+func (s *Scanner) Next() Statement {
+	if !s.HasNext() {
+		return Statement{Kind: Empty}
+	}
+	offset := s.current.offset
+	if s.previousEnd == 0 {
+		offset = 0 // Leading comments stay visible in pg_stat_activity.
+	}
+	statement := s.classify()
+	s.skipStatement()
+	statement.Offset = offset
+	if !statement.IsRewritten {
+		statement.Text = s.input[offset:s.current.offset]
+	}
+	return statement
+}
+
+func (s *Scanner) classify() Statement {
+	if s.current.isSymbol('(') {
+		return s.scanQuery(Statement{})
+	}
+	if s.current.kind != tokenWord {
+		return s.refuseSyntax()
+	}
+	if s.current.isWord("select") {
+		s.advance()
+		if statement, ok := s.classifySettingsSelect(); ok {
+			return statement
+		}
+		return s.scanQuery(Statement{})
+	}
+	atKeyword := *s
+	keyword := LowerASCII(s.current.text)
+	s.advance()
+	switch keyword {
+	case "with", "values", "table":
+		return s.scanQuery(Statement{})
+	case "explain", "declare", "fetch", "move", "execute", "do", "call":
+		return s.scanQuery(Statement{HasEffects: true})
+	case "prepare":
+		if lookahead := *s; lookahead.acceptWords("transaction") && !lookahead.current.isWord("as") && !lookahead.current.isSymbol('(') {
+			return refuseWrite("PREPARE TRANSACTION")
+		}
+		return s.scanQuery(Statement{HasEffects: true})
+	case "copy":
+		return s.classifyCopy()
+	case "lock":
+		return s.classifyLock()
+	case "set":
+		return s.classifySet()
+	case "reset":
+		return s.classifyReset()
+	case "show":
+		if s.acceptName() == "in_hot_standby" && s.current.endsStatement() {
+			return Statement{Kind: Session, Text: "SELECT 'on'::pg_catalog.text AS in_hot_standby", IsRewritten: true}
+		}
+		return Statement{Kind: Session}
+	case "close", "unlisten":
+		return Statement{Kind: Session}
+	case "deallocate":
+		s.acceptWords("prepare")
+		name, _ := s.current.decode()
+		return Statement{Kind: Session, Name: name, DeallocatesAll: s.current.isWord("all")}
+	case "discard":
+		if s.acceptWords("all") {
+			return s.expectEnd(Statement{Kind: DiscardAll, Tag: "DISCARD ALL"})
+		}
+		return Statement{Kind: Session}
+	case "begin":
+		s.skipTransactionKeyword()
+		return s.classifyModes(Statement{Kind: Begin, Tag: "BEGIN"})
+	case "start":
+		if !s.acceptWords("transaction") {
+			return s.refuseSyntax()
+		}
+		return s.classifyModes(Statement{Kind: Begin, Tag: "START TRANSACTION"})
+	case "commit", "end":
+		return s.classifyEnd(Statement{Kind: Commit, Tag: "COMMIT"})
+	case "rollback", "abort":
+		return s.classifyEnd(Statement{Kind: Rollback, Tag: "ROLLBACK"})
+	case "savepoint", "release":
+		return Statement{Kind: Savepoint, Tag: strings.ToUpper(keyword)}
+	case "insert", "update", "delete", "merge", "truncate", "create", "alter", "drop", "grant", "revoke", "comment",
+		"security", "import", "reassign", "refresh", "reindex", "cluster", "repack", "vacuum", "analyze", "analyse",
+		"checkpoint", "listen", "notify", "load":
+		return refuseWrite(strings.ToUpper(keyword))
+	default:
+		return atKeyword.refuseSyntax()
+	}
+}
+
+func refuseWrite(command string) Statement {
+	return Statement{Kind: Refused, RefusalCode: "25006", RefusalMessage: "cannot execute " + command + " in a read-only transaction on a replica"}
+}
+
+func (s *Scanner) refuseSyntax() Statement {
+	message := "syntax error at end of input"
+	if !s.current.endsStatement() {
+		message = fmt.Sprintf(`syntax error at or near "%.64s"`, s.current.text)
+	}
+	return Statement{Kind: Refused, RefusalCode: "42601", RefusalMessage: message}
+}
+
+func (s *Scanner) expectEnd(statement Statement) Statement {
+	if !s.current.endsStatement() {
+		return s.refuseSyntax()
+	}
+	return statement
+}
+
+func (s *Scanner) skipTransactionKeyword() {
+	_ = s.acceptWords("work") || s.acceptWords("transaction")
+}
+
+// classifyModes reads a list of transaction modes.
+func (s *Scanner) classifyModes(statement Statement) Statement {
+	for needsMode := false; needsMode || !s.current.endsStatement(); needsMode = s.acceptSymbol(',') {
+		switch {
+		case s.acceptWords("isolation", "level", "serializable"):
+			statement.Serializable = true
+		case s.acceptWords("isolation", "level", "repeatable", "read"),
+			s.acceptWords("isolation", "level", "read", "committed"),
+			s.acceptWords("isolation", "level", "read", "uncommitted"),
+			s.acceptWords("read", "only"), s.acceptWords("read", "write"),
+			s.acceptWords("deferrable"), s.acceptWords("not", "deferrable"):
+		default:
+			return s.refuseSyntax()
+		}
+	}
+	return statement
+}
+
+// classifyEnd reads what follows COMMIT or ROLLBACK.
+func (s *Scanner) classifyEnd(statement Statement) Statement {
+	if s.current.isWord("prepared") {
+		return refuseWrite(statement.Tag + " PREPARED")
+	}
+	s.skipTransactionKeyword()
+	if statement.Kind == Rollback && s.current.isWord("to") {
+		return Statement{Kind: RollbackToSavepoint, Tag: statement.Tag}
+	}
+	if !s.acceptWords("and", "no", "chain") {
+		statement.Chain = s.acceptWords("and", "chain")
+	}
+	return s.expectEnd(statement)
+}
+
+// classifyLock accepts only the mode that every query takes anyway.
+func (s *Scanner) classifyLock() Statement {
+	for ; !s.current.endsStatement(); s.advance() {
+		if s.acceptWords("in", "access", "share", "mode") {
+			s.acceptWords("nowait")
+			return s.expectEnd(Statement{Kind: Query, HasEffects: true})
+		}
+	}
+	return refuseWrite("LOCK TABLE in a mode other than ACCESS SHARE")
+}
+
+// classifyCopy accepts only COPY ... TO STDOUT.
+func (s *Scanner) classifyCopy() Statement {
+	var statement Statement
+	if !s.current.isSymbol('(') {
+		s.acceptWords("binary")
+		start := s.current.offset
+		if s.acceptName() == "" {
+			return s.refuseSyntax()
+		}
+		statement.CopyTable = strings.Clone(s.input[start:s.previousEnd])
+	}
+	if s.current.isSymbol('(') {
+		statement = s.scanTokens(statement, true)
+	}
+	switch {
+	case s.current.isWord("from"):
+		return refuseWrite("COPY FROM")
+	case !s.acceptWords("to"):
+		return s.refuseSyntax()
+	case !s.current.isWord("stdout"):
+		return refuseWrite("COPY TO a file or program")
+	}
+	return statement
+}

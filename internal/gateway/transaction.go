@@ -1,0 +1,264 @@
+package gateway
+
+import (
+	"strings"
+
+	"slipstream/internal/gateway/statement"
+)
+
+// maxPrologueSize bounds the statements that precede a transaction's first query.
+const maxPrologueSize = 1 << 20
+
+// transaction is the transaction that the client sees. The store sees only blocks.
+type transaction struct {
+	isExplicit   bool
+	isFailed     bool
+	hasSavepoint bool
+	// hasStatement is set once the transaction has executed anything.
+	hasStatement bool
+	// interruption is the error of a block that was ended between statements, until it is sent.
+	interruption *sqlError
+
+	// prologue holds the settings and savepoints made before the first query. An import must come
+	// first in the store's transaction, so they are made again after it.
+	prologue     []command
+	prologueSize int
+
+	// needsCommit is set if the transaction may have changed the session on purpose.
+	needsCommit bool
+	// changedSettings is set if it may have changed a setting of the gateway.
+	changedSettings bool
+	// statesStaleness is set once it has assigned slipstream.max_staleness.
+	statesStaleness bool
+	// commitStatesStaleness is the value of sessionStatesStaleness after a commit, or nil.
+	commitStatesStaleness *bool
+}
+
+func (t *transaction) getStatus() string {
+	switch {
+	case t.isFailed:
+		return "E"
+	case t.isExplicit:
+		return "T"
+	default:
+		return "I"
+	}
+}
+
+// admitStatement refuses statements that cannot run at all, or not in the transaction's state.
+func (s *session) admitStatement(next *statement.Statement) bool {
+	t := &s.transaction
+	switch kind := next.Kind; {
+	case kind == statement.Refused:
+		s.fail(&sqlError{code: next.RefusalCode, message: next.RefusalMessage})
+	case kind == statement.Empty, kind == statement.Commit, kind == statement.Rollback:
+	case t.interruption != nil:
+		s.fail(t.interruption)
+		t.interruption = nil
+	case t.isFailed && kind != statement.RollbackToSavepoint:
+		s.fail(errInFailedTransaction)
+	}
+	return !s.hasError
+}
+
+// prepareStatement opens the block that a forwarded statement needs.
+func (s *session) prepareStatement(next *statement.Statement) bool {
+	if next.Kind == statement.Query {
+		return s.prepareRead(next)
+	}
+	return s.ensureBlock()
+}
+
+// executeStatement runs an admitted statement. queue sends a forwarded one to the store, and replay
+// runs it again. A Query stays queued; any other statement has finished on return, so the
+// session's state never depends on a request that may still fail.
+func (s *session) executeStatement(next *statement.Statement, assignments []statement.Assignment, replay command, queue func()) {
+	t := &s.transaction
+	if !next.Kind.IsForwarded() {
+		if s.drain() {
+			s.executeLocally(next)
+		}
+		return
+	}
+	if !s.prepareStatement(next) {
+		return
+	}
+	current := s.block.Load()
+	t.hasStatement = true
+	if next.CopyTable != "" {
+		// COPY of a table bypasses the planner, which is where unreadable tables raise their error.
+		s.backend.queueCommand(command{sql: "SELECT slipstream.check_readable(" + quoteLiteral(next.CopyTable) + "::pg_catalog.regclass)"}, responseDiscard)
+	}
+	queue()
+	if s.noteAssignments(assignments) || next.HasEffects {
+		current.hasUncheckedEffects = true
+	}
+	if next.Kind != statement.Query || next.HasEffects {
+		s.backend.forgetBoundaries()
+	}
+	t.needsCommit = t.needsCommit || next.HasEffects || next.Kind == statement.Setting
+	if next.Kind == statement.Query || !s.drain() {
+		return
+	}
+	switch {
+	case next.Kind == statement.Setting:
+		s.extendPrologue(replay)
+	case next.DeallocatesAll:
+		s.forgetNamedStatements()
+	case next.Name != "":
+		delete(s.statements, next.Name)
+	}
+}
+
+func quoteLiteral(text string) string {
+	return "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(text) + "'"
+}
+
+func (s *session) forgetNamedStatements() {
+	unnamed := s.statements[""]
+	clear(s.statements)
+	s.setStatement("", unnamed)
+}
+
+func (s *session) extendPrologue(executed command) {
+	t := &s.transaction
+	if s.block.Load().lease != nil {
+		return
+	}
+	const overhead = 64
+	if t.prologueSize += len(executed.sql) + len(executed.arguments) + overhead; t.prologueSize > maxPrologueSize {
+		s.fail(newError(codeProgramLimitExceeded, "the settings and savepoints before a transaction's first query exceed %d bytes", maxPrologueSize))
+		return
+	}
+	executed.sql = strings.Clone(executed.sql)
+	t.prologue = append(t.prologue, executed)
+}
+
+// executeLocally runs a statement that the store does not receive from the client.
+func (s *session) executeLocally(next *statement.Statement) {
+	t := &s.transaction
+	tag := next.Tag
+	if next.Serializable {
+		s.warn(newError(codeWarning, "a replica runs SERIALIZABLE transactions as REPEATABLE READ"))
+	}
+	switch next.Kind {
+	case statement.Empty:
+		s.reply('I')
+		return
+	case statement.Begin:
+		if t.isExplicit {
+			s.warn(newError(codeActiveTransaction, "there is already a transaction in progress"))
+		}
+		t.isExplicit = true
+	case statement.Commit, statement.Rollback:
+		if next.Chain && !s.requireExplicitTransaction(tag+" AND CHAIN") {
+			return
+		}
+		if !t.isExplicit {
+			s.warn(newError(codeNoActiveTransaction, "there is no transaction in progress"))
+		}
+		if t.isFailed {
+			tag = "ROLLBACK"
+		}
+		s.endTransaction(tag == "COMMIT")
+		t.isExplicit = next.Chain && !s.hasError
+	case statement.Savepoint, statement.RollbackToSavepoint:
+		s.executeSavepoint(next)
+	case statement.ImportSnapshot:
+		if s.requireExplicitTransaction("SET TRANSACTION SNAPSHOT") {
+			s.importClientSnapshot(next.Name)
+		}
+	case statement.DiscardAll:
+		s.discardAll()
+	}
+	s.reply('C', tag, terminator)
+}
+
+func (s *session) requireExplicitTransaction(commandName string) bool {
+	if !s.transaction.isExplicit {
+		s.fail(newError(codeNoActiveTransaction, "%s can only be used in transaction blocks", commandName))
+	}
+	return !s.hasError
+}
+
+func (s *session) executeSavepoint(next *statement.Statement) {
+	t := &s.transaction
+	commandName := next.Tag
+	if next.Kind == statement.RollbackToSavepoint {
+		commandName = "ROLLBACK TO SAVEPOINT"
+	}
+	if !s.requireExplicitTransaction(commandName) || !s.ensureBlock() {
+		return
+	}
+	executed := command{sql: next.Text}
+	s.backend.queueCommand(executed, responseDiscard)
+	if !s.drain() {
+		return
+	}
+	t.hasSavepoint, t.isFailed = true, false
+	if next.Kind == statement.RollbackToSavepoint && t.changedSettings {
+		s.settings.isCurrent = false
+	}
+	s.extendPrologue(executed)
+}
+
+func (s *session) discardAll() {
+	if s.transaction.isExplicit || s.transaction.hasStatement {
+		s.fail(newError(codeActiveTransaction, "DISCARD ALL cannot run inside a transaction block"))
+		return
+	}
+	s.rollbackBlock()
+	s.backend.queueBoundaryCommand("DISCARD ALL")
+	s.backend.forgetBoundaries()
+	s.settings.isCurrent = false
+	if s.drain() {
+		s.forgetNamedStatements()
+		s.settings.sessionStatesStaleness = false
+	}
+}
+
+// failTransaction handles an error in an explicit transaction. As in PostgreSQL, its locks and
+// snapshot are released at once unless a savepoint can revive it.
+func (s *session) failTransaction() {
+	s.transaction.isFailed = true
+	current := s.block.Load()
+	if current == nil {
+		return
+	}
+	current.hasUncheckedEffects = false // The failed backend cannot answer; the commit verifies.
+	s.settings.isCurrent, s.transaction.changedSettings = false, true
+	if !s.transaction.hasSavepoint || current.getInterruption() != nil {
+		s.rollbackBlock()
+	}
+}
+
+// endTransaction commits the client's transaction if commit is set and it has no error.
+//
+// The store commits only if the transaction may have changed the session, and only after
+// verifyBlock. Otherwise it rolls back, which also undoes whatever a view or an operator did unseen.
+func (s *session) endTransaction(commit bool) {
+	t := &s.transaction
+	commit = commit && s.check(t.interruption)
+	switch current := s.block.Load(); {
+	case commit && t.needsCommit:
+		if s.ensureBlock() && s.verifyBlock() {
+			s.backend.queueBoundaryCommand("COMMIT")
+		}
+	case current == nil || current.isRetained || s.hasError:
+	case s.canRetainBlock(current):
+		current.isRetained = s.drain()
+	default:
+		s.backend.queueBoundary(boundaryRollback)
+	}
+	if s.drain() && commit && t.commitStatesStaleness != nil {
+		s.settings.sessionStatesStaleness = *t.commitStatesStaleness
+	}
+	if current := s.block.Load(); current != nil && (!current.isRetained || s.hasError) {
+		s.rollbackBlock()
+	}
+	if t.changedSettings {
+		s.settings.isCurrent = false
+	}
+	*t = transaction{}
+	clear(s.portals)
+}
