@@ -44,8 +44,14 @@ func CheckReady(ctx context.Context, baseURL string) error {
 }
 
 // Call sends input as JSON to path on the node at baseURL and decodes the JSON answer into output.
-// Either may be nil. A baseURL without a scheme means http.
+// Either may be nil, and an output of type *string receives the answer as it is.
+// A baseURL without a scheme means http.
 func Call(ctx context.Context, method, baseURL, path string, input, output any) error {
+	return CallWithToken(ctx, "", method, baseURL, path, input, output)
+}
+
+// CallWithToken is Call with a bearer token. An empty token is not sent.
+func CallWithToken(ctx context.Context, token, method, baseURL, path string, input, output any) error {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, defaultRequestTimeout)
@@ -69,6 +75,9 @@ func Call(ctx context.Context, method, baseURL, path string, input, output any) 
 	if input != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return err
@@ -84,6 +93,10 @@ func Call(ctx context.Context, method, baseURL, path string, input, output any) 
 	case response.StatusCode/100 != 2:
 		return &ResponseError{URL: url, StatusCode: response.StatusCode, Message: strings.TrimSpace(string(body))}
 	case output == nil:
+		return nil
+	}
+	if text, isText := output.(*string); isText {
+		*text = string(body)
 		return nil
 	}
 	if err := json.Unmarshal(body, output); err != nil {
