@@ -90,12 +90,33 @@ type SeedProgress struct {
 	RemainingSeconds *float64 `json:"remaining_seconds"`
 }
 
+// RelayState is the phase that a relay is in.
+type RelayState = string
+
+// The states of a relay.
+const (
+	// RelayStarting: the primary and the log are being checked.
+	RelayStarting RelayState = "starting"
+	// RelayInitializing: the slot and a new log are being created.
+	RelayInitializing RelayState = "initializing"
+	// RelayConnecting: the source is not connected, and nothing is served.
+	RelayConnecting RelayState = "connecting"
+	// RelayStreaming: the source is connected and heartbeats come back.
+	RelayStreaming RelayState = "streaming"
+	// RelayLagging: the source is connected, but a heartbeat has been outstanding for over a second.
+	RelayLagging RelayState = "lagging"
+	// RelayDiskFull: the log is written again when space returns.
+	RelayDiskFull RelayState = "disk_full"
+	// RelayFailed: the log cannot be written or created, which is retried.
+	RelayFailed RelayState = "failed"
+)
+
 // RelayStatus is the /status document of a relay.
 type RelayStatus struct {
-	Role       string `json:"role"`
-	State      string `json:"state"`
-	Reason     string `json:"reason,omitempty"`
-	NextAction string `json:"next_action,omitempty"`
+	Role       string     `json:"role"`
+	State      RelayState `json:"state"`
+	Reason     string     `json:"reason,omitempty"`
+	NextAction string     `json:"next_action,omitempty"`
 
 	Source       string `json:"source"`
 	SourceReason string `json:"source_reason,omitempty"`
@@ -104,8 +125,22 @@ type RelayStatus struct {
 	ReceivedLSN     change.Position `json:"received_lsn"`
 	DurableLSN      change.Position `json:"durable_lsn"`
 	LogBytes        int64           `json:"log_bytes"`
+	Timeline        uint32          `json:"timeline"`
+	// DelaySeconds is how long the relay has been unable to prove that it is current.
+	DelaySeconds float64 `json:"delay_seconds"`
+	OpenStreams  int     `json:"open_streams"`
+	// Holds counts the seeds that suspend retention.
+	Holds int `json:"holds"`
+	// LogRestarts counts the logs that this process has replaced after a gap, damage or a change of history.
+	LogRestarts uint64 `json:"log_restarts"`
 
-	Subscribers []SubscriberStatus `json:"subscribers"`
+	Slot string `json:"slot_name,omitempty"`
+	// SlotRetainedBytes is the WAL that the slot retains, and SlotLimitBytes is max_slot_wal_keep_size.
+	SlotRetainedBytes int64 `json:"slot_retained_bytes"`
+	SlotLimitBytes    int64 `json:"slot_limit_bytes"`
+
+	ListenAddress string             `json:"listen_address"`
+	Subscribers   []SubscriberStatus `json:"subscribers"`
 }
 
 // SubscriberStatus describes a replica or a relay that follows a relay.

@@ -1,0 +1,144 @@
+package changelog
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"slipstream/internal/datadir"
+)
+
+const (
+	manifestName   = "manifest"
+	checkpointName = "checkpoint"
+	segmentSuffix  = ".segment"
+
+	maxMetadataBytes = 256 << 20
+	// checkpointBytes is the padded size of the checkpoint: one sector, overwritten in place.
+	checkpointBytes = 512
+)
+
+// manifest names the start of the log. A log exists exactly when its manifest does.
+type manifest struct {
+	Version int   `json:"version"`
+	Start   Point `json:"start"`
+	// Streams are open at Start. The earlier segments that hold their frames are kept.
+	Streams []*streamSpan `json:"streams,omitempty"`
+}
+
+// encodeMetadata returns a line with the hexadecimal CRC-32C of value's JSON, a space and the JSON.
+func encodeMetadata(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(err) // The metadata types have no field that can fail to encode.
+	}
+	return fmt.Appendf(nil, "%08x %s\n", computeChecksum(encoded), encoded)
+}
+
+func decodeMetadata(content []byte, value any) error {
+	checksum, encoded, _ := bytes.Cut(bytes.TrimSpace(content), []byte(" "))
+	if string(checksum) != fmt.Sprintf("%08x", computeChecksum(encoded)) {
+		return errors.New("checksum mismatch")
+	}
+	return json.Unmarshal(encoded, value)
+}
+
+func readMetadata(path string, value any) error {
+	if info, err := os.Stat(path); err == nil && info.Size() > maxMetadataBytes {
+		return fmt.Errorf("%w: %s has %d bytes, over the limit of %d", ErrCorrupt, path, info.Size(), maxMetadataBytes)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := decodeMetadata(content, value); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrCorrupt, path, err)
+	}
+	return nil
+}
+
+func readManifest(directory string) (manifest, error) {
+	var content manifest
+	path := filepath.Join(directory, manifestName)
+	if err := readMetadata(path, &content); errors.Is(err, fs.ErrNotExist) {
+		return content, fmt.Errorf("%w in %s", ErrMissing, directory)
+	} else if err != nil {
+		return content, err
+	}
+	if content.Version != FormatVersion {
+		return content, fmt.Errorf("%s has format version %d, but this build reads version %d", path, content.Version, FormatVersion)
+	}
+	for _, stream := range content.Streams {
+		if stream == nil || len(stream.Frames) == 0 {
+			return content, fmt.Errorf("%w: %s lists a stream without frames", ErrCorrupt, path)
+		}
+	}
+	return content, nil
+}
+
+func writeManifest(directory string, start Point, streams []*streamSpan) error {
+	content := encodeMetadata(manifest{Version: FormatVersion, Start: start, Streams: streams})
+	return datadir.WriteFile(filepath.Join(directory, manifestName), content)
+}
+
+// ReadCheckpoint returns a point through which the log in directory was once durable. After
+// a power loss it can be older than the last point that was reported as durable.
+func ReadCheckpoint(directory string) (Point, error) {
+	var point Point
+	err := readMetadata(filepath.Join(directory, checkpointName), &point)
+	return point, err
+}
+
+func writeCheckpoint(file *os.File, point Point) error {
+	content := bytes.Repeat([]byte{'\n'}, checkpointBytes)
+	copy(content, encodeMetadata(point))
+	_, err := file.WriteAt(content, 0)
+	return err
+}
+
+func getSegmentPath(directory string, base Offset) string {
+	return filepath.Join(directory, fmt.Sprintf("%016x%s", uint64(base), segmentSuffix))
+}
+
+// segmentFile is a segment on disk, which holds the offsets [base, end).
+type segmentFile struct{ base, end Offset }
+
+// listSegmentFiles returns the segments of directory in offset order.
+func listSegmentFiles(directory string) ([]segmentFile, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	var files []segmentFile
+	for _, entry := range entries {
+		name, isSegment := strings.CutSuffix(entry.Name(), segmentSuffix)
+		base, err := strconv.ParseUint(name, 16, 64)
+		if !isSegment || err != nil {
+			continue
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, segmentFile{base: Offset(base), end: Offset(base) + Offset(info.Size())})
+	}
+	return files, nil
+}
+
+// Remove deletes the log in directory, if there is one. A crash leaves the whole log or none.
+func Remove(directory string) error {
+	if err := os.Remove(filepath.Join(directory, manifestName)); err == nil {
+		if err := datadir.SyncDirectory(directory); err != nil {
+			return err
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.RemoveAll(directory)
+}

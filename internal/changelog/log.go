@@ -1,0 +1,295 @@
+// Package changelog is the relay's segmented, checksummed and compressed log of change records.
+//
+// A record passes four stages, and each stage has its own end point:
+//
+//	appended   Append has put it in a batch (appender.go)
+//	published  its frame is compressed and in the in-memory tail, where cursors read it
+//	durable    its frame is written and synced (writer.go); Options.OnDurable reports this
+//	trimmed    retention has moved the start of the log past it (retention.go)
+//
+// with start <= durable <= published <= appended. The disk is off the delivery path: it delays
+// readers only when the tail is full of frames that are not durable, and Append then blocks.
+//
+// A crash therefore loses frames that readers have seen, and their offsets are used again for other
+// frames. So offsets are valid only within one Incarnation, and a reader can be ahead of a recovered
+// log. Positions stay valid, because the source delivers the same commits again.
+package changelog
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"slipstream/internal/change"
+	"slipstream/internal/datadir"
+	"slipstream/internal/notify"
+)
+
+var (
+	// ErrMissing means that a directory holds no log.
+	ErrMissing = errors.New("no change log")
+	// ErrClosed means that the log was closed.
+	ErrClosed = errors.New("change log is closed")
+)
+
+const (
+	// DefaultRetentionBytes is the default of Options.RetentionBytes.
+	DefaultRetentionBytes = 4 << 30
+
+	defaultTailBytes = 64 << 20
+	maxSegmentBytes  = 64 << 20
+)
+
+// Options configure a log. Zero values mean defaults.
+type Options struct {
+	// RetentionBytes bounds the log on disk. Pins, and segments with frames of streams that are
+	// open at the start of the log, come on top.
+	RetentionBytes int64
+	// TailBytes bounds the newest frames that are kept in memory.
+	TailBytes int
+	// OnDurable is called from one goroutine whenever more commits are on disk. It must not block.
+	OnDurable func(change.Position)
+
+	// syncFile replaces (*os.File).Sync for segments, to inject slow and failing disks.
+	syncFile func(*os.File) error
+}
+
+// Log is a change log. One goroutine appends, and any number read through cursors.
+type Log struct {
+	directory   string
+	options     Options
+	incarnation string
+	appender    *appender
+
+	ctx        context.Context // its cause is ErrClosed or the corruption that a cursor found
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+
+	// Each signal is broadcast after its state has changed under mutex.
+	publishedSignal notify.Signal
+	durableSignal   notify.Signal
+	// flushRequests makes the writer skip its pause between syncs.
+	flushRequests chan struct{}
+
+	mutex        sync.Mutex
+	index        *index
+	earlierFiles []segmentFile // segments before the start, kept for streams that are open there
+	tail         []Frame       // the newest frames, through index.end; includes all after durable
+	tailBytes    int
+	durable      Point
+	pins         map[*Pin]struct{}
+	rawBytes     uint64
+	diskErr      error
+	blockedSince time.Time
+}
+
+// Create replaces any log in directory with an empty one that is complete from position.
+func Create(directory string, history change.History, position change.Position) error {
+	if err := Remove(directory); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if err := datadir.SyncDirectory(filepath.Dir(directory)); err != nil {
+		return err
+	}
+	return writeManifest(directory, Point{Position: position, History: history}, nil)
+}
+
+// Rewind discards the commits after position from the closed log in directory, and earlier commits
+// that share a frame with one. The error wraps change.ErrGap if the log starts after position.
+func Rewind(directory string, position change.Position) error {
+	_, err := recoverLog(directory, position)
+	return err
+}
+
+// Open recovers the log in directory. The error wraps ErrMissing or ErrCorrupt where they apply.
+func Open(directory string, options Options) (*Log, error) {
+	if options.RetentionBytes <= 0 {
+		options.RetentionBytes = DefaultRetentionBytes
+	}
+	if options.TailBytes <= 0 {
+		options.TailBytes = defaultTailBytes
+	}
+	if options.syncFile == nil {
+		options.syncFile = (*os.File).Sync
+	}
+	recovered, err := recoverLog(directory, math.MaxUint64)
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{
+		directory: directory, options: options, incarnation: rand.Text(), flushRequests: make(chan struct{}, 1),
+		index: recovered.index, earlierFiles: recovered.earlierFiles, durable: recovered.index.end, pins: make(map[*Pin]struct{}),
+	}
+	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	l.appender = newAppender(l.ctx, l.index.end)
+	l.goroutines.Go(l.publishBatches)
+	l.goroutines.Go((&writer{log: l, manifestStart: l.index.getStart().Offset}).run)
+	return l, nil
+}
+
+// Close makes one attempt to store the published frames, and ends every blocked call.
+func (l *Log) Close() {
+	l.cancel(ErrClosed)
+	l.goroutines.Wait()
+}
+
+// Context returns a context that ends when the log is closed or found corrupt, with that cause.
+func (l *Log) Context() context.Context { return l.ctx }
+
+// Incarnation identifies this opening of the log. Offsets of other incarnations are meaningless.
+func (l *Log) Incarnation() string { return l.incarnation }
+
+// Append adds a copy of record. It blocks while the tail is full of frames that are not durable.
+// It refuses a record that would break the invariants of the record sequence.
+func (l *Log) Append(record *change.Record) error { return l.appender.appendRecord(record) }
+
+// Flush publishes the appended records without waiting for more.
+func (l *Log) Flush() error { return l.appender.flush() }
+
+// GetAppended returns the last history and the last commit position that were appended.
+func (l *Log) GetAppended() (change.History, change.Position) { return l.appender.getEnd() }
+
+// Sync waits until every appended record is durable.
+func (l *Log) Sync(ctx context.Context) error {
+	if err := l.appender.drain(ctx); err != nil {
+		return err
+	}
+	end := l.GetStatus().Published.Offset
+	l.requestFlush()
+	return l.waitUntil(ctx, &l.durableSignal, func() bool { return l.durable.Offset >= end })
+}
+
+// WaitUntilPublished waits until the log has published a commit at or after position.
+func (l *Log) WaitUntilPublished(ctx context.Context, position change.Position) error {
+	return l.waitUntil(ctx, &l.publishedSignal, func() bool { return l.index.end.Position >= position })
+}
+
+// waitUntil evaluates condition under the mutex, at first and after each broadcast of signal.
+func (l *Log) waitUntil(ctx context.Context, signal *notify.Signal, condition func() bool) error {
+	for {
+		changed := signal.Changed()
+		l.mutex.Lock()
+		isMet := condition()
+		l.mutex.Unlock()
+		if isMet {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-l.ctx.Done():
+			return context.Cause(l.ctx)
+		}
+	}
+}
+
+func (l *Log) requestFlush() {
+	select {
+	case l.flushRequests <- struct{}{}:
+	default:
+	}
+}
+
+// publishBatches gives the compressed batches their offsets, in the order in which they were sealed.
+func (l *Log) publishBatches() {
+	for {
+		sealed := l.appender.takeBatch()
+		if sealed == nil {
+			return
+		}
+		err := l.waitUntil(l.ctx, &l.durableSignal, func() bool {
+			hasRoom := l.index.end.Offset-l.durable.Offset < Offset(l.options.TailBytes)
+			if !hasRoom && l.blockedSince.IsZero() {
+				l.blockedSince = time.Now()
+			}
+			return hasRoom
+		})
+		if err != nil {
+			return
+		}
+		l.publishFrame(sealed.frame, sealed.history)
+		l.appender.releaseBatch(sealed)
+	}
+}
+
+func (l *Log) publishFrame(frame Frame, history change.History) {
+	segmentBytes := Offset(min(maxSegmentBytes, l.options.RetentionBytes/8))
+	l.mutex.Lock()
+	if l.index.end.Offset-l.index.segments[len(l.index.segments)-1].Offset >= segmentBytes {
+		l.index.startSegment()
+	}
+	frame.setOffset(l.index.end.Offset)
+	l.index.addFrame(frame, history)
+	l.tail = append(l.tail, frame)
+	l.tailBytes += len(frame)
+	l.rawBytes += uint64(frame.RawSize())
+	l.blockedSince = time.Time{}
+	l.evictFrames()
+	pendingBytes := l.index.end.Offset - l.durable.Offset
+	l.mutex.Unlock()
+	l.publishedSignal.Broadcast()
+	if pendingBytes >= Offset(l.options.TailBytes/8) {
+		l.requestFlush()
+	}
+}
+
+// evictFrames drops durable frames from a tail that is over its bound. The caller holds the mutex.
+func (l *Log) evictFrames() {
+	for l.tailBytes > l.options.TailBytes && l.tail[0].End() <= l.durable.Offset {
+		l.tailBytes -= len(l.tail[0])
+		l.tail[0] = nil
+		l.tail = l.tail[1:]
+	}
+}
+
+// Status is a snapshot of a log's state.
+type Status struct {
+	// Start.Position is the position from which the log is complete.
+	Start, Durable, Published Point
+	DiskBytes                 int64
+	// RawBytes is the uncompressed size of what this incarnation has published.
+	RawBytes        uint64
+	OpenStreamCount int
+	PinCount        int
+	// DiskErr is the error of the last write, which is being retried.
+	DiskErr error
+}
+
+// GetStatus returns the log's present state.
+func (l *Log) GetStatus() Status {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	status := Status{
+		Start: l.index.getStart(), Durable: l.durable, Published: l.index.end, RawBytes: l.rawBytes,
+		OpenStreamCount: len(l.index.openStreams), PinCount: len(l.pins), DiskErr: l.diskErr,
+	}
+	status.DiskBytes = int64(l.durable.Offset - status.Start.Offset)
+	for _, file := range l.earlierFiles {
+		status.DiskBytes += int64(file.end - file.base)
+	}
+	return status
+}
+
+// GetBlockedDuration returns how long the disk has kept the next frame from being published.
+func (l *Log) GetBlockedDuration() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.blockedSince.IsZero() {
+		return 0
+	}
+	return time.Since(l.blockedSince)
+}
+
+func newTrimmedError(offset Offset, start Point) error {
+	return fmt.Errorf("%w: offset %d is no longer retained, the log is complete from %s", change.ErrGap, offset, start.Position)
+}

@@ -1,0 +1,200 @@
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"slipstream/internal/change"
+	"slipstream/internal/relay/wire"
+)
+
+// ClientConfig configures a Subscription or a RetentionHold.
+type ClientConfig struct {
+	// Addresses are the relays, in order of preference.
+	Addresses []string
+	Security  Security
+	// Name, GatewayAddress and AdminURL are advertised, for fleet status and for seeding from peers.
+	Name, GatewayAddress, AdminURL string
+	Logger                         *slog.Logger
+	// OnFresh reports that every commit that preceded RequestHeartbeat(token) has a position of at
+	// most position. It covers earlier tokens too. It is called whether or not Next is, and must not block.
+	OnFresh func(token uint64, position change.Position)
+}
+
+// Validate reports a configuration that can never connect. Subscribe keeps retrying with one.
+func (c ClientConfig) Validate() error {
+	if len(c.Addresses) == 0 {
+		return errors.New("no relay address is configured")
+	}
+	for _, address := range c.Addresses {
+		if _, _, err := c.Security.loadClientCredentials(address); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func getLogger(logger *slog.Logger) *slog.Logger {
+	if logger == nil {
+		return slog.Default()
+	}
+	return logger
+}
+
+// connection is a client's connection that a relay has accepted.
+type connection struct {
+	*wire.Conn
+	address  string
+	socket   net.Conn
+	reply    *wire.Reply
+	openTime time.Time
+	// lastReadTime is when bytes last arrived, as a time.Duration since openTime.
+	lastReadTime atomic.Int64
+}
+
+// activityReader records the arrival of bytes, so that a large frame on a slow link is not silence.
+type activityReader struct {
+	io.ReadWriter
+	conn *connection
+}
+
+func (r activityReader) Read(buffer []byte) (int, error) {
+	count, err := r.ReadWriter.Read(buffer)
+	if count > 0 {
+		r.conn.lastReadTime.Store(int64(time.Since(r.conn.openTime)))
+	}
+	return count, err
+}
+
+func (c *connection) getSilence() time.Duration {
+	return time.Since(c.openTime) - time.Duration(c.lastReadTime.Load())
+}
+
+// close does not wait for the peer, as the shutdown of a TLS connection would.
+func (c *connection) close() { c.socket.Close() }
+
+// connect sends hello to the relay at address. A refusal is an error that wraps *wire.Refusal.
+func (c ClientConfig) connect(ctx context.Context, address string, hello wire.Hello) (*connection, error) {
+	token, tlsConfig, err := c.Security.loadClientCredentials(address)
+	if err != nil {
+		return nil, err
+	}
+	hello.Token, hello.Name, hello.GatewayAddress, hello.AdminURL = token, c.Name, c.GatewayAddress, c.AdminURL
+	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("relay %s: %w", address, err)
+	}
+	conn := &connection{address: address, socket: socket, openTime: time.Now()}
+	transport := socket
+	if tlsConfig != nil {
+		transport = tls.Client(socket, tlsConfig)
+	}
+	conn.Conn = wire.NewConn(activityReader{transport, conn})
+
+	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, fmt.Errorf("no answer within %s", handshakeTimeout))
+	defer cancel()
+	stop := context.AfterFunc(ctx, conn.close)
+	if err = conn.WriteHello(&hello); err == nil {
+		conn.reply, err = conn.ReadReply()
+	}
+	if !stop() {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		conn.close()
+		return nil, fmt.Errorf("relay %s: %w", address, err)
+	}
+	return conn, nil
+}
+
+// connectToAny returns the first relay that accepts hello, or else every relay's error. Each address
+// is tried when the one before it has failed or has had its head start.
+func (c ClientConfig) connectToAny(ctx context.Context, addresses []string, hello wire.Hello) (*connection, []error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var winner atomic.Pointer[connection]
+	var attempts sync.WaitGroup
+	errs := make([]error, len(addresses))
+	for index, address := range addresses {
+		finished := make(chan struct{})
+		attempts.Go(func() {
+			defer close(finished)
+			conn, err := c.connect(ctx, address, hello)
+			if errs[index] = err; err != nil {
+				return
+			}
+			if !winner.CompareAndSwap(nil, conn) {
+				conn.close()
+			}
+			cancel()
+		})
+		select {
+		case <-finished:
+		case <-ctx.Done():
+		case <-time.After(dialStagger):
+		}
+	}
+	attempts.Wait()
+	return winner.Load(), errs
+}
+
+// probe reports whether the relay at address accepts hello and is current with the primary.
+func (c ClientConfig) probe(ctx context.Context, address string, hello wire.Hello) bool {
+	hello.Purpose = wire.PurposeProbe
+	conn, err := c.connect(ctx, address, hello)
+	if err != nil {
+		return false
+	}
+	defer conn.close()
+	ctx, cancel := context.WithTimeout(ctx, probeHeartbeatTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, conn.close)()
+	var state wire.State
+	for err = conn.WriteReport(wire.Report{HeartbeatRequest: 1}); err == nil && state.HeartbeatRequest == 0; {
+		_, state, err = conn.ReadUpdate()
+	}
+	return err == nil && state.Delay < suspicionDelay
+}
+
+func needsSeed(err error) bool {
+	return errors.Is(err, change.ErrGap) || errors.Is(err, change.ErrHistory)
+}
+
+// classifyFailures returns the error among errs that calls for a seed, if there is one, and the time
+// for which it must persist before the other relays count as unable to serve.
+func classifyFailures(errs []error) (gracePeriod time.Duration, seedErr error) {
+	for _, err := range errs {
+		var refusal *wire.Refusal
+		switch {
+		case needsSeed(err):
+			seedErr = errors.Join(seedErr, err)
+		case errors.As(err, &refusal) && refusal.Code == wire.RefusalUnavailable:
+			gracePeriod = max(gracePeriod, unavailableGracePeriod)
+		default:
+			gracePeriod = max(gracePeriod, unreachableGracePeriod)
+		}
+	}
+	return gracePeriod, seedErr
+}
+
+// errorLog logs an error that keeps repeating only once in a while.
+type errorLog struct {
+	lastText string
+	lastTime time.Time
+}
+
+func (l *errorLog) warn(logger *slog.Logger, message string, err error) {
+	elapsed := time.Since(l.lastTime)
+	if elapsed > 30*time.Second || (err.Error() != l.lastText && elapsed > time.Second) {
+		l.lastText, l.lastTime = err.Error(), time.Now()
+		logger.Warn(message, "error", err)
+	}
+}

@@ -1,0 +1,146 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"slipstream/internal/change"
+	"slipstream/internal/changelog"
+	"slipstream/internal/notify"
+	"slipstream/internal/relay/wire"
+)
+
+// errLineageChanged makes the relay read the primary's lineage again before it continues.
+var errLineageChanged = errors.New("the primary's history changed")
+
+// feed is one opening of the log, with what decides whether it may be served. Sessions and heartbeat
+// proofs belong to one feed and end with it, so nothing carries over to a rewound or replaced log.
+//
+// Frames are served only while the source is streaming. At such a time the whole log has been
+// checked against the lineage of the primary that the source is connected to.
+type feed struct {
+	log        *changelog.Log
+	heartbeats *heartbeatTracker
+	counters   *counters
+
+	streamingSignal notify.Signal
+	mutex           sync.Mutex
+	lineage         change.Lineage
+	isStreaming     bool
+	stopTime        time.Time // when streaming last stopped
+}
+
+// counters are totals over the life of the process.
+type counters struct {
+	commits, chunks, changeBytes, sentBytes, heartbeats, sourceFailures, logRestarts atomic.Uint64
+}
+
+// feedSink is the source.Sink of one connection of the source.
+type feedSink struct {
+	feed    *feed
+	lineage change.Lineage // the log was checked against it before the source connected
+}
+
+// Append implements source.Sink.
+func (s feedSink) Append(record *change.Record) error {
+	f := s.feed
+	if record.Kind == change.KindReset {
+		_, position := f.log.GetAppended()
+		if s.lineage.CheckPosition(record.History, position) != nil {
+			return fmt.Errorf("%w to system %d, timeline %d", errLineageChanged, record.History.SystemID, record.History.Timeline)
+		}
+	}
+	if err := f.log.Append(record); err != nil {
+		return err
+	}
+	f.counters.changeBytes.Add(uint64(len(record.Changes)))
+	switch record.Kind {
+	case change.KindCommit, change.KindStreamCommit:
+		f.counters.commits.Add(1)
+	case change.KindChunk:
+		f.counters.chunks.Add(1)
+	case change.KindHeartbeat:
+		f.heartbeats.observeNonce(record.Nonce, record.Position)
+	case change.KindReset:
+		f.startStreaming(s.lineage)
+	}
+	return nil
+}
+
+// Flush implements source.Sink.
+func (s feedSink) Flush() error { return s.feed.log.Flush() }
+
+func (f *feed) startStreaming(lineage change.Lineage) {
+	f.mutex.Lock()
+	f.lineage, f.isStreaming = lineage, true
+	f.mutex.Unlock()
+	f.streamingSignal.Broadcast()
+	f.heartbeats.request() // An earlier write may have been lost with the primary.
+}
+
+func (f *feed) stopStreaming() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isStreaming {
+		f.isStreaming, f.stopTime = false, time.Now()
+	}
+}
+
+func (f *feed) getLineage() (lineage change.Lineage, isStreaming bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.lineage, f.isStreaming
+}
+
+func (f *feed) waitUntilStreaming(ctx context.Context) error {
+	return f.streamingSignal.WaitUntil(ctx, &f.mutex, func() bool { return f.isStreaming })
+}
+
+// getDelay returns how long the feed has been unable to prove that it is current.
+func (f *feed) getDelay() time.Duration {
+	delay := max(f.heartbeats.getDelay(), f.log.GetBlockedDuration())
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !f.isStreaming && !f.stopTime.IsZero() {
+		delay = max(delay, time.Since(f.stopTime))
+	}
+	return delay
+}
+
+// openCursor checks that the subscriber's position is in the primary's history and in the log.
+func (f *feed) openCursor(ctx context.Context, hello *wire.Hello) (*changelog.Cursor, *wire.Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	lineage, _ := f.getLineage()
+	if lineage.CheckPosition(hello.History, hello.After) != nil || hello.After > f.log.GetStatus().Published.Position {
+		// Either the subscriber is wrong or this relay is out of date. A heartbeat shows which.
+		bound, err := f.heartbeats.waitForProof(ctx)
+		if err == nil {
+			err = f.log.WaitUntilPublished(ctx, min(bound, hello.After))
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("the relay is at %s on timeline %d and has not caught up with position %s on timeline %d",
+				f.log.GetStatus().Published.Position, lineage.Timeline, hello.After, hello.History.Timeline)
+		}
+		lineage, _ = f.getLineage()
+		if err := lineage.CheckPosition(hello.History, hello.After); err != nil {
+			return nil, nil, err
+		}
+		if hello.After > bound {
+			return nil, nil, fmt.Errorf("%w: position %s is after the primary's present position %s", change.ErrHistory, hello.After, bound)
+		}
+	}
+	reply := &wire.Reply{Lineage: lineage}
+	cursor, err := f.log.ResumeCursor(hello.Bookmark)
+	if reply.IsResumed = err == nil; !reply.IsResumed {
+		if cursor, err = f.log.OpenCursor(hello.After); err != nil {
+			return nil, nil, err
+		}
+		reply.Bookmark = changelog.Bookmark{Incarnation: f.log.Incarnation(), Cut: cursor.Cut()}
+	}
+	return cursor, reply, nil
+}

@@ -1,0 +1,182 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/change"
+	"slipstream/internal/changelog"
+	"slipstream/internal/source"
+)
+
+// origin is where a relay's changes and heartbeats come from.
+type origin interface {
+	source.Source
+	// prepare runs once, before any other method but describe. Its error ends the relay.
+	prepare(ctx context.Context) error
+	// describe fills in the source, why it was chosen, and its slot.
+	describe(status *admin.RelayStatus)
+	readLineage(ctx context.Context) (change.Lineage, error)
+	// runBackground writes the heartbeats of one feed, and does any other periodic work, until ctx ends.
+	runBackground(ctx context.Context, f *feed)
+}
+
+// forkError means that the log holds commits after the position at which the primary left its timeline.
+type forkError struct {
+	error
+	position change.Position
+}
+
+// ingest keeps the log filled until ctx ends. A log is never continued across a gap: it is
+// replaced, and subscribers that the new one does not cover seed again.
+func (n *node) ingest(ctx context.Context) error {
+	if err := n.origin.prepare(ctx); err != nil {
+		return err
+	}
+	var failures errorLog
+	for {
+		err := n.runFeed(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err = n.repairLog(ctx, err); err != nil && ctx.Err() == nil {
+			n.setPhase(admin.RelayFailed, err)
+			failures.warn(n.config.Logger, "the relay has no usable log", err)
+			sleep(ctx, time.Second)
+		}
+	}
+}
+
+// repairLog makes the log directory usable again after cause has ended a feed.
+func (n *node) repairLog(ctx context.Context, cause error) error {
+	logger := n.config.Logger
+	var fork forkError
+	switch {
+	case errors.As(cause, &fork):
+		logger.Warn("rewinding the log to the fork of the primary's timeline", "position", fork.position, "reason", cause)
+		if err := changelog.Rewind(n.logDirectory, fork.position); !errors.Is(err, change.ErrGap) && !errors.Is(err, changelog.ErrCorrupt) {
+			return err
+		}
+	case errors.Is(cause, changelog.ErrCorrupt):
+		// The slot may still continue from the checkpoint, and so may every replica that has reached it.
+		if checkpoint, err := changelog.ReadCheckpoint(n.logDirectory); err == nil {
+			logger.Error("the log is damaged: starting a new one at its last durable position", "position", checkpoint.Position, "reason", cause)
+			n.counters.logRestarts.Add(1)
+			return changelog.Create(n.logDirectory, checkpoint.History, checkpoint.Position)
+		}
+	case !errors.Is(cause, changelog.ErrMissing) && !needsSeed(cause):
+		return cause
+	}
+	if !errors.Is(cause, changelog.ErrMissing) {
+		logger.Error("the log cannot continue: starting a new one, and replicas that no other relay covers seed again", "reason", cause)
+		n.counters.logRestarts.Add(1)
+		sleep(ctx, retryInterval)
+	}
+	n.setPhase(admin.RelayInitializing, nil)
+	// The log goes first: a crash must not leave it beside a slot that it does not belong to.
+	if err := changelog.Remove(n.logDirectory); err != nil {
+		return err
+	}
+	history, position, err := n.origin.Initialize(ctx)
+	if err != nil {
+		return fmt.Errorf("initialize the source: %w", err)
+	}
+	logger.Info("starting a new log", "position", position, "timeline", history.Timeline)
+	return changelog.Create(n.logDirectory, history, position)
+}
+
+// runFeed opens the log and reconnects the source until the log cannot continue or ctx ends.
+func (n *node) runFeed(ctx context.Context) error {
+	log, err := changelog.Open(n.logDirectory, changelog.Options{RetentionBytes: n.config.RetentionBytes, OnDurable: n.origin.Confirm})
+	if err != nil {
+		return err
+	}
+	// Closing the log releases a source that is blocked in Append, and every session.
+	defer context.AfterFunc(ctx, log.Close)()
+	ctx = log.Context()
+	f := &feed{log: log, heartbeats: newHeartbeatTracker(), counters: &n.counters}
+	n.origin.Confirm(log.GetStatus().Durable.Position)
+	n.setFeed(f)
+	n.setPhase(admin.RelayConnecting, nil)
+	var background sync.WaitGroup
+	background.Go(func() {
+		if f.waitUntilStreaming(ctx) == nil {
+			n.origin.runBackground(ctx, f)
+		}
+	})
+	defer func() {
+		n.setFeed(nil)
+		log.Close()
+		background.Wait()
+	}()
+
+	var failures errorLog
+	for retryDelay := retryInterval; ; retryDelay = min(retryDelay+retryInterval/2, time.Second) {
+		startTime := time.Now()
+		err := n.runSource(ctx, f)
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if needsSeed(err) || errors.As(err, &forkError{}) {
+			return err
+		}
+		n.counters.sourceFailures.Add(1)
+		n.setPhase(admin.RelayConnecting, err)
+		failures.warn(n.config.Logger, "the source is disconnected", err)
+		if time.Since(startTime) > time.Second {
+			retryDelay = 0
+		}
+		if !sleep(ctx, retryDelay) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// runSource checks the log against the primary's lineage, and streams one connection into it.
+func (n *node) runSource(ctx context.Context, f *feed) error {
+	lineage, err := n.origin.readLineage(ctx)
+	if err != nil {
+		return err
+	}
+	history, position := f.log.GetAppended()
+	if err := lineage.CheckPosition(history, position); err != nil {
+		for _, fork := range lineage.Forks {
+			if fork.Timeline == history.Timeline && lineage.CheckPosition(history, fork.Position) == nil {
+				return forkError{err, fork.Position}
+			}
+		}
+		return err
+	}
+	err = n.origin.Run(ctx, history, position, feedSink{feed: f, lineage: lineage})
+	f.stopStreaming()
+	if errors.Is(err, change.ErrHistory) {
+		// After a failover since readLineage, a rewind may still save the log.
+		current, readErr := n.origin.readLineage(ctx)
+		if readErr != nil {
+			return readErr
+		}
+		if current.History != lineage.History {
+			return errLineageChanged
+		}
+	}
+	if err == nil {
+		return errors.New("the source stopped without an error")
+	}
+	return err
+}
+
+func (n *node) setFeed(f *feed) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.feed = f
+}
+
+func (n *node) setPhase(phase admin.RelayState, failure error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.phase, n.failure = phase, failure
+}

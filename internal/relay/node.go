@@ -1,0 +1,156 @@
+// Package relay is the node that reads the primary once and serves its change log to many
+// replicas, and the client that replicas use.
+//
+//	origin ──▶ feed (changelog.Log) ──▶ session ══ wire ══▶ receiver ──▶ Subscription
+//
+// An origin is the primary (primaryorigin.go) or other relays (upstreamorigin.go). ingest.go keeps
+// the log consistent with it, and timing.go explains failure detection.
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/changelog"
+	"slipstream/internal/datadir"
+)
+
+// The values of Config.Source.
+const (
+	SourceAuto     = "auto"
+	SourceWAL      = "wal"
+	SourcePgoutput = "pgoutput"
+)
+
+const (
+	// DefaultListenAddress and DefaultAdminAddress apply when Config leaves an address empty.
+	DefaultListenAddress = "127.0.0.1:7400"
+	DefaultAdminAddress  = "127.0.0.1:7401"
+
+	dataFormatVersion = 1
+	minRetentionBytes = 64 << 10
+)
+
+// Config configures a relay. Exactly one of PrimaryDSN and Upstreams is set.
+type Config struct {
+	PrimaryDSN string
+	// Upstreams are the addresses of relays to follow instead of a primary.
+	Upstreams                                  []string
+	DataDirectory, ListenAddress, AdminAddress string
+	// Source is SourceAuto (or empty), SourceWAL or SourcePgoutput. SourceAuto chooses on the first
+	// start and keeps its choice. Naming the other source later starts a new slot and a new log.
+	Source string
+	// RetentionBytes bounds the log on disk. Zero means changelog.DefaultRetentionBytes.
+	RetentionBytes int64
+	Security       Security
+	Logger         *slog.Logger
+}
+
+func (c Config) validate() error {
+	switch {
+	case (c.PrimaryDSN == "") == (len(c.Upstreams) == 0):
+		return errors.New("a relay needs either a primary DSN or upstream relays, and not both")
+	case c.DataDirectory == "":
+		return errors.New("a relay needs a data directory")
+	case c.Source != SourceAuto && c.Source != SourceWAL && c.Source != SourcePgoutput:
+		return fmt.Errorf("source is %q, expected %s, %s or %s", c.Source, SourceAuto, SourceWAL, SourcePgoutput)
+	case c.RetentionBytes != 0 && c.RetentionBytes < minRetentionBytes:
+		return fmt.Errorf("retention is %d bytes, expected at least %d", c.RetentionBytes, minRetentionBytes)
+	case len(c.Upstreams) > 0:
+		return ClientConfig{Addresses: c.Upstreams, Security: c.Security}.Validate()
+	}
+	return nil
+}
+
+// node is a running relay.
+type node struct {
+	config       Config
+	logDirectory string
+	origin       origin
+	server       *server
+	admin        *admin.Server
+	counters     counters
+
+	mutex sync.Mutex
+	feed  *feed // nil while no log is open
+	// phase and failure explain why no feed is streaming.
+	phase   admin.RelayState
+	failure error
+}
+
+// Run runs a relay until ctx ends, and then returns nil. It returns an error for a bad
+// configuration, and if the primary is unreachable or unsuitable on the very first start.
+// It outlasts every later failure, and reports it in its status.
+func Run(ctx context.Context, config Config) error {
+	config.Source = cmp.Or(config.Source, SourceAuto)
+	config.ListenAddress = cmp.Or(config.ListenAddress, DefaultListenAddress)
+	config.AdminAddress = cmp.Or(config.AdminAddress, DefaultAdminAddress)
+	if err := config.validate(); err != nil {
+		return err
+	}
+	n, err := newNode(config)
+	if err != nil {
+		return err
+	}
+	defer n.close()
+	directory, err := datadir.Open(config.DataDirectory, "relay", dataFormatVersion)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if len(config.Upstreams) > 0 {
+		n.origin = newUpstreamOrigin(n.config, n.admin.URL())
+	} else if n.origin, err = newPrimaryOrigin(n.config, directory.Path); err != nil {
+		return err
+	}
+	return n.run(ctx)
+}
+
+// newNode binds both addresses. The caller sets the origin.
+func newNode(config Config) (*node, error) {
+	config.Logger = getLogger(config.Logger)
+	config.RetentionBytes = cmp.Or(config.RetentionBytes, changelog.DefaultRetentionBytes)
+	n := &node{config: config, logDirectory: getLogDirectory(config.DataDirectory), phase: admin.RelayStarting}
+	listener, token, err := config.Security.listen(config.ListenAddress)
+	if err != nil {
+		return nil, err
+	}
+	n.server = &server{listener: listener, token: token, logger: config.Logger, getFeed: n.getStreamingFeed, subscribers: make(map[*session]struct{})}
+	n.admin, err = admin.Listen(config.AdminAddress, admin.Node{
+		GetStatus:  func() any { return n.getStatus() },
+		CheckReady: n.checkReady,
+		Registry:   n.newRegistry(),
+	})
+	if err != nil {
+		listener.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+func getLogDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "log") }
+
+func (n *node) close() {
+	n.server.listener.Close()
+	n.admin.Close()
+}
+
+func (n *node) run(ctx context.Context) error {
+	n.config.Logger.Info("relay is listening", "address", n.server.listener.Addr().String(), "admin_url", n.admin.URL())
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.admin.Serve(groupCtx) })
+	group.Go(func() error { return n.ingest(groupCtx) })
+	n.server.serve(groupCtx)
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

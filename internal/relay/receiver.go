@@ -1,0 +1,217 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"slipstream/internal/change"
+	"slipstream/internal/changelog"
+	"slipstream/internal/notify"
+	"slipstream/internal/relay/wire"
+)
+
+const (
+	// windowBytes bounds the frames that a relay has sent and the client has not decoded. With this
+	// flow control the client always reads its socket, so states pass a subscriber that is not calling Next.
+	windowBytes     = 8 << 20
+	monitorInterval = 50 * time.Millisecond
+)
+
+// receiver runs one connection of a Subscription.
+type receiver struct {
+	subscription *Subscription
+	conn         *connection
+	decodedBytes atomic.Uint64
+	relayDelay   atomic.Int64 // the time.Duration in the newest State
+
+	framesSignal notify.Signal
+	mutex        sync.Mutex
+	frames       []changelog.Frame // received and not decoded
+}
+
+// run returns the address to try next, and why the connection ended.
+func (r *receiver) run(ctx context.Context) (string, error) {
+	defer r.conn.close()
+	group, ctx := errgroup.WithContext(ctx)
+	defer context.AfterFunc(ctx, r.conn.close)()
+	group.Go(r.readUpdates)
+	group.Go(func() error { return r.decodeFrames(ctx) })
+	group.Go(func() error { return r.sendReports(ctx) })
+	group.Go(func() error { return r.watchSilence(ctx) })
+	var alternative atomic.Pointer[string]
+	for _, address := range r.subscription.config.Addresses {
+		if address == r.conn.address {
+			continue
+		}
+		group.Go(func() error {
+			suspicion := r.waitUntilOutperformed(ctx, address)
+			if suspicion != nil {
+				alternative.CompareAndSwap(nil, &address)
+				return fmt.Errorf("%w, and relay %s is current", suspicion, address)
+			}
+			return nil
+		})
+	}
+	err := fmt.Errorf("relay %s: %w", r.conn.address, group.Wait())
+	alternative.CompareAndSwap(nil, &r.conn.address)
+	return *alternative.Load(), err
+}
+
+func (r *receiver) readUpdates() error {
+	var answeredRequest, receivedBytes uint64
+	for {
+		frame, state, err := r.conn.ReadUpdate()
+		if err != nil {
+			return err
+		}
+		if frame == nil {
+			r.relayDelay.Store(int64(state.Delay))
+			if onFresh := r.subscription.config.OnFresh; onFresh != nil && state.HeartbeatRequest > answeredRequest {
+				answeredRequest = state.HeartbeatRequest
+				onFresh(answeredRequest-1, state.FreshPosition)
+			}
+			continue
+		}
+		if credit := r.decodedBytes.Load() + windowBytes; receivedBytes >= credit {
+			return fmt.Errorf("%w: a frame follows %d bytes, but the credit is %d", wire.ErrProtocol, receivedBytes, credit)
+		}
+		receivedBytes += uint64(len(frame))
+		r.mutex.Lock()
+		r.frames = append(r.frames, frame)
+		r.mutex.Unlock()
+		r.framesSignal.Broadcast()
+	}
+}
+
+func (r *receiver) decodeFrames(ctx context.Context) error {
+	s := r.subscription
+	var frames []changelog.Frame
+	var records []change.Record
+	var reportedBytes uint64
+	for {
+		err := r.framesSignal.WaitUntil(ctx, &r.mutex, func() bool {
+			frames, r.frames = r.frames, nil
+			return len(frames) > 0
+		})
+		if err != nil {
+			return err
+		}
+		for index, frame := range frames {
+			if err := s.queueSignal.WaitUntil(ctx, &s.mutex, func() bool { return s.queuedBytes < maxQueuedBytes }); err != nil {
+				return err
+			}
+			if records, err = frame.DecodeRecords(records[:0]); err != nil {
+				return err
+			}
+			if err := s.enqueueRecords(frame, records); err != nil {
+				return err
+			}
+			clear(records)
+			frames[index] = nil
+			if decodedBytes := r.decodedBytes.Add(uint64(len(frame))); decodedBytes-reportedBytes >= windowBytes/8 {
+				reportedBytes = decodedBytes
+				wake(s.reportWakeups)
+			}
+		}
+	}
+}
+
+// enqueueRecords queues the records of frame and advances the progress in one step, so that a
+// connection can end between any two frames.
+func (s *Subscription) enqueueRecords(frame changelog.Frame, records []change.Record) error {
+	defer s.queueSignal.Broadcast()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	progress := &s.progress
+	expected := max(progress.Bookmark.Cut, progress.Bookmark.Next)
+	isReplayed := frame.Offset() >= progress.Bookmark.Next && frame.Offset() < progress.Bookmark.Cut
+	if !isReplayed && frame.Offset() != expected {
+		return fmt.Errorf("%w: frame has offset %d, expected %d", wire.ErrProtocol, frame.Offset(), expected)
+	}
+	for len(records) > 0 && records[0].IsCommit() && records[0].Position <= progress.After {
+		records = records[1:]
+	}
+	if len(records) > 0 && records[0].Kind == change.KindReset {
+		progress.History = records[0].History
+	}
+	progress.After, progress.Bookmark.Next = max(progress.After, frame.Position()), frame.End()
+	s.queue = append(s.queue, records...)
+	if len(records) > 0 {
+		s.queuedBytes += frame.RawSize() + len(records)*recordOverheadBytes
+	}
+	return nil
+}
+
+func (r *receiver) sendReports(ctx context.Context) error {
+	s := r.subscription
+	return r.conn.sendReports(ctx, s.reportWakeups, func() wire.Report {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return wire.Report{CreditBytes: r.decodedBytes.Load() + windowBytes, HeartbeatRequest: s.heartbeatRequest, Durable: s.durable}
+	})
+}
+
+// sendReports sends a report at once, after each wakeup and at each pingInterval.
+func (c *connection) sendReports(ctx context.Context, wakeups <-chan struct{}, getReport func() wire.Report) error {
+	ticker := time.NewTicker(pingInterval)
+	defer ticker.Stop()
+	for {
+		if err := c.WriteReport(getReport()); err != nil {
+			return err
+		}
+		select {
+		case <-wakeups:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// getSuspicion returns why the relay seems not to be current, or nil.
+func (r *receiver) getSuspicion() error {
+	silence, delay := r.conn.getSilence(), time.Duration(r.relayDelay.Load())
+	switch {
+	case silence > suspicionDelay:
+		return fmt.Errorf("the relay has been silent for %s", silence.Round(time.Millisecond))
+	case delay > suspicionDelay:
+		return fmt.Errorf("the relay has been behind the primary for %s", delay.Round(time.Millisecond))
+	}
+	return nil
+}
+
+func (r *receiver) watchSilence(ctx context.Context) error {
+	for sleep(ctx, pingInterval) {
+		suspicion := r.getSuspicion()
+		// After a pause of this process, the socket is read before the second check.
+		if r.conn.getSilence() > relaySilenceTimeout && sleep(ctx, switchDelay) && r.conn.getSilence() > relaySilenceTimeout {
+			return suspicion
+		}
+		r.subscription.setLastError(true, suspicion)
+	}
+	return context.Cause(ctx)
+}
+
+// waitUntilOutperformed returns the suspicion against the relay once the one at address has proven
+// itself current in the meantime. It returns nil when ctx ends.
+func (r *receiver) waitUntilOutperformed(ctx context.Context, address string) error {
+	s := r.subscription
+	for sleep(ctx, monitorInterval) {
+		if r.getSuspicion() == nil {
+			continue
+		}
+		if !s.config.probe(ctx, address, s.getProgress()) {
+			sleep(ctx, retryInterval)
+		} else if sleep(ctx, switchDelay) {
+			if suspicion := r.getSuspicion(); suspicion != nil {
+				return suspicion
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"slipstream/internal/admin"
+)
+
+// getStreamingFeed returns the feed if it may be served, and else the reason.
+func (n *node) getStreamingFeed() (*feed, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.feed != nil {
+		if _, isStreaming := n.feed.getLineage(); isStreaming {
+			return n.feed, nil
+		}
+	}
+	if n.failure == nil {
+		return nil, fmt.Errorf("the relay is %s", n.phase)
+	}
+	// Only the text is kept: the relay's own gap or history error must not make a subscriber seed.
+	return nil, fmt.Errorf("the relay is not streaming: %s", n.failure.Error())
+}
+
+func (n *node) checkReady() error {
+	if status := n.getStatus(); status.State != admin.RelayStreaming {
+		return fmt.Errorf("%s: %s", status.State, status.Reason)
+	}
+	return nil
+}
+
+func (n *node) getStatus() admin.RelayStatus {
+	status := admin.RelayStatus{
+		Role: "relay", State: admin.RelayStreaming, ListenAddress: n.server.listener.Addr().String(),
+		LogRestarts: n.counters.logRestarts.Load(), Subscribers: n.server.listSubscribers(subscriberSilenceTimeout),
+	}
+	n.origin.describe(&status)
+	n.mutex.Lock()
+	f, phase, failure := n.feed, n.phase, n.failure
+	n.mutex.Unlock()
+
+	var diskErr error
+	var delay time.Duration
+	isStreaming := false
+	if f != nil {
+		log := f.log.GetStatus()
+		status.CompleteFromLSN, status.ReceivedLSN, status.DurableLSN = log.Start.Position, log.Published.Position, log.Durable.Position
+		status.LogBytes, status.OpenStreams, status.Holds = log.DiskBytes, log.OpenStreamCount, log.PinCount
+		status.Timeline = log.Published.History.Timeline
+		diskErr, delay = log.DiskErr, f.getDelay()
+		status.DelaySeconds = delay.Seconds()
+		if _, isStreaming = f.getLineage(); isStreaming {
+			failure = nil
+		}
+	}
+	explain := func(state admin.RelayState, reason any, nextAction string) {
+		status.State, status.Reason, status.NextAction = state, fmt.Sprint(reason), nextAction
+	}
+	switch anyErr := errors.Join(diskErr, failure); {
+	case errors.Is(anyErr, syscall.ENOSPC) || errors.Is(anyErr, syscall.EDQUOT):
+		explain(admin.RelayDiskFull, anyErr, "Free space on the disk of the data directory. The relay continues by itself.")
+	case diskErr != nil:
+		explain(admin.RelayFailed, diskErr, "Check the disk of the data directory. The relay keeps retrying.")
+	case failure != nil:
+		explain(phase, failure, "Remove the cause that the reason names. The relay keeps retrying.")
+	case !isStreaming && phase == admin.RelayInitializing:
+		explain(phase, "creating the replication slot and a new log", "Wait. Creating a slot waits for the write transactions that are open on the primary.")
+	case !isStreaming:
+		explain(phase, "checking the log and connecting to the source", "Wait.")
+	case delay > suspicionDelay:
+		explain(admin.RelayLagging, fmt.Sprintf("no heartbeat has come back for %s", delay.Round(time.Millisecond)),
+			"Check the connection to the primary and the relay's CPU and disk. With pgoutput, the walsender may be at its limit.")
+	}
+	return status
+}
+
+func (n *node) newRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	addCounter := func(name, help string, counter *atomic.Uint64) {
+		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "slipstream_relay_" + name, Help: help},
+			func() float64 { return float64(counter.Load()) }))
+	}
+	addCounter("commits_total", "Transactions appended to the log.", &n.counters.commits)
+	addCounter("chunks_total", "Chunks of open transactions appended to the log.", &n.counters.chunks)
+	addCounter("change_bytes_total", "Uncompressed bytes of changes appended to the log.", &n.counters.changeBytes)
+	addCounter("sent_bytes_total", "Bytes of frames sent to subscribers.", &n.counters.sentBytes)
+	addCounter("heartbeats_total", "Heartbeats written on the primary or requested upstream.", &n.counters.heartbeats)
+	addCounter("source_failures_total", "Connections of the source that ended or failed.", &n.counters.sourceFailures)
+	addCounter("log_restarts_total", "Logs replaced after a gap, damage or a change of history.", &n.counters.logRestarts)
+
+	addGauge := func(name, help string, getValue func(admin.RelayStatus) float64) {
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "slipstream_relay_" + name, Help: help},
+			func() float64 { return getValue(n.getStatus()) }))
+	}
+	isInState := func(state admin.RelayState) func(admin.RelayStatus) float64 {
+		return func(status admin.RelayStatus) float64 {
+			if status.State == state {
+				return 1
+			}
+			return 0
+		}
+	}
+	addGauge("streaming", "1 if the relay is connected to its source and current.", isInState(admin.RelayStreaming))
+	addGauge("disk_full", "1 if the log cannot be written for lack of space.", isInState(admin.RelayDiskFull))
+	addGauge("delay_seconds", "Time for which the relay could not prove that it is current.", func(s admin.RelayStatus) float64 { return s.DelaySeconds })
+	addGauge("log_bytes", "Size of the log on disk.", func(s admin.RelayStatus) float64 { return float64(s.LogBytes) })
+	addGauge("complete_from_lsn", "Position from which the log is complete.", func(s admin.RelayStatus) float64 { return float64(s.CompleteFromLSN) })
+	addGauge("received_lsn", "Position of the last commit in the log.", func(s admin.RelayStatus) float64 { return float64(s.ReceivedLSN) })
+	addGauge("durable_lsn", "Position of the last commit on disk.", func(s admin.RelayStatus) float64 { return float64(s.DurableLSN) })
+	addGauge("open_streams", "Streamed transactions that are open.", func(s admin.RelayStatus) float64 { return float64(s.OpenStreams) })
+	addGauge("holds", "Seeds that suspend retention.", func(s admin.RelayStatus) float64 { return float64(s.Holds) })
+	addGauge("subscribers", "Connected replicas and relays.", func(s admin.RelayStatus) float64 { return float64(len(s.Subscribers)) })
+	addGauge("slot_retained_bytes", "WAL that the relay's slot retains on the primary.", func(s admin.RelayStatus) float64 { return float64(s.SlotRetainedBytes) })
+	addGauge("slot_limit_bytes", "The primary's max_slot_wal_keep_size, or 0 if it is unlimited or unknown.", func(s admin.RelayStatus) float64 { return float64(s.SlotLimitBytes) })
+	return registry
+}

@@ -1,0 +1,208 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"slipstream/internal/change"
+	"slipstream/internal/notify"
+	"slipstream/internal/relay/wire"
+)
+
+const (
+	// maxQueuedBytes bounds the decoded records that wait for Next.
+	maxQueuedBytes = 16 << 20
+	// recordOverheadBytes is roughly the size of a change.Record without its changes.
+	recordOverheadBytes = 96
+)
+
+// ErrSubscriptionClosed is what Next returns after Close.
+var ErrSubscriptionClosed = errors.New("relay subscription is closed")
+
+// SubscriptionStatus describes a subscription's connection.
+type SubscriptionStatus struct {
+	Connected bool
+	// Address is the present relay, or the last one.
+	Address string
+	// LastError is why no relay is connected, or why the connected one is suspect.
+	LastError error
+	// FailoverCount counts the changes of relay.
+	FailoverCount uint64
+}
+
+// Subscription reads the change log from a set of relays. Its methods are safe for concurrent use.
+type Subscription struct {
+	config   ClientConfig
+	cancel   context.CancelCauseFunc
+	finished chan struct{}
+	// queueSignal is broadcast when queue or err has changed.
+	queueSignal   notify.Signal
+	reportWakeups chan struct{}
+
+	mutex sync.Mutex
+	// progress is the Hello that continues exactly after the last queued record.
+	progress    wire.Hello
+	queue       []change.Record
+	queuedBytes int
+	err         error
+	status      SubscriptionStatus
+	durable     change.Position
+	// heartbeatRequest is the newest token plus 1, as the wire has no request 0.
+	heartbeatRequest uint64
+}
+
+// Subscribe starts reading the commits after `after`, which is a position on history.
+func Subscribe(config ClientConfig, history change.History, after change.Position) *Subscription {
+	config.Logger = getLogger(config.Logger)
+	ctx, cancel := context.WithCancelCause(context.Background())
+	s := &Subscription{
+		config: config, cancel: cancel, finished: make(chan struct{}), reportWakeups: make(chan struct{}, 1),
+		progress: wire.Hello{Purpose: wire.PurposeSubscribe, History: history, After: after},
+	}
+	go func() {
+		defer close(s.finished)
+		err := s.run(ctx)
+		s.mutex.Lock()
+		s.err, s.status.Connected, s.status.LastError = err, false, err
+		s.mutex.Unlock()
+		s.queueSignal.Broadcast()
+	}()
+	return s
+}
+
+// Next blocks until records exist and returns those at hand, in memory that the caller owns.
+//
+// The first record is a Reset. The transactions that are open at `after` follow from their first
+// chunk, and then every later commit, exactly once and in order. A reconnection to the same log is
+// invisible. After a change of log comes another Reset and a replay of the open transactions.
+//
+// The error is that of ctx, or ErrSubscriptionClosed, or wraps change.ErrGap or change.ErrHistory
+// when no relay can continue and the replica has to seed again.
+func (s *Subscription) Next(ctx context.Context) (records []change.Record, err error) {
+	if s.queueSignal.WaitUntil(ctx, &s.mutex, func() bool {
+		if len(s.queue) == 0 {
+			err = s.err
+			return err != nil
+		}
+		records, s.queue, s.queuedBytes = s.queue, nil, 0
+		return true
+	}) != nil {
+		return nil, ctx.Err()
+	}
+	s.queueSignal.Broadcast()
+	return records, err
+}
+
+// RequestHeartbeat asks for a call of OnFresh with token or a later one. Tokens must increase.
+// It does not block, and the request outlives reconnections.
+func (s *Subscription) RequestHeartbeat(token uint64) {
+	s.mutex.Lock()
+	s.heartbeatRequest = max(s.heartbeatRequest, token+1)
+	s.mutex.Unlock()
+	wake(s.reportWakeups)
+}
+
+// ReportDurable sets the position that the relay shows for this subscriber. A subscriber is offered
+// as a peer for seeding once it has reported one.
+func (s *Subscription) ReportDurable(position change.Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.durable = position
+}
+
+// Status returns the state of the connection.
+func (s *Subscription) Status() SubscriptionStatus {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.status
+}
+
+// Close ends the subscription. OnFresh is not called after it returns.
+func (s *Subscription) Close() {
+	s.cancel(ErrSubscriptionClosed)
+	<-s.finished
+}
+
+func (s *Subscription) getProgress() wire.Hello {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.progress
+}
+
+func (s *Subscription) setLastError(isConnected bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.status.Connected, s.status.LastError = isConnected, err
+}
+
+// run connects and reconnects until ctx ends or the subscriber has to seed again.
+func (s *Subscription) run(ctx context.Context) error {
+	addresses := s.config.Addresses
+	var failures errorLog
+	var refusedSince time.Time
+	for ctx.Err() == nil {
+		conn, errs := s.config.connectToAny(ctx, addresses, s.getProgress())
+		if conn != nil {
+			refusedSince = time.Time{}
+			s.acceptConnection(conn)
+			nextAddress, err := (&receiver{subscription: s, conn: conn}).run(ctx)
+			s.setLastError(false, err)
+			if ctx.Err() == nil {
+				s.config.Logger.Warn("left the relay", "relay", conn.address, "reason", err)
+			}
+			addresses = moveToFront(s.config.Addresses, nextAddress)
+			sleep(ctx, retryInterval-time.Since(conn.openTime))
+			continue
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		gracePeriod, seedErr := classifyFailures(errs)
+		if seedErr == nil {
+			refusedSince = time.Time{}
+		} else if refusedSince.IsZero() {
+			refusedSince = time.Now()
+		}
+		if seedErr != nil && time.Since(refusedSince) >= gracePeriod {
+			return seedErr
+		}
+		err := errors.Join(errs...)
+		if err == nil {
+			err = s.config.Validate()
+		}
+		s.setLastError(false, err)
+		failures.warn(s.config.Logger, "no relay can serve", err)
+		sleep(ctx, retryInterval)
+	}
+	return context.Cause(ctx)
+}
+
+func moveToFront(addresses []string, first string) []string {
+	ordered := []string{first}
+	for _, address := range addresses {
+		if address != first {
+			ordered = append(ordered, address)
+		}
+	}
+	return ordered
+}
+
+func (s *Subscription) acceptConnection(conn *connection) {
+	s.mutex.Lock()
+	if s.status.Address != "" && s.status.Address != conn.address {
+		s.status.FailoverCount++
+	}
+	s.status.Connected, s.status.Address, s.status.LastError = true, conn.address, nil
+	history := conn.reply.Lineage.History
+	if !conn.reply.IsResumed {
+		// The relay has checked that both the subscriber's position and its own log are in this history.
+		s.progress.Bookmark, s.progress.History = conn.reply.Bookmark, history
+		s.queue = append(s.queue, change.Record{Kind: change.KindReset, History: history})
+	}
+	after := s.progress.After
+	s.mutex.Unlock()
+	s.queueSignal.Broadcast()
+	s.config.Logger.Info("subscribed to a relay", "relay", conn.address, "after", after, "resumed", conn.reply.IsResumed)
+}

@@ -1,0 +1,151 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/change"
+	"slipstream/internal/source"
+)
+
+// upstreamOrigin follows other relays. It has no slot and never connects to the primary.
+type upstreamOrigin struct {
+	config ClientConfig
+
+	mutex        sync.Mutex
+	subscription *Subscription // nil between two Runs
+	heartbeats   *heartbeatTracker
+	// hold keeps the upstream log from Initialize until this relay has caught up with it.
+	hold *RetentionHold
+}
+
+func newUpstreamOrigin(config Config, adminURL string) *upstreamOrigin {
+	host, _ := os.Hostname() // The name is only a label.
+	o := &upstreamOrigin{}
+	o.config = ClientConfig{
+		Addresses: config.Upstreams, Security: config.Security, Logger: config.Logger,
+		Name: "relay " + host + " " + config.ListenAddress, AdminURL: adminURL, OnFresh: o.forwardProof,
+	}
+	return o
+}
+
+func (o *upstreamOrigin) prepare(ctx context.Context) error {
+	context.AfterFunc(ctx, func() { o.replaceHold(nil) })
+	return nil
+}
+
+func (o *upstreamOrigin) describe(status *admin.RelayStatus) {
+	status.Source, status.SourceReason = "upstream", "follows "+strings.Join(o.config.Addresses, ", ")
+}
+
+func (o *upstreamOrigin) acquireHold(ctx context.Context) (*RetentionHold, error) {
+	timeoutCtx, cancel := context.WithTimeout(ctx, handshakeTimeout+time.Second)
+	defer cancel()
+	hold, err := Hold(timeoutCtx, o.config)
+	if err != nil {
+		return nil, fmt.Errorf("no upstream relay among %s is streaming: %w", strings.Join(o.config.Addresses, ", "), err)
+	}
+	return hold, nil
+}
+
+func (o *upstreamOrigin) replaceHold(hold *RetentionHold) {
+	o.mutex.Lock()
+	previous := o.hold
+	o.hold = hold
+	o.mutex.Unlock()
+	if previous != nil {
+		previous.Close()
+	}
+}
+
+func (o *upstreamOrigin) readLineage(ctx context.Context) (change.Lineage, error) {
+	hold, err := o.acquireHold(ctx)
+	if err != nil {
+		return change.Lineage{}, err
+	}
+	hold.Close()
+	return hold.lineage, nil
+}
+
+// Initialize starts at the beginning of the upstream log, so that this relay can serve whoever that one can.
+func (o *upstreamOrigin) Initialize(ctx context.Context) (change.History, change.Position, error) {
+	hold, err := o.acquireHold(ctx)
+	if err != nil {
+		return change.History{}, 0, err
+	}
+	o.replaceHold(hold)
+	if ctx.Err() != nil {
+		o.replaceHold(nil)
+	}
+	return hold.History, hold.CompleteFrom, nil
+}
+
+// Run implements source.Source.
+func (o *upstreamOrigin) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
+	subscription := Subscribe(o.config, history, after)
+	o.setSubscription(subscription)
+	defer o.setSubscription(nil)
+	defer subscription.Close()
+	for {
+		records, err := subscription.Next(ctx)
+		if err != nil {
+			return err
+		}
+		for index := range records {
+			if err := sink.Append(&records[index]); err != nil {
+				return err
+			}
+		}
+		if err := sink.Flush(); err != nil {
+			return err
+		}
+	}
+}
+
+func (o *upstreamOrigin) setSubscription(subscription *Subscription) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.subscription = subscription
+}
+
+// Confirm implements source.Source.
+func (o *upstreamOrigin) Confirm(durable change.Position) {
+	o.mutex.Lock()
+	if o.subscription != nil {
+		o.subscription.ReportDurable(durable)
+	}
+	isCaughtUp := o.hold != nil && durable > o.hold.position
+	o.mutex.Unlock()
+	if isCaughtUp {
+		o.replaceHold(nil)
+	}
+}
+
+// runBackground turns each heartbeat into a request upstream, with its number as the token.
+// The tracker and the subscriptions of one feed end before those of the next begin.
+func (o *upstreamOrigin) runBackground(ctx context.Context, f *feed) {
+	o.mutex.Lock()
+	o.heartbeats = f.heartbeats
+	o.mutex.Unlock()
+	f.heartbeats.run(ctx, o.config.Logger, func(_ context.Context, write heartbeat) error {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		if o.subscription != nil { // Otherwise the next Reset asks again.
+			o.subscription.RequestHeartbeat(write.number)
+			f.counters.heartbeats.Add(1)
+		}
+		return nil
+	})
+}
+
+func (o *upstreamOrigin) forwardProof(token uint64, position change.Position) {
+	o.mutex.Lock()
+	heartbeats := o.heartbeats
+	o.mutex.Unlock()
+	heartbeats.prove(token, position)
+}

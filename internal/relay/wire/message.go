@@ -1,0 +1,162 @@
+// Package wire is the protocol between a relay and its clients. docs/formats.md describes it.
+package wire
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"slipstream/internal/change"
+	"slipstream/internal/changelog"
+)
+
+// ErrProtocol is wrapped by every error that reports a malformed or unexpected message.
+var ErrProtocol = errors.New("relay protocol violation")
+
+// Type is the first byte of a message.
+type Type byte
+
+// The message types. A client sends Hello and then Reports. The relay answers Hello with a Reply
+// and, unless that is a refusal, sends States and Frames.
+const (
+	TypeHello  Type = 'H'
+	TypeReport Type = 'R'
+	TypeReply  Type = 'A'
+	TypeState  Type = 'S'
+	TypeFrame  Type = 'F'
+)
+
+// Purpose is what a client wants from a connection.
+type Purpose string
+
+// The purposes of a connection.
+const (
+	// PurposeSubscribe asks for the log.
+	PurposeSubscribe Purpose = "subscribe"
+	// PurposeProbe is answered like PurposeSubscribe, but gets no frames and is not listed in the status.
+	PurposeProbe Purpose = "probe"
+	// PurposeHold suspends retention while the connection lasts.
+	PurposeHold Purpose = "hold"
+)
+
+// Hello opens a connection.
+type Hello struct {
+	Purpose        Purpose `json:"purpose"`
+	Token          string  `json:"token,omitempty"`
+	Name           string  `json:"name,omitempty"`
+	GatewayAddress string  `json:"gateway_address,omitempty"`
+	AdminURL       string  `json:"admin_url,omitempty"`
+
+	// The relay continues from Bookmark if it can, and otherwise from After on History.
+	History  change.History     `json:"history"`
+	After    change.Position    `json:"after"`
+	Bookmark changelog.Bookmark `json:"bookmark"`
+}
+
+// Reply answers a Hello.
+type Reply struct {
+	Refusal *Refusal `json:"refusal,omitempty"`
+
+	Lineage      change.Lineage  `json:"lineage"`
+	CompleteFrom change.Position `json:"complete_from"`
+	Position     change.Position `json:"position"`
+	// IsResumed means that frames continue from the Hello's bookmark. Otherwise the client's open
+	// streams are void, and Bookmark is its new one.
+	IsResumed bool               `json:"resumed,omitempty"`
+	Bookmark  changelog.Bookmark `json:"bookmark"`
+	// Peers are gateway addresses of replicas that serve reads, sent for PurposeHold.
+	Peers []string `json:"peers,omitempty"`
+}
+
+// RefusalCode classifies a Refusal by what the client does next.
+type RefusalCode string
+
+// The refusal codes.
+const (
+	// RefusalUnavailable means that the relay may be able to serve later.
+	RefusalUnavailable RefusalCode = "unavailable"
+	// RefusalDenied means that the token or the request is invalid.
+	RefusalDenied RefusalCode = "denied"
+	// RefusalGap stands for change.ErrGap.
+	RefusalGap RefusalCode = "gap"
+	// RefusalHistory stands for change.ErrHistory.
+	RefusalHistory RefusalCode = "history"
+)
+
+// Refusal is the reason why a relay does not serve a Hello.
+type Refusal struct {
+	Code    RefusalCode `json:"code"`
+	Message string      `json:"message"`
+}
+
+// NewRefusal returns the refusal that carries err to the client.
+func NewRefusal(err error) *Refusal {
+	var refusal *Refusal
+	switch {
+	case errors.As(err, &refusal):
+		return refusal
+	case errors.Is(err, change.ErrGap):
+		return &Refusal{RefusalGap, err.Error()}
+	case errors.Is(err, change.ErrHistory):
+		return &Refusal{RefusalHistory, err.Error()}
+	}
+	return &Refusal{RefusalUnavailable, err.Error()}
+}
+
+func (r *Refusal) Error() string { return r.Message }
+
+// Unwrap returns the sentinel that the code stands for, if there is one.
+func (r *Refusal) Unwrap() error {
+	switch r.Code {
+	case RefusalGap:
+		return change.ErrGap
+	case RefusalHistory:
+		return change.ErrHistory
+	}
+	return nil
+}
+
+func decodeJSON(body []byte, value any) error {
+	if err := json.Unmarshal(body, value); err != nil {
+		return fmt.Errorf("%w: %w", ErrProtocol, err)
+	}
+	return nil
+}
+
+// Report is the client's state, and its liveness ping. Every field only increases.
+type Report struct {
+	// CreditBytes is the total size of frames up to which the relay may start another frame.
+	CreditBytes uint64
+	// HeartbeatRequest numbers the newest request for a heartbeat, from 1.
+	HeartbeatRequest uint64
+	Durable          change.Position
+}
+
+// State is the relay's state, and its liveness ping.
+type State struct {
+	// Every commit that preceded the arrival of HeartbeatRequest has a position of at most FreshPosition.
+	HeartbeatRequest uint64
+	FreshPosition    change.Position
+	// Delay is how long the relay has been unable to prove that it is current.
+	Delay time.Duration
+}
+
+// fixedBodyBytes is the size of a Report and of a State: three big-endian 64-bit integers.
+const fixedBodyBytes = 24
+
+func encodeFields(fields ...uint64) []byte {
+	body := make([]byte, 0, fixedBodyBytes)
+	for _, field := range fields {
+		body = binary.BigEndian.AppendUint64(body, field)
+	}
+	return body
+}
+
+func decodeFields(body []byte) (first, second, third uint64, err error) {
+	if len(body) != fixedBodyBytes {
+		return 0, 0, 0, fmt.Errorf("%w: message body has %d bytes, expected %d", ErrProtocol, len(body), fixedBodyBytes)
+	}
+	return binary.BigEndian.Uint64(body), binary.BigEndian.Uint64(body[8:]), binary.BigEndian.Uint64(body[16:]), nil
+}
