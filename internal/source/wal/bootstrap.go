@@ -1,0 +1,73 @@
+package wal
+
+import (
+	"slipstream/internal/change"
+	"slipstream/internal/source/wal/catalog"
+	"slipstream/internal/source/wal/xlog"
+)
+
+// bootstrap brings a catalog that was read with a snapshot to a position in the WAL. No position
+// matches a snapshot, so the decoder starts before every transaction that the snapshot does not
+// see, and replays only those.
+//
+// Their records are deferred until they commit or the decoder passes end. A change that was rolled
+// back before the snapshot must not be replayed, because the snapshot can have a later row at its address.
+type bootstrap struct {
+	// The snapshot sees the ids that precede nextXID and are not in running.
+	nextXID uint32
+	running map[uint32]bool
+	// end is a position after the snapshot.
+	end      change.Position
+	deferred map[uint32][]*xlog.Record
+}
+
+// newBootstrap returns the bootstrap for a snapshot with these 64-bit transaction ids.
+func newBootstrap(nextXID int64, running []int64) *bootstrap {
+	b := &bootstrap{nextXID: uint32(nextXID), running: map[uint32]bool{}, deferred: map[uint32][]*xlog.Record{}}
+	for _, xid := range running {
+		b.running[uint32(xid)] = true
+	}
+	return b
+}
+
+func (b *bootstrap) deferRecord(top uint32, record *xlog.Record) {
+	if b.running[top] || !xlog.Precedes(top, b.nextXID) {
+		b.deferred[top] = append(b.deferred[top], record.Clone())
+	}
+}
+
+// dropDeferred drops the records of xid, which is top or a subtransaction of it, and of its descendants.
+func (b *bootstrap) dropDeferred(top, xid uint32) {
+	records := b.deferred[top]
+	for len(records) > 0 && !xlog.Precedes(records[len(records)-1].XID, xid) {
+		records = records[:len(records)-1]
+	}
+	if b.deferred[top] = records; len(records) == 0 {
+		delete(b.deferred, top)
+	}
+}
+
+func (b *bootstrap) replayDeferred(replayed *catalog.Catalog, top uint32) error {
+	var heap xlog.Heap
+	for _, record := range b.deferred[top] {
+		err := heap.Parse(record)
+		if err == nil {
+			err = replayed.ReplayHeap(top, record, &heap)
+		}
+		if err != nil {
+			return newUndecodableError(record.Start, err)
+		}
+	}
+	delete(b.deferred, top)
+	return nil
+}
+
+// finish replays the records of the transactions that are still open.
+func (b *bootstrap) finish(replayed *catalog.Catalog) error {
+	for top := range b.deferred {
+		if err := b.replayDeferred(replayed, top); err != nil {
+			return err
+		}
+	}
+	return nil
+}

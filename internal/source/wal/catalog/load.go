@@ -1,0 +1,163 @@
+package catalog
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+	"slipstream/internal/source/wal/datum"
+	"slipstream/internal/source/wal/xlog"
+)
+
+// Files holds the file of each replayed catalog.
+type Files [kindCount]File
+
+// ReadFiles returns the catalogs' current files.
+func ReadFiles(ctx context.Context, conn *pgx.Conn) (Files, error) {
+	var files Files
+	for current, table := range systemTables {
+		err := conn.QueryRow(ctx, "SELECT reltablespace, pg_relation_filenode(oid) FROM pg_class WHERE oid = $1", table.oid).
+			Scan(&files[current].Tablespace, &files[current].Number)
+		if err != nil {
+			return files, fmt.Errorf("find the file of %s: %w", table.name, err)
+		}
+	}
+	return files, nil
+}
+
+// Load begins a read-only transaction on conn and returns the catalogs and their files as of its
+// snapshot. No catalog can be rewritten until the caller ends the transaction.
+func Load(ctx context.Context, conn *pgx.Conn) (*Catalog, Files, error) {
+	var names []string
+	for _, table := range systemTables {
+		names = append(names, table.name)
+	}
+	// LOCK takes no snapshot, so the snapshot is newer than any rewrite.
+	if _, err := conn.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK "+strings.Join(names, ", ")+" IN ACCESS SHARE MODE"); err != nil {
+		return nil, Files{}, fmt.Errorf("lock the system catalogs: %w", err)
+	}
+	files, err := ReadFiles(ctx, conn)
+	if err != nil {
+		return nil, files, err
+	}
+	state := &State{Files: map[File]kind{}}
+	err = conn.QueryRow(ctx, "SELECT oid, dattablespace, pg_encoding_to_char(encoding) FROM pg_database WHERE datname = current_database()").
+		Scan(&state.Database.OID, &state.Database.Tablespace, &state.Database.Encoding)
+	if err != nil {
+		return nil, files, fmt.Errorf("read pg_database: %w", err)
+	}
+	for current := range kindCount {
+		state.Files[files[current]] = current
+		if state.Columns[current], err = readColumns(ctx, conn, current); err == nil {
+			err = state.readRows(ctx, conn, current, files[current])
+		}
+		if err != nil {
+			return nil, files, fmt.Errorf("read %s: %w", systemTables[current].name, err)
+		}
+	}
+	c, err := New(state)
+	if err != nil {
+		return nil, files, err
+	}
+	if err := c.readMissingValues(ctx, conn); err != nil {
+		return nil, files, fmt.Errorf("read the defaults of added columns: %w", err)
+	}
+	return c, files, nil
+}
+
+func readColumns(ctx context.Context, conn *pgx.Conn, current kind) ([]Column, error) {
+	rows, _ := conn.Query(ctx, `
+		SELECT attname, attlen, attalign, bool_and(attnotnull AND attlen > 0) OVER (ORDER BY attnum)
+		FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 ORDER BY attnum`, systemTables[current].oid)
+	return pgx.CollectRows(rows, func(result pgx.CollectableRow) (Column, error) {
+		var column Column
+		var length int16
+		var alignment byte
+		err := result.Scan(&column.Name, &length, &alignment, &column.IsFixed)
+		column.Storage = datum.NewStorage(length, alignment)
+		return column, err
+	})
+}
+
+// readRows rebuilds the fixed-size part of each row from its columns' send formats. A name is
+// padded with zeros. Any other such column is one number, whose byte order is reversed.
+func (s *State) readRows(ctx context.Context, conn *pgx.Conn, current kind, file File) error {
+	selected := []string{"ctid", "xmin"}
+	for _, column := range s.Columns[current] {
+		if column.IsFixed {
+			selected = append(selected, pgx.Identifier{column.Name}.Sanitize())
+		}
+	}
+	query := "SELECT " + strings.Join(selected, ", ") + " FROM " + systemTables[current].name
+	result := conn.PgConn().ExecParams(ctx, query, nil, nil, nil, []int16{pgx.BinaryFormatCode})
+	var data []byte
+	for result.NextRow() {
+		values := result.Values()
+		data = data[:0]
+		for index, value := range values[2:] {
+			storage := s.Columns[current][index].Storage
+			start := storage.Align(len(data))
+			data = append(data, make([]byte, start+storage.Length-len(data))...)
+			if copy(data[start:], value); storage.Length != nameSize {
+				slices.Reverse(data[start:])
+			}
+		}
+		tid := xlog.TID{PageNumber: binary.BigEndian.Uint32(values[0]), OffsetNumber: binary.BigEndian.Uint16(values[0][4:])}
+		s.Rows = append(s.Rows, row{Kind: current, Data: slices.Clone(data), InsertXID: binary.BigEndian.Uint32(values[1]), Addresses: []Address{{file, tid}}})
+	}
+	_, err := result.Close()
+	return err
+}
+
+// readMissingValues reads the attmissingval of each column whose type can be converted. The server
+// cannot send the others, and they are never needed.
+func (c *Catalog) readMissingValues(ctx context.Context, conn *pgx.Conn) error {
+	// arrayHeaderSize is the size of the send format of a one-dimensional array without its elements.
+	const arrayHeaderSize = 20
+	v := c.getView(0)
+	rows, _ := conn.Query(ctx, "SELECT DISTINCT atttypid FROM pg_attribute WHERE attmissingval IS NOT NULL")
+	typeOIDs, err := pgx.CollectRows(rows, pgx.RowTo[uint32])
+	if err != nil {
+		return err
+	}
+	typeOIDs = slices.DeleteFunc(typeOIDs, func(oid uint32) bool {
+		valueType, err := v.findType(oid)
+		return err != nil || valueType.CheckSupport() != nil
+	})
+	rows, _ = conn.Query(ctx, `
+		SELECT attrelid, attnum, CASE WHEN atttypid = ANY ($1) THEN anyarray_send(attmissingval) END
+		FROM pg_attribute WHERE attmissingval IS NOT NULL`, typeOIDs)
+	var relation uint32
+	var number int16
+	var sent []byte
+	_, err = pgx.ForEachRow(rows, []any{&relation, &number, &sent}, func() error {
+		for attribute := range v.findRows(attributeRelation, relation) {
+			if c.getInt16(attribute, attributeNumber) == number {
+				attribute.Missing = v.newMissingValue(c.getOID(attribute, attributeType), sent[min(arrayHeaderSize, len(sent)):])
+			}
+		}
+		return nil
+	})
+	c.committed, c.state = nil, nil
+	return err
+}
+
+// newMissingValue keeps an enum value as its OID, because its label can be renamed later.
+func (v *view) newMissingValue(oid uint32, sent change.Value) *MissingValue {
+	for r := range v.findRows(typeOID, oid) {
+		if v.getChar(r, typeKind) == 'd' {
+			return v.newMissingValue(v.getOID(r, typeBase), sent)
+		}
+	}
+	for label := range v.findRows(enumType, oid) {
+		if v.getName(label, enumLabel) == string(sent.Data()) {
+			return &MissingValue{Stored: binary.LittleEndian.AppendUint32(nil, v.getOID(label, enumOID))}
+		}
+	}
+	return &MissingValue{Sent: slices.Clone(sent)}
+}

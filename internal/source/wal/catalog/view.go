@@ -1,0 +1,303 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"slipstream/internal/change"
+	"slipstream/internal/primary"
+	"slipstream/internal/source/wal/datum"
+	"slipstream/internal/source/wal/xlog"
+)
+
+// ErrNoPublication means that the publication did not exist when a row was written.
+var ErrNoPublication = errors.New("publication " + primary.PublicationName + " does not exist")
+
+const (
+	arraySendOID      = 2401
+	int2vectorSendOID = 2411
+	oidvectorSendOID  = 2421
+	firstUserOID      = 16384
+)
+
+// Role says what becomes of a table's rows.
+type Role uint8
+
+// The roles.
+const (
+	RoleUnpublished Role = iota
+	RoleReplicated
+	RoleHeartbeat
+	RoleSchemaChange
+)
+
+// Table describes a relation at one point of a transaction. Only ID and Role are set for RoleUnpublished.
+type Table struct {
+	ID   change.TableID
+	Role Role
+	// Name is the qualified name, for messages.
+	Name    string
+	Layout  change.Layout
+	Columns []datum.Column
+}
+
+// view derives and caches the tables and types that one transaction sees.
+type view struct {
+	*Catalog
+	top    uint32
+	tables map[uint64]*Table
+	types  map[uint32]*datum.Type
+}
+
+func (c *Catalog) getView(top uint32) *view {
+	cached := &c.committed
+	if len(c.open) > 0 && c.open[top] != nil {
+		cached = &c.open[top].view
+	} else {
+		top = 0
+	}
+	if *cached == nil {
+		*cached = &view{c, top, map[uint64]*Table{}, map[uint32]*datum.Type{}}
+	}
+	return *cached
+}
+
+// FindTableByFile returns the relation that the transaction top writes to through locator.
+func (c *Catalog) FindTableByFile(top uint32, locator xlog.Locator) (*Table, error) {
+	v, key := c.getView(top), uint64(locator.Tablespace)<<32|uint64(locator.Number)
+	if table := v.tables[key]; table != nil {
+		return table, nil
+	}
+	file := c.getFile(locator)
+	for class := range v.findRows(classFile, file.Number) {
+		// A temporary relation can have the file number of a permanent one.
+		if c.getOID(class, classTablespace) == file.Tablespace && c.getChar(class, classPersistence) == 'p' {
+			table, err := v.buildTable(class)
+			v.tables[key] = table
+			return table, err
+		}
+	}
+	return nil, fmt.Errorf("no relation has file number %d in tablespace %d", locator.Number, locator.Tablespace)
+}
+
+// FindTableByOID returns a relation as the transaction top sees it.
+func (c *Catalog) FindTableByOID(top, oid uint32) (*Table, error) {
+	v := c.getView(top)
+	class, err := v.findRow(classOID, oid)
+	if err != nil {
+		return nil, err
+	}
+	return v.buildTable(class)
+}
+
+// CheckTypes returns an error that names a column whose values cannot be converted. It examines
+// the published tables, or every permanent user table if the publication does not exist yet.
+func (c *Catalog) CheckTypes() error {
+	v := c.getView(0)
+	hasPublication := c.HasPublication()
+	for class := range v.findAllRows(classOID) {
+		oid := c.getOID(class, classOID)
+		isCandidate := oid >= firstUserOID && c.getChar(class, classKind) == 'r' && c.getChar(class, classPersistence) == 'p'
+		if !isCandidate || hasPublication && !v.isPublished(class) {
+			continue
+		}
+		table, err := v.describeTable(class)
+		if err != nil {
+			return err
+		}
+		if err := datum.CheckColumns(table.Columns); err != nil {
+			return fmt.Errorf("table %s: %w", table.Name, err)
+		}
+	}
+	return nil
+}
+
+// HasPublication reports whether the publication exists among the committed rows.
+func (c *Catalog) HasPublication() bool { return c.getView(0).hasPublication() }
+
+func (v *view) findRows(f field, value uint32) iter.Seq[*row] {
+	return func(yield func(*row) bool) {
+		for _, r := range v.index[indexKey{f, value}] {
+			if r.isVisible(v.top) && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// findAllRows yields the visible rows of the catalog that has the field f.
+func (v *view) findAllRows(f field) iter.Seq[*row] {
+	return func(yield func(*row) bool) {
+		for _, file := range v.files {
+			if file.kind != fieldColumns[f].kind {
+				continue
+			}
+			for _, r := range file.rows {
+				if r.isVisible(v.top) && !yield(r) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (v *view) findRow(f field, value uint32) (*row, error) {
+	for r := range v.findRows(f, value) {
+		return r, nil
+	}
+	return nil, fmt.Errorf("%s has no row with %s %d", systemTables[fieldColumns[f].kind].name, fieldColumns[f].name, value)
+}
+
+func (v *view) hasPublication() bool {
+	for publication := range v.findAllRows(publicationOID) {
+		if v.getName(publication, publicationName) == primary.PublicationName {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *view) isPublished(class *row) bool {
+	for member := range v.findRows(memberRelation, v.getOID(class, classOID)) {
+		for publication := range v.findRows(publicationOID, v.getOID(member, memberPublication)) {
+			if v.getName(publication, publicationName) == primary.PublicationName {
+				return v.getChar(class, classKind) == 'r'
+			}
+		}
+	}
+	return false
+}
+
+func (v *view) buildTable(class *row) (*Table, error) {
+	switch {
+	case v.isPublished(class):
+		return v.describeTable(class)
+	case !v.hasPublication():
+		return nil, ErrNoPublication
+	}
+	return &Table{ID: change.TableID(v.getOID(class, classOID))}, nil
+}
+
+func (v *view) describeTable(class *row) (*Table, error) {
+	namespace, err := v.findRow(namespaceOID, v.getOID(class, classNamespace))
+	if err != nil {
+		return nil, err
+	}
+	schemaName, tableName := v.getName(namespace, namespaceName), v.getName(class, className)
+	table := &Table{ID: change.TableID(v.getOID(class, classOID)), Role: RoleReplicated, Name: fmt.Sprintf("%q.%q", schemaName, tableName)}
+	if schemaName == primary.SchemaName && tableName == primary.HeartbeatTable {
+		table.Role = RoleHeartbeat
+	} else if schemaName == primary.SchemaName && tableName == primary.SchemaChangeTable {
+		table.Role = RoleSchemaChange
+	}
+	if table.Columns, err = v.buildColumns(uint32(table.ID), true); err != nil {
+		return nil, fmt.Errorf("table %s: %w", table.Name, err)
+	}
+	var names []string
+	var typeOIDs []uint32
+	for _, column := range table.Columns {
+		if !column.IsOmitted {
+			names, typeOIDs = append(names, column.Name), append(typeOIDs, column.TypeOID)
+		}
+	}
+	table.Layout = change.HashLayout(names, typeOIDs)
+	return table, nil
+}
+
+func (v *view) buildColumns(relation uint32, omitsGenerated bool) ([]datum.Column, error) {
+	attributes := slices.SortedFunc(v.findRows(attributeRelation, relation), func(a, b *row) int {
+		return int(v.getInt16(a, attributeNumber) - v.getInt16(b, attributeNumber))
+	})
+	var columns []datum.Column
+	for _, attribute := range attributes {
+		number := int(v.getInt16(attribute, attributeNumber))
+		if number < 0 {
+			continue
+		}
+		if number != len(columns)+1 {
+			return nil, fmt.Errorf("relation %d has attribute %d, expected %d", relation, number, len(columns)+1)
+		}
+		column := datum.Column{Storage: v.getColumnStorage(attribute), Name: v.getName(attribute, attributeName), TypeOID: v.getOID(attribute, attributeType)}
+		// A dropped column has type 0.
+		column.IsOmitted = column.TypeOID == 0 || omitsGenerated && v.getChar(attribute, attributeGenerated) != 0
+		if !column.IsOmitted {
+			var err error
+			if column.Type, err = v.findType(column.TypeOID); err != nil {
+				return nil, fmt.Errorf("column %q: %w", column.Name, err)
+			}
+			if missing := attribute.Missing; missing != nil && len(missing.Sent) > 0 {
+				column.Missing = missing.Sent
+			} else if missing != nil {
+				column.Missing, column.MissingErr = column.Type.AppendValue(nil, missing.Stored)
+			}
+		}
+		columns = append(columns, column)
+	}
+	return columns, nil
+}
+
+func (v *view) findType(oid uint32) (*datum.Type, error) {
+	if cached, found := v.types[oid]; found {
+		if cached == nil {
+			return nil, fmt.Errorf("type %d contains itself", oid)
+		}
+		return cached, nil
+	}
+	v.types[oid] = nil
+	built, err := v.buildType(oid)
+	if v.types[oid] = built; err != nil {
+		delete(v.types, oid)
+	}
+	return built, err
+}
+
+func (v *view) buildType(oid uint32) (*datum.Type, error) {
+	r, err := v.findRow(typeOID, oid)
+	if err != nil {
+		return nil, err
+	}
+	storage := datum.NewStorage(v.getInt16(r, typeLength), v.getChar(r, typeAlignment))
+	switch send := v.getOID(r, typeSend); v.getChar(r, typeKind) {
+	case 'b':
+		if send == arraySendOID || send == int2vectorSendOID || send == oidvectorSendOID {
+			return v.buildContainer(datum.NewArray, storage, v.getOID(r, typeElement))
+		}
+		return datum.NewBase(storage, v.getName(r, typeName), oid, v.database.Encoding), nil
+	case 'd':
+		return v.findType(v.getOID(r, typeBase))
+	case 'e':
+		labels := map[uint32]string{}
+		for label := range v.findRows(enumType, oid) {
+			labels[v.getOID(label, enumOID)] = v.getName(label, enumLabel)
+		}
+		return datum.NewEnum(labels), nil
+	case 'c':
+		columns, err := v.buildColumns(v.getOID(r, typeRelation), false)
+		return datum.NewComposite(storage, columns), err
+	case 'r':
+		return v.buildRange(datum.NewRange, storage, rangeType, oid)
+	case 'm':
+		return v.buildRange(datum.NewMultirange, storage, rangeMultirange, oid)
+	}
+	return datum.NewUnsupported(storage, v.getName(r, typeName), oid), nil
+}
+
+type containerConstructor func(datum.Storage, *datum.Type) *datum.Type
+
+func (v *view) buildContainer(construct containerConstructor, storage datum.Storage, elementOID uint32) (*datum.Type, error) {
+	element, err := v.findType(elementOID)
+	if err != nil {
+		return nil, err
+	}
+	return construct(storage, element), nil
+}
+
+func (v *view) buildRange(construct containerConstructor, storage datum.Storage, key field, oid uint32) (*datum.Type, error) {
+	r, err := v.findRow(key, oid)
+	if err != nil {
+		return nil, err
+	}
+	return v.buildContainer(construct, storage, v.getOID(r, rangeSubtype))
+}

@@ -1,0 +1,141 @@
+package datum
+
+import (
+	"fmt"
+
+	"slipstream/internal/change"
+	"slipstream/internal/source/wal/xlog"
+)
+
+// maxRetainedSize bounds each buffer that is kept for later rows.
+const maxRetainedSize = 1 << 20
+
+// Recycle returns buffer with length 0, or nil if it is too large to keep.
+func Recycle[Buffer ~[]byte](buffer Buffer) Buffer {
+	if cap(buffer) > maxRetainedSize {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// Column is one attribute of a table or of a composite type, dropped ones included.
+type Column struct {
+	Storage
+	// Type is nil if IsOmitted.
+	Type    *Type
+	TypeOID uint32
+	Name    string
+	// IsOmitted is set for a column that is stored but not sent.
+	IsOmitted bool
+	// Missing is the value of a column that was added with a default, in the tuples that are older
+	// than the column. It is empty for NULL. If MissingErr is set, the value is unknown.
+	Missing    change.Value
+	MissingErr error
+}
+
+// CheckColumns returns an error that wraps ErrUnsupportedType if a column's type is unsupported.
+func CheckColumns(columns []Column) error {
+	for _, column := range columns {
+		if !column.IsOmitted && column.Type.unsupported != nil {
+			return fmt.Errorf("column %q: %w", column.Name, column.Type.unsupported)
+		}
+	}
+	return nil
+}
+
+// tupleRole selects what a tuple may contain and how its columns are encoded.
+type tupleRole uint8
+
+const (
+	asWholeRow tupleRole = iota
+	// asUpdatedRow allows TOAST pointers to values that were not logged.
+	asUpdatedRow
+	// asComposite prefixes each value with its type OID.
+	asComposite
+)
+
+// Converter converts heap tuples. The zero value is ready for use by one goroutine.
+type Converter struct {
+	decompressed []byte
+}
+
+// AppendRow appends the values of tuple to output. toast must hold all of its out-of-line values.
+func (c *Converter) AppendRow(output change.Tuple, columns []Column, tuple xlog.Tuple, toast *TOASTBuffer) (change.Tuple, error) {
+	return c.appendColumns(output, columns, tuple, toast, asWholeRow)
+}
+
+// AppendUpdatedRow is AppendRow, but marks an out-of-line value that toast lacks as unchanged.
+func (c *Converter) AppendUpdatedRow(output change.Tuple, columns []Column, tuple xlog.Tuple, toast *TOASTBuffer) (change.Tuple, error) {
+	return c.appendColumns(output, columns, tuple, toast, asUpdatedRow)
+}
+
+func (c *Converter) appendColumns(output []byte, columns []Column, tuple xlog.Tuple, toast *TOASTBuffer, role tupleRole) ([]byte, error) {
+	storedCount, bitmap, data, err := tuple.Split()
+	if err != nil {
+		return nil, err
+	}
+	if storedCount > len(columns) {
+		return nil, fmt.Errorf("%w: tuple has %d columns, but its relation has %d", ErrMalformed, storedCount, len(columns))
+	}
+	offset := 0
+	for index := range columns {
+		column := &columns[index]
+		var payload []byte
+		stored := formInvalid
+		isStored := index < storedCount && !xlog.IsNull(bitmap, index)
+		if isStored {
+			if payload, stored, offset = column.read(data, offset); stored == formInvalid {
+				return nil, fmt.Errorf("column %q: %w", column.Name, newFormatError("tuple", tuple))
+			}
+		}
+		if column.IsOmitted {
+			continue
+		}
+		if role == asComposite {
+			output = network.AppendUint32(output, column.TypeOID)
+		}
+		switch shortcut := column.Type.shortcut; {
+		case stored == formPlain && shortcut == shortcutSwap64 && len(payload) == 8:
+			output = network.AppendUint64(network.AppendUint32(output, 8), native.Uint64(payload))
+		case stored == formPlain && shortcut == shortcutSwap32 && len(payload) == 4:
+			output = network.AppendUint64(output, 4<<32|uint64(native.Uint32(payload)))
+		case stored == formPlain && shortcut == shortcutCopy:
+			output = change.Tuple(output).AppendData(payload)
+		case stored == formPlain:
+			output, err = column.Type.AppendValue(output, payload)
+		case isStored:
+			output, err = c.appendToasted(output, column.Type, payload, stored, toast, role)
+		case index >= storedCount && (len(column.Missing) > 0 || column.MissingErr != nil):
+			output, err = append(output, column.Missing...), column.MissingErr
+		default:
+			output = appendNull(output)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("column %q: %w", column.Name, err)
+		}
+	}
+	return output, nil
+}
+
+// appendToasted appends a value that is compressed, out of line, or both.
+func (c *Converter) appendToasted(output []byte, valueType *Type, payload []byte, stored form, toast *TOASTBuffer, role tupleRole) ([]byte, error) {
+	if stored == formExternal {
+		plainSize := int(native.Uint32(payload)) - varlenaHeaderSize
+		storedSize, valueID := int(native.Uint32(payload[4:])&sizeMask), native.Uint32(payload[8:])
+		payload = toast.findValue(valueID)
+		switch {
+		case payload == nil && role == asUpdatedRow:
+			return change.Tuple(output).AppendUnchanged(), nil
+		case payload == nil || len(payload) != storedSize:
+			return nil, fmt.Errorf("%w: TOAST value %d has %d bytes, but %d were logged", ErrMalformed, valueID, storedSize, len(payload))
+		case storedSize >= plainSize:
+			return valueType.AppendValue(output, payload)
+		}
+	}
+	payload, err := decompress(c.decompressed, payload)
+	if err != nil {
+		return nil, err
+	}
+	c.decompressed = Recycle(payload)
+	return valueType.AppendValue(output, payload)
+}

@@ -1,0 +1,300 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"slipstream/internal/change"
+	"slipstream/internal/source"
+	"slipstream/internal/source/wal/catalog"
+	"slipstream/internal/source/wal/datum"
+	"slipstream/internal/source/wal/xlog"
+)
+
+// maxPooledTransactions bounds the transaction structs that are kept for reuse.
+const maxPooledTransactions = 256
+
+// transaction is an open top-level transaction that has written a row or a catalog of the
+// database, or has a subtransaction.
+type transaction struct {
+	xid uint32
+	// subtransactions is ordered such that an open subtransaction and its descendants are a suffix.
+	subtransactions []uint32
+	isPrepared      bool
+	// hasRows is set by its first row in the database.
+	hasRows bool
+	// skipsRows is set if decoding began after its first row. Its rows are then never needed.
+	skipsRows bool
+	// delaysCheckpoint is set if it had rows before the pending checkpoint.
+	delaysCheckpoint bool
+
+	toast datum.TOASTBuffer
+	// speculative is an INSERT ... ON CONFLICT row that awaits confirmation, if its Op is set.
+	speculative      change.Change
+	speculativeTable *catalog.Table
+	// failure is why a row of the subtransaction failedXID could not be decoded. It stops the source
+	// only if that row commits.
+	failure   error
+	failedXID uint32
+}
+
+// decoder turns WAL records into calls of an Assembler.
+type decoder struct {
+	format    xlog.Format
+	database  uint32
+	reader    *xlog.Reader
+	catalog   *catalog.Catalog
+	assembler *source.Assembler
+	// position is the end of the latest record.
+	position change.Position
+	// Rows before after are decoded only for the transactions in resumed, which are open at after.
+	after   change.Position
+	resumed map[uint32]bool
+	// bootstrap is set until a catalog that was read with a snapshot has caught up with position.
+	bootstrap *bootstrap
+
+	// transactions maps the id of each known transaction and subtransaction to its top level.
+	transactions map[uint32]*transaction
+	// recent caches the lookup of recentXID, which is 0 if there is none.
+	recent    *transaction
+	recentXID uint32
+	pool      []*transaction
+	// delayingCount is the number of transactions with delaysCheckpoint.
+	delayingCount int
+
+	// The remaining fields are reused by each record.
+	heap       xlog.Heap
+	completion xlog.Transaction
+	converter  datum.Converter
+	row        change.Change
+	values     []change.Value
+}
+
+// newDecoder returns a decoder for the WAL that follows from.Position.
+func newDecoder(from *checkpoint, assembler *source.Assembler, after change.Position, resumed map[uint32]bool) (*decoder, error) {
+	replayed, err := catalog.New(from.Catalog)
+	if err != nil {
+		return nil, err
+	}
+	d := &decoder{
+		format: from.Format, database: replayed.GetDatabaseOID(), reader: xlog.NewReader(from.Format, from.Position),
+		catalog: replayed, assembler: assembler, position: from.Position, after: after, resumed: resumed,
+		transactions: map[uint32]*transaction{},
+	}
+	for _, saved := range from.Transactions {
+		t := d.openTransaction(saved.XID)
+		t.isPrepared, t.hasRows, t.skipsRows = saved.IsPrepared, saved.HasRows, saved.HasRows
+		for _, xid := range saved.Subtransactions {
+			d.addSubtransaction(t, xid)
+		}
+	}
+	return d, nil
+}
+
+// decode processes the next bytes of the WAL. It stops after a record that ends at or after limit,
+// and continues there when it is called with no input.
+func (d *decoder) decode(input []byte, limit change.Position) error {
+	if input != nil {
+		d.reader.Feed(input)
+	}
+	for d.position < limit {
+		record, err := d.reader.Next()
+		if err != nil {
+			return newUndecodableError(d.position, err)
+		}
+		if record == nil {
+			return nil
+		}
+		if err := d.decodeRecord(record); err != nil {
+			return err
+		}
+		d.position = record.End
+	}
+	return nil
+}
+
+func (d *decoder) decodeRecord(record *xlog.Record) error {
+	if record.TopXID != 0 {
+		d.addSubtransaction(d.openTransaction(record.TopXID), record.XID)
+	}
+	switch record.Manager {
+	case xlog.ManagerHeap, xlog.ManagerHeap2:
+		return d.decodeHeap(record)
+	case xlog.ManagerTransaction:
+		return d.decodeCompletion(record)
+	case xlog.ManagerXLOG:
+		return d.decodeServerRecord(record)
+	case xlog.ManagerDatabase:
+		if tablespace, found := record.FindNewTablespace(d.database); found {
+			d.catalog.SetTablespace(tablespace)
+		}
+	}
+	return nil
+}
+
+func (d *decoder) decodeServerRecord(record *xlog.Record) error {
+	switch {
+	case record.DisablesLogicalLevel():
+		return fmt.Errorf("%w: the primary ran with a wal_level below logical from %s", change.ErrGap, record.Start)
+	case record.IsRestart():
+		// A transaction that a crash ended has no abort record.
+		for _, xid := range slices.Sorted(maps.Keys(d.transactions)) {
+			if t := d.transactions[xid]; t != nil && !t.isPrepared {
+				if err := d.abort(t, t.xid); err != nil {
+					return err
+				}
+			}
+		}
+	case record.IsPageImages() && d.bootstrap == nil:
+		for index := range record.Blocks {
+			if block := &record.Blocks[index]; block.Fork == 0 && d.catalog.IsReplayed(block.Locator) {
+				if err := d.catalog.ReplayPage(block); err != nil {
+					return newUndecodableError(record.Start, err)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (d *decoder) decodeCompletion(record *xlog.Record) error {
+	completion := &d.completion
+	if err := completion.Parse(record, d.format); err != nil {
+		return newUndecodableError(record.Start, err)
+	}
+	if completion.Outcome == xlog.OutcomeNone {
+		return nil
+	}
+	t := d.transactions[completion.XID]
+	// The abort of a subtransaction that wrote no record of its own does not name its top level.
+	for index := 0; t == nil && index < len(completion.Subtransactions); index++ {
+		t = d.transactions[completion.Subtransactions[index]]
+	}
+	var err error
+	switch {
+	case t == nil:
+	case completion.Outcome == xlog.OutcomePrepare:
+		t.isPrepared = true
+	case completion.Outcome == xlog.OutcomeAbort:
+		err = d.abort(t, completion.XID)
+	default:
+		err = d.commit(t, record)
+	}
+	for _, locator := range completion.DroppedFiles {
+		d.catalog.DropFile(locator)
+	}
+	return err
+}
+
+func (d *decoder) commit(t *transaction, record *xlog.Record) error {
+	if t.failure != nil {
+		return t.failure
+	}
+	if d.bootstrap != nil {
+		if err := d.bootstrap.replayDeferred(d.catalog, t.xid); err != nil {
+			return err
+		}
+	}
+	d.catalog.Commit(t.xid)
+	err := d.assembler.Commit(t.xid, record.End)
+	d.closeTransaction(t)
+	return err
+}
+
+// abort rolls back xid, which is t or one of its subtransactions, and its descendants. Those are
+// exactly the ids of t that are not older than xid.
+func (d *decoder) abort(t *transaction, xid uint32) error {
+	top := t.xid
+	d.catalog.Abort(top, xid)
+	if d.bootstrap != nil {
+		d.bootstrap.dropDeferred(top, xid)
+	}
+	if xid == top {
+		d.closeTransaction(t)
+		return d.assembler.Abort(top)
+	}
+	for last := len(t.subtransactions) - 1; last >= 0 && !xlog.Precedes(t.subtransactions[last], xid); last-- {
+		delete(d.transactions, t.subtransactions[last])
+		t.subtransactions = t.subtransactions[:last]
+	}
+	d.recentXID, t.speculative.Op = 0, 0
+	t.toast.Reset()
+	if !xlog.Precedes(t.failedXID, xid) {
+		t.failure = nil
+	}
+	return d.assembler.AbortSubtransaction(top, xid)
+}
+
+// openTransaction returns the top level of xid. An unknown xid is a new top-level transaction.
+func (d *decoder) openTransaction(xid uint32) *transaction {
+	if xid == d.recentXID && xid != 0 {
+		return d.recent
+	}
+	t := d.transactions[xid]
+	if t == nil {
+		if last := len(d.pool) - 1; last >= 0 {
+			t, d.pool = d.pool[last], d.pool[:last]
+		} else {
+			t = &transaction{}
+		}
+		t.xid, d.transactions[xid] = xid, t
+	}
+	d.recent, d.recentXID = t, xid
+	return t
+}
+
+func (d *decoder) addSubtransaction(t *transaction, xid uint32) {
+	t.subtransactions, d.transactions[xid] = append(t.subtransactions, xid), t
+}
+
+func (d *decoder) closeTransaction(t *transaction) {
+	delete(d.transactions, t.xid)
+	for _, xid := range t.subtransactions {
+		delete(d.transactions, xid)
+	}
+	if d.recentXID = 0; t.delaysCheckpoint {
+		d.delayingCount--
+	}
+	if len(d.pool) < maxPooledTransactions && cap(t.subtransactions) <= maxPooledTransactions {
+		t.toast.Reset()
+		*t = transaction{subtransactions: t.subtransactions[:0], toast: t.toast, speculative: change.Change{New: datum.Recycle(t.speculative.New)}}
+		d.pool = append(d.pool, t)
+	}
+}
+
+// findTransactionsWithRows returns the open transactions that have written rows.
+func (d *decoder) findTransactionsWithRows() map[uint32]bool {
+	found := map[uint32]bool{}
+	for _, t := range d.transactions {
+		if t.hasRows {
+			found[t.xid] = true
+		}
+	}
+	return found
+}
+
+// beginCheckpoint returns the state at d.position. Decoding from there misses rows of the
+// transactions that are open now, so the checkpoint is usable only once delayingCount is 0.
+func (d *decoder) beginCheckpoint() *checkpoint {
+	begun := &checkpoint{Format: d.format, Position: d.position, Catalog: d.catalog.GetState()}
+	d.delayingCount = 0
+	for xid, t := range d.transactions {
+		if xid != t.xid {
+			continue
+		}
+		begun.Transactions = append(begun.Transactions, savedTransaction{xid, slices.Clone(t.subtransactions), t.isPrepared, t.hasRows})
+		if t.delaysCheckpoint = t.hasRows; t.hasRows {
+			d.delayingCount++
+		}
+	}
+	return begun
+}
+
+func newUndecodableError(position change.Position, cause error) error {
+	if errors.Is(cause, catalog.ErrNoPublication) {
+		return fmt.Errorf("%w: %w at %s", change.ErrGap, cause, position)
+	}
+	return fmt.Errorf("%w at %s: %w; restart the relay with --source pgoutput, and the replicas will seed again", ErrUndecodable, position, cause)
+}

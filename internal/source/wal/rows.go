@@ -1,0 +1,178 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+
+	"slipstream/internal/change"
+	"slipstream/internal/source/wal/catalog"
+	"slipstream/internal/source/wal/datum"
+	"slipstream/internal/source/wal/xlog"
+)
+
+func (d *decoder) decodeHeap(record *xlog.Record) error {
+	heap := &d.heap
+	if err := heap.Parse(record); err != nil {
+		return newUndecodableError(record.Start, err)
+	}
+	if heap.Operation == xlog.HeapOther || heap.Locator.Database != d.database {
+		return nil
+	}
+	if !heap.IsLogical {
+		return d.replayCatalog(record)
+	}
+	t := d.openTransaction(record.XID)
+	t.hasRows = true
+	if t.skipsRows || t.failure != nil || record.End <= d.after && !d.resumed[t.xid] {
+		return nil
+	}
+	switch {
+	case heap.IsTOASTChunk:
+		for _, chunk := range heap.New {
+			t.checkError(record, t.toast.AddChunk(chunk.Tuple))
+		}
+	case heap.Operation == xlog.HeapCancelInsert:
+		t.speculative.Op = 0
+	case heap.Operation == xlog.HeapConfirmInsert:
+		if t.speculative.Op == 0 {
+			return nil
+		}
+		err := d.emitRow(t, record, t.speculativeTable, &t.speculative)
+		t.speculative.Op = 0
+		return err
+	case heap.Operation == xlog.HeapTruncate:
+		return d.decodeTruncate(t, record)
+	default:
+		err := d.decodeRows(t, record)
+		if !heap.HasSuccessor {
+			t.toast.Reset()
+		}
+		return err
+	}
+	return nil
+}
+
+// checkError records a non-nil err as the transaction's failure, and reports whether err is nil.
+func (t *transaction) checkError(record *xlog.Record, err error) bool {
+	if err != nil {
+		t.failure, t.failedXID = newUndecodableError(record.Start, err), record.XID
+	}
+	return err == nil
+}
+
+func (d *decoder) replayCatalog(record *xlog.Record) error {
+	if !d.catalog.IsReplayed(d.heap.Locator) {
+		return nil
+	}
+	top := d.openTransaction(record.XID).xid
+	if d.bootstrap != nil {
+		d.bootstrap.deferRecord(top, record)
+		return nil
+	}
+	if err := d.catalog.ReplayHeap(top, record, &d.heap); err != nil {
+		return newUndecodableError(record.Start, err)
+	}
+	return nil
+}
+
+func (d *decoder) decodeTruncate(t *transaction, record *xlog.Record) error {
+	for _, oid := range d.heap.Truncated {
+		table, err := d.catalog.FindTableByOID(t.xid, oid)
+		if !t.checkError(record, err) || table.Role != catalog.RoleReplicated {
+			continue
+		}
+		if err := d.assembler.AddChange(t.xid, record.XID, &change.Change{Op: change.OpTruncate, Table: table.ID}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decodeRows decodes an insert, an update or a delete. It returns only the sink's errors.
+func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
+	heap := &d.heap
+	table, err := d.catalog.FindTableByFile(t.xid, heap.Locator)
+	if !t.checkError(record, err) || table.Role == catalog.RoleUnpublished {
+		return nil
+	}
+	if heap.IsSpeculative {
+		t.speculativeTable = table
+		t.checkError(record, d.convertRow(&t.speculative, t, table, heap.New[0].Tuple))
+		return nil
+	}
+	for index := range max(len(heap.New), 1) {
+		var tuple xlog.Tuple
+		if index < len(heap.New) {
+			tuple = heap.New[index].Tuple
+		}
+		if !t.checkError(record, d.convertRow(&d.row, t, table, tuple)) {
+			return nil
+		}
+		if err := d.emitRow(t, record, table, &d.row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// convertRow sets row to the change that d.heap makes with the new tuple, reusing row's buffers.
+func (d *decoder) convertRow(row *change.Change, t *transaction, table *catalog.Table, tuple xlog.Tuple) (err error) {
+	row.Table, row.Layout, row.Old, row.New = table.ID, table.Layout, datum.Recycle(row.Old), datum.Recycle(row.New)
+	switch d.heap.Operation {
+	case xlog.HeapInsert:
+		row.Op = change.OpInsert
+		row.New, err = d.converter.AppendRow(row.New, table.Columns, tuple, &t.toast)
+	case xlog.HeapUpdate:
+		row.Op = change.OpUpdate
+		row.New, err = d.converter.AppendUpdatedRow(row.New, table.Columns, tuple, &t.toast)
+	default:
+		row.Op = change.OpDelete
+	}
+	if err == nil && (len(d.heap.Old) > 0 || row.Op == change.OpDelete) {
+		// The server logs the out-of-line values of a replica identity inline.
+		row.Old, err = d.converter.AppendRow(row.Old, table.Columns, d.heap.Old, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("table %s: %w", table.Name, err)
+	}
+	return nil
+}
+
+func (d *decoder) emitRow(t *transaction, record *xlog.Record, table *catalog.Table, row *change.Change) error {
+	switch {
+	case table.Role == catalog.RoleReplicated:
+		return d.assembler.AddChange(t.xid, record.XID, row)
+	case table.Role == catalog.RoleHeartbeat && row.Op != change.OpDelete:
+		nonce, err := d.findValue(table, row.New, "nonce")
+		if err == nil && len(nonce.Data()) != len(change.Nonce{}) {
+			err = errors.New("the heartbeat's nonce is not a uuid")
+		}
+		if t.checkError(record, err) {
+			d.assembler.SetHeartbeat(t.xid, change.Nonce(nonce.Data()))
+		}
+	case table.Role == catalog.RoleSchemaChange && row.Op == change.OpInsert:
+		definition, err := d.findValue(table, row.New, "definition")
+		if t.checkError(record, err) && !definition.IsNull() {
+			return d.assembler.AddChange(t.xid, record.XID, &change.Change{Op: change.OpSchema, Payload: definition.Data()})
+		}
+	}
+	return nil
+}
+
+func (d *decoder) findValue(table *catalog.Table, tuple change.Tuple, columnName string) (change.Value, error) {
+	var err error
+	if d.values, err = tuple.Split(d.values[:0]); err != nil {
+		return nil, err
+	}
+	values := d.values
+	for _, column := range table.Columns {
+		if column.IsOmitted {
+			continue
+		}
+		if column.Name == columnName {
+			return values[0], nil
+		}
+		values = values[1:]
+	}
+	return nil, fmt.Errorf("table %s has no column %s", table.Name, columnName)
+}

@@ -1,0 +1,311 @@
+package wal
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/sync/errgroup"
+
+	"slipstream/internal/change"
+	"slipstream/internal/primary"
+)
+
+const (
+	// messageBufferSize holds the largest message of a walsender: 16 pages and a header.
+	messageBufferSize  = 129 << 10
+	messageBufferCount = 32
+	dataHeaderSize     = 25
+	keepaliveSize      = 18
+
+	statusInterval = time.Second
+	// idleInterval is how often the consumer is called while no WAL arrives.
+	idleInterval = 500 * time.Millisecond
+
+	codeUndefinedFile = "58P01"
+)
+
+// errStreamDone ends a stream without a failure.
+var errStreamDone = errors.New("the consumer needs no more WAL")
+
+// stream receives the WAL over one physical replication connection, across timeline switches.
+type stream struct {
+	conn    *pgconn.PgConn
+	lineage change.Lineage
+	// timeout is how long the primary may stay silent or unwritable.
+	timeout time.Duration
+	// slot is empty for a stream that only rereads retained WAL.
+	slot string
+	// retained is the position from which the slot must keep the WAL.
+	retained *atomic.Uint64
+
+	socket   net.Conn
+	input    *bufio.Reader
+	received atomic.Uint64
+	// replyRequests wakes the status goroutine.
+	replyRequests chan struct{}
+	writeMutex    sync.Mutex
+	// Message buffers circulate through free and filled.
+	free, filled chan []byte
+}
+
+// consumer processes the next bytes of the WAL, which are valid until it returns. data is nil if
+// none have arrived for idleInterval. isDrained is set if no more are at hand.
+type consumer func(data []byte, isDrained bool) error
+
+func (s *stream) close() {
+	if s.socket != nil {
+		_ = s.socket.Close()
+	} else {
+		primary.Close(s.conn)
+	}
+}
+
+// start takes over the socket and returns once the primary streams from position.
+func (s *stream) start(ctx context.Context, position change.Position) error {
+	if err := s.conn.SyncConn(ctx); err != nil {
+		return err
+	}
+	hijacked, err := s.conn.Hijack()
+	if err != nil {
+		return err
+	}
+	s.socket, s.input = hijacked.Conn, bufio.NewReaderSize(s, 16<<10)
+	defer context.AfterFunc(ctx, s.close)()
+	s.received.Store(uint64(position))
+	buffer := make([]byte, messageBufferSize)
+	for err = s.requestTimeline(); err == nil; {
+		var messageType byte
+		var body []byte
+		switch messageType, body, err = s.readMessage(buffer); messageType {
+		case 'W': // CopyBothResponse
+			return nil
+		case 'E':
+			err = parseServerError(body)
+		}
+	}
+	return fmt.Errorf("start physical replication at %s: %w", position, err)
+}
+
+// run passes the WAL to consume until that returns an error. It returns nil for errStreamDone.
+func (s *stream) run(ctx context.Context, consume consumer) error {
+	s.replyRequests = make(chan struct{}, 1)
+	s.free, s.filled = make(chan []byte, messageBufferCount), make(chan []byte, messageBufferCount)
+	for range messageBufferCount {
+		s.free <- nil
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, s.close)
+	group.Go(func() error { return s.sendStatuses(ctx) })
+	var receiveErr error
+	group.Go(func() error {
+		// The consumer gets what arrived before a failure, such as the last WAL before a shutdown.
+		defer close(s.filled)
+		receiveErr = s.receive(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		if err := s.deliver(ctx, consume); err != nil {
+			return err
+		}
+		return fmt.Errorf("receive the WAL at %s: %w", change.Position(s.received.Load()), receiveErr)
+	})
+	if err := group.Wait(); !errors.Is(err, errStreamDone) {
+		return err
+	}
+	return nil
+}
+
+// deliver returns nil when the receiver has ended.
+func (s *stream) deliver(ctx context.Context, consume consumer) error {
+	idle := time.NewTicker(idleInterval)
+	defer idle.Stop()
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-idle.C:
+			err = consume(nil, true)
+		case message, isOpen := <-s.filled:
+			if !isOpen {
+				return nil
+			}
+			err = consume(message[dataHeaderSize:], len(s.filled) == 0)
+			s.free <- message
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Read reads from the socket and detects a half-open connection. Each status update asks for a
+// reply, so a live primary is never silent for long.
+func (s *stream) Read(buffer []byte) (int, error) {
+	if err := s.socket.SetReadDeadline(time.Now().Add(s.timeout)); err != nil {
+		return 0, err
+	}
+	return s.socket.Read(buffer)
+}
+
+// readMessage returns the type of the next message and its body, which is stored in buffer.
+func (s *stream) readMessage(buffer []byte) (byte, []byte, error) {
+	if _, err := io.ReadFull(s.input, buffer[:5]); err != nil {
+		return 0, nil, err
+	}
+	messageType, size := buffer[0], int(binary.BigEndian.Uint32(buffer[1:]))-4
+	if size < 0 || size > len(buffer) {
+		return 0, nil, fmt.Errorf("message %q has %d bytes, expected at most %d", messageType, size, len(buffer))
+	}
+	if _, err := io.ReadFull(s.input, buffer[:size]); err != nil {
+		return 0, nil, err
+	}
+	return messageType, buffer[:size], nil
+}
+
+func (s *stream) receive(ctx context.Context) error {
+	for {
+		var buffer []byte
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case buffer = <-s.free:
+		}
+		if buffer == nil {
+			buffer = make([]byte, messageBufferSize)
+		}
+		for isWAL := false; !isWAL; {
+			messageType, body, err := s.readMessage(buffer[:messageBufferSize])
+			if err != nil {
+				return err
+			}
+			if isWAL, err = s.handleMessage(messageType, body); err != nil {
+				return err
+			}
+			buffer = body
+		}
+		s.filled <- buffer
+	}
+}
+
+// handleMessage reports whether the message carries WAL.
+func (s *stream) handleMessage(messageType byte, body []byte) (bool, error) {
+	switch {
+	case messageType == 'd' && len(body) >= dataHeaderSize && body[0] == 'w':
+		if start := binary.BigEndian.Uint64(body[1:]); start != s.received.Load() {
+			return false, fmt.Errorf("the primary continued at %s", change.Position(start))
+		}
+		s.received.Add(uint64(len(body) - dataHeaderSize))
+		return true, nil
+	case messageType == 'd' && len(body) == keepaliveSize && body[0] == 'k':
+		if body[keepaliveSize-1] != 0 {
+			select {
+			case s.replyRequests <- struct{}{}:
+			default:
+			}
+		}
+	case messageType == 'd':
+		return false, fmt.Errorf("unknown replication message of %d bytes", len(body))
+	case messageType == 'c': // CopyDone: the timeline has ended.
+		return false, s.send(&pgproto3.CopyDone{})
+	case messageType == 'Z': // ReadyForQuery
+		return false, s.requestTimeline()
+	case messageType == 'E':
+		return false, parseServerError(body)
+	}
+	return false, nil
+}
+
+func parseServerError(body []byte) error {
+	var response pgproto3.ErrorResponse
+	if err := response.Decode(body); err != nil {
+		return err
+	}
+	serverErr := pgconn.ErrorResponseToPgError(&response)
+	if serverErr.Code == codeUndefinedFile {
+		return fmt.Errorf("%w: %w", change.ErrGap, serverErr)
+	}
+	return serverErr
+}
+
+// requestTimeline starts to stream the timeline that has the next byte.
+func (s *stream) requestTimeline() error {
+	position, timeline := change.Position(s.received.Load()), s.lineage.Timeline
+	for _, fork := range s.lineage.Forks {
+		if position < fork.Position {
+			timeline = fork.Timeline
+			break
+		}
+	}
+	var slotClause string
+	if s.slot != "" {
+		slotClause = `SLOT "` + s.slot + `" `
+	}
+	return s.send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION %sPHYSICAL %s TIMELINE %d", slotClause, position, timeline)})
+}
+
+// sendStatuses keeps the connection alive, also while the consumer blocks. A write error does not
+// end the stream, because the receiver then fails with the more informative one.
+func (s *stream) sendStatuses(ctx context.Context) error {
+	ticker := time.NewTicker(min(statusInterval, s.timeout/4))
+	defer ticker.Stop()
+	for {
+		requestsReply := false
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			requestsReply = true
+		case <-s.replyRequests:
+		}
+		// The flush position moves the slot. A primary that shuts down waits until the flush position,
+		// or the write position if that is 0, reaches the end of the WAL, so the last update has none.
+		received := s.received.Load()
+		updates := []pgproto3.FrontendMessage{newStatusUpdate(received, 0, requestsReply)}
+		if s.slot != "" {
+			updates = append([]pgproto3.FrontendMessage{newStatusUpdate(received, s.retained.Load(), false)}, updates...)
+		}
+		if s.send(updates...) != nil {
+			return nil
+		}
+	}
+}
+
+func newStatusUpdate(written, flushed uint64, requestsReply bool) *pgproto3.CopyData {
+	const postgresEpochSeconds = 946_684_800
+	data := []byte{'r'}
+	for _, field := range []uint64{written, flushed, 0, uint64(time.Now().UnixMicro() - postgresEpochSeconds*1e6)} {
+		data = binary.BigEndian.AppendUint64(data, field)
+	}
+	if data = append(data, 0); requestsReply {
+		data[len(data)-1] = 1
+	}
+	return &pgproto3.CopyData{Data: data}
+}
+
+func (s *stream) send(messages ...pgproto3.FrontendMessage) (err error) {
+	var encoded []byte
+	for _, message := range messages {
+		if encoded, err = message.Encode(encoded); err != nil {
+			return err
+		}
+	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if err := s.socket.SetWriteDeadline(time.Now().Add(s.timeout)); err != nil {
+		return err
+	}
+	_, err = s.socket.Write(encoded)
+	return err
+}
