@@ -10,8 +10,8 @@ import (
 	"slipstream/internal/crashpoint"
 )
 
-// changesPerLane is the batch size from which another lane saves more than its two-phase commit costs.
-const changesPerLane = 4000
+// defaultChangesPerLane is the batch size from which another lane saves more than its two-phase commit costs.
+const defaultChangesPerLane = 4000
 
 // batch is consecutive small transactions that commit in the store as one.
 type batch struct {
@@ -50,7 +50,7 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 	e.batch = batch{transactions: flushed.transactions[:0]}
 	defer clear(flushed.transactions)
 	e.markReceived(flushed.position)
-	laneCount := min(1+flushed.summary.ChangeCount/changesPerLane, e.maxLanes)
+	laneCount := min(1+flushed.summary.ChangeCount/e.changesPerLane, e.maxLanes)
 	if flushed.summary.NeedsWhole {
 		laneCount = 1
 	}

@@ -137,3 +137,10 @@ func (w *worker) describeWait() string {
 	}
 	return fmt.Sprintf("retry delay before chunk %d", w.next)
 }
+
+// GetCommitted returns the position of the latest commit in the store.
+func (e *Engine) GetCommitted() change.Position {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.committed
+}

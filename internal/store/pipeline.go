@@ -64,7 +64,9 @@ func (p *pipeline) endMessage() {
 }
 
 func (p *pipeline) appendString(text string) { p.buffer = append(append(p.buffer, text...), 0) }
-func (p *pipeline) appendUint16(value int)   { p.buffer = binary.BigEndian.AppendUint16(p.buffer, uint16(value)) }
+func (p *pipeline) appendUint16(value int) {
+	p.buffer = binary.BigEndian.AppendUint16(p.buffer, uint16(value))
+}
 func (p *pipeline) appendUint32(value uint32) {
 	p.buffer = binary.BigEndian.AppendUint32(p.buffer, value)
 }

@@ -1,0 +1,315 @@
+package apply
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+)
+
+var errFinished = errors.New("the last commit is published")
+
+// checkingPublisher fails unless each published state is the primary's at that position.
+type checkingPublisher struct {
+	store     *modelStore
+	primary   *modelPrimary
+	stopAt    change.Position
+	published atomic.Uint64
+}
+
+func (p *checkingPublisher) BeginBarrier(context.Context) error { return nil }
+
+func (p *checkingPublisher) Publish(_ context.Context, position change.Position) error {
+	expected, isCommit := p.primary.states.Load(position)
+	if actual := p.store.copyCommitted(); !isCommit || !maps.Equal(actual, expected.(modelState)) {
+		return fmt.Errorf("state at %s is %v; expected %v", position, actual, expected)
+	}
+	if previous := p.published.Swap(uint64(position)); previous > uint64(position) {
+		return fmt.Errorf("position %s follows %s", position, change.Position(previous))
+	}
+	if position == p.stopAt && position != 0 {
+		return errFinished
+	}
+	return nil
+}
+
+func getCountFromEnvironment(t *testing.T, name string, defaultCount int) int {
+	text, isSet := os.LookupEnv(name)
+	if !isSet {
+		return defaultCount
+	}
+	count, err := strconv.Atoi(text)
+	if err != nil {
+		t.Fatalf("%s: %v", name, err)
+	}
+	return count
+}
+
+// TestSeededInterleavings runs random logs on a virtual clock, with random limits, store latencies and crashes.
+func TestSeededInterleavings(t *testing.T) {
+	t.Parallel()
+	counters := &Counters{}
+	for seed := range uint64(getCountFromEnvironment(t, "SLIPSTREAM_TEST_SEEDS", 150)) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { runSeededInterleaving(t, seed, counters) })
+		})
+	}
+	if counters.SpeculativeRollbacks.Load() == 0 || counters.SpilledBytes.Load() == 0 || counters.WatchdogResolutions.Load() != 0 {
+		t.Errorf("speculative rollbacks: %d, spilled bytes: %d, watchdog resolutions: %d; expected some, some and none",
+			counters.SpeculativeRollbacks.Load(), counters.SpilledBytes.Load(), counters.WatchdogResolutions.Load())
+	}
+}
+
+func runSeededInterleaving(t *testing.T, seed uint64, counters *Counters) {
+	random := rand.New(rand.NewPCG(seed, 3))
+	primary := newModelPrimary(seed, 4<<random.IntN(6))
+	for range 300 {
+		primary.runRandomStep()
+	}
+	store := newModelStore(seed, time.Millisecond<<random.IntN(6))
+	publisher := &checkingPublisher{store: store, primary: primary, stopAt: primary.position}
+	for {
+		start := store.recover()
+		store.crashAfter = int(seed%2) * (1 + random.IntN(400))
+		engine := New(Config{
+			Store: store, Log: &pacedLog{random, primary.listRecordsAfter(start.Position)}, Publisher: publisher, Start: start,
+			MaxWorkers: 1 + random.IntN(12), WorkersPerTransaction: 1 + random.IntN(4),
+			QueueBytes: 1 << random.IntN(14), SpillDirectory: t.TempDir(), Counters: counters, Logger: slog.New(slog.DiscardHandler),
+		})
+		engine.changesPerLane = 1 + random.IntN(8)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		err := engine.Run(ctx)
+		cancel()
+		if errors.Is(err, errFinished) {
+			return
+		} else if !errors.Is(err, errCrashed) {
+			t.Fatalf("%v\nstall graph: %q", err, counters.StallGraph.Load())
+		}
+	}
+}
+
+// scenario drives an Engine step by step on a virtual clock.
+type scenario struct {
+	t         *testing.T
+	primary   *modelPrimary
+	store     *modelStore
+	publisher *checkingPublisher
+	engine    *Engine
+	log       channelLog
+	sentCount int
+	result    chan error
+}
+
+func newScenario(t *testing.T, config Config) *scenario {
+	s := &scenario{t: t, primary: newModelPrimary(1, 1), store: newModelStore(1, 0), log: make(channelLog), result: make(chan error, 1)}
+	s.publisher = &checkingPublisher{store: s.store, primary: s.primary}
+	config.Store, config.Log, config.Publisher, config.SpillDirectory = s.store, s.log, s.publisher, t.TempDir()
+	config.Logger = slog.New(slog.DiscardHandler)
+	s.engine = New(config)
+	return s
+}
+
+func (s *scenario) start() {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	go func() { s.result <- s.engine.Run(ctx) }()
+	s.t.Cleanup(func() {
+		cancel()
+		<-s.engine.done
+	})
+}
+
+// sendRecords delivers the primary's new records.
+func (s *scenario) sendRecords() {
+	records := s.primary.records[s.sentCount:]
+	s.sentCount = len(s.primary.records)
+	select {
+	case s.log <- records:
+	case err := <-s.result:
+		s.t.Fatal(err)
+	}
+}
+
+// settle delivers the primary's new records and expects its last commit to be published within timeout.
+func (s *scenario) settle(timeout time.Duration) {
+	s.t.Helper()
+	s.sendRecords()
+	time.Sleep(timeout)
+	synctest.Wait()
+	select {
+	case err := <-s.result:
+		s.t.Fatal(err)
+	default:
+	}
+	if published := change.Position(s.publisher.published.Load()); published != s.primary.position {
+		s.t.Fatalf("published %s; expected %s; waits: %q", published, s.primary.position, s.engine.GetStatus().WaitGraph)
+	}
+}
+
+// writeRows adds one change for each key in [first, end).
+func (s *scenario) writeRows(write func(string, modelRow), first, end int) {
+	for key := first; key < end; key++ {
+		write(strconv.Itoa(key), s.primary.newRow())
+	}
+}
+
+func (s *scenario) commitInserts(first, end int) {
+	transaction := &modelTransaction{}
+	s.writeRows(transaction.addInsert, first, end)
+	s.primary.commit(transaction)
+}
+
+func (s *scenario) commitUpdates(first, end int) {
+	transaction := &modelTransaction{}
+	s.writeRows(transaction.addUpdate, first, end)
+	s.primary.commit(transaction)
+}
+
+// TestSavepointRollbackReleasesLocks has small transactions write the released rows at once, while
+// the large one sends nothing for a minute. They must neither wait for it nor need the monitor.
+func TestSavepointRollbackReleasesLocks(t *testing.T) {
+	t.Parallel()
+	for _, config := range []Config{{WorkersPerTransaction: 1}, {WorkersPerTransaction: 8}, {WorkersPerTransaction: 8, QueueBytes: 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScenario(t, config)
+			s.start()
+			s.commitInserts(0, 400)
+			large := s.primary.beginStream()
+			for first := 0; first < 400; first += 10 {
+				s.writeRows(large.addUpdate, first, first+10)
+				s.primary.emitChunk(large)
+			}
+			s.settle(time.Second)
+			for _, index := range []int{395, 203, 17} { // Nested savepoints, innermost first.
+				s.primary.rollBack(large, uint64(index), false)
+				s.commitUpdates(index, 400)
+				s.settle(time.Millisecond)
+				s.settle(time.Minute)
+			}
+			s.primary.commit(large)
+			s.settle(time.Second)
+			if counters := s.engine.config.Counters; counters.SpeculativeRollbacks.Load()+counters.WatchdogResolutions.Load() != 0 {
+				t.Errorf("%d speculative rollbacks and %d watchdog resolutions; expected none", counters.SpeculativeRollbacks.Load(), counters.WatchdogResolutions.Load())
+			}
+		})
+	}
+}
+
+func TestCommittedWorkWinsAfterLostRollback(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScenario(t, Config{})
+		s.start()
+		s.commitInserts(0, 400)
+		large := s.primary.beginStream()
+		for key := range 400 {
+			s.writeRows(large.addUpdate, key, key+1)
+			s.primary.emitChunk(large)
+		}
+		s.primary.rollBack(large, 3, true)
+		s.settle(time.Second)
+		s.commitUpdates(3, 4)
+		s.settle(200 * time.Millisecond)
+		s.primary.commit(large)
+		s.settle(time.Second)
+		if s.engine.config.Counters.SpeculativeRollbacks.Load() == 0 {
+			t.Error("no worker gave way")
+		}
+	})
+}
+
+// TestQueueSaturation switches between memory and disk with each group of chunks.
+func TestQueueSaturation(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScenario(t, Config{QueueBytes: 300})
+		s.start()
+		s.commitInserts(0, 50)
+		large := s.primary.beginStream()
+		for round := range 200 {
+			// Each chunk overwrites the rows of earlier ones, so their order shows in the result.
+			for chunk := range 1 + round%7 {
+				s.writeRows(large.addUpdate, (round+chunk)%48, (round+chunk)%48+2)
+				s.writeRows(large.addInsert, 50+int(large.changeCount), 51+int(large.changeCount))
+				s.primary.emitChunk(large)
+			}
+			s.settle(20 * time.Millisecond)
+			if stream := s.engine.GetStatus().Streams[0]; stream.AppliedChanges != large.changeCount {
+				t.Fatalf("round %d: %d of %d changes are applied before the commit", round, stream.AppliedChanges, large.changeCount)
+			}
+		}
+		s.primary.commit(large)
+		s.settle(time.Second)
+		if s.engine.config.Counters.SpilledBytes.Load() == 0 {
+			t.Error("nothing spilled")
+		}
+	})
+}
+
+func TestCommittedStreamNeedsNoFreeWorker(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScenario(t, Config{MaxWorkers: 64, WorkersPerTransaction: 1})
+		s.start()
+		var last *modelTransaction
+		for key := range 70 {
+			last = s.primary.beginStream()
+			s.writeRows(last.addInsert, key, key+1)
+			s.primary.emitChunk(last)
+		}
+		s.settle(time.Second)
+		s.primary.commit(last)
+		s.settle(time.Second)
+		if s.store.peakTransactions != 65 {
+			t.Errorf("%d sessions had written; expected the 64 workers and one more", s.store.peakTransactions)
+		}
+	})
+}
+
+func TestDivergenceStopsApply(t *testing.T) {
+	t.Parallel()
+	for _, isStreamed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScenario(t, Config{})
+			s.start()
+			transaction := s.primary.beginStream()
+			s.writeRows(transaction.addUpdate, 0, 1)
+			if isStreamed {
+				s.primary.emitChunk(transaction)
+				s.settle(time.Minute) // An open transaction proves nothing.
+			}
+			s.primary.commit(transaction)
+			s.sendRecords()
+			if err := <-s.result; !errors.Is(err, rowset.ErrMismatch) || s.publisher.published.Load() != 0 {
+				t.Errorf("error = %v, published position = %d", err, s.publisher.published.Load())
+			}
+		})
+	}
+}
+
+func TestWatchdogEndsStall(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScenario(t, Config{})
+		s.store.isFrozen = true
+		s.start()
+		s.commitInserts(0, 1)
+		s.sendRecords()
+		startTime := time.Now()
+		err := <-s.result
+		counters := s.engine.config.Counters
+		if !errors.Is(err, ErrStalled) || time.Since(startTime) > 6*time.Second || counters.WatchdogResolutions.Load() != 1 || len(*counters.StallGraph.Load()) == 0 {
+			t.Errorf("error = %v after %s", err, time.Since(startTime))
+		}
+	})
+}

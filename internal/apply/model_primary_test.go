@@ -1,0 +1,275 @@
+package apply
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"slipstream/internal/change"
+)
+
+// modelPrimary generates a log that a primary with row locks could produce, with the state after
+// each commit. The log includes inserts that precede their unique check, and late aborts.
+type modelPrimary struct {
+	random   *rand.Rand
+	keyCount int
+	serial   int
+	records  []change.Record
+	position change.Position
+	state    modelState
+	states   sync.Map // of modelState, by change.Position
+	open     []*modelTransaction
+	// lateRecords are aborts that the source has not sent yet.
+	lateRecords []change.Record
+}
+
+type modelTransaction struct {
+	id      change.StreamID
+	pending []byte
+	// writes is the effect of each surviving change; chunkedCount and changeCount are indexes.
+	writes                    []indexedWrite
+	chunkedCount, changeCount uint64
+	// lostRollbacks are sent just before the commit.
+	lostRollbacks []change.Record
+}
+
+type indexedWrite struct {
+	modelWrite
+	index uint64
+}
+
+func newModelPrimary(seed uint64, keyCount int) *modelPrimary {
+	primary := &modelPrimary{random: rand.New(rand.NewPCG(seed, 2)), keyCount: keyCount, state: modelState{}}
+	primary.states.Store(change.Position(0), modelState{})
+	return primary
+}
+
+func encodeModelRow(key string, row modelRow, keepsToast bool) change.Tuple {
+	tuple := change.Tuple{}.AppendData([]byte(key)).AppendData([]byte(row.value))
+	if keepsToast {
+		return tuple.AppendUnchanged()
+	}
+	return tuple.AppendData([]byte(row.toast))
+}
+
+func encodeModelKey(key string) change.Tuple {
+	return change.Tuple{}.AppendData([]byte(key)).AppendNull().AppendNull()
+}
+
+func (t *modelTransaction) addChange(added change.Change, writes ...modelWrite) {
+	added.Table = modelTableID
+	t.pending = added.AppendTo(t.pending)
+	for _, write := range writes {
+		t.writes = append(t.writes, indexedWrite{write, t.changeCount})
+	}
+	t.changeCount++
+}
+
+func (t *modelTransaction) addInsert(key string, row modelRow) {
+	t.addChange(change.Change{Op: change.OpInsert, New: encodeModelRow(key, row, false)}, modelWrite{key, &row})
+}
+
+func (t *modelTransaction) addUpdate(key string, row modelRow) {
+	t.addChange(change.Change{Op: change.OpUpdate, New: encodeModelRow(key, row, false)}, modelWrite{key, &row})
+}
+
+func (p *modelPrimary) newRow() modelRow {
+	p.serial++
+	return modelRow{"value" + strconv.Itoa(p.serial), "toast" + strconv.Itoa(p.serial)}
+}
+
+// pickKey returns a key that no other transaction has locked, and its row as the transaction sees it.
+func (p *modelPrimary) pickKey(transaction *modelTransaction) (key string, row *modelRow, isFree bool) {
+	key = strconv.Itoa(p.random.IntN(p.keyCount))
+	if committed, exists := p.state[key]; exists {
+		row = &committed
+	}
+	for _, other := range p.open {
+		if other != transaction && slices.ContainsFunc(other.writes, func(write indexedWrite) bool { return write.key == key }) {
+			return key, nil, false
+		}
+	}
+	for _, write := range transaction.writes {
+		if write.key == key {
+			row = write.row
+		}
+	}
+	return key, row, true
+}
+
+func (p *modelPrimary) addRandomChange(transaction *modelTransaction) {
+	key, old, isFree := p.pickKey(transaction)
+	row, keepsToast := p.newRow(), p.random.IntN(3) == 0
+	if old != nil && keepsToast {
+		row.toast = old.toast
+	}
+	switch choice := p.random.IntN(20); {
+	case !isFree:
+	case old == nil:
+		transaction.addInsert(key, row)
+	case choice < 4:
+		transaction.addChange(change.Change{Op: change.OpDelete, Old: encodeModelKey(key)}, modelWrite{key: key})
+	case choice == 4:
+		if newKey, existing, isFree := p.pickKey(transaction); isFree && existing == nil {
+			transaction.addChange(change.Change{Op: change.OpUpdate, Old: encodeModelKey(key), New: encodeModelRow(newKey, row, keepsToast)},
+				modelWrite{key: key}, modelWrite{newKey, &row})
+		}
+	default:
+		transaction.addChange(change.Change{Op: change.OpUpdate, New: encodeModelRow(key, row, keepsToast)}, modelWrite{key, &row})
+	}
+}
+
+func (p *modelPrimary) beginStream() *modelTransaction {
+	p.serial++
+	transaction := &modelTransaction{id: change.StreamID(p.serial)}
+	p.open = append(p.open, transaction)
+	return transaction
+}
+
+func (p *modelPrimary) emitChunk(transaction *modelTransaction) {
+	if transaction.changeCount > transaction.chunkedCount {
+		p.records = append(p.records, change.Record{
+			Kind: change.KindChunk, Stream: transaction.id, FirstIndex: transaction.chunkedCount, EndIndex: transaction.changeCount,
+			Savepoint: p.random.IntN(3) == 0, Changes: transaction.pending,
+		})
+	}
+	transaction.chunkedCount, transaction.pending = transaction.changeCount, nil
+}
+
+func (p *modelPrimary) rollBack(transaction *modelTransaction, index uint64, isLost bool) {
+	p.emitChunk(transaction)
+	transaction.writes = slices.DeleteFunc(transaction.writes, func(write indexedWrite) bool { return write.index >= index })
+	record := change.Record{Kind: change.KindRollback, Stream: transaction.id, FirstIndex: index, EndIndex: transaction.changeCount}
+	if isLost {
+		transaction.lostRollbacks = append(transaction.lostRollbacks, record)
+	} else {
+		p.records = append(p.records, record)
+	}
+}
+
+func (p *modelPrimary) close(transaction *modelTransaction) {
+	p.open = slices.DeleteFunc(p.open, func(other *modelTransaction) bool { return other == transaction })
+}
+
+func (p *modelPrimary) commit(transaction *modelTransaction) {
+	p.close(transaction)
+	p.position += 8
+	record := change.Record{Kind: change.KindCommit, Position: p.position, Changes: transaction.pending}
+	if transaction.chunkedCount > 0 {
+		p.emitChunk(transaction)
+		p.records = append(p.records, transaction.lostRollbacks...)
+		record = change.Record{Kind: change.KindStreamCommit, Stream: transaction.id, Position: p.position}
+	}
+	p.records = append(p.records, record)
+	for _, write := range transaction.writes {
+		p.state.applyWrites([]modelWrite{write.modelWrite})
+	}
+	p.states.Store(p.position, maps.Clone(p.state))
+}
+
+// addCatalogChange truncates the table if no other transaction uses it, and else changes the schema.
+func (p *modelPrimary) addCatalogChange(transaction *modelTransaction) {
+	if slices.ContainsFunc(p.open, func(other *modelTransaction) bool { return other != transaction && len(other.writes) > 0 }) {
+		transaction.addChange(change.Change{Op: change.OpSchema})
+		return
+	}
+	var writes []modelWrite
+	for key := range p.keyCount {
+		writes = append(writes, modelWrite{key: strconv.Itoa(key)})
+	}
+	transaction.addChange(change.Change{Op: change.OpTruncate}, writes...)
+}
+
+func (p *modelPrimary) runRandomStep() {
+	choice := p.random.IntN(100)
+	if choice < 40 || len(p.open) == 0 && choice >= 50 {
+		small := &modelTransaction{}
+		for range 1 + p.random.IntN(4) {
+			p.addRandomChange(small)
+		}
+		if choice == 0 {
+			p.addCatalogChange(small)
+			p.addRandomChange(small)
+		}
+		p.commit(small)
+		return
+	}
+	if choice < 50 && len(p.open) < 6 {
+		p.beginStream()
+	}
+	transaction := p.open[p.random.IntN(len(p.open))]
+	switch {
+	case choice < 77:
+		for range 1 + p.random.IntN(5) {
+			p.addRandomChange(transaction)
+		}
+		p.emitChunk(transaction)
+	case choice < 83 && transaction.changeCount > 0:
+		p.rollBack(transaction, p.random.Uint64N(transaction.changeCount), p.random.IntN(2) == 0)
+	case choice < 87: // An insert that goes on to fail its unique check.
+		transaction.addInsert(strconv.Itoa(p.random.IntN(p.keyCount)), p.newRow())
+		p.rollBack(transaction, transaction.changeCount-1, p.random.IntN(2) == 0)
+	case choice < 90: // An insert that passes its unique check only after another transaction's delete.
+		deleter := &modelTransaction{}
+		if key, row, isFree := p.pickKey(deleter); isFree && row != nil {
+			transaction.addInsert(key, p.newRow())
+			p.emitChunk(transaction)
+			deleter.addChange(change.Change{Op: change.OpDelete, Old: encodeModelKey(key)}, modelWrite{key: key})
+			p.commit(deleter)
+		}
+	case choice < 93:
+		p.close(transaction)
+		p.records = append(p.records, p.lateRecords...)
+		p.lateRecords = []change.Record{{Kind: change.KindStreamAbort, Stream: transaction.id}}
+	case choice == 93:
+		p.addCatalogChange(transaction)
+		p.commit(transaction)
+	default:
+		p.commit(transaction)
+	}
+}
+
+// listRecordsAfter returns what a relay sends to a replica at position.
+func (p *modelPrimary) listRecordsAfter(position change.Position) []change.Record {
+	start := slices.IndexFunc(p.records, func(record change.Record) bool { return record.IsCommit() && record.Position == position }) + 1
+	isEnded := map[change.StreamID]bool{0: true}
+	for _, record := range p.records[:start] {
+		isEnded[record.Stream] = isEnded[record.Stream] || record.Kind == change.KindStreamCommit || record.Kind == change.KindStreamAbort
+	}
+	replayed := slices.DeleteFunc(slices.Clone(p.records[:start]), func(record change.Record) bool { return isEnded[record.Stream] })
+	return slices.Concat([]change.Record{{Kind: change.KindReset}}, replayed, p.records[start:])
+}
+
+// pacedLog delivers records in groups of random size, after random delays.
+type pacedLog struct {
+	random  *rand.Rand
+	records []change.Record
+}
+
+func (l *pacedLog) Next(ctx context.Context) ([]change.Record, error) {
+	if len(l.records) == 0 {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	time.Sleep(time.Duration(l.random.Int64N(int64(60*time.Millisecond))) >> l.random.IntN(8))
+	count := min(1+l.random.IntN(6), len(l.records))
+	records := l.records[:count]
+	l.records = l.records[count:]
+	return records, nil
+}
+
+// channelLog delivers the records that a test sends.
+type channelLog chan []change.Record
+
+func (l channelLog) Next(ctx context.Context) ([]change.Record, error) {
+	select {
+	case records := <-l:
+		return records, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

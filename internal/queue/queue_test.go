@@ -1,0 +1,72 @@
+package queue
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestChunksSurviveSpillWithinMemoryLimit(t *testing.T) {
+	directory := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		var spilledBytes atomic.Uint64
+		pool := NewPool(directory, rapid.Int64Range(0, 500).Draw(t, "memoryLimit"), &spilledBytes)
+		queues, expected := []*Queue{pool.NewQueue(), pool.NewQueue()}, make([][][]byte, 2)
+		var totalBytes int64
+		for _, data := range rapid.SliceOf(rapid.SliceOfN(rapid.Byte(), 0, 200)).Draw(t, "chunks") {
+			index := rapid.IntRange(0, 1).Draw(t, "queue")
+			if err := queues[index].Append(data); err != nil {
+				t.Fatal(err)
+			}
+			expected[index], totalBytes = append(expected[index], data), totalBytes+int64(len(data))
+			if pool.memoryBytes > pool.memoryLimit || pool.memoryBytes+int64(spilledBytes.Load()) != totalBytes {
+				t.Fatalf("%d bytes in memory and %d spilled, of %d", pool.memoryBytes, spilledBytes.Load(), totalBytes)
+			}
+		}
+		for index, queue := range queues {
+			for sequence, data := range expected[index] {
+				if actual, err := queue.Read(sequence); err != nil || !bytes.Equal(actual, data) {
+					t.Fatalf("chunk %d = %x, %v; expected %x", sequence, actual, err, data)
+				}
+			}
+			queue.Close()
+		}
+		if entries, _ := os.ReadDir(directory); pool.memoryBytes != 0 || len(entries) != 0 {
+			t.Fatalf("%d bytes and %d files remain", pool.memoryBytes, len(entries))
+		}
+	})
+}
+
+func TestReadDetectsDamageAndWrongSequence(t *testing.T) {
+	queue := NewPool(t.TempDir(), 0, new(atomic.Uint64)).NewQueue()
+	defer queue.Close()
+	if err := errors.Join(queue.Append([]byte("first")), queue.Append([]byte("other"))); err != nil {
+		t.Fatal(err)
+	}
+	queue.chunks[1].offset = 0
+	if _, err := queue.Read(1); !errors.Is(err, ErrDamaged) {
+		t.Errorf("wrong sequence number: error = %v", err)
+	}
+	if _, err := queue.file.WriteAt([]byte("X"), entryHeaderSize+3); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := queue.Read(0); !errors.Is(err, ErrDamaged) {
+		t.Errorf("changed byte: error = %v", err)
+	}
+}
+
+func FuzzDecodeEntry(f *testing.F) {
+	f.Add(encodeEntry(nil, 3, []byte("chunk")))
+	f.Fuzz(func(t *testing.T, entry []byte) {
+		if data, err := decodeEntry(entry, 3, 5); err == nil && len(data) != 5 {
+			t.Fatalf("decoded %d bytes; expected 5", len(data))
+		}
+		if data, err := decodeEntry(encodeEntry(nil, 1, entry), 1, len(entry)); err != nil || !bytes.Equal(data, entry) {
+			t.Fatalf("round trip = %x, %v", data, err)
+		}
+	})
+}
