@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -214,8 +215,8 @@ func (f *fixture) catchUp() []sourcetest.Transaction {
 // waitForCheckpoint waits until the decoder has saved a checkpoint after the present position.
 func (f *fixture) waitForCheckpoint() {
 	f.t.Helper()
-	position := f.catchUp()[0].Position
-	position = max(position, f.decoder.getPosition())
+	f.catchUp()
+	position := f.decoder.getPosition()
 	f.decoder.waitUntil("a checkpoint is saved", func() bool {
 		saved, err := loadCheckpoint(f.getSource().checkpointPath)
 		return err == nil && saved.Position >= position
@@ -225,9 +226,13 @@ func (f *fixture) waitForCheckpoint() {
 // compare requires the same commits from both sources, and returns the number of their changes.
 func (f *fixture) compare() int {
 	f.t.Helper()
-	nonce := f.writeHeartbeat()
-	isEarlier := func(c sourcetest.Transaction) bool { return c.Position <= max(f.decoder.start, f.logical.start) }
-	actual := slices.DeleteFunc(slices.Clone(f.decoder.waitForNonce(nonce)), isEarlier)
+	return f.compareFollower(f.decoder, f.writeHeartbeat())
+}
+
+func (f *fixture) compareFollower(decoder *follower, nonce change.Nonce) int {
+	f.t.Helper()
+	isEarlier := func(c sourcetest.Transaction) bool { return c.Position <= max(decoder.start, f.logical.start) }
+	actual := slices.DeleteFunc(slices.Clone(decoder.waitForNonce(nonce)), isEarlier)
 	expected := slices.DeleteFunc(slices.Clone(f.logical.waitForNonce(nonce)), isEarlier)
 	// Whether a transaction whose changes were all rolled back is delivered depends on the chunk boundaries.
 	isEmpty := func(c sourcetest.Transaction) bool { return len(c.Changes) == 0 && c.Nonce == change.Nonce{} }
@@ -252,6 +257,27 @@ func (f *fixture) expectChanges(expected int) {
 	f.t.Helper()
 	if actual := f.compare(); actual != expected {
 		f.t.Fatalf("both sources delivered %d changes, expected %d", actual, expected)
+	}
+}
+
+// listIDs returns the first column, an int4, of each insert that the decoder has delivered.
+func (f *fixture) listIDs() []int32 {
+	f.t.Helper()
+	var ids []int32
+	for _, commit := range f.catchUp() {
+		for _, c := range commit.Changes {
+			if c.Op == change.OpInsert {
+				ids = append(ids, int32(binary.BigEndian.Uint32(change.Value(c.New).Data())))
+			}
+		}
+	}
+	return ids
+}
+
+func (f *fixture) expectIDs(expected ...int32) {
+	f.t.Helper()
+	if actual := f.listIDs(); !slices.Equal(actual, expected) {
+		f.t.Fatalf("inserted ids are %v, expected %v", actual[:min(len(actual), 20)], expected)
 	}
 }
 
