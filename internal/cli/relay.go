@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"slipstream/internal/relay"
+)
+
+// nodeMemoryLimit makes the garbage collector keep a node's resident size under 512 MiB. The rest
+// is for what the Go runtime does not count, such as the program's code.
+const nodeMemoryLimit = 416 << 20
+
+// nodeGCPercent trades memory below the limit for fewer collections.
+const nodeGCPercent = 400
+
+// configureRuntime sets the collector's targets, unless the operator has set them.
+func configureRuntime() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(nodeMemoryLimit)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(nodeGCPercent)
+	}
+}
+
+func newRelayCommand() *cobra.Command {
+	var config relay.Config
+	command := &cobra.Command{
+		Use: "relay --primary DSN --data-dir DIR", GroupID: nodeGroup, Args: cobra.NoArgs,
+		Short: "Run a relay: read the primary's changes once, and serve them to replicas",
+		Long:  "Runs a relay. On its first start it checks and prepares the primary. With --upstream it follows other relays instead.",
+	}
+	flags := command.Flags()
+	primary, log := addPrimaryFlags(flags), addLogFlags(flags)
+	flags.StringSliceVar(&config.Upstreams, "upstream", nil, "`addresses` of relays to follow instead of the primary")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for the change log")
+	flags.StringVar(&config.ListenAddress, "listen", relay.DefaultListenAddress, "`address` for replicas; off loopback it needs TLS and a token")
+	flags.StringVar(&config.AdminAddress, "admin-listen", relay.DefaultAdminAddress, adminListenUsage)
+	addChoiceFlag(flags, &config.Source, "source", sourceChoices, "how to read the primary's changes")
+	flags.Var((*sizeValue)(&config.RetentionBytes), "retention-bytes", "size of the change log that is kept for replicas that fall behind")
+	addRelaySecurityFlags(flags, &config.Security, "")
+
+	command.RunE = func(*cobra.Command, []string) (err error) {
+		if err := errors.Join(requireSettings(command, "data-dir"), checkAddresses("upstream", config.Upstreams),
+			checkAddresses("listen", []string{config.ListenAddress}), checkAddresses("admin-listen", []string{config.AdminAddress})); err != nil {
+			return err
+		}
+		if len(config.Upstreams) == 0 {
+			config.PrimaryDSN, err = primary.readDSN()
+		} else if command.Flags().Changed("primary") || command.Flags().Changed("primary-file") {
+			err = newUsageError("--upstream and a primary are both set; a relay follows one or the other")
+		}
+		if err != nil {
+			return err
+		}
+		config.Logger = log.newLogger(command)
+		configureRuntime()
+		config.Logger.Info("starting a relay", "version", getVersion(), "data_dir", config.DataDirectory)
+		return relay.Run(command.Context(), config)
+	}
+	return command
+}
+
+const adminListenUsage = "`address` for /status, /metrics, /healthz, /readyz and /debug/pprof"
+
+// addRelaySecurityFlags defines the flags that protect connections to a relay.
+func addRelaySecurityFlags(flags *pflag.FlagSet, security *relay.Security, prefix string) {
+	flags.StringVar(&security.TLSCertFile, prefix+"tls-cert", "", "PEM `file` with this node's certificate for relay connections")
+	flags.StringVar(&security.TLSKeyFile, prefix+"tls-key", "", "PEM `file` with the private key of --"+prefix+"tls-cert")
+	flags.StringVar(&security.TLSCAFile, prefix+"tls-ca", "", "PEM `file` with the authorities that sign the other side's certificate")
+	flags.StringVar(&security.TokenFile, prefix+"token-file", "", "`file` with the secret that relays and their subscribers share")
+}
