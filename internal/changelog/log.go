@@ -24,7 +24,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"slipstream/internal/change"
 	"slipstream/internal/datadir"
@@ -86,7 +85,6 @@ type Log struct {
 	pins         map[*Pin]struct{}
 	rawBytes     uint64
 	diskErr      error
-	blockedSince time.Time
 }
 
 // Create replaces any log in directory with an empty one that is complete from position.
@@ -163,7 +161,7 @@ func (l *Log) Sync(ctx context.Context) error {
 	if err := l.appender.drain(ctx); err != nil {
 		return err
 	}
-	end := l.GetStatus().Published.Offset
+	end := l.getPublishedOffset()
 	l.requestFlush()
 	return l.waitUntil(ctx, &l.durableSignal, func() bool { return l.durable.Offset >= end })
 }
@@ -208,11 +206,7 @@ func (l *Log) publishBatches() {
 			return
 		}
 		err := l.waitUntil(l.ctx, &l.durableSignal, func() bool {
-			hasRoom := l.index.end.Offset-l.durable.Offset < Offset(l.options.TailBytes)
-			if !hasRoom && l.blockedSince.IsZero() {
-				l.blockedSince = time.Now()
-			}
-			return hasRoom
+			return l.index.end.Offset-l.durable.Offset < Offset(l.options.TailBytes)
 		})
 		if err != nil {
 			return
@@ -233,7 +227,6 @@ func (l *Log) publishFrame(frame Frame, history change.History) {
 	l.tail = append(l.tail, frame)
 	l.tailBytes += len(frame)
 	l.rawBytes += uint64(frame.RawSize())
-	l.blockedSince = time.Time{}
 	l.evictFrames()
 	pendingBytes := l.index.end.Offset - l.durable.Offset
 	l.mutex.Unlock()
@@ -278,16 +271,6 @@ func (l *Log) GetStatus() Status {
 		status.DiskBytes += int64(file.end - file.base)
 	}
 	return status
-}
-
-// GetBlockedDuration returns how long the disk has kept the next frame from being published.
-func (l *Log) GetBlockedDuration() time.Duration {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.blockedSince.IsZero() {
-		return 0
-	}
-	return time.Since(l.blockedSince)
 }
 
 func newTrimmedError(offset Offset, start Point) error {

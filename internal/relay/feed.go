@@ -102,7 +102,7 @@ func (f *feed) waitUntilStreaming(ctx context.Context) error {
 
 // getDelay returns how long the feed has been unable to prove that it is current.
 func (f *feed) getDelay() time.Duration {
-	delay := max(f.heartbeats.getDelay(), f.log.GetBlockedDuration())
+	delay := f.heartbeats.getDelay()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !f.isStreaming && !f.stopTime.IsZero() {
@@ -140,7 +140,7 @@ func (f *feed) openCursor(ctx context.Context, hello *wire.Hello) (*changelog.Cu
 		if cursor, err = f.log.OpenCursor(hello.After); err != nil {
 			return nil, nil, err
 		}
-		reply.Bookmark = changelog.Bookmark{Incarnation: f.log.Incarnation(), Cut: cursor.Cut()}
+		reply.Bookmark = cursor.GetStart()
 	}
 	return cursor, reply, nil
 }

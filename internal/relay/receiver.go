@@ -18,7 +18,7 @@ import (
 const (
 	// windowBytes bounds the frames that a relay has sent and the client has not decoded. With this
 	// flow control the client always reads its socket, so states pass a subscriber that is not calling Next.
-	windowBytes     = 8 << 20
+	windowBytes     = 4 << 20
 	monitorInterval = 50 * time.Millisecond
 )
 
@@ -128,10 +128,8 @@ func (s *Subscription) enqueueRecords(frame changelog.Frame, records []change.Re
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	progress := &s.progress
-	expected := max(progress.Bookmark.Cut, progress.Bookmark.Next)
-	isReplayed := frame.Offset() >= progress.Bookmark.Next && frame.Offset() < progress.Bookmark.Cut
-	if !isReplayed && frame.Offset() != expected {
-		return fmt.Errorf("%w: frame has offset %d, expected %d", wire.ErrProtocol, frame.Offset(), expected)
+	if err := progress.Bookmark.Advance(frame); err != nil {
+		return fmt.Errorf("%w: %w", wire.ErrProtocol, err)
 	}
 	for len(records) > 0 && records[0].IsCommit() && records[0].Position <= progress.After {
 		records = records[1:]
@@ -139,7 +137,7 @@ func (s *Subscription) enqueueRecords(frame changelog.Frame, records []change.Re
 	if len(records) > 0 && records[0].Kind == change.KindReset {
 		progress.History = records[0].History
 	}
-	progress.After, progress.Bookmark.Next = max(progress.After, frame.Position()), frame.End()
+	progress.After = max(progress.After, frame.Position())
 	s.queue = append(s.queue, records...)
 	if len(records) > 0 {
 		s.queuedBytes += frame.RawSize() + len(records)*recordOverheadBytes

@@ -74,9 +74,10 @@ func Subscribe(config ClientConfig, history change.History, after change.Positio
 
 // Next blocks until records exist and returns those at hand, in memory that the caller owns.
 //
-// The first record is a Reset. The transactions that are open at `after` follow from their first
-// chunk, and then every later commit, exactly once and in order. A reconnection to the same log is
-// invisible. After a change of log comes another Reset and a replay of the open transactions.
+// The first record is a Reset. Then come every commit after `after`, exactly once and in order, and
+// each stream from its first chunk, also if it was open at `after`. Such a replay is interleaved with
+// later commits of other transactions. A reconnection to the same log is invisible. After a change
+// of log come another Reset and another replay.
 //
 // The error is that of ctx, or ErrSubscriptionClosed, or wraps change.ErrGap or change.ErrHistory
 // when no relay can continue and the replica has to seed again.
@@ -128,7 +129,9 @@ func (s *Subscription) Close() {
 func (s *Subscription) getProgress() wire.Hello {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.progress
+	progress := s.progress
+	progress.Bookmark = progress.Bookmark.Clone()
+	return progress
 }
 
 func (s *Subscription) setLastError(isConnected bool, err error) {

@@ -20,8 +20,16 @@ type upstreamOrigin struct {
 	mutex        sync.Mutex
 	subscription *Subscription // nil between two Runs
 	heartbeats   *heartbeatTracker
+	// proofs wait until the log has reached them, so that a relay that is catching up shows its delay.
+	proofs   []upstreamProof
+	appended change.Position
 	// hold keeps the upstream log from Initialize until this relay has caught up with it.
 	hold *RetentionHold
+}
+
+type upstreamProof struct {
+	number   uint64
+	position change.Position
 }
 
 func newUpstreamOrigin(config Config, adminURL string) *upstreamOrigin {
@@ -88,8 +96,8 @@ func (o *upstreamOrigin) Initialize(ctx context.Context) (change.History, change
 // Run implements source.Source.
 func (o *upstreamOrigin) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
 	subscription := Subscribe(o.config, history, after)
-	o.setSubscription(subscription)
-	defer o.setSubscription(nil)
+	o.setSubscription(subscription, after)
+	defer o.setSubscription(nil, 0)
 	defer subscription.Close()
 	for {
 		records, err := subscription.Next(ctx)
@@ -100,17 +108,22 @@ func (o *upstreamOrigin) Run(ctx context.Context, history change.History, after 
 			if err := sink.Append(&records[index]); err != nil {
 				return err
 			}
+			after = max(after, records[index].Position)
 		}
 		if err := sink.Flush(); err != nil {
 			return err
 		}
+		o.mutex.Lock()
+		o.appended = after
+		o.releaseProofs()
+		o.mutex.Unlock()
 	}
 }
 
-func (o *upstreamOrigin) setSubscription(subscription *Subscription) {
+func (o *upstreamOrigin) setSubscription(subscription *Subscription, after change.Position) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.subscription = subscription
+	o.subscription, o.appended, o.proofs = subscription, after, nil
 }
 
 // Confirm implements source.Source.
@@ -145,7 +158,15 @@ func (o *upstreamOrigin) runBackground(ctx context.Context, f *feed) {
 
 func (o *upstreamOrigin) forwardProof(token uint64, position change.Position) {
 	o.mutex.Lock()
-	heartbeats := o.heartbeats
-	o.mutex.Unlock()
-	heartbeats.prove(token, position)
+	defer o.mutex.Unlock()
+	o.proofs = append(o.proofs[:min(len(o.proofs), maxPendingHeartbeats-1)], upstreamProof{token, position})
+	o.releaseProofs()
+}
+
+// releaseProofs passes on the proofs that the log has reached. The caller holds the mutex.
+func (o *upstreamOrigin) releaseProofs() {
+	for len(o.proofs) > 0 && o.proofs[0].position <= o.appended {
+		o.heartbeats.prove(o.proofs[0].number, o.proofs[0].position)
+		o.proofs = o.proofs[1:]
+	}
 }

@@ -20,7 +20,7 @@ const (
 
 	magic         = "SLIPRELAY"
 	headerBytes   = 5
-	maxHelloBytes = 16 << 10
+	maxHelloBytes = 256 << 10
 	maxReplyBytes = 1 << 20
 	maxFrameBytes = 1<<31 - 1
 	bufferBytes   = 32 << 10
