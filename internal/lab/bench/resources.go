@@ -1,0 +1,234 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/prometheus/procfs"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/lab/workload"
+)
+
+const (
+	resourceInterval = 2 * time.Second
+	// ticksPerSecond is the unit of the CPU times in /proc.
+	ticksPerSecond = 100
+)
+
+// processGroup accumulates the CPU time of processes that may exit and be replaced.
+type processGroup struct {
+	ProcessUsage
+	// cpuSeconds maps a process to its cumulative CPU time at the first and at the latest sample.
+	cpuSeconds map[int][2]float64
+}
+
+// resourceMonitor samples the processes of a run.
+type resourceMonitor struct {
+	*deployment
+	primary       *session
+	groups        []*processGroup
+	isFirstSample bool
+	peakDiskBytes int64
+}
+
+// monitorResources measures from its call until ctx ends.
+func (r *run) monitorResources(ctx context.Context) Resources {
+	m := &resourceMonitor{deployment: r.deployment, primary: &session{dsn: r.writerDSN}, isFirstSample: true}
+	defer m.primary.close()
+	startTime, startMachineSeconds := time.Now(), readMachineCPUSeconds()
+	var seconds, machineSeconds float64
+	for isLast := false; !isLast; sleep(ctx, resourceInterval) {
+		isLast = ctx.Err() != nil && !m.isFirstSample
+		seconds, machineSeconds = time.Since(startTime).Seconds(), readMachineCPUSeconds()-startMachineSeconds
+		m.sample(r.ctx, isLast)
+		m.isFirstSample = false
+	}
+
+	resources := Resources{MachineCores: machineSeconds / seconds, PeakDiskBytes: m.peakDiskBytes}
+	for _, group := range m.groups {
+		for _, samples := range group.cpuSeconds {
+			group.Cores += (samples[1] - samples[0]) / seconds
+		}
+		resources.Processes = append(resources.Processes, group.ProcessUsage)
+	}
+	return resources
+}
+
+func (m *resourceMonitor) record(name string, kind ProcessKind, pid int, cpuSeconds float64, memoryBytes uint64) {
+	index := slices.IndexFunc(m.groups, func(group *processGroup) bool { return group.Name == name && group.Kind == kind })
+	if index < 0 {
+		index = len(m.groups)
+		m.groups = append(m.groups, &processGroup{ProcessUsage{Name: name, Kind: kind}, map[int][2]float64{}})
+	}
+	group := m.groups[index]
+	samples := group.cpuSeconds[pid]
+	if m.isFirstSample {
+		samples[0] = cpuSeconds
+	}
+	group.cpuSeconds[pid] = [2]float64{samples[0], cpuSeconds}
+	group.MemoryBytes = max(group.MemoryBytes, memoryBytes)
+}
+
+// sample reads the servers' memory only if isLast, because that walks the page tables of every backend.
+func (m *resourceMonitor) sample(ctx context.Context, isLast bool) {
+	m.recordOwnProcess("load generator", ProcessLab, os.Getpid())
+	if m.cluster == nil {
+		m.sampleMetrics(ctx)
+		return
+	}
+	table := readProcessTable()
+	recordServer := func(name string, pid int) {
+		if postmaster, exists := table.processes[pid]; exists {
+			cpuSeconds, memoryBytes := table.measureServer(postmaster, isLast)
+			m.record(name, ProcessPostgres, pid, cpuSeconds, memoryBytes)
+		}
+	}
+	recordServer("primary", m.cluster.Primary.PID())
+	m.sampleReplicationBackends(ctx, table)
+	for _, node := range m.cluster.Nodes() {
+		m.recordOwnProcess(node.Name, ProcessGo, node.PID())
+		for _, child := range table.children[node.PID()] {
+			if child.Comm == "postgres" {
+				recordServer(node.Name, child.PID)
+			}
+		}
+	}
+	for _, target := range m.targets {
+		if target.server != nil {
+			recordServer(target.name, target.server.PID())
+		}
+	}
+	m.peakDiskBytes = max(m.peakDiskBytes, measureDirectory(m.cluster.Directory))
+}
+
+func (m *resourceMonitor) recordOwnProcess(name string, kind ProcessKind, pid int) {
+	if cpuSeconds, peakBytes, err := measureProcess(pid); err == nil {
+		m.record(name, kind, pid, cpuSeconds, peakBytes)
+	}
+}
+
+// sampleReplicationBackends attributes to Slipstream every connection to the primary that is neither the lab's nor a peer's.
+func (m *resourceMonitor) sampleReplicationBackends(ctx context.Context, table processTable) {
+	// After an error the next sample makes up for this one, because the CPU times are cumulative.
+	_, _ = m.primary.read(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+		rows, _ := conn.Query(ctx, `SELECT pid, application_name FROM pg_stat_activity
+			WHERE backend_type IN ('walsender', 'client backend') AND application_name <> $1 AND (datname IS NOT NULL OR usename IS NOT NULL)`, workload.ApplicationName)
+		var pid int
+		var system string
+		_, err := pgx.ForEachRow(rows, []any{&pid, &system}, func() error {
+			if !slices.ContainsFunc(m.targets, func(target target) bool { return target.system == system }) {
+				system = SystemSlipstream
+			}
+			if backend, exists := table.processes[pid]; exists {
+				m.record(system, ProcessReplication, pid, backend.CPUTime(), 0)
+			}
+			return nil
+		})
+		return err
+	})
+}
+
+// sampleMetrics reads the Go processes of an existing deployment, which may be on other machines, through /metrics.
+func (m *resourceMonitor) sampleMetrics(ctx context.Context) {
+	sampleNode := func(name, adminURL string) {
+		var text string
+		if admin.Call(ctx, http.MethodGet, adminURL, "/metrics", nil, &text) != nil {
+			return
+		}
+		values := map[string]float64{}
+		for line := range strings.Lines(text) {
+			if fields := strings.Fields(line); len(fields) == 2 {
+				values[fields[0]], _ = strconv.ParseFloat(fields[1], 64)
+			}
+		}
+		m.record(name, ProcessGo, int(values["process_start_time_seconds"]), values["process_cpu_seconds_total"], uint64(values["process_resident_memory_bytes"]))
+	}
+	for index, relay := range m.manifest.Relays {
+		sampleNode(fmt.Sprintf("relay-%d", index), relay.AdminURL)
+	}
+	for _, target := range m.targets {
+		if target.adminURL != "" {
+			sampleNode(target.name, target.adminURL)
+		}
+	}
+}
+
+// measureProcess returns a process's own CPU time and its peak resident size.
+func measureProcess(pid int) (cpuSeconds float64, peakBytes uint64, err error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, 0, err
+	}
+	stat, err := process.Stat()
+	if err != nil {
+		return 0, 0, err
+	}
+	status, err := process.NewStatus()
+	return stat.CPUTime(), status.VmHWM, err
+}
+
+type processTable struct {
+	processes map[int]procfs.ProcStat
+	children  map[int][]procfs.ProcStat
+}
+
+func readProcessTable() processTable {
+	table := processTable{map[int]procfs.ProcStat{}, map[int][]procfs.ProcStat{}}
+	processes, _ := procfs.AllProcs()
+	for _, process := range processes {
+		if stat, err := process.Stat(); err == nil {
+			table.processes[stat.PID] = stat
+			table.children[stat.PPID] = append(table.children[stat.PPID], stat)
+		}
+	}
+	return table
+}
+
+// measureServer sums over a postmaster and its children. The CPU time includes the children that have exited.
+func (t processTable) measureServer(postmaster procfs.ProcStat, includeMemory bool) (cpuSeconds float64, memoryBytes uint64) {
+	cpuSeconds = float64(postmaster.CUTime+postmaster.CSTime) / ticksPerSecond
+	for _, stat := range append([]procfs.ProcStat{postmaster}, t.children[postmaster.PID]...) {
+		cpuSeconds += stat.CPUTime()
+		if !includeMemory {
+			continue
+		}
+		if process, err := procfs.NewProc(stat.PID); err == nil {
+			memory, _ := process.ProcSMapsRollup() // Zero if it has exited.
+			memoryBytes += memory.Pss
+		}
+	}
+	return cpuSeconds, memoryBytes
+}
+
+func readMachineCPUSeconds() float64 {
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := filesystem.Stat()
+	total := stat.CPUTotal
+	return total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ
+}
+
+// measureDirectory returns the disk space of the files under path.
+func measureDirectory(path string) (byteCount int64) {
+	_ = filepath.WalkDir(path, func(path string, _ fs.DirEntry, _ error) error {
+		var status syscall.Stat_t
+		if syscall.Lstat(path, &status) == nil {
+			byteCount += status.Blocks * 512
+		}
+		return nil
+	})
+	return byteCount
+}

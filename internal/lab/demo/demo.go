@@ -1,0 +1,97 @@
+// Package demo runs the freight workload on a local cluster and shows the replicas live.
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"slipstream/internal/cluster"
+	"slipstream/internal/lab/bench"
+)
+
+const (
+	// diskBytesPerShipment covers one server's table, indexes, old row versions and WAL, and its bookings at the same scale.
+	diskBytesPerShipment = 900
+	// plainFrameInterval is the number of updates per table when the output is not a terminal.
+	plainFrameInterval = 5
+)
+
+// Machine is what a demo may use.
+type Machine struct {
+	CPUCount                   int
+	MemoryBytes, FreeDiskBytes int64
+}
+
+// NewOptions scales the full load to a machine. 32 CPUs, 48 GiB of memory and 60 GB of disk get all of it.
+func NewOptions(machine Machine) (bench.Options, error) {
+	options, err := bench.NewOptions("full")
+	if err != nil {
+		return bench.Options{}, err
+	}
+	scale := min(float64(machine.CPUCount)/32, float64(machine.MemoryBytes)/(48<<30), 1)
+	options.Scenario = bench.DefaultScenario
+	options.ReplicaCount = max(2, int(float64(options.ReplicaCount)*scale))
+	scale = min(scale, float64(machine.FreeDiskBytes)/float64(options.Dataset.ShipmentCount*diskBytesPerShipment*int64(options.ReplicaCount+1)))
+	options.BookingRate = max(500, float64(int(options.BookingRate*scale/500)*500))
+	options.Dataset.ShipmentCount = max(10_000, int64(float64(options.Dataset.ShipmentCount)*scale/10_000)*10_000)
+	options.ClientCount = max(3, int(float64(options.ClientCount)*scale))
+	if machine.CPUCount < 8 {
+		options.ProbeInterval *= 4
+	}
+	options.WarmUp = 2 * time.Second
+	return options, options.Dataset.Validate()
+}
+
+// Display describes the output of a demo.
+type Display struct {
+	Output io.Writer
+	// IsTerminal redraws one table in place.
+	IsTerminal bool
+	// Hold keeps the cluster running after the report, until the context ends.
+	Hold bool
+}
+
+// Run runs the demo. It returns an error unless every answer was right and every replica ended equal to the primary.
+func Run(ctx context.Context, options bench.Options, display Display) error {
+	output := display.Output
+	fmt.Fprintf(output, "Starting a primary, a relay and %d replicas. The load is %.0f bookings/s and one transaction that reprices %d shipments.\n",
+		options.ReplicaCount, options.BookingRate, options.Dataset.ShipmentCount)
+	view := &liveView{Display: display}
+	result, err := bench.Run(ctx, options, bench.Observer{
+		Logger: slog.New(slog.NewTextHandler(view, &slog.HandlerOptions{ReplaceAttr: dropTimeAndLevel})),
+		OnReady: func(manifest cluster.Manifest) {
+			fmt.Fprintf(view, "\nTry a replica from another terminal:\n  psql '%s' -c 'SELECT count(*), slipstream.position() FROM freight.booking'\n\n", manifest.Replicas[0].DSN)
+		},
+		OnProgress: view.draw,
+		OnResult: func(result *bench.Result) {
+			fmt.Fprintln(view)
+			result.WriteReport(view)
+			if display.Hold {
+				fmt.Fprintln(view, "\nThe cluster is still running. Interrupt to remove it.")
+				<-ctx.Done()
+			}
+		},
+	})
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return errors.New("interrupted")
+	case err != nil:
+		return err
+	case len(result.Failures) > 0:
+		return fmt.Errorf("%d checks failed", len(result.Failures))
+	}
+	fmt.Fprintln(output, "Every answer was right. The cluster has been stopped.")
+	return nil
+}
+
+func dropTimeAndLevel(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Key == slog.TimeKey || attribute.Key == slog.LevelKey {
+		return slog.Attr{}
+	}
+	return attribute
+}
+
