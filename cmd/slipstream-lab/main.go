@@ -31,6 +31,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.CompletionOptions.DisableDefaultCmd = true
+	root.AddCommand(newDemoCommand(), newBenchCommand())
 	return root
 }
 

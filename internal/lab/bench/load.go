@@ -34,16 +34,16 @@ type loadRun struct {
 	probes    []*lagProbe
 	recorders map[string]*readRecorder
 
-	committed, rebillRows   atomic.Int64
+	committed, rebillRows    atomic.Int64
 	isMeasuring, isRebilling atomic.Bool
 	// statuses holds the latest status of each target that has one.
 	statuses []atomic.Pointer[admin.ReplicaStatus]
 
 	// These are set by the goroutines of measureLoad and read after they have ended.
-	measured      interval
-	commitTimes   []time.Duration
+	measured     interval
+	commitTimes  []time.Duration
 	bookingRates []Point
-	load          LoadResult
+	load         LoadResult
 }
 
 // measureLoad runs bookings, rebills, clients and probes together.
@@ -142,7 +142,9 @@ func (l *loadRun) refreshStatus(ctx context.Context, index int) {
 func (l *loadRun) getOffset() time.Duration { return time.Since(l.schedule.startTime) }
 
 // toSeconds converts an offset to the time since the start of the measured time.
-func (l *loadRun) toSeconds(offset time.Duration) float64 { return (offset - l.options.WarmUp).Seconds() }
+func (l *loadRun) toSeconds(offset time.Duration) float64 {
+	return (offset - l.options.WarmUp).Seconds()
+}
 
 // reportProgress samples the number of committed bookings each second and tells the observer.
 func (l *loadRun) reportProgress(ctx context.Context) {
@@ -152,7 +154,7 @@ func (l *loadRun) reportProgress(ctx context.Context) {
 		current := Point{l.toSeconds(offset), float64(l.committed.Load())}
 		progress := Progress{Elapsed: offset - l.options.WarmUp, BookingRate: (current.Value - previous.Value) / (current.Seconds - previous.Seconds), RebillFraction: -1}
 		if previous.Seconds >= 0 {
-			l.bookingRates = append(l.bookingCounts, Point{current.Seconds, progress.BookingRate})
+			l.bookingRates = append(l.bookingRates, Point{current.Seconds, progress.BookingRate})
 		}
 		previous = current
 		if l.isRebilling.Load() {

@@ -94,4 +94,3 @@ func dropTimeAndLevel(_ []string, attribute slog.Attr) slog.Attr {
 	}
 	return attribute
 }
-
