@@ -36,9 +36,8 @@ type VerifyResponse struct {
 	Tables []verify.TableResult `json:"tables"`
 }
 
-// ResyncResponse is the answer of ResyncPath. The copies have been requested, not completed.
+// ResyncResponse is the answer of ResyncPath, which comes when the copies are complete.
 type ResyncResponse struct {
-	// Tables are named as in admin.ReplicaStatus.UnavailableTables.
 	Tables []string `json:"tables"`
 }
 

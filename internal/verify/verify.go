@@ -28,7 +28,7 @@ const maxAttempts = 5
 type Config struct {
 	PrimaryDSN string
 	// OpenStore returns a snapshot of the store at the first possible position that is not before minimum.
-	OpenStore func(ctx context.Context, history change.History, minimum change.Position) (*scan.Snapshot, error)
+	OpenStore func(ctx context.Context, minimum change.Position) (*scan.Snapshot, error)
 	// Subscribe returns the log after a position.
 	Subscribe func(history change.History, after change.Position) Subscription
 	// Tables are the tables to compare.
@@ -113,7 +113,7 @@ func comparePending(ctx context.Context, config Config, pending map[change.Table
 		return fmt.Errorf("take a snapshot of the primary: %w", err)
 	}
 	defer primary.Close()
-	store, err := config.OpenStore(ctx, primary.History, primary.Position)
+	store, err := config.OpenStore(ctx, primary.Position)
 	if err != nil {
 		return fmt.Errorf("take a snapshot of the replica at %s: %w", primary.Position, err)
 	}

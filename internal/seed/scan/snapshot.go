@@ -23,6 +23,8 @@ const (
 	pingInterval = 5 * time.Second
 	pingTimeout  = 30 * time.Second
 	closeTimeout = 2 * time.Second
+	// exportTimeout bounds the time for which apply waits for a snapshot of the store.
+	exportTimeout = 3 * time.Second
 )
 
 // FormatSettingsSQL makes a session read and write values in a form that is exact and the same
@@ -100,7 +102,7 @@ func importSnapshot(ctx context.Context, conn *pgx.Conn, name string) error {
 
 // OpenStore takes a snapshot of a replica's store. betweenCommits must call its argument with the
 // applied position while no commit is in progress.
-func OpenStore(ctx context.Context, connect ConnectFunc, betweenCommits func(context.Context, func(change.Position) error) error) (_ *Snapshot, err error) {
+func OpenStore(ctx context.Context, connect ConnectFunc, betweenCommits func(export func(change.Position)) error) (_ *Snapshot, err error) {
 	snapshot, err := newSnapshot(ctx, connect)
 	if err != nil {
 		return nil, err
@@ -112,13 +114,11 @@ func OpenStore(ctx context.Context, connect ConnectFunc, betweenCommits func(con
 	if _, err := snapshot.exporter.Exec(ctx, beginSQL); err != nil {
 		return nil, err
 	}
-	// The export's error is kept from betweenCommits: it is no failure of apply.
 	var exportErr error
-	err = betweenCommits(ctx, func(position change.Position) error {
-		exportCtx, cancel := context.WithTimeout(ctx, time.Second)
+	err = betweenCommits(func(position change.Position) {
+		exportCtx, cancel := context.WithTimeout(ctx, exportTimeout)
 		defer cancel()
 		snapshot.Position, exportErr = position, snapshot.export(exportCtx)
-		return nil
 	})
 	if err != nil {
 		return nil, err
