@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"slipstream/internal/admin"
+)
+
+// replicaAction is an operator command that sends one request to each replica of a fleet.
+type replicaAction[Result any] struct {
+	defaultTimeout time.Duration
+	// isSerial makes the command finish with one replica before it starts on the next.
+	isSerial bool
+	run      func(ctx context.Context, replica replicaClient, arguments []string) (Result, error)
+	// print returns false if the result is a failure.
+	print func(output io.Writer, result Result) bool
+}
+
+type replicaClient struct{ url, token string }
+
+func (c replicaClient) post(ctx context.Context, path string, input, output any) error {
+	err := admin.CallWithToken(ctx, c.token, http.MethodPost, c.url, path, input, output)
+	if refusal, isRefusal := errors.AsType[*admin.ResponseError](err); isRefusal {
+		return errors.New(refusal.Message)
+	}
+	return err
+}
+
+// actionReport is the JSON output of a replicaAction.
+type actionReport[Result any] struct {
+	IsSuccess bool                    `json:"success"`
+	Replicas  []replicaReport[Result] `json:"replicas"`
+}
+
+type replicaReport[Result any] struct {
+	AdminURL string  `json:"admin_url"`
+	Result   *Result `json:"result,omitempty"`
+	Error    string  `json:"error,omitempty"`
+}
+
+func (a replicaAction[Result]) newCommand(command *cobra.Command) *cobra.Command {
+	flags := newOperatorCommand(command).Flags()
+	targets := addFleetFlags(flags)
+	tokenPath := flags.String("admin-token-file", "", "`file` with the replicas' admin token, if they have one")
+	timeout := flags.Duration("timeout", a.defaultTimeout, "time limit for each replica")
+	markCommandLineOnly(flags, "timeout")
+
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		token, err := readSecretFile("admin-token-file", *tokenPath)
+		if err != nil {
+			return err
+		}
+		urls, err := targets.listURLs()
+		if err != nil {
+			return err
+		}
+		fleet := fetchFleet(command.Context(), urls)
+		if len(fleet.Replicas)+len(fleet.Unreachable) == 0 {
+			return fmt.Errorf("no replica follows %s", strings.Join(urls, ", "))
+		}
+		report := actionReport[Result]{IsSuccess: true, Replicas: make([]replicaReport[Result], len(fleet.Replicas))}
+		var group sync.WaitGroup
+		for index, replica := range fleet.Replicas {
+			group.Go(func() {
+				ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+				defer cancel()
+				report.Replicas[index].AdminURL = replica.AdminURL
+				if result, err := a.run(ctx, replicaClient{replica.AdminURL, token}, arguments); err != nil {
+					report.Replicas[index].Error = err.Error()
+				} else {
+					report.Replicas[index].Result = &result
+				}
+			})
+			if a.isSerial {
+				group.Wait()
+			}
+		}
+		group.Wait()
+		for _, node := range fleet.Unreachable {
+			report.Replicas = append(report.Replicas, replicaReport[Result]{AdminURL: node.AdminURL, Error: node.Reason})
+		}
+		return a.printReport(command, report)
+	}
+	return command
+}
+
+func (a replicaAction[Result]) printReport(command *cobra.Command, report actionReport[Result]) error {
+	var text strings.Builder
+	for _, replica := range report.Replicas {
+		fmt.Fprintf(&text, "%s: ", formatNodeName(replica.AdminURL))
+		if replica.Result == nil {
+			fmt.Fprintf(&text, "error: %s\n", replica.Error)
+		}
+		report.IsSuccess = replica.Result != nil && a.print(&text, *replica.Result) && report.IsSuccess
+	}
+	if err := printResult(command, report, func(output io.Writer) { fmt.Fprint(output, text.String()) }); err != nil || report.IsSuccess {
+		return err
+	}
+	return errReported
+}
