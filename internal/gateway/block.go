@@ -219,13 +219,17 @@ func (s *session) verifyBlock() bool {
 		return !s.hasError
 	}
 	current.isUnverified, current.hasUncheckedEffects = false, false
-	s.backend.queueCommand(command{sql: verifySQL}, responseCollect)
+	sql := verifySQL
+	if s.dialect.MaterializesHeldCursors {
+		sql += ", (" + heldCursorsSQL + ")"
+	}
+	s.backend.queueCommand(command{sql: sql}, responseCollect)
 	if !s.drain() {
 		current.isUnverified = true
 		return false
 	}
-	values := s.backend.takeValues(3 + len(settingNames))
-	transactionID, readOnly, isolation, settings := values[0], values[1], values[2], settingValues(values[3:])
+	values := s.backend.takeValues(3 + len(settingNames) + 1)
+	transactionID, readOnly, isolation, settings, heldCursors := values[0], values[1], values[2], settingValues(values[3:]), values[len(values)-1]
 	if settings != s.settings.values {
 		s.transaction.changedSettings = true
 	}
@@ -234,6 +238,8 @@ func (s *session) verifyBlock() bool {
 		s.fail(newError(codeReadOnlyTransaction, "cannot write, assign a transaction ID or leave read-only mode on a replica"))
 	case current.lease != nil && isolation != "repeatable read":
 		s.fail(newError(codeActiveTransaction, "cannot change the isolation level of a transaction on a replica"))
+	case !s.checkHeldCursors(heldCursors):
+		s.fail(newError(codeFeatureNotSupported, "a function cannot declare a WITH HOLD cursor on a replica before PostgreSQL %d", firstVersionWithoutReset))
 	default:
 		return s.check(s.settings.update(settings))
 	}

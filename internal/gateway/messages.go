@@ -73,7 +73,7 @@ func (s *session) handleQuery(fields *fieldReader) {
 	}
 	delete(s.statements, "")
 	delete(s.portals, "")
-	scanner := statement.NewScanner(sql, s.backslashEscapes)
+	scanner := statement.NewScanner(sql, s.dialect)
 	for byteOffset, positionOffset := 0, 0; ; {
 		next := scanner.Next()
 		positionOffset += utf8.RuneCountInString(sql[byteOffset:next.Offset])
@@ -107,7 +107,7 @@ func (s *session) handleParse(message []byte, fields *fieldReader) {
 	if !s.checkFields(fields, name) {
 		return
 	}
-	scanner := statement.NewScanner(string(sql), s.backslashEscapes)
+	scanner := statement.NewScanner(string(sql), s.dialect)
 	prepared := &preparedStatement{Statement: scanner.Next()}
 	if scanner.HasNext() {
 		s.fail(newError(codeSyntaxError, "cannot insert multiple commands into a prepared statement"))
@@ -125,10 +125,10 @@ func (s *session) handleParse(message []byte, fields *fieldReader) {
 	default:
 		parse = s.backend.forward(message)
 	}
-	switch prepared.Kind {
-	case statement.Query:
+	switch {
+	case prepared.Kind == statement.Query && prepared.HeldCursor == "":
 		prepared.Text = ""
-	case statement.Setting:
+	case prepared.Kind == statement.Setting:
 		prepared.parameterTypes = string(fields.rest)
 	}
 	s.changeStatement(parse, string(name), prepared)
@@ -197,6 +197,8 @@ func (s *session) handleBind(message []byte, fields *fieldReader) {
 	}
 	bound := portal{prepared: prepared, assignments: bindAssignments(prepared.Assignments, fields.rest)}
 	switch {
+	case prepared.Kind == statement.Empty && s.transaction.isFailed:
+		s.fail(errInFailedTransaction)
 	case !prepared.Kind.IsForwarded():
 		s.reply('2')
 	case s.check(checkAssignments(bound.assignments)) && s.prepareStatement(&prepared.Statement):

@@ -172,7 +172,11 @@ func (s *session) relayParameterStatus(body []byte) {
 	case "in_hot_standby":
 		value = "on"
 	case "standard_conforming_strings":
-		s.backslashEscapes = value == "off"
+		s.dialect.BackslashEscapes = value == "off"
+	case "server_version":
+		var majorVersion int
+		_, _ = fmt.Sscanf(value, "%d", &majorVersion)
+		s.dialect.MaterializesHeldCursors = majorVersion < firstVersionWithoutReset
 	}
 	s.clientOutput = appendMessage(s.clientOutput, 'S', name, terminator, value, terminator)
 }

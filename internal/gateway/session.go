@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"slipstream/internal/gateway/statement"
 )
 
 const (
@@ -42,11 +44,12 @@ type session struct {
 	login                login
 	cancelKey            string
 
-	statements       map[string]*preparedStatement
-	portals          map[string]portal
-	transaction      transaction
-	settings         sessionSettings
-	backslashEscapes bool
+	statements          map[string]*preparedStatement
+	portals             map[string]portal
+	transaction         transaction
+	settings            sessionSettings
+	dialect             statement.Dialect
+	materializedCursors []string
 
 	// hasError is set from a group's first error to its end.
 	hasError      bool

@@ -97,6 +97,9 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 		s.backend.forgetBoundaries()
 	}
 	t.needsCommit = t.needsCommit || next.HasEffects || next.Kind == statement.Setting
+	if next.HeldCursor != "" {
+		s.materializeCursor(next)
+	}
 	if next.Kind == statement.Query || !s.drain() {
 		return
 	}

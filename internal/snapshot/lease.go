@@ -157,9 +157,6 @@ func (p *Publisher) grantLease(demand Demand, reader Reader, arrivedAt, now Inst
 // SnapshotID returns the identifier for SET TRANSACTION SNAPSHOT.
 func (l *Lease) SnapshotID() string { return l.snapshot.id }
 
-// Position returns the position of the leased snapshot.
-func (l *Lease) Position() change.Position { return l.position }
-
 // FinishImport reports that the store has executed or skipped the import.
 func (l *Lease) FinishImport() {
 	if l.importing {

@@ -91,12 +91,11 @@ func isLetter(character byte) bool {
 // lexer splits SQL into tokens by PostgreSQL's lexical rules. Copying it gives lookahead.
 // An unterminated string or comment is one token to the end of the input; the store reports it.
 type lexer struct {
-	input string
-	// backslashEscapes is set when standard_conforming_strings is off.
-	backslashEscapes bool
-	offset           int
-	current          token
-	previousEnd      int // end of the token before current
+	input       string
+	dialect     Dialect
+	offset      int
+	current     token
+	previousEnd int // end of the token before current
 }
 
 func (l *lexer) advance() {
@@ -111,7 +110,7 @@ func (l *lexer) advance() {
 		l.offset = len(l.input)
 	case character == '\'':
 		kind = tokenString
-		l.skipQuoted('\'', l.backslashEscapes)
+		l.skipQuoted('\'', l.dialect.BackslashEscapes)
 	case lowerByte(character) == 'e' && l.byteAt(start+1) == '\'':
 		kind = tokenString
 		l.offset++

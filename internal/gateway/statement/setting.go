@@ -66,13 +66,28 @@ func (s *Scanner) classifySet() Statement {
 	return s.classifyAssignment(assignment, "SET")
 }
 
+func (s *Scanner) acceptSettingName() string {
+	if s.acceptWords("transaction", "isolation", "level") {
+		return "transaction_isolation"
+	}
+	return s.acceptName()
+}
+
 // classifyReset reads what follows RESET.
 func (s *Scanner) classifyReset() Statement {
-	name := "transaction_isolation"
-	if !s.acceptWords("transaction", "isolation", "level") {
-		name = s.acceptName()
+	return s.classifyAssignment(Assignment{Name: makeConstant(s.acceptSettingName()), IsReset: true}, "RESET")
+}
+
+// fixedSettings holds the values that clients see whatever the store has.
+var fixedSettings = map[string]string{"in_hot_standby": "on", "transaction_isolation": "repeatable read"}
+
+// classifyShow reads what follows SHOW.
+func (s *Scanner) classifyShow() Statement {
+	name := s.acceptSettingName()
+	if value, isFixed := fixedSettings[name]; isFixed && s.current.endsStatement() {
+		return Statement{Kind: Session, Text: "SELECT '" + value + "'::pg_catalog.text AS " + name, IsRewritten: true}
 	}
-	return s.classifyAssignment(Assignment{Name: makeConstant(name), IsReset: true}, "RESET")
+	return Statement{Kind: Session}
 }
 
 func (s *Scanner) classifyAssignment(assignment Assignment, tag string) Statement {
@@ -106,7 +121,9 @@ func (s *Scanner) classifySettingsSelect() (Statement, bool) {
 			assignment, ok = lookahead.acceptSetConfigArguments()
 			statement.Kind, statement.Assignments = Setting, append(statement.Assignments, assignment)
 		} else if lookahead.acceptWords("current_setting") {
-			_, ok = lookahead.acceptOperands()
+			var arguments [3]argument
+			arguments, ok = lookahead.acceptOperands()
+			ok = ok && !IsTransactionMode(LowerASCII(arguments[0].Value))
 		}
 		if !ok {
 			return Statement{}, false

@@ -58,6 +58,8 @@ type Statement struct {
 	NeedsNewTransaction bool
 	// CopyTable is the table of COPY ... TO, as written.
 	CopyTable string
+	// HeldCursor is the name, as written, of a WITH HOLD cursor whose declaration was rewritten.
+	HeldCursor string
 	// Assignments lists the settings that the statement visibly changes.
 	Assignments []Assignment
 
@@ -76,9 +78,17 @@ type Statement struct {
 // Scanner returns the statements of a query string in order.
 type Scanner struct{ lexer }
 
-// NewScanner returns a Scanner for sql. backslashEscapes is set when standard_conforming_strings is off.
-func NewScanner(sql string, backslashEscapes bool) Scanner {
-	scanner := Scanner{lexer{input: sql, backslashEscapes: backslashEscapes}}
+// Dialect describes the session in which the statements run.
+type Dialect struct {
+	// BackslashEscapes is set when standard_conforming_strings is off.
+	BackslashEscapes bool
+	// MaterializesHeldCursors enables Statement.HeldCursor.
+	MaterializesHeldCursors bool
+}
+
+// NewScanner returns a Scanner for sql.
+func NewScanner(sql string, dialect Dialect) Scanner {
+	scanner := Scanner{lexer{input: sql, dialect: dialect}}
 	scanner.advance()
 	return scanner
 }
@@ -129,7 +139,9 @@ func (s *Scanner) classify() Statement {
 	switch keyword {
 	case "with", "values", "table":
 		return s.scanQuery(Statement{})
-	case "explain", "declare", "fetch", "move", "execute", "do", "call":
+	case "declare":
+		return s.classifyDeclare()
+	case "explain", "fetch", "move", "execute", "do", "call":
 		return s.scanQuery(Statement{HasEffects: true})
 	case "prepare":
 		if lookahead := *s; lookahead.acceptWords("transaction") && !lookahead.current.isWord("as") && !lookahead.current.isSymbol('(') {
@@ -145,10 +157,7 @@ func (s *Scanner) classify() Statement {
 	case "reset":
 		return s.classifyReset()
 	case "show":
-		if s.acceptName() == "in_hot_standby" && s.current.endsStatement() {
-			return Statement{Kind: Session, Text: "SELECT 'on'::pg_catalog.text AS in_hot_standby", IsRewritten: true}
-		}
-		return Statement{Kind: Session}
+		return s.classifyShow()
 	case "close", "unlisten":
 		return Statement{Kind: Session}
 	case "deallocate":
