@@ -1,0 +1,97 @@
+# Prometheus alert rules. They expect every node's admin address to be scraped as the job "slipstream".
+groups:
+  - name: slipstream-primary
+    rules:
+      - alert: SlipstreamSlotNearLimit
+        expr: slipstream_relay_slot_retained_bytes / (slipstream_relay_slot_limit_bytes > 0) > 0.5
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The slot of relay {{ $labels.instance }} retains {{ $value | humanizePercentage }} of max_slot_wal_keep_size."
+          action: Find why the relay is behind, or end the primary's oldest write transaction. At the limit the slot is lost.
+      - alert: SlipstreamSlotRetainsWAL
+        expr: slipstream_relay_slot_retained_bytes > 16 * 2^30
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slot of relay {{ $labels.instance }} retains {{ $value | humanize1024 }}B of WAL on the primary."
+          action: Check the primary's free disk space and the relay's status.
+      - alert: SlipstreamNodeDown
+        expr: up{job="slipstream"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: Start the node. The slot of a relay that is down keeps retaining WAL on the primary, and reports no metric.
+
+  - name: slipstream-relay
+    rules:
+      - alert: SlipstreamRelayNotStreaming
+        expr: slipstream_relay_streaming == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Relay {{ $labels.instance }} is disconnected from its source or behind it."
+          action: Run slipstream status for the reason.
+      - alert: SlipstreamRelayDiskFull
+        expr: slipstream_relay_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of relay {{ $labels.instance }} is full."
+          action: Free space, or lower --retention-bytes. The relay continues by itself.
+      - alert: SlipstreamRelayLogRestarted
+        expr: increase(slipstream_relay_log_restarts_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Relay {{ $labels.instance }} has started a new log after a gap, damage or a change of history."
+          action: Read the relay's log for the cause. Replicas that no other relay can serve seed again.
+
+  - name: slipstream-replica
+    rules:
+      - alert: SlipstreamNoReplicaServing
+        expr: absent(slipstream_replica_state{state="serving"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No replica is fresh enough for reads with the default demand.
+          action: Check the primary and the relays. To serve stale data on purpose, run slipstream default-staleness.
+      - alert: SlipstreamReplicaStale
+        expr: slipstream_replica_staleness_seconds > 2 unless ignoring (state) slipstream_replica_state{state="seeding"}
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.instance }} is more than 2 s behind the primary."
+          action: Run slipstream status for the reason.
+      - alert: SlipstreamReplicaFailed
+        expr: slipstream_replica_state{state=~"failed|disk_full"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Replica {{ $labels.instance }} is in the state {{ $labels.state }}."
+          action: Run slipstream status for the reason, and remove the cause. The replica retries by itself.
+      - alert: SlipstreamReplicaSeedsRepeatedly
+        expr: increase(slipstream_replica_seeds_total[1h]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.instance }} keeps seeding."
+          action: Read seed_reason in the output of slipstream status --json.
+      - alert: SlipstreamWatchdogResolvedStall
+        expr: increase(slipstream_replica_watchdog_resolutions_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Apply stalled on replica {{ $labels.instance }}."
+          action: Read stall_graph in the output of slipstream status --json, and check the machine for a fault.
+      - alert: SlipstreamReadsRefused
+        expr: sum by (instance) (rate(slipstream_gateway_refused_reads_total[5m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.instance }} refuses {{ $value | humanize }} reads a second."
+          action: Check the replica's lag, and that the load balancer uses /readyz.
+      - alert: SlipstreamStalenessOverrideActive
+        expr: slipstream_replica_default_staleness_overridden == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.instance }} still has an operator's default for slipstream.max_staleness."
+          action: When the outage is over, run slipstream default-staleness reset.
