@@ -82,7 +82,7 @@ in the TOML file that --config names (data-dir = "..."). Flags take precedence, 
 	root.PersistentFlags().String(configFlag, "", "TOML `file` with settings, whose keys are the flags' names")
 	root.SetFlagErrorFunc(explainFlagError)
 	root.AddGroup(&cobra.Group{ID: nodeGroup, Title: "Nodes:"}, &cobra.Group{ID: operatorGroup, Title: "Operator commands:"})
-	root.AddCommand(newRelayCommand(), newClusterCommand(), newPreflightCommand(), newTeardownCommand(), newStatusCommand(),
+	root.AddCommand(newRelayCommand(), newReplicaCommand(), newClusterCommand(), newPreflightCommand(), newTeardownCommand(), newStatusCommand(),
 		newVerifyCommand(), newResyncCommand(), newStalenessCommand())
 	return root
 }

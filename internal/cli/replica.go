@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"slipstream/internal/replica"
+)
+
+func newReplicaCommand() *cobra.Command {
+	var config replica.Config
+	command := &cobra.Command{
+		Use: "replica --relay ADDR[,ADDR] --primary DSN --data-dir DIR", GroupID: nodeGroup, Args: cobra.NoArgs,
+		Short: "Run a replica: apply a relay's changes, and serve reads",
+		Long:  "Runs a replica. When its data directory is empty or out of date, it seeds itself from a peer or from the primary.",
+	}
+	flags := command.Flags()
+	primary, log := addPrimaryFlags(flags), addLogFlags(flags)
+	flags.StringSliceVar(&config.RelayAddresses, "relay", nil, "`addresses` of the relays, any of which can serve")
+	addRelaySecurityFlags(flags, &config.RelaySecurity, "relay-")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for the store and for spilled changes")
+	flags.StringVar(&config.PostgresBinDirectory, "pg-bin", "", postgresBinUsage)
+	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7432", "`address` for PostgreSQL clients")
+	flags.StringVar(&config.AdminAddress, "admin-listen", "127.0.0.1:7433", adminListenUsage)
+	flags.StringVar(&config.TLSCertFile, "tls-cert", "", "PEM `file` with the certificate for PostgreSQL clients")
+	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `file` with the private key of --tls-cert")
+	flags.StringVar(&config.ReaderPasswordFile, "reader-password-file", "", "`file` with the password of the role slipstream_reader, which can read every table")
+	flags.Var((*countValue)(&config.MaxWorkers), "max-workers", "most store connections that apply large transactions")
+	flags.Var((*countValue)(&config.WorkersPerTransaction), "workers-per-transaction", "workers that share one large transaction")
+	flags.Var((*sizeValue)(&config.QueueBytes), "queue-bytes", "memory for one worker's queue, beyond which changes are read from disk")
+	flags.DurationVar(&config.MaxSnapshotAge, "max-snapshot-age", 0, "age at which a client's transaction is ended")
+	flags.Var((*mapValue)(&config.StoreSettings), "store-setting", "PostgreSQL parameter of the store (repeatable)")
+	flags.StringSliceVar(&config.Schema.IncludeTables, "include-table", nil, "replicate only the tables that match these `patterns`: table or schema.table, with * as a wildcard")
+	flags.StringSliceVar(&config.Schema.ExcludeTables, "exclude-table", nil, "do not replicate the tables that match these `patterns`")
+	flags.StringArrayVar(&config.Schema.ReplicaIndexes, "replica-index", nil, "CREATE INDEX `statement` for an index that only this replica has (repeatable)")
+
+	command.RunE = func(*cobra.Command, []string) (err error) {
+		if err := errors.Join(requireSettings(command, "relay", "data-dir"), checkAddresses("relay", config.RelayAddresses),
+			checkAddresses("listen", []string{config.ListenAddress}), checkAddresses("admin-listen", []string{config.AdminAddress})); err != nil {
+			return err
+		}
+		if config.MaxSnapshotAge < 0 {
+			return newUsageError("--max-snapshot-age is %s, but must not be negative", config.MaxSnapshotAge)
+		}
+		if config.PrimaryDSN, err = primary.readDSN(); err != nil {
+			return err
+		}
+		config.Logger = log.newLogger(command)
+		configureRuntime()
+		config.Logger.Info("starting a replica", "version", getVersion(), "data_dir", config.DataDirectory)
+		return replica.Run(command.Context(), config)
+	}
+	return command
+}

@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/apply"
+	"slipstream/internal/change"
+	"slipstream/internal/gateway"
+	"slipstream/internal/relay"
+	"slipstream/internal/schema"
+	"slipstream/internal/store"
+)
+
+const (
+	minRecoveryTimeout = 3 * time.Second
+	flushPeriod        = 200 * time.Millisecond
+	inspectionPeriod   = time.Second
+)
+
+// runApply recovers the running store and applies the log to it until something fails.
+func (s *supervisor) runApply(ctx context.Context, database string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	applyStore, start, err := s.recoverStore(ctx, database)
+	if err != nil {
+		return err
+	}
+	defer applyStore.Close()
+	if err := s.openDatabase(ctx, database); err != nil {
+		return err
+	}
+
+	relayConfig := s.newRelayConfig()
+	relayConfig.OnFresh = s.publisher.ConfirmFresh
+	subscription := relay.Subscribe(relayConfig, start.History, start.Position)
+	defer subscription.Close()
+	engine := apply.New(apply.Config{
+		Store: applyStore, Log: subscription, Publisher: s.publisher, Start: start,
+		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction,
+		QueueBytes: s.config.QueueBytes, SpillDirectory: s.getSpillDirectory(), Counters: &s.counters, Logger: s.logger,
+	})
+	s.history = start.History
+	s.subscription.Store(subscription)
+	s.engine.Store(engine)
+	defer s.subscription.Store(nil)
+	defer s.engine.Store(nil)
+	s.logger.Info("applying", "position", start.Position)
+
+	group.Go(func() error { return engine.Run(ctx) })
+	group.Go(func() error {
+		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.flushCommits(ctx, conn, engine, subscription) })
+	})
+	group.Go(func() error {
+		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) })
+	})
+	group.Go(func() error { return schema.RunMaintenance(ctx, s.connectDatabase, s.config.Schema, s.logger) })
+	return group.Wait()
+}
+
+// recoverStore ends earlier apply work. If the store does not answer, it is killed, to be started again.
+func (s *supervisor) recoverStore(ctx context.Context, database string) (*store.Store, apply.Decision, error) {
+	recoveryCtx, cancel := context.WithTimeout(ctx, s.recoveryTimeout)
+	defer cancel()
+	var start apply.Decision
+	applyStore, err := store.Open(recoveryCtx, store.Config{Server: s.server, Database: database, Schema: s.config.Schema})
+	if err == nil {
+		if start, err = applyStore.ReadDecision(recoveryCtx); err == nil {
+			err = s.checkDurableMark(start.Position)
+		}
+		if err == nil {
+			s.recoveryTimeout = minRecoveryTimeout
+			return applyStore, start, nil
+		}
+		applyStore.Close()
+	}
+	if errors.Is(recoveryCtx.Err(), context.DeadlineExceeded) {
+		err = fmt.Errorf("the store did not recover within %s and was killed: %w", s.recoveryTimeout, err)
+		s.recoveryTimeout *= 2
+		s.server.Kill()
+	}
+	return nil, start, err
+}
+
+// openDatabase applies the node's configuration to a newly started store, and admits clients to it.
+func (n *node) openDatabase(ctx context.Context, database string) error {
+	if _, err := n.getStoreAddress(); err == nil {
+		return nil
+	}
+	if err := n.useDatabase(ctx, database, func(conn *pgx.Conn) error {
+		if _, err := conn.Exec(ctx, gateway.InstallSQL()); err != nil {
+			return fmt.Errorf("install the gateway's functions: %w", err)
+		}
+		return configureReaderRole(ctx, conn, n.readerPassword)
+	}); err != nil {
+		return err
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.database = database
+	return nil
+}
+
+// flushCommits keeps the durable position close behind the committed one.
+func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *apply.Engine, subscription *relay.Subscription) error {
+	flusher, err := store.NewFlusher(ctx, conn)
+	if err != nil {
+		return err
+	}
+	markFile, err := os.OpenFile(s.getDurableMarkPath(), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer markFile.Close()
+	return repeatPeriodically(ctx, flushPeriod, func() error {
+		committed := engine.GetCommitted()
+		if err := flusher.Flush(ctx, committed); err != nil {
+			return err
+		}
+		if err := writeDurableMark(markFile, committed); err != nil {
+			return err
+		}
+		s.reportedPosition = committed
+		s.durablePosition.Store(uint64(committed))
+		subscription.ReportDurable(committed)
+		if isFresh(s.publisher.Status(), gateway.DefaultMaxStaleness) {
+			s.releaseHold()
+		}
+		return nil
+	})
+}
+
+// inspectStore looks for damaged pages, and lists the tables that cannot be read.
+func (n *node) inspectStore(ctx context.Context, conn *pgx.Conn) error {
+	return repeatPeriodically(ctx, inspectionPeriod, func() error {
+		if err := store.CheckPages(ctx, conn); err != nil {
+			return err
+		}
+		tables, err := schema.LoadTables(ctx, conn)
+		if err != nil {
+			return err
+		}
+		var unavailable []admin.TableStatus
+		for _, table := range tables {
+			if table.State != schema.TableReady {
+				unavailable = append(unavailable, admin.TableStatus{Name: table.Schema + "." + table.Name, State: string(table.State), Reason: table.Reason})
+			}
+		}
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.unavailableTables = unavailable
+		return nil
+	})
+}
+
+// repeatPeriodically calls run at once and then once per period, until it fails or ctx ends.
+func repeatPeriodically(ctx context.Context, period time.Duration, run func() error) error {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for {
+		if err := run(); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+		}
+	}
+}
+
+func (n *node) getDurablePosition() change.Position { return change.Position(n.durablePosition.Load()) }

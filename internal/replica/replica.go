@@ -1,0 +1,230 @@
+// Package replica wires one replica node together: it supervises the store, seeds it when it is
+// empty or wrong, applies the relay's log to it, and serves its snapshots through the gateway.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/apply"
+	"slipstream/internal/datadir"
+	"slipstream/internal/gateway"
+	"slipstream/internal/postgres"
+	"slipstream/internal/relay"
+	"slipstream/internal/schema"
+	"slipstream/internal/seed"
+	"slipstream/internal/snapshot"
+	"slipstream/internal/store"
+)
+
+// formatVersion covers the data directory's layout and the store's schema slipstream.
+const formatVersion = 1
+
+// Config describes a replica. Zero values mean the defaults.
+type Config struct {
+	RelayAddresses []string
+	RelaySecurity  relay.Security
+	// PrimaryDSN is used for seeding and for copying single tables.
+	PrimaryDSN           string
+	DataDirectory        string
+	PostgresBinDirectory string
+
+	ListenAddress, AdminAddress string
+	TLSCertFile, TLSKeyFile     string
+	// ReaderPasswordFile enables the local role slipstream_reader, which reads every table.
+	ReaderPasswordFile string
+	MaxSnapshotAge     time.Duration
+
+	MaxWorkers, WorkersPerTransaction int
+	QueueBytes                        int64
+	// StoreSettings are PostgreSQL parameters of the store.
+	StoreSettings map[string]string
+	Schema        schema.Options
+	Logger        *slog.Logger
+}
+
+// node is a running replica.
+type node struct {
+	config         Config
+	logger         *slog.Logger
+	directory      string
+	readerPassword string
+	serverConfig   postgres.Config
+	server         *postgres.Server
+	publisher      *snapshot.Publisher
+	gateway        *gateway.Server
+	adminURL       string
+
+	counters     apply.Counters
+	seedProgress seed.Progress
+	// durablePosition is zero until the store has recovered, and while it seeds.
+	durablePosition atomic.Uint64
+	// engine and subscription are nil between two runs of apply.
+	engine       atomic.Pointer[apply.Engine]
+	subscription atomic.Pointer[relay.Subscription]
+
+	mutex sync.Mutex
+	// database is set while the store is running and holds a seeded database.
+	database string
+	// phase and phaseReason describe the node while no Engine runs.
+	phase             admin.ReplicaState
+	phaseReason       string
+	seedCount         uint64
+	seedReason        string
+	unavailableTables []admin.TableStatus
+}
+
+// Run runs a replica until ctx ends. It returns an error only if the configuration cannot work.
+func Run(ctx context.Context, config Config) error {
+	if err := (relay.ClientConfig{Addresses: config.RelayAddresses, Security: config.RelaySecurity}).Validate(); err != nil {
+		return err
+	}
+	directory, err := datadir.Open(config.DataDirectory, "replica", formatVersion)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	n := &node{config: config, logger: cmp.Or(config.Logger, slog.Default()), directory: directory.Path}
+	if err := n.openStore(); err != nil {
+		return err
+	}
+	defer n.server.Close()
+	n.publisher = snapshot.NewPublisher(snapshot.Config{Connect: n.connectExporter, RequestHeartbeat: n.requestHeartbeat, Logger: n.logger})
+	n.withdraw(admin.ReplicaStarting, "the store is starting")
+
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(statusCollector{n})
+	if n.gateway, err = gateway.Listen(gateway.Config{
+		ListenAddress: config.ListenAddress, TLSCertFile: config.TLSCertFile, TLSKeyFile: config.TLSKeyFile,
+		MaxSnapshotAge: config.MaxSnapshotAge, MaxConnections: maxClientConnections,
+		Publisher: n.publisher, Store: n.getStoreAddress, Logger: n.logger, Registerer: registry,
+	}); err != nil {
+		return err
+	}
+	adminServer, err := admin.Listen(config.AdminAddress, admin.Node{
+		GetStatus: func() any { return n.getStatus() }, CheckReady: func() error { return n.checkReady(ctx) }, Registry: registry,
+	})
+	if err != nil {
+		return err
+	}
+	n.adminURL = adminServer.URL()
+	n.logger.Info("replica started", "gateway", n.gateway.Address(), "admin_url", n.adminURL, "postgres", n.server.Installation().BinDirectory)
+
+	// Apply continues while the gateway drains, so that the last reads are still fresh.
+	group, groupCtx := errgroup.WithContext(ctx)
+	innerCtx, stopInner := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error {
+		defer stopInner()
+		return n.gateway.Serve(groupCtx)
+	})
+	group.Go(func() error { return adminServer.Serve(innerCtx) })
+	group.Go(func() error { return n.publisher.Run(innerCtx) })
+	group.Go(func() error { return n.supervise(innerCtx) })
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func (n *node) openStore() (err error) {
+	if n.readerPassword, err = readReaderPassword(n.config.ReaderPasswordFile); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(n.getSpillDirectory(), 0o700); err != nil {
+		return err
+	}
+	installation, err := n.findInstallation()
+	if err != nil {
+		return err
+	}
+	settings, err := buildStoreSettings(n.config)
+	if err != nil {
+		return err
+	}
+	n.serverConfig = postgres.Config{
+		Installation: installation, Directory: filepath.Join(n.directory, "store"), Superuser: store.Superuser,
+		Settings: settings, InitdbArguments: []string{"--data-checksums"},
+	}
+	n.server, err = postgres.Open(n.serverConfig)
+	return err
+}
+
+// findInstallation keeps the installation that created the store unless another is configured:
+// a newly installed major version must not make the replica seed again by itself.
+func (n *node) findInstallation() (postgres.Installation, error) {
+	if state, err := n.readSeedState(); err == nil && n.config.PostgresBinDirectory == "" && os.Getenv(postgres.BinDirectoryVariable) == "" {
+		if installation, err := postgres.Find(state.BinDirectory); err == nil {
+			return installation, nil
+		}
+	}
+	return postgres.Find(n.config.PostgresBinDirectory)
+}
+
+func (n *node) getSpillDirectory() string { return filepath.Join(n.directory, "spill") }
+
+func (n *node) requestHeartbeat(token uint64) {
+	if subscription := n.subscription.Load(); subscription != nil {
+		subscription.RequestHeartbeat(token)
+	}
+}
+
+func (n *node) getStoreAddress() (gateway.StoreAddress, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.database == "" {
+		return gateway.StoreAddress{}, fmt.Errorf("the replica is %s: %s", n.phase, n.phaseReason)
+	}
+	return gateway.StoreAddress{SocketPath: n.server.SocketPath(), Database: n.database, Superuser: store.Superuser}, nil
+}
+
+// connectDatabase opens a superuser connection to the seeded database.
+func (n *node) connectDatabase(ctx context.Context) (*pgx.Conn, error) {
+	address, err := n.getStoreAddress()
+	if err != nil {
+		return nil, err
+	}
+	return n.connectStore(ctx, address.Database)
+}
+
+func (n *node) connectStore(ctx context.Context, database string) (*pgx.Conn, error) {
+	return store.ConnectSuperuser(ctx, n.server, database, nil)
+}
+
+// useDatabase calls use with a connection that it closes afterwards.
+func (n *node) useDatabase(ctx context.Context, database string, use func(*pgx.Conn) error) error {
+	conn, err := n.connectStore(ctx, database)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	return use(conn)
+}
+
+func (n *node) connectExporter(ctx context.Context) (*pgconn.PgConn, error) {
+	conn, err := n.connectDatabase(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return conn.PgConn(), nil
+}
+
+func (n *node) newRelayConfig() relay.ClientConfig {
+	return relay.ClientConfig{
+		Addresses: n.config.RelayAddresses, Security: n.config.RelaySecurity, Name: "replica " + n.gateway.Address(),
+		GatewayAddress: n.gateway.Address(), AdminURL: n.adminURL, Logger: n.logger,
+	}
+}

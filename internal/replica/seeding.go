@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/apply"
+	"slipstream/internal/datadir"
+	"slipstream/internal/relay"
+	"slipstream/internal/schema"
+	"slipstream/internal/seed"
+	"slipstream/internal/store"
+)
+
+// seedStore replaces the store with a copy of a peer or of the primary.
+func (s *supervisor) seedStore(ctx context.Context) error {
+	s.withdraw(admin.ReplicaSeeding, s.seedCause.Error())
+	s.durablePosition.Store(0)
+	s.mutex.Lock()
+	s.seedCount, s.seedReason = s.seedCount+1, s.seedCause.Error()
+	s.mutex.Unlock()
+	s.releaseHold()
+	if err := s.discardSeed(); err != nil {
+		return err
+	}
+	if err := s.startEmptyStore(ctx, s.server); err != nil {
+		return err
+	}
+	return s.runWhileStoreRuns(ctx, s.fillStore)
+}
+
+func (s *supervisor) fillStore(ctx context.Context) error {
+	s.setPhase(admin.ReplicaSeeding, fmt.Sprintf("%v; waiting for a relay at %v", s.seedCause, s.config.RelayAddresses))
+	hold, err := relay.Hold(ctx, s.newRelayConfig())
+	if err != nil {
+		return err
+	}
+	s.hold = hold
+	s.setPhase(admin.ReplicaSeeding, s.seedCause.Error())
+
+	config := s.newSeedConfig()
+	config.Peers = slices.DeleteFunc(hold.Peers, func(peer string) bool { return peer == s.gateway.Address() })
+	config.MinimumPosition = hold.CompleteFrom
+	if hold.History == s.history {
+		config.MinimumPosition = max(config.MinimumPosition, s.reportedPosition)
+	}
+	result, err := seed.Run(ctx, config)
+	if err != nil {
+		return err
+	}
+	if result.History.SystemID != hold.History.SystemID || result.History.DatabaseOID != hold.History.DatabaseOID {
+		return fmt.Errorf("--primary names system %d, database OID %d, but the relay follows system %d, database OID %d",
+			result.History.SystemID, result.History.DatabaseOID, hold.History.SystemID, hold.History.DatabaseOID)
+	}
+	if err := s.useDatabase(ctx, result.Database, func(conn *pgx.Conn) error {
+		if err := store.Install(ctx, conn, apply.Decision{History: result.History, Position: result.Position}); err != nil {
+			return err
+		}
+		// Apply starts with a full interval until the next checkpoint, and a crash does not replay the seed.
+		_, err := conn.Exec(ctx, "CHECKPOINT")
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := s.server.Sync(ctx); err != nil {
+		return err
+	}
+	return datadir.WriteJSON(s.getSeedStatePath(), seedState{Database: result.Database, BinDirectory: s.server.Installation().BinDirectory})
+}
+
+func (n *node) newSeedConfig() seed.Config {
+	return seed.Config{
+		PrimaryDSN: n.config.PrimaryDSN, Schema: n.config.Schema, ConnectStore: n.connectStore, Progress: &n.seedProgress, Logger: n.logger,
+		PrepareTable: func(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics seed.TableStatistics) error {
+			return store.PrepareTable(ctx, conn, table, statistics.UpdatedRows, max(statistics.LiveRows, 0))
+		},
+	}
+}
+
+// releaseHold lets the relay drop the log that the latest seed depended on.
+func (s *supervisor) releaseHold() {
+	if s.hold != nil {
+		s.hold.Close()
+		s.hold = nil
+	}
+}

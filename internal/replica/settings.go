@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+
+	"slipstream/internal/apply"
+	"slipstream/internal/postgres"
+)
+
+const (
+	maxClientConnections = 500
+	// serviceConnections covers exporters, seeding, table copies, maintenance and the gateway's own session.
+	serviceConnections = 64
+)
+
+// buildStoreSettings returns the store's parameters. StoreSettings may override any but those that a promise depends on.
+func buildStoreSettings(config Config) (map[string]string, error) {
+	// A committed stream may exceed the worker limit, and a table copy runs a second Engine.
+	applyConnections := cmp.Or(config.MaxWorkers, apply.DefaultMaxWorkers) + config.WorkersPerTransaction + 4*apply.MaxLanes
+	required := map[string]string{
+		"fsync": "on", "full_page_writes": "on", "listen_addresses": "",
+		// The supervisor has to withdraw the snapshots and recover after a crash.
+		"restart_after_crash":            "off",
+		"max_prepared_transactions":      strconv.Itoa(applyConnections),
+		"superuser_reserved_connections": strconv.Itoa(applyConnections + serviceConnections),
+		"max_connections":                strconv.Itoa(applyConnections + serviceConnections + maxClientConnections),
+	}
+	settings := postgres.DeriveMemorySettings(1)
+	maps.Copy(settings, map[string]string{
+		"wal_level": "minimal", "max_wal_senders": "0", "wal_buffers": "64MB", "wal_init_zero": "off",
+		// max_wal_size bounds the time of crash recovery.
+		"max_wal_size": "2GB", "min_wal_size": "2GB", "checkpoint_timeout": "15min",
+		"autovacuum_naptime": "10s", "max_locks_per_transaction": "256",
+		"random_page_cost": "1.1",
+		// Clients' errors and statements do not belong in the store's log.
+		"log_min_messages": "log", "log_min_error_statement": "panic", "log_checkpoints": "off",
+	})
+	for name, value := range config.StoreSettings {
+		name = strings.ToLower(name)
+		if _, isRequired := required[name]; isRequired || name == "port" || name == "unix_socket_directories" {
+			return nil, fmt.Errorf("the store setting %s cannot be changed: the replica depends on it", name)
+		}
+		settings[name] = value
+	}
+	maps.Copy(settings, required)
+	return settings, nil
+}

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"slipstream/internal/change"
+	"slipstream/internal/datadir"
+	"slipstream/internal/store"
+)
+
+// seedState is the content of seeded.json, which exists only while the store holds a complete seed.
+type seedState struct {
+	Database     string `json:"database"`
+	BinDirectory string `json:"postgres_bin_directory"`
+}
+
+func (n *node) getSeedStatePath() string { return filepath.Join(n.directory, "seeded.json") }
+
+func (n *node) readSeedState() (state seedState, err error) {
+	content, err := os.ReadFile(n.getSeedStatePath())
+	if err == nil {
+		err = json.Unmarshal(content, &state)
+	}
+	return state, err
+}
+
+// discardSeed makes sure that no later start takes the store for seeded.
+func (n *node) discardSeed() error {
+	for _, path := range []string{n.getSeedStatePath(), n.getDurableMarkPath()} {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return datadir.SyncDirectory(n.directory)
+}
+
+// The durable mark is a position that was on disk when the mark was written: 8 bytes, big-endian,
+// and their complement. PostgreSQL takes a damaged WAL record for the end of the WAL, and would
+// open with pages that are ahead of it; a position below the mark reveals that. The mark is not
+// synced, because an older one is still true.
+
+func (n *node) getDurableMarkPath() string { return filepath.Join(n.directory, "durable") }
+
+func writeDurableMark(file *os.File, position change.Position) error {
+	_, err := file.WriteAt(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(position)), ^uint64(position)), 0)
+	return err
+}
+
+func (n *node) checkDurableMark(recovered change.Position) error {
+	content, _ := os.ReadFile(n.getDurableMarkPath()) // A missing or torn mark proves nothing.
+	if len(content) != 16 || binary.BigEndian.Uint64(content) != ^binary.BigEndian.Uint64(content[8:]) {
+		return nil
+	}
+	if mark := change.Position(binary.BigEndian.Uint64(content)); recovered < mark {
+		return fmt.Errorf("%w: it recovered to %s, but %s was on disk", store.ErrDamaged, recovered, mark)
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/gateway"
+	"slipstream/internal/snapshot"
+)
+
+var nextActions = map[admin.ReplicaState]string{
+	admin.ReplicaStarting: "wait; if this lasts, read store/postgres.log in the data directory",
+	admin.ReplicaSeeding:  "wait for the seed to finish",
+	admin.ReplicaDiskFull: "free space in the data directory's file system; the replica then resumes by itself",
+	admin.ReplicaFailed:   "remove the cause; the replica retries by itself",
+}
+
+func (n *node) setPhase(phase admin.ReplicaState, reason string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.phase, n.phaseReason = phase, reason
+}
+
+// withdraw refuses reads and connections until the store is open again.
+func (n *node) withdraw(phase admin.ReplicaState, reason string) {
+	n.mutex.Lock()
+	n.phase, n.phaseReason, n.database = phase, reason, ""
+	n.mutex.Unlock()
+	n.publisher.Withdraw(fmt.Sprintf("the replica is %s: %s", phase, reason))
+}
+
+func isFresh(published snapshot.Status, maxStaleness time.Duration) bool {
+	return published.Published && (maxStaleness == snapshot.AnyStaleness || published.StalenessKnown && published.Staleness <= maxStaleness)
+}
+
+// checkReady returns nil if a read with the default demand would be served.
+func (n *node) checkReady(runCtx context.Context) error {
+	if runCtx.Err() != nil {
+		return errors.New("the replica is shutting down")
+	}
+	if isFresh(n.publisher.Status(), n.gateway.DefaultMaxStaleness()) {
+		return nil
+	}
+	status := n.getStatus()
+	return fmt.Errorf("the replica is %s: %s", status.State, status.Reason)
+}
+
+func (n *node) getStatus() admin.ReplicaStatus {
+	published := n.publisher.Status()
+	status := admin.ReplicaStatus{
+		Role: "replica", GatewayAddress: n.gateway.Address(), VisibleLSN: published.Position, DurableLSN: n.getDurablePosition(),
+		AppliedTransactions: n.counters.Transactions.Load(), AppliedRows: n.counters.Changes.Load(), SpilledBytes: n.counters.SpilledBytes.Load(),
+		SpeculativeRollbacks: n.counters.SpeculativeRollbacks.Load(), WatchdogResolutions: n.counters.WatchdogResolutions.Load(),
+		Streams: []admin.StreamStatus{}, WaitGraph: []string{},
+	}
+	n.mutex.Lock()
+	status.State, status.Reason, status.Database = n.phase, n.phaseReason, n.database
+	status.SeedCount, status.SeedReason, status.UnavailableTables = n.seedCount, n.seedReason, n.unavailableTables
+	n.mutex.Unlock()
+	status.NextAction = nextActions[status.State]
+	if n.isStoreRunning() {
+		status.StorePID = n.server.PID()
+	}
+	if published.StalenessKnown {
+		status.StalenessSeconds = new(published.Staleness.Seconds())
+	}
+	if graph := n.counters.StallGraph.Load(); graph != nil {
+		status.StallGraph = *graph
+	}
+	engine, subscription := n.engine.Load(), n.subscription.Load()
+	if engine == nil || subscription == nil {
+		if status.State == admin.ReplicaSeeding {
+			status.Seed = new(n.seedProgress.Get())
+		}
+		return status
+	}
+
+	applied, connection := engine.GetStatus(), subscription.Status()
+	status.ReceivedLSN, status.WaitGraph = applied.Received, append(status.WaitGraph, applied.WaitGraph...)
+	for _, open := range applied.Streams {
+		status.Streams = append(status.Streams, admin.StreamStatus{
+			TransactionID: uint32(open.ID), ReceivedChanges: open.ReceivedChanges, AppliedChanges: open.AppliedChanges,
+			WorkerCount: open.WorkerCount, RetainedBytes: open.RetainedBytes,
+		})
+	}
+	if connection.Connected {
+		status.RelayAddress = connection.Address
+	}
+	switch {
+	case isFresh(published, gateway.DefaultMaxStaleness):
+		status.State, status.Reason, status.NextAction = admin.ReplicaServing, "", ""
+	case status.State == admin.ReplicaDiskFull && n.isDiskFull():
+	case !connection.Connected:
+		status.State, status.NextAction = admin.ReplicaStale, "check the relays and the network"
+		status.Reason = fmt.Sprintf("not connected to a relay: %v", connection.LastError)
+	default:
+		status.State, status.NextAction = admin.ReplicaStale, "wait; if staleness keeps growing, check the relay's status and this machine's CPU and disk"
+		status.Reason = fmt.Sprintf("no heartbeat of the last %s has been applied", gateway.DefaultMaxStaleness)
+	}
+	return status
+}

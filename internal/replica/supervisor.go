@@ -1,0 +1,191 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/change"
+	"slipstream/internal/postgres"
+	"slipstream/internal/relay"
+	"slipstream/internal/schema"
+	"slipstream/internal/store"
+)
+
+const (
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
+	// minFreeBytes is the free space below which a failure of the store counts as a full disk.
+	minFreeBytes = 64 << 20
+)
+
+var (
+	errUnseeded    = errors.New("the store is empty")
+	errStoreExited = errors.New("the store's server exited")
+	// errConfiguration marks a failure that no retry can mend.
+	errConfiguration = errors.New("invalid configuration")
+)
+
+// supervisor is the state of the loop that keeps the store running, seeded and applying.
+type supervisor struct {
+	*node
+	// seedCause is set while the store has to be seeded.
+	seedCause error
+	// hold pins the relay's log from the start of a seed until the replica has caught up.
+	hold *relay.RetentionHold
+	// recoveryTimeout doubles whenever it expires, so that a slow disk cannot prevent recovery for good.
+	recoveryTimeout time.Duration
+	// history and reportedPosition are the latest that this process has reported as durable.
+	history          change.History
+	reportedPosition change.Position
+}
+
+// supervise returns when ctx ends or the configuration turns out to be invalid.
+func (n *node) supervise(ctx context.Context) error {
+	s := &supervisor{node: n, recoveryTimeout: minRecoveryTimeout}
+	defer s.releaseHold()
+	for delay := time.Duration(0); ; {
+		startTime := time.Now()
+		err := s.runOnce(ctx)
+		if ctx.Err() != nil {
+			return nil
+		} else if errors.Is(err, errConfiguration) {
+			return err
+		}
+		if time.Since(startTime) > 5*maxRetryDelay {
+			delay = 0
+		}
+		s.handleFailure(err)
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
+		delay = min(max(2*delay, minRetryDelay), maxRetryDelay)
+	}
+}
+
+func (s *supervisor) runOnce(ctx context.Context) error {
+	if s.seedCause != nil {
+		if err := s.seedStore(ctx); err != nil {
+			return fmt.Errorf("seed: %w", err)
+		}
+		s.seedCause = nil
+	}
+	state, err := s.readSeedState()
+	if errors.Is(err, fs.ErrNotExist) {
+		return errUnseeded
+	} else if err != nil {
+		return fmt.Errorf("%w: read %s: %w", store.ErrDamaged, s.getSeedStatePath(), err)
+	}
+	if !s.isStoreRunning() {
+		if err := s.startStore(ctx); err != nil {
+			return err
+		}
+	}
+	return s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.runApply(ctx, state.Database) })
+}
+
+func (s *supervisor) handleFailure(err error) {
+	switch {
+	case store.IsDiskFull(err) || s.isDiskFull():
+		s.logger.Error("the disk is full; retrying", "error", err)
+		s.setPhase(admin.ReplicaDiskFull, err.Error())
+	case s.seedCause != nil:
+		s.logger.Error("seeding failed; retrying", "error", err)
+		s.withdraw(admin.ReplicaFailed, err.Error())
+	case errors.Is(err, errUnseeded), errors.Is(err, change.ErrGap), errors.Is(err, change.ErrHistory), errors.Is(err, schema.ErrReseed), store.IsPermanent(err):
+		s.logger.Warn("the replica has to seed", "reason", err)
+		s.seedCause = err
+		s.withdraw(admin.ReplicaSeeding, err.Error())
+	default:
+		s.logger.Error("apply stopped; resuming from the stored position", "error", err)
+		s.setPhase(admin.ReplicaStarting, err.Error())
+	}
+}
+
+func (n *node) isDiskFull() bool {
+	var status syscall.Statfs_t
+	return syscall.Statfs(n.server.DataDirectory(), &status) == nil && status.Bavail*uint64(status.Bsize) < minFreeBytes
+}
+
+func (n *node) isStoreRunning() bool {
+	select {
+	case <-n.server.Exited():
+		return false
+	default:
+		return true
+	}
+}
+
+// runWhileStoreRuns cancels run and withdraws the snapshots if the store's server exits.
+func (n *node) runWhileStoreRuns(ctx context.Context, run func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	exited := n.server.Exited()
+	go func() {
+		select {
+		case <-exited:
+			cancel(errStoreExited)
+		case <-ctx.Done():
+		}
+	}()
+	err := run(ctx)
+	if !n.isStoreRunning() {
+		n.withdraw(admin.ReplicaStarting, errStoreExited.Error())
+		if errors.Is(err, context.Canceled) {
+			err = errStoreExited
+		}
+	}
+	return err
+}
+
+// startStore starts a seeded store. It blames the data for a failure only if an empty store starts.
+func (n *node) startStore(ctx context.Context) error {
+	n.withdraw(admin.ReplicaStarting, "the store is starting")
+	version, err := n.server.ReadDataVersion()
+	if expected := n.server.Installation().MajorVersion; err != nil || version != expected {
+		return fmt.Errorf("%w: its data directory is not of PostgreSQL %d", errUnseeded, expected)
+	}
+	if err = n.server.Start(ctx); err == nil || ctx.Err() != nil || store.IsDiskFull(err) || n.isDiskFull() {
+		return err
+	}
+	if probeErr := n.probeEmptyStore(ctx); probeErr != nil {
+		return probeErr
+	}
+	// The first failure may have been a crash during recovery.
+	if err = n.server.Start(ctx); err != nil && ctx.Err() == nil && !store.IsDiskFull(err) {
+		return fmt.Errorf("%w: %w", store.ErrDamaged, err)
+	}
+	return err
+}
+
+func (n *node) probeEmptyStore(ctx context.Context) error {
+	config := n.serverConfig
+	config.Directory = filepath.Join(n.directory, "probe")
+	defer os.RemoveAll(config.Directory)
+	probe, err := postgres.Open(config)
+	if err != nil {
+		return err
+	}
+	defer probe.Close()
+	return n.startEmptyStore(ctx, probe)
+}
+
+// startEmptyStore initializes and starts a server. If that fails twice, the settings or the installation are at fault.
+func (n *node) startEmptyStore(ctx context.Context, server *postgres.Server) (err error) {
+	for range 2 {
+		if err = server.Initialize(ctx); err == nil {
+			err = server.Start(ctx)
+		}
+		if err == nil || ctx.Err() != nil || store.IsDiskFull(err) || n.isDiskFull() {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: an empty store does not start: %w", errConfiguration, err)
+}
