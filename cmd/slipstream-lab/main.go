@@ -31,7 +31,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(newDemoCommand(), newBenchCommand())
+	root.AddCommand(newDemoCommand(), newBenchCommand(), newChaosCommand())
 	return root
 }
 

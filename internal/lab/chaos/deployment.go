@@ -100,10 +100,10 @@ func (d *deployment) newNodeConfigurer(failure *error) func(*cluster.NodeConfig)
 		case config.Role == cluster.RoleRelay:
 			relayNames[config.ListenAddress] = config.Name
 			// Small enough that retention removes segments during a run.
-			config.Arguments = append(config.Arguments, "--retention", "256MiB")
+			config.Arguments = append(config.Arguments, "--retention-bytes", "128MiB")
 		case config.Index%2 == 0:
 			// Half of the replicas have queues smaller than a large transaction, so they spill.
-			config.Arguments = append(config.Arguments, "--queue-size", "64KiB")
+			config.Arguments = append(config.Arguments, "--queue-bytes", "64KiB")
 		}
 	}
 }

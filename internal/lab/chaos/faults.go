@@ -295,20 +295,18 @@ func dropSlot(i *injection) error {
 	defer primary.close()
 	ctx, cancel := context.WithTimeout(i.ctx, recoveryTimeout)
 	defer cancel()
-	status, err := admin.GetStatus[struct {
-		SlotName string `json:"slot_name"`
-	}](ctx, i.node.AdminURL())
-	if err != nil || status.SlotName == "" {
+	status, err := admin.GetStatus[admin.RelayStatus](ctx, i.node.AdminURL())
+	if err != nil || status.Slot == "" {
 		return errors.Join(err, errors.New("the relay's status names no slot"))
 	}
-	i.fault.Detail = status.SlotName
+	i.fault.Detail = status.Slot
 	return poll(ctx, func() error {
 		conn, err := primary.connect(ctx)
 		if err != nil {
 			return err
 		}
 		_, err = conn.Exec(ctx, `SELECT pg_terminate_backend(active_pid), pg_sleep(0.01), pg_drop_replication_slot(slot_name)
-			FROM pg_replication_slots WHERE slot_name = $1`, status.SlotName)
+			FROM pg_replication_slots WHERE slot_name = $1`, status.Slot)
 		return err
 	})
 }

@@ -54,8 +54,8 @@ func (m *monitor) readStatus(ctx context.Context, sample *checker.Sample) error 
 	defer cancel()
 	if !m.isReplica {
 		status, err := admin.GetStatus[admin.RelayStatus](ctx, m.adminURL)
-		sample.State, sample.Reason, sample.Durable = string(status.State), status.Reason, checker.LSN(status.DurableLSN)
-		sample.Healthy = status.State == "streaming"
+		sample.State, sample.Reason, sample.Durable = status.State, status.Reason, checker.LSN(status.DurableLSN)
+		sample.Healthy = status.State == admin.RelayStreaming
 		return err
 	}
 	status, err := admin.GetStatus[admin.ReplicaStatus](ctx, m.adminURL)

@@ -1,0 +1,139 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"slipstream/internal/cluster"
+	"slipstream/internal/lab/chaos"
+	"slipstream/internal/lab/checker"
+)
+
+func newChaosCommand() *cobra.Command {
+	var options chaos.Options
+	command := &cobra.Command{
+		Use:   "chaos",
+		Short: "Run a cluster under load and faults, and check every promise",
+		Long: "Runs a primary, relays and replicas under load, injects a seeded schedule of faults, records what clients\n" +
+			"send and receive, and checks that record against promises P1 to P5.\n\nFault kinds:\n  " + strings.Join(chaos.ListFaultKinds(), "\n  "),
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			completeChaosOptions(command, &options)
+			if options.Executable, err = findExecutable(options.Executable); err != nil {
+				return err
+			}
+			if !command.Flags().Changed("tmpfs") {
+				if options.Tmpfs = chaos.CanMountTmpfs(); !options.Tmpfs {
+					options.Logger.Warn("this user cannot mount a tmpfs, so the run has no full-disk faults")
+				}
+			}
+			report, err := chaos.Run(command.Context(), options)
+			if err = errors.Join(err, printChaosReport(command, report)); err != nil {
+				return fmt.Errorf("the run with --seed %d failed, and its history and logs are in %s: %w", options.Seed, options.OutputDirectory, err)
+			}
+			return nil
+		},
+	}
+	addChaosLoadFlags(command, &options)
+	flags := command.Flags()
+	flags.IntVar(&options.FaultCount, "faults", 50, "number of faults")
+	flags.StringSliceVar(&options.Kinds, "kinds", nil, "fault kinds as glob patterns, such as 'relay-*' (default all)")
+	flags.DurationVar(&options.MaxFaultDuration, "max-fault-duration", 15*time.Second, "longest pause, partition or downtime")
+	flags.DurationVar(&options.WarmUp, "warm-up", 10*time.Second, "time under load before the first fault")
+	flags.IntVar(&options.RelayCount, "relays", 2, "number of relays")
+	flags.IntVar(&options.ReplicaCount, "replicas", 4, "number of replicas")
+	flags.StringVar(&options.Source, "source", "auto", "the relays' source: auto, wal or pgoutput")
+	flags.IntVar(&options.BasePort, "base-port", 0, "first of consecutive loopback ports (default free ports)")
+	flags.StringVar(&options.PostgresBinDirectory, "pg-bin", "", "directory of PostgreSQL's programs")
+	flags.StringVar(&options.Executable, "slipstream", "", "the slipstream program (default the one beside this program)")
+	flags.BoolVar(&options.Tmpfs, "tmpfs", false, "put each node on a tmpfs, which full-disk faults need (default if permitted)")
+	command.AddCommand(newChaosObserveCommand(), newChaosCheckCommand())
+	return command
+}
+
+func newChaosObserveCommand() *cobra.Command {
+	var options chaos.Options
+	var duration time.Duration
+	command := &cobra.Command{
+		Use:   "observe MANIFEST",
+		Short: "Load and record a deployment whose faults are injected from outside",
+		Long: "MANIFEST has the format of cluster.json; only the dsn and admin_url fields are used. The command creates its\n" +
+			"tables and a slot in the primary's database, so use an empty one. Check the result with `chaos check`.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			manifest, err := cluster.ReadManifest(arguments[0])
+			if err != nil {
+				return err
+			}
+			completeChaosOptions(command, &options)
+			return chaos.Observe(command.Context(), options, manifest, duration)
+		},
+	}
+	addChaosLoadFlags(command, &options)
+	command.Flags().DurationVar(&duration, "duration", 5*time.Minute, "duration of the load")
+	return command
+}
+
+func newChaosCheckCommand() *cobra.Command {
+	var faultPath string
+	command := &cobra.Command{
+		Use:   "check DIRECTORY",
+		Short: "Check a recorded history",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			var faults []chaos.ExternalFault
+			if faultPath != "" {
+				file, err := os.Open(faultPath)
+				if err != nil {
+					return err
+				}
+				defer file.Close()
+				if faults, err = chaos.ReadExternalFaults(file); err != nil {
+					return fmt.Errorf("read %s: %w", faultPath, err)
+				}
+			}
+			report, err := chaos.CheckDirectory(arguments[0], faults)
+			return errors.Join(err, printChaosReport(command, report))
+		},
+	}
+	command.Flags().StringVar(&faultPath, "fault-file", "",
+		`faults injected from outside, as JSON lines with Unix times: {"kind": "power-loss", "node": "relay-0", "start": 1.0, "end": 2.5}`)
+	return command
+}
+
+func addChaosLoadFlags(command *cobra.Command, options *chaos.Options) {
+	flags := command.Flags()
+	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the schedule and the workload (default random)")
+	flags.Float64Var(&options.Load, "load", 1, "factor on the rate of writes and reads")
+	flags.StringVar(&options.OutputDirectory, "output-dir", "", "directory for the history, the report and the logs (default results/chaos-TIME)")
+}
+
+func completeChaosOptions(command *cobra.Command, options *chaos.Options) {
+	if !command.Flags().Changed("seed") {
+		options.Seed = uint64(rand.Uint32())
+	}
+	options.OutputDirectory = cmp.Or(options.OutputDirectory, filepath.Join("results", time.Now().Format("chaos-20060102-150405")))
+	options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	options.Logger.Info("starting", "seed", options.Seed, "output_directory", options.OutputDirectory)
+}
+
+// printChaosReport prints report, if there is one, and returns an error if it has violations.
+func printChaosReport(command *cobra.Command, report *checker.Report) error {
+	if report == nil {
+		return nil
+	}
+	report.Print(command.OutOrStdout())
+	if count := len(report.Violations); count > 0 {
+		return fmt.Errorf("the history has %d violations", count)
+	}
+	return nil
+}
