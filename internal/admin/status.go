@@ -60,6 +60,11 @@ type ReplicaStatus struct {
 	Seed *SeedProgress `json:"seed,omitempty"`
 	// UnavailableTables lists the tables that are not replicated or are being copied.
 	UnavailableTables []TableStatus `json:"unavailable_tables,omitempty"`
+	// TableCopy describes the running copy of single tables, and TableCopyError why the latest attempt failed.
+	TableCopy      *SeedProgress `json:"table_copy,omitempty"`
+	TableCopyError string        `json:"table_copy_error,omitempty"`
+	// DefaultStalenessOverride is an operator's default for slipstream.max_staleness.
+	DefaultStalenessOverride string `json:"default_staleness_override,omitempty"`
 }
 
 // StreamStatus describes one open streamed transaction on a replica.

@@ -14,6 +14,7 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
+	"slipstream/internal/schema"
 )
 
 const (
@@ -135,8 +136,14 @@ func fetchFleet(ctx context.Context, urls []string) *fleet {
 	slices.SortFunc(result.Unreachable, func(a, b unreachableNode) int { return strings.Compare(a.AdminURL, b.AdminURL) })
 	result.IsHealthy = len(result.Unreachable) == 0 &&
 		!slices.ContainsFunc(result.Relays, func(relay relayNode) bool { return relay.Reason != "" }) &&
-		!slices.ContainsFunc(result.Replicas, func(replica replicaNode) bool { return replica.State != admin.ReplicaServing })
+		!slices.ContainsFunc(result.Replicas, func(replica replicaNode) bool { return !isReplicaHealthy(replica.ReplicaStatus) })
 	return result
+}
+
+// isReplicaHealthy accepts tables that are not replicated, which is a lasting state by configuration or by design.
+func isReplicaHealthy(status admin.ReplicaStatus) bool {
+	return status.State == admin.ReplicaServing &&
+		!slices.ContainsFunc(status.UnavailableTables, func(table admin.TableStatus) bool { return table.State == string(schema.TableCopying) })
 }
 
 func (f *fleet) addNode(url string, document json.RawMessage, visit func(url string)) error {

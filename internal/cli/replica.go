@@ -2,11 +2,14 @@ package cli
 
 import (
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"slipstream/internal/replica"
 )
+
+const minAdminTokenBytes = 16
 
 func newReplicaCommand() *cobra.Command {
 	var config replica.Config
@@ -23,12 +26,14 @@ func newReplicaCommand() *cobra.Command {
 	flags.StringVar(&config.PostgresBinDirectory, "pg-bin", "", postgresBinUsage)
 	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7432", "`address` for PostgreSQL clients")
 	flags.StringVar(&config.AdminAddress, "admin-listen", "127.0.0.1:7433", adminListenUsage)
+	adminTokenPath := flags.String("admin-token-file", "", "`file` with the secret that verify, resync and default-staleness must send; without it they work only from this machine")
+	flags.DurationVar(&config.DrainDelay, "drain-delay", time.Second, "time at shutdown for which /readyz fails while clients are still admitted; set it above the load balancer's check interval")
 	flags.StringVar(&config.TLSCertFile, "tls-cert", "", "PEM `file` with the certificate for PostgreSQL clients")
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `file` with the private key of --tls-cert")
 	flags.StringVar(&config.ReaderPasswordFile, "reader-password-file", "", "`file` with the password of the role slipstream_reader, which can read every table")
 	flags.Var((*countValue)(&config.MaxWorkers), "max-workers", "most store connections that apply large transactions")
 	flags.Var((*countValue)(&config.WorkersPerTransaction), "workers-per-transaction", "workers that share one large transaction")
-	flags.Var((*sizeValue)(&config.QueueBytes), "queue-bytes", "memory for one worker's queue, beyond which changes are read from disk")
+	flags.Var((*sizeValue)(&config.QueueBytes), "queue-bytes", "memory for the changes of open transactions, beyond which they spill to disk")
 	flags.DurationVar(&config.MaxSnapshotAge, "max-snapshot-age", 0, "age at which a client's transaction is ended")
 	flags.Var((*mapValue)(&config.StoreSettings), "store-setting", "PostgreSQL parameter of the store (repeatable)")
 	flags.StringSliceVar(&config.Schema.IncludeTables, "include-table", nil, "replicate only the tables that match these `patterns`: table or schema.table, with * as a wildcard")
@@ -40,11 +45,17 @@ func newReplicaCommand() *cobra.Command {
 			checkAddresses("listen", []string{config.ListenAddress}), checkAddresses("admin-listen", []string{config.AdminAddress})); err != nil {
 			return err
 		}
-		if config.MaxSnapshotAge < 0 {
-			return newUsageError("--max-snapshot-age is %s, but must not be negative", config.MaxSnapshotAge)
+		if config.MaxSnapshotAge < 0 || config.DrainDelay < 0 {
+			return newUsageError("--max-snapshot-age is %s and --drain-delay is %s, but neither may be negative", config.MaxSnapshotAge, config.DrainDelay)
 		}
 		if config.PrimaryDSN, err = primary.readDSN(); err != nil {
 			return err
+		}
+		if config.AdminToken, err = readSecretFile("admin-token-file", *adminTokenPath); err != nil {
+			return err
+		}
+		if config.AdminToken != "" && len(config.AdminToken) < minAdminTokenBytes {
+			return newUsageError("the token in %s has %d bytes, expected at least %d (create one with `openssl rand -hex 32`)", *adminTokenPath, len(config.AdminToken), minAdminTokenBytes)
 		}
 		config.Logger = log.newLogger(command)
 		configureRuntime()

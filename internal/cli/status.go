@@ -132,9 +132,17 @@ func listReasonNotes(reason, nextAction string) (notes []string) {
 
 func listReplicaNotes(status admin.ReplicaStatus) []string {
 	notes := listReasonNotes(status.Reason, status.NextAction)
-	if seed := status.Seed; seed != nil {
-		notes = append(notes, fmt.Sprintf("seeding from %s: %s, %s of %s, %d rows, time remaining %s", seed.Source, seed.Phase,
-			formatBytes(seed.CopiedBytes), formatBytes(seed.TotalBytes), seed.CopiedRows, formatSeconds(seed.RemainingSeconds, time.Second)))
+	if status.DefaultStalenessOverride != "" {
+		notes = append(notes, fmt.Sprintf("the default of slipstream.max_staleness is %s; 'slipstream default-staleness reset' ends this", status.DefaultStalenessOverride))
+	}
+	if status.Seed != nil {
+		notes = append(notes, "seeding "+formatProgress(status.Seed))
+	}
+	if status.TableCopy != nil {
+		notes = append(notes, "copying tables "+formatProgress(status.TableCopy))
+	}
+	if status.TableCopyError != "" {
+		notes = append(notes, "the latest table copy failed and is repeated: "+status.TableCopyError)
 	}
 	notes = appendItemNotes(notes, status.Streams, func(stream admin.StreamStatus) string {
 		return fmt.Sprintf("open transaction %d: %d of %d changes applied by %d workers, %s retained",
@@ -143,6 +151,11 @@ func listReplicaNotes(status admin.ReplicaStatus) []string {
 	return appendItemNotes(notes, status.UnavailableTables, func(table admin.TableStatus) string {
 		return fmt.Sprintf("table %s is %s: %s", table.Name, table.State, table.Reason)
 	})
+}
+
+func formatProgress(progress *admin.SeedProgress) string {
+	return fmt.Sprintf("from %s: %s, %s of %s, %d rows, time remaining %s", cmp.Or(progress.Source, "a source not yet chosen"), cmp.Or(progress.Phase, "waiting"),
+		formatBytes(progress.CopiedBytes), formatBytes(progress.TotalBytes), progress.CopiedRows, formatSeconds(progress.RemainingSeconds, time.Second))
 }
 
 func appendItemNotes[T any](notes []string, items []T, format func(T) string) []string {

@@ -61,6 +61,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) })
 	})
 	group.Go(func() error { return schema.RunMaintenance(ctx, s.connectDatabase, s.config.Schema, s.logger) })
+	group.Go(func() error { return (&tableCopier{node: s.node, engine: engine, database: database}).run(ctx) })
 	return group.Wait()
 }
 
@@ -142,21 +143,29 @@ func (n *node) inspectStore(ctx context.Context, conn *pgx.Conn) error {
 		if err := store.CheckPages(ctx, conn); err != nil {
 			return err
 		}
-		tables, err := schema.LoadTables(ctx, conn)
-		if err != nil {
-			return err
-		}
-		var unavailable []admin.TableStatus
-		for _, table := range tables {
-			if table.State != schema.TableReady {
-				unavailable = append(unavailable, admin.TableStatus{Name: table.Schema + "." + table.Name, State: string(table.State), Reason: table.Reason})
-			}
-		}
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		n.unavailableTables = unavailable
-		return nil
+		return n.listUnavailableTables(ctx, conn)
 	})
+}
+
+// listUnavailableTables updates the status, and starts a copy if a table needs one.
+func (n *node) listUnavailableTables(ctx context.Context, conn *pgx.Conn) error {
+	tables, err := schema.LoadTables(ctx, conn)
+	if err != nil {
+		return err
+	}
+	var unavailable []admin.TableStatus
+	for _, table := range tables {
+		if table.State != schema.TableReady {
+			unavailable = append(unavailable, admin.TableStatus{Name: formatTableName(table), State: string(table.State), Reason: table.Reason})
+		}
+		if table.State == schema.TableCopying {
+			n.requestTableCopy()
+		}
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.unavailableTables = unavailable
+	return nil
 }
 
 // repeatPeriodically calls run at once and then once per period, until it fails or ctx ends.

@@ -48,6 +48,11 @@ type Config struct {
 	// ReaderPasswordFile enables the local role slipstream_reader, which reads every table.
 	ReaderPasswordFile string
 	MaxSnapshotAge     time.Duration
+	// AdminToken admits operators on other machines to the endpoints of package operator.
+	AdminToken string
+	// DrainDelay is the time at shutdown for which /readyz fails while clients are still admitted,
+	// so that a load balancer notices before a client does.
+	DrainDelay time.Duration
 
 	MaxWorkers, WorkersPerTransaction int
 	QueueBytes                        int64
@@ -77,6 +82,10 @@ type node struct {
 	engine       atomic.Pointer[apply.Engine]
 	subscription atomic.Pointer[relay.Subscription]
 
+	tableCopyRequests chan struct{}
+	// verifyMutex is held by a running verification.
+	verifyMutex sync.Mutex
+
 	mutex sync.Mutex
 	// database is set while the store is running and holds a seeded database.
 	database string
@@ -86,6 +95,8 @@ type node struct {
 	seedCount         uint64
 	seedReason        string
 	unavailableTables []admin.TableStatus
+	isCopyingTables   bool
+	tableCopyError    error
 }
 
 // Run runs a replica until ctx ends. It returns an error only if the configuration cannot work.
@@ -98,7 +109,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer directory.Close()
-	n := &node{config: config, logger: cmp.Or(config.Logger, slog.Default()), directory: directory.Path}
+	n := &node{config: config, logger: cmp.Or(config.Logger, slog.Default()), directory: directory.Path, tableCopyRequests: make(chan struct{}, 1)}
 	if err := n.openStore(); err != nil {
 		return err
 	}
@@ -117,6 +128,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	adminServer, err := admin.Listen(config.AdminAddress, admin.Node{
 		GetStatus: func() any { return n.getStatus() }, CheckReady: func() error { return n.checkReady(ctx) }, Registry: registry,
+		Handlers: n.newOperatorHandlers(),
 	})
 	if err != nil {
 		return err
@@ -129,7 +141,10 @@ func Run(ctx context.Context, config Config) error {
 	innerCtx, stopInner := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
 		defer stopInner()
-		return n.gateway.Serve(groupCtx)
+		gatewayCtx, stopGateway := context.WithCancel(innerCtx)
+		defer stopGateway()
+		context.AfterFunc(groupCtx, func() { time.AfterFunc(config.DrainDelay, stopGateway) })
+		return n.gateway.Serve(gatewayCtx)
 	})
 	group.Go(func() error { return adminServer.Serve(innerCtx) })
 	group.Go(func() error { return n.publisher.Run(innerCtx) })

@@ -59,7 +59,14 @@ func (n *node) getStatus() admin.ReplicaStatus {
 	n.mutex.Lock()
 	status.State, status.Reason, status.Database = n.phase, n.phaseReason, n.database
 	status.SeedCount, status.SeedReason, status.UnavailableTables = n.seedCount, n.seedReason, n.unavailableTables
+	if n.isCopyingTables {
+		status.TableCopy = new(n.seedProgress.Get())
+	}
+	if n.tableCopyError != nil {
+		status.TableCopyError = n.tableCopyError.Error()
+	}
 	n.mutex.Unlock()
+	status.DefaultStalenessOverride = n.formatStalenessOverride()
 	status.NextAction = nextActions[status.State]
 	if n.isStoreRunning() {
 		status.StorePID = n.server.PID()

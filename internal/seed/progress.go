@@ -13,6 +13,7 @@ const (
 	phaseSchema     = "creating the schema"
 	phaseCopying    = "copying rows"
 	phaseIndexing   = "building indexes"
+	phaseCatchingUp = "applying the changes since the copy"
 	phaseComplete   = "complete"
 )
 

@@ -112,6 +112,7 @@ func (c *TableCopy) Run(ctx context.Context, database string, tables []schema.Ta
 	if err != nil {
 		return nil, err
 	}
+	c.config.Progress.setPhase(phaseCatchingUp)
 	return slices.DeleteFunc(slices.Clone(tables), func(table schema.Table) bool {
 		return slices.ContainsFunc(changed, func(other schema.Table) bool { return other.ID == table.ID })
 	}), nil

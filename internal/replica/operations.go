@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/apply"
+	"slipstream/internal/change"
+	"slipstream/internal/gateway"
+	"slipstream/internal/operator"
+	"slipstream/internal/relay"
+	"slipstream/internal/schema"
+	"slipstream/internal/seed/scan"
+	"slipstream/internal/verify"
+)
+
+const resyncPollPeriod = 100 * time.Millisecond
+
+// newOperatorHandlers returns the admin endpoints that act on the replica.
+func (n *node) newOperatorHandlers() map[string]http.Handler {
+	token := n.config.AdminToken
+	return map[string]http.Handler{
+		"POST " + operator.VerifyPath:    operator.NewHandler(token, n.verifyTables),
+		"POST " + operator.ResyncPath:    operator.NewHandler(token, n.resyncTables),
+		"POST " + operator.StalenessPath: operator.NewHandler(token, n.overrideStaleness),
+	}
+}
+
+func (n *node) overrideStaleness(_ context.Context, request operator.Staleness) (response operator.Staleness, err error) {
+	maxStaleness := gateway.DefaultMaxStaleness
+	if request.MaxStaleness != "" {
+		if maxStaleness, err = gateway.ParseMaxStaleness(request.MaxStaleness); err != nil {
+			return response, fmt.Errorf("%w: %w", operator.ErrInvalidRequest, err)
+		}
+	}
+	n.gateway.SetDefaultMaxStaleness(maxStaleness)
+	n.logger.Warn("an operator has set the default of slipstream.max_staleness", "value", gateway.FormatMaxStaleness(maxStaleness))
+	return operator.Staleness{MaxStaleness: n.formatStalenessOverride()}, nil
+}
+
+// formatStalenessOverride returns "" unless an operator has changed the default.
+func (n *node) formatStalenessOverride() string {
+	if maxStaleness := n.gateway.DefaultMaxStaleness(); maxStaleness != gateway.DefaultMaxStaleness {
+		return gateway.FormatMaxStaleness(maxStaleness)
+	}
+	return ""
+}
+
+func (n *node) getEngine() (*apply.Engine, error) {
+	if engine := n.engine.Load(); engine != nil {
+		return engine, nil
+	}
+	status := n.getStatus()
+	return nil, fmt.Errorf("the replica is %s: %s", status.State, status.Reason)
+}
+
+// selectTables returns the tables that names stand for, or all if there are no names. A
+// partitioned table stands for its leaf partitions.
+func selectTables(ctx context.Context, conn *pgx.Conn, names []string) (selected []schema.Table, err error) {
+	tables, err := schema.LoadTables(ctx, conn)
+	if err != nil || len(names) == 0 {
+		return tables, err
+	}
+	var storeOIDs []uint32
+	for _, name := range names {
+		var matches []string
+		var oids []uint32
+		// A name is taken literally and, failing that, as SQL would: PUBLIC.Item is public.item.
+		if err := conn.QueryRow(ctx, `
+			WITH candidate AS (
+				SELECT c.oid, nspname || '.' || relname AS name, $1 IN (relname::text, nspname || '.' || relname) AS is_literal
+				FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+				WHERE relkind IN ('r', 'p', 'm', 'f') AND c.oid >= 16384 AND nspname <> 'slipstream'
+				  AND ARRAY[$1, lower($1), replace($1, '"', '')] && ARRAY[relname::text, nspname || '.' || relname]),
+			best AS (SELECT * FROM candidate WHERE is_literal = (SELECT bool_or(is_literal) FROM candidate))
+			SELECT ARRAY(SELECT name FROM best ORDER BY 1), ARRAY(SELECT oid FROM best UNION SELECT relid::oid FROM best, pg_partition_tree(oid))`,
+			name).Scan(&matches, &oids); err != nil {
+			return nil, fmt.Errorf("look up table %q: %w", name, err)
+		}
+		switch {
+		case len(matches) == 0:
+			return nil, fmt.Errorf("%w: the replica has no table %q", operator.ErrInvalidRequest, name)
+		case len(matches) > 1:
+			return nil, fmt.Errorf("%w: %q can be any of %s", operator.ErrInvalidRequest, name, strings.Join(matches, ", "))
+		}
+		storeOIDs = append(storeOIDs, oids...)
+	}
+	return slices.DeleteFunc(tables, func(table schema.Table) bool { return !slices.Contains(storeOIDs, table.StoreOID) }), nil
+}
+
+func (n *node) verifyTables(ctx context.Context, request operator.TablesRequest) (response operator.VerifyResponse, err error) {
+	if !n.verifyMutex.TryLock() {
+		return response, errors.New("another verification is running on this replica")
+	}
+	defer n.verifyMutex.Unlock()
+	engine, err := n.getEngine()
+	if err != nil {
+		return response, err
+	}
+	conn, err := n.connectDatabase(ctx)
+	if err != nil {
+		return response, err
+	}
+	tables, err := selectTables(ctx, conn, request.Tables)
+	scan.CloseConnection(conn)
+	if err != nil {
+		return response, err
+	}
+	response.Tables, err = verify.Run(ctx, verify.Config{
+		PrimaryDSN: n.config.PrimaryDSN, Tables: tables,
+		Subscribe: func(history change.History, after change.Position) verify.Subscription {
+			return relay.Subscribe(n.newAuxiliaryRelayConfig("verify"), history, after)
+		},
+		OpenStore: func(ctx context.Context, minimum change.Position) (*scan.Snapshot, error) {
+			return scan.OpenStore(ctx, n.connectDatabase, func(export func(change.Position)) error {
+				if err := waitUntilCommitted(ctx, engine, minimum); err != nil {
+					return err
+				}
+				return runBetweenCommits(engine, func(position change.Position) error { export(position); return nil })
+			})
+		},
+	})
+	return response, err
+}
+
+// resyncTables returns when the tables can be read again. The copy continues if ctx ends before that.
+func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest) (response operator.ResyncResponse, err error) {
+	if len(request.Tables) == 0 {
+		return response, fmt.Errorf("%w: no table is named", operator.ErrInvalidRequest)
+	}
+	engine, err := n.getEngine()
+	if err != nil {
+		return response, err
+	}
+	conn, err := n.connectDatabase(ctx)
+	if err != nil {
+		return response, err
+	}
+	defer scan.CloseConnection(conn)
+	var tables []schema.Table
+	if err := runBetweenCommits(engine, func(change.Position) error {
+		return changeTableStates(ctx, conn, func() (err error) {
+			if tables, err = selectTables(ctx, conn, request.Tables); err != nil {
+				return err
+			}
+			return requestCopies(ctx, conn, tables)
+		})
+	}); err != nil {
+		return response, err
+	}
+	response.Tables = listTableNames(tables)
+	n.logger.Info("an operator has requested a table copy", "tables", response.Tables)
+	n.requestTableCopy()
+
+	for ; ; time.Sleep(resyncPollPeriod) {
+		present, err := schema.LoadTables(ctx, conn)
+		if err != nil {
+			return response, fmt.Errorf("the copy was requested, but its end was not observed: %w", err)
+		}
+		if !slices.ContainsFunc(present, func(table schema.Table) bool {
+			return table.State == schema.TableCopying && slices.ContainsFunc(tables, func(requested schema.Table) bool { return requested.ID == table.ID })
+		}) {
+			// The handover's snapshot is published before the engine serves another request.
+			return response, runBetweenCommits(engine, func(change.Position) error { return nil })
+		}
+	}
+}
+
+func requestCopies(ctx context.Context, conn *pgx.Conn, tables []schema.Table) error {
+	for _, table := range tables {
+		if table.State == schema.TableUnreplicated {
+			return fmt.Errorf("%w: table %s is not replicated: %s", operator.ErrInvalidRequest, formatTableName(table), table.Reason)
+		}
+		if err := schema.RequestCopy(ctx, conn, table.ID, "an operator ran slipstream resync"); err != nil {
+			return fmt.Errorf("request a copy of table %s: %w", formatTableName(table), err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,220 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/apply"
+	"slipstream/internal/change"
+	"slipstream/internal/relay"
+	"slipstream/internal/schema"
+	"slipstream/internal/seed"
+)
+
+const (
+	positionPollPeriod = 2 * time.Millisecond
+	minCopyRetryDelay  = 100 * time.Millisecond
+	maxCopyRetryDelay  = 30 * time.Second
+)
+
+// errCopyOutdated ends a copy whose tables were changed by DDL. It is no failure: a new copy follows.
+var errCopyOutdated = errors.New("a schema change has made the copy invalid")
+
+// tableCopier moves tables from schema.TableCopying to schema.TableReady while the engine keeps
+// applying and the other tables keep serving. The engine and readers ignore such a table, so
+// nothing that happens to it matters until the last step, and a crash only repeats the copy.
+//
+//  1. Note each table's generation, then take a snapshot of the primary at position P.
+//  2. When the engine has passed P, copy the tables whose generation is still the same. No DDL
+//     lies between the note and P, so the store's definition is the snapshot's.
+//  3. A second engine applies their changes after P, never passing the first (catchup.go).
+//  4. Between two commits of the first engine, the second reaches the same position, and the
+//     tables become ready if their generation is still the same.
+type tableCopier struct {
+	*node
+	engine   *apply.Engine
+	database string
+}
+
+// requestTableCopy makes the copier look for work.
+func (n *node) requestTableCopy() {
+	select {
+	case n.tableCopyRequests <- struct{}{}:
+	default:
+	}
+}
+
+func (n *node) setTableCopyState(isRunning bool, err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isCopyingTables, n.tableCopyError = isRunning, err
+}
+
+// run copies tables until ctx ends. A failed copy never stops apply.
+func (c *tableCopier) run(ctx context.Context) error {
+	defer c.setTableCopyState(false, nil)
+	var failure error
+	for failureCount := 0; ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.tableCopyRequests:
+		}
+		err := c.useDatabase(ctx, c.database, func(conn *pgx.Conn) error {
+			tables, err := schema.LoadTables(ctx, conn)
+			if tables = slices.DeleteFunc(tables, func(table schema.Table) bool { return table.State != schema.TableCopying }); len(tables) == 0 {
+				return err
+			}
+			if failureCount > 1 {
+				// One table that cannot be copied must not hold back the others.
+				tables = tables[failureCount%len(tables):][:1]
+			}
+			c.setTableCopyState(true, failure)
+			defer c.requestTableCopy()
+			return c.copyTables(ctx, conn, tables)
+		})
+		if failure = err; err == nil || ctx.Err() != nil {
+			failureCount = 0
+			c.setTableCopyState(false, nil)
+			continue
+		}
+		c.logger.Warn("a table copy will be repeated", "reason", err)
+		c.setTableCopyState(false, err)
+		delay := min(minCopyRetryDelay<<min(failureCount, 10), maxCopyRetryDelay)
+		if failureCount++; errors.Is(err, errCopyOutdated) {
+			delay = min(delay, time.Second)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []schema.Table) error {
+	startTime := time.Now()
+	hold, err := relay.Hold(ctx, c.newAuxiliaryRelayConfig("table copy"))
+	if err != nil {
+		return err
+	}
+	defer hold.Close()
+	source, err := seed.BeginTableCopy(ctx, c.newSeedConfig())
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	if err := waitUntilCommitted(ctx, c.engine, source.Position); err != nil {
+		return err
+	}
+	guard, err := newDefinitionGuard(ctx, conn, tables)
+	if err != nil {
+		return err
+	}
+	if len(guard.tables) > 0 {
+		c.logger.Info("copying tables", "tables", listTableNames(guard.tables), "position", source.Position)
+		if guard.tables, err = source.Run(ctx, c.database, guard.tables); err != nil {
+			return err
+		}
+	}
+	if len(guard.tables) == 0 {
+		return errCopyOutdated
+	}
+	if err := c.catchUp(ctx, guard, apply.Decision{History: source.History, Position: source.Position}); err != nil {
+		return fmt.Errorf("apply the changes since the copy: %w", err)
+	}
+	c.logger.Info("copied tables", "tables", listTableNames(guard.tables), "duration", time.Since(startTime).Round(time.Millisecond))
+	return c.listUnavailableTables(ctx, conn)
+}
+
+// waitUntilCommitted is for a caller that holds a snapshot of the primary, so it gives up on an engine that is far behind.
+func waitUntilCommitted(ctx context.Context, engine *apply.Engine, position change.Position) error {
+	const timeout = 2 * time.Minute
+	for deadline := time.Now().Add(timeout); engine.GetCommitted() < position; time.Sleep(positionPollPeriod) {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("the replica is at %s and did not reach the primary's position %s within %s", engine.GetCommitted(), position, timeout)
+		}
+	}
+	return nil
+}
+
+// newAuxiliaryRelayConfig is for a subscriber that is neither a peer for seeds nor a node of the fleet.
+func (n *node) newAuxiliaryRelayConfig(purpose string) relay.ClientConfig {
+	config := n.newRelayConfig()
+	config.Name, config.GatewayAddress, config.AdminURL = config.Name+" "+purpose, "", ""
+	return config
+}
+
+func formatTableName(table schema.Table) string { return table.Schema + "." + table.Name }
+
+func listTableNames(tables []schema.Table) []string {
+	names := make([]string, len(tables))
+	for index, table := range tables {
+		names[index] = formatTableName(table)
+	}
+	return names
+}
+
+// definitionGuard detects that the engine has changed what the names in a copy's SQL, or the enum
+// labels in its rows, stand for.
+type definitionGuard struct {
+	conn       *pgx.Conn
+	tables     []schema.Table
+	enumLabels map[uint32]string
+}
+
+// newDefinitionGuard guards those of noted whose definition has not changed since they were loaded.
+func newDefinitionGuard(ctx context.Context, conn *pgx.Conn, noted []schema.Table) (guard *definitionGuard, err error) {
+	guard = &definitionGuard{conn: conn, tables: noted}
+	if guard.enumLabels, err = readEnumLabels(ctx, conn); err != nil {
+		return nil, err
+	}
+	guard.tables, err = guard.listUnchangedTables(ctx)
+	return guard, err
+}
+
+func (g *definitionGuard) listUnchangedTables(ctx context.Context) ([]schema.Table, error) {
+	present, err := schema.LoadTables(ctx, g.conn)
+	return slices.DeleteFunc(present, func(table schema.Table) bool {
+		return !slices.ContainsFunc(g.tables, func(noted schema.Table) bool { return noted.ID == table.ID && reflect.DeepEqual(noted, table) })
+	}), err
+}
+
+// check returns errCopyOutdated if a definition has changed.
+func (g *definitionGuard) check(ctx context.Context) error {
+	unchanged, err := g.listUnchangedTables(ctx)
+	if err != nil {
+		return err
+	}
+	if len(unchanged) < len(g.tables) {
+		return errCopyOutdated
+	}
+	labels, err := readEnumLabels(ctx, g.conn)
+	for oid, label := range labels {
+		if noted, wasNoted := g.enumLabels[oid]; wasNoted && noted != label {
+			return errCopyOutdated
+		}
+		g.enumLabels[oid] = label
+	}
+	return err
+}
+
+func readEnumLabels(ctx context.Context, conn *pgx.Conn) (map[uint32]string, error) {
+	labels := map[uint32]string{}
+	var oid uint32
+	var label string
+	rows, _ := conn.Query(ctx, "SELECT oid, enumlabel::text FROM pg_enum") // ForEachRow returns the error.
+	_, err := pgx.ForEachRow(rows, []any{&oid, &label}, func() error {
+		labels[oid] = label
+		return nil
+	})
+	return labels, err
+}
