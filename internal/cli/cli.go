@@ -21,7 +21,7 @@ const (
 	exitUsage   = 2
 )
 
-// version is set by the release build. Without it, the version is the one that Go has stamped.
+// version is set by the release build. Without it, the version names the commit that Go has stamped.
 var version string
 
 // errReported ends a command whose output has already described the failure.
@@ -97,10 +97,14 @@ func getVersion() string {
 	if version != "" {
 		return version
 	}
-	if info, isKnown := debug.ReadBuildInfo(); isKnown && info.Main.Version != "" {
-		return info.Main.Version
+	if info, isKnown := debug.ReadBuildInfo(); isKnown {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("devel-%.12s", setting.Value)
+			}
+		}
 	}
-	return "(devel)"
+	return "devel"
 }
 
 // newOperatorCommand completes a command that prints its result as text or, with --json, as JSON.

@@ -6,9 +6,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"slipstream/internal/cluster"
+	"slipstream/internal/relay"
 )
 
-var sourceChoices = []string{"auto", "wal", "pgoutput"}
+var sourceChoices = []string{relay.SourceAuto, relay.SourceWAL, relay.SourcePgoutput}
 
 const postgresBinUsage = "`directory` with PostgreSQL's server programs (default: the newest installed version)"
 

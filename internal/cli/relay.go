@@ -6,8 +6,8 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
+	"slipstream/internal/changelog"
 	"slipstream/internal/relay"
 )
 
@@ -29,7 +29,7 @@ func configureRuntime() {
 }
 
 func newRelayCommand() *cobra.Command {
-	var config relay.Config
+	config := relay.Config{RetentionBytes: changelog.DefaultRetentionBytes}
 	command := &cobra.Command{
 		Use: "relay --primary DSN --data-dir DIR", GroupID: nodeGroup, Args: cobra.NoArgs,
 		Short: "Run a relay: read the primary's changes once, and serve them to replicas",
@@ -43,7 +43,10 @@ func newRelayCommand() *cobra.Command {
 	flags.StringVar(&config.AdminAddress, "admin-listen", relay.DefaultAdminAddress, adminListenUsage)
 	addChoiceFlag(flags, &config.Source, "source", sourceChoices, "how to read the primary's changes")
 	flags.Var((*sizeValue)(&config.RetentionBytes), "retention-bytes", "size of the change log that is kept for replicas that fall behind")
-	addRelaySecurityFlags(flags, &config.Security, "")
+	flags.StringVar(&config.Security.TLSCertFile, "tls-cert", "", "PEM `file` with the certificate for subscribers")
+	flags.StringVar(&config.Security.TLSKeyFile, "tls-key", "", "PEM `file` with the private key of --tls-cert")
+	flags.StringVar(&config.Security.TLSCAFile, "tls-ca", "", "PEM `file` with the authorities that sign the certificates of --upstream")
+	flags.StringVar(&config.Security.TokenFile, "token-file", "", "`file` with the secret that relays and their subscribers share")
 
 	command.RunE = func(*cobra.Command, []string) (err error) {
 		if err := errors.Join(requireSettings(command, "data-dir"), checkAddresses("upstream", config.Upstreams),
@@ -67,11 +70,3 @@ func newRelayCommand() *cobra.Command {
 }
 
 const adminListenUsage = "`address` for /status, /metrics, /healthz, /readyz and /debug/pprof"
-
-// addRelaySecurityFlags defines the flags that protect connections to a relay.
-func addRelaySecurityFlags(flags *pflag.FlagSet, security *relay.Security, prefix string) {
-	flags.StringVar(&security.TLSCertFile, prefix+"tls-cert", "", "PEM `file` with this node's certificate for relay connections")
-	flags.StringVar(&security.TLSKeyFile, prefix+"tls-key", "", "PEM `file` with the private key of --"+prefix+"tls-cert")
-	flags.StringVar(&security.TLSCAFile, prefix+"tls-ca", "", "PEM `file` with the authorities that sign the other side's certificate")
-	flags.StringVar(&security.TokenFile, prefix+"token-file", "", "`file` with the secret that relays and their subscribers share")
-}

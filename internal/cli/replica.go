@@ -6,13 +6,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"slipstream/internal/apply"
+	"slipstream/internal/gateway"
 	"slipstream/internal/replica"
 )
 
 const minAdminTokenBytes = 16
 
 func newReplicaCommand() *cobra.Command {
-	var config replica.Config
+	config := replica.Config{MaxWorkers: apply.DefaultMaxWorkers}
 	command := &cobra.Command{
 		Use: "replica --relay ADDR[,ADDR] --primary DSN --data-dir DIR", GroupID: nodeGroup, Args: cobra.NoArgs,
 		Short: "Run a replica: apply a relay's changes, and serve reads",
@@ -21,7 +23,8 @@ func newReplicaCommand() *cobra.Command {
 	flags := command.Flags()
 	primary, log := addPrimaryFlags(flags), addLogFlags(flags)
 	flags.StringSliceVar(&config.RelayAddresses, "relay", nil, "`addresses` of the relays, any of which can serve")
-	addRelaySecurityFlags(flags, &config.RelaySecurity, "relay-")
+	flags.StringVar(&config.RelaySecurity.TLSCAFile, "relay-tls-ca", "", "PEM `file` with the authorities that sign the relays' certificates")
+	flags.StringVar(&config.RelaySecurity.TokenFile, "relay-token-file", "", "`file` with the relays' token")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for the store and for spilled changes")
 	flags.StringVar(&config.PostgresBinDirectory, "pg-bin", "", postgresBinUsage)
 	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7432", "`address` for PostgreSQL clients")
@@ -31,10 +34,10 @@ func newReplicaCommand() *cobra.Command {
 	flags.StringVar(&config.TLSCertFile, "tls-cert", "", "PEM `file` with the certificate for PostgreSQL clients")
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `file` with the private key of --tls-cert")
 	flags.StringVar(&config.ReaderPasswordFile, "reader-password-file", "", "`file` with the password of the role slipstream_reader, which can read every table")
-	flags.Var((*countValue)(&config.MaxWorkers), "max-workers", "most store connections that apply large transactions")
-	flags.Var((*countValue)(&config.WorkersPerTransaction), "workers-per-transaction", "workers that share one large transaction")
-	flags.Var((*sizeValue)(&config.QueueBytes), "queue-bytes", "memory for the changes of open transactions, beyond which they spill to disk")
-	flags.DurationVar(&config.MaxSnapshotAge, "max-snapshot-age", 0, "age at which a client's transaction is ended")
+	flags.Var((*countValue)(&config.MaxWorkers), "max-workers", "maximum number of store connections that apply large transactions")
+	flags.Var((*countValue)(&config.WorkersPerTransaction), "workers-per-transaction", "workers that share one large transaction (default: 2 to 4, by the number of cores)")
+	flags.Var((*sizeValue)(&config.QueueBytes), "queue-bytes", "memory for the changes of open transactions, beyond which they spill to disk (default 32 MiB)")
+	flags.DurationVar(&config.MaxSnapshotAge, "max-snapshot-age", gateway.DefaultMaxSnapshotAge, "age at which a client's transaction is ended")
 	flags.Var((*mapValue)(&config.StoreSettings), "store-setting", "PostgreSQL parameter of the store (repeatable)")
 	flags.StringSliceVar(&config.Schema.IncludeTables, "include-table", nil, "replicate only the tables that match these `patterns`: table or schema.table, with * as a wildcard")
 	flags.StringSliceVar(&config.Schema.ExcludeTables, "exclude-table", nil, "do not replicate the tables that match these `patterns`")

@@ -142,3 +142,22 @@ func FuzzConfigurationFile(f *testing.F) {
 		}
 	})
 }
+
+func TestDeployedConfigurationFilesAreValid(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"relay", "replica"} {
+		unit, err := os.ReadFile("../../deploy/systemd/slipstream-" + role + ".service")
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, commandLine, _ := strings.Cut(string(unit), "ExecStart=")
+		commandLine, _, _ = strings.Cut(strings.ReplaceAll(commandLine, "/etc/slipstream", "../../deploy"), "\n")
+		command, err := parseSettings(nil, strings.Fields(commandLine)[1:]...)
+		if err == nil {
+			err = requireSettings(command, "data-dir", "primary-file")
+		}
+		if err != nil || command.Name() != role {
+			t.Errorf("the unit of a %s runs the command %s: %v", role, command.Name(), err)
+		}
+	}
+}
