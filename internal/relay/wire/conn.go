@@ -124,7 +124,7 @@ func (c *Conn) writeHandshake(messageType Type, value any) error {
 func (c *Conn) readHandshake(messageType Type, maxBytes int, value any) error {
 	var preamble [len(magic) + 2]byte
 	if _, err := io.ReadFull(c.reader, preamble[:]); err != nil {
-		return fmt.Errorf("read the handshake: %w", err)
+		return fmt.Errorf("read the handshake (the peer has stopped, or only one side uses TLS): %w", err)
 	}
 	if string(preamble[:len(magic)]) != magic {
 		return fmt.Errorf("%w: the peer does not speak the relay protocol, or only one side uses TLS", ErrProtocol)

@@ -1,0 +1,103 @@
+package relay
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/change"
+	"slipstream/internal/changelog/logtest"
+	"slipstream/internal/postgres/pgtest"
+)
+
+func TestRelayRestoredFromAnOldDiskStartsANewLog(t *testing.T) {
+	t.Parallel()
+	primary, backup := newFakePrimary(1), t.TempDir()
+	relay := startRelay(t, primary, Config{})
+	old := primary.writeRandom(100)
+	relay.waitUntilDurable(old)
+	relay.stop()
+	requireNoError(t, os.CopyFS(backup, os.DirFS(relay.config.DataDirectory)))
+	relay.start()
+	end := primary.writeRandom(100)
+	relay.waitUntilDurable(end)
+	relay.stop()
+
+	relay.config.DataDirectory = backup
+	relay.start()
+	subscribeTo(t, old, relay).requireFinalError(change.ErrGap)
+	if status := relay.node.getStatus(); status.LogRestarts != 1 || status.CompleteFromLSN < end {
+		t.Fatalf("status is %+v, expected one new log that starts after %s", status, end)
+	}
+}
+
+func TestDamagedLogIsReplacedWithoutLosingCurrentSubscribers(t *testing.T) {
+	t.Parallel()
+	primary := newFakePrimary(1)
+	relay := startRelay(t, primary, Config{})
+	relay.waitUntilDurable(primary.writeRandom(300))
+	relay.stop()
+	current := primary.writeRandom(10)
+	segments, err := filepath.Glob(filepath.Join(relay.node.logDirectory, "*.segment"))
+	requireNoError(t, err)
+	requireNoError(t, os.Truncate(segments[0], 1000))
+
+	relay.start()
+	subscribeTo(t, current, relay).checkThrough(primary, primary.writeRandom(300))
+	subscribeTo(t, logtest.StartPosition, relay).requireFinalError(change.ErrGap)
+}
+
+func TestFailoverRewindsTheLogAndRefusesTheLostHistory(t *testing.T) {
+	t.Parallel()
+	primary := newFakePrimary(1)
+	relay := startRelay(t, primary, Config{})
+	follower := startRelay(t, primary, Config{Upstreams: []string{relay.address}})
+	// The standby's copy of the slot stays before the fork.
+	primary.update(func() { relay.origin.isConfirmLost = true })
+	early := primary.writeCommits(10, 100)
+	fork := primary.writeCommits(10, 100)
+	lost := primary.writeCommits(10, 100)
+	var pastFork []*testSubscriber
+	for _, node := range []*testRelay{relay, follower} {
+		subscriber := subscribeTo(t, early, node)
+		subscriber.checkThrough(primary, lost)
+		node.waitUntilDurable(lost)
+		pastFork = append(pastFork, subscriber)
+	}
+	primary.update(func() { relay.origin.confirmed = logtest.StartPosition })
+
+	primary.forkTimeline(fork)
+	end := primary.writeCommits(100, 50)
+	for index, node := range []*testRelay{relay, follower} {
+		committedCount := len(pastFork[index].Committed)
+		pastFork[index].requireFinalError(change.ErrHistory)
+		for _, transaction := range pastFork[index].Committed[committedCount:] {
+			if len(transaction.Changes) > 0 {
+				t.Fatalf("a subscriber past the fork got the commit at %s of the new timeline", transaction.Position)
+			}
+		}
+		subscribeTo(t, early, node).checkThrough(primary, end)
+		if status := node.node.getStatus(); status.LogRestarts != 0 || status.Timeline != 2 {
+			t.Fatalf("status is %+v, expected the same log on timeline 2", status)
+		}
+	}
+}
+
+func TestFullDiskIsAStateThatHeals(t *testing.T) {
+	t.Parallel()
+	primary := newFakePrimary(1)
+	relay := startRelay(t, primary, Config{RetentionBytes: minRetentionBytes})
+	// Retention replaces the manifest through this file, and every write to /dev/full gives ENOSPC.
+	link := filepath.Join(relay.node.logDirectory, "manifest.new")
+	requireNoError(t, os.Symlink("/dev/full", link))
+	primary.writeRandom(3000)
+	relay.waitForState(admin.RelayDiskFull)
+	if err := relay.node.checkReady(); err == nil || !strings.Contains(err.Error(), "no space left") {
+		t.Fatalf("readiness is %v, expected the lack of space", err)
+	}
+	requireNoError(t, os.Remove(link))
+	relay.waitForState(admin.RelayStreaming)
+	pgtest.WaitUntil(t, "the log is trimmed", func() bool { return relay.node.getStatus().CompleteFromLSN > logtest.StartPosition })
+}
