@@ -2,15 +2,10 @@ package relay
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"sync"
 	"time"
 
@@ -24,92 +19,67 @@ import (
 	"slipstream/internal/schema"
 	"slipstream/internal/source"
 	"slipstream/internal/source/pgoutput"
+	"slipstream/internal/source/wal"
 )
 
 const (
-	identityFileName = "relay.json"
-
 	lineageTimeout   = 10 * time.Second
 	heartbeatTimeout = 3 * time.Second
-	// setupTimeout bounds set-up on a restart, where it must not keep the relay from streaming.
-	setupTimeout = 2 * time.Second
-	pollInterval = time.Second
-	pollTimeout  = 10 * time.Second
+	pollInterval     = time.Second
+	pollTimeout      = 10 * time.Second
 )
-
-// identity is what a relay decides once and keeps.
-type identity struct {
-	ID           string `json:"id"`
-	Source       string `json:"source"`
-	SourceReason string `json:"source_reason"`
-}
-
-var identityPattern = regexp.MustCompile(`^[0-9a-f]{12}$`)
 
 // primaryOrigin reads the primary through one slot.
 type primaryOrigin struct {
-	source.Source // set by prepare
-	config        Config
-	directory     string
+	config    Config
+	directory string
+	// source is replaced only while no log is open, so Confirm needs no lock.
+	source source.Source
+	// fallbackReason makes the next Initialize switch to pgoutput.
+	fallbackReason string
+	// isChecked is set once preflight and set-up have run in this process.
+	isChecked bool
 
 	mutex                             sync.Mutex
-	identity                          identity // Source is empty before the first start
+	identity                          identity
 	slotRetainedBytes, slotLimitBytes int64
 }
 
-// newPrimaryOrigin reads the relay's identity. A new id is derived from the host name and the data
-// directory, so that a relay whose disk was emptied replaces its old slot and does not abandon it.
 func newPrimaryOrigin(config Config, directory string) (*primaryOrigin, error) {
-	o := &primaryOrigin{config: config, directory: directory}
-	content, err := os.ReadFile(filepath.Join(directory, identityFileName))
-	if err == nil && json.Unmarshal(content, &o.identity) == nil && identityPattern.MatchString(o.identity.ID) &&
-		(o.identity.Source == SourceWAL || o.identity.Source == SourcePgoutput) {
-		return o, nil
-	}
-	if err == nil {
-		config.Logger.Error("the relay's identity file is damaged: starting as a new relay", "file", identityFileName)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	host, err := os.Hostname()
-	hash := sha256.Sum256([]byte(host + "\x00" + directory))
-	o.identity = identity{ID: hex.EncodeToString(hash[:6])}
-	return o, err
+	stored, err := readIdentity(directory, config.Logger)
+	return &primaryOrigin{config: config, directory: directory, identity: stored}, err
 }
 
-func (o *primaryOrigin) getSlotName() string { return primary.SlotPrefix + o.identity.ID }
+func (o *primaryOrigin) getIdentity() identity {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.identity
+}
 
 func (o *primaryOrigin) describe(status *admin.RelayStatus) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	status.Source, status.SourceReason, status.Slot = o.identity.Source, o.identity.SourceReason, o.getSlotName()
+	status.Source, status.SourceReason, status.Slot = o.identity.Source, o.identity.SourceReason, o.identity.getSlotName()
 	status.SlotRetainedBytes, status.SlotLimitBytes = o.slotRetainedBytes, o.slotLimitBytes
 }
 
+// prepare needs the primary only to choose a source. A restart therefore works during an outage.
 func (o *primaryOrigin) prepare(ctx context.Context) error {
-	if o.identity.Source == "" || (o.config.Source != SourceAuto && o.config.Source != o.identity.Source) {
-		if err := o.chooseSource(ctx); err != nil {
-			return err
-		}
-	} else {
-		setupCtx, cancel := context.WithTimeout(ctx, setupTimeout)
-		defer cancel()
-		if err := errors.Join(o.checkPrimary(setupCtx), primary.Setup(setupCtx, o.config.PrimaryDSN)); err != nil {
-			o.config.Logger.Warn("cannot check or prepare the primary: continuing with the earlier set-up", "error", err)
-		}
+	if stored := o.identity.Source; stored != "" && (o.config.Source == SourceAuto || o.config.Source == stored) {
+		return o.openSource()
 	}
-	o.config.Logger.Info("using a source", "source", o.identity.Source, "reason", o.identity.SourceReason, "slot", o.getSlotName())
-	config := source.Config{
-		PrimaryDSN: o.config.PrimaryDSN, SlotName: o.getSlotName(), StateDirectory: filepath.Join(o.directory, "source"), Logger: o.config.Logger,
+	if err := o.checkPrimary(ctx); err != nil {
+		return err
 	}
-	o.Source = newSource(o.identity.Source, config)
-	return os.MkdirAll(config.StateDirectory, 0o700)
-}
-
-func newSource(_ string, config source.Config) source.Source { return pgoutput.New(config) }
-
-func checkWALSupport(context.Context, string) error {
-	return errors.New("this build has no WAL decoder")
+	if err := primary.Setup(ctx, o.config.PrimaryDSN); err != nil {
+		return err
+	}
+	o.isChecked = true
+	name, reason, err := chooseSource(ctx, o.config.Source, o.config.PrimaryDSN)
+	if err != nil {
+		return err
+	}
+	return o.changeSource(name, reason)
 }
 
 func (o *primaryOrigin) checkPrimary(ctx context.Context) error {
@@ -125,44 +95,66 @@ func (o *primaryOrigin) checkPrimary(ctx context.Context) error {
 	return report.Err()
 }
 
-// chooseSource records the choice and removes any log of another source.
-func (o *primaryOrigin) chooseSource(ctx context.Context) error {
-	if err := o.checkPrimary(ctx); err != nil {
-		return err
-	}
-	chosen := identity{ID: o.identity.ID, Source: o.config.Source, SourceReason: "named in the configuration"}
-	if chosen.Source != SourcePgoutput {
-		err := checkWALSupport(ctx, o.config.PrimaryDSN)
-		switch {
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case err != nil && chosen.Source == SourceWAL:
-			return fmt.Errorf("the primary does not support source %s: %w", SourceWAL, err)
-		case err != nil:
-			chosen.Source, chosen.SourceReason = SourcePgoutput, "the WAL decoder cannot be used: "+err.Error()
-		case chosen.Source == SourceAuto:
-			chosen.Source, chosen.SourceReason = SourceWAL, "the primary supports the WAL decoder"
-		}
-	}
+// changeSource removes the log, which belongs to the earlier slot, and then records the new source.
+func (o *primaryOrigin) changeSource(name, reason string) error {
 	if o.identity.Source != "" {
-		o.config.Logger.Warn("changing the source: starting a new slot and a new log", "from", o.identity.Source, "to", chosen.Source)
+		o.config.Logger.Warn("changing the source: starting a new slot and a new log", "from", o.identity.Source, "to", name)
 	}
 	if err := changelog.Remove(getLogDirectory(o.directory)); err != nil {
+		return err
+	}
+	chosen := identity{ID: o.identity.ID, Source: name, SourceReason: reason}
+	if err := datadir.WriteJSON(filepath.Join(o.directory, identityFileName), chosen); err != nil {
 		return err
 	}
 	o.mutex.Lock()
 	o.identity = chosen
 	o.mutex.Unlock()
-	return datadir.WriteJSON(filepath.Join(o.directory, identityFileName), chosen)
+	return o.openSource()
+}
+
+func (o *primaryOrigin) openSource() error {
+	config := source.Config{
+		PrimaryDSN: o.config.PrimaryDSN, SlotName: o.identity.getSlotName(), StateDirectory: filepath.Join(o.directory, "source"), Logger: o.config.Logger,
+	}
+	config.Logger.Info("using a source", "source", o.identity.Source, "reason", o.identity.SourceReason, "slot", config.SlotName)
+	if o.identity.Source == SourceWAL {
+		o.source = wal.New(config)
+	} else {
+		o.source = pgoutput.New(config)
+	}
+	return os.MkdirAll(config.StateDirectory, 0o700)
 }
 
 // Initialize repeats the set-up, as the primary may be a different one by now.
 func (o *primaryOrigin) Initialize(ctx context.Context) (change.History, change.Position, error) {
+	if o.fallbackReason != "" {
+		if err := o.changeSource(SourcePgoutput, o.fallbackReason); err != nil {
+			return change.History{}, 0, err
+		}
+		o.fallbackReason = ""
+	}
 	if err := primary.Setup(ctx, o.config.PrimaryDSN); err != nil {
 		return change.History{}, 0, err
 	}
-	return o.Source.Initialize(ctx)
+	return o.source.Initialize(ctx)
 }
+
+// Run implements source.Source. With SourceAuto, WAL that cannot be decoded is a gap, after which pgoutput takes over.
+func (o *primaryOrigin) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
+	err := o.source.Run(ctx, history, after, sink)
+	if !errors.Is(err, wal.ErrUndecodable) {
+		return err
+	}
+	if o.config.Source != SourceAuto {
+		return fmt.Errorf("%w; restart the relay with source %s, after which replicas seed again", err, SourcePgoutput)
+	}
+	o.fallbackReason = "the WAL decoder stopped: " + err.Error()
+	return fmt.Errorf("%w: %w", change.ErrGap, err)
+}
+
+// Confirm implements source.Source.
+func (o *primaryOrigin) Confirm(durable change.Position) { o.source.Confirm(durable) }
 
 func (o *primaryOrigin) readLineage(ctx context.Context) (change.Lineage, error) {
 	ctx, cancel := context.WithTimeout(ctx, lineageTimeout)
@@ -184,13 +176,20 @@ func (o *primaryOrigin) runBackground(ctx context.Context, f *feed) {
 	f.heartbeats.run(ctx, o.config.Logger, func(ctx context.Context, write heartbeat) error {
 		f.counters.heartbeats.Add(1)
 		return session.Run(ctx, heartbeatTimeout, func(ctx context.Context, conn *pgx.Conn) error {
-			return primary.WriteHeartbeat(ctx, conn, o.identity.ID, write.nonce)
+			return primary.WriteHeartbeat(ctx, conn, o.getIdentity().ID, write.nonce)
 		})
 	})
 }
 
 // pollPrimary captures the catalog changes that fire no event trigger, and measures the slot.
 func (o *primaryOrigin) pollPrimary(ctx context.Context) {
+	// After a restart, set-up only brings the objects up to date, so streaming does not wait for its locks.
+	if !o.isChecked {
+		err := errors.Join(o.checkPrimary(ctx), primary.Setup(ctx, o.config.PrimaryDSN))
+		if o.isChecked = ctx.Err() == nil; o.isChecked && err != nil {
+			o.config.Logger.Warn("cannot check or set up the primary: continuing with the earlier set-up", "error", err)
+		}
+	}
 	session := primary.NewSession(o.config.PrimaryDSN)
 	defer session.Close()
 	var failures errorLog
@@ -208,7 +207,7 @@ func (o *primaryOrigin) measureSlot(ctx context.Context, conn *pgx.Conn) error {
 	var retainedBytes, limitBytes int64
 	err := conn.QueryRow(ctx, `SELECT
 		coalesce((SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = $1), 0)::bigint,
-		greatest(pg_size_bytes(current_setting('max_slot_wal_keep_size')), 0)`, o.getSlotName()).Scan(&retainedBytes, &limitBytes)
+		greatest(pg_size_bytes(current_setting('max_slot_wal_keep_size')), 0)`, o.getIdentity().getSlotName()).Scan(&retainedBytes, &limitBytes)
 	if err != nil {
 		return err
 	}

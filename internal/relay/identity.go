@@ -1,0 +1,76 @@
+package relay
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"slipstream/internal/primary"
+	"slipstream/internal/source/wal"
+)
+
+const identityFileName = "relay.json"
+
+// identity is what a relay decides once and keeps.
+type identity struct {
+	ID string `json:"id"`
+	// Source is SourceWAL or SourcePgoutput, and empty before the first start.
+	Source       string `json:"source"`
+	SourceReason string `json:"source_reason"`
+}
+
+var idPattern = regexp.MustCompile(`^[0-9a-f]{12}$`)
+
+func (i identity) getSlotName() string { return primary.SlotPrefix + i.ID }
+
+// readIdentity returns the stored identity, or a new one. A new id is derived from the host name and
+// the data directory, so that a relay whose disk was emptied replaces its slot and does not abandon it.
+func readIdentity(directory string, logger *slog.Logger) (identity, error) {
+	var stored identity
+	path := filepath.Join(directory, identityFileName)
+	content, err := os.ReadFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return stored, err
+	case json.Unmarshal(content, &stored) == nil && idPattern.MatchString(stored.ID) && (stored.Source == SourceWAL || stored.Source == SourcePgoutput):
+		return stored, nil
+	default:
+		logger.Error("the relay's identity file is damaged: starting as a new relay", "path", path)
+	}
+	host, err := os.Hostname()
+	hash := sha256.Sum256([]byte(host + "\x00" + directory))
+	return identity{ID: hex.EncodeToString(hash[:6])}, err
+}
+
+// chooseSource resolves the configured source for a primary that has been set up, and says why.
+func chooseSource(ctx context.Context, configured, dsn string) (name, reason string, err error) {
+	const namedReason = "named in the configuration"
+	if configured == SourcePgoutput {
+		return SourcePgoutput, namedReason, nil
+	}
+	err = wal.CheckSupport(ctx, dsn)
+	// The choice is permanent, so one failed connection must not decide it.
+	if err != nil && sleep(ctx, retryInterval) {
+		err = wal.CheckSupport(ctx, dsn)
+	}
+	switch {
+	case ctx.Err() != nil:
+		return "", "", ctx.Err()
+	case configured == SourceWAL && err != nil:
+		return "", "", fmt.Errorf("the primary does not support source %s: %w", SourceWAL, err)
+	case configured == SourceWAL:
+		return SourceWAL, namedReason, nil
+	case err != nil:
+		return SourcePgoutput, err.Error(), nil
+	}
+	return SourceWAL, "the primary supports the WAL decoder", nil
+}
