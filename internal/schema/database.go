@@ -3,7 +3,6 @@ package schema
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -61,13 +60,4 @@ func (d Database) Create(ctx context.Context, store *pgx.Conn) error {
 			d.Name, d.Encoding, d.Collate, err)
 	}
 	return nil
-}
-
-func quoteIdentifier(name string) string {
-	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
-}
-
-// quoteLiteral works with either value of standard_conforming_strings.
-func quoteLiteral(value string) string {
-	return "E'" + strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(value) + "'"
 }

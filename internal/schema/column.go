@@ -1,0 +1,325 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+func findColumnFailure(columns []*object) string {
+	for _, column := range columns {
+		if column.failure != "" {
+			return fmt.Sprintf("column %s: %s", quoteIdentifier(column.Name), column.failure)
+		}
+	}
+	return ""
+}
+
+// tolerate runs action. With isTolerant, it records a failure on the column instead of returning it.
+func (r *reconciler) tolerate(ctx context.Context, column *object, isTolerant bool, action func() error) (isOK bool, err error) {
+	if !isTolerant {
+		err = action()
+		return err == nil, err
+	}
+	failure, err := r.attempt(ctx, action)
+	if failure != "" {
+		column.setFailure(failure)
+	}
+	return failure == "" && err == nil, err
+}
+
+// formatColumnType returns the column's type. With isTolerant, it is text if the store lacks the type.
+func (r *reconciler) formatColumnType(ctx context.Context, column *object, isTolerant bool) (string, error) {
+	column.setFailure("")
+	var columnType string
+	isOK, err := r.tolerate(ctx, column, isTolerant, func() (err error) {
+		if columnType, err = r.formatType(ctx, &column.columnDefinition); err != nil || !isTolerant {
+			return err
+		}
+		return r.exec(ctx, "SELECT NULL::%s", columnType)
+	})
+	return choose(isOK, columnType, "text"), err
+}
+
+// formatGeneration returns the column's GENERATED clause, or "" if it has none or cannot have it.
+func (r *reconciler) formatGeneration(ctx context.Context, table, column *object, fromClause string, isTolerant bool) (string, error) {
+	if column.Generated == "" || column.failure != "" || table.Kind == kindForeignTable {
+		return "", nil
+	}
+	isOK, err := r.tolerate(ctx, column, isTolerant, func() error {
+		return prefixFailure("its generation expression: ", r.checkExpressions(ctx, column.Default, fromClause))
+	})
+	return choose(isOK, " GENERATED ALWAYS AS ("+column.Default+") "+choose(column.Generated == "s", "STORED", "VIRTUAL"), ""), err
+}
+
+// formatColumns returns the column clauses of CREATE TABLE, and a FROM clause with the same columns.
+func (r *reconciler) formatColumns(ctx context.Context, table *object, columns []*object, isTolerant bool) (clauses []string, sampleRow string, err error) {
+	var targets []string
+	for _, column := range columns {
+		columnType, err := r.formatColumnType(ctx, column, isTolerant)
+		if err != nil {
+			return nil, "", err
+		}
+		clauses = append(clauses, quoteIdentifier(column.Name)+" "+columnType)
+		targets = append(targets, "NULL::"+columnType+" AS "+quoteIdentifier(column.Name))
+	}
+	sampleRow = "(SELECT " + strings.Join(targets, ", ") + ") AS " + quoteIdentifier(table.Name)
+	for index, column := range columns {
+		// The sample row lacks tableoid, so an expression that uses it is refused: the OID differs here.
+		generation, err := r.formatGeneration(ctx, table, column, sampleRow, isTolerant)
+		if err != nil {
+			return nil, "", err
+		}
+		clauses[index] += generation
+	}
+	return clauses, sampleRow, nil
+}
+
+// storeColumn is a column as the store has it.
+type storeColumn struct {
+	Name                     string
+	IsInherited, IsGenerated bool
+}
+
+// columnAlteration alters the columns of one relation. The store recurses most changes to
+// children, so each step first checks what is left to do.
+type columnAlteration struct {
+	*reconciler
+	relation *object
+	// prefix starts an ALTER statement, and noun is COLUMN or ATTRIBUTE.
+	name, prefix, noun string
+	existing           map[string]storeColumn
+}
+
+func (r *reconciler) beginColumnAlteration(ctx context.Context, relation *object) (*columnAlteration, error) {
+	if err := r.prepareChange(ctx, relation); err != nil {
+		return nil, err
+	}
+	name, err := r.getRelationName(ctx, relation.storeOID)
+	if err != nil {
+		return nil, err
+	}
+	a := &columnAlteration{r, relation, name, "ALTER TABLE " + name, "COLUMN", map[string]storeColumn{}}
+	if relation.Kind == kindComposite {
+		a.prefix, a.noun = "ALTER TYPE "+name, "ATTRIBUTE"
+	}
+	columns, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[storeColumn], `
+		SELECT attname::text, attinhcount > 0, attgenerated <> '' FROM pg_attribute
+		WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped`, relation.storeOID)
+	for _, column := range columns {
+		a.existing[column.Name] = column
+	}
+	return a, err
+}
+
+func (c *object) isColumnAltered() bool {
+	return c.previous == nil || c.Name != c.previous.Name || !c.hasSameType(&c.previous.columnDefinition) ||
+		c.NotNull != c.previous.NotNull || c.Generated != c.previous.Generated || c.DefaultOID != c.previous.DefaultOID
+}
+
+func (r *reconciler) alterColumns(ctx context.Context, relation *object) error {
+	columns, err := r.listChildren(ctx, relation.OID, classColumn)
+	if columns = slices.DeleteFunc(columns, func(c *object) bool { return !c.isColumnAltered() }); len(columns) == 0 {
+		return err
+	}
+	a, err := r.beginColumnAlteration(ctx, relation)
+	if err != nil {
+		return err
+	}
+	// Generated columns follow the changes of the columns that they read.
+	for _, step := range []func(context.Context, *object) error{a.rename, a.dropExpression, a.changeType, a.add, a.changeExpression} {
+		for _, column := range columns {
+			if err := step(ctx, column); err != nil {
+				return fmt.Errorf("column %q: %w", column.Name, err)
+			}
+		}
+		if relation.Kind == kindView { // CREATE OR REPLACE VIEW does the other steps.
+			return nil
+		}
+	}
+	if !relation.isTable() {
+		return nil
+	}
+	return r.setNotNull(ctx, relation)
+}
+
+func (a *columnAlteration) rename(ctx context.Context, column *object) error {
+	if column.previous == nil || column.previous.Name == column.Name {
+		return nil
+	}
+	existing, exists := a.existing[column.previous.Name]
+	if !exists {
+		return nil
+	}
+	delete(a.existing, column.previous.Name)
+	a.existing[column.Name] = existing
+	return a.exec(ctx, "%s RENAME %s %s TO %s", a.prefix, a.noun, quoteIdentifier(column.previous.Name), quoteIdentifier(column.Name))
+}
+
+func (a *columnAlteration) dropExpression(ctx context.Context, column *object) error {
+	if column.previous == nil || column.Generated != "" || column.previous.Generated == "" {
+		return nil
+	}
+	if !a.existing[column.Name].IsGenerated {
+		if strings.HasPrefix(column.failure, "its generation expression") {
+			column.setFailure("")
+		}
+		return nil
+	}
+	return a.exec(ctx, "%s ALTER COLUMN %s DROP EXPRESSION", a.prefix, quoteIdentifier(column.Name))
+}
+
+func (a *columnAlteration) add(ctx context.Context, column *object) error {
+	if column.previous != nil {
+		return nil
+	}
+	columnType, err := a.formatColumnType(ctx, column, true)
+	if err != nil {
+		return err
+	}
+	generation, err := a.formatGeneration(ctx, a.relation, column, "(SELECT * FROM "+a.name+") AS "+quoteIdentifier(a.relation.Name), true)
+	if err != nil {
+		return err
+	}
+	if _, exists := a.existing[column.Name]; !exists {
+		if err := a.exec(ctx, "%s ADD %s %s %s%s", a.prefix, a.noun, quoteIdentifier(column.Name), columnType, generation); err != nil {
+			return err
+		}
+	}
+	if column.MissingValue == "" || column.failure != "" || a.relation.Kind != kindTable {
+		return nil
+	}
+	// Existing rows get the value that the primary computed once, such as that of now(). A DEFAULT
+	// clause could not set it for one partition or child alone.
+	failure, err := a.attempt(ctx, func() error {
+		_, err := a.conn.Exec(ctx, `
+			UPDATE pg_attribute SET atthasmissing = true, attmissingval = array_in($3::text::cstring, atttypid, atttypmod)
+			WHERE attrelid = $1 AND attname = $2`, a.relation.storeOID, column.Name, column.MissingValue)
+		return err
+	})
+	if failure != "" {
+		a.touchTable(a.relation.OID).isRewritten = true
+	}
+	return err
+}
+
+func (a *columnAlteration) changeType(ctx context.Context, column *object) error {
+	if column.previous == nil || column.hasSameType(&column.previous.columnDefinition) {
+		return nil
+	}
+	existing := a.existing[column.Name]
+	columnType, err := a.formatColumnType(ctx, column, true)
+	if err != nil {
+		return err
+	}
+	if column.Generated != "" && !existing.IsGenerated && column.failure == "" {
+		column.setFailure("its generation expression is not replicated")
+	}
+	if existing.IsInherited {
+		return nil
+	}
+	name := quoteIdentifier(column.Name)
+	statement := fmt.Sprintf("%s ALTER %s %s TYPE %s", a.prefix, a.noun, name, columnType)
+	if !a.relation.isTable() {
+		return a.exec(ctx, "%s", statement)
+	}
+	if err := a.dropLocalIndexes(ctx, a.relation); err != nil {
+		return err
+	}
+	if existing.IsGenerated {
+		return a.exec(ctx, "%s", statement)
+	}
+	if err := a.exec(ctx, "%s ALTER COLUMN %s DROP DEFAULT", a.prefix, name); err != nil {
+		return err
+	}
+	// Tables that the primary rewrote have been emptied. If rows remain, it only relabeled them.
+	hasRows, err := queryValue[bool](ctx, a.conn, "SELECT EXISTS (SELECT FROM "+a.name+")")
+	if err != nil {
+		return err
+	}
+	if !hasRows {
+		return a.exec(ctx, "%s USING NULL", statement)
+	}
+	return a.exec(ctx, "%s USING %s::%s", statement, name, columnType)
+}
+
+// changeExpression follows SET EXPRESSION, which exists from version 17.
+func (a *columnAlteration) changeExpression(ctx context.Context, column *object) error {
+	if column.previous == nil || column.Generated == "" || column.DefaultOID == column.previous.DefaultOID ||
+		!a.existing[column.Name].IsGenerated || a.getMajorVersion() < 17 {
+		return nil
+	}
+	column.setFailure("")
+	generation, err := a.formatGeneration(ctx, a.relation, column, "(SELECT * FROM "+a.name+") AS "+quoteIdentifier(a.relation.Name), true)
+	if generation == "" {
+		return err
+	}
+	return a.exec(ctx, "ALTER TABLE ONLY %s ALTER COLUMN %s SET EXPRESSION AS (%s)", a.name, quoteIdentifier(column.Name), column.Default)
+}
+
+func (r *reconciler) dropColumn(ctx context.Context, relation, column *object) error {
+	if comment, err := r.find(ctx, objectKey{classComment, column.OID, column.Sub}); err != nil {
+		return err
+	} else if comment != nil {
+		comment.isDropped = true
+	}
+	a, err := r.beginColumnAlteration(ctx, relation)
+	if err != nil {
+		return err
+	}
+	if _, exists := a.existing[column.Name]; !exists {
+		return nil
+	}
+	if relation.Kind == kindTable { // Each inheritance child that loses the column has its own entry.
+		a.prefix = "ALTER TABLE ONLY " + a.name
+	}
+	return r.exec(ctx, "%s DROP %s %s CASCADE", a.prefix, a.noun, quoteIdentifier(column.Name))
+}
+
+// setNotNull writes the flags directly: SET NOT NULL would scan the table and recurse to children.
+func (r *reconciler) setNotNull(ctx context.Context, table *object) error {
+	columns, err := r.listChildren(ctx, table.OID, classColumn)
+	if err != nil {
+		return err
+	}
+	names := []string{}
+	for _, column := range columns {
+		if column.NotNull && column.Generated != "v" {
+			names = append(names, column.Name)
+		}
+	}
+	_, err = r.conn.Exec(ctx, `UPDATE pg_attribute SET attnotnull = NOT attnotnull
+		WHERE attrelid = $1 AND attnum > 0 AND attnotnull <> (attname::text = ANY ($2::text[]))`, table.storeOID, names)
+	return err
+}
+
+// reconcileDefaults sets defaults, for display: apply supplies every column. A default that the
+// store cannot parse, or that calls user-defined code, is left out.
+func (r *reconciler) reconcileDefaults(ctx context.Context, table *object, name string, columns []*object) error {
+	for _, column := range columns {
+		if column.Generated != "" || column.failure != "" || column.received["default"] == nil || !column.isColumnAltered() {
+			continue
+		}
+		prefix := fmt.Sprintf("ALTER TABLE ONLY %s ALTER COLUMN %s", name, quoteIdentifier(column.Name))
+		if column.previous != nil && column.previous.Default != "" {
+			if _, err := r.tryExec(ctx, "%s DROP DEFAULT", prefix); err != nil {
+				return err
+			}
+		}
+		if column.Default == "" || table.Member {
+			continue
+		}
+		if _, err := r.attempt(ctx, func() error {
+			if err := r.checkExpressions(ctx, column.Default, "(SELECT) AS no_columns"); err != nil {
+				return err
+			}
+			return r.exec(ctx, "%s SET DEFAULT %s", prefix, column.Default)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package schema
+
+// definition is a decoded description. The SQL in sql/primary_describe.sql fills the fields that
+// apply to the object's class. OIDs are the primary's. SQL text names objects as they were named
+// when it was written, so it is executed only for the change that brought it.
+type definition struct {
+	Name   string
+	Schema uint32
+	Owner  uint32
+	// Kind is a relkind, a typtype or a polcmd.
+	Kind string
+	// Privileges is nil for the default privileges.
+	Privileges []privilege
+	// Member objects belong to an extension, which creates them on the store too.
+	Member bool
+
+	relationDefinition
+	columnDefinition
+	indexDefinition
+	policyDefinition
+	roleDefinition
+	memberList
+
+	// Sequence orders enum labels, and the parents of a table.
+	Sequence float64
+	// Create is the statement that creates a function, operator, collation or text search object.
+	Create    string
+	Signature string
+	// Parameters are a sequence's, range's or dictionary's options, or a configuration's mapping statements.
+	Parameters       string
+	ExtensionVersion string
+	// Expressions is the select list of all that an index or a partition key evaluates.
+	Expressions string
+	// Bound is a link's partition bound, or empty for plain inheritance.
+	Bound string
+	// Reason says why a table is not published.
+	Reason string
+	// Key has the attribute numbers of a table's key, or of an index that can be one.
+	Key []int64
+	// Text is a comment.
+	Text string
+}
+
+// Values of a relation's Kind.
+const (
+	kindTable            = "r"
+	kindPartitioned      = "p"
+	kindView             = "v"
+	kindMaterializedView = "m"
+	kindForeignTable     = "f"
+	kindSequence         = "S"
+	kindComposite        = "c"
+)
+
+type relationDefinition struct {
+	RowSecurity, ForceRowSecurity bool
+	Query                         string
+	Options                       []string
+	PartitionKey                  string
+	// HashesOIDs is set for hash partitioning by an enum, which hashes the labels' OIDs.
+	HashesOIDs bool
+}
+
+// columnDefinition also gives the base type of a domain and the subtype of a range.
+type columnDefinition struct {
+	Type, Collation reference
+	NotNull         bool
+	// Generated is attgenerated. Default then holds the generation expression.
+	Generated  string
+	Default    string
+	DefaultOID uint32
+	// MissingValue is attmissingval: the value of rows that precede the column, as an array.
+	MissingValue string
+}
+
+type indexDefinition struct {
+	Body     string
+	Identity bool
+	// Constraint is "p", "u" or empty.
+	Constraint string
+}
+
+type policyDefinition struct {
+	Permissive   bool
+	Roles        []uint32
+	Using, Check string
+}
+
+type roleDefinition struct {
+	Login, Superuser, Inherit, BypassRowSecurity bool
+	ConnectionLimit                              int32
+	ValidUntil, Password                         string
+	PasswordUnreadable                           bool
+	Memberships                                  []membership
+	// Settings are "name=value" in ascending order of precedence, the database's included.
+	Settings []string
+}
+
+type memberList struct {
+	Indexes, Parents, Children []uint32
+}
+
+type privilege struct {
+	Role      uint32
+	Privilege string
+	Grantable bool
+}
+
+type membership struct {
+	Role         uint32
+	Inherit, Set bool
+}
+
+// reference names a type or a collation.
+type reference struct {
+	// ID and Modifier identify it on the primary.
+	ID       uint32
+	Modifier int32
+	// Class and OID are the described object that defines it, or its element if Array is set.
+	Class class
+	OID   uint32
+	Array bool
+	// SQL names it, for when the store has no such object.
+	SQL string
+}
+
+// hasSameType reports whether two columns have the same type and collation.
+func (c *columnDefinition) hasSameType(other *columnDefinition) bool {
+	return c.Type.ID == other.Type.ID && c.Type.Modifier == other.Type.Modifier && c.Collation.ID == other.Collation.ID
+}

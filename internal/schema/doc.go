@@ -1,0 +1,31 @@
+// Package schema captures schema changes on the primary and reconciles the store to them.
+//
+// # Descriptions
+//
+// The primary describes objects as JSON, keyed by its own OIDs and attribute numbers. A seed reads
+// the descriptions of all objects; an event trigger emits those that a command changed. The store
+// keeps the latest description of each object in slipstream.object, and one reconciler turns the
+// difference between two descriptions into DDL. Statement text is never replayed.
+//
+// # Concurrent DDL
+//
+// A description corresponds to one catalog row, and a trigger describes only rows that its own
+// transaction wrote. PostgreSQL serializes the writers of a row, so commit order is version order,
+// whatever locks the commands take and whatever their isolation level. The few descriptions of rows
+// that the transaction only read carry its snapshot, and the store ignores one if it has applied a
+// change of that object that the snapshot does not include. The primary stores no descriptions, so
+// capture adds no conflict between two transactions.
+//
+// # Failure
+//
+// An object that the store cannot create becomes a placeholder that raises the reason when it is
+// read. If an existing object cannot be altered, Apply fails and the replica seeds again.
+//
+// # Code of the primary's users
+//
+// Apply runs as a superuser. Every expression that a write can evaluate (index, generated column,
+// partition key, default) is first parsed without being evaluated, and is rejected if it binds to
+// a function that is neither built in nor an extension's. The store has no CHECK constraints,
+// domain constraints, triggers, rules or user-defined casts. Views, functions and policies belong
+// to their own unprivileged owners, and only readers evaluate them.
+package schema

@@ -1,0 +1,272 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// systemCatalog says where the store keeps the objects of a class.
+type systemCatalog struct{ table, nameColumn, schemaColumn string }
+
+var systemCatalogs = map[class]systemCatalog{
+	classSchema:        {"pg_namespace", "nspname", ""},
+	classExtension:     {"pg_extension", "extname", ""},
+	classCollation:     {"pg_collation", "collname", "collnamespace"},
+	classDictionary:    {"pg_ts_dict", "dictname", "dictnamespace"},
+	classConfiguration: {"pg_ts_config", "cfgname", "cfgnamespace"},
+	classType:          {"pg_type", "typname", "typnamespace"},
+	classFunction:      {"pg_proc", "proname", "pronamespace"},
+	classOperator:      {"pg_operator", "oprname", "oprnamespace"},
+	classRelation:      {"pg_class", "relname", "relnamespace"},
+}
+
+const catalogSchemaOID = 11
+
+// getSchemaName returns the quoted name of a schema of the primary.
+func (r *reconciler) getSchemaName(ctx context.Context, oid uint32) (string, error) {
+	if oid == catalogSchemaOID {
+		return "pg_catalog", nil
+	}
+	schema, err := r.findCreated(ctx, classSchema, oid)
+	if schema == nil {
+		return "", cmp.Or[error](err, unsupportedError(fmt.Sprintf("its schema (OID %d) is not replicated", oid)))
+	}
+	return quoteIdentifier(schema.Name), nil
+}
+
+// getQualifiedName returns the quoted name that o has on the primary.
+func (r *reconciler) getQualifiedName(ctx context.Context, o *object) (string, error) {
+	schema, err := r.getSchemaName(ctx, o.Schema)
+	return schema + "." + quoteIdentifier(o.Name), err
+}
+
+// identify returns the store's object as ALTER and DROP name it, such as "TABLE public.t", or ""
+// if it no longer exists.
+func (r *reconciler) identify(ctx context.Context, o *object) (string, error) {
+	var objectType, identity string
+	err := r.conn.QueryRow(ctx, "SELECT coalesce(type, ''), coalesce(identity, '') FROM pg_identify_object($1::text::regclass, $2, 0)",
+		systemCatalogs[o.Class].table, o.storeOID).Scan(&objectType, &identity)
+	if err != nil || identity == "" {
+		return "", err
+	}
+	return strings.ToUpper(strings.TrimPrefix(objectType, "composite ")) + " " + identity, nil
+}
+
+// execOn runs "<verb> <the store's object> <action>".
+func (r *reconciler) execOn(ctx context.Context, verb string, o *object, action string) error {
+	identity, err := r.identify(ctx, o)
+	if identity == "" {
+		return cmp.Or(err, fmt.Errorf("%w: the store has lost %s %q", ErrReseed, o.objectKey, o.Name))
+	}
+	return r.exec(ctx, "%s %s %s", verb, identity, action)
+}
+
+// lookUp returns the OID of the store's newest object with o's name, or 0.
+func (r *reconciler) lookUp(ctx context.Context, o *object) (uint32, error) {
+	system := systemCatalogs[o.Class]
+	query := fmt.Sprintf("SELECT coalesce(max(oid), 0) FROM %s WHERE %s = $1", system.table, system.nameColumn)
+	if system.schemaColumn == "" {
+		return queryValue[uint32](ctx, r.conn, query, o.Name)
+	}
+	schema, err := r.getSchemaName(ctx, o.Schema)
+	if err != nil {
+		return 0, err
+	}
+	return queryValue[uint32](ctx, r.conn, query+" AND "+system.schemaColumn+" = $2::text::regnamespace", o.Name, schema)
+}
+
+// finishCreation records the OID of a new object, and sets its owner and privileges.
+func (r *reconciler) finishCreation(ctx context.Context, o *object) error {
+	oid, err := r.lookUp(ctx, o)
+	if oid == 0 {
+		return cmp.Or[error](err, unsupportedError("it was renamed while it was being described"))
+	}
+	o.setStoreOID(oid)
+	if err := r.setOwner(ctx, o); err != nil {
+		return err
+	}
+	if o.Class == classRelation {
+		if err := r.finishRelation(ctx, o); err != nil {
+			return err
+		}
+	}
+	return r.reconcilePrivileges(ctx, o, &definition{})
+}
+
+// adoptMember takes over an object that its extension has created on the store.
+func (r *reconciler) adoptMember(ctx context.Context, o *object, isFinal bool) (isAdopted bool, err error) {
+	if !o.Member {
+		return false, nil
+	}
+	var oid uint32
+	if o.Class == classFunction {
+		oid, err = queryValue[uint32](ctx, r.conn, "SELECT coalesce(to_regprocedure($1)::oid, 0)", o.Signature)
+	} else {
+		oid, err = r.lookUp(ctx, o)
+	}
+	if err != nil || oid == 0 && isFinal {
+		return false, err
+	} else if oid == 0 {
+		return false, unsupportedError("its extension is missing")
+	}
+	o.setStoreOID(oid)
+	if o.Class == classRelation {
+		if o.Kind == kindTable {
+			// The extension's script may have inserted rows. The primary's are copied instead.
+			if err := r.truncateTable(ctx, o); err != nil {
+				return false, err
+			}
+		}
+		if err := r.finishRelation(ctx, o); err != nil {
+			return false, err
+		}
+	}
+	return true, r.reconcilePrivileges(ctx, o, nil)
+}
+
+// isExtensionMember reports whether the store's object belongs to an extension, which alters and drops it.
+func (r *reconciler) isExtensionMember(ctx context.Context, o *object) (bool, error) {
+	if !o.Member {
+		return false, nil
+	}
+	return queryValue[bool](ctx, r.conn, `
+		SELECT EXISTS (SELECT FROM pg_depend WHERE deptype = 'e' AND (classid = $1::text::regclass AND objid = $2
+			OR classid = 'pg_type'::regclass AND objid = (SELECT reltype FROM pg_class WHERE oid = $2)))`,
+		systemCatalogs[o.Class].table, o.storeOID)
+}
+
+func (r *reconciler) setOwner(ctx context.Context, o *object) error {
+	if o.Class == classExtension {
+		return nil
+	}
+	owner, err := r.getRoleName(ctx, o.Owner)
+	if err != nil {
+		return err
+	}
+	return r.execOn(ctx, "ALTER", o, "OWNER TO "+owner)
+}
+
+// alterIdentity follows a change of name, schema or owner.
+func (r *reconciler) alterIdentity(ctx context.Context, o *object) error {
+	if o.Name == o.previous.Name && o.Schema == o.previous.Schema && o.Owner == o.previous.Owner {
+		return nil
+	}
+	if isMember, err := r.isExtensionMember(ctx, o); err != nil || isMember {
+		return err
+	}
+	r.isSelectionStale = true
+	if err := r.prepareChange(ctx, o); err != nil {
+		return err
+	}
+	if o.Name != o.previous.Name {
+		if err := r.execOn(ctx, "ALTER", o, "RENAME TO "+quoteIdentifier(o.Name)); err != nil {
+			return err
+		}
+	}
+	if o.Schema != o.previous.Schema {
+		schema, err := r.getSchemaName(ctx, o.Schema)
+		if err != nil {
+			return err
+		}
+		if err := r.execOn(ctx, "ALTER", o, "SET SCHEMA "+schema); err != nil {
+			return err
+		}
+	}
+	if o.Owner != o.previous.Owner {
+		return r.setOwner(ctx, o)
+	}
+	return nil
+}
+
+// dropOrder drops an extension before its members, and a table before its parts.
+var dropOrder = []class{classExtension, classSchema, classRelation, classPolicy, classLink, classColumn, classIndex}
+
+// dropObjects cascades, because the primary has dropped all dependent objects in the same command.
+func (r *reconciler) dropObjects(ctx context.Context) error {
+	depths := map[*object]int{}
+	for _, o := range r.dropped {
+		if o.Class == classColumn {
+			table, err := r.findCreated(ctx, classRelation, o.parent)
+			if table != nil {
+				depths[o], err = r.countAncestors(ctx, table)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	rank := func(o *object) uint { return uint(slices.Index(dropOrder, o.Class)) } // other classes last
+	slices.SortStableFunc(r.dropped, func(a, b *object) int {
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(depths[a], depths[b]))
+	})
+	for _, o := range r.dropped {
+		if err := r.dropObject(ctx, o); err != nil {
+			return fmt.Errorf("drop %s %q: %w", o.objectKey, o.Name, err)
+		}
+	}
+	return nil
+}
+
+func (r *reconciler) dropObject(ctx context.Context, o *object) error {
+	if _, isStandalone := systemCatalogs[o.Class]; !isStandalone {
+		table, err := r.findCreated(ctx, classRelation, o.parent)
+		if table == nil {
+			return err
+		}
+		r.touchTable(table.OID)
+		switch o.Class {
+		case classColumn:
+			return r.dropColumn(ctx, table, o)
+		case classIndex:
+			return r.dropIndex(ctx, table, o)
+		case classLink:
+			return r.dropLink(ctx, table, o)
+		default:
+			return r.dropPolicy(ctx, table, o)
+		}
+	}
+	if err := r.forgetParts(ctx, o); err != nil {
+		return err
+	}
+	identity, err := r.identify(ctx, o)
+	if identity == "" {
+		return err
+	}
+	if isMember, err := r.isExtensionMember(ctx, o); err != nil || isMember {
+		return err
+	}
+	if err := r.excludeReaders(ctx, o); err != nil {
+		return err
+	}
+	if o.Class == classRelation && o.creator == r.payload.XID {
+		// Dropping even a new partition locks its parent.
+		if err := r.excludeReaders(ctx, &object{}); err != nil {
+			return err
+		}
+	}
+	return r.exec(ctx, "DROP %s CASCADE", identity)
+}
+
+// forgetParts removes the descriptions and the state that belong to a dropped relation or type.
+func (r *reconciler) forgetParts(ctx context.Context, o *object) error {
+	condition := "parent = $1 AND class = 'label'"
+	if o.Class == classRelation {
+		condition = "parent = $1 AND class <> 'label' OR class = 'link' AND oid = $1"
+		if _, err := r.conn.Exec(ctx, "DELETE FROM slipstream.table_state WHERE id = $1", o.OID); err != nil {
+			return err
+		}
+	} else if o.Class != classType {
+		return nil
+	}
+	parts, err := r.load(ctx, condition, o.OID)
+	for _, part := range parts {
+		part.isDropped = true
+		if part.Class == classLink && part.failure != "" {
+			r.touchTable(part.parent)
+		}
+	}
+	return err
+}

@@ -1,0 +1,212 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+)
+
+const (
+	// inlineIndexBytes is the largest table on which apply builds a non-key index itself.
+	inlineIndexBytes = 1 << 20
+	// Indexes with these name prefixes are being built, or wait to be dropped, in the background.
+	buildingIndexPrefix = "slipstream_build_"
+	retiredIndexPrefix  = "slipstream_drop_"
+)
+
+// storeIndex is an index as the store has it. The store finds a described index by its name.
+type storeIndex struct {
+	OID        uint32
+	Name       string
+	IsUnique   bool
+	Constraint string
+	// IsSettled is false if the constraint's name is outdated or a partitioned index is still live.
+	IsSettled    bool
+	UserFunction string
+}
+
+func (s session) loadIndexes(ctx context.Context, tableOID uint32) (map[string]storeIndex, error) {
+	indexes, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[storeIndex], `
+		SELECT c.oid, relname::text, indisunique, coalesce(contype::text, ''),
+		       coalesce(conname = relname, true) AND NOT (relkind = 'I' AND indislive),
+		       coalesce(slipstream.find_user_function('pg_class', c.oid), '')
+		FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+		LEFT JOIN pg_constraint ON conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')
+		WHERE indrelid = $1`, tableOID)
+	byName := make(map[string]storeIndex, len(indexes))
+	for _, index := range indexes {
+		byName[index.Name] = index
+	}
+	return byName, err
+}
+
+func (s session) setIndexRole(ctx context.Context, oid uint32, isUnique bool, constraint string) error {
+	_, err := s.conn.Exec(ctx, "SELECT slipstream.set_index_role($1, $2, $3)", oid, isUnique, constraint)
+	return err
+}
+
+// findKeyIndex returns the one index that the store keeps unique, or nil.
+func findKeyIndex(indexes []*object, key []int64) *object {
+	var found *object
+	for _, index := range indexes {
+		if len(key) > 0 && slices.Equal(index.Key, key) && (found == nil || index.Identity || index.Constraint == "p" && !found.Identity) {
+			found = index
+		}
+	}
+	return found
+}
+
+// reconcileIndexes renames the table's indexes, creates those that cannot wait or cost little, and
+// makes the key's index the only unique one. RunMaintenance builds those that are left missing.
+// With isPlanned, it only lists the statements that create them.
+func (r *reconciler) reconcileIndexes(ctx context.Context, table *object, name string, indexes []*object, keyIndex *object, isPlanned bool) error {
+	if len(indexes) == 0 {
+		return nil
+	}
+	existing, err := r.loadIndexes(ctx, table.storeOID)
+	if err != nil {
+		return err
+	}
+	for _, index := range indexes {
+		if index.previous == nil || index.previous.Name == index.Name {
+			continue
+		}
+		if old, exists := existing[index.previous.Name]; exists {
+			if err := r.renameIndex(ctx, old.OID, index.Name); err != nil {
+				return err
+			}
+			delete(existing, old.Name)
+			existing[index.Name] = old
+		}
+	}
+	size, err := queryValue[int64](ctx, r.conn, "SELECT pg_relation_size($1::oid)", table.storeOID)
+	if err != nil {
+		return err
+	}
+	for _, index := range indexes {
+		if _, exists := existing[index.Name]; exists || index.failure != "" && index.received == nil && index != keyIndex {
+			continue
+		}
+		index.setFailure("")
+		if size <= inlineIndexBytes || index == keyIndex {
+			if err := r.createIndex(ctx, table, name, index, index == keyIndex, isPlanned); err != nil {
+				return fmt.Errorf("create index %q: %w", index.Name, err)
+			}
+		}
+	}
+	if existing, err = r.loadIndexes(ctx, table.storeOID); err != nil {
+		return err
+	}
+	for _, index := range indexes {
+		actual, exists := existing[index.Name]
+		if exists && actual.UserFunction != "" { // ALTER COLUMN TYPE parses index expressions again.
+			index.setFailure(describeUserFunction(actual.UserFunction).Error())
+			err = r.dropStoreIndex(ctx, actual.OID)
+		} else if exists && (!actual.IsSettled || actual.IsUnique != (index == keyIndex) || actual.Constraint != index.Constraint) {
+			err = r.setIndexRole(ctx, actual.OID, index == keyIndex, index.Constraint)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reconciler) createIndex(ctx context.Context, table *object, tableName string, index *object, isKey, isPlanned bool) error {
+	statement := fmt.Sprintf("CREATE %sINDEX %s ON ONLY %s %s", choose(isKey, "UNIQUE ", ""), quoteIdentifier(index.Name), tableName, index.Body)
+	const undone = unsupportedError("the index is created after the copy")
+	failure, err := r.attempt(ctx, func() error {
+		if err := r.checkExpressions(ctx, index.Expressions, tableName); err != nil {
+			return err
+		}
+		if err := r.exec(ctx, "%s", statement); err != nil || !isPlanned {
+			return err
+		}
+		return undone
+	})
+	if failure == string(undone) {
+		id := change.TableID(table.OID)
+		r.indexStatements[id] = append(r.indexStatements[id], statement)
+	} else {
+		index.setFailure(failure)
+	}
+	return err
+}
+
+func describeUserFunction(name string) error {
+	return unsupportedError("it calls " + name + ", and apply runs no user-defined code")
+}
+
+func (s session) renameIndex(ctx context.Context, oid uint32, newName string) error {
+	name, err := s.getRelationName(ctx, oid)
+	if err != nil {
+		return err
+	}
+	return s.exec(ctx, "ALTER INDEX %s RENAME TO %s", name, quoteIdentifier(newName))
+}
+
+func (s session) dropStoreIndex(ctx context.Context, oid uint32) error {
+	name, err := s.getRelationName(ctx, oid)
+	if err != nil {
+		return err
+	}
+	return s.exec(ctx, "DROP INDEX %s", name)
+}
+
+// dropIndex leaves the index to RunMaintenance if dropping it now would have to end readers.
+func (r *reconciler) dropIndex(ctx context.Context, table, index *object) error {
+	existing, err := r.loadIndexes(ctx, table.storeOID)
+	actual, exists := existing[index.Name]
+	if !exists {
+		return err
+	}
+	if err := r.setIndexRole(ctx, actual.OID, false, ""); err != nil {
+		return err
+	}
+	if table.Kind == kindPartitioned {
+		if err := r.excludeReaders(ctx, table); err != nil {
+			return err
+		}
+	}
+	if r.barrier == nil || table.creator == r.payload.XID {
+		return r.dropStoreIndex(ctx, actual.OID)
+	}
+	return r.renameIndex(ctx, actual.OID, fmt.Sprint(retiredIndexPrefix, actual.OID))
+}
+
+// dropLocalIndexes drops the indexes that ALTER COLUMN TYPE must not rebuild, on the table and its
+// descendants: partitioned ones, and those that the primary lacks. Their owners create them again.
+func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object) error {
+	existing, err := r.loadIndexes(ctx, table.storeOID)
+	if err != nil {
+		return err
+	}
+	indexes, err := r.listChildren(ctx, table.OID, classIndex)
+	if err != nil {
+		return err
+	}
+	for _, index := range indexes {
+		if index.previous != nil && table.Kind != kindPartitioned {
+			delete(existing, index.previous.Name)
+		}
+	}
+	for _, index := range existing {
+		if err := r.dropStoreIndex(ctx, index.OID); err != nil {
+			return err
+		}
+	}
+	r.touchTable(table.OID)
+	links, err := r.listChildren(ctx, table.OID, classLink)
+	for _, link := range links {
+		child, findError := r.findCreated(ctx, classRelation, link.OID)
+		if err = cmp.Or(err, findError); child != nil && err == nil {
+			err = r.dropLocalIndexes(ctx, child)
+		}
+	}
+	return err
+}

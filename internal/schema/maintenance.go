@@ -1,0 +1,227 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+const maintenanceInterval = 500 * time.Millisecond
+
+// RunMaintenance does the schema work that apply leaves for later: it builds and drops indexes
+// concurrently, and removes guards that no snapshot needs. It returns when ctx ends.
+//
+// A concurrent build waits for older snapshots and open writers, but blocks only DDL and TRUNCATE.
+// Apply terminates its backend if it blocks one of those, and the build then starts again.
+func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Conn, error), options Options, logger *slog.Logger) error {
+	indexes, err := parseReplicaIndexes(options.ReplicaIndexes)
+	if err != nil {
+		return err
+	}
+	m := &maintainer{logger: logger, replicaIndexes: indexes, failures: map[string]indexFailure{}}
+	guardsDone := make(chan struct{})
+	go func() {
+		defer close(guardsDone)
+		repeatTask(ctx, connect, logger, removeGuards)
+	}()
+	repeatTask(ctx, connect, logger, m.maintainIndexes)
+	<-guardsDone
+	return nil
+}
+
+// repeatTask runs task until ctx ends, on a new connection after each error.
+func repeatTask(ctx context.Context, connect func(context.Context) (*pgx.Conn, error), logger *slog.Logger, task func(context.Context, session) error) {
+	wait := func() {
+		select {
+		case <-ctx.Done():
+		case <-time.After(maintenanceInterval):
+		}
+	}
+	for ; ctx.Err() == nil; wait() {
+		conn, err := connect(ctx)
+		if err != nil {
+			continue // The store's supervisor reports why it is down.
+		}
+		// Without the check, a build would go on after this process has ended.
+		_, err = conn.Exec(ctx, formatSettings("SET ", ";")+
+			"SET statement_timeout = 0; SET lock_timeout = 0; SET client_connection_check_interval = '1s'")
+		for ; err == nil; wait() {
+			err = task(ctx, session{conn})
+		}
+		if ctx.Err() == nil {
+			logger.Info("schema maintenance was interrupted and starts again", "error", err)
+		}
+		_ = conn.Close(ctx)
+	}
+}
+
+// removeGuards drops the guards of tables that are ready in every snapshot.
+func removeGuards(ctx context.Context, s session) error {
+	const removable = `
+		SELECT store_oid FROM pg_statistic_ext JOIN slipstream.table_state t ON store_oid = stxrelid
+		WHERE stxnamespace = 'pg_catalog'::regnamespace AND state = 'ready'
+		  AND age(t.xmin) > (SELECT max(age(backend_xmin)) FROM pg_stat_activity)`
+	oids, err := queryRows(ctx, s.conn, pgx.RowTo[uint32], removable)
+	for _, oid := range oids {
+		err = errors.Join(err, runBriefly(ctx, s, func() error {
+			locked, err := queryRows(ctx, s.conn, pgx.RowTo[uint32], removable+" AND store_oid = $1 FOR UPDATE OF t SKIP LOCKED", oid)
+			if len(locked) == 0 {
+				return err
+			}
+			return s.exec(ctx, "DROP STATISTICS IF EXISTS pg_catalog.slipstream_guard_%d", oid)
+		}))
+	}
+	return err
+}
+
+// runBriefly runs action in a transaction, and gives it up rather than wait long for a lock.
+func runBriefly(ctx context.Context, s session, action func() error) error {
+	err := pgx.BeginFunc(ctx, s.conn, func(pgx.Tx) error {
+		if err := s.exec(ctx, "SET LOCAL lock_timeout = '50ms'"); err != nil {
+			return err
+		}
+		return action()
+	})
+	if coded, ok := errors.AsType[interface {
+		error
+		SQLState() string
+	}](err); ok && coded.SQLState() == "55P03" {
+		return nil
+	}
+	return err
+}
+
+type maintainer struct {
+	logger         *slog.Logger
+	replicaIndexes []replicaIndex
+	failures       map[string]indexFailure
+	// catalogVersion identifies the schema in which the last search found nothing to do.
+	catalogVersion string
+	searchedAt     time.Time
+}
+
+// pendingIndex is a described index that the store lacks.
+type pendingIndex struct {
+	OID, TableOID                      uint32
+	Name, TableName, Body, Expressions string
+	// Built is the qualified name of its finished build, or empty.
+	Built string
+}
+
+const pendingIndexesSQL = `
+	SELECT i.oid, t.store_oid, i.definition ->> 'name', t.store_oid::regclass::text, i.definition ->> 'body',
+	       coalesce(i.definition ->> 'expressions', ''), coalesce((
+	           SELECT b.oid::regclass::text FROM pg_class b JOIN pg_index ON indexrelid = b.oid
+	           WHERE b.relname = ('` + buildingIndexPrefix + `' || i.oid)::name AND indrelid = t.store_oid AND indisvalid), '')
+	FROM slipstream.object i JOIN slipstream.table_state t ON t.id = i.parent
+	WHERE i.class = 'index' AND i.error = '' AND t.state = 'ready' AND t.is_leaf AND NOT EXISTS (
+		SELECT FROM pg_class c JOIN pg_index ON indexrelid = c.oid WHERE c.relname = (i.definition ->> 'name')::name AND indrelid = t.store_oid)`
+
+func (m *maintainer) maintainIndexes(ctx context.Context, s session) error {
+	version, err := queryValue[string](ctx, s.conn, "SELECT version::text FROM slipstream.catalog_version")
+	if err != nil || version == m.catalogVersion && time.Since(m.searchedAt) < 10*time.Second {
+		return err
+	}
+	if err := m.dropObsoleteIndexes(ctx, s); err != nil {
+		return err
+	}
+	pending, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[pendingIndex], pendingIndexesSQL+" ORDER BY i.oid LIMIT 1")
+	if err != nil {
+		return err
+	}
+	if len(pending) > 0 {
+		return m.buildIndex(ctx, s, pending[0])
+	}
+	if err := m.buildReplicaIndexes(ctx, s); err != nil {
+		return err
+	}
+	m.catalogVersion, m.searchedAt = version, time.Now()
+	return nil
+}
+
+// dropObsoleteIndexes drops retired indexes, the remains of interrupted or needless builds, and
+// replica-only indexes that are no longer configured.
+func (m *maintainer) dropObsoleteIndexes(ctx context.Context, s session) error {
+	configured := []string{}
+	for _, index := range m.replicaIndexes {
+		configured = append(configured, index.marker)
+	}
+	names, err := queryRows(ctx, s.conn, pgx.RowTo[string], `
+		SELECT c.oid::regclass::text FROM pg_class c JOIN pg_index ON indexrelid = c.oid
+		LEFT JOIN pg_description ON objoid = c.oid AND classoid = 'pg_class'::regclass
+		WHERE relkind = 'i' AND (starts_with(relname, $1) OR starts_with(description, $3) AND description <> ALL ($4)
+			OR starts_with(relname, $2) AND (NOT indisvalid OR c.oid::regclass::text NOT IN (SELECT built FROM (`+pendingIndexesSQL+`) p(a, b, c, d, e, f, built))))
+		  AND NOT EXISTS (SELECT FROM slipstream.object WHERE class = 'index' AND definition ->> 'name' = relname::text)`,
+		retiredIndexPrefix, buildingIndexPrefix, replicaIndexMarker, configured)
+	for _, name := range names {
+		if err := s.exec(ctx, "DROP INDEX CONCURRENTLY IF EXISTS %s", name); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// buildIndex builds the index under a temporary name, so that apply never sees an invalid index.
+// The next call gives it its name, if the primary still has it.
+func (m *maintainer) buildIndex(ctx context.Context, s session, index pendingIndex) error {
+	if index.Built != "" {
+		return runBriefly(ctx, s, func() error { return m.finishIndex(ctx, s, index) })
+	}
+	started := time.Now()
+	err := s.checkExpressions(ctx, index.Expressions, index.TableName)
+	if err == nil {
+		err = s.exec(ctx, "CREATE INDEX CONCURRENTLY %s%d ON %s %s", buildingIndexPrefix, index.OID, index.TableName, index.Body)
+	}
+	if err == nil {
+		m.logger.Info("built an index", "index", index.Name, "table", index.TableName, "duration", time.Since(started).Round(time.Millisecond))
+		return nil
+	}
+	return m.recordFailure(ctx, s, index, err)
+}
+
+// recordFailure gives the index up, unless the error is transient or its definition has changed.
+func (m *maintainer) recordFailure(ctx context.Context, s session, index pendingIndex, cause error) error {
+	failure := describeFailure(cause)
+	if failure == "" {
+		return fmt.Errorf("build index %q on %s: %w", index.Name, index.TableName, cause)
+	}
+	result, err := s.conn.Exec(ctx, `UPDATE slipstream.object SET error = $2
+		WHERE class = 'index' AND oid = $1 AND definition ->> 'body' = $3 AND $4::oid::regclass::text = $5`,
+		index.OID, failure, index.Body, index.TableOID, index.TableName)
+	if result.RowsAffected() > 0 {
+		m.logger.Warn("an index is not replicated", "index", index.Name, "table", index.TableName, "reason", failure)
+	}
+	return err
+}
+
+func (m *maintainer) finishIndex(ctx context.Context, s session, index pendingIndex) error {
+	// Apply locks this row before it renames or drops the index.
+	constraints, err := queryRows(ctx, s.conn, pgx.RowTo[string], `
+		SELECT coalesce(definition ->> 'constraint', '') FROM slipstream.object
+		WHERE class = 'index' AND oid = $1 AND definition ->> 'name' = $2 FOR UPDATE`, index.OID, index.Name)
+	if len(constraints) == 0 {
+		return err
+	}
+	existing, err := s.loadIndexes(ctx, index.TableOID)
+	built, exists := existing[fmt.Sprint(buildingIndexPrefix, index.OID)]
+	if !exists {
+		return err
+	}
+	failure, err := s.attempt(ctx, func() error {
+		if built.UserFunction != "" {
+			return describeUserFunction(built.UserFunction)
+		}
+		if err := s.renameIndex(ctx, built.OID, index.Name); err != nil {
+			return err
+		}
+		return s.setIndexRole(ctx, built.OID, false, constraints[0])
+	})
+	if failure != "" {
+		return m.recordFailure(ctx, s, index, unsupportedError(failure))
+	}
+	return err
+}

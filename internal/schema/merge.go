@@ -1,0 +1,149 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+)
+
+// merge folds the entries into the catalog, and notes what has to be reconciled.
+func (r *reconciler) merge(ctx context.Context, entries []entry) error {
+	for _, isDrop := range []bool{true, false} {
+		for index := range entries {
+			e := &entries[index]
+			if (e.Mode == modeDrop) != isDrop {
+				continue
+			}
+			if err := r.mergeEntry(ctx, e); err != nil {
+				return fmt.Errorf("%s %s: %w", e.Mode, e.key(), err)
+			}
+		}
+	}
+	r.adoptReplacedIndexes()
+	return r.retireMissingRoles(ctx, entries)
+}
+
+func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
+	switch {
+	case e.Mode == modeEvent:
+		table := r.touchTable(e.OID)
+		table.isRewritten = table.isRewritten || e.Class == classRewrite
+		table.isEmpty = table.isEmpty || e.Class == classEmpty
+		table.isAbsent = table.isAbsent || e.Class == classAbsent
+		return nil
+	case e.Class == classMembers:
+		return r.pruneMembers(ctx, e)
+	}
+	o, err := r.find(ctx, e.key())
+	if err != nil {
+		return err
+	}
+	if e.Mode == modeDrop {
+		if o == nil && e.Class == classIndex {
+			o, err = r.findIndexByName(ctx, e)
+		}
+		if o != nil {
+			r.markDropped(o)
+		}
+		return err
+	}
+	if o == nil {
+		if e.Mode == modePatch || e.Mode == modeRefresh || r.objects[e.key()] != nil {
+			return nil
+		}
+		o = &object{objectKey: e.key(), parent: e.Parent, fields: fields{}, creator: r.payload.XID}
+		r.add(o)
+	}
+	isWritten := e.Mode == modeSet || e.Mode == modePatch
+	if !isWritten && !r.payload.includes(o.writer) {
+		return nil
+	}
+	before := o.definition
+	maps.Copy(o.fields, e.Definition)
+	if o.definition, err = o.fields.decode(); err != nil {
+		return err
+	}
+	isChanged := o.previous == nil || !reflect.DeepEqual(before, o.definition)
+	if !isChanged && (!isWritten || o.Class == classRole) {
+		return nil
+	}
+	o.writer, o.dirty = max(r.payload.XID, e.Writer), true
+	if o.received == nil {
+		o.received = fields{}
+		r.changed = append(r.changed, o)
+	}
+	maps.Copy(o.received, e.Definition)
+	if o.Class == classReplication && isWritten {
+		r.touchTable(o.OID).isRepublished = true
+	}
+	return nil
+}
+
+func (r *reconciler) markDropped(o *object) {
+	o.isDropped = true
+	r.dropped = append(r.dropped, o)
+}
+
+// pruneMembers drops a table's indexes and links that the primary no longer lists, unless they
+// were created by a transaction that the list's snapshot does not include.
+func (r *reconciler) pruneMembers(ctx context.Context, e *entry) error {
+	if r.isSeeding {
+		return nil
+	}
+	members, err := e.Definition.decode()
+	if err != nil {
+		return err
+	}
+	stored, err := r.load(ctx, "parent = $1 AND class IN ('index', 'link') OR class = 'link' AND oid = $1", e.OID)
+	if err != nil {
+		return err
+	}
+	for _, o := range stored {
+		isListed := slices.Contains(members.Indexes, o.OID)
+		if o.Class == classLink && o.OID == e.OID {
+			isListed = slices.Contains(members.Parents, o.parent)
+		} else if o.Class == classLink {
+			isListed = slices.Contains(members.Children, o.OID)
+		}
+		if !isListed && r.payload.includes(o.writer) {
+			r.markDropped(o)
+		}
+	}
+	return nil
+}
+
+// findIndexByName finds a dropped index whose OID was changed by REINDEX CONCURRENTLY.
+func (r *reconciler) findIndexByName(ctx context.Context, e *entry) (*object, error) {
+	dropped, err := e.Definition.decode()
+	if err != nil {
+		return nil, err
+	}
+	indexes, err := r.load(ctx, `class = 'index' AND definition ->> 'name' = $1 AND EXISTS (
+		SELECT FROM slipstream.object t WHERE t.class = 'relation' AND t.oid = object.parent AND t.definition ->> 'schema' = $2::oid::text)`,
+		dropped.Name, dropped.Schema)
+	if len(indexes) == 0 {
+		return nil, err
+	}
+	return indexes[0], nil
+}
+
+// adoptReplacedIndexes keeps the store's index when the primary replaced it by an equal one with
+// another OID, as REINDEX CONCURRENTLY and ALTER COLUMN TYPE do.
+func (r *reconciler) adoptReplacedIndexes() {
+	for _, needsSameName := range []bool{true, false} {
+		r.dropped = slices.DeleteFunc(r.dropped, func(old *object) bool {
+			if old.Class != classIndex {
+				return false
+			}
+			for _, o := range r.children[childrenKey{old.parent, classIndex}] {
+				if o.previous == nil && o.Body == old.Body && (o.Name == old.Name || !needsSameName) {
+					o.previous = old.previous
+					return true
+				}
+			}
+			return false
+		})
+	}
+}

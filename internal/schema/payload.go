@@ -1,0 +1,216 @@
+package schema
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+)
+
+const (
+	payloadVersion = 1
+	// maxPayloadBytes is the size limit of the jsonb value that the primary builds.
+	maxPayloadBytes = 256 << 20
+)
+
+// payload is one schema change: JSON in the database's encoding.
+type payload struct {
+	Version int
+	// XID is the writing transaction's 64-bit ID, and Snapshot one that it took before it read Entries.
+	XID      uint64 `json:",string"`
+	Snapshot string
+	Entries  []entry
+	// Failure is set if the primary could not describe the change.
+	Failure string
+
+	snapshot snapshot
+}
+
+// class is the kind of a described object.
+type class string
+
+const (
+	classRole          class = "role"
+	classDatabase      class = "database"
+	classSchema        class = "schema"
+	classExtension     class = "extension"
+	classCollation     class = "collation"
+	classDictionary    class = "dictionary"
+	classConfiguration class = "configuration"
+	classType          class = "type"
+	classLabel         class = "label" // of an enum
+	classFunction      class = "function"
+	classOperator      class = "operator"
+	classRelation      class = "relation"
+	classColumn        class = "column" // OID is the relation and Sub the attribute number
+	classLink          class = "link"   // inheritance: OID is the child and Sub the parent
+	classIndex         class = "index"
+	classReplication   class = "replication" // whether a table is published, and its key
+	classPolicy        class = "policy"
+	classComment       class = "comment"
+
+	// These entries are about a relation and are not stored.
+	classMembers class = "members" // all its indexes and links
+	classRewrite class = "rewrite" // its rows were rewritten without being logged
+	classEmpty   class = "empty"   // it had no rows when it was published
+	classAbsent  class = "absent"  // the seeding peer lacks its rows
+)
+
+// mode says how an entry changes the stored description.
+type mode string
+
+const (
+	modeSet     mode = "set"     // the transaction wrote the row
+	modePatch   mode = "patch"   // likewise, but only some fields are given, so the object must be known
+	modeObserve mode = "observe" // the transaction only read the row, which may have changed since
+	modeRefresh mode = "refresh" // both of the above
+	modeDrop    mode = "drop"
+	modeEvent   mode = "event"
+)
+
+// objectKey identifies an object of the primary.
+type objectKey struct {
+	Class class
+	OID   uint32
+	Sub   int64
+}
+
+func (k objectKey) String() string {
+	if k.Sub != 0 {
+		return fmt.Sprintf("%s %d.%d", k.Class, k.OID, k.Sub)
+	}
+	return fmt.Sprintf("%s %d", k.Class, k.OID)
+}
+
+// entry describes one object. Its fields replace the stored fields of the same names.
+type entry struct {
+	Mode       mode
+	Class      class
+	OID        uint32
+	Sub        int64
+	Parent     uint32
+	Definition fields
+	// Writer is set by a seeding peer.
+	Writer uint64 `json:",string"`
+}
+
+func (e *entry) key() objectKey { return objectKey{e.Class, e.OID, e.Sub} }
+
+// fields is a definition in encoded form.
+type fields map[string]json.RawMessage
+
+func (f fields) encode() []byte {
+	encoded := []byte{'{'}
+	for index, name := range slices.Sorted(maps.Keys(f)) {
+		if index > 0 {
+			encoded = append(encoded, ',')
+		}
+		encoded = append(append(strconv.AppendQuote(encoded, name), ':'), f[name]...)
+	}
+	return append(encoded, '}')
+}
+
+func (f fields) decode() (definition, error) {
+	var d definition
+	return d, decodeJSON(f.encode(), &d)
+}
+
+func parsePayload(encoded []byte) (*payload, error) {
+	if len(encoded) > maxPayloadBytes {
+		return nil, fmt.Errorf("schema change has %d bytes; the limit is %d", len(encoded), maxPayloadBytes)
+	}
+	var p payload
+	if err := decodeJSON(encoded, &p); err != nil {
+		return nil, fmt.Errorf("decode a schema change of %d bytes: %w", len(encoded), err)
+	}
+	if p.Version != payloadVersion {
+		return nil, fmt.Errorf("schema change has format version %d; this build reads version %d", p.Version, payloadVersion)
+	}
+	if p.Failure != "" {
+		return nil, fmt.Errorf("%w: the primary could not capture %s", ErrReseed, p.Failure)
+	}
+	var err error
+	p.snapshot, err = parseSnapshot(p.Snapshot)
+	return &p, err
+}
+
+// decodeJSON is json.Unmarshal for any server encoding: strings keep their bytes, where
+// json.Unmarshal would replace invalid UTF-8. No server encoding has ASCII bytes inside a
+// character, and PostgreSQL escapes only ASCII, so each byte can stand for one code point.
+func decodeJSON(encoded []byte, target any) error {
+	if utf8.Valid(encoded) {
+		return json.Unmarshal(encoded, target)
+	}
+	var widened bytes.Buffer
+	for _, b := range encoded {
+		widened.WriteRune(rune(b))
+	}
+	if err := json.Unmarshal(widened.Bytes(), target); err != nil {
+		return err
+	}
+	narrowStrings(reflect.ValueOf(target))
+	return nil
+}
+
+func narrowText(widened string) []byte {
+	narrowed := make([]byte, 0, len(widened))
+	for _, codePoint := range widened {
+		narrowed = append(narrowed, byte(codePoint))
+	}
+	return narrowed
+}
+
+func narrowStrings(value reflect.Value) {
+	switch value.Kind() {
+	case reflect.String:
+		value.SetString(string(narrowText(value.String())))
+	case reflect.Pointer:
+		narrowStrings(value.Elem())
+	case reflect.Slice:
+		for index := range value.Len() {
+			narrowStrings(value.Index(index))
+		}
+	case reflect.Struct:
+		for index := range value.NumField() {
+			if value.Field(index).CanSet() {
+				narrowStrings(value.Field(index))
+			}
+		}
+	case reflect.Map:
+		encoded := value.Interface().(fields)
+		for name, raw := range encoded {
+			encoded[name] = narrowText(string(raw))
+		}
+	}
+}
+
+// snapshot is a pg_snapshot.
+type snapshot struct {
+	xmax    uint64
+	running []uint64
+}
+
+func parseSnapshot(text string) (snapshot, error) {
+	var xids []uint64
+	for _, field := range strings.FieldsFunc(text, func(r rune) bool { return r == ':' || r == ',' }) {
+		xid, err := strconv.ParseUint(field, 10, 64)
+		if err != nil {
+			return snapshot{}, fmt.Errorf("snapshot %q of a schema change: %w", text, err)
+		}
+		xids = append(xids, xid)
+	}
+	if len(xids) < 2 {
+		return snapshot{}, fmt.Errorf("snapshot %q of a schema change lacks xmin or xmax", text)
+	}
+	return snapshot{xmax: xids[1], running: xids[2:]}, nil
+}
+
+// includes reports whether the payload's transaction could see the committed transaction xid.
+func (p *payload) includes(xid uint64) bool {
+	return xid == p.XID || xid < p.snapshot.xmax && !slices.Contains(p.snapshot.running, xid)
+}

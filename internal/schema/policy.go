@@ -1,0 +1,53 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"strings"
+)
+
+var policyCommands = map[string]string{"*": "ALL", "r": "SELECT", "a": "INSERT", "w": "UPDATE", "d": "DELETE"}
+
+func (r *reconciler) dropPolicy(ctx context.Context, table, policy *object) error {
+	if err := r.excludeReaders(ctx, table); err != nil {
+		return err
+	}
+	name, err := r.getRelationName(ctx, table.storeOID)
+	if err != nil {
+		return err
+	}
+	current := &policy.definition
+	if policy.previous != nil {
+		current = policy.previous
+	}
+	return r.exec(ctx, "DROP POLICY IF EXISTS %s ON %s", quoteIdentifier(current.Name), name)
+}
+
+func (r *reconciler) replacePolicy(ctx context.Context, policy *object, using, check string) error {
+	table, err := r.findCreated(ctx, classRelation, policy.parent)
+	if table == nil {
+		return err
+	}
+	if err := r.dropPolicy(ctx, table, policy); err != nil {
+		return err
+	}
+	roles := make([]string, len(policy.Roles))
+	for index, role := range policy.Roles {
+		if roles[index], err = r.getRoleName(ctx, role); err != nil {
+			return err
+		}
+	}
+	name, err := r.getRelationName(ctx, table.storeOID)
+	if err != nil {
+		return err
+	}
+	return r.exec(ctx, "CREATE POLICY %s ON %s AS %s FOR %s TO %s%s%s", quoteIdentifier(policy.Name), name,
+		choose(policy.Permissive, "PERMISSIVE", "RESTRICTIVE"), policyCommands[policy.Kind], strings.Join(roles, ", "),
+		choose(using == "", "", " USING ("+using+")"), choose(check == "", "", " WITH CHECK ("+check+")"))
+}
+
+// createPlaceholderPolicy makes the reads that the policy would filter fail with the reason.
+func (r *reconciler) createPlaceholderPolicy(ctx context.Context, policy *object) error {
+	refusal := "slipstream.refuse(" + quoteLiteral(fmt.Sprintf("policy %s is not replicated: %s", quoteIdentifier(policy.Name), policy.failure)) + ")"
+	return r.replacePolicy(ctx, policy, choose(policy.Using == "", "", refusal), choose(policy.Check == "", "", refusal))
+}

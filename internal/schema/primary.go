@@ -1,0 +1,56 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// InstallSQL returns the idempotent script that creates the publication and the event triggers
+// on the primary. It runs in one transaction, after slipstream.heartbeat exists.
+func InstallSQL() string {
+	return "SET LOCAL check_function_bodies = off;\n" + readSQL("primary_common", "deparse", "primary_describe",
+		"primary_publication", "primary_trigger", "primary_untriggered", "primary_activate")
+}
+
+// UninstallSQL returns the idempotent script that undoes InstallSQL.
+func UninstallSQL() string { return readSQL("primary_uninstall") }
+
+// CaptureUntriggered records the changes that fire no event trigger: roles, passwords,
+// memberships, the database's privileges and settings, and REASSIGN OWNED. It writes nothing if
+// there are none. Several relays may call it concurrently.
+func CaptureUntriggered(ctx context.Context, primary *pgx.Conn) error {
+	err := pgx.BeginTxFunc(ctx, primary, pgx.TxOptions{IsoLevel: pgx.ReadCommitted, AccessMode: pgx.ReadWrite}, func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, "SELECT slipstream.capture_untriggered()")
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("capture roles and database settings: %w", err)
+	}
+	return nil
+}
+
+// IneligibleTable is a table of the primary that cannot be replicated.
+type IneligibleTable struct {
+	// Name is quoted and schema-qualified.
+	Name   string
+	Reason string
+}
+
+// ListIneligibleTables returns the tables that cannot be replicated. It does not need InstallSQL.
+func ListIneligibleTables(ctx context.Context, primary *pgx.Conn) ([]IneligibleTable, error) {
+	oids, err := queryRows(ctx, primary, pgx.RowTo[uint32], `
+		SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+		WHERE c.oid >= 16384 AND relpersistence <> 't' AND nspname NOT IN ('slipstream', 'information_schema')`)
+	if err != nil {
+		return nil, fmt.Errorf("list the primary's tables: %w", err)
+	}
+	tables, err := queryRows(ctx, primary, pgx.RowToStructByPos[IneligibleTable], `
+		SELECT (pg_catalog.pg_identify_object('pg_catalog.pg_class'::regclass, oid, 0)).identity, reason
+		FROM (`+readSQL("eligibility")+`) e WHERE reason IS NOT NULL ORDER BY 1`, oids)
+	if err != nil {
+		return nil, fmt.Errorf("check which tables can be replicated: %w", err)
+	}
+	return tables, nil
+}

@@ -1,0 +1,252 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+)
+
+// Apply reconciles the store to one schema change. It runs inside the apply transaction, as the
+// store's superuser, and leaves transaction-local settings behind. It calls barrier before anything
+// that is unsafe for readers on older snapshots. After an error that is not transient, the replica
+// has to seed again.
+func Apply(ctx context.Context, store *pgx.Conn, payload []byte, options Options, barrier func(context.Context) error) error {
+	parsed, err := parsePayload(payload)
+	if err != nil {
+		return err
+	}
+	if _, err := store.Exec(ctx, formatSettings("SET LOCAL ", ";")); err != nil {
+		return err
+	}
+	r := newReconciler(store, options)
+	r.payload, r.barrier = parsed, barrier
+	if err := r.merge(ctx, parsed.Entries); err != nil {
+		return err
+	}
+	if err := r.reconcile(ctx); err != nil || len(r.tables) == 0 {
+		return err
+	}
+	return r.exec(ctx, "UPDATE slipstream.catalog_version SET version = version + 1")
+}
+
+// reconciler makes the store match the descriptions that have changed.
+type reconciler struct {
+	session
+	*catalog
+	conn    *pgx.Conn
+	options Options
+	payload *payload
+	// barrier is nil while there are no readers, and after it has been called.
+	barrier func(context.Context) error
+	// isSeeding is set if the rows of every published table are about to be copied.
+	isSeeding bool
+
+	changed, dropped []*object
+	tables           map[uint32]*tableChange
+	// isSelectionStale is set if a name that the table patterns could match has changed.
+	isSelectionStale bool
+	indexStatements  map[change.TableID][]string
+}
+
+// tableChange is what one reconciliation has learned about a relation.
+type tableChange struct {
+	isRewritten, isEmpty, isAbsent, isRepublished bool
+	// isAltered is set once a running copy of the table has become invalid.
+	isAltered bool
+}
+
+func newReconciler(store *pgx.Conn, options Options) *reconciler {
+	return &reconciler{session: session{store}, catalog: newCatalog(store), conn: store, options: options,
+		payload: &payload{}, tables: map[uint32]*tableChange{}, indexStatements: map[change.TableID][]string{}}
+}
+
+// touchTable schedules the relation's defaults, indexes and state to be reconciled.
+func (r *reconciler) touchTable(oid uint32) *tableChange {
+	if r.tables[oid] == nil {
+		r.tables[oid] = &tableChange{}
+	}
+	return r.tables[oid]
+}
+
+// excludeReaders ends the readers on older snapshots before o changes, unless none can know it.
+func (r *reconciler) excludeReaders(ctx context.Context, o *object) error {
+	if r.barrier == nil || o.creator == r.payload.XID {
+		return nil
+	}
+	barrier := r.barrier
+	r.barrier = nil
+	return barrier(ctx)
+}
+
+func (r *reconciler) reconcile(ctx context.Context) error {
+	for _, step := range []func(context.Context) error{
+		r.reconcileRoles, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects, r.touchReselectedTables,
+		r.reconcileTables, r.dropRetiredRoles, r.save,
+	} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// creationOrder lets most objects follow their dependencies. reconcileObjects retries the rest.
+var creationOrder = []class{classDatabase, classSchema, classExtension, classCollation, classDictionary, classConfiguration,
+	classType, classFunction, classOperator, classRelation, classLink, classPolicy, classComment}
+
+// listWork returns the changed objects in creationOrder. A changed column or label stands for its parent.
+func (r *reconciler) listWork(ctx context.Context) ([]*object, error) {
+	depths := map[*object]int{}
+	for _, o := range r.changed {
+		var err error
+		switch o.Class {
+		case classRole:
+			continue
+		case classIndex, classReplication:
+			r.touchTable(o.parent)
+			continue
+		case classColumn:
+			o, err = r.find(ctx, objectKey{Class: classRelation, OID: o.parent})
+		case classLabel:
+			o, err = r.find(ctx, objectKey{Class: classType, OID: o.parent})
+		}
+		if err != nil {
+			return nil, err
+		}
+		if _, isListed := depths[o]; o != nil && !isListed {
+			if depths[o], err = r.countAncestors(ctx, o); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Keys(depths), func(a, b *object) int {
+		return cmp.Or(cmp.Compare(slices.Index(creationOrder, a.Class), slices.Index(creationOrder, b.Class)),
+			cmp.Compare(depths[a], depths[b]), cmp.Compare(a.OID, b.OID), cmp.Compare(a.Sequence, b.Sequence))
+	}), nil
+}
+
+// countAncestors orders parents before children: the store recurses column changes to children.
+func (r *reconciler) countAncestors(ctx context.Context, o *object) (int, error) {
+	if o.Class != classRelation || o.storeOID == 0 {
+		return 0, nil
+	}
+	return queryValue[int](ctx, r.conn, `
+		WITH RECURSIVE ancestor(oid) AS (SELECT $1::oid UNION SELECT inhparent FROM pg_inherits JOIN ancestor ON inhrelid = oid)
+		SELECT count(*) - 1 FROM ancestor`, o.storeOID)
+}
+
+// reconcileObjects creates or alters each changed object. Those that cannot be created are
+// retried while others succeed, and then get placeholders.
+func (r *reconciler) reconcileObjects(ctx context.Context) error {
+	work, err := r.listWork(ctx)
+	if err != nil {
+		return err
+	}
+	for len(work) > 0 {
+		var failed []*object
+		for _, o := range work {
+			isDone, err := r.reconcileObject(ctx, o, false)
+			if err != nil {
+				return err
+			}
+			if !isDone {
+				failed = append(failed, o)
+			}
+		}
+		if len(failed) == len(work) {
+			break
+		}
+		work = failed
+	}
+	for _, o := range work {
+		if _, err := r.reconcileObject(ctx, o, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reconcileObject alters o, or tries to create it. On the final try it settles for a placeholder.
+func (r *reconciler) reconcileObject(ctx context.Context, o *object, isFinal bool) (isDone bool, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("reconcile %s %q: %w", o.objectKey, o.Name, err)
+		}
+	}()
+	if o.storeOID != 0 {
+		return true, r.alterObject(ctx, o)
+	}
+	failure, err := r.attempt(ctx, func() error { return r.createObject(ctx, o, isFinal) })
+	if err != nil || failure == "" {
+		o.setFailure("")
+		return true, err
+	}
+	o.setStoreOID(0)
+	o.setFailure(failure)
+	if !isFinal {
+		return false, nil
+	}
+	switch o.Class {
+	case classRelation:
+		if failure, err = r.attempt(ctx, func() error { return r.createPlaceholderRelation(ctx, o) }); failure != "" {
+			o.setStoreOID(0)
+		}
+	case classPolicy:
+		err = r.createPlaceholderPolicy(ctx, o)
+	}
+	return true, err
+}
+
+func (r *reconciler) createObject(ctx context.Context, o *object, isFinal bool) error {
+	switch o.Class {
+	case classDatabase:
+		return r.reconcileDatabase(ctx, o)
+	case classLink:
+		return r.createLink(ctx, o)
+	case classPolicy:
+		return r.replacePolicy(ctx, o, o.Using, o.Check)
+	case classComment:
+		return r.setComment(ctx, o)
+	}
+	if isAdopted, err := r.adoptMember(ctx, o, isFinal); err != nil || isAdopted {
+		return err
+	}
+	var err error
+	switch o.Class {
+	case classRelation:
+		err = r.createRelation(ctx, o, isFinal)
+	case classType:
+		err = r.createType(ctx, o)
+	default:
+		err = r.createStandalone(ctx, o)
+	}
+	if err != nil {
+		return err
+	}
+	return r.finishCreation(ctx, o)
+}
+
+func (r *reconciler) alterObject(ctx context.Context, o *object) error {
+	if err := r.alterIdentity(ctx, o); err != nil {
+		return err
+	}
+	var err error
+	switch o.Class {
+	case classRelation:
+		err = r.alterRelation(ctx, o)
+	case classType:
+		err = r.alterLabels(ctx, o)
+	default:
+		err = r.alterStandalone(ctx, o)
+	}
+	if err != nil {
+		return err
+	}
+	return r.reconcilePrivileges(ctx, o, o.previous)
+}

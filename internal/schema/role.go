@@ -1,0 +1,231 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+const (
+	bootstrapRoleOID = 10
+	firstUserOID     = 16384
+	// superusersRole holds the read privileges of the primary's superusers.
+	superusersRole = "slipstream_superusers"
+	// readerRole is a role of the replica, which may or may not exist.
+	readerRole = "slipstream_reader"
+)
+
+// readOnlyBuiltinRoles are the built-in roles whose membership is replicated. The others would let
+// a client run programs, touch files, or disturb apply.
+var readOnlyBuiltinRoles = []string{"pg_read_all_data", "pg_read_all_settings", "pg_read_all_stats", "pg_stat_scan_tables", "pg_monitor"}
+
+func isBuiltinRole(oid uint32) bool { return oid != bootstrapRoleOID && oid < firstUserOID }
+
+// getStoreRoleName returns the role's unquoted name on the store. A role with an empty definition is
+// a placeholder: it is referenced but not yet described, or it was dropped but still owns something.
+func getStoreRoleName(oid uint32, d *definition) string {
+	if slices.Contains([]string{"", "slipstream_store", readerRole, superusersRole}, d.Name) || strings.HasPrefix(d.Name, "slipstream_role_") {
+		return fmt.Sprint("slipstream_role_", oid)
+	}
+	return d.Name
+}
+
+// getRoleName returns the quoted name on the store of a role of the primary, or PUBLIC for OID 0.
+func (r *reconciler) getRoleName(ctx context.Context, oid uint32) (string, error) {
+	if oid == 0 {
+		return "PUBLIC", nil
+	}
+	if isBuiltinRole(oid) { // These have the same OID in every version.
+		return queryValue[string](ctx, r.conn, "SELECT $1::oid::regrole::text", oid)
+	}
+	role, err := r.find(ctx, objectKey{Class: classRole, OID: oid})
+	if role == nil {
+		return "", cmp.Or(err, fmt.Errorf("%w: role %d of the primary is unknown", ErrReseed, oid))
+	}
+	return quoteIdentifier(getStoreRoleName(oid, &role.definition)), nil
+}
+
+// retireMissingRoles empties the definitions of dropped roles. Entries that describe the database
+// describe all roles.
+func (r *reconciler) retireMissingRoles(ctx context.Context, entries []entry) error {
+	if r.isSeeding || !slices.ContainsFunc(entries, func(e entry) bool { return e.Class == classDatabase }) {
+		return nil
+	}
+	described := map[objectKey]bool{}
+	for _, e := range entries {
+		described[e.key()] = true
+	}
+	roles, err := r.load(ctx, "class = 'role'")
+	for _, role := range roles {
+		if !described[role.objectKey] && role.Name != "" {
+			role.definition, role.fields, role.dirty = definition{}, fields{}, true
+			r.changed = append(r.changed, role)
+		}
+	}
+	return err
+}
+
+// addPlaceholderRoles adds a placeholder for each unknown role that the objects refer to.
+func (r *reconciler) addPlaceholderRoles(ctx context.Context, objects []*object) error {
+	for _, o := range objects {
+		oids := append([]uint32{o.Owner}, o.Roles...)
+		for _, granted := range o.Privileges {
+			oids = append(oids, granted.Role)
+		}
+		for _, member := range o.Memberships {
+			oids = append(oids, member.Role)
+		}
+		for _, oid := range slices.DeleteFunc(oids, isBuiltinRole) {
+			key := objectKey{Class: classRole, OID: oid}
+			role, err := r.find(ctx, key)
+			if err != nil {
+				return err
+			}
+			if role == nil {
+				role = &object{objectKey: key, fields: fields{}, dirty: true}
+				r.add(role)
+				r.changed = append(r.changed, role)
+			}
+		}
+	}
+	return nil
+}
+
+// reconcileRoles runs each step for all changed roles in turn, so that swapped names and reversed
+// memberships do not conflict.
+func (r *reconciler) reconcileRoles(ctx context.Context) error {
+	if err := r.addPlaceholderRoles(ctx, r.changed); err != nil {
+		return err
+	}
+	roles := slices.DeleteFunc(slices.Clone(r.changed), func(o *object) bool { return o.Class != classRole })
+	for _, step := range []func(context.Context, *object) error{r.resetRole, r.setRoleAttributes, r.grantMemberships, r.setRoleSettings} {
+		for _, role := range roles {
+			if err := step(ctx, role); err != nil {
+				return fmt.Errorf("reconcile role %q: %w", role.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// resetRole gives the role its placeholder name and no memberships.
+func (r *reconciler) resetRole(ctx context.Context, role *object) error {
+	placeholder := getStoreRoleName(role.OID, &definition{})
+	if role.storeOID == 0 {
+		// An interrupted seed can have left the role behind.
+		oid, err := queryValue[uint32](ctx, r.conn, "SELECT coalesce(max(oid), 0) FROM pg_authid WHERE $3 AND rolname IN ($1, $2)",
+			placeholder, getStoreRoleName(role.OID, &role.definition), r.isSeeding)
+		if err == nil && oid == 0 {
+			if err = r.exec(ctx, "CREATE ROLE %s", placeholder); err == nil {
+				oid, err = queryValue[uint32](ctx, r.conn, "SELECT $1::text::regrole::oid", placeholder)
+			}
+		}
+		if role.setStoreOID(oid); err != nil {
+			return err
+		}
+	}
+	if _, err := r.conn.Exec(ctx, "UPDATE pg_authid SET rolname = $2 WHERE oid = $1", role.storeOID, placeholder); err != nil {
+		return err
+	}
+	groups, err := queryRows(ctx, r.conn, pgx.RowTo[string], "SELECT roleid::regrole::text FROM pg_auth_members WHERE member = $1", role.storeOID)
+	if len(groups) == 0 {
+		return err
+	}
+	return r.exec(ctx, "REVOKE %s FROM %s", strings.Join(groups, ", "), placeholder)
+}
+
+// setRoleAttributes uses parameters, which keeps the password verifier out of logged statements.
+func (r *reconciler) setRoleAttributes(ctx context.Context, role *object) error {
+	role.setFailure(choose(role.PasswordUnreadable && role.Login, "its password is unknown, because Slipstream's role on the primary cannot read pg_authid", ""))
+	_, err := r.conn.Exec(ctx, `
+		UPDATE pg_authid SET rolname = $2, rolcanlogin = $3, rolinherit = $4, rolbypassrls = $5, rolconnlimit = $6,
+			rolvaliduntil = nullif($7::text, '')::timestamptz, rolpassword = nullif($8::text, '') WHERE oid = $1`,
+		role.storeOID, getStoreRoleName(role.OID, &role.definition), role.Login, role.Inherit || role.Superuser,
+		role.BypassRowSecurity || role.Superuser, role.getConnectionLimit(), role.ValidUntil, role.Password)
+	return err
+}
+
+func (o *object) getConnectionLimit() int32 {
+	if o.Superuser {
+		return -1
+	}
+	return o.ConnectionLimit
+}
+
+func (r *reconciler) grantMemberships(ctx context.Context, role *object) error {
+	member := quoteIdentifier(getStoreRoleName(role.OID, &role.definition))
+	for _, granted := range role.Memberships {
+		group, err := r.getRoleName(ctx, granted.Role)
+		if err != nil {
+			return err
+		}
+		if isBuiltinRole(granted.Role) && !slices.Contains(readOnlyBuiltinRoles, group) {
+			continue
+		}
+		options := ""
+		if r.getMajorVersion() >= 16 {
+			options = fmt.Sprintf(" WITH INHERIT %t, SET %t", granted.Inherit, granted.Set)
+		}
+		if err := r.exec(ctx, "GRANT %s TO %s%s", group, member, options); err != nil {
+			return err
+		}
+	}
+	if !role.Superuser {
+		return nil
+	}
+	return r.exec(ctx, "GRANT %s TO %s", superusersRole, member)
+}
+
+// setRoleSettings stores the database's settings with each role, because settings of the database
+// would reach apply's sessions too. It keeps those that any user may set and that a reader can use.
+func (r *reconciler) setRoleSettings(ctx context.Context, role *object) error {
+	if _, err := r.conn.Exec(ctx, "DELETE FROM pg_db_role_setting WHERE setrole = $1", role.storeOID); err != nil || len(role.Settings) == 0 {
+		return err
+	}
+	_, err := r.conn.Exec(ctx, `
+		INSERT INTO pg_db_role_setting SELECT 0, $1, array_agg(s.setting) FROM (
+			SELECT DISTINCT ON (name) name, setting
+			FROM unnest($2::text[]) WITH ORDINALITY u(setting, n), lower(split_part(setting, '=', 1)) name ORDER BY name, n DESC) s
+		LEFT JOIN pg_settings known ON lower(known.name) = s.name
+		WHERE coalesce(known.context = 'user', s.name LIKE '%.%' OR s.name = 'role')
+		  AND s.name !~ '^(default_transaction_|transaction_(isolation|read_only|deferrable))|tablespace|preload'
+		HAVING count(*) > 0`, role.storeOID, role.Settings)
+	return err
+}
+
+// dropRetiredRoles drops the roles that the primary has dropped, unless an object still refers to them.
+func (r *reconciler) dropRetiredRoles(ctx context.Context) error {
+	for _, role := range r.changed {
+		if role.Class == classRole && role.Name == "" && role.previous != nil {
+			failure, err := r.tryExec(ctx, "DROP ROLE %s", getStoreRoleName(role.OID, &role.definition))
+			if err != nil {
+				return err
+			}
+			role.isDropped = failure == ""
+		}
+	}
+	return nil
+}
+
+func (r *reconciler) reconcileDatabase(ctx context.Context, database *object) error {
+	owner, err := r.getRoleName(ctx, database.Owner)
+	if err != nil {
+		return err
+	}
+	name, err := queryValue[string](ctx, r.conn, "SELECT quote_ident(current_database())")
+	if err != nil {
+		return err
+	}
+	if err := r.exec(ctx, "ALTER DATABASE %s OWNER TO %s", name, owner); err != nil {
+		return err
+	}
+	return r.setPrivileges(ctx, privilegeTarget{
+		name:  "DATABASE " + name,
+		query: "SELECT datacl, acldefault('d', datdba) FROM pg_database WHERE datname = current_database()",
+		local: map[string]string{superusersRole: "CONNECT", readerRole: "CONNECT"},
+	}, database.Privileges)
+}

@@ -1,0 +1,91 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// ErrConcurrentDDL is wrapped by CreateObjects if DDL on the primary may have spoiled the
+// descriptions. A seed from a new snapshot can succeed.
+var ErrConcurrentDDL = errors.New("the primary's schema changed while it was being read")
+
+// CreateObjects creates the source's roles and objects in an empty database of the store, except
+// the indexes of the tables that the seed copies. source is inside the seed's snapshot, on the
+// primary or on a peer's gateway. store is outside a transaction, and its settings are changed.
+func CreateObjects(ctx context.Context, source, store *pgx.Conn, options Options) (SeedPlan, error) {
+	entries, isCatalogNewer, err := readDescriptions(ctx, source)
+	if err != nil {
+		return SeedPlan{}, fmt.Errorf("describe the source's objects: %w", err)
+	}
+	if _, err := store.Exec(ctx, formatSettings("SET ", ";")+readSQL("store_catalog", "deparse", "store_export")); err != nil {
+		return SeedPlan{}, fmt.Errorf("create the store's catalog: %w", err)
+	}
+	r := newReconciler(store, options)
+	r.isSeeding, r.isComplete = true, true
+	if err := r.merge(ctx, entries); err != nil {
+		return SeedPlan{}, err
+	}
+	if err := r.reconcile(ctx); err != nil {
+		return SeedPlan{}, err
+	}
+	for _, o := range r.changed {
+		if isCatalogNewer && o.failure != "" && o.Class != classRole {
+			return SeedPlan{}, fmt.Errorf("%w: %s %q: %s", ErrConcurrentDDL, o.Class, o.Name, o.failure)
+		}
+	}
+	tables, err := LoadTables(ctx, store)
+	return SeedPlan{Tables: tables, IndexStatements: r.indexStatements}, err
+}
+
+func readDescriptions(ctx context.Context, source *pgx.Conn) (entries []entry, isCatalogNewer bool, err error) {
+	isPeer, err := queryValue[bool](ctx, source, "SELECT pg_catalog.to_regclass('slipstream.object') IS NOT NULL")
+	if err != nil {
+		return nil, false, err
+	}
+	entries, err = queryRows(ctx, source, func(row pgx.CollectableRow) (e entry, err error) {
+		return e, decodeJSON(row.RawValues()[0], &e)
+	}, "SELECT e::text FROM slipstream."+choose(isPeer, "export_objects", "describe_database")+"() e")
+	if err != nil || isPeer {
+		return entries, false, err
+	}
+	isCatalogNewer, err = queryValue[bool](ctx, source, "SELECT slipstream.has_newer_catalog()")
+	return entries, isCatalogNewer, err
+}
+
+// FinishSeed completes the schema after the plan's index statements have run. store is outside a
+// transaction, and its settings are changed.
+func FinishSeed(ctx context.Context, store *pgx.Conn, options Options) error {
+	if _, err := store.Exec(ctx, formatSettings("SET ", ";")); err != nil {
+		return err
+	}
+	r := newReconciler(store, options)
+	objects, err := r.load(ctx, "true")
+	if err != nil {
+		return err
+	}
+	r.isComplete = true
+	for _, o := range objects {
+		if o.Class == classIndex {
+			r.touchTable(o.parent)
+		}
+	}
+	if err := r.reconcileTables(ctx); err != nil {
+		return err
+	}
+	// A query that groups by a primary key is valid only now that the constraint exists.
+	for _, o := range objects {
+		if o.failure != "" && (o.Class == classRelation && o.Kind == kindView || slices.Contains([]class{classFunction, classPolicy}, o.Class)) {
+			o.received = o.fields
+			r.changed = append(r.changed, o)
+		}
+	}
+	clear(r.tables)
+	if err := r.reconcile(ctx); err != nil {
+		return err
+	}
+	return createReplicaIndexes(ctx, store, options)
+}

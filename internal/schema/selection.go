@@ -1,0 +1,103 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// ApplyOptions adapts a seeded store to options that may have changed, and lets the replica's own
+// reader role connect. It runs outside a transaction, before readers are admitted.
+func ApplyOptions(ctx context.Context, store *pgx.Conn, options Options) error {
+	err := pgx.BeginFunc(ctx, store, func(pgx.Tx) error {
+		if _, err := store.Exec(ctx, formatSettings("SET LOCAL ", ";")); err != nil {
+			return err
+		}
+		r := newReconciler(store, options)
+		database, err := r.find(ctx, objectKey{Class: classDatabase})
+		if err != nil {
+			return err
+		}
+		if database != nil {
+			r.changed = append(r.changed, database)
+		}
+		if err := r.compareSelection(ctx); err != nil {
+			return err
+		}
+		return r.reconcile(ctx)
+	})
+	if err != nil {
+		return fmt.Errorf("apply the table patterns: %w", err)
+	}
+	return nil
+}
+
+func (o Options) hasPatterns() bool { return len(o.IncludeTables)+len(o.ExcludeTables) > 0 }
+
+// selects reports whether the options select a table, given the names of it and its ancestors.
+func (o Options) selects(schemas, names []string) bool {
+	matches := func(pattern string) bool {
+		schemaPattern, namePattern, isQualified := strings.Cut(pattern, ".")
+		if !isQualified {
+			schemaPattern, namePattern = "*", pattern
+		}
+		for index, name := range names {
+			if matchWildcards(schemaPattern, schemas[index]) && matchWildcards(namePattern, name) {
+				return true
+			}
+		}
+		return false
+	}
+	return (len(o.IncludeTables) == 0 || slices.ContainsFunc(o.IncludeTables, matches)) && !slices.ContainsFunc(o.ExcludeTables, matches)
+}
+
+func matchWildcards(pattern, text string) bool {
+	if !strings.Contains(pattern, "*") {
+		return pattern == text
+	}
+	isMatch, _ := regexp.MatchString("(?s)^"+strings.ReplaceAll(regexp.QuoteMeta(pattern), `\*`, ".*")+"$", text)
+	return isMatch
+}
+
+// lineageSQL selects the schemas and names of the relation store_oid and its partitioned ancestors.
+const lineageSQL = `
+	SELECT array_agg(nspname::text), array_agg(relname::text)
+	FROM (SELECT store_oid UNION SELECT relid FROM pg_partition_ancestors(store_oid)) a(oid)
+	JOIN pg_class c ON c.oid = a.oid JOIN pg_namespace n ON n.oid = relnamespace`
+
+func (r *reconciler) isSelected(ctx context.Context, table *object) (bool, error) {
+	if !r.options.hasPatterns() {
+		return true, nil
+	}
+	var schemas, names []string
+	err := r.conn.QueryRow(ctx, "SELECT l.* FROM (SELECT $1::oid) t(store_oid), LATERAL ("+lineageSQL+") l", table.storeOID).Scan(&schemas, &names)
+	return r.options.selects(schemas, names), err
+}
+
+func (r *reconciler) touchReselectedTables(ctx context.Context) error {
+	if r.isSeeding || !r.isSelectionStale || !r.options.hasPatterns() {
+		return nil
+	}
+	return r.compareSelection(ctx)
+}
+
+// compareSelection touches the tables that have entered or left the selection.
+func (r *reconciler) compareSelection(ctx context.Context) error {
+	type selection struct {
+		ID             uint32
+		IsSelected     bool
+		Schemas, Names []string
+	}
+	tables, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[selection],
+		"SELECT id, is_selected, l.* FROM slipstream.table_state, LATERAL ("+lineageSQL+") l WHERE is_leaf")
+	for _, table := range tables {
+		if table.IsSelected != r.options.selects(table.Schemas, table.Names) {
+			r.touchTable(table.ID)
+		}
+	}
+	return err
+}

@@ -1,0 +1,112 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// unsupportedError says that the store cannot represent an object.
+type unsupportedError string
+
+func (e unsupportedError) Error() string { return string(e) }
+
+// describeFailure returns the reason if err is caused by an object's definition. It returns ""
+// for errors that another attempt might not have, which must never be recorded as a reason.
+func describeFailure(err error) string {
+	if unsupported, ok := errors.AsType[unsupportedError](err); ok {
+		return string(unsupported)
+	}
+	serverError, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok {
+		return ""
+	}
+	for _, prefix := range []string{"08", "25", "40", "53", "55P03", "57", "58030", "XX001", "XX002"} {
+		if strings.HasPrefix(serverError.Code, prefix) {
+			return ""
+		}
+	}
+	return serverError.Message
+}
+
+// session runs statements on the store.
+type session struct{ conn *pgx.Conn }
+
+func (s session) exec(ctx context.Context, format string, arguments ...any) error {
+	_, err := s.conn.Exec(ctx, fmt.Sprintf(format, arguments...))
+	return err
+}
+
+// attempt runs action atomically, in a savepoint or, outside a transaction, in a transaction.
+// If action fails because of a definition, attempt returns the reason and no error.
+func (s session) attempt(ctx context.Context, action func() error) (failure string, err error) {
+	begin, commit, rollback := "SAVEPOINT attempt", "RELEASE attempt", "ROLLBACK TO attempt; RELEASE attempt"
+	if s.conn.PgConn().TxStatus() == 'I' {
+		begin, commit, rollback = "BEGIN", "COMMIT", "ROLLBACK"
+	}
+	if _, err := s.conn.Exec(ctx, begin); err != nil {
+		return "", err
+	}
+	if err = action(); err == nil {
+		_, err = s.conn.Exec(ctx, commit)
+		return "", err
+	}
+	_, rollbackError := s.conn.Exec(ctx, rollback)
+	if failure = describeFailure(err); failure == "" {
+		return "", err
+	}
+	return failure, rollbackError
+}
+
+// tryExec is attempt for one statement.
+func (s session) tryExec(ctx context.Context, format string, arguments ...any) (failure string, err error) {
+	return s.attempt(ctx, func() error { return s.exec(ctx, format, arguments...) })
+}
+
+// checkExpressions fails if the expressions do not parse, or call user-defined code.
+func (s session) checkExpressions(ctx context.Context, expressions, fromClause string) error {
+	if expressions == "" {
+		return nil
+	}
+	_, err := s.conn.Exec(ctx, "SELECT slipstream.check_expressions($1, $2)", expressions, fromClause)
+	return err
+}
+
+// getRelationName returns the present quoted and qualified name of a relation of the store.
+func (s session) getRelationName(ctx context.Context, oid uint32) (string, error) {
+	return queryValue[string](ctx, s.conn, "SELECT $1::oid::regclass::text", oid)
+}
+
+func (s session) getMajorVersion() int {
+	version := s.conn.PgConn().ParameterStatus("server_version")
+	major, _ := strconv.Atoi(version[:len(version)-len(strings.TrimLeft(version, "0123456789"))])
+	return major
+}
+
+func queryValue[T any](ctx context.Context, conn *pgx.Conn, sql string, arguments ...any) (T, error) {
+	var value T
+	err := conn.QueryRow(ctx, sql, arguments...).Scan(&value)
+	return value, err
+}
+
+func queryRows[T any](ctx context.Context, conn *pgx.Conn, scan pgx.RowToFunc[T], sql string, arguments ...any) ([]T, error) {
+	rows, err := conn.Query(ctx, sql, arguments...)
+	if err != nil {
+		return nil, err
+	}
+	return pgx.CollectRows(rows, scan)
+}
+
+func quoteIdentifier(name string) string {
+	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+}
+
+// quoteLiteral works with either value of standard_conforming_strings.
+func quoteLiteral(value string) string {
+	return "E'" + strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(value) + "'"
+}

@@ -1,0 +1,74 @@
+-- Deparsing that the primary uses to describe objects, and a store to describe them to a peer.
+
+-- Everything after "CREATE INDEX name ON table ".
+CREATE OR REPLACE FUNCTION slipstream.get_index_body(index_oid oid, table_oid oid) RETURNS text
+LANGUAGE plpgsql STRICT AS $$
+DECLARE
+    statement text := pg_get_indexdef(index_oid);
+    marker text := ' ' || table_oid::regclass::text || ' USING ';
+BEGIN
+    statement := substr(statement, strpos(statement, ' INDEX ') + length(' INDEX ')
+        + length((pg_identify_object('pg_class'::regclass, index_oid, 0)).name));
+    RETURN 'USING ' || substr(statement, strpos(statement, marker) + length(marker));
+END $$;
+
+-- An index's expressions and predicate as a select list, or NULL if it has neither.
+CREATE OR REPLACE FUNCTION slipstream.get_index_expressions(i pg_index) RETURNS text LANGUAGE sql AS $$
+    SELECT nullif(concat_ws(', ', pg_get_expr(i.indexprs, i.indrelid), pg_get_expr(i.indpred, i.indrelid)), '')
+$$;
+
+CREATE OR REPLACE FUNCTION slipstream.get_object_name(catalog regclass, object_oid oid) RETURNS text LANGUAGE sql STRICT AS $$
+    SELECT (pg_identify_object(catalog, nullif(object_oid, 0), 0)).identity
+$$;
+
+-- The statement that creates a function, aggregate, operator, collation or text search object.
+CREATE OR REPLACE FUNCTION slipstream.get_create_statement(class text, object_oid oid) RETURNS text
+LANGUAGE plpgsql STRICT AS $$
+BEGIN
+    CASE class
+    WHEN 'function' THEN
+        IF NOT EXISTS (SELECT FROM pg_aggregate WHERE aggfnoid = object_oid) THEN
+            RETURN pg_get_functiondef(object_oid);
+        END IF;
+        RETURN (SELECT format('CREATE OR REPLACE AGGREGATE %s.%I(%s) (%s)', pronamespace::regnamespace, proname,
+            coalesce(nullif(pg_get_function_arguments(p.oid), ''), '*'), concat_ws(', ',
+                'SFUNC = ' || aggtransfn::text, 'STYPE = ' || aggtranstype::regtype::text,
+                'INITCOND = ' || quote_literal(agginitval),
+                'FINALFUNC = ' || nullif(aggfinalfn::text, '-'), CASE WHEN aggfinalextra THEN 'FINALFUNC_EXTRA' END,
+                'FINALFUNC_MODIFY = ' || CASE aggfinalmodify WHEN 'r' THEN 'READ_ONLY' WHEN 's' THEN 'SHAREABLE' ELSE 'READ_WRITE' END,
+                'COMBINEFUNC = ' || nullif(aggcombinefn::text, '-'),
+                'SERIALFUNC = ' || nullif(aggserialfn::text, '-'), 'DESERIALFUNC = ' || nullif(aggdeserialfn::text, '-'),
+                'PARALLEL = ' || CASE proparallel WHEN 's' THEN 'SAFE' WHEN 'r' THEN 'RESTRICTED' ELSE 'UNSAFE' END,
+                CASE aggkind WHEN 'h' THEN 'HYPOTHETICAL' END))
+            FROM pg_aggregate JOIN pg_proc p ON p.oid = aggfnoid WHERE p.oid = object_oid ORDER BY age(p.xmin) LIMIT 1);
+    WHEN 'operator' THEN
+        RETURN (SELECT format('CREATE OPERATOR %s.%s (%s)', oprnamespace::regnamespace, oprname, concat_ws(', ',
+                'FUNCTION = ' || oprcode::text, 'LEFTARG = ' || nullif(oprleft, 0)::regtype::text, 'RIGHTARG = ' || oprright::regtype::text))
+            FROM pg_operator WHERE oid = object_oid LIMIT 1);
+    WHEN 'collation' THEN
+        -- The row goes through jsonb because the locale columns differ between major versions.
+        RETURN (SELECT format('CREATE COLLATION %s (%s)', slipstream.get_object_name('pg_collation', c.oid), concat_ws(', ',
+                CASE collprovider WHEN 'c' THEN format('LC_COLLATE = %L, LC_CTYPE = %L', collcollate, collctype)
+                ELSE format('PROVIDER = %s, LOCALE = %L', CASE collprovider WHEN 'i' THEN 'icu' ELSE 'builtin' END,
+                    coalesce(j ->> 'colllocale', j ->> 'colliculocale', j ->> 'collcollate')) END,
+                'RULES = ' || quote_literal(j ->> 'collicurules'), 'DETERMINISTIC = ' || collisdeterministic::text))
+            FROM pg_collation c, to_jsonb(c) j WHERE c.oid = object_oid LIMIT 1);
+    WHEN 'dictionary' THEN
+        RETURN (SELECT format('CREATE TEXT SEARCH DICTIONARY %s (%s)', oid::regdictionary,
+                concat_ws(', ', 'TEMPLATE = ' || slipstream.get_object_name('pg_ts_template', dicttemplate), dictinitoption))
+            FROM pg_ts_dict WHERE oid = object_oid ORDER BY age(xmin) LIMIT 1);
+    WHEN 'configuration' THEN
+        RETURN (SELECT format('CREATE TEXT SEARCH CONFIGURATION %s (PARSER = %s)', oid::regconfig,
+                slipstream.get_object_name('pg_ts_parser', cfgparser))
+            FROM pg_ts_config WHERE oid = object_oid LIMIT 1);
+    END CASE;
+END $$;
+
+-- The statements that fill an empty text search configuration.
+CREATE OR REPLACE FUNCTION slipstream.get_mapping_statements(configuration oid) RETURNS text LANGUAGE sql STRICT AS $$
+    SELECT string_agg(statement, '; ' ORDER BY statement) FROM (
+        SELECT format('ALTER TEXT SEARCH CONFIGURATION %s ADD MAPPING FOR %I WITH %s', configuration::regconfig, t.alias,
+            string_agg(mapdict::regdictionary::text, ', ' ORDER BY mapseqno))
+        FROM pg_ts_config c JOIN pg_ts_config_map ON mapcfg = c.oid JOIN ts_token_type(cfgparser) t ON t.tokid = maptokentype
+        WHERE c.oid = configuration GROUP BY t.alias) m(statement)
+$$;

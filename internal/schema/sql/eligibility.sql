@@ -1,0 +1,60 @@
+-- For each relation in $1: why it cannot be published (NULL if it can), and the attribute
+-- numbers of its key. This is a plain query, so that it also runs before set-up.
+SELECT c.oid, CASE
+    WHEN c.relkind = 'm' THEN 'materialized views are not replicated'
+    WHEN c.relkind = 'f' THEN 'foreign tables are not replicated'
+    WHEN c.relpersistence <> 'p' THEN 'it is unlogged'
+    WHEN bad_column.reason IS NOT NULL THEN bad_column.reason
+    WHEN c.relreplident = 'f' AND EXISTS (
+        SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped)
+        THEN 'it has generated columns under REPLICA IDENTITY FULL'
+    WHEN c.relreplident = 'f' THEN NULL
+    WHEN c.relreplident = 'n' THEN 'its REPLICA IDENTITY is NOTHING'
+    WHEN key.columns IS NULL AND c.relreplident = 'i' THEN 'its replica identity index is missing or invalid'
+    WHEN key.columns IS NULL THEN 'it has no primary key; add one, or set REPLICA IDENTITY FULL'
+    ELSE key.reason END AS reason,
+    CASE WHEN key.reason IS NULL THEN key.columns END AS key
+FROM pg_catalog.pg_class c
+LEFT JOIN LATERAL (
+    SELECT k.columns, CASE
+        WHEN NOT i.indimmediate THEN 'its primary key is deferrable'
+        WHEN i.indisexclusion THEN 'its key has WITHOUT OVERLAPS'
+        WHEN k.has_generated THEN 'its key has a generated column'
+        WHEN NOT k.has_default_equality THEN 'its key index compares values unlike the columns'' default operators'
+        END AS reason
+    FROM pg_catalog.pg_index i, LATERAL (
+        SELECT array_agg(a.attnum ORDER BY n) AS columns, bool_or(a.attgenerated <> '') AS has_generated,
+               bool_and((o.opcdefault OR o.oid < 16384 AND o.opcname LIKE '%pattern_ops')
+                   AND (i.indcollation[n] = a.attcollation OR NOT EXISTS (
+                       SELECT FROM pg_catalog.pg_collation
+                       WHERE oid IN (a.attcollation, i.indcollation[n]) AND NOT collisdeterministic))) AS has_default_equality
+        FROM generate_series(0, i.indnkeyatts - 1) n
+        JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid AND a.attnum = i.indkey[n]
+        JOIN pg_catalog.pg_opclass o ON o.oid = i.indclass[n]) k
+    WHERE i.indrelid = c.oid AND i.indisvalid
+      AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
+    LIMIT 1) key ON true
+LEFT JOIN LATERAL (
+    -- A type without a send function travels as text, which is impossible inside a container.
+    WITH RECURSIVE used(column_name, type_oid, is_nested) AS (
+        SELECT attname, atttypid, false FROM pg_catalog.pg_attribute
+        WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+        UNION
+        SELECT column_name, part.oid, is_nested OR t.typtype <> 'd'
+        FROM used JOIN pg_catalog.pg_type t ON t.oid = type_oid, LATERAL (
+            SELECT t.typbasetype WHERE t.typtype = 'd'
+            UNION ALL SELECT t.typelem WHERE t.typelem <> 0 AND t.typlen = -1
+            UNION ALL SELECT rngsubtype FROM pg_catalog.pg_range WHERE t.typtype = 'r' AND rngtypid = t.oid
+            UNION ALL SELECT rngtypid FROM pg_catalog.pg_range WHERE t.typtype = 'm' AND rngmultitypid = t.oid
+            UNION ALL SELECT atttypid FROM pg_catalog.pg_attribute
+                WHERE t.typtype = 'c' AND attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped) part(oid))
+    SELECT format('column %I holds type %s, %s', column_name, type_oid::regtype, problem) AS reason
+    FROM used JOIN pg_catalog.pg_type t ON t.oid = type_oid, LATERAL (SELECT CASE
+        WHEN t.typtype = 'b' AND t.oid < 16384 AND t.typname LIKE 'reg%' THEN 'whose values are OIDs of the primary'
+        WHEN t.typtype = 'p' OR t.oid < 16384 AND (t.typname = 'gtsvector'
+            OR t.typtype = 'b' AND t.typname LIKE 'pg\_%' AND t.typname NOT IN ('pg_lsn', 'pg_snapshot'))
+            THEN 'which accepts no input'
+        WHEN is_nested AND (t.typsend = 0 OR t.typreceive = 0) OR t.typsend <> 0 AND t.typreceive = 0
+            THEN 'which has no binary format' END) p(problem)
+    WHERE problem IS NOT NULL ORDER BY 1 LIMIT 1) bad_column ON true
+WHERE c.oid = ANY ($1) AND c.relkind IN ('r', 'm', 'f')

@@ -1,0 +1,86 @@
+-- The primary's tables, and the helpers of the other scripts. Functions without their own
+-- settings run only below one that has the fixed settings.
+
+-- Only its owner may execute this function, so a constraint that calls it keeps even members of
+-- pg_write_all_data from forging a schema change.
+CREATE OR REPLACE FUNCTION slipstream.require_capture_role() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN true; END';
+
+CREATE TABLE IF NOT EXISTS slipstream.schema_change (
+    id bigint PRIMARY KEY CHECK (slipstream.require_capture_role()),
+    definition text
+);
+
+-- Tables whose publication a command could not settle. It has no key, so inserts never wait.
+CREATE TABLE IF NOT EXISTS slipstream.deferred_table (oid oid NOT NULL CHECK (slipstream.require_capture_role()));
+
+-- What capture_untriggered last sent.
+CREATE TABLE IF NOT EXISTS slipstream.capture_state (
+    access_hash text CHECK (slipstream.require_capture_role()),
+    ownership_hash numeric,
+    oldest_xid xid8,
+    captured_at timestamptz
+);
+
+CREATE OR REPLACE FUNCTION slipstream.get_xid_status(short_xid xid) RETURNS text LANGUAGE plpgsql STRICT AS $$
+DECLARE
+    base bigint := pg_snapshot_xmax(pg_current_snapshot())::text::bigint;
+BEGIN
+    RETURN pg_xact_status((base + ((short_xid::text::bigint - base + 2147483648) & 4294967295) - 2147483648)::text::xid8);
+EXCEPTION WHEN invalid_parameter_value THEN
+    RETURN NULL; -- A frozen row's xmin, or a multixact, can look like a future transaction.
+END $$;
+
+-- Whether this transaction wrote a visible row: no other running transaction's rows are visible.
+CREATE OR REPLACE FUNCTION slipstream.is_own(row_xmin xid) RETURNS boolean LANGUAGE sql AS $$
+    SELECT CASE WHEN age(row_xmin) BETWEEN -134217728 AND 0
+        THEN slipstream.get_xid_status(row_xmin) IS NOT DISTINCT FROM 'in progress' ELSE false END
+$$;
+
+-- Whether a transaction that committed after the snapshot updated or deleted a visible row.
+CREATE OR REPLACE FUNCTION slipstream.is_superseded(row_xmax xid) RETURNS boolean LANGUAGE sql AS $$
+    SELECT CASE WHEN row_xmax = '0' THEN false
+        WHEN age(row_xmax) > age(pg_snapshot_xmin(pg_current_snapshot())::xid) THEN false
+        ELSE slipstream.get_xid_status(row_xmax) IS NOT DISTINCT FROM 'committed' END
+$$;
+
+CREATE OR REPLACE FUNCTION slipstream.is_user_schema(schema_oid oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT (schema_oid = 2200 OR schema_oid >= 16384)
+       AND schema_oid::regnamespace::text !~ '^(pg_temp_|pg_toast|(slipstream|information_schema)$)'
+$$;
+
+CREATE OR REPLACE FUNCTION slipstream.is_extension_member(catalog regclass, object_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_depend WHERE classid = catalog AND objid = object_oid AND deptype = 'e');
+END $$;
+
+-- The class of a description, for each catalog whose objects are described.
+CREATE OR REPLACE FUNCTION slipstream.get_class(catalog oid) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT CASE catalog WHEN 'pg_class'::regclass THEN 'relation' WHEN 'pg_type'::regclass THEN 'type'
+        WHEN 'pg_proc'::regclass THEN 'function' WHEN 'pg_namespace'::regclass THEN 'schema'
+        WHEN 'pg_extension'::regclass THEN 'extension' WHEN 'pg_policy'::regclass THEN 'policy'
+        WHEN 'pg_operator'::regclass THEN 'operator' WHEN 'pg_collation'::regclass THEN 'collation'
+        WHEN 'pg_ts_dict'::regclass THEN 'dictionary' WHEN 'pg_ts_config'::regclass THEN 'configuration' END
+$$;
+
+-- One entry of a payload. See the entry type in payload.go for the modes.
+CREATE OR REPLACE FUNCTION slipstream.make_entry(mode text, class text, object_oid oid, sub bigint, parent oid, definition jsonb)
+RETURNS jsonb LANGUAGE sql STABLE AS $$
+    SELECT jsonb_build_object('mode', mode, 'class', class, 'oid', object_oid::bigint, 'sub', sub,
+        'parent', parent::bigint, 'definition', definition)
+$$;
+
+-- Puts a payload into the WAL. The snapshot is one taken before the entries were read.
+CREATE OR REPLACE FUNCTION slipstream.emit_payload(snapshot pg_snapshot, entries jsonb[], failure text DEFAULT NULL) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    inserted tid;
+BEGIN
+    IF cardinality(entries) > 0 OR failure IS NOT NULL THEN
+        INSERT INTO slipstream.schema_change (id, definition)
+        VALUES (pg_current_xact_id()::text::bigint, jsonb_build_object('version', 1, 'xid', pg_current_xact_id()::text,
+            'snapshot', snapshot::text, 'entries', entries, 'failure', failure)::text)
+        RETURNING ctid INTO inserted;
+        -- A scan by ctid takes no predicate lock that could fail a serializable transaction.
+        DELETE FROM slipstream.schema_change WHERE ctid = inserted;
+    END IF;
+END $$;

@@ -1,0 +1,227 @@
+-- Describes objects as entries. With own_only, a catalog row is described only if this
+-- transaction wrote it.
+
+CREATE OR REPLACE FUNCTION slipstream.describe_privileges(acl aclitem[]) RETURNS jsonb LANGUAGE plpgsql STRICT AS $$
+BEGIN
+    IF cardinality(acl) = 0 THEN
+        RETURN '[]';
+    END IF;
+    RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('role', grantee::bigint, 'privilege', privilege_type,
+        'grantable', is_grantable)), '[]') FROM aclexplode(acl));
+END $$;
+
+-- A reference to a type. The store resolves it by OID if it has that object, and else by name.
+CREATE OR REPLACE FUNCTION slipstream.refer_to_type(type_oid oid, modifier integer) RETURNS jsonb LANGUAGE plpgsql STRICT AS $$
+DECLARE
+    reference jsonb := jsonb_build_object('sql', format_type(type_oid, modifier), 'id', type_oid::bigint, 'modifier', modifier);
+BEGIN
+    IF type_oid < 16384 THEN
+        RETURN reference;
+    END IF;
+    RETURN reference || coalesce((
+        SELECT jsonb_build_object('class', CASE e.typrelid WHEN 0 THEN 'type' ELSE 'relation' END,
+            'oid', coalesce(nullif(e.typrelid, 0), e.oid)::bigint, 'array', e.oid <> t.oid)
+        FROM pg_type t JOIN pg_type e ON e.oid = CASE WHEN t.typtype = 'b' AND t.typelem <> 0 AND t.typlen = -1 THEN t.typelem ELSE t.oid END
+        WHERE t.oid = type_oid LIMIT 1), '{}');
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.refer_to_collation(collation_oid oid) RETURNS jsonb LANGUAGE sql STABLE AS $$
+    SELECT CASE WHEN collation_oid <> 0 THEN jsonb_build_object('class', 'collation', 'oid', collation_oid::bigint,
+        'id', collation_oid::bigint, 'sql', collation_oid::regcollation::text) END
+$$;
+
+CREATE OR REPLACE FUNCTION slipstream.describe_name(object_name name, schema_oid oid, owner_oid oid) RETURNS jsonb LANGUAGE sql STABLE AS $$
+    SELECT jsonb_build_object('name', object_name, 'schema', schema_oid::bigint, 'owner', owner_oid::bigint)
+$$;
+
+-- Relations with their columns and inheritance links.
+CREATE OR REPLACE FUNCTION slipstream.describe_relations(oids oid[], own_only boolean) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN QUERY
+    SELECT slipstream.make_entry('set', 'relation', c.oid, 0, 0::oid, slipstream.describe_name(relname, relnamespace, relowner)
+        || jsonb_build_object('kind', relkind, 'privileges', slipstream.describe_privileges(relacl),
+            'member', slipstream.is_extension_member('pg_class', c.oid),
+            'rowSecurity', relrowsecurity, 'forceRowSecurity', relforcerowsecurity)
+        || CASE relkind
+        WHEN 'v' THEN jsonb_build_object('options', reloptions) || coalesce((
+            SELECT jsonb_build_object('query', pg_get_viewdef(c.oid)) FROM pg_rewrite w
+            WHERE ev_class = c.oid AND rulename = '_RETURN' AND (NOT own_only OR slipstream.is_own(w.xmin))), '{}')
+        WHEN 'p' THEN (
+            SELECT jsonb_build_object('partitionKey', pg_get_partkeydef(c.oid), 'expressions', pg_get_expr(partexprs, c.oid),
+                'hashesOIDs', partstrat = 'h' AND EXISTS (
+                    SELECT FROM pg_opclass WHERE oid = ANY (partclass::oid[]) AND opcname = 'enum_ops'))
+            FROM pg_partitioned_table WHERE partrelid = c.oid LIMIT 1)
+        WHEN 'S' THEN (
+            SELECT jsonb_build_object('parameters', format('AS %s INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s %sCYCLE',
+                seqtypid::regtype, seqincrement, seqmin, seqmax, seqstart, seqcache, CASE WHEN NOT seqcycle THEN 'NO ' END))
+            FROM pg_sequence s WHERE seqrelid = c.oid ORDER BY age(s.xmin) LIMIT 1)
+        ELSE '{}' END)
+    FROM pg_class c WHERE c.oid = ANY (oids) AND (NOT own_only OR slipstream.is_own(c.xmin));
+
+    RETURN QUERY
+    SELECT slipstream.make_entry('set', 'column', attrelid, attnum, attrelid, jsonb_build_object(
+        'name', attname, 'type', slipstream.refer_to_type(atttypid, atttypmod),
+        'collation', slipstream.refer_to_collation(attcollation),
+        -- From version 18, attnotnull is also set by a constraint that is NOT VALID.
+        'notNull', attnotnull AND NOT EXISTS (
+            SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated),
+        'generated', attgenerated, 'default', pg_get_expr(d.adbin, attrelid), 'defaultOID', d.oid::bigint,
+        'missingValue', CASE WHEN own_only AND atthasmissing THEN attmissingval::text END,
+        'privileges', slipstream.describe_privileges(attacl)))
+    FROM pg_attribute a LEFT JOIN LATERAL (
+        SELECT oid, adbin FROM pg_attrdef WHERE atthasdef AND adrelid = attrelid AND adnum = attnum ORDER BY age(xmin) LIMIT 1) d ON true
+    WHERE attrelid = ANY (oids) AND attnum > 0 AND NOT attisdropped AND (NOT own_only OR slipstream.is_own(a.xmin));
+
+    RETURN QUERY
+    SELECT slipstream.make_entry('set', 'link', inhrelid, inhparent::bigint, inhparent, jsonb_build_object('sequence', inhseqno,
+        'bound', (SELECT pg_get_expr(relpartbound, c.oid) FROM pg_class c WHERE c.oid = inhrelid ORDER BY age(c.xmin) LIMIT 1)))
+    FROM pg_inherits h WHERE inhrelid = ANY (oids) AND NOT inhdetachpending AND (NOT own_only OR slipstream.is_own(h.xmin));
+END $$;
+
+-- All indexes of tables, and the list that lets the store find indexes and links that are gone.
+-- PostgreSQL replaces indexes and removes links without reporting them to an event trigger.
+CREATE OR REPLACE FUNCTION slipstream.describe_indexes(oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN QUERY
+    SELECT slipstream.make_entry('observe', 'members', t.oid, 0, 0::oid, jsonb_build_object(
+        'indexes', ARRAY(SELECT indexrelid::bigint FROM pg_index WHERE indrelid = t.oid),
+        'parents', ARRAY(SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = t.oid),
+        'children', ARRAY(SELECT inhrelid::bigint FROM pg_inherits WHERE inhparent = t.oid)))
+    FROM unnest(oids) t(oid);
+
+    RETURN QUERY
+    SELECT slipstream.make_entry(CASE WHEN slipstream.is_own(c.xmin) THEN 'set' ELSE 'observe' END, 'index', c.oid, 0, indrelid,
+        jsonb_build_object('name', relname, 'body', slipstream.get_index_body(c.oid, indrelid),
+            'expressions', slipstream.get_index_expressions(i),
+            'key', CASE WHEN indisunique AND indimmediate AND indexprs IS NULL AND indpred IS NULL AND NOT indisexclusion
+                THEN (indkey::int2[])[0:indnkeyatts - 1] END,
+            'identity', indisreplident,
+            'constraint', (SELECT contype FROM pg_constraint WHERE conrelid = indrelid AND conindid = c.oid
+                AND contype IN ('p', 'u') AND NOT indisexclusion LIMIT 1)))
+    FROM pg_index i JOIN pg_class c ON c.oid = indexrelid
+    WHERE indrelid = ANY (oids) AND (indisvalid OR relkind = 'I')
+      AND NOT (current_setting('transaction_isolation') <> 'read committed' AND current_setting('transaction_read_only') = 'off'
+          AND (slipstream.is_superseded(i.xmax) OR slipstream.is_superseded(c.xmax)));
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.describe_comments(oids oid[], only_attnum integer) RETURNS SETOF jsonb LANGUAGE sql AS $$
+    SELECT slipstream.make_entry('set', 'comment', objoid, objsubid, objoid, jsonb_build_object('text', description))
+    FROM pg_description WHERE objoid = ANY (oids) AND classoid = 'pg_class'::regclass
+      AND (only_attnum IS NULL OR objsubid = only_attnum AND slipstream.is_own(xmin))
+$$;
+
+-- Objects of any class but relations.
+CREATE OR REPLACE FUNCTION slipstream.describe_objects(class text, oids oid[], own_only boolean) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+BEGIN
+    CASE class
+    WHEN 'schema' THEN RETURN QUERY
+        SELECT slipstream.make_entry('set', class, oid, 0, 0::oid, slipstream.describe_name(nspname, 0::oid, nspowner)
+            || jsonb_build_object('privileges', slipstream.describe_privileges(nspacl), 'member', slipstream.is_extension_member('pg_namespace', oid)))
+        FROM pg_namespace WHERE oid = ANY (oids) AND slipstream.is_user_schema(oid) AND (NOT own_only OR slipstream.is_own(xmin));
+    WHEN 'extension' THEN RETURN QUERY
+        SELECT slipstream.make_entry('set', class, oid, 0, 0::oid, slipstream.describe_name(extname, extnamespace, 0::oid)
+            || jsonb_build_object('extensionVersion', extversion))
+        FROM pg_extension WHERE oid = ANY (oids) AND extname <> 'plpgsql' AND (NOT own_only OR slipstream.is_own(xmin));
+    WHEN 'type' THEN RETURN QUERY
+        SELECT slipstream.make_entry('set', class, t.oid, 0, 0::oid, slipstream.describe_name(typname, typnamespace, typowner)
+            || jsonb_build_object('kind', typtype) || CASE typtype
+            WHEN 'd' THEN jsonb_build_object('type', slipstream.refer_to_type(typbasetype, typtypmod),
+                'collation', slipstream.refer_to_collation(typcollation))
+            WHEN 'r' THEN (SELECT jsonb_build_object('type', slipstream.refer_to_type(rngsubtype, -1),
+                'collation', slipstream.refer_to_collation(rngcollation), 'parameters', concat_ws(', ',
+                    (SELECT format('SUBTYPE_OPCLASS = %s.%I', opcnamespace::regnamespace, opcname) FROM pg_opclass WHERE oid = rngsubopc),
+                    'MULTIRANGE_TYPE_NAME = ' || rngmultitypid::regtype::text, 'CANONICAL = ' || nullif(rngcanonical::text, '-')))
+                FROM pg_range WHERE rngtypid = t.oid)
+            ELSE '{}' END)
+        FROM pg_type t WHERE t.oid = ANY (oids) AND typtype IN ('e', 'd', 'r') AND slipstream.is_user_schema(typnamespace)
+          AND (NOT own_only OR slipstream.is_own(t.xmin)) AND NOT slipstream.is_extension_member('pg_type', t.oid)
+        UNION ALL
+        SELECT slipstream.make_entry('set', 'label', oid, 0, enumtypid, jsonb_build_object('name', enumlabel, 'sequence', enumsortorder))
+        FROM pg_enum WHERE enumtypid = ANY (oids) AND (NOT own_only OR slipstream.is_own(xmin));
+    WHEN 'function' THEN RETURN QUERY
+        -- An extension's function is described only to carry privileges that differ from the default.
+        SELECT slipstream.make_entry('set', class, p.oid, 0, 0::oid, slipstream.describe_name(proname, pronamespace, proowner)
+            || jsonb_build_object('privileges', slipstream.describe_privileges(proacl), 'member', is_member,
+                'signature', p.oid::regprocedure::text, 'create', slipstream.get_create_statement(class, p.oid)))
+        FROM pg_proc p, slipstream.is_extension_member('pg_proc', p.oid) is_member
+        WHERE p.oid = ANY (oids) AND slipstream.is_user_schema(pronamespace) AND (NOT own_only OR slipstream.is_own(p.xmin))
+          AND (NOT is_member OR proacl IS NOT NULL)
+          AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'i');
+    WHEN 'policy' THEN RETURN QUERY
+        SELECT slipstream.make_entry('set', class, oid, 0, polrelid, jsonb_build_object('name', polname, 'kind', polcmd,
+            'permissive', polpermissive, 'roles', polroles::bigint[],
+            'using', pg_get_expr(polqual, polrelid), 'check', pg_get_expr(polwithcheck, polrelid)))
+        FROM pg_policy WHERE oid = ANY (oids) AND (NOT own_only OR slipstream.is_own(xmin));
+    ELSE RETURN QUERY
+        SELECT slipstream.make_entry('set', class, o.oid, 0, 0::oid, slipstream.describe_name(o.name, o.schema_oid, o.owner_oid)
+            || jsonb_build_object('create', slipstream.get_create_statement(class, o.oid), 'parameters', CASE class
+                WHEN 'configuration' THEN slipstream.get_mapping_statements(o.oid)
+                WHEN 'dictionary' THEN (SELECT dictinitoption FROM pg_ts_dict WHERE oid = o.oid ORDER BY age(xmin) LIMIT 1) END))
+        FROM (SELECT tableoid, xmin, oid, oprname, oprnamespace, oprowner FROM pg_operator WHERE class = 'operator' AND oprcode <> 0
+            UNION ALL SELECT tableoid, xmin, oid, collname, collnamespace, collowner FROM pg_collation WHERE class = 'collation'
+            UNION ALL SELECT tableoid, xmin, oid, dictname, dictnamespace, dictowner FROM pg_ts_dict WHERE class = 'dictionary'
+            UNION ALL SELECT tableoid, xmin, oid, cfgname, cfgnamespace, cfgowner FROM pg_ts_config WHERE class = 'configuration'
+        ) o(catalog, row_xmin, oid, name, schema_oid, owner_oid)
+        WHERE o.oid = ANY (oids) AND slipstream.is_user_schema(o.schema_oid)
+          AND (NOT own_only OR class = 'configuration' OR slipstream.is_own(row_xmin)) AND NOT slipstream.is_extension_member(catalog, o.oid);
+    END CASE;
+END $$;
+
+-- Owners and privileges of the objects whose rows are at most maximum_age transactions old.
+-- PostgreSQL does not say which objects GRANT, REVOKE, DROP OWNED or REASSIGN OWNED changed,
+-- so this scans the catalogs of the given classes. Mode "patch" describes own rows only.
+CREATE OR REPLACE FUNCTION slipstream.describe_access_changes(mode text, classes text[], maximum_age integer) RETURNS SETOF jsonb
+LANGUAGE sql SET enable_seqscan = on AS $$
+    SELECT slipstream.make_entry(mode, class, oid, sub, 0::oid,
+        jsonb_build_object('owner', owner_oid::bigint, 'privileges', slipstream.describe_privileges(acl)))
+    FROM (SELECT 'relation', xmin, oid, 0, relowner, relacl FROM pg_class
+            WHERE 'relation' = ANY (classes) AND relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't'
+        UNION ALL SELECT 'column', xmin, attrelid, attnum, 0, attacl FROM pg_attribute WHERE 'column' = ANY (classes) AND attnum > 0
+        UNION ALL SELECT 'function', xmin, oid, 0, proowner, proacl FROM pg_proc WHERE 'function' = ANY (classes)
+        UNION ALL SELECT 'schema', xmin, oid, 0, nspowner, nspacl FROM pg_namespace WHERE 'schema' = ANY (classes)
+        UNION ALL SELECT 'type', xmin, oid, 0, typowner, NULL FROM pg_type WHERE 'type' = ANY (classes) AND typtype IN ('e', 'd', 'r')
+    ) o(class, row_xmin, oid, sub, owner_oid, acl)
+    WHERE age(row_xmin) <= maximum_age AND (oid >= 16384 OR oid = 2200) AND (mode <> 'patch' OR slipstream.is_own(row_xmin))
+$$;
+
+CREATE OR REPLACE FUNCTION slipstream.filter_relations(oids oid[], kinds text) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN ARRAY(SELECT DISTINCT oid FROM pg_class
+        WHERE oid = ANY (oids) AND strpos(kinds, relkind::text) > 0 AND relpersistence <> 't' AND slipstream.is_user_schema(relnamespace));
+END $$;
+
+-- The whole database, for a seed.
+CREATE OR REPLACE FUNCTION slipstream.describe_database() RETURNS SETOF jsonb LANGUAGE plpgsql /* fixed settings */ AS $$
+DECLARE
+    relations oid[] := slipstream.filter_relations(ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384), 'rpvmfSc');
+    batch oid[];
+    entries jsonb[];
+BEGIN
+    RETURN QUERY SELECT slipstream.describe_access();
+    RETURN QUERY SELECT slipstream.describe_replication(relations);
+    RETURN QUERY SELECT slipstream.describe_comments(relations, NULL);
+    RETURN QUERY SELECT slipstream.describe_objects(slipstream.get_class(tableoid), array_agg(oid), false)
+    FROM (SELECT tableoid, oid FROM pg_namespace UNION ALL SELECT tableoid, oid FROM pg_extension UNION ALL SELECT tableoid, oid FROM pg_type
+        UNION ALL SELECT tableoid, oid FROM pg_proc UNION ALL SELECT tableoid, oid FROM pg_policy UNION ALL SELECT tableoid, oid FROM pg_operator
+        UNION ALL SELECT tableoid, oid FROM pg_collation UNION ALL SELECT tableoid, oid FROM pg_ts_dict
+        UNION ALL SELECT tableoid, oid FROM pg_ts_config) o
+    WHERE oid >= 16384 OR oid = 2200 GROUP BY tableoid;
+    FOR batch IN SELECT array_agg(oid) FROM unnest(relations) WITH ORDINALITY r(oid, n) GROUP BY n / 100 LOOP
+        BEGIN
+            entries := ARRAY(SELECT slipstream.describe_relations(batch, false)
+                UNION ALL SELECT slipstream.describe_indexes(slipstream.filter_relations(batch, 'rp')));
+            RAISE SQLSTATE 'SS001'; -- Rolling back releases the locks that deparsing a view takes.
+        EXCEPTION WHEN SQLSTATE 'SS001' THEN
+            RETURN QUERY SELECT unnest(entries);
+        END;
+    END LOOP;
+END $$;
+
+-- Whether DDL has committed since the transaction's snapshot. Deparsing ignores the snapshot.
+CREATE OR REPLACE FUNCTION slipstream.has_newer_catalog() RETURNS boolean LANGUAGE sql /* fixed settings */ AS $$
+    SELECT EXISTS (SELECT FROM (
+        SELECT xmax FROM pg_class WHERE relpersistence <> 't' UNION ALL SELECT xmax FROM pg_proc UNION ALL SELECT xmax FROM pg_namespace
+        UNION ALL SELECT xmax FROM pg_enum UNION ALL SELECT xmax FROM pg_type WHERE typtype IN ('e', 'd', 'r')
+        UNION ALL SELECT a.xmax FROM pg_attribute a JOIN pg_class c ON c.oid = attrelid WHERE relpersistence <> 't') o(row_xmax)
+    WHERE slipstream.is_superseded(row_xmax))
+$$;

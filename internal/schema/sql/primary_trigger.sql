@@ -1,0 +1,171 @@
+-- The event triggers: they find the objects that a command touched and emit their descriptions.
+
+-- The given relations, plus those that a command on them, or on the given types, can have changed.
+CREATE OR REPLACE FUNCTION slipstream.expand_relations(relations oid[], types oid[]) RETURNS oid[] LANGUAGE plpgsql AS $$
+DECLARE
+    candidates oid[];
+BEGIN
+    IF current_setting('transaction_isolation') = 'read committed' THEN
+        -- Descendants, typed tables and owned sequences.
+        WITH RECURSIVE related(oid) AS (
+            SELECT unnest(relations)
+            UNION
+            SELECT n.oid FROM related r, LATERAL (
+                SELECT inhrelid FROM pg_inherits WHERE inhparent = r.oid
+                UNION ALL SELECT objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = r.oid
+                    AND classid = 'pg_class'::regclass AND objsubid = 0 AND refobjsubid > 0
+                UNION ALL SELECT objid FROM pg_class c JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = reltype
+                    WHERE c.oid = r.oid AND relkind = 'c' AND classid = 'pg_class'::regclass AND objsubid = 0) n(oid))
+        SELECT array_agg(oid) INTO candidates FROM related;
+    ELSIF cardinality(relations) > 0 THEN
+        -- An older snapshot can lack the rows that lead to a descendant.
+        candidates := ARRAY(SELECT oid FROM pg_class WHERE slipstream.is_own(xmin)
+            UNION SELECT attrelid FROM pg_attribute WHERE slipstream.is_own(xmin)
+            UNION SELECT indrelid FROM pg_index WHERE slipstream.is_own(xmin));
+    END IF;
+    relations := relations || ARRAY(SELECT c.oid FROM unnest(candidates) c(oid)
+        WHERE EXISTS (SELECT FROM pg_class WHERE oid = c.oid AND slipstream.is_own(xmin) OFFSET 0)
+           OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND slipstream.is_own(xmin) OFFSET 0)
+           OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND slipstream.is_own(xmin) OFFSET 0));
+    RETURN slipstream.filter_relations(relations || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types)), 'rpvmfSc');
+END $$;
+
+-- The tables with a column that contains the row type of one of the relations.
+CREATE OR REPLACE FUNCTION slipstream.find_row_type_users(relations oid[]) RETURNS oid[] LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN ARRAY(
+        WITH RECURSIVE containing(type_oid, relation_oid) AS (
+            SELECT reltype, 0::oid FROM pg_class WHERE oid = ANY (relations)
+            UNION
+            SELECT CASE classid WHEN 'pg_type'::regclass THEN objid ELSE (SELECT reltype FROM pg_class WHERE oid = objid LIMIT 1) END,
+                   CASE classid WHEN 'pg_class'::regclass THEN objid ELSE 0::oid END
+            FROM containing JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = type_oid
+            WHERE classid = 'pg_type'::regclass OR classid = 'pg_class'::regclass AND objsubid > 0)
+        SELECT relation_oid FROM containing WHERE relation_oid <> 0);
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.capture_relations(relations oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+BEGIN
+    IF cardinality(relations) > 0 THEN
+        RETURN QUERY SELECT slipstream.describe_relations(relations, true);
+        RETURN QUERY SELECT slipstream.describe_indexes(slipstream.filter_relations(relations, 'rpf'));
+        RETURN QUERY SELECT slipstream.update_publication(
+            slipstream.filter_relations(relations || slipstream.find_row_type_users(relations), 'rmf'));
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.capture_privileges(object_type text) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    classes text[] := CASE WHEN object_type IN ('TABLE', 'SEQUENCE') THEN '{relation}' WHEN object_type = 'SCHEMA' THEN '{schema}'
+        WHEN object_type IN ('FUNCTION', 'PROCEDURE', 'ROUTINE') THEN '{function}'
+        WHEN object_type = 'ANY' THEN '{relation,function,schema}' ELSE '{}' END;
+BEGIN
+    IF 'relation' = ANY (classes) AND (pg_stat_get_xact_tuples_updated('pg_attribute'::regclass) > 0
+            OR NOT current_setting('track_counts')::boolean) THEN
+        classes := classes || 'column'::text;
+    END IF;
+    RETURN QUERY SELECT slipstream.describe_access_changes('patch', classes, 0);
+    IF 'function' = ANY (classes) THEN
+        RETURN QUERY SELECT slipstream.describe_objects('function', ARRAY(SELECT oid FROM pg_proc
+            WHERE oid >= 16384 AND slipstream.is_own(xmin) AND slipstream.is_extension_member('pg_proc', oid)), true);
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.capture_event() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */
+SET lock_timeout = '700ms' SET client_min_messages = error SET plan_cache_mode = force_generic_plan SET enable_seqscan = off
+SET enable_indexscan = on SET enable_nestloop = on SET enable_tidscan = on SET enable_hashjoin = off SET enable_mergejoin = off
+AS $$
+DECLARE
+    snapshot pg_snapshot;
+    entries jsonb[] := '{}';
+    relations oid[] := '{}';
+    types oid[] := '{}';
+    catalogs oid[];
+    oids oid[];
+    table_oid oid;
+BEGIN
+    IF tg_tag ~ 'PUBLICATION|SUBSCRIPTION|TRIGGER|STATISTICS|REFRESH|DEFAULT PRIVILEGES' THEN
+        RETURN;
+    END IF;
+    BEGIN
+        snapshot := pg_current_snapshot();
+        IF tg_event = 'table_rewrite' THEN
+            entries := ARRAY(SELECT slipstream.make_entry('event', 'rewrite', oid, 0, 0::oid, '{}')
+                FROM unnest(slipstream.filter_relations(ARRAY[pg_event_trigger_table_rewrite_oid()], 'r')) oid);
+        ELSIF tg_event = 'sql_drop' THEN
+            entries := ARRAY(SELECT slipstream.make_entry('drop', CASE WHEN objsubid <> 0 THEN 'column'
+                    WHEN object_type = 'index' THEN 'index' ELSE slipstream.get_class(classid) END, objid, objsubid, 0::oid,
+                    jsonb_build_object('name', object_name, 'schema', to_regnamespace(quote_ident(schema_name))::oid::bigint))
+                FROM pg_event_trigger_dropped_objects()
+                WHERE NOT is_temporary AND slipstream.get_class(classid) IS NOT NULL AND schema_name IS DISTINCT FROM 'pg_toast');
+            relations := ARRAY(SELECT CASE WHEN objsubid <> 0 THEN objid
+                    ELSE to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid END
+                FROM pg_event_trigger_dropped_objects()
+                WHERE NOT is_temporary AND (objsubid <> 0 OR object_type IN ('table constraint', 'default value')));
+            -- A dropped index does not name its table.
+            IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'index' AND NOT is_temporary)
+                    AND tg_tag NOT IN ('DROP TABLE', 'ALTER TABLE') THEN
+                relations := relations || ARRAY(SELECT oid FROM pg_class WHERE relkind = 'r' AND relreplident = 'i'
+                    AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = pg_class.oid AND indisreplident AND NOT slipstream.is_superseded(xmax)));
+            END IF;
+        ELSIF tg_tag IN ('GRANT', 'REVOKE') THEN
+            entries := ARRAY(SELECT slipstream.capture_privileges(object_type) FROM pg_event_trigger_ddl_commands() WHERE NOT in_extension);
+        ELSIF tg_tag = 'DROP OWNED' THEN
+            entries := ARRAY(SELECT slipstream.capture_privileges('ANY')
+                UNION ALL SELECT slipstream.describe_objects('policy', ARRAY(SELECT oid FROM pg_policy), true));
+        ELSIF tg_tag = 'COMMENT' THEN
+            entries := ARRAY(SELECT coalesce((SELECT slipstream.describe_comments(ARRAY[objid], objsubid)),
+                    slipstream.make_entry('set', 'comment', objid, objsubid, objid, '{"text": null}'))
+                FROM pg_event_trigger_ddl_commands()
+                WHERE classid = 'pg_class'::regclass AND slipstream.filter_relations(ARRAY[objid], 'rpvmfS') <> '{}');
+        ELSE
+            -- An extension's objects are described once its script has finished.
+            WITH command AS (SELECT classid, objid FROM pg_event_trigger_ddl_commands()
+                WHERE NOT in_extension AND objid IS NOT NULL AND schema_name IS DISTINCT FROM 'pg_temp')
+            SELECT array_agg(classid), array_agg(objid) INTO catalogs, oids FROM (
+                SELECT classid, objid FROM command
+                UNION SELECT d.classid, d.objid FROM command c JOIN pg_depend d ON d.refclassid = c.classid AND d.refobjid = c.objid
+                    WHERE c.classid = 'pg_extension'::regclass AND deptype = 'e'
+                UNION SELECT d.refclassid, d.refobjid FROM command c JOIN pg_depend d ON d.classid = c.classid AND d.objid = c.objid
+                    WHERE c.classid = 'pg_extension'::regclass
+                UNION SELECT 'pg_ts_config'::regclass::oid, objid FROM command WHERE classid = 'pg_ts_config_map'::regclass) touched;
+            IF oids IS NULL AND tg_tag <> 'CREATE SCHEMA' THEN
+                RETURN;
+            END IF;
+            relations := ARRAY(SELECT CASE catalog
+                    WHEN 'pg_class'::regclass THEN coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = o.oid LIMIT 1), o.oid)
+                    WHEN 'pg_constraint'::regclass THEN (SELECT conrelid FROM pg_constraint WHERE oid = o.oid LIMIT 1)
+                    ELSE (SELECT ev_class FROM pg_rewrite WHERE oid = o.oid LIMIT 1) END
+                FROM unnest(catalogs, oids) o(catalog, oid)
+                WHERE catalog IN ('pg_class'::regclass, 'pg_constraint'::regclass, 'pg_rewrite'::regclass));
+            types := ARRAY(SELECT oid FROM unnest(catalogs, oids) o(catalog, oid) WHERE catalog = 'pg_type'::regclass);
+            entries := ARRAY(SELECT slipstream.describe_objects(class, array_agg(oid), true)
+                FROM unnest(catalogs, oids) o(catalog, oid), slipstream.get_class(catalog) class WHERE class <> 'relation' GROUP BY class);
+            IF tg_tag = 'CREATE SCHEMA' THEN -- It can contain GRANT.
+                entries := entries || ARRAY(SELECT slipstream.capture_privileges(object_type)
+                    FROM pg_event_trigger_ddl_commands() WHERE command_tag = 'GRANT');
+            END IF;
+        END IF;
+        IF cardinality(relations) + cardinality(types) > 0 THEN
+            relations := slipstream.expand_relations(relations, types);
+            entries := entries || ARRAY(SELECT slipstream.capture_relations(relations));
+        END IF;
+        PERFORM slipstream.emit_payload(snapshot, entries);
+    EXCEPTION WHEN OTHERS THEN
+        RAISE LOG 'slipstream could not capture %: %', tg_tag, sqlerrm;
+        BEGIN
+            PERFORM slipstream.emit_payload(snapshot, '{}', format('%s: %s (SQLSTATE %s)', tg_tag, sqlerrm, sqlstate));
+        EXCEPTION WHEN OTHERS THEN
+            RAISE LOG 'slipstream could not tell replicas to seed again: %', sqlerrm;
+        END;
+        -- A table that lost its key must not stay published: UPDATE and DELETE on it would fail.
+        FOREACH table_oid IN ARRAY relations LOOP
+            BEGIN
+                PERFORM slipstream.defer_table(table_oid) WHERE slipstream.filter_relations(ARRAY[table_oid], 'r') <> '{}';
+            EXCEPTION WHEN OTHERS THEN
+                RAISE LOG 'slipstream could not unpublish table %: %', table_oid::regclass, sqlerrm;
+            END;
+        END LOOP;
+    END;
+END $$;

@@ -1,0 +1,81 @@
+-- Captures what fires no event trigger: roles, the database's privileges and settings, and
+-- REASSIGN OWNED. It also settles deferred tables.
+
+CREATE OR REPLACE FUNCTION slipstream.describe_access() RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
+    secrets jsonb;
+BEGIN
+    -- The row version makes a change that was undone between two polls visible: a seed may have seen it.
+    IF has_table_privilege('pg_authid', 'SELECT') THEN
+        SELECT jsonb_object_agg(oid, jsonb_build_object('password', rolpassword, 'rowVersion', xmin::text)) INTO secrets FROM pg_authid;
+    END IF;
+    RETURN QUERY
+    SELECT slipstream.make_entry('set', 'role', r.oid, 0, 0::oid, jsonb_build_object('name', rolname, 'login', rolcanlogin,
+        'superuser', rolsuper, 'inherit', rolinherit, 'bypassRowSecurity', rolbypassrls, 'connectionLimit', rolconnlimit,
+        'validUntil', rolvaliduntil::text, 'passwordUnreadable', secrets IS NULL,
+        'memberships', ARRAY(
+            SELECT jsonb_build_object('role', roleid::bigint, 'inherit', bool_or(coalesce((j -> 'inherit_option')::boolean, r.rolinherit)),
+                'set', bool_or(coalesce((j -> 'set_option')::boolean, true)))
+            FROM pg_auth_members m, to_jsonb(m) j WHERE member = r.oid GROUP BY roleid ORDER BY roleid),
+        -- In ascending order of precedence.
+        'settings', ARRAY(
+            SELECT setting FROM pg_db_role_setting, unnest(setconfig) WITH ORDINALITY s(setting, n)
+            WHERE setrole IN (0, r.oid) AND setdatabase IN (0, database_oid) AND r.rolcanlogin ORDER BY setrole, setdatabase, n))
+        || coalesce(secrets -> r.oid::text, '{}'))
+    FROM pg_roles r WHERE rolname !~ '^pg_' ORDER BY r.oid;
+    RETURN QUERY
+    SELECT slipstream.make_entry('set', 'database', 0::oid, 0, 0::oid, jsonb_build_object('name', datname, 'owner', datdba::bigint,
+        'privileges', slipstream.describe_privileges(datacl), 'rowVersion', xmin::text))
+    FROM pg_database WHERE oid = database_oid;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.hash_ownership() RETURNS numeric LANGUAGE sql AS $$
+    SELECT coalesce(sum(hashint8extended(objid::bigint, refobjid::bigint)), 0) FROM pg_shdepend
+    WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND deptype = 'o'
+$$;
+
+CREATE OR REPLACE FUNCTION slipstream.capture_untriggered() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '100ms' AS $$
+DECLARE
+    state slipstream.capture_state;
+    snapshot pg_snapshot;
+    access jsonb[];
+    ownership numeric;
+    entries jsonb[] := '{}';
+    deferred oid[];
+BEGIN
+    SELECT * INTO state FROM slipstream.capture_state;
+    IF state.access_hash = encode(sha256(convert_to(ARRAY(SELECT slipstream.describe_access())::text, getdatabaseencoding())), 'hex')
+            AND state.ownership_hash = slipstream.hash_ownership() AND state.captured_at > now() - interval '10 minutes'
+            AND NOT EXISTS (SELECT FROM slipstream.deferred_table) THEN
+        RETURN;
+    END IF;
+    -- Relays take turns, so that payloads commit in the order of their snapshots.
+    SELECT * INTO state FROM slipstream.capture_state FOR UPDATE SKIP LOCKED;
+    IF NOT FOUND THEN
+        RETURN;
+    END IF;
+    snapshot := pg_current_snapshot();
+    access := ARRAY(SELECT slipstream.describe_access());
+    ownership := slipstream.hash_ownership();
+    UPDATE slipstream.capture_state SET access_hash = encode(sha256(convert_to(access::text, getdatabaseencoding())), 'hex'),
+        ownership_hash = ownership, oldest_xid = pg_snapshot_xmin(snapshot), captured_at = now();
+    IF state.ownership_hash <> ownership THEN
+        entries := ARRAY(SELECT slipstream.describe_access_changes('refresh', '{relation,function,schema,type}', age(state.oldest_xid::xid)));
+    END IF;
+    WITH taken AS (DELETE FROM slipstream.deferred_table RETURNING oid)
+    SELECT slipstream.filter_relations(array_agg(oid), 'rmf') INTO deferred FROM taken;
+    FOR n IN 1 .. cardinality(deferred) LOOP
+        BEGIN
+            IF slipstream.filter_relations(deferred[n:n], 'r') <> '{}' THEN
+                EXECUTE format('LOCK TABLE ONLY %s IN SHARE ROW EXCLUSIVE MODE', deferred[n]::regclass);
+            END IF;
+            entries := entries || ARRAY(SELECT slipstream.describe_indexes(slipstream.filter_relations(deferred[n:n], 'r'))
+                UNION ALL SELECT slipstream.update_publication(deferred[n:n]));
+        EXCEPTION WHEN lock_not_available OR undefined_table OR insufficient_privilege THEN
+            INSERT INTO slipstream.deferred_table VALUES (deferred[n]);
+        END;
+    END LOOP;
+    PERFORM slipstream.emit_payload(snapshot, access || entries);
+END $$;

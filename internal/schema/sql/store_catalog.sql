@@ -1,0 +1,180 @@
+-- The store's record of the primary's objects, and the guards that refuse reads.
+CREATE SCHEMA IF NOT EXISTS slipstream;
+GRANT USAGE ON SCHEMA slipstream TO PUBLIC;
+
+CREATE TABLE slipstream.object (
+    class text COLLATE "C",
+    oid oid,                   -- on the primary
+    sub bigint,
+    parent oid NOT NULL,
+    definition jsonb NOT NULL,
+    store_oid oid NOT NULL,    -- 0 for an object that is missing, or is found by its name
+    error text NOT NULL,       -- why the store's object differs from the definition
+    writer xid8 NOT NULL,      -- the primary's transaction that last changed the definition
+    creator xid8 NOT NULL,
+    PRIMARY KEY (class, oid, sub)
+);
+CREATE INDEX ON slipstream.object (parent, class);
+CREATE INDEX object_index_name ON slipstream.object ((definition ->> 'name')) WHERE class = 'index';
+
+CREATE TABLE slipstream.table_state (
+    id oid PRIMARY KEY,
+    store_oid oid NOT NULL UNIQUE,
+    is_leaf boolean NOT NULL,
+    is_selected boolean NOT NULL,
+    state text NOT NULL,
+    reason text NOT NULL,
+    generation bigint NOT NULL,
+    layout bigint NOT NULL,
+    columns text[] NOT NULL,
+    key_columns text[] NOT NULL
+);
+
+-- Increases with every change that can leave work for the background index builder.
+CREATE TABLE slipstream.catalog_version AS SELECT 0::bigint AS version;
+
+CREATE TABLE slipstream.guard_template ();
+
+CREATE FUNCTION slipstream.refuse(reason text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+BEGIN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = reason;
+END $$;
+
+-- A guard is an extended statistics object on a call of this function. The planner folds the
+-- call for every plan that scans the table, and the function reads with the query's snapshot.
+-- So it fails unless that snapshot holds the table's rows, of this generation or a later one.
+CREATE FUNCTION slipstream.check_guard(table_oid oid, minimum_generation bigint) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    t slipstream.table_state;
+BEGIN
+    IF session_user = 'slipstream_store' THEN
+        RETURN true;
+    END IF;
+    SELECT * INTO t FROM slipstream.table_state WHERE store_oid = table_oid;
+    IF NOT FOUND OR t.generation < minimum_generation THEN
+        RAISE serialization_failure USING HINT = 'Retry the transaction.',
+            MESSAGE = format('%s was created or replaced after this transaction''s snapshot', table_oid::regclass);
+    ELSIF t.state <> 'ready' THEN
+        RAISE object_not_in_prerequisite_state USING MESSAGE = format('%s is %s: %s', table_oid::regclass,
+            CASE t.state WHEN 'copying' THEN 'being copied to this replica' ELSE 'not replicated' END, t.reason);
+    END IF;
+    RETURN true;
+END $$;
+
+-- Guards are in pg_catalog so that pg_dump skips them.
+CREATE FUNCTION slipstream.install_guard(table_oid oid, generation bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    guard text := 'slipstream_guard_' || table_oid;
+    is_sequence boolean := (SELECT relkind = 'S' FROM pg_class WHERE oid = table_oid);
+    guard_oid oid;
+BEGIN
+    EXECUTE format('DROP STATISTICS IF EXISTS pg_catalog.%I', guard);
+    EXECUTE format('CREATE STATISTICS pg_catalog.%I ON (slipstream.check_guard(%L, %L)) FROM %s', guard, table_oid, generation,
+        CASE WHEN is_sequence THEN 'slipstream.guard_template' ELSE table_oid::regclass::text END);
+    EXECUTE format('ALTER STATISTICS pg_catalog.%I SET STATISTICS 0', guard);
+    IF is_sequence THEN -- CREATE STATISTICS rejects a sequence, but the planner honors the object.
+        UPDATE pg_statistic_ext SET stxrelid = table_oid WHERE stxname = guard::name RETURNING oid INTO guard_oid;
+        UPDATE pg_depend SET refobjid = table_oid
+        WHERE classid = 'pg_statistic_ext'::regclass AND objid = guard_oid AND refclassid = 'pg_class'::regclass;
+    END IF;
+END $$;
+
+-- For statements that read a table without planning, such as COPY TO.
+CREATE FUNCTION slipstream.check_readable(relation regclass) RETURNS void
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind NOT IN ('r', 'S')) THEN
+        RETURN;
+    END IF;
+    EXECUTE format('SELECT FROM ONLY %s LIMIT 0', relation);
+END $$;
+
+-- Sets what an index enforces and which constraint it shows as, without rebuilding it. The
+-- primary has already verified the rows. The constraint depends on the index, so it goes with it.
+CREATE FUNCTION slipstream.set_index_role(index_oid oid, is_unique boolean, constraint_type text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    i pg_index;
+    c pg_class;
+    existing pg_constraint;
+    constraint_oid oid;
+BEGIN
+    SELECT * INTO i FROM pg_index WHERE indexrelid = index_oid;
+    SELECT * INTO c FROM pg_class WHERE oid = index_oid;
+    SELECT * INTO existing FROM pg_constraint WHERE conrelid = i.indrelid AND conindid = index_oid AND contype IN ('p', 'u');
+    -- An index of a partitioned table is for display only. If it were live, every partition would get a copy.
+    UPDATE pg_index SET indisunique = is_unique, indisprimary = constraint_type = 'p', indislive = c.relkind = 'i', indisvalid = true
+    WHERE indexrelid = index_oid;
+    -- Rewriting the table's row invalidates its cached index list and the plans that use it.
+    UPDATE pg_class SET relhasindex = true WHERE oid = i.indrelid;
+    IF existing.oid IS NOT NULL AND constraint_type <> '' THEN
+        UPDATE pg_constraint SET conname = c.relname, contype = constraint_type::"char" WHERE oid = existing.oid;
+    ELSIF existing.oid IS NOT NULL THEN
+        DELETE FROM pg_constraint WHERE oid = existing.oid;
+        DELETE FROM pg_depend WHERE classid = 'pg_constraint'::regclass AND objid = existing.oid;
+        DELETE FROM pg_depend WHERE refclassid = 'pg_constraint'::regclass AND refobjid = existing.oid;
+    ELSIF constraint_type <> '' THEN
+        constraint_oid := pg_nextoid('pg_constraint', 'oid', 'pg_constraint_oid_index');
+        INSERT INTO pg_constraint SELECT * FROM jsonb_populate_record(NULL::pg_constraint, jsonb_build_object(
+            'oid', constraint_oid, 'conname', c.relname, 'connamespace', c.relnamespace, 'contype', constraint_type,
+            'conrelid', i.indrelid, 'conindid', index_oid, 'conkey', (i.indkey::int2[])[0:i.indnkeyatts - 1])
+            || '{"condeferrable": false, "condeferred": false, "conenforced": true, "convalidated": true, "contypid": 0,
+                 "conparentid": 0, "confrelid": 0, "confupdtype": " ", "confdeltype": " ", "confmatchtype": " ",
+                 "conislocal": true, "coninhcount": 0, "connoinherit": true, "conperiod": false}');
+        INSERT INTO pg_depend VALUES ('pg_constraint'::regclass, constraint_oid, 0, 'pg_class'::regclass, index_oid, 0, 'a');
+    END IF;
+END $$;
+
+-- The name of a function that an object calls and that a role of the primary could define, or NULL.
+-- Only built-in code and extensions' code may run as the store's superuser.
+CREATE FUNCTION slipstream.find_user_function(catalog regclass, object_oid oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT slipstream.get_object_name(d.refclassid, d.refobjid) FROM pg_depend d
+        WHERE d.classid = catalog AND d.objid = object_oid AND d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+          AND d.refobjid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend e
+              WHERE e.classid = d.refclassid AND e.objid = d.refobjid AND e.deptype IN ('e', 'i')) LIMIT 1);
+END $$;
+
+-- Fails if the expressions would call such a function. A view parses them without evaluating them.
+CREATE FUNCTION slipstream.check_expressions(expressions text, from_clause text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    probe text := 'slipstream.expression_probe_' || pg_backend_pid();
+    function_name text;
+BEGIN
+    BEGIN
+        EXECUTE format('CREATE VIEW %s AS SELECT ROW(%s) IS NULL FROM %s', probe, expressions, from_clause);
+        function_name := slipstream.find_user_function('pg_rewrite', (SELECT oid FROM pg_rewrite WHERE ev_class = probe::regclass));
+        RAISE SQLSTATE 'SS001';
+    EXCEPTION WHEN SQLSTATE 'SS001' THEN
+        IF function_name IS NOT NULL THEN
+            RAISE feature_not_supported USING MESSAGE = format('it calls %s, and apply runs no user-defined code', function_name);
+        END IF;
+    END;
+END $$;
+
+-- Large objects and sequence values are not replicated. The built-in functions would report
+-- that they do not exist or were never used, so functions that give the reason take their names.
+DO $$
+DECLARE
+    f record;
+BEGIN
+    FOR f IN SELECT oid, proname, pg_get_function_arguments(oid) AS arguments, pg_get_function_identity_arguments(oid) AS inputs,
+            pg_get_function_result(oid) AS result
+        FROM pg_proc WHERE oid < 16384 AND proname IN ('lo_open', 'lo_get', 'pg_sequence_last_value', 'pg_get_sequence_data')
+    LOOP
+        EXECUTE format('ALTER FUNCTION %s RENAME TO %I', f.oid::regprocedure, 'slipstream_builtin_' || f.proname);
+        EXECUTE format('CREATE FUNCTION pg_catalog.%I(%s) RETURNS %s LANGUAGE plpgsql AS %L', f.proname, f.arguments, f.result,
+            format('BEGIN PERFORM slipstream.refuse(%L); END',
+                CASE WHEN f.proname LIKE 'lo%' THEN 'large objects' ELSE 'sequence values' END || ' are not replicated'));
+    END LOOP;
+END $$;
+
+-- What a superuser of the primary may do on a replica.
+DO $$
+BEGIN
+    IF to_regrole('slipstream_superusers') IS NULL THEN
+        CREATE ROLE slipstream_superusers IN ROLE pg_read_all_data, pg_monitor;
+    END IF;
+END $$;
+
+DROP SCHEMA IF EXISTS public;

@@ -1,0 +1,169 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// createStandalone creates a schema, an extension, or an object that has a Create statement.
+func (r *reconciler) createStandalone(ctx context.Context, o *object) error {
+	switch o.Class {
+	case classSchema:
+		return r.exec(ctx, "CREATE SCHEMA %s", quoteIdentifier(o.Name))
+	case classExtension:
+		schema, err := r.getSchemaName(ctx, o.Schema)
+		if err != nil {
+			return err
+		}
+		statement := fmt.Sprintf("CREATE EXTENSION %s SCHEMA %s", quoteIdentifier(o.Name), schema)
+		if failure, err := r.tryExec(ctx, "%s VERSION %s", statement, quoteLiteral(o.ExtensionVersion)); failure == "" {
+			return err
+		}
+		return r.exec(ctx, "%s", statement)
+	case classConfiguration:
+		return r.exec(ctx, "%s; %s", o.Create, o.Parameters)
+	}
+	if o.received["create"] == nil || o.Create == "" {
+		return unsupportedError(cmp.Or(o.failure, "it was dropped while it was being described"))
+	}
+	return r.exec(ctx, "%s", o.Create)
+}
+
+func (r *reconciler) alterStandalone(ctx context.Context, o *object) error {
+	switch {
+	case o.Class == classExtension && o.ExtensionVersion != o.previous.ExtensionVersion:
+		if err := r.excludeReaders(ctx, o); err != nil {
+			return err
+		}
+		// This fails if the store already has a newer version, or its packages lack this one.
+		failure, err := r.tryExec(ctx, "ALTER EXTENSION %s UPDATE TO %s", quoteIdentifier(o.Name), quoteLiteral(o.ExtensionVersion))
+		o.setFailure(failure)
+		return err
+	case o.Class == classFunction && o.received["create"] != nil:
+		if isMember, err := r.isExtensionMember(ctx, o); err != nil || isMember {
+			return err
+		}
+		if err := r.excludeReaders(ctx, o); err != nil {
+			return err
+		}
+		return r.exec(ctx, "%s", o.Create)
+	case o.Class == classDictionary && o.Parameters != o.previous.Parameters:
+		if err := r.excludeReaders(ctx, o); err != nil {
+			return err
+		}
+		return r.exec(ctx, "UPDATE pg_ts_dict SET dictinitoption = nullif(%s, '') WHERE oid = %d", quoteLiteral(o.Parameters), o.storeOID)
+	case o.Class == classConfiguration && o.received["parameters"] != nil:
+		if err := r.excludeReaders(ctx, o); err != nil {
+			return err
+		}
+		return r.exec(ctx, `DELETE FROM pg_ts_config_map WHERE mapcfg = %[1]d;
+			DELETE FROM pg_depend WHERE classid = 'pg_ts_config'::regclass AND objid = %[1]d AND refclassid = 'pg_ts_dict'::regclass;
+			%[2]s`, o.storeOID, o.Parameters)
+	}
+	return nil
+}
+
+// resolve returns the store's name of a type or collation.
+func (r *reconciler) resolve(ctx context.Context, target reference) (string, error) {
+	if target.OID == 0 {
+		return target.SQL, nil
+	}
+	o, err := r.find(ctx, objectKey{Class: target.Class, OID: target.OID})
+	if o == nil {
+		return target.SQL, err
+	}
+	if o.storeOID == 0 || o.failure != "" && o.Kind != kindView {
+		return "", unsupportedError(fmt.Sprintf("%s is not replicated: %s", target.SQL, o.failure))
+	}
+	if o.Class == classRelation {
+		columns, err := r.listChildren(ctx, o.OID, classColumn)
+		if reason := findColumnFailure(columns); reason != "" || err != nil {
+			return "", cmp.Or[error](err, unsupportedError(fmt.Sprintf("%s is not replicated: %s", target.SQL, reason)))
+		}
+	}
+	name, err := r.getQualifiedName(ctx, o)
+	if target.Array {
+		name += "[]"
+	}
+	return name, err
+}
+
+// formatType returns a type with its COLLATE clause.
+func (r *reconciler) formatType(ctx context.Context, d *columnDefinition) (string, error) {
+	typeName, err := r.resolve(ctx, d.Type)
+	if err != nil || d.Collation.ID == 0 {
+		return typeName, err
+	}
+	collation, err := r.resolve(ctx, d.Collation)
+	return typeName + " COLLATE " + collation, err
+}
+
+// createType creates an enum, a range or a domain. A domain gets no constraints, and a range no
+// subtype_diff function: apply would evaluate them.
+func (r *reconciler) createType(ctx context.Context, o *object) error {
+	name, err := r.getQualifiedName(ctx, o)
+	if err != nil {
+		return err
+	}
+	switch o.Kind {
+	case "e":
+		labels, err := r.listLabels(ctx, o)
+		if err != nil {
+			return err
+		}
+		literals := make([]string, len(labels))
+		for index, label := range labels {
+			literals[index] = quoteLiteral(label.Name)
+		}
+		return r.exec(ctx, "CREATE TYPE %s AS ENUM (%s)", name, strings.Join(literals, ", "))
+	case "d":
+		baseType, err := r.formatType(ctx, &o.columnDefinition)
+		if err != nil {
+			return err
+		}
+		return r.exec(ctx, "CREATE DOMAIN %s AS %s", name, baseType)
+	}
+	subtype, err := r.resolve(ctx, o.Type)
+	if err != nil {
+		return err
+	}
+	if o.Collation.ID != 0 {
+		collation, err := r.resolve(ctx, o.Collation)
+		if err != nil {
+			return err
+		}
+		subtype += ", COLLATION = " + collation
+	}
+	return r.exec(ctx, "CREATE TYPE %s AS RANGE (SUBTYPE = %s, %s)", name, subtype, o.Parameters)
+}
+
+func (r *reconciler) listLabels(ctx context.Context, enum *object) ([]*object, error) {
+	labels, err := r.listChildren(ctx, enum.OID, classLabel)
+	slices.SortFunc(labels, func(a, b *object) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return labels, err
+}
+
+func (r *reconciler) alterLabels(ctx context.Context, enum *object) error {
+	labels, err := r.listLabels(ctx, enum)
+	if err != nil {
+		return err
+	}
+	position := ""
+	for _, label := range slices.Backward(labels) {
+		if label.previous == nil {
+			err = r.execOn(ctx, "ALTER", enum, "ADD VALUE "+quoteLiteral(label.Name)+position)
+		} else if label.Name != label.previous.Name {
+			if err = r.excludeReaders(ctx, enum); err == nil {
+				err = r.execOn(ctx, "ALTER", enum, "RENAME VALUE "+quoteLiteral(label.previous.Name)+" TO "+quoteLiteral(label.Name))
+			}
+		}
+		if err != nil {
+			return err
+		}
+		position = " BEFORE " + quoteLiteral(label.Name)
+	}
+	return nil
+}

@@ -1,0 +1,298 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+)
+
+// LoadTables returns the store's tables. It sees the calling transaction's own changes.
+func LoadTables(ctx context.Context, store *pgx.Conn) ([]Table, error) {
+	tables, err := queryRows(ctx, store, pgx.RowToStructByPos[Table], `
+		SELECT id::bigint, store_oid, nspname::text, relname::text, layout, columns, key_columns, state, reason, generation
+		FROM slipstream.table_state JOIN pg_catalog.pg_class c ON c.oid = store_oid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+		WHERE is_leaf ORDER BY id`)
+	if err != nil {
+		return nil, fmt.Errorf("load the store's tables: %w", err)
+	}
+	return tables, nil
+}
+
+// RequestCopy moves a table to TableCopying, or restarts its copy. From its commit on, no snapshot
+// can plan a read of the table before MarkReady. It leaves an unreplicated or unknown table alone.
+func RequestCopy(ctx context.Context, store *pgx.Conn, id change.TableID, reason string) error {
+	_, err := store.Exec(ctx, `
+		WITH requested AS (
+			UPDATE slipstream.table_state SET state = 'copying', reason = $2, generation = generation + 1
+			WHERE id = $1 AND is_leaf AND state <> 'unreplicated' RETURNING store_oid, generation)
+		SELECT slipstream.install_guard(store_oid, generation) FROM requested`, uint32(id), reason)
+	if err != nil {
+		return fmt.Errorf("request a copy of table %d: %w", id, err)
+	}
+	return nil
+}
+
+// ErrOutdatedCopy is wrapped by MarkReady if the table has changed since its copy began.
+var ErrOutdatedCopy = errors.New("the copy is outdated")
+
+// MarkReady moves a table from TableCopying to TableReady. Snapshots that do not include its commit
+// still refuse to read the table, so it needs no barrier.
+func MarkReady(ctx context.Context, store *pgx.Conn, id change.TableID, generation int64) error {
+	result, err := store.Exec(ctx, `UPDATE slipstream.table_state SET state = 'ready', reason = ''
+		WHERE id = $1 AND generation = $2 AND state = 'copying'`, uint32(id), generation)
+	if err == nil && result.RowsAffected() == 0 {
+		err = ErrOutdatedCopy
+	}
+	if err != nil {
+		return fmt.Errorf("mark generation %d of table %d as ready: %w", generation, id, err)
+	}
+	return nil
+}
+
+// ListProblems says which objects other than tables are not replicated, and why.
+func ListProblems(ctx context.Context, store *pgx.Conn) ([]string, error) {
+	problems, err := queryRows(ctx, store, pgx.RowTo[string], `
+		SELECT pg_catalog.format('%s %I: %s', CASE class WHEN 'relation' THEN 'view' ELSE class END, definition ->> 'name', error)
+		FROM slipstream.object WHERE error <> '' AND class NOT IN ('column', 'link', 'comment')
+		  AND (class <> 'relation' OR definition ->> 'kind' = 'v') ORDER BY 1`)
+	if err != nil {
+		return nil, fmt.Errorf("list the objects that are not replicated: %w", err)
+	}
+	return problems, nil
+}
+
+// tableStatus is the part of a row of slipstream.table_state that descriptions do not determine.
+type tableStatus struct {
+	State      TableState
+	Reason     string
+	Generation int64
+}
+
+// loadStatus returns the zero value for a new table.
+func (r *reconciler) loadStatus(ctx context.Context, table *object) (tableStatus, error) {
+	rows, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[tableStatus],
+		"SELECT state, reason, generation FROM slipstream.table_state WHERE id = $1 FOR UPDATE", table.OID)
+	if len(rows) == 0 {
+		return tableStatus{}, err
+	}
+	return rows[0], nil
+}
+
+func (r *reconciler) truncateTable(ctx context.Context, table *object) error {
+	name, err := r.getRelationName(ctx, table.storeOID)
+	if err != nil {
+		return err
+	}
+	return r.exec(ctx, "TRUNCATE ONLY %s", name)
+}
+
+// prepareChange precedes any change of o that older snapshots or a running copy must not see.
+// It discards the rows of an incomplete copy, which could make the change fail.
+func (r *reconciler) prepareChange(ctx context.Context, o *object) error {
+	if err := r.excludeReaders(ctx, o); err != nil || o.Class != classRelation || !o.isLeaf() || r.isSeeding {
+		return err
+	}
+	r.touchTable(o.OID).isAltered = true
+	if status, err := r.loadStatus(ctx, o); err != nil || status.State != TableCopying {
+		return err
+	}
+	return r.truncateTable(ctx, o)
+}
+
+// checkRewrittenTables finds the tables whose new values the primary computed without logging them.
+// A table that has no rows at this point of the log has none on the primary, and stays ready.
+func (r *reconciler) checkRewrittenTables(ctx context.Context) error {
+	for oid, touched := range r.tables {
+		table, err := r.findCreated(ctx, classRelation, oid)
+		if err != nil {
+			return err
+		}
+		if table == nil || !touched.isRewritten {
+			continue
+		}
+		if err := r.prepareChange(ctx, table); err != nil {
+			return err
+		}
+		name, err := r.getRelationName(ctx, table.storeOID)
+		if err != nil {
+			return err
+		}
+		if touched.isRewritten, err = queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM ONLY "+name+")"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reconciler) reconcileTables(ctx context.Context) error {
+	for _, oid := range slices.Sorted(maps.Keys(r.tables)) {
+		table, err := r.findCreated(ctx, classRelation, oid)
+		if table != nil && (table.isTable() || table.Kind == kindSequence) {
+			if err = r.reconcileTable(ctx, table); err != nil {
+				err = fmt.Errorf("reconcile table %q (OID %d): %w", table.Name, oid, err)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tableParts are the descriptions that belong to a table.
+type tableParts struct {
+	columns, indexes, links []*object
+	// replication is nil for a relation that is not a leaf.
+	replication *object
+	keyIndex    *object
+}
+
+func (r *reconciler) loadParts(ctx context.Context, table *object) (parts tableParts, err error) {
+	for class, target := range map[class]*[]*object{classColumn: &parts.columns, classIndex: &parts.indexes, classLink: &parts.links} {
+		if *target, err = r.listChildren(ctx, table.OID, class); err != nil {
+			return parts, err
+		}
+	}
+	if parts.replication, err = r.find(ctx, objectKey{Class: classReplication, OID: table.OID}); parts.replication != nil {
+		parts.keyIndex = findKeyIndex(parts.indexes, parts.replication.Key)
+	}
+	return parts, err
+}
+
+// findRefusal returns why the relation cannot be replicated, or "".
+func (p *tableParts) findRefusal(table *object, isSelected bool) string {
+	switch {
+	case table.Kind == kindSequence:
+		return "sequence values are not replicated"
+	case table.isLeaf() && !isSelected:
+		return "this replica's table patterns exclude it"
+	case table.isLeaf() && p.replication == nil:
+		return "the primary has not published it"
+	case table.isLeaf() && p.replication.Reason != "":
+		return p.replication.Reason
+	case table.failure != "":
+		return table.failure
+	}
+	if reason := findColumnFailure(p.columns); reason != "" {
+		return reason
+	}
+	for _, link := range p.links {
+		if link.failure != "" {
+			return fmt.Sprintf("its child (OID %d on the primary) could not be attached: %s", link.OID, link.failure)
+		}
+	}
+	if table.isLeaf() && len(p.replication.Key) > 0 {
+		if p.keyIndex == nil {
+			return "its key index is not described"
+		} else if p.keyIndex.failure != "" {
+			return "its key index could not be created: " + p.keyIndex.failure
+		}
+	}
+	return ""
+}
+
+// decideStatus returns the table's next state and reason.
+func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus) (TableState, string) {
+	touched := r.tables[table.OID]
+	switch {
+	case refusal != "":
+		return TableUnreplicated, refusal
+	case !table.isLeaf(), touched.isEmpty, r.isSeeding && !touched.isAbsent:
+		return TableReady, ""
+	case r.isSeeding:
+		return TableCopying, "the peer that seeded this replica lacked its rows"
+	case old.State == "":
+		return TableCopying, "it was created with rows that were not logged"
+	case old.State == TableUnreplicated, touched.isRepublished:
+		return TableCopying, "it has just become replicable"
+	case touched.isRewritten:
+		return TableCopying, "the primary rewrote it without logging the new rows"
+	}
+	return old.State, old.Reason
+}
+
+// reconcileTable brings a table's defaults, indexes, state and guard up to date.
+func (r *reconciler) reconcileTable(ctx context.Context, table *object) error {
+	parts, err := r.loadParts(ctx, table)
+	if err != nil {
+		return err
+	}
+	name, err := r.getRelationName(ctx, table.storeOID)
+	if err != nil {
+		return err
+	}
+	isSelected, err := r.isSelected(ctx, table)
+	if err != nil {
+		return err
+	}
+	if published := parts.replication; published != nil && published.previous != nil && !slices.Equal(published.Key, published.previous.Key) {
+		if err := r.prepareChange(ctx, table); err != nil {
+			return err
+		}
+	}
+	old, err := r.loadStatus(ctx, table)
+	if err != nil {
+		return err
+	}
+	if table.isTable() {
+		if err := r.reconcileDefaults(ctx, table, name, parts.columns); err != nil {
+			return err
+		}
+		state, _ := r.decideStatus(table, parts.findRefusal(table, isSelected), old)
+		isPlanned := r.isSeeding && table.isLeaf() && state == TableReady
+		if err := r.reconcileIndexes(ctx, table, name, parts.indexes, parts.keyIndex, isPlanned); err != nil {
+			return err
+		}
+	}
+	status, touched := old, r.tables[table.OID]
+	status.State, status.Reason = r.decideStatus(table, parts.findRefusal(table, isSelected), old)
+	isRestarted := status.State != old.State || status.State == TableCopying && (touched.isAltered || touched.isRepublished) || touched.isEmpty
+	if isRestarted {
+		status.Generation++
+	}
+	if isRestarted && table.isLeaf() && (old.State == TableReady || old.State == TableCopying) {
+		if err := r.excludeReaders(ctx, table); err != nil {
+			return err
+		}
+		if err := r.truncateTable(ctx, table); err != nil {
+			return err
+		}
+	}
+	if err := r.saveTable(ctx, table, &parts, isSelected, status); err != nil || !isRestarted || r.isSeeding && status.State == TableReady {
+		return err
+	}
+	_, err = r.conn.Exec(ctx, "SELECT slipstream.install_guard($1, $2)", table.storeOID, status.Generation)
+	return err
+}
+
+func (r *reconciler) saveTable(ctx context.Context, table *object, parts *tableParts, isSelected bool, status tableStatus) error {
+	names, keyNames := []string{}, []string{}
+	var typeOIDs []uint32
+	namesByNumber := map[int64]string{}
+	for _, column := range parts.columns {
+		if column.Generated == "" {
+			names, typeOIDs = append(names, column.Name), append(typeOIDs, column.Type.ID)
+			namesByNumber[column.Sub] = column.Name
+		}
+	}
+	if parts.keyIndex != nil {
+		for _, number := range parts.keyIndex.Key {
+			if !slices.Contains(keyNames, namesByNumber[number]) {
+				keyNames = append(keyNames, namesByNumber[number])
+			}
+		}
+	}
+	_, err := r.conn.Exec(ctx, `
+		INSERT INTO slipstream.table_state AS t VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)
+		ON CONFLICT (id) DO UPDATE SET (is_selected, state, reason, generation, layout, columns, key_columns) = ($4, $5, $6, $7, $8, $9, $10)
+		WHERE t IS DISTINCT FROM excluded`,
+		table.OID, table.storeOID, table.isLeaf(), isSelected, status.State, status.Reason, status.Generation,
+		int64(change.HashLayout(names, typeOIDs)), names, keyNames)
+	return err
+}
