@@ -226,7 +226,7 @@ func (a *columnAlteration) changeType(ctx context.Context, column *object) error
 	if !a.relation.isTable() {
 		return a.exec(ctx, "%s", statement)
 	}
-	if err := a.dropLocalIndexes(ctx, a.relation); err != nil {
+	if err := a.dropLocalIndexes(ctx, a.relation, column.Name); err != nil {
 		return err
 	}
 	if existing.IsGenerated {

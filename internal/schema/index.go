@@ -180,8 +180,8 @@ func (r *reconciler) dropIndex(ctx context.Context, table, index *object) error 
 }
 
 // dropLocalIndexes drops the indexes that ALTER COLUMN TYPE must not rebuild, on the table and its
-// descendants: partitioned ones, and those that the primary lacks. Their owners create them again.
-func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object) error {
+// descendants: partitioned ones on the column, and those that the primary lacks. They are created again later.
+func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object, columnName string) error {
 	existing, err := r.loadIndexes(ctx, table.storeOID)
 	if err != nil {
 		return err
@@ -190,8 +190,14 @@ func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object) error 
 	if err != nil {
 		return err
 	}
+	affected, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], `
+		SELECT objid FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+		WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND refobjid = $1 AND attname = $2`, table.storeOID, columnName)
+	if err != nil {
+		return err
+	}
 	for _, index := range indexes {
-		if index.previous != nil && table.Kind != kindPartitioned {
+		if index.previous != nil && (table.Kind != kindPartitioned || !slices.Contains(affected, existing[index.previous.Name].OID)) {
 			delete(existing, index.previous.Name)
 		}
 	}
@@ -205,7 +211,7 @@ func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object) error 
 	for _, link := range links {
 		child, findError := r.findCreated(ctx, classRelation, link.OID)
 		if err = cmp.Or(err, findError); child != nil && err == nil {
-			err = r.dropLocalIndexes(ctx, child)
+			err = r.dropLocalIndexes(ctx, child, columnName)
 		}
 	}
 	return err

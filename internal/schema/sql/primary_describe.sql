@@ -176,7 +176,8 @@ LANGUAGE sql SET enable_seqscan = on AS $$
         jsonb_build_object('owner', owner_oid::bigint, 'privileges', slipstream.describe_privileges(acl)))
     FROM (SELECT 'relation', xmin, oid, 0, relowner, relacl FROM pg_class
             WHERE 'relation' = ANY (classes) AND relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't'
-        UNION ALL SELECT 'column', xmin, attrelid, attnum, 0, attacl FROM pg_attribute WHERE 'column' = ANY (classes) AND attnum > 0
+        UNION ALL SELECT 'column', xmin, attrelid, attnum, 0, attacl FROM pg_attribute
+            WHERE 'column' = ANY (classes) AND attnum > 0 AND (mode = 'patch' OR attacl IS NOT NULL)
         UNION ALL SELECT 'function', xmin, oid, 0, proowner, proacl FROM pg_proc WHERE 'function' = ANY (classes)
         UNION ALL SELECT 'schema', xmin, oid, 0, nspowner, nspacl FROM pg_namespace WHERE 'schema' = ANY (classes)
         UNION ALL SELECT 'type', xmin, oid, 0, typowner, NULL FROM pg_type WHERE 'type' = ANY (classes) AND typtype IN ('e', 'd', 'r')

@@ -62,7 +62,7 @@ BEGIN
     UPDATE slipstream.capture_state SET access_hash = encode(sha256(convert_to(access::text, getdatabaseencoding())), 'hex'),
         ownership_hash = ownership, oldest_xid = pg_snapshot_xmin(snapshot), captured_at = now();
     IF state.ownership_hash <> ownership THEN
-        entries := ARRAY(SELECT slipstream.describe_access_changes('refresh', '{relation,function,schema,type}', age(state.oldest_xid::xid)));
+        entries := ARRAY(SELECT slipstream.describe_access_changes('refresh', '{relation,column,function,schema,type}', age(state.oldest_xid::xid)));
     END IF;
     WITH taken AS (DELETE FROM slipstream.deferred_table RETURNING oid)
     SELECT slipstream.filter_relations(array_agg(oid), 'rmf') INTO deferred FROM taken;
