@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"os"
-
 	"github.com/spf13/cobra"
 
 	"slipstream/internal/cluster"
@@ -40,10 +38,6 @@ DIR/cluster.json lists the DSNs, process IDs and admin URLs. A killed node is no
 			return err
 		}
 		options.Logger = log.newLogger(command)
-		// The nodes inherit the environment, but would reject the cluster's configuration file.
-		if err := os.Unsetenv(formatVariableName(configFlag)); err != nil {
-			return err
-		}
 		return cluster.Run(command.Context(), options, command.OutOrStdout())
 	}
 	return command
