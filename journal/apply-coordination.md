@@ -1,0 +1,49 @@
+# Coordination between the leader and the workers
+
+## Problem
+PostgreSQL's parallel apply has three known failures at scale (a missed wakeup, locks kept after a savepoint
+rollback, a spill file that is read only at commit), and log order is not always a valid order of row access.
+The design had to exclude all four and still be testable without a database.
+
+## Options
+| Question | Options | Choice and reason |
+|---|---|---|
+| Queue shape | One FIFO per worker, filled by the leader; one chunk list per transaction with a cursor per worker | The shared list. Every chunk has to be retained for a rewind anyway, so per-worker FIFOs would be a second copy. Each worker decodes every change and keeps its partition. |
+| Batch pipeline | A committer goroutine that applies one batch while the leader merges the next; lanes that each merge their own partition | Lanes. Merging is a few percent of the store's time per row, and lanes and workers then share one code path (`rowset.Builder`). |
+| Lock conflicts | `lock_timeout` on workers; the server's deadlock detector; a monitor that reads `pg_locks` | The monitor. `lock_timeout` also fires on relation-extension waits, which four workers on one table have all the time, and each false alarm costs a rewind. The detector checks once per wait and may kill the committed side. Neither was built. |
+| How far a blocker rolls back | Everything; the savepoint that owns the awaited transaction id; doubling | Doubling: 1, 2, 4... savepoints, one monitor period (10 ms) each. It needs nothing from the store, and covers table locks too. |
+| Savepoints | One per chunk; geometric spacing; the relay's hint | Geometric plus the hint. One per chunk overflows the 64 cached subtransaction ids after 260,000 rows. `RELEASE` does not free a cache slot. |
+| Rollback record | "Back to index i"; a voided range | A range. A lost subtransaction abort is found at commit and need not be a suffix. |
+| Key change that keeps a TOAST value | Hand the value from one worker to another; one worker | One worker for that transaction. A hand-over is a wait between workers, which the deadlock argument does not allow. |
+| Relation records in the log | Relation messages, tracked per stream; a layout hash in each change | The hash: 4 bytes that compress away, and any part of the log can be read alone. |
+
+## Planted defects
+Each defect was put into a copy of the tree, and the tests of `internal/apply` and `internal/queue` were run.
+
+| Defect | Failing tests | Failing seeds of 150 |
+|---|---|---|
+| Mutex released between the emptiness test and the wait (missed wakeup) | `TestChunkArrivesAsWorkerFindsQueueEmpty`, `TestHandoffStress` | 0 |
+| A rollback record does not rewind the workers | `TestSavepointRollbackReleasesLocks`, `TestCommittedWorkWinsAfterLostRollback` | 95 |
+| Workers rewind only at commit (locks kept) | the same two | not reached |
+| Spilled chunks are read only at commit | `TestQueueSaturation` | 0 |
+| A spill overwrites the previous entry (lost chunk) | `TestQueueSaturation`, both queue tests | 126 |
+| The monitor does not make a blocker yield | `TestCommittedWorkWinsAfterLostRollback` | 147 |
+| The monitor does not interrupt statements | seeded interleavings only | 119 |
+| Merging two updates drops the TOAST value | seeded interleavings only | 150 |
+| Chunks do not wait for earlier commits (rule 1) | `TestSavepointRollbackReleasesLocks` | 0 |
+| The leader does not wait for a rollback to finish (rule 2) | **none** | 0 |
+
+The seeded test cannot find a missed wakeup: its virtual clock advances only when every goroutine is blocked, so
+nothing runs inside the window. That is why the window has a test of its own.
+
+## Wrong guess
+I expected rules 1 and 2 to be needed for correct results, and planted their removal as defects. They are not. Spin
+finds no error without rule 1, and no seed fails without either: a worker that runs too early blocks the earlier commit,
+the monitor rolls it back, and it applies the chunk again. "Committed work wins" alone gives safety and liveness. The two
+rules stay because they make the common cases cost no rewind and no monitor period.
+
+## Model checking
+`testdata/coordination.pml` with 6 log records: 37.7 million states, no deadlock, no wrong state (67 s). The test suite uses
+4 records. It fails as expected with the wait outside the mutex and without the monitor. `testdata/commit.pml`
+(two units, three sessions, two crashes or power losses) fails as expected without terminating old backends, with the decision
+before the prepares, and with a recovery that rolls every part back.
