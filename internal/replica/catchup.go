@@ -104,7 +104,8 @@ func runBetweenCommits(engine *apply.Engine, run func(change.Position) error) er
 // changeTableStates calls update in one transaction that does not keep apply waiting for long.
 func changeTableStates(ctx context.Context, conn *pgx.Conn, update func() error) error {
 	return pgx.BeginFunc(ctx, conn, func(pgx.Tx) error {
-		if _, err := conn.Exec(ctx, "SET LOCAL lock_timeout = '500ms'"); err != nil {
+		// The deadlock check is what cancels an autovacuum that holds the table's lock.
+		if _, err := conn.Exec(ctx, "SET LOCAL lock_timeout = '500ms'; SET LOCAL deadlock_timeout = '10ms'"); err != nil {
 			return err
 		}
 		return update()

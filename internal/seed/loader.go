@@ -124,8 +124,9 @@ func (l *loader) prepareTables(ctx context.Context, tables []schema.Table) ([]*t
 func (l *loader) prepareTable(ctx context.Context, store *pgx.Conn, table *scan.Table) error {
 	return l.writeTable(ctx, store, table, func() error {
 		if l.isLive {
-			if _, err := store.Exec(ctx, "TRUNCATE ONLY "+table.QualifiedName()); err != nil {
-				return err
+			// The timeout keeps a reader of the replica from prolonging the snapshot on the primary.
+			if _, err := store.Exec(ctx, "SET LOCAL lock_timeout = '10s'; TRUNCATE ONLY "+table.QualifiedName()); err != nil {
+				return fmt.Errorf("remove its old rows, which a client's older transaction may still be reading: %w", err)
 			}
 		}
 		if l.config.PrepareTable == nil {

@@ -62,7 +62,7 @@ type Result struct {
 
 // Run creates the primary's database on a freshly initialized store, with its schema, rows, indexes
 // and statistics. A table that the primary truncates or alters meanwhile is left in the state
-// schema.TableCopying. Run's last commit is synchronous, so its result is durable.
+// schema.TableCopying. Commits are asynchronous: the caller makes the result durable.
 func Run(ctx context.Context, config Config) (Result, error) {
 	config.setDefaults()
 	for _, index := range rand.Perm(len(config.Peers))[:min(len(config.Peers), maxPeerAttempts)] {
@@ -77,7 +77,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	}
 	for {
 		result, err := seedFrom(ctx, config, primarySourceName, func() (*scan.Snapshot, error) { return openPrimary(ctx, config) })
-		if !errors.Is(err, scan.ErrTypeChanged) {
+		if !errors.Is(err, scan.ErrTypeChanged) && !errors.Is(err, schema.ErrConcurrentDDL) {
 			return result, err
 		}
 		config.Logger.Warn("repeating the seed", "reason", err)
@@ -167,7 +167,7 @@ func seedFrom(ctx context.Context, config Config, sourceName string, openSnapsho
 		return Result{}, fmt.Errorf("copy from the %s: %w", sourceName, err)
 	}
 	if err := useStore(ctx, config, database.Name, func(store *pgx.Conn) error {
-		return finishSeed(ctx, config, store, plan, tables, changed)
+		return finishSeed(ctx, config, store, changed)
 	}); err != nil {
 		return Result{}, err
 	}
@@ -186,18 +186,7 @@ func createDatabase(ctx context.Context, config Config, snapshot *scan.Snapshot)
 	return database, useStore(ctx, config, maintenanceDatabase, func(store *pgx.Conn) error { return database.Create(ctx, store) })
 }
 
-func finishSeed(ctx context.Context, config Config, store *pgx.Conn, plan schema.SeedPlan, copied, changed []schema.Table) error {
-	// Tables without rows need their indexes too, for the time when they are copied.
-	for _, table := range copied {
-		delete(plan.IndexStatements, table.ID)
-	}
-	for _, statements := range plan.IndexStatements {
-		for _, statement := range statements {
-			if _, err := store.Exec(ctx, statement); err != nil {
-				return fmt.Errorf("%s: %w", statement, err)
-			}
-		}
-	}
+func finishSeed(ctx context.Context, config Config, store *pgx.Conn, changed []schema.Table) error {
 	if err := schema.FinishSeed(ctx, store, config.Schema); err != nil {
 		return fmt.Errorf("finish the schema: %w", err)
 	}
@@ -207,15 +196,13 @@ func finishSeed(ctx context.Context, config Config, store *pgx.Conn, plan schema
 			return err
 		}
 	}
-	// A transaction that has written WAL flushes all earlier WAL when it commits.
-	_, err := store.Exec(ctx, "SET synchronous_commit = on; SELECT pg_logical_emit_message(true, 'slipstream', '')")
-	return err
+	return nil
 }
 
 // storeSettingsSQL makes a session fire no trigger, and build indexes in parallel.
 const storeSettingsSQL = scan.FormatSettingsSQL + `
-SET session_replication_role = replica; SET synchronous_commit = off; SET lock_timeout = 0; SET default_transaction_read_only = off;
-SET idle_session_timeout = 0; SET maintenance_work_mem = '256MB'; SET max_parallel_maintenance_workers = 4`
+SET session_replication_role = replica; SET synchronous_commit = off;
+SET maintenance_work_mem = '256MB'; SET max_parallel_maintenance_workers = 4`
 
 func connectStore(ctx context.Context, config Config, database string) (*pgx.Conn, error) {
 	store, err := config.ConnectStore(ctx, database)
