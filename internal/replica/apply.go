@@ -98,7 +98,10 @@ func (n *node) openDatabase(ctx context.Context, database string) error {
 		if _, err := conn.Exec(ctx, gateway.InstallSQL()); err != nil {
 			return fmt.Errorf("install the gateway's functions: %w", err)
 		}
-		return configureReaderRole(ctx, conn, n.readerPassword)
+		if err := configureReaderRole(ctx, conn, n.readerPassword); err != nil {
+			return err
+		}
+		return schema.ApplyOptions(ctx, conn, n.config.Schema)
 	}); err != nil {
 		return err
 	}

@@ -101,7 +101,8 @@ type node struct {
 
 // Run runs a replica until ctx ends. It returns an error only if the configuration cannot work.
 func Run(ctx context.Context, config Config) error {
-	if err := (relay.ClientConfig{Addresses: config.RelayAddresses, Security: config.RelaySecurity}).Validate(); err != nil {
+	relayConfig := relay.ClientConfig{Addresses: config.RelayAddresses, Security: config.RelaySecurity}
+	if err := errors.Join(relayConfig.Validate(), config.Schema.Validate()); err != nil {
 		return err
 	}
 	directory, err := datadir.Open(config.DataDirectory, "replica", formatVersion)
