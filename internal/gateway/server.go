@@ -230,6 +230,7 @@ func (s *Server) drainSessions() {
 }
 
 func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
+	conn = newRawSocket(conn)
 	client := &session{
 		server: s, socket: conn, client: conn,
 		statements: make(map[string]*preparedStatement), portals: make(map[string]portal),

@@ -184,6 +184,7 @@ func (s *session) connectBackend() bool {
 		s.refuseConnection("its store is not running")
 		return false
 	}
+	conn = newRawSocket(conn)
 	b.conn, b.reader, b.socketPath = conn, newMessageReader(conn, backendBufferSize), s.login.store.SocketPath
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	fields := []string{encodeUint32(protocolVersion)}
