@@ -6,15 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -29,10 +26,6 @@ const (
 	WALSenderTimeout = 10 * time.Second
 
 	defaultConnectTimeout = 5 * time.Second
-	keepaliveInterval     = 3 * time.Second
-	keepaliveCount        = 3
-	// unacknowledgedTimeout closes a TCP connection whose sent data stays unacknowledged.
-	unacknowledgedTimeout = 15 * time.Second
 
 	databaseOIDKey = "slipstream.database_oid"
 )
@@ -72,6 +65,11 @@ func connectConfig(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, erro
 // ConnectReplication opens a logical or a physical replication connection to the host of dsn that
 // is not in recovery. It fails if synchronous_standby_names would select the connection.
 func ConnectReplication(ctx context.Context, dsn string, logical bool) (*pgconn.PgConn, error) {
+	return Transport{}.ConnectReplication(ctx, dsn, logical)
+}
+
+// ConnectReplication is the function ConnectReplication over a customized socket.
+func (t Transport) ConnectReplication(ctx context.Context, dsn string, logical bool) (*pgconn.PgConn, error) {
 	config, err := parseDSN(dsn)
 	if err != nil {
 		return nil, err
@@ -83,6 +81,7 @@ func ConnectReplication(ctx context.Context, dsn string, logical bool) (*pgconn.
 			return nil, err
 		}
 	}
+	config.DialFunc = t.newDialFunc(config.ConnectTimeout)
 	config.RuntimeParams["replication"] = "true"
 	if logical {
 		config.RuntimeParams["replication"] = "database"
@@ -127,12 +126,7 @@ func parseDSN(dsn string) (*pgx.ConnConfig, error) {
 	if config.ConnectTimeout == 0 {
 		config.ConnectTimeout = defaultConnectTimeout
 	}
-	dialer := net.Dialer{
-		Timeout:         config.ConnectTimeout,
-		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: keepaliveInterval, Interval: keepaliveInterval, Count: keepaliveCount},
-		Control:         setUnacknowledgedTimeout,
-	}
-	config.DialFunc = dialer.DialContext
+	config.DialFunc = Transport{}.newDialFunc(config.ConnectTimeout)
 	config.ValidateConnect = validateSession
 	for name, value := range sessionSettings {
 		config.RuntimeParams[name] = value
@@ -145,17 +139,6 @@ func parseDSN(dsn string) (*pgx.ConnConfig, error) {
 
 // quotesInput reports whether the message of err may contain a part of the DSN.
 func quotesInput(err error) bool { return strings.ContainsAny(err.Error(), "\"`") }
-
-func setUnacknowledgedTimeout(network, _ string, raw syscall.RawConn) error {
-	if network == "unix" {
-		return nil
-	}
-	var optionErr error
-	err := raw.Control(func(fd uintptr) {
-		optionErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
-	})
-	return errors.Join(err, optionErr)
-}
 
 // validateSession rejects a standby, so that the next host of the DSN is tried, and turns off
 // encoding conversion: values travel in the database's encoding.

@@ -4,15 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net"
-	"os"
-	"time"
+	"io"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"slipstream/internal/change"
-	"slipstream/internal/primary"
 )
 
 // The backend messages that can occur during replication, and the kinds of CopyData.
@@ -38,25 +35,17 @@ const (
 
 // receiver reads the backend messages of a replication connection without allocating.
 type receiver struct {
-	conn     net.Conn
+	conn     io.ReadWriter
 	feedback *feedback
-	// flush is called before each read from conn.
-	flush func() error
-	// isSenderBusy says whether silence since a time is caused by the walsender's work.
-	isSenderBusy   func(since time.Time) bool
-	silenceTimeout time.Duration
-	pacer          *pacer
+	pacer    *pacer
 
 	// buffer[begin:end] is the input that has not been returned yet.
 	buffer     []byte
 	begin, end int
 }
 
-func newReceiver(conn net.Conn, feedback *feedback, flush func() error, isSenderBusy func(time.Time) bool) *receiver {
-	return &receiver{
-		conn: conn, feedback: feedback, flush: flush, isSenderBusy: isSenderBusy,
-		silenceTimeout: primary.WALSenderTimeout / 2, pacer: newPacer(conn), buffer: make([]byte, readBufferSize),
-	}
+func newReceiver(conn io.ReadWriter, feedback *feedback, pacer *pacer) *receiver {
+	return &receiver{conn: conn, feedback: feedback, pacer: pacer, buffer: make([]byte, readBufferSize)}
 }
 
 // start sends a START_REPLICATION command and waits until the server has acquired the slot.
@@ -114,7 +103,7 @@ func (r *receiver) readMessage(expected byte) ([]byte, error) {
 		}
 		body := r.buffer[r.begin+frameHeaderSize : r.begin+size]
 		r.begin += size
-		r.pacer.messageCount++
+		r.pacer.countMessage(size)
 
 		switch kind {
 		case expected:
@@ -137,12 +126,9 @@ func (r *receiver) readMessage(expected byte) ([]byte, error) {
 // fill reads until at least size bytes are buffered.
 func (r *receiver) fill(size int) error {
 	for r.end-r.begin < size {
-		if err := r.flush(); err != nil {
-			return err
-		}
 		r.makeRoom(size)
-		r.pacer.wait()
-		if err := r.read(); err != nil {
+		count, err := r.conn.Read(r.buffer[r.end:])
+		if r.end += count; count == 0 && err != nil {
 			return err
 		}
 	}
@@ -162,25 +148,4 @@ func (r *receiver) makeRoom(size int) {
 		return
 	}
 	r.begin, r.end = 0, copy(r.buffer, unread)
-}
-
-// read reads from conn once. Each status update requests a reply, so silence means a half-open
-// connection, unless the walsender is too busy to read them: reconnecting would repeat its work.
-func (r *receiver) read() error {
-	for silenceStart := time.Now(); ; {
-		if err := r.conn.SetReadDeadline(time.Now().Add(r.silenceTimeout)); err != nil {
-			return err
-		}
-		count, err := r.conn.Read(r.buffer[r.end:])
-		r.end += count
-		if count > 0 {
-			return nil
-		}
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
-		}
-		if !r.isSenderBusy(silenceStart.Add(r.silenceTimeout / 2)) {
-			return fmt.Errorf("the primary has sent nothing for %s", time.Since(silenceStart).Round(time.Millisecond))
-		}
-	}
 }

@@ -109,12 +109,14 @@ func (s *logicalSource) Run(ctx context.Context, history change.History, after c
 	if err != nil {
 		return err
 	}
-	defer hijacked.Conn.Close()
-	context.AfterFunc(groupCtx, func() { _ = hijacked.Conn.Close() })
+	socket := findSocket(hijacked.Conn)
+	defer socket.Close()
+	context.AfterFunc(groupCtx, func() { _ = socket.Close() })
 
 	assembler := source.NewAssembler(sink)
 	feedback := newFeedback(hijacked.Conn, &s.durable, confirmed)
-	receiver := newReceiver(hijacked.Conn, feedback, assembler.Flush, inspector.isWALSenderBusy)
+	socket.beginStreaming(assembler.Flush, inspector.isWALSenderBusy)
+	receiver := newReceiver(hijacked.Conn, feedback, &socket.pacer)
 	group.Go(func() error {
 		err := receiver.start(fmt.Sprintf(
 			`START_REPLICATION SLOT "%s" LOGICAL %s (proto_version '2', publication_names '%s', binary 'true', streaming 'on')`,
@@ -137,7 +139,7 @@ func (s *logicalSource) connect(ctx context.Context) (*pgconn.PgConn, change.Lin
 	if !slotNamePattern.MatchString(s.config.SlotName) {
 		return nil, change.Lineage{}, fmt.Errorf("invalid slot name %q: expected %s", s.config.SlotName, slotNamePattern)
 	}
-	conn, err := primary.ConnectReplication(ctx, s.config.PrimaryDSN, true)
+	conn, err := primary.Transport{SegmentSize: pacedSegmentBytes, Wrap: newSocket}.ConnectReplication(ctx, s.config.PrimaryDSN, true)
 	if err != nil {
 		return nil, change.Lineage{}, err
 	}
