@@ -7,10 +7,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
@@ -47,6 +50,7 @@ var faultKinds = slices.Concat([]faultKind{
 	{name: "store-pause", role: cluster.RoleReplica, inject: pauseStore},
 	{name: "backend-kill", role: cluster.RoleReplica, inject: killBackend},
 	{name: "backend-pause", role: cluster.RoleReplica, inject: pauseBackend, stallsApply: true},
+	{name: "backend-hang", role: cluster.RoleReplica, inject: hangBackend, stallsApply: true},
 	{name: "relay-kill", role: cluster.RoleRelay, inject: killNode},
 	{name: "relay-restart", role: cluster.RoleRelay, inject: restartNode},
 	{name: "relay-pause", role: cluster.RoleRelay, inject: pauseNode},
@@ -263,6 +267,30 @@ func pauseBackend(i *injection) error {
 			}
 		}
 	})
+	return nil
+}
+
+// hangBackend holds a backend in a ptrace stop. Like a hung disk, and unlike SIGSTOP, that yields only to SIGKILL.
+func hangBackend(i *injection) error {
+	runtime.LockOSThread() // A tracer is a thread.
+	defer runtime.UnlockOSThread()
+	for _, pid := range i.chooseBackend() {
+		if unix.PtraceSeize(pid) != nil { // It has exited, or the system forbids ptrace.
+			i.fault.Kind = ""
+			return nil
+		}
+		_ = unix.PtraceInterrupt(pid)
+		for deadline := time.Now().Add(backendPauseDuration); time.Now().Before(deadline) && sleep(i.ctx, 5*time.Millisecond); {
+			// The parent learns of an exit only after the tracer has.
+			var status unix.WaitStatus
+			if reported, err := unix.Wait4(pid, &status, unix.WNOHANG|unix.WALL, nil); err != nil || reported == pid && !status.Stopped() {
+				return nil
+			}
+		}
+		if unix.PtraceDetach(pid) != nil { // It was killed just now.
+			_, _ = unix.Wait4(pid, nil, unix.WALL, nil)
+		}
+	}
 	return nil
 }
 
