@@ -164,24 +164,8 @@ func (s *Scanner) acceptOperands() (arguments [3]argument, ok bool) {
 		return arguments, false
 	}
 	for index := range arguments {
-		var next argument
-		switch value, isDecoded := s.current.decode(); {
-		case s.current.kind == tokenParameter:
-			next.Parameter, _ = strconv.Atoi(s.current.text[1:])
-		case s.current.isWord("null"):
-			next.isNull = true
-		case isDecoded && (s.current.kind == tokenString || s.current.isWord("true") || s.current.isWord("false")):
-			next.Operand = makeConstant(value)
-		default:
-			return arguments, false
-		}
-		s.advance()
-		for s.acceptSymbol(':') {
-			if !s.acceptSymbol(':') || !s.acceptCastType(&next) {
-				return arguments, false
-			}
-		}
-		if !s.current.isSymbol(',') && !s.current.isSymbol(')') {
+		next, ok := s.acceptOperand()
+		if !ok || !s.current.isSymbol(',') && !s.current.isSymbol(')') {
 			return arguments, false
 		}
 		arguments[index] = next
@@ -191,6 +175,34 @@ func (s *Scanner) acceptOperands() (arguments [3]argument, ok bool) {
 		s.advance()
 	}
 	return arguments, false
+}
+
+// acceptOperand allows parentheses and casts, which drivers add when they inline a parameter.
+func (s *Scanner) acceptOperand() (operand argument, ok bool) {
+	depth := 0
+	for s.acceptSymbol('(') {
+		depth++
+	}
+	switch value, isDecoded := s.current.decode(); {
+	case s.current.kind == tokenParameter:
+		operand.Parameter, _ = strconv.Atoi(s.current.text[1:])
+	case s.current.isWord("null"):
+		operand.isNull = true
+	case isDecoded && (s.current.kind == tokenString || s.current.isWord("true") || s.current.isWord("false")):
+		operand.Operand = makeConstant(value)
+	default:
+		return operand, false
+	}
+	for s.advance(); ; {
+		switch {
+		case depth > 0 && s.acceptSymbol(')'):
+			depth--
+		case !s.acceptSymbol(':'):
+			return operand, depth == 0
+		case !s.acceptSymbol(':') || !s.acceptCastType(&operand):
+			return operand, false
+		}
+	}
 }
 
 func (s *Scanner) acceptCastType(cast *argument) bool {

@@ -58,7 +58,7 @@ var kindCases = map[Kind][]string{
 		"SELECT set_config('a', (SELECT b FROM t), true)", "SELECT set_config('a', 'b'::custom, true)", `SELECT set_config('a', '\', true)`,
 		"SELECT current_setting('transaction_isolation')", "SELECT public.set_config('a', 'b', true)", "DECLARE c CURSOR WITH HOLD FOR TABLE t",
 	},
-	Setting:             {"SET a = 1", "set local TIME ZONE 'UTC'", "SET transaction.mode = 1", "RESET ALL", "SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE", "SELECT set_config($1, $2::text, false) AS a, current_setting('b')"},
+	Setting:             {"SET a = 1", "set local TIME ZONE 'UTC'", "SET transaction.mode = 1", "RESET ALL", "SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE", "SELECT set_config(('a'), ('b'::varchar)::text, true)", "SELECT set_config($1, $2::text, false) AS a, current_setting('b')"},
 	Session:             {"SHOW ALL", "CLOSE c", "DEALLOCATE PREPARE a", "UNLISTEN *", "DISCARD PLANS", "SELECT pg_catalog.current_setting('a', true)"},
 	Empty:               {"", "; -- comment"},
 	Begin:               {"BEGIN", "begin work isolation level read committed read write, not deferrable", "START TRANSACTION"},

@@ -1,0 +1,138 @@
+package clients
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
+)
+
+func writeFile(t *testing.T, name, content string) string {
+	path := filepath.Join(t.TempDir(), name)
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func testPsql(t *testing.T, e *environment) {
+	script := writeFile(t, "script.sql", `
+		\d
+		\d+ item
+		\di
+		\dn
+		\du
+		\l
+		\copy (SELECT name FROM item WHERE id = 7) TO pstdout
+		\copy item (id, name) TO pstdout csv
+		\set FETCH_COUNT 100
+		SELECT 'fetched ' || id FROM item ORDER BY id;
+		\set ON_ERROR_STOP off
+		\set ON_ERROR_ROLLBACK on
+		\set VERBOSITY sqlstate
+		BEGIN;
+		SET LOCAL slipstream.max_staleness = '1min';
+		DELETE FROM item;
+		SELECT 'after the error: ' || count(*) FROM cheap_item;
+		COMMIT;
+	`)
+	// A multi-host string with target_session_attrs passes over the primary.
+	dsn := fmt.Sprintf("host=%s,%s port=%d,%d dbname=%s user=app password=secret target_session_attrs=standby",
+		e.primary.host, e.replica.host, e.primary.port, e.replica.port, e.replica.database)
+	expectSubstrings(t, e.runPostgresProgram(t, "psql", "-X", "-v", "ON_ERROR_STOP=on", "-f", script, dsn),
+		"cheap_item", "numeric", "item_name", "item 7\n", "1000,item 1000\n", "fetched 1000", "25006", "after the error: 3")
+}
+
+func testPgDump(t *testing.T, e *environment) {
+	for name, jobCount := range map[string]string{"serial": "1", "parallel": "3"} {
+		directory := filepath.Join(t.TempDir(), name)
+		e.runPostgresProgram(t, "pg_dump", "--exclude-schema=slipstream", "--format=directory", "--jobs="+jobCount, "--file="+directory, e.replica.getURL())
+		server := pgtest.Start(t, nil)
+		restored := server.Open(t)
+		pgtest.Exec(t, restored, "CREATE ROLE app")
+		e.runPostgresProgram(t, "pg_restore", "--exit-on-error", "--no-owner", "--dbname="+server.TCPDSN(), directory)
+		const digestSQL = "SELECT md5(string_agg(item::text, ',' ORDER BY id)) || (SELECT count(*) FROM cheap_item) FROM item"
+		if actual, expected := pgtest.QueryValue[string](t, restored, digestSQL), pgtest.QueryValue[string](t, e.cluster.ConnectPrimary(t), digestSQL); actual != expected {
+			t.Errorf("%s dump: the restored digest is %s, the primary's %s", name, actual, expected)
+		}
+	}
+}
+
+func testPgbench(t *testing.T, e *environment) {
+	// The division fails if a query returns a wrong row.
+	const read = "\\set id random(1, 1000)\nSELECT 1 / (name = 'item ' || id)::int AS found FROM item WHERE id = :id"
+	for _, mode := range []string{"simple", "extended", "prepared"} {
+		scripts := []string{read + " \\gset\n", "BEGIN;\n" + read + " \\gset\nEND;\n"}
+		if mode != "simple" {
+			scripts = append(scripts, "\\startpipeline\n"+read+";\n"+read+";\n\\endpipeline\n")
+		}
+		arguments := []string{"--no-vacuum", "--protocol=" + mode, "--client=4", "--transactions=100"}
+		for _, script := range scripts {
+			arguments = append(arguments, "--file="+writeFile(t, "script.sql", script))
+		}
+		expectSubstrings(t, e.runPostgresProgram(t, "pgbench", append(arguments, e.replica.getURL())...), "processed: 400/400")
+	}
+}
+
+func startPgBouncer(t *testing.T, replica endpoint) endpoint {
+	program, err := exec.LookPath("pgbouncer")
+	if err != nil {
+		if program, err = exec.LookPath("/usr/sbin/pgbouncer"); err != nil {
+			t.Skip("PgBouncer is not installed (Debian package pgbouncer)")
+		}
+	}
+	pooler := endpoint{"127.0.0.1", uint16(pgtest.FindFreePort(t)), replica.database}
+	// One server connection makes all clients share a session.
+	configuration := writeFile(t, "pgbouncer.ini", fmt.Sprintf(`[databases]
+%s = host=%s port=%d user=app password=secret
+[pgbouncer]
+listen_addr = %s
+listen_port = %d
+unix_socket_dir =
+auth_type = any
+pool_mode = transaction
+default_pool_size = 1
+`, replica.database, replica.host, replica.port, pooler.host, pooler.port))
+	command := exec.Command(program, configuration)
+	if os.Geteuid() == 0 {
+		command.Args = append(command.Args, "--user=nobody")
+	}
+	var output strings.Builder
+	command.Stdout, command.Stderr, command.SysProcAttr = &output, &output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = command.Process.Kill()
+		if _ = command.Wait(); t.Failed() {
+			t.Logf("PgBouncer's log:\n%s", &output)
+		}
+	})
+	pgtest.WaitUntil(t, "PgBouncer accepts connections", func() bool {
+		conn, err := pgx.Connect(t.Context(), pooler.getURL())
+		return err == nil && conn.Close(t.Context()) == nil
+	})
+	return pooler
+}
+
+func testPgBouncer(t *testing.T, e *environment) {
+	url := startPgBouncer(t, e.replica).getURL() + "&default_query_exec_mode=exec"
+	demanding, other := clustertest.Connect(t, url), clustertest.Connect(t, url)
+	primary := clustertest.Connect(t, e.primary.getURL())
+	for number := range 10 {
+		readOwnWrite(t, primary, demanding, "pgbouncer", number)
+		expectRefusal(t, demanding)
+		if settings := pgtest.QueryValue[string](t, other,
+			"SELECT current_setting('slipstream.min_lsn') || ' ' || current_setting('slipstream.wait_timeout') FROM item LIMIT 1"); settings != "0/0 1min" {
+			t.Fatalf("another client of the pool has the settings %q", settings)
+		}
+	}
+}
