@@ -26,7 +26,7 @@ var migrations = map[string][]step{
 		{sql: `ALTER TABLE t DROP f, ADD f text DEFAULT 'again', ALTER c DROP DEFAULT, ALTER u SET NOT NULL`},
 		{sql: `ALTER TABLE t ADD g bigint GENERATED ALWAYS AS (id * 2) STORED, ADD i int GENERATED ALWAYS AS IDENTITY`, copied: "t"},
 		{sql: `ALTER TABLE t ALTER g SET EXPRESSION AS (id * 3)`, copied: "t", minimumVersion: 17},
-		{sql: `ALTER TABLE t ADD v bigint GENERATED ALWAYS AS (id + 1) VIRTUAL; ALTER TABLE t ALTER v SET EXPRESSION AS (id + 2)`, minimumVersion: 18},
+		{sql: `ALTER TABLE t ADD v bigint GENERATED ALWAYS AS (id + 1) VIRTUAL; ALTER TABLE t ALTER v SET EXPRESSION AS (id + 2)`, copied: "t", minimumVersion: 18},
 		{sql: `INSERT INTO t DEFAULT VALUES; ALTER TABLE t ALTER g DROP EXPRESSION; INSERT INTO t (g) VALUES (7)`},
 		{sql: `CREATE TABLE empty (id int PRIMARY KEY, a int); ALTER TABLE empty ALTER a TYPE date USING NULL, ADD r float8 DEFAULT random(); INSERT INTO empty VALUES (1)`},
 		{sql: `COMMENT ON TABLE t IS 'it''s \ a table'; COMMENT ON COLUMN t.a IS 'a'; COMMENT ON COLUMN t.c IS 'c'; COMMENT ON COLUMN t.a IS NULL`},

@@ -177,7 +177,7 @@ func narrowStrings(value reflect.Value) {
 		}
 	case reflect.Struct:
 		for index := range value.NumField() {
-			if value.Field(index).CanSet() {
+			if field := value.Type().Field(index); field.IsExported() || field.Anonymous {
 				narrowStrings(value.Field(index))
 			}
 		}

@@ -38,9 +38,11 @@ BEGIN
     WHERE (refusal IS NULL) <> slipstream.is_published(table_oid);
 
     -- Triggers fire in the order of their names. These must precede a user's trigger that writes rows.
-    FOREACH event IN ARRAY '{ddl_command_end,sql_drop,table_rewrite}'::text[] LOOP
+    FOREACH event IN ARRAY '{ddl_command_start,ddl_command_end,sql_drop,table_rewrite}'::text[] LOOP
         IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '0_slipstream_' || event) THEN
-            EXECUTE format('CREATE EVENT TRIGGER %I ON %s EXECUTE FUNCTION slipstream.capture_event()', '0_slipstream_' || event, event);
+            EXECUTE format('CREATE EVENT TRIGGER %I ON %s %s', '0_slipstream_' || event, event, CASE event
+                WHEN 'ddl_command_start' THEN 'WHEN TAG IN (''ALTER TABLE'') EXECUTE FUNCTION slipstream.prepare_command()'
+                ELSE 'EXECUTE FUNCTION slipstream.capture_event()' END);
         END IF;
         EXECUTE format('ALTER EVENT TRIGGER %I ENABLE ALWAYS', '0_slipstream_' || event);
     END LOOP;

@@ -1,4 +1,5 @@
 DROP EVENT TRIGGER IF EXISTS "0_slipstream_ddl_command_end";
+DROP EVENT TRIGGER IF EXISTS "0_slipstream_ddl_command_start";
 DROP EVENT TRIGGER IF EXISTS "0_slipstream_sql_drop";
 DROP EVENT TRIGGER IF EXISTS "0_slipstream_table_rewrite";
 DROP PUBLICATION IF EXISTS slipstream;

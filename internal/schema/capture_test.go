@@ -1,0 +1,188 @@
+package schema
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+)
+
+// Each case leaves first open, commits second in another session, and then runs third and commits.
+func TestConcurrentDDL(t *testing.T) {
+	t.Parallel()
+	const oldSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"
+	p := startPair(t, "CREATE ROLE alice")
+	first, second := p.primaryServer.Open(t), p.primaryServer.Open(t)
+	for index, c := range []struct{ first, second, third string }{
+		{"BEGIN; CREATE INDEX one ON t (a)", "CREATE INDEX two ON t (b)", ""},
+		{"BEGIN; ALTER TABLE t SET (fillfactor = 90)", "REVOKE SELECT (b) ON t FROM alice; ALTER INDEX t_pkey RENAME TO renamed", ""},
+		{"BEGIN; ALTER INDEX t_pkey RENAME TO renamed", "ALTER TABLE t ADD c int", ""},
+		{"BEGIN; CREATE TABLE u (k e PRIMARY KEY)", "ALTER TYPE e RENAME TO renamed; CREATE TYPE e AS ENUM ('other')", "INSERT INTO u VALUES ('x')"},
+		{oldSnapshot, "ALTER TABLE t ADD c int DEFAULT 3; ALTER TABLE t RENAME a TO aa", "ALTER TABLE t ADD d int DEFAULT 4; INSERT INTO t VALUES (2)"},
+		{oldSnapshot, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a)", "ALTER TABLE t ADD c int; UPDATE t SET c = NULL WHERE false"},
+		{oldSnapshot, "ALTER TABLE t REPLICA IDENTITY FULL", "ALTER TABLE t DROP CONSTRAINT t_pkey; DELETE FROM t WHERE false"},
+		{oldSnapshot, "CREATE TABLE u (id int PRIMARY KEY); INSERT INTO u VALUES (1)", "ALTER TABLE u ADD c int DEFAULT 1; CREATE INDEX ON u (c)"},
+		{oldSnapshot, "CREATE TABLE child (PRIMARY KEY (id)) INHERITS (t)", "ALTER TABLE t ADD c int; INSERT INTO child VALUES (5)"},
+		{oldSnapshot, "ALTER TYPE e ADD VALUE 'y'; CREATE INDEX one ON t (a)", "ALTER TYPE e ADD VALUE 'z'; CREATE INDEX two ON t (b)"},
+		{"BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE TABLE u (id int PRIMARY KEY)",
+			"BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE TABLE v (id int PRIMARY KEY); COMMIT", "CREATE TABLE w (id int PRIMARY KEY)"},
+	} {
+		schema := fmt.Sprint("case_", index)
+		pgtest.Exec(t, first, "CREATE SCHEMA "+schema+"; SET search_path = "+schema+`; CREATE TYPE e AS ENUM ('x');
+			CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 1, 1); GRANT SELECT (b) ON t TO alice`)
+		pgtest.Exec(t, first, c.first)
+		pgtest.Exec(t, second, "SET search_path = "+schema+"; SET lock_timeout = '1min';"+c.second)
+		pgtest.Exec(t, first, c.third+"; COMMIT")
+		p.run("")
+		p.copyTables()
+		if p.checkMatch(); t.Failed() {
+			t.Fatalf("case %d: %+v", index, c)
+		}
+	}
+}
+
+func TestRandomConcurrentDDL(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE ROLE alice; CREATE TYPE e AS ENUM (); CREATE TABLE p (id int PRIMARY KEY) PARTITION BY LIST (id)`)
+	statements := []string{
+		"CREATE TABLE t%[1]d (id int PRIMARY KEY, c%[2]d int)", "CREATE TABLE t%[1]d PARTITION OF p FOR VALUES IN (%[1]d)", "DROP TABLE t%[1]d CASCADE",
+		"ALTER TABLE t%[1]d RENAME TO t%[2]d", "ALTER TABLE t%[1]d ADD c%[2]d int DEFAULT 7", "ALTER TABLE t%[1]d DROP c%[2]d CASCADE",
+		"ALTER TABLE t%[1]d RENAME c%[1]d TO c%[2]d", "ALTER TABLE t%[1]d ALTER c%[2]d TYPE bigint", "ALTER TABLE p ADD c%[2]d int", "ALTER TABLE p DROP c%[2]d CASCADE",
+		"ALTER TABLE p DETACH PARTITION t%[1]d", "ALTER TABLE p ATTACH PARTITION t%[1]d FOR VALUES IN (%[1]d)",
+		"CREATE INDEX i%[1]d ON t%[2]d (c%[1]d)", "DROP INDEX i%[1]d", "ALTER INDEX i%[1]d RENAME TO i%[2]d",
+		"CREATE OR REPLACE VIEW v%[1]d AS SELECT id FROM t%[2]d", "GRANT SELECT (c%[2]d) ON t%[1]d TO alice", "REVOKE ALL ON t%[1]d FROM alice",
+		"ALTER TYPE e ADD VALUE 'l%[1]d'", "ALTER TYPE e RENAME VALUE 'l%[1]d' TO 'm%[2]d'", "INSERT INTO t%[1]d (id) VALUES (%[1]d)",
+	}
+	seed := rand.Uint64()
+	t.Logf("seed %d", seed)
+	var sessions sync.WaitGroup
+	for index := range uint64(3) {
+		conn := p.primaryServer.Open(t)
+		pgtest.Exec(t, conn, "SET lock_timeout = '50ms'")
+		sessions.Go(func() {
+			random := rand.New(rand.NewPCG(seed, index))
+			for range 100 {
+				// Most statements fail or conflict, which is part of the test.
+				_, _ = conn.Exec(t.Context(), "BEGIN")
+				for range 3 {
+					statement := fmt.Sprintf(statements[random.IntN(len(statements))], random.IntN(4), random.IntN(4))
+					if _, err := conn.Exec(t.Context(), "SAVEPOINT s;"+statement); err != nil {
+						_, _ = conn.Exec(t.Context(), "ROLLBACK TO s")
+					}
+				}
+				_, _ = conn.Exec(t.Context(), choose(random.IntN(8) == 0, "ROLLBACK", "COMMIT"))
+			}
+		})
+	}
+	sessions.Wait()
+	p.run("")
+	p.copyTables()
+	p.checkMatch()
+}
+
+func TestCaptureFailureSparesTheStatement(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+	p.run("DROP FUNCTION slipstream.describe_indexes")
+	p.exec("ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET id = 2")
+	p.exec(InstallSQL())
+	if err := p.replay(); !errors.Is(err, ErrReseed) {
+		t.Fatalf("replay: %v, expected ErrReseed", err)
+	}
+	p.seed(p.primary)
+	p.checkRefused("TABLE t", "no primary key")
+}
+
+func TestCaptureIsInvisibleToUsers(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE ROLE alice LOGIN IN ROLE pg_write_all_data; CREATE SCHEMA alice AUTHORIZATION alice; CREATE TABLE other (id int PRIMARY KEY);
+		CREATE TABLE audit (id serial PRIMARY KEY, tag text);
+		CREATE FUNCTION record_ddl() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.audit (tag) VALUES (tg_tag); END';
+		CREATE EVENT TRIGGER audit ON ddl_command_end WHEN TAG IN ('ALTER PUBLICATION', 'ALTER TABLE') EXECUTE FUNCTION record_ddl()`)
+	alice, err := p.connect(p.primaryServer.TCPDSN(), "alice")
+	p.must(err)
+	pgtest.Exec(t, alice, "CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t SET UNLOGGED; ALTER TABLE t SET LOGGED")
+	pgtest.Exec(t, alice, "ALTER TABLE t ADD a int /* ; ALTER TABLE other SET UNLOGGED */")
+	checkError(t, alice, "INSERT INTO slipstream.schema_change VALUES (1, '{}')", "permission denied")
+	checkError(t, alice, "SELECT slipstream.describe_database()", "permission denied")
+	p.run("ALTER TABLE audit ADD note text; SET session_replication_role = replica; CREATE TABLE late (id int PRIMARY KEY); RESET ALL")
+	if copied := p.copyTables(); len(copied) > 0 {
+		t.Errorf("copied %q, expected no table", copied)
+	}
+	p.checkMatch()
+	if tags := p.queryLines(p.primary, "SELECT DISTINCT tag FROM audit"); !slices.Equal(tags, []string{"ALTER TABLE"}) {
+		t.Errorf("the user's event trigger saw %q, expected only ALTER TABLE", tags)
+	}
+
+	p.exec("CREATE TEMP TABLE scratch (id serial PRIMARY KEY); CREATE INDEX ON scratch (id); CREATE TEMP VIEW w AS TABLE scratch; DROP TABLE scratch CASCADE")
+	p.must(CaptureUntriggered(t.Context(), p.primary))
+	if count := pgtest.QueryValue[int](t, p.primary, `SELECT count(*) FROM pg_logical_slot_peek_binary_changes('test', NULL, NULL,
+			'proto_version', '1', 'publication_names', 'slipstream') WHERE get_byte(data, 0) = ascii('I')`); count != 0 {
+		t.Errorf("temporary objects and an idle poll made %d schema changes, expected none", count)
+	}
+}
+
+// The catalog rows that a command reads must not grow with the number of other objects.
+func TestCaptureReadsOnlyTouchedObjects(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, `DO $$ BEGIN FOR n IN 1..200 LOOP EXECUTE format('CREATE TABLE t%s (id int PRIMARY KEY, a text)', n); END LOOP; END $$`)
+	rowsRead := pgtest.QueryValue[string](t, p.primary, `SELECT format('SELECT sum(pg_stat_get_xact_tuples_returned(o))::bigint FROM unnest(%L::oid[]) o',
+		array_agg(oid)) FROM pg_class WHERE relnamespace = 'pg_catalog'::regnamespace`)
+	const commands = `CREATE TABLE n (id int PRIMARY KEY); ALTER TABLE n ADD b int; CREATE INDEX ON n (b); ALTER TABLE n DROP b; DROP TABLE n`
+	countRows := func() int {
+		p.exec(commands) // It plans the queries.
+		p.exec("BEGIN")
+		defer p.exec("COMMIT")
+		before := pgtest.QueryValue[int](t, p.primary, rowsRead)
+		p.exec(commands)
+		return pgtest.QueryValue[int](t, p.primary, rowsRead) - before
+	}
+	before := countRows()
+	p.exec(`DO $$ BEGIN FOR n IN 201..400 LOOP EXECUTE format('CREATE TABLE t%s (id int PRIMARY KEY, a text)', n); END LOOP; END $$`)
+	if after := countRows(); after-before > 300 {
+		t.Errorf("the commands read %d catalog rows with 200 tables and %d with 400", before, after)
+	}
+}
+
+func TestNonUTF8Database(t *testing.T) {
+	t.Parallel()
+	for encoding, text := range map[string]string{"LATIN1": "caf\xe9\xe2\x80\xa8", "EUC_JP": "\xc6\xfc\xcb\xdc", "SQL_ASCII": "\xc3\xa9\xff"} {
+		t.Run(encoding, func(t *testing.T) {
+			t.Parallel()
+			p := startPrimary(t, fmt.Sprintf(`CREATE TYPE e AS ENUM ('%[1]s'); CREATE TABLE "%[1]s" ("%[1]s" e PRIMARY KEY)`, text), "--encoding", encoding)
+			p.seed(p.primary)
+			p.run(fmt.Sprintf(`INSERT INTO "%[1]s" VALUES ('%[1]s'); ALTER TABLE "%[1]s" ADD "a%[1]s" text DEFAULT '%[1]s\"'; CREATE VIEW v AS TABLE "%[1]s"`, text))
+			p.checkMatch()
+			p.seed(p.reader)
+			p.checkMatch()
+		})
+	}
+}
+
+func TestDatabaseLocale(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, "", "--locale", "C.utf8")
+	p.seed(p.primary)
+	p.checkSameResult("SELECT upper(U&'\\00e9') || datcollate || datctype FROM pg_database WHERE datname = current_database()")
+}
+
+func FuzzParsePayload(f *testing.F) {
+	f.Add([]byte(`{"version": 1, "xid": "7", "snapshot": "5:9:6", "entries": [{"mode": "set", "class": "column", "oid": 1, "sub": 2,
+		"definition": {"name": "caf` + "\xe9" + `", "type": {"sql": "text", "id": 25}, "privileges": [{"role": 0}]}}]}`))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		parsed, err := parsePayload(encoded)
+		if err != nil {
+			return
+		}
+		if !parsed.includes(parsed.XID) {
+			t.Errorf("transaction %d does not include itself", parsed.XID)
+		}
+		for _, e := range parsed.Entries {
+			_, _ = e.Definition.decode()
+		}
+	})
+}

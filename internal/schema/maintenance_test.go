@@ -1,0 +1,90 @@
+package schema
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+)
+
+func (p *pair) startMaintenance() (stop func()) {
+	ctx, cancel := context.WithCancel(p.t.Context())
+	var running sync.WaitGroup
+	options := p.options
+	running.Go(func() {
+		if err := RunMaintenance(ctx, p.connectApply, options, slog.New(slog.NewTextHandler(p.t.Output(), nil))); err != nil {
+			p.t.Error(err)
+		}
+	})
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
+	p.t.Cleanup(stop)
+	return stop
+}
+
+func (p *pair) waitForStore(condition string) {
+	p.t.Helper()
+	pgtest.WaitUntil(p.t, condition, func() bool { return pgtest.QueryValue[bool](p.t, p.store, condition) })
+}
+
+func (p *pair) waitForIndexes(expected ...string) {
+	p.t.Helper()
+	pgtest.WaitUntil(p.t, "the store has the expected indexes", func() bool {
+		return slices.Equal(expected, p.queryLines(p.store, `SELECT regexp_replace(relname, '_[0-9a-f]+_[0-9]+$', '') FROM pg_class
+			WHERE relkind = 'i' AND relnamespace = 'public'::regnamespace`))
+	})
+}
+
+func TestIndexesAreBuiltInTheBackground(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t SELECT n, n, n FROM generate_series(1, 40000) n")
+	p.run("ALTER TABLE t ADD UNIQUE (a); CREATE INDEX dropped ON t (b); CREATE INDEX by_b ON t (b) WHERE b > 0")
+	p.run("DROP INDEX dropped; ALTER TABLE t RENAME b TO c; ALTER INDEX by_b RENAME TO by_c")
+	p.waitForIndexes("t_pkey")
+
+	// An old snapshot delays the build, but not the rows. Apply terminates a build that blocks it.
+	pgtest.Exec(t, p.reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+	p.startMaintenance()
+	p.waitForStore("SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE phase = 'waiting for old snapshots')")
+	p.run("INSERT INTO t VALUES (0, 0, 0)")
+	pgtest.Exec(t, p.store, "SELECT pg_terminate_backend(pid) FROM pg_stat_progress_create_index")
+	pgtest.Exec(t, p.reader, "COMMIT")
+	p.waitForIndexes("by_c", "t_a_key", "t_pkey")
+	p.checkMatch()
+
+	p.run("DROP INDEX by_c")
+	p.waitForIndexes("t_a_key", "t_pkey")
+}
+
+func TestReplicaIndexes(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, `CREATE EXTENSION pg_trgm; CREATE TABLE t (id int PRIMARY KEY, a text); CREATE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+		CREATE TABLE p (k int PRIMARY KEY, a text) PARTITION BY LIST (k); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1)`)
+	p.options.ReplicaIndexes = []string{"CREATE INDEX search ON t USING gin (a gin_trgm_ops);", "create index on public.p(a)",
+		"CREATE INDEX later ON n (a)", "CREATE INDEX untrusted ON t (f(id))"}
+	p.seed(p.primary)
+	p.waitForIndexes("p1_pkey", "search", "slipstream_index", "t_pkey")
+
+	p.run("CREATE TABLE n (id int PRIMARY KEY, a int); CREATE TABLE p2 PARTITION OF p FOR VALUES IN (2); ALTER TABLE t ALTER a TYPE varchar")
+	stop := p.startMaintenance()
+	p.waitForIndexes("later", "n_pkey", "p1_pkey", "p2_pkey", "search", "slipstream_index", "slipstream_index", "t_pkey")
+	stop()
+
+	p.options.ReplicaIndexes = p.options.ReplicaIndexes[:1]
+	p.startMaintenance()
+	p.waitForIndexes("n_pkey", "p1_pkey", "p2_pkey", "search", "t_pkey")
+}
+
+func TestReplicaIndexMustBePlain(t *testing.T) {
+	t.Parallel()
+	for _, statement := range []string{"CREATE UNIQUE INDEX i ON t (a)", "DROP TABLE t", "CREATE INDEX i ON t"} {
+		if (Options{ReplicaIndexes: []string{statement}}).Validate() == nil {
+			t.Errorf("replica index %q was accepted", statement)
+		}
+	}
+}

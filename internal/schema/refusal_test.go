@@ -1,0 +1,218 @@
+package schema
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/postgres/pgtest"
+)
+
+// ineligibleTables each define a table t with a column a.
+var ineligibleTables = map[string]struct{ sql, reason string }{
+	"keyless":          {`CREATE TABLE t (a int)`, "no primary key"},
+	"deferrable_key":   {`CREATE TABLE t (a int PRIMARY KEY DEFERRABLE)`, "deferrable"},
+	"unlogged":         {`CREATE UNLOGGED TABLE t (a int PRIMARY KEY)`, "unlogged"},
+	"set_unlogged":     {`CREATE TABLE t (a int PRIMARY KEY); ALTER TABLE t SET UNLOGGED`, "unlogged"},
+	"dynamic_unlogged": {`CREATE TABLE t (a int PRIMARY KEY); DO $$ BEGIN EXECUTE format('alter table only %I.%I set %s', current_schema, 't', 'unlogged'); END $$`, "unlogged"},
+	"lost_key":         {`CREATE TABLE t (a int PRIMARY KEY); ALTER TABLE t DROP CONSTRAINT t_pkey`, "no primary key"},
+	"lost_key_column":  {`CREATE DOMAIN d AS int; CREATE TABLE t (a int, k d PRIMARY KEY); DROP DOMAIN d CASCADE`, "no primary key"},
+	"lost_index": {`CREATE TABLE t (a int NOT NULL); CREATE UNIQUE INDEX i ON t (a); ALTER TABLE t REPLICA IDENTITY USING INDEX i; DROP INDEX i`,
+		"index is missing"},
+	"nothing":        {`CREATE TABLE t (a int PRIMARY KEY); ALTER TABLE t REPLICA IDENTITY NOTHING`, "NOTHING"},
+	"generated_full": {`CREATE TABLE t (a int, g int GENERATED ALWAYS AS (a) STORED); ALTER TABLE t REPLICA IDENTITY FULL`, "generated columns"},
+	"generated_key":  {`CREATE TABLE t (a int, g int GENERATED ALWAYS AS (a) STORED PRIMARY KEY)`, "generated column"},
+	"aclitem_array":  {`CREATE TABLE t (a int PRIMARY KEY, b aclitem[])`, "no binary format"},
+	"nested_regclass": {`CREATE TYPE c AS (n int); CREATE DOMAIN d AS c[]; CREATE TABLE t (a int PRIMARY KEY, b d); ALTER TYPE c ADD ATTRIBUTE r regclass`,
+		"OIDs of the primary"},
+	"user_generated": {`CREATE FUNCTION f(int) RETURNS int IMMUTABLE RETURN $1; CREATE TABLE t (a int PRIMARY KEY, g int GENERATED ALWAYS AS (f(a)) STORED)`,
+		"user-defined code"},
+	"user_partition_key": {`CREATE FUNCTION f(int) RETURNS int IMMUTABLE RETURN $1; CREATE TABLE t (a int) PARTITION BY LIST (f(a));
+		CREATE TABLE p PARTITION OF t (PRIMARY KEY (a)) DEFAULT`, "user-defined code"},
+	"enum_hash": {`CREATE TYPE e AS ENUM ('x'); CREATE TABLE t (a int, k e) PARTITION BY HASH (k);
+		CREATE TABLE p PARTITION OF t (PRIMARY KEY (a)) FOR VALUES WITH (MODULUS 1, REMAINDER 0)`, "hash-partitioned by an enum"},
+	"keyless_partition": {`CREATE TABLE t (a int) PARTITION BY LIST (a); CREATE TABLE p PARTITION OF t DEFAULT`, "no primary key"},
+}
+
+func TestIneligibleTablesAcceptWritesAndRefuseReads(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "")
+	for name, table := range ineligibleTables {
+		p.run("CREATE SCHEMA " + name + "; SET search_path = " + name + "; " + table.sql)
+		p.run("INSERT INTO t (a) VALUES (1), (2); UPDATE t SET a = 3 WHERE a = 1; DELETE FROM t WHERE a = 2; CREATE VIEW v AS SELECT a FROM t; RESET search_path")
+	}
+	checkRefusals := func() {
+		for name, table := range ineligibleTables {
+			p.checkRefused("SELECT count(*) FROM "+name+".t", table.reason)
+			p.checkRefused("SELECT * FROM "+name+".v", table.reason)
+		}
+	}
+	checkRefusals()
+	p.seed(p.reader)
+	checkRefusals()
+	p.seed(p.primary)
+	checkRefusals()
+
+	p.exec(UninstallSQL() + UninstallSQL())
+	listed, err := ListIneligibleTables(t.Context(), p.primary)
+	p.must(err)
+	if !slices.Contains(listed, IneligibleTable{"unlogged.t", "it is unlogged"}) {
+		t.Errorf("ineligible tables %v lack unlogged.t", listed)
+	}
+	p.exec("DROP TABLE slipstream.heartbeat; DROP SCHEMA slipstream")
+}
+
+func TestUnreplicatedObjectsRefuseReads(t *testing.T) {
+	t.Parallel()
+	const objects = `CREATE SEQUENCE s; CREATE MATERIALIZED VIEW m AS SELECT nextval('s') AS n; CREATE VIEW over_m AS SELECT * FROM m;
+		CREATE FOREIGN TABLE f (a int) SERVER nowhere;
+		CREATE TYPE e AS ENUM ('x'); CREATE FUNCTION to_int(e) RETURNS int RETURN 1; CREATE CAST (e AS int) WITH FUNCTION to_int;
+		CREATE VIEW with_cast AS SELECT 'x'::e::int AS n; CREATE VIEW over_cast AS SELECT * FROM with_cast;
+		CREATE TABLE secured (k e PRIMARY KEY); ALTER TABLE secured ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON secured USING (k::int = 1);
+		GRANT SELECT ON secured TO PUBLIC; GRANT USAGE ON SCHEMA seeded TO PUBLIC;`
+	p := startPair(t, `CREATE FOREIGN DATA WRAPPER w; CREATE SERVER nowhere FOREIGN DATA WRAPPER w; CREATE ROLE alice LOGIN;
+		SELECT lo_from_bytea(4242, 'x'); CREATE SCHEMA seeded; SET search_path = seeded;`+objects+"RESET search_path")
+	p.run(objects + "REFRESH MATERIALIZED VIEW m")
+	alice := p.openStore("alice")
+	for _, schema := range []string{"seeded", "public"} {
+		for query, reason := range map[string]string{
+			"SELECT last_value FROM $.s":                "sequence values",
+			"SELECT pg_sequence_last_value('$.s')":      "sequence values",
+			"SELECT * FROM $.m":                         "materialized views",
+			"SELECT * FROM $.over_m":                    "materialized views",
+			"SELECT slipstream.check_readable('$.m')":   "materialized views",
+			"COPY (SELECT count(*) FROM $.f) TO STDOUT": "foreign tables",
+			"SELECT count(*) FROM $.with_cast":          "cannot cast",
+			"SELECT * FROM $.over_cast":                 "cannot cast",
+			"SELECT lo_get(4242)":                       "large objects",
+			"SELECT loread(lo_open(4242, 262144), 1)":   "large objects",
+		} {
+			p.checkRefused(strings.ReplaceAll(query, "$", schema), reason)
+		}
+		checkError(t, alice, "SELECT * FROM "+schema+".secured", `policy "p" is not replicated`)
+	}
+	problems, err := ListProblems(t.Context(), p.store)
+	if p.must(err); len(problems) != 4 {
+		t.Errorf("problems %q, expected one view and one policy in each schema", problems)
+	}
+}
+
+func TestGuardFollowsEachSnapshot(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+	ctx := t.Context()
+	openSnapshot := func() *pgx.Conn {
+		conn := p.openStore("postgres")
+		pgtest.Exec(t, conn, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+		return conn
+	}
+	pgtest.Exec(t, p.reader, "SET plan_cache_mode = force_generic_plan; PREPARE cached AS SELECT * FROM t; EXECUTE cached")
+
+	beforeCreation, beforeRequest := openSnapshot(), openSnapshot()
+	p.run("CREATE TABLE fresh (id int PRIMARY KEY); INSERT INTO fresh VALUES (1)")
+	checkError(t, beforeCreation, "SELECT * FROM fresh", "40001")
+
+	p.must(RequestCopy(ctx, p.store, p.getTable("t").ID, "first request"))
+	outdated := p.getTable("t")
+	p.must(RequestCopy(ctx, p.store, outdated.ID, "a row is missing"))
+	if err := MarkReady(ctx, p.store, outdated.ID, outdated.Generation); !errors.Is(err, ErrOutdatedCopy) {
+		t.Errorf("MarkReady of an old generation: %v, expected ErrOutdatedCopy", err)
+	}
+	p.checkRefused("EXECUTE cached", "a row is missing")
+	duringCopy := openSnapshot()
+	p.copyTables()
+	stop := p.startMaintenance()
+	p.checkMatch()
+	checkError(t, beforeRequest, "SELECT * FROM t", "40001")
+	checkError(t, duringCopy, "SELECT * FROM t", "being copied")
+	if p.barrierCount != 0 {
+		t.Errorf("%d barriers, expected none", p.barrierCount)
+	}
+
+	for _, conn := range []*pgx.Conn{beforeCreation, beforeRequest, duringCopy} {
+		pgtest.Exec(t, conn, "ROLLBACK")
+	}
+	p.waitForStore("SELECT NOT EXISTS (SELECT FROM pg_statistic_ext)")
+	stop()
+	_, err := p.reader.PgConn().CopyTo(ctx, io.Discard, "COPY t TO STDOUT")
+	p.must(err)
+}
+
+func TestBarrierPrecedesUnsafeChanges(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (id int PRIMARY KEY, a int); CREATE VIEW v AS SELECT 1 AS n;
+		CREATE TABLE p (k int PRIMARY KEY) PARTITION BY LIST (k); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1)`)
+	for _, step := range []struct {
+		sql          string
+		needsBarrier bool
+	}{
+		{"CREATE TABLE n (id int); ALTER TABLE n ADD PRIMARY KEY (id); CREATE VIEW nv AS TABLE n", false},
+		{"CREATE TABLE p2 PARTITION OF p FOR VALUES IN (2)", false},
+		{"CREATE INDEX i ON t (a); GRANT SELECT ON t TO PUBLIC; ALTER TYPE e ADD VALUE 'b'; CREATE ROLE r; COMMENT ON TABLE t IS 'x'", false},
+		{"DROP INDEX i; ALTER TABLE t SET (fillfactor = 50), ADD CHECK (a > 0)", false},
+		{"ALTER TYPE e RENAME VALUE 'a' TO 'c'", true},
+		{"ALTER TABLE t RENAME TO u", true},
+		{"ALTER TABLE u ADD b int", true},
+		{"ALTER TABLE u ALTER b TYPE text", true},
+		{"ALTER TABLE u ENABLE ROW LEVEL SECURITY", true},
+		{"CREATE OR REPLACE VIEW v AS SELECT 2 AS n", true},
+		{"ALTER TABLE p DETACH PARTITION p1", true},
+		{"ALTER TABLE p ATTACH PARTITION p1 FOR VALUES IN (1)", true},
+		{"DROP TABLE p2", true},
+		{"ALTER TABLE u DROP CONSTRAINT t_pkey", true},
+	} {
+		p.barrierCount = 0
+		if p.run(step.sql); (p.barrierCount > 0) != step.needsBarrier {
+			t.Errorf("%s: %d barriers, expected a barrier: %t", step.sql, p.barrierCount, step.needsBarrier)
+		}
+	}
+}
+
+func TestKeyColumns(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE TABLE full_key (a int, b int, c int UNIQUE, PRIMARY KEY (b, a) INCLUDE (c)); ALTER TABLE full_key REPLICA IDENTITY FULL;
+		CREATE TABLE full_deferrable (a int PRIMARY KEY DEFERRABLE); ALTER TABLE full_deferrable REPLICA IDENTITY FULL;
+		CREATE TABLE by_index (a int PRIMARY KEY, b int NOT NULL UNIQUE); ALTER TABLE by_index REPLICA IDENTITY USING INDEX by_index_b_key`)
+	for name, expected := range map[string][]string{"full_key": {"b", "a"}, "full_deferrable": nil, "by_index": {"b"}} {
+		if table := p.getTable(name); table.State != TableReady || !slices.Equal(table.KeyColumns, expected) {
+			t.Errorf("table %s is %s with key %q, expected ready with %q", name, table.State, table.KeyColumns, expected)
+		}
+	}
+	unique := p.queryLines(p.reader, "SELECT indexrelid::regclass::text FROM pg_index JOIN pg_class c ON c.oid = indrelid WHERE indisunique AND relnamespace = 'public'::regnamespace")
+	if expected := []string{"by_index_b_key", "full_key_pkey"}; !slices.Equal(unique, expected) {
+		t.Errorf("unique indexes %q, expected %q", unique, expected)
+	}
+}
+
+func TestTableSubset(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, `CREATE TABLE kept (id int PRIMARY KEY); CREATE TABLE log_a (id int PRIMARY KEY); INSERT INTO log_a VALUES (1);
+		CREATE TABLE events (k int PRIMARY KEY) PARTITION BY LIST (k); CREATE TABLE part PARTITION OF events DEFAULT`)
+	p.options = Options{IncludeTables: []string{"public.*"}, ExcludeTables: []string{"log_*", "events"}}
+	p.seed(p.primary)
+	p.run("CREATE SCHEMA s; CREATE TABLE s.t (id int PRIMARY KEY); INSERT INTO kept VALUES (1); INSERT INTO events VALUES (1)")
+	p.checkSameResult("SELECT id::text FROM kept")
+	for _, name := range []string{"log_a", "events", "s.t"} {
+		p.checkRefused("TABLE "+name, "patterns exclude it")
+	}
+
+	p.run("ALTER TABLE kept RENAME TO log_b; ALTER TABLE events RENAME TO selected")
+	p.checkRefused("TABLE log_b", "patterns exclude it")
+	if copied := p.copyTables(); !slices.Equal(copied, []string{"part"}) {
+		t.Errorf("copied %q, expected the renamed table's partition", copied)
+	}
+
+	peer := p.reader
+	p.options = Options{}
+	p.must(ApplyOptions(t.Context(), p.store, p.options))
+	p.checkRefused("TABLE log_a", "being copied")
+	p.seed(peer)
+	if copied, expected := p.copyTables(), []string{"log_a", "log_b", "t"}; !slices.Equal(copied, expected) {
+		t.Errorf("copied %q after a seed from a peer that lacks %q", copied, expected)
+	}
+	p.checkMatch()
+}

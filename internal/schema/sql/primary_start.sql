@@ -1,0 +1,42 @@
+-- PostgreSQL rejects SET UNLOGGED, and SET EXPRESSION of a virtual column, on a published table.
+-- A ddl_command_start trigger is not told a command's table, so this one finds it in the statement's
+-- text and unpublishes it. A false match costs replicas a copy of the table, and nothing else.
+CREATE OR REPLACE FUNCTION slipstream.unpublish_altered_tables(user_search_path text) RETURNS void
+LANGUAGE plpgsql /* fixed settings */ SET client_min_messages = error AS $$
+DECLARE
+    identifier constant text := '(?:"(?:[^"]|"")+"|[^\s".;*]+)';
+    statements text;
+    parts text[];
+    table_oid oid;
+BEGIN
+    GET DIAGNOSTICS statements = PG_CONTEXT; -- It quotes the statements that functions are running.
+    statements := concat(statements, ';', current_query());
+    IF statements !~* 'SET\s+(UNLOGGED|EXPRESSION)' THEN
+        RETURN;
+    END IF;
+    user_search_path := replace(user_search_path, '"$user"', quote_ident(coalesce(nullif(current_setting('role'), 'none'), session_user)));
+    FOR parts IN SELECT regexp_matches(statement, format(
+            'ALTER\s+TABLE\s+(?:IF\s+EXISTS\s+)?(?:ONLY\s+)?(%1$s(?:\s*\.\s*%1$s){0,2})[\s*](?:.*\W)?SET\s+(UNLOGGED|EXPRESSION)', identifier), 'i')
+        FROM regexp_split_to_table(statements, ';|\nSQL statement') statement
+    LOOP
+        table_oid := coalesce(to_regclass(parts[1]), (
+            SELECT relation FROM regexp_matches(user_search_path, '"(?:[^"]|"")+"|[^\s",]+', 'g') WITH ORDINALITY s(name, n),
+                to_regclass(CASE WHEN cardinality(parse_ident(parts[1])) = 1 THEN name[1] || '.' || parts[1] END) relation
+            WHERE relation IS NOT NULL ORDER BY n LIMIT 1));
+        PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY(
+            WITH RECURSIVE family(oid) AS (
+                SELECT table_oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = oid WHERE upper(parts[2]) = 'EXPRESSION')
+            SELECT slipstream.defer_table(c.oid) FROM family JOIN pg_class c USING (oid)
+            WHERE CASE WHEN relkind = 'r' AND pg_has_role(session_user, relowner, 'MEMBER') AND slipstream.is_user_schema(relnamespace)
+                AND (upper(parts[2]) = 'UNLOGGED' OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v'))
+                THEN slipstream.is_published(c.oid) END));
+    END LOOP;
+EXCEPTION WHEN OTHERS THEN
+    RAISE LOG 'slipstream could not prepare for ALTER TABLE: %', sqlerrm;
+END $$;
+
+-- It has no search_path of its own, because it passes on the user's. Every name is qualified.
+CREATE OR REPLACE FUNCTION slipstream.prepare_command() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+    PERFORM slipstream.unpublish_altered_tables(pg_catalog.current_setting('search_path'));
+END $$;
