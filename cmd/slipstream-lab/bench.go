@@ -87,6 +87,8 @@ func addBenchFlags(flags *pflag.FlagSet, o *bench.Options) {
 	flags.StringArrayVar(&o.ExternalTargets, "target", nil, "with --cluster, another replica to measure, as SYSTEM=DSN (repeatable)")
 
 	flags.IntVar(&o.Dataset.CustomerCount, "customers", o.Dataset.CustomerCount, "number of customers")
+	flags.Float64Var(&o.ZipfExponent, "zipf-exponent", o.ZipfExponent, "skew of the customers that bookings update")
+	flags.BoolVar(&o.PriorRebill, "prior-rebill", o.PriorRebill, "rebill and vacuum once before the replicas attach, as on a primary with a history of rebills")
 	flags.BoolVar(&o.Dataset.UUIDKeys, "uuid-keys", o.Dataset.UUIDKeys, "use random uuid primary keys")
 	flags.IntVar(&o.Dataset.PartitionCount, "partitions", o.Dataset.PartitionCount, "hash partitions of the bookings, and of the events")
 	flags.IntVar(&o.Dataset.DocumentBytes, "document-bytes", o.Dataset.DocumentBytes, "size of an incompressible value in each row")

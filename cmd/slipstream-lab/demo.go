@@ -8,16 +8,16 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"slipstream/internal/cluster"
 	"slipstream/internal/lab/bench"
 	"slipstream/internal/lab/demo"
+	"slipstream/internal/postgres"
 )
 
 func newDemoCommand() *cobra.Command {
 	var disk unix.Statfs_t
 	diskErr := unix.Statfs(bench.GetTemporaryDirectory(), &disk)
 	options, optionsErr := demo.NewOptions(demo.Machine{
-		CPUCount: runtime.GOMAXPROCS(0), MemoryBytes: cluster.GetMemoryBytes(), FreeDiskBytes: int64(disk.Bavail) * disk.Bsize,
+		CPUCount: runtime.GOMAXPROCS(0), MemoryBytes: postgres.GetMemoryBytes(), FreeDiskBytes: int64(disk.Bavail) * disk.Bsize,
 	})
 	_, terminalErr := unix.IoctlGetTermios(int(os.Stdout.Fd()), unix.TCGETS)
 	display := demo.Display{IsTerminal: terminalErr == nil}

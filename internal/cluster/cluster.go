@@ -163,7 +163,7 @@ func (c *Cluster) AddRelay() (*Node, error) {
 
 // AddReplica starts another replica. It lists every relay, starting at a different one than the previous replica.
 func (c *Cluster) AddReplica() (*Node, error) {
-	config := NodeConfig{Role: RoleReplica, StoreSettings: DeriveStoreSettings(max(c.options.ReplicaCount, len(c.Replicas)+1))}
+	config := NodeConfig{Role: RoleReplica, StoreSettings: postgres.DeriveMemorySettings(max(c.options.ReplicaCount, len(c.Replicas)+1))}
 	maps.Copy(config.StoreSettings, c.options.StoreSettings)
 	for offset := range c.Relays {
 		config.RelayAddresses = append(config.RelayAddresses, c.Relays[(len(c.Replicas)+offset)%len(c.Relays)].ListenAddress)

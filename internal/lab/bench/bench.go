@@ -18,6 +18,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/workload"
+	"slipstream/internal/postgres"
 )
 
 const maxFailureCount = 20
@@ -87,7 +88,6 @@ func Run(ctx context.Context, options Options, observer Observer) (_ *Result, er
 	if err := r.setUp(); err != nil {
 		return nil, err
 	}
-	r.workload = workload.New(r.options.Dataset, options.Seed)
 	if err := r.describeRun(); err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func Run(ctx context.Context, options Options, observer Observer) (_ *Result, er
 func (r *run) describeRun() (err error) {
 	r.result.Options = r.options
 	r.result.SetUpSeconds = time.Since(r.result.StartTime).Seconds()
-	r.result.Machine = Machine{CPUCount: runtime.NumCPU(), MemoryBytes: cluster.GetMemoryBytes()}
+	r.result.Machine = Machine{CPUCount: runtime.NumCPU(), MemoryBytes: postgres.GetMemoryBytes()}
 	if len(r.manifest.Relays) > 0 {
 		status, err := admin.GetStatus[admin.RelayStatus](r.ctx, r.manifest.Relays[0].AdminURL)
 		if err != nil {

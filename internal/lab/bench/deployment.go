@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -72,6 +73,7 @@ func (r *run) setUp() error {
 
 func (r *run) startDeployment(ctx context.Context) (err error) {
 	options := r.options
+	r.workload = workload.New(options.Dataset, options.ZipfExponent, options.Seed)
 	if options.Directory == "" {
 		if r.temporaryDirectory, err = os.MkdirTemp(GetTemporaryDirectory(), "slipstream-lab-"); err != nil {
 			return err
@@ -94,6 +96,11 @@ func (r *run) startDeployment(ctx context.Context) (err error) {
 			r.logger.Info("loading the primary", "shipments", options.Dataset.ShipmentCount, "directory", options.Directory)
 			if err := options.Dataset.Create(ctx, dsn, options.Seed, false); err != nil {
 				return err
+			}
+			if options.PriorRebill {
+				if err := r.runPriorRebill(ctx, dsn); err != nil {
+					return err
+				}
 			}
 			return workload.Exec(ctx, dsn, "CHECKPOINT")
 		},
@@ -123,9 +130,25 @@ func (r *run) startDeployment(ctx context.Context) (err error) {
 	return r.cluster.WriteManifest()
 }
 
+// runPriorRebill gives the primary the statistics and the free space of a table that has been rebilled before.
+func (r *run) runPriorRebill(ctx context.Context, dsn string) error {
+	r.logger.Info("rebilling before the replicas attach")
+	const partCount = 5
+	group, groupCtx := errgroup.WithContext(ctx)
+	for index := range partCount {
+		group.Go(func() error {
+			return r.workload.RunRebill(groupCtx, dsn, workload.Rebill{Index: index, Count: partCount, UpdatedRows: new(atomic.Int64)})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return workload.Exec(ctx, dsn, "VACUUM (ANALYZE) freight.shipment")
+}
+
 // getStoreSettings gives the replicas of every system the same memory.
 func (r *run) getStoreSettings() map[string]string {
-	settings := cluster.DeriveStoreSettings(r.options.ReplicaCount + len(r.options.Peers)*r.options.PeerReplicaCount)
+	settings := postgres.DeriveMemorySettings(r.options.ReplicaCount + len(r.options.Peers)*r.options.PeerReplicaCount)
 	maps.Copy(settings, r.options.StoreSettings)
 	return settings
 }
@@ -159,10 +182,12 @@ func (r *run) attachDeployment(ctx context.Context) (err error) {
 	if exists {
 		r.logger.Info("using the existing freight tables", "shipments", dataset.ShipmentCount)
 		r.options.Dataset = dataset
-		return nil
+	} else {
+		r.logger.Info("loading the primary", "shipments", r.options.Dataset.ShipmentCount)
+		err = r.options.Dataset.Create(ctx, r.writerDSN, r.options.Seed, true)
 	}
-	r.logger.Info("loading the primary", "shipments", r.options.Dataset.ShipmentCount)
-	return r.options.Dataset.Create(ctx, r.writerDSN, r.options.Seed, true)
+	r.workload = workload.New(r.options.Dataset, r.options.ZipfExponent, r.options.Seed)
+	return err
 }
 
 // waitUntilCaughtUp commits a marker and waits until each of targets shows it.

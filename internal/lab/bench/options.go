@@ -24,6 +24,14 @@ const (
 	KillRelay   = "relay"
 )
 
+// While a rebill is open the primary cannot prune any row version, and each update of a popular customer
+// visits all of them. With highSkew the primary itself then falls to a third of 40,000 bookings/s
+// (journal/benchmark-workload.md), so the scenarios with a rebill use moderateSkew.
+const (
+	moderateSkew = 0.5
+	highSkew     = 0.99
+)
+
 // Options describes one run. The fields without a JSON name are local paths or hold secrets.
 type Options struct {
 	Scenario string `json:"scenario"`
@@ -53,6 +61,10 @@ type Options struct {
 
 	Dataset     workload.Dataset `json:"dataset"`
 	BookingRate float64          `json:"booking_rate"`
+	// ZipfExponent is the skew of the customers that bookings update.
+	ZipfExponent float64 `json:"zipf_exponent"`
+	// PriorRebill rebills and vacuums once before the replicas attach, so that they can size their free space from the primary's statistics.
+	PriorRebill bool `json:"prior_rebill"`
 	// BacklogCount is the number of bookings that the drain scenario accumulates.
 	BacklogCount int64 `json:"backlog"`
 
@@ -95,7 +107,9 @@ const DefaultScenario = "rebill"
 var Scenarios = []Scenario{
 	{DefaultScenario, "3 replicas, 40,000 bookings/s, a 5M-row rebill and 25 clients per replica", func(*Options) {}, (*run).measureLoad},
 	{"full", "the same on 12 replicas, with 300 clients", func(o *Options) { o.ReplicaCount = 12 }, (*run).measureLoad},
-	{"moderate", "15,000 bookings/s and no rebill", func(o *Options) { o.BookingRate, o.RebillCount = 15_000, 0 }, (*run).measureLoad},
+	{"moderate", "15,000 bookings/s and no rebill", func(o *Options) {
+		o.BookingRate, o.RebillCount, o.ZipfExponent = 15_000, 0, highSkew
+	}, (*run).measureLoad},
 	{"bookings", "100,000 bookings/s, no rebill and no clients", func(o *Options) {
 		o.BookingRate, o.RebillCount, o.ClientCount, o.DashboardCount, o.Dataset.ShipmentCount = 100_000, 0, 0, 0, 100_000
 	}, (*run).measureLoad},
@@ -144,7 +158,7 @@ func NewOptions(scenarioName string) (Options, error) {
 	options := Options{
 		Scenario: scenario.Name, ReplicaCount: 3, RelayCount: 1, Source: "auto", PeerReplicaCount: 1,
 		Dataset:     workload.Dataset{ShipmentCount: 5_000_000, CustomerCount: 100_000},
-		BookingRate: 40_000, BacklogCount: 3_000_000,
+		BookingRate: 40_000, ZipfExponent: moderateSkew, BacklogCount: 3_000_000,
 		RebillCount: 1, RoundCount: 1, RebillSavepoint: true, RebillContention: true,
 		ClientCount: 25, DashboardCount: 1, QueryInterval: 100 * time.Millisecond, DashboardInterval: 10 * time.Second,
 		WarmUp: 5 * time.Second, Duration: 30 * time.Second, Margin: 5 * time.Second,
@@ -170,6 +184,7 @@ func (o Options) validate() error {
 		require(strings.Index(target, "=") > 0, "--target must have the form SYSTEM=DSN")
 	}
 	require(o.BookingRate > 0, "--rate is %g, but must be positive", o.BookingRate)
+	require(o.ZipfExponent >= 0, "--zipf-exponent is %g, but must not be negative", o.ZipfExponent)
 	require(o.BacklogCount > 0 && o.RoundCount > 0, "--backlog (%d) and --rounds (%d) must be positive", o.BacklogCount, o.RoundCount)
 	require(o.RebillCount >= 0 && o.RebillCount <= workload.RegionCount, "--rebills is %d, but must be from 0 to %d", o.RebillCount, workload.RegionCount)
 	require(o.AbortCount >= 0 && o.AbortCount <= o.RebillCount, "--aborted-rebills is %d, but must be from 0 to --rebills (%d)", o.AbortCount, o.RebillCount)
@@ -183,7 +198,8 @@ func (o Options) validate() error {
 	require(o.Scenario != "seeding" || (o.ReplicaCount == 0 && o.RelayCount > 0), "scenario seeding needs a relay and starts its own replicas")
 	require(o.Scenario != "reads" || o.ClientCount > 0, "scenario reads needs a client")
 	if o.ManifestPath != "" {
-		require(!controlsNodes && o.Kill == "" && len(o.Peers) == 0, "with --cluster no node can be started or stopped: --peers, --kill and the scenarios drain, reads and seeding are not available")
+		require(!controlsNodes && o.Kill == "" && len(o.Peers) == 0 && !o.PriorRebill,
+			"with --cluster no node can be started or stopped: --peers, --kill, --prior-rebill and the scenarios drain, reads and seeding are not available")
 	} else {
 		require(len(o.ExternalTargets) == 0, "--target needs --cluster")
 		require(controlsNodes || o.ReplicaCount+len(o.Peers)*o.PeerReplicaCount > 0, "nothing to measure: set --replicas or --peers")

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -32,7 +33,7 @@ const (
 	stopTimeout = 30 * time.Second
 )
 
-// bookingSQL takes the customer's row lock last, because the most popular row is written by one booking in twelve.
+// bookingSQL takes the customer's row lock last, to hold it for the shortest time.
 const bookingSQL = `
 	WITH booking AS (
 		INSERT INTO freight.booking (number, customer_id, price_cents, booked_at, route, document) VALUES ($1, $2, $3, now(), $4, $5) RETURNING number
@@ -108,15 +109,22 @@ func (b *bookingWriter) run(ctx context.Context, dsn string, w *Workload) error 
 	if err != nil {
 		return err
 	}
-	socket := conn.PgConn().Conn()
-	defer conn.Close(context.WithoutCancel(ctx))
 	if err := b.prepare(setupCtx, conn); err != nil {
-		return err
+		return errors.Join(err, conn.Close(setupCtx))
 	}
 	b.random = w.NewRandom(uint64(b.lastNumber) + 1)
-	defer context.AfterFunc(ctx, func() { _ = socket.SetDeadline(time.Now().Add(stopTimeout)) })()
+	hijacked, err := conn.PgConn().Hijack()
+	if err != nil {
+		return errors.Join(err, conn.Close(setupCtx))
+	}
+	socket, err := detachSocket(hijacked.Conn)
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopTimeout, func() { _ = socket.Close() }) })()
 
-	frontend, startTime := conn.PgConn().Frontend(), time.Now()
+	frontend, startTime := pgproto3.NewFrontend(socket, socket), time.Now()
 	for sentCount := int64(0); sentCount < b.limit && ctx.Err() == nil; {
 		batchTime := time.Now()
 		dueCount := min(int64(batchTime.Sub(startTime).Seconds()*b.rate), b.limit) - sentCount
@@ -137,7 +145,8 @@ func (b *bookingWriter) run(ctx context.Context, dsn string, w *Workload) error 
 		sentCount += batchSize
 		b.committed.Add(batchSize)
 	}
-	return nil
+	frontend.Send(&pgproto3.Terminate{})
+	return frontend.Flush()
 }
 
 func (b *bookingWriter) prepare(ctx context.Context, conn *pgx.Conn) error {

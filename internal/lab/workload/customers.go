@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 )
@@ -16,7 +17,7 @@ const (
 type Workload struct {
 	Dataset
 	seed uint64
-	// customerIDs is ordered by descending popularity. The popularity of rank r is 1/(r+1): Zipf with exponent 1.
+	// customerIDs is ordered by descending popularity. The popularity of rank r is (r+1)^-zipfExponent.
 	customerIDs []int32
 	// cumulativeWeights is indexed by rank, and gives the contended customers no weight.
 	cumulativeWeights  []float64
@@ -25,16 +26,17 @@ type Workload struct {
 }
 
 // New derives the key distribution from seed. The dataset must be valid.
-func New(dataset Dataset, seed uint64) *Workload {
+func New(dataset Dataset, zipfExponent float64, seed uint64) *Workload {
 	w := &Workload{Dataset: dataset, seed: seed}
 	firstContendedRank := dataset.CustomerCount / 40
 	var weight, contendedWeight float64
 	for rank, id := range w.NewRandom(0).Perm(dataset.CustomerCount) {
+		popularity := math.Pow(float64(rank+1), -zipfExponent)
 		if rank >= firstContendedRank && rank < firstContendedRank+contendedCustomerCount {
-			contendedWeight += 1 / float64(rank+1)
+			contendedWeight += popularity
 			w.contendedCustomers = append(w.contendedCustomers, int32(id))
 		} else {
-			weight += 1 / float64(rank+1)
+			weight += popularity
 		}
 		w.customerIDs = append(w.customerIDs, int32(id))
 		w.cumulativeWeights = append(w.cumulativeWeights, weight)

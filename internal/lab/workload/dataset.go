@@ -99,6 +99,8 @@ func (d Dataset) getKeyColumn() string {
 }
 
 // getTableSQL creates every table, and every index but those of the shipments.
+//
+// The customers' fillfactor keeps the row versions that pile up during a rebill on few pages. Without it the primary needs twice the CPU time.
 func (d Dataset) getTableSQL() string {
 	identity, partitioning := "number bigint NOT NULL", ""
 	if d.UUIDKeys {
@@ -114,7 +116,7 @@ func (d Dataset) getTableSQL() string {
 		CREATE TABLE freight.lag_marker (number bigint PRIMARY KEY);
 		CREATE TABLE freight.tariff (region integer PRIMARY KEY, version integer NOT NULL);
 		CREATE TABLE freight.customer (id integer PRIMARY KEY, name text NOT NULL, booking_count bigint NOT NULL DEFAULT 0,
-			balance_cents bigint NOT NULL DEFAULT 0, last_booking_number bigint, document bytea);
+			balance_cents bigint NOT NULL DEFAULT 0, last_booking_number bigint, document bytea) WITH (fillfactor = 20);
 		CREATE TABLE freight.shipment (%[1]s, customer_id integer NOT NULL, region integer NOT NULL, weight_kg integer NOT NULL,
 			tariff_version integer NOT NULL, amount_cents bigint NOT NULL, shipped_at timestamptz NOT NULL, reference text NOT NULL, document bytea);
 		CREATE TABLE freight.booking (%[1]s, customer_id integer NOT NULL, price_cents integer NOT NULL, booked_at timestamptz NOT NULL,

@@ -19,7 +19,7 @@ func createWorkload(t *testing.T, dataset Dataset) (*Workload, *pgtest.Server) {
 	if err := dataset.Create(t.Context(), server.TCPDSN(), 1, false); err != nil {
 		t.Fatal(err)
 	}
-	return New(dataset, 1), server
+	return New(dataset, 1, 1), server
 }
 
 func TestWritersPreserveInvariant(t *testing.T) {
@@ -127,7 +127,7 @@ func TestLockedCustomersBlockOnlyTheirOwnBookings(t *testing.T) {
 func TestCustomersFollowZipfDistribution(t *testing.T) {
 	t.Parallel()
 	dataset := Dataset{CustomerCount: 100_000}
-	w, drawCounts := New(dataset, 1), map[int32]float64{}
+	w, drawCounts := New(dataset, 1, 1), map[int32]float64{}
 	random := w.NewRandom(1)
 	for range 200_000 {
 		drawCounts[w.drawCustomer(random)]++
@@ -140,7 +140,7 @@ func TestCustomersFollowZipfDistribution(t *testing.T) {
 	if slices.ContainsFunc(w.contendedCustomers, func(id int32) bool { return drawCounts[id] > 0 }) {
 		t.Error("drawCustomer returned a contended customer")
 	}
-	if slices.Equal(w.customerIDs[:10], New(dataset, 2).customerIDs[:10]) {
+	if slices.Equal(w.customerIDs[:10], New(dataset, 1, 2).customerIDs[:10]) {
 		t.Error("two seeds gave the same popular customers")
 	}
 }
