@@ -30,10 +30,17 @@ func newBootstrap(nextXID int64, running []int64) *bootstrap {
 	return b
 }
 
-func (b *bootstrap) deferRecord(top uint32, record *xlog.Record) {
-	if b.running[top] || !xlog.Precedes(top, b.nextXID) {
-		b.deferred[top] = append(b.deferred[top], record.Clone())
+// isVisible reports whether xid had ended before the snapshot. top is its top level, or nil if that
+// is unknown: xid is then a top level itself, or a subtransaction that began before the decoder's start.
+func (b *bootstrap) isVisible(xid uint32, top *transaction) bool {
+	if top != nil {
+		xid = top.xid
 	}
+	return xlog.Precedes(xid, b.nextXID) && !b.running[xid]
+}
+
+func (b *bootstrap) deferRecord(top uint32, record *xlog.Record) {
+	b.deferred[top] = append(b.deferred[top], record.Clone())
 }
 
 // dropDeferred drops the records of xid, which is top or a subtransaction of it, and of its descendants.

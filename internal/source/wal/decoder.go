@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -169,8 +170,11 @@ func (d *decoder) decodeCompletion(record *xlog.Record) error {
 	}
 	t := d.transactions[completion.XID]
 	// The abort of a subtransaction that wrote no record of its own does not name its top level.
-	for index := 0; t == nil && index < len(completion.Subtransactions); index++ {
-		t = d.transactions[completion.Subtransactions[index]]
+	for _, xid := range completion.Subtransactions {
+		top := d.transactions[xid]
+		if t = cmp.Or(t, top); top != nil && (top != t || top.xid == xid) {
+			return newUndecodableError(record.Start, fmt.Errorf("subtransaction %d of %d was attributed to transaction %d", xid, completion.XID, top.xid))
+		}
 	}
 	var err error
 	switch {

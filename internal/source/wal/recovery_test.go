@@ -311,7 +311,8 @@ func TestInitializeOverlapsTransactions(t *testing.T) {
 	pgtest.Exec(t, second, `BEGIN; INSERT INTO items VALUES (2); ALTER TABLE altered ADD note text DEFAULT 'x';
 		SAVEPOINT a; ALTER TABLE replaced RENAME id TO discarded; ROLLBACK TO a; SAVEPOINT b; ALTER TABLE altered RENAME note TO discarded`)
 	f.exec("ALTER TABLE replaced RENAME id TO kept", "VACUUM pg_attribute")
-	pgtest.Exec(t, first, "ALTER TABLE early ADD note text; COMMIT")
+	// The record that names the top level of subtransaction a precedes the start of decoding.
+	pgtest.Exec(t, first, "INSERT INTO items VALUES (-1); RELEASE a; ALTER TABLE early ADD note text; COMMIT")
 	waitForQuery("pg_stat_replication WHERE pid NOT IN (SELECT active_pid FROM pg_replication_slots WHERE active) AND state = 'streaming' AND reply_time IS NOT NULL")
 
 	pgtest.Exec(t, third, "BEGIN; INSERT INTO items VALUES (3)")

@@ -18,6 +18,9 @@ func (d *decoder) decodeHeap(record *xlog.Record) error {
 	if heap.Operation == xlog.HeapOther || heap.Locator.Database != d.database {
 		return nil
 	}
+	if d.bootstrap != nil && d.bootstrap.isVisible(record.XID, d.transactions[record.XID]) {
+		return nil
+	}
 	if !heap.IsLogical {
 		return d.replayCatalog(record)
 	}
