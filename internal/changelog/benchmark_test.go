@@ -1,37 +1,11 @@
 package changelog
 
 import (
-	"encoding/binary"
-	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"slipstream/internal/change"
 	"slipstream/internal/changelog/logtest"
 )
-
-// appendRow appends an insert of about 100 bytes, with a serial key, random numbers and short texts.
-func appendRow(changes []byte, random *rand.Rand, key uint64) []byte {
-	var tuple change.Tuple
-	for _, number := range []uint64{key, random.Uint64N(100_000), random.Uint64N(10_000_000), 850_000_000_000_000 + key*25} {
-		tuple = tuple.AppendData(binary.BigEndian.AppendUint64(nil, number))
-	}
-	tuple = tuple.AppendData(fmt.Appendf(nil, "PORT-%03d", random.IntN(500))).AppendData(fmt.Appendf(nil, "PORT-%03d", random.IntN(500)))
-	tuple = tuple.AppendData([]byte("confirmed")).AppendNull()
-	return (&change.Change{Op: change.OpInsert, Table: 16400, Layout: 0x1234abcd, New: tuple}).AppendTo(changes)
-}
-
-// buildTransactions returns 32 MB of distinct changes, far more than the compressor's window.
-func buildTransactions(rowCount int) [][]byte {
-	random := rand.New(rand.NewPCG(1, 1))
-	transactions := make([][]byte, 320_000/rowCount)
-	for index := range transactions {
-		for row := range rowCount {
-			transactions[index] = appendRow(transactions[index], random, uint64(index*rowCount+row))
-		}
-	}
-	return transactions
-}
 
 // BenchmarkAppend measures appends through to the synced log.
 func BenchmarkAppend(b *testing.B) {
@@ -40,7 +14,7 @@ func BenchmarkAppend(b *testing.B) {
 		kind     change.Kind
 		rowCount int
 	}{{"bookings", change.KindCommit, 3}, {"chunks", change.KindChunk, 4096}} {
-		transactions := buildTransactions(benchmark.rowCount)
+		transactions := logtest.BuildTransactions(benchmark.rowCount)
 		b.Run(benchmark.name, func(b *testing.B) {
 			log := newTestLog(b, 1, Options{RetentionBytes: 512 << 20})
 			b.SetBytes(int64(len(transactions[0])))
@@ -62,5 +36,18 @@ func BenchmarkAppend(b *testing.B) {
 			b.ReportMetric(float64(b.N*benchmark.rowCount)/b.Elapsed().Seconds(), "rows/s")
 			b.ReportMetric(float64(status.RawBytes)/float64(status.Published.Offset), "compression")
 		})
+	}
+}
+
+// BenchmarkOpen measures recovery, which verifies the whole log, from the page cache.
+func BenchmarkOpen(b *testing.B) {
+	log, transactions := newTestLog(b, 1, Options{}), logtest.BuildTransactions(240)
+	for index := 0; log.getPublishedOffset() < 256<<20; index++ {
+		log.appendRecords(change.Record{Kind: change.KindCommit, Position: logtest.StartPosition + change.Position(index+1), Changes: transactions[index%len(transactions)]})
+	}
+	log.sync()
+	b.SetBytes(log.GetStatus().DiskBytes)
+	for b.Loop() {
+		log.reopen()
 	}
 }

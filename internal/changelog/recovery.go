@@ -42,6 +42,13 @@ func recoverLog(directory string, limit change.Position) (recovery, error) {
 	}
 	result := recovery{index: newIndex(content.Start, content.Streams), earlierFiles: slices.Clone(files[:earlierCount])}
 	files = files[earlierCount:]
+	for _, stream := range content.Streams {
+		for _, offset := range stream.Frames {
+			if !slices.ContainsFunc(result.earlierFiles, func(file segmentFile) bool { return file.base <= offset && offset < file.end }) {
+				return recovery{}, fmt.Errorf("%w: %s has no segment for offset %d of stream %d", ErrCorrupt, directory, offset, stream.ID)
+			}
+		}
+	}
 
 	isRewound := false
 	for fileIndex := 0; fileIndex < len(files) && !isRewound; fileIndex++ {

@@ -90,6 +90,19 @@ func TestDamageToDurableDataIsCorruption(t *testing.T) {
 	}
 }
 
+func TestMissingSegmentOfAnOpenStreamIsCorruption(t *testing.T) {
+	t.Parallel()
+	log := newTestLog(t, 1, Options{RetentionBytes: 64 << 10})
+	log.appendRecords(newChunk(9, 0, nil))
+	log.appendCommits(60)
+	waitUntil(t, "the log is trimmed", func() bool { return log.GetStatus().Start.Offset > 0 })
+	log.Close()
+	requireNoError(t, os.Remove(getSegmentPath(log.directory, 0)))
+	if _, err := Open(log.directory, Options{}); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("error is %v, expected corruption", err)
+	}
+}
+
 func TestCursorThatFindsDamageEndsTheLog(t *testing.T) {
 	t.Parallel()
 	log := newTestLog(t, 1, Options{TailBytes: 8 << 10})

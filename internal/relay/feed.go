@@ -102,13 +102,17 @@ func (f *feed) waitUntilStreaming(ctx context.Context) error {
 
 // getDelay returns how long the feed has been unable to prove that it is current.
 func (f *feed) getDelay() time.Duration {
-	delay := f.heartbeats.getDelay()
+	return max(f.heartbeats.getDelay(), f.getOutage())
+}
+
+// getOutage returns how long ago the source stopped streaming, or zero if it has not.
+func (f *feed) getOutage() time.Duration {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if !f.isStreaming && !f.stopTime.IsZero() {
-		delay = max(delay, time.Since(f.stopTime))
+	if f.isStreaming || f.stopTime.IsZero() {
+		return 0
 	}
-	return delay
+	return time.Since(f.stopTime)
 }
 
 // openCursor checks that the subscriber's position is in the primary's history and in the log.

@@ -230,7 +230,7 @@ func (r *testRelay) start() {
 }
 
 // runInBackground returns an idempotent function that ends run and waits for it.
-func runInBackground(t *testing.T, run func(context.Context) error) func() {
+func runInBackground(t testing.TB, run func(context.Context) error) func() {
 	ctx, cancel := context.WithCancel(context.Background())
 	finished := make(chan struct{})
 	go func() {

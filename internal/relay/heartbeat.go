@@ -42,6 +42,7 @@ type heartbeatTracker struct {
 	pending        []heartbeat // started and not proven, in order
 	provenNumber   uint64
 	provenPosition change.Position
+	writeErr       error // of the last write
 }
 
 func newHeartbeatTracker() *heartbeatTracker {
@@ -86,6 +87,12 @@ func (t *heartbeatTracker) getDelay() time.Duration {
 		return time.Since(t.requestTime)
 	}
 	return 0
+}
+
+func (t *heartbeatTracker) getWriteError() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.writeErr
 }
 
 // observeNonce ignores the heartbeats of other relays and of earlier processes.
@@ -138,7 +145,11 @@ func (t *heartbeatTracker) run(ctx context.Context, logger *slog.Logger, write f
 	var failures errorLog
 	for ctx.Err() == nil {
 		startTime := time.Now()
-		if err := write(ctx, t.startWrite()); err != nil {
+		err := write(ctx, t.startWrite())
+		t.mutex.Lock()
+		t.writeErr = err
+		t.mutex.Unlock()
+		if err != nil {
 			if sleep(ctx, retryInterval) {
 				failures.warn(logger, "cannot write a heartbeat", err)
 			}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -110,6 +111,9 @@ func (s *session) sendStates(ctx context.Context) error {
 			isDue = false
 		case <-ticker.C:
 			isDue = true
+			if s.pin == nil && s.feed.getOutage() > outageTimeout {
+				return fmt.Errorf("the source has been disconnected for over %s", outageTimeout)
+			}
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

@@ -45,7 +45,7 @@ func (n *node) getStatus() admin.RelayStatus {
 	f, phase, failure := n.feed, n.phase, n.failure
 	n.mutex.Unlock()
 
-	var diskErr error
+	var diskErr, heartbeatErr error
 	var delay time.Duration
 	isStreaming := false
 	if f != nil {
@@ -53,7 +53,7 @@ func (n *node) getStatus() admin.RelayStatus {
 		status.CompleteFromLSN, status.ReceivedLSN, status.DurableLSN = log.Start.Position, log.Published.Position, log.Durable.Position
 		status.LogBytes, status.OpenStreams, status.Holds = log.DiskBytes, log.OpenStreamCount, log.PinCount
 		status.Timeline = log.Published.History.Timeline
-		diskErr, delay = log.DiskErr, f.getDelay()
+		diskErr, heartbeatErr, delay = log.DiskErr, f.heartbeats.getWriteError(), f.getDelay()
 		status.DelaySeconds = delay.Seconds()
 		if _, isStreaming = f.getLineage(); isStreaming {
 			failure = nil
@@ -73,6 +73,8 @@ func (n *node) getStatus() admin.RelayStatus {
 		explain(phase, "creating the replication slot and a new log", "Wait. Creating a slot waits for the write transactions that are open on the primary.")
 	case !isStreaming:
 		explain(phase, "checking the log and connecting to the source", "Wait.")
+	case delay > suspicionDelay && heartbeatErr != nil:
+		explain(admin.RelayLagging, heartbeatErr, "Check that the relay can connect to the primary and write slipstream.heartbeat.")
 	case delay > suspicionDelay:
 		explain(admin.RelayLagging, fmt.Sprintf("no heartbeat has come back for %s", delay.Round(time.Millisecond)),
 			"Check the connection to the primary and the relay's CPU and disk. With pgoutput, the walsender may be at its limit.")

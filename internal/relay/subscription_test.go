@@ -217,6 +217,27 @@ func TestGapIsFinalOnlyWhenNoOtherRelayCanServe(t *testing.T) {
 	subscribeTo(t, logtest.StartPosition, late, complete).requireFinalError(change.ErrGap)
 }
 
+func TestSubscriberOfARelayInALongOutageLearnsThatItMustSeed(t *testing.T) {
+	t.Parallel()
+	primary := newFakePrimary(1)
+	first := startRelay(t, primary, Config{})
+	follower := startRelay(t, primary, Config{Upstreams: []string{first.address}})
+	second := startRelay(t, primary, Config{})
+	second.stop()
+	subscriber := subscribeTo(t, primary.writeRandom(1), first, second)
+	subscriber.checkThrough(primary, primary.writeRandom(100))
+
+	primary.update(func() { first.origin.isDown = true })
+	primary.writeRandom(100)
+	second.config.DataDirectory = t.TempDir()
+	second.start()
+	subscriber.requireFinalError(change.ErrGap)
+	follower.waitForState(admin.RelayConnecting)
+
+	primary.update(func() { first.origin.isDown = false })
+	subscribeTo(t, subscriber.Position, follower).checkThrough(primary, primary.writeRandom(100))
+}
+
 func TestSubscriberAheadOfTheRelayWaitsForIt(t *testing.T) {
 	t.Parallel()
 	primary := newFakePrimary(1)

@@ -19,6 +19,9 @@ const (
 	switchDelay = 100 * time.Millisecond
 	// relaySilenceTimeout makes a client reconnect even with no alternative. Resuming costs nothing.
 	relaySilenceTimeout = 5 * time.Second
+	// outageTimeout is the time without a source after which a relay drops its subscribers. They then
+	// ask every relay again, and so learn it if the only working one needs them to seed.
+	outageTimeout = 5 * time.Second
 	// A relay drops a silent client after these timeouts.
 	subscriberSilenceTimeout = 10 * time.Second
 	holdSilenceTimeout       = time.Minute
@@ -35,7 +38,7 @@ const (
 	// A refusal with a gap or history error is final at once if every relay gives one. Otherwise the
 	// other relays get this long to come up, or, if they answer, to become able to serve.
 	unreachableGracePeriod = 3 * time.Second
-	unavailableGracePeriod = 20 * time.Second
+	unavailableGracePeriod = 15 * time.Second
 )
 
 // sleep pauses for duration and reports whether ctx is still alive.

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -100,7 +101,7 @@ func (o *upstreamOrigin) Run(ctx context.Context, history change.History, after 
 	defer o.setSubscription(nil, 0)
 	defer subscription.Close()
 	for {
-		records, err := subscription.Next(ctx)
+		records, err := readUpstream(ctx, subscription)
 		if err != nil {
 			return err
 		}
@@ -117,6 +118,22 @@ func (o *upstreamOrigin) Run(ctx context.Context, history change.History, after 
 		o.appended = after
 		o.releaseProofs()
 		o.mutex.Unlock()
+	}
+}
+
+// readUpstream is Next, but fails during a long outage, so that this relay stops serving too.
+func readUpstream(ctx context.Context, subscription *Subscription) ([]change.Record, error) {
+	for {
+		timeoutCtx, cancel := context.WithTimeout(ctx, outageTimeout)
+		records, err := subscription.Next(timeoutCtx)
+		cancel()
+		if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
+			return records, err
+		}
+		// The subscription decides by itself when a gap or history error is final.
+		if status := subscription.Status(); !status.Connected && status.LastError != nil && !needsSeed(status.LastError) {
+			return nil, fmt.Errorf("no upstream relay can serve: %w", status.LastError)
+		}
 	}
 }
 

@@ -1,0 +1,258 @@
+package relay
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/change"
+	"slipstream/internal/postgres"
+	"slipstream/internal/postgres/pgtest"
+)
+
+// primaryFixture is a relay that Run runs on a real primary with the table items.
+type primaryFixture struct {
+	t       *testing.T
+	primary *pgtest.Server
+	config  Config
+	stop    func()
+}
+
+func newPrimaryFixture(t *testing.T, sourceName string) *primaryFixture {
+	f := &primaryFixture{t: t, primary: pgtest.StartPrimary(t, nil)}
+	f.config = Config{
+		PrimaryDSN: f.primary.TCPDSN(), DataDirectory: t.TempDir(), Source: sourceName, Logger: newTestLogger(t),
+		ListenAddress: fmt.Sprint("127.0.0.1:", pgtest.FindFreePort(t)), AdminAddress: fmt.Sprint("127.0.0.1:", pgtest.FindFreePort(t)),
+	}
+	f.exec("CREATE TABLE items (id int PRIMARY KEY)")
+	f.start()
+	t.Cleanup(func() { f.stop() })
+	f.waitForState(admin.RelayStreaming)
+	return f
+}
+
+func forEachSource(t *testing.T, test func(*testing.T, *primaryFixture)) {
+	t.Parallel()
+	for _, name := range []string{SourcePgoutput, SourceWAL} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if name == SourceWAL {
+				skipWithoutWALDecoder(t)
+			}
+			test(t, newPrimaryFixture(t, name))
+		})
+	}
+}
+
+func (f *primaryFixture) start() {
+	config := f.config
+	f.stop = runInBackground(f.t, func(ctx context.Context) error { return Run(ctx, config) })
+}
+
+func (f *primaryFixture) exec(sql string) {
+	f.t.Helper()
+	conn := f.primary.Open(f.t)
+	defer conn.Close(f.t.Context())
+	pgtest.Exec(f.t, conn, sql)
+}
+
+func (f *primaryFixture) fetch(path string) []byte {
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	response, err := client.Get("http://" + f.config.AdminAddress + path)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return body
+}
+
+func (f *primaryFixture) waitForStatus(description string, condition func(admin.RelayStatus) bool) (status admin.RelayStatus) {
+	f.t.Helper()
+	pgtest.WaitUntil(f.t, description, func() bool {
+		status = admin.RelayStatus{}
+		return json.Unmarshal(f.fetch("/status"), &status) == nil && condition(status)
+	})
+	return status
+}
+
+func (f *primaryFixture) waitForState(state admin.RelayState) admin.RelayStatus {
+	f.t.Helper()
+	return f.waitForStatus("the relay is "+state, func(status admin.RelayStatus) bool { return status.State == state })
+}
+
+func (f *primaryFixture) getClientConfig() ClientConfig {
+	return ClientConfig{Addresses: []string{f.config.ListenAddress}, Name: "test", AdminURL: "http://[::]:9", Logger: f.config.Logger}
+}
+
+// subscribe reads from the start of the log.
+func (f *primaryFixture) subscribe() *testSubscriber {
+	hold, err := Hold(newTestContext(f.t), f.getClientConfig())
+	requireNoError(f.t, err)
+	defer hold.Close()
+	return subscribeWith(f.t, f.getClientConfig(), hold.History, hold.CompleteFrom)
+}
+
+// checkItems reads up to a proof of freshness, and compares the inserted ids with those from firstID on in the table.
+func (f *primaryFixture) checkItems(subscriber *testSubscriber, firstID int32) {
+	f.t.Helper()
+	position, err := subscriber.requestProof(newTestContext(f.t))
+	requireNoError(f.t, err)
+	subscriber.readThrough(position)
+	var actual []int32
+	for _, transaction := range subscriber.Committed {
+		for encoded := transaction.Changes; len(encoded) > 0; {
+			var row change.Change
+			encoded, err = row.Decode(encoded)
+			requireNoError(f.t, err)
+			if row.Op == change.OpInsert {
+				actual = append(actual, int32(binary.BigEndian.Uint32(change.Value(row.New).Data())))
+			}
+		}
+	}
+	slices.Sort(actual)
+	expected := pgtest.QueryValue[[]int32](f.t, f.primary.Open(f.t), "SELECT array_agg(id ORDER BY id) FROM items WHERE id >= $1", firstID)
+	if !slices.Equal(actual, expected) {
+		f.t.Fatalf("the subscriber has %d inserts, which differ from the table's %d rows", len(actual), len(expected))
+	}
+}
+
+func TestRestartsOfRelayAndPrimaryLoseNothing(t *testing.T) {
+	forEachSource(t, func(t *testing.T, f *primaryFixture) {
+		subscriber, large := f.subscribe(), f.primary.Open(t)
+		pgtest.Exec(t, large, `BEGIN; INSERT INTO items SELECT generate_series(1000, 30000);
+			SAVEPOINT a; INSERT INTO items SELECT generate_series(40000, 70000); ROLLBACK TO a`)
+		f.exec("INSERT INTO items VALUES (1)")
+		f.checkItems(subscriber, 0)
+		requireNoError(t, subscriber.readUntil(newTestContext(t), func() bool { return subscriber.CountOpenStreams() == 1 }))
+
+		f.stop()
+		f.exec("INSERT INTO items VALUES (2)")
+		f.start()
+		f.checkItems(subscriber, 0)
+		pgtest.Exec(t, large, "COMMIT")
+		f.checkItems(subscriber, 0)
+
+		f.primary.Kill()
+		f.stop()
+		f.start()
+		f.waitForStatus("the relay names the outage", func(status admin.RelayStatus) bool {
+			return status.State == admin.RelayConnecting && strings.Contains(status.Reason, "refused")
+		})
+		requireNoError(t, f.primary.Start(t.Context()))
+		f.exec("INSERT INTO items VALUES (3)")
+		f.checkItems(subscriber, 0)
+
+		// A promotion starts timeline 2, with the slot intact.
+		f.primary.Stop()
+		requireNoError(t, os.WriteFile(filepath.Join(f.primary.DataDirectory(), "standby.signal"), nil, 0o644))
+		requireNoError(t, f.primary.Start(t.Context()))
+		f.exec("SELECT pg_promote()")
+		f.exec("INSERT INTO items VALUES (4)")
+		f.checkItems(subscriber, 0)
+		f.checkItems(f.subscribe(), 0)
+
+		status := f.waitForStatus("the slot is measured", func(status admin.RelayStatus) bool { return status.SlotLimitBytes == 4<<30 })
+		if status.Timeline != 2 || status.LogRestarts != 0 || len(status.Subscribers) == 0 || status.Subscribers[0].AdminURL != "http://127.0.0.1:9" {
+			t.Errorf("status is %+v", status)
+		}
+		if metrics := string(f.fetch("/metrics")); !strings.Contains(metrics, "slipstream_relay_commits_total") {
+			t.Errorf("metrics lack the commit count:\n%s", metrics)
+		}
+	})
+}
+
+func TestLostSlotOrEmptyDiskIsAGapAndLeavesOneSlot(t *testing.T) {
+	forEachSource(t, func(t *testing.T, f *primaryFixture) {
+		subscriber, conn := f.subscribe(), f.primary.Open(t)
+		for index, injectFault := range []func(){
+			func() {
+				pgtest.WaitUntil(t, "the slot is dropped", func() bool {
+					_, err := conn.Exec(t.Context(), "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+					return err == nil
+				})
+			},
+			func() { requireNoError(t, os.RemoveAll(f.config.DataDirectory)) },
+		} {
+			f.stop()
+			injectFault()
+			firstID := int32(10 * (index + 1))
+			f.exec(fmt.Sprintf("INSERT INTO items VALUES (%d)", firstID-1))
+			f.start()
+			subscriber.requireFinalError(change.ErrGap)
+			subscriber = f.subscribe()
+			f.exec(fmt.Sprintf("INSERT INTO items VALUES (%d)", firstID))
+			f.checkItems(subscriber, firstID)
+			if count := pgtest.QueryValue[int](t, conn, "SELECT count(*) FROM pg_replication_slots WHERE NOT temporary"); count != 1 {
+				t.Fatalf("the primary has %d slots, expected 1", count)
+			}
+		}
+	})
+}
+
+func TestSourceChoiceIsKeptUntilAnotherIsNamed(t *testing.T) {
+	t.Parallel()
+	skipWithoutWALDecoder(t)
+	f := newPrimaryFixture(t, SourceAuto)
+	for _, step := range [][2]string{{SourceAuto, SourceWAL}, {SourcePgoutput, SourcePgoutput}, {SourceAuto, SourcePgoutput}, {SourceWAL, SourceWAL}} {
+		f.stop()
+		f.config.Source = step[0]
+		f.start()
+		if status := f.waitForState(admin.RelayStreaming); status.Source != step[1] {
+			t.Fatalf("source %s runs as %s, expected %s", step[0], status.Source, step[1])
+		}
+	}
+	subscriber := f.subscribe()
+	f.exec("INSERT INTO items VALUES (1)")
+	f.checkItems(subscriber, 0)
+}
+
+func TestUndecodableValueStopsTheWALSourceAndAutoFallsBack(t *testing.T) {
+	t.Parallel()
+	skipWithoutWALDecoder(t)
+	f := newPrimaryFixture(t, SourceWAL)
+	subscriber := f.subscribe()
+	f.exec("CREATE TABLE paths (id int PRIMARY KEY, path jsonpath)")
+	f.exec("INSERT INTO paths VALUES (1, '$.a')")
+	f.waitForStatus("the relay names the way on", func(status admin.RelayStatus) bool { return strings.Contains(status.Reason, "source pgoutput") })
+
+	for _, isFirstStart := range []bool{false, true} {
+		f.stop()
+		if isFirstStart {
+			requireNoError(t, os.RemoveAll(f.config.DataDirectory))
+		}
+		f.config.Source = SourceAuto
+		f.start()
+		f.waitForStatus("the relay uses pgoutput and says why", func(status admin.RelayStatus) bool {
+			return status.State == admin.RelayStreaming && status.Source == SourcePgoutput && strings.Contains(status.SourceReason, "jsonpath")
+		})
+	}
+	subscriber.requireFinalError(change.ErrGap)
+}
+
+func TestFirstStartOnAnUnsuitablePrimaryNamesTheProblem(t *testing.T) {
+	t.Parallel()
+	config := Config{
+		PrimaryDSN: pgtest.Start(t, nil).TCPDSN(), DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", AdminAddress: "127.0.0.1:0", Logger: newTestLogger(t),
+	}
+	if err := Run(newTestContext(t), config); !strings.Contains(fmt.Sprint(err), "wal_level") {
+		t.Fatalf("error is %v, expected one about wal_level", err)
+	}
+}
+
+func skipWithoutWALDecoder(t *testing.T) {
+	installation, err := postgres.Find("")
+	requireNoError(t, err)
+	if installation.MajorVersion < 15 {
+		t.Skip("the WAL decoder needs PostgreSQL 15 or later")
+	}
+}
