@@ -13,6 +13,7 @@ const (
 	codeDeadlockDetected      = "40P01"
 	codeLockNotAvailable      = "55P03"
 	codeObjectInUse           = "55006"
+	codeTooManyConnections    = "53300"
 	codeUndefinedFile         = "58P01"
 	codeUndefinedObject       = "42704"
 	codeInvalidAuthorization  = "28000"

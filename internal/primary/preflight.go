@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
@@ -34,7 +35,7 @@ func Preflight(ctx context.Context, dsn string) (Report, error) {
 			"PostgreSQL %s is not supported", report.ServerVersion)
 		return report, nil
 	}
-	for _, check := range []func(context.Context, *pgx.Conn, *Report) error{checkSettings, checkSlots} {
+	for _, check := range []func(context.Context, *pgx.Conn, *Report) error{checkSettings, checkSlots, checkReplicationAccess, checkCatalog, checkTables} {
 		if err := check(ctx, conn, &report); err != nil {
 			return report, fmt.Errorf("inspect the primary: %w", err)
 		}
@@ -98,4 +99,30 @@ func checkSlots(ctx context.Context, conn *pgx.Conn, report *Report) error {
 		return nil
 	})
 	return err
+}
+
+// checkReplicationAccess opens both kinds of replication connection, which tests the role's
+// attributes and pg_hba.conf together.
+func checkReplicationAccess(ctx context.Context, conn *pgx.Conn, report *Report) error {
+	dsn, role := conn.Config().ConnString(), pgx.Identifier{conn.Config().User}.Sanitize()
+	for _, logical := range []bool{true, false} {
+		replication, err := ConnectReplication(ctx, dsn, logical)
+		switch {
+		case err == nil:
+			Close(replication)
+		case errors.Is(err, ErrSynchronousStandby):
+			// checkSettings reports it.
+		case !hasErrorCode(err, codeInvalidAuthorization, codeInsufficientPrivilege, codeTooManyConnections) && logical:
+			return err
+		case logical:
+			report.addProblem(SeverityError,
+				fmt.Sprintf("ALTER ROLE %s REPLICATION; (GRANT rds_replication on Amazon RDS), and leave a walsender free under max_wal_senders.", role),
+				"a logical replication connection is refused: %v", err)
+			return nil
+		default:
+			report.addProblem(SeverityWarning, fmt.Sprintf("Add a line for the database \"replication\" and the role %s to pg_hba.conf.", role),
+				"a physical replication connection is refused, so relays can use only the slower pgoutput source: %v", err)
+		}
+	}
+	return nil
 }

@@ -2,10 +2,16 @@ package pgoutput
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -242,4 +248,45 @@ func TestSilentBusyWALSenderIsKept(t *testing.T) {
 	time.Sleep(primary.WALSenderTimeout/2 + 2*time.Second)
 	pgtest.Exec(t, locker, "ROLLBACK")
 	h.assertTableMatches("items")
+}
+
+// flushCountingSink counts the calls of Flush.
+type flushCountingSink struct {
+	source.Sink
+	flushCount atomic.Int64
+}
+
+func (s *flushCountingSink) Flush() error {
+	s.flushCount.Add(1)
+	return s.Sink.Flush()
+}
+
+func TestTLSRecordsAreReadInBatches(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, itemsDDL)
+	_, key, err := ed25519.GenerateKey(nil)
+	h.requireNoError(err)
+	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour)}
+	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(key)
+	h.requireNoError(errors.Join(certificateErr, keyErr))
+	// The server exports the files, so that its account owns them.
+	for name, block := range map[string]*pem.Block{"server.crt": {Type: "CERTIFICATE", Bytes: certificate}, "server.key": {Type: "PRIVATE KEY", Bytes: encodedKey}} {
+		pgtest.Exec(t, h.conn, "SELECT lo_export(lo_from_bytea(0, $1), $2)", pem.EncodeToMemory(block), name)
+		h.requireNoError(os.Chmod(filepath.Join(h.server.DataDirectory(), name), 0o600))
+	}
+	h.exec("ALTER SYSTEM SET ssl = on")
+	h.server.Stop()
+	h.requireNoError(h.server.Start(t.Context()))
+	h.conn = h.server.Open(t)
+
+	const rowCount = 50000
+	h.exec(insertItems(1, rowCount))
+	h.useDSN(strings.Replace(h.server.TCPDSN(), "sslmode=disable", "sslmode=require", 1))
+	sink := &flushCountingSink{Sink: h.recorder}
+	h.startWithSink(sink)
+	h.assertTableMatches("items")
+	if count := sink.flushCount.Load(); count == 0 || count >= rowCount {
+		t.Errorf("%d flushes for %d rows, expected one per read from the socket", count, rowCount)
+	}
 }

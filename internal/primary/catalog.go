@@ -1,0 +1,110 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/schema"
+)
+
+// userTablesSQL selects the logged tables that a publication could hold, as c.
+const userTablesSQL = `FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+	WHERE c.relkind = 'r' AND c.relpersistence = 'p' AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'slipstream')`
+
+// catalogChecks are queries that return the message and the fix of each problem.
+var catalogChecks = []struct {
+	severity Severity
+	sql      string
+}{
+	// Managed services grant event triggers to an administrator role in place of superusers.
+	{SeverityError, `
+		SELECT format('role %I is not a superuser, but set-up creates event triggers and reads pg_authid', current_user),
+		       format('ALTER ROLE %I SUPERUSER; on a managed service, grant its administrator role.', current_user)
+		WHERE NOT EXISTS (SELECT FROM pg_roles WHERE rolname = current_user AND rolsuper
+		    OR rolname IN ('rds_superuser', 'cloudsqlsuperuser', 'alloydbsuperuser', 'azure_pg_admin', 'neon_superuser')
+		       AND pg_has_role(oid, 'USAGE'))`},
+	{SeverityError, `
+		SELECT format('role %I may not create the schema and the publication in database %I', current_user, current_database()),
+		       format('GRANT CREATE ON DATABASE %I TO %I;', current_database(), current_user)
+		WHERE NOT has_database_privilege(current_database(), 'CREATE')`},
+	{SeverityError, `
+		SELECT format('role %I cannot publish the %s tables of role %s', current_user, count(*), c.relowner::regrole),
+		       format('GRANT %s TO %I;', c.relowner::regrole, current_user)
+		` + userTablesSQL + ` AND NOT pg_has_role(c.relowner, 'USAGE') GROUP BY c.relowner`},
+	{SeverityError, `
+		SELECT format('row-level security hides rows of table %s from role %I, so it cannot be copied', c.oid::regclass, current_user),
+		       format('ALTER ROLE %I BYPASSRLS;', current_user)
+		` + userTablesSQL + ` AND row_security_active(c.oid)`},
+	{SeverityError, `
+		SELECT format('schema slipstream exists and belongs to role %I, which could forge heartbeats', r.rolname),
+		       'ALTER SCHEMA slipstream RENAME TO another_name;'
+		FROM pg_namespace n JOIN pg_roles r ON r.oid = n.nspowner
+		WHERE n.nspname = 'slipstream' AND r.rolname <> current_user AND NOT r.rolsuper`},
+	{SeverityError, `
+		SELECT 'a publication named slipstream exists, but set-up did not create it',
+		       'ALTER PUBLICATION slipstream RENAME TO another_name;'
+		FROM pg_publication WHERE pubname = 'slipstream' AND NOT EXISTS (
+		    SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE n.nspname = 'slipstream' AND c.relname = 'heartbeat')`},
+	{SeverityWarning, `
+		SELECT format('publication %I is FOR ALL TABLES, so its subscribers will receive the tables of schema slipstream and can stop on them', pubname),
+		       'Give that publication an explicit table list, or make its subscribers ignore the schema slipstream.'
+		FROM pg_publication WHERE puballtables`},
+	{SeverityWarning, `
+		SELECT format('extension %I (version %s) is installed in the database', extname, extversion),
+		       'Install its files for the PostgreSQL of every replica.'
+		FROM pg_extension WHERE extname <> 'plpgsql' ORDER BY extname`},
+	// The column for the provider's locale has a different name in each version.
+	{SeverityWarning, `
+		SELECT format('the database uses the locale %s, whose sort order depends on a system library', name),
+		       'Install that locale, with the same version of glibc or ICU, on every replica''s machine.'
+		FROM pg_database d, to_jsonb(d) j, LATERAL (
+		    VALUES (datcollate::text), (datctype::text),
+		           (CASE j ->> 'datlocprovider' WHEN 'i' THEN coalesce(j ->> 'datlocale', j ->> 'daticulocale') END)) l(name)
+		WHERE datname = current_database() AND name NOT IN ('C', 'POSIX', 'C.UTF-8', 'C.utf8') GROUP BY name`},
+	{SeverityWarning, `
+		SELECT 'the database has large objects, which are not replicated', 'Read them from the primary, or store the data in bytea columns.'
+		WHERE EXISTS (SELECT FROM pg_largeobject_metadata)`},
+	{SeverityWarning, `
+		SELECT format('creating a slot waits for the prepared transaction %L, which is open since %s', gid, prepared),
+		       format('COMMIT PREPARED %1$L; or ROLLBACK PREPARED %1$L; in database %2$I.', gid, database)
+		FROM pg_prepared_xacts WHERE prepared < now() - interval '10 s'
+		UNION ALL
+		SELECT format('creating a slot waits for the write transaction of process %s, which is open since %s', pid, xact_start),
+		       'Let it end before starting a new relay or replica.'
+		FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND xact_start < now() - interval '1 min'`},
+}
+
+func checkCatalog(ctx context.Context, conn *pgx.Conn, report *Report) error {
+	for _, check := range catalogChecks {
+		rows, _ := conn.Query(ctx, check.sql)
+		var message, fix string
+		_, err := pgx.ForEachRow(rows, []any{&message, &fix}, func() error {
+			report.addProblem(check.severity, fix, "%s", message)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkTables(ctx context.Context, conn *pgx.Conn, report *Report) error {
+	tables, err := schema.ListIneligibleTables(ctx, conn)
+	for _, table := range tables {
+		fix := "Change the table, or read it from the primary."
+		switch reason := strings.ToLower(table.Reason); {
+		case strings.Contains(reason, "unlogged"):
+			fix = fmt.Sprintf("ALTER TABLE %s SET LOGGED;", table.Name)
+		case strings.Contains(reason, "generated"):
+			fix = "Give the table a primary key without generated columns, and REPLICA IDENTITY DEFAULT."
+		case strings.Contains(reason, "key"), strings.Contains(reason, "replica identity"):
+			fix = fmt.Sprintf("Use an ordinary primary key as the replica identity, or: ALTER TABLE %s REPLICA IDENTITY FULL;", table.Name)
+		}
+		report.addProblem(SeverityWarning, fix, "%s is not replicated, so reading it on a replica is an error: %s", table.Name, table.Reason)
+	}
+	return err
+}
