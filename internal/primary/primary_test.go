@@ -213,7 +213,7 @@ func TestSessionReconnects(t *testing.T) {
 
 func TestInvalidDSNDoesNotRevealThePassword(t *testing.T) {
 	t.Parallel()
-	for _, dsn := range []string{"postgres://user:se cret%@host:port/db", "password = secret port=x", "password='secret", "password=sec secret", "password=secret sslmode=x"} {
+	for _, dsn := range []string{"postgres://user:se cret%@host:port/db", "password = secret port=x", "password='secret", "password=sec secret", "host=h password=secret sslmode=x"} {
 		if _, err := parseDSN(dsn); err == nil || strings.Contains(err.Error(), "cret") {
 			t.Errorf("parseDSN(%q) returned %v", dsn, err)
 		}

@@ -12,7 +12,11 @@ import (
 
 // startStandby starts a physical standby that can synchronize failover slots.
 func (h *harness) startStandby() *pgtest.Server {
-	standby := pgtest.StartPrimary(h.T, map[string]string{"hot_standby_feedback": "on"})
+	settings := map[string]string{"hot_standby_feedback": "on"}
+	if h.server.Installation().MajorVersion >= failoverMajorVersion {
+		settings["sync_replication_slots"] = "on"
+	}
+	standby := pgtest.StartPrimary(h.T, settings)
 	standby.Kill()
 	h.requireNoError(os.RemoveAll(standby.DataDirectory()))
 	output, err := standby.NewCommand(h.Context(), "pg_basebackup", "--dbname", h.server.TCPDSN(), "--pgdata", postgres.ChildDirectory+"/data",
@@ -40,8 +44,6 @@ func TestFailover(t *testing.T) {
 		h.exec("SELECT pg_log_standby_snapshot()")
 		h.catchUp()
 		h.source.Confirm(h.getPosition())
-		// It fails while the slot is ahead of the standby's WAL.
-		_, _ = standbyConn.Exec(t.Context(), "SELECT pg_sync_replication_slots()")
 		return pgtest.QueryValue[bool](t, standbyConn, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE synced AND NOT temporary)")
 	})
 	h.exec(insertItems(11, 20))

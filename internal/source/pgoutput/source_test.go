@@ -272,7 +272,8 @@ func TestTLSRecordsAreReadInBatches(t *testing.T) {
 	h.requireNoError(errors.Join(certificateErr, keyErr))
 	// The server exports the files, so that its account owns them.
 	for name, block := range map[string]*pem.Block{"server.crt": {Type: "CERTIFICATE", Bytes: certificate}, "server.key": {Type: "PRIVATE KEY", Bytes: encodedKey}} {
-		pgtest.Exec(t, h.conn, "SELECT lo_export(lo_from_bytea(0, $1), $2)", pem.EncodeToMemory(block), name)
+		oid := pgtest.QueryValue[uint32](t, h.conn, "SELECT lo_from_bytea(0, $1)", pem.EncodeToMemory(block))
+		pgtest.Exec(t, h.conn, "SELECT lo_export($1, $2)", oid, name)
 		h.requireNoError(os.Chmod(filepath.Join(h.server.DataDirectory(), name), 0o600))
 	}
 	h.exec("ALTER SYSTEM SET ssl = on")

@@ -62,7 +62,7 @@ func TestSchemaChangeRows(t *testing.T) {
 	h := newHarness(t, itemsDDL)
 	h.start()
 	h.exec(insertItems(1, 1) + `
-		INSERT INTO slipstream.schema_change (id, definition, layouts) VALUES (-1, 'payload', NULL), (-2, NULL, 'layouts');
+		INSERT INTO slipstream.schema_change (id, definition) VALUES (-1, 'payload'), (-2, NULL);
 		UPDATE slipstream.schema_change SET definition = 'updated' WHERE id < 0;
 		DELETE FROM slipstream.schema_change WHERE id < 0;
 		SELECT pg_logical_emit_message(true, 'slipstream', 'forged');` + insertItems(2, 2))
