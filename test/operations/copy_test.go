@@ -1,0 +1,128 @@
+package operations
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
+)
+
+func expectOneSeed(t *testing.T, c *clustertest.Cluster) {
+	t.Helper()
+	if status := c.GetReplicaStatus(t, 0); status.SeedCount > 1 {
+		t.Errorf("the replica has seeded again: %s", status.SeedReason)
+	}
+}
+
+// Every read must either keep the invariant between the copied table and the other one, or be refused.
+func TestTableCopyKeepsPrefixUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture})
+	transfers := startWrites(t, c, transferSQL)
+	reader := c.ConnectReplica(t, 0)
+	pgtest.Exec(t, reader, "SET slipstream.max_staleness = off")
+	reads := startRepeater(t, func() error {
+		if err := checkInvariant(reader); getSQLState(err) == "" {
+			return err
+		}
+		return nil
+	})
+	for round := range 3 {
+		c.ExecPrimary(t, fmt.Sprintf("ALTER TABLE account ADD token_%d uuid DEFAULT gen_random_uuid()", round))
+		c.WaitUntilCaughtUp(t)
+		expectOutput(t, []string{"resync", "entry", "--admin-url", c.Replicas[0].AdminURL()}, 0)
+		reads.waitForMore(t, 20)
+	}
+	transfers.stop()
+	reads.stop()
+	c.CompareTables(t)
+	expectOneSeed(t, c)
+}
+
+// pauseCopy makes the replica start a copy of table account, and returns when the copy has its
+// snapshot and waits for a lock of the returned session.
+func pauseCopy(t *testing.T, c *clustertest.Cluster) *pgx.Conn {
+	t.Helper()
+	// No slot can be created until this transaction ends.
+	writer := c.ConnectPrimary(t)
+	pgtest.Exec(t, writer, "BEGIN; SELECT pg_current_xact_id()")
+	c.ExecPrimary(t, "ALTER TABLE account ALTER note TYPE text USING md5(random()::text)")
+	c.WaitUntilCaughtUp(t)
+	blocker := connectStore(t, c, 0)
+	pgtest.Exec(t, blocker, "BEGIN; LOCK TABLE account IN ACCESS SHARE MODE")
+	pgtest.Exec(t, writer, "COMMIT")
+	pgtest.WaitUntil(t, "the copy waits for the lock", func() bool {
+		return pgtest.QueryValue[bool](t, blocker, "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'account'::regclass AND NOT granted)")
+	})
+	return blocker
+}
+
+func TestTableCopyHandsOverOpenTransaction(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: accountFixture})
+		blocker := pauseCopy(t, c)
+		c.ExecPrimary(t, "UPDATE account SET balance = 1")
+		large := c.ConnectPrimary(t)
+		pgtest.Exec(t, large, "BEGIN; INSERT INTO entry (amount) SELECT 1 FROM generate_series(1, 20000); UPDATE account SET balance = balance + 1")
+		pgtest.WaitUntil(t, "the transaction is streamed", func() bool {
+			streams := c.GetReplicaStatus(t, 0).Streams
+			return len(streams) == 1 && streams[0].AppliedChanges > 25000
+		})
+		expectOutput(t, []string{"status", "--admin-url", c.Relays[0].AdminURL()}, 1, "table public.account is copying", "open transaction")
+
+		pgtest.Exec(t, blocker, "COMMIT")
+		c.CompareTables(t)
+		pgtest.Exec(t, large, "DELETE FROM account WHERE id % 2 = 0; COMMIT")
+		c.CompareTables(t)
+		expectOneSeed(t, c)
+	})
+}
+
+func TestTableCopyIsRepeatedAfterInterference(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture + `
+		CREATE TABLE twin (LIKE account INCLUDING ALL); INSERT INTO twin SELECT id, 0, 'twin' FROM account;`})
+	for _, sql := range []string{
+		"ALTER TABLE account RENAME TO swapped; ALTER TABLE twin RENAME TO account; ALTER TABLE swapped RENAME TO twin",
+		"TRUNCATE account; INSERT INTO account SELECT * FROM twin",
+	} {
+		blocker := pauseCopy(t, c)
+		c.ExecPrimary(t, sql)
+		c.WaitUntilCaughtUp(t)
+		_ = blocker.Close(t.Context()) // Apply may have ended the session already.
+		c.CompareTables(t)
+	}
+	expectOneSeed(t, c)
+
+	pauseCopy(t, c)
+	c.Replicas[0].Kill()
+	if err := errors.Join(c.Replicas[0].KillStore(), c.Replicas[0].Start()); err != nil {
+		t.Fatal(err)
+	}
+	c.CompareTables(t)
+	expectOneSeed(t, c)
+}
+
+func TestNewReplicaSeedsFromPeer(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture + varietyFixture})
+	transfers := startWrites(t, c, transferSQL)
+	transfers.waitForMore(t, 20)
+	node, err := c.AddReplica()
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.AwaitReady(t)
+	transfers.stop()
+	c.CompareTables(t, "public.unreplicated")
+	if log, _ := os.ReadFile(node.LogPath()); !strings.Contains(string(log), `msg=seeded source="peer `+c.Replicas[0].ListenAddress) {
+		t.Errorf("the replica did not seed from its peer:\n%s", log)
+	}
+}

@@ -1,0 +1,145 @@
+package operations
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os/exec"
+	"regexp"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/cluster"
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
+)
+
+// balancer runs deploy/haproxy.cfg with only its addresses replaced.
+type balancer struct {
+	dsn, monitorURL string
+}
+
+func startBalancer(t *testing.T, c *clustertest.Cluster) *balancer {
+	t.Helper()
+	address, monitorAddress := fmt.Sprint("127.0.0.1:", pgtest.FindFreePort(t)), fmt.Sprint("127.0.0.1:", pgtest.FindFreePort(t))
+	config := regexp.MustCompile(`(?m)^ +server .*\n`).ReplaceAllString(readDeployFile(t, "haproxy.cfg"), "")
+	config = regexp.MustCompile(`bind .*`).ReplaceAllString(config, "bind "+address)
+	for _, node := range c.Replicas {
+		_, adminPort, _ := net.SplitHostPort(node.AdminAddress)
+		config += fmt.Sprintf("    server %s %s port %s\n", node.Name, node.ListenAddress, adminPort)
+	}
+	// The monitor answers 200 while both replicas are up, which tells the test what HAProxy believes.
+	config += fmt.Sprintf("frontend monitor\n mode http\n no log\n bind %s\n monitor-uri /readyz\n monitor fail if { nbsrv(slipstream) lt 2 }\n", monitorAddress)
+
+	command := exec.Command("haproxy", "-db", "-f", writeFile(t, config))
+	command.Stdout, command.Stderr = t.Output(), t.Output()
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	})
+	b := &balancer{dsn: strings.Replace(c.Replicas[0].DSN(), c.Replicas[0].ListenAddress, address, 1), monitorURL: "http://" + monitorAddress}
+	b.waitForServers(t, true)
+	return b
+}
+
+func (b *balancer) waitForServers(t *testing.T, areBothUp bool) {
+	t.Helper()
+	pgtest.WaitUntil(t, fmt.Sprint("HAProxy's view of both replicas being up is ", areBothUp), func() bool {
+		return (admin.CheckReady(t.Context(), b.monitorURL) == nil) == areBothUp
+	})
+}
+
+// read makes one read with the default demand, on a new connection.
+func (b *balancer) read() error {
+	conn, err := pgx.Connect(context.Background(), b.dsn)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(context.Background())
+	return checkInvariant(conn)
+}
+
+// The HAProxy tests are not parallel: a busy machine would make the replicas stale, which they rightly report.
+func TestHAProxy(t *testing.T) {
+	if _, err := exec.LookPath("haproxy"); err != nil {
+		t.Skip("haproxy is not installed")
+	}
+	var link *pausableLink
+	c := clustertest.Start(t, clustertest.Options{RelayCount: 2, ReplicaCount: 2, Fixture: accountFixture, ConfigureNode: func(config *cluster.NodeConfig) {
+		if config.Role == cluster.RoleReplica && config.Index == 0 {
+			link = &pausableLink{}
+			config.RelayAddresses = []string{link.forward(t, config.RelayAddresses[0]), link.forward(t, config.RelayAddresses[1])}
+		}
+	}})
+	startWrites(t, c, transferSQL)
+	b := startBalancer(t, c)
+
+	t.Run("routes around a stale replica", func(t *testing.T) {
+		link.gate.Lock()
+		b.waitForServers(t, false)
+		reads := startRepeater(t, b.read)
+		reads.waitForMore(t, 30)
+		if err := checkInvariant(c.ConnectReplica(t, 0)); getSQLState(err) != "72000" {
+			t.Errorf("a direct read of the stale replica returned %v, expected SQLSTATE 72000", err)
+		}
+		link.gate.Unlock()
+		b.waitForServers(t, true)
+		reads.waitForMore(t, 30)
+	})
+
+	t.Run("refuses no read during a rolling restart", func(t *testing.T) {
+		reads := []*repeater{startRepeater(t, b.read), startRepeater(t, b.read)}
+		for _, node := range c.Nodes() {
+			reads[0].waitForMore(t, 10)
+			if err := node.Restart(); err != nil {
+				t.Fatal(err)
+			}
+			c.AwaitReady(t)
+			b.waitForServers(t, true)
+		}
+		reads[0].waitForMore(t, 10)
+	})
+}
+
+// pausableLink forwards TCP connections, except while gate is locked.
+type pausableLink struct{ gate sync.RWMutex }
+
+// forward returns an address that leads to target.
+func (l *pausableLink) forward(t *testing.T, target string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			server, err := net.Dial("tcp", target)
+			if err != nil {
+				_ = client.Close()
+				continue
+			}
+			go l.copyData(client, server)
+			go l.copyData(server, client)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func (l *pausableLink) copyData(destination, source net.Conn) {
+	defer destination.Close()
+	buffer := make([]byte, 32<<10)
+	for size, err := source.Read(buffer); err == nil; size, err = source.Read(buffer) {
+		l.gate.RLock()
+		_, _ = destination.Write(buffer[:size]) // After a failure the opposite direction closes source.
+		l.gate.RUnlock()
+	}
+}
