@@ -1,0 +1,100 @@
+package schema
+
+import (
+	"context"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
+)
+
+func TestUnreplicatedObjectsAreRefused(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: `
+			CREATE TABLE keyless (a int); CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES; SELECT lo_from_bytea(4242, 'x')`})
+		c.ExecPrimary(t, `INSERT INTO keyless VALUES (1), (2); UPDATE keyless SET a = 3 WHERE a = 1; ALTER TABLE t SET UNLOGGED; INSERT INTO t DEFAULT VALUES;
+			CREATE MATERIALIZED VIEW m AS TABLE t; CREATE VIEW v AS TABLE keyless`)
+		c.WaitUntilCaughtUp(t)
+		reader := connectReplica(t, c)
+		for name, reason := range map[string]string{"keyless": "no primary key", "v": "no primary key", "t": "unlogged", "m": "materialized", "t_id_seq": "sequence"} {
+			checkRefused(t, reader, "TABLE "+name, reason)
+		}
+		checkRefused(t, reader, "SELECT lo_get(4242)", "large objects")
+		if _, err := reader.PgConn().CopyTo(t.Context(), io.Discard, "COPY keyless TO STDOUT"); getSQLState(err) != "55000" {
+			t.Errorf("COPY of an unreplicated table: %v, expected SQLSTATE 55000", err)
+		}
+		pgtest.WaitUntil(t, "the status gives the reason", func() bool {
+			return slices.ContainsFunc(c.GetReplicaStatus(t, 0).UnavailableTables, func(table admin.TableStatus) bool {
+				return table.Name == "public.t" && strings.Contains(table.Reason, "unlogged")
+			})
+		})
+
+		c.ExecPrimary(t, "DROP MATERIALIZED VIEW m; ALTER TABLE keyless REPLICA IDENTITY FULL; DELETE FROM keyless WHERE a = 2; ALTER TABLE t SET LOGGED")
+		c.CompareTables(t)
+		checkUndisturbed(t, c)
+	})
+}
+
+func TestRevocationsReachTheReplica(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: `
+		CREATE ROLE staff; CREATE ROLE alice LOGIN PASSWORD 'one' IN ROLE staff; CREATE TABLE t (who name PRIMARY KEY); GRANT SELECT ON t TO staff;
+		INSERT INTO t VALUES ('alice'), ('bob'); ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON t USING (who = current_user)`})
+	config, err := pgx.ParseConfig(c.Replicas[0].DSN())
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.User = "alice"
+	// waitForOutcome waits until alice gets the rows, or the SQLSTATE, that is expected.
+	waitForOutcome := func(password, expected string) {
+		t.Helper()
+		config.Password = password
+		pgtest.WaitUntil(t, "alice gets "+expected, func() bool {
+			var rows string
+			conn, err := pgx.ConnectConfig(t.Context(), config)
+			if err == nil {
+				defer conn.Close(context.Background())
+				err = conn.QueryRow(t.Context(), "SELECT string_agg(who, ' ') FROM t").Scan(&rows)
+			}
+			return rows+getSQLState(err) == expected
+		})
+	}
+	waitForOutcome("one", "alice")
+	c.ExecPrimary(t, "ALTER ROLE alice PASSWORD 'two'")
+	waitForOutcome("one", "28P01")
+	waitForOutcome("two", "alice")
+	c.ExecPrimary(t, "REVOKE staff FROM alice")
+	waitForOutcome("two", "42501")
+	c.ExecPrimary(t, "GRANT SELECT ON t TO alice; ALTER ROLE alice BYPASSRLS")
+	waitForOutcome("two", "alice bob")
+	c.ExecPrimary(t, "REVOKE CONNECT ON DATABASE "+pgx.Identifier{config.Database}.Sanitize()+" FROM PUBLIC")
+	waitForOutcome("two", "42501")
+	c.ExecPrimary(t, "ALTER ROLE alice NOLOGIN")
+	waitForOutcome("two", "28000")
+	c.ExecPrimary(t, "DROP OWNED BY alice; DROP ROLE alice")
+	waitForOutcome("two", "28P01")
+	c.CompareTables(t)
+}
+
+func TestSubsetAndReplicaIndex(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{
+		Fixture:          "CREATE TABLE item (id int PRIMARY KEY, name text); CREATE TABLE log_old (id int PRIMARY KEY)",
+		ReplicaArguments: []string{"--exclude-table", "log_*", "--replica-index", "CREATE INDEX by_name ON item (lower(name))"},
+	})
+	c.ExecPrimary(t, `CREATE TABLE log_new (id int PRIMARY KEY); INSERT INTO log_new VALUES (1); INSERT INTO log_old VALUES (1);
+		INSERT INTO item VALUES (1, 'a'); ALTER TABLE item ALTER name TYPE varchar(9)`)
+	c.CompareTables(t, "public.log_old", "public.log_new")
+	reader := connectReplica(t, c)
+	checkRefused(t, reader, "TABLE log_old", "patterns exclude it")
+	checkRefused(t, reader, "TABLE log_new", "patterns exclude it")
+	waitForReplica(t, reader, "SELECT to_regclass('by_name') IS NOT NULL")
+	checkUndisturbed(t, c)
+}
