@@ -54,7 +54,7 @@ func FuzzFrame(f *testing.F) {
 	})
 }
 
-// Recovery of any segment yields a log that a second recovery accepts unchanged.
+// Any segment is indexed through a prefix that is valid by itself, and the rest is reported as corrupt.
 func FuzzSegment(f *testing.F) {
 	var segment []byte
 	for _, frame := range buildSampleFrames() {
@@ -63,19 +63,19 @@ func FuzzSegment(f *testing.F) {
 	f.Add(segment, false)
 	f.Add(segment[:len(segment)/2], true)
 	directory := f.TempDir()
-	requireNoError(f, Create(directory, logtest.History, logtest.StartPosition))
 	f.Fuzz(func(t *testing.T, data []byte, isRepaired bool) {
 		data = bytes.Clone(data)
 		for offset := 0; isRepaired && offset < len(data); {
 			offset += repairChecksums(data[offset:], Offset(offset))
 		}
 		requireNoError(t, os.WriteFile(getSegmentPath(directory, 0), data, 0o600))
-		first, err := recoverLog(directory, math.MaxUint64)
-		requireNoError(t, err)
-		second, err := recoverLog(directory, math.MaxUint64)
-		requireNoError(t, err)
-		if first.index.end != second.index.end || first.index.end.Offset > Offset(len(data)) {
-			t.Fatalf("%d bytes recovered through %+v and then through %+v", len(data), first.index.end, second.index.end)
+		whole, prefix := newIndex(Point{}, nil), newIndex(Point{}, nil)
+		_, err := indexSegment(directory, segmentFile{end: Offset(len(data))}, whole, math.MaxUint64)
+		if errors.Is(err, ErrCorrupt) != (whole.end.Offset < Offset(len(data))) {
+			t.Fatalf("%d bytes were indexed through offset %d with the error %v", len(data), whole.end.Offset, err)
+		}
+		if _, err := indexSegment(directory, segmentFile{end: whole.end.Offset}, prefix, math.MaxUint64); err != nil || prefix.end != whole.end {
+			t.Fatalf("the valid prefix ends at %+v with the error %v, expected %+v", prefix.end, err, whole.end)
 		}
 	})
 }

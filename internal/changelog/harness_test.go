@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"context"
+	"math"
 	"path/filepath"
 	"testing"
 	"time"
@@ -148,7 +149,7 @@ func (r *testReader) readBatch(ctx context.Context, maxFrames int) error {
 
 func (r *testReader) readThrough(ctx context.Context, position change.Position) error {
 	for r.Position < position {
-		if err := r.readBatch(ctx, 1<<30); err != nil {
+		if err := r.readBatch(ctx, math.MaxInt); err != nil {
 			return err
 		}
 	}

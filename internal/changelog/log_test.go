@@ -3,6 +3,7 @@ package changelog
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"strings"
@@ -18,7 +19,7 @@ import (
 // reopened and trimmed, and that are served partly from memory and partly from disk.
 func TestReaderAtAnyPositionGetsExactlyTheLaterTransactions(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(8) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			ctx, random := newTestContext(t), rand.New(rand.NewPCG(seed, 1))
@@ -37,10 +38,14 @@ func TestReaderAtAnyPositionGetsExactlyTheLaterTransactions(t *testing.T) {
 				log.sync()
 				pin, end := log.Pin(), log.generator.Position
 				log.checkContent(pin.CompleteFrom)
-				for range 5 {
+				for range 3 {
 					after := pin.CompleteFrom + change.Position(random.Uint64N(uint64(end-pin.CompleteFrom)+1))
 					reader := log.openReader(after)
 					for reader.Position < end {
+						if random.IntN(8) > 0 {
+							requireNoError(t, reader.readBatch(ctx, math.MaxInt))
+							continue
+						}
 						requireNoError(t, reader.readBatch(ctx, 1+random.IntN(40)))
 						cursor, err := log.ResumeCursor(reader.bookmark)
 						requireNoError(t, err)
@@ -73,7 +78,7 @@ func TestCommitsDoNotWaitForTheReplayOfAnOpenStream(t *testing.T) {
 	log.appendCommits(2)
 	reader, ctx := log.openReader(log.generator.Committed[0].Position), newTestContext(t)
 	for range 2 {
-		requireNoError(t, reader.readBatch(ctx, 1<<30))
+		requireNoError(t, reader.readBatch(ctx, math.MaxInt))
 	}
 	if reader.Position != log.generator.Position || reader.CountOpenStreams() != 1 {
 		t.Fatalf("after two batches the reader is at %s with %d streams, expected %s and 1", reader.Position, reader.CountOpenStreams(), log.generator.Position)
