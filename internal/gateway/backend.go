@@ -3,7 +3,6 @@ package gateway
 import (
 	"net"
 
-	"slipstream/internal/gateway/statement"
 	"slipstream/internal/snapshot"
 )
 
@@ -58,13 +57,6 @@ func (r *request) isAnsweredBy(responseType byte) bool {
 	default: // Query and Sync
 		return responseType == 'Z'
 	}
-}
-
-// preparedStatement is what the gateway remembers of a client's Parse.
-type preparedStatement struct {
-	statement.Statement
-	// parameterTypes is the end of the Parse message of a Setting.
-	parameterTypes string
 }
 
 // command is a statement that the gateway sends on its own behalf.

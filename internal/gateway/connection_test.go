@@ -72,8 +72,8 @@ func writeCertificate(t *testing.T) (certificateFile, keyFile string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, DNSNames: []string{"localhost"}}
-	template.Subject.CommonName = "localhost"
+	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	template.Subject.CommonName = "127.0.0.1"
 	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, template, &key.PublicKey, key)
 	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(key)
 	certificateFile, keyFile = filepath.Join(t.TempDir(), "server.crt"), filepath.Join(t.TempDir(), "server.key")
@@ -160,13 +160,13 @@ func TestWithdrawalAndStoreRestart(t *testing.T) {
 	r.publisher.Withdraw("the replica diverged")
 	open.expect(readCounter, "!40001 E")
 	idle.expect("SET slipstream.max_staleness = off; "+readCounter, "!72000 I")
-	for _, message := range []string{idle.lastError.Message, open.lastError.Message, r.expectLoginError("57P03").Message} {
+	for _, message := range []string{idle.lastError.Message, open.lastError.Message, r.expectLoginError("57P03")} {
 		if !strings.Contains(message, "the replica diverged") {
 			t.Errorf("message %q lacks the reason", message)
 		}
 	}
 	r.storeError.Store(new(errors.New("seeding")))
-	if message := r.expectLoginError("57P03").Message; !strings.Contains(message, "seeding") {
+	if message := r.expectLoginError("57P03"); !strings.Contains(message, "seeding") {
 		t.Errorf("message %q lacks the reason", message)
 	}
 
@@ -212,6 +212,12 @@ func TestLimits(t *testing.T) {
 	client.expect("SELECT '"+large[:1<<20]+"'::int", "!22P02 I")
 	client.send(&pgproto3.Parse{Name: commandStatement}, &pgproto3.Sync{})
 	client.expectResponse("reserved name", "!42939 I")
+
+	padded := "BEGIN /*" + large[:maxRegistrySize/2] + "*/"
+	client.send(&pgproto3.Parse{Name: "first", Query: padded}, &pgproto3.Parse{Name: "second", Query: padded}, &pgproto3.Sync{})
+	client.expectResponse("statements beyond the session's memory", "!54000 I")
+	client.send(&pgproto3.Close{ObjectType: 'S', Name: "first"}, &pgproto3.Parse{Name: "second", Query: padded}, &pgproto3.Sync{})
+	client.expectResponse("statement after a Close", "I")
 
 	// Both refusals need only the header.
 	_, _ = client.conn.Conn().Write([]byte("Q\x7f\xff\xff\xff"))

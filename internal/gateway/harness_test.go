@@ -136,7 +136,7 @@ func (r *testReplica) getDSN(keywords ...string) string {
 	return fmt.Sprintf("host=%s port=%s dbname=%s user=reader password=secret sslmode=disable %s", host, port, pgtest.Database, strings.Join(keywords, " "))
 }
 
-func (r *testReplica) expectLoginError(expectedCode string, keywords ...string) *pgconn.PgError {
+func (r *testReplica) expectLoginError(expectedCode string, keywords ...string) (message string) {
 	r.t.Helper()
 	conn, err := pgconn.Connect(context.Background(), r.getDSN(keywords...))
 	if err == nil {
@@ -146,7 +146,7 @@ func (r *testReplica) expectLoginError(expectedCode string, keywords ...string) 
 	if !ok || pgError.Code != expectedCode {
 		r.t.Fatalf("login with %q: got %v, expected SQLSTATE %s", keywords, err, expectedCode)
 	}
-	return pgError
+	return pgError.Message
 }
 
 // waitUntilRunning waits until a backend of the store is executing pg_sleep.

@@ -8,17 +8,6 @@ import (
 	"slipstream/internal/gateway/statement"
 )
 
-// portal is what the gateway remembers of a client's Bind.
-type portal struct {
-	prepared    *preparedStatement
-	assignments []statement.Assignment
-	// arguments is the end of the Bind message of a Setting.
-	arguments string
-}
-
-// unknownStatement stands for statements and portals that PREPARE and DECLARE created.
-var unknownStatement = &preparedStatement{Statement: statement.Statement{Kind: statement.Query, HasEffects: true}}
-
 func (s *session) handleMessage(message []byte) {
 	fields := fieldReader{rest: message[headerSize:]}
 	switch messageType := message[0]; {
@@ -71,8 +60,8 @@ func (s *session) handleQuery(fields *fieldReader) {
 	if !s.checkFields(fields) || !s.drain() {
 		return
 	}
-	delete(s.statements, "")
-	delete(s.portals, "")
+	s.statements.remove("")
+	s.portals.remove("")
 	scanner := statement.NewScanner(sql, s.dialect)
 	for byteOffset, positionOffset := 0, 0; ; {
 		next := scanner.Next()
@@ -103,7 +92,7 @@ func (s *session) queueSimpleQuery(sql string, positionOffset int) {
 }
 
 func (s *session) handleParse(message []byte, fields *fieldReader) {
-	name, sql := fields.readCString(), fields.readCString()
+	name, sql := fields.readName(), fields.readCString()
 	if !s.checkFields(fields, name) {
 		return
 	}
@@ -112,7 +101,13 @@ func (s *session) handleParse(message []byte, fields *fieldReader) {
 	if scanner.HasNext() {
 		s.fail(newError(codeSyntaxError, "cannot insert multiple commands into a prepared statement"))
 	}
-	if s.hasError || !s.admitStatement(&prepared.Statement) || !s.prepareAnalysis(prepared) {
+	// The entry must not keep the whole message alive.
+	text := prepared.Text
+	prepared.Text, prepared.Name = "", strings.Clone(prepared.Name)
+	if prepared.Kind != statement.Query || prepared.HeldCursor != "" {
+		prepared.Text, prepared.parameterTypes = strings.Clone(text), string(fields.rest)
+	}
+	if !s.check(s.statements.checkCapacity(prepared)) || !s.admitStatement(&prepared.Statement) || !s.prepareAnalysis(prepared) {
 		return
 	}
 	var parse *request
@@ -121,15 +116,9 @@ func (s *session) handleParse(message []byte, fields *fieldReader) {
 		// The store gets an empty statement, so that no EXECUTE can run transaction control.
 		parse = s.backend.queue('P', responseForward, string(name), terminator, terminator, string(fields.rest))
 	case prepared.IsRewritten:
-		parse = s.backend.queue('P', responseForward, string(name), terminator, prepared.Text, terminator, string(fields.rest))
+		parse = s.backend.queue('P', responseForward, string(name), terminator, text, terminator, string(fields.rest))
 	default:
 		parse = s.backend.forward(message)
-	}
-	switch {
-	case prepared.Kind == statement.Query && prepared.HeldCursor == "":
-		prepared.Text = ""
-	case prepared.Kind == statement.Setting:
-		prepared.parameterTypes = string(fields.rest)
 	}
 	s.changeStatement(parse, string(name), prepared)
 }
@@ -163,60 +152,39 @@ func (s *session) isBindNext() bool {
 }
 
 func (s *session) changeStatement(change *request, name string, prepared *preparedStatement) {
-	change.changesStatement, change.statementName, change.previousStatement = true, name, s.statements[name]
+	change.changesStatement, change.statementName, change.previousStatement = true, name, s.statements.entries[name]
 	s.setStatement(name, prepared)
 }
 
-func (s *session) setStatement(name string, prepared *preparedStatement) {
-	if prepared == nil {
-		delete(s.statements, name)
-	} else {
-		s.statements[name] = prepared
-	}
-}
-
-func (s *session) findStatement(name []byte) *preparedStatement {
-	if prepared := s.statements[string(name)]; prepared != nil {
-		return prepared
-	}
-	return unknownStatement
-}
-
-func (s *session) findPortal(name []byte) portal {
-	if found, ok := s.portals[string(name)]; ok {
-		return found
-	}
-	return portal{prepared: unknownStatement}
-}
-
 func (s *session) handleBind(message []byte, fields *fieldReader) {
-	portalName, statementName := fields.readCString(), fields.readCString()
+	portalName, statementName := fields.readName(), fields.readName()
 	prepared := s.findStatement(statementName)
 	if !s.checkFields(fields, portalName, statementName) || !s.admitStatement(&prepared.Statement) {
 		return
 	}
 	bound := portal{prepared: prepared, assignments: bindAssignments(prepared.Assignments, fields.rest)}
+	if prepared.Kind == statement.Setting {
+		bound.arguments = string(fields.rest)
+	}
 	switch {
+	case !s.check(s.portals.checkCapacity(bound)):
 	case prepared.Kind == statement.Empty && s.transaction.isFailed:
 		s.fail(errInFailedTransaction)
 	case !prepared.Kind.IsForwarded():
 		s.reply('2')
 	case s.check(checkAssignments(bound.assignments)) && s.prepareStatement(&prepared.Statement):
-		if prepared.Kind == statement.Setting {
-			bound.arguments = string(fields.rest)
-		}
 		if len(portalName) > 0 {
 			s.block.Load().hasNamedPortal = true
 		}
 		s.backend.forward(message)
 	}
 	if !s.hasError {
-		s.portals[string(portalName)] = bound
+		s.portals.set(string(portalName), bound)
 	}
 }
 
 func (s *session) handleDescribe(message []byte, fields *fieldReader) {
-	objectType, name := fields.readByte(), fields.readCString()
+	objectType, name := fields.readByte(), fields.readName()
 	if !s.checkFields(fields, name) {
 		return
 	}
@@ -234,7 +202,7 @@ func (s *session) handleDescribe(message []byte, fields *fieldReader) {
 }
 
 func (s *session) handleExecute(message []byte, fields *fieldReader) {
-	name := fields.readCString()
+	name := fields.readName()
 	executed := s.findPortal(name)
 	prepared := executed.prepared
 	if s.checkFields(fields, name) && s.admitStatement(&prepared.Statement) {
@@ -244,7 +212,7 @@ func (s *session) handleExecute(message []byte, fields *fieldReader) {
 }
 
 func (s *session) handleClose(message []byte, fields *fieldReader) {
-	objectType, name := fields.readByte(), fields.readCString()
+	objectType, name := fields.readByte(), fields.readName()
 	if !s.checkFields(fields, name) {
 		return
 	}
@@ -252,6 +220,6 @@ func (s *session) handleClose(message []byte, fields *fieldReader) {
 	if objectType == 'S' {
 		s.changeStatement(closing, string(name), nil)
 	} else {
-		delete(s.portals, string(name))
+		s.portals.remove(string(name))
 	}
 }

@@ -153,6 +153,7 @@ func exchangeBytes(t *testing.T, conn net.Conn, input []byte) string {
 }
 
 // FuzzMessages checks that no input of a session crashes or hangs it, or shows an unpublished commit.
+// Coverage varies between runs of one input, so fuzz with -fuzzminimizetime 1x.
 func FuzzMessages(f *testing.F) {
 	r := startReplica(f)
 	r.exec("SET password_encryption = md5; ALTER ROLE reader PASSWORD 'secret'; UPDATE counter SET value = 1987654321")

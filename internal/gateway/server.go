@@ -55,6 +55,8 @@ const (
 const (
 	// drainTimeout is how long open transactions may continue after a shutdown has begun.
 	drainTimeout = 10 * time.Second
+	// newSessionGraceTime lets a client that connected just before a shutdown make its first reads.
+	newSessionGraceTime = time.Second
 	// maxHandshakes bounds the connections beyond MaxConnections that have not authenticated.
 	maxHandshakes    = 1024
 	acceptRetryDelay = 50 * time.Millisecond
@@ -231,10 +233,7 @@ func (s *Server) drainSessions() {
 
 func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 	conn = newRawSocket(conn)
-	client := &session{
-		server: s, socket: conn, client: conn,
-		statements: make(map[string]*preparedStatement), portals: make(map[string]portal),
-	}
+	client := &session{server: s, socket: conn, client: conn, acceptedAt: time.Now()}
 	defer client.close()
 	defer func() {
 		// One client's input must not end the replica, which also applies changes.

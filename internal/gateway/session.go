@@ -44,8 +44,8 @@ type session struct {
 	login                login
 	cancelKey            string
 
-	statements          map[string]*preparedStatement
-	portals             map[string]portal
+	statements          registry[*preparedStatement]
+	portals             registry[portal]
 	transaction         transaction
 	settings            sessionSettings
 	dialect             statement.Dialect
@@ -59,9 +59,9 @@ type session struct {
 	// isInGroup is set from a group's first message to its end.
 	isInGroup bool
 	// isBusy is set when the current group followed the previous one within retentionTime.
-	isBusy                     bool
-	groupStartedAt, answeredAt time.Time
-	idleDeadline               time.Time
+	isBusy                 bool
+	acceptedAt, answeredAt time.Time
+	idleDeadline           time.Time
 
 	// State that other goroutines use to interrupt the session.
 	block       atomic.Pointer[block] // written under mutex
@@ -79,8 +79,7 @@ func (s *session) run() {
 			return
 		}
 		if !s.isInGroup {
-			s.isInGroup, s.groupStartedAt = true, time.Now()
-			s.isBusy = s.groupStartedAt.Sub(s.answeredAt) < retentionTime
+			s.isInGroup, s.isBusy = true, time.Since(s.answeredAt) < retentionTime
 		}
 		if len(s.backend.output)+len(message) > maxQueuedBytes {
 			s.drain()
@@ -117,7 +116,7 @@ func (s *session) readMessage() []byte {
 		}
 		s.drain()
 		s.flushClient()
-		if s.server.isDraining.Load() && !s.isInGroup && !s.transaction.isExplicit {
+		if s.server.isDraining.Load() && !s.isInGroup && !s.transaction.isExplicit && time.Since(s.acceptedAt) > newSessionGraceTime {
 			s.abort(errShutdown)
 		}
 		if s.reserveMessageMemory(size); s.fatalError != nil {

@@ -29,7 +29,7 @@ const (
 // authenticate runs the handshake up to the check of the password. The end of ctx cancels it.
 func (s *session) authenticate(ctx context.Context) bool {
 	_ = s.socket.SetDeadline(time.Now().Add(handshakeTimeout))
-	defer context.AfterFunc(ctx, s.wake)()
+	defer context.AfterFunc(ctx, func() { _ = s.socket.SetReadDeadline(s.acceptedAt.Add(newSessionGraceTime)) })()
 	parameters := s.readStartupParameters()
 	if parameters == nil {
 		return false

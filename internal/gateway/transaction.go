@@ -109,7 +109,7 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 	case next.DeallocatesAll:
 		s.forgetNamedStatements()
 	case next.Name != "":
-		delete(s.statements, next.Name)
+		s.statements.remove(next.Name)
 	}
 }
 
@@ -118,8 +118,8 @@ func quoteLiteral(text string) string {
 }
 
 func (s *session) forgetNamedStatements() {
-	unnamed := s.statements[""]
-	clear(s.statements)
+	unnamed := s.statements.entries[""]
+	s.statements.removeAll()
 	s.setStatement("", unnamed)
 }
 
@@ -128,8 +128,7 @@ func (s *session) extendPrologue(executed command) {
 	if s.block.Load().lease != nil {
 		return
 	}
-	const overhead = 64
-	if t.prologueSize += len(executed.sql) + len(executed.arguments) + overhead; t.prologueSize > maxPrologueSize {
+	if t.prologueSize += len(executed.sql) + len(executed.arguments) + entrySize; t.prologueSize > maxPrologueSize {
 		s.fail(newError(codeProgramLimitExceeded, "the settings and savepoints before a transaction's first query exceed %d bytes", maxPrologueSize))
 		return
 	}
@@ -263,5 +262,5 @@ func (s *session) endTransaction(commit bool) {
 		s.settings.isCurrent = false
 	}
 	*t = transaction{}
-	clear(s.portals)
+	s.portals.removeAll()
 }

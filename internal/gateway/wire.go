@@ -77,6 +77,12 @@ func (f *fieldReader) readCString() []byte {
 	return field
 }
 
+// readName reads the name of a statement or portal.
+func (f *fieldReader) readName() []byte {
+	name := f.readCString()
+	return name[:min(len(name), maxNameSize)]
+}
+
 func (f *fieldReader) readUint16() int {
 	if field := f.readBytes(2); field != nil {
 		return int(binary.BigEndian.Uint16(field))

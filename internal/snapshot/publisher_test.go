@@ -233,15 +233,18 @@ func TestBarrierWaitsForEveryLease(t *testing.T) {
 	}
 	finished := make(chan error)
 	go func() { finished <- f.BeginBarrier(t.Context()) }()
-	<-reader
-	<-sharingReader
+	for _, cause := range []error{<-reader, <-sharingReader} {
+		if _, isRevoked := errors.AsType[*RevokedError](cause); !isRevoked {
+			t.Errorf("got the cause %v, expected a revocation", cause)
+		}
+	}
 	if _, err := shared.Share(anyPrefix, newReader()); err == nil || lease.Renew(anyPrefix) || f.TryAcquire(anyPrefix, newReader()) != nil {
 		t.Error("a lease was granted during the barrier")
 	}
 	lease.Release()
 	select {
-	case <-finished:
-		t.Fatal("the barrier returned while a lease was held")
+	case err := <-finished:
+		t.Fatalf("the barrier returned %v while a lease was held", err)
 	case <-time.After(100 * time.Millisecond):
 	}
 	shared.Release()

@@ -40,7 +40,7 @@ func (e endpoint) getURL() string {
 	return fmt.Sprintf("postgres://app:secret@%s:%d/%s?sslmode=disable", e.host, e.port, e.database)
 }
 
-func parseEndpoint(t *testing.T, dsn string) endpoint {
+func parseEndpoint(t testing.TB, dsn string) endpoint {
 	config, err := pgconn.ParseConfig(dsn)
 	if err != nil {
 		t.Fatal(err)

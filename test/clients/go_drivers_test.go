@@ -31,7 +31,7 @@ func expectCode(t *testing.T, err error, expected string) {
 }
 
 // writeNote commits a client's next note and returns a min_lsn that covers it.
-func writeNote(t *testing.T, primary *pgx.Conn, client string, number int) string {
+func writeNote(t testing.TB, primary *pgx.Conn, client string, number int) string {
 	pgtest.Exec(t, primary, insertNoteSQL, client, number)
 	return pgtest.QueryValue[string](t, primary, getPositionSQL)
 }

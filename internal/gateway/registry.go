@@ -1,0 +1,103 @@
+package gateway
+
+import "slipstream/internal/gateway/statement"
+
+const (
+	// maxNameSize is where PostgreSQL truncates the names of statements and portals.
+	maxNameSize = 63
+	// maxRegistrySize bounds what the gateway remembers of one session's statements, and of its portals.
+	maxRegistrySize = 8 << 20
+	// entrySize approximates the memory of an entry apart from its text.
+	entrySize = 300
+)
+
+// preparedStatement is what the gateway remembers of a client's Parse.
+type preparedStatement struct {
+	statement.Statement
+	// parameterTypes is the end of the Parse message, unless the statement is a Query.
+	parameterTypes string
+}
+
+func (p *preparedStatement) getSize() int {
+	return entrySize + len(p.Text) + len(p.Name) + len(p.CopyTable) + len(p.parameterTypes) + measureAssignments(p.Assignments)
+}
+
+// portal is what the gateway remembers of a client's Bind.
+type portal struct {
+	prepared    *preparedStatement
+	assignments []statement.Assignment
+	// arguments is the end of the Bind message of a Setting.
+	arguments string
+}
+
+func (p portal) getSize() int {
+	return p.prepared.getSize() + len(p.arguments) + measureAssignments(p.assignments)
+}
+
+func measureAssignments(assignments []statement.Assignment) (size int) {
+	for _, assignment := range assignments {
+		size += entrySize + len(assignment.Name.Value) + len(assignment.Value.Value)
+	}
+	return size
+}
+
+// unknownStatement stands for statements and portals that PREPARE and DECLARE created.
+var unknownStatement = &preparedStatement{Statement: statement.Statement{Kind: statement.Query, HasEffects: true}}
+
+func (s *session) findStatement(name []byte) *preparedStatement {
+	if prepared, ok := s.statements.entries[string(name)]; ok {
+		return prepared
+	}
+	return unknownStatement
+}
+
+func (s *session) findPortal(name []byte) portal {
+	if found, ok := s.portals.entries[string(name)]; ok {
+		return found
+	}
+	return portal{prepared: unknownStatement}
+}
+
+// setStatement removes the statement if prepared is nil.
+func (s *session) setStatement(name string, prepared *preparedStatement) {
+	if prepared == nil {
+		s.statements.remove(name)
+	} else {
+		s.statements.set(name, prepared)
+	}
+}
+
+// registry holds a session's statements or portals by name, and their total size.
+type registry[Entry interface{ getSize() int }] struct {
+	entries map[string]Entry
+	size    int
+}
+
+func (r *registry[Entry]) checkCapacity(added Entry) *sqlError {
+	if r.size+added.getSize() > maxRegistrySize {
+		return newError(codeProgramLimitExceeded, "the session's prepared statements or portals exceed %d bytes in the gateway", maxRegistrySize)
+	}
+	return nil
+}
+
+func (r *registry[Entry]) set(name string, entry Entry) {
+	if previous, ok := r.entries[name]; ok {
+		r.size -= previous.getSize()
+	} else if r.entries == nil {
+		r.entries = make(map[string]Entry)
+	}
+	r.entries[name] = entry
+	r.size += entry.getSize()
+}
+
+func (r *registry[Entry]) remove(name string) {
+	if previous, ok := r.entries[name]; ok {
+		r.size -= previous.getSize()
+		delete(r.entries, name)
+	}
+}
+
+func (r *registry[Entry]) removeAll() {
+	clear(r.entries)
+	r.size = 0
+}
