@@ -21,6 +21,7 @@ func TestConcurrentDDL(t *testing.T) {
 		{"BEGIN; CREATE INDEX one ON t (a)", "CREATE INDEX two ON t (b)", ""},
 		{"BEGIN; ALTER TABLE t SET (fillfactor = 90)", "REVOKE SELECT (b) ON t FROM alice; ALTER INDEX t_pkey RENAME TO renamed", ""},
 		{"BEGIN; ALTER INDEX t_pkey RENAME TO renamed", "ALTER TABLE t ADD c int", ""},
+		{"BEGIN; ALTER TABLE t ADD c int", "ALTER INDEX t_pkey RENAME TO renamed", ""},
 		{"BEGIN; CREATE TABLE u (k e PRIMARY KEY)", "ALTER TYPE e RENAME TO renamed; CREATE TYPE e AS ENUM ('other')", "INSERT INTO u VALUES ('x')"},
 		{oldSnapshot, "ALTER TABLE t ADD c int DEFAULT 3; ALTER TABLE t RENAME a TO aa", "ALTER TABLE t ADD d int DEFAULT 4; INSERT INTO t VALUES (2)"},
 		{oldSnapshot, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a)", "ALTER TABLE t ADD c int; UPDATE t SET c = NULL WHERE false"},
@@ -82,6 +83,48 @@ func TestRandomConcurrentDDL(t *testing.T) {
 	p.run("")
 	p.copyTables()
 	p.checkMatch()
+}
+
+func TestTypeChangeDuringAWrite(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE TYPE e AS ENUM ('a', 'b'); CREATE TYPE c AS (e e);
+		CREATE TABLE written (id int PRIMARY KEY, v c[]); CREATE TABLE idle (id int PRIMARY KEY, v c[]); INSERT INTO idle VALUES (0, '{(a)}')`)
+	writer := p.primaryServer.Open(t)
+	for index, migration := range []string{
+		"ALTER TYPE e RENAME VALUE 'a' TO 'swap'; ALTER TYPE e RENAME VALUE 'b' TO 'a'; ALTER TYPE e RENAME VALUE 'swap' TO 'b'",
+		"ALTER TYPE c ADD ATTRIBUTE n int",
+	} {
+		pgtest.Exec(t, writer, fmt.Sprintf("BEGIN; INSERT INTO written VALUES (%d, '{(a)}')", index))
+		p.exec(migration)
+		pgtest.Exec(t, writer, "COMMIT")
+		p.run("")
+		if copied := p.copyTables(); !slices.Equal(copied, []string{"written"}) {
+			t.Errorf("%s: copied %q, expected only the table with an open writer", migration, copied)
+		}
+		p.checkMatch()
+	}
+}
+
+func TestSeedDetectsRenameAfterItsSnapshot(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, `CREATE SCHEMA s; CREATE TYPE e AS ENUM ('a'); CREATE TYPE unused AS ENUM ('a'); CREATE FUNCTION f() RETURNS int RETURN 1;
+		CREATE TABLE t (id int PRIMARY KEY, a int, b int); CREATE TABLE "Dropped" (id int PRIMARY KEY, e unused); CREATE VIEW v AS SELECT a FROM t`)
+	source := p.primaryServer.Open(t)
+	for migration, isRename := range map[string]bool{
+		`TRUNCATE t; ALTER TABLE t DROP b; DROP TABLE "Dropped"; DROP TYPE unused; GRANT ALL ON ALL FUNCTIONS IN SCHEMA public TO PUBLIC`: false,
+		"ALTER VIEW v RENAME TO w":             true,
+		"ALTER TABLE t RENAME a TO c":          true,
+		"ALTER FUNCTION f RENAME TO g":         true,
+		"ALTER SCHEMA s RENAME TO s2":          true,
+		"ALTER TYPE e RENAME VALUE 'a' TO 'b'": true,
+	} {
+		pgtest.Exec(t, source, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1")
+		p.exec(migration)
+		if _, err := readDescriptions(t.Context(), source); isRename && !errors.Is(err, ErrConcurrentDDL) || !isRename && err != nil {
+			t.Errorf("%s: error %v; expected ErrConcurrentDDL: %t", migration, err, isRename)
+		}
+		pgtest.Exec(t, source, "ROLLBACK")
+	}
 }
 
 func TestCaptureFailureSparesTheStatement(t *testing.T) {

@@ -55,8 +55,10 @@ const (
 type relationDefinition struct {
 	RowSecurity, ForceRowSecurity bool
 	Query                         string
-	Options                       []string
-	PartitionKey                  string
+	// UsesCast is set if Query calls the function of a user-defined cast, which the store lacks.
+	UsesCast     bool
+	Options      []string
+	PartitionKey string
 	// HashesOIDs is set for hash partitioning by an enum, which hashes the labels' OIDs.
 	HashesOIDs bool
 }

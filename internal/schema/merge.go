@@ -31,6 +31,7 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 		table := r.touchTable(e.OID)
 		table.isRewritten = table.isRewritten || e.Class == classRewrite
 		table.isEmpty = table.isEmpty || e.Class == classEmpty
+		table.isBusy = table.isBusy || e.Class == classBusy
 		table.isAbsent = table.isAbsent || e.Class == classAbsent
 		return nil
 	case e.Class == classMembers:

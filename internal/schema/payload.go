@@ -58,6 +58,7 @@ const (
 	classMembers class = "members" // all its indexes and links
 	classRewrite class = "rewrite" // its rows were rewritten without being logged
 	classEmpty   class = "empty"   // it had no rows when it was published
+	classBusy    class = "busy"    // open transactions may have written values in an outdated format
 	classAbsent  class = "absent"  // the seeding peer lacks its rows
 )
 

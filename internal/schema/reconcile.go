@@ -56,7 +56,7 @@ type reconciler struct {
 
 // tableChange is what one reconciliation has learned about a relation.
 type tableChange struct {
-	isRewritten, isEmpty, isAbsent, isRepublished bool
+	isRewritten, isEmpty, isAbsent, isBusy, isRepublished bool
 	// isAltered is set once a running copy of the table has become invalid.
 	isAltered bool
 }

@@ -84,10 +84,9 @@ func TestUnreplicatedObjectsRefuseReads(t *testing.T) {
 			"SELECT pg_sequence_last_value('$.s')":      "sequence values",
 			"SELECT * FROM $.m":                         "materialized views",
 			"SELECT * FROM $.over_m":                    "materialized views",
-			"SELECT slipstream.check_readable('$.m')":   "materialized views",
 			"COPY (SELECT count(*) FROM $.f) TO STDOUT": "foreign tables",
-			"SELECT count(*) FROM $.with_cast":          "cannot cast",
-			"SELECT * FROM $.over_cast":                 "cannot cast",
+			"SELECT count(*) FROM $.with_cast":          "user-defined cast",
+			"SELECT * FROM $.over_cast":                 "user-defined cast",
 			"SELECT lo_get(4242)":                       "large objects",
 			"SELECT loread(lo_open(4242, 262144), 1)":   "large objects",
 		} {

@@ -161,6 +161,8 @@ func formatViewOptions(options []string) string {
 func (r *reconciler) replaceView(ctx context.Context, o *object, name string) error {
 	if o.Query == "" {
 		return unsupportedError("it was dropped while it was being described")
+	} else if o.UsesCast {
+		return unsupportedError("it uses a user-defined cast")
 	}
 	columns, err := r.listChildren(ctx, o.OID, classColumn)
 	if err != nil {

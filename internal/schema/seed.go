@@ -9,15 +9,15 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// ErrConcurrentDDL is wrapped by CreateObjects if DDL on the primary may have spoiled the
-// descriptions. A seed from a new snapshot can succeed.
+// ErrConcurrentDDL is wrapped by CreateObjects if an object of the primary was renamed after the
+// snapshot. A seed from a new snapshot can succeed.
 var ErrConcurrentDDL = errors.New("the primary's schema changed while it was being read")
 
 // CreateObjects creates the source's roles and objects in an empty database of the store, except
 // the indexes of the tables that the seed copies. source is inside the seed's snapshot, on the
 // primary or on a peer's gateway. store is outside a transaction, and its settings are changed.
 func CreateObjects(ctx context.Context, source, store *pgx.Conn, options Options) (SeedPlan, error) {
-	entries, isCatalogNewer, err := readDescriptions(ctx, source)
+	entries, err := readDescriptions(ctx, source)
 	if err != nil {
 		return SeedPlan{}, fmt.Errorf("describe the source's objects: %w", err)
 	}
@@ -32,28 +32,26 @@ func CreateObjects(ctx context.Context, source, store *pgx.Conn, options Options
 	if err := r.reconcile(ctx); err != nil {
 		return SeedPlan{}, err
 	}
-	for _, o := range r.changed {
-		if isCatalogNewer && o.failure != "" && o.Class != classRole {
-			return SeedPlan{}, fmt.Errorf("%w: %s %q: %s", ErrConcurrentDDL, o.Class, o.Name, o.failure)
-		}
-	}
 	tables, err := LoadTables(ctx, store)
 	return SeedPlan{Tables: tables, IndexStatements: r.indexStatements}, err
 }
 
-func readDescriptions(ctx context.Context, source *pgx.Conn) (entries []entry, isCatalogNewer bool, err error) {
+func readDescriptions(ctx context.Context, source *pgx.Conn) ([]entry, error) {
 	isPeer, err := queryValue[bool](ctx, source, "SELECT pg_catalog.to_regclass('slipstream.object') IS NOT NULL")
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	entries, err = queryRows(ctx, source, func(row pgx.CollectableRow) (e entry, err error) {
+	entries, err := queryRows(ctx, source, func(row pgx.CollectableRow) (e entry, err error) {
 		return e, decodeJSON(row.RawValues()[0], &e)
 	}, "SELECT e::text FROM slipstream."+choose(isPeer, "export_objects", "describe_database")+"() e")
 	if err != nil || isPeer {
-		return entries, false, err
+		return entries, err
 	}
-	isCatalogNewer, err = queryValue[bool](ctx, source, "SELECT slipstream.has_newer_catalog()")
-	return entries, isCatalogNewer, err
+	renamed, err := queryValue[string](ctx, source, "SELECT coalesce(slipstream.find_renamed_object(), '')")
+	if renamed != "" {
+		return nil, fmt.Errorf("%w: %s was renamed", ErrConcurrentDDL, renamed)
+	}
+	return entries, err
 }
 
 // FinishSeed completes the schema after the plan's index statements have run. store is outside a

@@ -156,7 +156,7 @@ func (r *reconciler) alterLabels(ctx context.Context, enum *object) error {
 		if label.previous == nil {
 			err = r.execOn(ctx, "ALTER", enum, "ADD VALUE "+quoteLiteral(label.Name)+position)
 		} else if label.Name != label.previous.Name {
-			if err = r.excludeReaders(ctx, enum); err == nil {
+			if err = cmp.Or(r.excludeReaders(ctx, enum), r.restartCopies(ctx)); err == nil {
 				err = r.execOn(ctx, "ALTER", enum, "RENAME VALUE "+quoteLiteral(label.previous.Name)+" TO "+quoteLiteral(label.Name))
 			}
 		}

@@ -105,6 +105,15 @@ func (r *reconciler) prepareChange(ctx context.Context, o *object) error {
 	return r.truncateTable(ctx, o)
 }
 
+// restartCopies follows a change of a type's value format, which a running copy may have read.
+func (r *reconciler) restartCopies(ctx context.Context) error {
+	ids, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT id FROM slipstream.table_state WHERE state = 'copying'")
+	for _, id := range ids {
+		r.touchTable(id).isAltered = true
+	}
+	return err
+}
+
 // checkRewrittenTables finds the tables whose new values the primary computed without logging them.
 // A table that has no rows at this point of the log has none on the primary, and stays ready.
 func (r *reconciler) checkRewrittenTables(ctx context.Context) error {
@@ -211,6 +220,8 @@ func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus
 		return TableCopying, "it was created with rows that were not logged"
 	case old.State == TableUnreplicated, touched.isRepublished:
 		return TableCopying, "it has just become replicable"
+	case touched.isBusy:
+		return TableCopying, "a type of its columns changed while it was being written"
 	case touched.isRewritten:
 		return TableCopying, "the primary rewrote it without logging the new rows"
 	}
@@ -252,7 +263,7 @@ func (r *reconciler) reconcileTable(ctx context.Context, table *object) error {
 	}
 	status, touched := old, r.tables[table.OID]
 	status.State, status.Reason = r.decideStatus(table, parts.findRefusal(table, isSelected), old)
-	isRestarted := status.State != old.State || status.State == TableCopying && (touched.isAltered || touched.isRepublished) || touched.isEmpty
+	isRestarted := status.State != old.State || status.State == TableCopying && (touched.isAltered || touched.isRepublished || touched.isBusy) || touched.isEmpty
 	if isRestarted {
 		status.Generation++
 	}

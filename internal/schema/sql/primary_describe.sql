@@ -44,7 +44,10 @@ BEGIN
             'rowSecurity', relrowsecurity, 'forceRowSecurity', relforcerowsecurity)
         || CASE relkind
         WHEN 'v' THEN jsonb_build_object('options', reloptions) || coalesce((
-            SELECT jsonb_build_object('query', pg_get_viewdef(c.oid)) FROM pg_rewrite w
+            SELECT jsonb_build_object('query', pg_get_viewdef(c.oid), 'usesCast', EXISTS (
+                SELECT FROM pg_depend JOIN pg_cast k ON castfunc = refobjid
+                WHERE classid = 'pg_rewrite'::regclass AND objid = w.oid AND refclassid = 'pg_proc'::regclass
+                  AND k.oid >= 16384 AND NOT slipstream.is_extension_member('pg_cast', k.oid))) FROM pg_rewrite w
             WHERE ev_class = c.oid AND rulename = '_RETURN' AND (NOT own_only OR slipstream.is_own(w.xmin))), '{}')
         WHEN 'p' THEN (
             SELECT jsonb_build_object('partitionKey', pg_get_partkeydef(c.oid), 'expressions', pg_get_expr(partexprs, c.oid),
@@ -218,11 +221,24 @@ BEGIN
     END LOOP;
 END $$;
 
--- Whether DDL has committed since the transaction's snapshot. Deparsing ignores the snapshot.
-CREATE OR REPLACE FUNCTION slipstream.has_newer_catalog() RETURNS boolean LANGUAGE sql /* fixed settings */ AS $$
-    SELECT EXISTS (SELECT FROM (
-        SELECT xmax FROM pg_class WHERE relpersistence <> 't' UNION ALL SELECT xmax FROM pg_proc UNION ALL SELECT xmax FROM pg_namespace
-        UNION ALL SELECT xmax FROM pg_enum UNION ALL SELECT xmax FROM pg_type WHERE typtype IN ('e', 'd', 'r')
-        UNION ALL SELECT a.xmax FROM pg_attribute a JOIN pg_class c ON c.oid = attrelid WHERE relpersistence <> 't') o(row_xmax)
-    WHERE slipstream.is_superseded(row_xmax))
+-- An object that was renamed after the transaction's snapshot, or NULL. Deparsing ignores the
+-- snapshot, so it would have used the new name. Other later changes reach the store from the log.
+CREATE OR REPLACE FUNCTION slipstream.find_renamed_object() RETURNS text LANGUAGE sql /* fixed settings */ AS $$
+    SELECT array_to_string(names, '.') FROM (
+        SELECT tableoid, oid, 0, xmax, ARRAY[relnamespace::regnamespace::text, quote_ident(relname)] FROM pg_class
+            WHERE relpersistence <> 't' AND relkind NOT IN ('i', 'I', 't')
+        UNION ALL SELECT 'pg_class'::regclass, attrelid, attnum, a.xmax, ARRAY[relnamespace::regnamespace::text, quote_ident(relname), quote_ident(attname)]
+            FROM pg_attribute a JOIN pg_class c ON c.oid = attrelid WHERE relpersistence <> 't' AND relkind NOT IN ('i', 'I', 't') AND attnum > 0
+        UNION ALL SELECT tableoid, oid, 0, xmax, ARRAY[pronamespace::regnamespace::text, quote_ident(proname)] FROM pg_proc
+        UNION ALL SELECT tableoid, oid, 0, xmax, ARRAY[quote_ident(nspname)] FROM pg_namespace
+    ) o(catalog, oid, sub, row_xmax, names)
+    WHERE CASE WHEN slipstream.is_superseded(row_xmax) THEN (
+        SELECT array_agg(quote_ident(part)) <> names AND NOT bool_or(part LIKE '........pg.dropped.%')
+        FROM unnest((pg_identify_object_as_address(catalog, oid, sub)).object_names) part) END
+    UNION ALL
+    SELECT enumlabel FROM pg_enum WHERE CASE WHEN slipstream.is_superseded(xmax) THEN format_type(enumtypid, NULL) <> '???' END
+    UNION ALL
+    SELECT typname FROM pg_type WHERE typtype IN ('e', 'd', 'r') AND CASE WHEN slipstream.is_superseded(xmax)
+        THEN format_type(oid, NULL) NOT IN ('???', format('%s.%I', typnamespace::regnamespace, typname)) END
+    LIMIT 1
 $$;

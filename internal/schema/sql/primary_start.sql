@@ -16,7 +16,7 @@ BEGIN
     END IF;
     user_search_path := replace(user_search_path, '"$user"', quote_ident(coalesce(nullif(current_setting('role'), 'none'), session_user)));
     FOR parts IN SELECT regexp_matches(statement, format(
-            'ALTER\s+TABLE\s+(?:IF\s+EXISTS\s+)?(?:ONLY\s+)?(%1$s(?:\s*\.\s*%1$s){0,2})[\s*](?:.*\W)?SET\s+(UNLOGGED|EXPRESSION)', identifier), 'i')
+            'ALTER\s+TABLE\s+(?:IF\s+EXISTS\s+)?(?:ONLY\s+)?(%1$s(?:\s*\.\s*%1$s){0,2})[\s*](.*\W)?SET\s+(UNLOGGED|EXPRESSION)', identifier), 'i')
         FROM regexp_split_to_table(statements, ';|\nSQL statement') statement
     LOOP
         table_oid := coalesce(to_regclass(parts[1]), (
@@ -25,10 +25,11 @@ BEGIN
             WHERE relation IS NOT NULL ORDER BY n LIMIT 1));
         PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY(
             WITH RECURSIVE family(oid) AS (
-                SELECT table_oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = oid WHERE upper(parts[2]) = 'EXPRESSION')
+                SELECT table_oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = oid WHERE upper(parts[3]) = 'EXPRESSION')
             SELECT slipstream.defer_table(c.oid) FROM family JOIN pg_class c USING (oid)
             WHERE CASE WHEN relkind = 'r' AND pg_has_role(session_user, relowner, 'MEMBER') AND slipstream.is_user_schema(relnamespace)
-                AND (upper(parts[2]) = 'UNLOGGED' OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v'))
+                AND (upper(parts[3]) = 'UNLOGGED' OR parts[2] ~* 'GENERATED'
+                    OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v'))
                 THEN slipstream.is_published(c.oid) END));
     END LOOP;
 EXCEPTION WHEN OTHERS THEN

@@ -30,28 +30,26 @@ BEGIN
     RETURN slipstream.filter_relations(relations || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types)), 'rpvmfSc');
 END $$;
 
--- The tables with a column that contains the row type of one of the relations.
-CREATE OR REPLACE FUNCTION slipstream.find_row_type_users(relations oid[]) RETURNS oid[] LANGUAGE plpgsql AS $$
-BEGIN
-    RETURN ARRAY(
-        WITH RECURSIVE containing(type_oid, relation_oid) AS (
-            SELECT reltype, 0::oid FROM pg_class WHERE oid = ANY (relations)
-            UNION
-            SELECT CASE classid WHEN 'pg_type'::regclass THEN objid ELSE (SELECT reltype FROM pg_class WHERE oid = objid LIMIT 1) END,
-                   CASE classid WHEN 'pg_class'::regclass THEN objid ELSE 0::oid END
-            FROM containing JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = type_oid
-            WHERE classid = 'pg_type'::regclass OR classid = 'pg_class'::regclass AND objsubid > 0)
-        SELECT relation_oid FROM containing WHERE relation_oid <> 0);
-END $$;
-
-CREATE OR REPLACE FUNCTION slipstream.capture_relations(relations oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.capture_relations(relations oid[], types oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    type_users oid[] := slipstream.note_type_changes(relations, types);
 BEGIN
     IF cardinality(relations) > 0 THEN
         RETURN QUERY SELECT slipstream.describe_relations(relations, true);
         RETURN QUERY SELECT slipstream.describe_indexes(slipstream.filter_relations(relations, 'rpf'));
-        RETURN QUERY SELECT slipstream.update_publication(
-            slipstream.filter_relations(relations || slipstream.find_row_type_users(relations), 'rmf'));
+        RETURN QUERY SELECT slipstream.update_publication(slipstream.filter_relations(relations || type_users, 'rmf'));
     END IF;
+END $$;
+
+-- ALTER INDEX does not lock the table, which deparsing would wait for. The new name is what matters.
+CREATE OR REPLACE FUNCTION slipstream.capture_altered_indexes(indexes oid[]) RETURNS SETOF jsonb
+LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+BEGIN
+    RETURN QUERY SELECT unnest(ARRAY(SELECT slipstream.describe_indexes(
+        slipstream.filter_relations(ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = ANY (indexes)), 'rp'))));
+EXCEPTION WHEN lock_not_available THEN
+    RETURN QUERY SELECT slipstream.make_entry('patch', 'index', oid, 0, 0::oid, jsonb_build_object('name', relname))
+    FROM pg_class WHERE oid = ANY (indexes) AND slipstream.is_own(xmin);
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.capture_privileges(object_type text) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
@@ -60,8 +58,7 @@ DECLARE
         WHEN object_type IN ('FUNCTION', 'PROCEDURE', 'ROUTINE') THEN '{function}'
         WHEN object_type = 'ANY' THEN '{relation,function,schema}' ELSE '{}' END;
 BEGIN
-    IF 'relation' = ANY (classes) AND (pg_stat_get_xact_tuples_updated('pg_attribute'::regclass) > 0
-            OR NOT current_setting('track_counts')::boolean) THEN
+    IF 'relation' = ANY (classes) AND slipstream.has_updated('pg_attribute') THEN
         classes := classes || 'column'::text;
     END IF;
     RETURN QUERY SELECT slipstream.describe_access_changes('patch', classes, 0);
@@ -83,6 +80,7 @@ DECLARE
     types oid[] := '{}';
     catalogs oid[];
     oids oid[];
+    indexes oid[] := '{}';
     table_oid oid;
 BEGIN
     IF tg_tag ~ 'PUBLICATION|SUBSCRIPTION|TRIGGER|STATISTICS|REFRESH|DEFAULT PRIVILEGES' THEN
@@ -133,15 +131,22 @@ BEGIN
             IF oids IS NULL AND tg_tag <> 'CREATE SCHEMA' THEN
                 RETURN;
             END IF;
+            IF tg_tag <> 'CREATE INDEX' THEN
+                indexes := ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands()
+                    WHERE object_type = 'index' AND command_tag IN ('ALTER INDEX', 'ALTER TABLE') AND schema_name <> 'pg_temp');
+            END IF;
             relations := ARRAY(SELECT CASE catalog
                     WHEN 'pg_class'::regclass THEN coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = o.oid LIMIT 1), o.oid)
                     WHEN 'pg_constraint'::regclass THEN (SELECT conrelid FROM pg_constraint WHERE oid = o.oid LIMIT 1)
                     ELSE (SELECT ev_class FROM pg_rewrite WHERE oid = o.oid LIMIT 1) END
                 FROM unnest(catalogs, oids) o(catalog, oid)
-                WHERE catalog IN ('pg_class'::regclass, 'pg_constraint'::regclass, 'pg_rewrite'::regclass));
+                WHERE catalog IN ('pg_class'::regclass, 'pg_constraint'::regclass, 'pg_rewrite'::regclass) AND oid <> ALL (indexes));
             types := ARRAY(SELECT oid FROM unnest(catalogs, oids) o(catalog, oid) WHERE catalog = 'pg_type'::regclass);
             entries := ARRAY(SELECT slipstream.describe_objects(class, array_agg(oid), true)
                 FROM unnest(catalogs, oids) o(catalog, oid), slipstream.get_class(catalog) class WHERE class <> 'relation' GROUP BY class);
+            IF cardinality(indexes) > 0 THEN
+                entries := entries || ARRAY(SELECT slipstream.capture_altered_indexes(indexes));
+            END IF;
             IF tg_tag = 'CREATE SCHEMA' THEN -- It can contain GRANT.
                 entries := entries || ARRAY(SELECT slipstream.capture_privileges(object_type)
                     FROM pg_event_trigger_ddl_commands() WHERE command_tag = 'GRANT');
@@ -149,7 +154,7 @@ BEGIN
         END IF;
         IF cardinality(relations) + cardinality(types) > 0 THEN
             relations := slipstream.expand_relations(relations, types);
-            entries := entries || ARRAY(SELECT slipstream.capture_relations(relations));
+            entries := entries || ARRAY(SELECT slipstream.capture_relations(relations, types));
         END IF;
         PERFORM slipstream.emit_payload(snapshot, entries);
     EXCEPTION WHEN OTHERS THEN

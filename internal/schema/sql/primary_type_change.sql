@@ -1,0 +1,72 @@
+-- Renaming an enum label or altering a composite type changes the format of the values in other
+-- tables, yet locks none of them. A transaction that wrote such a value earlier and commits later
+-- would reach replicas in the old format. So, just before the change commits, it waits briefly for
+-- those tables' writers. Replicas copy a table again if its writers do not finish in time.
+
+CREATE TABLE IF NOT EXISTS slipstream.type_change (tables oid[] NOT NULL CHECK (slipstream.require_capture_role()));
+
+-- The tables with a column that contains one of the types.
+CREATE OR REPLACE FUNCTION slipstream.find_type_users(types oid[]) RETURNS oid[] LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN slipstream.filter_relations(ARRAY(
+        WITH RECURSIVE containing(type_oid, relation_oid) AS (
+            SELECT unnest(types), 0::oid
+            UNION
+            SELECT CASE classid WHEN 'pg_type'::regclass THEN objid ELSE (SELECT reltype FROM pg_class WHERE oid = objid LIMIT 1) END,
+                   CASE classid WHEN 'pg_class'::regclass THEN objid ELSE 0::oid END
+            FROM containing JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = type_oid
+            WHERE classid = 'pg_type'::regclass OR classid = 'pg_class'::regclass AND objsubid > 0)
+        SELECT relation_oid FROM containing WHERE relation_oid <> 0), 'r');
+END $$;
+
+-- Whether this transaction may have updated a row of the catalog.
+CREATE OR REPLACE FUNCTION slipstream.has_updated(catalog regclass) RETURNS boolean LANGUAGE sql AS $$
+    SELECT pg_stat_get_xact_tuples_updated(catalog) > 0 OR NOT current_setting('track_counts')::boolean
+$$;
+
+-- Returns the tables whose value format the command may have changed, and schedules the wait.
+CREATE OR REPLACE FUNCTION slipstream.note_type_changes(relations oid[], types oid[]) RETURNS oid[] LANGUAGE plpgsql AS $$
+DECLARE
+    tables oid[] := slipstream.find_type_users(ARRAY(
+        SELECT reltype FROM pg_class c WHERE oid = ANY (relations)
+            AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND slipstream.is_own(xmin) OFFSET 0)
+        UNION ALL
+        SELECT enumtypid FROM pg_enum WHERE enumtypid = ANY (types) AND slipstream.is_own(xmin) AND slipstream.has_updated('pg_enum')));
+    inserted tid;
+BEGIN
+    IF cardinality(tables) > 0 THEN
+        INSERT INTO slipstream.type_change VALUES (tables) RETURNING ctid INTO inserted;
+        DELETE FROM slipstream.type_change WHERE ctid = inserted;
+    END IF;
+    RETURN tables;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.wait_for_type_users() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '100ms' AS $$
+DECLARE
+    deadline timestamptz := clock_timestamp() + interval '300 ms';
+    table_oid oid;
+    busy jsonb[] := '{}';
+BEGIN
+    FOREACH table_oid IN ARRAY slipstream.filter_relations(OLD.tables, 'r') LOOP
+        BEGIN
+            EXECUTE format('LOCK TABLE ONLY %s IN SHARE MODE %s', table_oid::regclass, CASE WHEN clock_timestamp() > deadline THEN 'NOWAIT' END);
+        EXCEPTION WHEN OTHERS THEN
+            busy := busy || slipstream.make_entry('event', 'busy', table_oid, 0, 0::oid, '{}');
+        END;
+    END LOOP;
+    PERFORM slipstream.emit_payload(pg_current_snapshot(), busy);
+    RETURN NULL;
+EXCEPTION WHEN OTHERS THEN
+    RAISE LOG 'slipstream could not wait for the writers of a changed type: %', sqlerrm;
+    RETURN NULL;
+END $$;
+
+DO $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = 'slipstream.type_change'::pg_catalog.regclass) THEN
+        CREATE CONSTRAINT TRIGGER wait_for_type_users AFTER DELETE ON slipstream.type_change
+            DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION slipstream.wait_for_type_users();
+        ALTER TABLE slipstream.type_change ENABLE ALWAYS TRIGGER wait_for_type_users;
+    END IF;
+END $$;
