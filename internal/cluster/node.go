@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -131,6 +132,17 @@ func (n *Node) LogPath() string { return filepath.Join(n.cluster.Directory, "log
 
 // StoreDirectory returns the directory of a replica's PostgreSQL server.
 func (n *Node) StoreDirectory() string { return filepath.Join(n.DataDirectory, "store") }
+
+// OpenStoreSocket returns a superuser DSN for a replica's store, for measurements and tests. It is valid in this
+// process until directory is closed: the socket's own path can exceed the kernel's limit.
+func (n *Node) OpenStoreSocket() (dsn string, directory io.Closer, err error) {
+	file, err := os.Open(filepath.Join(n.StoreDirectory(), "socket"))
+	if err != nil {
+		return "", nil, err
+	}
+	parameters := url.Values{"host": {fmt.Sprintf("/proc/self/fd/%d", file.Fd())}, "port": {"5432"}, "user": {storeSuperuserName}}
+	return "postgres:///" + url.PathEscape(n.cluster.reader.database) + "?" + parameters.Encode(), file, nil
+}
 
 // Start starts the node's process. The process is terminated if this one exits first.
 func (n *Node) Start() error {

@@ -20,6 +20,7 @@ const Database = "freight"
 
 const (
 	superuserName       = "postgres"
+	storeSuperuserName  = "slipstream_store"
 	readerName          = "slipstream_reader"
 	primaryPasswordFile = "primary.password"
 	readerPasswordFile  = "reader.password"

@@ -177,6 +177,17 @@ func (c *Cluster) ConnectReplica(t testing.TB, index int) *pgx.Conn {
 	return Connect(t, c.Replicas[index].DSN())
 }
 
+// ConnectStore opens a superuser connection to a replica's store, past its gateway.
+func (c *Cluster) ConnectStore(t testing.TB, index int) *pgx.Conn {
+	t.Helper()
+	dsn, directory, err := c.Replicas[index].OpenStoreSocket()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer directory.Close()
+	return Connect(t, dsn)
+}
+
 // ExecPrimary runs SQL on a new connection to the primary. It may hold several statements if it has no arguments.
 func (c *Cluster) ExecPrimary(t testing.TB, sql string, arguments ...any) {
 	t.Helper()

@@ -5,16 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/url"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"slipstream/internal/cluster"
 	"slipstream/internal/lab/workload"
 )
 
@@ -22,7 +18,6 @@ const (
 	readRoundCount = 3
 	// fetchedRowCount is the size of the scan that returns its rows to the client.
 	fetchedRowCount = 100_000
-	storeSuperuser  = "slipstream_store"
 )
 
 // measureReads compares the gateway with two direct connections on an idle cluster, and then
@@ -30,15 +25,14 @@ const (
 //
 // The store's Unix socket has the same tables but a cheaper transport. The primary's TCP port has the same transport.
 func (r *run) measureReads() error {
-	socketDirectory, err := os.Open(filepath.Join(r.cluster.Replicas[0].StoreDirectory(), "socket"))
+	storeDSN, socketDirectory, err := r.cluster.Replicas[0].OpenStoreSocket()
 	if err != nil {
 		return err
 	}
 	defer socketDirectory.Close()
-	storeParameters := url.Values{"host": {fmt.Sprintf("/proc/self/fd/%d", socketDirectory.Fd())}, "port": {"5432"}, "user": {storeSuperuser}}
 	paths := []struct{ name, dsn string }{
 		{"gateway", r.targets[0].dsn},
-		{"store_socket", "postgres:///" + cluster.Database + "?" + storeParameters.Encode()},
+		{"store_socket", storeDSN},
 		{"primary_tcp", r.cluster.PrimaryDSN},
 	}
 	w := r.workload

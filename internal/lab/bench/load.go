@@ -95,13 +95,14 @@ func (r *run) measureLoad() error {
 		}
 	}
 	stopObservers()
+	finishOffset := l.getOffset()
 	if err := r.ctx.Err(); err != nil {
 		return err
 	}
 	for index := range r.targets {
 		l.refreshStatus(r.ctx, index)
 	}
-	l.summarize()
+	l.summarize(finishOffset)
 	return nil
 }
 

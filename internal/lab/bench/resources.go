@@ -38,22 +38,31 @@ type resourceMonitor struct {
 	*deployment
 	primary       *session
 	groups        []*processGroup
-	isFirstSample bool
+	phase         samplePhase
 	peakDiskBytes int64
 }
 
+type samplePhase int
+
+const (
+	firstSample samplePhase = iota
+	laterSample
+	// memorySample follows the measured time and records no CPU time. It walks the page tables of every backend, which is slow.
+	memorySample
+)
+
 // monitorResources measures from its call until ctx ends.
 func (r *run) monitorResources(ctx context.Context) Resources {
-	m := &resourceMonitor{deployment: r.deployment, primary: &session{dsn: r.writerDSN}, isFirstSample: true}
+	m := &resourceMonitor{deployment: r.deployment, primary: &session{dsn: r.writerDSN}}
 	defer m.primary.close()
 	startTime, startMachineSeconds := time.Now(), readMachineCPUSeconds()
-	var seconds, machineSeconds float64
-	for isLast := false; !isLast; sleep(ctx, resourceInterval) {
-		isLast = ctx.Err() != nil && !m.isFirstSample
-		seconds, machineSeconds = time.Since(startTime).Seconds(), readMachineCPUSeconds()-startMachineSeconds
-		m.sample(r.ctx, isLast)
-		m.isFirstSample = false
+	m.sample(r.ctx, firstSample)
+	for sleep(ctx, resourceInterval) {
+		m.sample(r.ctx, laterSample)
 	}
+	seconds, machineSeconds := time.Since(startTime).Seconds(), readMachineCPUSeconds()-startMachineSeconds
+	m.sample(r.ctx, laterSample)
+	m.sample(r.ctx, memorySample)
 
 	resources := Resources{MachineCores: machineSeconds / seconds, PeakDiskBytes: m.peakDiskBytes}
 	for _, group := range m.groups {
@@ -72,16 +81,17 @@ func (m *resourceMonitor) record(name string, kind ProcessKind, pid int, cpuSeco
 		m.groups = append(m.groups, &processGroup{ProcessUsage{Name: name, Kind: kind}, map[int][2]float64{}})
 	}
 	group := m.groups[index]
-	samples := group.cpuSeconds[pid]
-	if m.isFirstSample {
-		samples[0] = cpuSeconds
+	switch m.phase {
+	case firstSample:
+		group.cpuSeconds[pid] = [2]float64{cpuSeconds, cpuSeconds}
+	case laterSample:
+		group.cpuSeconds[pid] = [2]float64{group.cpuSeconds[pid][0], cpuSeconds}
 	}
-	group.cpuSeconds[pid] = [2]float64{samples[0], cpuSeconds}
 	group.MemoryBytes = max(group.MemoryBytes, memoryBytes)
 }
 
-// sample reads the servers' memory only if isLast, because that walks the page tables of every backend.
-func (m *resourceMonitor) sample(ctx context.Context, isLast bool) {
+func (m *resourceMonitor) sample(ctx context.Context, phase samplePhase) {
+	m.phase = phase
 	m.recordOwnProcess("load generator", ProcessLab, os.Getpid())
 	if m.cluster == nil {
 		m.sampleMetrics(ctx)
@@ -90,7 +100,7 @@ func (m *resourceMonitor) sample(ctx context.Context, isLast bool) {
 	table := readProcessTable()
 	recordServer := func(name string, pid int) {
 		if postmaster, exists := table.processes[pid]; exists {
-			cpuSeconds, memoryBytes := table.measureServer(postmaster, isLast)
+			cpuSeconds, memoryBytes := table.measureServer(postmaster, phase == memorySample)
 			m.record(name, ProcessPostgres, pid, cpuSeconds, memoryBytes)
 		}
 	}

@@ -10,9 +10,9 @@ import (
 // maxTimelinePoints bounds a system's lag timeline. Each point is the maximum of its markers, so no peak is lost.
 const maxTimelinePoints = 600
 
-// summarize turns the samples of a finished load into the run's result.
-func (l *loadRun) summarize() {
-	load, finishOffset := &l.load, l.getOffset()
+// summarize turns the samples of a finished load into the run's result. The probes stopped at finishOffset.
+func (l *loadRun) summarize(finishOffset time.Duration) {
+	load := &l.load
 	firstIndex, endIndex := int(l.measured.start/markerInterval), min(int(l.measured.end/markerInterval)+1, len(l.commitTimes))
 	load.Seconds, load.SynchronousCommit, load.BookingRates = l.toSeconds(l.measured.end), "off", l.bookingRates
 	load.MarkerCommit = summarizeDurations(l.commitTimes[firstIndex:endIndex])

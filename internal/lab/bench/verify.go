@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -100,7 +99,7 @@ func computeChecksum(ctx context.Context, dsn, table string) (checksum.Checksum,
 	}
 	defer conn.Close(ctx)
 	if _, err := conn.Exec(ctx, acceptStaleSQL); err != nil {
-		return checksum.Checksum{}, fmt.Errorf("%s: %w", acceptStaleSQL, err)
+		return checksum.Checksum{}, err
 	}
 	return checksum.Compute(ctx, conn, table)
 }
