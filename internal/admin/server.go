@@ -63,23 +63,23 @@ func (s *Server) URL() string { return "http://" + s.listener.Addr().String() }
 // Serve answers requests until ctx ends, and then returns nil.
 func (s *Server) Serve(ctx context.Context) error {
 	s.server.BaseContext = func(net.Listener) context.Context { return ctx }
-	served := make(chan error, 1)
-	go func() { served <- s.server.Serve(s.listener) }()
-	select {
-	case err := <-served:
-		if errors.Is(err, http.ErrServerClosed) {
-			return nil
+	stopped := make(chan struct{})
+	cancelShutdown := context.AfterFunc(ctx, func() {
+		defer close(stopped)
+		shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+		defer cancel()
+		if s.server.Shutdown(shutdownCtx) != nil {
+			s.Close()
 		}
-		return fmt.Errorf("serve admin endpoint %s: %w", s.URL(), err)
-	case <-ctx.Done():
+	})
+	err := s.server.Serve(s.listener)
+	if !cancelShutdown() {
+		<-stopped
 	}
-	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-	defer cancel()
-	if s.server.Shutdown(shutdownCtx) != nil {
-		s.Close()
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
 	}
-	<-served
-	return nil
+	return fmt.Errorf("serve admin endpoint %s: %w", s.URL(), err)
 }
 
 // Close releases the address, whether or not Serve was called.
