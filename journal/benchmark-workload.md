@@ -39,7 +39,7 @@ their share while the lock is held, and the replica still sees rows that both ki
 
 0.57 to 0.61 cores at 40,000 bookings/s. About 40% of it was in the Go scheduler: the server sends each transaction's answer separately, and
 the edge-triggered poller wakes a thread for each, even though the writer sleeps and reads a whole batch at once. Taking the socket
-out of the poller gave 0.39 to 0.41 cores. A procedure that commits in a loop would be cheaper again; it was rejected as unlike an application.
+out of the poller gave 0.39 to 0.41 cores. A procedure that commits in a loop was not measured: it is unlike an application.
 
 ## An invariant that is cheap enough to check every second
 

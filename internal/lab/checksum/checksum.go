@@ -10,7 +10,7 @@ import (
 
 // outputSettings make the text form of a value independent of the server's and the role's defaults.
 const outputSettings = `SET TimeZone = 'UTC'; SET DateStyle = 'ISO, MDY'; SET IntervalStyle = 'postgres'; SET extra_float_digits = 3;
-SET bytea_output = 'hex'; SET search_path = pg_catalog; SET row_security = off`
+SET bytea_output = 'hex'; SET search_path = pg_catalog; SET row_security = off; SET client_encoding = 'UTF8'`
 
 // Checksum summarizes the multiset of a table's rows.
 type Checksum struct {

@@ -62,9 +62,9 @@ func Run(ctx context.Context, options bench.Options, display Display) error {
 		options.ReplicaCount, options.BookingRate, options.Dataset.ShipmentCount)
 	view := &liveView{Display: display}
 	result, err := bench.Run(ctx, options, bench.Observer{
-		Logger: slog.New(slog.NewTextHandler(view, &slog.HandlerOptions{ReplaceAttr: dropTimeAndLevel})),
+		Logger: slog.New(messageHandler{slog.NewTextHandler(view, nil), view}),
 		OnReady: func(manifest cluster.Manifest) {
-			fmt.Fprintf(view, "\nTry a replica from another terminal:\n  psql '%s' -c 'SELECT count(*), slipstream.position() FROM freight.booking'\n\n", manifest.Replicas[0].DSN)
+			fmt.Fprintf(view, "\nTry a replica from another terminal (--hold keeps the cluster after the run):\n  psql '%s' -c 'SELECT count(*), slipstream.position() FROM freight.booking'\n\n", manifest.Replicas[0].DSN)
 		},
 		OnProgress: view.draw,
 		OnResult: func(result *bench.Result) {
@@ -88,9 +88,16 @@ func Run(ctx context.Context, options bench.Options, display Display) error {
 	return nil
 }
 
-func dropTimeAndLevel(_ []string, attribute slog.Attr) slog.Attr {
-	if attribute.Key == slog.TimeKey || attribute.Key == slog.LevelKey {
-		return slog.Attr{}
+// messageHandler prints only the message of an informational record, and other records in full.
+type messageHandler struct {
+	slog.Handler
+	output io.Writer
+}
+
+func (h messageHandler) Handle(ctx context.Context, record slog.Record) error {
+	if record.Level != slog.LevelInfo {
+		return h.Handler.Handle(ctx, record)
 	}
-	return attribute
+	_, err := fmt.Fprintf(h.output, "%s ...\n", record.Message)
+	return err
 }
