@@ -29,6 +29,9 @@ var ineligibleTables = map[string]struct{ sql, reason string }{
 	"aclitem_array":  {`CREATE TABLE t (a int PRIMARY KEY, b aclitem[])`, "no binary format"},
 	"nested_regclass": {`CREATE TYPE c AS (n int); CREATE DOMAIN d AS c[]; CREATE TABLE t (a int PRIMARY KEY, b d); ALTER TYPE c ADD ATTRIBUTE r regclass`,
 		"OIDs of the primary"},
+	"base_type": {`CREATE TYPE b; CREATE FUNCTION b_in(cstring) RETURNS b STRICT LANGUAGE internal AS 'int4in';
+		CREATE FUNCTION b_out(b) RETURNS cstring STRICT LANGUAGE internal AS 'int4out'; CREATE TYPE b (INPUT = b_in, OUTPUT = b_out, LIKE = int4);
+		CREATE TABLE t (a int PRIMARY KEY, b b)`, "belongs to no extension"},
 	"user_generated": {`CREATE FUNCTION f(int) RETURNS int IMMUTABLE RETURN $1; CREATE TABLE t (a int PRIMARY KEY, g int GENERATED ALWAYS AS (f(a)) STORED)`,
 		"user-defined code"},
 	"user_partition_key": {`CREATE FUNCTION f(int) RETURNS int IMMUTABLE RETURN $1; CREATE TABLE t (a int) PARTITION BY LIST (f(a));

@@ -146,12 +146,15 @@ func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
 		d.name, built.formatSource(), condition, count)
 }
 
+// maxHashedColumns keeps the row hash of a wide table within the size limit of a pg_index row.
+const maxHashedColumns = 64
+
 // formatRowHash returns the expression that a keyless table is indexed by, over one expression
 // per column, or "" if no column is hashable.
 func (d *tableDefinition) formatRowHash(expressions []string) string {
 	var hashed []string
 	for index, candidate := range d.columns {
-		if candidate.isHashable() {
+		if candidate.isHashable() && len(hashed) < maxHashedColumns {
 			hashed = append(hashed, expressions[index])
 		}
 	}

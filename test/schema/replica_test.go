@@ -42,6 +42,16 @@ func TestUnreplicatedObjectsAreRefused(t *testing.T) {
 	})
 }
 
+func TestWideKeylessTable(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	c.ExecPrimary(t, `DO $$ BEGIN EXECUTE (SELECT format('CREATE TABLE wide (%s)', string_agg(format('c%s text', n), ', ')) FROM generate_series(1, 1100) n); END $$;
+		ALTER TABLE wide REPLICA IDENTITY FULL; INSERT INTO wide (c1, c1100) VALUES ('a', 'x'), ('a', 'y')`)
+	c.ExecPrimary(t, "DELETE FROM wide WHERE c1100 = 'y'")
+	c.CompareTables(t)
+	checkUndisturbed(t, c)
+}
+
 func TestRevocationsReachTheReplica(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: `

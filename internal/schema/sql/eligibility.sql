@@ -54,6 +54,9 @@ LEFT JOIN LATERAL (
         WHEN t.typtype = 'p' OR t.oid < 16384 AND (t.typname = 'gtsvector'
             OR t.typtype = 'b' AND t.typname LIKE 'pg\_%' AND t.typname NOT IN ('pg_lsn', 'pg_snapshot'))
             THEN 'which accepts no input'
+        WHEN t.typtype = 'b' AND t.oid >= 16384 AND (t.typelem = 0 OR t.typlen <> -1) AND NOT EXISTS (
+            SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_type'::regclass AND objid = t.oid AND deptype = 'e')
+            THEN 'a base type that belongs to no extension'
         WHEN is_nested AND (t.typsend = 0 OR t.typreceive = 0) OR t.typsend <> 0 AND t.typreceive = 0
             THEN 'which has no binary format' END) p(problem)
     WHERE problem IS NOT NULL ORDER BY 1 LIMIT 1) bad_column ON true
