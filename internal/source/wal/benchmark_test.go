@@ -9,6 +9,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/source"
+	"slipstream/internal/source/wal/xlog"
 )
 
 const freightSQL = `
@@ -84,20 +85,18 @@ func (b *backlog) loadCheckpoint() *checkpoint {
 	return from
 }
 
-// receive passes the backlog to consume without decoding it.
+// receive passes the backlog to consume without parsing it.
 func (b *backlog) receive(consume func([]byte)) {
 	raw, err := b.getSource().connect(b.t.Context())
 	requireNoError(b.t, err)
 	defer raw.close()
-	position := b.loadCheckpoint().Position
-	requireNoError(b.t, raw.start(b.t.Context(), position))
-	requireNoError(b.t, raw.run(b.t.Context(), func(data []byte, _ bool) error {
+	from := b.loadCheckpoint()
+	requireNoError(b.t, raw.start(b.t.Context(), from.Format, from.Position))
+	for buffer := make([]byte, messageBufferSize); raw.received.Load() < uint64(b.end); {
+		data, err := raw.readWAL(buffer)
+		requireNoError(b.t, err)
 		consume(data)
-		if position += change.Position(len(data)); position >= b.end {
-			return errStreamDone
-		}
-		return nil
-	}))
+	}
 }
 
 // countingSink calls onHeartbeat at the end of a backlog.
@@ -114,13 +113,25 @@ func (s *countingSink) Append(record *change.Record) error {
 	return nil
 }
 
-func (b *backlog) newDecoder(sink source.Sink) *decoder {
-	d, err := newDecoder(b.loadCheckpoint(), source.NewAssembler(sink), 0, nil)
+// newReplay returns a function that parses the next messages and, unless sink is nil, decodes them.
+func (b *backlog) newReplay(sink source.Sink) func(messages [][]byte) {
+	from := b.loadCheckpoint()
+	d, err := newDecoder(from, source.NewAssembler(sink), 0, nil)
 	requireNoError(b.t, err)
-	return d
+	reader, batch := xlog.NewReader(from.Format, from.Position), &xlog.Batch{}
+	return func(messages [][]byte) {
+		for _, data := range messages {
+			if err = reader.Parse(data, batch); err == nil && sink != nil {
+				_, err = d.decode(batch.Records, endOfWAL)
+			}
+			if err != nil {
+				b.t.Fatal(err)
+			}
+		}
+	}
 }
 
-// runBenchmarks measures the stream alone, the decoder alone, and both together as Run.
+// runBenchmarks measures the socket alone, the stages on one goroutine from memory, and Run.
 func (b *backlog) runBenchmarks(parent *testing.B, count int, unit string) {
 	measure := func(name string, drain func()) {
 		parent.Run(name, func(benchmark *testing.B) {
@@ -133,12 +144,8 @@ func (b *backlog) runBenchmarks(parent *testing.B, count int, unit string) {
 		})
 	}
 	measure("receive", func() { b.receive(func([]byte) {}) })
-	measure("decode", func() {
-		d := b.newDecoder(discardSink{})
-		for _, message := range b.messages {
-			requireNoError(b.t, d.decode(message, endOfWAL))
-		}
-	})
+	measure("parse", func() { b.newReplay(nil)(b.messages) })
+	measure("parse+decode", func() { b.newReplay(discardSink{})(b.messages) })
 	measure("run", func() {
 		ctx, cancel := context.WithCancel(parent.Context())
 		defer cancel()
@@ -164,13 +171,11 @@ func TestDecodingDoesNotAllocatePerRecord(t *testing.T) {
 	const count = 8000
 	for _, b := range []*backlog{newBookingBacklog(t, count), newRebillBacklog(t, 5*count)} {
 		sink := &countingSink{}
-		d, messages := b.newDecoder(sink), b.messages
+		replay, messages := b.newReplay(sink), b.messages
 		// AllocsPerRun decodes the first half as its warm-up, which sizes the buffers.
 		halves := [][][]byte{messages[:len(messages)/2], messages[len(messages)/2:]}
 		allocationCount := testing.AllocsPerRun(1, func() {
-			for _, message := range halves[0] {
-				requireNoError(t, d.decode(message, endOfWAL))
-			}
+			replay(halves[0])
 			halves = halves[1:]
 		})
 		if allocationCount > count/50 || sink.byteCount < 200*count {

@@ -45,7 +45,6 @@ type transaction struct {
 type decoder struct {
 	format    xlog.Format
 	database  uint32
-	reader    *xlog.Reader
 	catalog   *catalog.Catalog
 	assembler *source.Assembler
 	// position is the end of the latest record.
@@ -80,7 +79,7 @@ func newDecoder(from *checkpoint, assembler *source.Assembler, after change.Posi
 		return nil, err
 	}
 	d := &decoder{
-		format: from.Format, database: replayed.GetDatabaseOID(), reader: xlog.NewReader(from.Format, from.Position),
+		format: from.Format, database: replayed.GetDatabaseOID(),
 		catalog: replayed, assembler: assembler, position: from.Position, after: after, resumed: resumed,
 		transactions: map[uint32]*transaction{},
 	}
@@ -94,26 +93,15 @@ func newDecoder(from *checkpoint, assembler *source.Assembler, after change.Posi
 	return d, nil
 }
 
-// decode processes the next bytes of the WAL. It stops after a record that ends at or after limit,
-// and continues there when it is called with no input.
-func (d *decoder) decode(input []byte, limit change.Position) error {
-	if input != nil {
-		d.reader.Feed(input)
+// decode processes records until one ends at or after limit, and returns the remaining ones.
+func (d *decoder) decode(records []xlog.Record, limit change.Position) ([]xlog.Record, error) {
+	for ; len(records) > 0 && d.position < limit; records = records[1:] {
+		if err := d.decodeRecord(&records[0]); err != nil {
+			return nil, err
+		}
+		d.position = records[0].End
 	}
-	for d.position < limit {
-		record, err := d.reader.Next()
-		if err != nil {
-			return newUndecodableError(d.position, err)
-		}
-		if record == nil {
-			return nil
-		}
-		if err := d.decodeRecord(record); err != nil {
-			return err
-		}
-		d.position = record.End
-	}
-	return nil
+	return records, nil
 }
 
 func (d *decoder) decodeRecord(record *xlog.Record) error {

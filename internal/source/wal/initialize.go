@@ -15,6 +15,7 @@ import (
 	"slipstream/internal/primary"
 	"slipstream/internal/source"
 	"slipstream/internal/source/wal/catalog"
+	"slipstream/internal/source/wal/xlog"
 )
 
 const (
@@ -76,21 +77,21 @@ func (s *physicalSource) createCheckpoint(ctx context.Context) (*checkpoint, err
 	d.bootstrap = catchUp
 
 	// The stream does not use the slot, which is then free at once for Run.
-	if err := replication.start(ctx, start.Position); err != nil {
+	if err := replication.start(ctx, start.Format, start.Position); err != nil {
 		return nil, err
 	}
 	var first *checkpoint
-	err = replication.run(ctx, func(data []byte, _ bool) error {
+	err = replication.run(ctx, func(records []xlog.Record, _ bool) (err error) {
 		if first == nil {
-			if err := d.decode(data, catchUp.end); err != nil || d.position < catchUp.end {
+			if records, err = d.decode(records, catchUp.end); err != nil || d.position < catchUp.end {
 				return err
 			}
 			if err := catchUp.finish(d.catalog); err != nil {
 				return err
 			}
-			first, d.bootstrap, data = d.beginCheckpoint(), nil, nil
+			first, d.bootstrap = d.beginCheckpoint(), nil
 		}
-		if err := d.decode(data, endOfWAL); err != nil || d.delayingCount > 0 {
+		if _, err := d.decode(records, endOfWAL); err != nil || d.delayingCount > 0 {
 			return err
 		}
 		return errStreamDone

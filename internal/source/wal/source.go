@@ -24,6 +24,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/primary"
 	"slipstream/internal/source"
+	"slipstream/internal/source/wal/xlog"
 )
 
 // ErrUndecodable is wrapped by the error for WAL that the decoder cannot interpret, such as a
@@ -98,7 +99,7 @@ func (s *physicalSource) resume(ctx context.Context, history change.History, aft
 	}
 	checkpoints.saved.Store(uint64(from.Position))
 	live.slot, live.retained = s.config.SlotName, &checkpoints.saved
-	if err := live.start(ctx, from.Position); err != nil {
+	if err := live.start(ctx, from.Format, from.Position); err != nil {
 		return err
 	}
 	if err := assembler.Reset(live.lineage.History); err != nil {
@@ -109,8 +110,8 @@ func (s *physicalSource) resume(ctx context.Context, history change.History, aft
 	group.Go(func() error { return checkpoints.run(ctx, from.CompleteFrom) })
 	group.Go(func() error { return primary.Watch(ctx, s.config.PrimaryDSN) })
 	group.Go(func() error {
-		return live.run(ctx, func(data []byte, isDrained bool) error {
-			if err := d.decode(data, endOfWAL); err != nil {
+		return live.run(ctx, func(records []xlog.Record, isDrained bool) error {
+			if _, err := d.decode(records, endOfWAL); err != nil {
 				// The commits before a record that cannot be decoded are valid.
 				return errors.Join(err, sink.Flush())
 			}
@@ -198,11 +199,11 @@ func (s *physicalSource) findOpenTransactions(ctx context.Context, from *checkpo
 		return nil, err
 	}
 	defer reread.close()
-	if err := reread.start(ctx, from.Position); err != nil {
+	if err := reread.start(ctx, from.Format, from.Position); err != nil {
 		return nil, err
 	}
-	err = reread.run(ctx, func(data []byte, _ bool) error {
-		if err := d.decode(data, after); err != nil || d.position < after {
+	err = reread.run(ctx, func(records []xlog.Record, _ bool) error {
+		if _, err := d.decode(records, after); err != nil || d.position < after {
 			return err
 		}
 		return errStreamDone

@@ -18,6 +18,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/primary"
+	"slipstream/internal/source/wal/xlog"
 )
 
 const (
@@ -37,7 +38,7 @@ const (
 // errStreamDone ends a stream without a failure.
 var errStreamDone = errors.New("the consumer needs no more WAL")
 
-// stream receives the WAL over one physical replication connection, across timeline switches.
+// stream receives the records of the WAL over one physical replication connection, across timeline switches.
 type stream struct {
 	conn    *pgconn.PgConn
 	lineage change.Lineage
@@ -50,17 +51,24 @@ type stream struct {
 
 	socket   net.Conn
 	input    *bufio.Reader
+	reader   *xlog.Reader
 	received atomic.Uint64
 	// replyRequests wakes the status goroutine.
 	replyRequests chan struct{}
 	writeMutex    sync.Mutex
 	// Message buffers circulate through free and filled.
-	free, filled chan []byte
+	free, filled chan *message
 }
 
-// consumer processes the next bytes of the WAL, which are valid until it returns. data is nil if
-// none have arrived for idleInterval. isDrained is set if no more are at hand.
-type consumer func(data []byte, isDrained bool) error
+// message is a part of the WAL and the records that end in it.
+type message struct {
+	buffer [messageBufferSize]byte
+	xlog.Batch
+}
+
+// consumer processes the next records, which are valid until it returns. It is also called without
+// records each idleInterval. isDrained is set if no more are at hand.
+type consumer func(records []xlog.Record, isDrained bool) error
 
 func (s *stream) close() {
 	if s.socket != nil {
@@ -70,8 +78,8 @@ func (s *stream) close() {
 	}
 }
 
-// start takes over the socket and returns once the primary streams from position.
-func (s *stream) start(ctx context.Context, position change.Position) error {
+// start takes over the socket and returns once the primary streams from position, a record boundary.
+func (s *stream) start(ctx context.Context, format xlog.Format, position change.Position) error {
 	if err := s.conn.SyncConn(ctx); err != nil {
 		return err
 	}
@@ -79,7 +87,7 @@ func (s *stream) start(ctx context.Context, position change.Position) error {
 	if err != nil {
 		return err
 	}
-	s.socket, s.input = hijacked.Conn, bufio.NewReaderSize(s, 16<<10)
+	s.socket, s.input, s.reader = hijacked.Conn, bufio.NewReaderSize(s, 16<<10), xlog.NewReader(format, position)
 	defer context.AfterFunc(ctx, s.close)()
 	s.received.Store(uint64(position))
 	buffer := make([]byte, messageBufferSize)
@@ -99,7 +107,7 @@ func (s *stream) start(ctx context.Context, position change.Position) error {
 // run passes the WAL to consume until that returns an error. It returns nil for errStreamDone.
 func (s *stream) run(ctx context.Context, consume consumer) error {
 	s.replyRequests = make(chan struct{}, 1)
-	s.free, s.filled = make(chan []byte, messageBufferCount), make(chan []byte, messageBufferCount)
+	s.free, s.filled = make(chan *message, messageBufferCount), make(chan *message, messageBufferCount)
 	for range messageBufferCount {
 		s.free <- nil
 	}
@@ -137,12 +145,12 @@ func (s *stream) deliver(ctx context.Context, consume consumer) error {
 			return ctx.Err()
 		case <-idle.C:
 			err = consume(nil, true)
-		case message, isOpen := <-s.filled:
+		case filled, isOpen := <-s.filled:
 			if !isOpen {
 				return nil
 			}
-			err = consume(message[dataHeaderSize:], len(s.filled) == 0)
-			s.free <- message
+			err = consume(filled.Records, len(s.filled) == 0)
+			s.free <- filled
 		}
 		if err != nil {
 			return err
@@ -174,28 +182,42 @@ func (s *stream) readMessage(buffer []byte) (byte, []byte, error) {
 	return messageType, buffer[:size], nil
 }
 
+// receive also splits the WAL into records and verifies their checksums, which would otherwise be
+// almost half of the decoding goroutine's work.
 func (s *stream) receive(ctx context.Context) error {
 	for {
-		var buffer []byte
+		var next *message
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case buffer = <-s.free:
+		case next = <-s.free:
 		}
-		if buffer == nil {
-			buffer = make([]byte, messageBufferSize)
+		if next == nil {
+			next = &message{}
 		}
-		for isWAL := false; !isWAL; {
-			messageType, body, err := s.readMessage(buffer[:messageBufferSize])
-			if err != nil {
-				return err
-			}
-			if isWAL, err = s.handleMessage(messageType, body); err != nil {
-				return err
-			}
-			buffer = body
+		data, err := s.readWAL(next.buffer[:])
+		if err != nil {
+			return err
 		}
-		s.filled <- buffer
+		err = s.reader.Parse(data, &next.Batch)
+		if s.filled <- next; err != nil {
+			return newUndecodableError(change.Position(s.received.Load())-change.Position(len(data)), err)
+		}
+	}
+}
+
+// readWAL handles messages until one carries WAL, and returns that, stored in buffer.
+func (s *stream) readWAL(buffer []byte) ([]byte, error) {
+	for {
+		messageType, body, err := s.readMessage(buffer)
+		if err != nil {
+			return nil, err
+		}
+		if isWAL, err := s.handleMessage(messageType, body); err != nil {
+			return nil, err
+		} else if isWAL {
+			return body[dataHeaderSize:], nil
+		}
 	}
 }
 

@@ -113,12 +113,20 @@ type Heap struct {
 	Truncated []uint32
 }
 
+// changesRows reports whether the operation of a heap record is other than HeapOther.
+func (r *Record) changesRows() bool {
+	if r.Manager == ManagerHeap2 {
+		return r.Info&heapOperationMask == infoMultiInsert
+	}
+	return r.Info&heapOperationMask <= infoConfirm
+}
+
 // Parse sets h from record, reusing its slices. The tuples point into the record.
 func (h *Heap) Parse(record *Record) error {
 	*h = Heap{New: h.New[:0], Truncated: h.Truncated[:0]}
 	info, isValid := record.Info&heapOperationMask, true
 	switch {
-	case record.Manager == ManagerHeap2 && info != infoMultiInsert, info > infoConfirm:
+	case !record.changesRows():
 		return nil
 	case info == infoTruncate:
 		isValid = h.parseTruncate(record.Main)

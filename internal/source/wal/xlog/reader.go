@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"slipstream/internal/change"
 )
@@ -25,8 +26,8 @@ const (
 	recordHeaderSize   = 24
 	recordAlignment    = 8
 	maxRecordSize      = 1 << 30
-	// maxRetainedSize bounds the reassembly buffer that is kept for later records.
-	maxRetainedSize = 1 << 20
+	// maxCopiedSize bounds the reassembly buffers that are kept for later records.
+	maxCopiedSize = 1 << 19
 
 	pageContinuesRecord  = 0x0001
 	pageHasLongHeader    = 0x0002
@@ -56,6 +57,16 @@ func (f Format) Validate() error {
 	return nil
 }
 
+// Batch holds the records that end in one input of a Reader.
+type Batch struct {
+	// Records omits the records that cannot affect a row or a transaction, such as those of indexes.
+	Records []Record
+	// blocks and reassembled are the memory of Records that is not in the input.
+	blocks         []Block
+	reassembled    []byte
+	hasLargeRecord bool
+}
+
 // Reader splits a contiguous WAL byte stream into checksummed records.
 type Reader struct {
 	format Format
@@ -71,7 +82,6 @@ type Reader struct {
 	partialStart change.Position
 	// previousStart is the start of the latest record, or 0 before the first.
 	previousStart change.Position
-	record        Record
 }
 
 // NewReader returns a Reader for the stream that begins at start, which is a record boundary.
@@ -79,12 +89,14 @@ func NewReader(format Format, start change.Position) *Reader {
 	return &Reader{format: format, magic: pageMagics[format.MajorVersion], position: start}
 }
 
-// Feed supplies the next bytes of the stream. Call it only after Next has returned nil.
-func (r *Reader) Feed(input []byte) { r.input = input }
-
-// Next returns the next record, or nil if it needs more input. The record is valid until the next
-// call, and may point into the input.
-func (r *Reader) Next() (*Record, error) {
+// Parse consumes the next bytes of the stream and replaces the contents of batch, which may then
+// point into input. After an error, batch holds the records that precede it.
+func (r *Reader) Parse(input []byte, batch *Batch) error {
+	if batch.hasLargeRecord {
+		// Stale elements would keep the record's memory alive.
+		*batch = Batch{}
+	}
+	r.input, batch.Records, batch.blocks, batch.reassembled = input, batch.Records[:0], batch.blocks[:0], batch.reassembled[:0]
 	for len(r.input) > 0 {
 		if r.position < r.skipUntil {
 			r.consume(int(r.skipUntil - r.position))
@@ -93,7 +105,7 @@ func (r *Reader) Next() (*Record, error) {
 		pageOffset := int(r.position % PageSize)
 		if pageOffset < pageHeaderSize {
 			if err := r.readPageHeader(pageOffset); err != nil {
-				return nil, err
+				return err
 			}
 			continue
 		}
@@ -102,7 +114,10 @@ func (r *Reader) Next() (*Record, error) {
 			r.partialStart = r.position
 			if available >= recordHeaderSize {
 				if size := int(native.Uint32(r.input)); size >= recordHeaderSize && size <= available {
-					return r.finishRecord(r.consume(size))
+					if err := r.addRecord(batch, r.consume(size)); err != nil {
+						return err
+					}
+					continue
 				}
 			}
 		}
@@ -112,17 +127,27 @@ func (r *Reader) Next() (*Record, error) {
 		}
 		size := int(native.Uint32(r.partial))
 		if size < recordHeaderSize || size > maxRecordSize {
-			return nil, fmt.Errorf("%w: record at %s has length %d", ErrMalformed, r.partialStart, size)
+			return fmt.Errorf("%w: record at %s has length %d", ErrMalformed, r.partialStart, size)
 		}
 		r.partial = append(r.partial, r.consume(min(available, size-len(r.partial)))...)
-		if encoded := r.partial; len(encoded) == size {
-			if r.partial = r.partial[:0]; size > maxRetainedSize {
-				r.partial = nil
+		if len(r.partial) == size {
+			if err := r.addRecord(batch, r.takePartial(batch)); err != nil {
+				return err
 			}
-			return r.finishRecord(encoded)
 		}
 	}
-	return nil, nil
+	return nil
+}
+
+// takePartial returns the reassembled record in memory that lasts as long as batch.
+func (r *Reader) takePartial(batch *Batch) []byte {
+	encoded := r.partial
+	if len(encoded) > maxCopiedSize {
+		r.partial, batch.hasLargeRecord = nil, true
+		return encoded
+	}
+	r.partial, batch.reassembled = r.partial[:0], append(batch.reassembled, encoded...)
+	return batch.reassembled[len(batch.reassembled)-len(encoded):]
 }
 
 // consume removes and returns at most size bytes of the input.
@@ -170,25 +195,30 @@ func (r *Reader) readPageHeader(pageOffset int) error {
 	return nil
 }
 
-func (r *Reader) finishRecord(encoded []byte) (*Record, error) {
-	record := &r.record
-	record.Start, record.End = r.partialStart, alignUp(r.position, recordAlignment)
+func (r *Reader) addRecord(batch *Batch, encoded []byte) error {
 	checksum := crc32.Update(crc32.Update(0, castagnoli, encoded[recordHeaderSize:]), castagnoli, encoded[:20])
 	if stored := native.Uint32(encoded[20:]); stored != checksum {
-		return nil, fmt.Errorf("%w: record at %s has checksum %#x, expected %#x", ErrMalformed, record.Start, stored, checksum)
+		return fmt.Errorf("%w: record at %s has checksum %#x, expected %#x", ErrMalformed, r.partialStart, stored, checksum)
 	}
 	if previous := change.Position(native.Uint64(encoded[8:])); r.previousStart != 0 && previous != r.previousStart {
-		return nil, fmt.Errorf("%w: record at %s follows the record at %s, but links to %s", ErrMalformed, record.Start, r.previousStart, previous)
+		return fmt.Errorf("%w: record at %s follows the record at %s, but links to %s", ErrMalformed, r.partialStart, r.previousStart, previous)
 	}
+	recordCount, blockCount := len(batch.Records), len(batch.blocks)
+	batch.Records, batch.blocks = slices.Grow(batch.Records, 1), slices.Grow(batch.blocks, maxBlockID+1)
+	record := &batch.Records[:recordCount+1][recordCount]
+	record.Start, record.End, record.Blocks = r.partialStart, alignUp(r.position, recordAlignment), batch.blocks[blockCount:]
 	record.XID, record.Info, record.Manager = native.Uint32(encoded[4:]), encoded[16]&0xf0, Manager(encoded[17])
 	if err := record.parseBody(encoded[recordHeaderSize:]); err != nil {
-		return nil, err
+		return err
 	}
 	if record.Manager == ManagerXLOG && record.Info == infoSwitch {
 		record.End = alignUp(record.End, change.Position(r.format.SegmentSize))
 	}
 	r.previousStart, r.skipUntil = record.Start, record.End
-	return record, nil
+	if record.isRelevant() {
+		batch.Records, batch.blocks = batch.Records[:recordCount+1], batch.blocks[:blockCount+len(record.Blocks)]
+	}
+	return nil
 }
 
 // alignUp rounds value up to a multiple of alignment, which is a power of two.

@@ -83,12 +83,22 @@ func (r *Record) Clone() *Record {
 	return &clone
 }
 
+func (r *Record) isRelevant() bool {
+	switch r.Manager {
+	case ManagerXLOG, ManagerTransaction, ManagerDatabase:
+		return true
+	case ManagerHeap, ManagerHeap2:
+		return r.TopXID != 0 || r.changesRows()
+	}
+	return r.TopXID != 0
+}
+
 func (r *Record) newError(part string) error {
 	return fmt.Errorf("%w: invalid %s in the record at %s (resource manager %d, info %#x)", ErrMalformed, part, r.Start, r.Manager, r.Info)
 }
 
 // parseBody parses what follows the fixed header: tagged headers, then each block's image and
-// data, then the main data.
+// data, then the main data. r.Blocks must have the capacity for every block id.
 func (r *Record) parseBody(body []byte) error {
 	r.TopXID, r.Blocks = 0, r.Blocks[:0]
 	payloadSize := 0
@@ -130,7 +140,7 @@ func (r *Record) parseBlockHeader(body []byte) []byte {
 	if len(body) < 8 || count > 0 && r.Blocks[count-1].ID >= body[0] {
 		return nil
 	}
-	r.Blocks = slices.Grow(r.Blocks, 1)[:count+1]
+	r.Blocks = r.Blocks[:count+1]
 	block, flags := &r.Blocks[count], body[1]
 	block.ID, block.Fork, block.dataSize, block.imageSize = body[0], flags&blockForkMask, native.Uint16(body[2:]), 0
 	body = body[4:]
