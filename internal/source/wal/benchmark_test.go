@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
@@ -149,7 +150,7 @@ func (b *backlog) runBenchmarks(parent *testing.B, count int, unit string) {
 	measure("run", func() {
 		ctx, cancel := context.WithCancel(parent.Context())
 		defer cancel()
-		b.getSource().checkpointInterval = defaultCheckpointInterval
+		b.getSource().checkpointInterval = time.Hour
 		if err := b.decoder.run(ctx, &countingSink{onHeartbeat: cancel}); ctx.Err() == nil {
 			parent.Fatal(err)
 		}

@@ -294,10 +294,6 @@ func describeDifference(actual, expected change.Change) string {
 		actual.Op, actual.Table, actual.Layout, len(actualValues), expected.Op, expected.Table, expected.Layout, len(expectedValues))
 }
 
-func (f *fixture) getMajorVersion() int {
-	return pgtest.QueryValue[int](f.t, f.conn, "SELECT current_setting('server_version_num')::int / 10000")
-}
-
 // hasMethod reports whether an enum setting, such as wal_compression, accepts a value in this build.
 func (f *fixture) hasMethod(setting, value string) bool {
 	return pgtest.QueryValue[bool](f.t, f.conn, "SELECT $2 = ANY (enumvals) FROM pg_settings WHERE name = $1", setting, value)

@@ -110,10 +110,11 @@ func (s *physicalSource) resume(ctx context.Context, history change.History, aft
 	group.Go(func() error { return checkpoints.run(ctx, from.CompleteFrom) })
 	group.Go(func() error { return primary.Watch(ctx, s.config.PrimaryDSN) })
 	group.Go(func() error {
+		// The commits before a failure are valid.
+		defer func() { _ = sink.Flush() }()
 		return live.run(ctx, func(records []xlog.Record, isDrained bool) error {
 			if _, err := d.decode(records, endOfWAL); err != nil {
-				// The commits before a record that cannot be decoded are valid.
-				return errors.Join(err, sink.Flush())
+				return err
 			}
 			if checkpoints.advance(d, observer.lastCommit); isDrained {
 				return assembler.Flush()

@@ -14,7 +14,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
-	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/change"
 	"slipstream/internal/primary"
@@ -23,10 +22,10 @@ import (
 
 const (
 	// messageBufferSize holds the largest message of a walsender: 16 pages and a header.
-	messageBufferSize  = 129 << 10
-	messageBufferCount = 32
-	dataHeaderSize     = 25
-	keepaliveSize      = 18
+	messageBufferSize = 129 << 10
+	messageCount      = 32
+	dataHeaderSize    = 25
+	keepaliveSize     = 18
 
 	statusInterval = time.Second
 	// idleInterval is how often the consumer is called while no WAL arrives.
@@ -56,13 +55,12 @@ type stream struct {
 	// replyRequests wakes the status goroutine.
 	replyRequests chan struct{}
 	writeMutex    sync.Mutex
-	// Message buffers circulate through free and filled.
-	free, filled chan *message
 }
 
 // message is a part of the WAL and the records that end in it.
 type message struct {
 	buffer [messageBufferSize]byte
+	data   []byte
 	xlog.Batch
 }
 
@@ -78,6 +76,11 @@ func (s *stream) close() {
 	}
 }
 
+// setSocket buffers little, so that most of a large message is read directly into its own buffer.
+func (s *stream) setSocket(socket net.Conn) {
+	s.socket, s.input = socket, bufio.NewReaderSize(s, 16<<10)
+}
+
 // start takes over the socket and returns once the primary streams from position, a record boundary.
 func (s *stream) start(ctx context.Context, format xlog.Format, position change.Position) error {
 	if err := s.conn.SyncConn(ctx); err != nil {
@@ -87,7 +90,8 @@ func (s *stream) start(ctx context.Context, format xlog.Format, position change.
 	if err != nil {
 		return err
 	}
-	s.socket, s.input, s.reader = hijacked.Conn, bufio.NewReaderSize(s, 16<<10), xlog.NewReader(format, position)
+	s.setSocket(hijacked.Conn)
+	s.reader = xlog.NewReader(format, position)
 	defer context.AfterFunc(ctx, s.close)()
 	s.received.Store(uint64(position))
 	buffer := make([]byte, messageBufferSize)
@@ -105,37 +109,36 @@ func (s *stream) start(ctx context.Context, format xlog.Format, position change.
 }
 
 // run passes the WAL to consume until that returns an error. It returns nil for errStreamDone.
+//
+// Receiving, parsing and consuming each take a similar time, so each has a goroutine. A stage that
+// fails closes its output, and its error is returned once the later stages have finished the WAL
+// before it, such as the last commits before a shutdown.
 func (s *stream) run(ctx context.Context, consume consumer) error {
 	s.replyRequests = make(chan struct{}, 1)
-	s.free, s.filled = make(chan *message, messageBufferCount), make(chan *message, messageBufferCount)
-	for range messageBufferCount {
-		s.free <- nil
+	free, received, parsed := make(chan *message, messageCount), make(chan *message, messageCount), make(chan *message, messageCount)
+	for range messageCount {
+		free <- nil
 	}
 
-	group, ctx := errgroup.WithContext(ctx)
+	var stages sync.WaitGroup
+	defer stages.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	context.AfterFunc(ctx, s.close)
-	group.Go(func() error { return s.sendStatuses(ctx) })
-	var receiveErr error
-	group.Go(func() error {
-		// The consumer gets what arrived before a failure, such as the last WAL before a shutdown.
-		defer close(s.filled)
-		receiveErr = s.receive(ctx)
-		return nil
+	var receiveErr, stageErr error
+	stages.Go(func() { s.sendStatuses(ctx) })
+	stages.Go(func() {
+		defer close(received)
+		err := s.receive(ctx, free, received)
+		receiveErr = fmt.Errorf("receive the WAL at %s: %w", change.Position(s.received.Load()), err)
 	})
-	group.Go(func() error {
-		if err := s.deliver(ctx, consume); err != nil {
-			return err
+	stages.Go(func() {
+		defer close(parsed)
+		if stageErr = s.parse(received, parsed); stageErr == nil {
+			stageErr = receiveErr
 		}
-		return fmt.Errorf("receive the WAL at %s: %w", change.Position(s.received.Load()), receiveErr)
 	})
-	if err := group.Wait(); !errors.Is(err, errStreamDone) {
-		return err
-	}
-	return nil
-}
 
-// deliver returns nil when the receiver has ended.
-func (s *stream) deliver(ctx context.Context, consume consumer) error {
 	idle := time.NewTicker(idleInterval)
 	defer idle.Stop()
 	for {
@@ -145,17 +148,29 @@ func (s *stream) deliver(ctx context.Context, consume consumer) error {
 			return ctx.Err()
 		case <-idle.C:
 			err = consume(nil, true)
-		case filled, isOpen := <-s.filled:
+		case next, isOpen := <-parsed:
 			if !isOpen {
-				return nil
+				return stageErr
 			}
-			err = consume(filled.Records, len(s.filled) == 0)
-			s.free <- filled
+			err = consume(next.Records, len(received)+len(parsed) == 0)
+			free <- next
 		}
-		if err != nil {
+		if errors.Is(err, errStreamDone) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 	}
+}
+
+func (s *stream) parse(received <-chan *message, parsed chan<- *message) error {
+	for next := range received {
+		err := s.reader.Parse(next.data, &next.Batch)
+		if parsed <- next; err != nil {
+			return newUndecodableError(s.reader.GetPosition(), err)
+		}
+	}
+	return nil
 }
 
 // Read reads from the socket and detects a half-open connection. Each status update asks for a
@@ -182,27 +197,22 @@ func (s *stream) readMessage(buffer []byte) (byte, []byte, error) {
 	return messageType, buffer[:size], nil
 }
 
-// receive also splits the WAL into records and verifies their checksums, which would otherwise be
-// almost half of the decoding goroutine's work.
-func (s *stream) receive(ctx context.Context) error {
+func (s *stream) receive(ctx context.Context, free <-chan *message, received chan<- *message) error {
 	for {
 		var next *message
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case next = <-s.free:
+		case next = <-free:
 		}
 		if next == nil {
 			next = &message{}
 		}
-		data, err := s.readWAL(next.buffer[:])
-		if err != nil {
+		var err error
+		if next.data, err = s.readWAL(next.buffer[:]); err != nil {
 			return err
 		}
-		err = s.reader.Parse(data, &next.Batch)
-		if s.filled <- next; err != nil {
-			return newUndecodableError(change.Position(s.received.Load())-change.Position(len(data)), err)
-		}
+		received <- next
 	}
 }
 
@@ -279,14 +289,14 @@ func (s *stream) requestTimeline() error {
 
 // sendStatuses keeps the connection alive, also while the consumer blocks. A write error does not
 // end the stream, because the receiver then fails with the more informative one.
-func (s *stream) sendStatuses(ctx context.Context) error {
+func (s *stream) sendStatuses(ctx context.Context) {
 	ticker := time.NewTicker(min(statusInterval, s.timeout/4))
 	defer ticker.Stop()
 	for {
 		requestsReply := false
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-ticker.C:
 			requestsReply = true
 		case <-s.replyRequests:
@@ -299,7 +309,7 @@ func (s *stream) sendStatuses(ctx context.Context) error {
 			updates = append([]pgproto3.FrontendMessage{newStatusUpdate(received, s.retained.Load(), false)}, updates...)
 		}
 		if s.send(updates...) != nil {
-			return nil
+			return
 		}
 	}
 }

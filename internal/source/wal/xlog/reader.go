@@ -89,6 +89,9 @@ func NewReader(format Format, start change.Position) *Reader {
 	return &Reader{format: format, magic: pageMagics[format.MajorVersion], position: start}
 }
 
+// GetPosition returns the end of the consumed input.
+func (r *Reader) GetPosition() change.Position { return r.position }
+
 // Parse consumes the next bytes of the stream and replaces the contents of batch, which may then
 // point into input. After an error, batch holds the records that precede it.
 func (r *Reader) Parse(input []byte, batch *Batch) error {

@@ -1,0 +1,121 @@
+package datum
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+
+	"slipstream/internal/change"
+	"slipstream/internal/source/wal/xlog"
+)
+
+// The conversions of valid values are compared with pgoutput's in package wal.
+
+var varlenaStorage = Storage{Length: variableLength, Alignment: 4}
+
+func listTypes() []*Type {
+	types := []*Type{NewBase(varlenaStorage, "xml", xmlOID, "LATIN1"), NewEnum(map[uint32]string{1: "one"})}
+	for _, oid := range slices.Sorted(maps.Keys(builtinTypes)) {
+		types = append(types, NewBase(Storage{Length: builtinTypes[oid].Length, Alignment: 4}, "", oid, "UTF8"))
+	}
+	for _, name := range slices.Sorted(maps.Keys(contribTypes)) {
+		types = append(types, NewBase(varlenaStorage, name, firstUserOID, "UTF8"))
+	}
+	for _, element := range []*Type{NewBase(Storage{Length: 8, Alignment: 8}, "int8", 20, "UTF8"), NewBase(varlenaStorage, "numeric", 1700, "UTF8")} {
+		column := Column{Storage: element.Storage, Type: element}
+		types = append(types, NewArray(varlenaStorage, element), NewRange(varlenaStorage, element), NewMultirange(varlenaStorage, element),
+			NewComposite(varlenaStorage, []Column{column, {Storage: varlenaStorage, IsOmitted: true}, column}))
+	}
+	return types
+}
+
+func newTuple(columnCount byte, data ...[]byte) xlog.Tuple {
+	return slices.Concat(append([][]byte{{columnCount, 0, 0, 0, 24, 0}}, data...)...)
+}
+
+func newChunk(valueID, sequence byte, part string) xlog.Tuple {
+	return newTuple(3, []byte{valueID, 0, 0, 0, sequence, 0, 0, 0, byte(4+len(part)) << 2, 0, 0, 0}, []byte(part))
+}
+
+func TestIncompleteTOASTValueIsAnError(t *testing.T) {
+	t.Parallel()
+	columns := []Column{{Storage: varlenaStorage, Type: NewBase(varlenaStorage, "text", 25, "UTF8")}}
+	row := newTuple(1, []byte{externalHeader, onDiskTag, 8, 0, 0, 0, 4, 0, 0, 0, 9, 0, 0, 0, 0, 0, 0, 0})
+	var converter Converter
+	var toast TOASTBuffer
+	if actual, err := converter.AppendUpdatedRow(nil, columns, row, &toast); err != nil || !change.Value(actual).IsUnchanged() {
+		t.Fatalf("an update without chunks gave %q and %v, expected the unchanged marker", actual, err)
+	}
+	if _, err := converter.AppendRow(nil, columns, row, &toast); !errors.Is(err, ErrMalformed) {
+		t.Fatalf("an insert without chunks gave %v, expected ErrMalformed", err)
+	}
+	if err := toast.AddChunk(newChunk(9, 0, "ab")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := converter.AppendUpdatedRow(nil, columns, row, &toast); !errors.Is(err, ErrMalformed) {
+		t.Fatalf("an update with half of the chunks gave %v, expected ErrMalformed", err)
+	}
+	if err := toast.AddChunk(newChunk(9, 2, "cd")); !errors.Is(err, ErrMalformed) {
+		t.Fatalf("a chunk out of sequence gave %v, expected ErrMalformed", err)
+	}
+	if err := toast.AddChunk(newChunk(9, 1, "cd")); err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := converter.AppendRow(nil, columns, row, &toast); err != nil || string(change.Value(actual).Data()) != "abcd" {
+		t.Fatalf("the complete value is %q with %v, expected abcd", actual, err)
+	}
+}
+
+func TestUnknownBaseTypesAreUnsupported(t *testing.T) {
+	t.Parallel()
+	for _, unknown := range []*Type{
+		NewBase(varlenaStorage, "geometry", firstUserOID, "UTF8"),
+		NewBase(Storage{Length: 16, Alignment: 4}, "hstore", firstUserOID, "UTF8"),
+		NewBase(varlenaStorage, "jsonpath", 4072, "UTF8"),
+	} {
+		_, err := unknown.AppendValue(nil, make([]byte, 16))
+		if !errors.Is(err, ErrUnsupportedType) || !errors.Is(NewRange(varlenaStorage, NewArray(varlenaStorage, unknown)).CheckSupport(), ErrUnsupportedType) {
+			t.Errorf("conversion returned %v, expected ErrUnsupportedType from the type and from its containers", err)
+		}
+	}
+}
+
+func FuzzValue(f *testing.F) {
+	types := listTypes()
+	for index := range types {
+		f.Add(uint8(index), bytes.Repeat([]byte{1, 0, 0, 0}, 8))
+		f.Add(uint8(index), make([]byte, max(types[index].Length, 0)))
+	}
+	f.Fuzz(func(t *testing.T, index uint8, payload []byte) {
+		value, err := types[int(index)%len(types)].AppendValue(nil, slices.Clip(payload))
+		checkResult(t, value, 1, err)
+	})
+}
+
+func FuzzTuple(f *testing.F) {
+	types := listTypes()
+	f.Add([]byte{3, 0}, []byte(newTuple(2, []byte{5, 'a', 5, 'b'})), []byte(newChunk(9, 0, "ab")))
+	f.Fuzz(func(t *testing.T, typeIndexes, tuple, chunk []byte) {
+		var columns []Column
+		for _, index := range typeIndexes {
+			columnType := types[int(index)%len(types)]
+			columns = append(columns, Column{Storage: columnType.Storage, Type: columnType})
+		}
+		var toast TOASTBuffer
+		_ = toast.AddChunk(slices.Clip(chunk)) // An invalid chunk leaves the buffer empty.
+		row, err := new(Converter).AppendUpdatedRow(nil, columns, slices.Clip(tuple), &toast)
+		checkResult(t, row, len(columns), err)
+	})
+}
+
+func checkResult(t *testing.T, row change.Tuple, expectedCount int, err error) {
+	if err != nil {
+		if !errors.Is(err, ErrMalformed) && !errors.Is(err, xlog.ErrMalformed) {
+			t.Fatalf("error %v does not wrap ErrMalformed", err)
+		}
+	} else if values, err := row.Split(nil); err != nil || len(values) != expectedCount {
+		t.Fatalf("the result has %d values and %v, expected %d values", len(values), err, expectedCount)
+	}
+}
