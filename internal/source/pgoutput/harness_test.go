@@ -44,9 +44,7 @@ func newHarness(t *testing.T, ddl string, initdbArguments ...string) *harness {
 	h.exec(ddl)
 	h.requireNoError(primary.Setup(t.Context(), server.TCPDSN()))
 	h.useDSN(server.TCPDSN() + smallChunks)
-	var err error
-	h.history, h.initial, err = h.source.Initialize(t.Context())
-	h.requireNoError(err)
+	h.initialize()
 	t.Cleanup(func() {
 		if h.done != nil {
 			h.cancel()
@@ -54,6 +52,19 @@ func newHarness(t *testing.T, ddl string, initdbArguments ...string) *harness {
 		}
 	})
 	return h
+}
+
+func (h *harness) initialize() {
+	var err error
+	h.history, h.initial, err = h.source.Initialize(h.Context())
+	h.requireNoError(err)
+}
+
+// restartServer stops the primary if it is running, and starts it.
+func (h *harness) restartServer() {
+	h.server.Stop()
+	h.requireNoError(h.server.Start(h.Context()))
+	h.conn = h.server.Open(h.T)
 }
 
 func (h *harness) useDSN(dsn string) {

@@ -148,8 +148,7 @@ func TestPrimaryShutsDownCleanly(t *testing.T) {
 			if err != nil || !strings.Contains(string(output), " shut down\n") {
 				t.Fatalf("the primary did not shut down cleanly: %v\n%s", err, output)
 			}
-			h.requireNoError(h.server.Start(t.Context()))
-			h.conn = h.server.Open(t)
+			h.restartServer()
 			h.start()
 			h.assertTableMatches("items")
 		})
@@ -277,9 +276,7 @@ func TestTLSRecordsAreReadInBatches(t *testing.T) {
 		h.requireNoError(os.Chmod(filepath.Join(h.server.DataDirectory(), name), 0o600))
 	}
 	h.exec("ALTER SYSTEM SET ssl = on")
-	h.server.Stop()
-	h.requireNoError(h.server.Start(t.Context()))
-	h.conn = h.server.Open(t)
+	h.restartServer()
 
 	const rowCount = 50000
 	h.exec(insertItems(1, rowCount))

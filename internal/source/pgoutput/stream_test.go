@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"slipstream/internal/change"
+	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
 )
 
@@ -137,6 +138,13 @@ func TestLostSubtransactionAbortAfterReconnect(t *testing.T) {
 func TestLostSubtransactionAbortOfToastedValue(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, itemsDDL)
+	// pg_xact_status takes 64-bit ids, which differ from the stream's only in a later epoch.
+	h.server.Stop()
+	if output, err := h.server.NewCommand(t.Context(), "pg_resetwal", "--epoch=3", postgres.ChildDirectory+"/data").CombinedOutput(); err != nil {
+		t.Fatalf("pg_resetwal: %v\n%s", err, output)
+	}
+	h.restartServer()
+	h.initialize()
 	h.start()
 	large := h.server.Open(t)
 	pgtest.Exec(t, large, "BEGIN;"+insertItems(1, 1)+"SAVEPOINT a; INSERT INTO items VALUES (2, repeat('x', 12000000))")
@@ -152,9 +160,7 @@ func TestCommitThatWaitsForSynchronousStandby(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, itemsDDL)
 	h.exec("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
-	h.server.Stop()
-	h.requireNoError(h.server.Start(t.Context()))
-	h.conn = h.server.Open(t)
+	h.restartServer()
 	h.start()
 	large := h.server.Open(t)
 	pgtest.Exec(t, large, "BEGIN; SAVEPOINT a;"+insertItems(1, 9000)+"SAVEPOINT b; INSERT INTO items VALUES (0, repeat('x', 12000000))")
@@ -212,8 +218,7 @@ func TestTransactionEndedByCrash(t *testing.T) {
 	pgtest.Exec(t, h.server.Open(t), "BEGIN;"+insertItems(20001, 40000))
 	h.writeHeartbeat()
 	h.server.Kill()
-	h.requireNoError(h.server.Start(t.Context()))
-	h.conn = h.server.Open(t)
+	h.restartServer()
 
 	chunkCount := h.recorder.CountRecords(change.KindChunk)
 	h.start()
