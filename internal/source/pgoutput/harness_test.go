@@ -48,7 +48,7 @@ func newHarness(t *testing.T, ddl string, initdbArguments ...string) *harness {
 	t.Cleanup(func() {
 		if h.done != nil {
 			h.cancel()
-			<-h.done
+			_ = h.waitForExit()
 		}
 	})
 	return h

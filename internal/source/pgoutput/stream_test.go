@@ -214,7 +214,8 @@ func TestTransactionEndedByCrash(t *testing.T) {
 	pgtest.Exec(t, h.server.Open(t), "BEGIN; UPDATE items SET body = 'lost'")
 	h.catchUp()
 	h.stop()
-	// WAL after the log's end makes the server stream the transaction again.
+	// The walsender notices a dead transaction only on a catalog cache miss. This commit fills the cache.
+	h.exec(insertItems(0, 0))
 	pgtest.Exec(t, h.server.Open(t), "BEGIN;"+insertItems(20001, 40000))
 	h.writeHeartbeat()
 	h.server.Kill()
