@@ -18,9 +18,11 @@ func BenchmarkReadYourWrites(b *testing.B) {
 	replica := clustertest.Connect(b, parseEndpoint(b, cluster.Replicas[0].DSN()).getURL())
 	// A rolled-back write leaves the insert position past the last commit.
 	for name, trailingSQL := range map[string]string{"at-commit": "", "past-commit": "BEGIN; INSERT INTO note VALUES ('', 0); ROLLBACK"} {
+		number := 0
 		b.Run(name, func(b *testing.B) {
 			var latencies []time.Duration
-			for number := 0; b.Loop(); number++ {
+			for b.Loop() {
+				number++
 				position := writeNote(b, primary, name, number)
 				if trailingSQL != "" {
 					pgtest.Exec(b, primary, trailingSQL)
