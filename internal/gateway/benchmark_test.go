@@ -51,7 +51,7 @@ func BenchmarkPgbench(b *testing.B) {
 		if err := os.WriteFile(scriptFile, []byte(load.script), 0o600); err != nil {
 			b.Fatal(err)
 		}
-		arguments := append(strings.Fields(load.arguments), "-n", "-j", "4", "-T", "4", "-f", scriptFile)
+		arguments := append(strings.Fields(load.arguments), "-n", "-j", "4", "-T", "10", "-f", scriptFile)
 		b.Run(load.name+"/direct", func(b *testing.B) { runPgbench(b, r, append(arguments, r.store.TCPDSN())) })
 		b.Run(load.name+"/gateway", func(b *testing.B) {
 			runPgbench(b, r, append(arguments, r.getDSN("options='-c slipstream.max_staleness=1min'")))
