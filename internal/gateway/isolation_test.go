@@ -84,6 +84,28 @@ func TestNoStatementReadsUnpublishedCommits(t *testing.T) {
 	r.connect().expect(readCounter, "2 I")
 }
 
+// Before PostgreSQL 16 the store itself lets these change the isolation level.
+func TestHiddenResetOfTheIsolationLevelFailsTheTransaction(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.exec("UPDATE counter SET value = 2")
+	for _, sql := range []string{
+		"DO $$ BEGIN RESET transaction_isolation; END $$",
+		"SELECT set_config('transaction_' || 'isolation', NULL, true)",
+		`SELECT U&"set_config" UESCAPE '!' ('transaction_isolation', NULL, true)`,
+		"SELECT E'a'\n'\\'', set_config('transaction_isolation', NULL, true) --'",
+		"SELECT ('SELECT to_tsvector(set_config(''transaction_isolation'', NULL, true))'::text).ts_stat",
+	} {
+		client := r.connect()
+		client.expect("BEGIN; SAVEPOINT a; RELEASE a", "T")
+		if actual := client.query(sql); !strings.HasSuffix(actual, "!25001 E") && !strings.HasSuffix(actual, "!0A000 E") {
+			t.Errorf("%s: got %q, expected an error", sql, actual)
+		}
+		client.expect(readCounter, "!25P02 E")
+		client.expect("ROLLBACK; "+readCounter, "1 I")
+	}
+}
+
 func TestNoStatementWrites(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)

@@ -52,6 +52,10 @@ func (s *Scanner) scanTokens(statement Statement, oneGroup bool) Statement {
 			continue
 		case name.isIdentifier():
 			s.inspectName(&statement, qualifier, name)
+		case name.kind == tokenString && (name.text[0] == '$' || strings.Contains(name.text, `\`)),
+			name.isSymbol('&') && s.current.kind == tokenQuoted:
+			// The store may end such a string elsewhere, and a U&"..." name can spell any function.
+			statement.HasEffects = true
 		case name.isSymbol('('):
 			depth++
 		case name.isSymbol(')'):
@@ -74,7 +78,9 @@ func (s *Scanner) inspectName(statement *Statement, qualifier, name token) {
 	if transactionTimeNames[string(lowered)] || strings.HasPrefix(string(lowered), "pg_") {
 		statement.NeedsNewTransaction = true
 	}
-	if !s.current.isSymbol('(') || qualifier.isWord("slipstream") && name.isWord("position") {
+	// ts_stat runs a query, and a function of one argument can be called as a field, without parentheses.
+	isCall := s.current.isSymbol('(') || string(lowered) == "ts_stat"
+	if !isCall || qualifier.isWord("slipstream") && name.isWord("position") {
 		return
 	}
 	if effectFreeNames[string(lowered)] && (qualifier.kind == tokenEnd || qualifier.isWord("pg_catalog")) {
