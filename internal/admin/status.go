@@ -60,6 +60,8 @@ type ReplicaStatus struct {
 	Seed *SeedProgress `json:"seed,omitempty"`
 	// UnavailableTables lists the tables that are not replicated or are being copied.
 	UnavailableTables []TableStatus `json:"unavailable_tables,omitempty"`
+	// SchemaProblems says which views, functions, indexes and other objects are not replicated, and why.
+	SchemaProblems []string `json:"schema_problems,omitempty"`
 	// TableCopy describes the running copy of single tables, and TableCopyError why the latest attempt failed.
 	TableCopy      *SeedProgress `json:"table_copy,omitempty"`
 	TableCopyError string        `json:"table_copy_error,omitempty"`

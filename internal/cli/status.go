@@ -148,6 +148,7 @@ func listReplicaNotes(status admin.ReplicaStatus) []string {
 		return fmt.Sprintf("open transaction %d: %d of %d changes applied by %d workers, %s retained",
 			stream.TransactionID, stream.AppliedChanges, stream.ReceivedChanges, stream.WorkerCount, formatBytes(stream.RetainedBytes))
 	})
+	notes = appendItemNotes(notes, status.SchemaProblems, func(problem string) string { return problem })
 	return appendItemNotes(notes, status.UnavailableTables, func(table admin.TableStatus) string {
 		return fmt.Sprintf("table %s is %s: %s", table.Name, table.State, table.Reason)
 	})

@@ -165,9 +165,13 @@ func (n *node) listUnavailableTables(ctx context.Context, conn *pgx.Conn) error 
 			n.requestTableCopy()
 		}
 	}
+	problems, err := schema.ListProblems(ctx, conn)
+	if err != nil {
+		return err
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.unavailableTables = unavailable
+	n.unavailableTables, n.schemaProblems = unavailable, problems
 	return nil
 }
 

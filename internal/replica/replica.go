@@ -95,6 +95,7 @@ type node struct {
 	seedCount         uint64
 	seedReason        string
 	unavailableTables []admin.TableStatus
+	schemaProblems    []string
 	isCopyingTables   bool
 	tableCopyError    error
 }

@@ -20,7 +20,8 @@ func TestUnreplicatedObjectsAreRefused(t *testing.T) {
 		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: `
 			CREATE TABLE keyless (a int); CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES; SELECT lo_from_bytea(4242, 'x')`})
 		c.ExecPrimary(t, `INSERT INTO keyless VALUES (1), (2); UPDATE keyless SET a = 3 WHERE a = 1; ALTER TABLE t SET UNLOGGED; INSERT INTO t DEFAULT VALUES;
-			CREATE MATERIALIZED VIEW m AS TABLE t; CREATE VIEW v AS TABLE keyless`)
+			CREATE MATERIALIZED VIEW m AS TABLE t; CREATE VIEW v AS TABLE keyless;
+			CREATE FUNCTION f(int) RETURNS int IMMUTABLE RETURN $1; CREATE INDEX by_f ON t (f(id))`)
 		c.WaitUntilCaughtUp(t)
 		reader := connectReplica(t, c)
 		for name, reason := range map[string]string{"keyless": "no primary key", "v": "no primary key", "t": "unlogged", "m": "materialized", "t_id_seq": "sequence"} {
@@ -31,7 +32,8 @@ func TestUnreplicatedObjectsAreRefused(t *testing.T) {
 			t.Errorf("COPY of an unreplicated table: %v, expected SQLSTATE 55000", err)
 		}
 		pgtest.WaitUntil(t, "the status gives the reason", func() bool {
-			return slices.ContainsFunc(c.GetReplicaStatus(t, 0).UnavailableTables, func(table admin.TableStatus) bool {
+			status := c.GetReplicaStatus(t, 0)
+			return strings.HasPrefix(strings.Join(status.SchemaProblems, ""), "index by_f: it calls") && slices.ContainsFunc(status.UnavailableTables, func(table admin.TableStatus) bool {
 				return table.Name == "public.t" && strings.Contains(table.Reason, "unlogged")
 			})
 		})

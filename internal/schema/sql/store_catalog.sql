@@ -15,6 +15,7 @@ CREATE TABLE slipstream.object (
     PRIMARY KEY (class, oid, sub)
 );
 CREATE INDEX ON slipstream.object (parent, class);
+CREATE INDEX object_error ON slipstream.object (class) WHERE error <> '';
 CREATE INDEX object_index_name ON slipstream.object ((definition ->> 'name')) WHERE class = 'index';
 
 CREATE TABLE slipstream.table_state (
