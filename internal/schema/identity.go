@@ -154,6 +154,9 @@ func (r *reconciler) alterIdentity(ctx context.Context, o *object) error {
 	if o.Name == o.previous.Name && o.Schema == o.previous.Schema && o.Owner == o.previous.Owner {
 		return nil
 	}
+	if err := r.noteTypeRename(ctx, o); err != nil {
+		return err
+	}
 	if isMember, err := r.isExtensionMember(ctx, o); err != nil || isMember {
 		return err
 	}
@@ -179,6 +182,19 @@ func (r *reconciler) alterIdentity(ctx context.Context, o *object) error {
 		return r.setOwner(ctx, o)
 	}
 	return nil
+}
+
+// noteTypeRename increases every table's Revision if renaming o changes how a column's type,
+// collation or equality operator is written.
+func (r *reconciler) noteTypeRename(ctx context.Context, o *object) error {
+	if o.Name == o.previous.Name && o.Schema == o.previous.Schema ||
+		!slices.Contains([]class{classSchema, classExtension, classCollation, classType, classRelation}, o.Class) {
+		return nil
+	}
+	_, err := r.conn.Exec(ctx, `UPDATE slipstream.catalog_version SET type_revision = type_revision + 1 WHERE NOT $1 OR EXISTS (
+		SELECT FROM pg_class c JOIN pg_type t ON t.oid = reltype JOIN pg_depend ON refobjid IN (t.oid, typarray)
+		WHERE c.oid = $2 AND refclassid = 'pg_type'::regclass AND deptype = 'n')`, o.Class == classRelation, o.storeOID)
+	return err
 }
 
 // dropOrder drops an extension before its members, and a table before its parts.

@@ -206,7 +206,7 @@ func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object, column
 			return err
 		}
 	}
-	r.touchTable(table.OID)
+	r.touchTable(table.OID).isAltered = true
 	links, err := r.listChildren(ctx, table.OID, classLink)
 	for _, link := range links {
 		child, findError := r.findCreated(ctx, classRelation, link.OID)

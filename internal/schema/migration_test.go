@@ -10,8 +10,8 @@ import (
 type step struct {
 	sql string
 	// copied lists the tables that the step must send to TableCopying.
-	copied         string
-	minimumVersion int
+	copied                         string
+	minimumVersion, maximumVersion int
 }
 
 var migrations = map[string][]step{
@@ -99,6 +99,7 @@ var migrations = map[string][]step{
 			CREATE VIEW w AS SELECT product(x) FROM v`},
 		{sql: `CREATE OR REPLACE FUNCTION f(t) RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT ''replaced'''; ALTER FUNCTION f RENAME TO g; ALTER TABLE t RENAME TO u`},
 		{sql: `ALTER VIEW v RENAME x TO y; ALTER VIEW v RESET (security_barrier); ALTER VIEW v RENAME TO v2; CREATE OR REPLACE VIEW w AS SELECT product(y), max(f) FROM v2`},
+		{sql: `CREATE TABLE ruled (n int); ALTER TABLE ruled REPLICA IDENTITY FULL; CREATE RULE "_RETURN" AS ON SELECT TO ruled DO INSTEAD SELECT 1 AS n`, maximumVersion: 15},
 		{sql: `SET DateStyle = 'SQL, DMY'; SET IntervalStyle = sql_standard; CREATE VIEW dates AS SELECT '2020-02-01'::date, '-1 day -2 s'::interval; RESET ALL`},
 		{sql: `CREATE TEXT SEARCH DICTIONARY stems (TEMPLATE = snowball, LANGUAGE = english); CREATE TEXT SEARCH CONFIGURATION mine (COPY = simple);
 			ALTER TEXT SEARCH CONFIGURATION mine ALTER MAPPING FOR asciiword WITH stems; ALTER TEXT SEARCH DICTIONARY stems (STOPWORDS = english);
@@ -129,7 +130,7 @@ func TestStoreFollowsMigrations(t *testing.T) {
 			t.Parallel()
 			p := startPair(t, "")
 			for index, step := range steps {
-				if step.minimumVersion > p.getPrimaryVersion() {
+				if step.minimumVersion > p.getPrimaryVersion() || step.maximumVersion != 0 && step.maximumVersion < p.getPrimaryVersion() {
 					continue
 				}
 				p.run(step.sql)

@@ -179,6 +179,11 @@ func (r *reconciler) reconcileObject(ctx context.Context, o *object, isFinal boo
 			err = fmt.Errorf("reconcile %s %q: %w", o.objectKey, o.Name, err)
 		}
 	}()
+	if o.storeOID != 0 && o.Class == classRelation && o.Kind != o.previous.Kind {
+		if err := r.dropConvertedTable(ctx, o); err != nil {
+			return false, err
+		}
+	}
 	if o.storeOID != 0 {
 		return true, r.alterObject(ctx, o)
 	}

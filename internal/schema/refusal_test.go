@@ -85,6 +85,7 @@ func TestUnreplicatedObjectsRefuseReads(t *testing.T) {
 		for query, reason := range map[string]string{
 			"SELECT last_value FROM $.s":                "sequence values",
 			"SELECT pg_sequence_last_value('$.s')":      "sequence values",
+			"SELECT slipstream.check_readable('$.m')":   "materialized views",
 			"SELECT * FROM $.m":                         "materialized views",
 			"SELECT * FROM $.over_m":                    "materialized views",
 			"COPY (SELECT count(*) FROM $.f) TO STDOUT": "foreign tables",
@@ -170,6 +171,24 @@ func TestBarrierPrecedesUnsafeChanges(t *testing.T) {
 		p.barrierCount = 0
 		if p.run(step.sql); (p.barrierCount > 0) != step.needsBarrier {
 			t.Errorf("%s: %d barriers, expected a barrier: %t", step.sql, p.barrierCount, step.needsBarrier)
+		}
+	}
+}
+
+func TestRevisionMarksChangedTables(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE TYPE e AS ENUM (); CREATE TABLE other (id int PRIMARY KEY); CREATE TABLE element (id int PRIMARY KEY);
+		CREATE TABLE parent (id int, a varchar(1), b e, c element[]) PARTITION BY LIST (id); CREATE TABLE t PARTITION OF parent (PRIMARY KEY (id)) DEFAULT`)
+	for sql, isChanged := range map[string]bool{
+		"ALTER TABLE other RENAME TO renamed; CREATE INDEX ON t (a); GRANT SELECT ON t TO PUBLIC": false,
+		"ALTER TABLE parent ALTER a TYPE varchar(2)":                                              true,
+		"ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id, b)":                           true,
+		"ALTER TYPE e RENAME TO e2":                                                               true,
+		"ALTER TABLE element RENAME TO element2":                                                  true,
+	} {
+		before := p.getTable("t").Revision
+		if p.run(sql); (p.getTable("t").Revision > before) != isChanged {
+			t.Errorf("%s: revision went from %d to %d; expected an increase: %t", sql, before, p.getTable("t").Revision, isChanged)
 		}
 	}
 }

@@ -109,9 +109,6 @@ func (r *reconciler) finishRelation(ctx context.Context, o *object) error {
 }
 
 func (r *reconciler) alterRelation(ctx context.Context, o *object) error {
-	if o.Kind != o.previous.Kind {
-		return fmt.Errorf("%w: relkind changed from %q to %q", ErrReseed, o.previous.Kind, o.Kind)
-	}
 	r.touchTable(o.OID)
 	if o.Kind == kindSequence {
 		if o.Parameters == o.previous.Parameters {
@@ -129,6 +126,19 @@ func (r *reconciler) alterRelation(ctx context.Context, o *object) error {
 		return r.alterView(ctx, o)
 	}
 	return r.setRowSecurity(ctx, o, o.previous)
+}
+
+// dropConvertedTable drops a table that a _RETURN rule has turned into a view, which is possible
+// before version 16. It fails if other objects depend on the table.
+func (r *reconciler) dropConvertedTable(ctx context.Context, o *object) error {
+	if err := r.excludeReaders(ctx, o); err != nil {
+		return err
+	}
+	if err := r.execOn(ctx, "DROP", o, "RESTRICT"); err != nil {
+		return err
+	}
+	o.setStoreOID(0)
+	return r.exec(ctx, "DELETE FROM slipstream.table_state WHERE id = %d", o.OID)
 }
 
 func (r *reconciler) setRowSecurity(ctx context.Context, o *object, previous *definition) error {

@@ -15,7 +15,8 @@ import (
 // LoadTables returns the store's tables. It sees the calling transaction's own changes.
 func LoadTables(ctx context.Context, store *pgx.Conn) ([]Table, error) {
 	tables, err := queryRows(ctx, store, pgx.RowToStructByPos[Table], `
-		SELECT id::bigint, store_oid, nspname::text, relname::text, layout, columns, key_columns, state, reason, generation
+		SELECT id::bigint, store_oid, nspname::text, relname::text, layout, columns, key_columns, state, reason, generation,
+		       revision + (SELECT type_revision FROM slipstream.catalog_version)
 		FROM slipstream.table_state JOIN pg_catalog.pg_class c ON c.oid = store_oid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
 		WHERE is_leaf ORDER BY id`)
 	if err != nil {
@@ -300,10 +301,10 @@ func (r *reconciler) saveTable(ctx context.Context, table *object, parts *tableP
 		}
 	}
 	_, err := r.conn.Exec(ctx, `
-		INSERT INTO slipstream.table_state AS t VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)
-		ON CONFLICT (id) DO UPDATE SET (is_selected, state, reason, generation, layout, columns, key_columns) = ($4, $5, $6, $7, $8, $9, $10)
-		WHERE t IS DISTINCT FROM excluded`,
+		INSERT INTO slipstream.table_state AS t VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, 0)
+		ON CONFLICT (id) DO UPDATE SET (is_selected, state, reason, generation, layout, columns, key_columns, revision)
+			= ($4, $5, $6, $7, $8, $9, $10, t.revision + $11::boolean::int)`,
 		table.OID, table.storeOID, table.isLeaf(), isSelected, status.State, status.Reason, status.Generation,
-		int64(change.HashLayout(names, typeOIDs)), names, keyNames)
+		int64(change.HashLayout(names, typeOIDs)), names, keyNames, r.tables[table.OID].isAltered)
 	return err
 }

@@ -49,6 +49,8 @@ type Table struct {
 	Reason string
 	// Generation increases whenever a running copy of the table becomes invalid.
 	Generation int64
+	// Revision increases whenever the table's name, columns or key, or the name of a type, may have changed.
+	Revision int64
 }
 
 // SeedPlan is the work that remains after CreateObjects.

@@ -20,6 +20,7 @@ type tableDefinition struct {
 	storeOID uint32
 	name     string
 	layout   change.Layout
+	revision int64
 	columns  []column
 	key      []int // indexes into columns
 	// copyStatement is nil if a column travels as text.
@@ -101,19 +102,22 @@ func (s *session) LoadCatalog(ctx context.Context, previous rowset.Catalog) (row
 		}
 		return table.State != schema.TableReady
 	})
+	// Only changed tables are read again, which keeps a schema change cheap among many tables.
+	catalog := rowset.Catalog{}
+	tables = slices.DeleteFunc(tables, func(table schema.Table) bool {
+		if kept := previous[table.ID]; kept != nil && kept.Definition.(*tableDefinition).isCurrent(table) {
+			catalog[table.ID] = kept
+		}
+		return catalog[table.ID] != nil
+	})
 	columns, err := s.loadColumns(ctx, tables)
 	if err != nil {
 		return nil, fmt.Errorf("list the store's columns: %w", err)
 	}
-	catalog := rowset.Catalog{}
 	for _, table := range tables {
 		definition, err := newTableDefinition(table, columns[table.StoreOID])
 		if err != nil {
 			return nil, err
-		}
-		if kept := previous[table.ID]; kept != nil && definition.isEqual(kept.Definition.(*tableDefinition)) {
-			catalog[table.ID] = kept
-			continue
 		}
 		if err := s.updateRowIndex(ctx, table, definition); err != nil {
 			return nil, err
@@ -156,7 +160,7 @@ func (s *session) loadColumns(ctx context.Context, tables []schema.Table) (map[u
 
 func newTableDefinition(table schema.Table, available []column) (*tableDefinition, error) {
 	definition := &tableDefinition{
-		storeOID: table.StoreOID, name: pgx.Identifier{table.Schema, table.Name}.Sanitize(), layout: table.Layout,
+		storeOID: table.StoreOID, name: pgx.Identifier{table.Schema, table.Name}.Sanitize(), layout: table.Layout, revision: table.Revision,
 		statements: map[statementKey]*rowStatement{},
 	}
 	for _, name := range table.Columns {
@@ -185,9 +189,8 @@ func newTableDefinition(table schema.Table, available []column) (*tableDefinitio
 	return definition, nil
 }
 
-func (d *tableDefinition) isEqual(other *tableDefinition) bool {
-	return d.storeOID == other.storeOID && d.name == other.name && d.layout == other.layout &&
-		slices.Equal(d.columns, other.columns) && slices.Equal(d.key, other.key)
+func (d *tableDefinition) isCurrent(table schema.Table) bool {
+	return d.storeOID == table.StoreOID && d.layout == table.Layout && d.revision == table.Revision
 }
 
 func (d *tableDefinition) newTable(id change.TableID) *rowset.Table {

@@ -28,11 +28,13 @@ CREATE TABLE slipstream.table_state (
     generation bigint NOT NULL,
     layout bigint NOT NULL,
     columns text[] NOT NULL,
-    key_columns text[] NOT NULL
+    key_columns text[] NOT NULL,
+    revision bigint NOT NULL
 );
 
--- Increases with every change that can leave work for the background index builder.
-CREATE TABLE slipstream.catalog_version AS SELECT 0::bigint AS version;
+-- version increases with every change that can leave work for the background index builder, and
+-- type_revision with every change of the name of a type that a column can have.
+CREATE TABLE slipstream.catalog_version AS SELECT 0::bigint AS version, 0::bigint AS type_revision;
 
 CREATE TABLE slipstream.guard_template ();
 
@@ -79,6 +81,16 @@ BEGIN
         UPDATE pg_depend SET refobjid = table_oid
         WHERE classid = 'pg_statistic_ext'::regclass AND objid = guard_oid AND refclassid = 'pg_class'::regclass;
     END IF;
+END $$;
+
+-- The gateway calls this before COPY TO, which reads a table without planning.
+CREATE FUNCTION slipstream.check_readable(relation regclass) RETURNS void
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind NOT IN ('r', 'S')) THEN
+        RETURN;
+    END IF;
+    EXECUTE format('SELECT FROM ONLY %s LIMIT 0', relation);
 END $$;
 
 -- Sets what an index enforces and which constraint it shows as, without rebuilding it. The
