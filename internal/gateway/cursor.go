@@ -35,3 +35,7 @@ func (s *session) checkHeldCursors(list string) bool {
 	s.materializedCursors = slices.DeleteFunc(s.materializedCursors, func(cursor string) bool { return !slices.Contains(existing, cursor) })
 	return !slices.ContainsFunc(existing, func(cursor string) bool { return !slices.Contains(s.materializedCursors, cursor) })
 }
+
+func quoteLiteral(text string) string {
+	return "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(text) + "'"
+}

@@ -32,13 +32,10 @@ const storeSQL = `
 	GRANT USAGE ON SCHEMA slipstream TO PUBLIC;
 	CREATE TABLE slipstream.progress AS SELECT '0/0'::pg_lsn AS position;
 	CREATE FUNCTION slipstream.position() RETURNS pg_lsn LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT position FROM slipstream.progress';
-	CREATE FUNCTION slipstream.check_readable(relation regclass) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
-		IF relation::text = 'unreplicated' THEN RAISE 'not replicated' USING ERRCODE = '55000'; END IF; END $$;
 	CREATE ROLE reader LOGIN PASSWORD 'secret';
 	GRANT CREATE ON SCHEMA public TO reader;
 	SET ROLE reader;
 	CREATE TABLE counter AS SELECT 1 AS value;
-	CREATE TABLE unreplicated (value int);
 	RESET ROLE;`
 
 // testReplica is a gateway in front of a real store. The test plays the leader and the relay.

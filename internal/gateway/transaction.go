@@ -87,7 +87,7 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 	t.hasStatement = true
 	if next.CopyTable != "" {
 		// COPY of a table bypasses the planner, which is where unreadable tables raise their error.
-		s.backend.queueCommand(command{sql: "SELECT slipstream.check_readable(" + quoteLiteral(next.CopyTable) + "::pg_catalog.regclass)"}, responseDiscard)
+		s.backend.queueCommand(command{sql: "SELECT FROM ONLY " + next.CopyTable + " LIMIT 1"}, responseDiscard)
 	}
 	queue()
 	if s.noteAssignments(assignments) || next.HasEffects {
@@ -111,10 +111,6 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 	case next.Name != "":
 		s.statements.remove(next.Name)
 	}
-}
-
-func quoteLiteral(text string) string {
-	return "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(text) + "'"
 }
 
 func (s *session) forgetNamedStatements() {

@@ -21,7 +21,10 @@ const fixture = `
 	INSERT INTO item SELECT id, 'item ' || id, id / 4.0 FROM generate_series(1, 1000) id;
 	CREATE TABLE note (client text, number int, PRIMARY KEY (client, number));
 	CREATE VIEW cheap_item AS SELECT * FROM item WHERE price < 1;
-	GRANT SELECT, INSERT ON item, note, cheap_item TO app;
+	CREATE SCHEMA scratch;
+	CREATE UNLOGGED TABLE scratch.unreplicated AS SELECT 1 AS value;
+	GRANT USAGE ON SCHEMA scratch TO app;
+	GRANT SELECT, INSERT ON item, note, cheap_item, scratch.unreplicated TO app;
 	ALTER ROLE app SET slipstream.wait_timeout = '1min'`
 
 // environment is a cluster as role app sees it.

@@ -76,6 +76,10 @@ func testPgx(t *testing.T, e *environment) {
 			}
 		}
 		var copied strings.Builder
+		for _, sql := range []string{"COPY scratch.unreplicated TO STDOUT", `COPY scratch . "unreplicated" (value) TO STDOUT`} {
+			_, err := replica.PgConn().CopyTo(t.Context(), &copied, sql)
+			expectCode(t, err, "55000")
+		}
 		if tag, err := replica.PgConn().CopyTo(t.Context(), &copied, "COPY item TO STDOUT"); err != nil || tag.RowsAffected() != 1000 {
 			t.Errorf("%s: COPY returned %q, %v", mode, tag, err)
 		}

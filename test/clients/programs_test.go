@@ -54,7 +54,7 @@ func testPsql(t *testing.T, e *environment) {
 func testPgDump(t *testing.T, e *environment) {
 	for name, jobCount := range map[string]string{"serial": "1", "parallel": "3"} {
 		directory := filepath.Join(t.TempDir(), name)
-		e.runPostgresProgram(t, "pg_dump", "--exclude-schema=slipstream", "--format=directory", "--jobs="+jobCount, "--file="+directory, e.replica.getURL())
+		e.runPostgresProgram(t, "pg_dump", "--exclude-schema=slipstream", "--exclude-schema=scratch", "--format=directory", "--jobs="+jobCount, "--file="+directory, e.replica.getURL())
 		server := pgtest.Start(t, nil)
 		restored := server.Open(t)
 		pgtest.Exec(t, restored, "CREATE ROLE app")
