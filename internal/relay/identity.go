@@ -58,13 +58,11 @@ func chooseSource(ctx context.Context, configured, dsn string) (name, reason str
 		return SourcePgoutput, namedReason, nil
 	}
 	err = wal.CheckSupport(ctx, dsn)
-	// The choice is permanent, so one failed connection must not decide it.
-	if err != nil && sleep(ctx, retryInterval) {
-		err = wal.CheckSupport(ctx, dsn)
-	}
 	switch {
 	case ctx.Err() != nil:
 		return "", "", ctx.Err()
+	case primary.IsUnavailable(err): // The choice is permanent, so a failed connection must not decide it.
+		return "", "", err
 	case configured == SourceWAL && err != nil:
 		return "", "", fmt.Errorf("the primary does not support source %s: %w", SourceWAL, err)
 	case configured == SourceWAL:

@@ -10,13 +10,14 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
+	"slipstream/internal/primary"
 	"slipstream/internal/source"
 )
 
 // origin is where a relay's changes and heartbeats come from.
 type origin interface {
 	source.Source
-	// prepare runs once, before any other method but describe. Its error ends the relay.
+	// prepare runs before any other method but describe. Its error ends the relay, unless the primary is unavailable.
 	prepare(ctx context.Context) error
 	// describe fills in the source, why it was chosen, and its slot.
 	describe(status *admin.RelayStatus)
@@ -34,10 +35,16 @@ type forkError struct {
 // ingest keeps the log filled until ctx ends. A log is never continued across a gap: it is
 // replaced, and subscribers that the new one does not cover seed again.
 func (n *node) ingest(ctx context.Context) error {
-	if err := n.origin.prepare(ctx); err != nil {
-		return err
-	}
 	var failures errorLog
+	for err := n.origin.prepare(ctx); err != nil; err = n.origin.prepare(ctx) {
+		// A relay may come back with an empty disk during an outage of the primary.
+		if ctx.Err() != nil || !primary.IsUnavailable(err) {
+			return err
+		}
+		n.setPhase(admin.RelayStarting, err)
+		failures.warn(n.config.Logger, "waiting for the primary", err)
+		sleep(ctx, retryInterval)
+	}
 	for {
 		err := n.runFeed(ctx)
 		if ctx.Err() != nil {

@@ -21,8 +21,11 @@ import (
 
 const (
 	minRecoveryTimeout = 3 * time.Second
-	flushPeriod        = 200 * time.Millisecond
-	inspectionPeriod   = time.Second
+	// stalledRecoveryTimeout applies after the watchdog has waited for the store already. It leaves time
+	// for the store's crash recovery within the 10 s in which a stall must be resolved.
+	stalledRecoveryTimeout = time.Second
+	flushPeriod            = 200 * time.Millisecond
+	inspectionPeriod       = time.Second
 )
 
 // runApply recovers the running store and applies the log to it until something fails.
@@ -83,7 +86,7 @@ func (s *supervisor) recoverStore(ctx context.Context, database string) (*store.
 	}
 	if errors.Is(recoveryCtx.Err(), context.DeadlineExceeded) {
 		err = fmt.Errorf("the store did not recover within %s and was killed: %w", s.recoveryTimeout, err)
-		s.recoveryTimeout *= 2
+		s.recoveryTimeout = max(2*s.recoveryTimeout, minRecoveryTimeout)
 		s.server.Kill()
 	}
 	return nil, start, err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/apply"
 	"slipstream/internal/change"
 	"slipstream/internal/postgres"
 	"slipstream/internal/relay"
@@ -76,6 +77,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 			return fmt.Errorf("seed: %w", err)
 		}
 		s.seedCause = nil
+		s.setPhase(admin.ReplicaStarting, "apply is starting") // The status shows the phase whenever apply is not running.
 	}
 	state, err := s.readSeedState()
 	if errors.Is(err, fs.ErrNotExist) {
@@ -104,6 +106,9 @@ func (s *supervisor) handleFailure(err error) {
 		s.seedCause = err
 		s.withdraw(admin.ReplicaSeeding, err.Error())
 	default:
+		if errors.Is(err, apply.ErrStalled) {
+			s.recoveryTimeout = stalledRecoveryTimeout
+		}
 		s.logger.Error("apply stopped; resuming from the stored position", "error", err)
 		s.setPhase(admin.ReplicaStarting, err.Error())
 	}

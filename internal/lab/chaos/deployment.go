@@ -3,14 +3,12 @@ package chaos
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
 	"slipstream/internal/cluster"
@@ -111,29 +109,6 @@ func (d *deployment) newNodeConfigurer(failure *error) func(*cluster.NodeConfig)
 func (d *deployment) findNode(name string) *cluster.Node {
 	nodes := d.Nodes()
 	return nodes[slices.IndexFunc(nodes, func(node *cluster.Node) bool { return node.Name == name })]
-}
-
-// listStoreProcesses returns the processes of a replica's store. Each runs in the store's data directory.
-func listStoreProcesses(node *cluster.Node) []int {
-	dataDirectory, err := os.Stat(filepath.Join(node.StoreDirectory(), "data"))
-	if err != nil {
-		return nil
-	}
-	var pids []int
-	entries, _ := os.ReadDir("/proc")
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil {
-			if directory, err := os.Stat("/proc/" + entry.Name() + "/cwd"); err == nil && os.SameFile(directory, dataDirectory) && isPostgres(pid) {
-				pids = append(pids, pid)
-			}
-		}
-	}
-	return pids
-}
-
-func isPostgres(pid int) bool {
-	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
-	return string(name) == "postgres\n"
 }
 
 // getDiagnosticPath returns the path of a file that is kept beside the nodes' logs.

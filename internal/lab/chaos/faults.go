@@ -107,23 +107,6 @@ func (i *injection) stop() error {
 	return i.node.KillStore()
 }
 
-func signalProcesses(pids []int, signal syscall.Signal) {
-	for _, pid := range pids {
-		_ = syscall.Kill(pid, signal) // Fails if it has exited.
-	}
-}
-
-// pauseProcesses stops processes until wait returns. Handles keep a reused process id from being signalled.
-func pauseProcesses(pids []int, wait func()) {
-	for _, pid := range pids {
-		if process, err := os.FindProcess(pid); err == nil {
-			_ = process.Signal(syscall.SIGSTOP)
-			defer func() { _, _ = process.Signal(syscall.SIGCONT), process.Release() }()
-		}
-	}
-	wait()
-}
-
 func killNode(i *injection) error {
 	withStore := i.flipCoin()
 	i.fault.Detail = fmt.Sprintf("with store: %t", withStore)
@@ -219,8 +202,14 @@ func exhaustDisk(i *injection) error {
 	return errors.Join(err, resizeDisk(i.node.DataDirectory, diskBytes))
 }
 
+// killStore first stops the WAL writer for a moment. The kill then also loses the commits that nobody
+// flushed, as a power loss would, and which the WAL writer would have saved within milliseconds.
 func killStore(i *injection) error {
-	signalProcesses(listStoreProcesses(i.node), syscall.SIGKILL)
+	walWriters := slices.DeleteFunc(listStoreProcesses(i.node), func(pid int) bool { return !strings.HasSuffix(readProcessTitle(pid), "walwriter") })
+	pauseProcesses(walWriters, func() {
+		sleep(i.ctx, min(i.duration, time.Second))
+		signalProcesses(listStoreProcesses(i.node), syscall.SIGKILL)
+	})
 	return nil
 }
 
@@ -235,8 +224,7 @@ func (i *injection) chooseBackend() []int {
 	titles := map[int]string{}
 	for attempt := 0; attempt <= 200 && len(candidates) == 0; attempt++ {
 		for _, pid := range listStoreProcesses(i.node) {
-			commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-			titles[pid] = strings.Trim(string(commandLine), "\x00 ")
+			titles[pid] = readProcessTitle(pid)
 			if strings.Contains(titles[pid], ": slipstream_store ") && (attempt == 200 || !strings.HasSuffix(titles[pid], " idle")) {
 				candidates = append(candidates, pid)
 			}

@@ -175,6 +175,10 @@ func TestCheck(t *testing.T) {
 				h.relaySampleAt(second).Healthy = false
 			}
 		}},
+		{"run ends before the recovery is due", accepted, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica}, 180, 190)
+			h.freezeReplica(180, lastSecond)
+		}},
 		{"watchdog without a fault", Liveness, func(_ *testing.T, h *History) { h.replicaSampleAt(lastSecond).WatchdogResolutions = 1 }},
 		{"process exits", Liveness, func(_ *testing.T, h *History) { h.Exits = []Exit{{Node: relay}} }},
 
