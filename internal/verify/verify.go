@@ -16,6 +16,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"slipstream/internal/change"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed/scan"
@@ -95,7 +97,7 @@ func Run(ctx context.Context, config Config) ([]TableResult, error) {
 	}
 	for attempt := 0; attempt < maxAttempts && len(pending) > 0; attempt++ {
 		err := comparePending(ctx, config, pending)
-		if errors.Is(err, errWindowUnusable) || errors.Is(err, scan.ErrTypeChanged) {
+		if isCausedByOtherWork(err) {
 			for _, result := range pending {
 				result.Reason = err.Error()
 			}
@@ -104,6 +106,14 @@ func Run(ctx context.Context, config Config) ([]TableResult, error) {
 		}
 	}
 	return results, nil
+}
+
+// isCausedByOtherWork reports whether an attempt failed because of a commit that happened to coincide with it.
+func isCausedByOtherWork(err error) bool {
+	// Apply terminates a session whose lock keeps a schema change waiting.
+	const adminShutdown = "57P01"
+	pgErr, isServerError := errors.AsType[*pgconn.PgError](err)
+	return errors.Is(err, errWindowUnusable) || errors.Is(err, scan.ErrTypeChanged) || isServerError && pgErr.Code == adminShutdown
 }
 
 // comparePending compares the pending tables at one position, and removes those that have a verdict.

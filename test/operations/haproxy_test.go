@@ -27,14 +27,15 @@ type balancer struct {
 func startBalancer(t *testing.T, c *clustertest.Cluster) *balancer {
 	t.Helper()
 	address, monitorAddress := fmt.Sprint("127.0.0.1:", pgtest.FindFreePort(t)), fmt.Sprint("127.0.0.1:", pgtest.FindFreePort(t))
-	config := regexp.MustCompile(`(?m)^ +server .*\n`).ReplaceAllString(readDeployFile(t, "haproxy.cfg"), "")
-	config = regexp.MustCompile(`bind .*`).ReplaceAllString(config, "bind "+address)
+	var servers string
 	for _, node := range c.Replicas {
 		_, adminPort, _ := net.SplitHostPort(node.AdminAddress)
-		config += fmt.Sprintf("    server %s %s port %s\n", node.Name, node.ListenAddress, adminPort)
+		servers += fmt.Sprintf("    server %s %s port %s\n", node.Name, node.ListenAddress, adminPort)
 	}
+	config := regexp.MustCompile(`(?m)(^ +server .*\n)+`).ReplaceAllString(readDeployFile(t, "haproxy.cfg"), servers)
+	config = regexp.MustCompile(`bind .*`).ReplaceAllString(config, "bind "+address)
 	// The monitor answers 200 while both replicas are up, which tells the test what HAProxy believes.
-	config += fmt.Sprintf("frontend monitor\n mode http\n no log\n bind %s\n monitor-uri /readyz\n monitor fail if { nbsrv(slipstream) lt 2 }\n", monitorAddress)
+	config += fmt.Sprintf("frontend monitor\n mode http\n no log\n bind %s\n monitor-uri /readyz\n monitor fail if { nbsrv(fresh) lt 2 }\n", monitorAddress)
 
 	command := exec.Command("haproxy", "-db", "-f", writeFile(t, config))
 	command.Stdout, command.Stderr = t.Output(), t.Output()
@@ -80,7 +81,7 @@ func TestHAProxy(t *testing.T) {
 			config.RelayAddresses = []string{link.forward(t, config.RelayAddresses[0]), link.forward(t, config.RelayAddresses[1])}
 		}
 	}})
-	startWrites(t, c, transferSQL)
+	writes := startWrites(t, c, transferSQL)
 	b := startBalancer(t, c)
 
 	t.Run("routes around a stale replica", func(t *testing.T) {
@@ -107,6 +108,20 @@ func TestHAProxy(t *testing.T) {
 			b.waitForServers(t, true)
 		}
 		reads[0].waitForMore(t, 10)
+	})
+
+	t.Run("reaches a stale replica when none is fresh", func(t *testing.T) {
+		writes.stop()
+		c.Primary.Kill()
+		for _, node := range c.Replicas {
+			pgtest.WaitUntil(t, node.Name+" is stale", func() bool { return admin.CheckReady(t.Context(), node.AdminURL()) != nil })
+		}
+		if err := b.read(); getSQLState(err) != "72000" {
+			t.Errorf("a read with the default demand returned %v, expected SQLSTATE 72000", err)
+		}
+		if err := checkInvariant(clustertest.Connect(t, b.dsn+"&slipstream.max_staleness=off")); err != nil {
+			t.Errorf("a read that accepts any staleness failed: %v", err)
+		}
 	})
 }
 
