@@ -182,6 +182,44 @@ func TestPositionMatchesRowsUnderLoad(t *testing.T) {
 	}
 }
 
+// The slot ignores commits until its second phase, and has none after it, so its xmax stays below its xmin.
+func TestSlotSnapshotWithOutdatedXmax(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "CREATE TABLE item (id int PRIMARY KEY)", nil)
+	writers := []*pgx.Conn{f.primary.Open(t), f.primary.Open(t)}
+	beginWrite := func(id int) {
+		pgtest.Exec(t, writers[id%2], fmt.Sprintf("BEGIN; INSERT INTO item VALUES (%d)", id))
+	}
+	waitForSlot := func(id int) {
+		pgtest.WaitUntil(t, fmt.Sprint("the slot waits for writer ", id), func() bool {
+			return pgtest.QueryValue[bool](t, f.conn, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE $1 = ANY (pg_blocking_pids(pid)))", writers[id%2].PgConn().PID())
+		})
+	}
+	beginWrite(1)
+	result := make(chan error)
+	var snapshot *scan.Snapshot
+	go func() {
+		var err error
+		snapshot, err = scan.OpenPrimary(t.Context(), f.config.PrimaryDSN, func(string) {})
+		result <- err
+	}()
+	waitForSlot(1)
+	beginWrite(2)
+	pgtest.Exec(t, writers[1], "COMMIT")
+	waitForSlot(2)
+	pgtest.Exec(t, f.conn, "BEGIN; INSERT INTO item VALUES (11); ROLLBACK")
+	beginWrite(3)
+	pgtest.Exec(t, writers[0], "ROLLBACK")
+	if err := <-result; err != nil {
+		t.Fatal(err)
+	}
+	defer snapshot.Close()
+	pgtest.Exec(t, writers[1], "COMMIT")
+	if ids := pgtest.QueryValue[string](t, snapshot.Conn(), "SELECT string_agg(id::text, ',') FROM public.item"); ids != "1" {
+		t.Errorf("the snapshot has the ids %s, expected 1", ids)
+	}
+}
+
 func TestTableChangedAfterSnapshotIsLeftForAnotherCopy(t *testing.T) {
 	t.Parallel()
 	changed := []string{"truncated", "rewritten", "dropped", "swapped_a", "swapped_b", "renamed_columns"}

@@ -135,7 +135,11 @@ func (s *Snapshot) importSlotSnapshot(ctx context.Context, dsn string) (err erro
 // visibilityTimeout is waiting for a synchronous standby, which comes after that mark.
 func (s *Snapshot) waitUntilCommitsComplete(ctx context.Context) error {
 	var slotSnapshot string
-	if err := s.exporter.QueryRow(ctx, "SELECT pg_current_snapshot()::text").Scan(&slotSnapshot); err != nil {
+	// If nothing committed in the last phase of its construction, a slot's snapshot has xmax below
+	// xmin. The server reads that as xmax = xmin, but rejects it as input for pg_snapshot.
+	if err := s.exporter.QueryRow(ctx, `
+		SELECT format('%s:%s:%s', pg_snapshot_xmin(s), greatest(pg_snapshot_xmin(s), pg_snapshot_xmax(s)), split_part(s::text, ':', 3))
+		FROM pg_current_snapshot() s`).Scan(&slotSnapshot); err != nil {
 		return fmt.Errorf("read the slot's snapshot: %w", err)
 	}
 	for deadline := time.Now().Add(visibilityTimeout); time.Now().Before(deadline); {
