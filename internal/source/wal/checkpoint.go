@@ -49,7 +49,7 @@ type checkpoint struct {
 
 type savedTransaction struct {
 	XID                 uint32
-	Subtransactions     []uint32
+	Subtransactions     []xidGroup
 	IsPrepared, HasRows bool
 }
 

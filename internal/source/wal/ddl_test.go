@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"slipstream/internal/change"
@@ -86,6 +87,13 @@ func TestSchemaChangesEqualPgoutput(t *testing.T) {
 		f.exec("DROP TABLE items CASCADE")
 	}
 
+	if pgtest.QueryValue[bool](t, f.conn, "SELECT current_setting('server_version_num')::int >= 180000") {
+		f.exec("CREATE TABLE computed (id int, doubled int GENERATED ALWAYS AS (id * 2) VIRTUAL, last int); CALL publish('computed')",
+			"INSERT INTO computed (id, last) VALUES (1, 3)")
+		changeCount++
+	}
+	f.exec("VACUUM FULL", "REINDEX DATABASE postgres")
+
 	unrelated, err := f.server.Connect(t.Context(), "unrelated", nil)
 	if err != nil {
 		t.Fatal(err)
@@ -122,6 +130,26 @@ func TestCatalogRewritesAndPageImages(t *testing.T) {
 			"INSERT INTO items VALUES (2, NULL, enum_first(NULL::color))")
 		changeCount += 4
 		f.expectChanges(changeCount)
+	}
+}
+
+func TestRowHasTheEnumLabelOfItsWriteTime(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.exec("CREATE TYPE color AS ENUM ('old'); CREATE TABLE paints (color color); CALL publish('paints')")
+	f.startDecoder()
+	writer := f.server.Open(t)
+	pgtest.Exec(t, writer, "BEGIN; INSERT INTO paints VALUES ('old')")
+	f.exec("BEGIN; ALTER TYPE color RENAME VALUE 'old' TO 'new'; INSERT INTO paints VALUES ('new'); COMMIT", "INSERT INTO paints VALUES ('new')")
+	pgtest.Exec(t, writer, "INSERT INTO paints VALUES ('new'); COMMIT")
+	var labels []string
+	for _, commit := range f.catchUp() {
+		for _, c := range commit.Changes {
+			labels = append(labels, string(change.Value(c.New).Data()))
+		}
+	}
+	if expected := []string{"new", "new", "old", "new"}; !slices.Equal(labels, expected) {
+		t.Fatalf("labels are %v, expected %v", labels, expected)
 	}
 }
 

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -20,9 +19,8 @@ const maxPooledTransactions = 256
 // transaction is an open top-level transaction that has written a row or a catalog of the
 // database, or has a subtransaction.
 type transaction struct {
-	xid uint32
-	// subtransactions is ordered such that an open subtransaction and its descendants are a suffix.
-	subtransactions []uint32
+	xid             uint32
+	subtransactions *member
 	isPrepared      bool
 	// hasRows is set by its first row in the database.
 	hasRows bool
@@ -55,8 +53,8 @@ type decoder struct {
 	// bootstrap is set until a catalog that was read with a snapshot has caught up with position.
 	bootstrap *bootstrap
 
-	// transactions maps the id of each known transaction and subtransaction to its top level.
-	transactions map[uint32]*transaction
+	transactions    map[uint32]*transaction
+	subtransactions subtransactionIndex
 	// recent caches the lookup of recentXID, which is 0 if there is none.
 	recent    *transaction
 	recentXID uint32
@@ -81,13 +79,13 @@ func newDecoder(from *checkpoint, assembler *source.Assembler, after change.Posi
 	d := &decoder{
 		format: from.Format, database: replayed.GetDatabaseOID(),
 		catalog: replayed, assembler: assembler, position: from.Position, after: after, resumed: resumed,
-		transactions: map[uint32]*transaction{},
+		transactions: map[uint32]*transaction{}, subtransactions: subtransactionIndex{groups: map[uint32]*member{}},
 	}
 	for _, saved := range from.Transactions {
 		t := d.openTransaction(saved.XID)
 		t.isPrepared, t.hasRows, t.skipsRows = saved.IsPrepared, saved.HasRows, saved.HasRows
-		for _, xid := range saved.Subtransactions {
-			d.addSubtransaction(t, xid)
+		for _, group := range saved.Subtransactions {
+			d.subtransactions.add(t, group)
 		}
 	}
 	return d, nil
@@ -106,7 +104,7 @@ func (d *decoder) decode(records []xlog.Record, limit change.Position) ([]xlog.R
 
 func (d *decoder) decodeRecord(record *xlog.Record) error {
 	if record.TopXID != 0 {
-		d.addSubtransaction(d.openTransaction(record.TopXID), record.XID)
+		d.subtransactions.add(d.openTransaction(record.TopXID), getGroup(record.XID))
 	}
 	switch record.Manager {
 	case xlog.ManagerHeap, xlog.ManagerHeap2:
@@ -130,7 +128,7 @@ func (d *decoder) decodeServerRecord(record *xlog.Record) error {
 	case record.IsRestart():
 		// A transaction that a crash ended has no abort record.
 		for _, xid := range slices.Sorted(maps.Keys(d.transactions)) {
-			if t := d.transactions[xid]; t != nil && !t.isPrepared {
+			if t := d.transactions[xid]; !t.isPrepared {
 				if err := d.abort(t, t.xid); err != nil {
 					return err
 				}
@@ -156,17 +154,16 @@ func (d *decoder) decodeCompletion(record *xlog.Record) error {
 	if completion.Outcome == xlog.OutcomeNone {
 		return nil
 	}
-	t := d.transactions[completion.XID]
+	t := d.findTransaction(completion.XID)
 	// The abort of a subtransaction that wrote no record of its own does not name its top level.
-	for _, xid := range completion.Subtransactions {
-		top := d.transactions[xid]
-		if t = cmp.Or(t, top); top != nil && (top != t || top.xid == xid) {
-			return newUndecodableError(record.Start, fmt.Errorf("subtransaction %d of %d was attributed to transaction %d", xid, completion.XID, top.xid))
-		}
+	for index := 0; t == nil && index < completion.CountSubtransactions(); index++ {
+		t = d.findTransaction(completion.GetSubtransaction(index))
 	}
 	var err error
 	switch {
 	case t == nil:
+	case xlog.Precedes(completion.XID, t.xid) || completion.XID != t.xid && completion.Outcome != xlog.OutcomeAbort:
+		return newUndecodableError(record.Start, fmt.Errorf("the rows of transaction %d were attributed to transaction %d", completion.XID, t.xid))
 	case completion.Outcome == xlog.OutcomePrepare:
 		t.isPrepared = true
 	case completion.Outcome == xlog.OutcomeAbort:
@@ -207,11 +204,7 @@ func (d *decoder) abort(t *transaction, xid uint32) error {
 		d.closeTransaction(t)
 		return d.assembler.Abort(top)
 	}
-	for last := len(t.subtransactions) - 1; last >= 0 && !xlog.Precedes(t.subtransactions[last], xid); last-- {
-		delete(d.transactions, t.subtransactions[last])
-		t.subtransactions = t.subtransactions[:last]
-	}
-	d.recentXID, t.speculative.Op = 0, 0
+	t.speculative.Op = 0
 	t.toast.Reset()
 	if !xlog.Precedes(t.failedXID, xid) {
 		t.failure = nil
@@ -219,12 +212,20 @@ func (d *decoder) abort(t *transaction, xid uint32) error {
 	return d.assembler.AbortSubtransaction(top, xid)
 }
 
+// findTransaction returns the top level of xid, or nil.
+func (d *decoder) findTransaction(xid uint32) *transaction {
+	if t := d.transactions[xid]; t != nil || len(d.subtransactions.groups) == 0 {
+		return t
+	}
+	return d.subtransactions.findTop(xid)
+}
+
 // openTransaction returns the top level of xid. An unknown xid is a new top-level transaction.
 func (d *decoder) openTransaction(xid uint32) *transaction {
 	if xid == d.recentXID && xid != 0 {
 		return d.recent
 	}
-	t := d.transactions[xid]
+	t := d.findTransaction(xid)
 	if t == nil {
 		if last := len(d.pool) - 1; last >= 0 {
 			t, d.pool = d.pool[last], d.pool[:last]
@@ -237,21 +238,15 @@ func (d *decoder) openTransaction(xid uint32) *transaction {
 	return t
 }
 
-func (d *decoder) addSubtransaction(t *transaction, xid uint32) {
-	t.subtransactions, d.transactions[xid] = append(t.subtransactions, xid), t
-}
-
 func (d *decoder) closeTransaction(t *transaction) {
 	delete(d.transactions, t.xid)
-	for _, xid := range t.subtransactions {
-		delete(d.transactions, xid)
-	}
+	d.subtransactions.removeAll(t)
 	if d.recentXID = 0; t.delaysCheckpoint {
 		d.delayingCount--
 	}
-	if len(d.pool) < maxPooledTransactions && cap(t.subtransactions) <= maxPooledTransactions {
+	if len(d.pool) < maxPooledTransactions {
 		t.toast.Reset()
-		*t = transaction{subtransactions: t.subtransactions[:0], toast: t.toast, speculative: change.Change{New: datum.Recycle(t.speculative.New)}}
+		*t = transaction{toast: t.toast, speculative: change.Change{New: datum.Recycle(t.speculative.New)}}
 		d.pool = append(d.pool, t)
 	}
 }
@@ -273,10 +268,7 @@ func (d *decoder) beginCheckpoint() *checkpoint {
 	begun := &checkpoint{Format: d.format, Position: d.position, Catalog: d.catalog.GetState()}
 	d.delayingCount = 0
 	for xid, t := range d.transactions {
-		if xid != t.xid {
-			continue
-		}
-		begun.Transactions = append(begun.Transactions, savedTransaction{xid, slices.Clone(t.subtransactions), t.isPrepared, t.hasRows})
+		begun.Transactions = append(begun.Transactions, savedTransaction{xid, t.listSubtransactions(), t.isPrepared, t.hasRows})
 		if t.delaysCheckpoint = t.hasRows; t.hasRows {
 			d.delayingCount++
 		}

@@ -94,7 +94,8 @@ func (g generator) generateDDL() string {
 		alter+g.pickText("SET (fillfactor = 50)", "RESET (fillfactor)", "OWNER TO reader", "OWNER TO postgres"),
 		fmt.Sprintf(g.pickText("GRANT SELECT (%s) ON table_%d TO reader", "REVOKE SELECT (%s) ON table_%d FROM reader"), extra, number),
 		fmt.Sprintf(g.pickText("TRUNCATE table_%d", "CLUSTER table_%d USING table_%[1]d_pkey", "ANALYZE table_%d"), number),
-		fmt.Sprintf("ALTER TYPE changing RENAME VALUE 'v%d' TO 'v%d'", g.IntN(4), g.IntN(4)),
+		// The label that pgoutput sends for a row that overlaps a rename depends on its caches, so writers are excluded.
+		fmt.Sprintf("LOCK table_0, table_1, table_2, table_3, table_4, table_5 IN SHARE MODE; ALTER TYPE changing RENAME VALUE 'v%d' TO 'v%d'", g.IntN(4), g.IntN(4)),
 		fmt.Sprintf("ALTER TYPE changing ADD VALUE 'w%d'", g.IntN(1000)),
 		fmt.Sprintf("CREATE TABLE %s (value %s); CALL publish('%[1]s'); INSERT INTO %[1]s VALUES (%[3]s)", scratch, sample.name, g.pickValue(sample)),
 		"DROP TABLE "+scratch,

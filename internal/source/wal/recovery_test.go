@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -324,6 +325,21 @@ func TestInitializeOverlapsTransactions(t *testing.T) {
 	pgtest.Exec(t, third, "INSERT INTO early VALUES (4); INSERT INTO altered VALUES (5); INSERT INTO replaced VALUES (6); COMMIT")
 	f.expectChanges(4)
 	f.expectIDs(3, 4, 5, 6)
+}
+
+func TestReplicationRoleSuffices(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.exec(itemsSQL, "ALTER TABLE items ADD added int DEFAULT 1", "CREATE ROLE relay LOGIN")
+	f.dsn = strings.Replace(f.dsn, "postgres@", "relay@", 1)
+	if err := CheckSupport(t.Context(), f.dsn); err == nil || !strings.Contains(err.Error(), "physical replication connection") {
+		t.Fatalf("CheckSupport returned %v, expected the refused replication connection", err)
+	}
+	f.exec("ALTER ROLE relay REPLICATION")
+	requireNoError(t, CheckSupport(t.Context(), f.dsn))
+	f.startDecoder()
+	f.exec("INSERT INTO items VALUES (1)")
+	f.expectIDs(1)
 }
 
 func TestManySubtransactions(t *testing.T) {

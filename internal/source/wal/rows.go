@@ -18,7 +18,7 @@ func (d *decoder) decodeHeap(record *xlog.Record) error {
 	if heap.Operation == xlog.HeapOther || heap.Locator.Database != d.database {
 		return nil
 	}
-	if d.bootstrap != nil && d.bootstrap.isVisible(record.XID, d.transactions[record.XID]) {
+	if d.bootstrap != nil && d.bootstrap.isVisible(record.XID, d.findTransaction(record.XID)) {
 		return nil
 	}
 	if !heap.IsLogical {

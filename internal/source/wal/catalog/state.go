@@ -23,14 +23,18 @@ func (c *Catalog) GetState() *State {
 		return c.state
 	}
 	c.state = &State{Database: c.database, Columns: c.columns, Files: map[File]kind{}}
+	rowCount := 0
 	for file, stored := range c.files {
 		c.state.Files[file] = stored.kind
+		rowCount += len(stored.rows)
 	}
+	c.state.Rows = make([]row, 0, rowCount)
 	for key, rows := range c.index {
+		if key.field != systemTables[fieldColumns[key.field].kind].keys[0] {
+			continue
+		}
 		for _, r := range rows {
-			if key.field == systemTables[r.Kind].keys[0] {
-				c.state.Rows = append(c.state.Rows, *r)
-			}
+			c.state.Rows = append(c.state.Rows, *r)
 		}
 	}
 	return c.state

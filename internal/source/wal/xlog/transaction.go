@@ -37,16 +37,23 @@ const (
 type Transaction struct {
 	Outcome Outcome
 	// XID is the transaction that commits or is prepared, or the (sub)transaction that aborts.
-	XID uint32
-	// Subtransactions are the released descendants of XID that commit or abort with it.
-	Subtransactions []uint32
+	XID             uint32
+	subtransactions []byte
 	// DroppedFiles are deleted by the commit or abort.
 	DroppedFiles []Locator
 }
 
-// Parse sets t from record, reusing its slices.
+// CountSubtransactions returns how many released descendants of XID commit or abort with it.
+func (t *Transaction) CountSubtransactions() int { return len(t.subtransactions) / 4 }
+
+// GetSubtransaction returns the id of the released descendant at index.
+func (t *Transaction) GetSubtransaction(index int) uint32 {
+	return native.Uint32(t.subtransactions[4*index:])
+}
+
+// Parse sets t from record, reusing its slices. t is valid for as long as record is.
 func (t *Transaction) Parse(record *Record, format Format) error {
-	*t = Transaction{XID: record.XID, Subtransactions: t.Subtransactions[:0], DroppedFiles: t.DroppedFiles[:0]}
+	*t = Transaction{XID: record.XID, DroppedFiles: t.DroppedFiles[:0]}
 	input := cursor{rest: record.Main}
 	switch record.Info & transactionOperationMask {
 	case infoCommit, infoCommitPrepared:
@@ -75,9 +82,7 @@ func (t *Transaction) parseCompletion(input *cursor, info uint8, format Format) 
 		input.readBytes(8)
 	}
 	if flags&hasSubtransactions != 0 {
-		for xids := input.readArray(4); len(xids) > 0; xids = xids[4:] {
-			t.Subtransactions = append(t.Subtransactions, native.Uint32(xids))
-		}
+		t.subtransactions = input.readArray(4)
 	}
 	if flags&hasDroppedFiles != 0 {
 		for locators := input.readArray(locatorSize); len(locators) > 0; locators = locators[locatorSize:] {
