@@ -280,5 +280,5 @@ func newUndecodableError(position change.Position, cause error) error {
 	if errors.Is(cause, catalog.ErrNoPublication) {
 		return fmt.Errorf("%w: %w at %s", change.ErrGap, cause, position)
 	}
-	return fmt.Errorf("%w at %s: %w; restart the relay with --source pgoutput, and the replicas will seed again", ErrUndecodable, position, cause)
+	return fmt.Errorf("%w at %s: %w", ErrUndecodable, position, cause)
 }

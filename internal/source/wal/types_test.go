@@ -256,7 +256,7 @@ func TestUnsupportedTypeStopsOnlyAtACommittedValue(t *testing.T) {
 	position := f.decoder.getPosition()
 	pgtest.Exec(t, f.conn, "BEGIN; INSERT INTO filters VALUES (6, NULL), (7, '{$.a}'); SAVEPOINT s; INSERT INTO filters VALUES (8, NULL); ROLLBACK TO s; COMMIT")
 	for range 2 {
-		if err := f.decoder.waitForError(); !errors.Is(err, ErrUndecodable) || !strings.Contains(err.Error(), reason) || !strings.Contains(err.Error(), "--source pgoutput") {
+		if err := f.decoder.waitForError(); !errors.Is(err, ErrUndecodable) || !strings.Contains(err.Error(), reason) {
 			t.Fatalf("Run returned %v, expected ErrUndecodable with %s", err, reason)
 		}
 		f.decoder.begin()

@@ -8,7 +8,7 @@ import (
 )
 
 // maxRetainedSize bounds each buffer that is kept for later rows.
-const maxRetainedSize = 1 << 20
+const maxRetainedSize = 256 << 10
 
 // Recycle returns buffer with length 0, or nil if it is too large to keep.
 func Recycle[Buffer ~[]byte](buffer Buffer) Buffer {
