@@ -215,7 +215,7 @@ func (c *Cluster) Stop() error {
 // Kill ends every process at once and unlocks the directory. It is the fast way to end a cluster whose data is discarded.
 func (c *Cluster) Kill() error {
 	err := visitConcurrently(c.Nodes(), func(node *Node) error {
-		node.Kill()
+		node.killWithChildren()
 		return node.KillStore()
 	})
 	if c.Primary != nil {

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/prometheus/procfs"
 
 	"slipstream/internal/admin"
 	"slipstream/internal/datadir"
@@ -245,6 +246,31 @@ func (n *Node) Kill() {
 		_ = run.Kill() // Fails if it has just exited.
 		<-run.exited
 	}
+}
+
+// killWithChildren is Kill, and also ends the programs that the node is running, such as initdb.
+// Each of them leads a process group. Left alone they would keep writing to the node's directory.
+func (n *Node) killWithChildren() {
+	if n.Signal(syscall.SIGSTOP) != nil {
+		return
+	}
+	nodeID, groupIDs := n.PID(), map[int]bool{}
+	for isRunning := true; isRunning; {
+		isRunning = false
+		processes, _ := procfs.AllProcs()
+		for _, process := range processes {
+			stat, err := process.Stat()
+			if err != nil || stat.State == "Z" || (stat.PPID != nodeID && !groupIDs[stat.PGRP]) {
+				continue
+			}
+			if stat.PGRP == stat.PID {
+				groupIDs[stat.PGRP] = true
+			}
+			_ = syscall.Kill(stat.PID, syscall.SIGKILL) // Fails if it has just exited.
+			isRunning = true
+		}
+	}
+	n.Kill()
 }
 
 // KillStore sends SIGKILL to every process of a replica's store and waits for their exit.

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/prometheus/procfs"
 
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
@@ -183,5 +184,32 @@ func TestWaitUntilReadyReportsExitWithLog(t *testing.T) {
 	}
 	if _, err := cluster.Start(t.Context(), cluster.Options{Directory: c.Directory}); err == nil || !strings.Contains(err.Error(), "locked") {
 		t.Errorf("a second cluster on the directory returned %v, expected a lock error", err)
+	}
+}
+
+func TestKillEndsInitdb(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{SkipReadyWait: true})
+	var initdbID int
+	pgtest.WaitUntil(t, "the replica runs initdb", func() bool {
+		processes, _ := procfs.AllProcs()
+		for _, process := range processes {
+			if stat, err := process.Stat(); err == nil && stat.PPID == c.Replicas[0].PID() && stat.Comm == "initdb" {
+				initdbID = stat.PID
+			}
+		}
+		_, err := os.Stat(filepath.Join(c.Replicas[0].StoreDirectory(), "data"))
+		return initdbID != 0 || err == nil
+	})
+	if initdbID == 0 {
+		t.Skip("initdb finished between two polls")
+	}
+	if err := c.Kill(); err != nil {
+		t.Fatal(err)
+	}
+	if process, err := procfs.NewProc(initdbID); err == nil {
+		if stat, err := process.Stat(); err == nil && stat.State != "Z" && stat.State != "X" {
+			t.Errorf("initdb (process %d) is in state %s after Kill", initdbID, stat.State)
+		}
 	}
 }

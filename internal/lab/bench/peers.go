@@ -83,7 +83,7 @@ func (r *run) startPeer(ctx context.Context, peer target) error {
 	if peer.system == SystemLogical {
 		err = r.startSubscriber(ctx, peer.server, connectionString, primary.Password, slotName)
 	} else {
-		err = startStandby(ctx, peer.server, connectionString, primary.Password, slotName)
+		err = r.startStandby(ctx, peer.server, connectionString, primary.Password, slotName)
 	}
 	if err != nil {
 		return fmt.Errorf("start %s: %w", peer.name, err)
@@ -91,9 +91,13 @@ func (r *run) startPeer(ctx context.Context, peer target) error {
 	return nil
 }
 
-func startStandby(ctx context.Context, server *postgres.Server, connectionString, password, slotName string) error {
+func (r *run) startStandby(ctx context.Context, server *postgres.Server, connectionString, password, slotName string) error {
+	// With --create-slot the slot would follow the backup's checkpoint, and another backup's checkpoint could remove the WAL in between.
+	if err := workload.Exec(ctx, r.writerDSN, "SELECT pg_create_physical_replication_slot($1, immediately_reserve => true)", slotName); err != nil {
+		return err
+	}
 	command := server.NewCommand(ctx, "pg_basebackup", "--pgdata", postgres.ChildDirectory+"/data", "--dbname", connectionString,
-		"--checkpoint", "fast", "--create-slot", "--slot", slotName, "--write-recovery-conf", "--no-manifest")
+		"--checkpoint", "fast", "--slot", slotName, "--write-recovery-conf", "--no-manifest")
 	command.Env = append(command.Env, "PGPASSWORD="+password)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("pg_basebackup: %w: %s", err, output)
