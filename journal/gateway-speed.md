@@ -44,3 +44,5 @@ client reaches 80% on this machine when the CPU is the limit.
 
 A `min_lsn` read right after its write, on an idle cluster (`go test ./test/clients -run - -bench ReadYourWrites`, one run
 of 500 reads each): p50 9.0 ms and p99 14 ms; with the LSN past the last commit, 8.5 ms and 20 ms.
+
+The benchmark's process, with 300 clients that each fetch 10,000 rows per query, peaked at 60 MiB of resident memory.

@@ -97,6 +97,15 @@ func TestTLSWithChannelBinding(t *testing.T) {
 	}
 	r.expectLoginError("28P01", keywords, "password=wrong")
 
+	// A pipe has no loopback address.
+	remoteClient, remoteServer := net.Pipe()
+	go r.server.serveConnection(t.Context(), remoteServer)
+	startup, _ := (&pgproto3.StartupMessage{ProtocolVersion: protocolVersion, Parameters: map[string]string{"user": "reader"}}).Encode(nil)
+	_, _ = remoteClient.Write(startup)
+	if response, _ := io.ReadAll(remoteClient); !strings.Contains(string(response), "requires TLS") {
+		t.Errorf("client on another host without TLS: got %q", response)
+	}
+
 	// Waking an idle session uses a read deadline, which must not damage the TLS stream.
 	client := r.connect(keywords)
 	client.expect("BEGIN; "+readCounter, "1 T")
