@@ -30,3 +30,8 @@ the log's end to find a commit there would cost a second pass, and equal-sized h
 
 **Failover slots in tests.** Calling `pg_sync_replication_slots()` in a loop never produced a persistent slot under a steady heartbeat.
 The synchronization worker did at once.
+
+**Many subtransactions are slow in the walsender, and more so with smaller chunks.** One transaction with a million `EXCEPTION` blocks
+(`SLIPSTREAM_TEST_EXCEPTION_BLOCKS=1000000`, PostgreSQL 15, one provisional run each, writing included) reached the replica in 109 s with
+`logical_decoding_work_mem=64kB`, in 17 s with the default of 1 MB, and in 11 s through the WAL decoder. The likely cause, not profiled, is that
+the server visits every subtransaction after each chunk. So the default is not the minimum.
