@@ -175,9 +175,10 @@ func TestCaptureReadsOnlyTouchedObjects(t *testing.T) {
 	p := startPrimary(t, `DO $$ BEGIN FOR n IN 1..200 LOOP EXECUTE format('CREATE TABLE t%s (id int PRIMARY KEY, a text)', n); END LOOP; END $$`)
 	rowsRead := pgtest.QueryValue[string](t, p.primary, `SELECT format('SELECT sum(pg_stat_get_xact_tuples_returned(o))::bigint FROM unnest(%L::oid[]) o',
 		array_agg(oid)) FROM pg_class WHERE relnamespace = 'pg_catalog'::regnamespace`)
-	const commands = `CREATE TABLE n (id int PRIMARY KEY); ALTER TABLE n ADD b int; CREATE INDEX ON n (b); ALTER TABLE n DROP b; DROP TABLE n`
+	const commands = `CREATE TABLE n (id int PRIMARY KEY); ALTER TABLE n ADD b int DEFAULT 1; CREATE INDEX ON n (b); ALTER TABLE n DROP b;
+		CREATE VIEW v AS TABLE n; CREATE FUNCTION f() RETURNS int RETURN 1; DROP FUNCTION f; DROP TABLE n CASCADE`
 	countRows := func() int {
-		p.exec(commands) // It plans the queries.
+		p.exec("ANALYZE;" + commands) // It plans the queries.
 		p.exec("BEGIN")
 		defer p.exec("COMMIT")
 		before := pgtest.QueryValue[int](t, p.primary, rowsRead)

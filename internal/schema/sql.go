@@ -36,19 +36,20 @@ func formatSettings(prefix, suffix string) string {
 	return text.String()
 }
 
+func readSQLFile(name string) string {
+	content, err := sqlFiles.ReadFile("sql/" + name + ".sql")
+	if err != nil {
+		panic(err)
+	}
+	return string(content)
+}
+
 // readSQL concatenates embedded scripts and expands their placeholders.
 func readSQL(names ...string) string {
 	var script strings.Builder
 	for _, name := range names {
-		content, err := sqlFiles.ReadFile("sql/" + name + ".sql")
-		if err != nil {
-			panic(err)
-		}
-		script.Write(content)
+		script.WriteString(readSQLFile(name))
 	}
-	text := strings.ReplaceAll(script.String(), "/* fixed settings */", formatSettings("\n    SET ", ""))
-	if strings.Contains(text, "/* eligibility query */") {
-		text = strings.Replace(text, "/* eligibility query */", readSQL("eligibility"), 1)
-	}
-	return text
+	return strings.NewReplacer("/* fixed settings */", formatSettings("\n    SET ", ""),
+		"/* eligibility query */", readSQLFile("eligibility")).Replace(script.String())
 }

@@ -6,7 +6,7 @@ SELECT c.oid, CASE
     WHEN c.relpersistence <> 'p' THEN 'it is unlogged'
     WHEN bad_column.reason IS NOT NULL THEN bad_column.reason
     WHEN c.relreplident = 'f' AND EXISTS (
-        SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped)
+        SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped OFFSET 0)
         THEN 'it has generated columns under REPLICA IDENTITY FULL'
     WHEN c.relreplident = 'f' THEN NULL
     WHEN c.relreplident = 'n' THEN 'its REPLICA IDENTITY is NOTHING'
@@ -27,7 +27,7 @@ LEFT JOIN LATERAL (
                bool_and((o.opcdefault OR o.oid < 16384 AND o.opcname LIKE '%pattern_ops')
                    AND (i.indcollation[n] = a.attcollation OR NOT EXISTS (
                        SELECT FROM pg_catalog.pg_collation
-                       WHERE oid IN (a.attcollation, i.indcollation[n]) AND NOT collisdeterministic))) AS has_default_equality
+                       WHERE oid IN (a.attcollation, i.indcollation[n]) AND NOT collisdeterministic OFFSET 0))) AS has_default_equality
         FROM generate_series(0, i.indnkeyatts - 1) n
         JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid AND a.attnum = i.indkey[n]
         JOIN pg_catalog.pg_opclass o ON o.oid = i.indclass[n]) k
@@ -55,7 +55,7 @@ LEFT JOIN LATERAL (
             OR t.typtype = 'b' AND t.typname LIKE 'pg\_%' AND t.typname NOT IN ('pg_lsn', 'pg_snapshot'))
             THEN 'which accepts no input'
         WHEN t.typtype = 'b' AND t.oid >= 16384 AND (t.typelem = 0 OR t.typlen <> -1) AND NOT EXISTS (
-            SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_type'::regclass AND objid = t.oid AND deptype = 'e')
+            SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_type'::regclass AND objid = t.oid AND deptype = 'e' OFFSET 0)
             THEN 'a base type that belongs to no extension'
         WHEN is_nested AND (t.typsend = 0 OR t.typreceive = 0) OR t.typsend <> 0 AND t.typreceive = 0
             THEN 'which has no binary format' END) p(problem)

@@ -1,5 +1,6 @@
 -- Describes objects as entries. With own_only, a catalog row is described only if this
--- transaction wrote it.
+-- transaction wrote it. Here and in the triggers, OFFSET 0 keeps a subquery an index lookup, where
+-- the planner could choose to read the whole catalog once.
 
 CREATE OR REPLACE FUNCTION slipstream.describe_privileges(acl aclitem[]) RETURNS jsonb LANGUAGE plpgsql STRICT AS $$
 BEGIN
@@ -45,9 +46,9 @@ BEGIN
         || CASE relkind
         WHEN 'v' THEN jsonb_build_object('options', reloptions) || coalesce((
             SELECT jsonb_build_object('query', pg_get_viewdef(c.oid), 'usesCast', EXISTS (
-                SELECT FROM pg_depend JOIN pg_cast k ON castfunc = refobjid
-                WHERE classid = 'pg_rewrite'::regclass AND objid = w.oid AND refclassid = 'pg_proc'::regclass
-                  AND k.oid >= 16384 AND NOT slipstream.is_extension_member('pg_cast', k.oid))) FROM pg_rewrite w
+                SELECT FROM (SELECT * FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND objid = w.oid OFFSET 0) d
+                JOIN pg_cast k ON castfunc = refobjid
+                WHERE refclassid = 'pg_proc'::regclass AND k.oid >= 16384 AND NOT slipstream.is_extension_member('pg_cast', k.oid))) FROM pg_rewrite w
             WHERE ev_class = c.oid AND rulename = '_RETURN' AND (NOT own_only OR slipstream.is_own(w.xmin))), '{}')
         WHEN 'p' THEN (
             SELECT jsonb_build_object('partitionKey', pg_get_partkeydef(c.oid), 'expressions', pg_get_expr(partexprs, c.oid),
@@ -67,7 +68,7 @@ BEGIN
         'collation', slipstream.refer_to_collation(attcollation),
         -- From version 18, attnotnull is also set by a constraint that is NOT VALID.
         'notNull', attnotnull AND NOT EXISTS (
-            SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated),
+            SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated OFFSET 0),
         'generated', attgenerated, 'default', pg_get_expr(d.adbin, attrelid), 'defaultOID', d.oid::bigint,
         'missingValue', CASE WHEN own_only AND atthasmissing THEN attmissingval::text END,
         'privileges', slipstream.describe_privileges(attacl)))
@@ -149,7 +150,7 @@ BEGIN
         FROM pg_proc p, slipstream.is_extension_member('pg_proc', p.oid) is_member
         WHERE p.oid = ANY (oids) AND slipstream.is_user_schema(pronamespace) AND (NOT own_only OR slipstream.is_own(p.xmin))
           AND (NOT is_member OR proacl IS NOT NULL)
-          AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'i');
+          AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'i' OFFSET 0);
     WHEN 'policy' THEN RETURN QUERY
         SELECT slipstream.make_entry('set', class, oid, 0, polrelid, jsonb_build_object('name', polname, 'kind', polcmd,
             'permissive', polpermissive, 'roles', polroles::bigint[],

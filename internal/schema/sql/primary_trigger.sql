@@ -14,7 +14,8 @@ BEGIN
                 SELECT inhrelid FROM pg_inherits WHERE inhparent = r.oid
                 UNION ALL SELECT objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = r.oid
                     AND classid = 'pg_class'::regclass AND objsubid = 0 AND refobjsubid > 0
-                UNION ALL SELECT objid FROM pg_class c JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = reltype
+                UNION ALL SELECT objid FROM pg_class c, LATERAL (
+                        SELECT * FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = reltype OFFSET 0) d
                     WHERE c.oid = r.oid AND relkind = 'c' AND classid = 'pg_class'::regclass AND objsubid = 0) n(oid))
         SELECT array_agg(oid) INTO candidates FROM related;
     ELSIF cardinality(relations) > 0 THEN
@@ -123,9 +124,11 @@ BEGIN
                 WHERE NOT in_extension AND objid IS NOT NULL AND schema_name IS DISTINCT FROM 'pg_temp')
             SELECT array_agg(classid), array_agg(objid) INTO catalogs, oids FROM (
                 SELECT classid, objid FROM command
-                UNION SELECT d.classid, d.objid FROM command c JOIN pg_depend d ON d.refclassid = c.classid AND d.refobjid = c.objid
+                UNION SELECT d.classid, d.objid FROM command c, LATERAL (
+                        SELECT * FROM pg_depend WHERE refclassid = c.classid AND refobjid = c.objid OFFSET 0) d
                     WHERE c.classid = 'pg_extension'::regclass AND deptype = 'e'
-                UNION SELECT d.refclassid, d.refobjid FROM command c JOIN pg_depend d ON d.classid = c.classid AND d.objid = c.objid
+                UNION SELECT d.refclassid, d.refobjid FROM command c, LATERAL (
+                        SELECT * FROM pg_depend WHERE classid = c.classid AND objid = c.objid OFFSET 0) d
                     WHERE c.classid = 'pg_extension'::regclass
                 UNION SELECT 'pg_ts_config'::regclass::oid, objid FROM command WHERE classid = 'pg_ts_config_map'::regclass) touched;
             IF oids IS NULL AND tg_tag <> 'CREATE SCHEMA' THEN

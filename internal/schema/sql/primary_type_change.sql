@@ -14,7 +14,7 @@ BEGIN
             UNION
             SELECT CASE classid WHEN 'pg_type'::regclass THEN objid ELSE (SELECT reltype FROM pg_class WHERE oid = objid LIMIT 1) END,
                    CASE classid WHEN 'pg_class'::regclass THEN objid ELSE 0::oid END
-            FROM containing JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = type_oid
+            FROM containing, LATERAL (SELECT * FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = type_oid OFFSET 0) d
             WHERE classid = 'pg_type'::regclass OR classid = 'pg_class'::regclass AND objsubid > 0)
         SELECT relation_oid FROM containing WHERE relation_oid <> 0), 'r');
 END $$;

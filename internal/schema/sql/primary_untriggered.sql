@@ -69,7 +69,7 @@ BEGIN
     FOR n IN 1 .. cardinality(deferred) LOOP
         BEGIN
             IF slipstream.filter_relations(deferred[n:n], 'r') <> '{}' THEN
-                EXECUTE format('LOCK TABLE ONLY %s IN SHARE ROW EXCLUSIVE MODE', deferred[n]::regclass);
+                EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', deferred[n]::regclass);
             END IF;
             entries := entries || ARRAY(SELECT slipstream.describe_indexes(slipstream.filter_relations(deferred[n:n], 'r'))
                 UNION ALL SELECT slipstream.update_publication(deferred[n:n]));
