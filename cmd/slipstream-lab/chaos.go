@@ -45,7 +45,7 @@ func newChaosCommand() *cobra.Command {
 	}
 	addChaosLoadFlags(command, &options)
 	flags := command.Flags()
-	flags.IntVar(&options.FaultCount, "faults", 50, "number of faults")
+	flags.IntVar(&options.FaultCount, "faults", 50, "number of faults; about 30% get a follow-up fault during their recovery")
 	flags.StringSliceVar(&options.Kinds, "kinds", nil, "fault kinds as glob patterns, such as 'relay-*' (default all)")
 	flags.DurationVar(&options.MaxFaultDuration, "max-fault-duration", 15*time.Second, "longest pause, partition or downtime")
 	flags.DurationVar(&options.WarmUp, "warm-up", 10*time.Second, "time under load before the first fault")

@@ -35,30 +35,32 @@ type faultKind struct {
 	losesData   bool
 	stallsApply bool
 	needsTmpfs  bool
+	// interruptsRecovery marks the kinds that can hit a node in any state, and so serve as follow-ups.
+	interruptsRecovery bool
 }
 
 var faultKinds = slices.Concat([]faultKind{
-	{name: "replica-kill", role: cluster.RoleReplica, inject: killNode},
-	{name: "replica-restart", role: cluster.RoleReplica, inject: restartNode},
-	{name: "replica-pause", role: cluster.RoleReplica, inject: pauseNode},
-	{name: "replica-partition", role: cluster.RoleReplica, inject: partitionNode},
+	{name: "replica-kill", role: cluster.RoleReplica, inject: killNode, interruptsRecovery: true},
+	{name: "replica-restart", role: cluster.RoleReplica, inject: restartNode, interruptsRecovery: true},
+	{name: "replica-pause", role: cluster.RoleReplica, inject: pauseNode, interruptsRecovery: true},
+	{name: "replica-partition", role: cluster.RoleReplica, inject: partitionNode, interruptsRecovery: true},
 	{name: "replica-empty-disk", role: cluster.RoleReplica, inject: emptyDisk, losesData: true},
 	{name: "replica-old-disk", role: cluster.RoleReplica, inject: restoreOldDisk, losesData: true},
 	{name: "replica-damaged-disk", role: cluster.RoleReplica, inject: damageDisk, losesData: true},
-	{name: "replica-full-disk", role: cluster.RoleReplica, inject: exhaustDisk, needsTmpfs: true},
-	{name: "store-kill", role: cluster.RoleReplica, inject: killStore},
-	{name: "store-pause", role: cluster.RoleReplica, inject: pauseStore},
-	{name: "backend-kill", role: cluster.RoleReplica, inject: killBackend},
+	{name: "replica-full-disk", role: cluster.RoleReplica, inject: exhaustDisk, needsTmpfs: true, interruptsRecovery: true},
+	{name: "store-kill", role: cluster.RoleReplica, inject: killStore, interruptsRecovery: true},
+	{name: "store-pause", role: cluster.RoleReplica, inject: pauseStore, interruptsRecovery: true},
+	{name: "backend-kill", role: cluster.RoleReplica, inject: killBackend, interruptsRecovery: true},
 	{name: "backend-pause", role: cluster.RoleReplica, inject: pauseBackend, stallsApply: true},
 	{name: "backend-hang", role: cluster.RoleReplica, inject: hangBackend, stallsApply: true},
-	{name: "relay-kill", role: cluster.RoleRelay, inject: killNode},
-	{name: "relay-restart", role: cluster.RoleRelay, inject: restartNode},
-	{name: "relay-pause", role: cluster.RoleRelay, inject: pauseNode},
-	{name: "relay-partition", role: cluster.RoleRelay, inject: partitionNode},
+	{name: "relay-kill", role: cluster.RoleRelay, inject: killNode, interruptsRecovery: true},
+	{name: "relay-restart", role: cluster.RoleRelay, inject: restartNode, interruptsRecovery: true},
+	{name: "relay-pause", role: cluster.RoleRelay, inject: pauseNode, interruptsRecovery: true},
+	{name: "relay-partition", role: cluster.RoleRelay, inject: partitionNode, interruptsRecovery: true},
 	{name: "relay-empty-disk", role: cluster.RoleRelay, inject: emptyDisk, losesData: true},
 	{name: "relay-old-disk", role: cluster.RoleRelay, inject: restoreOldDisk, losesData: true},
 	{name: "relay-damaged-disk", role: cluster.RoleRelay, inject: damageDisk, losesData: true},
-	{name: "relay-full-disk", role: cluster.RoleRelay, inject: exhaustDisk, needsTmpfs: true},
+	{name: "relay-full-disk", role: cluster.RoleRelay, inject: exhaustDisk, needsTmpfs: true, interruptsRecovery: true},
 	{name: "relay-lost-slot", role: cluster.RoleRelay, inject: dropSlot, losesData: true},
 	{name: "primary-kill", role: rolePrimary, inject: killPrimary},
 	{name: "primary-restart", role: rolePrimary, inject: restartPrimary},

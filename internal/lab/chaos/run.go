@@ -127,6 +127,9 @@ func (d *deployment) injectFault(ctx context.Context, planned plannedFault) erro
 	if err != nil {
 		return fmt.Errorf("inject %s on %s: %w", planned.kind.name, planned.node, err)
 	}
+	if planned.followUp != nil {
+		return d.injectFault(ctx, *planned.followUp)
+	}
 	return nil
 }
 

@@ -14,7 +14,10 @@ import (
 
 const (
 	maxFaultDelay    = 3 * time.Second
-	minFaultDuration = 100 * time.Millisecond
+	maxFollowUpDelay = 1500 * time.Millisecond
+	// followUpProbability is the share of faults that have a follow-up.
+	followUpProbability = 0.3
+	minFaultDuration    = 100 * time.Millisecond
 	// scheduleStream separates the schedule's random numbers from those of the writers and readers.
 	scheduleStream = math.MaxUint64
 )
@@ -25,6 +28,8 @@ type plannedFault struct {
 	node            string
 	delay, duration time.Duration
 	seed            uint64
+	// followUp, if set, hits the same node after this fault has healed, while the node is still recovering.
+	followUp *plannedFault
 }
 
 // round is a set of faults on different nodes, which overlap at random. All nodes recover before the
@@ -61,13 +66,19 @@ func ListFaultKinds() (names []string) {
 	return names
 }
 
-// buildSchedule returns rounds with options.FaultCount faults in all. It depends only on options.
+// buildSchedule returns rounds with options.FaultCount faults in all, not counting follow-ups. It depends only on options.
 func buildSchedule(options Options) ([]round, error) {
 	kinds, err := selectFaultKinds(options)
 	if err != nil {
 		return nil, err
 	}
 	random := rand.New(rand.NewPCG(options.Seed, scheduleStream))
+	followUpRandom := rand.New(rand.NewPCG(options.Seed, scheduleStream-1))
+	plan := func(random *rand.Rand, kind *faultKind, node string, maxDelay time.Duration) plannedFault {
+		// Durations are log-uniform: short ones hit races, and long ones outlast timeouts.
+		duration := float64(minFaultDuration) * math.Pow(float64(options.MaxFaultDuration)/float64(minFaultDuration), random.Float64())
+		return plannedFault{kind: kind, node: node, delay: time.Duration(random.Int64N(int64(maxDelay))), duration: time.Duration(duration), seed: random.Uint64()}
+	}
 	// Kinds are drawn without replacement, so even a short run covers as many as it can.
 	undrawn := map[cluster.Role][]*faultKind{}
 	var rounds []round
@@ -81,11 +92,14 @@ func buildSchedule(options Options) ([]round, error) {
 				return
 			}
 			index := random.IntN(len(undrawn[role]))
-			// Durations are log-uniform: short ones hit races, and long ones outlast timeouts.
-			duration := float64(minFaultDuration) * math.Pow(float64(options.MaxFaultDuration)/float64(minFaultDuration), random.Float64())
-			faults = append(faults, plannedFault{undrawn[role][index], node, time.Duration(random.Int64N(int64(maxFaultDelay))), time.Duration(duration), random.Uint64()})
+			fault := plan(random, undrawn[role][index], node, maxFaultDelay)
 			undrawn[role] = slices.Delete(undrawn[role], index, index+1)
 			remaining--
+			candidates := slices.DeleteFunc(slices.Clone(kinds), func(kind *faultKind) bool { return kind.role != role || !kind.interruptsRecovery })
+			if len(candidates) > 0 && followUpRandom.Float64() < followUpProbability {
+				fault.followUp = new(plan(followUpRandom, candidates[followUpRandom.IntN(len(candidates))], node, maxFollowUpDelay))
+			}
+			faults = append(faults, fault)
 		}
 		addEach := func(role cluster.Role, count int, probability float64) {
 			for index := range count {
