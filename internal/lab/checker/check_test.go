@@ -208,6 +208,10 @@ func TestCheck(t *testing.T) {
 			h.addFault(Fault{Node: replica, LosesData: true}, 10, 40)
 			h.PrimarySamples[30].OldestSnapshotAge = 20 * time.Second
 		}},
+		{"abandoned copy holds a snapshot", PrimarySafety, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, LosesData: true}, 10, 40)
+			h.PrimarySamples[110].OldestSnapshotAge = 100 * time.Second
+		}},
 		{"paused replica holds back a slot", PrimarySafety, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: replica}, 10, 40)
 			h.PrimarySamples[30].Slots[0].Confirmed = positionAt(10)

@@ -68,8 +68,9 @@ func checkPrimarySafety(history *History, episodes map[string][]episode) []Viola
 				slices.ContainsFunc(copyRequests, func(request Transaction) bool {
 					return request.Start <= taken && taken <= request.End+RecoveryBound
 				})
-			// A copy is interrupted only by a fault; so is a relay in the middle of a transaction.
-			interrupted := overlapsEpisode(history.Run.Replicas, sample.Time-snapshotBound, sample.Time, always)
+			// Only a fault makes a copy of this workload slow. The primary has RecoveryBound after the fault
+			// to notice that the copy was abandoned.
+			interrupted := overlapsEpisode(history.Run.Replicas, taken, sample.Time, func(e *episode) bool { return sample.Time <= e.healed+RecoveryBound })
 			if !overlapsEpisode(history.Run.Relays, sample.Time-snapshotBound, sample.Time, always) && (!mayCopy || !interrupted) {
 				violations.add(PrimarySafety, PrimaryNode, sample.Time, "%s has held a snapshot for %s", sample.OldestSnapshotOwner, sample.OldestSnapshotAge)
 			}
