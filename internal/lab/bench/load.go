@@ -191,6 +191,9 @@ func (l *loadRun) runScript(ctx context.Context) error {
 	group.Go(func() error { return l.saveProfiles(groupCtx) })
 	err := group.Wait()
 	if err == nil {
+		if l.load.Kill != nil {
+			l.waitForRecovery(ctx)
+		}
 		sleep(ctx, l.measured.start+l.options.Duration-l.getOffset())
 	}
 	l.isMeasuring.Store(false)
@@ -236,8 +239,7 @@ func (r *run) runRebills(ctx context.Context, updatedRows *atomic.Int64) error {
 	return group.Wait()
 }
 
-// killNode kills the first replica, or the relay that it follows, and restarts it. It keeps the
-// load running until the replicas have recovered and for Margin after that.
+// killNode kills the first replica, or the relay that it follows, and restarts it.
 func (l *loadRun) killNode(ctx context.Context) error {
 	if l.options.Kill == "" {
 		return nil
@@ -261,9 +263,12 @@ func (l *loadRun) killNode(ctx context.Context) error {
 	l.load.Kill = &KillResult{Node: node.Name, Seconds: l.toSeconds(l.getOffset())}
 	node.Kill()
 	sleep(ctx, restartDelay)
-	if err := node.Start(); err != nil {
-		return err
-	}
+	return node.Start()
+}
+
+// waitForRecovery keeps the load running until the replicas have recovered from a kill, and for Margin after that.
+// It follows the rebill, because a rebill that has to be applied again causes lag only at its commit.
+func (l *loadRun) waitForRecovery(ctx context.Context) {
 	sleep(ctx, lagBound)
 	for deadline := time.Now().Add(l.options.CatchUpTimeout); time.Now().Before(deadline) && sleep(ctx, markerInterval); {
 		if !slices.ContainsFunc(l.probes[:len(l.cluster.Replicas)], func(probe *lagProbe) bool { return probe.getCurrentLag() >= lagBound }) {
@@ -271,7 +276,6 @@ func (l *loadRun) killNode(ctx context.Context) error {
 		}
 	}
 	sleep(ctx, l.options.Margin)
-	return nil
 }
 
 // saveProfiles saves a CPU profile of the first relay and of the first replica.
