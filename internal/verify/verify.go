@@ -14,7 +14,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"syscall"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -110,10 +112,12 @@ func Run(ctx context.Context, config Config) ([]TableResult, error) {
 
 // isCausedByOtherWork reports whether an attempt failed because of a commit that happened to coincide with it.
 func isCausedByOtherWork(err error) bool {
-	// Apply terminates a session whose lock keeps a schema change waiting.
+	// Apply terminates a session whose lock keeps a schema change waiting. A session that is
+	// sending rows at that moment ends without an error message.
 	const adminShutdown = "57P01"
 	pgErr, isServerError := errors.AsType[*pgconn.PgError](err)
-	return errors.Is(err, errWindowUnusable) || errors.Is(err, scan.ErrTypeChanged) || isServerError && pgErr.Code == adminShutdown
+	return errors.Is(err, errWindowUnusable) || errors.Is(err, scan.ErrTypeChanged) ||
+		isServerError && pgErr.Code == adminShutdown || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)
 }
 
 // comparePending compares the pending tables at one position, and removes those that have a verdict.

@@ -27,12 +27,7 @@ func TestTableCopyKeepsPrefixUnderLoad(t *testing.T) {
 	transfers := startWrites(t, c, transferSQL)
 	reader := c.ConnectReplica(t, 0)
 	pgtest.Exec(t, reader, "SET slipstream.max_staleness = off")
-	reads := startRepeater(t, func() error {
-		if err := checkInvariant(reader); getSQLState(err) == "" {
-			return err
-		}
-		return nil
-	})
+	reads := startRepeater(t, func() error { return checkInvariantDuringCopy(reader) })
 	for round := range 3 {
 		c.ExecPrimary(t, fmt.Sprintf("ALTER TABLE account ADD token_%d uuid DEFAULT gen_random_uuid()", round))
 		c.WaitUntilCaughtUp(t)
@@ -42,6 +37,9 @@ func TestTableCopyKeepsPrefixUnderLoad(t *testing.T) {
 	transfers.stop()
 	reads.stop()
 	c.CompareTables(t)
+	if err := checkInvariant(reader); err != nil {
+		t.Errorf("read after the copies: %v", err)
+	}
 	expectOneSeed(t, c)
 }
 

@@ -125,6 +125,14 @@ func checkInvariant(conn *pgx.Conn) error {
 	return err
 }
 
+// checkInvariantDuringCopy also accepts the refusals of a table that is being copied or was replaced.
+func checkInvariantDuringCopy(conn *pgx.Conn) error {
+	if err := checkInvariant(conn); getSQLState(err) != "55000" && getSQLState(err) != "40001" {
+		return err
+	}
+	return nil
+}
+
 // connectStore connects to a replica's store, past the gateway, to damage it.
 func connectStore(t *testing.T, c *clustertest.Cluster, index int) *pgx.Conn {
 	t.Helper()

@@ -55,12 +55,7 @@ func TestCopiesUnderStress(t *testing.T) {
 			}),
 			startWrites(t, c, transferSQL),
 			startWrites(t, c, "UPDATE side_a SET x = md5(x), m = (enum_range(m))[1 + random()::int] WHERE id = (SELECT (random() * 20000)::int)"),
-			startRepeater(t, func() error {
-				if err := checkInvariant(reader); getSQLState(err) == "" {
-					return err
-				}
-				return nil
-			}),
+			startRepeater(t, func() error { return checkInvariantDuringCopy(reader) }),
 			startRepeater(t, func() error {
 				time.Sleep(rand.N(time.Second))
 				return post(operator.ResyncPath, operator.TablesRequest{Tables: []string{[]string{"account", "entry", "side_a", "side_b"}[rand.IntN(4)]}}, nil)
