@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -291,6 +293,27 @@ func TestUnusablePeerFallsBackToPrimary(t *testing.T) {
 	f.config.Peers = []string{listener.Addr().String()}
 	_, storeConn := f.runSeed(t)
 	f.compareTables(t, storeConn, "item")
+}
+
+// The test takes as long as the timeout, so it runs only with SLIPSTREAM_STRESS_DURATION.
+func TestStoppedPrimaryFailsTheSeed(t *testing.T) {
+	if os.Getenv("SLIPSTREAM_STRESS_DURATION") == "" {
+		t.Skip("SLIPSTREAM_STRESS_DURATION is not set")
+	}
+	t.Parallel()
+	f := newFixture(t, "CREATE TABLE item (id int PRIMARY KEY)", nil)
+	f.config.PrepareTable = func(context.Context, *pgx.Conn, schema.Table, TableStatistics) error {
+		for _, pid := range pgtest.QueryValue[[]int](t, f.conn, "SELECT array_agg(pid) FROM pg_stat_activity WHERE application_name = $1", primary.ApplicationName) {
+			if err := syscall.Kill(pid, syscall.SIGSTOP); err != nil {
+				return err
+			}
+			t.Cleanup(func() { _ = syscall.Kill(pid, syscall.SIGCONT) })
+		}
+		return nil
+	}
+	if _, err := Run(t.Context(), f.config); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("the seed returned %v, expected a timeout", err)
+	}
 }
 
 func TestFleetSharesFewSlots(t *testing.T) {

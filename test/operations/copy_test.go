@@ -31,8 +31,11 @@ func TestTableCopyKeepsPrefixUnderLoad(t *testing.T) {
 	for round := range 3 {
 		c.ExecPrimary(t, fmt.Sprintf("ALTER TABLE account ADD token_%d uuid DEFAULT gen_random_uuid()", round))
 		c.WaitUntilCaughtUp(t)
-		expectOutput(t, []string{"resync", "entry", "--admin-url", c.Replicas[0].AdminURL()}, 0)
-		reads.waitForMore(t, 20)
+		// Only some handovers coincide with a commit, so there are many.
+		for _, table := range []string{"account", "entry", "entry", "entry"} {
+			expectOutput(t, []string{"resync", table, "--admin-url", c.Replicas[0].AdminURL()}, 0)
+			reads.waitForMore(t, 5)
+		}
 	}
 	transfers.stop()
 	reads.stop()

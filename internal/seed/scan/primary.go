@@ -91,12 +91,7 @@ func (s *Snapshot) importSlotSnapshot(ctx context.Context, dsn string) (err erro
 	if err != nil {
 		return err
 	}
-	defer func() {
-		closeCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
-		defer cancel()
-		// Ending the session drops the temporary slot.
-		_ = replication.Close(closeCtx)
-	}()
+	defer primary.Close(replication) // Ending the session drops the temporary slot.
 	lineage, err := primary.ReadHistory(ctx, replication)
 	if err != nil {
 		return err

@@ -17,12 +17,12 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/primary"
 )
 
 const (
 	pingInterval = 5 * time.Second
 	pingTimeout  = 30 * time.Second
-	closeTimeout = 2 * time.Second
 	// exportTimeout bounds the time for which apply waits for a snapshot of the store.
 	exportTimeout = 3 * time.Second
 )
@@ -217,12 +217,9 @@ func (s *Snapshot) closeOnError(err *error) {
 
 // CloseConnection closes conn, which may be nil, within a bounded time.
 func CloseConnection(conn *pgx.Conn) {
-	if conn == nil {
-		return
+	if conn != nil {
+		primary.Close(conn)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
-	defer cancel()
-	_ = conn.Close(ctx)
 }
 
 func quoteLiteral(value string) string {
