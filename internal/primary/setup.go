@@ -52,15 +52,17 @@ BEGIN
     IF to_regnamespace('slipstream') IS NULL THEN
         CREATE SCHEMA slipstream;
     END IF;
-    IF to_regclass('slipstream.heartbeat') IS NULL THEN
-        CREATE TABLE slipstream.heartbeat (relay text PRIMARY KEY, nonce uuid NOT NULL);
+    IF to_regclass('slipstream.heartbeat') IS NULL OR to_regclass('slipstream.watermark') IS NULL THEN
+        CREATE TABLE IF NOT EXISTS slipstream.heartbeat (relay text PRIMARY KEY, nonce uuid NOT NULL);
+        CREATE TABLE IF NOT EXISTS slipstream.watermark (
+            relay text PRIMARY KEY, id uuid NOT NULL DEFAULT gen_random_uuid(), counter bigint NOT NULL DEFAULT 0);
         -- Undo ALTER DEFAULT PRIVILEGES.
         FOR grantee IN
             SELECT CASE acl.grantee WHEN 0 THEN 'PUBLIC' ELSE acl.grantee::regrole::text END
             FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, aclexplode(c.relacl || n.nspacl) acl
-            WHERE c.oid = 'slipstream.heartbeat'::regclass AND acl.grantee NOT IN (c.relowner, n.nspowner)
+            WHERE c.oid IN ('slipstream.heartbeat'::regclass, 'slipstream.watermark'::regclass) AND acl.grantee NOT IN (c.relowner, n.nspowner)
         LOOP
-            EXECUTE format('REVOKE ALL ON slipstream.heartbeat FROM %s', grantee);
+            EXECUTE format('REVOKE ALL ON slipstream.heartbeat, slipstream.watermark FROM %s', grantee);
             EXECUTE format('REVOKE ALL ON SCHEMA slipstream FROM %s', grantee);
         END LOOP;
     END IF;

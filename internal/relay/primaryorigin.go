@@ -42,12 +42,13 @@ type primaryOrigin struct {
 
 	mutex                             sync.Mutex
 	identity                          identity
+	watermark                         primary.Watermark
 	slotRetainedBytes, slotLimitBytes int64
 }
 
 func newPrimaryOrigin(config Config, directory string) (*primaryOrigin, error) {
 	stored, err := readIdentity(directory, config.Logger)
-	return &primaryOrigin{config: config, directory: directory, identity: stored}, err
+	return &primaryOrigin{config: config, directory: directory, identity: stored, watermark: readWatermark(directory)}, err
 }
 
 func (o *primaryOrigin) getIdentity() identity {
@@ -159,6 +160,11 @@ func (o *primaryOrigin) Confirm(durable change.Position) { o.source.Confirm(dura
 func (o *primaryOrigin) readLineage(ctx context.Context) (change.Lineage, error) {
 	ctx, cancel := context.WithTimeout(ctx, lineageTimeout)
 	defer cancel()
+	session := primary.NewSession(o.config.PrimaryDSN)
+	defer session.Close()
+	if err := session.Run(ctx, lineageTimeout, o.advanceWatermark); err != nil {
+		return change.Lineage{}, err
+	}
 	conn, err := primary.ConnectReplication(ctx, o.config.PrimaryDSN, true)
 	if err != nil {
 		return change.Lineage{}, err
@@ -181,7 +187,7 @@ func (o *primaryOrigin) runBackground(ctx context.Context, f *feed) {
 	})
 }
 
-// pollPrimary captures the catalog changes that fire no event trigger, and measures the slot.
+// pollPrimary captures the catalog changes that fire no event trigger, measures the slot and advances the watermark.
 func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 	// After a restart, set-up only brings the objects up to date, so streaming does not wait for its locks.
 	if !o.isChecked {
@@ -195,7 +201,7 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 	var failures errorLog
 	for ctx.Err() == nil {
 		err := session.Run(ctx, pollTimeout, func(ctx context.Context, conn *pgx.Conn) error {
-			return errors.Join(schema.CaptureUntriggered(ctx, conn), o.measureSlot(ctx, conn))
+			return errors.Join(schema.CaptureUntriggered(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn))
 		})
 		if sleep(ctx, pollInterval) && err != nil {
 			failures.warn(o.config.Logger, "cannot poll the primary for role changes and slot retention", err)
