@@ -186,7 +186,10 @@ func (f *fixture) startDecoder() {
 
 func (f *fixture) startReference() {
 	f.t.Helper()
-	f.logical = newFollower(f.t, pgoutput.New(source.Config{PrimaryDSN: f.dsn, SlotName: "slipstream_logical"}))
+	// The reference must not stream: after a streamed transaction with DDL, the pgoutput of
+	// PostgreSQL 15 and 16 can send other transactions' rows with the wrong columns.
+	dsn := f.dsn + "&logical_decoding_work_mem=1GB"
+	f.logical = newFollower(f.t, pgoutput.New(source.Config{PrimaryDSN: dsn, SlotName: "slipstream_logical"}))
 	f.logical.begin()
 }
 

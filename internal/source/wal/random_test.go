@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -29,6 +30,15 @@ const (
 	stableColumnCount = 5
 	randomKeyCount    = 60
 )
+
+// layoutsSQL makes each statement on a table first log the table's columns, as the primary sees them.
+const layoutsSQL = `
+CREATE TABLE layouts (relation oid, columns text); CALL publish('layouts');
+CREATE FUNCTION log_layout() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+	INSERT INTO layouts SELECT TG_RELID, string_agg(attname || ' ' || atttypid, ' ' ORDER BY attnum)
+	FROM pg_attribute WHERE attrelid = TG_RELID AND attnum > 0 AND NOT attisdropped AND attgenerated = '';
+	RETURN NULL;
+END $$`
 
 func readIntegerVariable(t testing.TB, name string, defaultValue int) int {
 	value, err := strconv.Atoi(cmp.Or(os.Getenv(name), strconv.Itoa(defaultValue)))
@@ -141,14 +151,15 @@ func (g generator) runTransaction(execute func(string) bool, preparedName string
 }
 
 // Concurrent sessions run random DML and DDL while the decoder restarts and further decoders are
-// initialized. Each must equal pgoutput, and the first must reproduce the tables' contents.
+// initialized. Each must equal pgoutput and the layouts that the primary logged, and the first must
+// reproduce the tables' contents.
 // SLIPSTREAM_WAL_SEED repeats a run's SQL, and SLIPSTREAM_WAL_TRANSACTIONS lengthens it.
 func TestRandomWorkloadEqualsPgoutputAndTables(t *testing.T) {
 	t.Parallel()
 	seed := uint64(readIntegerVariable(t, "SLIPSTREAM_WAL_SEED", rand.IntN(1<<30)))
 	t.Logf("SLIPSTREAM_WAL_SEED=%d", seed)
 	f := newFixture(t, map[string]string{"deadlock_timeout": "20ms", "log_min_messages": "log", "log_checkpoints": "off", "max_wal_senders": "30"}, "--wal-segsize=1")
-	f.exec(userTypesSQL, "CREATE ROLE reader; CREATE TYPE changing AS ENUM ('v0', 'v1'); CREATE TABLE bulk (id int); CALL publish('bulk')")
+	f.exec(userTypesSQL, layoutsSQL, "CREATE ROLE reader; CREATE TYPE changing AS ENUM ('v0', 'v1'); CREATE TABLE bulk (id int); CALL publish('bulk')")
 	schema := generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 	for number := range randomTableCount {
 		definition := "id int PRIMARY KEY"
@@ -158,7 +169,8 @@ func TestRandomWorkloadEqualsPgoutputAndTables(t *testing.T) {
 			definition += fmt.Sprintf(", c%d %s", column, samples[column].name)
 		}
 		schema.tables = append(schema.tables, samples)
-		f.exec(fmt.Sprintf("CREATE TABLE table_%d (%s); CALL publish('table_%[1]d')", number, definition))
+		f.exec(fmt.Sprintf("CREATE TABLE table_%d (%s); CALL publish('table_%[1]d')", number, definition),
+			fmt.Sprintf("CREATE TRIGGER log_layout BEFORE INSERT OR UPDATE OR DELETE ON table_%d EXECUTE FUNCTION log_layout()", number))
 	}
 	f.startBoth()
 
@@ -206,6 +218,9 @@ func TestRandomWorkloadEqualsPgoutputAndTables(t *testing.T) {
 	}
 	nonce := f.writeHeartbeat()
 	for index, decoder := range decoders {
+		if positions := f.findWrongLayouts(decoder, nonce); len(positions) > 0 {
+			t.Fatalf("decoder %d delivered wrong layouts in the commits at %v", index, positions)
+		}
 		changeCount := f.compareFollower(decoder, nonce)
 		if t.Logf("decoder %d delivered %d changes", index, changeCount); index == 0 && changeCount < 100 {
 			t.Fatal("the workload committed too few changes")
@@ -214,6 +229,35 @@ func TestRandomWorkloadEqualsPgoutputAndTables(t *testing.T) {
 	for number := range randomTableCount {
 		f.compareTable(fmt.Sprint("table_", number))
 	}
+}
+
+// findWrongLayouts returns the commits with a row whose layout is not the one that its statement logged.
+func (f *fixture) findWrongLayouts(followed *follower, nonce change.Nonce) []change.Position {
+	layoutsID := change.TableID(pgtest.QueryValue[uint32](f.t, f.conn, "SELECT 'layouts'::regclass::oid"))
+	var positions []change.Position
+	for _, commit := range followed.waitForNonce(nonce) {
+		logged := map[change.TableID]change.Layout{}
+		for _, c := range commit.Changes {
+			if expected, found := logged[c.Table]; found && c.Op != change.OpTruncate && c.Layout != expected {
+				positions = append(positions, commit.Position)
+				break
+			}
+			if c.Table != layoutsID {
+				continue
+			}
+			values, err := c.New.Split(nil)
+			requireNoError(f.t, err)
+			var names []string
+			var typeOIDs []uint32
+			for column := range slices.Chunk(strings.Fields(string(values[1].Data())), 2) {
+				oid, err := strconv.ParseUint(column[1], 10, 32)
+				requireNoError(f.t, err)
+				names, typeOIDs = append(names, column[0]), append(typeOIDs, uint32(oid))
+			}
+			logged[change.TableID(binary.BigEndian.Uint32(values[0].Data()))] = change.HashLayout(names, typeOIDs)
+		}
+	}
+	return positions
 }
 
 // compareTable applies the decoder's changes to a map, and compares its stable columns with the table.

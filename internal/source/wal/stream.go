@@ -83,8 +83,12 @@ func (s *stream) setSocket(socket net.Conn) {
 
 // start takes over the socket and returns once the primary streams from position, a record boundary.
 func (s *stream) start(ctx context.Context, format xlog.Format, position change.Position) error {
-	if err := s.conn.SyncConn(ctx); err != nil {
-		return err
+	// After a slow write, pgconn reads in the background, and SyncConn pings to end that read. A
+	// physical walsender rejects the ping, which serves as well.
+	for err := s.conn.SyncConn(ctx); err != nil; err = s.conn.SyncConn(ctx) {
+		if _, isRejected := errors.AsType[*pgconn.PgError](err); !isRejected || s.conn.IsClosed() {
+			return err
+		}
 	}
 	hijacked, err := s.conn.Hijack()
 	if err != nil {
