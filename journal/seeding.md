@@ -48,6 +48,12 @@ it said 3 s with 8 s left.
   The snapshot builder ignores commits in its first phase, and only a commit advances `xmax`. The snapshot is right; the wait above
   had to clamp `xmax`. `TestSlotSnapshotWithOutdatedXmax` forces it.
 
+## Abandoned sessions
+
+**Wrong guess:** that five-minute timeouts on the primary were short enough. A fault run left four replicas' connections half-open
+while they held all four admission locks, and no copy in the fleet could start for minutes. The server's timeouts are now 20 s, and every
+session pings while it is idle, so a slow store does not trip them.
+
 ## The per-table copy
 
 A second engine applies the table's changes from the copy's position and never passes the main engine. They meet between two

@@ -15,6 +15,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/gateway"
 	"slipstream/internal/operator"
+	"slipstream/internal/primary"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed/scan"
@@ -109,7 +110,7 @@ func (n *node) verifyTables(ctx context.Context, request operator.TablesRequest)
 		return response, err
 	}
 	tables, err := selectTables(ctx, conn, request.Tables)
-	scan.CloseConnection(conn)
+	primary.Close(conn)
 	if err != nil {
 		return response, err
 	}
@@ -143,7 +144,7 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 	if err != nil {
 		return response, err
 	}
-	defer scan.CloseConnection(conn)
+	defer primary.Close(conn)
 	var tables []schema.Table
 	if err := runBetweenCommits(engine, func(change.Position) error {
 		return changeTableStates(ctx, conn, func() (err error) {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/change"
+	"slipstream/internal/primary"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed/scan"
 )
@@ -94,7 +95,7 @@ func (l *loader) prepareTables(ctx context.Context, tables []schema.Table) ([]*t
 	if err != nil {
 		return nil, err
 	}
-	defer scan.CloseConnection(store)
+	defer primary.Close(store)
 
 	var loads []*tableLoad
 	var totalBytes, totalWork int64

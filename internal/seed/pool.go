@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/primary"
 	"slipstream/internal/seed/scan"
 )
 
@@ -41,6 +42,8 @@ func (p *storePool) execute(ctx context.Context, statement string) (err error) {
 // close waits for the running statements.
 func (p *storePool) close() {
 	for range cap(p.idle) {
-		scan.CloseConnection(<-p.idle)
+		if conn := <-p.idle; conn != nil {
+			primary.Close(conn)
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/primary"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed/scan"
 )
@@ -148,8 +149,10 @@ func seedFrom(ctx context.Context, config Config, sourceName string, openSnapsho
 			return err
 		}
 		return useStore(ctx, config, database.Name, func(store *pgx.Conn) (err error) {
-			plan, err = schema.CreateObjects(ctx, snapshot.Conn(), store, config.Schema)
-			return err
+			return snapshot.QueryCatalog(ctx, func(source *pgx.Conn) error {
+				plan, err = schema.CreateObjects(ctx, source, store, config.Schema)
+				return err
+			})
 		})
 	}); err != nil {
 		return Result{}, fmt.Errorf("create the schema from the %s: %w", sourceName, err)
@@ -178,9 +181,11 @@ func seedFrom(ctx context.Context, config Config, sourceName string, openSnapsho
 	return Result{Database: database.Name, History: snapshot.History, Position: snapshot.Position}, nil
 }
 
-func createDatabase(ctx context.Context, config Config, snapshot *scan.Snapshot) (schema.Database, error) {
-	database, err := schema.ReadDatabase(ctx, snapshot.Conn())
-	if err != nil {
+func createDatabase(ctx context.Context, config Config, snapshot *scan.Snapshot) (database schema.Database, err error) {
+	if err := snapshot.QueryCatalog(ctx, func(source *pgx.Conn) error {
+		database, err = schema.ReadDatabase(ctx, source)
+		return err
+	}); err != nil {
 		return schema.Database{}, err
 	}
 	return database, useStore(ctx, config, maintenanceDatabase, func(store *pgx.Conn) error { return database.Create(ctx, store) })
@@ -210,7 +215,7 @@ func connectStore(ctx context.Context, config Config, database string) (*pgx.Con
 		return nil, fmt.Errorf("connect to database %q of the store: %w", database, err)
 	}
 	if _, err := store.Exec(ctx, storeSettingsSQL); err != nil {
-		scan.CloseConnection(store)
+		primary.Close(store)
 		return nil, fmt.Errorf("configure a store session: %w", err)
 	}
 	return store, nil
@@ -221,6 +226,6 @@ func useStore(ctx context.Context, config Config, database string, use func(*pgx
 	if err != nil {
 		return err
 	}
-	defer scan.CloseConnection(store)
+	defer primary.Close(store)
 	return use(store)
 }

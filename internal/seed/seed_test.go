@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -71,7 +70,7 @@ func (f *fixture) runSeed(t *testing.T) (Result, *pgx.Conn) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { scan.CloseConnection(conn) })
+	t.Cleanup(func() { primary.Close(conn) })
 	return result, conn
 }
 
@@ -174,7 +173,7 @@ func TestPositionMatchesRowsUnderLoad(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer scan.CloseConnection(storeConn)
+	defer primary.Close(storeConn)
 	expected := pgtest.QueryValue[string](t, f.conn, `
 		SELECT string_agg(id::text, ',' ORDER BY id) FROM event WHERE xmin::text IN (
 			SELECT xid::text FROM pg_logical_slot_peek_binary_changes('oracle', NULL, NULL, 'proto_version', '1', 'publication_names', 'slipstream')
@@ -217,8 +216,11 @@ func TestSlotSnapshotWithOutdatedXmax(t *testing.T) {
 	}
 	defer snapshot.Close()
 	pgtest.Exec(t, writers[1], "COMMIT")
-	if ids := pgtest.QueryValue[string](t, snapshot.Conn(), "SELECT string_agg(id::text, ',') FROM public.item"); ids != "1" {
-		t.Errorf("the snapshot has the ids %s, expected 1", ids)
+	var ids string
+	if err := snapshot.QueryCatalog(t.Context(), func(conn *pgx.Conn) error {
+		return conn.QueryRow(t.Context(), "SELECT string_agg(id::text, ',') FROM public.item").Scan(&ids)
+	}); err != nil || ids != "1" {
+		t.Errorf("the snapshot has the ids %s (%v), expected 1", ids, err)
 	}
 }
 
@@ -295,11 +297,18 @@ func TestUnusablePeerFallsBackToPrimary(t *testing.T) {
 	f.compareTables(t, storeConn, "item")
 }
 
-// The test takes as long as the timeout, so it runs only with SLIPSTREAM_STRESS_DURATION.
-func TestStoppedPrimaryFailsTheSeed(t *testing.T) {
-	if os.Getenv("SLIPSTREAM_STRESS_DURATION") == "" {
-		t.Skip("SLIPSTREAM_STRESS_DURATION is not set")
+func TestSnapshotOutlastsServerTimeoutsWhileStoreIsSlow(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)", nil)
+	f.config.PrepareTable = func(ctx context.Context, store *pgx.Conn, _ schema.Table, _ TableStatistics) error {
+		_, err := store.Exec(ctx, "SELECT pg_sleep(22)")
+		return err
 	}
+	_, storeConn := f.runSeed(t)
+	f.compareTables(t, storeConn, "item")
+}
+
+func TestStoppedPrimaryFailsTheSeed(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "CREATE TABLE item (id int PRIMARY KEY)", nil)
 	f.config.PrepareTable = func(context.Context, *pgx.Conn, schema.Table, TableStatistics) error {
@@ -311,8 +320,8 @@ func TestStoppedPrimaryFailsTheSeed(t *testing.T) {
 		}
 		return nil
 	}
-	if _, err := Run(t.Context(), f.config); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("the seed returned %v, expected a timeout", err)
+	if _, err := Run(t.Context(), f.config); !errors.Is(err, scan.ErrUnresponsive) {
+		t.Errorf("the seed returned %v, expected ErrUnresponsive", err)
 	}
 }
 

@@ -39,7 +39,7 @@ type visitFunc func(side side, row *row, count int64)
 // comparer compares tables of two snapshots.
 type comparer struct {
 	readers [2][]*scan.Reader
-	store   *pgx.Conn
+	store   *scan.Snapshot
 	types   containerTypes
 }
 
@@ -51,8 +51,11 @@ type comparison struct {
 }
 
 func newComparer(ctx context.Context, primary, store *scan.Snapshot) (_ *comparer, err error) {
-	c := &comparer{store: store.Conn()}
-	if c.types, err = loadContainerTypes(ctx, c.store); err != nil {
+	c := &comparer{store: store}
+	if err := store.QueryCatalog(ctx, func(conn *pgx.Conn) error {
+		c.types, err = loadContainerTypes(ctx, conn)
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	for side, snapshot := range []*scan.Snapshot{primarySide: primary, replicaSide: store} {

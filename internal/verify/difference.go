@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/change"
@@ -58,6 +59,10 @@ func (c *comparison) listDifferences(ctx context.Context, bucketCount int, diffe
 	}
 
 	result.HasMoreDifferences = inspectedCount < len(differing)
+	return c.store.QueryCatalog(ctx, func(conn *pgx.Conn) error { return c.addDifferences(ctx, conn, entries, keyIndexes, result) })
+}
+
+func (c *comparison) addDifferences(ctx context.Context, store *pgx.Conn, entries map[uint64]*keyEntry, keyIndexes []int, result *TableResult) error {
 	for _, entry := range entries {
 		if entry.sum == 0 {
 			continue
@@ -66,7 +71,7 @@ func (c *comparison) listDifferences(ctx context.Context, bucketCount int, diffe
 			result.HasMoreDifferences = true
 			break
 		}
-		key, err := c.formatKey(ctx, entry.key, keyIndexes)
+		key, err := c.formatKey(ctx, store, entry.key, keyIndexes)
 		if err != nil {
 			return fmt.Errorf("format a key of table %s: %w", c.tables[replicaSide].QualifiedName(), err)
 		}
@@ -100,7 +105,7 @@ func (e *keyEntry) getKind() DifferenceKind {
 }
 
 // formatKey has the store convert a key's binary values to text.
-func (c *comparison) formatKey(ctx context.Context, key change.Tuple, keyIndexes []int) (string, error) {
+func (c *comparison) formatKey(ctx context.Context, store *pgx.Conn, key change.Tuple, keyIndexes []int) (string, error) {
 	values, err := key.Split(nil)
 	if err != nil {
 		return "", err
@@ -120,7 +125,7 @@ func (c *comparison) formatKey(ctx context.Context, key change.Tuple, keyIndexes
 		default:
 			typeOID := table.ColumnTypes[columnIndex]
 			c.types.normalize(typeOID, value.Data())
-			result := c.store.PgConn().ExecParams(ctx, "SELECT $1", [][]byte{value.Data()}, []uint32{typeOID}, []int16{pgtype.BinaryFormatCode}, nil).Read()
+			result := store.PgConn().ExecParams(ctx, "SELECT $1", [][]byte{value.Data()}, []uint32{typeOID}, []int16{pgtype.BinaryFormatCode}, nil).Read()
 			if result.Err != nil {
 				return "", result.Err
 			}

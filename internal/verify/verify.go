@@ -18,6 +18,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
@@ -139,8 +140,11 @@ func comparePending(ctx context.Context, config Config, pending map[change.Table
 	if err != nil {
 		return err
 	}
-	tables, err := schema.LoadTables(ctx, store.Conn())
-	if err != nil {
+	var tables []schema.Table
+	if err := store.QueryCatalog(ctx, func(conn *pgx.Conn) error {
+		tables, err = schema.LoadTables(ctx, conn)
+		return err
+	}); err != nil {
 		return err
 	}
 	tables = slices.DeleteFunc(tables, func(table schema.Table) bool { return pending[table.ID] == nil })

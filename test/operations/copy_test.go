@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -105,6 +106,26 @@ func TestTableCopyIsRepeatedAfterInterference(t *testing.T) {
 	pauseCopy(t, c)
 	c.Replicas[0].Kill()
 	if err := errors.Join(c.Replicas[0].KillStore(), c.Replicas[0].Start()); err != nil {
+		t.Fatal(err)
+	}
+	c.CompareTables(t)
+	expectOneSeed(t, c)
+}
+
+func TestPrimaryReleasesCopyOfPausedReplica(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture})
+	blocker := pauseCopy(t, c)
+	if err := c.Replicas[0].Signal(syscall.SIGSTOP); err != nil {
+		t.Fatal(err)
+	}
+	primary := c.ConnectPrimary(t)
+	pgtest.WaitUntil(t, "the primary has released the copy's snapshot and its admission lock", func() bool {
+		return pgtest.QueryValue[bool](t, primary, `SELECT NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory')
+			AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE state = 'idle in transaction')`)
+	})
+	pgtest.Exec(t, blocker, "COMMIT")
+	if err := c.Replicas[0].Signal(syscall.SIGCONT); err != nil {
 		t.Fatal(err)
 	}
 	c.CompareTables(t)

@@ -23,27 +23,19 @@ func OpenPeer(ctx context.Context, primaryDSN, address string, minimum change.Po
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
 	snapshot, err := newSnapshot(ctx, func(ctx context.Context) (*pgx.Conn, error) { return pgx.ConnectConfig(ctx, config) })
 	if err != nil {
 		return nil, err
 	}
 	defer snapshot.closeOnError(&err)
-	if snapshot.exporter, err = snapshot.openSession(ctx); err != nil {
-		return nil, err
-	}
-	if _, err := snapshot.exporter.Exec(ctx, fmt.Sprintf(
-		"SET slipstream.max_staleness = '10s'; SET slipstream.wait_timeout = '3s'; SET slipstream.min_lsn = '%s'", minimum)); err != nil {
-		return nil, fmt.Errorf("set the freshness demand: %w", err)
-	}
-	if _, err := snapshot.exporter.Exec(ctx, beginSQL); err != nil {
+	if snapshot.exporter, err = snapshot.openSession(ctx, fmt.Sprintf(
+		"SET slipstream.max_staleness = '10s'; SET slipstream.wait_timeout = '3s'; SET slipstream.min_lsn = '%s'; %s", minimum, beginSQL)); err != nil {
 		return nil, err
 	}
 	var position string
-	if err := snapshot.exporter.QueryRow(ctx,
-		"SELECT position::text, system_id, database_oid, timeline FROM slipstream.progress p ORDER BY p.position DESC LIMIT 1",
-	).Scan(&position, &snapshot.History.SystemID, &snapshot.History.DatabaseOID, &snapshot.History.Timeline); err != nil {
+	history := &snapshot.History
+	if err := snapshot.exporter.queryRow(ctx, []any{&position, &history.SystemID, &history.DatabaseOID, &history.Timeline},
+		"SELECT position::text, system_id, database_oid, timeline FROM slipstream.progress p ORDER BY p.position DESC LIMIT 1"); err != nil {
 		return nil, fmt.Errorf("read the peer's position: %w", err)
 	}
 	if snapshot.Position, err = change.ParsePosition(position); err != nil {

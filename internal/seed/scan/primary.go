@@ -63,9 +63,7 @@ func (s *Snapshot) acquireAdmission(ctx context.Context, reportWait func(string)
 	for {
 		for index := range MaxPrimaryScans {
 			var acquired bool
-			if err := s.observe(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-				return conn.QueryRow(ctx, "SELECT pg_try_advisory_lock($1::int4, $2::int4)", advisoryLockClass, index).Scan(&acquired)
-			}); err != nil {
+			if err := s.observer.queryRow(ctx, []any{&acquired}, "SELECT pg_try_advisory_lock($1::int4, $2::int4)", advisoryLockClass, index); err != nil {
 				return fmt.Errorf("acquire a scan lock on the primary: %w", err)
 			}
 			if acquired {
@@ -96,9 +94,7 @@ func (s *Snapshot) importSlotSnapshot(ctx context.Context, dsn string) (err erro
 	if err != nil {
 		return err
 	}
-	// The timeouts end the session, and so the slot, if this process is paused or disappears.
-	if _, err := replication.Exec(ctx, `SET statement_timeout = 0; SET lock_timeout = 0; SET client_connection_check_interval = '1s';
-		SET idle_in_transaction_session_timeout = '1min'`).ReadAll(); err != nil {
+	if _, err := replication.Exec(ctx, abandonmentSettingsSQL).ReadAll(); err != nil {
 		return fmt.Errorf("configure the replication session: %w", err)
 	}
 	slotName := "slipstream_seed_" + strings.ToLower(rand.Text())
@@ -111,11 +107,8 @@ func (s *Snapshot) importSlotSnapshot(ctx context.Context, dsn string) (err erro
 	if s.Position, err = change.ParsePosition(slot.ConsistentPoint); err != nil {
 		return err
 	}
-	CloseConnection(s.exporter)
-	if s.exporter, err = s.openSession(ctx); err != nil {
-		return err
-	}
-	if err := importSnapshot(ctx, s.exporter, slot.SnapshotName); err != nil {
+	s.exporter.close()
+	if s.exporter, err = s.openSession(ctx, formatImportSQL(slot.SnapshotName)); err != nil {
 		return err
 	}
 	if err := s.waitUntilCommitsComplete(ctx); err != nil {
@@ -132,19 +125,17 @@ func (s *Snapshot) waitUntilCommitsComplete(ctx context.Context) error {
 	var slotSnapshot string
 	// If nothing committed in the last phase of its construction, a slot's snapshot has xmax below
 	// xmin. The server reads that as xmax = xmin, but rejects it as input for pg_snapshot.
-	if err := s.exporter.QueryRow(ctx, `
+	if err := s.exporter.queryRow(ctx, []any{&slotSnapshot}, `
 		SELECT format('%s:%s:%s', pg_snapshot_xmin(s), greatest(pg_snapshot_xmin(s), pg_snapshot_xmax(s)), split_part(s::text, ':', 3))
-		FROM pg_current_snapshot() s`).Scan(&slotSnapshot); err != nil {
+		FROM pg_current_snapshot() s`); err != nil {
 		return fmt.Errorf("read the slot's snapshot: %w", err)
 	}
 	for deadline := time.Now().Add(visibilityTimeout); time.Now().Before(deadline); {
 		var isComplete bool
-		if err := s.observe(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-			return conn.QueryRow(ctx, `
+		if err := s.observer.queryRow(ctx, []any{&isComplete}, `
 				SELECT pg_snapshot_xmax(present) >= pg_snapshot_xmax(slot)
 				   AND NOT EXISTS (SELECT FROM pg_snapshot_xip(present) running WHERE pg_visible_in_snapshot(running, slot))
-				FROM pg_current_snapshot() present, CAST($1::text AS pg_snapshot) slot`, slotSnapshot).Scan(&isComplete)
-		}); err != nil || isComplete {
+				FROM pg_current_snapshot() present, CAST($1::text AS pg_snapshot) slot`, slotSnapshot); err != nil || isComplete {
 			return err
 		}
 		if err := sleep(ctx, 5*time.Millisecond); err != nil {

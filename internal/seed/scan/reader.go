@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
@@ -22,27 +21,20 @@ var ErrTableChanged = errors.New("the table was truncated, altered or dropped du
 // Reader is one connection inside a snapshot. It is not safe for concurrent use.
 type Reader struct {
 	snapshot *Snapshot
-	conn     *pgx.Conn
+	*session
 }
 
 // OpenReader opens another connection inside the snapshot.
 func (s *Snapshot) OpenReader(ctx context.Context) (*Reader, error) {
-	conn, err := s.openSession(ctx)
+	opened, err := s.openSession(ctx, formatImportSQL(s.name)+"; SAVEPOINT unlocked")
 	if err != nil {
 		return nil, err
 	}
-	if err = importSnapshot(ctx, conn, s.name); err == nil {
-		_, err = conn.Exec(ctx, "SAVEPOINT unlocked")
-	}
-	if err != nil {
-		CloseConnection(conn)
-		return nil, err
-	}
-	return &Reader{snapshot: s, conn: conn}, nil
+	return &Reader{snapshot: s, session: opened}, nil
 }
 
 // Close closes the reader's connection.
-func (r *Reader) Close() { CloseConnection(r.conn) }
+func (r *Reader) Close() { r.close() }
 
 // CopyRange writes the rows of a range to output in COPY's binary or text format. selectList is
 // usually table.ColumnList(). It returns an error that wraps ErrTableChanged if the output is
@@ -87,15 +79,16 @@ func FormatCopyOptions(isBinary bool) string {
 // then releases the locks that read took. Whatever read could observe of a schema change was
 // committed before the check, so a check that passes proves the read valid.
 func (r *Reader) runAndUnlock(ctx context.Context, table *Table, read func() error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	readErr := read()
 	pgErr, isServerError := errors.AsType[*pgconn.PgError](readErr)
 	if readErr != nil && (!isServerError || r.conn.IsClosed()) {
 		return readErr
 	}
 	var version string
-	if err := r.snapshot.observe(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, "SELECT coalesce((SELECT "+versionExpression+" FROM pg_class c WHERE c.oid = $1), '')", table.SourceOID).Scan(&version)
-	}); err != nil {
+	if err := r.snapshot.observer.queryRow(ctx, []any{&version},
+		"SELECT coalesce((SELECT "+versionExpression+" FROM pg_class c WHERE c.oid = $1), '')", table.SourceOID); err != nil {
 		return errors.Join(readErr, fmt.Errorf("check the table's definition: %w", err))
 	}
 	if _, err := r.conn.Exec(ctx, "ROLLBACK TO unlocked"); err != nil {

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -20,32 +19,10 @@ import (
 	"slipstream/internal/primary"
 )
 
-const (
-	pingInterval = 5 * time.Second
-	pingTimeout  = 30 * time.Second
-	// exportTimeout bounds the time for which apply waits for a snapshot of the store.
-	exportTimeout = 3 * time.Second
-)
-
-// FormatSettingsSQL makes a session read and write values in a form that is exact and the same
-// on every server.
-const FormatSettingsSQL = `SET search_path = pg_catalog, pg_temp;
-SELECT set_config('client_encoding', current_setting('server_encoding'), false);
-SET datestyle = 'ISO, MDY'; SET intervalstyle = postgres; SET timezone = 'UTC'; SET extra_float_digits = 3;
-SET bytea_output = hex; SET lc_monetary = 'C'; SET xmloption = content; SET array_nulls = on;
-SET statement_timeout = 0; SET row_security = off;`
-
-// scanSettingsSQL keeps rows in physical order, and lets the server release the snapshot and the
-// locks of a client that is paused or unreachable.
-const scanSettingsSQL = FormatSettingsSQL + `
-SET jit = off; SET max_parallel_workers_per_gather = 0; SET synchronize_seqscans = off; SET lock_timeout = '10s';
-SET idle_in_transaction_session_timeout = '5min'; SET idle_session_timeout = '5min'; SET tcp_user_timeout = '2min';
-SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout';`
+// exportTimeout bounds the time for which apply waits for a snapshot of the store.
+const exportTimeout = 3 * time.Second
 
 const beginSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
-
-// ConnectFunc opens a connection to the database to scan.
-type ConnectFunc func(context.Context) (*pgx.Conn, error)
 
 // Snapshot is the state of a database after every commit through Position, and no later one.
 type Snapshot struct {
@@ -54,50 +31,33 @@ type Snapshot struct {
 
 	connect ConnectFunc
 	// exporter is in the transaction that exported name. It stays open until Close.
-	exporter *pgx.Conn
+	exporter *session
 	name     string
 	// observer is outside the snapshot, so it sees the present catalog.
-	observer      *pgx.Conn
-	observerMutex sync.Mutex
+	observer *session
+	// health ends, with the cause, when a session's ping fails.
+	health context.Context
+	fail   context.CancelCauseFunc
 }
 
-// newSnapshot opens the connections of a snapshot whose transaction has not begun yet.
-func newSnapshot(ctx context.Context, connect ConnectFunc) (*Snapshot, error) {
-	snapshot := &Snapshot{connect: connect}
-	var err error
-	if snapshot.observer, err = snapshot.openSession(ctx); err != nil {
-		return nil, err
-	}
-	return snapshot, nil
-}
-
-func (s *Snapshot) openSession(ctx context.Context) (*pgx.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	conn, err := s.connect(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := conn.Exec(ctx, scanSettingsSQL); err != nil {
-		CloseConnection(conn)
-		return nil, fmt.Errorf("configure a scan session: %w", err)
-	}
-	return conn, nil
+// newSnapshot returns a snapshot that has no exporter yet.
+func newSnapshot(ctx context.Context, connect ConnectFunc) (snapshot *Snapshot, err error) {
+	snapshot = &Snapshot{connect: connect}
+	snapshot.health, snapshot.fail = context.WithCancelCause(context.Background())
+	snapshot.observer, err = snapshot.openSession(ctx, "")
+	return snapshot, err
 }
 
 // export publishes the exporter's snapshot to the readers.
 func (s *Snapshot) export(ctx context.Context) error {
-	if err := s.exporter.QueryRow(ctx, "SELECT pg_export_snapshot()").Scan(&s.name); err != nil {
+	if err := s.exporter.queryRow(ctx, []any{&s.name}, "SELECT pg_export_snapshot()"); err != nil {
 		return fmt.Errorf("export the snapshot: %w", err)
 	}
 	return nil
 }
 
-func importSnapshot(ctx context.Context, conn *pgx.Conn, name string) error {
-	if _, err := conn.Exec(ctx, beginSQL+"; SET TRANSACTION SNAPSHOT "+quoteLiteral(name)); err != nil {
-		return fmt.Errorf("import snapshot %s: %w", name, err)
-	}
-	return nil
+func formatImportSQL(name string) string {
+	return beginSQL + "; SET TRANSACTION SNAPSHOT E'" + strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(name) + "'"
 }
 
 // OpenStore takes a snapshot of a replica's store. betweenCommits must call its argument with the
@@ -108,17 +68,17 @@ func OpenStore(ctx context.Context, connect ConnectFunc, betweenCommits func(exp
 		return nil, err
 	}
 	defer snapshot.closeOnError(&err)
-	if snapshot.exporter, err = snapshot.openSession(ctx); err != nil {
-		return nil, err
-	}
-	if _, err := snapshot.exporter.Exec(ctx, beginSQL); err != nil {
+	// The transaction must not begin earlier: a ping would take its snapshot.
+	if snapshot.exporter, err = snapshot.openSession(ctx, ""); err != nil {
 		return nil, err
 	}
 	var exportErr error
 	err = betweenCommits(func(position change.Position) {
 		exportCtx, cancel := context.WithTimeout(ctx, exportTimeout)
 		defer cancel()
-		snapshot.Position, exportErr = position, snapshot.export(exportCtx)
+		if snapshot.Position, exportErr = position, snapshot.exporter.exec(exportCtx, beginSQL); exportErr == nil {
+			exportErr = snapshot.export(exportCtx)
+		}
 	})
 	if err != nil {
 		return nil, err
@@ -126,44 +86,30 @@ func OpenStore(ctx context.Context, connect ConnectFunc, betweenCommits func(exp
 	return snapshot, exportErr
 }
 
-// Conn returns a connection inside the snapshot, for catalog queries.
-func (s *Snapshot) Conn() *pgx.Conn { return s.exporter }
+// QueryCatalog calls query with a new connection inside the snapshot. The server ends that
+// connection once it has been idle for 20 s, which does not affect the snapshot.
+func (s *Snapshot) QueryCatalog(ctx context.Context, query func(*pgx.Conn) error) error {
+	conn, err := s.openConnection(ctx)
+	if err != nil {
+		return err
+	}
+	defer primary.Close(conn)
+	if _, err := conn.Exec(ctx, formatImportSQL(s.name)); err != nil {
+		return fmt.Errorf("import snapshot %s: %w", s.name, err)
+	}
+	return query(conn)
+}
 
 // RunMonitored runs work, and cancels it when the server stops answering.
 func (s *Snapshot) RunMonitored(ctx context.Context, work func(context.Context) error) error {
 	workCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	finished := make(chan struct{})
-	var monitor sync.WaitGroup
-	monitor.Go(func() {
-		for {
-			select {
-			case <-finished:
-				return
-			case <-time.After(pingInterval):
-			}
-			if err := s.observe(ctx, func(ctx context.Context, conn *pgx.Conn) error { return conn.Ping(ctx) }); err != nil {
-				cancel(fmt.Errorf("the server that is being read does not answer: %w", err))
-				return
-			}
-		}
-	})
+	defer context.AfterFunc(s.health, func() { cancel(context.Cause(s.health)) })()
 	err := work(workCtx)
-	close(finished)
-	monitor.Wait()
 	if err != nil && workCtx.Err() != nil {
 		return context.Cause(workCtx)
 	}
 	return err
-}
-
-// observe runs a short query outside the snapshot.
-func (s *Snapshot) observe(ctx context.Context, query func(context.Context, *pgx.Conn) error) error {
-	s.observerMutex.Lock()
-	defer s.observerMutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	return query(ctx, s.observer)
 }
 
 // typeVersionsSQL identifies the version of each enum label and of each composite type that a
@@ -181,7 +127,7 @@ GROUP BY t.oid`
 var ErrTypeChanged = errors.New("a type was altered during the scan")
 
 // CheckTypes returns an error that wraps ErrTypeChanged if the values that were read so far may
-// not be those of the snapshot. It uses Conn.
+// not be those of the snapshot.
 func (s *Snapshot) CheckTypes(ctx context.Context) error {
 	var key, typeName, version string
 	scanVersions := func(ctx context.Context, conn *pgx.Conn, visit func() error) error {
@@ -190,10 +136,12 @@ func (s *Snapshot) CheckTypes(ctx context.Context) error {
 		return err
 	}
 	versions := map[string]string{}
-	if err := scanVersions(ctx, s.exporter, func() error { versions[key] = version; return nil }); err != nil {
+	if err := s.exporter.query(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+		return scanVersions(ctx, conn, func() error { versions[key] = version; return nil })
+	}); err != nil {
 		return fmt.Errorf("read the snapshot's types: %w", err)
 	}
-	return s.observe(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+	return s.observer.query(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 		return scanVersions(ctx, conn, func() error {
 			if earlier, existed := versions[key]; existed && earlier != version {
 				return fmt.Errorf("%w: %s", ErrTypeChanged, typeName)
@@ -205,32 +153,12 @@ func (s *Snapshot) CheckTypes(ctx context.Context) error {
 
 // Close releases the snapshot. It may be called more than once.
 func (s *Snapshot) Close() {
-	CloseConnection(s.exporter)
-	CloseConnection(s.observer)
+	s.exporter.close()
+	s.observer.close()
 }
 
 func (s *Snapshot) closeOnError(err *error) {
 	if *err != nil {
 		s.Close()
-	}
-}
-
-// CloseConnection closes conn, which may be nil, within a bounded time.
-func CloseConnection(conn *pgx.Conn) {
-	if conn != nil {
-		primary.Close(conn)
-	}
-}
-
-func quoteLiteral(value string) string {
-	return "E'" + strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(value) + "'"
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
 	}
 }
