@@ -1,0 +1,47 @@
+# The WAL decoder replays the catalogs instead of receiving layouts
+
+## Problem
+
+A heap record names a file and holds a tuple's bytes. To decode it we need the table, its columns, their types and the enum labels
+as the writing transaction saw them.
+
+## Options
+
+1. **Layouts in the schema-change row** (the design). Rejected on paper, not built:
+   - `TRUNCATE`, `VACUUM FULL` and `CLUSTER` change the file without an event trigger, so `pg_class` must be replayed from the WAL anyway.
+   - The trigger's queries use the transaction's snapshot, which is stale under `REPEATABLE READ`.
+   - A user's event trigger can write rows between the DDL and our trigger, and triggers can be off.
+   - Two transactions that describe the same type need a merge rule.
+2. **Ask the primary about an unknown file.** Wrong whenever the decoder lags by two truncations.
+3. **Replay eight catalogs** with the code that option 1 needs for one. Chosen. There is no `schema_change.layouts` column, and the decoder adds no SQL to the primary.
+
+## What made it hard
+
+- Catalog records are not logged for logical decoding. After a checkpoint the tuple is only in a (compressed) page image, and an update omits the
+  prefix and suffix that it shares with the old version. So the copy holds raw bytes by tuple address.
+- No query returns raw bytes. The fixed-size part is rebuilt from the columns, which leaves the old length unknown. A suffix is then copied from the
+  same offsets. That can be wrong for `atthasmissing` and `attisdropped`, which change together with the length, so the null bitmap and `atttypid = 0` stand in.
+- `VACUUM FULL` of a catalog moves every row and logs only page images. Rows are matched by key and `xmin`. Both files stay valid until a commit or abort
+  record drops one, so the relation map is never read.
+- No position matches a snapshot. `Initialize` starts decoding before every transaction that the snapshot does not see, and replays only those.
+
+## Failures
+
+- **`Initialize` hung** in 3 of the first 6 long random runs. A subtransaction whose first record preceded the start of decoding was taken for a top-level transaction,
+  which never ended. Transactions that the snapshot sees are now ignored entirely. `TestInitializeOverlapsTransactions` hangs without the fix.
+- **An enum label differed from pgoutput's.** A row written before a concurrent `RENAME VALUE` has the old label here. pgoutput sends what its cache holds (the new label in a
+  direct test on 15 and 18). The random workload now locks the tables before a rename, as the product's event trigger does, and `TestRowHasTheEnumLabelOfItsWriteTime` fixes our behaviour.
+- **Layouts differed from pgoutput's** on 15.18 and 16.14. To find out who was wrong, a statement trigger now logs the table's columns in the same transaction. In the mismatch that
+  recurred with that oracle, the decoder was right and pgoutput wrong. pgoutput also stopped twice with `could not map filenumber`. That made 7 of 26 long runs with
+  `logical_decoding_work_mem=1MB`, and 0 of 28 with 1GB, so it involves streamed transactions. It was not seen in 10 runs on 17.10 and 18.6. The cause in the server
+  was not found. The reference no longer streams, and the layout oracle stays in the test.
+- Once in about 60 long runs on 15 and 16, the primary itself (16.14) reported at the end that a table which nothing drops did not exist. The workload runs `VACUUM FULL pg_class`
+  beside DDL and prepared transactions. Unexplained. The decoder only reads the WAL.
+
+## Checks
+
+- PostgreSQL's regression scripts, with every table published under `REPLICA IDENTITY FULL` unless it had an unsupported type, and the decoder restarted after each group:
+  888,130 changes on 15.18 (212 scripts) and 918,413 on 18.6 (226 scripts), all equal to pgoutput's. Left out: publication, subscription, stats, oidjoins and encoding.
+  The C functions of the suite were not built. The driver is not committed.
+- 10,000 tables of ten columns (provisional, shared machine): 344,000 catalog rows, 138 MB, a checkpoint of 4.3 MB, 3 s for `Initialize`, 1 s to load. Copying the state stops decoding
+  for 70 ms (250 to 360 ms before the slice was preallocated), and only after a catalog change. Attribute rows of indexes and system columns are about half of the rows, and could be left out.
