@@ -68,7 +68,7 @@ func TestRandomConcurrentDDL(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, index))
 			for range 100 {
 				// Most statements fail or conflict, which is part of the test.
-				_, _ = conn.Exec(t.Context(), "BEGIN")
+				_, _ = conn.Exec(t.Context(), choose(random.IntN(3) == 0, "BEGIN ISOLATION LEVEL REPEATABLE READ", "BEGIN"))
 				for range 3 {
 					statement := fmt.Sprintf(statements[random.IntN(len(statements))], random.IntN(4), random.IntN(4))
 					if _, err := conn.Exec(t.Context(), "SAVEPOINT s;"+statement); err != nil {

@@ -85,7 +85,6 @@ func TestUnreplicatedObjectsRefuseReads(t *testing.T) {
 		for query, reason := range map[string]string{
 			"SELECT last_value FROM $.s":                "sequence values",
 			"SELECT pg_sequence_last_value('$.s')":      "sequence values",
-			"SELECT slipstream.check_readable('$.m')":   "materialized views",
 			"SELECT * FROM $.m":                         "materialized views",
 			"SELECT * FROM $.over_m":                    "materialized views",
 			"COPY (SELECT count(*) FROM $.f) TO STDOUT": "foreign tables",

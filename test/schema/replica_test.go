@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -68,6 +69,7 @@ func TestRevocationsReachTheReplica(t *testing.T) {
 	waitForOutcome := func(password, expected string) {
 		t.Helper()
 		config.Password = password
+		defer func(started time.Time) { t.Logf("%q after %v", expected, time.Since(started).Round(time.Millisecond)) }(time.Now())
 		pgtest.WaitUntil(t, "alice gets "+expected, func() bool {
 			var rows string
 			conn, err := pgx.ConnectConfig(t.Context(), config)

@@ -83,16 +83,6 @@ BEGIN
     END IF;
 END $$;
 
--- The gateway calls this before COPY TO, which reads a table without planning.
-CREATE FUNCTION slipstream.check_readable(relation regclass) RETURNS void
-LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    IF EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind NOT IN ('r', 'S')) THEN
-        RETURN;
-    END IF;
-    EXECUTE format('SELECT FROM ONLY %s LIMIT 0', relation);
-END $$;
-
 -- Sets what an index enforces and which constraint it shows as, without rebuilding it. The
 -- primary has already verified the rows. The constraint depends on the index, so it goes with it.
 CREATE FUNCTION slipstream.set_index_role(index_oid oid, is_unique boolean, constraint_type text) RETURNS void LANGUAGE plpgsql AS $$

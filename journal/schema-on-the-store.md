@@ -1,0 +1,28 @@
+# Representing the schema on the store
+
+## Refusing reads
+
+Problem: a table without its rows must raise an error through every kind of query. Revoking privileges gives no reason and does not stop `pg_read_all_data`. Row security
+is bypassed by some roles. Swapping in a view breaks partitions and dependent views. An index predicate is folded once and cached.
+
+Chosen: an extended statistics object on an `IMMUTABLE` call, which the planner folds for every plan. The function reads the table's state with the reader's snapshot, so the same
+guard protects older snapshots after a table is created or its copy ends. Neither needs a barrier, and a background task removes the guard once no older snapshot exists.
+`CREATE STATISTICS` rejects sequences, so their guard is moved there by a catalog update. `COPY TO` does not plan; the gateway plans a query first.
+
+## Direct catalog updates
+
+`NOT NULL`, a column's missing value, index uniqueness and key constraints are written to the catalogs. The DDL forms scan or rebuild the table, recurse to children, or differ in
+version 18. A key change to an existing index is then immediate. Indexes of partitioned tables are marked not live, so they show in `\d` and allow `GROUP BY` a primary key, but
+never spread to partitions. The price is that `pg_dump` 18 omits `NOT NULL`. The package's tests run against stores of 14 to 18.
+
+Foreign keys and `CHECK` constraints are not shown. Real ones would block a single table's `TRUNCATE` or be evaluated by apply, and `psql` before 18 hides a foreign key that has no triggers.
+
+## User code
+
+`SECURITY DEFINER` wrappers were rejected: the function could still change the apply session's settings or prepared statements. Trusting the primary's `pg_depend` was rejected, because
+the text can bind to another overload on the store. Each expression is parsed in a throwaway view on the store, and its dependencies are checked there.
+
+## Apply time
+
+During the regression scripts, about 70% of the samples of the apply backend were in the reload of every table's columns after each schema change. `Table.Revision` now limits the
+reload to changed tables. Creating 1,000 tables with a sequence and two indexes each for a seed takes about 15 s (provisional: a shared machine at load 45), on one connection.
