@@ -32,8 +32,11 @@ func Start(t testing.TB, settings map[string]string, initdbArguments ...string) 
 	if err != nil {
 		t.Fatal(err)
 	}
+	// The listener keeps other tests from choosing the port while initdb runs.
+	listener := listenOnFreePort(t)
+	defer listener.Close()
 	config := postgres.Config{
-		Installation: installation, Directory: t.TempDir(), Port: FindFreePort(t), HostAuthentication: "trust",
+		Installation: installation, Directory: t.TempDir(), Port: listener.Addr().(*net.TCPAddr).Port, HostAuthentication: "trust",
 		Settings:        map[string]string{"shared_buffers": "64MB", "fsync": "off", "max_prepared_transactions": "100", "max_connections": "200"},
 		InitdbArguments: initdbArguments,
 	}
@@ -52,6 +55,7 @@ func Start(t testing.TB, settings map[string]string, initdbArguments ...string) 
 	if err := server.Initialize(t.Context()); err != nil {
 		t.Fatal(err)
 	}
+	_ = listener.Close()
 	if err := server.Start(t.Context()); err != nil {
 		t.Fatal(err)
 	}
@@ -70,15 +74,21 @@ func StartPrimary(t testing.TB, settings map[string]string, initdbArguments ...s
 // outgoing connection takes it while its server restarts.
 func FindFreePort(t testing.TB) int {
 	t.Helper()
+	listener := listenOnFreePort(t)
+	defer listener.Close()
+	return listener.Addr().(*net.TCPAddr).Port
+}
+
+func listenOnFreePort(t testing.TB) net.Listener {
+	t.Helper()
 	for range 100 {
 		port := 10000 + rand.IntN(10000)
 		if listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
-			_ = listener.Close()
-			return port
+			return listener
 		}
 	}
 	t.Fatal("no free port in 100 attempts")
-	return 0
+	return nil
 }
 
 // TCPDSN returns a connection URL for the superuser on the loopback port.
