@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -21,9 +22,19 @@ func TestServerKeepsDataAcrossStopAndKill(t *testing.T) {
 		if err := syscall.Kill(children[0], syscall.SIGSTOP); err != nil {
 			t.Fatal(err)
 		}
+		segmentID := pgtest.QueryValue[string](t, server.Open(t), `SELECT substring(split_part(pg_read_file('postmaster.pid'), E'\n', 7) FROM '\d+$')`)
 		stop()
 		if postmaster, children := server.FindProcesses(); postmaster != 0 || len(children) != 0 {
 			t.Fatalf("processes %d and %v are still running", postmaster, children)
+		}
+		segments, err := os.ReadFile("/proc/sysvipc/shm")
+		if err != nil {
+			t.Fatal(err)
+		}
+		for line := range strings.Lines(string(segments)) {
+			if fields := strings.Fields(line); fields[1] == segmentID {
+				t.Fatalf("shared memory segment %s remains", segmentID)
+			}
 		}
 		if err := server.Start(t.Context()); err != nil {
 			t.Fatal(err)
