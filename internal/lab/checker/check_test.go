@@ -138,6 +138,19 @@ func TestCheck(t *testing.T) {
 			h.addFault(Fault{Node: relay, LosesData: true}, 9.6, 10.6)
 			h.replicaSampleAt(10).Seeding = true
 		}},
+		{"seed while a relay still recovers from a lost slot", accepted, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: relay, LosesData: true}, 9.6, 9.7)
+			for second := 10; second <= 20; second++ {
+				h.relaySampleAt(second).Healthy = false
+			}
+			h.addFault(Fault{Node: replica}, 15, 18)
+			h.replicaSampleAt(17).Seeding = true
+		}},
+		{"seed after a relay has recovered from a lost slot", Durability, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: relay, LosesData: true}, 9.6, 9.7)
+			h.addFault(Fault{Node: replica}, 15, 18)
+			h.replicaSampleAt(17).Seeding = true
+		}},
 		{"second seed after one damaged disk", Durability, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: replica, LosesData: true}, 9.6, 9.7)
 			h.replicaSampleAt(10).Seeding, h.replicaSampleAt(50).Seeding = true, true

@@ -15,7 +15,7 @@ func checkDurability(history *History, episodes map[string][]episode) []Violatio
 		samples := filter(history.listSamples(node), func(sample Sample) bool { return sample.Reachable })
 		diskFaults := filter(history.Faults, func(fault Fault) bool { return fault.Node == node && fault.LosesData })
 		violations = append(violations, checkDurablePositions(node, samples, history.listReads(node), diskFaults)...)
-		violations = append(violations, checkSeeds(node, samples, episodes[node], diskFaults)...)
+		violations = append(violations, checkSeeds(node, samples, episodes, history.Run.Relays, diskFaults)...)
 	}
 	return violations
 }
@@ -76,14 +76,15 @@ func listSeeds(samples []Sample) []Sample {
 	return seeds
 }
 
-func checkSeeds(node string, samples []Sample, episodes []episode, diskFaults []Fault) []Violation {
+func checkSeeds(node string, samples []Sample, episodes map[string][]episode, relays []string, diskFaults []Fault) []Violation {
 	var violations violationList
 	var previousSeed Time
 	for _, seed := range listSeeds(samples) {
 		// Damage to the replica's own disk may be found long after the fault.
 		justified := overlapsAny(diskFaults, previousSeed, seed.End)
-		if during := findEpisode(episodes, seed.End); during != nil {
-			justified = justified || during.losesData()
+		if during := findEpisode(episodes[node], seed.End); during != nil {
+			// A relay's loss lasts until that relay has recovered, also if another one served the replica meanwhile.
+			justified = justified || during.losesData() || overlapsEpisode(episodes, relays, during.start, seed.End, (*episode).losesData)
 		}
 		if !justified {
 			violations.add(Durability, node, seed.End, "seeded again although no fault destroyed data: %s", seed.Reason)

@@ -29,6 +29,18 @@ func findEpisode(episodes []episode, at Time) *episode {
 	return nil
 }
 
+// overlapsEpisode reports whether the period overlaps an episode of one of nodes that satisfies keep.
+func overlapsEpisode(episodes map[string][]episode, nodes []string, start, end Time, keep func(*episode) bool) bool {
+	for _, node := range nodes {
+		for index := range episodes[node] {
+			if e := &episodes[node][index]; e.start <= end && start <= e.recovered && keep(e) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // buildEpisodes returns the episodes of every relay and replica.
 //
 // A replica has recovered when a read of all tables succeeds that includes a write begun after the fault

@@ -34,17 +34,6 @@ func checkPrimarySafety(history *History, episodes map[string][]episode) []Viola
 		}
 	}
 
-	// overlapsEpisode reports whether an episode of one of nodes that satisfies keep overlaps the period.
-	overlapsEpisode := func(nodes []string, start, end Time, keep func(*episode) bool) bool {
-		for _, node := range nodes {
-			for index := range episodes[node] {
-				if e := &episodes[node][index]; e.start <= end && start <= e.recovered && keep(e) {
-					return true
-				}
-			}
-		}
-		return false
-	}
 	always := func(*episode) bool { return true }
 	copyRequests := filter(history.Transactions, func(transaction Transaction) bool {
 		return slices.ContainsFunc(transaction.Operations, func(operation Operation) bool { return operation.Kind == Rewrite })
@@ -57,21 +46,21 @@ func checkPrimarySafety(history *History, episodes map[string][]episode) []Viola
 			return PrimarySample{}, false
 		}
 		earlier = samples[count-1]
-		return earlier, !overlapsEpisode(history.Run.Relays, earlier.Time, sample.Time, always)
+		return earlier, !overlapsEpisode(episodes, history.Run.Relays, earlier.Time, sample.Time, always)
 	}
 	for _, sample := range samples {
 		if sample.SynchronousStandbys > 0 {
 			violations.add(PrimarySafety, PrimaryNode, sample.Time, "%d connections are synchronous standbys", sample.SynchronousStandbys)
 		}
 		if taken := sample.Time - sample.OldestSnapshotAge; sample.OldestSnapshotAge > snapshotBound {
-			mayCopy := overlapsEpisode(history.Run.Replicas, taken, taken, (*episode).losesData) ||
+			mayCopy := overlapsEpisode(episodes, history.Run.Replicas, taken, taken, (*episode).losesData) ||
 				slices.ContainsFunc(copyRequests, func(request Transaction) bool {
 					return request.Start <= taken && taken <= request.End+RecoveryBound
 				})
 			// Only a fault makes a copy of this workload slow. The primary has RecoveryBound after the fault
 			// to notice that the copy was abandoned.
-			interrupted := overlapsEpisode(history.Run.Replicas, taken, sample.Time, func(e *episode) bool { return sample.Time <= e.healed+RecoveryBound })
-			if !overlapsEpisode(history.Run.Relays, sample.Time-snapshotBound, sample.Time, always) && (!mayCopy || !interrupted) {
+			interrupted := overlapsEpisode(episodes, history.Run.Replicas, taken, sample.Time, func(e *episode) bool { return sample.Time <= e.healed+RecoveryBound })
+			if !overlapsEpisode(episodes, history.Run.Relays, sample.Time-snapshotBound, sample.Time, always) && (!mayCopy || !interrupted) {
 				violations.add(PrimarySafety, PrimaryNode, sample.Time, "%s has held a snapshot for %s", sample.OldestSnapshotOwner, sample.OldestSnapshotAge)
 			}
 		}
