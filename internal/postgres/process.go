@@ -16,8 +16,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -172,27 +170,6 @@ func (s *Server) Kill() {
 	}
 	<-exited
 	s.removeSharedMemory()
-}
-
-// removeSharedMemory removes the System V segment that a killed postmaster leaves behind. Only a
-// restart on the same directory would reuse it, and the kernel allows 4096 by default.
-func (s *Server) removeSharedMemory() {
-	const segmentLineIndex = 6
-	content, _ := os.ReadFile(filepath.Join(s.DataDirectory(), "postmaster.pid"))
-	lines := strings.Split(string(content), "\n")
-	if len(lines) <= segmentLineIndex {
-		return
-	}
-	var postmaster int32
-	var key uint64
-	var id int
-	if _, err := fmt.Sscan(lines[0]+" "+lines[segmentLineIndex], &postmaster, &key, &id); err != nil {
-		return
-	}
-	var segment unix.SysvShmDesc
-	if _, err := unix.SysvShmCtl(id, unix.IPC_STAT, &segment); err == nil && segment.Nattch == 0 && segment.Cpid == postmaster {
-		_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil) // A segment that remains does no harm to this server.
-	}
 }
 
 // FindProcesses returns the process ids of the server on this directory, whoever started it.

@@ -1,7 +1,11 @@
 package postgres_test
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -23,7 +27,20 @@ func TestServerKeepsDataAcrossStopAndKill(t *testing.T) {
 			t.Fatal(err)
 		}
 		segmentID := pgtest.QueryValue[string](t, server.Open(t), `SELECT substring(split_part(pg_read_file('postmaster.pid'), E'\n', 7) FROM '\d+$')`)
+		mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pgtest.QueryValue[int](t, server.Open(t), "SELECT pg_backend_pid()")))
+		if err != nil && !errors.Is(err, fs.ErrPermission) { // Root may lack the capability to inspect another account's process.
+			t.Fatal(err)
+		}
+		dynamicSegments := regexp.MustCompile(`/dev/shm/PostgreSQL\.\d+`).FindAllString(string(mappings), -1)
+		if err == nil && len(dynamicSegments) == 0 {
+			t.Fatal("the backend maps no dynamic shared memory")
+		}
 		stop()
+		for _, path := range dynamicSegments {
+			if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+				t.Fatalf("%s remains (error %v)", path, err)
+			}
+		}
 		if postmaster, children := server.FindProcesses(); postmaster != 0 || len(children) != 0 {
 			t.Fatalf("processes %d and %v are still running", postmaster, children)
 		}
