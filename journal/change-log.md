@@ -1,6 +1,6 @@
 # Change log: serve from memory, index by headers, replay in turns
 
-All timings are provisional: single runs on a 32-core machine that eight other builds were using.
+All timings are provisional: single runs on a 32-core machine that was busy with other work.
 
 ## The disk is off the delivery path
 

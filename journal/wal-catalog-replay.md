@@ -7,7 +7,7 @@ as the writing transaction saw them.
 
 ## Options
 
-1. **Layouts in the schema-change row** (the design). Rejected on paper, not built:
+1. **Layouts in the schema-change row** (the first plan). Rejected on paper, not built:
    - `TRUNCATE`, `VACUUM FULL` and `CLUSTER` change the file without an event trigger, so `pg_class` must be replayed from the WAL anyway.
    - The trigger's queries use the transaction's snapshot, which is stale under `REPEATABLE READ`.
    - A user's event trigger can write rows between the DDL and our trigger, and triggers can be off.

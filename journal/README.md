@@ -1,0 +1,25 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what failed. The entries describe the
+code when the decision was made, and many timings come from a busy machine. [docs/](../docs) describes the present.
+
+| Area | Entry |
+|---|---|
+| Start | [The measurements that the design started from](starting-measurements.md) |
+| Sources | [The assembler's subtransaction state](assembler.md) |
+| | [Reading pgoutput so that the walsender's writes coalesce](pgoutput-reader.md) |
+| | [Where pgoutput's stream cannot be taken at its word](pgoutput-corrections.md) |
+| | [The WAL decoder replays the catalogs instead of receiving layouts](wal-catalog-replay.md) |
+| | [Speed and restart of the WAL decoder](wal-decoder-speed.md) |
+| Relay | [Change log: serve from memory, index by headers, replay in turns](change-log.md) |
+| | [Relay protocol: failover without flapping, and what counts as final](relay-failover.md) |
+| Apply | [Coordination between the leader and the workers](apply-coordination.md) |
+| | [Running the store when the node runs as root](running-postgres-as-root.md) |
+| Schema | [Capturing schema changes](schema-capture.md) |
+| | [Representing the schema on the store](schema-on-the-store.md) |
+| Copies | [Seeding and table copies](seeding.md) |
+| | [Comparing a replica with the primary at one position](verify.md) |
+| Reads | [Exporting up to 200 snapshots a second](snapshot-exporters.md) |
+| | [Keeping client SQL on the published snapshot](gateway-transactions.md) |
+| | [The gateway's cost per query](gateway-speed.md) |
+| Testing | [The benchmark's workload and lag measurement](benchmark-workload.md) |
