@@ -68,7 +68,11 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 					return err
 				}
 			}
-			return lanes[lane].Apply(ctx, builder.Finish())
+			operations := builder.Finish()
+			for index := range operations {
+				operations[index].IsRecurring = true
+			}
+			return lanes[lane].Apply(ctx, operations)
 		})
 	}); err != nil {
 		return fmt.Errorf("apply the commits after %s through %s: %w", e.committed, flushed.position, err)

@@ -143,10 +143,13 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 	})
 }
 
-// inspectStore looks for damaged pages, and lists the tables that cannot be read.
+// inspectStore looks for damaged pages, adapts the tables' storage to their updates, and lists the tables that cannot be read.
 func (n *node) inspectStore(ctx context.Context, conn *pgx.Conn) error {
 	return repeatPeriodically(ctx, inspectionPeriod, func() error {
 		if err := store.CheckPages(ctx, conn); err != nil {
+			return err
+		}
+		if err := store.AdaptTables(ctx, conn); err != nil {
 			return err
 		}
 		return n.listUnavailableTables(ctx, conn)

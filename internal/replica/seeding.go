@@ -76,7 +76,7 @@ func (n *node) newSeedConfig() seed.Config {
 	return seed.Config{
 		PrimaryDSN: n.config.PrimaryDSN, Schema: n.config.Schema, ConnectStore: n.connectStore, Progress: &n.seedProgress, Logger: n.logger,
 		PrepareTable: func(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics seed.TableStatistics) error {
-			return store.PrepareTable(ctx, conn, table, statistics.UpdatedRows, max(statistics.LiveRows, 0))
+			return store.PrepareTable(ctx, conn, table, store.UpdateStatistics{UpdatedRows: statistics.UpdatedRows, LiveRows: statistics.LiveRows})
 		},
 	}
 }

@@ -34,8 +34,8 @@ func buildStoreSettings(config Config) (map[string]string, error) {
 		"wal_level": "minimal", "max_wal_senders": "0", "wal_buffers": "64MB", "wal_init_zero": "off",
 		// max_wal_size bounds the time of crash recovery.
 		"max_wal_size": "2GB", "min_wal_size": "2GB", "checkpoint_timeout": "15min",
-		"autovacuum_naptime": "10s", "max_locks_per_transaction": "256",
-		"random_page_cost": "1.1",
+		"max_locks_per_transaction": "256",
+		"random_page_cost":          "1.1",
 		// Clients' errors and statements do not belong in the store's log.
 		"log_min_messages": "log", "log_min_error_statement": "panic", "log_checkpoints": "off",
 	})

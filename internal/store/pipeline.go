@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strconv"
+	"sync"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -13,9 +14,9 @@ import (
 )
 
 const (
-	// maxPipelineStatements keeps the responses within the socket buffer, so that the server never
-	// blocks on a write while this side does.
-	maxPipelineStatements = 128
+	// maxInlineWriteBytes fits the socket's buffer. A longer write runs beside the reading of the
+	// responses, so that the server never blocks on a write while this side does.
+	maxInlineWriteBytes = 64 << 10
 	// maxPreparedStatements bounds a session's memory in the server.
 	maxPreparedStatements  = 1024
 	maxRetainedBufferBytes = 1 << 20
@@ -33,6 +34,8 @@ type statement struct {
 type expectation struct {
 	statement *statement
 	rowCount  int
+	// onRow, if set, receives each result row in binary format.
+	onRow func(values [][]byte)
 }
 
 // pipeline sends statements, COPY included, in one write and checks their row counts. pgconn's
@@ -108,8 +111,9 @@ func (p *pipeline) prepareStatement(prepared *statement) string {
 	return name
 }
 
-// addStatement queues an execution. appendParameter appends the binary value of one parameter to buffer.
-func (p *pipeline) addStatement(added *statement, expectedRowCount int, appendParameter func(index int)) {
+// addStatement queues an execution. appendParameter appends the binary value of one parameter to
+// buffer. The result is valid until the next call.
+func (p *pipeline) addStatement(added *statement, expectedRowCount int, appendParameter func(index int)) *expectation {
 	name := p.prepareStatement(added)
 	p.beginMessage('B')
 	p.appendString("")
@@ -122,13 +126,15 @@ func (p *pipeline) addStatement(added *statement, expectedRowCount int, appendPa
 		appendParameter(index)
 		p.endParameter()
 	}
-	p.appendUint16(0)
+	p.appendUint16(1) // The same for the results.
+	p.appendUint16(1)
 	p.endMessage()
 	p.beginMessage('E')
 	p.appendString("")
 	p.appendUint32(0)
 	p.endMessage()
-	p.expectations = append(p.expectations, expectation{added, expectedRowCount})
+	p.expectations = append(p.expectations, expectation{statement: added, rowCount: expectedRowCount})
+	return &p.expectations[len(p.expectations)-1]
 }
 
 // addCopy queues a COPY FROM STDIN in binary format.
@@ -146,25 +152,48 @@ func (p *pipeline) addCopy(added *statement, columnCount int, rows []rowset.Row)
 	p.endMessage()
 }
 
-func (p *pipeline) isFull() bool { return len(p.expectations) >= maxPipelineStatements }
-
 // runStatements sends the queued statements and returns the first error or wrong row count.
 // Closing the socket cancels it.
-func (p *pipeline) runStatements() (firstErr error) {
+func (p *pipeline) runStatements() error {
+	if len(p.expectations) == 0 {
+		return nil
+	}
 	p.beginMessage('S')
 	p.endMessage()
-	_, err := p.conn.Conn().Write(p.buffer)
-	if p.buffer = p.buffer[:0]; cap(p.buffer) > maxRetainedBufferBytes {
+	var writer sync.WaitGroup
+	write := func() {
+		if _, err := p.conn.Conn().Write(p.buffer); err != nil {
+			_ = p.conn.Conn().Close() // readResponses fails too.
+		}
+	}
+	if len(p.buffer) <= maxInlineWriteBytes {
+		write()
+	} else {
+		writer.Go(write)
+	}
+	err := p.readResponses()
+	writer.Wait()
+	clear(p.expectations)
+	p.buffer, p.expectations, p.unconfirmed = p.buffer[:0], p.expectations[:0], p.unconfirmed[:0]
+	if cap(p.buffer) > maxRetainedBufferBytes {
 		p.buffer = nil
 	}
+	return err
+}
+
+func (p *pipeline) readResponses() (firstErr error) {
 	expectations, unconfirmed := p.expectations, p.unconfirmed
-	p.expectations, p.unconfirmed = expectations[:0], unconfirmed[:0]
+	var err error
 	for err == nil {
 		var message pgproto3.BackendMessage
 		message, err = p.conn.ReceiveMessage(context.Background())
 		switch message := message.(type) {
 		case *pgproto3.ParseComplete:
 			unconfirmed = unconfirmed[1:]
+		case *pgproto3.DataRow:
+			if onRow := expectations[0].onRow; onRow != nil {
+				onRow(message.Values)
+			}
 		case *pgproto3.CommandComplete:
 			if firstErr == nil {
 				firstErr = expectations[0].checkRowCount(message.CommandTag)
@@ -185,6 +214,7 @@ func (p *pipeline) runStatements() (firstErr error) {
 		}
 	}
 	p.isBroken = true
+	_ = p.conn.Conn().Close() // Ends the write.
 	return fmt.Errorf("lost a store connection: %w", err)
 }
 

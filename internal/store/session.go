@@ -78,25 +78,35 @@ func (s *session) Apply(_ context.Context, operations []rowset.Operation) error 
 	if len(operations) == 0 {
 		return nil
 	}
+	// Rows that an update by address misses are updated last. Only around a Move does the order matter.
+	isOrdered := slices.ContainsFunc(operations, func(operation rowset.Operation) bool { return operation.Kind == rowset.Move })
+	var addressed []addressedUpdate
 	s.addBegin()
 	s.pipeline.addStatement(rowPlannerStatement, anyRowCount, nil)
 	for index := range operations {
-		if s.pipeline.isFull() {
-			if err := s.pipeline.runStatements(); err != nil {
-				return err
-			}
+		operation := &operations[index]
+		definition := operation.Table.Definition.(*tableDefinition)
+		switch {
+		case operation.Kind == rowset.Insert && definition.copyStatement != nil && (len(operation.Rows) >= minCopyRows || len(definition.columns) == 0):
+			s.pipeline.addCopy(definition.copyStatement, len(definition.columns), operation.Rows)
+		case operation.Kind == rowset.Update && operation.IsRecurring && !isOrdered:
+			addressed = append(addressed, s.addRecurringUpdate(operation))
+		default:
+			s.addArrayStatement(operation, byKey, nil)
 		}
-		s.addOperation(&operations[index])
+	}
+	if err := s.pipeline.runStatements(); err != nil {
+		return err
+	}
+	for _, update := range addressed {
+		s.addMissedRows(update)
 	}
 	return s.pipeline.runStatements()
 }
 
-func (s *session) addOperation(operation *rowset.Operation) {
+// addArrayStatement queues an operation as a statement with one array per column.
+func (s *session) addArrayStatement(operation *rowset.Operation, lookup lookupMethod, addresses []uint64) *expectation {
 	definition, rows := operation.Table.Definition.(*tableDefinition), operation.Rows
-	if operation.Kind == rowset.Insert && definition.copyStatement != nil && (len(rows) >= minCopyRows || len(definition.columns) == 0) {
-		s.pipeline.addCopy(definition.copyStatement, len(definition.columns), rows)
-		return
-	}
 	// values holds each row's key columns and then its columns. The builder has validated the tuples.
 	values, rowCount := s.values[:0], 0
 	for _, row := range rows {
@@ -106,27 +116,36 @@ func (s *session) addOperation(operation *rowset.Operation) {
 		}
 		rowCount += max(row.Count, 1)
 	}
-	stride := len(values) / len(rows)
-	prepared := definition.findStatement(operation.Kind, operation.Unchanged)
-	s.pipeline.addStatement(&prepared.statement, rowCount, func(index int) {
+	defer clear(values)
+	s.values = values
+	if lookup == byAddress {
+		rowCount = anyRowCount
+	}
+	prepared := definition.findStatement(statementKey{operation.Kind, operation.Unchanged, lookup})
+	return s.pipeline.addStatement(&prepared.statement, rowCount, func(index int) {
 		parameter, buffer := prepared.parameters[index], s.pipeline.buffer
 		// A one-dimensional array: dimensions, flags, element type, length, lower bound.
 		for _, field := range [...]uint32{1, 0, parameter.elementType, uint32(len(rows)), 1} {
 			buffer = binary.BigEndian.AppendUint32(buffer, field)
 		}
-		if parameter.valueIndex == countValueIndex {
-			for _, row := range rows {
-				buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(buffer, 8), uint64(row.Count))
-			}
-		} else {
-			for offset := parameter.valueIndex; offset < len(values); offset += stride {
-				buffer = append(buffer, values[offset]...)
+		for index, stride := 0, len(values)/len(rows); index < len(rows); index++ {
+			switch parameter.valueIndex {
+			case countValueIndex:
+				buffer = appendBigint(buffer, rows[index].Count)
+			case rowIndexValueIndex:
+				buffer = appendBigint(buffer, index)
+			case addressValueIndex:
+				buffer = appendAddress(buffer, addresses[index])
+			default:
+				buffer = append(buffer, values[index*stride+parameter.valueIndex]...)
 			}
 		}
 		s.pipeline.buffer = buffer
 	})
-	clear(values)
-	s.values = values
+}
+
+func appendBigint(buffer []byte, value int) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(buffer, 8), uint64(value))
 }
 
 // beginCatalogWork opens a transaction, if necessary, with the ordinary planner.

@@ -10,8 +10,27 @@ import (
 	"slipstream/internal/apply/rowset"
 )
 
-// countValueIndex marks the parameter that carries rowset.Row.Count.
-const countValueIndex = -1
+// These value indexes mark the parameters that carry no column: rowset.Row.Count, the row's index
+// in its operation, and its address.
+const (
+	countValueIndex = -1 - iota
+	rowIndexValueIndex
+	addressValueIndex
+)
+
+var (
+	bigintColumn  = column{Type: pgtype.Int8OID, ElementType: pgtype.Int8OID, ArrayType: pgtype.Int8ArrayOID}
+	addressColumn = column{Type: pgtype.TIDOID, ElementType: pgtype.TIDOID, ArrayType: pgtype.TIDArrayOID}
+)
+
+// lookupMethod says how an update finds its rows. All but byKey return each row's index and new address.
+type lookupMethod uint8
+
+const (
+	byKey lookupMethod = iota
+	byKeyReturningAddress
+	byAddress
+)
 
 // rowStatement takes one array per column, so one plan serves any number of rows.
 type rowStatement struct {
@@ -28,17 +47,17 @@ type arrayParameter struct {
 type statementKey struct {
 	kind      rowset.Kind
 	unchanged string
+	lookup    lookupMethod
 }
 
-func (d *tableDefinition) findStatement(kind rowset.Kind, unchanged string) *rowStatement {
+func (d *tableDefinition) findStatement(key statementKey) *rowStatement {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	key := statementKey{kind, unchanged}
 	if d.statements[key] == nil {
 		if len(d.statements) >= maxPreparedStatements {
 			clear(d.statements)
 		}
-		d.statements[key] = d.buildStatement(kind, unchanged)
+		d.statements[key] = d.buildStatement(key)
 	}
 	return d.statements[key]
 }
@@ -63,8 +82,8 @@ func (r *rowStatement) formatSource() string {
 	return "(SELECT " + strings.Join(arrays, ", ") + ") AS source"
 }
 
-func (d *tableDefinition) buildStatement(kind rowset.Kind, unchanged string) *rowStatement {
-	built := &rowStatement{}
+func (d *tableDefinition) buildStatement(key statementKey) *rowStatement {
+	built, kind := &rowStatement{}, key.kind
 	switch {
 	case kind == rowset.Insert:
 		// The rows of a keyless table have no key columns before their columns.
@@ -79,7 +98,7 @@ func (d *tableDefinition) buildStatement(kind rowset.Kind, unchanged string) *ro
 		built.description = "DELETE from " + d.name
 		built.sql = fmt.Sprintf("DELETE FROM ONLY %s AS target USING %s WHERE %s", d.name, built.formatSource(), condition)
 	default:
-		d.buildUpdate(built, kind == rowset.Move, unchanged)
+		d.buildUpdate(built, key)
 	}
 	return built
 }
@@ -109,21 +128,30 @@ func (d *tableDefinition) addKeyCondition(built *rowStatement) string {
 	return strings.Join(conditions, " AND ")
 }
 
-func (d *tableDefinition) buildUpdate(built *rowStatement, setsKey bool, unchanged string) {
+func (d *tableDefinition) buildUpdate(built *rowStatement, key statementKey) {
 	condition := d.addKeyCondition(built)
+	if key.lookup == byAddress {
+		// IS TRUE keeps the planner from using the index.
+		condition = fmt.Sprintf("target.ctid = %s AND (%s) IS TRUE", built.addColumn(addressColumn, addressValueIndex), condition)
+	}
+	var results, returning string
+	if key.lookup != byKey {
+		results = built.addColumn(bigintColumn, rowIndexValueIndex) + ", target.ctid"
+		returning = " RETURNING " + results
+	}
 	var assignments []string
 	for index, assigned := range d.columns {
-		if (unchanged == "" || unchanged[index] == 0) && (setsKey || !slices.Contains(d.key, index)) {
+		if (key.unchanged == "" || key.unchanged[index] == 0) && (key.kind == rowset.Move || !slices.Contains(d.key, index)) {
 			assignments = append(assignments, assigned.QuotedName+" = "+built.addColumn(assigned, len(d.key)+index))
 		}
 	}
 	built.description = "UPDATE of " + d.name
 	if len(assignments) == 0 {
 		// Nothing changes, but the rows must exist.
-		built.sql = fmt.Sprintf("SELECT FROM ONLY %s AS target, %s WHERE %s", d.name, built.formatSource(), condition)
+		built.sql = fmt.Sprintf("SELECT %s FROM ONLY %s AS target, %s WHERE %s", results, d.name, built.formatSource(), condition)
 		return
 	}
-	built.sql = fmt.Sprintf("UPDATE ONLY %s AS target SET %s FROM %s WHERE %s", d.name, strings.Join(assignments, ", "), built.formatSource(), condition)
+	built.sql = fmt.Sprintf("UPDATE ONLY %s AS target SET %s FROM %s WHERE %s%s", d.name, strings.Join(assignments, ", "), built.formatSource(), condition, returning)
 }
 
 // buildKeylessDelete compares binary images, because some types have no equality and others
@@ -131,7 +159,7 @@ func (d *tableDefinition) buildUpdate(built *rowStatement, setsKey bool, unchang
 // deleted, and then the newest, which is the transaction's own if it has one.
 func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
 	values := d.addAllColumns(built, 0)
-	count := built.addColumn(column{Type: pgtype.Int8OID, ElementType: pgtype.Int8OID, ArrayType: pgtype.Int8ArrayOID}, countValueIndex)
+	count := built.addColumn(bigintColumn, countValueIndex)
 	columns := d.listColumnNames("candidate.")
 	condition := fmt.Sprintf("record_image_eq(ROW(%s), ROW(%s))", strings.Join(columns, ", "), strings.Join(values, ", "))
 	if hash := d.formatRowHash(columns); hash != "" {

@@ -2,22 +2,84 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/schema"
 )
 
-// updatedTableFillfactor leaves room for a second version of every row on its page. An update of
-// the whole table is then heap-only, but a scan reads twice the pages.
-const updatedTableFillfactor = 49
+// An update is heap-only, and costs about half, if the row's page has room for the new version.
+// A lower fillfactor buys that room with pages that every scan has to read, so it is used only
+// where updates have been observed. The measurements are in journal/store-row-cost.md.
+const (
+	defaultFillfactor = 100
+	// rewrittenFillfactor leaves room for a second version of every row.
+	rewrittenFillfactor = 49
+	// hotFillfactor leaves room for the many versions that pile up while a long transaction is open.
+	hotFillfactor = 10
+	maxHotRows    = 250_000
+	// minUpdatedRows keeps the default for a table whose updates cost nothing noticeable.
+	minUpdatedRows = 10_000
+)
 
-// PrepareTable chooses the storage options of an empty table from the updates that its source has seen.
-func PrepareTable(ctx context.Context, conn *pgx.Conn, table schema.Table, updatedRows, liveRows int64) error {
-	if updatedRows == 0 || updatedRows < liveRows/2 {
+// UpdateStatistics is what a server has counted for a table.
+type UpdateStatistics struct {
+	UpdatedRows, LiveRows int64
+}
+
+func (s UpdateStatistics) chooseFillfactor() int {
+	switch {
+	case s.UpdatedRows < max(minUpdatedRows, s.LiveRows/2):
+		return defaultFillfactor
+	case s.LiveRows <= maxHotRows && s.UpdatedRows > s.LiveRows:
+		return hotFillfactor
+	}
+	return rewrittenFillfactor
+}
+
+// PrepareTable chooses the fillfactor of an empty table from the updates that its source has seen.
+// It loads even a hot table densely: a row moves to a sparse page with its first update.
+func PrepareTable(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics UpdateStatistics) error {
+	if statistics.chooseFillfactor() == defaultFillfactor {
 		return nil
 	}
-	_, err := conn.Exec(ctx, fmt.Sprintf("ALTER TABLE %s SET (fillfactor = %d)", pgx.Identifier{table.Schema, table.Name}.Sanitize(), updatedTableFillfactor))
+	return setFillfactor(ctx, conn, pgx.Identifier{table.Schema, table.Name}.Sanitize(), rewrittenFillfactor)
+}
+
+// AdaptTables sets the fillfactors that the store's own updates call for. They affect only new row versions.
+func AdaptTables(ctx context.Context, conn *pgx.Conn) error {
+	type tableStatistics struct {
+		Name       string
+		Fillfactor int
+		UpdateStatistics
+	}
+	rows, _ := conn.Query(ctx, `
+		SELECT oid::regclass::text, coalesce((SELECT option_value::int FROM pg_options_to_table(reloptions) WHERE option_name = 'fillfactor'), $2),
+			pg_stat_get_tuples_updated(oid), greatest(pg_stat_get_live_tuples(oid), reltuples::bigint)
+		FROM pg_class WHERE relkind = 'r' AND relnamespace NOT IN ('pg_catalog'::regnamespace, 'slipstream'::regnamespace) AND pg_stat_get_tuples_updated(oid) >= $1`,
+		minUpdatedRows, defaultFillfactor) // CollectRows returns the error.
+	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[tableStatistics])
+	if err != nil {
+		return fmt.Errorf("read the update statistics: %w", err)
+	}
+	for _, table := range tables {
+		fillfactor := table.chooseFillfactor()
+		if fillfactor == table.Fillfactor || fillfactor == defaultFillfactor {
+			continue
+		}
+		// The server refuses if the table is locked or has just been dropped. The next call tries again.
+		var serverErr *pgconn.PgError
+		if err := setFillfactor(ctx, conn, table.Name, fillfactor); err != nil && !errors.As(err, &serverErr) {
+			return err
+		}
+	}
+	return nil
+}
+
+func setFillfactor(ctx context.Context, conn *pgx.Conn, quotedName string, fillfactor int) error {
+	_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL lock_timeout = '50ms'; ALTER TABLE ONLY %s SET (fillfactor = %d)", quotedName, fillfactor))
 	return err
 }

@@ -47,6 +47,7 @@ type Store struct {
 	// incarnation keeps this Store's prepared transactions apart from those of earlier ones.
 	incarnation string
 	control     *pgx.Conn
+	addresses   addressCache
 }
 
 var _ apply.Store = (*Store)(nil)

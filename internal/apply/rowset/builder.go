@@ -45,6 +45,8 @@ type Operation struct {
 	// if no column is unchanged.
 	Unchanged string
 	Rows      []Row
+	// IsRecurring is a hint that the rows come from small transactions, and may soon be written again.
+	IsRecurring bool
 }
 
 // Builder merges the changes of one partition. It refers to the changes' memory until Reset.
