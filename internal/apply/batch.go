@@ -4,14 +4,21 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/crashpoint"
 )
 
-// defaultChangesPerLane is the batch size from which another lane saves more than its two-phase commit costs.
-const defaultChangesPerLane = 4000
+const (
+	// defaultChangesPerLane is the number of changes for which a batch gets another lane.
+	defaultChangesPerLane = 3000
+	// laneSaving is about the time that a second lane saves on that many changes.
+	laneSaving = 5 * time.Millisecond
+	// twoPhaseDecayBatches is the number of batches over which a slow two-phase commit is forgotten.
+	twoPhaseDecayBatches = 64
+)
 
 // batch is consecutive small transactions that commit in the store as one.
 type batch struct {
@@ -50,10 +57,7 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 	e.batch = batch{transactions: flushed.transactions[:0]}
 	defer clear(flushed.transactions)
 	e.markReceived(flushed.position)
-	laneCount := min(1+flushed.summary.ChangeCount/e.changesPerLane, e.maxLanes)
-	if flushed.summary.NeedsWhole {
-		laneCount = 1
-	}
+	laneCount := e.chooseLaneCount(flushed.summary)
 	lanes, err := e.acquireLanes(ctx, laneCount)
 	if err != nil {
 		return err
@@ -80,6 +84,17 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 	e.config.Counters.Transactions.Add(uint64(len(flushed.transactions)))
 	e.config.Counters.Changes.Add(uint64(flushed.summary.ChangeCount))
 	return e.commitUnit(ctx, lanes, flushed.position, nil)
+}
+
+// chooseLaneCount splits a batch only if that saves more time than a two-phase commit has
+// recently taken. That commit waits for the disk twice, and a single lane's never does. On a busy
+// disk, splitting would make the next batch larger, and so sustain itself.
+func (e *Engine) chooseLaneCount(summary rowset.Summary) int {
+	e.twoPhaseDuration -= e.twoPhaseDuration / twoPhaseDecayBatches
+	if summary.NeedsWhole || summary.ChangeCount < e.changesPerLane*int(1+e.twoPhaseDuration/laneSaving) {
+		return 1
+	}
+	return min(1+summary.ChangeCount/e.changesPerLane, e.maxLanes)
 }
 
 func (e *Engine) markReceived(position change.Position) {
@@ -126,6 +141,7 @@ func (e *Engine) commitUnit(ctx context.Context, sessions []Session, position ch
 		if len(parts) == 0 {
 			return sessions[0].Commit(ctx, decision)
 		}
+		defer func(startTime time.Time) { e.twoPhaseDuration = (e.twoPhaseDuration + time.Since(startTime)) / 2 }(time.Now())
 		crashpoint.Pass(crashpoint.BeforePrepare)
 		if err := e.runInParallel(len(parts), func(part int) error { return parts[part].Prepare(ctx, decision, part) }); err != nil {
 			return err

@@ -71,6 +71,8 @@ type Engine struct {
 	history  change.History
 	batch    batch
 	builders [MaxLanes]rowset.Builder
+	// twoPhaseDuration is a moving average of the commits on several sessions.
+	twoPhaseDuration time.Duration
 
 	mutex sync.Mutex
 	// leaderWake signals the leader; readerWake signals that the inbox has room.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"unsafe"
 
 	"slipstream/internal/change"
 )
@@ -65,38 +64,23 @@ type Builder struct {
 }
 
 type tableChanges struct {
-	id      change.TableID
-	table   *Table // nil if the table's changes are skipped
-	rows    []netRow
-	indexes map[string]int32 // by key, or by whole row in a keyless table
-}
-
-// netRow is the net effect on one key. In a keyless table, Count is the change in the number of copies.
-type netRow struct {
-	Row
-	existedBefore, existsAfter, hasUnchanged bool
+	id    change.TableID
+	table *Table // nil if the table's changes are skipped
+	netRows
 }
 
 // Reset empties the builder, and invalidates the operations that it returned.
 func (b *Builder) Reset(catalog Catalog, partition Partition) {
 	for _, changes := range b.tables {
-		changes.clearRows()
+		if len(changes.rows) > 0 { // Finish has cleared the others.
+			changes.clearRows()
+		}
 	}
 	clear(b.operations)
 	clear(b.rowStorage)
 	b.spare = append(b.spare, b.tables...)
 	b.catalog, b.partition, b.byID = catalog, partition, map[change.TableID]*tableChanges{}
 	b.operations, b.tables, b.rowStorage, b.arena = b.operations[:0], b.tables[:0], b.rowStorage[:0], b.arena[:0]
-}
-
-func (t *tableChanges) clearRows() {
-	// Clearing a map costs its capacity, so one that a large batch grew is replaced.
-	if len(t.rows) < cap(t.rows)/16 {
-		t.rows, t.indexes = nil, map[string]int32{}
-	}
-	clear(t.rows)
-	clear(t.indexes)
-	t.rows = t.rows[:0]
 }
 
 // ListTables returns the tables that the added changes name, skipped ones included.
@@ -116,7 +100,7 @@ func (b *Builder) findTable(id change.TableID) *tableChanges {
 	if last := len(b.spare) - 1; last >= 0 {
 		changes, b.spare = b.spare[last], b.spare[:last]
 	} else {
-		changes = &tableChanges{indexes: map[string]int32{}}
+		changes = &tableChanges{}
 	}
 	changes.id, changes.table = id, b.catalog[id]
 	b.byID[id], b.tables = changes, append(b.tables, changes)
@@ -204,18 +188,6 @@ func (b *Builder) extractKey(table *Table, values []change.Value) change.Tuple {
 		b.arena = append(b.arena, values[column.Index]...)
 	}
 	return b.arena[start:]
-}
-
-// findRow returns the entry for key. A new entry starts in the state that its first change implies.
-func (t *tableChanges) findRow(key change.Tuple, exists bool) *netRow {
-	index, found := t.indexes[string(key)]
-	if !found {
-		index = int32(len(t.rows))
-		// The key's memory is not modified before the map is cleared.
-		t.indexes[unsafe.String(unsafe.SliceData(key), len(key))] = index
-		t.rows = append(t.rows, netRow{Row: Row{Key: key}, existedBefore: exists, existsAfter: exists})
-	}
-	return &t.rows[index]
 }
 
 // writeRow merges an insert, or an update that keeps the key.
