@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/changelog/logtest"
+	"slipstream/internal/testsupport"
 )
 
 func buildSampleFrames() []Frame {
@@ -68,7 +69,7 @@ func FuzzSegment(f *testing.F) {
 		for offset := 0; isRepaired && offset < len(data); {
 			offset += repairChecksums(data[offset:], Offset(offset))
 		}
-		requireNoError(t, os.WriteFile(getSegmentPath(directory, 0), data, 0o600))
+		testsupport.RequireNoError(t, os.WriteFile(getSegmentPath(directory, 0), data, 0o600))
 		whole, prefix := newIndex(Point{}, nil), newIndex(Point{}, nil)
 		_, err := indexSegment(directory, segmentFile{end: Offset(len(data))}, whole, math.MaxUint64)
 		if errors.Is(err, ErrCorrupt) != (whole.end.Offset < Offset(len(data))) {
@@ -85,7 +86,7 @@ func FuzzMetadata(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var content manifest
 		if decodeMetadata(data, &content) == nil {
-			requireNoError(t, decodeMetadata(encodeMetadata(content), new(manifest)))
+			testsupport.RequireNoError(t, decodeMetadata(encodeMetadata(content), new(manifest)))
 		}
 	})
 }

@@ -5,39 +5,17 @@ import (
 	"math"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"go.uber.org/goleak"
 
 	"slipstream/internal/change"
 	"slipstream/internal/changelog/logtest"
+	"slipstream/internal/testsupport"
 )
 
 func TestMain(m *testing.M) {
 	// The fuzzing engine installs a signal handler.
 	goleak.VerifyTestMain(m, goleak.IgnoreAnyFunction("os/signal.NotifyContext.func1"))
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func newTestContext(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	t.Cleanup(cancel)
-	return ctx
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
 }
 
 // testLog is a log together with the generator of its records.
@@ -49,9 +27,9 @@ type testLog struct {
 
 func newTestLog(t testing.TB, seed uint64, options Options) *testLog {
 	directory := filepath.Join(t.TempDir(), "log")
-	requireNoError(t, Create(directory, logtest.History, logtest.StartPosition))
+	testsupport.RequireNoError(t, Create(directory, logtest.History, logtest.StartPosition))
 	log, err := Open(directory, options)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	l := &testLog{Log: log, t: t, generator: logtest.NewGenerator(seed)}
 	t.Cleanup(func() { l.Close() })
 	l.appendReset()
@@ -61,7 +39,7 @@ func newTestLog(t testing.TB, seed uint64, options Options) *testLog {
 func (l *testLog) appendRecords(records ...change.Record) {
 	l.t.Helper()
 	for _, record := range records {
-		requireNoError(l.t, l.Append(&record))
+		testsupport.RequireNoError(l.t, l.Append(&record))
 	}
 }
 
@@ -80,26 +58,26 @@ func (l *testLog) appendRandom(count int) {
 func (l *testLog) appendCommits(count int) {
 	for range count {
 		l.appendRecords(l.generator.NewCommit(l.generator.NewPayload(4 << 10)))
-		requireNoError(l.t, l.appender.drain(l.t.Context()))
+		testsupport.RequireNoError(l.t, l.appender.drain(l.t.Context()))
 	}
 }
 
 func (l *testLog) sync() {
 	l.t.Helper()
-	requireNoError(l.t, l.Sync(newTestContext(l.t)))
+	testsupport.RequireNoError(l.t, l.Sync(testsupport.NewContext(l.t)))
 }
 
 func (l *testLog) reopen() {
 	l.t.Helper()
 	l.Close()
 	log, err := Open(l.directory, l.options)
-	requireNoError(l.t, err)
+	testsupport.RequireNoError(l.t, err)
 	l.Log = log
 }
 
 func (l *testLog) listSegmentPaths() []string {
 	paths, err := filepath.Glob(filepath.Join(l.directory, "*"+segmentSuffix))
-	requireNoError(l.t, err)
+	testsupport.RequireNoError(l.t, err)
 	return paths
 }
 
@@ -114,10 +92,10 @@ type testReader struct {
 func (l *testLog) openReader(after change.Position) *testReader {
 	l.t.Helper()
 	cursor, err := l.OpenCursor(after)
-	requireNoError(l.t, err)
+	testsupport.RequireNoError(l.t, err)
 	reader := &testReader{Reader: logtest.Reader{Position: after}, cursor: cursor, bookmark: cursor.GetStart(), after: after}
 	l.t.Cleanup(func() { reader.cursor.Close() })
-	requireNoError(l.t, reader.Apply(change.Record{Kind: change.KindReset}))
+	testsupport.RequireNoError(l.t, reader.Apply(change.Record{Kind: change.KindReset}))
 	return reader
 }
 
@@ -161,6 +139,6 @@ func (l *testLog) checkContent(after change.Position) {
 	l.t.Helper()
 	reader := l.openReader(after)
 	defer reader.cursor.Close()
-	requireNoError(l.t, reader.readThrough(newTestContext(l.t), l.GetStatus().Published.Position))
-	requireNoError(l.t, reader.Compare(l.generator.Committed, after))
+	testsupport.RequireNoError(l.t, reader.readThrough(testsupport.NewContext(l.t), l.GetStatus().Published.Position))
+	testsupport.RequireNoError(l.t, reader.Compare(l.generator.Committed, after))
 }

@@ -13,6 +13,8 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/changelog/logtest"
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 // Readers start at random positions and resume after random frames, in logs that have been reset,
@@ -22,7 +24,7 @@ func TestReaderAtAnyPositionGetsExactlyTheLaterTransactions(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			ctx, random := newTestContext(t), rand.New(rand.NewPCG(seed, 1))
+			ctx, random := testsupport.NewContext(t), rand.New(rand.NewPCG(seed, 1))
 			log := newTestLog(t, seed, Options{RetentionBytes: 128 << 10 << (seed % 4), TailBytes: 32 << 10 << (seed % 3)})
 			for range 8 {
 				log.appendRandom(300)
@@ -43,16 +45,16 @@ func TestReaderAtAnyPositionGetsExactlyTheLaterTransactions(t *testing.T) {
 					reader := log.openReader(after)
 					for reader.Position < end {
 						if random.IntN(8) > 0 {
-							requireNoError(t, reader.readBatch(ctx, math.MaxInt))
+							testsupport.RequireNoError(t, reader.readBatch(ctx, math.MaxInt))
 							continue
 						}
-						requireNoError(t, reader.readBatch(ctx, 1+random.IntN(40)))
+						testsupport.RequireNoError(t, reader.readBatch(ctx, 1+random.IntN(40)))
 						cursor, err := log.ResumeCursor(reader.bookmark)
-						requireNoError(t, err)
+						testsupport.RequireNoError(t, err)
 						reader.cursor.Close()
 						reader.cursor = cursor
 					}
-					requireNoError(t, reader.Compare(log.generator.Committed, after))
+					testsupport.RequireNoError(t, reader.Compare(log.generator.Committed, after))
 				}
 				pin.Release()
 			}
@@ -76,16 +78,16 @@ func TestCommitsDoNotWaitForTheReplayOfAnOpenStream(t *testing.T) {
 		log.appendRecords(newChunk(9, index, []byte{1}))
 	}
 	log.appendCommits(2)
-	reader, ctx := log.openReader(log.generator.Committed[0].Position), newTestContext(t)
+	reader, ctx := log.openReader(log.generator.Committed[0].Position), testsupport.NewContext(t)
 	for range 2 {
-		requireNoError(t, reader.readBatch(ctx, math.MaxInt))
+		testsupport.RequireNoError(t, reader.readBatch(ctx, math.MaxInt))
 	}
 	if reader.Position != log.generator.Position || reader.CountOpenStreams() != 1 {
 		t.Fatalf("after two batches the reader is at %s with %d streams, expected %s and 1", reader.Position, reader.CountOpenStreams(), log.generator.Position)
 	}
 	end := log.generator.Position + 1
 	log.appendRecords(newChunk(9, chunkCount, []byte{1}), change.Record{Kind: change.KindStreamCommit, Stream: 9, Position: end})
-	requireNoError(t, reader.readThrough(ctx, end))
+	testsupport.RequireNoError(t, reader.readThrough(ctx, end))
 	if actual, expected := len(reader.Committed[1].Changes), (chunkCount+1)*len(newChunk(9, 0, []byte{1}).Changes); actual != expected {
 		t.Fatalf("the stream has %d bytes, expected %d", actual, expected)
 	}
@@ -102,7 +104,7 @@ func TestRetentionKeepsOnlyTheSegmentsOfAnIdleStream(t *testing.T) {
 	var diskBytes int64
 	for _, path := range log.listSegmentPaths() {
 		info, err := os.Stat(path)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		diskBytes += info.Size()
 	}
 	status := log.GetStatus()
@@ -113,14 +115,14 @@ func TestRetentionKeepsOnlyTheSegmentsOfAnIdleStream(t *testing.T) {
 		t.Fatalf("cursor before the start: %v, expected a gap", err)
 	}
 	reader := log.openReader(status.Published.Position)
-	requireNoError(t, reader.readBatch(newTestContext(t), 1))
+	testsupport.RequireNoError(t, reader.readBatch(testsupport.NewContext(t), 1))
 	if reader.CountOpenStreams() != 1 {
 		t.Fatal("the idle stream was not replayed")
 	}
 
 	log.appendReset()
 	log.appendCommits(100)
-	waitUntil(t, "the stream's segment is deleted", func() bool { return log.listSegmentPaths()[0] != getSegmentPath(log.directory, 0) })
+	pgtest.WaitUntil(t, "the stream's segment is deleted", func() bool { return log.listSegmentPaths()[0] != getSegmentPath(log.directory, 0) })
 }
 
 func TestPinSuspendsRetentionAndACursorDoesNot(t *testing.T) {
@@ -131,11 +133,11 @@ func TestPinSuspendsRetentionAndACursorDoesNot(t *testing.T) {
 	log.sync()
 	log.checkContent(pin.CompleteFrom)
 	pin.Release()
-	waitUntil(t, "the log is trimmed", func() bool { return log.GetStatus().DiskBytes <= 64<<10 })
-	if err := reader.readThrough(newTestContext(t), log.generator.Position); !errors.Is(err, change.ErrGap) {
+	pgtest.WaitUntil(t, "the log is trimmed", func() bool { return log.GetStatus().DiskBytes <= 64<<10 })
+	if err := reader.readThrough(testsupport.NewContext(t), log.generator.Position); !errors.Is(err, change.ErrGap) {
 		t.Fatalf("overtaken cursor: %v, expected a gap", err)
 	}
-	requireNoError(t, log.Context().Err())
+	testsupport.RequireNoError(t, log.Context().Err())
 }
 
 func TestFramesAreServedBeforeTheyAreDurableAndConfirmedAfter(t *testing.T) {
@@ -153,7 +155,7 @@ func TestFramesAreServedBeforeTheyAreDurableAndConfirmedAfter(t *testing.T) {
 	if early != 0 {
 		t.Fatalf("position %d was confirmed before any sync", early)
 	}
-	waitUntil(t, "the end is confirmed", func() bool { return confirmed.Load() == uint64(log.generator.Position) })
+	pgtest.WaitUntil(t, "the end is confirmed", func() bool { return confirmed.Load() == uint64(log.generator.Position) })
 }
 
 func TestFullDiskBlocksAppendsAndHeals(t *testing.T) {
@@ -180,7 +182,7 @@ func TestFullDiskBlocksAppendsAndHeals(t *testing.T) {
 		}
 		appended <- err
 	}()
-	waitUntil(t, "the tail is full and the error is reported", func() bool {
+	pgtest.WaitUntil(t, "the tail is full and the error is reported", func() bool {
 		status := log.GetStatus()
 		return errors.Is(status.DiskErr, syscall.ENOSPC) && status.Published.Offset >= tailBytes
 	})
@@ -188,9 +190,9 @@ func TestFullDiskBlocksAppendsAndHeals(t *testing.T) {
 		t.Errorf("status on a full disk is %+v, and %d appenders have finished", status, len(appended))
 	}
 	isFull.Store(false)
-	requireNoError(t, <-appended)
+	testsupport.RequireNoError(t, <-appended)
 	log.sync()
-	waitUntil(t, "the error is cleared", func() bool { return log.GetStatus().DiskErr == nil })
+	pgtest.WaitUntil(t, "the error is cleared", func() bool { return log.GetStatus().DiskErr == nil })
 	log.reopen()
 	if actual := log.GetStatus().Published.Position; actual != log.generator.Position {
 		t.Fatalf("recovered through %s, expected %s", actual, log.generator.Position)

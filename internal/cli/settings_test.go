@@ -3,23 +3,15 @@ package cli
 import (
 	"bytes"
 	"os"
-	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
 
+	"slipstream/internal/testsupport"
+
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
-
-func writeFile(t testing.TB, content string) string {
-	t.Helper()
-	path := filepath.Join(t.TempDir(), "settings")
-	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return path
-}
 
 func runProgram(t *testing.T, environment []string, arguments ...string) (status int, stdout, stderr string) {
 	t.Helper()
@@ -42,7 +34,7 @@ func parseSettings(environment []string, arguments ...string) (*cobra.Command, e
 
 func TestFlagsOverrideVariablesWhichOverrideTheFile(t *testing.T) {
 	t.Parallel()
-	path := writeFile(t, "\ufeff"+strings.ReplaceAll(`
+	path := testsupport.WriteFile(t, "settings", "\ufeff"+strings.ReplaceAll(`
 relay = ["a:1", "b:2"]
 primary = "host=from-file"
 data-dir = "/from/file"
@@ -110,7 +102,7 @@ func TestInvalidSettingsNameTheCause(t *testing.T) {
 	} {
 		arguments := strings.Fields(test.arguments)
 		if test.file != "" {
-			arguments = append(arguments, "--config", writeFile(t, test.file))
+			arguments = append(arguments, "--config", testsupport.WriteFile(t, "settings", test.file))
 		}
 		status, _, stderr := runProgram(t, []string{test.variable}, arguments...)
 		if status != exitUsage || !strings.Contains(stderr, test.expected) || strings.Contains(stderr, "hunter2") {
@@ -121,7 +113,7 @@ func TestInvalidSettingsNameTheCause(t *testing.T) {
 
 func TestOperatorCommandReadsNodeFile(t *testing.T) {
 	t.Parallel()
-	command, err := parseSettings(nil, "preflight", "--config", writeFile(t, "primary = 'host=p'\nretention-bytes = '1GiB'"))
+	command, err := parseSettings(nil, "preflight", "--config", testsupport.WriteFile(t, "settings", "primary = 'host=p'\nretention-bytes = '1GiB'"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -132,7 +124,7 @@ func TestOperatorCommandReadsNodeFile(t *testing.T) {
 
 func FuzzConfigurationFile(f *testing.F) {
 	f.Add("relay = ['a:1']\nqueue-bytes = '1MiB'\n[store-setting]\na.b = 1\n")
-	path := writeFile(f, "")
+	path := testsupport.WriteFile(f, "settings", "")
 	f.Fuzz(func(t *testing.T, content string) {
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 			t.Fatal(err)

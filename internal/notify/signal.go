@@ -1,4 +1,4 @@
-// Package notify provides a condition variable that can be used in a select statement.
+// Package notify provides waits that a context can end: a condition variable for select statements, and a sleep.
 package notify
 
 import "sync"

@@ -15,19 +15,13 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func runPreflight(t *testing.T, dsn string) Report {
 	t.Helper()
 	report, err := Preflight(t.Context(), dsn)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	return report
 }
 
@@ -67,7 +61,7 @@ func TestPreflightReportsCatalog(t *testing.T) {
 		CREATE TABLE secured (id int PRIMARY KEY); ALTER TABLE secured ENABLE ROW LEVEL SECURITY;
 		CREATE EXTENSION hstore; SELECT lo_create(0); CREATE PUBLICATION everything FOR ALL TABLES; CREATE ROLE ordinary LOGIN`)
 	report := runPreflight(t, server.TCPDSN())
-	requireNoError(t, report.Err())
+	testsupport.RequireNoError(t, report.Err())
 	assertProblems(t, report, SeverityWarning, "ALTER TABLE public.keyless REPLICA IDENTITY FULL", "public.deferred",
 		"ALTER TABLE public.scratch SET LOGGED", "hstore", "large objects", "FOR ALL TABLES", "slipstream_dead")
 
@@ -100,9 +94,9 @@ func TestSetupAndTeardown(t *testing.T) {
 	for range 4 {
 		group.Go(func() error { return Setup(t.Context(), dsn) })
 	}
-	requireNoError(t, group.Wait())
+	testsupport.RequireNoError(t, group.Wait())
 	pgtest.Exec(t, conn, SetupSQL())
-	requireNoError(t, runPreflight(t, dsn).Err())
+	testsupport.RequireNoError(t, runPreflight(t, dsn).Err())
 	if published := pgtest.QueryValue[string](t, conn, "SELECT string_agg(tablename, ' ' ORDER BY tablename) FROM pg_publication_tables"); published != "heartbeat items schema_change" {
 		t.Errorf("published tables: %s", published)
 	}
@@ -113,14 +107,14 @@ func TestSetupAndTeardown(t *testing.T) {
 	}
 
 	replication, err := ConnectReplication(t.Context(), dsn, false)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	defer Close(replication)
 	_, err = pglogrepl.CreateReplicationSlot(t.Context(), replication, "slipstream_seed_1", "", pglogrepl.CreateReplicationSlotOptions{Temporary: true, Mode: pglogrepl.PhysicalReplication})
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	pgtest.Exec(t, conn, "SELECT pg_create_logical_replication_slot('slipstream_dead', 'pgoutput')")
 
 	report, err := Teardown(t.Context(), dsn)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if !report.DroppedSchema || !slices.Equal(report.DroppedSlots, []string{"slipstream_dead", "slipstream_seed_1"}) || !slices.Equal(report.ActiveSlots, []string{"slipstream_seed_1"}) {
 		t.Errorf("Teardown returned %+v", report)
 	}
@@ -137,11 +131,11 @@ func TestTeardownKeepsTheSlotsOfOtherDatabases(t *testing.T) {
 	server := pgtest.StartPrimary(t, nil)
 	conn, otherDSN := server.Open(t), server.TCPDSN()+"&dbname=other"
 	pgtest.Exec(t, conn, "CREATE DATABASE other")
-	requireNoError(t, errors.Join(Setup(t.Context(), server.TCPDSN()), Setup(t.Context(), otherDSN)))
+	testsupport.RequireNoError(t, errors.Join(Setup(t.Context(), server.TCPDSN()), Setup(t.Context(), otherDSN)))
 	other, err := Connect(t.Context(), otherDSN)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	defer Close(other)
-	requireNoError(t, WriteHeartbeat(t.Context(), other, "theirs", change.Nonce{1}))
+	testsupport.RequireNoError(t, WriteHeartbeat(t.Context(), other, "theirs", change.Nonce{1}))
 	pgtest.Exec(t, other, "SELECT pg_create_logical_replication_slot('slipstream_logical', 'pgoutput')")
 	pgtest.Exec(t, conn, "SELECT pg_create_physical_replication_slot(name) FROM unnest('{slipstream_theirs,slipstream_orphan,standby}'::name[]) name")
 
@@ -162,19 +156,19 @@ func TestSetupGivesUpOnALockedTable(t *testing.T) {
 	}
 	// An open write transaction is no obstacle.
 	pgtest.Exec(t, conn, "ROLLBACK; BEGIN; INSERT INTO items VALUES (1)")
-	requireNoError(t, Setup(t.Context(), server.TCPDSN()))
+	testsupport.RequireNoError(t, Setup(t.Context(), server.TCPDSN()))
 }
 
 func TestHeartbeatIsFlushedDespiteSessionDefaults(t *testing.T) {
 	t.Parallel()
 	server := pgtest.StartPrimary(t, map[string]string{"synchronous_commit": "off", "wal_writer_delay": "10s", "default_transaction_read_only": "on"})
-	requireNoError(t, Setup(t.Context(), server.TCPDSN()))
+	testsupport.RequireNoError(t, Setup(t.Context(), server.TCPDSN()))
 	conn, err := Connect(t.Context(), server.TCPDSN())
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	defer Close(conn)
 	for value := range byte(3) {
 		before := pgtest.QueryValue[string](t, conn, "SELECT pg_current_wal_insert_lsn()::text")
-		requireNoError(t, WriteHeartbeat(t.Context(), conn, "relay", change.Nonce{value}))
+		testsupport.RequireNoError(t, WriteHeartbeat(t.Context(), conn, "relay", change.Nonce{value}))
 		if !pgtest.QueryValue[bool](t, conn, "SELECT pg_current_wal_flush_lsn() > $1::text::pg_lsn AND get_byte(uuid_send(nonce), 0) = $2 FROM slipstream.heartbeat", before, int(value)) {
 			t.Errorf("heartbeat %d is not flushed", value)
 		}
@@ -188,7 +182,7 @@ func TestBothReplicationConnectionsReadTheSameHistory(t *testing.T) {
 		"SELECT format('{%s %s 1}', system_identifier, oid) FROM pg_control_system(), pg_database WHERE datname = current_database()")
 	for _, logical := range []bool{true, false} {
 		conn, err := ConnectReplication(t.Context(), server.TCPDSN(), logical)
-		requireNoError(t, err)
+		testsupport.RequireNoError(t, err)
 		lineage, err := ReadHistory(t.Context(), conn)
 		Close(conn)
 		if err != nil || fmt.Sprint(lineage.History) != expected {
@@ -204,7 +198,7 @@ func TestSessionReconnects(t *testing.T) {
 	defer session.Close()
 	for range 2 {
 		var pid int
-		requireNoError(t, session.Run(t.Context(), time.Minute, func(ctx context.Context, conn *pgx.Conn) error {
+		testsupport.RequireNoError(t, session.Run(t.Context(), time.Minute, func(ctx context.Context, conn *pgx.Conn) error {
 			return conn.QueryRow(ctx, "SELECT pg_backend_pid()").Scan(&pid)
 		}))
 		pgtest.Exec(t, server.Open(t), "SELECT pg_terminate_backend($1, 60000)", pid)

@@ -11,7 +11,9 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/changelog/logtest"
+	"slipstream/internal/notify"
 	"slipstream/internal/source"
+	"slipstream/internal/testsupport"
 )
 
 const (
@@ -38,7 +40,7 @@ func (o *loadOrigin) getDueTime(position change.Position) time.Time {
 func (o *loadOrigin) Run(ctx context.Context, history change.History, position change.Position, sink source.Sink) error {
 	err := sink.Append(&change.Record{Kind: change.KindReset, History: history})
 	<-o.started
-	for chunkCount := uint64(0); err == nil && sleep(ctx, 200*time.Microsecond); {
+	for chunkCount := uint64(0); err == nil && notify.Sleep(ctx, 200*time.Microsecond); {
 		for err == nil && time.Since(o.getDueTime(position+1)) > 0 {
 			position++
 			err = sink.Append(&change.Record{Kind: change.KindCommit, Position: position, Changes: o.bookings[int(position)%len(o.bookings)]})
@@ -62,9 +64,9 @@ func BenchmarkFanOut(b *testing.B) {
 	logger := slog.New(slog.DiscardHandler)
 	for _, subscriberCount := range []int{1, 12, 100} {
 		b.Run(fmt.Sprint("subscribers=", subscriberCount), func(b *testing.B) {
-			ctx := newTestContext(b)
+			ctx := testsupport.NewContext(b)
 			n, err := newNode(Config{DataDirectory: b.TempDir(), ListenAddress: "127.0.0.1:0", AdminAddress: "127.0.0.1:0", Logger: logger})
-			requireNoError(b, err)
+			testsupport.RequireNoError(b, err)
 			defer n.close()
 			origin := &loadOrigin{fakeOrigin: &fakeOrigin{primary: newFakePrimary(1)}, bookings: bookings, chunks: chunks, started: make(chan struct{})}
 			n.origin = origin
@@ -76,7 +78,7 @@ func BenchmarkFanOut(b *testing.B) {
 				subscription := Subscribe(ClientConfig{Addresses: []string{n.server.listener.Addr().String()}, Logger: logger}, logtest.History, logtest.StartPosition)
 				defer subscription.Close()
 				_, err := subscription.Next(ctx)
-				requireNoError(b, err)
+				testsupport.RequireNoError(b, err)
 				readers.Go(func() {
 					<-origin.started
 					for position := logtest.StartPosition; position < logtest.StartPosition+change.Position(b.N); {

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"go.uber.org/goleak"
 
@@ -20,23 +19,11 @@ import (
 	"slipstream/internal/notify"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/source"
+	"slipstream/internal/testsupport"
 )
 
 func TestMain(m *testing.M) {
 	goleak.VerifyTestMain(m)
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func newTestContext(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	t.Cleanup(cancel)
-	return ctx
 }
 
 func newTestLogger(t testing.TB) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
@@ -216,7 +203,7 @@ func startRelay(t *testing.T, primary *fakePrimary, config Config) *testRelay {
 
 func (r *testRelay) start() {
 	n, err := newNode(r.config)
-	requireNoError(r.t, err)
+	testsupport.RequireNoError(r.t, err)
 	if n.origin = r.origin; len(r.config.Upstreams) > 0 {
 		n.origin = newUpstreamOrigin(n.config, n.admin.URL())
 	}
@@ -269,7 +256,7 @@ type proxy struct {
 
 func startProxy(t *testing.T) *proxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	p := &proxy{address: listener.Addr().String(), listener: listener}
 	go func() {
 		for {
@@ -386,7 +373,7 @@ func (s *testSubscriber) readUntil(ctx context.Context, condition func() bool) e
 
 func (s *testSubscriber) readThrough(position change.Position) {
 	s.t.Helper()
-	requireNoError(s.t, s.readUntil(newTestContext(s.t), func() bool { return s.Position >= position }))
+	testsupport.RequireNoError(s.t, s.readUntil(testsupport.NewContext(s.t), func() bool { return s.Position >= position }))
 }
 
 // checkThrough reads through position and compares everything read with the primary.
@@ -395,12 +382,12 @@ func (s *testSubscriber) checkThrough(primary *fakePrimary, position change.Posi
 	s.readThrough(position)
 	var err error
 	primary.update(func() { err = s.Compare(primary.generator.Committed, s.after) })
-	requireNoError(s.t, err)
+	testsupport.RequireNoError(s.t, err)
 }
 
 func (s *testSubscriber) requireFinalError(expected error) {
 	s.t.Helper()
-	if err := s.readUntil(newTestContext(s.t), func() bool { return false }); !errors.Is(err, expected) {
+	if err := s.readUntil(testsupport.NewContext(s.t), func() bool { return false }); !errors.Is(err, expected) {
 		s.t.Fatalf("subscription ended with %v, expected %v", err, expected)
 	}
 }

@@ -150,12 +150,12 @@ func (t *heartbeatTracker) run(ctx context.Context, logger *slog.Logger, write f
 		t.writeErr = err
 		t.mutex.Unlock()
 		if err != nil {
-			if sleep(ctx, retryInterval) {
+			if notify.Sleep(ctx, retryInterval) {
 				failures.warn(logger, "cannot write a heartbeat", err)
 			}
 			continue
 		}
-		sleep(ctx, minHeartbeatInterval-time.Since(startTime))
+		notify.Sleep(ctx, minHeartbeatInterval-time.Since(startTime))
 		select {
 		case <-t.wakeups:
 		case <-time.After(idleHeartbeatInterval - time.Since(startTime)):

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/change"
+	"slipstream/internal/notify"
 	"slipstream/internal/relay/wire"
 )
 
@@ -87,7 +88,7 @@ func (h *RetentionHold) Close() {
 func keepHold(ctx context.Context, config ClientConfig, address string, replies chan<- *wire.Reply) {
 	var failures errorLog
 	hasReplied := false
-	for attempt := 0; attempt == 0 || sleep(ctx, retryInterval); attempt++ {
+	for attempt := 0; attempt == 0 || notify.Sleep(ctx, retryInterval); attempt++ {
 		conn, err := config.connect(ctx, address, wire.Hello{Purpose: wire.PurposeHold})
 		if err == nil {
 			if !hasReplied {

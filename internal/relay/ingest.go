@@ -10,6 +10,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
+	"slipstream/internal/notify"
 	"slipstream/internal/primary"
 	"slipstream/internal/source"
 )
@@ -43,7 +44,7 @@ func (n *node) ingest(ctx context.Context) error {
 		}
 		n.setPhase(admin.RelayStarting, err)
 		failures.warn(n.config.Logger, "waiting for the primary", err)
-		sleep(ctx, retryInterval)
+		notify.Sleep(ctx, retryInterval)
 	}
 	for {
 		err := n.runFeed(ctx)
@@ -53,7 +54,7 @@ func (n *node) ingest(ctx context.Context) error {
 		if err = n.repairLog(ctx, err); err != nil && ctx.Err() == nil {
 			n.setPhase(admin.RelayFailed, err)
 			failures.warn(n.config.Logger, "the relay has no usable log", err)
-			sleep(ctx, time.Second)
+			notify.Sleep(ctx, time.Second)
 		}
 	}
 }
@@ -81,7 +82,7 @@ func (n *node) repairLog(ctx context.Context, cause error) error {
 	if !errors.Is(cause, changelog.ErrMissing) {
 		logger.Error("the log cannot continue: starting a new one, and replicas that no other relay covers seed again", "reason", cause)
 		n.counters.logRestarts.Add(1)
-		sleep(ctx, retryInterval)
+		notify.Sleep(ctx, retryInterval)
 	}
 	n.setPhase(admin.RelayInitializing, nil)
 	// The log goes first: a crash must not leave it beside a slot that it does not belong to.
@@ -137,7 +138,7 @@ func (n *node) runFeed(ctx context.Context) error {
 		if time.Since(startTime) > time.Second {
 			retryDelay = 0
 		}
-		if !sleep(ctx, retryDelay) {
+		if !notify.Sleep(ctx, retryDelay) {
 			return context.Cause(ctx)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/changelog/logtest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 func TestRelayRestoredFromAnOldDiskStartsANewLog(t *testing.T) {
@@ -19,7 +20,7 @@ func TestRelayRestoredFromAnOldDiskStartsANewLog(t *testing.T) {
 	old := primary.writeRandom(100)
 	relay.waitUntilDurable(old)
 	relay.stop()
-	requireNoError(t, os.CopyFS(backup, os.DirFS(relay.config.DataDirectory)))
+	testsupport.RequireNoError(t, os.CopyFS(backup, os.DirFS(relay.config.DataDirectory)))
 	relay.start()
 	end := primary.writeRandom(100)
 	relay.waitUntilDurable(end)
@@ -41,8 +42,8 @@ func TestDamagedLogIsReplacedWithoutLosingCurrentSubscribers(t *testing.T) {
 	relay.stop()
 	current := primary.writeRandom(10)
 	segments, err := filepath.Glob(filepath.Join(relay.node.logDirectory, "*.segment"))
-	requireNoError(t, err)
-	requireNoError(t, os.Truncate(segments[0], 1000))
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, os.Truncate(segments[0], 1000))
 
 	relay.start()
 	subscribeTo(t, current, relay).checkThrough(primary, primary.writeRandom(300))
@@ -91,13 +92,13 @@ func TestFullDiskIsAStateThatHeals(t *testing.T) {
 	relay := startRelay(t, primary, Config{RetentionBytes: minRetentionBytes})
 	// Retention replaces the manifest through this file, and every write to /dev/full gives ENOSPC.
 	link := filepath.Join(relay.node.logDirectory, "manifest.new")
-	requireNoError(t, os.Symlink("/dev/full", link))
+	testsupport.RequireNoError(t, os.Symlink("/dev/full", link))
 	primary.writeRandom(3000)
 	relay.waitForState(admin.RelayDiskFull)
 	if err := relay.node.checkReady(); err == nil || !strings.Contains(err.Error(), "no space left") {
 		t.Fatalf("readiness is %v, expected the lack of space", err)
 	}
-	requireNoError(t, os.Remove(link))
+	testsupport.RequireNoError(t, os.Remove(link))
 	relay.waitForState(admin.RelayStreaming)
 	pgtest.WaitUntil(t, "the log is trimmed", func() bool { return relay.node.getStatus().CompleteFromLSN > logtest.StartPosition })
 }

@@ -17,6 +17,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 // primaryFixture is a relay that Run runs on a real primary with the table items.
@@ -96,8 +97,8 @@ func (f *primaryFixture) getClientConfig() ClientConfig {
 
 // subscribe reads from the start of the log.
 func (f *primaryFixture) subscribe() *testSubscriber {
-	hold, err := Hold(newTestContext(f.t), f.getClientConfig())
-	requireNoError(f.t, err)
+	hold, err := Hold(testsupport.NewContext(f.t), f.getClientConfig())
+	testsupport.RequireNoError(f.t, err)
 	defer hold.Close()
 	return subscribeWith(f.t, f.getClientConfig(), hold.History, hold.CompleteFrom)
 }
@@ -105,15 +106,15 @@ func (f *primaryFixture) subscribe() *testSubscriber {
 // checkItems reads up to a proof of freshness, and compares the inserted ids with those from firstID on in the table.
 func (f *primaryFixture) checkItems(subscriber *testSubscriber, firstID int32) {
 	f.t.Helper()
-	position, err := subscriber.requestProof(newTestContext(f.t))
-	requireNoError(f.t, err)
+	position, err := subscriber.requestProof(testsupport.NewContext(f.t))
+	testsupport.RequireNoError(f.t, err)
 	subscriber.readThrough(position)
 	var actual []int32
 	for _, transaction := range subscriber.Committed {
 		for encoded := transaction.Changes; len(encoded) > 0; {
 			var row change.Change
 			encoded, err = row.Decode(encoded)
-			requireNoError(f.t, err)
+			testsupport.RequireNoError(f.t, err)
 			if row.Op == change.OpInsert {
 				actual = append(actual, int32(binary.BigEndian.Uint32(change.Value(row.New).Data())))
 			}
@@ -133,7 +134,7 @@ func TestRestartsOfRelayAndPrimaryLoseNothing(t *testing.T) {
 			SAVEPOINT a; INSERT INTO items SELECT generate_series(40000, 70000); ROLLBACK TO a`)
 		f.exec("INSERT INTO items VALUES (1)")
 		f.checkItems(subscriber, 0)
-		requireNoError(t, subscriber.readUntil(newTestContext(t), func() bool { return subscriber.CountOpenStreams() == 1 }))
+		testsupport.RequireNoError(t, subscriber.readUntil(testsupport.NewContext(t), func() bool { return subscriber.CountOpenStreams() == 1 }))
 
 		f.stop()
 		f.exec("INSERT INTO items VALUES (2)")
@@ -148,14 +149,14 @@ func TestRestartsOfRelayAndPrimaryLoseNothing(t *testing.T) {
 		f.waitForStatus("the relay names the outage", func(status admin.RelayStatus) bool {
 			return status.State == admin.RelayConnecting && strings.Contains(status.Reason, "refused")
 		})
-		requireNoError(t, f.primary.Start(t.Context()))
+		testsupport.RequireNoError(t, f.primary.Start(t.Context()))
 		f.exec("INSERT INTO items VALUES (3)")
 		f.checkItems(subscriber, 0)
 
 		// A promotion starts timeline 2, with the slot intact.
 		f.primary.Stop()
-		requireNoError(t, os.WriteFile(filepath.Join(f.primary.DataDirectory(), "standby.signal"), nil, 0o644))
-		requireNoError(t, f.primary.Start(t.Context()))
+		testsupport.RequireNoError(t, os.WriteFile(filepath.Join(f.primary.DataDirectory(), "standby.signal"), nil, 0o644))
+		testsupport.RequireNoError(t, f.primary.Start(t.Context()))
 		f.exec("SELECT pg_promote()")
 		f.exec("INSERT INTO items VALUES (4)")
 		f.checkItems(subscriber, 0)
@@ -181,7 +182,7 @@ func TestLostSlotOrEmptyDiskIsAGapAndLeavesOneSlot(t *testing.T) {
 					return err == nil
 				})
 			},
-			func() { requireNoError(t, os.RemoveAll(f.config.DataDirectory)) },
+			func() { testsupport.RequireNoError(t, os.RemoveAll(f.config.DataDirectory)) },
 		} {
 			f.stop()
 			injectFault()
@@ -228,7 +229,7 @@ func TestUndecodableValueStopsTheWALSourceAndAutoFallsBack(t *testing.T) {
 	for _, isFirstStart := range []bool{false, true} {
 		f.stop()
 		if isFirstStart {
-			requireNoError(t, os.RemoveAll(f.config.DataDirectory))
+			testsupport.RequireNoError(t, os.RemoveAll(f.config.DataDirectory))
 		}
 		f.config.Source = SourceAuto
 		f.start()
@@ -244,14 +245,14 @@ func TestFirstStartOnAnUnsuitablePrimaryNamesTheProblem(t *testing.T) {
 	config := Config{
 		PrimaryDSN: pgtest.Start(t, nil).TCPDSN(), DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", AdminAddress: "127.0.0.1:0", Logger: newTestLogger(t),
 	}
-	if err := Run(newTestContext(t), config); !strings.Contains(fmt.Sprint(err), "wal_level") {
+	if err := Run(testsupport.NewContext(t), config); !strings.Contains(fmt.Sprint(err), "wal_level") {
 		t.Fatalf("error is %v, expected one about wal_level", err)
 	}
 }
 
 func skipWithoutWALDecoder(t *testing.T) {
 	installation, err := postgres.Find("")
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	if installation.MajorVersion < 15 {
 		t.Skip("the WAL decoder needs PostgreSQL 15 or later")
 	}

@@ -15,6 +15,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
 	"slipstream/internal/datadir"
+	"slipstream/internal/notify"
 	"slipstream/internal/primary"
 	"slipstream/internal/schema"
 	"slipstream/internal/source"
@@ -203,7 +204,7 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 		err := session.Run(ctx, pollTimeout, func(ctx context.Context, conn *pgx.Conn) error {
 			return errors.Join(schema.CaptureUntriggered(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn))
 		})
-		if sleep(ctx, pollInterval) && err != nil {
+		if notify.Sleep(ctx, pollInterval) && err != nil {
 			failures.warn(o.config.Logger, "cannot poll the primary for role changes and slot retention", err)
 		}
 	}

@@ -184,10 +184,10 @@ func (r *receiver) getSuspicion() error {
 }
 
 func (r *receiver) watchSilence(ctx context.Context) error {
-	for sleep(ctx, pingInterval) {
+	for notify.Sleep(ctx, pingInterval) {
 		suspicion := r.getSuspicion()
 		// After a pause of this process, the socket is read before the second check.
-		if r.conn.getSilence() > relaySilenceTimeout && sleep(ctx, switchDelay) && r.conn.getSilence() > relaySilenceTimeout {
+		if r.conn.getSilence() > relaySilenceTimeout && notify.Sleep(ctx, switchDelay) && r.conn.getSilence() > relaySilenceTimeout {
 			return suspicion
 		}
 		r.subscription.setLastError(true, suspicion)
@@ -199,13 +199,13 @@ func (r *receiver) watchSilence(ctx context.Context) error {
 // itself current in the meantime. It returns nil when ctx ends.
 func (r *receiver) waitUntilOutperformed(ctx context.Context, address string) error {
 	s := r.subscription
-	for sleep(ctx, monitorInterval) {
+	for notify.Sleep(ctx, monitorInterval) {
 		if r.getSuspicion() == nil {
 			continue
 		}
 		if !s.config.probe(ctx, address, s.getProgress()) {
-			sleep(ctx, retryInterval)
-		} else if sleep(ctx, switchDelay) {
+			notify.Sleep(ctx, retryInterval)
+		} else if notify.Sleep(ctx, switchDelay) {
 			if suspicion := r.getSuspicion(); suspicion != nil {
 				return suspicion
 			}

@@ -15,23 +15,24 @@ import (
 
 	"slipstream/internal/changelog/logtest"
 	"slipstream/internal/relay/wire"
+	"slipstream/internal/testsupport"
 )
 
 func writeTemporaryFile(t *testing.T, content []byte) string {
 	path := filepath.Join(t.TempDir(), "file")
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	testsupport.RequireNoError(t, os.WriteFile(path, content, 0o600))
 	return path
 }
 
 // newSecurity returns a random token and a self-signed certificate for 127.0.0.1.
 func newSecurity(t *testing.T) Security {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	certificateFile := writeTemporaryFile(t, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}))
 	return Security{
 		TLSCertFile: certificateFile, TLSCAFile: certificateFile, TokenFile: writeTemporaryFile(t, []byte(rand.Text()+"\n")),
@@ -56,7 +57,7 @@ func TestOnlyAClientWithTLSAndTheTokenIsServed(t *testing.T) {
 		{Security{TokenFile: security.TokenFile}, "only one side uses TLS"},
 	} {
 		config.Security = test.security
-		if _, err := config.connect(newTestContext(t), relay.address, wire.Hello{Purpose: wire.PurposeHold}); !strings.Contains(fmt.Sprint(err), test.expected) {
+		if _, err := config.connect(testsupport.NewContext(t), relay.address, wire.Hello{Purpose: wire.PurposeHold}); !strings.Contains(fmt.Sprint(err), test.expected) {
 			t.Errorf("security %+v gives %v, expected %q", test.security, err, test.expected)
 		}
 	}
@@ -81,7 +82,7 @@ func TestInvalidConfigurationIsRefused(t *testing.T) {
 	} {
 		config := Config{PrimaryDSN: "host=" + t.TempDir(), DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", AdminAddress: "127.0.0.1:0"}
 		test.modify(&config)
-		if err := Run(newTestContext(t), config); !strings.Contains(fmt.Sprint(err), test.expected) {
+		if err := Run(testsupport.NewContext(t), config); !strings.Contains(fmt.Sprint(err), test.expected) {
 			t.Errorf("error is %v, expected %q", err, test.expected)
 		}
 	}

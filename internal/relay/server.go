@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/notify"
 	"slipstream/internal/relay/wire"
 )
 
@@ -48,7 +49,7 @@ func (s *server) serve(ctx context.Context) {
 		socket, err := s.listener.Accept()
 		if err != nil {
 			capacity.Release(1)
-			if sleep(ctx, retryInterval) {
+			if notify.Sleep(ctx, retryInterval) {
 				s.warn("cannot accept a connection", err)
 			}
 			continue

@@ -156,7 +156,7 @@ func (s *Subscription) run(ctx context.Context) error {
 				s.config.Logger.Warn("left the relay", "relay", conn.address, "reason", err)
 			}
 			addresses = moveToFront(s.config.Addresses, nextAddress)
-			sleep(ctx, retryInterval-time.Since(conn.openTime))
+			notify.Sleep(ctx, retryInterval-time.Since(conn.openTime))
 			continue
 		}
 		if ctx.Err() != nil {
@@ -177,7 +177,7 @@ func (s *Subscription) run(ctx context.Context) error {
 		}
 		s.setLastError(false, err)
 		failures.warn(s.config.Logger, "no relay can serve", err)
-		sleep(ctx, retryInterval)
+		notify.Sleep(ctx, retryInterval)
 	}
 	return context.Cause(ctx)
 }

@@ -16,6 +16,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/changelog/logtest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 // Subscribers join at random positions while connections are cut, sources reconnect and relays
@@ -25,7 +26,7 @@ func TestSubscribersGetExactlyTheLaterTransactionsUnderFaults(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			ctx, random, primary := newTestContext(t), rand.New(rand.NewPCG(seed, 2)), newFakePrimary(seed)
+			ctx, random, primary := testsupport.NewContext(t), rand.New(rand.NewPCG(seed, 2)), newFakePrimary(seed)
 			relays := []*testRelay{startRelay(t, primary, Config{}), startRelay(t, primary, Config{})}
 			relays = append(relays, startRelay(t, primary, Config{Upstreams: []string{relays[0].address, relays[1].address}}))
 			first := primary.writeRandom(50)
@@ -108,8 +109,8 @@ func TestSubscriberLeavesAFailedRelay(t *testing.T) {
 
 			injectFault(first)
 			faultTime, end := time.Now(), primary.writeRandom(300)
-			position, err := subscriber.requestProof(newTestContext(t))
-			requireNoError(t, err)
+			position, err := subscriber.requestProof(testsupport.NewContext(t))
+			testsupport.RequireNoError(t, err)
 			subscriber.checkThrough(primary, position)
 			t.Logf("fresh again after %s", time.Since(faultTime))
 			if status := subscriber.Status(); position < end || status.Address != second.address {
@@ -147,8 +148,8 @@ func TestSubscriberThatDoesNotReadGetsProofsAndDelaysNoOther(t *testing.T) {
 	end := primary.writeCommits((maxQueuedBytes+4*windowBytes)/commitBytes, commitBytes)
 	active.checkThrough(primary, end)
 
-	position, err := idle.requestProof(newTestContext(t))
-	requireNoError(t, err)
+	position, err := idle.requestProof(testsupport.NewContext(t))
+	testsupport.RequireNoError(t, err)
 	if queued := idle.getProgress().After; position < end || queued >= end {
 		t.Fatalf("proof is at %s and the queue at %s, expected them after and before %s", position, queued, end)
 	}
@@ -157,7 +158,7 @@ func TestSubscriberThatDoesNotReadGetsProofsAndDelaysNoOther(t *testing.T) {
 
 func TestProofsCoverEarlierCommitsAtABoundedCost(t *testing.T) {
 	t.Parallel()
-	ctx, primary := newTestContext(t), newFakePrimary(1)
+	ctx, primary := testsupport.NewContext(t), newFakePrimary(1)
 	startTime := time.Now()
 	relay := startRelay(t, primary, Config{})
 	follower := startRelay(t, primary, Config{Upstreams: []string{relay.address}})
@@ -174,7 +175,7 @@ func TestProofsCoverEarlierCommitsAtABoundedCost(t *testing.T) {
 			return nil
 		})
 	}
-	requireNoError(t, group.Wait())
+	testsupport.RequireNoError(t, group.Wait())
 	if count, limit := relay.node.counters.heartbeats.Load(), uint64(time.Since(startTime)/minHeartbeatInterval)+1; count > limit {
 		t.Fatalf("the relay wrote %d heartbeats, expected at most %d", count, limit)
 	}
@@ -261,7 +262,7 @@ func TestPositionOutsideThePrimarysHistoryIsRefused(t *testing.T) {
 
 func TestHoldKeepsTheLogAndListsPeers(t *testing.T) {
 	t.Parallel()
-	ctx, primary := newTestContext(t), newFakePrimary(1)
+	ctx, primary := testsupport.NewContext(t), newFakePrimary(1)
 	relay := startRelay(t, primary, Config{RetentionBytes: minRetentionBytes})
 	config := ClientConfig{Addresses: []string{relay.address}, GatewayAddress: "127.0.0.1:1", Logger: newTestLogger(t)}
 	subscribeWith(t, config, logtest.History, logtest.StartPosition).ReportDurable(logtest.StartPosition)
@@ -273,7 +274,7 @@ func TestHoldKeepsTheLogAndListsPeers(t *testing.T) {
 
 	config.GatewayAddress = "127.0.0.1:1"
 	hold, err := Hold(ctx, config)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	defer hold.Close()
 	if hold.History != logtest.History || hold.CompleteFrom != logtest.StartPosition || !slices.Equal(hold.Peers, []string{"127.0.0.1:3"}) {
 		t.Fatalf("hold has history %+v, start %s and peers %q", hold.History, hold.CompleteFrom, hold.Peers)

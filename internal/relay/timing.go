@@ -1,9 +1,6 @@
 package relay
 
-import (
-	"context"
-	"time"
-)
+import "time"
 
 // Liveness. A client never drops a relay just for being slow: suspicion only starts probes, and it
 // leaves when another relay proves itself current while its own is still suspect. Load that slows
@@ -40,17 +37,6 @@ const (
 	unreachableGracePeriod = 3 * time.Second
 	unavailableGracePeriod = 15 * time.Second
 )
-
-// sleep pauses for duration and reports whether ctx is still alive.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
 
 // wake leaves a wakeup in a channel of capacity 1.
 func wake(wakeups chan<- struct{}) {

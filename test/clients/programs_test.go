@@ -13,18 +13,11 @@ import (
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
-func writeFile(t *testing.T, name, content string) string {
-	path := filepath.Join(t.TempDir(), name)
-	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return path
-}
-
 func testPsql(t *testing.T, e *environment) {
-	script := writeFile(t, "script.sql", `
+	script := testsupport.WriteFile(t, "script.sql", `
 		\d
 		\d+ item
 		\di
@@ -76,7 +69,7 @@ func testPgbench(t *testing.T, e *environment) {
 		}
 		arguments := []string{"--no-vacuum", "--protocol=" + mode, "--client=4", "--transactions=100"}
 		for _, script := range scripts {
-			arguments = append(arguments, "--file="+writeFile(t, "script.sql", script))
+			arguments = append(arguments, "--file="+testsupport.WriteFile(t, "script.sql", script))
 		}
 		expectSubstrings(t, e.runPostgresProgram(t, "pgbench", append(arguments, e.replica.getURL())...), "processed: 400/400")
 	}
@@ -91,7 +84,7 @@ func startPgBouncer(t *testing.T, replica endpoint) endpoint {
 	}
 	pooler := endpoint{"127.0.0.1", uint16(pgtest.FindFreePort(t)), replica.database}
 	// One server connection makes all clients share a session.
-	configuration := writeFile(t, "pgbouncer.ini", fmt.Sprintf(`[databases]
+	configuration := testsupport.WriteFile(t, "pgbouncer.ini", fmt.Sprintf(`[databases]
 %s = host=%s port=%d user=app password=secret
 [pgbouncer]
 listen_addr = %s

@@ -15,11 +15,12 @@ import (
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/testsupport"
 )
 
 func TestDefaultStalenessServesReadsDuringOutage(t *testing.T) {
 	t.Parallel()
-	tokenPath := writeFile(t, "0123456789abcdef0123456789abcdef\n")
+	tokenPath := testsupport.WriteFile(t, "file", "0123456789abcdef0123456789abcdef\n")
 	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture, ReplicaArguments: []string{"--admin-token-file", tokenPath}})
 	if err := c.WriteManifest(); err != nil {
 		t.Fatal(err)
@@ -30,7 +31,7 @@ func TestDefaultStalenessServesReadsDuringOutage(t *testing.T) {
 	dashboard, strict := c.ConnectReplica(t, 0), c.ConnectReplica(t, 0)
 	pgtest.Exec(t, strict, "SET slipstream.max_staleness = '2s'")
 	c.Primary.Kill()
-	pgtest.WaitUntil(t, "the replica is stale", func() bool { return getSQLState(checkInvariant(dashboard)) == "72000" })
+	pgtest.WaitUntil(t, "the replica is stale", func() bool { return pgtest.GetSQLState(checkInvariant(dashboard)) == "72000" })
 	expectOutput(t, []string{"status", "--data-dir", c.Directory}, 1, "stale", "reason:", "next action:")
 
 	expectOutput(t, override("off")[:4], 1, "admin token is missing")
@@ -43,11 +44,11 @@ func TestDefaultStalenessServesReadsDuringOutage(t *testing.T) {
 	if err := admin.CheckReady(t.Context(), c.Replicas[0].AdminURL()); err != nil {
 		t.Errorf("a load balancer would not use the replica: %v", err)
 	}
-	if err := checkInvariant(strict); getSQLState(err) != "72000" {
+	if err := checkInvariant(strict); pgtest.GetSQLState(err) != "72000" {
 		t.Errorf("a read with its own demand returned %v, expected SQLSTATE 72000", err)
 	}
 	expectOutput(t, override("reset"), 0, "built-in")
-	if err := checkInvariant(dashboard); getSQLState(err) != "72000" {
+	if err := checkInvariant(dashboard); pgtest.GetSQLState(err) != "72000" {
 		t.Errorf("a read after the reset returned %v, expected SQLSTATE 72000", err)
 	}
 }
@@ -55,11 +56,11 @@ func TestDefaultStalenessServesReadsDuringOutage(t *testing.T) {
 func TestNodeLifecycle(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture})
-	relay, replica, dsnPath := c.Relays[0], c.Replicas[0], writeFile(t, c.PrimaryDSN)
+	relay, replica, dsnPath := c.Relays[0], c.Replicas[0], testsupport.WriteFile(t, "file", c.PrimaryDSN)
 
 	t.Run("deployment files use only metrics that exist", func(t *testing.T) {
 		// A counter with labels appears with its first event.
-		if _, err := c.ConnectReplica(t, 0).Exec(t.Context(), "SET slipstream.min_lsn = 'FFFF/0'; SET slipstream.wait_timeout = 0; SELECT 1"); getSQLState(err) != "72000" {
+		if _, err := c.ConnectReplica(t, 0).Exec(t.Context(), "SET slipstream.min_lsn = 'FFFF/0'; SET slipstream.wait_timeout = 0; SELECT 1"); pgtest.GetSQLState(err) != "72000" {
 			t.Fatalf("a read from the future returned %v", err)
 		}
 		exposed := fetchMetrics(t, relay.AdminURL()) + fetchMetrics(t, replica.AdminURL())

@@ -17,6 +17,7 @@ import (
 	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 // balancer runs deploy/haproxy.cfg with only its addresses replaced.
@@ -37,7 +38,7 @@ func startBalancer(t *testing.T, c *clustertest.Cluster) *balancer {
 	// The monitor answers 200 while both replicas are up, which tells the test what HAProxy believes.
 	config += fmt.Sprintf("frontend monitor\n mode http\n no log\n bind %s\n monitor-uri /readyz\n monitor fail if { nbsrv(fresh) lt 2 }\n", monitorAddress)
 
-	command := exec.Command("haproxy", "-db", "-f", writeFile(t, config))
+	command := exec.Command("haproxy", "-db", "-f", testsupport.WriteFile(t, "file", config))
 	command.Stdout, command.Stderr = t.Output(), t.Output()
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {
@@ -89,7 +90,7 @@ func TestHAProxy(t *testing.T) {
 		b.waitForServers(t, false)
 		reads := startRepeater(t, b.read)
 		reads.waitForMore(t, 30)
-		if err := checkInvariant(c.ConnectReplica(t, 0)); getSQLState(err) != "72000" {
+		if err := checkInvariant(c.ConnectReplica(t, 0)); pgtest.GetSQLState(err) != "72000" {
 			t.Errorf("a direct read of the stale replica returned %v, expected SQLSTATE 72000", err)
 		}
 		link.gate.Unlock()
@@ -116,7 +117,7 @@ func TestHAProxy(t *testing.T) {
 		for _, node := range c.Replicas {
 			pgtest.WaitUntil(t, node.Name+" is stale", func() bool { return admin.CheckReady(t.Context(), node.AdminURL()) != nil })
 		}
-		if err := b.read(); getSQLState(err) != "72000" {
+		if err := b.read(); pgtest.GetSQLState(err) != "72000" {
 			t.Errorf("a read with the default demand returned %v, expected SQLSTATE 72000", err)
 		}
 		if err := checkInvariant(clustertest.Connect(t, b.dsn+"&slipstream.max_staleness=off")); err != nil {

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -16,7 +15,6 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
@@ -127,7 +125,7 @@ func checkInvariant(conn *pgx.Conn) error {
 
 // checkInvariantDuringCopy also accepts the refusals of a table that is being copied or was replaced.
 func checkInvariantDuringCopy(conn *pgx.Conn) error {
-	if err := checkInvariant(conn); getSQLState(err) != "55000" && getSQLState(err) != "40001" {
+	if err := checkInvariant(conn); pgtest.GetSQLState(err) != "55000" && pgtest.GetSQLState(err) != "40001" {
 		return err
 	}
 	return nil
@@ -145,22 +143,6 @@ func connectStore(t *testing.T, c *clustertest.Cluster, index int) *pgx.Conn {
 	conn := clustertest.Connect(t, fmt.Sprintf("host=/proc/self/fd/%d port=5432 user=slipstream_store dbname=%s", directory.Fd(), c.GetReplicaStatus(t, index).Database))
 	pgtest.Exec(t, conn, "SET session_replication_role = replica; SET default_transaction_read_only = off")
 	return conn
-}
-
-func getSQLState(err error) string {
-	if pgErr, isPgErr := errors.AsType[*pgconn.PgError](err); isPgErr {
-		return pgErr.Code
-	}
-	return ""
-}
-
-func writeFile(t *testing.T, content string) string {
-	t.Helper()
-	path := filepath.Join(t.TempDir(), "file")
-	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return path
 }
 
 func readDeployFile(t *testing.T, name string) string {

@@ -72,7 +72,7 @@ func TestVerifyNamesDifferencesAndResyncRepairsThem(t *testing.T) {
 		expectOutput(t, append([]string{"resync", "acount"}, target...), 1, `no table "acount"`)
 		expectOutput(t, append([]string{"resync", "unreplicated"}, target...), 1, "is not replicated")
 		expectOutput(t, append([]string{"resync", "account", "public.document", "KEYLESS"}, target...), 0, "copied", "public.keyless")
-		if err := checkInvariant(c.ConnectReplica(t, 0)); err != nil && getSQLState(err) != "72000" {
+		if err := checkInvariant(c.ConnectReplica(t, 0)); err != nil && pgtest.GetSQLState(err) != "72000" {
 			t.Errorf("read after resync: %v", err)
 		}
 		expectOutput(t, append([]string{"verify"}, target...), 0, "4 of 4 tables are equal")

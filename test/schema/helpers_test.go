@@ -2,14 +2,12 @@ package schema
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
@@ -44,13 +42,6 @@ func waitForReplica(t *testing.T, conn *pgx.Conn, condition string) {
 		var holds bool
 		return conn.QueryRow(t.Context(), condition).Scan(&holds) == nil && holds
 	})
-}
-
-func getSQLState(err error) string {
-	if serverError, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return serverError.Code
-	}
-	return ""
 }
 
 // repeatInBackground calls action until stop is called, and fails the test on its first error.

@@ -39,7 +39,7 @@ func TestMigrationsUnderLoad(t *testing.T) {
 			if reader.IsClosed() {
 				reader = connectReplica(t, c)
 			}
-			if slices.Contains([]string{"40001", "55000", "72000"}, getSQLState(err)) {
+			if slices.Contains([]string{"40001", "55000", "72000"}, pgtest.GetSQLState(err)) {
 				time.Sleep(2 * time.Millisecond)
 				return nil
 			} else if err == nil && totals != "1000 100000" {

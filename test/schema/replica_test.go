@@ -29,7 +29,7 @@ func TestUnreplicatedObjectsAreRefused(t *testing.T) {
 			checkRefused(t, reader, "TABLE "+name, reason)
 		}
 		checkRefused(t, reader, "SELECT lo_get(4242)", "large objects")
-		if _, err := reader.PgConn().CopyTo(t.Context(), io.Discard, "COPY keyless TO STDOUT"); getSQLState(err) != "55000" {
+		if _, err := reader.PgConn().CopyTo(t.Context(), io.Discard, "COPY keyless TO STDOUT"); pgtest.GetSQLState(err) != "55000" {
 			t.Errorf("COPY of an unreplicated table: %v, expected SQLSTATE 55000", err)
 		}
 		pgtest.WaitUntil(t, "the status gives the reason", func() bool {
@@ -77,7 +77,7 @@ func TestRevocationsReachTheReplica(t *testing.T) {
 				defer conn.Close(context.Background())
 				err = conn.QueryRow(t.Context(), "SELECT string_agg(who, ' ') FROM t").Scan(&rows)
 			}
-			return rows+getSQLState(err) == expected
+			return rows+pgtest.GetSQLState(err) == expected
 		})
 	}
 	waitForOutcome("one", "alice")

@@ -18,6 +18,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/workload"
+	"slipstream/internal/notify"
 	"slipstream/internal/postgres"
 )
 
@@ -137,15 +138,6 @@ func (r *run) addFailure(format string, arguments ...any) {
 	}
 }
 
-// sleep waits for duration and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
-}
-
 // retryUntilSuccess calls attempt every interval until it returns nil or timeout has passed.
 func retryUntilSuccess(ctx context.Context, interval, timeout time.Duration, attempt func(context.Context) error) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout after %s", timeout))
@@ -159,7 +151,7 @@ func retryUntilSuccess(ctx context.Context, interval, timeout time.Duration, att
 		if reason == nil || ctx.Err() == nil {
 			reason = err
 		}
-		if !sleep(ctx, interval) {
+		if !notify.Sleep(ctx, interval) {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), reason)
 		}
 	}

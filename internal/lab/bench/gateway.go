@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/lab/workload"
+	"slipstream/internal/notify"
 )
 
 const (
@@ -70,7 +71,7 @@ func (r *run) measureReads() error {
 
 	r.logger.Info("measuring min_lsn reads")
 	stopBookings := r.startBookings()
-	sleep(r.ctx, r.options.WarmUp)
+	notify.Sleep(r.ctx, r.options.WarmUp)
 	return errors.Join(r.measureReadYourWrites(r.options.Duration/3), stopBookings())
 }
 
@@ -127,7 +128,7 @@ func (r *run) measureReadYourWrites(duration time.Duration) error {
 		return err
 	}
 	var latencies []time.Duration
-	for deadline := time.Now().Add(duration); time.Now().Before(deadline) && sleep(r.ctx, rand.N(markerInterval)); {
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline) && notify.Sleep(r.ctx, rand.N(markerInterval)); {
 		var marker int64
 		var position string
 		if err := errors.Join(primary.QueryRow(r.ctx, nextMarkerSQL).Scan(&marker), primary.QueryRow(r.ctx, "SELECT pg_current_wal_insert_lsn()::text").Scan(&position)); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/lab/workload"
+	"slipstream/internal/notify"
 )
 
 // markerInterval separates the scheduled times of consecutive lag markers.
@@ -70,7 +71,7 @@ func (s markerSchedule) writeMarkers(ctx context.Context, conn *pgx.Conn) (commi
 	insertCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() {
-		sleep(insertCtx, readTimeout)
+		notify.Sleep(insertCtx, readTimeout)
 		cancel()
 	})()
 	for isLast := false; !isLast; {
@@ -113,7 +114,7 @@ func (p *lagProbe) run(ctx context.Context, dsn string, pollInterval time.Durati
 	client := &session{dsn: dsn}
 	defer client.close()
 	// The random interval keeps the polls from locking to the phase of the markers.
-	for sleep(ctx, pollInterval/2+rand.N(pollInterval)) {
+	for notify.Sleep(ctx, pollInterval/2+rand.N(pollInterval)) {
 		start := time.Since(p.schedule.startTime)
 		number, err := readMarker(ctx, client)
 		if ctx.Err() == nil {

@@ -17,6 +17,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/workload"
+	"slipstream/internal/notify"
 )
 
 const (
@@ -89,7 +90,7 @@ func (r *run) measureLoad() error {
 
 	// The clients keep reading while the replicas catch up, because they are part of what delays some systems.
 	r.logger.Info("waiting until the replicas have caught up")
-	for deadline := time.Now().Add(r.options.CatchUpTimeout); time.Now().Before(deadline) && sleep(r.ctx, markerInterval); {
+	for deadline := time.Now().Add(r.options.CatchUpTimeout); time.Now().Before(deadline) && notify.Sleep(r.ctx, markerInterval); {
 		if !slices.ContainsFunc(l.probes, func(probe *lagProbe) bool { return int(probe.seenCount.Load()) < len(l.commitTimes) }) {
 			break
 		}
@@ -121,7 +122,7 @@ func (l *loadRun) startObservers() (stop func()) {
 		group.Go(func() { probe.run(ctx, target.dsn, l.options.ProbeInterval) })
 		group.Go(func() { l.runClients(ctx, index, recorder, l.options.LongReader && isFirstOfSystem) })
 		group.Go(func() {
-			for sleep(ctx, time.Second) {
+			for notify.Sleep(ctx, time.Second) {
 				l.refreshStatus(ctx, index)
 			}
 		})
@@ -150,7 +151,7 @@ func (l *loadRun) toSeconds(offset time.Duration) float64 {
 // reportProgress samples the number of committed bookings each second and tells the observer.
 func (l *loadRun) reportProgress(ctx context.Context) {
 	previous := Point{Seconds: l.toSeconds(0)}
-	for sleep(ctx, time.Second-l.getOffset()%time.Second) {
+	for notify.Sleep(ctx, time.Second-l.getOffset()%time.Second) {
 		offset := l.getOffset()
 		current := Point{l.toSeconds(offset), float64(l.committed.Load())}
 		progress := Progress{Elapsed: offset - l.options.WarmUp, BookingRate: (current.Value - previous.Value) / (current.Seconds - previous.Seconds), RebillFraction: -1}
@@ -176,7 +177,7 @@ func (l *loadRun) getRebillFraction() float64 {
 
 // runScript returns at the end of the measured time.
 func (l *loadRun) runScript(ctx context.Context) error {
-	sleep(ctx, l.options.WarmUp-l.getOffset())
+	notify.Sleep(ctx, l.options.WarmUp-l.getOffset())
 	l.measured.start = l.options.WarmUp
 	startOffset, startCount := l.getOffset(), l.committed.Load()
 	l.isMeasuring.Store(true)
@@ -194,7 +195,7 @@ func (l *loadRun) runScript(ctx context.Context) error {
 		if l.load.Kill != nil {
 			l.waitForRecovery(ctx)
 		}
-		sleep(ctx, l.measured.start+l.options.Duration-l.getOffset())
+		notify.Sleep(ctx, l.measured.start+l.options.Duration-l.getOffset())
 	}
 	l.isMeasuring.Store(false)
 	l.measured.end = l.getOffset()
@@ -207,7 +208,7 @@ func (l *loadRun) runRounds(ctx context.Context) error {
 		return nil
 	}
 	for range l.options.RoundCount {
-		sleep(ctx, l.options.Margin)
+		notify.Sleep(ctx, l.options.Margin)
 		startOffset, startCount := l.getOffset(), l.committed.Load()
 		l.rebillRows.Store(0)
 		l.isRebilling.Store(true)
@@ -221,7 +222,7 @@ func (l *loadRun) runRounds(ctx context.Context) error {
 			BookingRate: float64(l.committed.Load()-startCount) / (endOffset - startOffset).Seconds(),
 		})
 	}
-	sleep(ctx, l.options.Margin)
+	notify.Sleep(ctx, l.options.Margin)
 	return nil
 }
 
@@ -245,7 +246,7 @@ func (l *loadRun) killNode(ctx context.Context) error {
 		return nil
 	}
 	for l.getRebillFraction() < killFraction {
-		if !sleep(ctx, markerInterval) {
+		if !notify.Sleep(ctx, markerInterval) {
 			return ctx.Err()
 		}
 	}
@@ -262,20 +263,20 @@ func (l *loadRun) killNode(ctx context.Context) error {
 	l.logger.Info("killing a node", "node", node.Name)
 	l.load.Kill = &KillResult{Node: node.Name, Seconds: l.toSeconds(l.getOffset())}
 	node.Kill()
-	sleep(ctx, restartDelay)
+	notify.Sleep(ctx, restartDelay)
 	return node.Start()
 }
 
 // waitForRecovery keeps the load running until the replicas have recovered from a kill, and for Margin after that.
 // It follows the rebill, because a rebill that has to be applied again causes lag only at its commit.
 func (l *loadRun) waitForRecovery(ctx context.Context) {
-	sleep(ctx, lagBound)
-	for deadline := time.Now().Add(l.options.CatchUpTimeout); time.Now().Before(deadline) && sleep(ctx, markerInterval); {
+	notify.Sleep(ctx, lagBound)
+	for deadline := time.Now().Add(l.options.CatchUpTimeout); time.Now().Before(deadline) && notify.Sleep(ctx, markerInterval); {
 		if !slices.ContainsFunc(l.probes[:len(l.cluster.Replicas)], func(probe *lagProbe) bool { return probe.getCurrentLag() >= lagBound }) {
 			break
 		}
 	}
-	sleep(ctx, l.options.Margin)
+	notify.Sleep(ctx, l.options.Margin)
 }
 
 // saveProfiles saves a CPU profile of the first relay and of the first replica.
@@ -283,7 +284,7 @@ func (l *loadRun) saveProfiles(ctx context.Context) error {
 	if l.options.ProfileDuration == 0 || l.options.OutputDirectory == "" {
 		return nil
 	}
-	sleep(ctx, l.options.Margin)
+	notify.Sleep(ctx, l.options.Margin)
 	ctx, cancel := context.WithTimeout(ctx, l.options.ProfileDuration+time.Minute)
 	defer cancel()
 	var group errgroup.Group

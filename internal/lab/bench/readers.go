@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/lab/workload"
+	"slipstream/internal/notify"
 )
 
 // The kinds of query.
@@ -98,7 +99,7 @@ func (r *run) runClients(ctx context.Context, targetIndex int, recorder *readRec
 func (r *run) runClient(ctx context.Context, target target, recorder *readRecorder, random *rand.Rand, interval time.Duration, queries []namedQuery) {
 	client := &session{dsn: target.dsn}
 	defer client.close()
-	for delay := time.Duration(random.Int64N(int64(interval))); sleep(ctx, delay); {
+	for delay := time.Duration(random.Int64N(int64(interval))); notify.Sleep(ctx, delay); {
 		startTime, next := time.Now(), queries[random.IntN(len(queries))]
 		latency, err := client.read(ctx, func(ctx context.Context, conn *pgx.Conn) error { return next.query(ctx, conn, random) })
 		if errors.Is(err, workload.ErrWrongAnswer) {

@@ -18,6 +18,7 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/lab/workload"
+	"slipstream/internal/notify"
 )
 
 const (
@@ -57,7 +58,7 @@ func (r *run) monitorResources(ctx context.Context) Resources {
 	defer m.primary.close()
 	startTime, startMachineSeconds := time.Now(), readMachineCPUSeconds()
 	m.sample(r.ctx, firstSample)
-	for sleep(ctx, resourceInterval) {
+	for notify.Sleep(ctx, resourceInterval) {
 		m.sample(r.ctx, laterSample)
 	}
 	seconds, machineSeconds := time.Since(startTime).Seconds(), readMachineCPUSeconds()-startMachineSeconds

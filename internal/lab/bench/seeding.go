@@ -4,13 +4,15 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"slipstream/internal/notify"
 )
 
 // measureSeeding times three ways to a new replica under bookings, one after the other. Each is
 // timed from an empty directory until it shows a commit made after its copy.
 func (r *run) measureSeeding() error {
 	stopBookings := r.startBookings()
-	sleep(r.ctx, r.options.WarmUp)
+	notify.Sleep(r.ctx, r.options.WarmUp)
 	return errors.Join(r.timeSeeds(), stopBookings())
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/lab/workload"
+	"slipstream/internal/notify"
 )
 
 const (
@@ -34,7 +35,7 @@ func (s *session) connect(ctx context.Context) error {
 		}
 	}
 	if err != nil {
-		sleep(ctx, reconnectInterval)
+		notify.Sleep(ctx, reconnectInterval)
 		return err
 	}
 	s.conn = conn

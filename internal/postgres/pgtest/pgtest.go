@@ -3,6 +3,7 @@ package pgtest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/postgres"
 )
@@ -133,4 +135,12 @@ func WaitUntil(t testing.TB, description string, condition func() bool) {
 			t.Fatalf("timeout while waiting until %s", description)
 		}
 	}
+}
+
+// GetSQLState returns the SQLSTATE of a server's error, or "" for nil and any other error.
+func GetSQLState(err error) string {
+	if serverError, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return serverError.Code
+	}
+	return ""
 }
