@@ -1,0 +1,72 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema"
+)
+
+func TestUpdateByAddressSurvivesOutdatedAddresses(t *testing.T) {
+	const rowCount = 5000 // The responses exceed the socket's buffer.
+	f, ctx := newFixture(t), t.Context()
+	pgtest.Exec(t, f.conn, fmt.Sprintf("CREATE TABLE account (id text PRIMARY KEY, value text); INSERT INTO account SELECT generate_series(1, %d), ''", rowCount))
+	writer := f.writeParts(ctx, 1)[0]
+	described := schema.Table{
+		StoreOID: pgtest.QueryValue[uint32](t, f.conn, "SELECT 'account'::regclass::oid"),
+		Schema:   "public", Name: "account", Columns: []string{"id", "value"}, KeyColumns: []string{"id"},
+	}
+	columns, err := writer.loadColumns(ctx, []schema.Table{described})
+	f.require(err)
+	definition, err := newTableDefinition(described, columns[described.StoreOID])
+	f.require(err)
+	updateAll := func(round int) error {
+		operation := rowset.Operation{Table: definition.newTable(1), Kind: rowset.Update, IsRecurring: true}
+		for id := 1; id <= rowCount; id++ {
+			key := change.Tuple{}.AppendData(fmt.Append(nil, id))
+			operation.Rows = append(operation.Rows, rowset.Row{Key: key, Values: append(change.Tuple{}, key...).AppendData(fmt.Append(nil, id, round))})
+		}
+		if err := writer.Apply(ctx, []rowset.Operation{operation}); err != nil {
+			return err
+		}
+		return writer.runCommand(ctx, "COMMIT")
+	}
+	for round, disturbance := range []string{
+		"", "", "UPDATE account SET value = '' WHERE id LIKE '%3'", "VACUUM FULL account",
+		// Other rows take the known addresses.
+		"CREATE TEMP TABLE saved AS TABLE account; TRUNCATE account; INSERT INTO account SELECT * FROM saved ORDER BY md5(id)",
+	} {
+		pgtest.Exec(t, f.conn, disturbance)
+		f.require(updateAll(round))
+		if count := pgtest.QueryValue[int](t, f.conn, "SELECT count(*) FROM account WHERE value = id || ' ' || $1::int", round); count != rowCount {
+			t.Fatalf("after %q, %d of %d rows have their new value", disturbance, count, rowCount)
+		}
+	}
+	stored := pgtest.QueryValue[string](t, f.conn, "SELECT ctid::text FROM account WHERE id = '7'")
+	if address := writer.store.addresses.getAddress(1, change.Tuple{}.AppendData([]byte("7"))); fmt.Sprintf("(%d,%d)", address>>16, uint16(address)) != stored {
+		t.Errorf("cached address %#x; expected %s", address, stored)
+	}
+	pgtest.Exec(t, f.conn, "DELETE FROM account WHERE id = '7'")
+	if err := updateAll(9); !errors.Is(err, rowset.ErrMismatch) {
+		t.Errorf("update of a missing row: error = %v", err)
+	}
+}
+
+func TestAdaptTablesFollowsUpdates(t *testing.T) {
+	f := newFixture(t)
+	pgtest.Exec(t, f.conn, `
+		CREATE TABLE "hot; table" AS SELECT generate_series(1, 6000) AS value; CREATE TABLE cold AS TABLE "hot; table";
+		UPDATE "hot; table" SET value = 1; UPDATE "hot; table" SET value = 2; UPDATE cold SET value = 1`)
+	pgtest.WaitUntil(t, "the fillfactor is set", func() bool {
+		f.require(AdaptTables(t.Context(), f.conn))
+		return pgtest.QueryValue[bool](t, f.conn, `SELECT reloptions IS NOT NULL FROM pg_class WHERE relname = 'hot; table'`)
+	})
+	options := pgtest.QueryValue[string](t, f.conn, `SELECT string_agg(coalesce(reloptions::text, 'none'), ' ' ORDER BY relname) FROM pg_class WHERE relname IN ('cold', 'hot; table')`)
+	if options != "none {fillfactor=10}" {
+		t.Errorf("storage options = %s", options)
+	}
+}
