@@ -21,12 +21,28 @@
 //  5. A stream commits only when each worker has applied every chunk, without the voided index
 //     ranges, after the commits that precede the chunk. A later commit cannot have changed a row
 //     that a surviving change wrote, because the primary held that row's lock until the stream ended.
+//  6. A stream's surviving changes at its commit are exactly those that the log has sent since the
+//     latest Reset: see below.
+//
+// # Keeping streams across a Reset
+//
+// After a Reset the log sends each open stream again, perhaps with other chunk boundaries, indexes
+// and rolled-back ranges. If the history is the same, a stream that has workers keeps them and
+// their transactions, as a candidate. A replayed change whose bytes equal those of the next retained
+// change takes over that change's index and is not applied again. The retained changes that find no
+// match are voided, at the latest before the stream commits. A candidate without a replayed chunk
+// cannot commit, takes no new lock, and is dropped after candidateTimeout.
+//
+// A matched change may have been applied before a commit that precedes it in the new log. The result
+// is the same: the worker holds the lock of each row that it wrote, so a commit that writes such a
+// row first makes it roll back, like any other speculative work.
 //
 // # Liveness: every wait is for earlier work, or is broken in favor of committed work
 //
 //	waiter   waits for                                      ended by
 //	worker   a chunk, a rollback request or retirement      the leader
 //	worker   the commits that precede its next chunk        the leader, which flushes before it waits
+//	worker   the replay after a Reset                       the leader: a chunk, the commit, or candidateTimeout
 //	worker   a retry delay                                  a timer, a rollback, or the stream's commit
 //	worker   a lock in the store                            its holder, or the monitor's interrupt
 //	leader   workers to release rolled-back locks           the workers; the monitor interrupts their statements
@@ -43,8 +59,8 @@
 //
 // # No missed wakeup
 //
-// The chunk list, each worker's next sequence number, rollback requests and the committed
-// position are guarded by Engine.mutex. A waiter tests its predicate and enters sync.Cond.Wait
-// without releasing that mutex in between, and whoever changes a predicate's input broadcasts.
+// The chunk list, the replay's limit, each worker's next sequence number, rollback requests and
+// the committed position are guarded by Engine.mutex. A waiter tests its predicate and enters
+// sync.Cond.Wait without releasing that mutex in between, and whoever changes a predicate's input broadcasts.
 // There is no separate counter of pending chunks, and no timeout that would hide a lost signal.
 package apply

@@ -56,7 +56,8 @@ func getCountFromEnvironment(t *testing.T, name string, defaultCount int) int {
 	return count
 }
 
-// TestSeededInterleavings runs random logs on a virtual clock, with random limits, store latencies and crashes.
+// TestSeededInterleavings runs random logs on a virtual clock, with random limits, store latencies,
+// relay failovers and crashes.
 func TestSeededInterleavings(t *testing.T) {
 	t.Parallel()
 	counters := &Counters{}
@@ -82,8 +83,12 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *Counters) {
 	for {
 		start := store.recover()
 		store.crashAfter = int(seed%2) * (1 + random.IntN(400))
+		records := listRecordsAfter(primary.records, start.Position)
+		if seed%3 != 0 {
+			records = listRecordsWithFailovers(t, random, primary.records, start.Position)
+		}
 		engine := New(Config{
-			Store: store, Log: &pacedLog{random, primary.listRecordsAfter(start.Position)}, Publisher: publisher, Start: start,
+			Store: store, Log: &pacedLog{random, records}, Publisher: publisher, Start: start,
 			MaxWorkers: 1 + random.IntN(12), WorkersPerTransaction: 1 + random.IntN(4),
 			QueueBytes: 1 << random.IntN(14), SpillDirectory: t.TempDir(), Counters: counters, Logger: slog.New(slog.DiscardHandler),
 		})

@@ -77,6 +77,9 @@ func (e *Engine) runLeader(ctx context.Context) error {
 		if err := e.flushBatch(ctx); err != nil {
 			return err
 		}
+		if err := e.dropExpiredCandidates(ctx); err != nil {
+			return err
+		}
 		for _, pending := range requests {
 			pending.result <- pending.run(e.committed)
 			if err := e.refreshCatalog(ctx); err != nil {
@@ -99,25 +102,16 @@ func (e *Engine) handleRecord(ctx context.Context, record *change.Record) error 
 	case change.KindChunk:
 		return e.addChunk(ctx, record)
 	case change.KindReset:
-		if err := e.flushBatch(ctx); err != nil {
-			return err
-		}
-		e.history = record.History
-		for _, open := range e.streams {
-			if err := e.abortStream(ctx, open); err != nil {
-				return err
-			}
-		}
-		return nil
+		return e.resetStreams(ctx, record.History)
 	}
 	open := e.streams[record.Stream]
 	switch {
-	case open == nil && record.Kind == change.KindStreamCommit:
+	case (open == nil || open.isCandidate()) && record.Kind == change.KindStreamCommit:
 		return fmt.Errorf("the log commits stream %d at %s, but has no chunk of it", record.Stream, record.Position)
 	case open == nil:
 		return nil
 	case record.Kind == change.KindRollback:
-		return e.rollBackRange(ctx, open, indexRange{record.FirstIndex, record.EndIndex})
+		return e.rollBackRanges(ctx, open, open.logIndexes.translateRange(indexRange{record.FirstIndex, record.EndIndex})...)
 	case record.Kind == change.KindStreamAbort:
 		return e.abortStream(ctx, open)
 	}

@@ -233,15 +233,15 @@ func (p *modelPrimary) runRandomStep() {
 	}
 }
 
-// listRecordsAfter returns what a relay sends to a replica at position.
-func (p *modelPrimary) listRecordsAfter(position change.Position) []change.Record {
-	start := slices.IndexFunc(p.records, func(record change.Record) bool { return record.IsCommit() && record.Position == position }) + 1
+// listRecordsAfter returns what a relay with this log sends to a replica at position.
+func listRecordsAfter(log []change.Record, position change.Position) []change.Record {
+	start := slices.IndexFunc(log, func(record change.Record) bool { return record.IsCommit() && record.Position == position }) + 1
 	isEnded := map[change.StreamID]bool{0: true}
-	for _, record := range p.records[:start] {
+	for _, record := range log[:start] {
 		isEnded[record.Stream] = isEnded[record.Stream] || record.Kind == change.KindStreamCommit || record.Kind == change.KindStreamAbort
 	}
-	replayed := slices.DeleteFunc(slices.Clone(p.records[:start]), func(record change.Record) bool { return isEnded[record.Stream] })
-	return slices.Concat([]change.Record{{Kind: change.KindReset}}, replayed, p.records[start:])
+	replayed := slices.DeleteFunc(slices.Clone(log[:start]), func(record change.Record) bool { return isEnded[record.Stream] })
+	return slices.Concat([]change.Record{{Kind: change.KindReset}}, replayed, log[start:])
 }
 
 // pacedLog delivers records in groups of random size, after random delays.
@@ -256,6 +256,9 @@ func (l *pacedLog) Next(ctx context.Context) ([]change.Record, error) {
 		return nil, ctx.Err()
 	}
 	time.Sleep(time.Duration(l.random.Int64N(int64(60*time.Millisecond))) >> l.random.IntN(8))
+	if l.random.IntN(1000) == 0 {
+		time.Sleep(candidateTimeout)
+	}
 	count := min(1+l.random.IntN(6), len(l.records))
 	records := l.records[:count]
 	l.records = l.records[count:]

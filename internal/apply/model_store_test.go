@@ -55,6 +55,8 @@ type modelStore struct {
 	locks     map[string]*modelSession
 	// peakTransactions is the largest number of sessions that had written at one time.
 	peakTransactions int
+	// writeCount is the number of row writes, including those that were rolled back.
+	writeCount int
 }
 
 func newModelStore(seed uint64, maxDelay time.Duration) *modelStore {
@@ -235,6 +237,7 @@ func (s *modelSession) writeRow(key string, mustExist bool, update func(old *mod
 		return fmt.Errorf("%w: key %s, existence expected: %t", rowset.ErrMismatch, key, mustExist)
 	}
 	row := update(old)
+	s.store.writeCount++
 	s.writes, s.latest[key], s.store.locks[key] = append(s.writes, modelWrite{key, row}), row, s
 	return nil
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // stream is an open streamed transaction. Engine.mutex guards it; only the leader modifies
-// chunks, voided, summary, workers and isCommitted.
+// chunks, voided, logIndexes, replay, summary, workers and isCommitted.
 type stream struct {
 	id    change.StreamID
 	queue *queue.Queue
@@ -23,6 +23,10 @@ type stream struct {
 	bytes   int64
 	voided  rangeSet
 	summary rowset.Summary
+	// logIndexes covers the changes since the latest Reset. Every other index is the stream's own.
+	logIndexes indexMap
+	// replay is nil unless the stream has retained changes that the log has yet to confirm.
+	replay *replay
 	// tables holds every table whose changes a worker has merged or skipped.
 	tables  map[change.TableID]struct{}
 	workers []*worker
@@ -61,22 +65,49 @@ func (s *stream) visitChunks(firstSequence int, headers []chunkHeader, voided ra
 
 func (e *Engine) addChunk(ctx context.Context, record *change.Record) error {
 	open := e.streams[record.Stream]
-	isNew := open == nil
-	if isNew {
+	if open == nil {
 		open = &stream{id: record.Stream, queue: e.queues.NewQueue(), tables: map[change.TableID]struct{}{}}
 		open.wake.L = &e.mutex
 		e.mutex.Lock()
 		e.streams[open.id] = open
 		e.mutex.Unlock()
 	}
-	summary := open.summary
-	if err := summary.Add(record.Changes); err != nil {
+	matched, added, err := open.matchRetained(record.Changes)
+	if err != nil {
 		return err
 	}
-	if record.FirstIndex != open.getEndIndex() || record.EndIndex != uint64(summary.ChangeCount) {
-		return fmt.Errorf("stream %d: a chunk has the indexes [%d, %d); expected [%d, %d)",
-			open.id, record.FirstIndex, record.EndIndex, open.getEndIndex(), summary.ChangeCount)
+	summary := open.summary
+	if err := summary.Add(added); err != nil {
+		return err
 	}
+	header := chunkHeader{indexRange: indexRange{open.getEndIndex(), uint64(summary.ChangeCount)}, hasSubtransaction: record.Savepoint, size: len(added)}
+	e.mutex.Lock()
+	expectedFirst := open.logIndexes.getLogEnd()
+	for _, own := range append(matched, header.indexRange) {
+		open.logIndexes.appendRange(own)
+	}
+	if open.replay != nil {
+		open.wake.Broadcast() // It is a candidate no longer.
+	}
+	e.mutex.Unlock()
+	if record.FirstIndex != expectedFirst || record.EndIndex != open.logIndexes.getLogEnd() {
+		return fmt.Errorf("stream %d: a chunk has the indexes [%d, %d); expected [%d, %d)",
+			open.id, record.FirstIndex, record.EndIndex, expectedFirst, open.logIndexes.getLogEnd())
+	}
+	if open.replay == nil || len(added) > 0 {
+		if err := e.appendChunk(ctx, open, header, added, summary); err != nil {
+			return err
+		}
+	}
+	if open.replay != nil && open.isReplayDecided() {
+		return e.finishReplay(ctx, open)
+	}
+	return nil
+}
+
+// appendChunk hands changes to the stream's workers. summary includes them.
+func (e *Engine) appendChunk(ctx context.Context, open *stream, header chunkHeader, changes []byte, summary rowset.Summary) error {
+	isNew := len(open.chunks) == 0
 	// Workers that cannot apply this chunk make way before they can see it.
 	mustReassign := summary.ChangesCatalog && len(open.workers) > 0 || summary.NeedsWhole && len(open.workers) > 1
 	if mustReassign {
@@ -84,20 +115,16 @@ func (e *Engine) addChunk(ctx context.Context, record *change.Record) error {
 			return err
 		}
 	}
-	if err := open.queue.Append(record.Changes); err != nil {
+	if err := open.queue.Append(changes); err != nil {
 		return err
 	}
 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	open.summary = summary
-	open.bytes += int64(len(record.Changes))
-	open.chunks = append(open.chunks, chunkHeader{
-		indexRange:        indexRange{record.FirstIndex, record.EndIndex},
-		precedingCommit:   max(e.batch.position, e.committed),
-		hasSubtransaction: record.Savepoint,
-		size:              len(record.Changes),
-	})
+	open.bytes += int64(len(changes))
+	header.precedingCommit = max(e.batch.position, e.committed)
+	open.chunks = append(open.chunks, header)
 	open.wake.Broadcast()
 	if isNew || mustReassign {
 		e.unassigned = append(e.unassigned, open)
@@ -141,11 +168,15 @@ func (e *Engine) wakeAllWorkers() {
 	}
 }
 
-// rollBackRange voids changes, and returns when no worker holds or can take their locks.
-func (e *Engine) rollBackRange(ctx context.Context, open *stream, voided indexRange) error {
+// rollBackRanges voids changes, and returns when no worker holds or can take their locks.
+func (e *Engine) rollBackRanges(ctx context.Context, open *stream, ranges ...indexRange) error {
 	e.mutex.Lock()
-	open.voided.addRange(voided)
-	sequence := sort.Search(len(open.chunks), func(index int) bool { return open.chunks[index].end > voided.first })
+	firstIndex := open.getEndIndex()
+	for _, voided := range ranges {
+		open.voided.addRange(voided)
+		firstIndex = min(firstIndex, voided.first)
+	}
+	sequence := sort.Search(len(open.chunks), func(index int) bool { return open.chunks[index].end > firstIndex })
 	isAffected := false
 	for _, assigned := range open.workers {
 		assigned.requestRewind(sequence)
@@ -213,6 +244,11 @@ func (e *Engine) removeStream(ctx context.Context, open *stream) {
 func (e *Engine) commitStream(ctx context.Context, open *stream, position change.Position) error {
 	if err := e.flushBatch(ctx); err != nil {
 		return err
+	}
+	if open.replay != nil {
+		if err := e.finishReplay(ctx, open); err != nil {
+			return err
+		}
 	}
 	if open.summary.ChangesCatalog {
 		defer e.removeStream(ctx, open)

@@ -128,6 +128,8 @@ func (w *worker) describeWait() string {
 		return fmt.Sprintf("store session %d: roll back to chunk %d", w.session.ID(), w.rewindTarget)
 	case w.next < w.reached:
 		return fmt.Sprintf("store session %d: apply chunk %d", w.session.ID(), w.next)
+	case w.stream.isHeldForReplay(w.next):
+		return "log: the replay after a reset"
 	case w.next == len(w.stream.chunks):
 		return fmt.Sprintf("log: chunk %d", w.next)
 	case !w.isChunkDue(w.next):

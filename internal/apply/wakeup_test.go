@@ -67,7 +67,7 @@ func TestHandoffStress(t *testing.T) {
 		index := uint64(round % chunksPerStream)
 		var records []change.Record
 		if index == 0 {
-			records = append(records, change.Record{Kind: change.KindReset})
+			records = append(records, change.Record{Kind: change.KindReset, History: change.History{Timeline: uint32(round)}})
 		}
 		for id := range change.StreamID(workerCount) {
 			records = append(records, change.Record{Kind: change.KindChunk, Stream: id, FirstIndex: index, EndIndex: index + 1, Changes: skipped})

@@ -63,7 +63,8 @@ func (w *worker) requestRewind(sequence int) {
 }
 
 func (w *worker) isChunkDue(sequence int) bool {
-	return sequence < len(w.stream.chunks) && w.stream.chunks[sequence].precedingCommit <= w.engine.committed
+	return sequence < len(w.stream.chunks) && !w.stream.isHeldForReplay(sequence) &&
+		w.stream.chunks[sequence].precedingCommit <= w.engine.committed
 }
 
 func (w *worker) canStep() bool {

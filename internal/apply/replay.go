@@ -1,0 +1,152 @@
+package apply
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"slipstream/internal/change"
+)
+
+// candidateTimeout is how long a candidate waits for its first replayed chunk. It starts at the
+// first commit after the Reset, because a source that has restarted can be silent for long.
+const candidateTimeout = 30 * time.Second
+
+// replay is the state of a stream that was kept across a Reset, until the new log has confirmed or
+// replaced its retained changes. The stream's indexes then consist of three parts:
+//
+//	[0, matchedEnd)            matched: equal to replayed changes
+//	[matchedEnd, retainedEnd)  unmatched: only an earlier log has sent them
+//	[retainedEnd, end)         diverging: replayed changes that differ from the next unmatched one
+//
+// The surviving matched changes, followed by the surviving diverging ones, are always exactly the
+// surviving changes of the new log. So matching pauses while a diverging change survives. It
+// resumes if the new log rolls those back, as it does when it replays a rolled-back range.
+type replay struct {
+	matchedEnd, retainedEnd uint64
+	// retainedChunkCount is the number of chunks before retainedEnd. Workers apply no later one.
+	retainedChunkCount int
+
+	// unread is the rest of the chunk before nextSequence, from the change at nextIndex on.
+	unread       []byte
+	nextSequence int
+	nextIndex    uint64
+
+	// resetPosition is the committed position at the Reset. deadline is zero until a later commit.
+	resetPosition change.Position
+	deadline      time.Time
+}
+
+// isCandidate reports whether the stream was kept across a Reset and has had no chunk since.
+func (s *stream) isCandidate() bool { return s.replay != nil && len(s.logIndexes) == 0 }
+
+// isHeldForReplay reports whether workers leave a chunk alone because it may well be void.
+func (s *stream) isHeldForReplay(sequence int) bool {
+	return s.isCandidate() || s.replay != nil && sequence >= s.replay.retainedChunkCount
+}
+
+func (s *stream) getDivergingRange() indexRange {
+	return indexRange{s.replay.retainedEnd, s.getEndIndex()}
+}
+
+// resetStreams turns the streams that have workers into candidates, and drops the others.
+func (e *Engine) resetStreams(ctx context.Context, history change.History) error {
+	if err := e.flushBatch(ctx); err != nil {
+		return err
+	}
+	isSameHistory := history == e.history
+	e.history = history
+	for _, open := range e.streams {
+		if !isSameHistory || len(open.workers) == 0 {
+			if err := e.abortStream(ctx, open); err != nil {
+				return err
+			}
+			continue
+		}
+		e.mutex.Lock()
+		if open.replay != nil {
+			open.voided.addRange(open.getDivergingRange()) // No worker has applied it.
+		}
+		open.logIndexes = nil
+		open.replay = &replay{retainedEnd: open.getEndIndex(), retainedChunkCount: len(open.chunks), resetPosition: e.committed}
+		e.mutex.Unlock()
+	}
+	return nil
+}
+
+// dropExpiredCandidates drops the candidates that the new log has not begun to replay in time:
+// their transaction has aborted, or has come again as a plain commit.
+func (e *Engine) dropExpiredCandidates(ctx context.Context) error {
+	for _, open := range e.streams {
+		switch {
+		case !open.isCandidate() || open.replay.resetPosition == e.committed:
+		case open.replay.deadline.IsZero():
+			open.replay.deadline = time.Now().Add(candidateTimeout)
+		case time.Now().After(open.replay.deadline):
+			if err := e.abortStream(ctx, open); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// matchRetained compares replayed changes with the stream's surviving unmatched changes. It returns
+// the stream's indexes of the longest equal prefix, and the replayed changes that follow it.
+func (s *stream) matchRetained(replayed []byte) (matched rangeSet, rest []byte, err error) {
+	r := s.replay
+	if r == nil || s.voided.countMissing(s.getDivergingRange()) > 0 {
+		return nil, replayed, nil
+	}
+	var decoded change.Change
+	for len(replayed) > 0 && r.nextIndex < r.retainedEnd {
+		if len(r.unread) == 0 {
+			if r.unread, err = s.queue.Read(r.nextSequence); err != nil {
+				return nil, nil, err
+			}
+			r.nextSequence++
+			continue
+		}
+		following, err := decoded.Decode(r.unread)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !s.voided.containsIndex(r.nextIndex) {
+			// The encoding is self-delimiting, so an equal prefix is an equal change.
+			var isEqual bool
+			if replayed, isEqual = bytes.CutPrefix(replayed, r.unread[:len(r.unread)-len(following)]); !isEqual {
+				break
+			}
+			r.matchedEnd = r.nextIndex + 1
+			matched.addRange(indexRange{r.nextIndex, r.matchedEnd})
+		}
+		r.unread, r.nextIndex = following, r.nextIndex+1
+	}
+	return matched, replayed, nil
+}
+
+// isReplayDecided reports whether no unmatched change survives, or the diverging changes that the
+// workers are kept from are as many as further matching could save.
+func (s *stream) isReplayDecided() bool {
+	unmatched := indexRange{s.replay.matchedEnd, s.replay.retainedEnd}
+	return s.voided.countMissing(unmatched) == 0 || s.voided.countMissing(s.getDivergingRange()) >= unmatched.getLength()
+}
+
+// finishReplay voids the unmatched changes, which makes the stream an ordinary one.
+func (e *Engine) finishReplay(ctx context.Context, open *stream) error {
+	// The changes between matchedEnd and nextIndex are void already.
+	unmatched := indexRange{open.replay.nextIndex, open.replay.retainedEnd}
+	voidedCount := open.voided.countMissing(unmatched)
+	if voidedCount > 0 {
+		if err := e.rollBackRanges(ctx, open, unmatched); err != nil {
+			return err
+		}
+	}
+	e.config.Logger.Info("resumed an open transaction after a change of log", "stream", open.id,
+		"kept_changes", open.voided.countMissing(indexRange{0, open.replay.retainedEnd}), "voided_changes", voidedCount)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	open.replay = nil
+	open.wake.Broadcast()
+	return nil
+}

@@ -1,0 +1,145 @@
+package apply
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"slipstream/internal/change"
+)
+
+const replayRowCount = 400
+
+// startLargeUpdate returns a scenario whose store has applied an open stream that updates every row.
+// The stream has rolled back one range on its way.
+func startLargeUpdate(t *testing.T) (*scenario, *modelTransaction) {
+	s := newScenario(t, Config{WorkersPerTransaction: 3, QueueBytes: 1000})
+	s.start()
+	s.commitInserts(0, replayRowCount)
+	large := s.primary.beginStream()
+	for first := 0; first < replayRowCount; first += 10 {
+		s.writeRows(large.addUpdate, first, first+10)
+		s.primary.emitChunk(large)
+		if first == 50 {
+			s.writeRows(large.addUpdate, 0, 25)
+			s.primary.rollBack(large, 60, false)
+		}
+	}
+	s.settle(time.Second)
+	return s, large
+}
+
+func (s *scenario) countWrites() int {
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	return s.store.writeCount
+}
+
+func (s *scenario) countLocks() int {
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	return len(s.store.locks)
+}
+
+func TestReplayAppliesNoRowTwice(t *testing.T) {
+	t.Parallel()
+	const laterRowCount = 20
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			s, large := startLargeUpdate(t)
+			position, writeCount, random := s.primary.position, s.countWrites(), rand.New(rand.NewPCG(seed, 4))
+			// The first failover ends in the middle of the replay.
+			s.log <- listRecordsAfter(s.primary.records, position)[:2+random.IntN(20)]
+			s.writeRows(large.addInsert, replayRowCount, replayRowCount+laterRowCount)
+			s.primary.commit(large)
+			// A rollback that comes only at the commit ends the match at its range.
+			var replayed []change.Record
+			for replayed == nil || replayed[len(replayed)-2].Kind == change.KindRollback {
+				replayed = listRecordsAfter(rewriteLog(t, random, s.primary.records), position)
+			}
+			s.log <- replayed
+			s.sentCount = len(s.primary.records)
+			s.settle(time.Second)
+			if count := s.countWrites() - writeCount; count != laterRowCount {
+				t.Errorf("seed %d: %d rows were written after the reset; expected only the %d new ones", seed, count, laterRowCount)
+			}
+		})
+	}
+}
+
+// TestReplayCommitsOnlyReplayedChanges has the new log omit a suffix, whose rollback the old one never sent.
+func TestReplayCommitsOnlyReplayedChanges(t *testing.T) {
+	t.Parallel()
+	for _, laterRowCount := range []int{0, 5, 300} {
+		synctest.Test(t, func(t *testing.T) {
+			s, large := startLargeUpdate(t)
+			replayed := listRecordsAfter(s.primary.records, s.primary.position)
+			replayed = replayed[:len(replayed)-3]
+			endIndex := replayed[len(replayed)-1].EndIndex
+			large.writes = slices.DeleteFunc(large.writes, func(write indexedWrite) bool { return write.index >= endIndex })
+			large.chunkedCount, large.changeCount = endIndex, endIndex
+			s.log <- replayed
+			s.writeRows(large.addUpdate, 0, laterRowCount)
+			s.primary.commit(large)
+			s.settle(time.Second)
+		})
+	}
+}
+
+func TestCandidateWithoutReplayIsDropped(t *testing.T) {
+	t.Parallel()
+	for _, comesAsPlainCommit := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s, _ := startLargeUpdate(t)
+			s.log <- []change.Record{{Kind: change.KindReset}}
+			s.settle(2 * candidateTimeout)
+			s.commitInserts(replayRowCount, replayRowCount+1)
+			s.settle(time.Second)
+			if count := s.countLocks(); count != replayRowCount {
+				t.Fatalf("the candidate holds %d locks at the first commit after the reset; expected %d", count, replayRowCount)
+			}
+			if comesAsPlainCommit {
+				s.commitUpdates(0, replayRowCount)
+				s.settle(200 * time.Millisecond)
+				s.settle(time.Second)
+				if count := s.countLocks(); count != 0 {
+					t.Errorf("the candidate holds %d locks after it has yielded them; expected none", count)
+				}
+			}
+			s.settle(candidateTimeout)
+			s.commitInserts(replayRowCount+1, replayRowCount+2)
+			s.settle(time.Second)
+			if streams := s.engine.GetStatus().Streams; len(streams) != 0 || s.countLocks() != 0 {
+				t.Errorf("streams %+v and %d locks remain; expected none", streams, s.countLocks())
+			}
+		})
+	}
+}
+
+func TestCandidateCannotCommit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, large := startLargeUpdate(t)
+		s.log <- []change.Record{{Kind: change.KindReset}}
+		s.primary.commit(large)
+		s.sendRecords()
+		if err := <-s.result; !strings.Contains(err.Error(), "has no chunk of it") {
+			t.Errorf("error = %v; expected a commit without a chunk", err)
+		}
+	})
+}
+
+func TestResetToOtherHistoryDropsStreams(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := startLargeUpdate(t)
+		s.log <- []change.Record{{Kind: change.KindReset, History: change.History{Timeline: 2}}}
+		s.settle(time.Second)
+		if streams := s.engine.GetStatus().Streams; len(streams) != 0 || s.countLocks() != 0 {
+			t.Errorf("streams %+v and %d locks remain; expected none", streams, s.countLocks())
+		}
+	})
+}
