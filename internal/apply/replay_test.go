@@ -143,3 +143,20 @@ func TestResetToOtherHistoryDropsStreams(t *testing.T) {
 		}
 	})
 }
+
+// TestReplayKeepsOrderOfChanges has the new log insert an update of a row before the retained one.
+// The retained update must not match, because it would then precede the inserted one.
+func TestReplayKeepsOrderOfChanges(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, large := startLargeUpdate(t)
+		replayed := listRecordsAfter(s.primary.records, s.primary.position)
+		last, inserted := replayed[len(replayed)-1], &modelTransaction{}
+		s.writeRows(inserted.addUpdate, replayRowCount-1, replayRowCount)
+		replayed[len(replayed)-1].Changes, replayed[len(replayed)-1].EndIndex = inserted.pending, last.FirstIndex+1
+		last.FirstIndex, last.EndIndex = last.FirstIndex+1, last.EndIndex+1
+		s.log <- append(replayed, last)
+		s.primary.commit(large)
+		s.settle(time.Second)
+	})
+}
