@@ -26,6 +26,8 @@ const (
 	stalledRecoveryTimeout = time.Second
 	flushPeriod            = 200 * time.Millisecond
 	inspectionPeriod       = time.Second
+	sizeRecordPeriod       = 2 * time.Second
+	finalRecordTimeout     = 2 * time.Second
 )
 
 // runApply recovers the running store and applies the log to it until something fails.
@@ -36,6 +38,9 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 		return err
 	}
 	defer applyStore.Close()
+	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.sizeGuard.CheckRelations(ctx, conn) }); err != nil {
+		return err
+	}
 	if err := s.openDatabase(ctx, database); err != nil {
 		return err
 	}
@@ -62,6 +67,11 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	})
 	group.Go(func() error {
 		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) })
+	})
+	group.Go(func() error {
+		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error {
+			return repeatPeriodically(ctx, sizeRecordPeriod, func() error { return s.sizeGuard.RecordSizes(ctx, conn) })
+		})
 	})
 	group.Go(func() error { return schema.RunMaintenance(ctx, s.connectDatabase, s.config.Schema, s.logger) })
 	group.Go(func() error { return (&tableCopier{node: s.node, engine: engine, database: database}).run(ctx) })
@@ -154,6 +164,19 @@ func (n *node) inspectStore(ctx context.Context, conn *pgx.Conn) error {
 		}
 		return n.listUnavailableTables(ctx, conn)
 	})
+}
+
+// recordFinalSizes covers the last growth of the store's files, after ctx has ended and apply has stopped.
+func (n *node) recordFinalSizes(ctx context.Context) {
+	address, err := n.getStoreAddress()
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalRecordTimeout)
+	defer cancel()
+	if err := n.useDatabase(ctx, address.Database, func(conn *pgx.Conn) error { return n.sizeGuard.RecordSizes(ctx, conn) }); err != nil {
+		n.logger.Warn("could not record the final sizes of the store's files", "error", err)
+	}
 }
 
 // listUnavailableTables updates the status, and starts a copy if a table needs one.

@@ -70,9 +70,11 @@ type node struct {
 	readerPassword string
 	serverConfig   postgres.Config
 	server         *postgres.Server
-	publisher      *snapshot.Publisher
-	gateway        *gateway.Server
-	adminURL       string
+	// sizeGuard is used by the supervisor only, and replaced by each seed.
+	sizeGuard *store.SizeGuard
+	publisher *snapshot.Publisher
+	gateway   *gateway.Server
+	adminURL  string
 
 	counters     apply.Counters
 	seedProgress seed.Progress
@@ -177,6 +179,7 @@ func (n *node) openStore() (err error) {
 		Settings: settings, InitdbArguments: []string{"--data-checksums"},
 	}
 	n.server, err = postgres.Open(n.serverConfig)
+	n.sizeGuard = store.NewSizeGuard(n.server, n.getSizeRecordPath())
 	return err
 }
 

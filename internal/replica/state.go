@@ -30,9 +30,11 @@ func (n *node) readSeedState() (state seedState, err error) {
 	return state, err
 }
 
+func (n *node) getSizeRecordPath() string { return filepath.Join(n.directory, "sizes.json") }
+
 // discardSeed makes sure that no later start takes the store for seeded.
 func (n *node) discardSeed() error {
-	for _, path := range []string{n.getSeedStatePath(), n.getDurableMarkPath()} {
+	for _, path := range []string{n.getSeedStatePath(), n.getDurableMarkPath(), n.getSizeRecordPath()} {
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -51,6 +51,7 @@ type supervisor struct {
 func (n *node) supervise(ctx context.Context) error {
 	s := &supervisor{node: n, recoveryTimeout: minRecoveryTimeout}
 	defer s.releaseHold()
+	defer n.recordFinalSizes(ctx)
 	for delay := time.Duration(0); ; {
 		startTime := time.Now()
 		err := s.runOnce(ctx)
@@ -156,6 +157,10 @@ func (n *node) startStore(ctx context.Context) error {
 	version, err := n.server.ReadDataVersion()
 	if expected := n.server.Installation().MajorVersion; err != nil || version != expected {
 		return fmt.Errorf("%w: its data directory is not of PostgreSQL %d", errUnseeded, expected)
+	}
+	n.server.Stop() // The server of a killed replica may still be shutting down.
+	if err := n.sizeGuard.InspectFiles(ctx); err != nil {
+		return err
 	}
 	if err = n.server.Start(ctx); err == nil || ctx.Err() != nil || store.IsDiskFull(err) || n.isDiskFull() {
 		return err
