@@ -32,6 +32,8 @@ type request struct {
 	mode        responseMode
 	// importingLease is set on the requests that import its snapshot.
 	importingLease *snapshot.Lease
+	// expectedVisibility is set on a snapshot check.
+	expectedVisibility string
 	// positionOffset is the number of characters before the statement in the client's query string.
 	positionOffset int
 	// A Parse or Close changes session.statements when it is queued. If it fails or is skipped,
@@ -54,9 +56,14 @@ func (r *request) isAnsweredBy(responseType byte) bool {
 		return responseType == 'T' || responseType == 'n'
 	case 'E':
 		return responseType == 'C' || responseType == 'I' || responseType == 's'
-	default: // Query and Sync
+	default: // Query, FunctionCall and Sync
 		return responseType == 'Z'
 	}
+}
+
+// isSyncPoint reports whether the backend answers the request with ReadyForQuery, also if it fails.
+func (r *request) isSyncPoint() bool {
+	return r.messageType == 'Q' || r.messageType == 'F' || r.messageType == 'S'
 }
 
 // command is a statement that the gateway sends on its own behalf.

@@ -237,7 +237,7 @@ func (s *session) verifyBlock() bool {
 	case transactionID != "" || readOnly != "on":
 		s.fail(newError(codeReadOnlyTransaction, "cannot write, assign a transaction ID or leave read-only mode on a replica"))
 	case current.lease != nil && isolation != "repeatable read":
-		s.fail(newError(codeActiveTransaction, "cannot change the isolation level of a transaction on a replica"))
+		s.fail(errIsolationChanged)
 	case !s.checkHeldCursors(heldCursors):
 		s.fail(newError(codeFeatureNotSupported, "a function cannot declare a WITH HOLD cursor on a replica before PostgreSQL %d", firstVersionWithoutReset))
 	default:

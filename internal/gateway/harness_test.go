@@ -26,13 +26,14 @@ import (
 const testTimeout = 2 * time.Minute
 
 // The table counter has the value 1 in the first published snapshot. Role reader owns it, so that
-// only the gateway stands between a client and a write.
+// only the gateway stands between a client and a write. Its password is "secret", hashed with 2
+// iterations: the default 4,096 would dominate the tests under the race detector.
 const storeSQL = `
 	CREATE SCHEMA slipstream;
 	GRANT USAGE ON SCHEMA slipstream TO PUBLIC;
 	CREATE TABLE slipstream.progress AS SELECT '0/0'::pg_lsn AS position;
 	CREATE FUNCTION slipstream.position() RETURNS pg_lsn LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT position FROM slipstream.progress';
-	CREATE ROLE reader LOGIN PASSWORD 'secret';
+	CREATE ROLE reader LOGIN PASSWORD 'SCRAM-SHA-256$2:c2FsdA==$SnxhxXDCQbuqMnEpX3/EsZ7dsd6jgzGoNPK2vbRMZZU=:qjRX9Ss6SGg2FykjagSKvuG5G9ZLdPlVDr/iFQlxt7A=';
 	GRANT CREATE ON SCHEMA public TO reader;
 	SET ROLE reader;
 	CREATE TABLE counter AS SELECT 1 AS value;
@@ -57,7 +58,7 @@ type testReplica struct {
 func startReplica(t testing.TB, configure ...func(*Config)) *testReplica {
 	t.Helper()
 	r := &testReplica{t: t, stopped: make(chan struct{})}
-	r.store = pgtest.Start(t, map[string]string{"max_prepared_transactions": "2", "max_connections": "400", "log_min_messages": "fatal"})
+	r.store = acquireStore(t)
 	r.admin = r.store.Open(t)
 	r.exec(storeSQL + InstallSQL() + InstallSQL())
 
@@ -255,7 +256,7 @@ func (c *testClient) expectPipeline(statements []string, expected ...string) {
 func (c *testClient) expectWithArguments(sql string, arguments []string, expected string) {
 	c.t.Helper()
 	c.send(append(makeExtendedQuery(sql, arguments...), &pgproto3.Sync{})...)
-	c.expectResponse(fmt.Sprintf("%s with %q", sql, arguments), expected)
+	c.expectResponse(fmt.Sprintf("%s with %.200q", sql, arguments), expected)
 }
 
 func makeExtendedQuery(sql string, arguments ...string) []pgproto3.FrontendMessage {

@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -105,6 +107,52 @@ func TestHiddenResetOfTheIsolationLevelFailsTheTransaction(t *testing.T) {
 		client.expect("ROLLBACK; "+readCounter, "1 I")
 	}
 }
+
+func TestResetInsideAViewCannotReturnUnpublishedCommits(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.exec(`SET ROLE reader;
+		CREATE FUNCTION reset_and_read() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+			RESET transaction_isolation; RETURN (SELECT value FROM counter); END $$;
+		-- The rollback of the exception block restores the isolation level, but not the snapshot.
+		CREATE FUNCTION reset_read_and_restore() RETURNS int LANGUAGE plpgsql AS $$ DECLARE result int; BEGIN
+			RESET transaction_isolation; SELECT value INTO result FROM counter; RAISE division_by_zero;
+			EXCEPTION WHEN division_by_zero THEN RETURN result; END $$;
+		CREATE VIEW resetting AS SELECT reset_and_read() FROM generate_series(1, 2);
+		CREATE VIEW restoring AS SELECT reset_read_and_restore() FROM generate_series(1, 2);
+		CREATE VIEW builtin_only AS SELECT set_config('transaction_isolation', NULL, true);
+		RESET ROLE`)
+	r.publish()
+	r.exec("UPDATE counter SET value = 2")
+	client := r.connect()
+	expectFailure := func(description string, messages ...pgproto3.FrontendMessage) {
+		t.Helper()
+		client.send(messages...)
+		// Rows can precede the error, as in any query that fails, but nothing may complete a result.
+		actual := client.receive(true)
+		if !strings.Contains(actual, "!25001") && !strings.Contains(actual, "!0A000") || completedResultPattern.MatchString(actual) {
+			t.Errorf("%s: got %q, expected an error and no completed result", description, actual)
+		}
+		client.expect("ROLLBACK; "+readCounter, "1 I")
+	}
+	for _, view := range []string{"resetting", "restoring", "builtin_only"} {
+		read := "SELECT * FROM " + view
+		for _, sql := range []string{
+			read, "BEGIN; SAVEPOINT a; " + read, "COPY (" + read + ") TO STDOUT", "SELECT ';', * FROM " + view,
+			"BEGIN; DECLARE c CURSOR FOR " + read + "; FETCH c", "DECLARE c CURSOR WITH HOLD FOR " + read + "; COMMIT; FETCH c",
+		} {
+			expectFailure(sql, &pgproto3.Query{String: sql})
+		}
+		expectFailure("pipeline on "+view, slices.Concat(makeExtendedQuery(read), makeExtendedQuery(readCounter), []pgproto3.FrontendMessage{&pgproto3.Sync{}})...)
+		expectFailure("row limit on "+view, &pgproto3.Parse{Query: read}, &pgproto3.Bind{}, &pgproto3.Execute{MaxRows: 1}, &pgproto3.Sync{})
+
+		client.query("BEGIN; SAVEPOINT a; " + read)
+		client.expect("ROLLBACK TO a; "+readCounter, "1 T", "2 !25001 E")
+		client.expect("ROLLBACK", "I")
+	}
+}
+
+var completedResultPattern = regexp.MustCompile(`\[(SELECT|FETCH|COPY) |PortalSuspended`)
 
 func TestNoStatementWrites(t *testing.T) {
 	t.Parallel()
@@ -243,7 +291,10 @@ func TestBarrierEndsOlderReaders(t *testing.T) {
 	idle.expect("BEGIN; SAVEPOINT a; "+readCounter, "1 T")
 	unstarted.expect("BEGIN; SET LOCAL slipstream.wait_timeout = '1min'", "T")
 	running.send(&pgproto3.Query{String: "SELECT pg_sleep(600) FROM counter"})
-	stubborn.send(&pgproto3.Query{String: "DO $$ BEGIN PERFORM FROM counter; LOOP BEGIN PERFORM pg_sleep(600); EXCEPTION WHEN query_canceled THEN END; END LOOP; END $$"})
+	// The store signals a backend twice per cancel request, and the second signal can arrive outside the innermost block.
+	const depth = 8
+	stubborn.send(&pgproto3.Query{String: "DO $$ BEGIN PERFORM FROM counter; " + strings.Repeat("LOOP BEGIN ", depth) + "PERFORM pg_sleep(600); " +
+		strings.Repeat("EXCEPTION WHEN query_canceled THEN END; END LOOP; ", depth) + "END $$"})
 	notReading.send(&pgproto3.Query{String: "SELECT repeat('x', 10000), generate_series(1, 1000000) FROM counter"})
 	r.waitUntilRunning(running)
 	r.waitUntilRunning(stubborn)

@@ -25,7 +25,7 @@ func (s *session) drain() bool {
 		return !s.hasError
 	}
 	s.isExecuting.Store(true)
-	if b.requests[len(b.requests)-1].messageType != 'Q' {
+	if !b.requests[len(b.requests)-1].isSyncPoint() {
 		b.queue('S', responseDiscard)
 	}
 	for answered := 0; answered < len(b.requests) && s.fatalError == nil; {
@@ -40,6 +40,9 @@ func (s *session) drain() bool {
 		clear(b.requests)
 		b.requests = b.requests[:0]
 		s.isExecuting.Store(false)
+	}
+	if s.hasError {
+		b.values = nil // The store also answers the requests that follow an error of the gateway's own.
 	}
 	return !s.hasError
 }
@@ -74,6 +77,8 @@ func (s *session) relayResponse(index int) int {
 		s.relayParameterStatus(body)
 	case 'Z':
 		b.status = body[0]
+	case 'V':
+		s.finishSnapshotCheck(pending, body)
 	case 'A': // Only LISTEN inside a function can cause a notification.
 	case 'G', 'W':
 		s.abort(newError(codeInternalError, "the store unexpectedly started COPY FROM"))
@@ -85,6 +90,9 @@ func (s *session) relayResponse(index int) int {
 			for range fields.readUint16() {
 				b.values = append(b.values, string(fields.readValue()))
 			}
+		}
+		if isForwarded && b.isCompletionBeforeCheck(index, responseType) {
+			s.withheldCompletion, isForwarded = append(s.withheldCompletion[:0], prefix...), false
 		}
 		if isForwarded && (responseType == 'D' || responseType == 'd') {
 			size = max(size, measureRows(b.reader.unread(), responseType))
@@ -176,7 +184,8 @@ func (s *session) relayParameterStatus(body []byte) {
 	case "server_version":
 		var majorVersion int
 		_, _ = fmt.Sscanf(value, "%d", &majorVersion)
-		s.dialect.MaterializesHeldCursors = majorVersion < firstVersionWithoutReset
+		s.checksSnapshot = majorVersion < firstVersionWithoutReset
+		s.dialect.MaterializesHeldCursors = s.checksSnapshot
 	}
 	s.clientOutput = appendMessage(s.clientOutput, 'S', name, terminator, value, terminator)
 }
@@ -216,9 +225,9 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 // and returns the index of the next one that it answers.
 func (s *session) skipFailedRequests(index int) int {
 	b := &s.backend
-	b.values = nil
 	b.forgetBoundaries()
-	if failed := b.requests[index].messageType; failed == 'Q' || failed == 'S' {
+	s.withheldCompletion = s.withheldCompletion[:0]
+	if b.requests[index].isSyncPoint() {
 		return index
 	}
 	for _, skipped := range slices.Backward(b.requests[index:]) {

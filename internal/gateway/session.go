@@ -50,6 +50,10 @@ type session struct {
 	settings            sessionSettings
 	dialect             statement.Dialect
 	materializedCursors []string
+	// checksSnapshot is set on stores that need queueSnapshotCheck.
+	checksSnapshot bool
+	// withheldCompletion is the last message of a query's result, until its snapshot check has passed.
+	withheldCompletion []byte
 
 	// hasError is set from a group's first error to its end.
 	hasError      bool

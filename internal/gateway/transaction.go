@@ -90,6 +90,9 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 		s.backend.queueCommand(command{sql: "SELECT FROM ONLY " + next.CopyTable + " LIMIT 1"}, responseDiscard)
 	}
 	queue()
+	if next.Kind == statement.Query {
+		s.queueSnapshotCheck(current)
+	}
 	if s.noteAssignments(assignments) || next.HasEffects {
 		current.hasUncheckedEffects = true
 	}

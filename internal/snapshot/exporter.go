@@ -31,7 +31,7 @@ const (
 		('statement_timeout', 'lock_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout')`
 	// Under READ COMMITTED each export takes a new snapshot.
 	beginSQL  = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY;"
-	exportSQL = "SELECT pg_catalog.pg_export_snapshot()"
+	exportSQL = "SELECT pg_catalog.pg_export_snapshot(), pg_catalog.pg_current_snapshot()"
 	// An import and a horizon computation both hold ProcArrayLock in share mode, and a transaction
 	// without an ID clears its xmin with no lock, so a concurrent VACUUM could miss the xmin of
 	// both importer and exporter. A transaction with an ID ends under the exclusive lock.
@@ -40,8 +40,10 @@ const (
 
 // exportedSnapshot can be imported while its exporter is open.
 type exportedSnapshot struct {
-	id       string
-	exporter *exporter
+	id string
+	// visibility is the text of pg_current_snapshot() under this snapshot.
+	visibility string
+	exporter   *exporter
 }
 
 // exporter is one open transaction that has exported snapshots.
@@ -108,7 +110,7 @@ func (p *exporterPool) tryExport(ctx context.Context, reconnect bool) (*exported
 	selected.exporting = true
 	p.mutex.Unlock()
 
-	id, err := p.runExport(ctx, selected, sql)
+	exported, err := p.runExport(ctx, selected, sql)
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -124,20 +126,21 @@ func (p *exporterPool) tryExport(ctx context.Context, reconnect bool) (*exported
 		p.closeConnection(selected.conn)
 		return nil, err
 	}
-	return &exportedSnapshot{id: id, exporter: selected}, nil
+	return exported, nil
 }
 
-func (p *exporterPool) runExport(ctx context.Context, selected *exporter, sql string) (id string, err error) {
+func (p *exporterPool) runExport(ctx context.Context, selected *exporter, sql string) (exported *exportedSnapshot, err error) {
 	if selected.conn == nil {
 		if selected.conn, err = p.openConnection(ctx); err != nil {
-			return "", err
+			return nil, err
 		}
 	}
 	results, err := selected.conn.Exec(ctx, sql).ReadAll()
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	return string(results[len(results)-1].Rows[0][0]), nil
+	row := results[len(results)-1].Rows[0]
+	return &exportedSnapshot{id: string(row[0]), visibility: string(row[1]), exporter: selected}, nil
 }
 
 // markNewest retires every other exporter. No new lease may refer to their snapshots.

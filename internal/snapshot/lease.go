@@ -157,6 +157,9 @@ func (p *Publisher) grantLease(demand Demand, reader Reader, arrivedAt, now Inst
 // SnapshotID returns the identifier for SET TRANSACTION SNAPSHOT.
 func (l *Lease) SnapshotID() string { return l.snapshot.id }
 
+// Visibility returns the text of pg_current_snapshot() in a transaction that reads the snapshot.
+func (l *Lease) Visibility() string { return l.snapshot.visibility }
+
 // FinishImport reports that the store has executed or skipped the import.
 func (l *Lease) FinishImport() {
 	if l.importing {
