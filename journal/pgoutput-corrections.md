@@ -35,3 +35,7 @@ The synchronization worker did at once.
 (`SLIPSTREAM_TEST_EXCEPTION_BLOCKS=1000000`, PostgreSQL 15, one provisional run each, writing included) reached the replica in 109 s with
 `logical_decoding_work_mem=64kB`, in 17 s with the default of 1 MB, and in 11 s through the WAL decoder. The likely cause, not profiled, is that
 the server visits every subtransaction after each chunk. So the default is not the minimum.
+
+**The busy check raced with the walsender.** A test run on a loaded machine reported `the primary has sent nothing for 5.021s` on a healthy
+connection. The likely cause: a busy walsender reads its status updates after half of `wal_sender_timeout`, which is also our silence
+timeout, so it can stop looking busy between the timeout and the query. The socket is now read once more, for 500 ms, before it is given up.

@@ -151,8 +151,13 @@ func Run(ctx context.Context, config Config) error {
 		return n.gateway.Serve(gatewayCtx)
 	})
 	group.Go(func() error { return adminServer.Serve(innerCtx) })
-	group.Go(func() error { return n.publisher.Run(innerCtx) })
-	group.Go(func() error { return n.supervise(innerCtx) })
+	// The publisher outlives the supervisor, which publishes and withdraws until it returns.
+	publisherCtx, stopPublisher := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error { return n.publisher.Run(publisherCtx) })
+	group.Go(func() error {
+		defer stopPublisher()
+		return n.supervise(innerCtx)
+	})
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
 		return err
 	}

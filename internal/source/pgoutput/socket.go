@@ -15,6 +15,7 @@ import (
 const (
 	socketBufferSize = 256 << 10
 	silenceTimeout   = primary.WALSenderTimeout / 2
+	replyTimeout     = 500 * time.Millisecond
 )
 
 // socket is the replication connection beneath TLS. Only here is it known when the input at hand
@@ -66,15 +67,25 @@ func (s *socket) receive(buffer []byte) (int, error) {
 	}
 	s.pacer.wait()
 	for silenceStart := time.Now(); ; {
-		if err := s.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
-			return 0, err
-		}
-		count, err := s.Conn.Read(buffer)
+		count, err := s.readWithTimeout(buffer, silenceTimeout)
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
-		if !s.isSenderBusy(silenceStart.Add(silenceTimeout / 2)) {
-			return 0, fmt.Errorf("the primary has sent nothing for %s", time.Since(silenceStart).Round(time.Millisecond))
+		if s.isSenderBusy(silenceStart.Add(silenceTimeout / 2)) {
+			continue
 		}
+		// A busy walsender reads its status updates after half of wal_sender_timeout, which is about
+		// now. If it has just done so, it no longer looks busy, but its reply is under way.
+		if count, err = s.readWithTimeout(buffer, replyTimeout); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+		return 0, fmt.Errorf("the primary has sent nothing for %s", time.Since(silenceStart).Round(time.Millisecond))
 	}
+}
+
+func (s *socket) readWithTimeout(buffer []byte, timeout time.Duration) (int, error) {
+	if err := s.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		return 0, err
+	}
+	return s.Conn.Read(buffer)
 }
