@@ -34,8 +34,23 @@ client reaches 80% on this machine when the CPU is the limit.
 | `GOMAXPROCS=2`, hoping for larger batches per wakeup | Much worse: 20,500 / 17,400 / 20,500 queries/s. |
 | 128 KiB instead of 32 KiB per backend read | No change in gateway CPU (1,362 / 1,321 / 1,235 against 1,317 / 1,355 / 1,222 µs per 10,000 rows). |
 
+## The snapshot check on 14 and 15
+
+Three alternating 10 s runs, 8 clients, PostgreSQL 15, load average above 60. The machine's speed drifted by 25%, so
+pgbench's own CPU per query is the reference.
+
+| | Gateway, µs | Store, µs | pgbench, µs | (Gateway + store) / pgbench |
+|---|---|---|---|---|
+| Without | 54 / 65 / 57 | 63 / 75 / 59 | 24 / 28 / 24 | 4.88 / 5.05 / 4.82 |
+| With | 71 / 68 / 72 | 85 / 66 / 80 | 30 / 29 / 30 | 5.16 / 4.65 / 5.17 |
+
+That is about 2%, within the noise; the raw figures are 16% higher. With 300 clients the store's figure ranged from 48 to
+292 µs and shows nothing. Simple queries and pipelines pay one more send per statement, which was not measured.
+
 ## Not built
 
+- Sending inside the poller's read callback, which saves the `recvfrom` that fails with `EAGAIN`. All four receives and
+  the polling are 17% of the gateway's profile, so this is worth under 1% of a query.
 - Running the autocommit reads of all sessions of one role on a few shared backends. It would share imports and keep the
   backends' caches warm (65 µs with 8 backends against 113 µs with 300 in the same run), and is the only way to 80% that I
   see. It needs prepared statements and settings to be multiplexed, and a slow query would delay other clients.

@@ -50,8 +50,22 @@ Wrong guesses:
 - *Drivers inline a parameter as a bare literal.* With JDBC's three configurations in `test/clients`, one `set_config`
   counted as the first query and the read was refused; accepting parentheses around operands fixed it.
 
-Left open on 14 and 15: a function in a view can reset the isolation level of its caller's transaction unnoticed. Noticing
-it would add a statement to every read. It affects only that transaction.
+## A reset of the isolation level inside a view (14 and 15)
+
+The first version left this open. `SELECT * FROM resetting` returned an unpublished commit with no error.
+
+| Option | Outcome |
+|---|---|
+| Make `RESET` harmless by giving the setting the reset value `repeatable read` | Not possible as far as I can tell: the server fixes that value at start-up, above every source that we control. |
+| Replace `set_config`, or search the catalog for such functions | `RESET` in PL/pgSQL, also computed, remains. A denylist. |
+| Check the isolation level after each query | Wrong: an exception block restores the level and keeps the newer snapshot. The test has this case. |
+| **Chosen:** compare `pg_current_snapshot()` with the exporter's after each query | A transaction's snapshot only advances, so one comparison covers the whole query. |
+
+The comparison is a fast-path call: no plan, and it replaces the Sync. The gateway withholds CommandComplete or
+PortalSuspended until it passes. Rows are not buffered, so they can precede the error. Cost: see `gateway-speed.md`.
+The test also found that values collected for the gateway survived an error of its own and were read as the next settings.
+
+## Other refusals
 
 Advisory locks are revoked, although a standby allows them: they can fill the lock table that apply needs, and they
 exclude nobody on another replica.
