@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/notify"
 )
 
 const (
@@ -40,7 +41,7 @@ func (c *commitOrder) run(ctx context.Context) {
 	for {
 		err := c.follow(ctx)
 		c.lastError.Store(&err)
-		if !sleep(ctx, retryInterval) {
+		if !notify.Sleep(ctx, retryInterval) {
 			return
 		}
 	}

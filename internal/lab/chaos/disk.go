@@ -99,6 +99,8 @@ var (
 		{"overwritten WAL", regexp.MustCompile(`^store/data/pg_wal/[0-9A-F]{24}$`), true, overwriteOneRange},
 		{"removed", regexp.MustCompile(`^store/data/pg_wal/[0-9A-F]{24}$`), true, removeFile},
 		{"removed", relationPattern, false, removeFile},
+		{"truncated", relationPattern, false, truncateFile},
+		{"truncated", relationPattern, true, truncateFile},
 		// pg_type, pg_attribute, pg_proc and pg_class.
 		{"overwritten catalog", regexp.MustCompile(`^store/data/base/\d{5,}/12(47|49|55|59)$`), false, overwriteEveryPage},
 	}

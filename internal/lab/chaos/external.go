@@ -14,6 +14,7 @@ import (
 	"slipstream/internal/cluster"
 	"slipstream/internal/datadir"
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/notify"
 )
 
 const maxFaultFileBytes = 16 << 20
@@ -31,7 +32,7 @@ func Observe(ctx context.Context, options Options, manifest cluster.Manifest, du
 	}
 	if err = recording.start(ctx, manifest); err == nil {
 		options.Logger.Info("the load is running; faults may begin", "duration", duration)
-		sleep(ctx, duration)
+		notify.Sleep(ctx, duration)
 		err = recording.waitUntilApplied(ctx, recording.now())
 	}
 	return errors.Join(err, recording.finish(ctx), recording.close())

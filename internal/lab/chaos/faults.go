@@ -18,6 +18,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/notify"
 )
 
 const (
@@ -86,7 +87,7 @@ type injection struct {
 	fault checker.Fault
 }
 
-func (i *injection) hold() { sleep(i.ctx, i.duration) }
+func (i *injection) hold() { notify.Sleep(i.ctx, i.duration) }
 
 func (i *injection) flipCoin() bool { return i.random.IntN(2) == 0 }
 
@@ -176,7 +177,7 @@ func restoreOldDisk(i *injection) error {
 		if err := errors.Join(err, copyDirectory(i.node.DataDirectory, saved), i.node.Start()); err != nil {
 			return err
 		}
-		sleep(i.ctx, i.duration+2*time.Second)
+		notify.Sleep(i.ctx, i.duration+2*time.Second)
 	}
 	err := i.kill(true)
 	i.deployment.saveStoreLog(i.node)
@@ -200,7 +201,7 @@ func damageDisk(i *injection) (err error) {
 
 func exhaustDisk(i *injection) error {
 	err := fillDisk(i.node.DataDirectory)
-	sleep(i.ctx, i.duration+time.Second)
+	notify.Sleep(i.ctx, i.duration+time.Second)
 	return errors.Join(err, resizeDisk(i.node.DataDirectory, diskBytes))
 }
 
@@ -209,7 +210,7 @@ func exhaustDisk(i *injection) error {
 func killStore(i *injection) error {
 	walWriters := slices.DeleteFunc(listStoreProcesses(i.node), func(pid int) bool { return !strings.HasSuffix(readProcessTitle(pid), "walwriter") })
 	pauseProcesses(walWriters, func() {
-		sleep(i.ctx, min(i.duration, time.Second))
+		notify.Sleep(i.ctx, min(i.duration, time.Second))
 		signalProcesses(listStoreProcesses(i.node), syscall.SIGKILL)
 	})
 	return nil
@@ -252,7 +253,7 @@ func pauseBackend(i *injection) error {
 	pids := i.chooseBackend()
 	pauseProcesses(pids, func() {
 		for deadline := time.Now().Add(backendPauseDuration); time.Now().Before(deadline) && slices.ContainsFunc(pids, isPostgres); {
-			if !sleep(i.ctx, retryInterval) {
+			if !notify.Sleep(i.ctx, retryInterval) {
 				return
 			}
 		}
@@ -270,7 +271,7 @@ func hangBackend(i *injection) error {
 			return nil
 		}
 		_ = unix.PtraceInterrupt(pid)
-		for deadline := time.Now().Add(backendPauseDuration); time.Now().Before(deadline) && sleep(i.ctx, 5*time.Millisecond); {
+		for deadline := time.Now().Add(backendPauseDuration); time.Now().Before(deadline) && notify.Sleep(i.ctx, 5*time.Millisecond); {
 			// The parent learns of an exit only after the tracer has.
 			var status unix.WaitStatus
 			if reported, err := unix.Wait4(pid, &status, unix.WNOHANG|unix.WALL, nil); err != nil || reported == pid && !status.Stopped() {

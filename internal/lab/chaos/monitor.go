@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/notify"
 )
 
 const (
@@ -45,7 +46,7 @@ func (m *monitor) run(ctx context.Context) {
 		sample.End, sample.Reachable, sample.Incarnation = m.recorder.now(), err == nil, m.incarnation
 		m.recorder.record(checker.Event{Sample: &sample})
 		m.latest.Store(&sample)
-		sleep(ctx, statusInterval)
+		notify.Sleep(ctx, statusInterval)
 	}
 }
 
@@ -94,7 +95,7 @@ FROM (SELECT) AS one_row LEFT JOIN (
 func samplePrimary(ctx context.Context, dsn string, recorder *recorder) {
 	primary := session{dsn: dsn}
 	defer primary.close()
-	for sleep(ctx, primarySampleInterval) {
+	for notify.Sleep(ctx, primarySampleInterval) {
 		// Errors are expected while the primary is down.
 		if conn, err := primary.connect(ctx); err == nil {
 			if sample, err := queryPrimarySample(ctx, conn); err == nil {

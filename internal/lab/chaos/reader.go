@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/notify"
 )
 
 // readTimeout is longer than any pause, so that the answers of a resumed node are recorded.
@@ -47,7 +48,7 @@ type reader struct {
 
 func (r *reader) run(ctx context.Context, random *rand.Rand, meanPause time.Duration, log *writeLog) {
 	defer r.close()
-	for sleep(ctx, time.Duration(random.ExpFloat64()*float64(meanPause))) {
+	for notify.Sleep(ctx, time.Duration(random.ExpFloat64()*float64(meanPause))) {
 		request := readRequest{
 			tables: smallTables, maxStaleness: stalenessDemands[random.IntN(len(stalenessDemands))],
 			waitTimeout: time.Duration(random.IntN(3)) * 200 * time.Millisecond,
@@ -63,7 +64,7 @@ func (r *reader) run(ctx context.Context, random *rand.Rand, meanPause time.Dura
 			request.pause = time.Duration(random.Int64N(int64(3 * time.Second)))
 		}
 		if read := r.read(ctx, request); read.Failure != nil {
-			sleep(ctx, retryInterval)
+			notify.Sleep(ctx, retryInterval)
 		}
 	}
 }
@@ -106,7 +107,7 @@ func (r *reader) sendQueries(ctx context.Context, conn *pgx.Conn, request readRe
 			return err
 		}
 		if index == 0 {
-			sleep(ctx, request.pause)
+			notify.Sleep(ctx, request.pause)
 		}
 	}
 	_, err := conn.Exec(ctx, "COMMIT")

@@ -70,15 +70,6 @@ func describeFailure(err error) *checker.Failure {
 	return failure
 }
 
-// sleep waits for duration and reports whether ctx is still live.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
-}
-
 // session is a client connection that is opened again after it breaks.
 type session struct {
 	dsn  string

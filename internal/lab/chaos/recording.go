@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/notify"
 )
 
 const (
@@ -127,7 +128,7 @@ func poll(ctx context.Context, attempt func() error) error {
 		if last == nil || ctx.Err() == nil {
 			last = err
 		}
-		if !sleep(ctx, retryInterval/2) {
+		if !notify.Sleep(ctx, retryInterval/2) {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), last)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/notify"
 )
 
 const historyFileName = "history.jsonl"
@@ -84,7 +85,7 @@ func Run(ctx context.Context, options Options) (*checker.Report, error) {
 }
 
 func (d *deployment) runRounds(ctx context.Context, rounds []round) error {
-	sleep(ctx, d.options.WarmUp)
+	notify.Sleep(ctx, d.options.WarmUp)
 	if err := d.waitUntilRecovered(ctx); err != nil {
 		return fmt.Errorf("before the first fault: %w", err)
 	}
@@ -104,7 +105,7 @@ func (d *deployment) runRounds(ctx context.Context, rounds []round) error {
 }
 
 func (d *deployment) injectFault(ctx context.Context, planned plannedFault) error {
-	if !sleep(ctx, planned.delay) {
+	if !notify.Sleep(ctx, planned.delay) {
 		return nil
 	}
 	injection := &injection{

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/notify"
 )
 
 const (
@@ -51,9 +52,9 @@ func newWriter(index int, seed uint64, dsn string, log *writeLog, recorder *reco
 // run writes until ctx ends. It finishes the transaction that is open then.
 func (w *writer) run(ctx context.Context, profile writerProfile, load float64) {
 	defer w.close()
-	for sleep(ctx, time.Duration(2*w.generator.random.Float64()*float64(profile.meanPause)/load)) {
+	for notify.Sleep(ctx, time.Duration(2*w.generator.random.Float64()*float64(profile.meanPause)/load)) {
 		if err := w.write(context.WithoutCancel(ctx), profile); err != nil && w.isDisconnected() {
-			sleep(ctx, retryInterval)
+			notify.Sleep(ctx, retryInterval)
 		}
 	}
 }
@@ -117,7 +118,7 @@ func (w *writer) sendSteps(ctx context.Context, conn *pgx.Conn, script script, t
 	}
 	for _, step := range script.steps {
 		if step.operation.Kind == "" {
-			sleep(ctx, step.pause)
+			notify.Sleep(ctx, step.pause)
 			continue
 		}
 		err := send(step.operation, step.sql)
