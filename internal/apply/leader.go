@@ -111,7 +111,7 @@ func (e *Engine) handleRecord(ctx context.Context, record *change.Record) error 
 	case open == nil:
 		return nil
 	case record.Kind == change.KindRollback:
-		return e.rollBackRanges(ctx, open, open.logIndexes.translateRange(indexRange{record.FirstIndex, record.EndIndex})...)
+		return e.rollBackRanges(ctx, open, open.resolveRollback(indexRange{record.FirstIndex, record.EndIndex})...)
 	case record.Kind == change.KindStreamAbort:
 		return e.abortStream(ctx, open)
 	}

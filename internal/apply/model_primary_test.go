@@ -151,6 +151,21 @@ func (p *modelPrimary) rollBack(transaction *modelTransaction, index uint64, isL
 	}
 }
 
+// retryAfterRollback runs addRepeated and addFailed, rolls both back, and repeats the bytes of the former.
+func (p *modelPrimary) retryAfterRollback(transaction *modelTransaction, isLost bool, addRepeated, addFailed func()) {
+	p.emitChunk(transaction)
+	firstIndex, writeCount := transaction.changeCount, len(transaction.writes)
+	addRepeated()
+	encoded, writes, changeCount := slices.Clone(transaction.pending), slices.Clone(transaction.writes[writeCount:]), transaction.changeCount-firstIndex
+	addFailed()
+	p.rollBack(transaction, firstIndex, isLost)
+	for _, write := range writes {
+		transaction.writes = append(transaction.writes, indexedWrite{write.modelWrite, write.index - firstIndex + transaction.changeCount})
+	}
+	transaction.pending, transaction.changeCount = encoded, transaction.changeCount+changeCount
+	p.emitChunk(transaction)
+}
+
 func (p *modelPrimary) close(transaction *modelTransaction) {
 	p.open = slices.DeleteFunc(p.open, func(other *modelTransaction) bool { return other == transaction })
 }
@@ -203,6 +218,8 @@ func (p *modelPrimary) runRandomStep() {
 	}
 	transaction := p.open[p.random.IntN(len(p.open))]
 	switch {
+	case choice >= 72 && choice < 77:
+		p.retryAfterRollback(transaction, p.random.IntN(4) == 0, func() { p.addRandomChange(transaction) }, func() { p.addRandomChange(transaction) })
 	case choice < 77:
 		for range 1 + p.random.IntN(5) {
 			p.addRandomChange(transaction)

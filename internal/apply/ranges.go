@@ -56,42 +56,57 @@ func (s rangeSet) countMissing(target indexRange) uint64 {
 }
 
 // indexMap translates the log's indexes of a stream's changes to the stream's own. They differ
-// only after a Reset. Its segments cover the log's indexes in order, from zero.
-type indexMap []indexSegment
-
-type indexSegment struct {
-	logEnd uint64
-	own    indexRange
+// only after a Reset.
+type indexMap struct {
+	segments []indexSegment // in the log's order
+	logEnd   uint64
 }
 
-func (m indexMap) getLogEnd() uint64 {
-	if len(m) == 0 {
-		return 0
-	}
-	return m[len(m)-1].logEnd
+// indexSegment maps the indexes in logged to as many from ownFirst on.
+type indexSegment struct {
+	logged   indexRange
+	ownFirst uint64
 }
 
 // appendRange maps the log's next indexes to own.
 func (m *indexMap) appendRange(own indexRange) {
-	if own.getLength() == 0 {
-		return
+	logged := indexRange{m.logEnd, m.logEnd + own.getLength()}
+	m.logEnd = logged.end
+	if count := len(m.segments); count > 0 {
+		if last := &m.segments[count-1]; last.logged.end == logged.first && last.ownFirst+last.logged.getLength() == own.first {
+			last.logged.end = logged.end
+			return
+		}
 	}
-	logEnd := m.getLogEnd() + own.getLength()
-	if last := len(*m) - 1; last >= 0 && (*m)[last].own.end == own.first {
-		own.first, *m = (*m)[last].own.first, (*m)[:last]
+	if own.getLength() > 0 {
+		m.segments = append(m.segments, indexSegment{logged, own.first})
 	}
-	*m = append(*m, indexSegment{logEnd, own})
+}
+
+// findSegment returns the number of the first segment that ends after logIndex.
+func (m *indexMap) findSegment(logIndex uint64) int {
+	return sort.Search(len(m.segments), func(number int) bool { return m.segments[number].logged.end > logIndex })
+}
+
+// removeSuffix maps the log's indexes in [logFirst, logEnd) to nothing.
+func (m *indexMap) removeSuffix(logFirst uint64) {
+	count := m.findSegment(logFirst)
+	if count < len(m.segments) && m.segments[count].logged.first < logFirst {
+		m.segments[count].logged.end = logFirst
+		count++
+	}
+	m.segments = m.segments[:count]
 }
 
 // translateRange returns the stream's own indexes for a range of the log's.
-func (m indexMap) translateRange(logged indexRange) (own []indexRange) {
-	for _, segment := range m[sort.Search(len(m), func(index int) bool { return m[index].logEnd > logged.first }):] {
-		logFirst := segment.logEnd - segment.own.getLength()
-		first, end := max(logged.first, logFirst), min(logged.end, segment.logEnd)
+func (m *indexMap) translateRange(logged indexRange) (own []indexRange) {
+	for _, segment := range m.segments[m.findSegment(logged.first):] {
+		first, end := max(logged.first, segment.logged.first), min(logged.end, segment.logged.end)
 		if first >= end {
 			break
 		}
-		own = append(own, indexRange{segment.own.first + first - logFirst, segment.own.first + end - logFirst})
+		ownFirst := segment.ownFirst + first - segment.logged.first
+		own = append(own, indexRange{ownFirst, ownFirst + end - first})
 	}
 	return own
 }

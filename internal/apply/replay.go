@@ -23,6 +23,8 @@ const candidateTimeout = 30 * time.Second
 // surviving changes of the new log. So matching pauses while a diverging change survives. It
 // resumes if the new log rolls those back, as it does when it replays a rolled-back range.
 type replay struct {
+	// isStarted is set by the first chunk after the Reset.
+	isStarted               bool
 	matchedEnd, retainedEnd uint64
 	// retainedChunkCount is the number of chunks before retainedEnd. Workers apply no later one.
 	retainedChunkCount int
@@ -38,7 +40,7 @@ type replay struct {
 }
 
 // isCandidate reports whether the stream was kept across a Reset and has had no chunk since.
-func (s *stream) isCandidate() bool { return s.replay != nil && len(s.logIndexes) == 0 }
+func (s *stream) isCandidate() bool { return s.replay != nil && !s.replay.isStarted }
 
 // isHeldForReplay reports whether workers leave a chunk alone because it may well be void.
 func (s *stream) isHeldForReplay(sequence int) bool {
@@ -67,7 +69,7 @@ func (e *Engine) resetStreams(ctx context.Context, history change.History) error
 		if open.replay != nil {
 			open.voided.addRange(open.getDivergingRange()) // No worker has applied it.
 		}
-		open.logIndexes = nil
+		open.logIndexes = indexMap{}
 		open.replay = &replay{retainedEnd: open.getEndIndex(), retainedChunkCount: len(open.chunks), resetPosition: e.committed}
 		e.mutex.Unlock()
 	}
@@ -111,7 +113,7 @@ func (s *stream) matchRetained(replayed []byte) (matched rangeSet, rest []byte, 
 		if err != nil {
 			return nil, nil, err
 		}
-		if !s.voided.containsIndex(r.nextIndex) {
+		if r.nextIndex >= r.matchedEnd && !s.voided.containsIndex(r.nextIndex) {
 			// The encoding is self-delimiting, so an equal prefix is an equal change.
 			var isEqual bool
 			if replayed, isEqual = bytes.CutPrefix(replayed, r.unread[:len(r.unread)-len(following)]); !isEqual {
@@ -125,6 +127,29 @@ func (s *stream) matchRetained(replayed []byte) (matched rangeSet, rest []byte, 
 	return matched, replayed, nil
 }
 
+// resolveRollback returns the stream's ranges to void for a rollback of the log's indexes.
+//
+// If the log rolls back its latest changes during a replay, the matched ones become unmatched and
+// not void. A statement that is retried after a rollback repeats its bytes, so the rolled-back
+// attempt may have matched the retained retry.
+func (s *stream) resolveRollback(logged indexRange) (voided []indexRange) {
+	ranges, r := s.logIndexes.translateRange(logged), s.replay
+	if r == nil || logged.end != s.logIndexes.logEnd {
+		return ranges
+	}
+	s.logIndexes.removeSuffix(logged.first)
+	for _, own := range ranges {
+		if own.first < r.matchedEnd {
+			r.matchedEnd, r.unread, r.nextSequence = own.first, nil, s.findChunk(own.first)
+			r.nextIndex = s.chunks[r.nextSequence].first
+		}
+		if own.end > r.retainedEnd {
+			voided = append(voided, indexRange{max(own.first, r.retainedEnd), own.end})
+		}
+	}
+	return voided
+}
+
 // isReplayDecided reports whether no unmatched change survives, or the diverging changes that the
 // workers are kept from are as many as further matching could save.
 func (s *stream) isReplayDecided() bool {
@@ -134,8 +159,8 @@ func (s *stream) isReplayDecided() bool {
 
 // finishReplay voids the unmatched changes, which makes the stream an ordinary one.
 func (e *Engine) finishReplay(ctx context.Context, open *stream) error {
-	// The changes between matchedEnd and nextIndex are void already.
-	unmatched := indexRange{open.replay.nextIndex, open.replay.retainedEnd}
+	// The changes that the comparison has passed since matchedEnd are void already.
+	unmatched := indexRange{max(open.replay.matchedEnd, open.replay.nextIndex), open.replay.retainedEnd}
 	voidedCount := open.voided.countMissing(unmatched)
 	if voidedCount > 0 {
 		if err := e.rollBackRanges(ctx, open, unmatched); err != nil {

@@ -14,7 +14,7 @@ import (
 const replayRowCount = 400
 
 // startLargeUpdate returns a scenario whose store has applied an open stream that updates every row.
-// The stream has rolled back one range on its way.
+// The stream has rolled back two ranges on its way, and has repeated a part of the second.
 func startLargeUpdate(t *testing.T) (*scenario, *modelTransaction) {
 	s := newScenario(t, Config{WorkersPerTransaction: 3, QueueBytes: 1000})
 	s.start()
@@ -26,6 +26,9 @@ func startLargeUpdate(t *testing.T) (*scenario, *modelTransaction) {
 		if first == 50 {
 			s.writeRows(large.addUpdate, 0, 25)
 			s.primary.rollBack(large, 60, false)
+		}
+		if first == 150 {
+			s.primary.retryAfterRollback(large, false, func() { s.writeRows(large.addUpdate, 0, 7) }, func() { s.writeRows(large.addUpdate, 7, 30) })
 		}
 	}
 	s.settle(time.Second)

@@ -13,7 +13,7 @@ import (
 )
 
 // stream is an open streamed transaction. Engine.mutex guards it; only the leader modifies
-// chunks, voided, logIndexes, replay, summary, workers and isCommitted.
+// chunks, voided, replay, summary, workers and isCommitted.
 type stream struct {
 	id    change.StreamID
 	queue *queue.Queue
@@ -23,7 +23,8 @@ type stream struct {
 	bytes   int64
 	voided  rangeSet
 	summary rowset.Summary
-	// logIndexes covers the changes since the latest Reset. Every other index is the stream's own.
+	// logIndexes covers the changes since the latest Reset. Only the leader uses it.
+	// Every other index is the stream's own.
 	logIndexes indexMap
 	// replay is nil unless the stream has retained changes that the log has yet to confirm.
 	replay *replay
@@ -47,6 +48,11 @@ func (s *stream) getEndIndex() uint64 {
 		return 0
 	}
 	return s.chunks[len(s.chunks)-1].end
+}
+
+// findChunk returns the sequence number of the chunk that holds a change.
+func (s *stream) findChunk(index uint64) int {
+	return sort.Search(len(s.chunks), func(sequence int) bool { return s.chunks[sequence].end > index })
 }
 
 // visitChunks calls visit for the surviving changes of the chunks from firstSequence on.
@@ -81,18 +87,19 @@ func (e *Engine) addChunk(ctx context.Context, record *change.Record) error {
 		return err
 	}
 	header := chunkHeader{indexRange: indexRange{open.getEndIndex(), uint64(summary.ChangeCount)}, hasSubtransaction: record.Savepoint, size: len(added)}
-	e.mutex.Lock()
-	expectedFirst := open.logIndexes.getLogEnd()
+	expectedFirst := open.logIndexes.logEnd
 	for _, own := range append(matched, header.indexRange) {
 		open.logIndexes.appendRange(own)
 	}
-	if open.replay != nil {
-		open.wake.Broadcast() // It is a candidate no longer.
+	if open.isCandidate() {
+		e.mutex.Lock()
+		open.replay.isStarted = true
+		open.wake.Broadcast()
+		e.mutex.Unlock()
 	}
-	e.mutex.Unlock()
-	if record.FirstIndex != expectedFirst || record.EndIndex != open.logIndexes.getLogEnd() {
+	if record.FirstIndex != expectedFirst || record.EndIndex != open.logIndexes.logEnd {
 		return fmt.Errorf("stream %d: a chunk has the indexes [%d, %d); expected [%d, %d)",
-			open.id, record.FirstIndex, record.EndIndex, expectedFirst, open.logIndexes.getLogEnd())
+			open.id, record.FirstIndex, record.EndIndex, expectedFirst, open.logIndexes.logEnd)
 	}
 	if open.replay == nil || len(added) > 0 {
 		if err := e.appendChunk(ctx, open, header, added, summary); err != nil {
@@ -176,7 +183,7 @@ func (e *Engine) rollBackRanges(ctx context.Context, open *stream, ranges ...ind
 		open.voided.addRange(voided)
 		firstIndex = min(firstIndex, voided.first)
 	}
-	sequence := sort.Search(len(open.chunks), func(index int) bool { return open.chunks[index].end > firstIndex })
+	sequence := open.findChunk(firstIndex)
 	isAffected := false
 	for _, assigned := range open.workers {
 		assigned.requestRewind(sequence)
