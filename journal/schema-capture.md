@@ -20,7 +20,7 @@ therefore lists its members, with the snapshot, and the store prunes only what t
 
 - *Publishing a table only affects `UPDATE` and `DELETE`.* It also makes `SET UNLOGGED` fail, and `SET EXPRESSION` on a virtual column. The start trigger gets no object,
   so it matches the statement's text. The regression suite then found `ADD COLUMN ... VIRTUAL, ALTER ... SET EXPRESSION` in one command.
-  `DROP INDEX CONCURRENTLY` of a replica identity index has no such fix: the command must be the first to write in its transaction.
+  `DROP INDEX CONCURRENTLY` of a replica identity index needs a relay's help (`schema-concurrent-commands.md`).
 - *A label rename is safe with a barrier.* Binary enum values are labels, and the rename locks no table, so an open transaction can arrive later with the old label; after a swap it
   would be silently wrong. Always copying the tables is costly, and locking them for the whole DDL transaction can deadlock a writer. A deferred trigger locks them just before
   commit, for at most 0.1 s each, and only busy tables are copied.

@@ -50,7 +50,12 @@ func (r *reconciler) formatGeneration(ctx context.Context, table, column *object
 		return "", nil
 	}
 	isOK, err := r.tolerate(ctx, column, isTolerant, func() error {
-		return prefixFailure("its generation expression: ", r.checkExpressions(ctx, column.Default, fromClause))
+		// The expression's text leaves out its cast to the column's type.
+		columnType, err := r.resolve(ctx, column.Type)
+		if err != nil {
+			return err
+		}
+		return prefixFailure("its generation expression: ", r.checkExpressions(ctx, "("+column.Default+")::"+columnType, fromClause))
 	})
 	return choose(isOK, " GENERATED ALWAYS AS ("+column.Default+") "+choose(column.Generated == "s", "STORED", "VIRTUAL"), ""), err
 }
@@ -118,6 +123,11 @@ func (r *reconciler) beginColumnAlteration(ctx context.Context, relation *object
 	return a, err
 }
 
+// formatFromClause returns a FROM clause with the relation's columns, and no system columns.
+func (a *columnAlteration) formatFromClause() string {
+	return "(SELECT * FROM " + a.name + ") AS " + quoteIdentifier(a.relation.Name)
+}
+
 func (c *object) isColumnAltered() bool {
 	return c.previous == nil || c.Name != c.previous.Name || !c.hasSameType(&c.previous.columnDefinition) ||
 		c.NotNull != c.previous.NotNull || c.Generated != c.previous.Generated || c.DefaultOID != c.previous.DefaultOID
@@ -183,7 +193,7 @@ func (a *columnAlteration) add(ctx context.Context, column *object) error {
 	if err != nil {
 		return err
 	}
-	generation, err := a.formatGeneration(ctx, a.relation, column, "(SELECT * FROM "+a.name+") AS "+quoteIdentifier(a.relation.Name), true)
+	generation, err := a.formatGeneration(ctx, a.relation, column, a.formatFromClause(), true)
 	if err != nil {
 		return err
 	}
@@ -221,6 +231,11 @@ func (a *columnAlteration) changeType(ctx context.Context, column *object) error
 	if column.Generated != "" && !existing.IsGenerated && column.failure == "" {
 		column.setFailure("its generation expression is not replicated")
 	}
+	if existing.IsGenerated { // The cast to the new type can be user-defined.
+		if _, err := a.formatGeneration(ctx, a.relation, column, a.formatFromClause(), true); err != nil {
+			return err
+		}
+	}
 	if existing.IsInherited {
 		return nil
 	}
@@ -256,7 +271,7 @@ func (a *columnAlteration) changeExpression(ctx context.Context, column *object)
 		return nil
 	}
 	column.setFailure("")
-	generation, err := a.formatGeneration(ctx, a.relation, column, "(SELECT * FROM "+a.name+") AS "+quoteIdentifier(a.relation.Name), true)
+	generation, err := a.formatGeneration(ctx, a.relation, column, a.formatFromClause(), true)
 	if generation == "" {
 		return err
 	}

@@ -7,7 +7,7 @@ type definition struct {
 	Name   string
 	Schema uint32
 	Owner  uint32
-	// Kind is a relkind, a typtype or a polcmd.
+	// Kind is a relkind, a typtype, a prokind, a castmethod or a polcmd.
 	Kind string
 	// Privileges is nil for the default privileges.
 	Privileges []privilege
@@ -19,6 +19,7 @@ type definition struct {
 	indexDefinition
 	policyDefinition
 	roleDefinition
+	castDefinition
 	memberList
 
 	// Sequence orders enum labels, and the parents of a table.
@@ -26,7 +27,10 @@ type definition struct {
 	// Create is the statement that creates a function, operator, collation or text search object.
 	Create    string
 	Signature string
-	// Parameters are a sequence's, range's or dictionary's options, or a configuration's mapping statements.
+	// Calls are the user-defined functions that a view, a policy or a function's parsed body calls.
+	Calls []uint32
+	// Parameters are a sequence's, range's or dictionary's options, a configuration's mapping
+	// statements, or a function's argument list and RETURNS clause.
 	Parameters       string
 	ExtensionVersion string
 	// Expressions is the select list of all that an index or a partition key evaluates.
@@ -55,10 +59,8 @@ const (
 type relationDefinition struct {
 	RowSecurity, ForceRowSecurity bool
 	Query                         string
-	// UsesCast is set if Query calls the function of a user-defined cast, which the store lacks.
-	UsesCast     bool
-	Options      []string
-	PartitionKey string
+	Options                       []string
+	PartitionKey                  string
 	// HashesOIDs is set for hash partitioning by an enum, which hashes the labels' OIDs.
 	HashesOIDs bool
 }
@@ -98,8 +100,16 @@ type roleDefinition struct {
 	Settings []string
 }
 
+// castDefinition describes a cast from Type. Signature names its function.
+type castDefinition struct {
+	Target reference
+	// Context is castcontext.
+	Context  string
+	Function uint32
+}
+
 type memberList struct {
-	Indexes, Parents, Children []uint32
+	Indexes, Parents, Children, Tables []uint32
 }
 
 type privilege struct {

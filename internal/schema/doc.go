@@ -26,6 +26,7 @@
 // Apply runs as a superuser. Every expression that a write can evaluate (index, generated column,
 // partition key, default) is first parsed without being evaluated, and is rejected if it binds to
 // a function that is neither built in nor an extension's. The store has no CHECK constraints,
-// domain constraints, triggers, rules or user-defined casts. Views, functions and policies belong
-// to their own unprivileged owners, and only readers evaluate them.
+// domain constraints, triggers or rules. Views, functions and policies belong to their own
+// unprivileged owners, and only readers evaluate them. A cast applies to every session, so its
+// function is called through a wrapper that skips it in the superuser's sessions.
 package schema

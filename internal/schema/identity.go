@@ -20,6 +20,7 @@ var systemCatalogs = map[class]systemCatalog{
 	classType:          {"pg_type", "typname", "typnamespace"},
 	classFunction:      {"pg_proc", "proname", "pronamespace"},
 	classOperator:      {"pg_operator", "oprname", "oprnamespace"},
+	classCast:          {table: "pg_cast"},
 	classRelation:      {"pg_class", "relname", "relnamespace"},
 }
 
@@ -263,7 +264,10 @@ func (r *reconciler) dropObject(ctx context.Context, o *object) error {
 			return err
 		}
 	}
-	return r.exec(ctx, "DROP %s CASCADE", identity)
+	if err := r.exec(ctx, "DROP %s CASCADE", identity); err != nil || o.Class != classCast {
+		return err
+	}
+	return r.dropCastFunctions(ctx, o)
 }
 
 // forgetParts removes the descriptions and the state that belong to a dropped relation or type.

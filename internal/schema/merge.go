@@ -27,6 +27,9 @@ func (r *reconciler) merge(ctx context.Context, entries []entry) error {
 
 func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 	switch {
+	case e.Class == classRelabel:
+		r.relabels = append(r.relabels, e)
+		return nil
 	case e.Mode == modeEvent:
 		table := r.touchTable(e.OID)
 		table.isRewritten = table.isRewritten || e.Class == classRewrite

@@ -46,6 +46,7 @@ const (
 	classLabel         class = "label" // of an enum
 	classFunction      class = "function"
 	classOperator      class = "operator"
+	classCast          class = "cast"
 	classRelation      class = "relation"
 	classColumn        class = "column" // OID is the relation and Sub the attribute number
 	classLink          class = "link"   // inheritance: OID is the child and Sub the parent
@@ -60,6 +61,9 @@ const (
 	classEmpty   class = "empty"   // it had no rows when it was published
 	classBusy    class = "busy"    // open transactions may have written values in an outdated format
 	classAbsent  class = "absent"  // the seeding peer lacks its rows
+
+	// classRelabel is about an enum whose labels changed. It lists the tables whose writers the primary waited for.
+	classRelabel class = "relabel"
 )
 
 // mode says how an entry changes the stored description.

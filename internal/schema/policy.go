@@ -46,6 +46,17 @@ func (r *reconciler) replacePolicy(ctx context.Context, policy *object, using, c
 		choose(using == "", "", " USING ("+using+")"), choose(check == "", "", " WITH CHECK ("+check+")"))
 }
 
+func (r *reconciler) createPolicy(ctx context.Context, policy *object) error {
+	table, err := r.findCreated(ctx, classRelation, policy.parent)
+	if table == nil {
+		return err
+	}
+	if err := r.replacePolicy(ctx, policy, policy.Using, policy.Check); err != nil {
+		return err
+	}
+	return r.checkCalls(ctx, policy, "pg_policy", "SELECT oid FROM pg_policy WHERE polrelid = $1 AND polname = $2", table.storeOID, policy.Name)
+}
+
 // createPlaceholderPolicy makes the reads that the policy would filter fail with the reason.
 func (r *reconciler) createPlaceholderPolicy(ctx context.Context, policy *object) error {
 	refusal := "slipstream.refuse(" + quoteLiteral(fmt.Sprintf("policy %s is not replicated: %s", quoteIdentifier(policy.Name), policy.failure)) + ")"

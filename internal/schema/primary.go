@@ -11,7 +11,8 @@ import (
 // on the primary. It runs in one transaction, after slipstream.heartbeat exists.
 func InstallSQL() string {
 	return "SET LOCAL check_function_bodies = off;\n" + readSQL("primary_common", "deparse", "primary_describe",
-		"primary_publication", "primary_type_change", "primary_trigger", "primary_start", "primary_untriggered", "primary_activate")
+		"primary_publication", "primary_type_change", "primary_trigger", "primary_concurrent", "primary_start",
+		"primary_untriggered", "primary_activate")
 }
 
 // UninstallSQL returns the idempotent script that undoes InstallSQL.

@@ -48,7 +48,9 @@ type reconciler struct {
 	isSeeding bool
 
 	changed, dropped []*object
-	tables           map[uint32]*tableChange
+	// relabels are the entries of classRelabel.
+	relabels []*entry
+	tables   map[uint32]*tableChange
 	// isSelectionStale is set if a name that the table patterns could match has changed.
 	isSelectionStale bool
 	indexStatements  map[change.TableID][]string
@@ -86,8 +88,8 @@ func (r *reconciler) excludeReaders(ctx context.Context, o *object) error {
 
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
-		r.reconcileRoles, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects, r.touchReselectedTables,
-		r.reconcileTables, r.dropRetiredRoles, r.save,
+		r.reconcileRoles, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects, r.checkRenamedLabels,
+		r.touchReselectedTables, r.reconcileTables, r.dropRetiredRoles, r.save,
 	} {
 		if err := step(ctx); err != nil {
 			return err
@@ -98,7 +100,7 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 
 // creationOrder lets most objects follow their dependencies. reconcileObjects retries the rest.
 var creationOrder = []class{classDatabase, classSchema, classExtension, classCollation, classDictionary, classConfiguration,
-	classType, classFunction, classOperator, classRelation, classLink, classPolicy, classComment}
+	classType, classFunction, classCast, classOperator, classRelation, classLink, classPolicy, classComment}
 
 // listWork returns the changed objects in creationOrder. A changed column or label stands for its parent.
 func (r *reconciler) listWork(ctx context.Context) ([]*object, error) {
@@ -197,15 +199,26 @@ func (r *reconciler) reconcileObject(ctx context.Context, o *object, isFinal boo
 	if !isFinal {
 		return false, nil
 	}
-	switch o.Class {
-	case classRelation:
-		if failure, err = r.attempt(ctx, func() error { return r.createPlaceholderRelation(ctx, o) }); failure != "" {
-			o.setStoreOID(0)
-		}
-	case classPolicy:
-		err = r.createPlaceholderPolicy(ctx, o)
+	if o.Class == classPolicy {
+		return true, r.createPlaceholderPolicy(ctx, o)
+	}
+	if failure, err = r.attempt(ctx, func() error { return r.createPlaceholder(ctx, o) }); failure != "" {
+		o.setStoreOID(0)
 	}
 	return true, err
+}
+
+// createPlaceholder creates an object that raises o.failure, where the absence of o could go unnoticed.
+func (r *reconciler) createPlaceholder(ctx context.Context, o *object) error {
+	switch o.Class {
+	case classRelation:
+		return r.createPlaceholderRelation(ctx, o)
+	case classFunction:
+		return r.createPlaceholderFunction(ctx, o)
+	case classCast:
+		return r.createPlaceholderCast(ctx, o)
+	}
+	return nil
 }
 
 func (r *reconciler) createObject(ctx context.Context, o *object, isFinal bool) error {
@@ -215,7 +228,9 @@ func (r *reconciler) createObject(ctx context.Context, o *object, isFinal bool) 
 	case classLink:
 		return r.createLink(ctx, o)
 	case classPolicy:
-		return r.replacePolicy(ctx, o, o.Using, o.Check)
+		return r.createPolicy(ctx, o)
+	case classCast:
+		return r.createCast(ctx, o)
 	case classComment:
 		return r.setComment(ctx, o)
 	}
@@ -234,7 +249,10 @@ func (r *reconciler) createObject(ctx context.Context, o *object, isFinal bool) 
 	if err != nil {
 		return err
 	}
-	return r.finishCreation(ctx, o)
+	if err := r.finishCreation(ctx, o); err != nil || o.Class != classFunction {
+		return err
+	}
+	return r.checkFunctionCalls(ctx, o)
 }
 
 func (r *reconciler) alterObject(ctx context.Context, o *object) error {

@@ -38,6 +38,10 @@ var ineligibleTables = map[string]struct{ sql, reason string }{
 		CREATE TABLE p PARTITION OF t (PRIMARY KEY (a)) DEFAULT`, "user-defined code"},
 	"enum_hash": {`CREATE TYPE e AS ENUM ('x'); CREATE TABLE t (a int, k e) PARTITION BY HASH (k);
 		CREATE TABLE p PARTITION OF t (PRIMARY KEY (a)) FOR VALUES WITH (MODULUS 1, REMAINDER 0)`, "hash-partitioned by an enum"},
+	"operator_class": {`CREATE TYPE c AS (n int); CREATE TABLE t (a int PRIMARY KEY, b c[]); CREATE FUNCTION compare(c, c) RETURNS int RETURN 0;
+		CREATE OPERATOR CLASS c_ops DEFAULT FOR TYPE c USING btree AS FUNCTION 1 compare(c, c)`, "user-defined operator class"},
+	"ambiguous_key": {`CREATE TYPE e AS ENUM ('x'); CREATE TABLE t (a int, k e DEFAULT 'x', PRIMARY KEY (a, k)); CREATE CAST (e AS text) WITH INOUT AS IMPLICIT`,
+		"makes = ambiguous"},
 	"keyless_partition": {`CREATE TABLE t (a int) PARTITION BY LIST (a); CREATE TABLE p PARTITION OF t DEFAULT`, "no primary key"},
 }
 
@@ -73,11 +77,11 @@ func TestUnreplicatedObjectsRefuseReads(t *testing.T) {
 	t.Parallel()
 	const objects = `CREATE SEQUENCE s; CREATE MATERIALIZED VIEW m AS SELECT nextval('s') AS n; CREATE VIEW over_m AS SELECT * FROM m;
 		CREATE FOREIGN TABLE f (a int) SERVER nowhere;
-		CREATE TYPE e AS ENUM ('x'); CREATE FUNCTION to_int(e) RETURNS int RETURN 1; CREATE CAST (e AS int) WITH FUNCTION to_int;
-		CREATE VIEW with_cast AS SELECT 'x'::e::int AS n; CREATE VIEW over_cast AS SELECT * FROM with_cast;
-		CREATE TABLE secured (k e PRIMARY KEY); ALTER TABLE secured ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON secured USING (k::int = 1);
+		CREATE VIEW with_call AS SELECT primary_only() AS n; CREATE VIEW over_call AS SELECT * FROM with_call;
+		CREATE TABLE secured (k int PRIMARY KEY); ALTER TABLE secured ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON secured USING (k = primary_only());
 		GRANT SELECT ON secured TO PUBLIC; GRANT USAGE ON SCHEMA seeded TO PUBLIC;`
 	p := startPair(t, `CREATE FOREIGN DATA WRAPPER w; CREATE SERVER nowhere FOREIGN DATA WRAPPER w; CREATE ROLE alice LOGIN;
+		CREATE FUNCTION pg_catalog.primary_only() RETURNS int RETURN 1;
 		SELECT lo_from_bytea(4242, 'x'); CREATE SCHEMA seeded; SET search_path = seeded;`+objects+"RESET search_path")
 	p.run(objects + "REFRESH MATERIALIZED VIEW m")
 	alice := p.openStore("alice")
@@ -88,8 +92,8 @@ func TestUnreplicatedObjectsRefuseReads(t *testing.T) {
 			"SELECT * FROM $.m":                         "materialized views",
 			"SELECT * FROM $.over_m":                    "materialized views",
 			"COPY (SELECT count(*) FROM $.f) TO STDOUT": "foreign tables",
-			"SELECT count(*) FROM $.with_cast":          "user-defined cast",
-			"SELECT * FROM $.over_cast":                 "user-defined cast",
+			"SELECT count(*) FROM $.with_call":          "primary_only",
+			"SELECT * FROM $.over_call":                 "primary_only",
 			"SELECT lo_get(4242)":                       "large objects",
 			"SELECT loread(lo_open(4242, 262144), 1)":   "large objects",
 		} {

@@ -171,8 +171,6 @@ func formatViewOptions(options []string) string {
 func (r *reconciler) replaceView(ctx context.Context, o *object, name string) error {
 	if o.Query == "" {
 		return unsupportedError("it was dropped while it was being described")
-	} else if o.UsesCast {
-		return unsupportedError("it uses a user-defined cast")
 	}
 	columns, err := r.listChildren(ctx, o.OID, classColumn)
 	if err != nil {
@@ -183,13 +181,17 @@ func (r *reconciler) replaceView(ctx context.Context, o *object, name string) er
 		names[index] = quoteIdentifier(column.Name)
 		column.setFailure("")
 	}
+	target := name
 	if len(names) > 0 {
-		name += " (" + strings.Join(names, ", ") + ")"
+		target += " (" + strings.Join(names, ", ") + ")"
 	}
 	if len(o.Options) > 0 {
-		name += " WITH (" + formatViewOptions(o.Options) + ")"
+		target += " WITH (" + formatViewOptions(o.Options) + ")"
 	}
-	return r.exec(ctx, "CREATE OR REPLACE VIEW %s AS %s", name, o.Query)
+	if err := r.exec(ctx, "CREATE OR REPLACE VIEW %s AS %s", target, o.Query); err != nil {
+		return err
+	}
+	return r.checkCalls(ctx, o, "pg_rewrite", "SELECT oid FROM pg_rewrite WHERE ev_class = $1::text::regclass", name)
 }
 
 func (r *reconciler) replaceViewByPlaceholder(ctx context.Context, o *object, name string) error {

@@ -13,6 +13,10 @@ import (
 // snapshot. A seed from a new snapshot can succeed.
 var ErrConcurrentDDL = errors.New("the primary's schema changed while it was being read")
 
+// seedSettings keep catalog lookups on indexes. A plan is cached while the catalogs are almost
+// empty, and a sequential scan in it would make the seed quadratic in the number of tables.
+var seedSettings = formatSettings("SET ", ";") + "SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off;"
+
 // CreateObjects creates the source's roles and objects in an empty database of the store, except
 // the indexes of the tables that the seed copies. source is inside the seed's snapshot, on the
 // primary or on a peer's gateway. store is outside a transaction, and its settings are changed.
@@ -21,7 +25,7 @@ func CreateObjects(ctx context.Context, source, store *pgx.Conn, options Options
 	if err != nil {
 		return SeedPlan{}, fmt.Errorf("describe the source's objects: %w", err)
 	}
-	if _, err := store.Exec(ctx, formatSettings("SET ", ";")+readSQL("store_catalog", "deparse", "store_export")); err != nil {
+	if _, err := store.Exec(ctx, seedSettings+readSQL("store_catalog", "deparse", "store_export")); err != nil {
 		return SeedPlan{}, fmt.Errorf("create the store's catalog: %w", err)
 	}
 	r := newReconciler(store, options)
@@ -57,7 +61,7 @@ func readDescriptions(ctx context.Context, source *pgx.Conn) ([]entry, error) {
 // FinishSeed completes the schema after the plan's index statements have run. store is outside a
 // transaction, and its settings are changed.
 func FinishSeed(ctx context.Context, store *pgx.Conn, options Options) error {
-	if _, err := store.Exec(ctx, formatSettings("SET ", ";")); err != nil {
+	if _, err := store.Exec(ctx, seedSettings); err != nil {
 		return err
 	}
 	r := newReconciler(store, options)

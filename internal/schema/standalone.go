@@ -49,7 +49,7 @@ func (r *reconciler) alterStandalone(ctx context.Context, o *object) error {
 		if err := r.excludeReaders(ctx, o); err != nil {
 			return err
 		}
-		return r.exec(ctx, "%s", o.Create)
+		return r.replaceFunction(ctx, o)
 	case o.Class == classDictionary && o.Parameters != o.previous.Parameters:
 		if err := r.excludeReaders(ctx, o); err != nil {
 			return err

@@ -213,6 +213,8 @@ func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus
 	switch {
 	case refusal != "":
 		return TableUnreplicated, refusal
+	case table.isLeaf() && touched.isBusy:
+		return TableCopying, "a type of its columns changed while it was being written"
 	case !table.isLeaf(), touched.isEmpty, r.isSeeding && !touched.isAbsent:
 		return TableReady, ""
 	case r.isSeeding:
@@ -221,8 +223,6 @@ func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus
 		return TableCopying, "it was created with rows that were not logged"
 	case old.State == TableUnreplicated, touched.isRepublished:
 		return TableCopying, "it has just become replicable"
-	case touched.isBusy:
-		return TableCopying, "a type of its columns changed while it was being written"
 	case touched.isRewritten:
 		return TableCopying, "the primary rewrote it without logging the new rows"
 	}

@@ -195,6 +195,9 @@ func finishSeed(ctx context.Context, config Config, store *pgx.Conn, changed []s
 	if err := schema.FinishSeed(ctx, store, config.Schema); err != nil {
 		return fmt.Errorf("finish the schema: %w", err)
 	}
+	if err := analyzeParents(ctx, store); err != nil {
+		return fmt.Errorf("analyze the partitioned tables: %w", err)
+	}
 	for _, table := range changed {
 		config.Logger.Info("the table changed during the seed and will be copied again", "schema", table.Schema, "table", table.Name)
 		if err := schema.RequestCopy(ctx, store, table.ID, "it was truncated or altered during the seed"); err != nil {
@@ -202,6 +205,24 @@ func finishSeed(ctx context.Context, config Config, store *pgx.Conn, changed []s
 		}
 	}
 	return nil
+}
+
+// analyzeParents collects the statistics of whole partition and inheritance trees. Autovacuum never does.
+func analyzeParents(ctx context.Context, store *pgx.Conn) error {
+	rows, _ := store.Query(ctx, `SELECT oid::regclass::text FROM pg_class WHERE relhassubclass AND relkind IN ('r', 'p') AND NOT relispartition`)
+	names, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	for _, name := range names {
+		if _, err := store.Exec(ctx, "ANALYZE "+name); err != nil {
+			return err
+		}
+	}
+	// ANALYZE recurses to partitions. Empty ones stay without statistics, as in finishTable.
+	_, err = store.Exec(ctx, `UPDATE pg_class SET reltuples = -1
+		WHERE relkind = 'r' AND relpages = 0 AND reltuples = 0 AND (relispartition OR relhassubclass OR oid IN (SELECT inhrelid FROM pg_inherits))`)
+	return err
 }
 
 // storeSettingsSQL makes a session fire no trigger, and build indexes in parallel.

@@ -271,6 +271,53 @@ func TestSwappedEnumLabelsRepeatTheSeed(t *testing.T) {
 	}
 }
 
+// A slot waits for two generations of writers. The third writes a label that is then renamed.
+func TestSnapshotIncludesWriterThatOverlapsLabelRename(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "CREATE TYPE mood AS ENUM ('a'); CREATE TABLE item (m mood); ALTER TABLE item REPLICA IDENTITY FULL", nil)
+	writers := []*pgx.Conn{f.primary.Open(t), f.primary.Open(t), f.primary.Open(t)}
+	pgtest.Exec(t, writers[0], "BEGIN; INSERT INTO item VALUES ('a')")
+	result := make(chan error, 1)
+	go func() {
+		snapshot, err := scan.OpenPrimary(t.Context(), f.config.PrimaryDSN, func(string) {})
+		if err == nil {
+			snapshot.Close()
+		}
+		result <- err
+	}()
+	for index, writer := range writers {
+		pgtest.WaitUntil(t, fmt.Sprint("the slot waits for writer ", index), func() bool {
+			if len(result) > 0 {
+				t.Fatalf("the snapshot was taken while writer %d was open", index)
+			}
+			return pgtest.QueryValue[bool](t, f.conn, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE $1 = ANY (pg_blocking_pids(pid)))", writer.PgConn().PID())
+		})
+		if index < 2 {
+			pgtest.Exec(t, writers[index+1], "BEGIN; INSERT INTO item VALUES ('a')")
+		}
+		if index == 1 {
+			pgtest.Exec(t, f.conn, "ALTER TYPE mood RENAME VALUE 'a' TO 'b'")
+		}
+		pgtest.Exec(t, writer, "COMMIT")
+	}
+	if err := <-result; err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestPartitionedTablesAreAnalyzed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE root (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE empty PARTITION OF root DEFAULT;
+		CREATE TABLE branch PARTITION OF root FOR VALUES FROM (0) TO (999) PARTITION BY RANGE (id); CREATE TABLE leaf PARTITION OF branch DEFAULT;
+		INSERT INTO root SELECT generate_series(1, 100)`, nil)
+	_, storeConn := f.runSeed(t)
+	analyzed := pgtest.QueryValue[string](t, storeConn, "SELECT string_agg(tablename, ' ' ORDER BY tablename) FROM pg_stats WHERE schemaname = 'public'")
+	rowCount := pgtest.QueryValue[float32](t, storeConn, "SELECT reltuples FROM pg_class WHERE relname = 'empty'")
+	if analyzed != "branch leaf root" || rowCount != -1 {
+		t.Errorf("tables %q have statistics and the empty partition has reltuples %v; expected branch, leaf and root, and -1", analyzed, rowCount)
+	}
+}
+
 func TestRowSecurityFailsTheSeed(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, `CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1), (2);

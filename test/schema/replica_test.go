@@ -112,3 +112,41 @@ func TestSubsetAndReplicaIndex(t *testing.T) {
 	waitForReplica(t, reader, "SELECT to_regclass('by_name') IS NOT NULL")
 	checkUndisturbed(t, c)
 }
+
+func TestTablesWithCastsAreApplied(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE TYPE e AS ENUM ('a', 'b', 'c');
+		CREATE FUNCTION to_text(e) RETURNS text IMMUTABLE LANGUAGE plpgsql AS
+			'BEGIN IF session_user = ''slipstream_store'' THEN RAISE query_canceled; END IF; RETURN upper(format(''%s'', $1)); END';
+		CREATE CAST (e AS text) WITH FUNCTION to_text AS IMPLICIT; CREATE CAST (varchar AS e) WITH INOUT AS IMPLICIT;
+		CREATE CAST (text AS uuid) WITH INOUT AS IMPLICIT; CREATE CAST (int AS text) WITH INOUT AS IMPLICIT;
+		CREATE TABLE keyed (k e PRIMARY KEY, v e[]); ALTER TABLE keyed REPLICA IDENTITY FULL;
+		 CREATE TABLE keyless (v e); ALTER TABLE keyless REPLICA IDENTITY FULL;
+		INSERT INTO keyed VALUES ('a'), ('b'); INSERT INTO keyless VALUES ('a'), ('b')`})
+	c.ExecPrimary(t, `UPDATE keyed SET v = '{c}'; DELETE FROM keyed WHERE length(k) = 1 AND k::text = 'A';
+		UPDATE keyless SET v = 'c' WHERE v::text = 'A'; CREATE TABLE later (k e PRIMARY KEY); CREATE INDEX ON keyed (v)`)
+	c.WaitUntilCaughtUp(t)
+	if text := pgtest.QueryValue[string](t, connectReplica(t, c), "SELECT string_agg(k, '') FROM keyed"); text != "B" {
+		t.Errorf("the replica returns %q, expected B", text)
+	}
+	checkRefused(t, connectReplica(t, c), "TABLE later", "makes = ambiguous")
+	c.ExecPrimary(t, "DROP CAST (e AS text); INSERT INTO later VALUES ('a'); UPDATE later SET k = 'b'")
+	c.CompareTables(t)
+	checkUndisturbed(t, c)
+}
+
+// One table is seeded, one is created later, and one is copied by itself.
+func TestNonASCIINamesInLATIN1(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		dsn := pgtest.StartPrimary(t, nil, "--encoding=LATIN1").TCPDSN()
+		writer := clustertest.Connect(t, dsn+"&client_encoding=UTF8")
+		pgtest.Exec(t, writer, `CREATE TABLE größe (ä text PRIMARY KEY); INSERT INTO größe VALUES ('é')`)
+		c := clustertest.Start(t, clustertest.Options{Source: source, PrimaryDSN: dsn})
+		pgtest.Exec(t, writer, `UPDATE größe SET ä = 'ü'; CREATE TABLE año (ä text PRIMARY KEY); INSERT INTO año VALUES ('ñ');
+			CREATE TABLE été AS TABLE größe; ALTER TABLE été ADD PRIMARY KEY (ä)`)
+		reader := clustertest.Connect(t, c.Replicas[0].DSN()+"&client_encoding=UTF8&options=-cslipstream.max_staleness%3Doff")
+		waitForReplica(t, reader, `SELECT (TABLE größe) || (TABLE año) || (TABLE été) = 'üñü'`)
+		checkUndisturbed(t, c)
+	})
+}

@@ -72,3 +72,11 @@ CREATE OR REPLACE FUNCTION slipstream.get_mapping_statements(configuration oid) 
         FROM pg_ts_config c JOIN pg_ts_config_map ON mapcfg = c.oid JOIN ts_token_type(cfgparser) t ON t.tokid = maptokentype
         WHERE c.oid = configuration GROUP BY t.alias) m(statement)
 $$;
+
+-- Whether a function is in a user's schema, and belongs to neither an extension nor a range type.
+CREATE OR REPLACE FUNCTION slipstream.is_user_function(function_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN function_oid >= 16384
+        AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = function_oid AND pronamespace::regnamespace::text IN ('pg_catalog', 'slipstream'))
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = function_oid AND deptype IN ('e', 'i'));
+END $$;

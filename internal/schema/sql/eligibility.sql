@@ -21,9 +21,13 @@ LEFT JOIN LATERAL (
         WHEN i.indisexclusion THEN 'its key has WITHOUT OVERLAPS'
         WHEN k.has_generated THEN 'its key has a generated column'
         WHEN NOT k.has_default_equality THEN 'its key index compares values unlike the columns'' default operators'
+        WHEN k.has_implicit_cast THEN 'an implicit cast makes = ambiguous on its key; set REPLICA IDENTITY FULL'
         END AS reason
     FROM pg_catalog.pg_index i, LATERAL (
         SELECT array_agg(a.attnum ORDER BY n) AS columns, bool_or(a.attgenerated <> '') AS has_generated,
+               bool_or(a.atttypid >= 16384 AND o.opcintype <> a.atttypid AND o.opcintype < 16384 AND EXISTS (
+                   SELECT FROM pg_catalog.pg_cast WHERE castsource = a.atttypid AND castcontext = 'i'
+                     AND (SELECT typtype FROM pg_catalog.pg_type WHERE oid = o.opcintype) = 'p' OFFSET 0)) AS has_implicit_cast,
                bool_and((o.opcdefault OR o.oid < 16384 AND o.opcname LIKE '%pattern_ops')
                    AND (i.indcollation[n] = a.attcollation OR NOT EXISTS (
                        SELECT FROM pg_catalog.pg_collation
@@ -57,6 +61,10 @@ LEFT JOIN LATERAL (
         WHEN t.typtype = 'b' AND t.oid >= 16384 AND (t.typelem = 0 OR t.typlen <> -1) AND NOT EXISTS (
             SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_type'::regclass AND objid = t.oid AND deptype = 'e' OFFSET 0)
             THEN 'a base type that belongs to no extension'
+        WHEN (t.typtype <> 'b' OR t.typelem <> 0 AND t.typlen = -1 OR t.typname = 'varchar') AND t.oid = ANY (ARRAY(
+            SELECT opcintype FROM pg_catalog.pg_opclass o WHERE o.oid >= 16384 AND opcdefault AND opcmethod IN (403, 405) AND NOT EXISTS (
+                SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_opclass'::regclass AND objid = o.oid AND deptype = 'e' OFFSET 0)))
+            THEN 'which a user-defined operator class sorts or groups'
         WHEN is_nested AND (t.typsend = 0 OR t.typreceive = 0) OR t.typsend <> 0 AND t.typreceive = 0
             THEN 'which has no binary format' END) p(problem)
     WHERE problem IS NOT NULL ORDER BY 1 LIMIT 1) bad_column ON true

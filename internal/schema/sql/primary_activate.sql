@@ -12,7 +12,7 @@ BEGIN
         FROM (SELECT 'FUNCTION ' || oid::regprocedure, proowner, coalesce(proacl, acldefault('f', proowner))
                 FROM pg_proc WHERE pronamespace = 'slipstream'::regnamespace
             UNION ALL SELECT 'TABLE ' || oid::regclass, relowner, relacl FROM pg_class
-                WHERE relnamespace = 'slipstream'::regnamespace AND relname IN ('schema_change', 'deferred_table', 'capture_state', 'type_change')
+                WHERE relnamespace = 'slipstream'::regnamespace AND relname IN ('schema_change', 'deferred_table', 'capture_state', 'type_change', 'pending_detach')
         ) o(object, owner_oid, acl), aclexplode(acl) WHERE grantee <> owner_oid
     LOOP
         EXECUTE statement;
@@ -41,7 +41,7 @@ BEGIN
     FOREACH event IN ARRAY '{ddl_command_start,ddl_command_end,sql_drop,table_rewrite}'::text[] LOOP
         IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '0_slipstream_' || event) THEN
             EXECUTE format('CREATE EVENT TRIGGER %I ON %s %s', '0_slipstream_' || event, event, CASE event
-                WHEN 'ddl_command_start' THEN 'WHEN TAG IN (''ALTER TABLE'') EXECUTE FUNCTION slipstream.prepare_command()'
+                WHEN 'ddl_command_start' THEN 'WHEN TAG IN (''ALTER TABLE'', ''DROP INDEX'') EXECUTE FUNCTION slipstream.prepare_command()'
                 ELSE 'EXECUTE FUNCTION slipstream.capture_event()' END);
         END IF;
         EXECUTE format('ALTER EVENT TRIGGER %I ENABLE ALWAYS', '0_slipstream_' || event);

@@ -35,6 +35,13 @@ CREATE OR REPLACE FUNCTION slipstream.describe_name(object_name name, schema_oid
     SELECT jsonb_build_object('name', object_name, 'schema', schema_oid::bigint, 'owner', owner_oid::bigint)
 $$;
 
+-- The user-defined functions that an object's parsed SQL calls, by name or through a cast.
+CREATE OR REPLACE FUNCTION slipstream.list_calls(catalog regclass, object_oid oid) RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN ARRAY(SELECT DISTINCT refobjid::bigint FROM (SELECT * FROM pg_depend WHERE classid = catalog AND objid = object_oid OFFSET 0) d
+        WHERE CASE WHEN refclassid = 'pg_proc'::regclass THEN slipstream.is_user_function(refobjid) END ORDER BY 1);
+END $$;
+
 -- Relations with their columns and inheritance links.
 CREATE OR REPLACE FUNCTION slipstream.describe_relations(oids oid[], own_only boolean) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
 BEGIN
@@ -45,10 +52,7 @@ BEGIN
             'rowSecurity', relrowsecurity, 'forceRowSecurity', relforcerowsecurity)
         || CASE relkind
         WHEN 'v' THEN jsonb_build_object('options', reloptions) || coalesce((
-            SELECT jsonb_build_object('query', pg_get_viewdef(c.oid), 'usesCast', EXISTS (
-                SELECT FROM (SELECT * FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND objid = w.oid OFFSET 0) d
-                JOIN pg_cast k ON castfunc = refobjid
-                WHERE refclassid = 'pg_proc'::regclass AND k.oid >= 16384 AND NOT slipstream.is_extension_member('pg_cast', k.oid))) FROM pg_rewrite w
+            SELECT jsonb_build_object('query', pg_get_viewdef(c.oid), 'calls', slipstream.list_calls('pg_rewrite', w.oid)) FROM pg_rewrite w
             WHERE ev_class = c.oid AND rulename = '_RETURN' AND (NOT own_only OR slipstream.is_own(w.xmin))), '{}')
         WHEN 'p' THEN (
             SELECT jsonb_build_object('partitionKey', pg_get_partkeydef(c.oid), 'expressions', pg_get_expr(partexprs, c.oid),
@@ -146,14 +150,24 @@ BEGIN
         -- An extension's function is described only to carry privileges that differ from the default.
         SELECT slipstream.make_entry('set', class, p.oid, 0, 0::oid, slipstream.describe_name(proname, pronamespace, proowner)
             || jsonb_build_object('privileges', slipstream.describe_privileges(proacl), 'member', is_member,
-                'signature', p.oid::regprocedure::text, 'create', slipstream.get_create_statement(class, p.oid)))
+                'signature', p.oid::regprocedure::text, 'create', slipstream.get_create_statement(class, p.oid),
+                'calls', slipstream.list_calls('pg_proc', p.oid), 'kind', prokind,
+                'parameters', '(' || pg_get_function_arguments(p.oid) || ')' || coalesce(' RETURNS ' || pg_get_function_result(p.oid), '')))
         FROM pg_proc p, slipstream.is_extension_member('pg_proc', p.oid) is_member
         WHERE p.oid = ANY (oids) AND slipstream.is_user_schema(pronamespace) AND (NOT own_only OR slipstream.is_own(p.xmin))
           AND (NOT is_member OR proacl IS NOT NULL)
           AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'i' OFFSET 0);
+    WHEN 'cast' THEN RETURN QUERY
+        SELECT slipstream.make_entry('set', class, k.oid, 0, 0::oid, jsonb_build_object(
+            'name', format('%s AS %s', castsource::regtype, casttarget::regtype), 'kind', castmethod, 'context', castcontext,
+            'type', slipstream.refer_to_type(castsource, -1), 'target', slipstream.refer_to_type(casttarget, -1),
+            'function', castfunc::bigint, 'signature', castfunc::regprocedure::text))
+        FROM pg_cast k WHERE k.oid = ANY (oids) AND (NOT own_only OR slipstream.is_own(k.xmin))
+          AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_cast'::regclass AND objid = k.oid AND deptype IN ('e', 'i') OFFSET 0)
+          AND NOT EXISTS (SELECT FROM pg_type WHERE oid = ANY (ARRAY[castsource, casttarget]) AND typnamespace::regnamespace::text ~ '^pg_temp_' OFFSET 0);
     WHEN 'policy' THEN RETURN QUERY
         SELECT slipstream.make_entry('set', class, oid, 0, polrelid, jsonb_build_object('name', polname, 'kind', polcmd,
-            'permissive', polpermissive, 'roles', polroles::bigint[],
+            'permissive', polpermissive, 'roles', polroles::bigint[], 'calls', slipstream.list_calls('pg_policy', oid),
             'using', pg_get_expr(polqual, polrelid), 'check', pg_get_expr(polwithcheck, polrelid)))
         FROM pg_policy WHERE oid = ANY (oids) AND (NOT own_only OR slipstream.is_own(xmin));
     ELSE RETURN QUERY
@@ -209,7 +223,7 @@ BEGIN
     FROM (SELECT tableoid, oid FROM pg_namespace UNION ALL SELECT tableoid, oid FROM pg_extension UNION ALL SELECT tableoid, oid FROM pg_type
         UNION ALL SELECT tableoid, oid FROM pg_proc UNION ALL SELECT tableoid, oid FROM pg_policy UNION ALL SELECT tableoid, oid FROM pg_operator
         UNION ALL SELECT tableoid, oid FROM pg_collation UNION ALL SELECT tableoid, oid FROM pg_ts_dict
-        UNION ALL SELECT tableoid, oid FROM pg_ts_config) o
+        UNION ALL SELECT tableoid, oid FROM pg_ts_config UNION ALL SELECT tableoid, oid FROM pg_cast) o
     WHERE oid >= 16384 OR oid = 2200 GROUP BY tableoid;
     FOR batch IN SELECT array_agg(oid) FROM unnest(relations) WITH ORDINALITY r(oid, n) GROUP BY n / 100 LOOP
         BEGIN

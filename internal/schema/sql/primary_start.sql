@@ -1,3 +1,13 @@
+-- The relation that a name in the user's statement refers to, or NULL.
+CREATE OR REPLACE FUNCTION slipstream.resolve_relation(relation_name text, user_search_path text) RETURNS oid LANGUAGE sql STRICT AS $$
+    SELECT coalesce(to_regclass(relation_name), (
+        SELECT relation FROM regexp_matches(
+                replace(user_search_path, '"$user"', quote_ident(coalesce(nullif(current_setting('role'), 'none'), session_user))),
+                '"(?:[^"]|"")+"|[^\s",]+', 'g') WITH ORDINALITY s(name, n),
+            to_regclass(CASE WHEN cardinality(parse_ident(relation_name)) = 1 THEN name[1] || '.' || relation_name END) relation
+        WHERE relation IS NOT NULL ORDER BY n LIMIT 1))::oid
+$$;
+
 -- PostgreSQL rejects SET UNLOGGED, and SET EXPRESSION of a virtual column, on a published table.
 -- A ddl_command_start trigger is not told a command's table, so this one finds it in the statement's
 -- text and unpublishes it. A false match costs replicas a copy of the table, and nothing else.
@@ -14,15 +24,11 @@ BEGIN
     IF statements !~* 'SET\s+(UNLOGGED|EXPRESSION)' THEN
         RETURN;
     END IF;
-    user_search_path := replace(user_search_path, '"$user"', quote_ident(coalesce(nullif(current_setting('role'), 'none'), session_user)));
     FOR parts IN SELECT regexp_matches(statement, format(
             'ALTER\s+TABLE\s+(?:IF\s+EXISTS\s+)?(?:ONLY\s+)?(%1$s(?:\s*\.\s*%1$s){0,2})[\s*](.*\W)?SET\s+(UNLOGGED|EXPRESSION)', identifier), 'i')
         FROM regexp_split_to_table(statements, ';|\nSQL statement') statement
     LOOP
-        table_oid := coalesce(to_regclass(parts[1]), (
-            SELECT relation FROM regexp_matches(user_search_path, '"(?:[^"]|"")+"|[^\s",]+', 'g') WITH ORDINALITY s(name, n),
-                to_regclass(CASE WHEN cardinality(parse_ident(parts[1])) = 1 THEN name[1] || '.' || parts[1] END) relation
-            WHERE relation IS NOT NULL ORDER BY n LIMIT 1));
+        table_oid := slipstream.resolve_relation(parts[1], user_search_path);
         PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY(
             WITH RECURSIVE family(oid) AS (
                 SELECT table_oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = oid WHERE upper(parts[3]) = 'EXPRESSION')
@@ -39,5 +45,10 @@ END $$;
 -- It has no search_path of its own, because it passes on the user's. Every name is qualified.
 CREATE OR REPLACE FUNCTION slipstream.prepare_command() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
-    PERFORM slipstream.unpublish_altered_tables(pg_catalog.current_setting('search_path'));
+    IF tg_tag OPERATOR(pg_catalog.=) 'DROP INDEX' THEN
+        PERFORM slipstream.prepare_index_drop(pg_catalog.current_setting('search_path'));
+    ELSE
+        PERFORM slipstream.unpublish_altered_tables(pg_catalog.current_setting('search_path'));
+        PERFORM slipstream.prepare_detach();
+    END IF;
 END $$;

@@ -42,6 +42,17 @@ BEGIN
     END IF;
 END $$;
 
+-- Casts and operator classes affect the eligibility of the tables that use their types.
+CREATE OR REPLACE FUNCTION slipstream.recheck_type_users(types oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    tables oid[] := slipstream.find_type_users(types);
+BEGIN
+    IF 16384::oid > ANY (types) THEN -- The users of a built-in type are not in pg_depend.
+        tables := slipstream.filter_relations(tables || ARRAY(SELECT attrelid FROM pg_attribute WHERE atttypid = ANY (types)), 'r');
+    END IF;
+    RETURN QUERY SELECT slipstream.update_publication(tables);
+END $$;
+
 -- ALTER INDEX does not lock the table, which deparsing would wait for. The new name is what matters.
 CREATE OR REPLACE FUNCTION slipstream.capture_altered_indexes(indexes oid[]) RETURNS SETOF jsonb
 LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
@@ -102,6 +113,11 @@ BEGIN
                     ELSE to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid END
                 FROM pg_event_trigger_dropped_objects()
                 WHERE NOT is_temporary AND (objsubid <> 0 OR object_type IN ('table constraint', 'default value')));
+            IF tg_tag IN ('DROP CAST', 'DROP FUNCTION') THEN
+                entries := entries || ARRAY(SELECT slipstream.recheck_type_users(ARRAY(
+                    SELECT type_oid::oid FROM pg_event_trigger_dropped_objects(),
+                        to_regtype(CASE object_type WHEN 'cast' THEN address_names[1] END) type_oid WHERE type_oid::oid >= 16384)));
+            END IF;
             -- A dropped index does not name its table.
             IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'index' AND NOT is_temporary)
                     AND tg_tag NOT IN ('DROP TABLE', 'ALTER TABLE') THEN
@@ -147,6 +163,11 @@ BEGIN
             types := ARRAY(SELECT oid FROM unnest(catalogs, oids) o(catalog, oid) WHERE catalog = 'pg_type'::regclass);
             entries := ARRAY(SELECT slipstream.describe_objects(class, array_agg(oid), true)
                 FROM unnest(catalogs, oids) o(catalog, oid), slipstream.get_class(catalog) class WHERE class <> 'relation' GROUP BY class);
+            IF tg_tag IN ('CREATE OPERATOR CLASS', 'CREATE CAST') THEN
+                entries := entries || ARRAY(SELECT slipstream.recheck_type_users(ARRAY(
+                    SELECT opcintype FROM pg_opclass WHERE oid = ANY (oids) AND opcdefault
+                    UNION ALL SELECT castsource FROM pg_cast WHERE oid = ANY (oids) AND castcontext = 'i' AND castsource >= 16384)));
+            END IF;
             IF cardinality(indexes) > 0 THEN
                 entries := entries || ARRAY(SELECT slipstream.capture_altered_indexes(indexes));
             END IF;

@@ -1,9 +1,10 @@
 -- Renaming an enum label or altering a composite type changes the format of the values in other
 -- tables, yet locks none of them. A transaction that wrote such a value earlier and commits later
 -- would reach replicas in the old format. So, just before the change commits, it waits briefly for
--- those tables' writers. Replicas copy a table again if its writers do not finish in time.
+-- those tables' writers. Replicas copy a table again if its writers do not finish in time,
+-- or if the table uses the enum and this transaction could not see that (label.go).
 
-CREATE TABLE IF NOT EXISTS slipstream.type_change (tables oid[] NOT NULL CHECK (slipstream.require_capture_role()));
+CREATE TABLE IF NOT EXISTS slipstream.type_change (tables oid[] NOT NULL CHECK (slipstream.require_capture_role()), enums oid[] NOT NULL);
 
 -- The tables with a column that contains one of the types.
 CREATE OR REPLACE FUNCTION slipstream.find_type_users(types oid[]) RETURNS oid[] LANGUAGE plpgsql AS $$
@@ -27,15 +28,15 @@ $$;
 -- Returns the tables whose value format the command may have changed, and schedules the wait.
 CREATE OR REPLACE FUNCTION slipstream.note_type_changes(relations oid[], types oid[]) RETURNS oid[] LANGUAGE plpgsql AS $$
 DECLARE
-    tables oid[] := slipstream.find_type_users(ARRAY(
+    enums oid[] := ARRAY(SELECT DISTINCT enumtypid FROM pg_enum
+        WHERE enumtypid = ANY (types) AND slipstream.is_own(xmin) AND slipstream.has_updated('pg_enum'));
+    tables oid[] := slipstream.find_type_users(enums || ARRAY(
         SELECT reltype FROM pg_class c WHERE oid = ANY (relations)
-            AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND slipstream.is_own(xmin) OFFSET 0)
-        UNION ALL
-        SELECT enumtypid FROM pg_enum WHERE enumtypid = ANY (types) AND slipstream.is_own(xmin) AND slipstream.has_updated('pg_enum')));
+            AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND slipstream.is_own(xmin) OFFSET 0)));
     inserted tid;
 BEGIN
-    IF cardinality(tables) > 0 THEN
-        INSERT INTO slipstream.type_change VALUES (tables) RETURNING ctid INTO inserted;
+    IF cardinality(tables || enums) > 0 THEN
+        INSERT INTO slipstream.type_change VALUES (tables, enums) RETURNING ctid INTO inserted;
         DELETE FROM slipstream.type_change WHERE ctid = inserted;
     END IF;
     RETURN tables;
@@ -46,19 +47,23 @@ LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '100ms
 DECLARE
     deadline timestamptz := clock_timestamp() + interval '300 ms';
     table_oid oid;
-    busy jsonb[] := '{}';
+    tables oid[];
+    entries jsonb[];
 BEGIN
-    FOREACH table_oid IN ARRAY slipstream.filter_relations(OLD.tables, 'r') LOOP
+    tables := slipstream.filter_relations(OLD.tables || slipstream.find_type_users(OLD.enums), 'r');
+    entries := ARRAY(SELECT slipstream.make_entry('event', 'relabel', oid, 0, 0::oid, jsonb_build_object('tables', tables::bigint[]))
+        FROM unnest(OLD.enums) oid);
+    FOREACH table_oid IN ARRAY tables LOOP
         BEGIN
             EXECUTE format('LOCK TABLE ONLY %s IN SHARE MODE %s', table_oid::regclass, CASE WHEN clock_timestamp() > deadline THEN 'NOWAIT' END);
         EXCEPTION WHEN OTHERS THEN
-            busy := busy || slipstream.make_entry('event', 'busy', table_oid, 0, 0::oid, '{}');
+            entries := entries || slipstream.make_entry('event', 'busy', table_oid, 0, 0::oid, '{}');
         END;
     END LOOP;
-    PERFORM slipstream.emit_payload(pg_current_snapshot(), busy);
+    PERFORM slipstream.emit_payload(pg_current_snapshot(), entries);
     RETURN NULL;
 EXCEPTION WHEN OTHERS THEN
-    RAISE LOG 'slipstream could not wait for the writers of a changed type: %', sqlerrm;
+    PERFORM slipstream.emit_payload(pg_current_snapshot(), '{}', 'the writers of a changed type: ' || sqlerrm);
     RETURN NULL;
 END $$;
 

@@ -1,5 +1,5 @@
 -- Captures what fires no event trigger: roles, the database's privileges and settings, and
--- REASSIGN OWNED. It also settles deferred tables.
+-- REASSIGN OWNED. It also settles deferred tables, and unpublishes tables on request.
 
 CREATE OR REPLACE FUNCTION slipstream.describe_access() RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
 DECLARE
@@ -44,11 +44,12 @@ DECLARE
     ownership numeric;
     entries jsonb[] := '{}';
     deferred oid[];
+    requested oid[] := slipstream.list_unpublish_requests();
 BEGIN
     SELECT * INTO state FROM slipstream.capture_state;
     IF state.access_hash = encode(sha256(convert_to(ARRAY(SELECT slipstream.describe_access())::text, getdatabaseencoding())), 'hex')
             AND state.ownership_hash = slipstream.hash_ownership() AND state.captured_at > now() - interval '10 minutes'
-            AND NOT EXISTS (SELECT FROM slipstream.deferred_table) THEN
+            AND NOT EXISTS (SELECT FROM slipstream.deferred_table) AND cardinality(requested) = 0 THEN
         RETURN;
     END IF;
     -- Relays take turns, so that payloads commit in the order of their snapshots.
@@ -68,6 +69,9 @@ BEGIN
     SELECT slipstream.filter_relations(array_agg(oid), 'rmf') INTO deferred FROM taken;
     FOR n IN 1 .. cardinality(deferred) LOOP
         BEGIN
+            IF NOT pg_try_advisory_xact_lock(slipstream.get_request_lock_class(), deferred[n]::integer) THEN
+                RAISE lock_not_available; -- Its replica identity index is about to be dropped.
+            END IF;
             IF slipstream.filter_relations(deferred[n:n], 'r') <> '{}' THEN
                 EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', deferred[n]::regclass);
             END IF;
@@ -77,5 +81,6 @@ BEGIN
             INSERT INTO slipstream.deferred_table VALUES (deferred[n]);
         END;
     END LOOP;
+    entries := entries || ARRAY(SELECT slipstream.unpublish_requested_table(oid) FROM unnest(requested) oid);
     PERFORM slipstream.emit_payload(snapshot, access || entries);
 END $$;

@@ -16,6 +16,7 @@ CREATE TABLE slipstream.object (
 );
 CREATE INDEX ON slipstream.object (parent, class);
 CREATE INDEX object_error ON slipstream.object (class) WHERE error <> '';
+CREATE INDEX object_changed_label ON slipstream.object (writer) WHERE class = 'label' AND writer <> creator;
 CREATE INDEX object_index_name ON slipstream.object ((definition ->> 'name')) WHERE class = 'index';
 
 CREATE TABLE slipstream.table_state (
@@ -77,7 +78,8 @@ BEGIN
         CASE WHEN is_sequence THEN 'slipstream.guard_template' ELSE table_oid::regclass::text END);
     EXECUTE format('ALTER STATISTICS pg_catalog.%I SET STATISTICS 0', guard);
     IF is_sequence THEN -- CREATE STATISTICS rejects a sequence, but the planner honors the object.
-        UPDATE pg_statistic_ext SET stxrelid = table_oid WHERE stxname = guard::name RETURNING oid INTO guard_oid;
+        UPDATE pg_statistic_ext SET stxrelid = table_oid WHERE stxname = guard::name AND stxnamespace = 'pg_catalog'::regnamespace
+        RETURNING oid INTO guard_oid;
         UPDATE pg_depend SET refobjid = table_oid
         WHERE classid = 'pg_statistic_ext'::regclass AND objid = guard_oid AND refclassid = 'pg_class'::regclass;
     END IF;

@@ -42,6 +42,9 @@ func OpenPrimary(ctx context.Context, dsn string, reportWait func(description st
 		for {
 			reportWait("waiting for the primary's open write transactions to end")
 			err := snapshot.importSlotSnapshot(ctx, dsn)
+			if errors.Is(err, ErrTypeChanged) {
+				continue
+			}
 			if !isTemporarySlotError(err) {
 				return err
 			}
@@ -97,6 +100,10 @@ func (s *Snapshot) importSlotSnapshot(ctx context.Context, dsn string) (err erro
 	if _, err := replication.Exec(ctx, abandonmentSettingsSQL).ReadAll(); err != nil {
 		return fmt.Errorf("configure the replication session: %w", err)
 	}
+	earlierLabels, err := s.observer.readLabelVersions(ctx)
+	if err != nil {
+		return err
+	}
 	slotName := "slipstream_seed_" + strings.ToLower(rand.Text())
 	slot, err := pglogrepl.CreateReplicationSlot(ctx, replication, slotName, "pgoutput",
 		pglogrepl.CreateReplicationSlotOptions{Temporary: true, Mode: pglogrepl.LogicalReplication, SnapshotAction: "EXPORT_SNAPSHOT"})
@@ -114,7 +121,23 @@ func (s *Snapshot) importSlotSnapshot(ctx context.Context, dsn string) (err erro
 	if err := s.waitUntilCommitsComplete(ctx); err != nil {
 		return err
 	}
+	// The slot does not wait for a transaction that began late in its creation. If a label was
+	// renamed meanwhile, that transaction can commit the old label after the snapshot.
+	labels, err := s.exporter.readLabelVersions(ctx)
+	if err != nil {
+		return err
+	} else if labels != earlierLabels {
+		return ErrTypeChanged
+	}
 	return s.export(ctx)
+}
+
+// readLabelVersions returns a digest that changes whenever an enum label does.
+func (s *session) readLabelVersions(ctx context.Context) (digest string, err error) {
+	if err := s.queryRow(ctx, []any{&digest}, "SELECT coalesce(sum(hashtextextended(xmin::text, oid::int8)), 0)::text FROM pg_enum"); err != nil {
+		return "", fmt.Errorf("read the versions of the enum labels: %w", err)
+	}
+	return digest, nil
 }
 
 // waitUntilCommitsComplete waits for the transactions that the slot's snapshot counts as committed
