@@ -67,7 +67,7 @@ func TestPendingDetachHidesThePartition(t *testing.T) {
 		}
 		checkRows("{2}")
 		c.ExecPrimary(t, "SELECT pg_cancel_backend($1)", conn.PgConn().PID())
-		if err := <-result; getSQLState(err) != "57014" {
+		if err := <-result; pgtest.GetSQLState(err) != "57014" {
 			t.Fatalf("DETACH ended with %v, expected a cancellation", err)
 		}
 		pgtest.Exec(t, blocker, "COMMIT")

@@ -27,7 +27,8 @@ BEGIN
     IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = 'slipstream.pending_detach'::pg_catalog.regclass) THEN
         CREATE CONSTRAINT TRIGGER capture_pending_detach AFTER DELETE ON slipstream.pending_detach
             DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION slipstream.capture_pending_detach();
-        ALTER TABLE slipstream.pending_detach ENABLE ALWAYS TRIGGER capture_pending_detach;
+        -- Without a replica identity, a publication of all tables would make DELETE fail.
+        ALTER TABLE slipstream.pending_detach ENABLE ALWAYS TRIGGER capture_pending_detach, REPLICA IDENTITY FULL;
     END IF;
 END $$;
 

@@ -72,6 +72,7 @@ BEGIN
     IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = 'slipstream.type_change'::pg_catalog.regclass) THEN
         CREATE CONSTRAINT TRIGGER wait_for_type_users AFTER DELETE ON slipstream.type_change
             DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION slipstream.wait_for_type_users();
-        ALTER TABLE slipstream.type_change ENABLE ALWAYS TRIGGER wait_for_type_users;
+        -- Without a replica identity, a publication of all tables would make DELETE fail.
+        ALTER TABLE slipstream.type_change ENABLE ALWAYS TRIGGER wait_for_type_users, REPLICA IDENTITY FULL;
     END IF;
 END $$;
