@@ -17,3 +17,6 @@ power loss discards growth.
 
 `TestSizeGuard` runs nine harmless and six damaging histories, each with a crash and with a shutdown. Its power loss is
 simulated by removing unsynced growth. Not covered: truncation while the store runs, and pages that were zeroed in place.
+
+A one-off run looked for false alarms: 58 kills and stops of a replica or its store (PostgreSQL 14, 15 and 18), under
+inserts, deletes, `VACUUM`, `TRUNCATE` and `DROP TABLE` with `max_wal_size = 48MB`. None caused a seed. No real power loss was tested.
