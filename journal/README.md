@@ -14,6 +14,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | Relay | [Change log: serve from memory, index by headers, replay in turns](change-log.md) |
 | | [Relay protocol: failover without flapping, and what counts as final](relay-failover.md) |
 | Apply | [Coordination between the leader and the workers](apply-coordination.md) |
+| | [Keeping open streams across a change of log](relay-failover-streams.md) |
 | | [Running the store when the node runs as root](running-postgres-as-root.md) |
 | Schema | [Capturing schema changes](schema-capture.md) |
 | | [Representing the schema on the store](schema-on-the-store.md) |
