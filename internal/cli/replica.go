@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -62,8 +63,18 @@ func newReplicaCommand() *cobra.Command {
 		}
 		config.Logger = log.newLogger(command)
 		configureRuntime()
+		relaxTimers()
 		config.Logger.Info("starting a replica", "version", getVersion(), "data_dir", config.DataDirectory)
 		return replica.Run(command.Context(), config)
 	}
 	return command
+}
+
+// timerSlack is how late the kernel may end a replica's sleeps. The Go runtime's monitor thread
+// sleeps for 20 µs at a time while goroutines make system calls, which took a seventh of the
+// process's CPU time. No timer of a replica is that precise.
+const timerSlack = 500 * time.Microsecond
+
+func relaxTimers() {
+	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack), 0) // Unsupported only with cgo.
 }

@@ -67,7 +67,9 @@ func (n *Node) Start() error {
 	command.Env = append(getInheritedEnvironment(), n.Environment...)
 	command.Stdout, command.Stderr = logFile, logFile
 	// In its own process group the node does not get the terminal's SIGINT, so Stop controls the order.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
+	// Linux shares the CPUs among sessions (autogroups), and every PostgreSQL backend has its own.
+	// In one session, all nodes together would get the share of a single backend.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGTERM}
 	run := &process{exited: make(chan struct{})}
 	started := make(chan error)
 	go func() {

@@ -32,8 +32,8 @@ func buildStoreSettings(config Config) (map[string]string, error) {
 	settings := postgres.DeriveMemorySettings(1)
 	maps.Copy(settings, map[string]string{
 		"wal_level": "minimal", "max_wal_senders": "0", "wal_buffers": "64MB", "wal_init_zero": "off",
-		// max_wal_size bounds the time of crash recovery.
-		"max_wal_size": "2GB", "min_wal_size": "2GB", "checkpoint_timeout": "15min",
+		// max_wal_size bounds the time of crash recovery, and the disk space of a fleet on one machine.
+		"max_wal_size": "1536MB", "min_wal_size": "1536MB", "checkpoint_timeout": "15min",
 		"max_locks_per_transaction": "256",
 		"random_page_cost":          "1.1",
 		// Clients' errors and statements do not belong in the store's log.

@@ -8,10 +8,11 @@ import (
 	"slipstream/internal/apply"
 )
 
-// listLockWaitsSQL leaves out the locks that are released within a statement, such as relation extension.
+// listLockWaitsSQL leaves out the locks that are released within a statement, such as relation
+// extension. It avoids pg_locks, which scans the whole lock table while it keeps every backend out of it.
 const listLockWaitsSQL = `
-SELECT pid, unnest(pg_blocking_pids(pid)) FROM pg_locks
-WHERE NOT granted AND locktype IN ('transactionid', 'tuple', 'relation', 'object', 'virtualxid', 'advisory')`
+SELECT pid, unnest(pg_blocking_pids(pid)) FROM pg_stat_get_activity(NULL)
+WHERE wait_event_type = 'Lock' AND wait_event IN ('transactionid', 'tuple', 'relation', 'object', 'virtualxid', 'advisory')`
 
 // ListLockWaits implements apply.Store.
 func (s *Store) ListLockWaits(ctx context.Context) ([]apply.LockWait, error) {
