@@ -16,11 +16,16 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | Apply | [Coordination between the leader and the workers](apply-coordination.md) |
 | | [Keeping open streams across a change of log](relay-failover-streams.md) |
 | | [Running the store when the node runs as root](running-postgres-as-root.md) |
+| | [Detecting truncated relation files](store-file-sizes.md) |
 | Schema | [Capturing schema changes](schema-capture.md) |
 | | [Representing the schema on the store](schema-on-the-store.md) |
+| | [Casts, and objects whose absence changes a query](schema-casts.md) |
+| | [Commands that event triggers see too late](schema-concurrent-commands.md) |
 | Copies | [Seeding and table copies](seeding.md) |
 | | [Comparing a replica with the primary at one position](verify.md) |
 | Reads | [Exporting up to 200 snapshots a second](snapshot-exporters.md) |
 | | [Keeping client SQL on the published snapshot](gateway-transactions.md) |
 | | [The gateway's cost per query](gateway-speed.md) |
 | Testing | [The benchmark's workload and lag measurement](benchmark-workload.md) |
+| | [Fault testing](fault-testing.md) |
+| | [The gateway tests' time, and the delay of a revocation](gateway-test-time.md) |
