@@ -1,0 +1,21 @@
+# Twelve replicas on one machine
+
+The runs in this section had 8 of the 32 cores taken by tests, one run each, 40,000 bookings/s.
+
+| Step | Rebill | p99 | Max | What limited it |
+|---|---|---|---|---|
+| After [the row-cost changes](store-row-cost.md) | 3M rows, first rebill | 71 s | 77 s | The disk: 600 to 780 MB/s written, 20 to 35% I/O wait |
+| `wal_compression=lz4`, `wal_writer_flush_after=8MB` | 2M rows, heap-only | 7.6 s | 9.3 s | Backends waited in `ClientRead`, for the Go process |
+| Neither setting; a session per node; timer slack | 2M rows, heap-only | 1.0 s | 1.5 s | CPU |
+
+**The scheduler.** `ClientRead` in the middle of a `COPY` meant that a replica process, which needs 0.4 cores, was not getting them.
+Linux groups processes by session (`sched_autogroup_enabled`), and each PostgreSQL backend calls `setsid`. The twelve replicas, the relay and the load
+generator were one session, with the weight of one backend among 150 runnable ones. Each node now starts its own session, as under systemd.
+
+**Timer slack.** The Go runtime's monitor thread took 14% of a replica's samples, in 20 µs sleeps. With 500 µs of slack the
+process went from 0.41 to 0.39 cores, which is within the noise of these runs, and the change was not timed by itself.
+
+**The monitor's query.** `hash_seq_search` had 2.6% of the store's samples. `pg_locks` scans the whole lock table, which is sized for 700
+connections, while it holds every partition's lock. The monitor now reads the backends' wait events. This was not timed by itself.
+
+The two WAL settings were dropped without a run of their own: heap-only updates of freshly written pages produce few full-page images (2,992 in 3 million records).
