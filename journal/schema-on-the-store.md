@@ -26,3 +26,13 @@ the text can bind to another overload on the store. Each expression is parsed in
 
 During the regression scripts, about 70% of the samples of the apply backend were in the reload of every table's columns after each schema change. `Table.Revision` now limits the
 reload to changed tables. Creating 1,000 tables with a sequence and two indexes each for a seed takes about 15 s (provisional: a shared machine at load 45), on one connection.
+
+That time is mostly linear, with a small quadratic term: plans cached while the catalogs were almost empty scanned `pg_constraint` four times per table, and `install_guard` scanned
+`pg_statistic_ext` once per sequence. The seed now keeps its lookups on indexes. One run each, on PostgreSQL 15 (CPU times are provisional: load about 90):
+
+| Tables | Rows scanned in the two catalogs, before | After | CPU time of the store's backend, before | After |
+|---|---|---|---|---|
+| 500 | 1.35 million | not among the catalogs above 70,000 | 6.2 s | 5.7 s |
+| 2,000 | 18.9 million | not among the catalogs above 70,000 | 24.9 s | 21.6 s |
+
+The remaining 11 ms per table are DDL and lookups on one connection.
