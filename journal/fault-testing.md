@@ -41,7 +41,7 @@ The first 272 faults passed, which says little. Six defects were then put into t
 | 203 | P3: one table unreadable on all replicas for over 75 s, after a partition of 0.2 s | Four half-open sessions kept the four admission locks for copies for 5 min | 20 s server-side timeouts, with pings |
 | 103 | A hung backend stalled apply for 9.5 s, close to the bound | 5 s watchdog, then 3 s for a recovery that cannot succeed | 1 s after a stall: worst 8.0 s in 60 hangs |
 | By reading the code | A primary restored from a disk copy: replicas served lost and new rows together, as fresh | Same system id and timeline, so the same positions name other commits | A counter on the primary; the relay stops if it went back (`TestRestoredPrimaryIsRefused`) |
-| By reading the code | A store's table file truncated while the replica was down: 226 of 10,001 rows served | A missing or zeroed page has no checksum to fail | None. `verify` finds it. Comparing sizes with `relpages` at start would be wrong after a crash, and blind to zeroed pages. |
+| By reading the code | A store's table file truncated while the replica was down: 226 of 10,001 rows served | A missing or zeroed page has no checksum to fail | `store.SizeGuard` checks file sizes at start. Truncation is now one of the disk faults. |
 
 For the restored primary, seeding again automatically would need an epoch in `change.History`: a replica that is ahead of
 the new log's start cannot otherwise be told from a correct one. The heartbeat's nonce cannot carry the counter, because a
@@ -60,3 +60,10 @@ delayed write could lower it. A sequence is logged 32 values ahead, which would 
 - At `--load 8` the workload alters one table twice a second. A copy of it takes 1 to 4 s on a saturated machine, so most
   copies became invalid and rounds took 20 to 40 s. Two such runs were cut off after 500 s, without a violation.
 - The slowest recovery, 41.8 s, followed a 70 s partition of the primary on the pgoutput source. It was not analysed.
+
+## Campaigns
+
+The table in docs/guarantees.md joins four campaigns of ten runs each, all without a violation: seeds 203, 408 and 601 to 609 and
+seeds 700 to 709 at 4f8448b, seeds 800 to 809 at 5c43d8c, and seeds 900 to 909 (1,121 faults) at 4eabc16. The five runs on separate
+machines used five builds between 5a16f0d and 4eabc16. Single runs of 56 to 60 faults passed on PostgreSQL 14, 17 and 18, and two
+of 60 faults with the race detector.
