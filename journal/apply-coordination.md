@@ -47,3 +47,21 @@ rules stay because they make the common cases cost no rewind and no monitor peri
 4 records. It fails as expected with the wait outside the mutex and without the monitor. `testdata/commit.pml`
 (two units, three sessions, two crashes or power losses) fails as expected without terminating old backends, with the decision
 before the prepares, and with a recovery that rolls every part back.
+
+## Long runs
+In both handoff tests, each of 64 streams gets its next chunk only when the previous one is applied, so one lost wakeup stops it.
+The goal on a real server was 20,000 handoffs a second for 10 minutes. No run had a stall or a watchdog resolution.
+
+| Test | Handoffs | Time | Per second | Conditions |
+|---|---|---|---|---|
+| `apply.TestHandoffStress`, model store | 100,000,000 | 585 s | 170,949 | `GOMAXPROCS=4` |
+| `store.TestHandoffStress`, PostgreSQL, first run | 11,263,500 | 601 s | **18,752** | Load average about 60, with builds and tests on the same cores |
+| The same binary, second run | 13,267,000 | 601 s | 22,073 | Load average 28 to 71 |
+| The same binary, short run | 160,000 | 4.6 s | 34,755 | Load average 10 |
+
+The PostgreSQL rates are provisional: 8 cores of a shared 32-core machine, at `nice 10`, with `fsync` off. Each chunk writes one row, and
+each stream commits after 500 chunks, when its rows are checked (22,527 and 26,534 commits). The longest time between two chunks of one
+writer was 381 ms and 170 ms. `SLIPSTREAM_TEST_HANDOFF_DURATION=10m` selects the long run.
+
+`TestSeededInterleavings` passed 20,000 seeds. That run and the handoff runs precede
+[keeping streams across a Reset](relay-failover-streams.md).

@@ -67,3 +67,17 @@ The table in docs/guarantees.md joins four campaigns of ten runs each, all witho
 seeds 700 to 709 at 4f8448b, seeds 800 to 809 at 5c43d8c, and seeds 900 to 909 (1,121 faults) at 4eabc16. The five runs on separate
 machines used five builds between 5a16f0d and 4eabc16. Single runs of 56 to 60 faults passed on PostgreSQL 14, 17 and 18, and two
 of 60 faults with the race detector.
+
+## Second reading of the two checker corrections
+
+Read by someone who wrote neither; no counterexample was run. Each removes a real false alarm, and **neither is quite as strict** as the rule it replaced.
+
+- **Recovery that is not yet due (`checkLiveness`).** A node that does not recover is still reported, because the runner waits
+  75 s, and an interrupted run still fails. But the exemption also applies to the last 60 s of a run that completed. The runner
+  accepts a relay that has one write from after the fault; the checker also requires a lag under 2 s. So a relay that stays
+  more than 2 s behind after the last rounds failed before and passes now. For replicas, the runner's read with a 2 s bound and the P4 check
+  cover this. To be as strict: record that a run was interrupted, and exempt only such a run.
+- **Seeds (`checkSeeds`).** A seed outside the replica's own episode is still reported, and so is one in an episode that begins after the relay has
+  recovered. Newly accepted is every seed in an episode that overlaps any relay's recovery from a loss, even if another relay
+  was healthy and complete throughout, or the only new fault was on the replica. Seed 408 needs less than that. To be as strict in
+  every other case: require also that each other relay had a fault during the replica's episode.
