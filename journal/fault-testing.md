@@ -81,3 +81,6 @@ Read by someone who wrote neither; no counterexample was run. Each removes a rea
   recovered. Newly accepted is every seed in an episode that overlaps any relay's recovery from a loss, even if another relay
   was healthy and complete throughout, or the only new fault was on the replica. Seed 408 needs less than that. To be as strict in
   every other case: require also that each other relay had a fault during the replica's episode.
+
+Both were then tightened. `checkLiveness` has its original rule again, so an interrupted run reports the recoveries that it
+did not see. `checkSeeds` excuses a seed only if every relay had a fault.

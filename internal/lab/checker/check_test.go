@@ -146,6 +146,15 @@ func TestCheck(t *testing.T) {
 			h.addFault(Fault{Node: replica}, 15, 18)
 			h.replicaSampleAt(17).Seeding = true
 		}},
+		{"seed while one relay recovers and another is healthy", Durability, func(_ *testing.T, h *History) {
+			h.Run.Relays = append(h.Run.Relays, "relay-1")
+			h.addFault(Fault{Node: relay, LosesData: true}, 9.6, 9.7)
+			for second := 10; second <= 20; second++ {
+				h.relaySampleAt(second).Healthy = false
+			}
+			h.addFault(Fault{Node: replica}, 15, 18)
+			h.replicaSampleAt(17).Seeding = true
+		}},
 		{"seed after a relay has recovered from a lost slot", Durability, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: relay, LosesData: true}, 9.6, 9.7)
 			h.addFault(Fault{Node: replica}, 15, 18)
@@ -188,7 +197,7 @@ func TestCheck(t *testing.T) {
 				h.relaySampleAt(second).Healthy = false
 			}
 		}},
-		{"run ends before the recovery is due", accepted, func(_ *testing.T, h *History) {
+		{"run ends without a recovery", Liveness, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: replica}, 180, 190)
 			h.freezeReplica(180, lastSecond)
 		}},

@@ -1,6 +1,9 @@
 package checker
 
-import "sort"
+import (
+	"slices"
+	"sort"
+)
 
 // checkDurability checks P2 for each replica:
 //   - the reported durable position never decreases;
@@ -83,8 +86,11 @@ func checkSeeds(node string, samples []Sample, episodes map[string][]episode, re
 		// Damage to the replica's own disk may be found long after the fault.
 		justified := overlapsAny(diskFaults, previousSeed, seed.End)
 		if during := findEpisode(episodes[node], seed.End); during != nil {
-			// A relay's loss lasts until that relay has recovered, also if another one served the replica meanwhile.
-			justified = justified || during.losesData() || overlapsEpisode(episodes, relays, during.start, seed.End, (*episode).losesData)
+			// A relay's loss lasts until that relay has recovered. It excuses a seed only if no relay stayed healthy.
+			hasHealthyRelay := slices.ContainsFunc(relays, func(relay string) bool {
+				return !overlapsEpisode(episodes, []string{relay}, during.start, seed.End, func(*episode) bool { return true })
+			})
+			justified = justified || during.losesData() || !hasHealthyRelay && overlapsEpisode(episodes, relays, during.start, seed.End, (*episode).losesData)
 		}
 		if !justified {
 			violations.add(Durability, node, seed.End, "seeded again although no fault destroyed data: %s", seed.Reason)

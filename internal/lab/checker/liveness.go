@@ -21,8 +21,7 @@ func checkLiveness(history *History, oracle *oracle, episodes map[string][]episo
 	var violations violationList
 	for _, node := range slices.Concat(history.Run.Relays, history.Run.Replicas) {
 		for _, episode := range episodes[node] {
-			// A run that was interrupted before the bound expired proves nothing either way.
-			if min(episode.recovered, history.LoadEnd)-episode.healed <= RecoveryBound {
+			if episode.recovered-episode.healed <= RecoveryBound {
 				continue
 			}
 			fault, result := episode.getLastHealed(), "never"
