@@ -29,3 +29,6 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | Testing | [The benchmark's workload and lag measurement](benchmark-workload.md) |
 | | [Fault testing](fault-testing.md) |
 | | [The gateway tests' time, and the delay of a revocation](gateway-test-time.md) |
+| Performance | [The baseline](baseline.md) |
+| | [The store's cost per row](store-row-cost.md) |
+| | [Twelve replicas on one machine](twelve-replicas.md) |
