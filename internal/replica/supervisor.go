@@ -52,7 +52,8 @@ func (n *node) supervise(ctx context.Context) error {
 	s := &supervisor{node: n, recoveryTimeout: minRecoveryTimeout}
 	defer s.releaseHold()
 	defer n.recordFinalSizes(ctx)
-	for delay := time.Duration(0); ; {
+	var backoff retryBackoff
+	for {
 		startTime := time.Now()
 		err := s.runOnce(ctx)
 		if ctx.Err() != nil {
@@ -60,16 +61,27 @@ func (n *node) supervise(ctx context.Context) error {
 		} else if errors.Is(err, errConfiguration) {
 			return err
 		}
-		if time.Since(startTime) > 5*maxRetryDelay {
-			delay = 0
-		}
+		delay := backoff.nextDelay(err, time.Since(startTime))
 		s.handleFailure(err)
 		select {
 		case <-ctx.Done():
 		case <-time.After(delay):
 		}
-		delay = min(max(2*delay, minRetryDelay), maxRetryDelay)
 	}
+}
+
+// retryBackoff computes the delays between the supervisor's attempts, which double while attempts keep failing.
+type retryBackoff struct{ delay time.Duration }
+
+// nextDelay returns the delay after an attempt that failed with err after attemptDuration. A stall resets the
+// backoff: resolving it can take two more attempts, and their delays count against the 10 s bound.
+func (b *retryBackoff) nextDelay(err error, attemptDuration time.Duration) time.Duration {
+	if attemptDuration > 5*maxRetryDelay || errors.Is(err, apply.ErrStalled) {
+		b.delay = 0
+	}
+	delay := b.delay
+	b.delay = min(max(2*delay, minRetryDelay), maxRetryDelay)
+	return delay
 }
 
 func (s *supervisor) runOnce(ctx context.Context) error {
