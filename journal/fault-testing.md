@@ -63,7 +63,7 @@ delayed write could lower it. A sequence is logged 32 values ahead, which would 
 
 ## Campaigns
 
-The table in docs/guarantees.md joins four campaigns of ten runs each, all without a violation: seeds 203, 408 and 601 to 609 and
+The table in docs/guarantees.md joins [the later campaigns](separate-machines.md) and four campaigns of ten runs each, all without a violation: seeds 203, 408 and 601 to 609 and
 seeds 700 to 709 at 4f8448b, seeds 800 to 809 at 5c43d8c, and seeds 900 to 909 (1,121 faults) at 4eabc16. The five runs on separate
 machines used five builds between 5a16f0d and 4eabc16. Single runs of 56 to 60 faults passed on PostgreSQL 14, 17 and 18, and two
 of 60 faults with the race detector.
