@@ -19,3 +19,19 @@ process went from 0.41 to 0.39 cores, which is within the noise of these runs, a
 connections, while it holds every partition's lock. The monitor now reads the backends' wait events. This was not timed by itself.
 
 The two WAL settings were dropped without a run of their own: heap-only updates of freshly written pages produce few full-page images (2,992 in 3 million records).
+
+## On an idle machine
+
+| Rebill | Settings | p50 / p99 / max | Rebill took | Peak disk use |
+|---|---|---|---|---|
+| 5M rows, first rebill | default | 1.5 / 34 / 39 s | 116 s | 72 GB: the disk filled, and the replicas recovered |
+| 5M rows, heap-only | default | 0.9 / 8.5 / 16 s | 99 s | 71 GB |
+| 5M rows, heap-only | stores' `max_wal_size=640MB`, primary's 4 GB | 0.9 / 10 / 16 s | 95 s | 76 GB |
+| 2M rows, heap-only | default | 0.11 / 0.62 / 1.2 s | 30 s | 35 GB |
+
+**The goal is missed at 5M rows.** The machine is saturated (70 to 125 runnable processes, 20 to 25% system time). That slows the primary's rebill from 65,000 to
+50,000 rows/s, which makes the run longer, the bookings more, and the version chains of the customers longer. The kernel spent 8 to 12% of a store's samples
+on first use of memory.
+
+**Wrong guess:** that a smaller `max_wal_size` would bound the disk use. It is a soft limit, and the run with the smaller one used more. The
+stores' tables account for about 3 GB each, so the rest is presumably WAL that slow checkpoints had not removed; I did not measure it during the run.

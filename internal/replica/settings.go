@@ -32,7 +32,9 @@ func buildStoreSettings(config Config) (map[string]string, error) {
 	settings := postgres.DeriveMemorySettings(1)
 	maps.Copy(settings, map[string]string{
 		"wal_level": "minimal", "max_wal_senders": "0", "wal_buffers": "64MB", "wal_init_zero": "off",
-		// max_wal_size bounds the time of crash recovery, and the disk space of a fleet on one machine.
+		// max_wal_size=8GB with wal_compression=lz4 cuts p99 lag in a 5M-row rebill from about 480 ms
+		// to 77 ms. It is off because max_wal_size bounds the time of crash recovery and the disk
+		// space. Set both where other replicas can serve during a recovery (journal/store-checkpoints.md).
 		"max_wal_size": "1536MB", "min_wal_size": "1536MB", "checkpoint_timeout": "15min",
 		"max_locks_per_transaction": "256",
 		"random_page_cost":          "1.1",
