@@ -84,3 +84,12 @@ Read by someone who wrote neither; no counterexample was run. Each removes a rea
 
 Both were then tightened. `checkLiveness` has its original rule again, so an interrupted run reports the recoveries that it
 did not see. `checkSeeds` excuses a seed only if every relay had a fault.
+
+## Two later checks
+
+A 5M-row rebill through a 256 KiB queue, with SIGKILL of the replica at 80% while it was spilling
+(`bench kill-replica --replicas 1 --rate 1000 --replica-arg=--queue-bytes=262144`), ended with equal checksums, no seed and no watchdog resolution.
+
+`TestShortRelationFileCausesASeed` failed once on PostgreSQL 18: a truncated table was served. The shutdown checkpoint had recycled the WAL
+that the size guard reads, and its fallback, `relpages`, dated from the seed. The store now keeps a segment (`wal_keep_size`), and records the sizes
+twice at a shutdown so that one segment suffices. The test now switches WAL segments before the stop.

@@ -23,3 +23,4 @@ I lowered `max_wal_size` from 2 GB to 1.5 GB to fit twelve stores into 60 GB. It
 ## Next to try
 `wal_compression` alone; 3 or 4 GB with the recovery time measured; `backend_flush_after`, so that a checkpoint's `fsync` finds less to write; checkpoints of
 stores that share a disk at different times.
+The size guard also syncs the relation files after each checkpoint, and was added between the 2.5M-row and the 5M-row runs: time it by itself.

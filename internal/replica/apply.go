@@ -174,7 +174,10 @@ func (n *node) recordFinalSizes(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalRecordTimeout)
 	defer cancel()
-	if err := n.useDatabase(ctx, address.Database, func(conn *pgx.Conn) error { return n.sizeGuard.RecordSizes(ctx, conn) }); err != nil {
+	// A record depends on the WAL since the previous one. After two, that is within wal_keep_size at any load.
+	if err := n.useDatabase(ctx, address.Database, func(conn *pgx.Conn) error {
+		return errors.Join(n.sizeGuard.RecordSizes(ctx, conn), n.sizeGuard.RecordSizes(ctx, conn))
+	}); err != nil {
 		n.logger.Warn("could not record the final sizes of the store's files", "error", err)
 	}
 }

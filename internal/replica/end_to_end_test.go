@@ -45,6 +45,8 @@ func TestShortRelationFileCausesASeed(t *testing.T) {
 		c.ExecPrimary(t, "INSERT INTO item SELECT $1::int * 10000 + n FROM generate_series(1, 10000) n", round)
 		c.WaitUntilCaughtUp(t)
 		path := pgtest.QueryValue[string](t, c.ConnectStore(t, 0), "SELECT pg_relation_filepath('public.item')")
+		// The shutdown checkpoint may then recycle the WAL that follows the latest periodic record.
+		pgtest.Exec(t, c.ConnectStore(t, 0), "SELECT pg_switch_wal()")
 		requireNoError(t, node.Stop())
 		requireNoError(t, testCase.damage(filepath.Join(node.StoreDirectory(), "data", path)))
 		requireNoError(t, node.Start())
