@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
+	"slipstream/internal/notify"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/store"
@@ -164,36 +165,22 @@ type limitedLog struct {
 	mutex sync.Mutex
 	// published <= delivered <= limit. nextCommit is the first commit after delivered, once it is known.
 	published, delivered, limit, nextCommit change.Position
-	// changed is closed and replaced whenever one of the positions changes.
-	changed chan struct{}
+	changed                                 notify.Signal
 }
 
 func newLimitedLog(source apply.Log, start change.Position) *limitedLog {
-	return &limitedLog{source: source, delivered: start, limit: start, changed: make(chan struct{})}
+	return &limitedLog{source: source, delivered: start, limit: start}
 }
 
 func (l *limitedLog) update(modify func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	modify()
-	close(l.changed)
-	l.changed = make(chan struct{})
+	l.changed.Broadcast()
 }
 
 func (l *limitedLog) waitUntil(ctx context.Context, condition func() bool) error {
-	for {
-		l.mutex.Lock()
-		isMet, changed := condition(), l.changed
-		l.mutex.Unlock()
-		if isMet {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
+	return l.changed.WaitUntil(ctx, &l.mutex, condition)
 }
 
 // Next returns the records that precede the first commit after the limit.
