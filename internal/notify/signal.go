@@ -1,4 +1,5 @@
-// Package notify provides waits that a context can end: a condition variable for select statements, and a sleep.
+// Package notify provides waits that a context can end: a condition variable for select statements,
+// a sleep and a periodic loop.
 package notify
 
 import "sync"

@@ -14,6 +14,7 @@ import (
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
 	"slipstream/internal/gateway"
+	"slipstream/internal/notify"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/store"
@@ -70,7 +71,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	})
 	group.Go(func() error {
 		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error {
-			return repeatPeriodically(ctx, sizeRecordPeriod, func() error { return s.sizeGuard.RecordSizes(ctx, conn) })
+			return notify.RepeatPeriodically(ctx, sizeRecordPeriod, func() error { return s.sizeGuard.RecordSizes(ctx, conn) })
 		})
 	})
 	group.Go(func() error { return schema.RunMaintenance(ctx, s.connectDatabase, s.config.Schema, s.logger) })
@@ -135,7 +136,7 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 		return err
 	}
 	defer markFile.Close()
-	return repeatPeriodically(ctx, flushPeriod, func() error {
+	return notify.RepeatPeriodically(ctx, flushPeriod, func() error {
 		committed := engine.GetCommitted()
 		if err := flusher.Flush(ctx, committed); err != nil {
 			return err
@@ -155,7 +156,7 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 
 // inspectStore looks for damaged pages, adapts the tables' storage to their updates, and lists the tables that cannot be read.
 func (n *node) inspectStore(ctx context.Context, conn *pgx.Conn) error {
-	return repeatPeriodically(ctx, inspectionPeriod, func() error {
+	return notify.RepeatPeriodically(ctx, inspectionPeriod, func() error {
 		if err := store.CheckPages(ctx, conn); err != nil {
 			return err
 		}
@@ -205,22 +206,6 @@ func (n *node) listUnavailableTables(ctx context.Context, conn *pgx.Conn) error 
 	defer n.mutex.Unlock()
 	n.unavailableTables, n.schemaProblems = unavailable, problems
 	return nil
-}
-
-// repeatPeriodically calls run at once and then once per period, until it fails or ctx ends.
-func repeatPeriodically(ctx context.Context, period time.Duration, run func() error) error {
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
-	for {
-		if err := run(); err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-ticker.C:
-		}
-	}
 }
 
 func (n *node) getDurablePosition() change.Position { return change.Position(n.durablePosition.Load()) }
