@@ -8,12 +8,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"slipstream/internal/cluster"
+	"slipstream/internal/lab/bench"
 	"slipstream/internal/lab/chaos"
 	"slipstream/internal/lab/checker"
 )
@@ -31,7 +33,7 @@ func newChaosCommand() *cobra.Command {
 			if options.Executable, err = findExecutable(options.Executable); err != nil {
 				return err
 			}
-			if !command.Flags().Changed("tmpfs") {
+			if !command.Flags().Changed("tmpfs") && options.Freight == nil {
 				if options.Tmpfs = chaos.CanMountTmpfs(); !options.Tmpfs {
 					options.Logger.Warn("this user cannot mount a tmpfs, so the run has no full-disk faults")
 				}
@@ -48,6 +50,7 @@ func newChaosCommand() *cobra.Command {
 	flags.IntVar(&options.FaultCount, "faults", 50, "number of faults; about 30% get a follow-up fault during their recovery")
 	flags.StringSliceVar(&options.Kinds, "kinds", nil, "fault kinds as glob patterns, such as 'relay-*' (default all)")
 	flags.DurationVar(&options.MaxFaultDuration, "max-fault-duration", 15*time.Second, "longest pause, partition or downtime")
+	flags.DurationVar(&options.MaxDuration, "max-duration", 0, "time under load after which no further round of faults begins (default no limit)")
 	flags.DurationVar(&options.WarmUp, "warm-up", 10*time.Second, "time under load before the first fault")
 	flags.IntVar(&options.RelayCount, "relays", 2, "number of relays")
 	flags.IntVar(&options.ReplicaCount, "replicas", 4, "number of replicas")
@@ -55,7 +58,9 @@ func newChaosCommand() *cobra.Command {
 	flags.IntVar(&options.BasePort, "base-port", 0, "first of consecutive loopback ports (default free ports)")
 	flags.StringVar(&options.PostgresBinDirectory, "pg-bin", "", "directory of PostgreSQL's programs")
 	flags.StringVar(&options.Executable, "slipstream", "", "the slipstream program (default the one beside this program)")
-	flags.BoolVar(&options.Tmpfs, "tmpfs", false, "put each node on a tmpfs, which full-disk faults need (default if permitted)")
+	flags.BoolVar(&options.Tmpfs, "tmpfs", false, "put each node on a tmpfs, which full-disk faults need (default if permitted, except with --full-load)")
+	flags.StringToStringVar(&options.PrimarySettings, "primary-setting", nil, "server parameter of the primary, as NAME=VALUE (repeatable)")
+	flags.StringToStringVar(&options.StoreSettings, "store-setting", nil, "server parameter of the stores, as NAME=VALUE (repeatable)")
 	command.AddCommand(newChaosObserveCommand(), newChaosCheckCommand())
 	return command
 }
@@ -115,6 +120,29 @@ func addChaosLoadFlags(command *cobra.Command, options *chaos.Options) {
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the schedule and the workload (default random)")
 	flags.Float64Var(&options.Load, "load", 1, "factor on the rate of writes and reads")
 	flags.StringVar(&options.OutputDirectory, "output-dir", "", "directory for the history, the report and the logs (default results/chaos-TIME)")
+	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", chaos.DefaultRecoveryTimeout,
+		"raise to continue after a late recovery, which remains a violation")
+	flags.BoolVar(&options.OmitRewrites, "omit-rewrites", false, "omit the DDL after which replicas copy a table again; such a copy waits for an open rebill")
+	flags.BoolVar(&options.Overloaded, "overloaded", false, "the load exceeds the deployment's capacity: do not wait for recoveries, and report delays without judging them")
+
+	defaults, _ := bench.NewOptions(bench.DefaultScenario) // Fails only for an unknown name.
+	freight := chaos.FreightOptions{
+		Dataset: defaults.Dataset, ZipfExponent: defaults.ZipfExponent, DashboardCount: defaults.DashboardCount,
+		QueryInterval: defaults.QueryInterval, DashboardInterval: defaults.DashboardInterval,
+	}
+	isFullLoad := flags.Bool("full-load", false, "add the benchmark's bookings, rebills and clients, and give the nodes their default settings")
+	flags.Float64Var(&freight.BookingRate, "rate", defaults.BookingRate, "with --full-load, offered bookings per second")
+	flags.Int64Var(&freight.Dataset.ShipmentCount, "rows", defaults.Dataset.ShipmentCount, "with --full-load, number of shipments, all of which a rebill updates")
+	flags.IntVar(&freight.ClientCount, "clients", defaults.ClientCount, "with --full-load, further clients per replica")
+	flags.DurationVar(&freight.RebillPause, "rebill-pause", 2*defaults.Margin, "with --full-load, time before each rebill")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if *isFullLoad {
+			options.Freight = &freight
+		} else if slices.ContainsFunc([]string{"rate", "rows", "clients", "rebill-pause"}, flags.Changed) {
+			return errors.New("--rate, --rows, --clients and --rebill-pause need --full-load")
+		}
+		return nil
+	}
 }
 
 func completeChaosOptions(command *cobra.Command, options *chaos.Options) {

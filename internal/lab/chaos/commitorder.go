@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	// oracleSlotName is also the name of the slot's publication.
 	oracleSlotName = "chaos_oracle"
 	messagePrefix  = "chaos"
 	// decodeTimeout ends a silent connection. The workload commits many times a second.
@@ -24,10 +25,8 @@ const (
 	confirmInterval = time.Second
 )
 
-var messageLinePrefix = []byte("message: transactional: 1 prefix: " + messagePrefix + ",")
-
-// commitOrder records the end LSN of each workload transaction from a test_decoding slot.
-// It uses only the plugin's message and COMMIT lines; rows come from what the clients sent.
+// commitOrder records the end LSN of each workload transaction from a logical slot. Its publication
+// is empty, so the slot yields only logical messages and commits; rows come from what the clients sent.
 type commitOrder struct {
 	dsn      string
 	recorder *recorder
@@ -55,13 +54,15 @@ func (c *commitOrder) follow(ctx context.Context) error {
 	config.ConnectTimeout = connectTimeout
 	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "database", applicationName
 	config.RuntimeParams["wal_sender_timeout"] = strconv.FormatInt(decodeTimeout.Milliseconds(), 10)
+	config.RuntimeParams["logical_decoding_work_mem"] = "4GB" // A rebill that spills to disk would delay the slot.
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return err
 	}
 	defer conn.Close(context.Background())
 	defer context.AfterFunc(ctx, func() { _ = conn.Conn().Close() })()
-	if err := pglogrepl.StartReplication(ctx, conn, oracleSlotName, pglogrepl.LSN(c.position.Load()), pglogrepl.StartReplicationOptions{}); err != nil {
+	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '1'", "messages 'true'", "publication_names '" + oracleSlotName + "'"}}
+	if err := pglogrepl.StartReplication(ctx, conn, oracleSlotName, pglogrepl.LSN(c.position.Load()), options); err != nil {
 		return err
 	}
 	var transactionID int64
@@ -88,28 +89,31 @@ func (c *commitOrder) follow(ctx context.Context) error {
 				if keepalive, err = pglogrepl.ParsePrimaryKeepaliveMessage(message.Data[1:]); err == nil && keepalive.ReplyRequested {
 					err = confirm(keepalive.ServerWALEnd)
 				}
-			} else if err = c.handleLine(message.Data, &transactionID); err == nil && time.Since(confirmedAt) > confirmInterval {
+			} else if err = c.handleMessage(message.Data, &transactionID); err == nil && time.Since(confirmedAt) > confirmInterval {
 				err = confirm(pglogrepl.LSN(c.position.Load()))
 			}
 		case *pgproto3.NoticeResponse:
 		default:
-			err = fmt.Errorf("test_decoding stream ended with %T", message)
+			err = fmt.Errorf("the stream of slot "+oracleSlotName+" ended with %T", message)
 		}
 	}
 	return err
 }
 
-// handleLine processes one XLogData message. transactionID carries the id from a message line to its COMMIT.
-func (c *commitOrder) handleLine(data []byte, transactionID *int64) error {
-	line, err := pglogrepl.ParseXLogData(data[min(1, len(data)):])
-	switch {
-	case err != nil:
-	case bytes.HasPrefix(line.WALData, messageLinePrefix):
-		_, content, _ := bytes.Cut(line.WALData, []byte("content:"))
-		*transactionID, err = strconv.ParseInt(string(content), 10, 64)
-	case bytes.HasPrefix(line.WALData, []byte("COMMIT")):
-		// The position of a COMMIT line is the transaction's end LSN.
-		if position := uint64(line.WALStart); position > c.position.Load() {
+// handleMessage processes one XLogData message. transactionID carries the id from a logical message to its commit.
+func (c *commitOrder) handleMessage(data []byte, transactionID *int64) error {
+	walData, err := pglogrepl.ParseXLogData(data[min(1, len(data)):])
+	if err != nil {
+		return err
+	}
+	message, err := pglogrepl.Parse(walData.WALData)
+	switch message := message.(type) {
+	case *pglogrepl.LogicalDecodingMessage:
+		if message.Transactional && message.Prefix == messagePrefix {
+			*transactionID, err = strconv.ParseInt(string(message.Content), 10, 64)
+		}
+	case *pglogrepl.CommitMessage:
+		if position := uint64(message.TransactionEndLSN); position > c.position.Load() {
 			if *transactionID != 0 {
 				c.recorder.record(checker.Event{Commit: &checker.Commit{TransactionID: *transactionID, Position: checker.LSN(position)}})
 				c.lastTransactionID.Store(*transactionID)

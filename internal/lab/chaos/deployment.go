@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
@@ -15,7 +16,7 @@ import (
 	"slipstream/internal/lab/checker"
 )
 
-const startTimeout = 3 * time.Minute
+const startTimeout = 10 * time.Minute
 
 // link is the proxy through which one node reaches another.
 type link struct {
@@ -33,8 +34,17 @@ type deployment struct {
 	mountPoints []string
 }
 
-func getServerSettings() map[string]string {
-	return map[string]string{"shared_buffers": "64MB", "wal_buffers": "4MB", "maintenance_work_mem": "64MB", "max_wal_size": "128MB", "min_wal_size": "32MB"}
+// buildServerSettings makes the servers small, so that checkpoints and evictions are frequent, unless they carry the freight workload.
+func buildServerSettings(options Options) (primary, store map[string]string) {
+	primary, store = map[string]string{"deadlock_timeout": "200ms"}, map[string]string{}
+	if options.Freight == nil {
+		store = map[string]string{"shared_buffers": "64MB", "wal_buffers": "4MB", "maintenance_work_mem": "64MB", "max_wal_size": "128MB", "min_wal_size": "32MB"}
+		maps.Copy(primary, store)
+		primary["max_slot_wal_keep_size"] = "2GB"
+	}
+	maps.Copy(primary, options.PrimarySettings)
+	maps.Copy(store, options.StoreSettings)
+	return primary, store
 }
 
 func startDeployment(ctx context.Context, options Options, recording *recording) (*deployment, error) {
@@ -43,23 +53,23 @@ func startDeployment(ctx context.Context, options Options, recording *recording)
 	for role, count := range map[cluster.Role]int{cluster.RoleRelay: options.RelayCount, cluster.RoleReplica: options.ReplicaCount} {
 		for index := range count {
 			if path := filepath.Join(directory, formatNodeName(role, index)); options.Tmpfs {
-				if err := mountDisk(path); err != nil {
+				if err := mountDisk(path, options.getDiskBytes()); err != nil {
 					return nil, errors.Join(err, d.close())
 				}
 				d.mountPoints = append(d.mountPoints, path)
 			}
 		}
 	}
-	primarySettings := getServerSettings()
-	primarySettings["deadlock_timeout"], primarySettings["max_slot_wal_keep_size"] = "200ms", "2GB"
+	primarySettings, storeSettings := buildServerSettings(options)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	var linkError, err error
 	d.Cluster, err = cluster.Start(ctx, cluster.Options{
 		Directory: directory, Executable: options.Executable, BasePort: options.BasePort, PostgresBinDirectory: options.PostgresBinDirectory,
 		RelayCount: options.RelayCount, ReplicaCount: options.ReplicaCount, Source: options.Source,
-		PrimarySettings: primarySettings, StoreSettings: getServerSettings(), PreparePrimary: recording.preparePrimary,
-		ConfigureNode: d.newNodeConfigurer(&linkError),
+		PrimarySettings: primarySettings, StoreSettings: storeSettings,
+		PreparePrimary: func(ctx context.Context, dsn string) error { return recording.preparePrimary(ctx, dsn, false) },
+		ConfigureNode:  d.newNodeConfigurer(&linkError),
 	})
 	if err = errors.Join(err, linkError); err == nil {
 		err = d.WaitUntilReady(ctx)
@@ -94,9 +104,12 @@ func (d *deployment) newNodeConfigurer(failure *error) func(*cluster.NodeConfig)
 		for index, address := range config.RelayAddresses {
 			config.RelayAddresses[index] = addLink(config.Name, relayNames[address], address)
 		}
-		switch {
-		case config.Role == cluster.RoleRelay:
+		if config.Role == cluster.RoleRelay {
 			relayNames[config.ListenAddress] = config.Name
+		}
+		switch {
+		case d.options.Freight != nil:
+		case config.Role == cluster.RoleRelay:
 			// Small enough that retention removes segments during a run.
 			config.Arguments = append(config.Arguments, "--retention-bytes", "128MiB")
 		case config.Index%2 == 0:

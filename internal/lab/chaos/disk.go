@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	diskBytes = 4 << 30
-	pageBytes = 8192
+	// A tmpfs takes memory only for its content.
+	diskBytes, freightDiskBytes = 4 << 30, 64 << 30
+	pageBytes                   = 8192
 )
 
 // CanMountTmpfs reports whether this process may mount the file systems that full-disk faults need.
@@ -25,14 +26,21 @@ func CanMountTmpfs() bool {
 		return false
 	}
 	defer os.Remove(directory)
-	return mountDisk(directory) == nil && unmountDisk(directory) == nil
+	return mountDisk(directory, diskBytes) == nil && unmountDisk(directory) == nil
 }
 
-func mountDisk(path string) error {
+func (o Options) getDiskBytes() uint64 {
+	if o.Freight != nil {
+		return freightDiskBytes
+	}
+	return diskBytes
+}
+
+func mountDisk(path string, sizeBytes uint64) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	if err := unix.Mount("tmpfs", path, "tmpfs", 0, fmt.Sprintf("size=%d,mode=700", diskBytes)); err != nil {
+	if err := unix.Mount("tmpfs", path, "tmpfs", 0, fmt.Sprintf("size=%d,mode=700", sizeBytes)); err != nil {
 		return fmt.Errorf("mount a tmpfs on %s: %w", path, err)
 	}
 	return nil

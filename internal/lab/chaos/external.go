@@ -27,13 +27,13 @@ func Observe(ctx context.Context, options Options, manifest cluster.Manifest, du
 	if err != nil {
 		return err
 	}
-	if err := recording.preparePrimary(ctx, manifest.Primary.DSN); err != nil {
+	if err := recording.preparePrimary(ctx, manifest.Primary.DSN, true); err != nil {
 		return errors.Join(err, recording.close())
 	}
 	if err = recording.start(ctx, manifest); err == nil {
 		options.Logger.Info("the load is running; faults may begin", "duration", duration)
 		notify.Sleep(ctx, duration)
-		err = recording.waitUntilApplied(ctx, recording.now())
+		err = recording.waitUntilRecovered(ctx)
 	}
 	return errors.Join(err, recording.finish(ctx), recording.close())
 }

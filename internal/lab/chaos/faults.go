@@ -202,7 +202,7 @@ func damageDisk(i *injection) (err error) {
 func exhaustDisk(i *injection) error {
 	err := fillDisk(i.node.DataDirectory)
 	notify.Sleep(i.ctx, i.duration+time.Second)
-	return errors.Join(err, resizeDisk(i.node.DataDirectory, diskBytes))
+	return errors.Join(err, resizeDisk(i.node.DataDirectory, i.deployment.options.getDiskBytes()))
 }
 
 // killStore first stops the WAL writer for a moment. The kill then also loses the commits that nobody
@@ -312,7 +312,7 @@ func crashAt(i *injection, point string) error {
 func dropSlot(i *injection) error {
 	primary := session{dsn: i.deployment.PrimaryDSN}
 	defer primary.close()
-	ctx, cancel := context.WithTimeout(i.ctx, recoveryTimeout)
+	ctx, cancel := context.WithTimeout(i.ctx, DefaultRecoveryTimeout)
 	defer cancel()
 	status, err := admin.GetStatus[admin.RelayStatus](ctx, i.node.AdminURL())
 	if err != nil || status.Slot == "" {

@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/lab/workload"
 	"slipstream/internal/notify"
 )
 
@@ -87,7 +88,7 @@ SELECT pg_current_wal_flush_lsn() - '0/0',
        (SELECT count(*) FROM pg_stat_replication WHERE sync_state <> 'async')
 FROM (SELECT) AS one_row LEFT JOIN (
     SELECT xact_start, format('%s (%s)', application_name, left(query, 100)) AS owner FROM pg_stat_activity
-    WHERE backend_type IN ('client backend', 'walsender') AND application_name <> $1
+    WHERE backend_type IN ('client backend', 'walsender') AND application_name NOT IN ($1, $2)
       AND (backend_xmin IS NOT NULL OR backend_xid IS NOT NULL)
     ORDER BY xact_start LIMIT 1) AS oldest ON true`
 
@@ -109,7 +110,7 @@ func samplePrimary(ctx context.Context, dsn string, recorder *recorder) {
 func queryPrimarySample(ctx context.Context, conn *pgx.Conn) (sample checker.PrimarySample, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	err = conn.QueryRow(ctx, primarySampleSQL, applicationName).Scan(
+	err = conn.QueryRow(ctx, primarySampleSQL, applicationName, workload.ApplicationName).Scan(
 		&sample.Flushed, &sample.Slots, &sample.OldestSnapshotAge, &sample.OldestSnapshotOwner, &sample.SynchronousStandbys)
 	return sample, err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"os"
 	"sync"
 	"time"
@@ -72,8 +73,10 @@ func describeFailure(err error) *checker.Failure {
 
 // session is a client connection that is opened again after it breaks.
 type session struct {
-	dsn  string
-	conn *pgx.Conn
+	dsn string
+	// parameters are added to the startup message.
+	parameters map[string]string
+	conn       *pgx.Conn
 }
 
 func (s *session) connect(ctx context.Context) (*pgx.Conn, error) {
@@ -86,6 +89,7 @@ func (s *session) connect(ctx context.Context) (*pgx.Conn, error) {
 	}
 	config.ConnectTimeout = connectTimeout
 	config.RuntimeParams["application_name"] = applicationName
+	maps.Copy(config.RuntimeParams, s.parameters)
 	s.conn, err = pgx.ConnectConfig(ctx, config)
 	return s.conn, err
 }

@@ -12,22 +12,24 @@ import (
 
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/lab/workload"
 	"slipstream/internal/notify"
 )
 
 const (
-	// recoveryTimeout exceeds the checker's bound, so that the history shows by how much a recovery is late.
-	recoveryTimeout = checker.RecoveryBound + 15*time.Second
-	probeTimeout    = 500 * time.Millisecond
+	// DefaultRecoveryTimeout exceeds the checker's bound, so that the history shows by how much a recovery is late.
+	DefaultRecoveryTimeout = checker.RecoveryBound + 15*time.Second
+	probeTimeout           = 500 * time.Millisecond
 )
 
 // recording drives the load against a deployment and records everything that the checker needs.
 // It reaches the nodes only as a client or an operator would.
 type recording struct {
 	*recorder
-	seed       uint64
-	load       float64
+	options    Options
 	primaryDSN string
+	// freight is nil unless Options.Freight is set.
+	freight *freight
 
 	writeLog    writeLog
 	commitOrder commitOrder
@@ -41,7 +43,10 @@ type recording struct {
 func formatNodeName(role cluster.Role, index int) string { return fmt.Sprintf("%s-%d", role, index) }
 
 func createRecording(historyPath string, options Options) (*recording, error) {
-	run := checker.Run{Seed: options.Seed, Source: options.Source}
+	run := checker.Run{Seed: options.Seed, Source: options.Source, Overloaded: options.Overloaded}
+	if load := options.Freight; load != nil {
+		run.Freight = &checker.FreightLoad{BookingRate: load.BookingRate, ShipmentCount: load.Dataset.ShipmentCount, ClientCount: load.ClientCount}
+	}
 	for index := range options.RelayCount {
 		run.Relays = append(run.Relays, formatNodeName(cluster.RoleRelay, index))
 	}
@@ -52,23 +57,33 @@ func createRecording(historyPath string, options Options) (*recording, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &recording{recorder: recorder, seed: options.Seed, load: options.Load}, nil
+	r := &recording{recorder: recorder, options: options}
+	if load := options.Freight; load != nil {
+		r.freight = &freight{options: *load, workload: workload.New(load.Dataset, load.ZipfExponent, options.Seed), recorder: recorder, acceptsStale: options.Overloaded}
+	}
+	return r, nil
 }
 
-// preparePrimary creates the workload's tables, the test_decoding slot and the initial rows.
+// preparePrimary creates the workload's tables, the oracle's slot and the initial rows.
 // It fails if one of the tables exists, so it never touches data that it did not create.
-func (r *recording) preparePrimary(ctx context.Context, dsn string) error {
+// isReplicated says whether replicas follow the primary already.
+func (r *recording) preparePrimary(ctx context.Context, dsn string, isReplicated bool) error {
 	r.primaryDSN, r.commitOrder.dsn, r.commitOrder.recorder = dsn, dsn, r.recorder
-	writer := newWriter(0, r.seed, dsn, &r.writeLog, r.recorder)
+	writer := r.newWriter(0)
 	defer writer.close()
 	conn, err := writer.connect(ctx)
 	if err != nil {
 		return err
 	}
-	if _, err := conn.Exec(ctx, buildSchemaSQL()); err != nil {
+	if _, err := conn.Exec(ctx, buildSchemaSQL()+"CREATE PUBLICATION "+oracleSlotName); err != nil {
 		return fmt.Errorf("create the workload's tables: %w", err)
 	}
-	if _, err := conn.Exec(ctx, "SELECT pg_create_logical_replication_slot($1, 'test_decoding')", oracleSlotName); err != nil {
+	if r.freight != nil {
+		if err := r.freight.workload.Create(ctx, dsn, r.options.Seed, isReplicated); err != nil {
+			return err
+		}
+	}
+	if _, err := conn.Exec(ctx, "SELECT pg_create_logical_replication_slot($1, 'pgoutput')", oracleSlotName); err != nil {
 		return fmt.Errorf("create slot %s: %w", oracleSlotName, err)
 	}
 	if _, err := queryPrimarySample(ctx, conn); err != nil {
@@ -100,8 +115,8 @@ func (r *recording) start(ctx context.Context, manifest cluster.Manifest) error 
 	for _, profile := range writerProfiles {
 		for range profile.count {
 			streamIndex++
-			writer := newWriter(streamIndex, r.seed, r.primaryDSN, &r.writeLog, r.recorder)
-			r.writers.Go(func() { writer.run(writerContext, profile, r.load) })
+			writer := r.newWriter(streamIndex)
+			r.writers.Go(func() { writer.run(writerContext, profile, r.options.Load) })
 		}
 	}
 	for index, probe := range r.probes {
@@ -109,12 +124,38 @@ func (r *recording) start(ctx context.Context, manifest cluster.Manifest) error 
 		r.observers.Go(func() { replica.run(observerContext) })
 		for _, meanPause := range readerMeanPauses {
 			streamIndex++
-			random := rand.New(rand.NewPCG(r.seed, uint64(streamIndex)))
+			random := rand.New(rand.NewPCG(r.options.Seed, uint64(streamIndex)))
 			reader := &reader{session: session{dsn: probe.dsn}, node: probe.node, recorder: r.recorder}
-			r.observers.Go(func() { reader.run(observerContext, random, time.Duration(float64(meanPause)/r.load), &r.writeLog) })
+			r.observers.Go(func() {
+				reader.run(observerContext, random, time.Duration(float64(meanPause)/r.options.Load), &r.writeLog)
+			})
+		}
+	}
+	if r.freight != nil {
+		r.writers.Go(func() { r.freight.runBookings(writerContext, r.primaryDSN) })
+		r.writers.Go(func() { r.freight.runRebills(writerContext, r.primaryDSN) })
+		for node, dsn := range r.getDSNByNode() {
+			r.observers.Go(func() { r.freight.runClients(observerContext, node, dsn) })
 		}
 	}
 	return nil
+}
+
+func (r *recording) getDSNByNode() map[string]string {
+	dsnByNode := map[string]string{checker.PrimaryNode: r.primaryDSN}
+	for _, probe := range r.probes {
+		dsnByNode[probe.node] = probe.dsn
+	}
+	return dsnByNode
+}
+
+// waitUntilRecovered waits until every node has caught up. None does under overload, so it then only gives them time to restart.
+func (r *recording) waitUntilRecovered(ctx context.Context) error {
+	if r.options.Overloaded {
+		notify.Sleep(ctx, r.options.MaxFaultDuration)
+		return context.Cause(ctx)
+	}
+	return r.waitUntilApplied(ctx, r.now())
 }
 
 // poll calls attempt until it returns nil or ctx ends, and then returns its last error.
@@ -137,7 +178,7 @@ func poll(ctx context.Context, attempt func() error) error {
 // waitUntilApplied waits until every node has a write that began at or after since, and each replica
 // answers a fresh read of all tables. This only paces the run: the checker judges the recorded reads.
 func (r *recording) waitUntilApplied(ctx context.Context, since checker.Time) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, r.options.getRecoveryTimeout())
 	defer cancel()
 	var demanded *write
 	err := poll(ctx, func() error {
@@ -179,16 +220,19 @@ func (r *recording) finish(ctx context.Context) error {
 	r.record(checker.Event{LoadEnd: r.now()})
 	r.stopWriters()
 	r.writers.Wait()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryTimeout)
-	defer cancel()
-	writer := newWriter(0, r.seed, r.primaryDSN, &r.writeLog, r.recorder)
+	writer := r.newWriter(0)
 	defer writer.close()
-	err := r.recordFinalState(ctx, writer)
+	err := r.recordFinalState(context.WithoutCancel(ctx), writer)
+	if r.freight != nil && err == nil {
+		err = r.freight.recordChecksums(ctx, r.getDSNByNode())
+	}
 	r.stopObservers()
 	r.observers.Wait()
 	for _, probe := range r.probes {
 		probe.close()
 	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), DefaultRecoveryTimeout)
+	defer cancel()
 	return errors.Join(err, poll(ctx, func() error {
 		conn, err := writer.connect(ctx)
 		if err == nil {
@@ -199,6 +243,8 @@ func (r *recording) finish(ctx context.Context) error {
 }
 
 func (r *recording) recordFinalState(ctx context.Context, writer *writer) error {
+	ctx, cancel := context.WithTimeout(ctx, r.options.getRecoveryTimeout())
+	defer cancel()
 	// The last transaction flushes every earlier one, and marks the end of the commit order.
 	last := writerProfile{kind: "final", generate: func(g *generator) { g.change(checker.Update, checker.Account, 0, 0) }}
 	if err := poll(ctx, func() error { return writer.write(ctx, last) }); err != nil {

@@ -23,7 +23,7 @@ func TestOracleMatchesPrimaryAcrossCrashes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := recording.preparePrimary(t.Context(), primary.TCPDSN()); err != nil {
+	if err := recording.preparePrimary(t.Context(), primary.TCPDSN(), false); err != nil {
 		t.Fatal(err)
 	}
 	if err := recording.start(t.Context(), cluster.Manifest{}); err != nil {

@@ -29,8 +29,16 @@ type Options struct {
 	OutputDirectory string
 	Seed            uint64
 	// Load scales the rate of writes and reads. At 1 the primary commits about 300 transactions a second.
-	Load   float64
-	Logger *slog.Logger
+	Load float64
+	// Freight, if set, adds the benchmark's workload. The nodes of Run then have their default settings.
+	Freight *FreightOptions
+	// Overloaded declares that the deployment cannot sustain the load. Faults do not wait for recoveries, and delays are not judged.
+	Overloaded bool
+	// OmitRewrites leaves out the DDL after which replicas copy a table again.
+	OmitRewrites bool
+	// RecoveryTimeout ends a run whose nodes do not recover. It does not change the checker's bound. It is at least DefaultRecoveryTimeout.
+	RecoveryTimeout time.Duration
+	Logger          *slog.Logger
 
 	// The remaining fields apply only to Run.
 	Executable, PostgresBinDirectory, Source string
@@ -39,15 +47,28 @@ type Options struct {
 	// Kinds are glob patterns of fault kinds. The default is all kinds.
 	Kinds            []string
 	MaxFaultDuration time.Duration
+	// MaxDuration, if not zero, is the time under load after which no further round begins.
+	MaxDuration time.Duration
 	// WarmUp is the time under load before the first fault.
 	WarmUp time.Duration
 	// Tmpfs puts each relay and replica on a tmpfs, which full-disk faults need.
 	Tmpfs bool
+	// PrimarySettings and StoreSettings override server parameters.
+	PrimarySettings, StoreSettings map[string]string
+}
+
+func (o Options) getRecoveryTimeout() time.Duration {
+	return max(o.RecoveryTimeout, DefaultRecoveryTimeout)
 }
 
 func (o Options) startRecording() (*recording, error) {
 	if o.Load <= 0 || o.RelayCount < 1 || o.ReplicaCount < 1 {
 		return nil, fmt.Errorf("load (%g), relay count (%d) and replica count (%d) must be positive", o.Load, o.RelayCount, o.ReplicaCount)
+	}
+	if o.Freight != nil {
+		if err := o.Freight.validate(); err != nil {
+			return nil, err
+		}
 	}
 	if err := os.MkdirAll(o.OutputDirectory, 0o755); err != nil {
 		return nil, err
@@ -85,11 +106,15 @@ func Run(ctx context.Context, options Options) (*checker.Report, error) {
 }
 
 func (d *deployment) runRounds(ctx context.Context, rounds []round) error {
+	startTime := time.Now()
 	notify.Sleep(ctx, d.options.WarmUp)
 	if err := d.waitUntilRecovered(ctx); err != nil {
 		return fmt.Errorf("before the first fault: %w", err)
 	}
 	for number, faults := range rounds {
+		if d.options.MaxDuration > 0 && time.Since(startTime) > d.options.MaxDuration {
+			break
+		}
 		failures := make([]error, len(faults))
 		var group sync.WaitGroup
 		for index, planned := range faults {
@@ -99,7 +124,7 @@ func (d *deployment) runRounds(ctx context.Context, rounds []round) error {
 		if err := errors.Join(append(failures, d.waitUntilRecovered(ctx))...); err != nil {
 			return fmt.Errorf("round %d of %d: %w", number+1, len(rounds), err)
 		}
-		d.options.Logger.Info("all nodes recovered", "round", number+1, "round_count", len(rounds))
+		d.options.Logger.Info("round ended", "end", d.recording.now().Round(time.Millisecond).Seconds(), "round", number+1, "round_count", len(rounds))
 	}
 	return nil
 }
@@ -148,7 +173,7 @@ func (d *deployment) waitUntilRecovered(ctx context.Context) error {
 			}
 		})
 	}
-	err := d.recording.waitUntilApplied(ctx, d.recording.now())
+	err := d.recording.waitUntilRecovered(ctx)
 	cancel(nil)
 	watchers.Wait()
 	return err

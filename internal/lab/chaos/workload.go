@@ -61,6 +61,7 @@ type generator struct {
 	// firstPrivateID starts the ids that only this writer uses in booking, keyless and batch.
 	firstPrivateID int64
 	savepointCount int64
+	omitsRewrites  bool
 }
 
 func (g *generator) generate(profile writerProfile) script {
@@ -237,7 +238,9 @@ func generateSchemaChange(g *generator) {
 	case 6:
 		g.addSchemaChange("CLUSTER scratch USING scratch_pkey")
 	case 7:
-		g.change(checker.Rewrite, checker.Scratch, 0, scratchRowCount-1)
+		if !g.omitsRewrites {
+			g.change(checker.Rewrite, checker.Scratch, 0, scratchRowCount-1)
+		}
 	}
 	g.change(checker.Update, checker.Scratch, g.random.Int64N(scratchRowCount), scratchRowCount-1)
 	g.abort = g.chance(0.15)

@@ -42,10 +42,13 @@ type writer struct {
 	recorder  *recorder
 }
 
-func newWriter(index int, seed uint64, dsn string, log *writeLog, recorder *recorder) *writer {
+func (r *recording) newWriter(index int) *writer {
 	return &writer{
-		session: session{dsn: dsn}, index: index, log: log, recorder: recorder,
-		generator: generator{random: rand.New(rand.NewPCG(seed, uint64(index))), firstPrivateID: int64(index) * privateRangeSize},
+		session: session{dsn: r.primaryDSN}, index: index, log: &r.writeLog, recorder: r.recorder,
+		generator: generator{
+			random: rand.New(rand.NewPCG(r.options.Seed, uint64(index))), firstPrivateID: int64(index) * privateRangeSize,
+			omitsRewrites: r.options.OmitRewrites,
+		},
 	}
 }
 
@@ -100,7 +103,7 @@ func (w *writer) write(ctx context.Context, profile writerProfile) error {
 
 func (w *writer) sendSteps(ctx context.Context, conn *pgx.Conn, script script, transaction *checker.Transaction) error {
 	// The advisory lock orders this transaction after the writer's previous one, whose outcome may be
-	// unknown. The message identifies the transaction in test_decoding's output.
+	// unknown. The message identifies the transaction in the commit order.
 	begin := fmt.Sprintf("BEGIN; SELECT pg_advisory_xact_lock(%d), pg_logical_emit_message(true, '%s', '%d')", w.index, messagePrefix, transaction.ID)
 	if script.asynchronous {
 		begin += "; SET LOCAL synchronous_commit = off"

@@ -24,12 +24,19 @@ type Violation struct {
 	Node    string  `json:"node"`
 	Time    Time    `json:"time"`
 	Message string  `json:"message"`
+	// IsDelay marks a missed bound on the progress of replication, which no deployment meets under overload.
+	IsDelay bool `json:"is_delay,omitempty"`
 }
 
 type violationList []Violation
 
 func (l *violationList) add(promise Promise, node string, at Time, format string, arguments ...any) {
-	*l = append(*l, Violation{promise, node, at, fmt.Sprintf(format, arguments...)})
+	*l = append(*l, Violation{Promise: promise, Node: node, Time: at, Message: fmt.Sprintf(format, arguments...)})
+}
+
+func (l *violationList) addDelay(promise Promise, node string, at Time, format string, arguments ...any) {
+	l.add(promise, node, at, format, arguments...)
+	(*l)[len(*l)-1].IsDelay = true
 }
 
 // Check checks history against every promise. It returns an error if the history is incomplete or
@@ -50,8 +57,13 @@ func Check(history *History) (*Report, error) {
 		checkLiveness(history, oracle, episodes),
 		checkFreshness(history, oracle),
 		checkPrimarySafety(history, episodes),
+		checkFreight(history),
 	)
 	slices.SortStableFunc(report.Violations, func(a, b Violation) int { return int(a.Time - b.Time) })
+	if history.Run.Overloaded {
+		report.Delays = filter(report.Violations, func(violation Violation) bool { return violation.IsDelay })
+		report.Violations = filter(report.Violations, func(violation Violation) bool { return !violation.IsDelay })
+	}
 	return report, nil
 }
 
@@ -74,5 +86,5 @@ func validateHistory(history *History, oracle *oracle) error {
 			return fmt.Errorf("%s answered no read of all tables", node)
 		}
 	}
-	return nil
+	return validateFreight(history)
 }

@@ -88,7 +88,7 @@ func checkSeeds(node string, samples []Sample, episodes map[string][]episode, re
 		if during := findEpisode(episodes[node], seed.End); during != nil {
 			// A relay's loss lasts until that relay has recovered. It excuses a seed only if no relay stayed healthy.
 			hasHealthyRelay := slices.ContainsFunc(relays, func(relay string) bool {
-				return !overlapsEpisode(episodes, []string{relay}, during.start, seed.End, func(*episode) bool { return true })
+				return !overlapsEpisode(episodes, []string{relay}, during.start, seed.End, acceptEveryEpisode)
 			})
 			justified = justified || during.losesData() || !hasHealthyRelay && overlapsEpisode(episodes, relays, during.start, seed.End, (*episode).losesData)
 		}

@@ -15,6 +15,8 @@ func (e *episode) losesData() bool {
 	return slices.ContainsFunc(e.faults, func(fault Fault) bool { return fault.LosesData })
 }
 
+func acceptEveryEpisode(*episode) bool { return true }
+
 // getLastHealed returns the fault whose end started the recovery.
 func (e *episode) getLastHealed() Fault {
 	return slices.MaxFunc(e.faults, func(a, b Fault) int { return int(a.End - b.End) })

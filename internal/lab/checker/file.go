@@ -23,6 +23,10 @@ type Event struct {
 	Fault         *Fault         `json:"fault,omitempty"`
 	Exit          *Exit          `json:"exit,omitempty"`
 	LoadEnd       Time           `json:"load_end,omitempty"`
+
+	FreightWrite     *FreightWrite     `json:"freight_write,omitempty"`
+	FreightRead      *FreightRead      `json:"freight_read,omitempty"`
+	FreightChecksums *FreightChecksums `json:"freight_checksums,omitempty"`
 }
 
 // ReadHistory parses a history file.
@@ -52,6 +56,12 @@ func ReadHistory(reader io.Reader) (*History, error) {
 			history.Faults = append(history.Faults, *event.Fault)
 		case event.Exit != nil:
 			history.Exits = append(history.Exits, *event.Exit)
+		case event.FreightWrite != nil:
+			history.FreightWrites = append(history.FreightWrites, *event.FreightWrite)
+		case event.FreightRead != nil:
+			history.FreightReads = append(history.FreightReads, *event.FreightRead)
+		case event.FreightChecksums != nil:
+			history.FreightChecksums = append(history.FreightChecksums, *event.FreightChecksums)
 		case event.LoadEnd != 0:
 			history.LoadEnd = event.LoadEnd
 		default:

@@ -1,7 +1,7 @@
 // Package checker decides whether a recorded history satisfies promises P1 to P5.
 //
-// A history holds what clients sent and received, the commit order that PostgreSQL's test_decoding
-// plugin reported, samples of each node's status, and the injected faults. The package imports no
+// A history holds what clients sent and received, the commit order that PostgreSQL's logical
+// decoding reported, samples of each node's status, and the injected faults. The package imports no
 // other package of this module, so a defect in the product cannot hide itself in the oracle.
 package checker
 
@@ -33,12 +33,15 @@ const PrimaryNode = "primary"
 
 // Run describes the deployment that a history was recorded from.
 type Run struct {
-	FormatVersion int       `json:"format_version"`
-	Seed          uint64    `json:"seed"`
-	Source        string    `json:"source"`
-	StartedAt     time.Time `json:"started_at"` // wall clock at Time 0
-	Relays        []string  `json:"relays"`
-	Replicas      []string  `json:"replicas"`
+	FormatVersion int          `json:"format_version"`
+	Seed          uint64       `json:"seed"`
+	Source        string       `json:"source"`
+	StartedAt     time.Time    `json:"started_at"` // wall clock at Time 0
+	Relays        []string     `json:"relays"`
+	Replicas      []string     `json:"replicas"`
+	Freight       *FreightLoad `json:"freight,omitempty"`
+	// Overloaded declares that the load exceeded what the deployment sustains, so that delays are reported but not judged.
+	Overloaded bool `json:"overloaded,omitempty"`
 }
 
 // Outcome is what a client learned about its transaction.
@@ -72,7 +75,7 @@ type Transaction struct {
 	Failure     *Failure `json:"failure,omitempty"`
 }
 
-// Commit is a transaction's end LSN according to test_decoding.
+// Commit is a transaction's end LSN according to logical decoding.
 type Commit struct {
 	TransactionID int64 `json:"transaction_id"`
 	Position      LSN   `json:"position"`
@@ -163,6 +166,11 @@ type History struct {
 	PrimarySamples []PrimarySample
 	Faults         []Fault
 	Exits          []Exit
+
+	FreightWrites    []FreightWrite
+	FreightReads     []FreightRead
+	FreightChecksums []FreightChecksums
+
 	// LoadEnd is the time at which the writers were told to stop; 0 if the recording is incomplete.
 	LoadEnd Time
 }

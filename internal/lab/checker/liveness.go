@@ -1,7 +1,9 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -28,15 +30,15 @@ func checkLiveness(history *History, oracle *oracle, episodes map[string][]episo
 			if episode.recovered != never {
 				result = "after " + (episode.recovered - episode.healed).String()
 			}
-			violations.add(Liveness, node, episode.healed, "expected lag under %s within %s after %s of %s healed; recovered %s",
-				LagBound, RecoveryBound, fault.Kind, fault.Node, result)
+			violations.addDelay(Liveness, node, episode.healed, "expected lag under %s within %s after %s of %s healed; recovered %s; states: %s",
+				LagBound, RecoveryBound, fault.Kind, fault.Node, result, describeStates(history.listSamples(node), episode.healed, episode.recovered))
 		}
 	}
 	for _, node := range history.Run.Replicas {
 		for _, stall := range listStalls(history, oracle, node, episodes[node]) {
 			if stall.end-stall.start > StallBound {
-				violations.add(Liveness, node, stall.start, "the visible position stood at %s for %s, expected at most %s",
-					stall.position, stall.end-stall.start, StallBound)
+				violations.addDelay(Liveness, node, stall.start, "the visible position stood at %s for %s, expected at most %s; states: %s",
+					stall.position, stall.end-stall.start, StallBound, describeStates(history.listSamples(node), stall.start, stall.end))
 			}
 		}
 		for _, sample := range listWatchdogResolutions(history.listSamples(node)) {
@@ -49,6 +51,27 @@ func checkLiveness(history *History, oracle *oracle, episodes map[string][]episo
 		violations.add(Liveness, exit.Node, exit.Time, "the process exited by itself: %s", exit.Status)
 	}
 	return violations
+}
+
+// describeStates returns the time that a node spent in each state between start and end, in the order of first occurrence.
+func describeStates(samples []Sample, start, end Time) string {
+	var states []string
+	durations := map[string]time.Duration{}
+	for _, sample := range samples {
+		if sample.End <= start || sample.End > end {
+			continue
+		}
+		state := cmp.Or(sample.State, "unreachable")
+		if durations[state] == 0 {
+			states = append(states, state)
+		}
+		durations[state] += sample.End - start
+		start = sample.End
+	}
+	for index, state := range states {
+		states[index] += " " + formatSeconds(durations[state])
+	}
+	return strings.Join(states, ", ")
 }
 
 // stall is a period in which a replica had pending commits, no excuse, and made no progress.

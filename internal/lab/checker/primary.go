@@ -23,7 +23,7 @@ const (
 //   - the slots advance whatever happens to replicas and readers.
 func checkPrimarySafety(history *History, episodes map[string][]episode) []Violation {
 	var violations violationList
-	primaryFaults := filter(history.Faults, func(fault Fault) bool { return fault.Node == PrimaryNode })
+	primaryFaults := history.listFaultsAffecting(PrimaryNode)
 	for _, transaction := range history.Transactions {
 		failure := transaction.Failure
 		if failure == nil || overlapsAny(primaryFaults, transaction.Start, transaction.End) {
@@ -34,7 +34,6 @@ func checkPrimarySafety(history *History, episodes map[string][]episode) []Viola
 		}
 	}
 
-	always := func(*episode) bool { return true }
 	copyRequests := filter(history.Transactions, func(transaction Transaction) bool {
 		return slices.ContainsFunc(transaction.Operations, func(operation Operation) bool { return operation.Kind == Rewrite })
 	})
@@ -46,7 +45,7 @@ func checkPrimarySafety(history *History, episodes map[string][]episode) []Viola
 			return PrimarySample{}, false
 		}
 		earlier = samples[count-1]
-		return earlier, !overlapsEpisode(episodes, history.Run.Relays, earlier.Time, sample.Time, always)
+		return earlier, !overlapsEpisode(episodes, history.Run.Relays, earlier.Time, sample.Time, acceptEveryEpisode)
 	}
 	for _, sample := range samples {
 		if sample.SynchronousStandbys > 0 {
@@ -60,7 +59,7 @@ func checkPrimarySafety(history *History, episodes map[string][]episode) []Viola
 			// Only a fault makes a copy of this workload slow. The primary has RecoveryBound after the fault
 			// to notice that the copy was abandoned.
 			interrupted := overlapsEpisode(episodes, history.Run.Replicas, taken, sample.Time, func(e *episode) bool { return sample.Time <= e.healed+RecoveryBound })
-			if !overlapsEpisode(episodes, history.Run.Relays, sample.Time-snapshotBound, sample.Time, always) && (!mayCopy || !interrupted) {
+			if !overlapsEpisode(episodes, history.Run.Relays, sample.Time-snapshotBound, sample.Time, acceptEveryEpisode) && (!mayCopy || !interrupted) {
 				violations.add(PrimarySafety, PrimaryNode, sample.Time, "%s has held a snapshot for %s", sample.OldestSnapshotOwner, sample.OldestSnapshotAge)
 			}
 		}
@@ -69,11 +68,11 @@ func checkPrimarySafety(history *History, episodes map[string][]episode) []Viola
 				violations.add(PrimarySafety, PrimaryNode, sample.Time, "slot %s holds an xmin", slot.Name)
 			}
 			if earlier, healthy := getFlushedBefore(sample, confirmBound); healthy && slot.Confirmed != 0 && slot.Confirmed < earlier.Flushed {
-				violations.add(PrimarySafety, PrimaryNode, sample.Time, "slot %s has confirmed %s, but %s was flushed %s earlier",
+				violations.addDelay(PrimarySafety, PrimaryNode, sample.Time, "slot %s has confirmed %s, but %s was flushed %s earlier",
 					slot.Name, slot.Confirmed, earlier.Flushed, sample.Time-earlier.Time)
 			}
 			if earlier, healthy := getFlushedBefore(sample, releaseBound); healthy && slot.Restart != 0 && slot.Restart < earlier.Flushed {
-				violations.add(PrimarySafety, PrimaryNode, sample.Time, "slot %s retains WAL from %s, but %s was flushed %s earlier",
+				violations.addDelay(PrimarySafety, PrimaryNode, sample.Time, "slot %s retains WAL from %s, but %s was flushed %s earlier",
 					slot.Name, slot.Restart, earlier.Flushed, sample.Time-earlier.Time)
 			}
 		}

@@ -39,11 +39,14 @@ type Report struct {
 	WatchdogResolutions int         `json:"watchdog_resolutions"`
 	MaxSpilledBytes     int64       `json:"max_spilled_bytes"`
 	Violations          []Violation `json:"violations"`
+	// Delays are the missed bounds of an overloaded run.
+	Delays  []Violation     `json:"delays,omitempty"`
+	Freight *FreightSummary `json:"freight,omitempty"`
 }
 
 func buildReport(history *History, oracle *oracle, episodes map[string][]episode) *Report {
 	report := &Report{
-		Run: history.Run, Duration: history.LoadEnd, FaultCount: len(history.Faults),
+		Run: history.Run, Duration: history.LoadEnd, FaultCount: len(history.Faults), Freight: summarizeFreight(history, episodes),
 		Transactions: map[Outcome]int{}, FailedReads: map[string]int{}, Faults: map[string]*FaultSummary{},
 	}
 	for _, transaction := range history.Transactions {
@@ -121,6 +124,9 @@ func (r *Report) Print(output io.Writer) {
 	fmt.Fprintf(output, "seed %d, source %s, %d relays, %d replicas, %s\n",
 		r.Run.Seed, r.Run.Source, len(r.Run.Relays), len(r.Run.Replicas), r.Duration.Round(time.Second))
 	fmt.Fprintf(output, "transactions: %v\nreads checked: %d; failed, by SQLSTATE: %v\n", r.Transactions, r.CheckedReads, r.FailedReads)
+	if r.Freight != nil {
+		r.Freight.print(output, *r.Run.Freight)
+	}
 	fmt.Fprintf(output, "faults: %d; seeds: %d; watchdog_resolutions: %d; highest spilled_bytes: %d\n\n",
 		r.FaultCount, r.Seeds, r.WatchdogResolutions, r.MaxSpilledBytes)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
@@ -131,9 +137,16 @@ func (r *Report) Print(output io.Writer) {
 			formatSeconds(summary.Stall), formatSeconds(summary.Recovery), formatSeconds(summary.OverlappedRecovery))
 	}
 	table.Flush()
-	fmt.Fprintf(output, "\nviolations: %d\n", len(r.Violations))
+	if r.Run.Overloaded {
+		r.printViolations(output, "delays, which are not judged under overload", r.Delays)
+	}
+	r.printViolations(output, "violations", r.Violations)
+}
+
+func (r *Report) printViolations(output io.Writer, title string, violations []Violation) {
+	fmt.Fprintf(output, "\n%s: %d\n", title, len(violations))
 	printed := map[string]int{}
-	for _, violation := range r.Violations {
+	for _, violation := range violations {
 		key := string(violation.Promise) + violation.Node
 		if printed[key]++; printed[key] <= maxPrintedViolationsPerNode {
 			fmt.Fprintf(output, "  %s %s at %.3fs (%s UTC): %s\n", violation.Promise, violation.Node, violation.Time.Seconds(),
