@@ -20,3 +20,31 @@ simulated by removing unsynced growth. Not covered: truncation while the store r
 
 A one-off run looked for false alarms: 58 kills and stops of a replica or its store (PostgreSQL 14, 15 and 18), under
 inserts, deletes, `VACUUM`, `TRUNCATE` and `DROP TABLE` with `max_wal_size = 48MB`. None caused a seed. No real power loss was tested.
+
+## Second design: no sync of busy files, and checks while the store runs
+
+The first design synced every written file after each checkpoint, which was suspected of causing lag peaks. It was also blind while the store ran. The journal of
+fault testing says that the store keeps WAL for the guard, but `wal_keep_size` was not among the settings; it is now.
+
+**Durable sizes.** A size that was measured before a checkpoint's redo point is durable once that checkpoint completes. The redo point is unknown until then, so each file
+keeps up to 16 (size, WAL position) steps. They are stored, so a checkpoint that completes just before a crash counts too. Only a new file is synced, once.
+
+**Truncation while running.** The same comparison runs every 2 s, and `pg_waldump` reads the last seconds of WAL only if a file is short. The scan's start advances
+only while no `VACUUM` is truncating, which replaces the guess that a logged truncation is executed within one period.
+
+| Option for zeroed pages | Result |
+|---|---|
+| Any zero page below the size is damage | Wrong: bulk extension and crashes leave zero pages, and a new page is zero on disk until its buffer is written. |
+| Ask the free space map | Rejected unbuilt: it is not logged, and omits pages that a bulk insert has reserved. |
+| Compare an index scan with a heap scan | Rejected unbuilt: it costs a random read per row, and the index scan marks entries of a zero page dead, which erases the evidence. |
+| `vacuum_truncate = off`, with truncation only by the guard | Rejected unbuilt: exact, but the option shows in `\d+` and dumps, and setting it competes with autovacuum for a lock. |
+| **Chosen:** a page that has had content on disk never becomes zero | One 24-byte read per page, and a few ranges per file. |
+
+The exception is a truncation and regrowth between two measurements, whose WAL is long gone when the scrub arrives. Two independent signs reveal it in time: the file's last
+used page is zero on disk, or the vacuum has changed `relpages` or its counter. A false alarm needs both to be absent: a vacuum that is cancelled right after it truncates, and
+regrowth past the old size within 2 s that has written that page and skipped an earlier one. It would cost a seed.
+
+**Recycled WAL.** The fallback accepted any size of at least `relpages`, which is 0 for a table that was never analyzed. It now also requires a change since the record.
+
+`TestFileGuard` runs 12 harmless and 10 damaging histories with a crash, with a shutdown and on a running server. `TestFileGuardAcceptsConcurrentMaintenance` runs `COPY`, `VACUUM`,
+`TRUNCATE`, `VACUUM FULL`, `REINDEX CONCURRENTLY`, checkpoints and crashes beside the guard; `-guard-stress` sets its duration.

@@ -39,7 +39,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 		return err
 	}
 	defer applyStore.Close()
-	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.sizeGuard.CheckRelations(ctx, conn) }); err != nil {
+	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.fileGuard.CheckRelations(ctx, conn) }); err != nil {
 		return err
 	}
 	if err := s.openDatabase(ctx, database); err != nil {
@@ -71,7 +71,12 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	})
 	group.Go(func() error {
 		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error {
-			return notify.RepeatPeriodically(ctx, sizeRecordPeriod, func() error { return s.sizeGuard.RecordSizes(ctx, conn) })
+			return notify.RepeatPeriodically(ctx, sizeRecordPeriod, func() error {
+				if err := s.fileGuard.RecordSizes(ctx, conn); err != nil {
+					return err
+				}
+				return s.fileGuard.ScrubPages(ctx, conn)
+			})
 		})
 	})
 	group.Go(func() error { return schema.RunMaintenance(ctx, s.connectDatabase, s.config.Schema, s.logger) })
@@ -175,10 +180,7 @@ func (n *node) recordFinalSizes(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalRecordTimeout)
 	defer cancel()
-	// A record depends on the WAL since the previous one. After two, that is within wal_keep_size at any load.
-	if err := n.useDatabase(ctx, address.Database, func(conn *pgx.Conn) error {
-		return errors.Join(n.sizeGuard.RecordSizes(ctx, conn), n.sizeGuard.RecordSizes(ctx, conn))
-	}); err != nil {
+	if err := n.useDatabase(ctx, address.Database, func(conn *pgx.Conn) error { return n.fileGuard.RecordSizes(ctx, conn) }); err != nil {
 		n.logger.Warn("could not record the final sizes of the store's files", "error", err)
 	}
 }

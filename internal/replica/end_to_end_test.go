@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
@@ -55,6 +56,36 @@ func TestShortRelationFileCausesASeed(t *testing.T) {
 		if reason := c.GetReplicaStatus(t, 0).SeedReason; !strings.Contains(reason, testCase.expectedReason) || (reason == "") != (testCase.expectedReason == "") {
 			t.Errorf("round %d: the reason for seeding is %q, expected %q", round, reason, testCase.expectedReason)
 		}
+	}
+}
+
+func TestDamageToARunningStoreCausesASeed(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item SELECT generate_series(1, 10000)"})
+	node := c.Replicas[0]
+	for _, testCase := range []struct {
+		damage         func(file *os.File) error
+		expectedReason string
+	}{
+		{func(file *os.File) error { _, err := file.WriteAt(make([]byte, 8192), 3*8192); return err }, `"item" has zeros in page 3`},
+		{func(file *os.File) error { return file.Truncate(8192) }, `"item" has 8192 bytes`},
+	} {
+		path := pgtest.QueryValue[string](t, c.ConnectStore(t, 0), "SELECT pg_relation_filepath('public.item')")
+		pgtest.WaitUntil(t, "the table's pages are recorded", func() bool {
+			var record struct {
+				Files map[string]map[string]any
+			}
+			content, _ := os.ReadFile(filepath.Join(node.StoreDirectory(), "..", "sizes.json"))
+			return json.Unmarshal(content, &record) == nil && record.Files[path]["used_pages"] != nil
+		})
+		file, err := os.OpenFile(filepath.Join(node.StoreDirectory(), "data", path), os.O_WRONLY, 0)
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(testCase.damage(file), file.Close()))
+		pgtest.WaitUntil(t, "the replica seeds because "+testCase.expectedReason, func() bool {
+			return strings.Contains(c.GetReplicaStatus(t, 0).SeedReason, testCase.expectedReason)
+		})
+		c.AwaitReady(t)
+		c.CompareTables(t)
 	}
 }
 

@@ -70,8 +70,8 @@ type node struct {
 	readerPassword string
 	serverConfig   postgres.Config
 	server         *postgres.Server
-	// sizeGuard is used by the supervisor only, and replaced by each seed.
-	sizeGuard *store.SizeGuard
+	// fileGuard is used by the supervisor only, and replaced by each seed.
+	fileGuard *store.FileGuard
 	publisher *snapshot.Publisher
 	gateway   *gateway.Server
 	adminURL  string
@@ -184,7 +184,7 @@ func (n *node) openStore() (err error) {
 		Settings: settings, InitdbArguments: []string{"--data-checksums"},
 	}
 	n.server, err = postgres.Open(n.serverConfig)
-	n.sizeGuard = store.NewSizeGuard(n.server, n.getSizeRecordPath())
+	n.fileGuard = store.NewFileGuard(n.server, n.getSizeRecordPath())
 	return err
 }
 

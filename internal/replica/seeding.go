@@ -27,7 +27,7 @@ func (s *supervisor) seedStore(ctx context.Context) error {
 	if err := s.discardSeed(); err != nil {
 		return err
 	}
-	s.sizeGuard = store.NewSizeGuard(s.server, s.getSizeRecordPath())
+	s.fileGuard = store.NewFileGuard(s.server, s.getSizeRecordPath())
 	if err := s.startEmptyStore(ctx, s.server); err != nil {
 		return err
 	}

@@ -36,6 +36,8 @@ func buildStoreSettings(config Config) (map[string]string, error) {
 		// to 77 ms. It is off because max_wal_size bounds the time of crash recovery and the disk
 		// space. Set both where other replicas can serve during a recovery (journal/store-checkpoints.md).
 		"max_wal_size": "1536MB", "min_wal_size": "1536MB", "checkpoint_timeout": "15min",
+		// The file guard reads the WAL of the last seconds, also after a checkpoint, to recognize truncations by VACUUM.
+		"wal_keep_size":             "512MB",
 		"max_locks_per_transaction": "256",
 		"random_page_cost":          "1.1",
 		// Clients' errors and statements do not belong in the store's log.

@@ -171,7 +171,7 @@ func (n *node) startStore(ctx context.Context) error {
 		return fmt.Errorf("%w: its data directory is not of PostgreSQL %d", errUnseeded, expected)
 	}
 	n.server.Stop() // The server of a killed replica may still be shutting down.
-	if err := n.sizeGuard.InspectFiles(ctx); err != nil {
+	if err := n.fileGuard.InspectFiles(ctx); err != nil {
 		return err
 	}
 	if err = n.server.Start(ctx); err == nil || ctx.Err() != nil || store.IsDiskFull(err) || n.isDiskFull() {

@@ -1,0 +1,118 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/postgres"
+)
+
+// pageLoss is a recorded page that a file no longer has. It is damage unless the relation is gone or VACUUM truncated it.
+type pageLoss struct {
+	// PageIndex is the first such page, or missingFilePages.
+	PageIndex int64 `json:"page_index"`
+	// Description continues a sentence whose subject is the file.
+	Description string `json:"description"`
+	// IsWALMissing is set if a VACUUM could have truncated the file in WAL that has been recycled.
+	IsWALMissing bool `json:"is_wal_missing"`
+}
+
+func newSizeLoss(pageCount, expectedPageCount int64) pageLoss {
+	if pageCount == missingFilePages {
+		return pageLoss{PageIndex: pageCount, Description: "is missing"}
+	}
+	return pageLoss{PageIndex: pageCount, Description: fmt.Sprintf("has %d bytes, but %d were on disk", pageCount*pageBytes, expectedPageCount*pageBytes)}
+}
+
+// checkLosses returns an error that wraps ErrDamaged unless the running server has caused every loss.
+func (g *FileGuard) checkLosses(ctx context.Context, conn *pgx.Conn, losses map[string]pageLoss) error {
+	if len(losses) == 0 {
+		return nil
+	}
+	// The server removes a file only after the commit that drops or rewrites its relation is visible.
+	relations, err := listRelations(ctx, conn)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(losses, func(path string, _ pageLoss) bool { return relations[path].Path == "" })
+	if err := g.excludeTruncations(ctx, losses, g.record.WALStart); err != nil {
+		return err
+	}
+	return g.reportLosses(losses, relations)
+}
+
+// An odd value of flags includes the main fork.
+var truncationPattern = regexp.MustCompile(`desc: TRUNCATE (\S+) to (\d+) blocks flags [1357]`)
+
+// excludeTruncations deletes the losses that a truncation in the WAL explains, and applies the truncations to
+// the record. It reads from the record's WALStart or from latestStart, whichever is earlier and still exists.
+func (g *FileGuard) excludeTruncations(ctx context.Context, losses map[string]pageLoss, latestStart walLocation) error {
+	if len(losses) == 0 {
+		return nil
+	}
+	start := g.record.WALStart
+	if latestStart.LSN < start.LSN || g.isRecycled(start) {
+		start = latestStart
+	}
+	output, err := g.runProgram(ctx, "pg_waldump", "--rmgr=Storage", "--start="+start.LSN.String(), "--path="+postgres.ChildDirectory+"/data/pg_wal")
+	if err != nil {
+		return err
+	}
+	for _, match := range truncationPattern.FindAllStringSubmatch(output, -1) {
+		path := match[1]
+		pageCount, _ := strconv.ParseInt(match[2], 10, 64) // The pattern admits only digits.
+		if file := g.record.Files[path]; file != nil {
+			file.limitPages(pageCount)
+		}
+		if loss, ok := losses[path]; ok && pageCount <= loss.PageIndex {
+			delete(losses, path)
+		}
+	}
+	if g.isRecycled(g.record.WALStart) {
+		for path, loss := range losses {
+			loss.IsWALMissing = true
+			losses[path] = loss
+		}
+	}
+	return nil
+}
+
+func (g *FileGuard) isRecycled(location walLocation) bool {
+	_, err := os.Stat(filepath.Join(g.server.DataDirectory(), "pg_wal", location.Segment))
+	return err != nil
+}
+
+// reportLosses returns an error that wraps ErrDamaged for a loss in any of relations. If the WAL
+// is missing, it accepts the catalog as evidence: VACUUM stores the size to which it has truncated.
+func (g *FileGuard) reportLosses(losses map[string]pageLoss, relations map[string]relation) error {
+	for path, loss := range losses {
+		listed, exists := relations[path]
+		file := g.record.Files[path]
+		switch {
+		case !exists:
+		case loss.IsWALMissing && file != nil && listed.isNewerThan(file.vacuumState) && listed.CatalogPages <= loss.PageIndex:
+			file.limitPages(listed.CatalogPages)
+		default:
+			return fmt.Errorf("%w: file %s of relation %q %s", ErrDamaged, path, listed.Name, loss.Description)
+		}
+	}
+	return nil
+}
+
+// runProgram accepts any exit status: pg_waldump reports the end of the WAL as a failure.
+func (g *FileGuard) runProgram(ctx context.Context, program string, arguments ...string) (string, error) {
+	output, err := g.server.NewCommand(ctx, program, arguments...).CombinedOutput()
+	if exit, ok := errors.AsType[*exec.ExitError](err); err != nil && (!ok || !exit.Exited()) {
+		return "", fmt.Errorf("run %s: %w", program, err)
+	}
+	return string(output), nil
+}

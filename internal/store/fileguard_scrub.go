@@ -1,0 +1,91 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// One call of ScrubPages reads the headers of at most this many pages.
+const (
+	// maxNewPages is larger because a page is unprotected until it has been read once, and is then usually still cached.
+	maxNewPages      = 64 << 20 / pageBytes
+	maxVerifiedPages = 8 << 20 / pageBytes
+)
+
+// ScrubPages reads the next part of the tables and B-tree indexes. It returns an error that wraps
+// ErrDamaged if a page that had content is zero. It does nothing until CheckRelations has passed.
+func (g *FileGuard) ScrubPages(ctx context.Context, conn *pgx.Conn) error {
+	if !g.isChecked {
+		return nil
+	}
+	if err := g.verifyUsedPages(ctx, conn); err != nil {
+		return err
+	}
+	return g.readNewPages()
+}
+
+// verifyUsedPages advances only past pages without damage, so a later call reports the same error.
+func (g *FileGuard) verifyUsedPages(ctx context.Context, conn *pgx.Conn) error {
+	if len(g.scrubQueue) == 0 {
+		g.scrubQueue = slices.Sorted(maps.Keys(g.record.Files))
+	}
+	for remainingPages := int64(maxVerifiedPages); remainingPages > 0 && len(g.scrubQueue) > 0; {
+		path := g.scrubQueue[0]
+		var unverified pageSet
+		if file := g.record.Files[path]; file != nil {
+			unverified = file.UsedPages.intersect(pageRange{g.scrubPage, file.Pages})
+		}
+		if len(unverified) == 0 {
+			g.scrubQueue, g.scrubPage = g.scrubQueue[1:], 0
+			continue
+		}
+		pages := pageRange{unverified[0].Start, min(unverified[0].End, unverified[0].Start+remainingPages)}
+		losses := map[string]pageLoss{}
+		if err := g.findZeroedPage(path, pages, losses); err != nil {
+			return err
+		}
+		if err := g.checkLosses(ctx, conn, losses); err != nil {
+			return err
+		}
+		g.scrubPage, remainingPages = pages.End, remainingPages-pages.getPageCount()
+	}
+	return nil
+}
+
+// findZeroedPage adds the first of the pages that is zero to losses.
+func (g *FileGuard) findZeroedPage(path string, pages pageRange, losses map[string]pageLoss) error {
+	return readPageHeaders(g.getFilePath(path), pages, func(pageIndex int64, header *pageHeader) {
+		if _, isFound := losses[path]; header.isNew() && !isFound {
+			losses[path] = pageLoss{PageIndex: pageIndex, Description: fmt.Sprintf("has zeros in page %d, which had content", pageIndex)}
+		}
+	})
+}
+
+// readNewPages extends UsedPages. It stops at DurablePages, because most later pages are still only in the server's buffers.
+func (g *FileGuard) readNewPages() error {
+	remainingPages := int64(maxNewPages)
+	for path, file := range g.record.Files {
+		if !file.isScrubbed {
+			continue
+		}
+		for _, pages := range file.UsedPages.complement(pageRange{file.nextUnreadPage, file.DurablePages}) {
+			pages.End = min(pages.End, pages.Start+remainingPages)
+			if err := readPageHeaders(g.getFilePath(path), pages, func(pageIndex int64, header *pageHeader) {
+				if header.isUsed() {
+					file.UsedPages = file.UsedPages.add(pageRange{pageIndex, pageIndex + 1})
+				}
+			}); err != nil {
+				return err
+			}
+			file.nextUnreadPage = pages.End
+			if remainingPages -= pages.getPageCount(); remainingPages == 0 {
+				return nil
+			}
+		}
+	}
+	return nil
+}
