@@ -19,7 +19,7 @@ func TestOracleMatchesPrimaryAcrossCrashes(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.StartPrimary(t, map[string]string{"deadlock_timeout": "200ms"})
 	directory := t.TempDir()
-	recording, err := createRecording(filepath.Join(directory, historyFileName), Options{Seed: 1, Load: 4})
+	recording, err := createRecording(filepath.Join(directory, historyFileName), Options{Seed: 1, Load: 4, Freight: newSmallFreightOptions()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -56,6 +56,9 @@ func TestOracleMatchesPrimaryAcrossCrashes(t *testing.T) {
 	}
 	if len(report.Violations) > 0 || report.Transactions[checker.Committed] < 1000 || report.Transactions[checker.Aborted] == 0 {
 		t.Errorf("transactions = %v, violations = %+v; expected commits, aborts and no violation", report.Transactions, report.Violations)
+	}
+	if freight := report.Freight; freight.BookingRate == 0 || freight.Rebills[checker.Rebill] == 0 {
+		t.Errorf("freight = %+v, expected bookings and rebills", freight)
 	}
 }
 

@@ -98,14 +98,18 @@ func (h *History) computeDigests(t *testing.T, order ...int) map[Table]Digest {
 	return map[Table]Digest{Account: state[Account].digest, Keyless: state[Keyless].digest}
 }
 
+// checkCase modifies a correct history so that it violates only the expected promise, or is accepted.
+type checkCase struct {
+	name     string
+	expected Promise
+	modify   func(*testing.T, *History)
+}
+
+const accepted Promise = ""
+
 func TestCheck(t *testing.T) {
 	t.Parallel()
-	const accepted Promise = ""
-	for _, test := range []struct {
-		name     string
-		expected Promise
-		modify   func(*testing.T, *History)
-	}{
+	runCheckCases(t, buildHistory, []checkCase{
 		{"correct history", accepted, func(*testing.T, *History) {}},
 
 		{"partial transaction", Prefix, func(_ *testing.T, h *History) { h.readAt(5).Digests[Keyless] = h.readAt(4).Digests[Keyless] }},
@@ -239,10 +243,14 @@ func TestCheck(t *testing.T) {
 			h.PrimarySamples[30].Slots[0].Confirmed = positionAt(10)
 		}},
 		{"slot retains WAL", PrimarySafety, func(_ *testing.T, h *History) { h.PrimarySamples[150].Slots[0].Restart = positionAt(10) }},
-	} {
+	})
+}
+
+func runCheckCases(t *testing.T, buildCorrectHistory func(*testing.T) *History, cases []checkCase) {
+	for _, test := range cases {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			history := buildHistory(t)
+			history := buildCorrectHistory(t)
 			test.modify(t, history)
 			report, err := Check(history)
 			if err != nil {
