@@ -59,20 +59,18 @@ type Counters struct {
 
 // Engine is the leader, its workers, the monitor and the watchdog. It runs once.
 type Engine struct {
-	config         Config
-	queues         *queue.Pool
-	maxLanes       int
-	changesPerLane int
-	goroutines     sync.WaitGroup
-	fail           context.CancelCauseFunc
-	done           chan struct{}
+	config      Config
+	queues      *queue.Pool
+	batchLimits batchLimits
+	goroutines  sync.WaitGroup
+	fail        context.CancelCauseFunc
+	done        chan struct{}
 
 	// Only the leader uses these.
-	history  change.History
-	batch    batch
-	builders [MaxLanes]rowset.Builder
-	// twoPhaseDuration is a moving average of the commits on several sessions.
-	twoPhaseDuration time.Duration
+	history      change.History
+	batch        batch
+	builders     [MaxLanes]rowset.Builder
+	dependencies rowset.Dependencies
 
 	mutex sync.Mutex
 	// leaderWake signals the leader; readerWake signals that the inbox has room.
@@ -105,15 +103,14 @@ func New(config Config) *Engine {
 	config.Counters = cmp.Or(config.Counters, &Counters{})
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	engine := &Engine{
-		config:         config,
-		queues:         queue.NewPool(config.SpillDirectory, config.QueueBytes, &config.Counters.SpilledBytes),
-		maxLanes:       min(max(processorCount, 2), MaxLanes),
-		changesPerLane: defaultChangesPerLane,
-		done:           make(chan struct{}),
-		history:        config.Start.History,
-		committed:      config.Start.Position,
-		received:       config.Start.Position,
-		streams:        map[change.StreamID]*stream{},
+		config:      config,
+		queues:      queue.NewPool(config.SpillDirectory, config.QueueBytes, &config.Counters.SpilledBytes),
+		batchLimits: newBatchLimits(processorCount),
+		done:        make(chan struct{}),
+		history:     config.Start.History,
+		committed:   config.Start.Position,
+		received:    config.Start.Position,
+		streams:     map[change.StreamID]*stream{},
 	}
 	engine.leaderWake.L, engine.readerWake.L = &engine.mutex, &engine.mutex
 	return engine

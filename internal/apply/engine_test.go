@@ -92,7 +92,9 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *Counters) {
 			MaxWorkers: 1 + random.IntN(12), WorkersPerTransaction: 1 + random.IntN(4),
 			QueueBytes: 1 << random.IntN(14), SpillDirectory: t.TempDir(), Counters: counters, Logger: slog.New(slog.DiscardHandler),
 		})
-		engine.changesPerLane = 1 + random.IntN(8)
+		engine.batchLimits = batchLimits{
+			changesPerSlice: 1 + random.IntN(4), maxSlices: 1 + random.IntN(4), minPartitionedChanges: 1 + random.IntN(30), partitionCount: 2 + random.IntN(MaxLanes-1),
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		err := engine.Run(ctx)
 		cancel()

@@ -175,7 +175,7 @@ func (n *node) openStore() (err error) {
 	if err != nil {
 		return err
 	}
-	settings, err := buildStoreSettings(n.config)
+	settings, err := buildStoreSettings(n.config, installation)
 	if err != nil {
 		return err
 	}

@@ -49,6 +49,10 @@ func (s *supervisor) fillStore(ctx context.Context) error {
 	if hold.History == s.history {
 		config.MinimumPosition = max(config.MinimumPosition, s.reportedPosition)
 	}
+	headroom := store.NewHeadroom()
+	config.PrepareTable = func(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics seed.TableStatistics) error {
+		return headroom.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics), statistics.HeapBytes)
+	}
 	result, err := seed.Run(ctx, config)
 	if err != nil {
 		return err
@@ -58,6 +62,9 @@ func (s *supervisor) fillStore(ctx context.Context) error {
 			result.History.SystemID, result.History.DatabaseOID, hold.History.SystemID, hold.History.DatabaseOID)
 	}
 	if err := s.useDatabase(ctx, result.Database, func(conn *pgx.Conn) error {
+		if err := headroom.FinishLoad(ctx, conn); err != nil {
+			return err
+		}
 		if err := store.Install(ctx, conn, apply.Decision{History: result.History, Position: result.Position}); err != nil {
 			return err
 		}
@@ -77,9 +84,13 @@ func (n *node) newSeedConfig() seed.Config {
 	return seed.Config{
 		PrimaryDSN: n.config.PrimaryDSN, Schema: n.config.Schema, ConnectStore: n.connectStore, Progress: &n.seedProgress, Logger: n.logger,
 		PrepareTable: func(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics seed.TableStatistics) error {
-			return store.PrepareTable(ctx, conn, table, store.UpdateStatistics{UpdatedRows: statistics.UpdatedRows, LiveRows: statistics.LiveRows})
+			return store.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics))
 		},
 	}
+}
+
+func getUpdateStatistics(statistics seed.TableStatistics) store.UpdateStatistics {
+	return store.UpdateStatistics{UpdatedRows: statistics.UpdatedRows, LiveRows: statistics.LiveRows}
 }
 
 // releaseHold lets the relay drop the log that the latest seed depended on.

@@ -18,7 +18,7 @@ const (
 )
 
 // buildStoreSettings returns the store's parameters. StoreSettings may override any but those that a promise depends on.
-func buildStoreSettings(config Config) (map[string]string, error) {
+func buildStoreSettings(config Config, installation postgres.Installation) (map[string]string, error) {
 	// A committed stream may exceed the worker limit, and a table copy runs a second Engine.
 	applyConnections := cmp.Or(config.MaxWorkers, apply.DefaultMaxWorkers) + config.WorkersPerTransaction + 4*apply.MaxLanes
 	required := map[string]string{
@@ -43,6 +43,10 @@ func buildStoreSettings(config Config) (map[string]string, error) {
 		// Clients' errors and statements do not belong in the store's log.
 		"log_min_messages": "log", "log_min_error_statement": "panic", "log_checkpoints": "off",
 	})
+	// Page images are most of the WAL after a checkpoint and after a mass update. pglz is too slow for them.
+	if installation.AcceptsSetting("wal_compression", "lz4") {
+		settings["wal_compression"] = "lz4"
+	}
 	for name, value := range config.StoreSettings {
 		name = strings.ToLower(name)
 		if _, isRequired := required[name]; isRequired || name == "port" || name == "unix_socket_directories" {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -24,19 +25,31 @@ const (
 )
 
 var (
-	beginStatement    = &statement{sql: "BEGIN", description: "BEGIN"}
-	commitStatement   = &statement{sql: "COMMIT", description: "COMMIT"}
-	progressStatement = &statement{sql: insertProgressSQL, parameterTypes: slices.Repeat([]uint32{pgtype.TextOID}, 5), description: "record the position"}
-	// The plans of row changes are cached, so they must not depend on the present size of a table:
-	// each is an index lookup per row. Catalog queries need the ordinary planner.
-	rowPlannerStatement     = newPlannerStatement("off", "force_generic_plan")
-	catalogPlannerStatement = newPlannerStatement("on", "auto")
+	beginStatement          = &statement{sql: "BEGIN", description: "BEGIN"}
+	commitStatement         = &statement{sql: "COMMIT", description: "COMMIT"}
+	progressStatement       = &statement{sql: insertProgressSQL, parameterTypes: slices.Repeat([]uint32{pgtype.TextOID}, 5), description: "record the position"}
+	rowPlannerStatement     = newPlannerStatement(rowPlannerSettings)
+	catalogPlannerStatement = newPlannerStatement(newPlannerSettings("on", "auto"))
 )
 
-func newPlannerStatement(isEnabled, cacheMode string) *statement {
-	return &statement{description: "configure the planner", sql: fmt.Sprintf(`
-		SELECT set_config('enable_seqscan', '%s', true), set_config('enable_bitmapscan', '%[1]s', true), set_config('enable_hashjoin', '%[1]s', true),
-			set_config('enable_mergejoin', '%[1]s', true), set_config('enable_memoize', '%[1]s', true), set_config('plan_cache_mode', '%s', true)`, isEnabled, cacheMode)}
+// rowPlannerSettings are a session's defaults. The plans of row changes are cached, so they must not depend
+// on the present size of a table: each is an index lookup per row. Catalog queries need the ordinary planner.
+var rowPlannerSettings = newPlannerSettings("off", "force_generic_plan")
+
+func newPlannerSettings(isEnabled, cacheMode string) map[string]string {
+	return map[string]string{
+		"enable_seqscan": isEnabled, "enable_bitmapscan": isEnabled, "enable_hashjoin": isEnabled, "enable_mergejoin": isEnabled,
+		"enable_memoize": isEnabled, "plan_cache_mode": cacheMode,
+	}
+}
+
+// newPlannerStatement returns a statement that applies settings until the end of the transaction.
+func newPlannerStatement(settings map[string]string) *statement {
+	var calls []string
+	for name, value := range settings {
+		calls = append(calls, fmt.Sprintf("set_config('%s', '%s', true)", name, value))
+	}
+	return &statement{description: "configure the planner", sql: "SELECT " + strings.Join(calls, ", ")}
 }
 
 // session implements apply.Session.
@@ -45,6 +58,8 @@ type session struct {
 	conn     *pgx.Conn
 	pipeline *pipeline
 	values   []change.Value
+	// hasCatalogPlanner is set while catalogPlannerStatement may be in effect.
+	hasCatalogPlanner bool
 }
 
 func (s *session) ID() apply.SessionID { return apply.SessionID(s.conn.PgConn().PID()) }
@@ -82,7 +97,10 @@ func (s *session) Apply(_ context.Context, operations []rowset.Operation) error 
 	isOrdered := slices.ContainsFunc(operations, func(operation rowset.Operation) bool { return operation.Kind == rowset.Move })
 	var addressed []addressedUpdate
 	s.addBegin()
-	s.pipeline.addStatement(rowPlannerStatement, anyRowCount, nil)
+	if s.hasCatalogPlanner {
+		s.pipeline.addStatement(rowPlannerStatement, anyRowCount, nil)
+		s.hasCatalogPlanner = false
+	}
 	for index := range operations {
 		operation := &operations[index]
 		definition := operation.Table.Definition.(*tableDefinition)
@@ -152,6 +170,7 @@ func appendBigint(buffer []byte, value int) []byte {
 func (s *session) beginCatalogWork() error {
 	s.addBegin()
 	s.pipeline.addStatement(catalogPlannerStatement, anyRowCount, nil)
+	s.hasCatalogPlanner = true
 	return s.pipeline.runStatements()
 }
 

@@ -13,7 +13,7 @@ import (
 
 // An update is heap-only, and costs about half, if the row's page has room for the new version.
 // A lower fillfactor buys that room with pages that every scan has to read, so it is used only
-// where updates have been observed. The measurements are in journal/store-row-cost.md.
+// where updates have been observed, and for a Headroom. The measurements are in journal/store-row-cost.md.
 const (
 	defaultFillfactor = 100
 	// rewrittenFillfactor leaves room for a second version of every row.
@@ -23,6 +23,8 @@ const (
 	maxHotRows    = 250_000
 	// minUpdatedRows keeps the default for a table whose updates cost nothing noticeable.
 	minUpdatedRows = 10_000
+	// minHeadroomBytes is the size below which even a mass update is over before it causes lag.
+	minHeadroomBytes = 1 << 20
 )
 
 // UpdateStatistics is what a server has counted for a table.
@@ -46,7 +48,44 @@ func PrepareTable(ctx context.Context, conn *pgx.Conn, table schema.Table, stati
 	if statistics.chooseFillfactor() == defaultFillfactor {
 		return nil
 	}
-	return setFillfactor(ctx, conn, pgx.Identifier{table.Schema, table.Name}.Sanitize(), rewrittenFillfactor)
+	return setFillfactor(ctx, conn, quoteTableName(table), rewrittenFillfactor)
+}
+
+// Headroom gives a seed's tables room for their first mass update, which no statistics predict. The room
+// is limited to half of shared_buffers, so that scans still find it in memory, and later inserts may fill it.
+type Headroom struct {
+	// tables is a set, because a seed that starts again prepares its tables again.
+	tables    map[string]struct{}
+	usedBytes int64
+}
+
+// NewHeadroom returns the Headroom for one seed.
+func NewHeadroom() *Headroom { return &Headroom{tables: map[string]struct{}{}} }
+
+// PrepareTable is like the function PrepareTable, for a table whose heap has heapBytes on its source.
+func (h *Headroom) PrepareTable(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics UpdateStatistics, heapBytes int64) error {
+	if statistics.chooseFillfactor() != defaultFillfactor || len(table.KeyColumns) == 0 || heapBytes < minHeadroomBytes {
+		return PrepareTable(ctx, conn, table, statistics)
+	}
+	name := quoteTableName(table)
+	if _, isKnown := h.tables[name]; !isKnown {
+		var limit int64
+		if err := conn.QueryRow(ctx, "SELECT pg_size_bytes(current_setting('shared_buffers')) / 2").Scan(&limit); err != nil || h.usedBytes+heapBytes > limit {
+			return err
+		}
+		h.tables[name], h.usedBytes = struct{}{}, h.usedBytes+heapBytes
+	}
+	return setFillfactor(ctx, conn, name, rewrittenFillfactor)
+}
+
+// FinishLoad ends the reservation for new rows, so that a table that only grows is written densely.
+func (h *Headroom) FinishLoad(ctx context.Context, conn *pgx.Conn) error {
+	for name := range h.tables {
+		if _, err := conn.Exec(ctx, "ALTER TABLE IF EXISTS ONLY "+name+" RESET (fillfactor)"); err != nil {
+			return fmt.Errorf("reset the fillfactor of %s: %w", name, err)
+		}
+	}
+	return nil
 }
 
 // AdaptTables sets the fillfactors that the store's own updates call for. They affect only new row versions.
@@ -82,4 +121,8 @@ func AdaptTables(ctx context.Context, conn *pgx.Conn) error {
 func setFillfactor(ctx context.Context, conn *pgx.Conn, quotedName string, fillfactor int) error {
 	_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL lock_timeout = '50ms'; ALTER TABLE ONLY %s SET (fillfactor = %d)", quotedName, fillfactor))
 	return err
+}
+
+func quoteTableName(table schema.Table) string {
+	return pgx.Identifier{table.Schema, table.Name}.Sanitize()
 }

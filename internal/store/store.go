@@ -96,11 +96,13 @@ func ConnectSuperuser(ctx context.Context, server *postgres.Server, database str
 
 // Connect implements apply.Store.
 func (s *Store) Connect(ctx context.Context) (apply.Session, error) {
-	conn, err := ConnectSuperuser(ctx, s.config.Server, s.config.Database, map[string]string{
+	parameters := map[string]string{
 		"application_name": s.name,
 		// The monitor resolves lock waits. The server's detector could choose committed work as its victim.
 		"deadlock_timeout": "1h",
-	})
+	}
+	maps.Copy(parameters, rowPlannerSettings)
+	conn, err := ConnectSuperuser(ctx, s.config.Server, s.config.Database, parameters)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,92 @@
+package apply
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+	"slipstream/internal/crashpoint"
+)
+
+func (e *Engine) markReceived(position change.Position) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.received = position
+}
+
+func (e *Engine) acquireLanes(ctx context.Context, count int) ([]Session, error) {
+	lanes := make([]Session, count)
+	return lanes, e.callStore("connect", nil, func() (err error) {
+		for index := 0; index < count && err == nil; index++ {
+			lanes[index], err = e.acquireSession(ctx)
+		}
+		return err
+	})
+}
+
+// runInParallel calls run for each index below count, and returns the first error.
+func runInParallel(count int, run func(index int) error) error {
+	if count == 1 {
+		return run(0)
+	}
+	var group sync.WaitGroup
+	var once sync.Once
+	var firstErr error
+	for index := range count {
+		group.Go(func() {
+			if err := run(index); err != nil {
+				once.Do(func() { firstErr = err })
+			}
+		})
+	}
+	group.Wait()
+	return firstErr
+}
+
+// commitUnit commits the sessions' transactions atomically, and calls finishUnit.
+func (e *Engine) commitUnit(ctx context.Context, sessions []Session, position change.Position, catalog rowset.Catalog) error {
+	decision := Decision{History: e.history, Position: position}
+	parts := sessions[1:]
+	if err := e.callStore("commit", sessions, func() error {
+		if len(parts) == 0 {
+			return sessions[0].Commit(ctx, decision)
+		}
+		crashpoint.Pass(crashpoint.BeforePrepare)
+		if err := runInParallel(len(parts), func(part int) error { return parts[part].Prepare(ctx, decision, part) }); err != nil {
+			return err
+		}
+		crashpoint.Pass(crashpoint.AfterPrepare)
+		if err := sessions[0].Commit(ctx, decision); err != nil {
+			return err
+		}
+		crashpoint.Pass(crashpoint.AfterDecision)
+		return runInParallel(len(parts), func(part int) error {
+			defer crashpoint.Pass(crashpoint.AfterCommitPrepared)
+			return parts[part].CommitPrepared(ctx, decision, part)
+		})
+	}); err != nil {
+		return fmt.Errorf("commit at %s: %w", position, err)
+	}
+	return e.finishUnit(ctx, sessions, position, catalog)
+}
+
+// finishUnit releases the sessions of a committed unit and publishes the result. A non-nil catalog
+// is the one that the unit leaves behind.
+func (e *Engine) finishUnit(ctx context.Context, sessions []Session, position change.Position, catalog rowset.Catalog) error {
+	e.releaseSessions(sessions...)
+	if catalog != nil {
+		e.replaceCatalog(catalog)
+	}
+	e.mutex.Lock()
+	e.committed = position
+	e.wakeAllWorkers()
+	e.mutex.Unlock()
+	crashpoint.Pass(crashpoint.BeforePublish)
+	return e.publishSnapshot(ctx)
+}
+
+func (e *Engine) publishSnapshot(ctx context.Context) error {
+	return e.callStore("publish a snapshot", nil, func() error { return e.config.Publisher.Publish(ctx, e.committed) })
+}
