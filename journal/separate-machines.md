@@ -83,7 +83,9 @@ progress of apply and not of the visible position, and the replica was catching 
 ### A misleading error
 
 In seed 1127, a session was ended with SQLSTATE `28000`, `role "postgres" was dropped`, soon after its replica had seeded again. The gateway checks sessions
-by role OID, which a seed presumably changed. No promise is violated, but a client may not retry that code. It is not fixed.
+by role OID, which a seed presumably changed. No promise is violated, but a client may not retry that code. Fixed later: an idle session outlived its store, and the monitor
+looked its OID up in the new one. The monitor now compares the store's start time first and ends such sessions with `57P01`
+(`TestSeedEndsSessionsWithARetryableError`).
 
 ### Second reading of bd3b1f2
 

@@ -46,6 +46,9 @@ type block struct {
 	hasUncheckedEffects bool
 }
 
+// hasTransactionSnapshot reports whether the client's current transaction reads in the block, which may be nil.
+func (b *block) hasTransactionSnapshot() bool { return b != nil && b.lease != nil && !b.isRetained }
+
 // ensureBlock opens a staging block unless the client's transaction has a block.
 func (s *session) ensureBlock() bool {
 	if current := s.block.Load(); current != nil {
@@ -68,6 +71,9 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 		return false
 	}
 	demand := s.getDemand(s.server.DefaultMaxStaleness())
+	if !s.confirmMinPosition(&demand) {
+		return false
+	}
 	switch current := s.block.Load(); {
 	case current == nil || current.lease == nil:
 		s.beginRead(demand)
@@ -85,6 +91,28 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 	}
 	s.block.Load().isUnverified = true
 	return true
+}
+
+// confirmMinPosition waits until demand.MinPosition is known to be on the store's timeline, once for
+// each assignment of it. It subtracts the waiting time from demand.WaitTimeout.
+func (s *session) confirmMinPosition(demand *snapshot.Demand) bool {
+	publisher, statedAt := s.server.config.Publisher, s.settings.minPositionStatedAt
+	if demand.MinPosition == 0 || !demand.NeedsConfirmation || publisher.IsHistoryConfirmed(statedAt) {
+		return true
+	}
+	if !s.block.Load().hasTransactionSnapshot() {
+		s.rollbackBlock() // As in beginRead.
+	}
+	if !s.drain() {
+		return false
+	}
+	startedAt := time.Now()
+	err := s.runWait(func(ctx context.Context) error { return publisher.ConfirmHistory(ctx, *demand, statedAt) })
+	if err != nil {
+		s.fail(s.noteRefusal(err))
+	}
+	demand.WaitTimeout -= time.Since(startedAt)
+	return !s.hasError
 }
 
 // checkLaterDemand refuses a query if its transaction has raised its demand beyond its snapshot.
@@ -118,8 +146,10 @@ func (s *session) beginRead(demand snapshot.Demand) {
 		if s.rollbackBlock(); s.hasError {
 			return
 		}
-		var err error
-		if next.lease, err = s.waitForSnapshot(demand, next); err != nil {
+		if err := s.runWait(func(ctx context.Context) (err error) {
+			next.lease, err = s.server.config.Publisher.Acquire(ctx, demand, next)
+			return err
+		}); err != nil {
 			s.fail(s.noteRefusal(err))
 			return
 		}
@@ -127,7 +157,8 @@ func (s *session) beginRead(demand snapshot.Demand) {
 	s.openReadingBlock(next, next.lease.SnapshotID())
 }
 
-func (s *session) waitForSnapshot(demand snapshot.Demand, reader snapshot.Reader) (*snapshot.Lease, error) {
+// runWait calls wait with a context that a cancel request, an interruption or a termination ends.
+func (s *session) runWait(wait func(context.Context) error) error {
 	s.flushClient()
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
@@ -135,11 +166,11 @@ func (s *session) waitForSnapshot(demand snapshot.Demand, reader snapshot.Reader
 	s.cancelWait = cancel
 	s.mutex.Unlock()
 	if cause := s.termination.Load(); cause != nil {
-		return nil, cause
+		return cause
 	}
 	startedAt := time.Now()
 	defer func() { s.server.metrics.waitSeconds.Observe(time.Since(startedAt).Seconds()) }()
-	return s.server.config.Publisher.Acquire(ctx, demand, reader)
+	return wait(ctx)
 }
 
 // openReadingBlock queues the import, so that it shares one write with the client's query.
@@ -188,18 +219,22 @@ var snapshotIDPattern = regexp.MustCompile(`^([0-9A-F]{8})-([0-9A-F]{8})-[0-9]{1
 // importClientSnapshot runs SET TRANSACTION SNAPSHOT. Only a snapshot that a session of this
 // gateway exported can be imported: its position and freshness are known, and barriers cover it.
 func (s *session) importClientSnapshot(snapshotID string) {
-	if current := s.block.Load(); current != nil && current.lease != nil && !current.isRetained {
+	if s.block.Load().hasTransactionSnapshot() {
 		s.fail(newError(codeActiveTransaction, "SET TRANSACTION SNAPSHOT must be called before any query"))
 		return
 	}
 	if !s.readSettings() {
 		return
 	}
+	demand := s.getDemand(snapshot.AnyStaleness)
+	if !s.confirmMinPosition(&demand) {
+		return
+	}
 	// If the import succeeds, the exporting transaction was open throughout, so this is its lease.
 	exporterLease, err := s.server.findExporterLease(snapshotID)
 	next := &block{session: s, isShared: true}
 	if err == nil {
-		next.lease, err = exporterLease.Share(s.getDemand(snapshot.AnyStaleness), next)
+		next.lease, err = exporterLease.Share(demand, next)
 	}
 	if err != nil {
 		s.fail(s.noteRefusal(err))

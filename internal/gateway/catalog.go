@@ -29,6 +29,8 @@ func newCatalog(getAddress func() (StoreAddress, error)) *catalog {
 type login struct {
 	roleOID uint32
 	name    string
+	// storeStartedAt identifies the run of the store in which roleOID is valid. A seed assigns new OIDs.
+	storeStartedAt time.Time
 	// verifier is empty if no password can authenticate the role.
 	verifier string
 	// settingNames lists the gateway's settings for which the role or database has a default.
@@ -41,41 +43,42 @@ type login struct {
 // findLogin returns the zero login for a role that does not exist or is a superuser of the store.
 func (c *catalog) findLogin(name string) (found login, err error) {
 	const sql = `
-		SELECT role.oid, coalesce(CASE WHEN rolvaliduntil IS NULL OR rolvaliduntil > now() THEN rolpassword END, ''),
+		SELECT role.oid, pg_postmaster_start_time(), coalesce(CASE WHEN rolvaliduntil IS NULL OR rolvaliduntil > now() THEN rolpassword END, ''),
 			ARRAY(SELECT lower(split_part(setting, '=', 1)) FROM pg_db_role_setting, unnest(setconfig) setting
 				WHERE setrole IN (0, role.oid) AND setdatabase IN (0, database.oid) AND starts_with(lower(setting), $2))
 		FROM pg_authid role, pg_database database
 		WHERE rolname = $1 AND NOT rolsuper AND datname = current_database()`
 	err = c.run(func(ctx context.Context, conn *pgx.Conn) error {
-		return ignoreNoRows(conn.QueryRow(ctx, sql, name, settingPrefix).Scan(&found.roleOID, &found.verifier, &found.settingNames))
+		return ignoreNoRows(conn.QueryRow(ctx, sql, name, settingPrefix).Scan(&found.roleOID, &found.storeStartedAt, &found.verifier, &found.settingNames))
 	})
 	return found, err
 }
 
 // findRevokedRoles returns, for each of the roles that may no longer connect, the reason.
-func (c *catalog) findRevokedRoles(roleOIDs []uint32) (reasons map[uint32]string, err error) {
+// It also returns the start time of the store that answered.
+func (c *catalog) findRevokedRoles(roleOIDs []uint32) (reasons map[uint32]string, storeStartedAt time.Time, err error) {
 	const sql = `
-		SELECT * FROM (
-			SELECT role_oid, CASE
-				WHEN pg_authid.oid IS NULL THEN 'was dropped'
-				WHEN NOT rolcanlogin OR rolsuper THEN 'is no longer permitted to log in'
-				WHEN rolvaliduntil <= now() THEN 'has expired'
-				WHEN NOT has_database_privilege(role_oid, current_database(), 'CONNECT') THEN 'lost the CONNECT privilege'
-			END AS reason
-			FROM unnest($1::oid[]) role_oid LEFT JOIN pg_authid ON pg_authid.oid = role_oid
-		) roles WHERE reason IS NOT NULL`
-	reasons = make(map[uint32]string)
+		SELECT pg_postmaster_start_time(), role_oid, CASE
+			WHEN pg_authid.oid IS NULL THEN 'was dropped'
+			WHEN NOT rolcanlogin OR rolsuper THEN 'is no longer permitted to log in'
+			WHEN rolvaliduntil <= now() THEN 'has expired'
+			WHEN NOT has_database_privilege(role_oid, current_database(), 'CONNECT') THEN 'lost the CONNECT privilege'
+		END
+		FROM unnest($1::oid[]) role_oid LEFT JOIN pg_authid ON pg_authid.oid = role_oid`
 	err = c.run(func(ctx context.Context, conn *pgx.Conn) error {
+		reasons = make(map[uint32]string)
 		var roleOID uint32
-		var reason string
+		var reason *string
 		rows, _ := conn.Query(ctx, sql, roleOIDs)
-		_, err := pgx.ForEachRow(rows, []any{&roleOID, &reason}, func() error {
-			reasons[roleOID] = reason
+		_, err := pgx.ForEachRow(rows, []any{&storeStartedAt, &roleOID, &reason}, func() error {
+			if reason != nil {
+				reasons[roleOID] = *reason
+			}
 			return nil
 		})
 		return err
 	})
-	return reasons, err
+	return reasons, storeStartedAt, err
 }
 
 // findStrongLockers returns the backends that hold or await a table lock that can block a write.

@@ -161,6 +161,23 @@ func TestCancelRequest(t *testing.T) {
 	client.expect("RESET ALL; "+readCounter, "1 I")
 }
 
+// A seed restarts the store and gives every role another OID.
+func TestSeedEndsSessionsWithARetryableError(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	const createRole = "CREATE ROLE seeded LOGIN PASSWORD 'secret' IN ROLE reader"
+	r.exec(createRole)
+	idle := r.connect("user=seeded")
+	r.publisher.Withdraw("seeding")
+	r.storeError.Store(new(errors.New("seeding")))
+	r.restartStore()
+	r.exec("DROP ROLE seeded; " + createRole)
+	r.storeError.Store(nil)
+	r.publish()
+	idle.expectResponse("a session from before the seed", "!57P01 closed")
+	r.connect("user=seeded").expect(readCounter, "1 I")
+}
+
 func TestWithdrawalAndStoreRestart(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
@@ -179,11 +196,7 @@ func TestWithdrawalAndStoreRestart(t *testing.T) {
 		t.Errorf("message %q lacks the reason", message)
 	}
 
-	r.store.Kill()
-	if err := r.store.Start(context.Background()); err != nil {
-		t.Fatal(err)
-	}
-	r.admin = r.store.Open(t)
+	r.restartStore()
 	r.storeError.Store(nil)
 	r.publish()
 	idle.expect(readCounter, "!57P01 closed")

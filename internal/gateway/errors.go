@@ -79,6 +79,7 @@ var (
 	errInFailedTransaction = newError(codeInFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block")
 	errMalformedMessage    = newError(codeProtocolViolation, "invalid message format")
 	errShutdown            = newError(codeAdminShutdown, "terminating connection because the replica is shutting down")
+	errStoreRestarted      = newError(codeAdminShutdown, "terminating connection because the replica's store was restarted or seeded again")
 	errCanceledByUser      = newError(codeQueryCanceled, "canceling statement due to user request")
 )
 

@@ -122,6 +122,15 @@ func (r *testReplica) publish() {
 	}
 }
 
+func (r *testReplica) restartStore() {
+	r.t.Helper()
+	r.store.Kill()
+	if err := r.store.Start(context.Background()); err != nil {
+		r.t.Fatal(err)
+	}
+	r.admin = r.store.Open(r.t)
+}
+
 // becomeStale stops heartbeats and waits until the default staleness is exceeded.
 func (r *testReplica) becomeStale() {
 	r.isPartitioned.Store(true)

@@ -38,7 +38,7 @@ func (b *block) enforceInterruption() {
 		isCurrent := s.block.Load() == b
 		if isCurrent {
 			s.wake()
-			s.cancelBackend()
+			s.cancelWork(b.getInterruption())
 		}
 		s.mutex.Unlock()
 		if !isCurrent {
@@ -74,14 +74,15 @@ func (s *session) wake() { _ = s.socket.SetReadDeadline(time.Unix(1, 0)) }
 func (s *session) cancelStatement() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.cancelWait != nil {
-		s.cancelWait(errCanceledByUser)
-	}
-	s.cancelBackend()
+	s.cancelWork(errCanceledByUser)
 }
 
-// cancelBackend returns when the store has signalled the backend. It requires mutex.
-func (s *session) cancelBackend() {
+// cancelWork ends the wait for a snapshot with cause, and cancels the backend's statement. It returns
+// when the store has signalled the backend. It requires mutex.
+func (s *session) cancelWork(cause *sqlError) {
+	if s.cancelWait != nil {
+		s.cancelWait(cause)
+	}
 	if !s.isExecuting.Load() {
 		return
 	}

@@ -4,33 +4,31 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"slipstream/internal/notify"
 )
 
 const monitorInterval = 250 * time.Millisecond
 
 // monitorSessions enforces the limits that no message of a session triggers, until ctx ends.
 func (s *Server) monitorSessions(ctx context.Context) {
-	ticker := time.NewTicker(monitorInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		sessions := s.listSessions()
-		if len(sessions) == 0 {
-			continue
-		}
-		longBlocks := s.endOldBlocks(sessions)
-		err := s.endRevokedSessions(sessions)
-		if err == nil && len(longBlocks) > 0 {
-			err = s.endLockingBlocks(longBlocks)
-		}
-		if err != nil {
+	_ = notify.RepeatPeriodically(ctx, monitorInterval, func() error {
+		if err := s.checkSessions(s.listSessions()); err != nil {
 			s.config.Logger.Debug("could not check the gateway's sessions", "error", err)
 		}
+		return nil
+	})
+}
+
+func (s *Server) checkSessions(sessions []*session) error {
+	if len(sessions) == 0 {
+		return nil
 	}
+	longBlocks := s.endOldBlocks(sessions)
+	if err := s.endRevokedSessions(sessions); err != nil || len(longBlocks) == 0 {
+		return err
+	}
+	return s.endLockingBlocks(longBlocks)
 }
 
 // endOldBlocks enforces MaxSnapshotAge. It returns the other blocks that are not short, by process ID.
@@ -49,19 +47,25 @@ func (s *Server) endOldBlocks(sessions []*session) map[uint32]*block {
 	return longBlocks
 }
 
+// endRevokedSessions terminates the sessions whose role may no longer connect, or whose store has stopped.
 func (s *Server) endRevokedSessions(sessions []*session) error {
 	roleOIDs := make([]uint32, len(sessions))
 	for index, open := range sessions {
 		roleOIDs[index] = open.login.roleOID
 	}
 	slices.Sort(roleOIDs)
-	reasons, err := s.catalog.findRevokedRoles(slices.Compact(roleOIDs))
+	reasons, storeStartedAt, err := s.catalog.findRevokedRoles(slices.Compact(roleOIDs))
+	if err != nil {
+		return err
+	}
 	for _, open := range sessions {
-		if reason, isRevoked := reasons[open.login.roleOID]; isRevoked {
+		if !open.login.storeStartedAt.Equal(storeStartedAt) {
+			open.terminate(errStoreRestarted)
+		} else if reason, isRevoked := reasons[open.login.roleOID]; isRevoked {
 			open.terminate(newError(codeInvalidAuthorization, "terminating connection because role %q %s", open.login.name, reason))
 		}
 	}
-	return err
+	return nil
 }
 
 // endLockingBlocks ends the blocks in which a function took a lock that a LOCK statement may not.

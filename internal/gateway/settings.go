@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -19,6 +20,7 @@ const (
 	settingPrefix       = "slipstream."
 	maxStalenessSetting = settingPrefix + "max_staleness"
 	minLSNSetting       = settingPrefix + "min_lsn"
+	confirmationSetting = settingPrefix + "confirm_min_lsn"
 	waitTimeoutSetting  = settingPrefix + "wait_timeout"
 
 	// maxDuration is the upper bound of PostgreSQL's own settings in milliseconds.
@@ -26,11 +28,13 @@ const (
 )
 
 // settingValues holds the text of each of settingNames.
-type settingValues [3]string
+type settingValues [4]string
 
 var (
-	settingNames    = settingValues{maxStalenessSetting, minLSNSetting, waitTimeoutSetting}
-	defaultSettings = settingValues{DefaultMaxStaleness.String(), "0/0", "1s"}
+	settingNames    = settingValues{maxStalenessSetting, minLSNSetting, waitTimeoutSetting, confirmationSetting}
+	defaultSettings = settingValues{DefaultMaxStaleness.String(), "0/0", "1s", "on"}
+
+	booleanValues = map[string]bool{"on": true, "true": true, "yes": true, "1": true, "off": false, "false": false, "no": false, "0": false}
 
 	durationUnits = map[string]time.Duration{
 		"": time.Millisecond, "us": time.Microsecond, "ms": time.Millisecond, "s": time.Second,
@@ -87,6 +91,12 @@ func applySetting(demand *snapshot.Demand, name, value string) *sqlError {
 	case waitTimeoutSetting:
 		demand.WaitTimeout, err = parseDuration(value)
 		hint = `Use a duration such as "500ms" or "2s".`
+	case confirmationSetting:
+		var isBoolean bool
+		if demand.NeedsConfirmation, isBoolean = booleanValues[statement.LowerASCII(value)]; !isBoolean {
+			err = strconv.ErrSyntax
+		}
+		hint = `Use "on" or "off".`
 	default:
 		return checkSettingName(name)
 	}
@@ -98,7 +108,7 @@ func applySetting(demand *snapshot.Demand, name, value string) *sqlError {
 
 // checkSettingName refuses a lower-case name that has the gateway's prefix but is not one of its settings.
 func checkSettingName(name string) *sqlError {
-	if !strings.HasPrefix(name, settingPrefix) || name == maxStalenessSetting || name == minLSNSetting || name == waitTimeoutSetting {
+	if !strings.HasPrefix(name, settingPrefix) || slices.Contains(settingNames[:], name) {
 		return nil
 	}
 	return &sqlError{codeUndefinedObject, fmt.Sprintf("unrecognized configuration parameter %.128q", name),
@@ -162,6 +172,8 @@ type sessionSettings struct {
 	demand snapshot.Demand
 	// isCurrent is cleared by anything that may have changed the backend's values.
 	isCurrent bool
+	// minPositionStatedAt follows the write behind demand.MinPosition.
+	minPositionStatedAt snapshot.Instant
 
 	// The operator's default staleness applies only to sessions that state none. A value equal to
 	// the built-in default is stated if the login or a committed assignment named it.
@@ -177,6 +189,9 @@ func (s *sessionSettings) update(values settingValues) *sqlError {
 			return err
 		}
 	}
+	if demand.MinPosition != s.demand.MinPosition {
+		s.minPositionStatedAt = snapshot.Now()
+	}
 	s.values, s.demand, s.isCurrent = values, demand, true
 	return nil
 }
@@ -191,6 +206,9 @@ func (s *session) noteAssignments(assignments []statement.Assignment) (isUncheck
 		}
 		s.settings.isCurrent, s.transaction.changedSettings = false, true
 		isUnchecked = isUnchecked || !assignment.Name.IsKnown || !assignment.Value.IsKnown && !assignment.IsReset
+		if name == minLSNSetting {
+			s.settings.minPositionStatedAt = snapshot.Now() // An equal value can be from another timeline.
+		}
 		if name != maxStalenessSetting && name != statement.AllSettings {
 			continue
 		}

@@ -136,6 +136,48 @@ func TestStaleReplicaRefusesReads(t *testing.T) {
 	client.expectResponse("read that waits for a heartbeat", "1 I")
 }
 
+// A replica that receives no heartbeats cannot know whether a min_lsn is from a promoted standby.
+func TestMinLSNNeedsAHeartbeatAfterItsAssignment(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	const options, setMinLSN = "slipstream.max_staleness=off slipstream.wait_timeout=0", "SET slipstream.min_lsn = '0/1'; "
+	confirmed, exporter := r.connect(options, "slipstream.wait_timeout=1min"), r.connect(options)
+	confirmed.expect(setMinLSN+readCounter+"; SET slipstream.wait_timeout = 0", "1 I")
+	snapshotID := strings.TrimSuffix(exporter.query("BEGIN; SELECT pg_export_snapshot()"), " T")
+
+	r.isPartitioned.Store(true)
+	confirmed.expect(readCounter, "1 I")
+	confirmed.expect(setMinLSN+readCounter, "!72000 I")
+	if message := confirmed.lastError.Message; !strings.Contains(message, "timeline") {
+		t.Errorf("message %q lacks the reason", message)
+	}
+	r.connect(options, "slipstream.min_lsn=0/1").expect(readCounter, "!72000 I")
+	for sql, expected := range map[string]string{
+		"SELECT set_config('slipstream.min_lsn', '0/' || 1, false); " + readCounter: "0/1 !72000 I",
+		"BEGIN; " + readCounter + "; " + setMinLSN + readCounter:                    "1 !72000 E",
+		setMinLSN + "BEGIN; SET TRANSACTION SNAPSHOT '" + snapshotID + "'":          "!72000 E",
+		"SET slipstream.confirm_min_lsn = off; " + setMinLSN + readCounter:          "1 I",
+		"SET slipstream.confirm_min_lsn = maybe":                                    "!22023 I",
+	} {
+		r.connect(options).expect(sql, expected)
+	}
+
+	// A transaction that waits with its snapshot does not delay a schema change.
+	waiting := r.connect(options, "slipstream.wait_timeout=1h")
+	waiting.expect("BEGIN; "+readCounter+"; "+setMinLSN, "1 T")
+	waiting.send(&pgproto3.Query{String: readCounter})
+	if err := r.publisher.BeginBarrier(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	waiting.expectResponse("a waiting read during a barrier", "!40001 E")
+	r.publish()
+
+	// A replica that lags needs the heartbeat's answer, but not its position.
+	r.position.Add(1)
+	r.isPartitioned.Store(false)
+	confirmed.expect("SET slipstream.wait_timeout = '1min'; "+readCounter, "1 I")
+}
+
 func TestInvalidSettingsAreErrors(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)

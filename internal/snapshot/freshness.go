@@ -52,9 +52,10 @@ func (q *confirmationQueue) reset(notBefore Instant) {
 	q.notBefore, q.pending = notBefore, q.pending[:0]
 }
 
-func (q *confirmationQueue) add(added confirmation) {
+// add reports whether the confirmation is valid.
+func (q *confirmationQueue) add(added confirmation) bool {
 	if added.requestedAt < q.notBefore {
-		return
+		return false
 	}
 	if len(q.pending) == maxConfirmations {
 		for index := range maxConfirmations / 2 {
@@ -63,6 +64,7 @@ func (q *confirmationQueue) add(added confirmation) {
 		q.pending = q.pending[:maxConfirmations/2]
 	}
 	q.pending = append(q.pending, added)
+	return true
 }
 
 // takeThrough removes the confirmations at or before position and returns their latest request time.

@@ -2,68 +2,13 @@ package snapshot
 
 import (
 	"context"
-	"fmt"
-	"math"
 	"time"
 
 	"slipstream/internal/change"
 )
 
-// AnyStaleness is the value of Demand.MaxStaleness that accepts any prefix.
-const AnyStaleness = time.Duration(math.MaxInt64)
-
 // minBarrierWait is how long a read waits for the end of a barrier even when its WaitTimeout is shorter.
 const minBarrierWait = 5 * time.Second
-
-// Demand is what a read requires of its snapshot.
-type Demand struct {
-	// MaxStaleness is also met by a snapshot that holds everything committed before the read
-	// arrived, so zero and other values below one heartbeat round trip can be satisfied.
-	MaxStaleness time.Duration
-	MinPosition  change.Position
-	WaitTimeout  time.Duration
-}
-
-func (d Demand) isMetBy(position change.Position, freshAsOf, arrivedAt, now Instant) bool {
-	if position < d.MinPosition {
-		return false
-	}
-	return d.MaxStaleness == AnyStaleness ||
-		freshAsOf != 0 && (freshAsOf >= arrivedAt || now.Sub(freshAsOf) <= d.MaxStaleness)
-}
-
-// explainRefusal describes a snapshot that does not meet the demand.
-func (d Demand) explainRefusal(position change.Position, freshAsOf, now Instant) *RefusedError {
-	switch {
-	case position < d.MinPosition:
-		return &RefusedError{CauseMinPosition, fmt.Sprintf("the snapshot's position %s is before slipstream.min_lsn = %s", position, d.MinPosition)}
-	case freshAsOf == 0:
-		return &RefusedError{CauseStaleness, fmt.Sprintf(
-			"the snapshot's staleness is unknown because no heartbeat has arrived, and slipstream.max_staleness = %s", d.MaxStaleness)}
-	default:
-		return &RefusedError{CauseStaleness, fmt.Sprintf("the snapshot's staleness %s exceeds slipstream.max_staleness = %s",
-			now.Sub(freshAsOf).Round(100*time.Microsecond), d.MaxStaleness)}
-	}
-}
-
-// RefusalCause classifies a RefusedError.
-type RefusalCause string
-
-// The causes of a refusal.
-const (
-	CauseStaleness   RefusalCause = "max_staleness"
-	CauseMinPosition RefusalCause = "min_lsn"
-	CauseBarrier     RefusalCause = "schema_change"
-	CauseWithdrawn   RefusalCause = "withdrawn"
-)
-
-// RefusedError means that no snapshot meets a read's demand.
-type RefusedError struct {
-	Cause  RefusalCause
-	Reason string
-}
-
-func (e *RefusedError) Error() string { return e.Reason }
 
 // RevokedError means that a leased snapshot may no longer be read.
 type RevokedError struct{ Reason string }
@@ -102,8 +47,7 @@ func (p *Publisher) TryAcquire(demand Demand, reader Reader) *Lease {
 // The error is a *RefusedError, or the cause of the end of ctx.
 func (p *Publisher) Acquire(ctx context.Context, demand Demand, reader Reader) (*Lease, error) {
 	arrivedAt := Now()
-	timer := time.NewTimer(demand.WaitTimeout)
-	defer timer.Stop()
+	hasDemandedHeartbeat := false
 	for now := arrivedAt; ; now = Now() {
 		lease, current := p.grantLease(demand, reader, arrivedAt, now)
 		if lease != nil {
@@ -112,9 +56,10 @@ func (p *Publisher) Acquire(ctx context.Context, demand Demand, reader Reader) (
 		if current.snapshot == nil {
 			return nil, &RefusedError{CauseWithdrawn, current.reason}
 		}
-		if now == arrivedAt {
+		if latest := current.confirmed; !hasDemandedHeartbeat && !demand.isMetBy(latest.position, latest.requestedAt, arrivedAt, now) {
 			// The heartbeat also supplies a commit after a MinPosition that lies past the last commit.
 			p.demandHeartbeat()
+			hasDemandedHeartbeat = true
 		}
 		timeout := demand.WaitTimeout
 		if current.barrier {
@@ -127,12 +72,8 @@ func (p *Publisher) Acquire(ctx context.Context, demand Demand, reader Reader) (
 			}
 			return nil, demand.explainRefusal(current.position, current.freshAsOf, now)
 		}
-		timer.Reset(remaining)
-		select {
-		case <-current.replaced:
-		case <-timer.C:
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+		if err := current.waitForReplacement(ctx, remaining); err != nil {
+			return nil, err
 		}
 	}
 }

@@ -61,9 +61,21 @@ type state struct {
 	snapshot  *exportedSnapshot // nil while withdrawn
 	position  change.Position
 	freshAsOf Instant // zero while unknown
+	// confirmed is the latest confirmation. Its position may not be published yet.
+	confirmed confirmation
 	barrier   bool
 	reason    string
 	replaced  chan struct{}
+}
+
+// waitForReplacement returns nil after the next change of state or after timeout, or the cause of the end of ctx.
+func (s *state) waitForReplacement(ctx context.Context, timeout time.Duration) error {
+	select {
+	case <-s.replaced:
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
 }
 
 // Publisher publishes the store's snapshots. It starts withdrawn.
@@ -125,10 +137,10 @@ func (p *Publisher) Publish(ctx context.Context, position change.Position) error
 	if p.withdrawalCount != withdrawalCount {
 		return errors.New("snapshots were withdrawn during the export: " + previous.reason)
 	}
-	next := state{snapshot: exported, position: position, freshAsOf: previous.freshAsOf}
+	next := state{snapshot: exported, position: position, freshAsOf: previous.freshAsOf, confirmed: previous.confirmed}
 	if previous.snapshot == nil || position < previous.position {
 		// Earlier confirmations may refer to another history of the primary.
-		next.freshAsOf = 0
+		next.freshAsOf, next.confirmed = 0, confirmation{}
 		p.confirmations.reset(Now())
 		p.demandHeartbeat()
 	}
@@ -143,14 +155,15 @@ func (p *Publisher) ConfirmFresh(token uint64, position change.Position) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	next := *p.state.Load()
-	if next.snapshot == nil || token > uint64(Now()) {
+	received := confirmation{requestedAt: Instant(token), position: position}
+	if next.snapshot == nil || token > uint64(Now()) || !p.confirmations.add(received) {
 		return
 	}
-	p.confirmations.add(confirmation{requestedAt: Instant(token), position: position})
-	if freshAsOf := p.confirmations.takeThrough(next.position); freshAsOf > next.freshAsOf {
-		next.freshAsOf = freshAsOf
-		p.replaceState(next)
+	if received.requestedAt > next.confirmed.requestedAt {
+		next.confirmed = received
 	}
+	next.freshAsOf = max(next.freshAsOf, p.confirmations.takeThrough(next.position))
+	p.replaceState(next)
 }
 
 // BeginBarrier holds new leases until the next Publish, interrupts the readers that outlast a

@@ -220,9 +220,8 @@ func (c *failoverCluster) checkReadsUntilConverged(t *testing.T, killedAt time.T
 		if isOverdue && fresh == lostState {
 			t.Fatal("the replica served the lost history as fresh, more than 2 s after its primary was killed")
 		}
-		// A position does not name its timeline, so min_lsn alone is reliable only once the default demand has expired.
-		own, err := c.readOrigins(t.Context(), "SET slipstream.min_lsn = '"+minLSN+"'")
-		if isOverdue && err == nil && own != newState {
+		own, err := c.readOrigins(t.Context(), "SET slipstream.max_staleness = 'off'; SET slipstream.min_lsn = '"+minLSN+"'")
+		if err == nil && own != newState {
 			t.Fatalf("a read with min_lsn=%s from the new primary returned rows of %q", minLSN, own)
 		}
 		return own == newState
