@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -9,49 +10,103 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"slipstream/internal/change"
+	"slipstream/internal/notify"
 	"slipstream/internal/postgres/pgtest"
 )
 
 var processedPattern = regexp.MustCompile(`actually processed: (\d+)(?s:.*)tps = ([0-9.]+)`)
 
-// BenchmarkPgbench compares the gateway with a direct TCP connection to the same store while
-// 100 snapshots a second are published. Run it with -benchtime 1x.
-func BenchmarkPgbench(b *testing.B) {
+const publicationInterval = 10 * time.Millisecond
+
+const pointScript = "\\set id random(1, 200000)\nSELECT balance FROM account WHERE id = :id;"
+
+// startPublishingReplica returns a replica with the table account that publishes 100 snapshots a second.
+func startPublishingReplica(b *testing.B) *testReplica {
 	r := startReplica(b)
 	r.exec(`CREATE TABLE account AS SELECT id, id AS balance, repeat('x', 84) AS filler FROM generate_series(1, 200000) id;
 		ALTER TABLE account ADD PRIMARY KEY (id); GRANT SELECT ON account TO reader;
 		SET password_encryption = md5; ALTER ROLE reader PASSWORD 'secret'`)
 	r.exec("VACUUM ANALYZE account")
-	r.publish()
-	var isFinished atomic.Bool
+	r.exec("CHECKPOINT")
 	var publishing sync.WaitGroup
 	publishing.Go(func() {
-		for ticker := time.Tick(10 * time.Millisecond); !isFinished.Load(); <-ticker {
-			r.publish()
-		}
+		_ = notify.RepeatPeriodically(b.Context(), publicationInterval, func() error {
+			return r.publisher.Publish(context.Background(), change.Position(r.position.Add(1)))
+		})
 	})
-	defer publishing.Wait()
-	defer isFinished.Store(true)
+	b.Cleanup(publishing.Wait)
+	return r
+}
 
-	const point = "\\set id random(1, 200000)\nSELECT balance FROM account WHERE id = :id;"
+func writeScript(b *testing.B, script string) (scriptFile string) {
+	scriptFile = filepath.Join(b.TempDir(), "script.sql")
+	if err := os.WriteFile(scriptFile, []byte(script), 0o600); err != nil {
+		b.Fatal(err)
+	}
+	return scriptFile
+}
+
+// BenchmarkLowRate measures the CPU time per published snapshot, and the further time per query of
+// 25 clients that send 450 queries a second together. Run it with -benchtime 1x.
+func BenchmarkLowRate(b *testing.B) {
+	const duration, queryRate = 3 * time.Second, 450
+	r := startPublishingReplica(b)
+	measureCPU := func() (gateway, store float64) {
+		time.Sleep(time.Second) // Connecting and preparing are not measured.
+		storeBefore, gatewayBefore := readBackendCPU(b, r), readOwnCPU()
+		time.Sleep(duration)
+		return float64((readOwnCPU() - gatewayBefore).Microseconds()), float64((readBackendCPU(b, r) - storeBefore).Microseconds())
+	}
+	idleGateway, idleStore := measureCPU()
+	pgbench := exec.Command(r.store.Installation().GetProgramPath("pgbench"),
+		"-n", "-M", "prepared", "-c", "25", "-R", strconv.Itoa(queryRate), "-T", "5", "-f", writeScript(b, pointScript), r.getDSN())
+	if err := pgbench.Start(); err != nil {
+		b.Fatal(err)
+	}
+	gateway, store := measureCPU()
+	if err := pgbench.Wait(); err != nil {
+		b.Fatal(err)
+	}
+	snapshotCount, queryCount := float64(duration/publicationInterval), queryRate*duration.Seconds()
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(idleGateway/snapshotCount, "gateway-µs/snapshot")
+	b.ReportMetric(idleStore/snapshotCount, "store-µs/snapshot")
+	b.ReportMetric((gateway-idleGateway)/queryCount, "gateway-µs/query")
+	b.ReportMetric((store-idleStore)/queryCount, "store-µs/query")
+}
+
+// readBackendCPU returns the CPU time of the postmaster's running children.
+func readBackendCPU(b *testing.B, r *testReplica) (total time.Duration) {
+	_, children := r.store.FindProcesses()
+	for _, processID := range children {
+		var used time.Duration
+		if text, err := os.ReadFile(fmt.Sprintf("/proc/%d/schedstat", processID)); err == nil {
+			if _, err := fmt.Sscan(string(text), &used); err != nil {
+				b.Fatal(err)
+			}
+		}
+		total += used
+	}
+	return total
+}
+
+// BenchmarkPgbench compares the gateway with a direct TCP connection to the same store. Run it with -benchtime 1x.
+func BenchmarkPgbench(b *testing.B) {
+	r := startPublishingReplica(b)
 	for _, load := range []struct{ name, script, arguments string }{
-		{"point-prepared-8", point, "-M prepared -c 8"},
-		{"point-prepared-300", point, "-M prepared -c 300"},
-		{"point-simple-300", point, "-M simple -c 300"},
-		{"point-paced-300", point, "-M prepared -c 300 -R 3000"},
+		{"point-prepared-8", pointScript, "-M prepared -c 8"},
+		{"point-prepared-300", pointScript, "-M prepared -c 300"},
+		{"point-simple-300", pointScript, "-M simple -c 300"},
+		{"point-paced-300", pointScript, "-M prepared -c 300 -R 3000"},
 		{"aggregate-300", "SELECT sum(balance) FROM account WHERE id <= 50000;", "-M prepared -c 300"},
 		{"rows-300", "SELECT * FROM account WHERE id <= 10000;", "-M prepared -c 300"},
 	} {
-		scriptFile := filepath.Join(b.TempDir(), "script.sql")
-		if err := os.WriteFile(scriptFile, []byte(load.script), 0o600); err != nil {
-			b.Fatal(err)
-		}
-		arguments := append(strings.Fields(load.arguments), "-n", "-j", "4", "-T", "10", "-f", scriptFile)
+		arguments := append(strings.Fields(load.arguments), "-n", "-j", "4", "-T", "10", "-f", writeScript(b, load.script))
 		b.Run(load.name+"/direct", func(b *testing.B) { runPgbench(b, r, append(arguments, r.store.TCPDSN())) })
 		b.Run(load.name+"/gateway", func(b *testing.B) {
 			runPgbench(b, r, append(arguments, r.getDSN("options='-c slipstream.max_staleness=1min'")))
