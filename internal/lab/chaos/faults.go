@@ -87,9 +87,9 @@ type injection struct {
 	fault checker.Fault
 }
 
-func (i *injection) hold() { notify.Sleep(i.ctx, i.duration) }
+func (i *injection) waitForDuration() { notify.Sleep(i.ctx, i.duration) }
 
-func (i *injection) flipCoin() bool { return i.random.IntN(2) == 0 }
+func (i *injection) drawBool() bool { return i.random.IntN(2) == 0 }
 
 // kill ends the node's process and, if withStore, its store. It records an exit that came first.
 func (i *injection) kill(withStore bool) error {
@@ -111,20 +111,20 @@ func (i *injection) stop() error {
 }
 
 func killNode(i *injection) error {
-	withStore := i.flipCoin()
+	withStore := i.drawBool()
 	i.fault.Detail = fmt.Sprintf("with store: %t", withStore)
-	if !withStore && i.flipCoin() {
+	if !withStore && i.drawBool() {
 		// The store's backends outlive the replica, and resume whatever they were committing after its restart.
 		i.fault.Detail = "store paused across the restart"
 		var err error
 		pauseProcesses(listStoreProcesses(i.node), func() {
 			err = errors.Join(i.kill(false), i.node.Start())
-			i.hold()
+			i.waitForDuration()
 		})
 		return err
 	}
 	err := i.kill(withStore)
-	i.hold()
+	i.waitForDuration()
 	return errors.Join(err, i.node.Start())
 }
 
@@ -135,28 +135,28 @@ func pauseNode(i *injection) error {
 	if i.node.IsRunning() {
 		pids = append(pids, i.node.PID())
 	}
-	if i.flipCoin() {
+	if i.drawBool() {
 		pids = append(pids, listStoreProcesses(i.node)...)
 	}
-	pauseProcesses(pids, i.hold)
+	pauseProcesses(pids, i.waitForDuration)
 	return nil
 }
 
 // partitionNode cuts all links of a node or a random subset.
 func partitionNode(i *injection) error {
 	links := slices.DeleteFunc(slices.Clone(i.deployment.links), func(link link) bool { return link.from != i.fault.Node && link.to != i.fault.Node })
-	if i.flipCoin() {
+	if i.drawBool() {
 		i.random.Shuffle(len(links), func(a, b int) { links[a], links[b] = links[b], links[a] })
 		links = links[:1+i.random.IntN(len(links))]
 	}
-	halfOpen := i.flipCoin()
+	halfOpen := i.drawBool()
 	i.fault.Detail = fmt.Sprintf("half-open: %t; links:", halfOpen)
 	for _, link := range links {
 		i.fault.Detail += fmt.Sprintf(" %s>%s", link.from, link.to)
 		link.cut()
 		defer link.heal(halfOpen)
 	}
-	i.hold()
+	i.waitForDuration()
 	return nil
 }
 
@@ -170,7 +170,7 @@ func emptyDisk(i *injection) error {
 func restoreOldDisk(i *injection) error {
 	saved := filepath.Join(i.deployment.Directory, "old-"+i.node.Name)
 	i.fault.Detail = "copy from an earlier fault"
-	if _, err := os.Stat(saved); i.flipCoin() || err != nil {
+	if _, err := os.Stat(saved); i.drawBool() || err != nil {
 		i.fault.Detail = "recent copy"
 		err := i.kill(true)
 		i.deployment.saveStoreLog(i.node)
@@ -185,7 +185,7 @@ func restoreOldDisk(i *injection) error {
 }
 
 func damageDisk(i *injection) (err error) {
-	damages, isClean := relayDamages, i.flipCoin()
+	damages, isClean := relayDamages, i.drawBool()
 	if i.node.Role == cluster.RoleReplica {
 		damages = replicaDamages
 	}
@@ -217,7 +217,7 @@ func killStore(i *injection) error {
 }
 
 func pauseStore(i *injection) error {
-	pauseProcesses(listStoreProcesses(i.node), i.hold)
+	pauseProcesses(listStoreProcesses(i.node), i.waitForDuration)
 	return nil
 }
 
@@ -302,7 +302,7 @@ func crashAt(i *injection, point string) error {
 		i.fault.Kind, i.fault.Detail = "replica-kill", "crash point not reached: "+i.fault.Detail
 	}
 	i.node.Kill()
-	if i.flipCoin() {
+	if i.drawBool() {
 		err = errors.Join(err, i.node.KillStore())
 	}
 	return errors.Join(err, i.node.Start())
@@ -319,7 +319,7 @@ func dropSlot(i *injection) error {
 		return errors.Join(err, errors.New("the relay's status names no slot"))
 	}
 	i.fault.Detail = status.Slot
-	return poll(ctx, func() error {
+	return retryUntilSuccess(ctx, func() error {
 		conn, err := primary.connect(ctx)
 		if err != nil {
 			return err
@@ -332,7 +332,7 @@ func dropSlot(i *injection) error {
 
 func killPrimary(i *injection) error {
 	i.deployment.Primary.Kill()
-	i.hold()
+	i.waitForDuration()
 	return i.deployment.Primary.Start(context.WithoutCancel(i.ctx))
 }
 
@@ -346,6 +346,6 @@ func pausePrimary(i *injection) error {
 	if postmaster == 0 {
 		return errors.New("the primary is not running")
 	}
-	pauseProcesses(append(children, postmaster), i.hold)
+	pauseProcesses(append(children, postmaster), i.waitForDuration)
 	return nil
 }

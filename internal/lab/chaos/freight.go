@@ -101,9 +101,10 @@ func (f *freight) runRebills(ctx context.Context, dsn string) {
 		}
 		err := f.workload.RunRebill(ctx, dsn, rebill)
 		write.End, write.Count, write.Failure = f.recorder.now(), rebill.UpdatedRows.Load(), describeFailure(err)
-		if ctx.Err() == nil {
-			f.recorder.record(checker.Event{FreightWrite: &write})
+		if ctx.Err() != nil {
+			write.Kind, write.Failure = checker.CancelledRebill, nil
 		}
+		f.recorder.record(checker.Event{FreightWrite: &write})
 	}
 }
 
@@ -167,7 +168,7 @@ func (f *freight) runClient(parent context.Context, node string, client session,
 		} else {
 			read.Failure = describeFailure(err)
 		}
-		if parent.Err() == nil {
+		if parent.Err() == nil || read.Failure == nil {
 			f.recorder.record(checker.Event{FreightRead: &read})
 		}
 		delay = interval - (read.End - read.Start)
@@ -179,7 +180,7 @@ func (f *freight) recordChecksums(ctx context.Context, dsnByNode map[string]stri
 	ctx, cancel := context.WithTimeout(ctx, checksumTimeout)
 	defer cancel()
 	var tables []string
-	err := poll(ctx, func() (err error) {
+	err := retryUntilSuccess(ctx, func() (err error) {
 		tables, err = listIdleFreightTables(ctx, dsnByNode[checker.PrimaryNode])
 		return err
 	})
@@ -190,7 +191,7 @@ func (f *freight) recordChecksums(ctx context.Context, dsnByNode map[string]stri
 	for node, dsn := range dsnByNode {
 		group.Go(func() {
 			checksums := checker.FreightChecksums{Node: node}
-			err := poll(ctx, func() (err error) {
+			err := retryUntilSuccess(ctx, func() (err error) {
 				checksums.Tables, err = computeChecksums(ctx, dsn, tables)
 				return err
 			})

@@ -8,18 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
 	"slipstream/internal/lab/workload"
-	"slipstream/internal/notify"
-)
-
-const (
-	// DefaultRecoveryTimeout exceeds the checker's bound, so that the history shows by how much a recovery is late.
-	DefaultRecoveryTimeout = checker.RecoveryBound + 15*time.Second
-	probeTimeout           = 500 * time.Millisecond
 )
 
 // recording drives the load against a deployment and records everything that the checker needs.
@@ -149,72 +140,6 @@ func (r *recording) getDSNByNode() map[string]string {
 	return dsnByNode
 }
 
-// waitUntilRecovered waits until every node has caught up. None does under overload, so it then only gives them time to restart.
-func (r *recording) waitUntilRecovered(ctx context.Context) error {
-	if r.options.Overloaded {
-		notify.Sleep(ctx, r.options.MaxFaultDuration)
-		return context.Cause(ctx)
-	}
-	return r.waitUntilApplied(ctx, r.now())
-}
-
-// poll calls attempt until it returns nil or ctx ends, and then returns its last error.
-func poll(ctx context.Context, attempt func() error) error {
-	var last error
-	for {
-		err := attempt()
-		if err == nil {
-			return nil
-		}
-		if last == nil || ctx.Err() == nil {
-			last = err
-		}
-		if !notify.Sleep(ctx, retryInterval/2) {
-			return fmt.Errorf("%w: %w", context.Cause(ctx), last)
-		}
-	}
-}
-
-// waitUntilApplied waits until every node has a write that began at or after since, and each replica
-// answers a fresh read of all tables. This only paces the run: the checker judges the recorded reads.
-func (r *recording) waitUntilApplied(ctx context.Context, since checker.Time) error {
-	ctx, cancel := context.WithTimeout(ctx, r.options.getRecoveryTimeout())
-	defer cancel()
-	var demanded *write
-	err := poll(ctx, func() error {
-		if demanded = r.writeLog.latest.Load(); demanded.start < since {
-			return errors.New("no write succeeds on the primary")
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	var group errgroup.Group
-	for _, probe := range r.probes {
-		request := readRequest{tables: checker.Tables, maxStaleness: checker.LagBound, waitTimeout: probeTimeout, after: demanded}
-		group.Go(func() error {
-			return poll(ctx, func() error {
-				if read := probe.read(ctx, request); read.Failure != nil {
-					return fmt.Errorf("%s: %s", probe.node, read.Failure.Message)
-				}
-				return nil
-			})
-		})
-	}
-	for _, relay := range r.relays {
-		group.Go(func() error {
-			return poll(ctx, func() error {
-				if sample := relay.latest.Load(); sample == nil || !sample.Healthy || sample.Durable < demanded.minLSN {
-					return fmt.Errorf("%s has not reached %s: %+v", relay.node, demanded.minLSN, sample)
-				}
-				return nil
-			})
-		})
-	}
-	return group.Wait()
-}
-
 // finish stops the load, completes the commit order, records the primary's final state and drops the slot.
 func (r *recording) finish(ctx context.Context) error {
 	r.record(checker.Event{LoadEnd: r.now()})
@@ -233,7 +158,7 @@ func (r *recording) finish(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), DefaultRecoveryTimeout)
 	defer cancel()
-	return errors.Join(err, poll(ctx, func() error {
+	return errors.Join(err, retryUntilSuccess(ctx, func() error {
 		conn, err := writer.connect(ctx)
 		if err == nil {
 			_, err = conn.Exec(ctx, "SELECT pg_drop_replication_slot($1)", oracleSlotName)
@@ -246,8 +171,8 @@ func (r *recording) recordFinalState(ctx context.Context, writer *writer) error 
 	ctx, cancel := context.WithTimeout(ctx, r.options.getRecoveryTimeout())
 	defer cancel()
 	// The last transaction flushes every earlier one, and marks the end of the commit order.
-	last := writerProfile{kind: "final", generate: func(g *generator) { g.change(checker.Update, checker.Account, 0, 0) }}
-	if err := poll(ctx, func() error { return writer.write(ctx, last) }); err != nil {
+	last := writerProfile{kind: "final", generate: func(g *generator) { g.addChange(checker.Update, checker.Account, 0, 0) }}
+	if err := retryUntilSuccess(ctx, func() error { return writer.write(ctx, last) }); err != nil {
 		return fmt.Errorf("write the final transaction: %w", err)
 	}
 	read := checker.Read{Node: checker.PrimaryNode, Start: r.now(), Digests: map[checker.Table]checker.Digest{}}
@@ -256,7 +181,7 @@ func (r *recording) recordFinalState(ctx context.Context, writer *writer) error 
 	}
 	read.End = r.now()
 	r.record(checker.Event{Read: &read})
-	return poll(ctx, func() error {
+	return retryUntilSuccess(ctx, func() error {
 		if r.commitOrder.lastTransactionID.Load() == r.writeLog.latest.Load().transactionID {
 			return nil
 		}

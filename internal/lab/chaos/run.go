@@ -28,7 +28,7 @@ type Options struct {
 	// OutputDirectory receives the history, the report and the logs. It must hold no earlier run.
 	OutputDirectory string
 	Seed            uint64
-	// Load scales the rate of writes and reads. At 1 the primary commits about 300 transactions a second.
+	// Load scales the rate of writes and reads. At 1 the primary commits about 250 transactions a second.
 	Load float64
 	// Freight, if set, adds the benchmark's workload. The nodes of Run then have their default settings.
 	Freight *FreightOptions

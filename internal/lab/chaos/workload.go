@@ -70,33 +70,35 @@ func (g *generator) generate(profile writerProfile) script {
 	return g.script
 }
 
-func (g *generator) chance(probability float64) bool { return g.random.Float64() < probability }
+func (g *generator) drawBool(probability float64) bool { return g.random.Float64() < probability }
 
-func (g *generator) add(kind checker.OperationKind, table checker.Table, first, last, argument int64) {
+func (g *generator) addOperation(kind checker.OperationKind, table checker.Table, first, last, argument int64) {
 	g.steps = append(g.steps, step{operation: checker.Operation{Kind: kind, Table: table, First: first, Last: last, Argument: argument}})
 }
 
-// change adds an operation with a random argument.
-func (g *generator) change(kind checker.OperationKind, table checker.Table, first, last int64) {
-	g.add(kind, table, first, last, g.random.Int64N(checker.Modulus))
+// addChange adds an operation with a random argument.
+func (g *generator) addChange(kind checker.OperationKind, table checker.Table, first, last int64) {
+	g.addOperation(kind, table, first, last, g.random.Int64N(checker.Modulus))
 }
 
 func (g *generator) changeRandomRow(kind checker.OperationKind, table checker.Table, keyCount int64) {
 	id := g.random.Int64N(keyCount)
-	g.change(kind, table, id, id)
+	g.addChange(kind, table, id, id)
 }
 
 func (g *generator) addSavepoint() int64 {
 	g.savepointCount++
-	g.add(checker.Savepoint, "", 0, 0, g.savepointCount)
+	g.addOperation(checker.Savepoint, "", 0, 0, g.savepointCount)
 	return g.savepointCount
 }
 
-func (g *generator) rollBackTo(savepoint int64) { g.add(checker.RollbackTo, "", 0, 0, savepoint) }
+func (g *generator) rollBackTo(savepoint int64) {
+	g.addOperation(checker.RollbackTo, "", 0, 0, savepoint)
+}
 
-// pauseSometimes leaves the transaction idle, long enough for a relay to send what it withholds.
-func (g *generator) pauseSometimes(probability float64) {
-	if g.chance(probability) {
+// addRandomPause leaves the transaction idle, long enough for a relay to send what it withholds.
+func (g *generator) addRandomPause(probability float64) {
+	if g.drawBool(probability) {
 		g.steps = append(g.steps, step{pause: time.Duration(g.random.Int64N(int64(1800 * time.Millisecond)))})
 	}
 }
@@ -129,28 +131,28 @@ var writerProfiles = []writerProfile{
 }
 
 func generateInitialRows(g *generator) {
-	g.change(checker.Insert, checker.Account, 0, accountRowCount-1)
-	g.change(checker.Insert, checker.Ledger, 0, ledgerRowCount-1)
-	g.change(checker.Insert, checker.Document, 0, documentRowCount-1)
-	g.change(checker.SetPayload, checker.Document, 0, documentRowCount-1)
-	g.change(checker.Insert, checker.Scratch, 0, scratchRowCount-1)
+	g.addChange(checker.Insert, checker.Account, 0, accountRowCount-1)
+	g.addChange(checker.Insert, checker.Ledger, 0, ledgerRowCount-1)
+	g.addChange(checker.Insert, checker.Document, 0, documentRowCount-1)
+	g.addChange(checker.SetPayload, checker.Document, 0, documentRowCount-1)
+	g.addChange(checker.Insert, checker.Scratch, 0, scratchRowCount-1)
 }
 
 // generateSmall never waits for a large transaction, so commits continue at all times and lag is measurable.
 func generateSmall(g *generator) {
 	booking := g.firstPrivateID + g.random.Int64N(bookingKeyCount)
-	g.change(checker.Delete, checker.Booking, booking, booking)
-	if g.chance(0.8) {
-		g.change(checker.Insert, checker.Booking, booking, booking)
+	g.addChange(checker.Delete, checker.Booking, booking, booking)
+	if g.drawBool(0.8) {
+		g.addChange(checker.Insert, checker.Booking, booking, booking)
 	}
 	keyless := g.firstPrivateID + g.random.Int64N(keylessKeyCount)
-	if g.chance(0.75) {
-		g.add(checker.Insert, checker.Keyless, keyless, keyless, 0)
+	if g.drawBool(0.75) {
+		g.addOperation(checker.Insert, checker.Keyless, keyless, keyless, 0)
 	} else {
-		g.change(checker.Delete, checker.Keyless, keyless, keyless)
+		g.addChange(checker.Delete, checker.Keyless, keyless, keyless)
 	}
 	g.changeRandomRow(checker.Update, checker.Account, 1+g.random.Int64N(accountRowCount))
-	g.abort, g.asynchronous = g.chance(0.03), g.chance(0.2)
+	g.abort, g.asynchronous = g.drawBool(0.03), g.drawBool(0.2)
 }
 
 // generateContended writes rows that large transactions lock and release, and races for unique keys.
@@ -166,27 +168,27 @@ func generateContended(g *generator) {
 		case 4:
 			g.changeRandomRow(checker.Update, checker.Ledger, ledgerRowCount)
 		case 5:
-			g.change(checker.Update, checker.Document, document, document)
+			g.addChange(checker.Update, checker.Document, document, document)
 		case 6:
-			g.change(checker.SetPayload, checker.Document, document, document)
+			g.addChange(checker.SetPayload, checker.Document, document, document)
 		case 7:
 			g.moveDocument(document)
 		}
 	}
-	g.pauseSometimes(0.02)
-	g.abort = g.chance(0.1)
+	g.addRandomPause(0.02)
+	g.abort = g.drawBool(0.1)
 }
 
 // moveDocument changes a key and leaves the out-of-line payload as it is.
 func (g *generator) moveDocument(id int64) {
-	g.add(checker.Move, checker.Document, id, id, (id+documentRowCount)%(2*documentRowCount)-id)
+	g.addOperation(checker.Move, checker.Document, id, id, (id+documentRowCount)%(2*documentRowCount)-id)
 }
 
 // generateLarge makes a streamed transaction with nested savepoints, rollbacks and idle periods.
 func generateLarge(g *generator) {
 	var savepoints []int64
 	for range 1 + g.random.IntN(4) {
-		if g.chance(0.5) {
+		if g.drawBool(0.5) {
 			savepoints = append(savepoints, g.addSavepoint())
 		}
 		first := g.firstPrivateID
@@ -194,41 +196,41 @@ func generateLarge(g *generator) {
 		case 0, 1, 2:
 			count := 2000 + g.random.Int64N(ledgerRowCount/2)
 			start := g.random.Int64N(ledgerRowCount - count)
-			g.change(checker.Update, checker.Ledger, start, start+count-1)
+			g.addChange(checker.Update, checker.Ledger, start, start+count-1)
 		case 3:
-			g.change(checker.Delete, checker.Batch, first, first+2*batchRowCount-1)
-			g.change(checker.Insert, checker.Batch, first, first+g.random.Int64N(batchRowCount))
+			g.addChange(checker.Delete, checker.Batch, first, first+2*batchRowCount-1)
+			g.addChange(checker.Insert, checker.Batch, first, first+g.random.Int64N(batchRowCount))
 		case 4:
-			g.change(checker.Delete, checker.Batch, first+batchRowCount, first+2*batchRowCount-1)
-			g.add(checker.Move, checker.Batch, first, first+batchRowCount-1, batchRowCount)
+			g.addChange(checker.Delete, checker.Batch, first+batchRowCount, first+2*batchRowCount-1)
+			g.addOperation(checker.Move, checker.Batch, first, first+batchRowCount-1, batchRowCount)
 		case 5:
-			g.change(checker.Update, checker.Batch, first, first+2*batchRowCount-1)
-			g.change(checker.Delete, checker.Keyless, first, first+g.random.Int64N(keylessKeyCount))
-			g.add(checker.Insert, checker.Keyless, first, first+keylessKeyCount-1, 0)
+			g.addChange(checker.Update, checker.Batch, first, first+2*batchRowCount-1)
+			g.addChange(checker.Delete, checker.Keyless, first, first+g.random.Int64N(keylessKeyCount))
+			g.addOperation(checker.Insert, checker.Keyless, first, first+keylessKeyCount-1, 0)
 		}
-		if g.chance(0.3) {
+		if g.drawBool(0.3) {
 			g.insertClaim()
 		}
-		if g.chance(0.1) {
+		if g.drawBool(0.1) {
 			g.moveDocument(g.random.Int64N(2 * documentRowCount))
 		}
-		g.pauseSometimes(0.2)
-		if len(savepoints) > 0 && g.chance(0.4) {
+		g.addRandomPause(0.2)
+		if len(savepoints) > 0 && g.drawBool(0.4) {
 			savepoints = savepoints[:1+g.random.IntN(len(savepoints))]
 			g.rollBackTo(savepoints[len(savepoints)-1])
-			g.pauseSometimes(0.3)
+			g.addRandomPause(0.3)
 		}
 	}
-	g.abort = g.chance(0.15)
+	g.abort = g.drawBool(0.15)
 }
 
 // generateSchemaChange mixes DDL and TRUNCATE with row changes of the same table.
 func generateSchemaChange(g *generator) {
-	g.change(checker.Update, checker.Scratch, 0, g.random.Int64N(scratchRowCount))
+	g.addChange(checker.Update, checker.Scratch, 0, g.random.Int64N(scratchRowCount))
 	switch g.random.IntN(8) {
 	case 0, 1:
-		g.add(checker.Truncate, checker.Scratch, 0, 0, 0)
-		g.change(checker.Insert, checker.Scratch, 0, scratchRowCount-1)
+		g.addOperation(checker.Truncate, checker.Scratch, 0, 0, 0)
+		g.addChange(checker.Insert, checker.Scratch, 0, scratchRowCount-1)
 	case 2, 3:
 		g.addSchemaChange("ALTER TABLE scratch ADD COLUMN IF NOT EXISTS extra integer DEFAULT 7")
 	case 4:
@@ -239,9 +241,9 @@ func generateSchemaChange(g *generator) {
 		g.addSchemaChange("CLUSTER scratch USING scratch_pkey")
 	case 7:
 		if !g.omitsRewrites {
-			g.change(checker.Rewrite, checker.Scratch, 0, scratchRowCount-1)
+			g.addChange(checker.Rewrite, checker.Scratch, 0, scratchRowCount-1)
 		}
 	}
-	g.change(checker.Update, checker.Scratch, g.random.Int64N(scratchRowCount), scratchRowCount-1)
-	g.abort = g.chance(0.15)
+	g.addChange(checker.Update, checker.Scratch, g.random.Int64N(scratchRowCount), scratchRowCount-1)
+	g.abort = g.drawBool(0.15)
 }

@@ -86,7 +86,7 @@ func checkSeeds(node string, samples []Sample, episodes map[string][]episode, re
 		// Damage to the replica's own disk may be found long after the fault.
 		justified := overlapsAny(diskFaults, previousSeed, seed.End)
 		if during := findEpisode(episodes[node], seed.End); during != nil {
-			// A relay's loss lasts until that relay has recovered. It excuses a seed only if no relay stayed healthy.
+			// A relay's loss lasts until that relay has recovered. It justifies a seed only if no relay stayed healthy.
 			hasHealthyRelay := slices.ContainsFunc(relays, func(relay string) bool {
 				return !overlapsEpisode(episodes, []string{relay}, during.start, seed.End, acceptEveryEpisode)
 			})

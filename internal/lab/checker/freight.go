@@ -30,6 +30,8 @@ const (
 	Bookings      FreightWriteKind = "bookings"
 	Rebill        FreightWriteKind = "rebill"
 	AbortedRebill FreightWriteKind = "aborted-rebill"
+	// CancelledRebill was open when the load ended.
+	CancelledRebill FreightWriteKind = "cancelled-rebill"
 )
 
 // FreightWrite is one rebill, or the bookings of a period.
@@ -69,6 +71,16 @@ func (h *History) findFreightChecksums(node string) FreightChecksums {
 		return h.FreightChecksums[index]
 	}
 	return FreightChecksums{Node: node, Time: h.LoadEnd, Failure: &Failure{Message: "the history has none"}}
+}
+
+// findOpenRebill returns the rebill that was open at a time, or nil.
+func (h *History) findOpenRebill(at Time) *FreightWrite {
+	for index := range h.FreightWrites {
+		if write := &h.FreightWrites[index]; write.Kind != Bookings && write.Start <= at && at <= write.End {
+			return write
+		}
+	}
+	return nil
 }
 
 // validateFreight rejects a history in which the announced freight workload did not run.
@@ -175,7 +187,7 @@ func summarizeFreight(history *History, episodes map[string][]episode) *FreightS
 	var bookingTime time.Duration
 	for _, write := range history.FreightWrites {
 		switch {
-		case write.Failure != nil:
+		case write.Failure != nil || write.Kind == CancelledRebill:
 		case write.Kind != Bookings:
 			summary.Rebills[write.Kind]++
 			summary.LongestRebill = max(summary.LongestRebill, write.End-write.Start)

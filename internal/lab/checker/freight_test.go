@@ -28,6 +28,12 @@ func buildFreightHistory(t *testing.T) *History {
 func (h *History) replicaCountAt(second int) *FreightRead { return &h.FreightReads[2*second-2] }
 func (h *History) primaryCountAt(second int) *FreightRead { return &h.FreightReads[2*second-1] }
 
+// retainRebill adds a rebill from second 50 to endSecond. In second 160 the slot retains the WAL since restartSecond.
+func (h *History) retainRebill(endSecond float64, restartSecond int) {
+	h.FreightWrites = append(h.FreightWrites, FreightWrite{Kind: Rebill, Start: seconds(50), End: seconds(endSecond)})
+	h.PrimarySamples[159].Slots[0].Restart = positionAt(restartSecond)
+}
+
 func TestCheckFreight(t *testing.T) {
 	t.Parallel()
 	failure := &Failure{SQLState: "57P01"}
@@ -49,6 +55,9 @@ func TestCheckFreight(t *testing.T) {
 		{"checksum of a table is missing", Prefix, func(_ *testing.T, h *History) { delete(h.FreightChecksums[0].Tables, "booking") }},
 		{"checksums are refused", Liveness, func(_ *testing.T, h *History) { h.FreightChecksums[0].Failure = failure }},
 		{"checksums are not recorded", Liveness, func(_ *testing.T, h *History) { h.FreightChecksums = h.FreightChecksums[1:] }},
+		{"slot retains an open rebill", accepted, func(_ *testing.T, h *History) { h.retainRebill(150, 50) }},
+		{"slot retains WAL from long before an open rebill", PrimarySafety, func(_ *testing.T, h *History) { h.retainRebill(150, 10) }},
+		{"slot retains a rebill that has long ended", PrimarySafety, func(_ *testing.T, h *History) { h.retainRebill(65, 50) }},
 		{"booking fails during a relay's fault", PrimarySafety, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: relay}, 9, 10)
 			h.FreightWrites[9].Failure = failure
@@ -93,7 +102,7 @@ func TestReportSummarizesFreight(t *testing.T) {
 	}
 }
 
-func TestOverloadExcusesOnlyDelays(t *testing.T) {
+func TestOverloadExemptsOnlyDelays(t *testing.T) {
 	t.Parallel()
 	history := buildFreightHistory(t)
 	history.Run.Overloaded = true

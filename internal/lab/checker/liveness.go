@@ -74,7 +74,7 @@ func describeStates(samples []Sample, start, end Time) string {
 	return strings.Join(states, ", ")
 }
 
-// stall is a period in which a replica had pending commits, no excuse, and made no progress.
+// stall is a period in which a replica had pending commits, no fault that permits a stall, and made no progress.
 type stall struct {
 	start, end Time
 	position   LSN
@@ -98,8 +98,8 @@ func listStalls(history *History, oracle *oracle, node string, episodes []episod
 		}
 		start := max(last.time, oracle.earliestAcknowledgment[oracle.countCommits(last.position)])
 		for _, episode := range episodes {
-			excused := slices.ContainsFunc(episode.faults, func(fault Fault) bool { return !fault.StallsApply })
-			if excused && episode.start < end && start < episode.recovered {
+			permitsStall := slices.ContainsFunc(episode.faults, func(fault Fault) bool { return !fault.StallsApply })
+			if permitsStall && episode.start < end && start < episode.recovered {
 				if start < episode.start {
 					stalls = append(stalls, stall{start, episode.start, last.position})
 				}

@@ -14,6 +14,8 @@ const (
 	// releaseBound is the longest that a healthy relay may retain WAL. PostgreSQL moves a logical
 	// slot's restart_lsn only at running-transactions records, which it writes every 15 s.
 	releaseBound = 90 * time.Second
+	// restartSlack is how long before its oldest open transaction a slot's restart_lsn can be: two such records.
+	restartSlack = 30 * time.Second
 )
 
 // checkPrimarySafety checks P5:
@@ -63,6 +65,11 @@ func checkPrimarySafety(history *History, episodes map[string][]episode) []Viola
 				violations.add(PrimarySafety, PrimaryNode, sample.Time, "%s has held a snapshot for %s", sample.OldestSnapshotOwner, sample.OldestSnapshotAge)
 			}
 		}
+		// Every slot has to retain an open transaction's WAL, and only a rebill is open for longer than releaseBound.
+		retainedAge := releaseBound
+		if rebill := history.findOpenRebill(sample.Time - releaseBound); rebill != nil {
+			retainedAge = sample.Time - rebill.Start + restartSlack
+		}
 		for _, slot := range sample.Slots {
 			if slot.HoldsXmin {
 				violations.add(PrimarySafety, PrimaryNode, sample.Time, "slot %s holds an xmin", slot.Name)
@@ -71,7 +78,7 @@ func checkPrimarySafety(history *History, episodes map[string][]episode) []Viola
 				violations.addDelay(PrimarySafety, PrimaryNode, sample.Time, "slot %s has confirmed %s, but %s was flushed %s earlier",
 					slot.Name, slot.Confirmed, earlier.Flushed, sample.Time-earlier.Time)
 			}
-			if earlier, healthy := getFlushedBefore(sample, releaseBound); healthy && slot.Restart != 0 && slot.Restart < earlier.Flushed {
+			if earlier, healthy := getFlushedBefore(sample, retainedAge); healthy && slot.Restart != 0 && slot.Restart < earlier.Flushed {
 				violations.addDelay(PrimarySafety, PrimaryNode, sample.Time, "slot %s retains WAL from %s, but %s was flushed %s earlier",
 					slot.Name, slot.Restart, earlier.Flushed, sample.Time-earlier.Time)
 			}
