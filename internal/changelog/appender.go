@@ -3,6 +3,7 @@ package changelog
 import (
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -39,7 +40,7 @@ type appender struct {
 	mutex        sync.Mutex
 	history      change.History
 	position     change.Position
-	isReset      bool // a reset has been appended since the log was opened
+	isStarted    bool // by a reset or by ContinueAt, since the log was opened
 	chunkEnds    map[change.StreamID]uint64
 	buffer       *[]byte // the open batch
 	lastSealTime time.Time
@@ -89,7 +90,7 @@ func (a *appender) appendRecord(record *change.Record) error {
 
 func (a *appender) validateRecord(record *change.Record) error {
 	switch {
-	case !a.isReset && record.Kind != change.KindReset:
+	case !a.isStarted && record.Kind != change.KindReset:
 		return fmt.Errorf("the first record must be a reset")
 	case record.IsCommit() && record.Position <= a.position:
 		return fmt.Errorf("position %s does not increase", record.Position)
@@ -125,7 +126,7 @@ func (a *appender) trackRecord(record *change.Record) {
 	case change.KindStreamCommit, change.KindStreamAbort:
 		delete(a.chunkEnds, record.Stream)
 	case change.KindReset:
-		a.history, a.isReset = record.History, true
+		a.history, a.isStarted = record.History, true
 		clear(a.chunkEnds)
 	}
 }
@@ -162,6 +163,21 @@ func (a *appender) getEnd() (change.History, change.Position) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.history, a.position
+}
+
+func (a *appender) getChunkEnds() map[change.StreamID]uint64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return maps.Clone(a.chunkEnds)
+}
+
+// continueStreams takes the place of a reset.
+func (a *appender) continueStreams(chunkEnds map[change.StreamID]uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	clear(a.chunkEnds)
+	maps.Copy(a.chunkEnds, chunkEnds)
+	a.isStarted = true
 }
 
 func (a *appender) sealCommits() error {

@@ -102,6 +102,14 @@ func writeCheckpoint(file *os.File, point Point) error {
 	return err
 }
 
+// removeCheckpoint precedes every truncation of durable frames, which the checkpoint must never name.
+func removeCheckpoint(directory string) error {
+	if err := os.Remove(filepath.Join(directory, checkpointName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return datadir.SyncDirectory(directory)
+}
+
 func getSegmentPath(directory string, base Offset) string {
 	return filepath.Join(directory, fmt.Sprintf("%016x%s", uint64(base), segmentSuffix))
 }

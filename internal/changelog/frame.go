@@ -53,6 +53,8 @@ func (f Frame) kind() change.Kind       { return change.Kind(f[2]) }
 func (f Frame) stream() change.StreamID { return change.StreamID(binary.BigEndian.Uint32(f[4:])) }
 func (f Frame) size() int               { return frameHeaderSize + int(binary.BigEndian.Uint32(f[24:])) }
 
+func (f Frame) getHeaderChecksum() uint32 { return binary.BigEndian.Uint32(f[36:]) }
+
 // Offset returns the offset of the frame's first byte.
 func (f Frame) Offset() Offset { return Offset(binary.BigEndian.Uint64(f[8:])) }
 
@@ -117,7 +119,7 @@ func parseFrameSize(data []byte) (int, error) {
 	}
 	header := Frame(data)
 	switch {
-	case binary.BigEndian.Uint32(header[36:]) != computeChecksum(header[:36]):
+	case header.getHeaderChecksum() != computeChecksum(header[:36]):
 		return 0, fmt.Errorf("%w: frame header checksum mismatch", ErrCorrupt)
 	case header[0] != FormatVersion || header[1] > codecZstd:
 		return 0, fmt.Errorf("%w: frame has version %d and codec %d", ErrCorrupt, header[0], header[1])

@@ -101,6 +101,21 @@ func (x *index) listOpenStreams(boundary Offset) []*streamSpan {
 	return open
 }
 
+// copyPrefix returns the index of the frames before end, a boundary after the start.
+func (x *index) copyPrefix(end Point) *index {
+	isLater := func(point Point) bool { return point.Offset >= end.Offset }
+	prefix := newIndex(x.getStart(), x.listOpenStreams(end.Offset))
+	prefix.segments = slices.DeleteFunc(slices.Clone(x.segments), isLater)
+	prefix.seekPoints = slices.DeleteFunc(slices.Clone(x.seekPoints), isLater)
+	prefix.end = end
+	for _, stream := range x.streams {
+		if stream.end < end.Offset {
+			prefix.streams = append(prefix.streams, stream)
+		}
+	}
+	return prefix
+}
+
 // trim moves the start of the log to the segment at start.
 func (x *index) trim(start Offset) {
 	isBefore := func(point Point) bool { return point.Offset < start }

@@ -16,6 +16,7 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -70,7 +71,7 @@ type Log struct {
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
 
-	// Each signal is broadcast after its state has changed under mutex.
+	// Each signal is broadcast after its state has changed under mutex, and when ctx has ended.
 	publishedSignal notify.Signal
 	durableSignal   notify.Signal
 	// flushRequests makes the writer skip its pause between syncs.
@@ -123,15 +124,23 @@ func Open(directory string, options Options) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
+	return startLog(directory, options, recovered), nil
+}
+
+func startLog(directory string, options Options, recovered recovery) *Log {
 	l := &Log{
 		directory: directory, options: options, incarnation: rand.Text(), flushRequests: make(chan struct{}, 1),
 		index: recovered.index, earlierFiles: recovered.earlierFiles, durable: recovered.index.end, pins: make(map[*Pin]struct{}),
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	context.AfterFunc(l.ctx, func() {
+		l.publishedSignal.Broadcast()
+		l.durableSignal.Broadcast()
+	})
 	l.appender = newAppender(l.ctx, l.index.end)
 	l.goroutines.Go(l.publishBatches)
 	l.goroutines.Go((&writer{log: l, manifestStart: l.index.getStart().Offset}).run)
-	return l, nil
+	return l
 }
 
 // Close makes one attempt to store the published frames, and ends every blocked call.
@@ -163,7 +172,7 @@ func (l *Log) Sync(ctx context.Context) error {
 	}
 	end := l.getPublishedOffset()
 	l.requestFlush()
-	return l.waitUntil(ctx, &l.durableSignal, func() bool { return l.durable.Offset >= end })
+	return l.WaitUntilDurable(ctx, end)
 }
 
 // WaitUntilPublished waits until the log has published a commit at or after position.
@@ -171,24 +180,16 @@ func (l *Log) WaitUntilPublished(ctx context.Context, position change.Position) 
 	return l.waitUntil(ctx, &l.publishedSignal, func() bool { return l.index.end.Position >= position })
 }
 
-// waitUntil evaluates condition under the mutex, at first and after each broadcast of signal.
-func (l *Log) waitUntil(ctx context.Context, signal *notify.Signal, condition func() bool) error {
-	for {
-		changed := signal.Changed()
-		l.mutex.Lock()
-		isMet := condition()
-		l.mutex.Unlock()
-		if isMet {
-			return nil
+// waitUntil is signal.WaitUntil under the mutex, but also ends with the log.
+func (l *Log) waitUntil(ctx context.Context, signal *notify.Signal, condition func() bool) (logErr error) {
+	err := signal.WaitUntil(ctx, &l.mutex, func() bool {
+		if condition() {
+			return true
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-l.ctx.Done():
-			return context.Cause(l.ctx)
-		}
-	}
+		logErr = context.Cause(l.ctx)
+		return logErr != nil
+	})
+	return cmp.Or(err, logErr)
 }
 
 func (l *Log) requestFlush() {

@@ -3,9 +3,7 @@ package changelog
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"slipstream/internal/change"
@@ -68,11 +66,7 @@ func recoverLog(directory string, limit change.Position) (recovery, error) {
 			ErrCorrupt, directory, end.Offset, checkpoint.Offset))
 	}
 	if isRewound {
-		// The checkpoint must never name discarded frames.
-		if err := os.Remove(filepath.Join(directory, checkpointName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return recovery{}, err
-		}
-		if err := datadir.SyncDirectory(directory); err != nil {
+		if err := removeCheckpoint(directory); err != nil {
 			return recovery{}, err
 		}
 	}

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -13,9 +12,6 @@ import (
 	"slipstream/internal/notify"
 	"slipstream/internal/relay/wire"
 )
-
-// errLineageChanged makes the relay read the primary's lineage again before it continues.
-var errLineageChanged = errors.New("the primary's history changed")
 
 // feed is one opening of the log, with what decides whether it may be served. Sessions and heartbeat
 // proofs belong to one feed and end with it, so nothing carries over to a rewound or replaced log.
@@ -38,41 +34,6 @@ type feed struct {
 type counters struct {
 	commits, chunks, changeBytes, sentBytes, heartbeats, sourceFailures, logRestarts atomic.Uint64
 }
-
-// feedSink is the source.Sink of one connection of the source.
-type feedSink struct {
-	feed    *feed
-	lineage change.Lineage // the log was checked against it before the source connected
-}
-
-// Append implements source.Sink.
-func (s feedSink) Append(record *change.Record) error {
-	f := s.feed
-	if record.Kind == change.KindReset {
-		_, position := f.log.GetAppended()
-		if s.lineage.CheckPosition(record.History, position) != nil {
-			return fmt.Errorf("%w to system %d, timeline %d", errLineageChanged, record.History.SystemID, record.History.Timeline)
-		}
-	}
-	if err := f.log.Append(record); err != nil {
-		return err
-	}
-	f.counters.changeBytes.Add(uint64(len(record.Changes)))
-	switch record.Kind {
-	case change.KindCommit, change.KindStreamCommit:
-		f.counters.commits.Add(1)
-	case change.KindChunk:
-		f.counters.chunks.Add(1)
-	case change.KindHeartbeat:
-		f.heartbeats.observeNonce(record.Nonce, record.Position)
-	case change.KindReset:
-		f.startStreaming(s.lineage)
-	}
-	return nil
-}
-
-// Flush implements source.Sink.
-func (s feedSink) Flush() error { return s.feed.log.Flush() }
 
 func (f *feed) startStreaming(lineage change.Lineage) {
 	f.mutex.Lock()

@@ -47,7 +47,7 @@ func (n *node) ingest(ctx context.Context) error {
 		notify.Sleep(ctx, retryInterval)
 	}
 	for {
-		err := n.runFeed(ctx)
+		err := n.runLog(ctx)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -97,12 +97,20 @@ func (n *node) repairLog(ctx context.Context, cause error) error {
 	return changelog.Create(n.logDirectory, history, position)
 }
 
-// runFeed opens the log and reconnects the source until the log cannot continue or ctx ends.
-func (n *node) runFeed(ctx context.Context) error {
+// runLog opens the log, and runs feeds on it until it cannot continue or ctx ends.
+func (n *node) runLog(ctx context.Context) error {
 	log, err := changelog.Open(n.logDirectory, changelog.Options{RetentionBytes: n.config.RetentionBytes, OnDurable: n.origin.Confirm})
-	if err != nil {
-		return err
+	for err == nil {
+		err = n.runFeed(ctx, log)
+		if rewind, isRewind := errors.AsType[rewindError](err); isRewind {
+			log, err = log.ReopenAt(rewind.mark)
+		}
 	}
+	return err
+}
+
+// runFeed reconnects the source until the log has to be closed or ctx ends. It closes the log.
+func (n *node) runFeed(ctx context.Context, log *changelog.Log) error {
 	// Closing the log releases a source that is blocked in Append, and every session.
 	defer context.AfterFunc(ctx, log.Close)()
 	ctx = log.Context()
@@ -129,7 +137,7 @@ func (n *node) runFeed(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if needsSeed(err) || errors.As(err, &forkError{}) {
+		if needsSeed(err) || errors.As(err, &forkError{}) || errors.As(err, &rewindError{}) {
 			return err
 		}
 		n.counters.sourceFailures.Add(1)

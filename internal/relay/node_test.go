@@ -257,3 +257,34 @@ func skipWithoutWALDecoder(t *testing.T) {
 		t.Skip("the WAL decoder needs PostgreSQL 15 or later")
 	}
 }
+
+func TestRestartLateInALargeTransactionDoesNotLogItAgain(t *testing.T) {
+	t.Parallel()
+	skipWithoutWALDecoder(t)
+	f := newPrimaryFixture(t, SourceWAL)
+	subscriber, large := f.subscribe(), f.primary.Open(t)
+	pgtest.Exec(t, large, "BEGIN; INSERT INTO items SELECT generate_series(1000, 100000)")
+	pgtest.WaitUntil(t, "a resume point is saved", func() bool {
+		f.exec("SELECT pg_logical_emit_message(true, 'filler', repeat('x', 500000)), pg_sleep(0.05)")
+		_, err := os.Stat(filepath.Join(f.config.DataDirectory, "source", "wal-resume-point"))
+		return err == nil
+	})
+	for id, interrupt := range []func(){
+		func() { f.stop(); f.start() },
+		func() { f.exec("SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_replication") },
+	} {
+		f.exec(fmt.Sprintf("INSERT INTO items VALUES (%d)", id))
+		f.checkItems(subscriber, 0)
+		before := f.waitForStatus("the log is durable", func(status admin.RelayStatus) bool { return status.DurableLSN >= subscriber.Position })
+		interrupt()
+		f.checkItems(subscriber, 0)
+		after := f.waitForStatus("the log is durable", func(status admin.RelayStatus) bool { return status.DurableLSN >= subscriber.Position })
+		if after.LogBytes > before.LogBytes*3/2 || after.OpenStreams != 1 {
+			t.Fatalf("interruption %d: the log grew from %d to %d bytes and has %d open streams, expected the same stream once",
+				id, before.LogBytes, after.LogBytes, after.OpenStreams)
+		}
+	}
+	pgtest.Exec(t, large, "INSERT INTO items SELECT generate_series(200000, 210000); COMMIT")
+	f.checkItems(subscriber, 0)
+	f.checkItems(f.subscribe(), 0)
+}

@@ -41,6 +41,8 @@ type primaryOrigin struct {
 	// isChecked is set once preflight and set-up have run in this process.
 	isChecked bool
 
+	watermarkFileMutex sync.Mutex
+
 	mutex                             sync.Mutex
 	identity                          identity
 	watermark                         primary.Watermark

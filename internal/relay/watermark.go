@@ -33,8 +33,11 @@ func (o *primaryOrigin) advanceWatermark(ctx context.Context, conn *pgx.Conn) er
 		return err
 	}
 	o.mutex.Lock()
-	defer o.mutex.Unlock()
 	o.watermark = next
+	o.mutex.Unlock()
+	// Heartbeats and the status take o.mutex, and must not wait for the disk.
+	o.watermarkFileMutex.Lock()
+	defer o.watermarkFileMutex.Unlock()
 	path := filepath.Join(o.directory, watermarkFileName)
 	// A full disk is reported by the log, and must not keep the source from connecting.
 	if content, err := json.Marshal(next); err == nil && os.WriteFile(path+".new", content, 0o600) == nil {

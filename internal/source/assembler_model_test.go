@@ -188,6 +188,10 @@ func TestAssemblerMatchesModel(t *testing.T) {
 				m.rollBackSavepoint(t)
 			case action < 95:
 				m.endTransaction(t)
+			case action < 98:
+				restored := NewAssembler(recorder)
+				requireNoError(t, restored.RestoreSnapshot(m.assembler.TakeSnapshot()))
+				restored.limits, m.assembler = m.assembler.limits, restored
 			case action < 100:
 				requireNoError(t, m.assembler.Flush())
 			default:

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 
 	"slipstream/internal/change"
+	"slipstream/internal/changelog"
 )
 
 // Sink receives the records of a Source.
@@ -17,10 +18,27 @@ type Sink interface {
 	Flush() error
 }
 
+// ResumableSink is a Sink whose records a later Run can continue from a mark, with the streams that
+// are open there. That Run calls CheckMark, RewindTo and Resume instead of appending a Reset.
+type ResumableSink interface {
+	Sink
+	// MarkEnd returns the mark after the appended records.
+	MarkEnd() (changelog.Mark, error)
+	// WaitUntilDurable waits until mark survives a crash. It may be called during any other method.
+	WaitUntilDurable(ctx context.Context, mark changelog.Mark) error
+	// CheckMark returns why the sink cannot continue from mark, or nil.
+	CheckMark(mark changelog.Mark) error
+	// RewindTo returns nil if the sink ends at mark. Run returns any error, and is called again once
+	// the records after mark are discarded.
+	RewindTo(mark changelog.Mark) error
+	// Resume reports that the source is connected, and appends the records that follow the mark.
+	Resume()
+}
+
 // Source reads the primary's changes through one replication slot.
 type Source interface {
-	// Run connects once and delivers a Reset, then every commit with a position greater than
-	// after, until an error occurs or ctx ends. Call it again to reconnect. The error wraps
+	// Run connects once and delivers a Reset, or resumes a ResumableSink, then every commit with a
+	// position greater than after, until an error occurs or ctx ends. Call it again to reconnect. The error wraps
 	// change.ErrGap if the slot is missing, invalidated or past after, and change.ErrHistory if
 	// after on history is not in the primary's history.
 	Run(ctx context.Context, history change.History, after change.Position, sink Sink) error

@@ -26,12 +26,41 @@ type Recorder struct {
 	committed  []Transaction
 	kindCounts map[change.Kind]int
 	history    change.History
+	records    []change.Record
 }
 
 // Append implements source.Sink.
 func (r *Recorder) Append(record *change.Record) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	owned := *record
+	owned.Changes = bytes.Clone(record.Changes)
+	return r.applyRecord(owned)
+}
+
+// GetLength returns the number of records.
+func (r *Recorder) GetLength() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.records)
+}
+
+// Truncate discards the records after the first length, and their effects.
+func (r *Recorder) Truncate(length int) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	kept := r.records[:length]
+	r.streams, r.committed, r.kindCounts, r.records = nil, nil, nil, nil
+	for _, record := range kept {
+		if err := r.applyRecord(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Recorder) applyRecord(record change.Record) error {
+	r.records = append(r.records, record)
 	if record.Kind == change.KindReset {
 		r.streams, r.history = map[change.StreamID][]change.Change{}, record.History
 	}
@@ -44,7 +73,7 @@ func (r *Recorder) Append(record *change.Record) error {
 	r.kindCounts[record.Kind]++
 
 	var changes []change.Change
-	for rest := bytes.Clone(record.Changes); len(rest) > 0; {
+	for rest := record.Changes; len(rest) > 0; {
 		var decoded change.Change
 		var err error
 		if rest, err = decoded.Decode(rest); err != nil {

@@ -31,8 +31,7 @@ type transaction struct {
 
 	toast datum.TOASTBuffer
 	// speculative is an INSERT ... ON CONFLICT row that awaits confirmation, if its Op is set.
-	speculative      change.Change
-	speculativeTable *catalog.Table
+	speculative change.Change
 	// failure is why a row of the subtransaction failedXID could not be decoded. It stops the source
 	// only if that row commits.
 	failure   error
@@ -262,18 +261,25 @@ func (d *decoder) findTransactionsWithRows() map[uint32]bool {
 	return found
 }
 
+// copyState returns the catalog and the open transactions at d.position.
+func (d *decoder) copyState() *checkpoint {
+	state := &checkpoint{Format: d.format, Position: d.position, Catalog: d.catalog.GetState()}
+	for xid, t := range d.transactions {
+		state.Transactions = append(state.Transactions, savedTransaction{xid, t.listSubtransactions(), t.isPrepared, t.hasRows})
+	}
+	return state
+}
+
 // beginCheckpoint returns the state at d.position. Decoding from there misses rows of the
 // transactions that are open now, so the checkpoint is usable only once delayingCount is 0.
 func (d *decoder) beginCheckpoint() *checkpoint {
-	begun := &checkpoint{Format: d.format, Position: d.position, Catalog: d.catalog.GetState()}
 	d.delayingCount = 0
-	for xid, t := range d.transactions {
-		begun.Transactions = append(begun.Transactions, savedTransaction{xid, t.listSubtransactions(), t.isPrepared, t.hasRows})
+	for _, t := range d.transactions {
 		if t.delaysCheckpoint = t.hasRows; t.hasRows {
 			d.delayingCount++
 		}
 	}
-	return begun
+	return d.copyState()
 }
 
 func newUndecodableError(position change.Position, cause error) error {

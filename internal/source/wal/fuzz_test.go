@@ -72,13 +72,14 @@ func FuzzDecoder(f *testing.F) {
 func FuzzCheckpoint(f *testing.F) {
 	path := filepath.Join(f.TempDir(), checkpointFileName)
 	saved := checkpoint{Format: xlog.Format{MajorVersion: 18, SegmentSize: 1 << 24}, Position: 42, Catalog: &catalog.State{Database: catalog.Database{OID: 5}}}
-	requireNoError(f, saved.save(path))
+	requireNoError(f, saveState(path, &saved))
 	encoded, err := os.ReadFile(path)
 	requireNoError(f, err)
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if parsed, err := parseCheckpoint(content); err == nil && parsed.Position != saved.Position || err != nil && bytes.Equal(content, encoded) {
-			t.Fatalf("parseCheckpoint returned %+v and %v, expected the saved checkpoint", parsed, err)
+		var parsed checkpoint
+		if err := parseState(content, &parsed); err == nil && parsed.Position != saved.Position || err != nil && bytes.Equal(content, encoded) {
+			t.Fatalf("parseState returned %+v and %v, expected the saved checkpoint", parsed, err)
 		}
 	})
 }

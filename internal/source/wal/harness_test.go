@@ -2,19 +2,24 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/changelog"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
 	"slipstream/internal/source"
@@ -41,9 +46,10 @@ type follower struct {
 	history  change.History
 	start    change.Position
 	// confirms is set if each commit is confirmed as soon as it is flushed.
-	confirms bool
-	cancel   context.CancelFunc
-	result   chan error
+	confirms    bool
+	cancel      context.CancelFunc
+	result      chan error
+	resumeCount atomic.Int64
 }
 
 func newFollower(t testing.TB, followed source.Source) *follower {
@@ -66,6 +72,30 @@ func (f *follower) Flush() error {
 	return nil
 }
 
+var errRewound = errors.New("the recorder was rewound")
+
+func (f *follower) MarkEnd() (changelog.Mark, error) {
+	return changelog.Mark{Point: changelog.Point{Offset: changelog.Offset(f.recorder.GetLength()), Position: f.getPosition()}}, nil
+}
+
+func (f *follower) WaitUntilDurable(context.Context, changelog.Mark) error { return nil }
+
+func (f *follower) CheckMark(mark changelog.Mark) error {
+	if int(mark.Offset) > f.recorder.GetLength() {
+		return errors.New("the mark is after the last record")
+	}
+	return nil
+}
+
+func (f *follower) RewindTo(mark changelog.Mark) error {
+	if int(mark.Offset) == f.recorder.GetLength() {
+		return nil
+	}
+	return cmp.Or(f.recorder.Truncate(int(mark.Offset)), errRewound)
+}
+
+func (f *follower) Resume() { f.resumeCount.Add(1) }
+
 func (f *follower) getPosition() change.Position {
 	if committed := f.recorder.GetCommitted(); len(committed) > 0 {
 		return committed[len(committed)-1].Position
@@ -73,14 +103,14 @@ func (f *follower) getPosition() change.Position {
 	return f.start
 }
 
-// run retries only while the previous walsender still holds the slot.
+// run retries only after a rewind, and while the previous walsender still holds the slot.
 func (f *follower) run(ctx context.Context, sink source.Sink) error {
 	for {
 		if history := f.recorder.GetHistory(); history.Timeline != 0 {
 			f.history = history
 		}
 		err := f.source.Run(ctx, f.history, f.getPosition(), sink)
-		if !strings.Contains(err.Error(), "SQLSTATE 55006") {
+		if !errors.Is(err, errRewound) && !strings.Contains(err.Error(), "SQLSTATE 55006") {
 			return err
 		}
 	}
@@ -186,9 +216,8 @@ func (f *fixture) startDecoder() {
 
 func (f *fixture) startReference() {
 	f.t.Helper()
-	// The reference must not stream: after a streamed transaction with DDL, the pgoutput of
-	// PostgreSQL 15 and 16 can send other transactions' rows with the wrong columns.
-	dsn := f.dsn + "&logical_decoding_work_mem=1GB"
+	// The reference streams only on request, because it is simpler without.
+	dsn := f.dsn + "&logical_decoding_work_mem=" + cmp.Or(os.Getenv("SLIPSTREAM_WAL_REFERENCE_MEMORY"), "1GB")
 	f.logical = newFollower(f.t, pgoutput.New(source.Config{PrimaryDSN: dsn, SlotName: "slipstream_logical"}))
 	f.logical.begin()
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/notify"
 	"slipstream/internal/primary"
 	"slipstream/internal/source"
 	"slipstream/internal/source/wal/catalog"
@@ -100,7 +101,7 @@ func (s *physicalSource) createCheckpoint(ctx context.Context) (*checkpoint, err
 		return nil, err
 	}
 	first.History, first.SettledAt, first.CompleteFrom = replication.lineage.History, d.position, d.position
-	return first, first.save(s.checkpointPath)
+	return first, saveState(s.checkpointPath, first)
 }
 
 func (s *physicalSource) replaceSlot(ctx context.Context, conn *pgx.Conn) error {
@@ -108,8 +109,10 @@ func (s *physicalSource) replaceSlot(ctx context.Context, conn *pgx.Conn) error 
 	if err := os.MkdirAll(s.config.StateDirectory, 0o700); err != nil {
 		return err
 	}
-	if err := os.Remove(s.checkpointPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, path := range []string{s.resumePointPath, s.checkpointPath} {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	if err := primary.DropSlot(ctx, conn, s.config.SlotName); err != nil {
 		return err
@@ -198,8 +201,8 @@ func waitUntil(ctx context.Context, conn *pgx.Conn, query, argument string) erro
 		if err := conn.QueryRow(ctx, query, argument).Scan(&isDone); err != nil || isDone {
 			return err
 		}
-		if err := sleep(ctx, delay); err != nil {
-			return err
+		if !notify.Sleep(ctx, delay) {
+			return ctx.Err()
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
+	"slipstream/internal/notify"
 	"slipstream/internal/postgres/pgtest"
 )
 
@@ -207,10 +208,13 @@ func TestRandomWorkloadEqualsPgoutputAndTables(t *testing.T) {
 	}()
 
 	decoders := []*follower{f.decoder}
-	for sleep(ctx, time.Duration(schema.IntN(300))*time.Millisecond) == nil {
+	for notify.Sleep(ctx, time.Duration(schema.IntN(300))*time.Millisecond) {
 		if len(decoders) < 5 {
 			late := f.newSource()
 			late.config.SlotName += strconv.Itoa(len(decoders))
+			if len(decoders)%2 == 1 {
+				late.resumeDistance = 0
+			}
 			decoders = append(decoders, newFollower(t, late))
 			decoders[len(decoders)-1].begin()
 		}
@@ -222,7 +226,7 @@ func TestRandomWorkloadEqualsPgoutputAndTables(t *testing.T) {
 			t.Fatalf("decoder %d delivered wrong layouts in the commits at %v", index, positions)
 		}
 		changeCount := f.compareFollower(decoder, nonce)
-		if t.Logf("decoder %d delivered %d changes", index, changeCount); index == 0 && changeCount < 100 {
+		if t.Logf("decoder %d delivered %d changes and used %d resume points", index, changeCount, decoder.resumeCount.Load()); index == 0 && changeCount < 100 {
 			t.Fatal("the workload committed too few changes")
 		}
 	}

@@ -37,12 +37,7 @@ func (d *decoder) decodeHeap(record *xlog.Record) error {
 	case heap.Operation == xlog.HeapCancelInsert:
 		t.speculative.Op = 0
 	case heap.Operation == xlog.HeapConfirmInsert:
-		if t.speculative.Op == 0 {
-			return nil
-		}
-		err := d.emitRow(t, record, t.speculativeTable, &t.speculative)
-		t.speculative.Op = 0
-		return err
+		return d.confirmInsert(t, record)
 	case heap.Operation == xlog.HeapTruncate:
 		return d.decodeTruncate(t, record)
 	default:
@@ -53,6 +48,18 @@ func (d *decoder) decodeHeap(record *xlog.Record) error {
 		return err
 	}
 	return nil
+}
+
+// confirmInsert emits the speculative row of t, if it has one. The confirmation names the row's file.
+func (d *decoder) confirmInsert(t *transaction, record *xlog.Record) (err error) {
+	if t.speculative.Op == 0 {
+		return nil
+	}
+	if table, findErr := d.catalog.FindTableByFile(t.xid, d.heap.Locator); t.checkError(record, findErr) {
+		err = d.emitRow(t, record, table, &t.speculative)
+	}
+	t.speculative.Op = 0
+	return err
 }
 
 // checkError records a non-nil err as the transaction's failure, and reports whether err is nil.
@@ -99,7 +106,6 @@ func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
 		return nil
 	}
 	if heap.IsSpeculative {
-		t.speculativeTable = table
 		t.checkError(record, d.convertRow(&t.speculative, t, table, heap.New[0].Tuple))
 		return nil
 	}

@@ -34,24 +34,28 @@ var ErrUndecodable = errors.New("cannot decode the WAL")
 const (
 	queryTimeout              = 15 * time.Second
 	defaultCheckpointInterval = 2 * time.Second
+	defaultResumeDistance     = 8 << 20
 
 	endOfWAL change.Position = math.MaxUint64
 )
 
 type physicalSource struct {
 	config                            source.Config
-	checkpointPath                    string
+	checkpointPath, resumePointPath   string
 	checkpointInterval, streamTimeout time.Duration
+	// resumeDistance is the WAL for which a checkpoint may stay unsettled before resume points are taken.
+	resumeDistance change.Position
 	// confirmed is the argument of the latest Confirm.
 	confirmed atomic.Uint64
 }
 
-// New returns a source that reads the physical slot config.SlotName and keeps one file in
+// New returns a source that reads the physical slot config.SlotName and keeps its files in
 // config.StateDirectory.
 func New(config source.Config) source.Source {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	return &physicalSource{
 		config: config, checkpointPath: filepath.Join(config.StateDirectory, checkpointFileName),
+		resumePointPath: filepath.Join(config.StateDirectory, resumePointFileName), resumeDistance: defaultResumeDistance,
 		checkpointInterval: defaultCheckpointInterval, streamTimeout: primary.WALSenderTimeout,
 	}
 }
@@ -61,11 +65,11 @@ func (s *physicalSource) Confirm(durable change.Position) { s.confirmed.Store(ui
 
 // Run implements source.Source.
 func (s *physicalSource) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
-	err := s.resume(ctx, history, after, sink)
+	err := s.decodeStream(ctx, history, after, sink)
 	return cmp.Or(ctx.Err(), err)
 }
 
-func (s *physicalSource) resume(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
+func (s *physicalSource) decodeStream(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
 	live, err := s.connect(ctx)
 	if err != nil {
 		return err
@@ -74,7 +78,7 @@ func (s *physicalSource) resume(ctx context.Context, history change.History, aft
 	if err := live.lineage.CheckPosition(history, after); err != nil {
 		return err
 	}
-	from, err := s.findCheckpoint(ctx, live.lineage, after)
+	from, flushed, err := s.findCheckpoint(ctx, live.lineage, after)
 	if err != nil {
 		return err
 	}
@@ -82,32 +86,35 @@ func (s *physicalSource) resume(ctx context.Context, history change.History, aft
 	if s.confirmed.Load() > uint64(after) {
 		s.confirmed.Store(uint64(after))
 	}
-	resumed, err := s.findOpenTransactions(ctx, from, after)
-	if err != nil {
-		return err
+	resumable, _ := sink.(source.ResumableSink)
+	var point *resumePoint
+	if resumable != nil {
+		point = s.findResumePoint(from, live.lineage.History, flushed, resumable)
 	}
-
 	observer := &commitObserver{Sink: sink, lastCommit: after}
 	assembler := source.NewAssembler(observer)
-	d, err := newDecoder(from, assembler, after, resumed)
+	d, err := s.prepareDecoder(ctx, from, point, after, assembler, resumable)
 	if err != nil {
 		return err
 	}
-	checkpoints := &checkpointer{
-		path: s.checkpointPath, history: live.lineage.History, interval: s.checkpointInterval,
-		confirmed: &s.confirmed, settled: make(chan *checkpoint, 1),
-	}
-	checkpoints.saved.Store(uint64(from.Position))
-	live.slot, live.retained = s.config.SlotName, &checkpoints.saved
-	if err := live.start(ctx, from.Format, from.Position); err != nil {
+	checkpoints := newCheckpointer(s, live.lineage.History, from, resumable)
+	live.slot, live.retained = s.config.SlotName, &checkpoints.checkpoints.savedPosition
+	if err := live.start(ctx, from.Format, d.position); err != nil {
 		return err
 	}
-	if err := assembler.Reset(live.lineage.History); err != nil {
+	if point == nil {
+		err = assembler.Reset(live.lineage.History)
+	} else {
+		s.config.Logger.Info("the WAL decoder continues at its resume point", "position", d.position, "checkpoint", from.Position)
+		resumable.Resume()
+	}
+	if err != nil {
 		return err
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return checkpoints.run(ctx, from.CompleteFrom) })
+	group.Go(func() error { return checkpoints.saveCheckpoints(ctx, from.CompleteFrom) })
+	group.Go(func() error { return checkpoints.saveResumePoints(ctx) })
 	group.Go(func() error { return primary.Watch(ctx, s.config.PrimaryDSN) })
 	group.Go(func() error {
 		// The commits before a failure are valid.
@@ -116,13 +123,35 @@ func (s *physicalSource) resume(ctx context.Context, history change.History, aft
 			if _, err := d.decode(records, endOfWAL); err != nil {
 				return err
 			}
-			if checkpoints.advance(d, observer.lastCommit); isDrained {
-				return assembler.Flush()
+			if err := checkpoints.advance(d, observer.lastCommit); err != nil || !isDrained {
+				return err
 			}
-			return nil
+			return assembler.Flush()
 		})
 	})
 	return group.Wait()
+}
+
+// prepareDecoder returns a decoder that continues at point, or at from if point is nil.
+func (s *physicalSource) prepareDecoder(ctx context.Context, from *checkpoint, point *resumePoint, after change.Position,
+	assembler *source.Assembler, sink source.ResumableSink,
+) (*decoder, error) {
+	if point != nil {
+		from = point.Decoder
+	}
+	// With a resume point this pass only checks that the log's end is in the primary's WAL.
+	resumed, err := s.findOpenTransactions(ctx, from, after)
+	if err != nil {
+		return nil, err
+	}
+	if point == nil {
+		return newDecoder(from, assembler, after, resumed)
+	}
+	d, err := point.restoreDecoder(assembler)
+	if err != nil {
+		return nil, fmt.Errorf("%w: the WAL decoder's resume point %s is unusable: %w", change.ErrGap, s.resumePointPath, err)
+	}
+	return d, sink.RewindTo(point.Mark)
 }
 
 func (s *physicalSource) connect(ctx context.Context) (*stream, error) {
@@ -141,7 +170,8 @@ func (s *physicalSource) connect(ctx context.Context) (*stream, error) {
 }
 
 // findCheckpoint returns the saved checkpoint if it and the slot can deliver every commit after after.
-func (s *physicalSource) findCheckpoint(ctx context.Context, lineage change.Lineage, after change.Position) (*checkpoint, error) {
+// It also returns the end of the primary's flushed WAL.
+func (s *physicalSource) findCheckpoint(ctx context.Context, lineage change.Lineage, after change.Position) (*checkpoint, change.Position, error) {
 	var flushedText string
 	var restartText *string
 	session := primary.NewSession(s.config.PrimaryDSN)
@@ -152,36 +182,36 @@ func (s *physicalSource) findCheckpoint(ctx context.Context, lineage change.Line
 			s.config.SlotName).Scan(&flushedText, &restartText)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("read replication slot %s: %w", s.config.SlotName, err)
+		return nil, 0, fmt.Errorf("read replication slot %s: %w", s.config.SlotName, err)
 	}
 	flushed, err := change.ParsePosition(flushedText)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if after > flushed {
-		return nil, fmt.Errorf("%w: the log ends at %s, but the primary's WAL ends at %s", change.ErrHistory, after, flushed)
+		return nil, 0, fmt.Errorf("%w: the log ends at %s, but the primary's WAL ends at %s", change.ErrHistory, after, flushed)
 	}
 	if restartText == nil {
-		return nil, fmt.Errorf("%w: physical replication slot %s is missing or invalidated", change.ErrGap, s.config.SlotName)
+		return nil, 0, fmt.Errorf("%w: physical replication slot %s is missing or invalidated", change.ErrGap, s.config.SlotName)
 	}
 	restart, err := change.ParsePosition(*restartText)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	from, err := loadCheckpoint(s.checkpointPath)
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, 0, err
 	case from.CompleteFrom > after:
-		return nil, fmt.Errorf("%w: the log ends at %s, but the WAL decoder's checkpoint is complete only from %s", change.ErrGap, after, from.CompleteFrom)
+		return nil, 0, fmt.Errorf("%w: the log ends at %s, but the WAL decoder's checkpoint is complete only from %s", change.ErrGap, after, from.CompleteFrom)
 	case restart > from.Position:
-		return nil, fmt.Errorf("%w: replication slot %s retains the WAL from %s, but decoding resumes at %s; the relay's disk may be an old copy",
+		return nil, 0, fmt.Errorf("%w: replication slot %s retains the WAL from %s, but decoding resumes at %s; the relay's disk may be an old copy",
 			change.ErrGap, s.config.SlotName, restart, from.Position)
 	case from.SettledAt > flushed || lineage.CheckPosition(from.History, from.SettledAt) != nil:
-		return nil, fmt.Errorf("%w: the WAL decoder's checkpoint at %s on timeline %d is not in the primary's history",
+		return nil, 0, fmt.Errorf("%w: the WAL decoder's checkpoint at %s on timeline %d is not in the primary's history",
 			change.ErrGap, from.SettledAt, from.History.Timeline)
 	}
-	return from, nil
+	return from, flushed, nil
 }
 
 // findOpenTransactions reads the WAL from the checkpoint to after, and returns the transactions

@@ -2,18 +2,21 @@ package datum
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"slipstream/internal/source/wal/xlog"
 )
 
 // TOASTBuffer reassembles the out-of-line values that a transaction logs before the row that
 // points to them. The chunks of one value are consecutive. The zero value is empty.
+// The fields are exported only for encoding/gob.
 type TOASTBuffer struct {
-	data []byte
-	// bounds maps a value id to its start and end in data.
-	bounds map[uint32][2]int
-	// lastID and lastSequence identify the latest chunk.
-	lastID, lastSequence uint32
+	Data []byte
+	// Bounds maps a value id to its start and end in Data.
+	Bounds map[uint32][2]int
+	// LastID and LastSequence identify the latest chunk.
+	LastID, LastSequence uint32
 }
 
 // AddChunk adds a row of a TOAST table: a value id, a sequence number and a part of the value.
@@ -27,26 +30,31 @@ func (b *TOASTBuffer) AddChunk(tuple xlog.Tuple) error {
 		return fmt.Errorf("TOAST chunk: %w", err)
 	}
 	valueID, sequence := native.Uint32(row), native.Uint32(row[4:])
-	start := len(b.data)
+	start := len(b.Data)
 	if sequence > 0 {
-		if len(b.bounds) == 0 || valueID != b.lastID || sequence != b.lastSequence+1 {
-			return fmt.Errorf("%w: chunk %d of TOAST value %d follows chunk %d of value %d", ErrMalformed, sequence, valueID, b.lastSequence, b.lastID)
+		if len(b.Bounds) == 0 || valueID != b.LastID || sequence != b.LastSequence+1 {
+			return fmt.Errorf("%w: chunk %d of TOAST value %d follows chunk %d of value %d", ErrMalformed, sequence, valueID, b.LastSequence, b.LastID)
 		}
-		start = b.bounds[valueID][0]
+		start = b.Bounds[valueID][0]
 	}
-	if b.bounds == nil {
-		b.bounds = map[uint32][2]int{}
+	if b.Bounds == nil {
+		b.Bounds = map[uint32][2]int{}
 	}
-	b.data = append(b.data, part...)
-	b.bounds[valueID], b.lastID, b.lastSequence = [2]int{start, len(b.data)}, valueID, sequence
+	b.Data = append(b.Data, part...)
+	b.Bounds[valueID], b.LastID, b.LastSequence = [2]int{start, len(b.Data)}, valueID, sequence
 	return nil
+}
+
+// Clone returns a copy that shares no memory with b.
+func (b *TOASTBuffer) Clone() TOASTBuffer {
+	return TOASTBuffer{slices.Clone(b.Data), maps.Clone(b.Bounds), b.LastID, b.LastSequence}
 }
 
 // Reset discards the values.
 func (b *TOASTBuffer) Reset() {
-	if len(b.bounds) > 0 {
-		clear(b.bounds)
-		b.data = Recycle(b.data)
+	if len(b.Bounds) > 0 {
+		clear(b.Bounds)
+		b.Data = Recycle(b.Data)
 	}
 }
 
@@ -55,9 +63,9 @@ func (b *TOASTBuffer) findValue(valueID uint32) []byte {
 	if b == nil {
 		return nil
 	}
-	bounds, found := b.bounds[valueID]
+	bounds, found := b.Bounds[valueID]
 	if !found {
 		return nil
 	}
-	return b.data[bounds[0]:bounds[1]]
+	return b.Data[bounds[0]:bounds[1]]
 }

@@ -1,0 +1,153 @@
+package wal
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"slipstream/internal/change"
+	"slipstream/internal/notify"
+	"slipstream/internal/source"
+)
+
+// saveCostRatio limits the saving of each kind of state to about 2% of one core when the catalog is large.
+const saveCostRatio = 50
+
+// saver passes states from the decoding goroutine to one that saves them, one at a time.
+type saver[State savedState] struct {
+	path string
+	// isDue is set when the next state may be taken. Whoever clears it sends one to taken.
+	isDue atomic.Bool
+	taken chan State
+	// savedPosition is the position of the state on disk.
+	savedPosition atomic.Uint64
+}
+
+// run calls save with each state, until it fails or ctx ends. save returns the time that it worked for.
+func (s *saver[State]) run(ctx context.Context, interval time.Duration, save func(State) (time.Duration, error)) error {
+	for delay := interval; notify.Sleep(ctx, delay); {
+		s.isDue.Store(true)
+		select {
+		case <-ctx.Done():
+		case state := <-s.taken:
+			cost, err := save(state)
+			if err != nil {
+				return err
+			}
+			delay = min(max(interval, saveCostRatio*cost), 15*interval)
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *saver[State]) save(state State, position change.Position) (time.Duration, error) {
+	startTime := time.Now()
+	err := saveState(s.path, state)
+	if err == nil {
+		s.savedPosition.Store(uint64(position))
+	}
+	return time.Since(startTime), err
+}
+
+// checkpointer takes checkpoints and resume points on the decoding goroutine, and saves them on others.
+//
+// A checkpoint is begun, then settled, then saved once the relay has confirmed its CompleteFrom.
+// Only then does the slot advance to it. Resume points are taken while a checkpoint is slow to settle.
+type checkpointer struct {
+	source  *physicalSource
+	history change.History
+	// sink is nil if it does not support resume points.
+	sink source.ResumableSink
+
+	checkpoints  saver[*checkpoint]
+	resumePoints saver[*resumePoint]
+	pending      *checkpoint
+	// needsResumePoint is set while the newest checkpoint is distant and no resume point covers it.
+	needsResumePoint bool
+}
+
+func newCheckpointer(s *physicalSource, history change.History, from *checkpoint, sink source.ResumableSink) *checkpointer {
+	c := &checkpointer{source: s, history: history, sink: sink}
+	c.checkpoints.path, c.checkpoints.taken = s.checkpointPath, make(chan *checkpoint, 1)
+	c.resumePoints.path, c.resumePoints.taken = s.resumePointPath, make(chan *resumePoint, 1)
+	c.checkpoints.savedPosition.Store(uint64(from.Position))
+	return c
+}
+
+// isDistant reports whether decoding from a checkpoint to position would delay a restart.
+func (c *checkpointer) isDistant(from *checkpoint, position change.Position) bool {
+	return c.sink != nil && position-from.Position > c.source.resumeDistance
+}
+
+// advance is called between records.
+func (c *checkpointer) advance(d *decoder, lastCommit change.Position) error {
+	if c.pending == nil && d.position >= d.after && uint64(d.position) > c.checkpoints.savedPosition.Load() &&
+		c.checkpoints.isDue.CompareAndSwap(true, false) {
+		c.pending = d.beginCheckpoint()
+	}
+	if c.pending != nil && c.isDistant(c.pending, d.position) {
+		c.needsResumePoint = true
+	}
+	if c.pending != nil && d.delayingCount == 0 {
+		c.pending.History, c.pending.SettledAt, c.pending.CompleteFrom = c.history, d.position, lastCommit
+		c.checkpoints.taken <- c.pending
+		c.pending = nil
+	}
+	if !c.needsResumePoint || !c.resumePoints.isDue.Load() {
+		return nil
+	}
+	point, err := d.takeResumePoint(c.history, c.sink)
+	if point != nil && err == nil {
+		c.needsResumePoint = false
+		c.resumePoints.isDue.Store(false)
+		c.resumePoints.taken <- point
+	}
+	return err
+}
+
+// saveCheckpoints runs until ctx ends. completeFrom is that of the checkpoint on disk.
+func (c *checkpointer) saveCheckpoints(ctx context.Context, completeFrom change.Position) error {
+	const confirmPollInterval = 50 * time.Millisecond
+	interval := c.source.checkpointInterval
+	return c.checkpoints.run(ctx, interval, func(next *checkpoint) (time.Duration, error) {
+		// Saving a checkpoint makes earlier resume points unusable, so a distant one lets a later one go first.
+		deadline := time.Now().Add(interval)
+		isUncovered := func() bool {
+			return c.isDistant(next, next.SettledAt) && c.resumePoints.savedPosition.Load() < uint64(next.SettledAt) && time.Now().Before(deadline)
+		}
+		for next.CompleteFrom > max(completeFrom, change.Position(c.source.confirmed.Load())) || isUncovered() {
+			if !notify.Sleep(ctx, confirmPollInterval) {
+				return 0, ctx.Err()
+			}
+		}
+		completeFrom = next.CompleteFrom
+		return c.checkpoints.save(next, next.Position)
+	})
+}
+
+// saveResumePoints runs until ctx ends. A resume point is optional, so a failure to save one stops nothing.
+func (c *checkpointer) saveResumePoints(ctx context.Context) error {
+	return c.resumePoints.run(ctx, c.source.checkpointInterval/2, func(next *resumePoint) (time.Duration, error) {
+		if err := c.sink.WaitUntilDurable(ctx, next.Mark); err != nil {
+			return 0, err
+		}
+		cost, err := c.resumePoints.save(next, next.Decoder.Position)
+		if err != nil {
+			c.source.config.Logger.Warn("a restart would decode the open transactions again", "error", err)
+		}
+		return cost, nil
+	})
+}
+
+// commitObserver is a Sink that remembers the position of the latest commit.
+type commitObserver struct {
+	source.Sink
+	lastCommit change.Position
+}
+
+func (o *commitObserver) Append(record *change.Record) error {
+	if record.IsCommit() {
+		o.lastCommit = record.Position
+	}
+	return o.Sink.Append(record)
+}
