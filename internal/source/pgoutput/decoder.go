@@ -2,8 +2,10 @@ package pgoutput
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"slipstream/internal/change"
@@ -12,6 +14,13 @@ import (
 
 // maxScratchBytes is the largest tuple buffer that is kept for the next change.
 const maxScratchBytes = 4 << 20
+
+var (
+	// errStaleCatalog means that the walsender would decode a stream with an outdated catalog snapshot.
+	errStaleCatalog = errors.New("the walsender may have skipped a schema change")
+	// errEndReached means that the decoder has delivered a commit at or after its endPosition.
+	errEndReached = errors.New("the decoder has reached its end position")
+)
 
 // abortChecker asks the primary about aborts that pgoutput omits or reports late.
 type abortChecker interface {
@@ -35,6 +44,10 @@ type stream struct {
 	relations relationMap
 	// orphaned is set if the transaction is known to have aborted. Its changes are dropped.
 	orphaned bool
+	// changesCatalog is set by a schema change or a truncation.
+	changesCatalog bool
+	// staleErr wraps errStaleCatalog once a chunk has ended before a catalog change that preceded it.
+	staleErr error
 }
 
 // decoder is the state machine of one pgoutput connection. It allocates nothing per row.
@@ -43,6 +56,11 @@ type decoder struct {
 	checker   abortChecker
 	// position is that of the latest commit, or the position after which the connection started.
 	position change.Position
+	// catalogLSN is the start of the latest commit record that may have changed the catalog.
+	catalogLSN change.Position
+	// changesCatalog is stream.changesCatalog for the transaction between Begin and Commit.
+	changesCatalog bool
+	endPosition    change.Position
 
 	state decoderState
 	// top is the current top-level transaction, unless state is stateIdle.
@@ -60,13 +78,13 @@ type decoder struct {
 
 func newDecoder(assembler *source.Assembler, checker abortChecker, after change.Position) *decoder {
 	return &decoder{
-		assembler: assembler, checker: checker, position: after,
+		assembler: assembler, checker: checker, position: after, catalogLSN: after, endPosition: math.MaxUint64,
 		state: stateIdle, streams: map[uint32]*stream{}, relations: relationMap{},
 	}
 }
 
-// decode processes one pgoutput message. It keeps no reference to it.
-func (d *decoder) decode(message []byte) error {
+// decode processes one pgoutput message, which stands for the WAL at lsn. It keeps no reference to message.
+func (d *decoder) decode(message []byte, lsn change.Position) error {
 	input := cursor{rest: message}
 	kind := input.readByte()
 	var err error
@@ -78,6 +96,7 @@ func (d *decoder) decode(message []byte) error {
 		err = d.decodeCommit(d.top, &input)
 	case d.state == stateInChunk && kind == messageStreamStop:
 		d.state, err = stateIdle, input.checkEnd()
+		d.checkChunkEnd(lsn)
 	case kind == messageOrigin:
 	case d.state == stateInTransaction:
 		err = d.decodeContent(kind, &input, d.top, d.relations)
@@ -87,7 +106,22 @@ func (d *decoder) decode(message []byte) error {
 	if err != nil {
 		return fmt.Errorf("message %q after position %s: %w", kind, d.position, err)
 	}
+	if d.position >= d.endPosition {
+		return errEndReached
+	}
 	return nil
+}
+
+// checkChunkEnd detects a stream whose catalog snapshot has missed a commit.
+//
+// At each commit that changes the catalog, the server queues a new snapshot among the changes of
+// every open transaction, so the next complete chunk ends at or after that commit. But when the
+// server finds that the subtransaction which it is streaming has since been rolled back, it ends
+// the chunk and discards the whole queue. The transaction then keeps its old snapshot.
+func (d *decoder) checkChunkEnd(lsn change.Position) {
+	if lsn < d.catalogLSN {
+		d.chunkStream.staleErr = fmt.Errorf("%w at %s: a chunk of transaction %d ended at %s", errStaleCatalog, d.catalogLSN, d.top, lsn)
+	}
 }
 
 // decodeBoundary processes the messages that are valid outside a transaction.
@@ -95,7 +129,7 @@ func (d *decoder) decodeBoundary(kind byte, input *cursor) error {
 	switch kind {
 	case messageBegin:
 		input.readBytes(8 + 8) // commit LSN, commit time
-		d.state, d.top = stateInTransaction, input.readUint32()
+		d.state, d.top, d.changesCatalog = stateInTransaction, input.readUint32(), false
 		return input.checkEnd()
 	case messageStreamStart:
 		return d.decodeStreamStart(input)
@@ -130,19 +164,28 @@ func (d *decoder) decodeStreamStart(input *cursor) error {
 		d.streams[d.top] = &stream{relations: relationMap{}, orphaned: orphaned}
 	}
 	d.state, d.chunkStream = stateInChunk, d.streams[d.top]
-	return nil
+	if d.chunkStream.orphaned {
+		return nil
+	}
+	return d.chunkStream.staleErr
 }
 
 func (d *decoder) decodeCommit(top uint32, input *cursor) error {
-	position := input.readCommitPosition()
+	commitLSN, position := input.readCommitFields()
 	if err := input.checkEnd(); err != nil {
 		return err
 	}
 	if position <= d.position {
 		return fmt.Errorf("%w: transaction %d commits at the earlier position %s", errProtocol, top, position)
 	}
-	d.position = position
 	committed := d.streams[top]
+	if committed != nil && committed.staleErr != nil {
+		return committed.staleErr
+	}
+	d.position = position
+	if committed == nil && d.changesCatalog || committed != nil && committed.changesCatalog {
+		d.catalogLSN = commitLSN
+	}
 	if committed == nil {
 		return d.assembler.Commit(top, position)
 	}
@@ -251,9 +294,18 @@ func (d *decoder) addInternalRow(table *relation, sub uint32) (err error) {
 		}
 		d.assembler.SetHeartbeat(d.top, change.Nonce(value.Data()))
 	case d.row.Op == change.OpInsert && !value.IsNull():
-		return d.assembler.AddChange(d.top, sub, &change.Change{Op: change.OpSchema, Payload: value.Data()})
+		return d.addCatalogChange(sub, &change.Change{Op: change.OpSchema, Payload: value.Data()})
 	}
 	return nil
+}
+
+func (d *decoder) addCatalogChange(sub uint32, c *change.Change) error {
+	if d.state == stateInChunk {
+		d.chunkStream.changesCatalog = true
+	} else {
+		d.changesCatalog = true
+	}
+	return d.assembler.AddChange(d.top, sub, c)
 }
 
 func (d *decoder) decodeTruncate(input *cursor, sub uint32, relations relationMap) error {
@@ -266,7 +318,7 @@ func (d *decoder) decodeTruncate(input *cursor, sub uint32, relations relationMa
 	for oid := range slices.Chunk(oids, 4) {
 		table, err := findRelation(relations, binary.BigEndian.Uint32(oid))
 		if err == nil && table.role == roleUserTable {
-			err = d.assembler.AddChange(d.top, sub, &change.Change{Op: change.OpTruncate, Table: table.id})
+			err = d.addCatalogChange(sub, &change.Change{Op: change.OpTruncate, Table: table.id})
 		}
 		if err != nil {
 			return err

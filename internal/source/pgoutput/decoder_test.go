@@ -47,7 +47,7 @@ func encodeFields(fields ...any) []byte {
 func frameMessages(messages ...[]byte) []byte {
 	var framed []byte
 	for _, message := range messages {
-		framed = append(framed, encodeFields("d", uint32(4+25+len(message)), "w", [24]byte{}, message)...)
+		framed = append(framed, encodeFields("d", uint32(4+25+len(message)), "w", uint64(150), [16]byte{}, message)...)
 	}
 	return framed
 }
@@ -136,7 +136,7 @@ func TestDecoderDoesNotAllocatePerRow(t *testing.T) {
 	allocationCount := testing.AllocsPerRun(1000, func() {
 		binary.BigEndian.PutUint64(commitMessage[10:], uint64(decoder.position+1))
 		for _, message := range transaction {
-			if err := decoder.decode(message); err != nil {
+			if err := decoder.decode(message, 0); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -122,10 +122,10 @@ func (c *cursor) readTuple(tuple change.Tuple, columnCount int, allowUnchanged b
 	return tuple, nil
 }
 
-// readCommitPosition reads the fields that Commit and Stream Commit share and returns the end LSN.
-func (c *cursor) readCommitPosition() change.Position {
-	c.readBytes(1 + 8) // flags, commit LSN
-	position := change.Position(c.readUint64())
+// readCommitFields reads the fields that Commit and Stream Commit share, and returns the bounds of the commit record.
+func (c *cursor) readCommitFields() (start, end change.Position) {
+	c.readByte() // flags
+	start, end = change.Position(c.readUint64()), change.Position(c.readUint64())
 	c.readBytes(8) // commit time
-	return position
+	return start, end
 }

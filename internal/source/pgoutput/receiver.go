@@ -71,8 +71,9 @@ func (r *receiver) run(decoder *decoder) error {
 		input := cursor{rest: body}
 		switch kind := input.readByte(); kind {
 		case copyWALData:
-			input.readBytes(3 * 8) // start of the data, end of WAL, send time
-			err = decoder.decode(input.rest)
+			lsn := change.Position(input.readUint64())
+			input.readBytes(2 * 8) // end of WAL, send time
+			err = decoder.decode(input.rest, lsn)
 		case copyKeepalive:
 			walEnd := change.Position(input.readUint64())
 			input.readBytes(8) // send time

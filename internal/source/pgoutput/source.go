@@ -1,7 +1,7 @@
 // Package pgoutput is the source that reads PostgreSQL's logical replication protocol. It needs
 // only a logical slot, so it also works with managed services.
 //
-// The stream alone is not a faithful account of the primary, in three ways that this package
+// The stream alone is not a faithful account of the primary, in four ways that this package
 // corrects:
 //
 //   - The server starts at the slot's confirmed position without an error if that is later than
@@ -10,11 +10,14 @@
 //     of a streamed transaction are checked with pg_xact_status at its commit.
 //   - A transaction that ended in a crash can be streamed again long before its abort. A stream
 //     that is older than the connection is checked at its first chunk.
+//   - A stream with a rolled-back subtransaction can miss another transaction's schema change, and
+//     then has wrong values or fails. Run detects this, and passes that WAL without streaming.
 package pgoutput
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"regexp"
@@ -34,6 +37,8 @@ const (
 	// configureSQL makes the server stream a transaction in chunks of about 1 MB, unless the DSN
 	// sets another size. No commit is sent during a chunk, and the last one follows the commit.
 	configureSQL = `SELECT set_config(name, '1MB', false) FROM pg_settings WHERE name = 'logical_decoding_work_mem' AND source <> 'client'`
+
+	codeInternalError = "XX000"
 
 	startTimeout = 15 * time.Second
 	// slotCreationLogDelay is after how long Initialize says what it waits for.
@@ -83,14 +88,41 @@ func (s *logicalSource) Initialize(ctx context.Context) (change.History, change.
 	return lineage.History, position, err
 }
 
+// progress is the last commit that has been delivered.
+type progress struct {
+	history  change.History
+	position change.Position
+}
+
 // Run implements source.Source.
+//
+// The walsender does not stream the WAL before the position at which a connection starts. So once
+// a connection without streaming has passed the rollback that made a stream's catalog stale, the next one can stream again.
 func (s *logicalSource) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
+	delivered := progress{history, after}
+	for {
+		err := s.replicate(ctx, &delivered, true, sink)
+		// A stale catalog that lacks a table's new file gives the internal error "could not map filenode".
+		if serverErr, isServer := errors.AsType[*pgconn.PgError](err); !errors.Is(err, errStaleCatalog) && (!isServer || serverErr.Code != codeInternalError) {
+			return err
+		}
+		s.config.Logger.Warn("pgoutput continues without streaming until it has reached the primary's present position", "reason", err)
+		if err := s.replicate(ctx, &delivered, false, sink); !errors.Is(err, errEndReached) {
+			return err
+		}
+	}
+}
+
+// replicate runs one connection, and advances delivered. Without streaming it returns errEndReached
+// after the first commit that is not older than the connection.
+func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isStreaming bool, sink source.Sink) error {
+	after := delivered.position
 	conn, lineage, err := s.connect(ctx)
 	if err != nil {
 		return err
 	}
 	defer primary.Close(conn)
-	if err := lineage.CheckPosition(history, after); err != nil {
+	if err := lineage.CheckPosition(delivered.history, after); err != nil {
 		return err
 	}
 	// The log can have lost its end since the last Confirm. The slot must never be ahead of it.
@@ -114,13 +146,17 @@ func (s *logicalSource) Run(ctx context.Context, history change.History, after c
 	context.AfterFunc(groupCtx, func() { _ = socket.Close() })
 
 	assembler := source.NewAssembler(sink)
+	decoder := newDecoder(assembler, inspector, after)
+	if !isStreaming {
+		decoder.endPosition = max(server.flushPosition, after+1)
+	}
 	feedback := newFeedback(hijacked.Conn, &s.durable, confirmed)
 	socket.beginStreaming(assembler.Flush, inspector.isWALSenderBusy)
 	receiver := newReceiver(hijacked.Conn, feedback, &socket.pacer)
 	group.Go(func() error {
 		err := receiver.start(fmt.Sprintf(
-			`START_REPLICATION SLOT "%s" LOGICAL %s (proto_version '2', publication_names '%s', binary 'true', streaming 'on')`,
-			s.config.SlotName, after, primary.PublicationName))
+			`START_REPLICATION SLOT "%s" LOGICAL %s (proto_version '2', publication_names '%s', binary 'true', streaming '%t')`,
+			s.config.SlotName, after, primary.PublicationName, isStreaming))
 		if err != nil {
 			return fmt.Errorf("start replication from slot %s: %w", s.config.SlotName, err)
 		}
@@ -129,9 +165,10 @@ func (s *logicalSource) Run(ctx context.Context, history change.History, after c
 		if err := assembler.Reset(lineage.History); err != nil {
 			return err
 		}
-		return fmt.Errorf("read replication slot %s: %w", s.config.SlotName, receiver.run(newDecoder(assembler, inspector, after)))
+		return fmt.Errorf("read replication slot %s: %w", s.config.SlotName, receiver.run(decoder))
 	})
 	err = group.Wait()
+	*delivered = progress{lineage.History, decoder.position}
 	return cmp.Or(ctx.Err(), err)
 }
 

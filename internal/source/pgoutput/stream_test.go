@@ -229,3 +229,39 @@ func TestTransactionEndedByCrash(t *testing.T) {
 		t.Errorf("%d chunks of dead transactions arrived after the crash", count)
 	}
 }
+
+// The walsender finds that the savepoint was rolled back while it streams it, and discards the
+// snapshot that the concurrent DDL has queued. In the first case the wrong row has the right layout.
+func TestStreamThatMissedConcurrentDDLIsDecodedAgain(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		ddl        string
+		reconnects bool
+	}{
+		"replaced column":              {"ALTER TABLE target DROP amount, ADD amount int", false},
+		"replaced column, reconnected": {"ALTER TABLE target DROP amount, ADD amount int", true},
+		"added column":                 {"ALTER TABLE target ADD extra int DEFAULT 7", false},
+		"rewritten table":              {"VACUUM FULL target", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newHarness(t, itemsDDL+"; CREATE TABLE target (id int PRIMARY KEY, amount int); CREATE TABLE uncached (id int PRIMARY KEY)")
+			large := h.server.Open(t)
+			pgtest.Exec(t, large, "BEGIN;"+insertItems(1, 1)+"SAVEPOINT a; INSERT INTO uncached VALUES (1)")
+			h.exec(test.ddl)
+			if test.reconnects {
+				h.start()
+				h.catchUp()
+				h.stop()
+			}
+			pgtest.Exec(t, large, insertItems(2, 3000)+"ROLLBACK TO a; INSERT INTO target VALUES (1, 42); COMMIT")
+			h.start()
+			h.assertTableMatches("target")
+			h.assertTableMatches("items")
+
+			// Streaming is on again.
+			pgtest.Exec(t, large, "BEGIN;"+insertItems(5000, 20000))
+			h.waitUntil("the next transaction is streamed", func() bool { h.writeHeartbeat(); return h.recorder.CountOpenChanges() > 0 })
+		})
+	}
+}
