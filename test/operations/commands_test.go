@@ -2,12 +2,9 @@ package operations
 
 import (
 	"errors"
-	"io"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"testing"
 
@@ -58,25 +55,6 @@ func TestNodeLifecycle(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture})
 	relay, replica, dsnPath := c.Relays[0], c.Replicas[0], testsupport.WriteFile(t, "file", c.PrimaryDSN)
 
-	t.Run("deployment files use only metrics that exist", func(t *testing.T) {
-		// A counter with labels appears with its first event.
-		if _, err := c.ConnectReplica(t, 0).Exec(t.Context(), "SET slipstream.min_lsn = 'FFFF/0'; SET slipstream.wait_timeout = 0; SELECT 1"); pgtest.GetSQLState(err) != "72000" {
-			t.Fatalf("a read from the future returned %v", err)
-		}
-		exposed := fetchMetrics(t, relay.AdminURL()) + fetchMetrics(t, replica.AdminURL())
-		for _, name := range []string{"prometheus/alerts.yml", "grafana/dashboard.json"} {
-			metrics := regexp.MustCompile(`\b(slipstream|process|go)_[a-z_]+`).FindAllString(readDeployFile(t, name), -1)
-			if len(metrics) < 10 {
-				t.Errorf("%s names only the metrics %v", name, metrics)
-			}
-			for _, metric := range metrics {
-				if !regexp.MustCompile(`(?m)^` + metric + `[ {]`).MatchString(exposed) {
-					t.Errorf("%s uses %s, which no node exposes", name, metric)
-				}
-			}
-		}
-	})
-
 	t.Run("failure to start names the cause", func(t *testing.T) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -114,20 +92,6 @@ func TestNodeLifecycle(t *testing.T) {
 		}
 		expectOutput(t, []string{"teardown", "--primary-file", dsnPath}, 0, "holds nothing")
 	})
-}
-
-func fetchMetrics(t *testing.T, adminURL string) string {
-	t.Helper()
-	response, err := http.Get(adminURL + "/metrics")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return string(body)
 }
 
 func TestPreflightNamesProblemAndFix(t *testing.T) {

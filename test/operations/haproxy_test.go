@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -38,16 +37,7 @@ func startBalancer(t *testing.T, c *clustertest.Cluster) *balancer {
 	// The monitor answers 200 while both replicas are up, which tells the test what HAProxy believes.
 	config += fmt.Sprintf("frontend monitor\n mode http\n no log\n bind %s\n monitor-uri /readyz\n monitor fail if { nbsrv(fresh) lt 2 }\n", monitorAddress)
 
-	command := exec.Command("haproxy", "-db", "-f", testsupport.WriteFile(t, "file", config))
-	command.Stdout, command.Stderr = t.Output(), t.Output()
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := command.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		_ = command.Process.Kill()
-		_ = command.Wait()
-	})
+	startProgram(t, exec.Command("haproxy", "-db", "-f", testsupport.WriteFile(t, "file", config)))
 	b := &balancer{dsn: strings.Replace(c.Replicas[0].DSN(), c.Replicas[0].ListenAddress, address, 1), monitorURL: "http://" + monitorAddress}
 	b.waitForServers(t, true)
 	return b

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -49,6 +50,30 @@ func runSlipstream(t *testing.T, arguments ...string) commandResult {
 		t.Fatal(err)
 	}
 	return commandResult{command.ProcessState.ExitCode(), stdout.String(), stderr.String()}
+}
+
+// runProgram returns the output of a command that must succeed.
+func runProgram(t *testing.T, command *exec.Cmd) string {
+	t.Helper()
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", command, err, output)
+	}
+	return string(output)
+}
+
+// startProgram runs a server until the test ends.
+func startProgram(t *testing.T, command *exec.Cmd) {
+	t.Helper()
+	command.Stdout, command.Stderr = t.Output(), t.Output()
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	})
 }
 
 // expectOutput runs a command and checks its exit status, and that its output has each of the texts.
@@ -134,13 +159,7 @@ func checkInvariantDuringCopy(conn *pgx.Conn) error {
 // connectStore connects to a replica's store, past the gateway, to damage it.
 func connectStore(t *testing.T, c *clustertest.Cluster, index int) *pgx.Conn {
 	t.Helper()
-	directory, err := os.Open(filepath.Join(c.Replicas[index].StoreDirectory(), "socket"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer directory.Close()
-	// The descriptor keeps the socket's path short.
-	conn := clustertest.Connect(t, fmt.Sprintf("host=/proc/self/fd/%d port=5432 user=slipstream_store dbname=%s", directory.Fd(), c.GetReplicaStatus(t, index).Database))
+	conn := c.ConnectStore(t, index)
 	pgtest.Exec(t, conn, "SET session_replication_role = replica; SET default_transaction_read_only = off")
 	return conn
 }
