@@ -168,6 +168,18 @@ func (f Frame) DecodeRecords(records []change.Record) ([]change.Record, error) {
 	return records, nil
 }
 
+// DecodeReset returns the history that the frame names, if it is a reset.
+func (f Frame) DecodeReset() (history change.History, isReset bool, err error) {
+	if f.kind() != change.KindReset {
+		return history, false, nil
+	}
+	records, err := f.DecodeRecords(nil)
+	if err != nil {
+		return history, false, err
+	}
+	return records[0].History, true, nil
+}
+
 const maxPooledBufferBytes = 4 << 20
 
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}

@@ -192,12 +192,7 @@ func (l *Log) waitUntil(ctx context.Context, signal *notify.Signal, condition fu
 	return cmp.Or(err, logErr)
 }
 
-func (l *Log) requestFlush() {
-	select {
-	case l.flushRequests <- struct{}{}:
-	default:
-	}
-}
+func (l *Log) requestFlush() { notify.Wake(l.flushRequests) }
 
 // publishBatches gives the compressed batches their offsets, in the order in which they were sealed.
 func (l *Log) publishBatches() {

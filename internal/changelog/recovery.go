@@ -87,13 +87,9 @@ func indexSegment(directory string, file segmentFile, x *index, limit change.Pos
 			if frame.Position() > limit {
 				return true, nil
 			}
-			var history change.History
-			if frame.kind() == change.KindReset {
-				records, err := frame.DecodeRecords(nil)
-				if err != nil {
-					return false, err
-				}
-				history = records[0].History
+			history, _, err := frame.DecodeReset()
+			if err != nil {
+				return false, err
 			}
 			x.addFrame(frame, history)
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"slipstream/internal/datadir"
+	"slipstream/internal/notify"
 )
 
 const (
@@ -54,10 +55,7 @@ func (w *writer) run() {
 			return
 		}
 		if err != nil {
-			select {
-			case <-time.After(diskRetryInterval):
-			case <-l.ctx.Done():
-			}
+			notify.Sleep(l.ctx, diskRetryInterval)
 			continue
 		}
 		select {

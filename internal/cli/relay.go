@@ -2,31 +2,12 @@ package cli
 
 import (
 	"errors"
-	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"slipstream/internal/changelog"
 	"slipstream/internal/relay"
 )
-
-// nodeMemoryLimit makes the garbage collector keep a node's resident size under 512 MiB. The rest
-// is for what the Go runtime does not count, such as the program's code.
-const nodeMemoryLimit = 416 << 20
-
-// nodeGCPercent trades memory below the limit for fewer collections.
-const nodeGCPercent = 400
-
-// configureRuntime sets the collector's targets, unless the operator has set them.
-func configureRuntime() {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(nodeMemoryLimit)
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(nodeGCPercent)
-	}
-}
 
 func newRelayCommand() *cobra.Command {
 	config := relay.Config{RetentionBytes: changelog.DefaultRetentionBytes}

@@ -2,17 +2,15 @@ package cli
 
 import (
 	"errors"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"slipstream/internal/admin"
 	"slipstream/internal/apply"
 	"slipstream/internal/gateway"
 	"slipstream/internal/replica"
 )
-
-const minAdminTokenBytes = 16
 
 func newReplicaCommand() *cobra.Command {
 	config := replica.Config{MaxWorkers: apply.DefaultMaxWorkers}
@@ -58,8 +56,8 @@ func newReplicaCommand() *cobra.Command {
 		if config.AdminToken, err = readSecretFile("admin-token-file", *adminTokenPath); err != nil {
 			return err
 		}
-		if config.AdminToken != "" && len(config.AdminToken) < minAdminTokenBytes {
-			return newUsageError("the token in %s has %d bytes, expected at least %d (create one with `openssl rand -hex 32`)", *adminTokenPath, len(config.AdminToken), minAdminTokenBytes)
+		if config.AdminToken != "" && len(config.AdminToken) < admin.MinTokenBytes {
+			return newUsageError("the token in %s has %d bytes, expected at least %d (create one with `openssl rand -hex 32`)", *adminTokenPath, len(config.AdminToken), admin.MinTokenBytes)
 		}
 		config.Logger = log.newLogger(command)
 		configureRuntime()
@@ -68,13 +66,4 @@ func newReplicaCommand() *cobra.Command {
 		return replica.Run(command.Context(), config)
 	}
 	return command
-}
-
-// timerSlack is how late the kernel may end a replica's sleeps. The Go runtime's monitor thread
-// sleeps for 20 µs at a time while goroutines make system calls, which took a seventh of the
-// process's CPU time. No timer of a replica is that precise.
-const timerSlack = 500 * time.Microsecond
-
-func relaxTimers() {
-	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack), 0) // Unsupported only with cgo.
 }

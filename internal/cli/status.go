@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/notify"
 )
 
 const (
@@ -69,10 +70,8 @@ func newStatusCommand() *cobra.Command {
 			}
 			// A relay stops listing a node that has died, but the display must not.
 			urls = fleet.listURLs()
-			select {
-			case <-ctx.Done():
+			if !notify.Sleep(ctx, *interval) {
 				return nil
-			case <-time.After(*interval):
 			}
 		}
 	}

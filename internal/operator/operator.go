@@ -4,8 +4,6 @@ package operator
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -83,8 +81,7 @@ func authorize(request *http.Request, token string) error {
 	}
 	if token != "" {
 		sent, _ := strings.CutPrefix(request.Header.Get("Authorization"), "Bearer ")
-		sentHash, expectedHash := sha256.Sum256([]byte(sent)), sha256.Sum256([]byte(token))
-		if subtle.ConstantTimeCompare(sentHash[:], expectedHash[:]) != 1 {
+		if !admin.AreTokensEqual(token, sent) {
 			return errors.New("the admin token is missing or wrong: pass the replica's --admin-token-file")
 		}
 		return nil

@@ -14,13 +14,22 @@ const (
 	codeLockNotAvailable      = "55P03"
 	codeObjectInUse           = "55006"
 	codeTooManyConnections    = "53300"
-	codeUndefinedFile         = "58P01"
+	codeUndefinedTable        = "42P01"
+	codeAdminShutdown         = "57P01"
+	codeCrashShutdown         = "57P02"
 	codeUndefinedObject       = "42704"
 	codeInvalidAuthorization  = "28000"
 	codeInsufficientPrivilege = "42501"
 )
 
-func hasErrorCode(err error, codes ...string) bool {
+// SQLSTATE codes that the sources handle.
+const (
+	CodeUndefinedFile = "58P01"
+	CodeInternalError = "XX000"
+)
+
+// HasErrorCode reports whether err wraps a server error with one of the SQLSTATE codes.
+func HasErrorCode(err error, codes ...string) bool {
 	var serverErr *pgconn.PgError
 	return errors.As(err, &serverErr) && slices.Contains(codes, serverErr.Code)
 }

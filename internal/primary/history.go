@@ -34,7 +34,7 @@ func ReadHistory(ctx context.Context, conn *pgconn.PgConn) (change.Lineage, erro
 	}
 
 	row, err = queryRow(ctx, conn, fmt.Sprintf("TIMELINE_HISTORY %d", timeline), 2)
-	if hasErrorCode(err, codeUndefinedFile) {
+	if HasErrorCode(err, CodeUndefinedFile) {
 		// A server restored without its history file has no known ancestor.
 		return lineage, nil
 	}

@@ -112,7 +112,7 @@ func checkReplicationAccess(ctx context.Context, conn *pgx.Conn, report *Report)
 			Close(replication)
 		case errors.Is(err, ErrSynchronousStandby):
 			// checkSettings reports it.
-		case !hasErrorCode(err, codeInvalidAuthorization, codeInsufficientPrivilege, codeTooManyConnections) && logical:
+		case !HasErrorCode(err, codeInvalidAuthorization, codeInsufficientPrivilege, codeTooManyConnections) && logical:
 			return err
 		case logical:
 			report.addProblem(SeverityError,

@@ -151,7 +151,7 @@ func TestSetupGivesUpOnALockedTable(t *testing.T) {
 	conn := server.Open(t)
 	pgtest.Exec(t, conn, "CREATE TABLE items (id int PRIMARY KEY)")
 	pgtest.Exec(t, conn, "BEGIN; LOCK items")
-	if err := Setup(t.Context(), server.TCPDSN()); !hasErrorCode(err, codeLockNotAvailable) {
+	if err := Setup(t.Context(), server.TCPDSN()); !HasErrorCode(err, codeLockNotAvailable) {
 		t.Fatalf("Setup returned %v, expected a lock timeout", err)
 	}
 	// An open write transaction is no obstacle.

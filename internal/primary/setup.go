@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/notify"
 	"slipstream/internal/schema"
 )
 
@@ -93,7 +94,7 @@ func wrapInTransaction(statements string) string { return beginSQL + statements 
 func runScript(ctx context.Context, conn *pgx.Conn, script string) error {
 	for attempt := 1; ; attempt++ {
 		err := conn.PgConn().Exec(ctx, script).Close()
-		if !hasErrorCode(err, codeLockNotAvailable, codeDeadlockDetected) {
+		if !HasErrorCode(err, codeLockNotAvailable, codeDeadlockDetected) {
 			return err
 		}
 		if attempt == lockAttemptCount {
@@ -102,10 +103,8 @@ func runScript(ctx context.Context, conn *pgx.Conn, script string) error {
 		if _, err := conn.Exec(ctx, "ROLLBACK"); err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !notify.Sleep(ctx, lockRetryInterval) {
 			return ctx.Err()
-		case <-time.After(lockRetryInterval):
 		}
 	}
 }

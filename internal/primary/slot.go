@@ -23,10 +23,10 @@ func DropSlot(ctx context.Context, conn *pgx.Conn, name string) error {
 	defer cancel()
 	for {
 		_, err := conn.Exec(ctx, "SELECT pg_drop_replication_slot($1)", name)
-		if err == nil || hasErrorCode(err, codeUndefinedObject) {
+		if err == nil || HasErrorCode(err, codeUndefinedObject) {
 			return nil
 		}
-		if hasErrorCode(err, codeObjectInUse) {
+		if HasErrorCode(err, codeObjectInUse) {
 			_, err = conn.Exec(ctx, "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = $1", name)
 		}
 		if err != nil {

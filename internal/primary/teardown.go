@@ -116,7 +116,7 @@ func listForeignRelaySlots(ctx context.Context, conn *pgx.Conn) ([]string, error
 		config := conn.Config()
 		config.Database = database
 		other, err := connectConfig(ctx, config)
-		if hasErrorCode(err, codeInvalidAuthorization, codeInsufficientPrivilege) {
+		if HasErrorCode(err, codeInvalidAuthorization, codeInsufficientPrivilege) {
 			continue
 		}
 		if err != nil {

@@ -8,16 +8,11 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-const (
-	codeAdminShutdown = "57P01"
-	codeCrashShutdown = "57P02"
-)
-
 // IsUnavailable reports whether err means that the primary is down, restarting or unreachable, and
 // not that it refused the request.
 func IsUnavailable(err error) bool {
 	if _, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
-		return hasErrorCode(err, codeAdminShutdown, codeCrashShutdown, codeCannotConnectNow, codeTooManyConnections)
+		return HasErrorCode(err, codeAdminShutdown, codeCrashShutdown, codeCannotConnectNow, codeTooManyConnections)
 	}
 	_, isNetworkError := errors.AsType[net.Error](err)
 	return isNetworkError || pgconn.Timeout(err) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, pgconn.ErrConnClosed)

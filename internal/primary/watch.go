@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/notify"
 )
 
 const (
@@ -24,26 +26,21 @@ const (
 func Watch(ctx context.Context, dsn string) error {
 	session := NewSession(dsn)
 	defer session.Close()
-	ticker := time.NewTicker(watchInterval)
-	defer ticker.Stop()
-	for refusalCount := 0; ; {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-ticker.C:
-		}
+	refusalCount := 0
+	return notify.RepeatPeriodically(ctx, watchInterval, func() error {
 		err := session.Run(ctx, defaultConnectTimeout, func(ctx context.Context, conn *pgx.Conn) error {
 			return checkSynchronousStandby(ctx, conn.PgConn())
 		})
 		switch {
 		case errors.Is(err, ErrSynchronousStandby):
 			return err
-		case hasErrorCode(err, codeCannotConnectNow):
+		case HasErrorCode(err, codeCannotConnectNow):
 			if refusalCount++; refusalCount == shutdownCheckCount {
 				return fmt.Errorf("the primary is shutting down: %w", err)
 			}
 		default:
 			refusalCount = 0
 		}
-	}
+		return nil
+	})
 }

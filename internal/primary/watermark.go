@@ -8,8 +8,6 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-const codeUndefinedTable = "42P01"
-
 // ErrRestored means that the primary has lost flushed commits without starting a new timeline. Its
 // positions then name other commits than before, and nothing else tells the two histories apart.
 var ErrRestored = errors.New("the primary was restored to an earlier state on the same timeline")
@@ -37,7 +35,7 @@ func AdvanceWatermark(ctx context.Context, conn *pgx.Conn, relayID string, previ
 	switch err := conn.QueryRow(ctx, advanceWatermarkSQL, relayID, previous.Scope, previous.Counter).Scan(&next.Scope, &next.Counter); {
 	case err == nil:
 		return next, nil
-	case hasErrorCode(err, codeUndefinedTable):
+	case HasErrorCode(err, codeUndefinedTable):
 		return previous, nil
 	case errors.Is(err, pgx.ErrNoRows):
 		return previous, fmt.Errorf("%w (slipstream.watermark is below %d), so replicas may hold commits that it lacks: "+

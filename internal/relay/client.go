@@ -42,13 +42,6 @@ func (c ClientConfig) Validate() error {
 	return nil
 }
 
-func getLogger(logger *slog.Logger) *slog.Logger {
-	if logger == nil {
-		return slog.Default()
-	}
-	return logger
-}
-
 // connection is a client's connection that a relay has accepted.
 type connection struct {
 	*wire.Conn
@@ -183,18 +176,4 @@ func classifyFailures(errs []error) (gracePeriod time.Duration, seedErr error) {
 		}
 	}
 	return gracePeriod, seedErr
-}
-
-// errorLog logs an error that keeps repeating only once in a while.
-type errorLog struct {
-	lastText string
-	lastTime time.Time
-}
-
-func (l *errorLog) warn(logger *slog.Logger, message string, err error) {
-	elapsed := time.Since(l.lastTime)
-	if elapsed > 30*time.Second || (err.Error() != l.lastText && elapsed > time.Second) {
-		l.lastText, l.lastTime = err.Error(), time.Now()
-		logger.Warn(message, "error", err)
-	}
 }

@@ -55,7 +55,7 @@ func (t *heartbeatTracker) request() uint64 {
 	defer t.mutex.Unlock()
 	if t.requestTime.IsZero() {
 		t.requestTime = time.Now()
-		wake(t.wakeups)
+		notify.Wake(t.wakeups)
 	}
 	return t.startedNumber + 1
 }

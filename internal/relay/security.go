@@ -1,8 +1,6 @@
 package relay
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -10,12 +8,11 @@ import (
 	"net"
 	"os"
 	"strings"
+
+	"slipstream/internal/admin"
 )
 
-const (
-	minTokenBytes = 16
-	maxTokenBytes = 1024
-)
+const maxTokenBytes = 1024
 
 // Security protects connections to a relay. Off loopback, TLS and the token are required.
 type Security struct {
@@ -37,17 +34,11 @@ func (s Security) readToken() (string, error) {
 		return "", fmt.Errorf("read the relay token: %w", err)
 	}
 	token := strings.TrimSpace(string(content))
-	if len(token) < minTokenBytes || len(token) > maxTokenBytes {
+	if len(token) < admin.MinTokenBytes || len(token) > maxTokenBytes {
 		return "", fmt.Errorf("relay token in %s has %d bytes, expected %d to %d (create one with `openssl rand -hex 32`)",
-			s.TokenFile, len(token), minTokenBytes, maxTokenBytes)
+			s.TokenFile, len(token), admin.MinTokenBytes, maxTokenBytes)
 	}
 	return token, nil
-}
-
-// isTokenValid takes a time that depends on neither token's content.
-func isTokenValid(expected, actual string) bool {
-	expectedHash, actualHash := sha256.Sum256([]byte(expected)), sha256.Sum256([]byte(actual))
-	return expected == "" || subtle.ConstantTimeCompare(expectedHash[:], actualHash[:]) == 1
 }
 
 // isLoopback decides by the address's text alone, so that the answer does not depend on DNS.

@@ -78,7 +78,7 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 
 	conn := wire.NewConn(transport)
 	hello, err := conn.ReadHello()
-	if err == nil && !isTokenValid(s.token, hello.Token) {
+	if err == nil && s.token != "" && !admin.AreTokensEqual(s.token, hello.Token) {
 		err = errors.New("the relay token is missing or wrong")
 	}
 	if err != nil {

@@ -37,11 +37,3 @@ const (
 	unreachableGracePeriod = 3 * time.Second
 	unavailableGracePeriod = 15 * time.Second
 )
-
-// wake leaves a wakeup in a channel of capacity 1.
-func wake(wakeups chan<- struct{}) {
-	select {
-	case wakeups <- struct{}{}:
-	default:
-	}
-}

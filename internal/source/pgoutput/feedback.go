@@ -2,89 +2,46 @@ package pgoutput
 
 import (
 	"context"
-	"encoding/binary"
-	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"slipstream/internal/change"
+	"slipstream/internal/primary"
 )
 
-const (
-	feedbackInterval = 500 * time.Millisecond
-	// statusUpdateSize is the length field of a CopyData message with a standby status update.
-	statusUpdateSize = 4 + 1 + 4*8 + 1
-)
+const feedbackInterval = 500 * time.Millisecond
 
-var postgresEpoch = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
-
-// feedback sends standby status updates from its own goroutine, so they continue while the sink
-// blocks the receiver.
+// feedback confirms the slot only through the log's durable end, which makes a later slot position proof of a gap.
 type feedback struct {
+	sender  *primary.Feedback
 	writer  io.Writer
 	durable *atomic.Uint64
 	// confirmed is the slot's confirmed position.
 	confirmed change.Position
 	// received is the end of WAL in the latest keepalive.
 	received atomic.Uint64
-	// replyRequests holds a token while the server waits for a reply.
-	replyRequests chan struct{}
 }
 
 func newFeedback(writer io.Writer, durable *atomic.Uint64, confirmed change.Position) *feedback {
-	return &feedback{writer: writer, durable: durable, confirmed: confirmed, replyRequests: make(chan struct{}, 1)}
+	return &feedback{sender: primary.NewFeedback(), writer: writer, durable: durable, confirmed: confirmed}
 }
 
 func (f *feedback) handleKeepalive(walEnd change.Position, replyRequested bool) {
 	f.received.Store(uint64(walEnd))
 	if replyRequested {
-		select {
-		case f.replyRequests <- struct{}{}:
-		default:
-		}
+		f.sender.RequestReply()
 	}
 }
 
 // run sends updates until a write fails or ctx ends.
-//
-// The slot is confirmed only through the log's durable end, which makes a later slot position
-// proof of a gap. But a walsender that shuts down waits until the flush position, or the write
-// position if that is zero, equals its end of WAL. So the last update always has a zero flush
-// position, which leaves the slot alone.
 func (f *feedback) run(ctx context.Context) error {
-	ticker := time.NewTicker(feedbackInterval)
-	defer ticker.Stop()
-	var buffer []byte
-	for {
-		// Periodic updates request a reply, which is how the receiver detects a dead connection.
-		requestReply := false
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-ticker.C:
-			requestReply = true
-		case <-f.replyRequests:
-		}
-		buffer = buffer[:0]
+	return f.sender.Run(ctx, feedbackInterval, func() (received, flushed change.Position) {
 		if durable := change.Position(f.durable.Load()); durable > f.confirmed {
-			f.confirmed = durable
-			buffer = appendStatusUpdate(buffer, durable, durable, false)
+			f.confirmed, flushed = durable, durable
 		}
-		buffer = appendStatusUpdate(buffer, change.Position(f.received.Load()), 0, requestReply)
-		if _, err := f.writer.Write(buffer); err != nil {
-			return fmt.Errorf("send a status update to the primary: %w", err)
-		}
-	}
-}
-
-func appendStatusUpdate(buffer []byte, written, flushed change.Position, requestReply bool) []byte {
-	buffer = append(binary.BigEndian.AppendUint32(append(buffer, backendCopyData), statusUpdateSize), 'r')
-	for _, field := range []uint64{uint64(written), uint64(flushed), uint64(flushed), uint64(time.Since(postgresEpoch).Microseconds())} {
-		buffer = binary.BigEndian.AppendUint64(buffer, field)
-	}
-	if requestReply {
-		return append(buffer, 1)
-	}
-	return append(buffer, 0)
+		return change.Position(f.received.Load()), flushed
+	}, func(updates ...pgproto3.FrontendMessage) error { return primary.WriteMessages(f.writer, updates...) })
 }

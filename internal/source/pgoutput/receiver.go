@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"slipstream/internal/change"
+	"slipstream/internal/primary"
 )
 
 // The backend messages that can occur during replication, and the kinds of CopyData.
@@ -50,14 +50,10 @@ func newReceiver(conn io.ReadWriter, feedback *feedback, pacer *pacer) *receiver
 
 // start sends a START_REPLICATION command and waits until the server has acquired the slot.
 func (r *receiver) start(command string) error {
-	query, err := (&pgproto3.Query{String: command}).Encode(nil)
-	if err != nil {
+	if err := primary.WriteMessages(r.conn, &pgproto3.Query{String: command}); err != nil {
 		return err
 	}
-	if _, err := r.conn.Write(query); err != nil {
-		return err
-	}
-	_, err = r.readMessage(backendCopyBothResponse)
+	_, err := r.readMessage(backendCopyBothResponse)
 	return err
 }
 
@@ -111,11 +107,7 @@ func (r *receiver) readMessage(expected byte) ([]byte, error) {
 			return body, nil
 		case backendNotice, backendParameterStatus:
 		case backendError:
-			var response pgproto3.ErrorResponse
-			if err := response.Decode(body); err != nil {
-				return nil, fmt.Errorf("%w: %w", errProtocol, err)
-			}
-			return nil, pgconn.ErrorResponseToPgError(&response)
+			return nil, primary.ParseServerError(body)
 		case backendCopyDone, backendCommandComplete:
 			return nil, errors.New("the primary ended replication, as it does when it shuts down")
 		default:

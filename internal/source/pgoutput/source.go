@@ -38,8 +38,6 @@ const (
 	// sets another size. No commit is sent during a chunk, and the last one follows the commit.
 	configureSQL = `SELECT set_config(name, '1MB', false) FROM pg_settings WHERE name = 'logical_decoding_work_mem' AND source <> 'client'`
 
-	codeInternalError = "XX000"
-
 	startTimeout = 15 * time.Second
 	// slotCreationLogDelay is after how long Initialize says what it waits for.
 	slotCreationLogDelay = 3 * time.Second
@@ -103,7 +101,7 @@ func (s *logicalSource) Run(ctx context.Context, history change.History, after c
 	for {
 		err := s.replicate(ctx, &delivered, true, sink)
 		// A stale catalog that lacks a table's new file gives the internal error "could not map filenode".
-		if serverErr, isServer := errors.AsType[*pgconn.PgError](err); !errors.Is(err, errStaleCatalog) && (!isServer || serverErr.Code != codeInternalError) {
+		if !errors.Is(err, errStaleCatalog) && !primary.HasErrorCode(err, primary.CodeInternalError) {
 			return err
 		}
 		s.config.Logger.Warn("pgoutput continues without streaming until it has reached the primary's present position", "reason", err)

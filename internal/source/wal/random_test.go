@@ -174,6 +174,8 @@ func TestRandomWorkloadEqualsPgoutputAndTables(t *testing.T) {
 			fmt.Sprintf("CREATE TRIGGER log_layout BEFORE INSERT OR UPDATE OR DELETE ON table_%d EXECUTE FUNCTION log_layout()", number))
 	}
 	f.startBoth()
+	// A walsender that is behind knows which subtransactions will be rolled back, which takes other paths in it.
+	f.logical.stop()
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var sessions sync.WaitGroup
@@ -221,6 +223,7 @@ func TestRandomWorkloadEqualsPgoutputAndTables(t *testing.T) {
 		decoders[schema.IntN(len(decoders))].restart()
 	}
 	nonce := f.writeHeartbeat()
+	f.logical.begin()
 	for index, decoder := range decoders {
 		if positions := f.findWrongLayouts(decoder, nonce); len(positions) > 0 {
 			t.Fatalf("decoder %d delivered wrong layouts in the commits at %v", index, positions)

@@ -30,8 +30,6 @@ const (
 	statusInterval = time.Second
 	// idleInterval is how often the consumer is called while no WAL arrives.
 	idleInterval = 500 * time.Millisecond
-
-	codeUndefinedFile = "58P01"
 )
 
 // errStreamDone ends a stream without a failure.
@@ -48,13 +46,12 @@ type stream struct {
 	// retained is the position from which the slot must keep the WAL.
 	retained *atomic.Uint64
 
-	socket   net.Conn
-	input    *bufio.Reader
-	reader   *xlog.Reader
-	received atomic.Uint64
-	// replyRequests wakes the status goroutine.
-	replyRequests chan struct{}
-	writeMutex    sync.Mutex
+	socket     net.Conn
+	input      *bufio.Reader
+	reader     *xlog.Reader
+	received   atomic.Uint64
+	feedback   *primary.Feedback
+	writeMutex sync.Mutex
 }
 
 // message is a part of the WAL and the records that end in it.
@@ -79,6 +76,7 @@ func (s *stream) close() {
 // setSocket buffers little, so that most of a large message is read directly into its own buffer.
 func (s *stream) setSocket(socket net.Conn) {
 	s.socket, s.input = socket, bufio.NewReaderSize(s, 16<<10)
+	s.feedback = primary.NewFeedback()
 }
 
 // start takes over the socket and returns once the primary streams from position, a record boundary.
@@ -118,7 +116,6 @@ func (s *stream) start(ctx context.Context, format xlog.Format, position change.
 // fails closes its output, and its error is returned once the later stages have finished the WAL
 // before it, such as the last commits before a shutdown.
 func (s *stream) run(ctx context.Context, consume consumer) error {
-	s.replyRequests = make(chan struct{}, 1)
 	free, received, parsed := make(chan *message, messageCount), make(chan *message, messageCount), make(chan *message, messageCount)
 	for range messageCount {
 		free <- nil
@@ -246,10 +243,7 @@ func (s *stream) handleMessage(messageType byte, body []byte) (bool, error) {
 		return true, nil
 	case messageType == 'd' && len(body) == keepaliveSize && body[0] == 'k':
 		if body[keepaliveSize-1] != 0 {
-			select {
-			case s.replyRequests <- struct{}{}:
-			default:
-			}
+			s.feedback.RequestReply()
 		}
 	case messageType == 'd':
 		return false, fmt.Errorf("unknown replication message of %d bytes", len(body))
@@ -264,15 +258,11 @@ func (s *stream) handleMessage(messageType byte, body []byte) (bool, error) {
 }
 
 func parseServerError(body []byte) error {
-	var response pgproto3.ErrorResponse
-	if err := response.Decode(body); err != nil {
-		return err
+	err := primary.ParseServerError(body)
+	if primary.HasErrorCode(err, primary.CodeUndefinedFile) {
+		return fmt.Errorf("%w: %w", change.ErrGap, err)
 	}
-	serverErr := pgconn.ErrorResponseToPgError(&response)
-	if serverErr.Code == codeUndefinedFile {
-		return fmt.Errorf("%w: %w", change.ErrGap, serverErr)
-	}
-	return serverErr
+	return err
 }
 
 // requestTimeline starts to stream the timeline that has the next byte.
@@ -294,54 +284,19 @@ func (s *stream) requestTimeline() error {
 // sendStatuses keeps the connection alive, also while the consumer blocks. A write error does not
 // end the stream, because the receiver then fails with the more informative one.
 func (s *stream) sendStatuses(ctx context.Context) {
-	ticker := time.NewTicker(min(statusInterval, s.timeout/4))
-	defer ticker.Stop()
-	for {
-		requestsReply := false
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			requestsReply = true
-		case <-s.replyRequests:
-		}
-		// The flush position moves the slot. A primary that shuts down waits until the flush position,
-		// or the write position if that is 0, reaches the end of the WAL, so the last update has none.
-		received := s.received.Load()
-		updates := []pgproto3.FrontendMessage{newStatusUpdate(received, 0, requestsReply)}
+	_ = s.feedback.Run(ctx, min(statusInterval, s.timeout/4), func() (received, flushed change.Position) {
 		if s.slot != "" {
-			updates = append([]pgproto3.FrontendMessage{newStatusUpdate(received, s.retained.Load(), false)}, updates...)
+			flushed = change.Position(s.retained.Load())
 		}
-		if s.send(updates...) != nil {
-			return
-		}
-	}
+		return change.Position(s.received.Load()), flushed
+	}, s.send)
 }
 
-func newStatusUpdate(written, flushed uint64, requestsReply bool) *pgproto3.CopyData {
-	const postgresEpochSeconds = 946_684_800
-	data := []byte{'r'}
-	for _, field := range []uint64{written, flushed, 0, uint64(time.Now().UnixMicro() - postgresEpochSeconds*1e6)} {
-		data = binary.BigEndian.AppendUint64(data, field)
-	}
-	if data = append(data, 0); requestsReply {
-		data[len(data)-1] = 1
-	}
-	return &pgproto3.CopyData{Data: data}
-}
-
-func (s *stream) send(messages ...pgproto3.FrontendMessage) (err error) {
-	var encoded []byte
-	for _, message := range messages {
-		if encoded, err = message.Encode(encoded); err != nil {
-			return err
-		}
-	}
+func (s *stream) send(messages ...pgproto3.FrontendMessage) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if err := s.socket.SetWriteDeadline(time.Now().Add(s.timeout)); err != nil {
 		return err
 	}
-	_, err = s.socket.Write(encoded)
-	return err
+	return primary.WriteMessages(s.socket, messages...)
 }
