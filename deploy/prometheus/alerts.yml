@@ -40,7 +40,10 @@ groups:
           summary: "The disk of relay {{ $labels.instance }} is full."
           action: Free space, or lower --retention-bytes. The relay continues by itself.
       - alert: SlipstreamRelayLogRestarted
-        expr: increase(slipstream_relay_log_restarts_total[15m]) > 0
+        # A relay that finds its slot lost at its start has counted that before the first scrape.
+        expr: >-
+          increase(slipstream_relay_log_restarts_total[15m]) > 0
+          or (slipstream_relay_log_restarts_total > 0 and time() - process_start_time_seconds < 15 * 60)
         labels: {severity: warning}
         annotations:
           summary: "Relay {{ $labels.instance }} has started a new log after a gap, damage or a change of history."
@@ -63,8 +66,9 @@ groups:
           summary: "Replica {{ $labels.instance }} is more than 2 s behind the primary."
           action: Run slipstream status for the reason.
       - alert: SlipstreamReplicaFailed
-        expr: slipstream_replica_state{state=~"failed|disk_full"} == 1
-        for: 1m
+        # The replica leaves these states for each retry.
+        expr: max_over_time(slipstream_replica_state{state=~"failed|disk_full"}[1m]) == 1
+        for: 2m
         labels: {severity: critical}
         annotations:
           summary: "Replica {{ $labels.instance }} is in the state {{ $labels.state }}."

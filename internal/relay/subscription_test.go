@@ -145,7 +145,7 @@ func TestSubscriberThatDoesNotReadGetsProofsAndDelaysNoOther(t *testing.T) {
 	relay := startRelay(t, primary, Config{})
 	idle, active := subscribeTo(t, logtest.StartPosition, relay), subscribeTo(t, logtest.StartPosition, relay)
 	const commitBytes = 256 << 10
-	end := primary.writeCommits((maxQueuedBytes+4*windowBytes)/commitBytes, commitBytes)
+	end := primary.writeCommits(8*windowBytes/commitBytes, commitBytes)
 	active.checkThrough(primary, end)
 
 	position, err := idle.requestProof(testsupport.NewContext(t))

@@ -62,9 +62,7 @@ func (b *balancer) read() error {
 
 // The HAProxy tests are not parallel: a busy machine would make the replicas stale, which they rightly report.
 func TestHAProxy(t *testing.T) {
-	if _, err := exec.LookPath("haproxy"); err != nil {
-		t.Skip("haproxy is not installed")
-	}
+	requirePrograms(t, "haproxy")
 	var link *pausableLink
 	c := clustertest.Start(t, clustertest.Options{RelayCount: 2, ReplicaCount: 2, Fixture: accountFixture, ConfigureNode: func(config *cluster.NodeConfig) {
 		if config.Role == cluster.RoleReplica && config.Index == 0 {

@@ -52,6 +52,16 @@ func runSlipstream(t *testing.T, arguments ...string) commandResult {
 	return commandResult{command.ProcessState.ExitCode(), stdout.String(), stderr.String()}
 }
 
+// requirePrograms skips the test unless every program is installed.
+func requirePrograms(t *testing.T, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		if _, err := exec.LookPath(name); err != nil {
+			t.Skip(err)
+		}
+	}
+}
+
 // runProgram returns the output of a command that must succeed.
 func runProgram(t *testing.T, command *exec.Cmd) string {
 	t.Helper()

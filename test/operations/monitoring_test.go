@@ -19,6 +19,7 @@ import (
 
 func TestAlertRulesFireAsSpecified(t *testing.T) {
 	t.Parallel()
+	requirePrograms(t, "promtool")
 	runProgram(t, exec.Command("promtool", "check", "rules", "--lint-fatal", deployDirectory+"/prometheus/alerts.yml"))
 	runProgram(t, exec.Command("promtool", "test", "rules", "testdata/alerts_test.yml"))
 }
@@ -93,6 +94,7 @@ func listDashboardExpressions(t *testing.T) (expressions []string) {
 
 func TestPrometheusShowsTheDashboardAndAlertsOnFaults(t *testing.T) {
 	t.Parallel()
+	requirePrograms(t, "prometheus", "promtool")
 	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture, PrimarySettings: map[string]string{"max_slot_wal_keep_size": "128MB"}})
 	relay, replica, p := c.Relays[0], c.Replicas[0], startPrometheus(t, c)
 	pgtest.WaitUntil(t, "a healthy cluster has no alert", func() bool {

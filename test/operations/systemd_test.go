@@ -14,6 +14,7 @@ import (
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	t.Parallel()
+	requirePrograms(t, "systemd-analyze")
 	for _, name := range []string{"slipstream-relay.service", "slipstream-replica.service"} {
 		unit := strings.ReplaceAll(readDeployFile(t, "systemd/"+name), "/usr/local/bin/slipstream", clustertest.BuildExecutable(t))
 		// An unknown key or an invalid value is only a warning.

@@ -111,7 +111,7 @@ tests:
       - {series: 'slipstream_replica_state{instance="c", state="serving"}', values: '1x10'}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="SlipstreamReplicaFailed", alertstate="firing"})
-        eval_time: 2m
+        eval_time: 2m30s
         exp_samples: [{labels: '{instance="a"}', value: 1}, {labels: '{instance="b"}', value: 1}]
 
   - name: a replica fails again and again, and is starting between the attempts
