@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"os"
+	"runtime/debug"
+	"syscall"
+	"time"
+)
+
+// nodeMemoryLimit makes the garbage collector keep a node's resident size under 512 MiB. The rest
+// is for what the Go runtime does not count, such as the program's code.
+const nodeMemoryLimit = 416 << 20
+
+// nodeGCPercent trades memory below the limit for fewer collections.
+const nodeGCPercent = 400
+
+// configureRuntime sets the collector's targets, unless the operator has set them.
+func configureRuntime() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(nodeMemoryLimit)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(nodeGCPercent)
+	}
+}
+
+// timerSlack is how late the kernel may end a replica's sleeps. The Go runtime's monitor thread
+// sleeps for 20 µs at a time while goroutines make system calls, which took a seventh of the
+// process's CPU time. No timer of a replica is that precise.
+const timerSlack = 500 * time.Microsecond
+
+func relaxTimers() {
+	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack), 0) // Unsupported only with cgo.
+}
