@@ -3,25 +3,35 @@ package relay
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"slipstream/internal/change"
 	"slipstream/internal/changelog"
 	"slipstream/internal/notify"
 	"slipstream/internal/relay/wire"
 )
 
-const monitorInterval = 50 * time.Millisecond
+const (
+	// windowBytes bounds the frames that a relay has sent and the client has not decoded. With this
+	// flow control the client always reads its socket, so states pass a subscriber that is not calling Next.
+	windowBytes     = 4 << 20
+	monitorInterval = 50 * time.Millisecond
+)
 
 // receiver runs one connection of a Subscription.
 type receiver struct {
 	subscription *Subscription
 	conn         *connection
+	decodedBytes atomic.Uint64
 	relayDelay   atomic.Int64 // the time.Duration in the newest State
-	// receivedBytes is the size of the frames of this connection. The subscription's mutex guards it.
-	receivedBytes uint64
+
+	framesSignal notify.Signal
+	mutex        sync.Mutex
+	frames       []changelog.Frame // received and not decoded
 }
 
 // run returns the address to try next, and why the connection ended.
@@ -30,6 +40,7 @@ func (r *receiver) run(ctx context.Context) (string, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, r.conn.close)()
 	group.Go(r.readUpdates)
+	group.Go(func() error { return r.decodeFrames(ctx) })
 	group.Go(func() error { return r.sendReports(ctx) })
 	group.Go(func() error { return r.watchSilence(ctx) })
 	var alternative atomic.Pointer[string]
@@ -52,7 +63,7 @@ func (r *receiver) run(ctx context.Context) (string, error) {
 }
 
 func (r *receiver) readUpdates() error {
-	var answeredRequest uint64
+	var answeredRequest, receivedBytes uint64
 	for {
 		frame, state, err := r.conn.ReadUpdate()
 		if err != nil {
@@ -66,44 +77,71 @@ func (r *receiver) readUpdates() error {
 			}
 			continue
 		}
-		if err := r.enqueueFrame(frame); err != nil {
-			return fmt.Errorf("%w: %w", wire.ErrProtocol, err)
+		if credit := r.decodedBytes.Load() + windowBytes; receivedBytes >= credit {
+			return fmt.Errorf("%w: a frame follows %d bytes, but the credit is %d", wire.ErrProtocol, receivedBytes, credit)
+		}
+		receivedBytes += uint64(len(frame))
+		r.mutex.Lock()
+		r.frames = append(r.frames, frame)
+		r.mutex.Unlock()
+		r.framesSignal.Broadcast()
+	}
+}
+
+func (r *receiver) decodeFrames(ctx context.Context) error {
+	s := r.subscription
+	var frames []changelog.Frame
+	var records []change.Record
+	var reportedBytes uint64
+	for {
+		err := r.framesSignal.WaitUntil(ctx, &r.mutex, func() bool {
+			frames, r.frames = r.frames, nil
+			return len(frames) > 0
+		})
+		if err != nil {
+			return err
+		}
+		for index, frame := range frames {
+			if err := s.queueSignal.WaitUntil(ctx, &s.mutex, func() bool { return s.queuedBytes < maxQueuedBytes }); err != nil {
+				return err
+			}
+			if records, err = frame.DecodeRecords(records[:0]); err != nil {
+				return err
+			}
+			if err := s.enqueueRecords(frame, records); err != nil {
+				return err
+			}
+			clear(records)
+			frames[index] = nil
+			if decodedBytes := r.decodedBytes.Add(uint64(len(frame))); decodedBytes-reportedBytes >= windowBytes/8 {
+				reportedBytes = decodedBytes
+				notify.Wake(s.reportWakeups)
+			}
 		}
 	}
 }
 
-// getCredit returns the size up to which the relay may start frames. It grows as Next takes frames.
-// The caller holds the subscription's mutex.
-func (r *receiver) getCredit() uint64 {
-	limit := r.receivedBytes + windowBytes
-	return limit - min(limit, r.subscription.queuedBytes)
-}
-
-// enqueueFrame queues frame and advances the progress in one step, so that a connection can end
-// between any two frames.
-func (r *receiver) enqueueFrame(frame changelog.Frame) error {
-	s := r.subscription
-	history, isReset, err := frame.DecodeReset()
-	if err != nil {
-		return err
-	}
+// enqueueRecords queues the records of frame and advances the progress in one step, so that a
+// connection can end between any two frames.
+func (s *Subscription) enqueueRecords(frame changelog.Frame, records []change.Record) error {
 	defer s.queueSignal.Broadcast()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if credit := r.getCredit(); r.receivedBytes >= credit {
-		return fmt.Errorf("a frame follows %d bytes, but the credit is %d", r.receivedBytes, credit)
-	}
 	progress := &s.progress
 	if err := progress.Bookmark.Advance(frame); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", wire.ErrProtocol, err)
 	}
-	if isReset {
-		progress.History = history
+	for len(records) > 0 && records[0].IsCommit() && records[0].Position <= progress.After {
+		records = records[1:]
 	}
-	s.queue = append(s.queue, queueEntry{frame: frame, after: progress.After})
+	if len(records) > 0 && records[0].Kind == change.KindReset {
+		progress.History = records[0].History
+	}
 	progress.After = max(progress.After, frame.Position())
-	s.queuedBytes += uint64(len(frame))
-	r.receivedBytes += uint64(len(frame))
+	s.queue = append(s.queue, records...)
+	if len(records) > 0 {
+		s.queuedBytes += frame.RawSize() + len(records)*recordOverheadBytes
+	}
 	return nil
 }
 
@@ -112,7 +150,7 @@ func (r *receiver) sendReports(ctx context.Context) error {
 	return r.conn.sendReports(ctx, s.reportWakeups, func() wire.Report {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		return wire.Report{CreditBytes: r.getCredit(), HeartbeatRequest: s.heartbeatRequest, Durable: s.durable}
+		return wire.Report{CreditBytes: r.decodedBytes.Load() + windowBytes, HeartbeatRequest: s.heartbeatRequest, Durable: s.durable}
 	})
 }
 

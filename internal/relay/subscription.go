@@ -3,47 +3,20 @@ package relay
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
 	"slipstream/internal/change"
-	"slipstream/internal/changelog"
 	"slipstream/internal/notify"
 	"slipstream/internal/relay/wire"
 )
 
 const (
-	// windowBytes bounds the frames that a relay has sent and Next has not taken. With this flow
-	// control the client always reads its socket, so states pass a subscriber that is not calling Next.
-	windowBytes = 4 << 20
-	// maxDecodedBytes is the uncompressed size from which one call of Next takes no further frame.
-	maxDecodedBytes = 1 << 20
+	// maxQueuedBytes bounds the decoded records that wait for Next.
+	maxQueuedBytes = 16 << 20
+	// recordOverheadBytes is roughly the size of a change.Record without its changes.
+	recordOverheadBytes = 96
 )
-
-// queueEntry is a received frame, or else the Reset that begins a connection to another log.
-type queueEntry struct {
-	frame changelog.Frame
-	// after is the position through which earlier entries have had the commits.
-	after   change.Position
-	history change.History
-}
-
-func (e queueEntry) appendRecords(records []change.Record) ([]change.Record, error) {
-	if e.frame == nil {
-		return append(records, change.Record{Kind: change.KindReset, History: e.history}), nil
-	}
-	first := len(records)
-	records, err := e.frame.DecodeRecords(records)
-	if err != nil {
-		return nil, err
-	}
-	end := first
-	for end < len(records) && records[end].IsCommit() && records[end].Position <= e.after {
-		end++
-	}
-	return slices.Delete(records, first, end), nil
-}
 
 // ErrSubscriptionClosed is what Next returns after Close.
 var ErrSubscriptionClosed = errors.New("relay subscription is closed")
@@ -59,8 +32,7 @@ type SubscriptionStatus struct {
 	FailoverCount uint64
 }
 
-// Subscription reads the change log from a set of relays. One goroutine calls Next, and any may
-// call the other methods.
+// Subscription reads the change log from a set of relays. Its methods are safe for concurrent use.
 type Subscription struct {
 	config   ClientConfig
 	cancel   context.CancelCauseFunc
@@ -68,20 +40,15 @@ type Subscription struct {
 	// queueSignal is broadcast when queue or err has changed.
 	queueSignal   notify.Signal
 	reportWakeups chan struct{}
-	// decodeErr and recordCount, the length of its last result, belong to Next.
-	decodeErr   error
-	recordCount int
 
 	mutex sync.Mutex
-	// progress is the Hello that continues exactly after the last queued frame.
+	// progress is the Hello that continues exactly after the last queued record.
 	progress    wire.Hello
-	queue       []queueEntry
-	queuedBytes uint64
-	// takenBytes is the size of the frames that Next has taken since it last asked for a report.
-	takenBytes uint64
-	err        error
-	status     SubscriptionStatus
-	durable    change.Position
+	queue       []change.Record
+	queuedBytes int
+	err         error
+	status      SubscriptionStatus
+	durable     change.Position
 	// heartbeatRequest is the newest token plus 1, as the wire has no request 0.
 	heartbeatRequest uint64
 }
@@ -113,50 +80,20 @@ func Subscribe(config ClientConfig, history change.History, after change.Positio
 // of log come another Reset and another replay.
 //
 // The error is that of ctx, or ErrSubscriptionClosed, or wraps change.ErrGap or change.ErrHistory
-// when no relay can continue and the replica has to seed again. Next decompresses on the caller's
-// goroutine, which saves a wakeup for each frame. An error that wraps changelog.ErrCorrupt is final too.
-func (s *Subscription) Next(ctx context.Context) ([]change.Record, error) {
-	var records []change.Record
-	for len(records) == 0 && s.decodeErr == nil {
-		entries, err := s.takeEntries(ctx)
-		if err != nil {
-			return nil, err
-		}
-		records = slices.Grow(records, s.recordCount+s.recordCount/4)
-		for index := 0; index < len(entries) && s.decodeErr == nil; index++ {
-			records, s.decodeErr = entries[index].appendRecords(records)
-		}
-		clear(entries)
-	}
-	s.recordCount = len(records)
-	return records, s.decodeErr
-}
-
-// takeEntries waits until the queue has entries, and removes the first ones.
-func (s *Subscription) takeEntries(ctx context.Context) (entries []queueEntry, err error) {
+// when no relay can continue and the replica has to seed again.
+func (s *Subscription) Next(ctx context.Context) (records []change.Record, err error) {
 	if s.queueSignal.WaitUntil(ctx, &s.mutex, func() bool {
 		if len(s.queue) == 0 {
 			err = s.err
 			return err != nil
 		}
-		count := 0
-		for rawBytes := 0; count < len(s.queue) && rawBytes < maxDecodedBytes; count++ {
-			if frame := s.queue[count].frame; frame != nil {
-				rawBytes += frame.RawSize()
-				s.queuedBytes -= uint64(len(frame))
-				s.takenBytes += uint64(len(frame))
-			}
-		}
-		entries, s.queue = s.queue[:count], s.queue[count:]
-		if s.takenBytes >= windowBytes/8 {
-			s.takenBytes = 0
-			notify.Wake(s.reportWakeups)
-		}
+		records, s.queue, s.queuedBytes = s.queue, nil, 0
 		return true
 	}) != nil {
 		return nil, ctx.Err()
 	}
-	return entries, err
+	s.queueSignal.Broadcast()
+	return records, err
 }
 
 // RequestHeartbeat asks for a call of OnFresh with token or a later one. Tokens must increase.
@@ -265,7 +202,7 @@ func (s *Subscription) acceptConnection(conn *connection) {
 	if !conn.reply.IsResumed {
 		// The relay has checked that both the subscriber's position and its own log are in this history.
 		s.progress.Bookmark, s.progress.History = conn.reply.Bookmark, history
-		s.queue = append(s.queue, queueEntry{history: history})
+		s.queue = append(s.queue, change.Record{Kind: change.KindReset, History: history})
 	}
 	after := s.progress.After
 	s.mutex.Unlock()
