@@ -15,6 +15,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Relay protocol: failover without flapping, and what counts as final](relay-failover.md) |
 | Apply | [Coordination between the leader and the workers](apply-coordination.md) |
 | | [Keeping open streams across a change of log](relay-failover-streams.md) |
+| | [Restarting a relay late in a large transaction](relay-restart.md) |
 | | [The store's checkpoints: lag against recovery time](store-checkpoints.md) |
 | | [Running the store when the node runs as root](running-postgres-as-root.md) |
 | | [Detecting truncated relation files](store-file-sizes.md) |

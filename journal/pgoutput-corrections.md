@@ -39,3 +39,32 @@ the server visits every subtransaction after each chunk. So the default is not t
 **The busy check raced with the walsender.** A test run on a loaded machine reported `the primary has sent nothing for 5.021s` on a healthy
 connection. The likely cause: a busy walsender reads its status updates after half of `wal_sender_timeout`, which is also our silence
 timeout, so it can stop looking busy between the timeout and the query. The socket is now read once more, for 500 ms, before it is given up.
+
+## A stream that misses a schema change
+
+The random test of the WAL decoder had seen pgoutput send wrong columns on 15 and 16. The guess was that the layout hash would always differ and force a seed,
+and that 17 and 18 were not affected. Both were wrong.
+
+**Cause**, found by reading `ReorderBufferProcessTXN`. A commit that changes the catalog queues a new snapshot among the changes of every open transaction. If a catalog lookup
+finds that the subtransaction being streamed has since been rolled back, the server ends the chunk and discards all queued changes, that snapshot included. The transaction's
+later rows are decoded with the catalog from before the DDL.
+
+`TestStreamThatMissedConcurrentDDLIsDecodedAgain` does this on purpose. Without the correction, on 14, 15, 17 and 18 alike (16 was not run):
+
+| Concurrent DDL | Result |
+|---|---|
+| `DROP amount, ADD amount int` | **A wrong row with the right layout hash**, which no replica could notice |
+| `ADD extra int` | A row without that column |
+| `VACUUM FULL` | The walsender fails, since it cannot map the table's file |
+
+| Option | Verdict |
+|---|---|
+| Put column numbers in the layout hash | A Relation message has none. |
+| Never stream | Gives up the reason for the product on managed services. |
+| Decode again every stream that overlaps DDL | Any migration during a rebill would cost the whole rebill. |
+| Detect the discarded snapshot | Chosen. Stream Stop carries the LSN of the last change that was processed, and the queued snapshot has the LSN of its commit. A chunk that follows such a commit but ends before it has lost the snapshot. |
+
+At that stream's next chunk or commit, or at an internal error of the walsender, the source reconnects without streaming, passes the primary's present position, and reconnects with streaming.
+The server does not stream what precedes a connection's start, so the same place does not fail again.
+
+A new connection does not know which earlier commits changed the catalog, and assumes that the last one did. So a large transaction that is idle across a reconnect can be decoded again needlessly.

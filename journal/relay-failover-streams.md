@@ -39,7 +39,7 @@ and the model primary retries statements too.
 
 The last row misses the goal although all work was kept. The only relay accepted the replica 6.7 s after the kill: 1 s until its
 restart, and 5.6 s until its source had reached the replica's position again. The remaining 4 s of lag were not analyzed.
-5M rows and pgoutput were not measured.
+5M rows and pgoutput were not measured. [Resume points](relay-restart.md) later removed that delay.
 
 ## Planted defects
 The seeded test rewrites the log as other relays could have logged it and changes relays at random points. It passed 6,000 seeds.

@@ -33,8 +33,8 @@ as the writing transaction saw them.
   direct test on 15 and 18). The random workload now locks the tables before a rename, as the product's event trigger does, and `TestRowHasTheEnumLabelOfItsWriteTime` fixes our behaviour.
 - **Layouts differed from pgoutput's** on 15.18 and 16.14. To find out who was wrong, a statement trigger now logs the table's columns in the same transaction. In the mismatch that
   recurred with that oracle, the decoder was right and pgoutput wrong. pgoutput also stopped twice with `could not map filenumber`. That made 7 of 26 long runs with
-  `logical_decoding_work_mem=1MB`, and 0 of 28 with 1GB, so it involves streamed transactions. It was not seen in 10 runs on 17.10 and 18.6. The cause in the server
-  was not found. The reference no longer streams, and the layout oracle stays in the test.
+  `logical_decoding_work_mem=1MB`, and 0 of 28 with 1GB, so it involves streamed transactions. It was not seen in 10 runs on 17.10 and 18.6. A cause in the server
+  was [found later](pgoutput-corrections.md#a-stream-that-misses-a-schema-change). The reference no longer streams, and the layout oracle stays in the test.
 - Once in about 60 long runs on 15 and 16, the primary itself (16.14) reported at the end that a table which nothing drops did not exist. The workload runs `VACUUM FULL pg_class`
   beside DDL and prepared transactions. Unexplained. The decoder only reads the WAL.
 

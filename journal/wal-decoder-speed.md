@@ -39,4 +39,4 @@ A map entry per id would pass the memory limit with a subtransaction per row of 
 
 Replaying from the checkpoint in one pass would stream a delivered rebill to the replicas again, and they would apply it until its commit showed that it was old.
 A first pass without rows therefore finds the transactions that are open at the log's end. It costs a second read of that WAL, and it detects a restored primary,
-because no record then ends at the log's last position.
+because no record then ends at the log's last position. Late in a large transaction both passes are avoided by a [resume point](relay-restart.md).
