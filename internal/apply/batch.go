@@ -3,9 +3,17 @@ package apply
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
+)
+
+const (
+	// partitionSaving is about the time that partitions save over slices on minPartitionedChanges.
+	partitionSaving = 20 * time.Millisecond
+	// twoPhaseDecayBatches is the number of batches over which a slow two-phase commit is forgotten.
+	twoPhaseDecayBatches = 256
 )
 
 // batchLimits decides how a batch is divided. The measurements are in journal/batch-lanes.md.
@@ -66,7 +74,8 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 	e.batch = batch{commits: flushed.commits[:0]}
 	defer clear(flushed.commits)
 	e.markReceived(flushed.position)
-	laneCount, isSliced := e.batchLimits.chooseLanes(flushed)
+	e.twoPhaseDuration -= e.twoPhaseDuration / twoPhaseDecayBatches
+	laneCount, isSliced := e.batchLimits.chooseLanes(flushed, e.twoPhaseDuration)
 	lanes, err := e.acquireLanes(ctx, laneCount)
 	if err != nil {
 		return err
@@ -100,12 +109,14 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 }
 
 // chooseLanes returns the number of sessions for a batch, and whether they get slices or partitions.
-func (l batchLimits) chooseLanes(divided batch) (count int, isSliced bool) {
+// Partitions have to save more time than a two-phase commit has recently taken: on a busy disk
+// that commit would make the next batch larger, and so sustain itself.
+func (l batchLimits) chooseLanes(divided batch, twoPhaseDuration time.Duration) (count int, isSliced bool) {
 	changeCount := divided.summary.ChangeCount
 	switch {
 	case divided.summary.NeedsWhole:
 		return 1, false
-	case changeCount >= l.minPartitionedChanges:
+	case changeCount >= l.minPartitionedChanges*int(1+twoPhaseDuration/partitionSaving):
 		return l.partitionCount, false
 	}
 	count = max(min(1+changeCount/l.changesPerSlice, l.maxSlices, len(divided.commits)), 1)

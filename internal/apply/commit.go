@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
@@ -53,6 +54,7 @@ func (e *Engine) commitUnit(ctx context.Context, sessions []Session, position ch
 		if len(parts) == 0 {
 			return sessions[0].Commit(ctx, decision)
 		}
+		defer func(startTime time.Time) { e.twoPhaseDuration = (e.twoPhaseDuration + time.Since(startTime)) / 2 }(time.Now())
 		crashpoint.Pass(crashpoint.BeforePrepare)
 		if err := runInParallel(len(parts), func(part int) error { return parts[part].Prepare(ctx, decision, part) }); err != nil {
 			return err

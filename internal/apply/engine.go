@@ -71,6 +71,8 @@ type Engine struct {
 	batch        batch
 	builders     [MaxLanes]rowset.Builder
 	dependencies rowset.Dependencies
+	// twoPhaseDuration is a moving average of the commits on several sessions.
+	twoPhaseDuration time.Duration
 
 	mutex sync.Mutex
 	// leaderWake signals the leader; readerWake signals that the inbox has room.
