@@ -113,10 +113,7 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 // that commit would make the next batch larger, and so sustain itself.
 func (l batchLimits) chooseLanes(divided batch, twoPhaseDuration time.Duration) (count int, isSliced bool) {
 	changeCount := divided.summary.ChangeCount
-	switch {
-	case divided.summary.NeedsWhole:
-		return 1, false
-	case changeCount >= l.minPartitionedChanges*int(1+twoPhaseDuration/partitionSaving):
+	if !divided.summary.NeedsWhole && changeCount >= l.minPartitionedChanges*int(1+twoPhaseDuration/partitionSaving) {
 		return l.partitionCount, false
 	}
 	count = max(min(1+changeCount/l.changesPerSlice, l.maxSlices, len(divided.commits)), 1)

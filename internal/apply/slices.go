@@ -28,10 +28,7 @@ func (e *Engine) applySlices(ctx context.Context, lanes []Session, commits []sma
 		if err != nil {
 			return err
 		}
-		independent, dependent, err := e.dependencies.SplitSlice(operations)
-		if err != nil {
-			return err
-		}
+		independent, dependent := e.dependencies.SplitSlice(operations)
 		result := make(chan error, 1)
 		started[lane] = slice{Decision{History: e.history, Position: own[len(own)-1].position}, dependent, result}
 		group.Go(func() { result <- session.Apply(ctx, rotateTables(independent, lane, len(lanes))) })

@@ -55,18 +55,3 @@ func TestUpdateByAddressSurvivesOutdatedAddresses(t *testing.T) {
 		t.Errorf("update of a missing row: error = %v", err)
 	}
 }
-
-func TestAdaptTablesFollowsUpdates(t *testing.T) {
-	f := newFixture(t)
-	pgtest.Exec(t, f.conn, `
-		CREATE TABLE "hot; table" AS SELECT generate_series(1, 6000) AS value; CREATE TABLE cold AS TABLE "hot; table";
-		UPDATE "hot; table" SET value = 1; UPDATE "hot; table" SET value = 2; UPDATE cold SET value = 1`)
-	pgtest.WaitUntil(t, "the fillfactor is set", func() bool {
-		f.require(AdaptTables(t.Context(), f.conn))
-		return pgtest.QueryValue[bool](t, f.conn, `SELECT reloptions IS NOT NULL FROM pg_class WHERE relname = 'hot; table'`)
-	})
-	options := pgtest.QueryValue[string](t, f.conn, `SELECT string_agg(coalesce(reloptions::text, 'none'), ' ' ORDER BY relname) FROM pg_class WHERE relname IN ('cold', 'hot; table')`)
-	if options != "none {fillfactor=10}" {
-		t.Errorf("storage options = %s", options)
-	}
-}

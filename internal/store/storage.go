@@ -21,6 +21,8 @@ const (
 	// hotFillfactor leaves room for the many versions that pile up while a long transaction is open.
 	hotFillfactor = 10
 	maxHotRows    = 250_000
+	// maxHotBytes bounds the size at which a table becomes hot. A crash resets the count of its rows.
+	maxHotBytes = 64 << 20
 	// minUpdatedRows keeps the default for a table whose updates cost nothing noticeable.
 	minUpdatedRows = 10_000
 	// minHeadroomBytes is the size below which even a mass update is over before it causes lag.
@@ -91,12 +93,13 @@ func (h *Headroom) FinishLoad(ctx context.Context, conn *pgx.Conn) error {
 // AdaptTables sets the fillfactors that the store's own updates call for. They affect only new row versions.
 func AdaptTables(ctx context.Context, conn *pgx.Conn) error {
 	type tableStatistics struct {
+		OID        uint32
 		Name       string
 		Fillfactor int
 		UpdateStatistics
 	}
 	rows, _ := conn.Query(ctx, `
-		SELECT oid::regclass::text, coalesce((SELECT option_value::int FROM pg_options_to_table(reloptions) WHERE option_name = 'fillfactor'), $2),
+		SELECT oid, oid::regclass::text, coalesce((SELECT option_value::int FROM pg_options_to_table(reloptions) WHERE option_name = 'fillfactor'), $2),
 			pg_stat_get_tuples_updated(oid), greatest(pg_stat_get_live_tuples(oid), reltuples::bigint)
 		FROM pg_class WHERE relkind = 'r' AND relnamespace NOT IN ('pg_catalog'::regnamespace, 'slipstream'::regnamespace) AND pg_stat_get_tuples_updated(oid) >= $1`,
 		minUpdatedRows, defaultFillfactor) // CollectRows returns the error.
@@ -109,13 +112,26 @@ func AdaptTables(ctx context.Context, conn *pgx.Conn) error {
 		if fillfactor == table.Fillfactor || fillfactor == defaultFillfactor {
 			continue
 		}
+		var err error
+		if fillfactor == hotFillfactor {
+			fillfactor, err = limitHotFillfactor(ctx, conn, table.OID)
+		}
+		if err == nil && fillfactor != table.Fillfactor {
+			err = setFillfactor(ctx, conn, table.Name, fillfactor)
+		}
 		// The server refuses if the table is locked or has just been dropped. The next call tries again.
-		var serverErr *pgconn.PgError
-		if err := setFillfactor(ctx, conn, table.Name, fillfactor); err != nil && !errors.As(err, &serverErr) {
+		if _, isRefusal := errors.AsType[*pgconn.PgError](err); err != nil && !isRefusal {
 			return err
 		}
 	}
 	return nil
+}
+
+// limitHotFillfactor returns hotFillfactor unless the table is too large for it. Unlike pg_relation_size, it takes no lock.
+func limitHotFillfactor(ctx context.Context, conn *pgx.Conn, tableOID uint32) (fillfactor int, err error) {
+	err = conn.QueryRow(ctx, "SELECT CASE WHEN (pg_stat_file(pg_relation_filepath($1::oid))).size <= $2 THEN $3::int ELSE $4::int END",
+		tableOID, maxHotBytes, hotFillfactor, rewrittenFillfactor).Scan(&fillfactor)
+	return fillfactor, err
 }
 
 func setFillfactor(ctx context.Context, conn *pgx.Conn, quotedName string, fillfactor int) error {

@@ -1,7 +1,7 @@
 package rowset
 
 import (
-	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -13,8 +13,10 @@ import (
 type Dependencies struct {
 	// firstSlices holds the first slice that writes each key hash.
 	firstSlices map[uint64]int
-	sliceCount  int
-	values      []change.Value
+	// orderedTables have had a Move, which writes two keys and cannot be reordered. All their rows are dependent.
+	orderedTables []*Table
+	sliceCount    int
+	values        []change.Value
 }
 
 // Reset forgets all slices.
@@ -23,16 +25,22 @@ func (d *Dependencies) Reset() {
 		d.firstSlices = map[uint64]int{}
 	}
 	clear(d.firstSlices)
-	d.sliceCount = 0
+	d.orderedTables, d.sliceCount = nil, 0
 }
 
 // SplitSlice takes the operations of the next slice, and reorders their rows. The independent
 // operations commute with those of all earlier slices. The dependent ones must run after them.
-func (d *Dependencies) SplitSlice(operations []Operation) (independent, dependent []Operation, err error) {
+func (d *Dependencies) SplitSlice(operations []Operation) (independent, dependent []Operation) {
 	d.sliceCount++
 	for _, operation := range operations {
-		if operation.Kind == Move {
-			return nil, nil, fmt.Errorf("a key change with an unchanged value in table %s reached a slice", operation.Table.Name)
+		if operation.Kind == Move && !slices.Contains(d.orderedTables, operation.Table) {
+			d.orderedTables = append(d.orderedTables, operation.Table)
+		}
+	}
+	for _, operation := range operations {
+		if slices.Contains(d.orderedTables, operation.Table) {
+			dependent = append(dependent, operation)
+			continue
 		}
 		rows, count := operation.Rows, 0
 		for index := range rows {
@@ -52,7 +60,7 @@ func (d *Dependencies) SplitSlice(operations []Operation) (independent, dependen
 			dependent = append(dependent, operation)
 		}
 	}
-	return independent, dependent, nil
+	return independent, dependent
 }
 
 // hashRow returns the same value for all keys that the store may consider equal.
