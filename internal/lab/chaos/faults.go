@@ -36,6 +36,8 @@ type faultKind struct {
 	losesData   bool
 	stallsApply bool
 	needsTmpfs  bool
+	// needsFreight marks the kinds that only large batches reach.
+	needsFreight bool
 	// interruptsRecovery marks the kinds that can hit a node in any state, and so serve as follow-ups.
 	interruptsRecovery bool
 }
@@ -70,8 +72,11 @@ var faultKinds = slices.Concat([]faultKind{
 }, listCrashPointFaults())
 
 func listCrashPointFaults() (kinds []faultKind) {
-	for _, point := range []string{"before-prepare", "after-prepare", "after-decision", "after-commit-prepared", "before-publish", "mid-spill"} {
-		kinds = append(kinds, faultKind{name: "crash-" + point, role: cluster.RoleReplica, inject: func(i *injection) error { return crashAt(i, point) }})
+	for _, point := range []string{"before-prepare", "after-prepare", "after-decision", "after-commit-prepared", "before-publish", "mid-spill", "after-slice"} {
+		kinds = append(kinds, faultKind{
+			name: "crash-" + point, role: cluster.RoleReplica, needsFreight: point == "after-slice",
+			inject: func(i *injection) error { return crashAt(i, point) },
+		})
 	}
 	return kinds
 }

@@ -116,12 +116,12 @@ func (f *freight) runClients(ctx context.Context, node, dsn string) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	if node == checker.PrimaryNode {
-		f.runClient(ctx, node, session{dsn: dsn}, "count", bookingCountInterval, f.newCountQuery("pg_current_wal_insert_lsn()"))
+		f.runClient(ctx, node, session{dsn: dsn}, "count", bookingCountInterval, f.newCountQuery(primaryPositionSQL))
 		return
 	}
 	staleClient := session{dsn: dsn, parameters: map[string]string{"options": "-c slipstream.max_staleness=off"}}
 	group.Go(func() {
-		f.runClient(ctx, node, staleClient, "count", bookingCountInterval, f.newCountQuery("slipstream.position()"))
+		f.runClient(ctx, node, staleClient, "count", bookingCountInterval, f.newCountQuery(replicaPositionSQL))
 	})
 	client := session{dsn: dsn}
 	if f.acceptsStale {
@@ -145,34 +145,52 @@ func (f *freight) newCountQuery(positionSQL string) freightQuery {
 	return func(ctx context.Context, conn *pgx.Conn, random *rand.Rand, read *checker.FreightRead) error {
 		return pgx.BeginFunc(ctx, conn, func(pgx.Tx) (err error) {
 			if read.BookingCount, err = f.workload.CountBookings(ctx, conn, random); err == nil {
-				read.Position, err = queryLSN(ctx, conn, "SELECT "+positionSQL+"::text")
+				read.Position, err = queryLSN(ctx, conn, positionSQL)
 			}
 			return err
 		})
 	}
 }
 
-func (f *freight) runClient(parent context.Context, node string, client session, kind string, interval time.Duration, query freightQuery) {
+// probe counts the bookings once, and returns an error if the replica does not answer.
+func (f *freight) probe(ctx context.Context, node, dsn string) error {
+	client := session{dsn: dsn}
 	defer client.close()
-	random := f.workload.NewRandom(1<<63 | f.clientCount.Add(1))
-	for delay := time.Duration(random.Int64N(int64(interval))); notify.Sleep(parent, delay); {
-		read := checker.FreightRead{Node: node, Kind: kind, Start: f.recorder.now()}
-		ctx, cancel := context.WithTimeout(parent, readTimeout)
-		conn, err := client.connect(ctx)
-		if err == nil {
-			err = query(ctx, conn, random, &read)
-		}
-		cancel()
-		if read.End = f.recorder.now(); errors.Is(err, workload.ErrWrongAnswer) {
-			read.WrongAnswer = err.Error()
-		} else {
-			read.Failure = describeFailure(err)
-		}
-		if parent.Err() == nil || read.Failure == nil {
-			f.recorder.record(checker.Event{FreightRead: &read})
-		}
+	if read := f.read(ctx, node, &client, "count", f.newRandom(), f.newCountQuery(replicaPositionSQL)); read.Failure != nil {
+		return fmt.Errorf("%s: %s", node, read.Failure.Message)
+	}
+	return nil
+}
+
+func (f *freight) newRandom() *rand.Rand { return f.workload.NewRandom(1<<63 | f.clientCount.Add(1)) }
+
+func (f *freight) runClient(ctx context.Context, node string, client session, kind string, interval time.Duration, query freightQuery) {
+	defer client.close()
+	random := f.newRandom()
+	for delay := time.Duration(random.Int64N(int64(interval))); notify.Sleep(ctx, delay); {
+		read := f.read(ctx, node, &client, kind, random, query)
 		delay = interval - (read.End - read.Start)
 	}
+}
+
+// read runs and records one query.
+func (f *freight) read(parent context.Context, node string, client *session, kind string, random *rand.Rand, query freightQuery) checker.FreightRead {
+	ctx, cancel := context.WithTimeout(parent, readTimeout)
+	defer cancel()
+	read := checker.FreightRead{Node: node, Kind: kind, Start: f.recorder.now()}
+	conn, err := client.connect(ctx)
+	if err == nil {
+		err = query(ctx, conn, random, &read)
+	}
+	if read.End = f.recorder.now(); errors.Is(err, workload.ErrWrongAnswer) {
+		read.WrongAnswer = err.Error()
+	} else {
+		read.Failure = describeFailure(err)
+	}
+	if parent.Err() == nil || read.Failure == nil {
+		f.recorder.record(checker.Event{FreightRead: &read})
+	}
+	return read
 }
 
 // recordChecksums records the freight tables' checksums on each node. The writers must have returned.

@@ -16,6 +16,12 @@ import (
 // readTimeout is longer than any pause, so that the answers of a resumed node are recorded.
 const readTimeout = 30 * time.Second
 
+// The expressions that give the position of a read.
+const (
+	replicaPositionSQL = "slipstream.position()"
+	primaryPositionSQL = "pg_current_wal_insert_lsn()"
+)
+
 // readerMeanPauses has one entry for each reader of a replica. The slow readers are idle when a node is
 // paused and send their next read during the pause, which is when a stale answer would pass for fresh.
 var readerMeanPauses = []time.Duration{40 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second, 5 * time.Second}
@@ -95,13 +101,13 @@ func (r *reader) sendQueries(ctx context.Context, conn *pgx.Conn, request readRe
 	}
 	read.Start = r.recorder.now()
 	if !request.explicit {
-		return queryDigests(ctx, conn, "slipstream.position()", request.tables, read)
+		return queryDigests(ctx, conn, replicaPositionSQL, request.tables, read)
 	}
 	for index := range request.tables {
 		// Only the first query reports the position, so a later one that sees another snapshot is found.
 		positionSQL := "NULL"
 		if index == 0 {
-			positionSQL = "slipstream.position()"
+			positionSQL = replicaPositionSQL
 		}
 		if err := queryDigests(ctx, conn, positionSQL, request.tables[index:index+1], read); err != nil {
 			return err

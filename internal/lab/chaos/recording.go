@@ -176,7 +176,7 @@ func (r *recording) recordFinalState(ctx context.Context, writer *writer) error 
 		return fmt.Errorf("write the final transaction: %w", err)
 	}
 	read := checker.Read{Node: checker.PrimaryNode, Start: r.now(), Digests: map[checker.Table]checker.Digest{}}
-	if err := queryDigests(ctx, writer.conn, "pg_current_wal_insert_lsn()", checker.Tables, &read); err != nil {
+	if err := queryDigests(ctx, writer.conn, primaryPositionSQL, checker.Tables, &read); err != nil {
 		return fmt.Errorf("read the primary's final state: %w", err)
 	}
 	read.End = r.now()

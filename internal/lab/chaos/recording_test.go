@@ -64,7 +64,7 @@ func TestOracleMatchesPrimaryAcrossCrashes(t *testing.T) {
 
 func TestScheduleIsSeededAndCoversEveryKind(t *testing.T) {
 	t.Parallel()
-	options := Options{Seed: 7, RelayCount: 2, ReplicaCount: 4, FaultCount: 200, MaxFaultDuration: time.Second, Tmpfs: true}
+	options := Options{Seed: 7, RelayCount: 2, ReplicaCount: 4, FaultCount: 200, MaxFaultDuration: time.Second, Tmpfs: true, Freight: &FreightOptions{}}
 	first, err := buildSchedule(options)
 	if err != nil {
 		t.Fatal(err)

@@ -67,6 +67,9 @@ func (r *recording) waitUntilApplied(ctx context.Context, since checker.Time) er
 				if read := probe.read(ctx, request); read.Failure != nil {
 					return fmt.Errorf("%s: %s", probe.node, read.Failure.Message)
 				}
+				if r.freight != nil {
+					return r.freight.probe(ctx, probe.node, probe.dsn)
+				}
 				return nil
 			})
 		})

@@ -47,12 +47,12 @@ func selectFaultKinds(options Options) ([]*faultKind, error) {
 		count := len(selected)
 		for index := range faultKinds {
 			kind := &faultKinds[index]
-			if matches, _ := path.Match(pattern, kind.name); matches && (options.Tmpfs || !kind.needsTmpfs) {
+			if matches, _ := path.Match(pattern, kind.name); matches && (options.Tmpfs || !kind.needsTmpfs) && (options.Freight != nil || !kind.needsFreight) {
 				selected = append(selected, kind)
 			}
 		}
 		if len(selected) == count {
-			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v, and full disks need --tmpfs", pattern, ListFaultKinds())
+			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v; full disks need --tmpfs, and crash-after-slice needs --full-load", pattern, ListFaultKinds())
 		}
 	}
 	return selected, nil

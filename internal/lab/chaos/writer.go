@@ -94,7 +94,7 @@ func (w *writer) write(ctx context.Context, profile writerProfile) error {
 	if transaction.Outcome != checker.Committed || script.asynchronous {
 		return err
 	}
-	minLSN, err := queryLSN(ctx, conn, "SELECT pg_current_wal_insert_lsn()::text")
+	minLSN, err := queryLSN(ctx, conn, primaryPositionSQL)
 	if err == nil {
 		w.log.latest.Store(&write{transaction.ID, transaction.Start, minLSN})
 	}
@@ -163,13 +163,13 @@ func formatStatement(operation checker.Operation, schemaChangeSQL string) string
 	}
 }
 
-func queryLSN(ctx context.Context, conn *pgx.Conn, sql string) (checker.LSN, error) {
+func queryLSN(ctx context.Context, conn *pgx.Conn, expression string) (checker.LSN, error) {
 	var text *string
-	if err := conn.QueryRow(ctx, sql).Scan(&text); err != nil {
+	if err := conn.QueryRow(ctx, "SELECT "+expression+"::text").Scan(&text); err != nil {
 		return 0, err
 	}
 	if text == nil {
-		return 0, errors.New(sql + " returned null")
+		return 0, errors.New(expression + " returned null")
 	}
 	return checker.ParseLSN(*text)
 }

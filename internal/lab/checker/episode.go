@@ -47,11 +47,14 @@ func overlapsEpisode(episodes map[string][]episode, nodes []string, start, end T
 //
 // A replica has recovered when a read of all tables succeeds that includes a write begun after the fault
 // healed and lags by less than LagBound. A relay has recovered when it reports such a position as durable.
+// Under the freight workload a replica must also have counted the bookings at such a position, which reads every table that changes.
 func buildEpisodes(history *History, oracle *oracle) map[string][]episode {
 	episodes := map[string][]episode{}
 	for _, node := range slices.Concat(history.Run.Relays, history.Run.Replicas) {
-		var proofs []progress
-		if slices.Contains(history.Run.Replicas, node) {
+		var proofs, freightProofs []progress
+		isReplica := slices.Contains(history.Run.Replicas, node)
+		if isReplica {
+			freightProofs = history.listBookingCounts(node)
 			for _, read := range history.listReads(node) {
 				if read.Failure == nil && len(read.Digests) == len(Tables) && oracle.getLag(read.Position, read.Start) < LagBound {
 					proofs = append(proofs, progress{read.End, read.Position})
@@ -78,6 +81,9 @@ func buildEpisodes(history *History, oracle *oracle) map[string][]episode {
 			current.faults = append(current.faults, fault)
 			current.healed = max(current.healed, fault.End)
 			current.recovered = findRecovery(proofs, oracle, current.healed)
+			if isReplica && history.Run.Freight != nil {
+				current.recovered = max(current.recovered, findRecovery(freightProofs, oracle, current.healed))
+			}
 		}
 		episodes[node] = list
 	}

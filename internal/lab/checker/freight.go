@@ -73,6 +73,18 @@ func (h *History) findFreightChecksums(node string) FreightChecksums {
 	return FreightChecksums{Node: node, Time: h.LoadEnd, Failure: &Failure{Message: "the history has none"}}
 }
 
+// listBookingCounts returns the end and the position of each count that node answered, in time order.
+func (h *History) listBookingCounts(node string) []progress {
+	var counts []progress
+	for _, read := range h.FreightReads {
+		if read.Node == node && read.Position != 0 {
+			counts = append(counts, progress{read.End, read.Position})
+		}
+	}
+	slices.SortFunc(counts, func(a, b progress) int { return cmp.Compare(a.time, b.time) })
+	return counts
+}
+
 // findOpenRebill returns the rebill that was open at a time, or nil.
 func (h *History) findOpenRebill(at Time) *FreightWrite {
 	for index := range h.FreightWrites {
@@ -95,7 +107,7 @@ func validateFreight(history *History) error {
 		return fmt.Errorf("the primary's freight checksums are missing: %+v", checksums.Failure)
 	}
 	for _, node := range append([]string{PrimaryNode}, history.Run.Replicas...) {
-		if !slices.ContainsFunc(history.FreightReads, func(read FreightRead) bool { return read.Node == node && read.Position != 0 }) {
+		if len(history.listBookingCounts(node)) == 0 {
 			return fmt.Errorf("%s answered no count of the bookings", node)
 		}
 	}

@@ -34,6 +34,15 @@ func (h *History) retainRebill(endSecond float64, restartSecond int) {
 	h.PrimarySamples[159].Slots[0].Restart = positionAt(restartSecond)
 }
 
+// refuseCountsAfterFault adds a fault from second 10 to 20, after which the replica counts no bookings through endSecond.
+func (h *History) refuseCountsAfterFault(endSecond int) {
+	h.addFault(Fault{Node: replica}, 10, 20)
+	for second := 10; second <= endSecond; second++ {
+		read := h.replicaCountAt(second)
+		read.Position, read.BookingCount, read.Failure = 0, 0, &Failure{SQLState: "55000"}
+	}
+}
+
 func TestCheckFreight(t *testing.T) {
 	t.Parallel()
 	failure := &Failure{SQLState: "57P01"}
@@ -55,6 +64,8 @@ func TestCheckFreight(t *testing.T) {
 		{"checksum of a table is missing", Prefix, func(_ *testing.T, h *History) { delete(h.FreightChecksums[0].Tables, "booking") }},
 		{"checksums are refused", Liveness, func(_ *testing.T, h *History) { h.FreightChecksums[0].Failure = failure }},
 		{"checksums are not recorded", Liveness, func(_ *testing.T, h *History) { h.FreightChecksums = h.FreightChecksums[1:] }},
+		{"freight table is unreadable for 58 s after a fault", accepted, func(_ *testing.T, h *History) { h.refuseCountsAfterFault(77) }},
+		{"freight table is unreadable for 62 s after a fault", Liveness, func(_ *testing.T, h *History) { h.refuseCountsAfterFault(81) }},
 		{"slot retains an open rebill", accepted, func(_ *testing.T, h *History) { h.retainRebill(150, 50) }},
 		{"slot retains WAL from long before an open rebill", PrimarySafety, func(_ *testing.T, h *History) { h.retainRebill(150, 10) }},
 		{"slot retains a rebill that has long ended", PrimarySafety, func(_ *testing.T, h *History) { h.retainRebill(65, 50) }},
