@@ -67,10 +67,11 @@ func TestApplyRunsNoCastFunction(t *testing.T) {
 
 func TestMissingFunctionsRaiseTheReason(t *testing.T) {
 	t.Parallel()
-	p := startPair(t, "CREATE FUNCTION pg_catalog.primary_only() RETURNS text RETURN 'primary'")
-	p.run(`CREATE FUNCTION f(numeric) RETURNS text RETURN 'other overload'; CREATE FUNCTION f(int) RETURNS text RETURN primary_only();
+	p := startPair(t, "CREATE FUNCTION information_schema.primary_only() RETURNS text RETURN 'primary'")
+	p.run(`CREATE FUNCTION f(numeric) RETURNS text RETURN 'other overload'; CREATE FUNCTION f(int) RETURNS text RETURN information_schema.primary_only();
 		CREATE OPERATOR !! (FUNCTION = f, RIGHTARG = numeric); CREATE OPERATOR !! (FUNCTION = f, RIGHTARG = int); CREATE VIEW v AS SELECT f(1);
-		CREATE TYPE e AS ENUM ('x'); CREATE FUNCTION pg_catalog.to_text(e) RETURNS text RETURN 'cast'; CREATE CAST (e AS text) WITH FUNCTION to_text`)
+		CREATE TYPE e AS ENUM ('x'); CREATE FUNCTION information_schema.to_text(e) RETURNS text RETURN 'cast';
+		CREATE CAST (e AS text) WITH FUNCTION information_schema.to_text`)
 	p.checkOnEverySeed(func() {
 		for _, query := range []string{"SELECT f(1)", "SELECT !! 1", "TABLE v"} {
 			p.checkRefused(query, "function f is not replicated")
@@ -79,4 +80,13 @@ func TestMissingFunctionsRaiseTheReason(t *testing.T) {
 	})
 	p.run("CREATE OR REPLACE FUNCTION f(int) RETURNS text RETURN 'replicable'")
 	p.checkSameResult("SELECT concat(f(1), !! 1, v) FROM v")
+}
+
+// Repeating such a change would fail in the same way, so the error must ask for a seed.
+func TestUnsupportedReplacementCausesASeed(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE DOMAIN information_schema.primary_only AS int; CREATE FUNCTION g(int) RETURNS information_schema.primary_only RETURN 1;
+		CREATE FUNCTION g(numeric) RETURNS int RETURN NULL::int; CREATE FUNCTION f() RETURNS boolean RETURN true`)
+	p.runExpectingSeed("CREATE OR REPLACE FUNCTION f() RETURNS boolean RETURN g(1) IS NULL")
+	p.checkRefused("SELECT f()", "function f is not replicated")
 }

@@ -11,8 +11,10 @@ type definition struct {
 	Kind string
 	// Privileges is nil for the default privileges.
 	Privileges []privilege
-	// Member objects belong to an extension, which creates them on the store too.
+	// Member objects come from an extension or from initdb, which create them on the store too.
 	Member bool
+	// IsExcluded is set once the object has moved to a system schema in which it is not described.
+	IsExcluded bool
 
 	relationDefinition
 	columnDefinition
@@ -27,10 +29,12 @@ type definition struct {
 	// Create is the statement that creates a function, operator, collation or text search object.
 	Create    string
 	Signature string
+	// Behavior is the result of sql/function_behavior.sql.
+	Behavior string
 	// Calls are the user-defined functions that a view, a policy or a function's parsed body calls.
 	Calls []uint32
 	// Parameters are a sequence's, range's or dictionary's options, a configuration's mapping
-	// statements, or a function's argument list and RETURNS clause.
+	// statements, or a function's or operator's argument list and RETURNS clause.
 	Parameters       string
 	ExtensionVersion string
 	// Expressions is the select list of all that an index or a partition key evaluates.

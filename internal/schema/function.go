@@ -45,6 +45,9 @@ func (r *reconciler) checkFunctionCalls(ctx context.Context, function *object) e
 // replaceFunction follows a new definition. A placeholder stays if the store cannot create that either.
 func (r *reconciler) replaceFunction(ctx context.Context, function *object) error {
 	replace := func() error {
+		if err := r.checkCatalogOverload(ctx, function); err != nil {
+			return err
+		}
 		if err := r.exec(ctx, "%s", function.Create); err != nil {
 			return err
 		}
@@ -56,23 +59,4 @@ func (r *reconciler) replaceFunction(ctx context.Context, function *object) erro
 	failure, err := r.attempt(ctx, replace)
 	function.setFailure(failure)
 	return err
-}
-
-// formatRefusal returns the PL/pgSQL statement that raises o.failure.
-func formatRefusal(o *object) string {
-	return "RAISE object_not_in_prerequisite_state USING MESSAGE = " +
-		quoteLiteral(fmt.Sprintf("%s %s is not replicated: %s", o.Class, o.Name, o.failure))
-}
-
-// createPlaceholderFunction keeps calls from resolving to another overload.
-func (r *reconciler) createPlaceholderFunction(ctx context.Context, function *object) error {
-	name, err := r.getQualifiedName(ctx, function)
-	if err != nil {
-		return err
-	}
-	if err := r.exec(ctx, "CREATE %s %s%s LANGUAGE plpgsql AS %s", choose(function.Kind == "p", "PROCEDURE", "FUNCTION"),
-		name, function.Parameters, quoteLiteral("BEGIN "+formatRefusal(function)+"; END")); err != nil {
-		return err
-	}
-	return r.finishCreation(ctx, function)
 }

@@ -97,7 +97,7 @@ func (r *reconciler) finishCreation(ctx context.Context, o *object) error {
 	return r.reconcilePrivileges(ctx, o, &definition{})
 }
 
-// adoptMember takes over an object that its extension has created on the store.
+// adoptMember takes over an object that initdb or its extension has created on the store.
 func (r *reconciler) adoptMember(ctx context.Context, o *object, isFinal bool) (isAdopted bool, err error) {
 	if !o.Member {
 		return false, nil
@@ -108,12 +108,15 @@ func (r *reconciler) adoptMember(ctx context.Context, o *object, isFinal bool) (
 	} else {
 		oid, err = r.lookUp(ctx, o)
 	}
-	if err != nil || oid == 0 && isFinal {
+	if err != nil || oid == 0 && (isFinal || o.Schema == catalogSchemaOID && o.Class == classCollation) {
 		return false, err
 	} else if oid == 0 {
 		return false, unsupportedError("its extension is missing")
 	}
 	o.setStoreOID(oid)
+	if o.isTextSearch() {
+		return true, r.reconcileTextSearch(ctx, o)
+	}
 	if o.Class == classRelation {
 		if o.Kind == kindTable {
 			// The extension's script may have inserted rows. The primary's are copied instead.
@@ -152,13 +155,16 @@ func (r *reconciler) setOwner(ctx context.Context, o *object) error {
 
 // alterIdentity follows a change of name, schema or owner.
 func (r *reconciler) alterIdentity(ctx context.Context, o *object) error {
-	if o.Name == o.previous.Name && o.Schema == o.previous.Schema && o.Owner == o.previous.Owner {
+	if o.Name == o.previous.Name && o.Schema == o.previous.Schema && o.Owner == o.previous.Owner && !o.IsExcluded {
 		return nil
 	}
 	if err := r.noteTypeRename(ctx, o); err != nil {
 		return err
 	}
 	if isMember, err := r.isExtensionMember(ctx, o); err != nil || isMember {
+		return err
+	}
+	if err := checkSystemSchemaMove(o); err != nil {
 		return err
 	}
 	r.isSelectionStale = true
@@ -264,10 +270,14 @@ func (r *reconciler) dropObject(ctx context.Context, o *object) error {
 			return err
 		}
 	}
-	if err := r.exec(ctx, "DROP %s CASCADE", identity); err != nil || o.Class != classCast {
+	switch err := r.exec(ctx, "DROP %s CASCADE", identity); {
+	case err == nil && o.Class == classCast:
+		return r.dropCastFunctions(ctx, o)
+	case err == nil && o.failure != "":
+		return r.exec(ctx, "DROP FUNCTION IF EXISTS %s", getRefusalFunctionName(o))
+	default:
 		return err
 	}
-	return r.dropCastFunctions(ctx, o)
 }
 
 // forgetParts removes the descriptions and the state that belong to a dropped relation or type.

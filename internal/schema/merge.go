@@ -51,6 +51,11 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 		if o != nil {
 			r.markDropped(o)
 		}
+		if err == nil && e.Class == classFunction {
+			if o, err = r.find(ctx, objectKey{Class: classBuiltin, OID: e.OID}); o != nil {
+				o.isDropped = true
+			}
+		}
 		return err
 	}
 	if o == nil {

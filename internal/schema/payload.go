@@ -45,6 +45,7 @@ const (
 	classType          class = "type"
 	classLabel         class = "label" // of an enum
 	classFunction      class = "function"
+	classBuiltin       class = "builtin" // a built-in or extension function that the primary may have redefined
 	classOperator      class = "operator"
 	classCast          class = "cast"
 	classRelation      class = "relation"

@@ -31,6 +31,9 @@ func (r *reconciler) reconcilePrivileges(ctx context.Context, o *object, previou
 		target.name = "SCHEMA " + quoteIdentifier(o.Name)
 		target.query = fmt.Sprint("SELECT nspacl, acldefault('n', nspowner) FROM pg_namespace WHERE oid = ", o.storeOID)
 	case o.Class == classFunction && isChanged:
+		if isRedefined, err := r.isRedefined(ctx, o); err != nil || isRedefined {
+			return err
+		}
 		target.name, err = queryValue[string](ctx, r.conn, "SELECT 'ROUTINE ' || $1::oid::regprocedure", o.storeOID)
 		target.query = fmt.Sprint("SELECT proacl, acldefault('f', proowner) FROM pg_proc WHERE oid = ", o.storeOID)
 		target.local = map[string]string{superusersRole: "EXECUTE"}

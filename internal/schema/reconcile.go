@@ -14,8 +14,8 @@ import (
 
 // Apply reconciles the store to one schema change. It runs inside the apply transaction, as the
 // store's superuser, and leaves transaction-local settings behind. It calls barrier before anything
-// that is unsafe for readers on older snapshots. After an error that is not transient, the replica
-// has to seed again.
+// that is unsafe for readers on older snapshots. An error that the change's content causes wraps
+// ErrReseed.
 func Apply(ctx context.Context, store *pgx.Conn, payload []byte, options Options, barrier func(context.Context) error) error {
 	parsed, err := parsePayload(payload)
 	if err != nil {
@@ -29,7 +29,9 @@ func Apply(ctx context.Context, store *pgx.Conn, payload []byte, options Options
 	if err := r.merge(ctx, parsed.Entries); err != nil {
 		return err
 	}
-	if err := r.reconcile(ctx); err != nil || len(r.tables) == 0 {
+	if err := r.reconcile(ctx); describeFailure(err) != "" {
+		return fmt.Errorf("%w: %w", ErrReseed, err)
+	} else if err != nil || len(r.tables) == 0 {
 		return err
 	}
 	return r.exec(ctx, "UPDATE slipstream.catalog_version SET version = version + 1")
@@ -100,7 +102,7 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 
 // creationOrder lets most objects follow their dependencies. reconcileObjects retries the rest.
 var creationOrder = []class{classDatabase, classSchema, classExtension, classCollation, classDictionary, classConfiguration,
-	classType, classFunction, classCast, classOperator, classRelation, classLink, classPolicy, classComment}
+	classType, classFunction, classBuiltin, classCast, classOperator, classRelation, classLink, classPolicy, classComment}
 
 // listWork returns the changed objects in creationOrder. A changed column or label stands for its parent.
 func (r *reconciler) listWork(ctx context.Context) ([]*object, error) {
@@ -150,10 +152,23 @@ func (r *reconciler) reconcileObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	work, overloads, err := r.separateOverloads(ctx, work)
+	if err != nil {
+		return err
+	}
+	if overloads, err = r.createOverloadPlaceholders(ctx, overloads); err != nil {
+		return err
+	}
+	reconcileNext := func(o *object, isFinal bool) (isDone bool, err error) {
+		if isDone, err = r.reconcileObject(ctx, o, isFinal); err == nil && slices.Contains([]class{classExtension, classType, classRelation}, o.Class) {
+			overloads, err = r.createOverloadPlaceholders(ctx, overloads)
+		}
+		return isDone, err
+	}
 	for len(work) > 0 {
 		var failed []*object
 		for _, o := range work {
-			isDone, err := r.reconcileObject(ctx, o, false)
+			isDone, err := reconcileNext(o, false)
 			if err != nil {
 				return err
 			}
@@ -167,7 +182,7 @@ func (r *reconciler) reconcileObjects(ctx context.Context) error {
 		work = failed
 	}
 	for _, o := range work {
-		if _, err := r.reconcileObject(ctx, o, true); err != nil {
+		if _, err := reconcileNext(o, true); err != nil {
 			return err
 		}
 	}
@@ -181,6 +196,9 @@ func (r *reconciler) reconcileObject(ctx context.Context, o *object, isFinal boo
 			err = fmt.Errorf("reconcile %s %q: %w", o.objectKey, o.Name, err)
 		}
 	}()
+	if o.Class == classBuiltin {
+		return r.reconcileBuiltin(ctx, o)
+	}
 	if o.storeOID != 0 && o.Class == classRelation && o.Kind != o.previous.Kind {
 		if err := r.dropConvertedTable(ctx, o); err != nil {
 			return false, err
@@ -196,29 +214,13 @@ func (r *reconciler) reconcileObject(ctx context.Context, o *object, isFinal boo
 	}
 	o.setStoreOID(0)
 	o.setFailure(failure)
-	if !isFinal {
-		return false, nil
+	if isRefused, err := r.refuseBuiltinTextSearch(ctx, o); err != nil || isRefused || !isFinal {
+		return isRefused, err
 	}
 	if o.Class == classPolicy {
 		return true, r.createPlaceholderPolicy(ctx, o)
 	}
-	if failure, err = r.attempt(ctx, func() error { return r.createPlaceholder(ctx, o) }); failure != "" {
-		o.setStoreOID(0)
-	}
-	return true, err
-}
-
-// createPlaceholder creates an object that raises o.failure, where the absence of o could go unnoticed.
-func (r *reconciler) createPlaceholder(ctx context.Context, o *object) error {
-	switch o.Class {
-	case classRelation:
-		return r.createPlaceholderRelation(ctx, o)
-	case classFunction:
-		return r.createPlaceholderFunction(ctx, o)
-	case classCast:
-		return r.createPlaceholderCast(ctx, o)
-	}
-	return nil
+	return true, r.tryPlaceholder(ctx, o)
 }
 
 func (r *reconciler) createObject(ctx context.Context, o *object, isFinal bool) error {

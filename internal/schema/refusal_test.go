@@ -77,11 +77,11 @@ func TestUnreplicatedObjectsRefuseReads(t *testing.T) {
 	t.Parallel()
 	const objects = `CREATE SEQUENCE s; CREATE MATERIALIZED VIEW m AS SELECT nextval('s') AS n; CREATE VIEW over_m AS SELECT * FROM m;
 		CREATE FOREIGN TABLE f (a int) SERVER nowhere;
-		CREATE VIEW with_call AS SELECT primary_only() AS n; CREATE VIEW over_call AS SELECT * FROM with_call;
-		CREATE TABLE secured (k int PRIMARY KEY); ALTER TABLE secured ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON secured USING (k = primary_only());
+		CREATE VIEW with_call AS SELECT information_schema.primary_only() AS n; CREATE VIEW over_call AS SELECT * FROM with_call;
+		CREATE TABLE secured (k int PRIMARY KEY); ALTER TABLE secured ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON secured USING (k = information_schema.primary_only());
 		GRANT SELECT ON secured TO PUBLIC; GRANT USAGE ON SCHEMA seeded TO PUBLIC;`
 	p := startPair(t, `CREATE FOREIGN DATA WRAPPER w; CREATE SERVER nowhere FOREIGN DATA WRAPPER w; CREATE ROLE alice LOGIN;
-		CREATE FUNCTION pg_catalog.primary_only() RETURNS int RETURN 1;
+		CREATE FUNCTION information_schema.primary_only() RETURNS int RETURN 1;
 		SELECT lo_from_bytea(4242, 'x'); CREATE SCHEMA seeded; SET search_path = seeded;`+objects+"RESET search_path")
 	p.run(objects + "REFRESH MATERIALIZED VIEW m")
 	alice := p.openStore("alice")

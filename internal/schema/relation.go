@@ -152,7 +152,7 @@ func (r *reconciler) setRowSecurity(ctx context.Context, o *object, previous *de
 		choose(o.ForceRowSecurity, "FORCE", "NO FORCE")+" ROW LEVEL SECURITY")
 }
 
-func choose(condition bool, ifTrue, ifFalse string) string {
+func choose[T any](condition bool, ifTrue, ifFalse T) T {
 	if condition {
 		return ifTrue
 	}

@@ -51,5 +51,6 @@ func readSQL(names ...string) string {
 		script.WriteString(readSQLFile(name))
 	}
 	return strings.NewReplacer("/* fixed settings */", formatSettings("\n    SET ", ""),
-		"/* eligibility query */", readSQLFile("eligibility")).Replace(script.String())
+		"/* eligibility query */", readSQLFile("eligibility"),
+		"/* function behavior */", readSQLFile("function_behavior")).Replace(script.String())
 }

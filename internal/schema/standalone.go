@@ -50,18 +50,8 @@ func (r *reconciler) alterStandalone(ctx context.Context, o *object) error {
 			return err
 		}
 		return r.replaceFunction(ctx, o)
-	case o.Class == classDictionary && o.Parameters != o.previous.Parameters:
-		if err := r.excludeReaders(ctx, o); err != nil {
-			return err
-		}
-		return r.exec(ctx, "UPDATE pg_ts_dict SET dictinitoption = nullif(%s, '') WHERE oid = %d", quoteLiteral(o.Parameters), o.storeOID)
-	case o.Class == classConfiguration && o.received["parameters"] != nil:
-		if err := r.excludeReaders(ctx, o); err != nil {
-			return err
-		}
-		return r.exec(ctx, `DELETE FROM pg_ts_config_map WHERE mapcfg = %[1]d;
-			DELETE FROM pg_depend WHERE classid = 'pg_ts_config'::regclass AND objid = %[1]d AND refclassid = 'pg_ts_dict'::regclass;
-			%[2]s`, o.storeOID, o.Parameters)
+	case o.isTextSearch() && o.received["parameters"] != nil:
+		return r.reconcileTextSearch(ctx, o)
 	}
 	return nil
 }

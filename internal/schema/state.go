@@ -59,7 +59,7 @@ func MarkReady(ctx context.Context, store *pgx.Conn, id change.TableID, generati
 // ListProblems says which objects other than tables are not replicated, and why.
 func ListProblems(ctx context.Context, store *pgx.Conn) ([]string, error) {
 	problems, err := queryRows(ctx, store, pgx.RowTo[string], `
-		SELECT pg_catalog.format('%s %I: %s', CASE class WHEN 'relation' THEN 'view' ELSE class END, definition ->> 'name', error)
+		SELECT pg_catalog.format('%s %I: %s', CASE class WHEN 'relation' THEN 'view' WHEN 'builtin' THEN 'function' ELSE class END, definition ->> 'name', error)
 		FROM slipstream.object WHERE error <> '' AND class NOT IN ('column', 'link', 'comment')
 		  AND (class <> 'relation' OR definition ->> 'kind' = 'v') ORDER BY 1`)
 	if err != nil {

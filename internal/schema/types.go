@@ -6,7 +6,8 @@ import (
 	"slipstream/internal/change"
 )
 
-// ErrReseed is wrapped by an error of Apply when the primary could not capture a schema change.
+// ErrReseed is wrapped by an error of Apply when the primary could not capture a schema change,
+// or the store cannot follow it.
 // The replica has to seed again.
 var ErrReseed = errors.New("the replica has to seed again")
 

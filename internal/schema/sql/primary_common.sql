@@ -48,6 +48,11 @@ CREATE OR REPLACE FUNCTION slipstream.is_user_schema(schema_oid oid) RETURNS boo
        AND schema_oid::regnamespace::text !~ '^(pg_temp_|pg_toast|(slipstream|information_schema)$)'
 $$;
 
+-- Whether a user has created an object other than a relation in a schema that is replicated, or in pg_catalog.
+CREATE OR REPLACE FUNCTION slipstream.is_user_object(object_oid oid, schema_oid oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT slipstream.is_user_schema(schema_oid) OR schema_oid = 11 AND object_oid >= 16384
+$$;
+
 CREATE OR REPLACE FUNCTION slipstream.is_extension_member(catalog regclass, object_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN EXISTS (SELECT FROM pg_depend WHERE classid = catalog AND objid = object_oid AND deptype = 'e');

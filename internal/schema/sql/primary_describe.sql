@@ -141,7 +141,7 @@ BEGIN
                     'MULTIRANGE_TYPE_NAME = ' || rngmultitypid::regtype::text, 'CANONICAL = ' || nullif(rngcanonical::text, '-')))
                 FROM pg_range WHERE rngtypid = t.oid)
             ELSE '{}' END)
-        FROM pg_type t WHERE t.oid = ANY (oids) AND typtype IN ('e', 'd', 'r') AND slipstream.is_user_schema(typnamespace)
+        FROM pg_type t WHERE t.oid = ANY (oids) AND typtype IN ('e', 'd', 'r') AND slipstream.is_user_object(t.oid, typnamespace)
           AND (NOT own_only OR slipstream.is_own(t.xmin)) AND NOT slipstream.is_extension_member('pg_type', t.oid)
         UNION ALL
         SELECT slipstream.make_entry('set', 'label', oid, 0, enumtypid, jsonb_build_object('name', enumlabel, 'sequence', enumsortorder))
@@ -154,8 +154,8 @@ BEGIN
                 'calls', slipstream.list_calls('pg_proc', p.oid), 'kind', prokind,
                 'parameters', '(' || pg_get_function_arguments(p.oid) || ')' || coalesce(' RETURNS ' || pg_get_function_result(p.oid), '')))
         FROM pg_proc p, slipstream.is_extension_member('pg_proc', p.oid) is_member
-        WHERE p.oid = ANY (oids) AND slipstream.is_user_schema(pronamespace) AND (NOT own_only OR slipstream.is_own(p.xmin))
-          AND (NOT is_member OR proacl IS NOT NULL)
+        WHERE p.oid = ANY (oids) AND slipstream.is_user_object(p.oid, pronamespace) AND (NOT own_only OR slipstream.is_own(p.xmin))
+          AND (NOT is_member OR proacl IS NOT NULL AND pronamespace <> 11)
           AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'i' OFFSET 0);
     WHEN 'cast' THEN RETURN QUERY
         SELECT slipstream.make_entry('set', class, k.oid, 0, 0::oid, jsonb_build_object(
@@ -171,18 +171,41 @@ BEGIN
             'using', pg_get_expr(polqual, polrelid), 'check', pg_get_expr(polwithcheck, polrelid)))
         FROM pg_policy WHERE oid = ANY (oids) AND (NOT own_only OR slipstream.is_own(xmin));
     ELSE RETURN QUERY
+        -- A superuser can alter the text search objects of initdb and of extensions, so those are described too.
+        -- A collation in pg_catalog can have been imported from the operating system, on the store as well.
         SELECT slipstream.make_entry('set', class, o.oid, 0, 0::oid, slipstream.describe_name(o.name, o.schema_oid, o.owner_oid)
-            || jsonb_build_object('create', slipstream.get_create_statement(class, o.oid), 'parameters', CASE class
+            || jsonb_build_object('create', slipstream.get_create_statement(class, o.oid),
+                'member', is_member OR class = 'collation' AND schema_oid = 11, 'parameters', CASE class
+                WHEN 'operator' THEN (SELECT format('(%s) RETURNS %s', concat_ws(', ', nullif(oprleft, 0)::regtype, oprright::regtype), oprresult::regtype)
+                    FROM pg_operator WHERE oid = o.oid LIMIT 1)
                 WHEN 'configuration' THEN slipstream.get_mapping_statements(o.oid)
                 WHEN 'dictionary' THEN (SELECT dictinitoption FROM pg_ts_dict WHERE oid = o.oid ORDER BY age(xmin) LIMIT 1) END))
         FROM (SELECT tableoid, xmin, oid, oprname, oprnamespace, oprowner FROM pg_operator WHERE class = 'operator' AND oprcode <> 0
             UNION ALL SELECT tableoid, xmin, oid, collname, collnamespace, collowner FROM pg_collation WHERE class = 'collation'
             UNION ALL SELECT tableoid, xmin, oid, dictname, dictnamespace, dictowner FROM pg_ts_dict WHERE class = 'dictionary'
             UNION ALL SELECT tableoid, xmin, oid, cfgname, cfgnamespace, cfgowner FROM pg_ts_config WHERE class = 'configuration'
-        ) o(catalog, row_xmin, oid, name, schema_oid, owner_oid)
-        WHERE o.oid = ANY (oids) AND slipstream.is_user_schema(o.schema_oid)
-          AND (NOT own_only OR class = 'configuration' OR slipstream.is_own(row_xmin)) AND NOT slipstream.is_extension_member(catalog, o.oid);
+        ) o(catalog, row_xmin, oid, name, schema_oid, owner_oid), LATERAL (SELECT o.oid < 16384 OR slipstream.is_extension_member(catalog, o.oid)) m(is_member)
+        WHERE o.oid = ANY (oids) AND (schema_oid = 11 OR slipstream.is_user_schema(schema_oid))
+          AND (NOT own_only OR class = 'configuration' OR slipstream.is_own(row_xmin)) AND (NOT is_member OR class IN ('dictionary', 'configuration'));
     END CASE;
+END $$;
+
+-- Those of the functions that are built in or an extension's, and whose rows were written after initdb or the extension's
+-- script. That includes a GRANT, so the store compares each with its own. initdb creates plpgsql last.
+CREATE OR REPLACE FUNCTION slipstream.describe_rewritten_builtins(oids oid[], own_only boolean) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    initdb_xid bigint := (SELECT max(d.xmin::text::bigint) FROM pg_extension e, LATERAL (
+        SELECT xmin FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND refobjid = e.oid OFFSET 0) d WHERE extname = 'plpgsql' AND e.oid < 16384);
+BEGIN
+    RETURN QUERY
+    SELECT slipstream.make_entry('set', 'builtin', p.oid, 0, 0::oid, jsonb_build_object('name', proname, 'signature', p.oid::regprocedure::text,
+        'extensionVersion', extversion, 'behavior', /* function behavior */))
+    FROM pg_proc p LEFT JOIN LATERAL (
+        SELECT extversion, p.xmin IN (d.xmin, e.xmin) AS is_from_script FROM pg_depend d JOIN pg_extension e ON e.oid = refobjid
+        WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e' LIMIT 1) e ON true
+    WHERE p.oid = ANY (oids) AND (p.oid < 16384 OR extversion IS NOT NULL) AND CASE WHEN own_only THEN slipstream.is_own(p.xmin)
+        WHEN p.oid < 16384 THEN p.xmin::text::bigint > coalesce(initdb_xid, 2)
+        ELSE NOT is_from_script END;
 END $$;
 
 -- Owners and privileges of the objects whose rows are at most maximum_age transactions old.
@@ -224,7 +247,8 @@ BEGIN
         UNION ALL SELECT tableoid, oid FROM pg_proc UNION ALL SELECT tableoid, oid FROM pg_policy UNION ALL SELECT tableoid, oid FROM pg_operator
         UNION ALL SELECT tableoid, oid FROM pg_collation UNION ALL SELECT tableoid, oid FROM pg_ts_dict
         UNION ALL SELECT tableoid, oid FROM pg_ts_config UNION ALL SELECT tableoid, oid FROM pg_cast) o
-    WHERE oid >= 16384 OR oid = 2200 GROUP BY tableoid;
+    WHERE oid >= 16384 OR oid = 2200 OR tableoid IN ('pg_ts_dict'::regclass, 'pg_ts_config'::regclass) GROUP BY tableoid;
+    RETURN QUERY SELECT slipstream.describe_rewritten_builtins(ARRAY(SELECT oid FROM pg_proc), false);
     FOR batch IN SELECT array_agg(oid) FROM unnest(relations) WITH ORDINALITY r(oid, n) GROUP BY n / 100 LOOP
         BEGIN
             entries := ARRAY(SELECT slipstream.describe_relations(batch, false)

@@ -163,6 +163,14 @@ BEGIN
             types := ARRAY(SELECT oid FROM unnest(catalogs, oids) o(catalog, oid) WHERE catalog = 'pg_type'::regclass);
             entries := ARRAY(SELECT slipstream.describe_objects(class, array_agg(oid), true)
                 FROM unnest(catalogs, oids) o(catalog, oid), slipstream.get_class(catalog) class WHERE class <> 'relation' GROUP BY class);
+            IF tg_tag ~ ' (FUNCTION|PROCEDURE|ROUTINE)$' THEN
+                entries := entries || ARRAY(SELECT slipstream.describe_rewritten_builtins(oids, true));
+            END IF;
+            IF tg_tag LIKE 'ALTER %' THEN -- A store ignores the entry unless the object has just moved there.
+                entries := entries || ARRAY(SELECT slipstream.make_entry('patch', class, objid, 0, 0::oid, '{"isExcluded": true}')
+                    FROM pg_event_trigger_ddl_commands(), slipstream.get_class(classid) class
+                    WHERE class IS NOT NULL AND (schema_name = 'information_schema' OR schema_name = 'pg_catalog' AND class = 'relation'));
+            END IF;
             IF tg_tag IN ('CREATE OPERATOR CLASS', 'CREATE CAST') THEN
                 entries := entries || ARRAY(SELECT slipstream.recheck_type_users(ARRAY(
                     SELECT opcintype FROM pg_opclass WHERE oid = ANY (oids) AND opcdefault

@@ -135,14 +135,21 @@ CREATE FUNCTION slipstream.check_expressions(expressions text, from_clause text)
 DECLARE
     probe text := 'slipstream.expression_probe_' || pg_backend_pid();
     function_name text;
+    redefined_name text;
 BEGIN
     BEGIN
         EXECUTE format('CREATE VIEW %s AS SELECT ROW(%s) IS NULL FROM %s', probe, expressions, from_clause);
         function_name := slipstream.find_user_function('pg_rewrite', (SELECT oid FROM pg_rewrite WHERE ev_class = probe::regclass));
+        -- pg_depend omits built-in functions. One that the primary has redefined has this list of privileges.
+        redefined_name := (SELECT p.oid::regprocedure::text
+            FROM pg_rewrite, regexp_matches(ev_action::text, ':(?:op)?funcid (\d+)', 'g') m, pg_proc p
+            WHERE ev_class = probe::regclass AND p.oid = m[1]::oid AND proacl = ARRAY[makeaclitem(proowner, proowner, 'EXECUTE', true)] LIMIT 1);
         RAISE SQLSTATE 'SS001';
     EXCEPTION WHEN SQLSTATE 'SS001' THEN
         IF function_name IS NOT NULL THEN
             RAISE feature_not_supported USING MESSAGE = format('it calls %s, and apply runs no user-defined code', function_name);
+        ELSIF redefined_name IS NOT NULL THEN
+            RAISE feature_not_supported USING MESSAGE = format('it calls %s, which the primary has redefined', redefined_name);
         END IF;
     END;
 END $$;

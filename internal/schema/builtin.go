@@ -1,0 +1,105 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// This file covers what a superuser of the primary can do to the objects that the store has by
+// itself, from initdb or from an extension, and to their schema pg_catalog.
+
+// checkCatalogOverload fails for a function or operator in pg_catalog that has the name of a
+// built-in one. The statements of apply could resolve to it, and would then mean something else.
+func (r *reconciler) checkCatalogOverload(ctx context.Context, o *object) error {
+	if o.Schema != catalogSchemaOID || o.Class != classFunction && o.Class != classOperator {
+		return nil
+	}
+	isOverload, err := queryValue[bool](ctx, r.conn, fmt.Sprintf(`SELECT EXISTS (SELECT FROM %s WHERE %[2]sname = $1 AND %[2]snamespace = $2
+		AND %[2]sowner = (SELECT nspowner FROM pg_namespace WHERE oid = $2))`, systemCatalogs[o.Class].table, choose(o.Class == classFunction, "pro", "opr")),
+		o.Name, catalogSchemaOID)
+	if isOverload {
+		return unsupportedError("it is in pg_catalog and has the name of a built-in " + string(o.Class) + "; move it to another schema")
+	}
+	return err
+}
+
+// separateOverloads splits off the new objects that fail checkCatalogOverload.
+func (r *reconciler) separateOverloads(ctx context.Context, work []*object) (others, overloads []*object, err error) {
+	for _, o := range work {
+		if o.storeOID == 0 {
+			err = r.checkCatalogOverload(ctx, o)
+		}
+		if failure, isOverload := errors.AsType[unsupportedError](err); isOverload {
+			o.setFailure(string(failure))
+			overloads, err = append(overloads, o), nil
+		} else if err != nil {
+			return nil, nil, err
+		} else {
+			others = append(others, o)
+		}
+	}
+	return others, overloads, nil
+}
+
+// createOverloadPlaceholders returns the overloads whose types do not exist yet. Each placeholder is
+// created as early as possible, because SQL text that precedes it would bind to the built-in object.
+func (r *reconciler) createOverloadPlaceholders(ctx context.Context, overloads []*object) (remaining []*object, err error) {
+	for _, o := range overloads {
+		if err := r.tryPlaceholder(ctx, o); err != nil {
+			return nil, err
+		} else if o.storeOID == 0 {
+			remaining = append(remaining, o)
+		}
+	}
+	return remaining, nil
+}
+
+// checkSystemSchemaMove returns ErrReseed if o's new name or schema can change whether the store may have it.
+func checkSystemSchemaMove(o *object) error {
+	isRoutine := o.Class == classFunction || o.Class == classOperator
+	isRenamed := o.Name != o.previous.Name || o.Schema != o.previous.Schema
+	if o.IsExcluded || isRoutine && isRenamed && (o.Schema == catalogSchemaOID || o.previous.Schema == catalogSchemaOID) {
+		return fmt.Errorf("%w: it was renamed in, or moved into or out of, a system schema", ErrReseed)
+	}
+	return nil
+}
+
+// reconcileBuiltin compares a built-in or extension function that the primary has rewritten with the store's own.
+// If they differ, readers lose the privilege to call it. A new body would not do: the server calls most
+// built-in functions without reading pg_proc. It returns false if the store does not have the function yet.
+func (r *reconciler) reconcileBuiltin(ctx context.Context, function *object) (isFound bool, err error) {
+	const firstUnstableOID = 10000
+	var oid uint32
+	var isDifferent bool
+	// The signature can name a type that the store lacks, which is an error before version 16.
+	if _, err := r.attempt(ctx, func() error {
+		return r.conn.QueryRow(ctx, `
+			SELECT coalesce(max(p.oid), 0), coalesce(bool_or($4 <> `+readSQL("function_behavior")+` AND $5 = coalesce((
+				SELECT extversion FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+				WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'), '')), false)
+			FROM pg_proc p WHERE p.oid = CASE WHEN $1::oid < $2 THEN $1 ELSE to_regprocedure($3) END`,
+			function.OID, firstUnstableOID, function.Signature, function.Behavior, function.ExtensionVersion).Scan(&oid, &isDifferent)
+	}); err != nil || oid == 0 {
+		return false, err
+	}
+	if !r.isSeeding && isDifferent != (function.failure != "") {
+		// Existing generated columns and partition keys can call it.
+		return true, fmt.Errorf("%w: the primary has redefined %s", ErrReseed, function.Signature)
+	}
+	if !isDifferent {
+		return true, nil
+	}
+	function.setFailure("the primary has redefined this built-in or extension function, so calling it is denied")
+	// slipstream.check_expressions recognizes this list.
+	return true, r.exec(ctx, "UPDATE pg_proc SET proacl = ARRAY[makeaclitem(proowner, proowner, 'EXECUTE', true)] WHERE oid = %d", oid)
+}
+
+// isRedefined reports whether reconcileBuiltin has denied calls of the extension's function.
+func (r *reconciler) isRedefined(ctx context.Context, function *object) (bool, error) {
+	if !function.Member {
+		return false, nil
+	}
+	builtin, err := r.find(ctx, objectKey{Class: classBuiltin, OID: function.OID})
+	return builtin != nil && builtin.failure != "", err
+}

@@ -1,0 +1,96 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"strings"
+)
+
+// tryPlaceholder leaves o without a store object if its placeholder cannot be created either.
+func (r *reconciler) tryPlaceholder(ctx context.Context, o *object) error {
+	failure, err := r.attempt(ctx, func() error { return r.createPlaceholder(ctx, o) })
+	if failure != "" {
+		o.setStoreOID(0)
+	}
+	return err
+}
+
+// createPlaceholder creates an object that raises o.failure, where the absence of o could go unnoticed.
+func (r *reconciler) createPlaceholder(ctx context.Context, o *object) error {
+	switch o.Class {
+	case classRelation:
+		return r.createPlaceholderRelation(ctx, o)
+	case classFunction:
+		return r.createPlaceholderFunction(ctx, o)
+	case classOperator:
+		return r.createPlaceholderOperator(ctx, o)
+	case classCast:
+		return r.createPlaceholderCast(ctx, o)
+	}
+	return nil
+}
+
+// formatRefusal returns the PL/pgSQL statement that raises o.failure.
+func formatRefusal(o *object) string {
+	return "RAISE object_not_in_prerequisite_state USING MESSAGE = " +
+		quoteLiteral(fmt.Sprintf("%s %s is not replicated: %s", o.Class, o.Name, o.failure))
+}
+
+// formatRefusalBody returns the end of a CREATE FUNCTION statement whose function raises o.failure.
+func formatRefusalBody(o *object) string {
+	return "LANGUAGE plpgsql AS " + quoteLiteral("BEGIN "+formatRefusal(o)+"; END")
+}
+
+// getRefusalFunctionName names the function behind the placeholder of an aggregate or operator.
+func getRefusalFunctionName(o *object) string {
+	return fmt.Sprintf("slipstream.refuse_%s_%d", o.Class, o.OID)
+}
+
+// createPlaceholderFunction keeps calls from resolving to another overload.
+func (r *reconciler) createPlaceholderFunction(ctx context.Context, function *object) error {
+	name, err := r.getQualifiedName(ctx, function)
+	if err != nil {
+		return err
+	}
+	if function.Kind == "a" {
+		err = r.createPlaceholderAggregate(ctx, function, name)
+	} else {
+		err = r.exec(ctx, "CREATE %s %s%s %s", choose(function.Kind == "p", "PROCEDURE", "FUNCTION"), name, function.Parameters, formatRefusalBody(function))
+	}
+	if err != nil {
+		return err
+	}
+	return r.finishCreation(ctx, function)
+}
+
+// createPlaceholderAggregate uses one function for the transition and the result, so it also fails without input rows.
+func (r *reconciler) createPlaceholderAggregate(ctx context.Context, aggregate *object, name string) error {
+	arguments, result, _ := strings.Cut(strings.TrimPrefix(aggregate.Parameters, "("), ") RETURNS ")
+	allArguments := strings.Trim(strings.Replace(arguments, "ORDER BY", ",", 1), " ,")
+	return r.exec(ctx, `CREATE FUNCTION %[1]s(%[2]s%[3]s) RETURNS %[2]s %[4]s;
+		CREATE AGGREGATE %[5]s(%[6]s) (STYPE = %[2]s, SFUNC = %[1]s, FINALFUNC = %[1]s, FINALFUNC_EXTRA)`,
+		getRefusalFunctionName(aggregate), result, choose(arguments == "", "", ", "+allArguments), formatRefusalBody(aggregate),
+		name, choose(arguments == "", "*", allArguments))
+}
+
+// createPlaceholderOperator keeps expressions from resolving to another overload.
+func (r *reconciler) createPlaceholderOperator(ctx context.Context, operator *object) error {
+	schema, err := r.getSchemaName(ctx, operator.Schema)
+	if err != nil {
+		return err
+	}
+	function := getRefusalFunctionName(operator)
+	if err := r.exec(ctx, "CREATE FUNCTION %s%s %s", function, operator.Parameters, formatRefusalBody(operator)); err != nil {
+		return err
+	}
+	operands, err := queryValue[string](ctx, r.conn, `
+		SELECT concat(CASE pronargs WHEN 2 THEN concat('LEFTARG = ', proargtypes[0]::regtype, ', ') END, 'RIGHTARG = ', proargtypes[pronargs - 1]::regtype)
+		FROM pg_proc WHERE oid = $1::text::regproc`, function)
+	if err != nil {
+		return err
+	}
+	if err := r.exec(ctx, "CREATE OPERATOR %s.%s (FUNCTION = %s, %s)", schema, operator.Name, function, operands); err != nil {
+		return err
+	}
+	return r.finishCreation(ctx, operator)
+}

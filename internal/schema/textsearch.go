@@ -1,0 +1,49 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+)
+
+// reconcileTextSearch gives the store's dictionary the options of o, or its configuration the mappings of o.
+func (r *reconciler) reconcileTextSearch(ctx context.Context, o *object) error {
+	isEqual, err := queryValue[bool](ctx, r.conn, "SELECT $2 = coalesce("+
+		choose(o.Class == classDictionary, "(SELECT dictinitoption FROM pg_ts_dict WHERE oid = $1)", "slipstream.get_mapping_statements($1)")+", '')",
+		o.storeOID, o.Parameters)
+	if err != nil || isEqual {
+		return err
+	}
+	changed := o
+	if o.Member { // Readers know it even if its first description arrives now.
+		changed = &object{}
+	}
+	if err := r.excludeReaders(ctx, changed); err != nil {
+		return err
+	}
+	if o.Class == classDictionary {
+		return r.exec(ctx, "UPDATE pg_ts_dict SET dictinitoption = nullif(%s, '') WHERE oid = %d", quoteLiteral(o.Parameters), o.storeOID)
+	}
+	return r.exec(ctx, `DELETE FROM pg_ts_config_map WHERE mapcfg = %[1]d;
+		DELETE FROM pg_depend WHERE classid = 'pg_ts_config'::regclass AND objid = %[1]d AND refclassid = 'pg_ts_dict'::regclass;
+		%[2]s`, o.storeOID, o.Parameters)
+}
+
+func (o *object) isTextSearch() bool {
+	return o.Class == classDictionary || o.Class == classConfiguration
+}
+
+// refuseBuiltinTextSearch renames the store's own dictionary or configuration, if it has one that could not be made
+// to match o. Its name then raises an error, where it would otherwise give other results than on the primary.
+func (r *reconciler) refuseBuiltinTextSearch(ctx context.Context, o *object) (isRefused bool, err error) {
+	if !o.isTextSearch() || !o.Member {
+		return false, nil
+	}
+	oid, err := r.lookUp(ctx, o)
+	if oid == 0 {
+		return false, choose(describeFailure(err) == "", err, nil)
+	}
+	if !r.isSeeding { // Existing objects refer to it by its OID.
+		return false, fmt.Errorf("%w: %s", ErrReseed, o.failure)
+	}
+	return true, r.execOn(ctx, "ALTER", &object{objectKey: o.objectKey, storeOID: oid}, fmt.Sprint("RENAME TO slipstream_refused_", oid))
+}

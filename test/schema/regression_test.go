@@ -1,0 +1,169 @@
+package schema
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/lab/checksum"
+	"slipstream/internal/postgres/pgtest"
+)
+
+var (
+	regressDirectory = flag.String("regress-dir", "", "src/test/regress of the PostgreSQL under test, readable by the server, and with regress.so if it can be built")
+	regressSource    = flag.String("regress-source", "auto", "the relay's --source")
+	regressFirst     = flag.Int("regress-first", 0, "index of the first schedule group that is replicated; earlier groups precede the seed")
+	regressLast      = flag.Int("regress-last", 99, "index of the last schedule group")
+	regressFull      = flag.Bool("regress-full", true, "give keyless tables REPLICA IDENTITY FULL, so that their rows are compared too")
+)
+
+const (
+	// skippedScript writes invalid UTF-8 through a C function, which causes a seed.
+	skippedScript = "encoding"
+	// naturallyDifferentViews read system catalogs or sample pages.
+	naturallyDifferentViews = `pg_get_viewdef(c.oid) ~ 'TABLESAMPLE|pg_class|pg_stat|pg_locks|pg_rewrite|random\(|now\(|CURRENT_'`
+
+	identityTriggerSQL = `
+		CREATE FUNCTION information_schema.set_full_identity() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
+		DECLARE
+			name text;
+		BEGIN
+			FOR name IN SELECT object_identity FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON c.oid = objid
+				WHERE classid = 'pg_class'::regclass AND relkind = 'r' AND relpersistence = 'p' AND relreplident = 'd' AND c.oid >= 16384
+				  AND schema_name NOT IN ('slipstream', 'pg_catalog') AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary)
+			LOOP
+				EXECUTE format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', name);
+			END LOOP;
+		END $$;
+		CREATE EVENT TRIGGER zz_set_full_identity ON ddl_command_end WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO')
+			EXECUTE FUNCTION information_schema.set_full_identity()`
+)
+
+// TestRegressionScripts runs PostgreSQL's own regression scripts on the primary. After the seed and after
+// each schedule group, every table and view of the replica must match the primary or refuse with a reason.
+func TestRegressionScripts(t *testing.T) {
+	if *regressDirectory == "" {
+		t.Skip("needs -regress-dir")
+	}
+	primary := pgtest.StartPrimary(t, map[string]string{"max_prepared_transactions": "10", "max_locks_per_transaction": "512", "shared_buffers": "128MB"})
+	if *regressFull {
+		pgtest.Exec(t, primary.Open(t), identityTriggerSQL)
+	}
+	groups := readSchedule(t)
+	groups = groups[:min(len(groups), *regressLast+1)]
+	for _, scripts := range groups[:*regressFirst] {
+		runScripts(t, primary, scripts)
+	}
+	c := clustertest.Start(t, clustertest.Options{Source: *regressSource, PrimaryDSN: primary.TCPDSN()})
+	outcomes := map[string]string{}
+	compareRelations(t, c, outcomes)
+	for index, scripts := range groups[*regressFirst:] {
+		runScripts(t, primary, scripts)
+		compareRelations(t, c, outcomes)
+		status := c.GetReplicaStatus(t, 0)
+		t.Logf("group %d (%d scripts from %s): %d seeds; %s", *regressFirst+index, len(scripts), scripts[0], status.SeedCount, status.SeedReason)
+	}
+	counts := map[string]int{}
+	for _, outcome := range outcomes {
+		counts[outcome]++
+	}
+	for _, outcome := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%s: %d", outcome, counts[outcome])
+	}
+	checkUndisturbed(t, c)
+}
+
+func readSchedule(t *testing.T) (groups [][]string) {
+	schedule, err := os.ReadFile(filepath.Join(*regressDirectory, "parallel_schedule"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(schedule)) {
+		if scripts, isGroup := strings.CutPrefix(line, "test:"); isGroup {
+			groups = append(groups, slices.DeleteFunc(strings.Fields(scripts), func(script string) bool { return script == skippedScript }))
+		}
+	}
+	return groups
+}
+
+// runScripts ignores the scripts' output: many of their statements are meant to fail.
+func runScripts(t *testing.T, primary *pgtest.Server, scripts []string) {
+	var group errgroup.Group
+	group.SetLimit(8)
+	for _, script := range scripts {
+		group.Go(func() error {
+			command := exec.CommandContext(t.Context(), primary.Installation().GetProgramPath("psql"), "--no-psqlrc", "--quiet",
+				"--file", filepath.Join(*regressDirectory, "sql", script+".sql"), primary.DSN(pgtest.Database))
+			command.Env = append(os.Environ(), "PG_ABS_SRCDIR="+*regressDirectory, "PG_ABS_BUILDDIR="+*regressDirectory, "PG_LIBDIR="+*regressDirectory, "PG_DLSUFFIX=.so")
+			if output, err := command.CombinedOutput(); err != nil {
+				return fmt.Errorf("script %s: %w: %s", script, err, output[max(0, len(output)-500):])
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Error(err)
+	}
+}
+
+// compareRelations records the outcome for each relation. It compares a view only once.
+func compareRelations(t *testing.T, c *clustertest.Cluster, outcomes map[string]string) {
+	c.WaitUntilCaughtUp(t)
+	primary, replica := connectForChecksums(t, c.PrimaryDSN), connectForChecksums(t, c.Replicas[0].DSN())
+	defer primary.Close(context.Background())
+	defer replica.Close(context.Background())
+	pgtest.Exec(t, replica, "SET slipstream.max_staleness = 'off'; SET slipstream.wait_timeout = '1min'")
+	rows, _ := primary.Query(t.Context(), `
+		SELECT CASE relkind WHEN 'v' THEN 'view' ELSE 'table' END, c.oid::regclass::text FROM pg_class c
+		WHERE c.oid >= 16384 AND relpersistence <> 't' AND relnamespace::regnamespace::text NOT IN ('pg_catalog', 'slipstream')
+		  AND (relkind = 'r' OR relkind = 'v' AND NOT `+naturallyDifferentViews+")") // CollectRows returns the error.
+	relations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ Kind, Name string }])
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, relation := range relations {
+		if previous := outcomes[relation.Name]; strings.HasPrefix(previous, "view") || strings.HasSuffix(previous, "wrong") {
+			continue
+		}
+		expected, err := checksum.Compute(t.Context(), primary, relation.Name)
+		if err != nil {
+			outcomes[relation.Name] = relation.Kind + "s that fail on the primary"
+			continue
+		}
+		var actual checksum.Checksum
+		pgtest.WaitUntil(t, relation.Name+" is copied", func() bool {
+			actual, err = checksum.Compute(t.Context(), replica, relation.Name)
+			return err == nil || !strings.Contains(err.Error(), "being copied") && pgtest.GetSQLState(err) != "40001"
+		})
+		switch {
+		case err == nil && actual == expected:
+			outcomes[relation.Name] = relation.Kind + "s that match"
+		case pgtest.GetSQLState(err) == "55000":
+			outcomes[relation.Name] = relation.Kind + "s refused with a reason"
+		default:
+			outcomes[relation.Name] = relation.Kind + "s that are wrong"
+			t.Errorf("%s %s: checksum %v and error %v, expected %v", relation.Kind, relation.Name, actual, err, expected)
+		}
+	}
+}
+
+func connectForChecksums(t *testing.T, dsn string) *pgx.Conn {
+	conn, err := checksum.Connect(t.Context(), dsn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Functions of the scripts use unqualified names.
+	pgtest.Exec(t, conn, "SET search_path = public; SET statement_timeout = '10s'")
+	return conn
+}
