@@ -18,10 +18,11 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Restarting a relay late in a large transaction](relay-restart.md) |
 | | [The store's checkpoints: lag against recovery time](store-checkpoints.md) |
 | | [Running the store when the node runs as root](running-postgres-as-root.md) |
-| | [Detecting truncated relation files](store-file-sizes.md) |
+| | [Detecting truncated files and zeroed pages](store-file-sizes.md) |
 | Schema | [Capturing schema changes](schema-capture.md) |
 | | [Representing the schema on the store](schema-on-the-store.md) |
 | | [Casts, and objects whose absence changes a query](schema-casts.md) |
+| | [Objects in `pg_catalog`, and edited built-in objects](schema-system-objects.md) |
 | | [Commands that event triggers see too late](schema-concurrent-commands.md) |
 | Copies | [Seeding and table copies](seeding.md) |
 | | [Comparing a replica with the primary at one position](verify.md) |

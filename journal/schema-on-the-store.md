@@ -36,3 +36,10 @@ That time is mostly linear, with a small quadratic term: plans cached while the 
 | 2,000 | 18.9 million | not among the catalogs above 70,000 | 24.9 s | 21.6 s |
 
 The remaining 11 ms per table are DDL and lookups on one connection.
+
+## Showing `CHECK` constraints and foreign keys: not built
+
+`psql` and `pg_dump` look for `CHECK` constraints only if `relchecks` is positive, and the executor then evaluates them. `CHECK (true OR ...)` with a replaced
+`pg_get_constraintdef` would avoid the evaluation, but `ALTER COLUMN TYPE` and `ATTACH PARTITION` would still parse and compare the constraints, and could fail. Before version 18 the same
+programs show a foreign key only if `relhastriggers` is set, which also makes `TRUNCATE` of the referenced table fail, and which `VACUUM` resets without a real trigger. Either would let display
+metadata stop apply, so both stay out. The conditions are in `describe.c` and `heap.c`; neither variant was run.

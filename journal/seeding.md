@@ -63,3 +63,12 @@ writes to a table that is being served. It therefore checks the definitions befo
 With the last step of the handover removed on purpose, three handovers missed the bug in 2 of 4 runs, since a handover often coincides
 with no commit. The test now makes twelve. `TestCopiesUnderStress` (swaps of tables, columns and enum labels, rewrites, truncations,
 with `resync` and `verify` running) ended with equal tables in every run, the longest 150 s on each source.
+
+## Table copies from a peer
+
+Under the full load, a 500-row table that was altered during a seed stayed unreadable for 42 s: each copy needed a temporary slot on the primary, which waits for the
+open rebill. A peer that already has the table now supplies it, at a position not before the replica's own. `resync` keeps the primary, and so does every second attempt
+after a failure. A rewrite that reaches all replicas at once still waits, because no peer has the table then.
+
+The same runs copied tables twice without any DDL. A table's version included its `pg_class.xmin`, which changes when the peer adapts its fillfactor. It now has the name
+and the file number instead.

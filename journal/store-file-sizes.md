@@ -1,4 +1,4 @@
-# Detecting truncated relation files
+# Detecting truncated files and zeroed pages
 
 **Problem.** A heap file that was truncated while the replica was down was served as a smaller table: 226 of 10,001 rows.
 No page is wrong, so no checksum fails. A false alarm costs a seed, so ordinary crashes must cause none.

@@ -194,7 +194,7 @@ func (n *node) listUnavailableTables(ctx context.Context, conn *pgx.Conn) error 
 	var unavailable []admin.TableStatus
 	for _, table := range tables {
 		if table.State != schema.TableReady {
-			unavailable = append(unavailable, admin.TableStatus{Name: formatTableName(table), State: string(table.State), Reason: table.Reason})
+			unavailable = append(unavailable, admin.TableStatus{Name: table.FormatName(), State: string(table.State), Reason: table.Reason})
 		}
 		if table.State == schema.TableCopying {
 			n.requestTableCopy()

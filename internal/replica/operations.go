@@ -22,7 +22,10 @@ import (
 	"slipstream/internal/verify"
 )
 
-const resyncPollPeriod = 100 * time.Millisecond
+const (
+	resyncPollPeriod = 100 * time.Millisecond
+	resyncReason     = "an operator ran slipstream resync"
+)
 
 // newOperatorHandlers returns the admin endpoints that act on the replica.
 func (n *node) newOperatorHandlers() map[string]http.Handler {
@@ -54,12 +57,14 @@ func (n *node) formatStalenessOverride() string {
 	return ""
 }
 
-func (n *node) getEngine() (*apply.Engine, error) {
-	if engine := n.engine.Load(); engine != nil {
-		return engine, nil
+// connectApplyingStore returns the running engine and a new connection to its database.
+func (n *node) connectApplyingStore(ctx context.Context) (*apply.Engine, *pgx.Conn, error) {
+	engine := n.engine.Load()
+	if engine == nil {
+		return nil, nil, n.describeState()
 	}
-	status := n.getStatus()
-	return nil, fmt.Errorf("the replica is %s: %s", status.State, status.Reason)
+	conn, err := n.connectDatabase(ctx)
+	return engine, conn, err
 }
 
 // selectTables returns the tables that names stand for, or all if there are no names. A
@@ -101,11 +106,7 @@ func (n *node) verifyTables(ctx context.Context, request operator.TablesRequest)
 		return response, errors.New("another verification is running on this replica")
 	}
 	defer n.verifyMutex.Unlock()
-	engine, err := n.getEngine()
-	if err != nil {
-		return response, err
-	}
-	conn, err := n.connectDatabase(ctx)
+	engine, conn, err := n.connectApplyingStore(ctx)
 	if err != nil {
 		return response, err
 	}
@@ -136,11 +137,7 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 	if len(request.Tables) == 0 {
 		return response, fmt.Errorf("%w: no table is named", operator.ErrInvalidRequest)
 	}
-	engine, err := n.getEngine()
-	if err != nil {
-		return response, err
-	}
-	conn, err := n.connectDatabase(ctx)
+	engine, conn, err := n.connectApplyingStore(ctx)
 	if err != nil {
 		return response, err
 	}
@@ -177,10 +174,10 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 func requestCopies(ctx context.Context, conn *pgx.Conn, tables []schema.Table) error {
 	for _, table := range tables {
 		if table.State == schema.TableUnreplicated {
-			return fmt.Errorf("%w: table %s is not replicated: %s", operator.ErrInvalidRequest, formatTableName(table), table.Reason)
+			return fmt.Errorf("%w: table %s is not replicated: %s", operator.ErrInvalidRequest, table.FormatName(), table.Reason)
 		}
-		if err := schema.RequestCopy(ctx, conn, table.ID, "an operator ran slipstream resync"); err != nil {
-			return fmt.Errorf("request a copy of table %s: %w", formatTableName(table), err)
+		if err := schema.RequestCopy(ctx, conn, table.ID, resyncReason); err != nil {
+			return fmt.Errorf("request a copy of table %s: %w", table.FormatName(), err)
 		}
 	}
 	return nil

@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
-)
 
-const readerRole = "slipstream_reader"
+	"slipstream/internal/schema"
+)
 
 func readReaderPassword(path string) (string, error) {
 	if path == "" {
@@ -33,11 +33,11 @@ func configureReaderRole(ctx context.Context, conn *pgx.Conn, password string) e
 		SELECT CASE WHEN to_regrole($1) IS NULL THEN format('CREATE ROLE %I BYPASSRLS IN ROLE pg_read_all_data;', $1) ELSE '' END ||
 			CASE WHEN $2 = '' THEN format('ALTER ROLE %I NOLOGIN PASSWORD NULL', $1)
 			ELSE format('ALTER ROLE %I LOGIN PASSWORD %L; GRANT CONNECT ON DATABASE %I TO %1$I', $1, $2, current_database()) END`,
-		readerRole, password).Scan(&sql); err != nil {
+		schema.ReaderRole, password).Scan(&sql); err != nil {
 		return err
 	}
 	if _, err := conn.Exec(ctx, sql); err != nil {
-		return fmt.Errorf("configure the role %s: %w", readerRole, err)
+		return fmt.Errorf("configure the role %s: %w", schema.ReaderRole, err)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -44,7 +43,7 @@ func (s *supervisor) fillStore(ctx context.Context) error {
 	s.setPhase(admin.ReplicaSeeding, s.seedCause.Error())
 
 	config := s.newSeedConfig()
-	config.Peers = slices.DeleteFunc(hold.Peers, func(peer string) bool { return peer == s.gateway.Address() })
+	config.Peers = s.listPeers(hold)
 	config.MinimumPosition = hold.CompleteFrom
 	if hold.History == s.history {
 		config.MinimumPosition = max(config.MinimumPosition, s.reportedPosition)

@@ -44,6 +44,11 @@ func (n *node) checkReady(runCtx context.Context) error {
 	if isFresh(n.publisher.Status(), n.gateway.DefaultMaxStaleness()) {
 		return nil
 	}
+	return n.describeState()
+}
+
+// describeState returns the error for a request that the replica's present state rules out.
+func (n *node) describeState() error {
 	status := n.getStatus()
 	return fmt.Errorf("the replica is %s: %s", status.State, status.Reason)
 }

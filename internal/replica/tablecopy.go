@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
@@ -30,7 +29,8 @@ var errCopyOutdated = errors.New("a schema change has made the copy invalid")
 // applying and the other tables keep serving. The engine and readers ignore such a table, so
 // nothing that happens to it matters until the last step, and a crash only repeats the copy.
 //
-//  1. Note each table's generation, then take a snapshot of the primary at position P.
+//  1. Note each table's generation, then take a snapshot of a peer or of the primary, at a
+//     position P that is not before the engine's.
 //  2. When the engine has passed P, copy the tables whose generation is still the same. No DDL
 //     lies between the note and P, so the store's definition is the snapshot's.
 //  3. A second engine applies their changes after P, never passing the first (catchup.go).
@@ -72,12 +72,13 @@ func (c *tableCopier) run(ctx context.Context) error {
 				return err
 			}
 			if failureCount > 1 {
-				// One table that cannot be copied must not hold back the others.
-				tables = tables[failureCount%len(tables):][:1]
+				// One table that cannot be copied must not hold back the others. Each is tried with both sources.
+				tables = tables[failureCount/2%len(tables):][:1]
 			}
 			c.setTableCopyState(true, failure)
 			defer c.requestTableCopy()
-			return c.copyTables(ctx, conn, tables)
+			// A peer that fails in mid-copy must not prevent the copy for good.
+			return c.copyTables(ctx, conn, tables, failureCount%2 == 0)
 		})
 		if failure = err; err == nil || ctx.Err() != nil {
 			failureCount = 0
@@ -97,14 +98,14 @@ func (c *tableCopier) run(ctx context.Context) error {
 	}
 }
 
-func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []schema.Table) error {
+func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []schema.Table, mayUsePeer bool) error {
 	startTime := time.Now()
 	hold, err := relay.Hold(ctx, c.newAuxiliaryRelayConfig("table copy"))
 	if err != nil {
 		return err
 	}
 	defer hold.Close()
-	source, err := seed.BeginTableCopy(ctx, c.newSeedConfig())
+	source, err := c.openSource(ctx, hold, tables, mayUsePeer)
 	if err != nil {
 		return err
 	}
@@ -112,12 +113,12 @@ func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []s
 	if err := waitUntilCommitted(ctx, c.engine, source.Position); err != nil {
 		return err
 	}
-	guard, err := newDefinitionGuard(ctx, conn, tables)
+	guard, err := newDefinitionGuard(ctx, conn, source.Tables)
 	if err != nil {
 		return err
 	}
 	if len(guard.tables) > 0 {
-		c.logger.Info("copying tables", "tables", listTableNames(guard.tables), "position", source.Position)
+		c.logger.Info("copying tables", "tables", listTableNames(guard.tables), "source", source.Source, "position", source.Position)
 		if guard.tables, err = source.Run(ctx, c.database, guard.tables); err != nil {
 			return err
 		}
@@ -132,7 +133,30 @@ func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []s
 	return c.listUnavailableTables(ctx, conn)
 }
 
-// waitUntilCommitted is for a caller that holds a snapshot of the primary, so it gives up on an engine that is far behind.
+func (c *tableCopier) openSource(ctx context.Context, hold *relay.RetentionHold, tables []schema.Table, mayUsePeer bool) (*seed.TableCopy, error) {
+	config := c.newSeedConfig()
+	// An operator requests a copy when rows are in doubt, and a peer can have the same ones.
+	if mayUsePeer && !slices.ContainsFunc(tables, func(table schema.Table) bool { return table.Reason == resyncReason }) {
+		config.Peers = c.listPeers(hold)
+	}
+	if len(config.Peers) > 0 {
+		// GetCommitted can still precede the schema change that made the copy necessary.
+		if err := runBetweenCommits(c.engine, func(position change.Position) error {
+			config.MinimumPosition = max(hold.CompleteFrom, position)
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	source, err := seed.BeginTableCopy(ctx, config, tables)
+	if err == nil && len(config.Peers) > 0 && source.History != hold.History {
+		source.Close()
+		return nil, fmt.Errorf("the %s has history %+v, but the relay has %+v", source.Source, source.History, hold.History)
+	}
+	return source, err
+}
+
+// waitUntilCommitted is for a caller that holds a snapshot of the primary, so it fails if the engine is far behind.
 func waitUntilCommitted(ctx context.Context, engine *apply.Engine, position change.Position) error {
 	const timeout = 2 * time.Minute
 	for deadline := time.Now().Add(timeout); engine.GetCommitted() < position; time.Sleep(positionPollPeriod) {
@@ -146,6 +170,11 @@ func waitUntilCommitted(ctx context.Context, engine *apply.Engine, position chan
 	return nil
 }
 
+// listPeers returns the gateway addresses of the other replicas.
+func (n *node) listPeers(hold *relay.RetentionHold) []string {
+	return slices.DeleteFunc(hold.Peers, func(peer string) bool { return peer == n.gateway.Address() })
+}
+
 // newAuxiliaryRelayConfig is for a subscriber that is neither a peer for seeds nor a node of the fleet.
 func (n *node) newAuxiliaryRelayConfig(purpose string) relay.ClientConfig {
 	config := n.newRelayConfig()
@@ -153,68 +182,10 @@ func (n *node) newAuxiliaryRelayConfig(purpose string) relay.ClientConfig {
 	return config
 }
 
-func formatTableName(table schema.Table) string { return table.Schema + "." + table.Name }
-
 func listTableNames(tables []schema.Table) []string {
 	names := make([]string, len(tables))
 	for index, table := range tables {
-		names[index] = formatTableName(table)
+		names[index] = table.FormatName()
 	}
 	return names
-}
-
-// definitionGuard detects that the engine has changed what the names in a copy's SQL, or the enum
-// labels in its rows, stand for.
-type definitionGuard struct {
-	conn       *pgx.Conn
-	tables     []schema.Table
-	enumLabels map[uint32]string
-}
-
-// newDefinitionGuard guards those of noted whose definition has not changed since they were loaded.
-func newDefinitionGuard(ctx context.Context, conn *pgx.Conn, noted []schema.Table) (guard *definitionGuard, err error) {
-	guard = &definitionGuard{conn: conn, tables: noted}
-	if guard.enumLabels, err = readEnumLabels(ctx, conn); err != nil {
-		return nil, err
-	}
-	guard.tables, err = guard.listUnchangedTables(ctx)
-	return guard, err
-}
-
-func (g *definitionGuard) listUnchangedTables(ctx context.Context) ([]schema.Table, error) {
-	present, err := schema.LoadTables(ctx, g.conn)
-	return slices.DeleteFunc(present, func(table schema.Table) bool {
-		return !slices.ContainsFunc(g.tables, func(noted schema.Table) bool { return noted.ID == table.ID && reflect.DeepEqual(noted, table) })
-	}), err
-}
-
-// check returns errCopyOutdated if a definition has changed.
-func (g *definitionGuard) check(ctx context.Context) error {
-	unchanged, err := g.listUnchangedTables(ctx)
-	if err != nil {
-		return err
-	}
-	if len(unchanged) < len(g.tables) {
-		return errCopyOutdated
-	}
-	labels, err := readEnumLabels(ctx, g.conn)
-	for oid, label := range labels {
-		if noted, wasNoted := g.enumLabels[oid]; wasNoted && noted != label {
-			return errCopyOutdated
-		}
-		g.enumLabels[oid] = label
-	}
-	return err
-}
-
-func readEnumLabels(ctx context.Context, conn *pgx.Conn) (map[uint32]string, error) {
-	labels := map[uint32]string{}
-	var oid uint32
-	var label string
-	rows, _ := conn.Query(ctx, "SELECT oid, enumlabel::text FROM pg_enum") // ForEachRow returns the error.
-	_, err := pgx.ForEachRow(rows, []any{&oid, &label}, func() error {
-		labels[oid] = label
-		return nil
-	})
-	return labels, err
 }

@@ -9,6 +9,8 @@ import (
 // This file covers what a superuser of the primary can do to the objects that the store has by
 // itself, from initdb or from an extension, and to their schema pg_catalog.
 
+var errSystemSchemaMove = fmt.Errorf("%w: it was renamed in, or moved into or out of, a system schema", ErrReseed)
+
 // checkCatalogOverload fails for a function or operator in pg_catalog that has the name of a
 // built-in one. The statements of apply could resolve to it, and would then mean something else.
 func (r *reconciler) checkCatalogOverload(ctx context.Context, o *object) error {
@@ -60,7 +62,7 @@ func checkSystemSchemaMove(o *object) error {
 	isRoutine := o.Class == classFunction || o.Class == classOperator
 	isRenamed := o.Name != o.previous.Name || o.Schema != o.previous.Schema
 	if o.IsExcluded || isRoutine && isRenamed && (o.Schema == catalogSchemaOID || o.previous.Schema == catalogSchemaOID) {
-		return fmt.Errorf("%w: it was renamed in, or moved into or out of, a system schema", ErrReseed)
+		return errSystemSchemaMove
 	}
 	return nil
 }

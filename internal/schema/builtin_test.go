@@ -52,8 +52,10 @@ func TestNewObjectsInTheCatalogSchema(t *testing.T) {
 	p.runExpectingSeed("ALTER FUNCTION public.sqrt SET SCHEMA pg_catalog")
 	p.checkRefused("SELECT sqrt(4)", "has the name of a built-in")
 	p.runExpectingSeed("ALTER TABLE t SET SCHEMA pg_catalog")
-	p.run("TRUNCATE t")
+	p.run("ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET n = 3; ALTER TABLE t ADD PRIMARY KEY (k)")
 	p.checkRefused("TABLE t", "does not exist")
+	p.runExpectingSeed("ALTER TABLE t SET SCHEMA public")
+	p.checkSameResult("SELECT t::text FROM t")
 }
 
 func TestRedefinedBuiltinFunctions(t *testing.T) {

@@ -21,10 +21,10 @@ func getWrapperName(cast *object) string { return fmt.Sprint("slipstream.cast_",
 type castTypes struct{ source, target string }
 
 func (r *reconciler) resolveCastTypes(ctx context.Context, cast *object) (types castTypes, err error) {
-	if types.source, err = r.resolve(ctx, cast.Type); err != nil {
+	if types.source, err = r.resolveReference(ctx, cast.Type); err != nil {
 		return types, err
 	}
-	types.target, err = r.resolve(ctx, cast.Target)
+	types.target, err = r.resolveReference(ctx, cast.Target)
 	return types, err
 }
 

@@ -18,8 +18,8 @@ func findColumnFailure(columns []*object) string {
 	return ""
 }
 
-// tolerate runs action. With isTolerant, it records a failure on the column instead of returning it.
-func (r *reconciler) tolerate(ctx context.Context, column *object, isTolerant bool, action func() error) (isOK bool, err error) {
+// runColumnAction runs action. With isTolerant, it records a failure on the column instead of returning it.
+func (r *reconciler) runColumnAction(ctx context.Context, column *object, isTolerant bool, action func() error) (isOK bool, err error) {
 	if !isTolerant {
 		err = action()
 		return err == nil, err
@@ -35,7 +35,7 @@ func (r *reconciler) tolerate(ctx context.Context, column *object, isTolerant bo
 func (r *reconciler) formatColumnType(ctx context.Context, column *object, isTolerant bool) (string, error) {
 	column.setFailure("")
 	var columnType string
-	isOK, err := r.tolerate(ctx, column, isTolerant, func() (err error) {
+	isOK, err := r.runColumnAction(ctx, column, isTolerant, func() (err error) {
 		if columnType, err = r.formatType(ctx, &column.columnDefinition); err != nil || !isTolerant {
 			return err
 		}
@@ -49,9 +49,9 @@ func (r *reconciler) formatGeneration(ctx context.Context, table, column *object
 	if column.Generated == "" || column.failure != "" || table.Kind == kindForeignTable {
 		return "", nil
 	}
-	isOK, err := r.tolerate(ctx, column, isTolerant, func() error {
+	isOK, err := r.runColumnAction(ctx, column, isTolerant, func() error {
 		// The expression's text leaves out its cast to the column's type.
-		columnType, err := r.resolve(ctx, column.Type)
+		columnType, err := r.resolveReference(ctx, column.Type)
 		if err != nil {
 			return err
 		}

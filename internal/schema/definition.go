@@ -61,6 +61,8 @@ const (
 )
 
 type relationDefinition struct {
+	// IsPreexisting is set if an earlier transaction created the table, so that a change describes only parts of it.
+	IsPreexisting                 bool
 	RowSecurity, ForceRowSecurity bool
 	Query                         string
 	Options                       []string

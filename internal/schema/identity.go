@@ -44,9 +44,9 @@ func (r *reconciler) getQualifiedName(ctx context.Context, o *object) (string, e
 	return schema + "." + quoteIdentifier(o.Name), err
 }
 
-// identify returns the store's object as ALTER and DROP name it, such as "TABLE public.t", or ""
+// getStoreIdentity returns the store's object as ALTER and DROP name it, such as "TABLE public.t", or ""
 // if it no longer exists.
-func (r *reconciler) identify(ctx context.Context, o *object) (string, error) {
+func (r *reconciler) getStoreIdentity(ctx context.Context, o *object) (string, error) {
 	var objectType, identity string
 	err := r.conn.QueryRow(ctx, "SELECT coalesce(type, ''), coalesce(identity, '') FROM pg_identify_object($1::text::regclass, $2, 0)",
 		systemCatalogs[o.Class].table, o.storeOID).Scan(&objectType, &identity)
@@ -58,15 +58,15 @@ func (r *reconciler) identify(ctx context.Context, o *object) (string, error) {
 
 // execOn runs "<verb> <the store's object> <action>".
 func (r *reconciler) execOn(ctx context.Context, verb string, o *object, action string) error {
-	identity, err := r.identify(ctx, o)
+	identity, err := r.getStoreIdentity(ctx, o)
 	if identity == "" {
 		return cmp.Or(err, fmt.Errorf("%w: the store has lost %s %q", ErrReseed, o.objectKey, o.Name))
 	}
 	return r.exec(ctx, "%s %s %s", verb, identity, action)
 }
 
-// lookUp returns the OID of the store's newest object with o's name, or 0.
-func (r *reconciler) lookUp(ctx context.Context, o *object) (uint32, error) {
+// findStoreOID returns the OID of the store's newest object with o's name, or 0.
+func (r *reconciler) findStoreOID(ctx context.Context, o *object) (uint32, error) {
 	system := systemCatalogs[o.Class]
 	query := fmt.Sprintf("SELECT coalesce(max(oid), 0) FROM %s WHERE %s = $1", system.table, system.nameColumn)
 	if system.schemaColumn == "" {
@@ -81,7 +81,7 @@ func (r *reconciler) lookUp(ctx context.Context, o *object) (uint32, error) {
 
 // finishCreation records the OID of a new object, and sets its owner and privileges.
 func (r *reconciler) finishCreation(ctx context.Context, o *object) error {
-	oid, err := r.lookUp(ctx, o)
+	oid, err := r.findStoreOID(ctx, o)
 	if oid == 0 {
 		return cmp.Or[error](err, unsupportedError("it was renamed while it was being described"))
 	}
@@ -106,7 +106,7 @@ func (r *reconciler) adoptMember(ctx context.Context, o *object, isFinal bool) (
 	if o.Class == classFunction {
 		oid, err = queryValue[uint32](ctx, r.conn, "SELECT coalesce(to_regprocedure($1)::oid, 0)", o.Signature)
 	} else {
-		oid, err = r.lookUp(ctx, o)
+		oid, err = r.findStoreOID(ctx, o)
 	}
 	if err != nil || oid == 0 && (isFinal || o.Schema == catalogSchemaOID && o.Class == classCollation) {
 		return false, err
@@ -158,7 +158,7 @@ func (r *reconciler) alterIdentity(ctx context.Context, o *object) error {
 	if o.Name == o.previous.Name && o.Schema == o.previous.Schema && o.Owner == o.previous.Owner && !o.IsExcluded {
 		return nil
 	}
-	if err := r.noteTypeRename(ctx, o); err != nil {
+	if err := r.recordTypeRename(ctx, o); err != nil {
 		return err
 	}
 	if isMember, err := r.isExtensionMember(ctx, o); err != nil || isMember {
@@ -191,9 +191,9 @@ func (r *reconciler) alterIdentity(ctx context.Context, o *object) error {
 	return nil
 }
 
-// noteTypeRename increases every table's Revision if renaming o changes how a column's type,
+// recordTypeRename increases every table's Revision if renaming o changes how a column's type,
 // collation or equality operator is written.
-func (r *reconciler) noteTypeRename(ctx context.Context, o *object) error {
+func (r *reconciler) recordTypeRename(ctx context.Context, o *object) error {
 	if o.Name == o.previous.Name && o.Schema == o.previous.Schema ||
 		!slices.Contains([]class{classSchema, classExtension, classCollation, classType, classRelation}, o.Class) {
 		return nil
@@ -201,102 +201,5 @@ func (r *reconciler) noteTypeRename(ctx context.Context, o *object) error {
 	_, err := r.conn.Exec(ctx, `UPDATE slipstream.catalog_version SET type_revision = type_revision + 1 WHERE NOT $1 OR EXISTS (
 		SELECT FROM pg_class c JOIN pg_type t ON t.oid = reltype JOIN pg_depend ON refobjid IN (t.oid, typarray)
 		WHERE c.oid = $2 AND refclassid = 'pg_type'::regclass AND deptype = 'n')`, o.Class == classRelation, o.storeOID)
-	return err
-}
-
-// dropOrder drops an extension before its members, and a table before its parts.
-var dropOrder = []class{classExtension, classSchema, classRelation, classPolicy, classLink, classColumn, classIndex}
-
-// dropObjects cascades, because the primary has dropped all dependent objects in the same command.
-func (r *reconciler) dropObjects(ctx context.Context) error {
-	depths := map[*object]int{}
-	for _, o := range r.dropped {
-		if o.Class == classColumn {
-			table, err := r.findCreated(ctx, classRelation, o.parent)
-			if table != nil {
-				depths[o], err = r.countAncestors(ctx, table)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	rank := func(o *object) uint { return uint(slices.Index(dropOrder, o.Class)) } // other classes last
-	slices.SortStableFunc(r.dropped, func(a, b *object) int {
-		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(depths[a], depths[b]))
-	})
-	for _, o := range r.dropped {
-		if err := r.dropObject(ctx, o); err != nil {
-			return fmt.Errorf("drop %s %q: %w", o.objectKey, o.Name, err)
-		}
-	}
-	return nil
-}
-
-func (r *reconciler) dropObject(ctx context.Context, o *object) error {
-	if _, isStandalone := systemCatalogs[o.Class]; !isStandalone {
-		table, err := r.findCreated(ctx, classRelation, o.parent)
-		if table == nil {
-			return err
-		}
-		r.touchTable(table.OID)
-		switch o.Class {
-		case classColumn:
-			return r.dropColumn(ctx, table, o)
-		case classIndex:
-			return r.dropIndex(ctx, table, o)
-		case classLink:
-			return r.dropLink(ctx, table, o)
-		default:
-			return r.dropPolicy(ctx, table, o)
-		}
-	}
-	if err := r.forgetParts(ctx, o); err != nil {
-		return err
-	}
-	identity, err := r.identify(ctx, o)
-	if identity == "" {
-		return err
-	}
-	if isMember, err := r.isExtensionMember(ctx, o); err != nil || isMember {
-		return err
-	}
-	if err := r.excludeReaders(ctx, o); err != nil {
-		return err
-	}
-	if o.Class == classRelation && o.creator == r.payload.XID {
-		// Dropping even a new partition locks its parent.
-		if err := r.excludeReaders(ctx, &object{}); err != nil {
-			return err
-		}
-	}
-	switch err := r.exec(ctx, "DROP %s CASCADE", identity); {
-	case err == nil && o.Class == classCast:
-		return r.dropCastFunctions(ctx, o)
-	case err == nil && o.failure != "":
-		return r.exec(ctx, "DROP FUNCTION IF EXISTS %s", getRefusalFunctionName(o))
-	default:
-		return err
-	}
-}
-
-// forgetParts removes the descriptions and the state that belong to a dropped relation or type.
-func (r *reconciler) forgetParts(ctx context.Context, o *object) error {
-	condition := "parent = $1 AND class = 'label'"
-	if o.Class == classRelation {
-		condition = "parent = $1 AND class <> 'label' OR class = 'link' AND oid = $1"
-		if _, err := r.conn.Exec(ctx, "DELETE FROM slipstream.table_state WHERE id = $1", o.OID); err != nil {
-			return err
-		}
-	} else if o.Class != classType {
-		return nil
-	}
-	parts, err := r.load(ctx, condition, o.OID)
-	for _, part := range parts {
-		part.isDropped = true
-		if part.Class == classLink && part.failure != "" {
-			r.touchTable(part.parent)
-		}
-	}
 	return err
 }

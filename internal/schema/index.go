@@ -119,21 +119,15 @@ func (r *reconciler) reconcileIndexes(ctx context.Context, table *object, name s
 
 func (r *reconciler) createIndex(ctx context.Context, table *object, tableName string, index *object, isKey, isPlanned bool) error {
 	statement := fmt.Sprintf("CREATE %sINDEX %s ON ONLY %s %s", choose(isKey, "UNIQUE ", ""), quoteIdentifier(index.Name), tableName, index.Body)
-	const undone = unsupportedError("the index is created after the copy")
-	failure, err := r.attempt(ctx, func() error {
+	failure, err := choose(isPlanned, r.attemptAndRollBack, r.attempt)(ctx, func() error {
 		if err := r.checkExpressions(ctx, index.Expressions, tableName); err != nil {
 			return err
 		}
-		if err := r.exec(ctx, "%s", statement); err != nil || !isPlanned {
-			return err
-		}
-		return undone
+		return r.exec(ctx, "%s", statement)
 	})
-	if failure == string(undone) {
+	if index.setFailure(failure); isPlanned && failure == "" {
 		id := change.TableID(table.OID)
 		r.indexStatements[id] = append(r.indexStatements[id], statement)
-	} else {
-		index.setFailure(failure)
 	}
 	return err
 }

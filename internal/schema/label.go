@@ -25,7 +25,7 @@ func (r *reconciler) checkRenamedLabels(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.markBusy(slices.DeleteFunc(users.relations, func(oid uint32) bool { return slices.Contains(awaited.Tables, oid) }))
+		r.markTablesBusy(slices.DeleteFunc(users.relations, func(oid uint32) bool { return slices.Contains(awaited.Tables, oid) }))
 	}
 	if r.payload.XID == 0 || len(r.changed) == 0 {
 		return nil
@@ -60,13 +60,13 @@ func (r *reconciler) checkOverlappedRename(ctx context.Context, label *object) e
 		}
 		hasNewType := o.Class == classColumn && (o.previous == nil || o.Type.ID != o.previous.Type.ID)
 		if isPartOfUser && (hasNewType || o.Class == classReplication) {
-			r.markBusy(users.relations)
+			r.markTablesBusy(users.relations)
 		}
 	}
 	return nil
 }
 
-func (r *reconciler) markBusy(relations []uint32) {
+func (r *reconciler) markTablesBusy(relations []uint32) {
 	for _, oid := range relations {
 		r.touchTable(oid).isBusy = true
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 const maintenanceInterval = 500 * time.Millisecond
@@ -67,7 +68,7 @@ func removeGuards(ctx context.Context, s session) error {
 		  AND age(t.xmin) > (SELECT max(age(backend_xmin)) FROM pg_stat_activity)`
 	oids, err := queryRows(ctx, s.conn, pgx.RowTo[uint32], removable)
 	for _, oid := range oids {
-		err = errors.Join(err, runBriefly(ctx, s, func() error {
+		err = errors.Join(err, runWithLockTimeout(ctx, s, func() error {
 			locked, err := queryRows(ctx, s.conn, pgx.RowTo[uint32], removable+" AND store_oid = $1 FOR UPDATE OF t SKIP LOCKED", oid)
 			if len(locked) == 0 {
 				return err
@@ -78,18 +79,15 @@ func removeGuards(ctx context.Context, s session) error {
 	return err
 }
 
-// runBriefly runs action in a transaction, and gives it up rather than wait long for a lock.
-func runBriefly(ctx context.Context, s session, action func() error) error {
+// runWithLockTimeout runs action in a transaction, and abandons it if a lock is not free within 50 ms.
+func runWithLockTimeout(ctx context.Context, s session, action func() error) error {
 	err := pgx.BeginFunc(ctx, s.conn, func(pgx.Tx) error {
 		if err := s.exec(ctx, "SET LOCAL lock_timeout = '50ms'"); err != nil {
 			return err
 		}
 		return action()
 	})
-	if coded, ok := errors.AsType[interface {
-		error
-		SQLState() string
-	}](err); ok && coded.SQLState() == "55P03" {
+	if serverError, ok := errors.AsType[*pgconn.PgError](err); ok && serverError.Code == "55P03" {
 		return nil
 	}
 	return err
@@ -143,7 +141,7 @@ func (m *maintainer) maintainIndexes(ctx context.Context, s session) error {
 	return nil
 }
 
-// dropObsoleteIndexes drops retired indexes, the remains of interrupted or needless builds, and
+// dropObsoleteIndexes drops retired indexes, the results of interrupted or unneeded builds, and
 // replica-only indexes that are no longer configured.
 func (m *maintainer) dropObsoleteIndexes(ctx context.Context, s session) error {
 	configured := []string{}
@@ -169,7 +167,7 @@ func (m *maintainer) dropObsoleteIndexes(ctx context.Context, s session) error {
 // The next call gives it its name, if the primary still has it.
 func (m *maintainer) buildIndex(ctx context.Context, s session, index pendingIndex) error {
 	if index.Built != "" {
-		return runBriefly(ctx, s, func() error { return m.finishIndex(ctx, s, index) })
+		return runWithLockTimeout(ctx, s, func() error { return m.finishIndex(ctx, s, index) })
 	}
 	started := time.Now()
 	err := s.checkExpressions(ctx, index.Expressions, index.TableName)
@@ -183,7 +181,7 @@ func (m *maintainer) buildIndex(ctx context.Context, s session, index pendingInd
 	return m.recordFailure(ctx, s, index, err)
 }
 
-// recordFailure gives the index up, unless the error is transient or its definition has changed.
+// recordFailure marks the index as not replicated, unless the error is transient or its definition has changed.
 func (m *maintainer) recordFailure(ctx context.Context, s session, index pendingIndex, cause error) error {
 	failure := describeFailure(cause)
 	if failure == "" {

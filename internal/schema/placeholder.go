@@ -94,3 +94,38 @@ func (r *reconciler) createPlaceholderOperator(ctx context.Context, operator *ob
 	}
 	return r.finishCreation(ctx, operator)
 }
+
+// createPlaceholderRelation creates a relation with o's name and columns that raises o.failure.
+func (r *reconciler) createPlaceholderRelation(ctx context.Context, o *object) error {
+	name, err := r.getQualifiedName(ctx, o)
+	if err != nil {
+		return err
+	}
+	if o.Kind == kindView {
+		err = r.replaceViewByPlaceholder(ctx, o, name)
+	} else if o.isTable() {
+		err = r.createPlaceholderTable(ctx, o, name)
+	} else {
+		return unsupportedError(o.failure)
+	}
+	if err != nil {
+		return err
+	}
+	return r.finishCreation(ctx, o)
+}
+
+func (r *reconciler) createPlaceholderTable(ctx context.Context, o *object, name string) error {
+	columns, err := r.listChildren(ctx, o.OID, classColumn)
+	if err != nil {
+		return err
+	}
+	clauses := make([]string, len(columns))
+	for index, column := range columns {
+		columnType, err := r.formatColumnType(ctx, column, true)
+		if err != nil {
+			return err
+		}
+		clauses[index] = quoteIdentifier(column.Name) + " " + columnType
+	}
+	return r.exec(ctx, "CREATE TABLE %s (%s)", name, strings.Join(clauses, ", "))
+}

@@ -199,6 +199,9 @@ func (r *reconciler) reconcileObject(ctx context.Context, o *object, isFinal boo
 	if o.Class == classBuiltin {
 		return r.reconcileBuiltin(ctx, o)
 	}
+	if o.IsPreexisting && o.previous == nil && !r.isSeeding {
+		return false, errSystemSchemaMove
+	}
 	if o.storeOID != 0 && o.Class == classRelation && o.Kind != o.previous.Kind {
 		if err := r.dropConvertedTable(ctx, o); err != nil {
 			return false, err

@@ -24,8 +24,8 @@ type replicaIndex struct {
 
 // indexFailure is the last failed build of a replica-only index on one table.
 type indexFailure struct {
-	reason string
-	at     time.Time
+	reason   string
+	failedAt time.Time
 }
 
 const identifierPattern = `(?:"(?:[^"]|"")+"|[^\s"().;]+)`
@@ -87,10 +87,10 @@ func (m *maintainer) buildReplicaIndexes(ctx context.Context, s session) error {
 			return err
 		}
 		if !exists {
-			m.noteFailure(index, tableName, "the table does not exist")
+			m.recordReplicaIndexFailure(index, tableName, "the table does not exist")
 		}
 		for _, table := range targets {
-			if time.Since(m.failures[index.marker+table.Name].at) < 10*time.Second {
+			if time.Since(m.failures[index.marker+table.Name].failedAt) < 10*time.Second {
 				continue
 			}
 			name := fmt.Sprintf("slipstream_index_%08x_%d", uint32(xxh3.HashString(index.marker)), table.OID)
@@ -99,7 +99,7 @@ func (m *maintainer) buildReplicaIndexes(ctx context.Context, s session) error {
 			}
 			err := buildReplicaIndex(ctx, s, index, table.OID, table.Name, name)
 			if failure := describeFailure(err); failure != "" {
-				m.noteFailure(index, table.Name, failure)
+				m.recordReplicaIndexFailure(index, table.Name, failure)
 			} else if err != nil {
 				return err
 			} else {
@@ -112,7 +112,7 @@ func (m *maintainer) buildReplicaIndexes(ctx context.Context, s session) error {
 
 var replicaIndexQualified = regexp.MustCompile(`^` + identifierPattern + `\.`)
 
-func (m *maintainer) noteFailure(index replicaIndex, tableName, reason string) {
+func (m *maintainer) recordReplicaIndexFailure(index replicaIndex, tableName, reason string) {
 	key := index.marker + tableName
 	if m.failures[key].reason != reason {
 		m.logger.Warn("a replica-only index cannot be built", "statement", strings.TrimPrefix(index.marker, replicaIndexMarker), "table", tableName, "reason", reason)
@@ -124,24 +124,20 @@ func buildReplicaIndex(ctx context.Context, s session, index replicaIndex, table
 	// A trial on an empty copy of the table resolves the definition's names, which may be those of
 	// an extension in the public schema, and shows what it calls.
 	var body, userFunction string
-	const undone = unsupportedError("the trial is rolled back")
-	failure, err := s.attempt(ctx, func() error {
+	failure, err := s.attemptAndRollBack(ctx, func() error {
 		if err := s.exec(ctx, `CREATE TABLE slipstream.index_trial (LIKE %s);
 			ALTER TABLE slipstream.index_trial OWNER TO %s; SET LOCAL search_path = pg_catalog, public, pg_temp;
 			CREATE INDEX index_trial_index ON slipstream.index_trial %s
 			; SET LOCAL search_path = pg_catalog, pg_temp`, tableName, superusersRole, index.body); err != nil {
 			return err
 		}
-		if err := s.conn.QueryRow(ctx, `
+		return s.conn.QueryRow(ctx, `
 			SELECT slipstream.get_index_body(i, to_regclass('slipstream.index_trial')), coalesce(slipstream.find_user_function('pg_class', i), '')
-			FROM to_regclass('slipstream.index_trial_index') i`).Scan(&body, &userFunction); err != nil {
-			return err
-		}
-		return undone
+			FROM to_regclass('slipstream.index_trial_index') i`).Scan(&body, &userFunction)
 	})
 	if err != nil {
 		return err
-	} else if failure != string(undone) {
+	} else if failure != "" {
 		return unsupportedError(failure)
 	} else if userFunction != "" {
 		return describeUserFunction(userFunction)

@@ -15,8 +15,8 @@ const (
 	firstUserOID     = 16384
 	// superusersRole holds the read privileges of the primary's superusers.
 	superusersRole = "slipstream_superusers"
-	// readerRole is a role of the replica, which may or may not exist.
-	readerRole = "slipstream_reader"
+	// ReaderRole is the replica's own role that reads every table. It may not exist yet.
+	ReaderRole = "slipstream_reader"
 )
 
 // readOnlyBuiltinRoles are the built-in roles whose membership is replicated. The others would let
@@ -28,7 +28,7 @@ func isBuiltinRole(oid uint32) bool { return oid != bootstrapRoleOID && oid < fi
 // getStoreRoleName returns the role's unquoted name on the store. A role with an empty definition is
 // a placeholder: it is referenced but not yet described, or it was dropped but still owns something.
 func getStoreRoleName(oid uint32, d *definition) string {
-	if slices.Contains([]string{"", "slipstream_store", readerRole, superusersRole}, d.Name) || strings.HasPrefix(d.Name, "slipstream_role_") {
+	if slices.Contains([]string{"", "slipstream_store", ReaderRole, superusersRole}, d.Name) || strings.HasPrefix(d.Name, "slipstream_role_") {
 		return fmt.Sprint("slipstream_role_", oid)
 	}
 	return d.Name
@@ -226,6 +226,6 @@ func (r *reconciler) reconcileDatabase(ctx context.Context, database *object) er
 	return r.setPrivileges(ctx, privilegeTarget{
 		name:  "DATABASE " + name,
 		query: "SELECT datacl, acldefault('d', datdba) FROM pg_database WHERE datname = current_database()",
-		local: map[string]string{superusersRole: "CONNECT", readerRole: "CONNECT"},
+		local: map[string]string{superusersRole: "CONNECT", ReaderRole: "CONNECT"},
 	}, database.Privileges)
 }

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,6 +64,13 @@ func (s session) attempt(ctx context.Context, action func() error) (failure stri
 	return failure, rollbackError
 }
 
+// attemptAndRollBack is attempt for an action whose effects are discarded even if it succeeds.
+func (s session) attemptAndRollBack(ctx context.Context, action func() error) (failure string, err error) {
+	const succeeded = unsupportedError("the action succeeded")
+	failure, err = s.attempt(ctx, func() error { return cmp.Or[error](action(), succeeded) })
+	return choose(failure == string(succeeded), "", failure), err
+}
+
 // tryExec is attempt for one statement.
 func (s session) tryExec(ctx context.Context, format string, arguments ...any) (failure string, err error) {
 	return s.attempt(ctx, func() error { return s.exec(ctx, format, arguments...) })
@@ -109,4 +117,18 @@ func quoteIdentifier(name string) string {
 // quoteLiteral works with either value of standard_conforming_strings.
 func quoteLiteral(value string) string {
 	return "E'" + strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(value) + "'"
+}
+
+func choose[T any](condition bool, ifTrue, ifFalse T) T {
+	if condition {
+		return ifTrue
+	}
+	return ifFalse
+}
+
+func prefixFailure(prefix string, err error) error {
+	if failure := describeFailure(err); failure != "" {
+		return unsupportedError(prefix + failure)
+	}
+	return err
 }

@@ -38,7 +38,7 @@ func (r *reconciler) refuseBuiltinTextSearch(ctx context.Context, o *object) (is
 	if !o.isTextSearch() || !o.Member {
 		return false, nil
 	}
-	oid, err := r.lookUp(ctx, o)
+	oid, err := r.findStoreOID(ctx, o)
 	if oid == 0 {
 		return false, choose(describeFailure(err) == "", err, nil)
 	}

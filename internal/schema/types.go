@@ -54,6 +54,9 @@ type Table struct {
 	Revision int64
 }
 
+// FormatName returns the unquoted name that messages and the status show.
+func (t Table) FormatName() string { return t.Schema + "." + t.Name }
+
 // SeedPlan is the work that remains after CreateObjects.
 type SeedPlan struct {
 	// Tables lists every table. The seed copies those whose State is TableReady.

@@ -39,6 +39,8 @@ type loader struct {
 	indexStatements map[change.TableID][]string
 	// isLive means that apply is running on the store, and may rename a table at any time.
 	isLive bool
+	// sourceOIDs is set with isLive. It reveals a name that means another table on the source.
+	sourceOIDs map[change.TableID]uint32
 }
 
 type tableLoad struct {
@@ -52,8 +54,8 @@ type rangeTask struct {
 	blocks scan.BlockRange
 }
 
-// load closes the snapshot as soon as every row is copied. It returns the tables that it gave up
-// on because the source changed them meanwhile.
+// load closes the snapshot as soon as every row is copied. It returns the tables that it
+// skipped because the source changed them meanwhile.
 func (l *loader) load(ctx context.Context, tables []schema.Table) (changed []schema.Table, err error) {
 	var loads []*tableLoad
 	// A table is sent to copied once, so a copy worker never waits for an index build.
@@ -102,7 +104,7 @@ func (l *loader) prepareTables(ctx context.Context, tables []schema.Table) ([]*t
 	for _, table := range tables {
 		load := &tableLoad{}
 		load.Table, err = reader.Describe(ctx, table)
-		if l.isLive && (errors.Is(err, pgx.ErrNoRows) || err == nil && load.SourceOID != uint32(table.ID)) {
+		if l.isLive && (errors.Is(err, pgx.ErrNoRows) || err == nil && load.SourceOID != l.sourceOIDs[table.ID]) {
 			err = scan.ErrTableChanged
 		}
 		if errors.Is(err, scan.ErrTableChanged) {

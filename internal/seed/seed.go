@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -84,43 +83,6 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		config.Logger.Warn("repeating the seed", "reason", err)
 	}
 }
-
-// TableCopy is a snapshot of the primary from which single tables are copied into a running store.
-type TableCopy struct {
-	History  change.History
-	Position change.Position
-
-	config   Config
-	snapshot *scan.Snapshot
-}
-
-// BeginTableCopy takes the snapshot. It does not use config.Peers: a table is copied again when its
-// rows are in doubt, or when no replica has them.
-func BeginTableCopy(ctx context.Context, config Config) (*TableCopy, error) {
-	config.setDefaults()
-	config.Progress.start(primarySourceName)
-	snapshot, err := openPrimary(ctx, config)
-	if err != nil {
-		return nil, fmt.Errorf("take a snapshot of the primary: %w", err)
-	}
-	return &TableCopy{History: snapshot.History, Position: snapshot.Position, config: config, snapshot: snapshot}, nil
-}
-
-// Run replaces the rows of tables, which apply and readers must be ignoring, with those at
-// c.Position. It returns the tables that it has copied: not those that the primary has changed since.
-func (c *TableCopy) Run(ctx context.Context, database string, tables []schema.Table) ([]schema.Table, error) {
-	changed, err := (&loader{config: c.config, database: database, snapshot: c.snapshot, isLive: true}).load(ctx, tables)
-	if err != nil {
-		return nil, err
-	}
-	c.config.Progress.setPhase(phaseCatchingUp)
-	return slices.DeleteFunc(slices.Clone(tables), func(table schema.Table) bool {
-		return slices.ContainsFunc(changed, func(other schema.Table) bool { return other.ID == table.ID })
-	}), nil
-}
-
-// Close releases the snapshot, unless Run has done so.
-func (c *TableCopy) Close() { c.snapshot.Close() }
 
 // openPrimary takes a snapshot of the primary, and logs the reason if that takes long.
 func openPrimary(ctx context.Context, config Config) (*scan.Snapshot, error) {

@@ -238,7 +238,8 @@ func TestTableChangedAfterSnapshotIsLeftForAnotherCopy(t *testing.T) {
 		once.Do(func() {
 			pgtest.Exec(t, f.conn, `SET lock_timeout = '30s'; TRUNCATE truncated; ALTER TABLE rewritten ALTER id TYPE bigint; DROP TABLE dropped;
 				ALTER TABLE swapped_a RENAME TO t; ALTER TABLE swapped_b RENAME TO swapped_a; ALTER TABLE t RENAME TO swapped_b;
-				ALTER TABLE renamed_columns RENAME a TO c; ALTER TABLE renamed_columns RENAME b TO a; ALTER TABLE renamed_columns RENAME c TO b`)
+				ALTER TABLE renamed_columns RENAME a TO c; ALTER TABLE renamed_columns RENAME b TO a; ALTER TABLE renamed_columns RENAME c TO b;
+				ALTER TABLE untouched SET (fillfactor = 50); GRANT SELECT ON untouched TO PUBLIC`)
 		})
 		return nil
 	}

@@ -95,7 +95,7 @@ func Run(ctx context.Context, config Config) ([]TableResult, error) {
 	results := make([]TableResult, len(config.Tables))
 	pending := map[change.TableID]*TableResult{}
 	for index, table := range config.Tables {
-		results[index] = TableResult{Name: table.Schema + "." + table.Name, Outcome: OutcomeUnverified}
+		results[index] = TableResult{Name: table.FormatName(), Outcome: OutcomeUnverified}
 		pending[table.ID] = &results[index]
 	}
 	for attempt := 0; attempt < maxAttempts && len(pending) > 0; attempt++ {

@@ -148,3 +148,41 @@ func TestNewReplicaSeedsFromPeer(t *testing.T) {
 		t.Errorf("the replica did not seed from its peer:\n%s", log)
 	}
 }
+
+func TestTableIsCopiedFromPeerUnlessAnOperatorAsks(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture, ReplicaCount: 2})
+	requireNoError := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	requireNoError(c.Replicas[0].Stop())
+	c.ExecPrimary(t, "ALTER TABLE account ADD token uuid DEFAULT gen_random_uuid()")
+	c.CompareTables(t)
+
+	// No snapshot of the primary can be taken until this transaction ends.
+	writer := c.ConnectPrimary(t)
+	pgtest.Exec(t, writer, "BEGIN; SELECT pg_current_xact_id()")
+	transfers := startWrites(t, c, transferSQL)
+	requireNoError(c.Replicas[0].Start())
+	c.WaitUntilCaughtUp(t)
+	reader := c.ConnectReplica(t, 0)
+	pgtest.WaitUntil(t, "the table is copied", func() bool {
+		_, err := reader.Exec(t.Context(), "SELECT count(token) FROM account")
+		return err == nil
+	})
+	transfers.stop()
+	c.CompareTables(t)
+	pgtest.Exec(t, writer, "COMMIT")
+
+	pgtest.Exec(t, connectStore(t, c, 1), "UPDATE account SET token = NULL")
+	c.ExecPrimary(t, "CREATE TABLE published_after_the_damage (id int PRIMARY KEY)")
+	c.WaitUntilCaughtUp(t)
+	for _, node := range c.Replicas {
+		expectOutput(t, []string{"resync", "account", "--admin-url", node.AdminURL()}, 0)
+	}
+	c.CompareTables(t)
+	expectOneSeed(t, c)
+}

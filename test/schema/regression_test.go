@@ -68,11 +68,19 @@ func TestRegressionScripts(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Source: *regressSource, PrimaryDSN: primary.TCPDSN()})
 	outcomes := map[string]string{}
 	compareRelations(t, c, outcomes)
+	seedCount := uint64(1)
 	for index, scripts := range groups[*regressFirst:] {
 		runScripts(t, primary, scripts)
 		compareRelations(t, c, outcomes)
 		status := c.GetReplicaStatus(t, 0)
 		t.Logf("group %d (%d scripts from %s): %d seeds; %s", *regressFirst+index, len(scripts), scripts[0], status.SeedCount, status.SeedReason)
+		// alter_table moves a table into pg_catalog, out of it, and back.
+		if slices.Contains(scripts, "alter_table") && strings.Contains(status.SeedReason, "a system schema") {
+			seedCount = min(status.SeedCount, seedCount+3)
+		}
+		if status.SeedCount != seedCount || status.WatchdogResolutions != 0 {
+			t.Fatalf("%d seeds and %d watchdog resolutions, expected %d and 0", status.SeedCount, status.WatchdogResolutions, seedCount)
+		}
 	}
 	counts := map[string]int{}
 	for _, outcome := range outcomes {
@@ -81,7 +89,6 @@ func TestRegressionScripts(t *testing.T) {
 	for _, outcome := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%s: %d", outcome, counts[outcome])
 	}
-	checkUndisturbed(t, c)
 }
 
 func readSchedule(t *testing.T) (groups [][]string) {

@@ -170,6 +170,9 @@ BEGIN
                 entries := entries || ARRAY(SELECT slipstream.make_entry('patch', class, objid, 0, 0::oid, '{"isExcluded": true}')
                     FROM pg_event_trigger_ddl_commands(), slipstream.get_class(classid) class
                     WHERE class IS NOT NULL AND (schema_name = 'information_schema' OR schema_name = 'pg_catalog' AND class = 'relation'));
+                -- No later command on such a table is examined, so it could lose its key while it is published.
+                PERFORM slipstream.set_published(objid, false) FROM pg_event_trigger_ddl_commands()
+                WHERE CASE WHEN object_type = 'table' AND schema_name IN ('pg_catalog', 'information_schema') THEN slipstream.is_published(objid) END;
             END IF;
             IF tg_tag IN ('CREATE OPERATOR CLASS', 'CREATE CAST') THEN
                 entries := entries || ARRAY(SELECT slipstream.recheck_type_users(ARRAY(

@@ -46,8 +46,10 @@ type BlockRange struct {
 }
 
 // versionExpression changes with every TRUNCATE, rewrite, rename and column change of relation c.
-// It uses xmin, so a change that was undone by a second one is noticed too.
-const versionExpression = `concat_ws('/', c.xmin, c.relfilenode, (SELECT n.xmin FROM pg_namespace n WHERE n.oid = c.relnamespace),
+// It uses the xmin of the schema and the columns, so a change that was undone by a second one is noticed
+// too. The table's own xmin also changes with a GRANT or a storage parameter. Its name suffices: the
+// table that a read has used cannot be renamed before the check, because the read still locks it.
+const versionExpression = `concat_ws('/', c.relfilenode, c.relnamespace, quote_ident(c.relname), (SELECT n.xmin FROM pg_namespace n WHERE n.oid = c.relnamespace),
     (SELECT string_agg(a.xmin::text, ',' ORDER BY a.attnum) FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0))`
 
 // describeSQL reads no table and takes no lock that outlives it. A type has a binary format if it

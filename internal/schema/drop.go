@@ -1,0 +1,105 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+)
+
+// dropOrder drops an extension before its members, and a table before its parts.
+var dropOrder = []class{classExtension, classSchema, classRelation, classPolicy, classLink, classColumn, classIndex}
+
+// dropObjects cascades, because the primary has dropped all dependent objects in the same command.
+func (r *reconciler) dropObjects(ctx context.Context) error {
+	depths := map[*object]int{}
+	for _, o := range r.dropped {
+		if o.Class == classColumn {
+			table, err := r.findCreated(ctx, classRelation, o.parent)
+			if table != nil {
+				depths[o], err = r.countAncestors(ctx, table)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	rank := func(o *object) uint { return uint(slices.Index(dropOrder, o.Class)) } // other classes last
+	slices.SortStableFunc(r.dropped, func(a, b *object) int {
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(depths[a], depths[b]))
+	})
+	for _, o := range r.dropped {
+		if err := r.dropObject(ctx, o); err != nil {
+			return fmt.Errorf("drop %s %q: %w", o.objectKey, o.Name, err)
+		}
+	}
+	return nil
+}
+
+func (r *reconciler) dropObject(ctx context.Context, o *object) error {
+	if _, isStandalone := systemCatalogs[o.Class]; !isStandalone {
+		table, err := r.findCreated(ctx, classRelation, o.parent)
+		if table == nil {
+			return err
+		}
+		r.touchTable(table.OID)
+		switch o.Class {
+		case classColumn:
+			return r.dropColumn(ctx, table, o)
+		case classIndex:
+			return r.dropIndex(ctx, table, o)
+		case classLink:
+			return r.dropLink(ctx, table, o)
+		default:
+			return r.dropPolicy(ctx, table, o)
+		}
+	}
+	if err := r.dropPartDescriptions(ctx, o); err != nil {
+		return err
+	}
+	identity, err := r.getStoreIdentity(ctx, o)
+	if identity == "" {
+		return err
+	}
+	if isMember, err := r.isExtensionMember(ctx, o); err != nil || isMember {
+		return err
+	}
+	if err := r.excludeReaders(ctx, o); err != nil {
+		return err
+	}
+	if o.Class == classRelation && o.creator == r.payload.XID {
+		// Dropping even a new partition locks its parent.
+		if err := r.excludeReaders(ctx, &object{}); err != nil {
+			return err
+		}
+	}
+	switch err := r.exec(ctx, "DROP %s CASCADE", identity); {
+	case err == nil && o.Class == classCast:
+		return r.dropCastFunctions(ctx, o)
+	case err == nil && o.failure != "":
+		return r.exec(ctx, "DROP FUNCTION IF EXISTS %s", getRefusalFunctionName(o))
+	default:
+		return err
+	}
+}
+
+// dropPartDescriptions removes the descriptions and the state that belong to a dropped relation or type.
+func (r *reconciler) dropPartDescriptions(ctx context.Context, o *object) error {
+	condition := "parent = $1 AND class = 'label'"
+	if o.Class == classRelation {
+		condition = "parent = $1 AND class <> 'label' OR class = 'link' AND oid = $1"
+		if _, err := r.conn.Exec(ctx, "DELETE FROM slipstream.table_state WHERE id = $1", o.OID); err != nil {
+			return err
+		}
+	} else if o.Class != classType {
+		return nil
+	}
+	parts, err := r.load(ctx, condition, o.OID)
+	for _, part := range parts {
+		part.isDropped = true
+		if part.Class == classLink && part.failure != "" {
+			r.touchTable(part.parent)
+		}
+	}
+	return err
+}

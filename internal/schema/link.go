@@ -1,0 +1,75 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+)
+
+// createLink attaches a partition, or adds an inheritance parent. If it fails, the parent refuses reads.
+func (r *reconciler) createLink(ctx context.Context, link *object) error {
+	r.touchTable(link.parent)
+	r.isSelectionStale = true
+	parent, parentError := r.findCreated(ctx, classRelation, link.parent)
+	child, childError := r.findCreated(ctx, classRelation, link.OID)
+	if parent == nil || child == nil {
+		return cmp.Or[error](parentError, childError, unsupportedError("the child table is missing"))
+	}
+	if isLinked, err := r.isLinked(ctx, parent, child); err != nil || isLinked {
+		return err
+	}
+	if err := r.prepareChange(ctx, child); err != nil {
+		return err
+	}
+	// Attaching locks and scans the default partition.
+	defaults, err := r.load(ctx, `class = 'relation' AND oid IN (SELECT oid FROM slipstream.object
+		WHERE parent = $1 AND class = 'link' AND definition ->> 'bound' = 'DEFAULT')`, parent.OID)
+	for _, partition := range defaults {
+		err = cmp.Or(err, r.prepareChange(ctx, partition))
+	}
+	if err != nil {
+		return err
+	}
+	childName, err := r.getRelationName(ctx, child.storeOID)
+	if err != nil {
+		return err
+	}
+	if link.Bound != "" {
+		return r.execOn(ctx, "ALTER", parent, "ATTACH PARTITION "+childName+" "+link.Bound)
+	}
+	parentName, err := r.getRelationName(ctx, parent.storeOID)
+	if err != nil {
+		return err
+	}
+	// A child can have dropped NOT NULL after it began to inherit.
+	return r.exec(ctx, `UPDATE pg_attribute SET attnotnull = false WHERE attrelid = %d AND attnotnull AND attnum > 0
+			AND attname IN (SELECT attname FROM pg_attribute WHERE attrelid = %d AND NOT attnotnull);
+		ALTER TABLE %s INHERIT %s`, parent.storeOID, child.storeOID, childName, parentName)
+}
+
+func (r *reconciler) isLinked(ctx context.Context, parent, child *object) (bool, error) {
+	return queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = $1 AND inhparent = $2)",
+		child.storeOID, parent.storeOID)
+}
+
+func (r *reconciler) dropLink(ctx context.Context, parent, link *object) error {
+	r.isSelectionStale = true
+	child, err := r.findCreated(ctx, classRelation, link.OID)
+	if child == nil {
+		return err
+	}
+	if isLinked, err := r.isLinked(ctx, parent, child); err != nil || !isLinked {
+		return err
+	}
+	if err := cmp.Or(r.excludeReaders(ctx, parent), r.excludeReaders(ctx, child)); err != nil {
+		return err
+	}
+	altered, named, action := child, parent, "NO INHERIT "
+	if link.Bound != "" {
+		altered, named, action = parent, child, "DETACH PARTITION "
+	}
+	name, err := r.getRelationName(ctx, named.storeOID)
+	if err != nil {
+		return err
+	}
+	return r.execOn(ctx, "ALTER", altered, action+name)
+}

@@ -1,0 +1,67 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+)
+
+// LoadTables returns the store's tables. It sees the calling transaction's own changes.
+func LoadTables(ctx context.Context, store *pgx.Conn) ([]Table, error) {
+	tables, err := queryRows(ctx, store, pgx.RowToStructByPos[Table], `
+		SELECT id::bigint, store_oid, nspname::text, relname::text, layout, columns, key_columns, state, reason, generation,
+		       revision + (SELECT type_revision FROM slipstream.catalog_version)
+		FROM slipstream.table_state JOIN pg_catalog.pg_class c ON c.oid = store_oid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+		WHERE is_leaf ORDER BY id`)
+	if err != nil {
+		return nil, fmt.Errorf("load the store's tables: %w", err)
+	}
+	return tables, nil
+}
+
+// RequestCopy moves a table to TableCopying, or restarts its copy. From its commit on, no snapshot
+// can plan a read of the table before MarkReady. It leaves an unreplicated or unknown table alone.
+func RequestCopy(ctx context.Context, store *pgx.Conn, id change.TableID, reason string) error {
+	_, err := store.Exec(ctx, `
+		WITH requested AS (
+			UPDATE slipstream.table_state SET state = 'copying', reason = $2, generation = generation + 1
+			WHERE id = $1 AND is_leaf AND state <> 'unreplicated' RETURNING store_oid, generation)
+		SELECT slipstream.install_guard(store_oid, generation) FROM requested`, uint32(id), reason)
+	if err != nil {
+		return fmt.Errorf("request a copy of table %d: %w", id, err)
+	}
+	return nil
+}
+
+// ErrOutdatedCopy is wrapped by MarkReady if the table has changed since its copy began.
+var ErrOutdatedCopy = errors.New("the copy is outdated")
+
+// MarkReady moves a table from TableCopying to TableReady. Snapshots that do not include its commit
+// still refuse to read the table, so it needs no barrier.
+func MarkReady(ctx context.Context, store *pgx.Conn, id change.TableID, generation int64) error {
+	result, err := store.Exec(ctx, `UPDATE slipstream.table_state SET state = 'ready', reason = ''
+		WHERE id = $1 AND generation = $2 AND state = 'copying'`, uint32(id), generation)
+	if err == nil && result.RowsAffected() == 0 {
+		err = ErrOutdatedCopy
+	}
+	if err != nil {
+		return fmt.Errorf("mark generation %d of table %d as ready: %w", generation, id, err)
+	}
+	return nil
+}
+
+// ListProblems says which objects other than tables are not replicated, and why.
+func ListProblems(ctx context.Context, store *pgx.Conn) ([]string, error) {
+	problems, err := queryRows(ctx, store, pgx.RowTo[string], `
+		SELECT pg_catalog.format('%s %I: %s', CASE class WHEN 'relation' THEN 'view' WHEN 'builtin' THEN 'function' ELSE class END, definition ->> 'name', error)
+		FROM slipstream.object WHERE error <> '' AND class NOT IN ('column', 'link', 'comment')
+		  AND (class <> 'relation' OR definition ->> 'kind' = 'v') ORDER BY 1`)
+	if err != nil {
+		return nil, fmt.Errorf("list the objects that are not replicated: %w", err)
+	}
+	return problems, nil
+}

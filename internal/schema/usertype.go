@@ -1,0 +1,111 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// resolveReference returns the store's name of a type or collation.
+func (r *reconciler) resolveReference(ctx context.Context, target reference) (string, error) {
+	if target.OID == 0 {
+		return target.SQL, nil
+	}
+	o, err := r.find(ctx, objectKey{Class: target.Class, OID: target.OID})
+	if o == nil {
+		return target.SQL, err
+	}
+	if o.storeOID == 0 || o.failure != "" && o.Kind != kindView {
+		return "", unsupportedError(fmt.Sprintf("%s is not replicated: %s", target.SQL, o.failure))
+	}
+	if o.Class == classRelation {
+		columns, err := r.listChildren(ctx, o.OID, classColumn)
+		if reason := findColumnFailure(columns); reason != "" || err != nil {
+			return "", cmp.Or[error](err, unsupportedError(fmt.Sprintf("%s is not replicated: %s", target.SQL, reason)))
+		}
+	}
+	name, err := r.getQualifiedName(ctx, o)
+	if target.Array {
+		name += "[]"
+	}
+	return name, err
+}
+
+// formatType returns a type with its COLLATE clause.
+func (r *reconciler) formatType(ctx context.Context, d *columnDefinition) (string, error) {
+	typeName, err := r.resolveReference(ctx, d.Type)
+	if err != nil || d.Collation.ID == 0 {
+		return typeName, err
+	}
+	collation, err := r.resolveReference(ctx, d.Collation)
+	return typeName + " COLLATE " + collation, err
+}
+
+// createType creates an enum, a range or a domain. A domain gets no constraints, and a range no
+// subtype_diff function: apply would evaluate them.
+func (r *reconciler) createType(ctx context.Context, o *object) error {
+	name, err := r.getQualifiedName(ctx, o)
+	if err != nil {
+		return err
+	}
+	switch o.Kind {
+	case "e":
+		labels, err := r.listLabels(ctx, o)
+		if err != nil {
+			return err
+		}
+		literals := make([]string, len(labels))
+		for index, label := range labels {
+			literals[index] = quoteLiteral(label.Name)
+		}
+		return r.exec(ctx, "CREATE TYPE %s AS ENUM (%s)", name, strings.Join(literals, ", "))
+	case "d":
+		baseType, err := r.formatType(ctx, &o.columnDefinition)
+		if err != nil {
+			return err
+		}
+		return r.exec(ctx, "CREATE DOMAIN %s AS %s", name, baseType)
+	}
+	subtype, err := r.resolveReference(ctx, o.Type)
+	if err != nil {
+		return err
+	}
+	if o.Collation.ID != 0 {
+		collation, err := r.resolveReference(ctx, o.Collation)
+		if err != nil {
+			return err
+		}
+		subtype += ", COLLATION = " + collation
+	}
+	return r.exec(ctx, "CREATE TYPE %s AS RANGE (SUBTYPE = %s, %s)", name, subtype, o.Parameters)
+}
+
+func (r *reconciler) listLabels(ctx context.Context, enum *object) ([]*object, error) {
+	labels, err := r.listChildren(ctx, enum.OID, classLabel)
+	slices.SortFunc(labels, func(a, b *object) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return labels, err
+}
+
+func (r *reconciler) alterLabels(ctx context.Context, enum *object) error {
+	labels, err := r.listLabels(ctx, enum)
+	if err != nil {
+		return err
+	}
+	position := ""
+	for _, label := range slices.Backward(labels) {
+		if label.previous == nil {
+			err = r.execOn(ctx, "ALTER", enum, "ADD VALUE "+quoteLiteral(label.Name)+position)
+		} else if label.Name != label.previous.Name {
+			if err = cmp.Or(r.excludeReaders(ctx, enum), r.restartCopies(ctx)); err == nil {
+				err = r.execOn(ctx, "ALTER", enum, "RENAME VALUE "+quoteLiteral(label.previous.Name)+" TO "+quoteLiteral(label.Name))
+			}
+		}
+		if err != nil {
+			return err
+		}
+		position = " BEFORE " + quoteLiteral(label.Name)
+	}
+	return nil
+}
