@@ -46,5 +46,11 @@ regrowth past the old size within 2 s that has written that page and skipped an 
 
 **Recycled WAL.** The fallback accepted any size of at least `relpages`, which is 0 for a table that was never analyzed. It now also requires a change since the record.
 
-`TestFileGuard` runs 12 harmless and 10 damaging histories with a crash, with a shutdown and on a running server. `TestFileGuardAcceptsConcurrentMaintenance` runs `COPY`, `VACUUM`,
+**A false alarm, found by the stress test.** On tmpfs, with 16 and 17, `pg_waldump` missed a truncation within 10 s. Given no file name, it reads the segment size from the first file that
+the directory lists, and exits if that is preallocated and still zero. The first design had the same call, and passed only because of the order of ext4's entries. The guard now names the segments.
+
+**Cost.** With 275 files, one of 400 MB and cached, a period of 2 s costs this process 6.7 ms of CPU, and 17.7 ms while it reads new pages (means of 50 and 6 periods, on tmpfs).
+Uncached pages are read at up to 4 MiB/s, or 36 MiB/s with new ones. The effect on lag was not measured by itself.
+
+`TestFileGuard` runs 13 harmless and 10 damaging histories with a crash, with a shutdown and on a running server. `TestFileGuardAcceptsConcurrentMaintenance` runs `COPY`, `VACUUM`,
 `TRUNCATE`, `VACUUM FULL`, `REINDEX CONCURRENTLY`, checkpoints and crashes beside the guard; `-guard-stress` sets its duration.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 	"regexp"
 	"strconv"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres"
@@ -50,8 +52,11 @@ func (g *FileGuard) checkLosses(ctx context.Context, conn *pgx.Conn, losses map[
 	return g.reportLosses(losses, relations)
 }
 
-// An odd value of flags includes the main fork.
-var truncationPattern = regexp.MustCompile(`desc: TRUNCATE (\S+) to (\d+) blocks flags [1357]`)
+var (
+	walSegmentPattern = regexp.MustCompile(`^[0-9A-F]{24}$`)
+	// An odd value of flags includes the main fork.
+	truncationPattern = regexp.MustCompile(`desc: TRUNCATE (\S+) to (\d+) blocks flags [1357]`)
+)
 
 // excludeTruncations deletes the losses that a truncation in the WAL explains, and applies the truncations to
 // the record. It reads from the record's WALStart or from latestStart, whichever is earlier and still exists.
@@ -63,7 +68,7 @@ func (g *FileGuard) excludeTruncations(ctx context.Context, losses map[string]pa
 	if latestStart.LSN < start.LSN || g.isRecycled(start) {
 		start = latestStart
 	}
-	output, err := g.runProgram(ctx, "pg_waldump", "--rmgr=Storage", "--start="+start.LSN.String(), "--path="+postgres.ChildDirectory+"/data/pg_wal")
+	output, err := g.dumpStorageRecords(ctx, start.LSN)
 	if err != nil {
 		return err
 	}
@@ -84,6 +89,25 @@ func (g *FileGuard) excludeTruncations(ctx context.Context, losses map[string]pa
 		}
 	}
 	return nil
+}
+
+// dumpStorageRecords returns the output of pg_waldump from start to the end of the WAL. It names the segments, because
+// pg_waldump would otherwise take their size from an arbitrary one, and fail if that is preallocated and still zero.
+func (g *FileGuard) dumpStorageRecords(ctx context.Context, start pglogrepl.LSN) (string, error) {
+	// The store has initdb's segment size, and never leaves its first timeline.
+	const walSegmentBytes, timeline = 16 << 20, 1
+	firstSegment := fmt.Sprintf("%08X%08X%08X", timeline, uint32(start>>32), uint32(start)/walSegmentBytes)
+	entries, err := os.ReadDir(g.getFilePath("pg_wal"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	lastSegment := firstSegment
+	for _, entry := range entries {
+		if walSegmentPattern.MatchString(entry.Name()) {
+			lastSegment = max(lastSegment, entry.Name())
+		}
+	}
+	return g.runProgram(ctx, "pg_waldump", "--rmgr=Storage", "--start="+start.String(), "--path="+postgres.ChildDirectory+"/data/pg_wal", firstSegment, lastSegment)
 }
 
 func (g *FileGuard) isRecycled(location walLocation) bool {

@@ -94,6 +94,15 @@ func (f *guardFixture) recycleWAL() {
 	f.exec("INSERT INTO big VALUES (0)", "SELECT pg_switch_wal()", "INSERT INTO big VALUES (-1)", "CHECKPOINT")
 }
 
+// preallocateWAL adds so many segments of zeros that one of them is likely to be listed first.
+func (f *guardFixture) preallocateWAL() {
+	for index := range 200 {
+		path := filepath.Join(f.server.DataDirectory(), "pg_wal", fmt.Sprintf("0000000100000009%08X", index))
+		f.require(errors.Join(os.WriteFile(path, nil, 0o600), os.Chmod(path, 0o644), os.Truncate(path, 16<<20)))
+		f.t.Cleanup(func() { _ = os.Remove(path) })
+	}
+}
+
 // startServer starts the stopped server as a new replica process does.
 func (f *guardFixture) startServer() {
 	f.guard = NewFileGuard(f.server.Server, f.guard.record.path)
@@ -127,6 +136,7 @@ func TestFileGuard(t *testing.T) {
 					f.truncateByVacuum()
 					f.exec("UPDATE pg_class SET relpages = 1000 WHERE relname = 'big'")
 				}},
+				{name: "vacuum beside preallocated WAL", run: func(f *guardFixture) { f.preallocateWAL(); f.truncateByVacuum() }},
 				{name: "vacuum in recycled WAL", run: func(f *guardFixture) { f.truncateByVacuum(); f.recycleWAL() }},
 				{name: "truncate", run: func(f *guardFixture) { f.exec("TRUNCATE big") }},
 				{name: "rewrite", run: func(f *guardFixture) { f.exec("VACUUM FULL big", "VACUUM FULL pg_class", "CHECKPOINT") }},
