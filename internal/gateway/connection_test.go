@@ -85,6 +85,11 @@ func writeCertificate(t *testing.T) (certificateFile, keyFile string) {
 	return certificateFile, keyFile
 }
 
+// remoteConn reports the address of another host.
+type remoteConn struct{ *net.TCPConn }
+
+func (remoteConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
+
 func TestTLSWithChannelBinding(t *testing.T) {
 	t.Parallel()
 	certificateFile, keyFile := writeCertificate(t)
@@ -97,9 +102,8 @@ func TestTLSWithChannelBinding(t *testing.T) {
 	}
 	r.expectLoginError("28P01", keywords, "password=wrong")
 
-	// A pipe has no loopback address.
-	remoteClient, remoteServer := net.Pipe()
-	go r.server.serveConnection(t.Context(), remoteServer)
+	remoteServer, remoteClient := openTCPPair(t)
+	go r.server.serveConnection(t.Context(), remoteConn{remoteServer})
 	startup, _ := (&pgproto3.StartupMessage{ProtocolVersion: protocolVersion, Parameters: map[string]string{"user": "reader"}}).Encode(nil)
 	_, _ = remoteClient.Write(startup)
 	if response, _ := io.ReadAll(remoteClient); !strings.Contains(string(response), "requires TLS") {

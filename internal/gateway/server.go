@@ -33,6 +33,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -98,6 +99,7 @@ type Server struct {
 	mockSaltKey string
 	catalog     *catalog
 	metrics     metrics
+	waitPolicy  *waitPolicy
 
 	defaultMaxStaleness atomic.Int64
 	isDraining          atomic.Bool
@@ -132,6 +134,7 @@ func Listen(config Config) (*Server, error) {
 		mockSaltKey:   rand.Text(),
 		catalog:       newCatalog(config.Store),
 		metrics:       newMetrics(),
+		waitPolicy:    newWaitPolicy(runtime.GOMAXPROCS(0)),
 		largeMessages: semaphore.NewWeighted(largeMessageBudget),
 		sockets:       semaphore.NewWeighted(int64(config.MaxConnections + maxHandshakes)),
 		logins:        semaphore.NewWeighted(int64(config.MaxConnections)),
@@ -184,6 +187,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	monitorCtx, stopMonitor := context.WithCancel(context.WithoutCancel(ctx))
 	var monitor sync.WaitGroup
 	monitor.Go(func() { s.monitorSessions(monitorCtx) })
+	monitor.Go(func() { s.waitPolicy.sampleIdleCPUs(monitorCtx) })
 	context.AfterFunc(ctx, func() { _ = s.listener.Close() })
 
 	for ctx.Err() == nil {
@@ -232,8 +236,12 @@ func (s *Server) drainSessions() {
 }
 
 func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
-	conn = newRawSocket(conn)
-	client := &session{server: s, socket: conn, client: conn, acceptedAt: time.Now()}
+	socket, err := newRawSocket(conn, s.waitPolicy)
+	if err != nil {
+		s.config.Logger.Warn("the gateway could not set up a connection", "error", err)
+		return
+	}
+	client := &session{server: s, socket: socket, client: socket, acceptedAt: time.Now()}
 	defer client.close()
 	defer func() {
 		// One client's input must not end the replica, which also applies changes.

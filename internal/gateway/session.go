@@ -33,7 +33,7 @@ const (
 type session struct {
 	server *Server
 	// socket is the TCP connection under client. Other goroutines only set its deadlines.
-	socket net.Conn
+	socket *rawSocket
 	client net.Conn
 
 	clientReader         messageReader

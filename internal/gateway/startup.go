@@ -3,11 +3,9 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
 	"io"
-	"net"
 	"slices"
 	"strings"
 	"time"
@@ -140,110 +138,4 @@ func (s *session) decodeStartupParameters(fields *fieldReader, version int) map[
 			encodeUint32(protocolVersion), encodeUint32(uint32(len(unknownOptions))), strings.Join(unknownOptions, ""))
 	}
 	return parameters
-}
-
-// listLoginSettings returns the names with the gateway's prefix that the client or its role sets.
-func (l *login) listLoginSettings() []string {
-	names := slices.Clone(l.settingNames)
-	for name := range l.parameters {
-		names = append(names, name)
-	}
-	for option := range strings.FieldsSeq(statement.LowerASCII(l.parameters["options"])) {
-		name, _, _ := strings.Cut(option, "=")
-		for _, flag := range []string{"--", "-c"} {
-			name = strings.TrimPrefix(name, flag)
-		}
-		names = append(names, strings.ReplaceAll(name, "-", "_"))
-	}
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, settingPrefix) })
-}
-
-// connectBackend logs in to the store as the client's role and completes the client's handshake.
-// The store itself checks LOGIN, CONNECT and connection limits.
-func (s *session) connectBackend() bool {
-	parameters, statedNames := s.login.parameters, s.login.listLoginSettings()
-	for _, name := range statedNames {
-		if err := checkSettingName(name); err != nil {
-			s.abort(err)
-			return false
-		}
-	}
-	// A startup parameter is what RESET returns to, but it would override a default of the role.
-	for index, name := range settingNames {
-		if !slices.Contains(statedNames, name) {
-			parameters[name] = defaultSettings[index]
-		}
-	}
-	s.settings.loginStatesStaleness = slices.Contains(statedNames, maxStalenessSetting)
-	parameters["database"], parameters["default_transaction_read_only"] = s.login.store.Database, "on"
-	delete(parameters, "replication")
-
-	b := &s.backend
-	conn, err := net.DialTimeout("unix", s.login.store.SocketPath, handshakeTimeout)
-	if err != nil {
-		s.refuseConnection("its store is not running")
-		return false
-	}
-	conn = newRawSocket(conn)
-	b.conn, b.reader, b.socketPath = conn, newMessageReader(conn, backendBufferSize), s.login.store.SocketPath
-	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
-	fields := []string{encodeUint32(protocolVersion)}
-	for name, value := range parameters {
-		fields = append(fields, name, terminator, value, terminator)
-	}
-	// A startup message has no type byte. A failed write shows as a failed read.
-	_, _ = conn.Write(appendMessage(nil, 0, append(fields, terminator)...)[1:])
-	s.clientOutput = appendMessage(s.clientOutput, 'R', encodeUint32(authenticationOK))
-	if !s.relayStartupResponses() || !s.readLoginSettings() {
-		return false
-	}
-
-	cancelKey := make([]byte, 4)
-	_, _ = rand.Read(cancelKey)
-	s.cancelKey = string(cancelKey)
-	s.clientOutput = appendMessage(s.clientOutput, 'K', encodeUint32(b.processID), s.cancelKey)
-	s.clientOutput = appendMessage(s.clientOutput, 'Z', "I")
-	s.clientReader = newMessageReader(s.client, clientBufferSize)
-	_ = conn.SetDeadline(time.Time{})
-	_ = s.socket.SetDeadline(time.Time{})
-	return true
-}
-
-func (s *session) relayStartupResponses() bool {
-	b := &s.backend
-	for b.status == 0 && s.fatalError == nil {
-		message, size := s.peekResponse()
-		if message == nil {
-			break
-		}
-		fields := fieldReader{rest: message[headerSize:]}
-		switch message[0] {
-		case 'R':
-			if fields.readInt32() != authenticationOK {
-				s.abort(newError(codeInternalError, "the store asked for a password on its private socket"))
-			}
-		case 'K':
-			b.processID, b.cancelKey = uint32(fields.readInt32()), string(fields.rest)
-		case 'S':
-			s.relayParameterStatus(fields.rest)
-		case 'Z':
-			b.status = fields.readByte()
-		case 'E':
-			s.relayError(&request{}, message, size)
-			continue
-		}
-		s.transferResponse(size, message[0] == 'N')
-	}
-	return s.fatalError == nil
-}
-
-// readLoginSettings refuses the login if its options or the role's defaults hold an invalid value.
-func (s *session) readLoginSettings() bool {
-	values, ok := s.showSettings()
-	if !ok {
-		s.abort(newError(codeInternalError, "could not read the session's settings"))
-	} else if err := s.settings.update(values); err != nil {
-		s.abort(err)
-	}
-	return s.fatalError == nil
 }

@@ -11,13 +11,15 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"slipstream/internal/notify"
 )
 
 const (
 	// rotationInterval is how long one transaction keeps exporting. Its first export pins xmin.
 	rotationInterval = 50 * time.Millisecond
-	// lingerTime is how long an exporter stays open after its last import.
-	lingerTime = 50 * time.Millisecond
+	// retentionTime is how long an exporter stays open after its last import.
+	retentionTime = 50 * time.Millisecond
 	// importTimeout is how long a retired exporter waits for FinishImport, which for a long query
 	// comes long after the import itself. An import that really is this late fails.
 	importTimeout = 5 * time.Second
@@ -30,8 +32,10 @@ const (
 	disableTimeoutsSQL = `SELECT pg_catalog.set_config(name, '0', false) FROM pg_catalog.pg_settings WHERE name IN
 		('statement_timeout', 'lock_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout', 'transaction_timeout')`
 	// Under READ COMMITTED each export takes a new snapshot.
-	beginSQL  = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY;"
+	beginSQL  = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY"
 	exportSQL = "SELECT pg_catalog.pg_export_snapshot(), pg_catalog.pg_current_snapshot()"
+	// Each connection prepares beginSQL and exportSQL under these names.
+	beginStatement, exportStatement = "begin", "export"
 	// An import and a horizon computation both hold ProcArrayLock in share mode, and a transaction
 	// without an ID clears its xmin with no lock, so a concurrent VACUUM could miss the xmin of
 	// both importer and exporter. A transaction with an ID ends under the exclusive lock.
@@ -48,10 +52,10 @@ type exportedSnapshot struct {
 
 // exporter is one open transaction that has exported snapshots.
 type exporter struct {
-	conn      *pgconn.PgConn
-	startedAt time.Time
-	retiredAt time.Time // zero while it may export or holds the newest snapshot
-	exporting bool      // exportSnapshot is using conn
+	conn        *pgconn.PgConn
+	startedAt   time.Time
+	retiredAt   time.Time // zero while it may export or holds the newest snapshot
+	isExporting bool      // exportSnapshot is using conn
 
 	importCount  atomic.Int64 // leases whose import has not finished
 	lastImportAt atomic.Int64 // nanoseconds after startedAt
@@ -67,7 +71,7 @@ func (e *exporter) canEnd(now time.Time) bool {
 		return false
 	}
 	return now.Sub(e.retiredAt) >= importTimeout ||
-		e.importCount.Load() == 0 && now.Sub(e.startedAt)-time.Duration(e.lastImportAt.Load()) >= lingerTime
+		e.importCount.Load() == 0 && now.Sub(e.startedAt)-time.Duration(e.lastImportAt.Load()) >= retentionTime
 }
 
 // exporterPool rotates exporters over a few connections. Its mutex is never held during I/O.
@@ -93,28 +97,28 @@ func (p *exporterPool) exportSnapshot(ctx context.Context) (*exportedSnapshot, e
 	return exported, err
 }
 
-func (p *exporterPool) tryExport(ctx context.Context, reconnect bool) (*exportedSnapshot, error) {
+func (p *exporterPool) tryExport(ctx context.Context, needsNewConnection bool) (*exportedSnapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 
 	p.mutex.Lock()
-	generation, selected, sql := p.generation, p.newest, exportSQL
+	generation, selected := p.generation, p.newest
 	// Without an idle connection the newest exporter continues, so that apply does not wait for a connect.
-	if selected == nil || reconnect || len(p.idle) > 0 && time.Since(selected.startedAt) >= rotationInterval {
-		selected, sql = &exporter{startedAt: time.Now()}, beginSQL+exportSQL
-		if !reconnect && len(p.idle) > 0 {
+	if selected == nil || needsNewConnection || len(p.idle) > 0 && time.Since(selected.startedAt) >= rotationInterval {
+		selected = &exporter{startedAt: time.Now()}
+		if !needsNewConnection && len(p.idle) > 0 {
 			selected.conn, p.idle = p.idle[len(p.idle)-1], p.idle[:len(p.idle)-1]
 		}
 		p.open = append(p.open, selected)
 	}
-	selected.exporting = true
+	selected.isExporting = true
 	p.mutex.Unlock()
 
-	exported, err := p.runExport(ctx, selected, sql)
+	exported, err := p.runExport(ctx, selected)
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	selected.exporting = false
+	selected.isExporting = false
 	if err == nil && generation != p.generation {
 		err = errors.New("the exporters were closed during the export")
 	}
@@ -129,13 +133,18 @@ func (p *exporterPool) tryExport(ctx context.Context, reconnect bool) (*exported
 	return exported, nil
 }
 
-func (p *exporterPool) runExport(ctx context.Context, selected *exporter, sql string) (exported *exportedSnapshot, err error) {
+func (p *exporterPool) runExport(ctx context.Context, selected *exporter) (exported *exportedSnapshot, err error) {
 	if selected.conn == nil {
 		if selected.conn, err = p.openConnection(ctx); err != nil {
 			return nil, err
 		}
 	}
-	results, err := selected.conn.Exec(ctx, sql).ReadAll()
+	var batch pgconn.Batch
+	if selected.conn.TxStatus() == 'I' {
+		batch.ExecPrepared(beginStatement, nil, nil, nil)
+	}
+	batch.ExecPrepared(exportStatement, nil, nil, nil)
+	results, err := selected.conn.ExecBatch(ctx, &batch).ReadAll()
 	if err != nil {
 		return nil, err
 	}
@@ -157,36 +166,34 @@ func (p *exporterPool) markNewest(newest *exporter) {
 
 // retireExporters ends retired exporters and keeps one connection ready, until ctx ends.
 func (p *exporterPool) retireExporters(ctx context.Context) {
-	ticker := time.NewTicker(retirementInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		var ended []*pgconn.PgConn
-		now := time.Now()
-		p.mutex.Lock()
-		p.open = slices.DeleteFunc(p.open, func(e *exporter) bool {
-			canEnd := e.canEnd(now)
-			if canEnd {
-				ended = append(ended, e.conn)
-			}
-			return canEnd
-		})
-		generation := p.generation
-		needsConnection := p.newest != nil && len(p.idle)+len(ended) == 0 && len(p.open) < maxExporters
-		p.mutex.Unlock()
+	_ = notify.RepeatPeriodically(ctx, retirementInterval, func() error {
+		p.recycleConnections(ctx)
+		return nil
+	})
+}
 
-		for _, conn := range ended {
-			p.addIdleConnection(ctx, generation, func(ctx context.Context) (*pgconn.PgConn, error) {
-				return conn, conn.Exec(ctx, endSQL).Close()
-			})
+func (p *exporterPool) recycleConnections(ctx context.Context) {
+	var ended []*pgconn.PgConn
+	now := time.Now()
+	p.mutex.Lock()
+	p.open = slices.DeleteFunc(p.open, func(e *exporter) bool {
+		canEnd := e.canEnd(now)
+		if canEnd {
+			ended = append(ended, e.conn)
 		}
-		if needsConnection {
-			p.addIdleConnection(ctx, generation, p.openConnection)
-		}
+		return canEnd
+	})
+	generation := p.generation
+	needsConnection := p.newest != nil && len(p.idle)+len(ended) == 0 && len(p.open) < maxExporters
+	p.mutex.Unlock()
+
+	for _, conn := range ended {
+		p.addIdleConnection(ctx, generation, func(ctx context.Context) (*pgconn.PgConn, error) {
+			return conn, conn.Exec(ctx, endSQL).Close()
+		})
+	}
+	if needsConnection {
+		p.addIdleConnection(ctx, generation, p.openConnection)
 	}
 }
 
@@ -211,7 +218,9 @@ func (p *exporterPool) openConnection(ctx context.Context) (*pgconn.PgConn, erro
 	if err != nil {
 		return nil, fmt.Errorf("connect to the store: %w", err)
 	}
-	return conn, conn.Exec(ctx, disableTimeoutsSQL).Close()
+	_, beginErr := conn.Prepare(ctx, beginStatement, beginSQL, nil)
+	_, exportErr := conn.Prepare(ctx, exportStatement, exportSQL, nil)
+	return conn, errors.Join(beginErr, exportErr, conn.Exec(ctx, disableTimeoutsSQL).Close())
 }
 
 // closeAll closes every connection in the background. One that is in use is closed by its user.
@@ -220,7 +229,7 @@ func (p *exporterPool) closeAll() {
 	defer p.mutex.Unlock()
 	p.generation++
 	for _, e := range p.open {
-		if !e.exporting {
+		if !e.isExporting {
 			p.closeConnection(e.conn)
 		}
 	}

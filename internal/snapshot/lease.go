@@ -24,16 +24,16 @@ type Reader interface {
 
 // Lease is the right to read one snapshot. Only Share may be called from another goroutine than the holder's.
 type Lease struct {
-	publisher *Publisher
-	reader    Reader
-	snapshot  *exportedSnapshot
-	position  change.Position
-	importing bool // the lease keeps the snapshot's exporter open
+	publisher   *Publisher
+	reader      Reader
+	snapshot    *exportedSnapshot
+	position    change.Position
+	isImporting bool // the lease keeps the snapshot's exporter open
 
 	// Written by the holder under publisher.mutex.
 	freshAsOf, arrivedAt, grantedAt Instant
 
-	revoked bool // guarded by publisher.mutex
+	isRevoked bool // guarded by publisher.mutex
 }
 
 // TryAcquire returns a lease on the newest snapshot, or nil if Acquire would wait or refuse.
@@ -62,12 +62,12 @@ func (p *Publisher) Acquire(ctx context.Context, demand Demand, reader Reader) (
 			hasDemandedHeartbeat = true
 		}
 		timeout := demand.WaitTimeout
-		if current.barrier {
+		if current.hasBarrier {
 			timeout = max(timeout, minBarrierWait)
 		}
 		remaining := timeout - now.Sub(arrivedAt)
 		if remaining <= 0 {
-			if current.barrier {
+			if current.hasBarrier {
 				return nil, &RefusedError{CauseBarrier, "the replica is applying a schema change or TRUNCATE"}
 			}
 			return nil, demand.explainRefusal(current.position, current.freshAsOf, now)
@@ -83,11 +83,11 @@ func (p *Publisher) grantLease(demand Demand, reader Reader, arrivedAt, now Inst
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	current := p.state.Load()
-	if current.snapshot == nil || current.barrier || !demand.isMetBy(current.position, current.freshAsOf, arrivedAt, now) {
+	if current.snapshot == nil || current.hasBarrier || !demand.isMetBy(current.position, current.freshAsOf, arrivedAt, now) {
 		return nil, current
 	}
 	lease := &Lease{
-		publisher: p, reader: reader, snapshot: current.snapshot, position: current.position, importing: true,
+		publisher: p, reader: reader, snapshot: current.snapshot, position: current.position, isImporting: true,
 		freshAsOf: current.freshAsOf, arrivedAt: arrivedAt, grantedAt: now,
 	}
 	current.snapshot.exporter.importCount.Add(1)
@@ -103,8 +103,8 @@ func (l *Lease) Visibility() string { return l.snapshot.visibility }
 
 // FinishImport reports that the store has executed or skipped the import.
 func (l *Lease) FinishImport() {
-	if l.importing {
-		l.importing = false
+	if l.isImporting {
+		l.isImporting = false
 		l.snapshot.exporter.finishImport()
 	}
 }
@@ -119,7 +119,7 @@ func (l *Lease) Renew(demand Demand) bool {
 	l.publisher.mutex.Lock()
 	defer l.publisher.mutex.Unlock()
 	current := l.publisher.state.Load()
-	if current.snapshot != l.snapshot || current.barrier || !demand.isMetBy(l.position, current.freshAsOf, now, now) {
+	if current.snapshot != l.snapshot || current.hasBarrier || !demand.isMetBy(l.position, current.freshAsOf, now, now) {
 		return false
 	}
 	l.freshAsOf, l.arrivedAt, l.grantedAt = current.freshAsOf, now, now
@@ -140,7 +140,7 @@ func (l *Lease) Share(demand Demand, reader Reader) (*Lease, error) {
 	p, now := l.publisher, Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if _, held := p.leases[l]; !held || l.revoked || p.state.Load().barrier {
+	if _, isHeld := p.leases[l]; !isHeld || l.isRevoked || p.state.Load().hasBarrier {
 		return nil, &RevokedError{Reason: "the transaction that exported the snapshot has ended or is being ended"}
 	}
 	shared := &Lease{publisher: p, reader: reader, snapshot: l.snapshot, position: l.position, freshAsOf: l.freshAsOf, arrivedAt: now, grantedAt: now}

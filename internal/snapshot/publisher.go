@@ -62,10 +62,10 @@ type state struct {
 	position  change.Position
 	freshAsOf Instant // zero while unknown
 	// confirmed is the latest confirmation. Its position may not be published yet.
-	confirmed confirmation
-	barrier   bool
-	reason    string
-	replaced  chan struct{}
+	confirmed  confirmation
+	hasBarrier bool
+	reason     string
+	replaced   chan struct{}
 }
 
 // waitForReplacement returns nil after the next change of state or after timeout, or the cause of the end of ctx.
@@ -170,8 +170,8 @@ func (p *Publisher) ConfirmFresh(token uint64, position change.Position) {
 // short grace time, and returns when no lease is left. It is idempotent.
 func (p *Publisher) BeginBarrier(ctx context.Context) error {
 	p.mutex.Lock()
-	if next := *p.state.Load(); !next.barrier {
-		next.barrier = true
+	if next := *p.state.Load(); !next.hasBarrier {
+		next.hasBarrier = true
 		p.replaceState(next)
 	}
 	if len(p.leases) == 0 {
@@ -230,8 +230,8 @@ func (p *Publisher) replaceState(next state) {
 // revokeLeases requires mutex.
 func (p *Publisher) revokeLeases(reason string) {
 	for lease := range p.leases {
-		if !lease.revoked {
-			lease.revoked = true
+		if !lease.isRevoked {
+			lease.isRevoked = true
 			lease.reader.Interrupt(&RevokedError{Reason: reason})
 		}
 	}
