@@ -185,9 +185,14 @@ func (s *rawSocket) tryReceive(epollDescriptor uintptr) bool {
 	return true
 }
 
-// receiveOnThread spins, sleeps or does neither, as the policy decides. It reports whether the Read has finished.
+// receiveOnThread spins or sleeps if the client and the backend both answered quickly last time, and the
+// policy allows it. It reports whether the Read has finished.
 func (s *rawSocket) receiveOnThread(epollDescriptor uintptr) bool {
-	if s.lastWait > maxSleepTime {
+	if s.peer == nil {
+		return false
+	}
+	expectedWait := max(s.lastWait, s.peer.lastWait)
+	if expectedWait > maxSleepTime {
 		return false
 	}
 	maySleep, maySpin := s.policy.beginWait()
@@ -196,7 +201,7 @@ func (s *rawSocket) receiveOnThread(epollDescriptor uintptr) bool {
 	}
 	defer s.policy.endWait()
 	_ = s.setWatched(epollDescriptor, false) // A failure only causes needless wakeups.
-	if maySpin && s.peer != nil && max(s.lastWait, s.peer.lastWait) < maxSpinTime {
+	if maySpin && expectedWait < maxSpinTime {
 		for time.Since(s.waitStartedAt) < maxSpinTime {
 			// The kernel often queues the process that has to answer on this CPU.
 			_, _, _ = syscall.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)

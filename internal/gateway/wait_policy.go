@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// maxSleepTime bounds a wait in ppoll, and the previous wait of a socket that tries one.
+	// maxSleepTime bounds a wait in ppoll, and the previous waits of a session that tries one.
 	maxSleepTime = time.Millisecond
-	// maxSpinTime bounds a busy wait, and the previous waits of both sockets of a session that tries one.
+	// maxSpinTime bounds a busy wait, and the previous waits of a session that tries one.
 	maxSpinTime = 500 * time.Microsecond
 	// minIdleFraction is the part of the machine's CPU time that must be idle for sessions to spin.
 	minIdleFraction    = 0.25

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -25,8 +26,9 @@ type Instant int64
 // Now returns the present Instant.
 func Now() Instant {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", err))
+	// unix.ClockGettime would announce the call to Go's scheduler, which wakes its monitor thread for every query.
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0); errno != 0 {
+		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", errno))
 	}
 	return Instant(now.Nano())
 }
