@@ -58,3 +58,18 @@ publication, four scripts print other output: `alter_table`, `event_trigger`, `o
 
 Failures fixed on the way: the hash index of a 1,100-column keyless table exceeded a `pg_index` row and looped through seeds; a user's base type stopped the WAL decoder; a `_RETURN` rule
 caused a seed. Not fixed: `encoding` writes invalid UTF-8 through a C function, which causes a seed when its table is published, so the last run skips it.
+
+### Second run
+
+`TestRegressionScripts` now does this, always with FULL, and also compares right after a seed. Each row ran in five or six pieces: the groups before a piece precede its seed.
+Counts are those of the last piece, without partitioned tables. Views that read catalogs, the clock or samples are skipped, and the scripts' output is not compared.
+
+| Run | Tables that match | Refused with a reason | Views that match | Wrong, in any piece | Seeds after the first |
+|---|---|---|---|---|---|
+| 15, pgoutput | 517 | 28 | 40 | 0 | 1 |
+| 15, WAL | 517 | 28 | 40 | 0 | 2 |
+| 18, pgoutput | 580 | 67 | 43 | 0 | 1 |
+| 18, WAL | 580 | 67 | 43 | 0 | 1 |
+
+One seed in each run is intended: `alter_table` moves a table into `pg_catalog`. The other was a race. `CREATE INDEX CONCURRENTLY` holds no lock when its trigger fires, so
+the trigger and a relay can both publish a deferred table, and the trigger reported the duplicate as a failure. It now accepts the other's result.

@@ -70,5 +70,8 @@ Under the full load, a 500-row table that was altered during a seed stayed unrea
 open rebill. A peer that already has the table now supplies it, at a position not before the replica's own. `resync` keeps the primary, and so does every second attempt
 after a failure. A rewrite that reaches all replicas at once still waits, because no peer has the table then.
 
+A replica that was up to 60 s behind also held a copy's snapshot on the primary while it caught up. It now waits until it is fresh, and releases the snapshot after 5 s.
+The price is that a replica that stays more than 5 s behind cannot copy from the primary.
+
 The same runs copied tables twice without any DDL. A table's version included its `pg_class.xmin`, which changes when the peer adapts its fillfactor. It now has the name
 and the file number instead.

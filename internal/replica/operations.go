@@ -122,7 +122,7 @@ func (n *node) verifyTables(ctx context.Context, request operator.TablesRequest)
 		},
 		OpenStore: func(ctx context.Context, minimum change.Position) (*scan.Snapshot, error) {
 			return scan.OpenStore(ctx, n.connectDatabase, func(export func(change.Position)) error {
-				if err := waitUntilCommitted(ctx, engine, minimum); err != nil {
+				if err := waitUntilCommitted(ctx, engine, minimum, positionTimeout); err != nil {
 					return err
 				}
 				return runBetweenCommits(engine, func(position change.Position) error { export(position); return nil })

@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
+	"slipstream/internal/gateway"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed"
@@ -20,6 +21,12 @@ const (
 	positionPollPeriod = 2 * time.Millisecond
 	minCopyRetryDelay  = 100 * time.Millisecond
 	maxCopyRetryDelay  = 30 * time.Second
+	// freshnessTimeout bounds the wait of a stale replica before it tries a copy anyway.
+	freshnessTimeout = 30 * time.Second
+	// primarySnapshotTimeout bounds the time for which a copy's snapshot holds back the primary's vacuum while
+	// the engine is still behind it. positionTimeout is that bound for a peer's snapshot and for a verification.
+	primarySnapshotTimeout = 5 * time.Second
+	positionTimeout        = 2 * time.Minute
 )
 
 // errCopyOutdated ends a copy whose tables were changed by DDL. It is no failure: a new copy follows.
@@ -66,6 +73,7 @@ func (c *tableCopier) run(ctx context.Context) error {
 			return ctx.Err()
 		case <-c.tableCopyRequests:
 		}
+		c.waitUntilFresh(ctx)
 		err := c.useDatabase(ctx, c.database, func(conn *pgx.Conn) error {
 			tables, err := schema.LoadTables(ctx, conn)
 			if tables = slices.DeleteFunc(tables, func(table schema.Table) bool { return table.State != schema.TableCopying }); len(tables) == 0 {
@@ -110,7 +118,11 @@ func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []s
 		return err
 	}
 	defer source.Close()
-	if err := waitUntilCommitted(ctx, c.engine, source.Position); err != nil {
+	timeout := positionTimeout
+	if source.IsFromPrimary() {
+		timeout = primarySnapshotTimeout
+	}
+	if err := waitUntilCommitted(ctx, c.engine, source.Position, timeout); err != nil {
 		return err
 	}
 	guard, err := newDefinitionGuard(ctx, conn, source.Tables)
@@ -156,15 +168,21 @@ func (c *tableCopier) openSource(ctx context.Context, hold *relay.RetentionHold,
 	return source, err
 }
 
-// waitUntilCommitted is for a caller that holds a snapshot of the primary, so it fails if the engine is far behind.
-func waitUntilCommitted(ctx context.Context, engine *apply.Engine, position change.Position) error {
-	const timeout = 2 * time.Minute
+// waitUntilFresh delays a copy while the engine has a backlog, which it would have to apply before the snapshot can be read.
+func (c *tableCopier) waitUntilFresh(ctx context.Context) {
+	deadline := time.Now().Add(freshnessTimeout)
+	for ctx.Err() == nil && time.Now().Before(deadline) && !isFresh(c.publisher.Status(), gateway.DefaultMaxStaleness) {
+		time.Sleep(10 * positionPollPeriod)
+	}
+}
+
+func waitUntilCommitted(ctx context.Context, engine *apply.Engine, position change.Position, timeout time.Duration) error {
 	for deadline := time.Now().Add(timeout); engine.GetCommitted() < position; time.Sleep(positionPollPeriod) {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("the replica is at %s and did not reach the primary's position %s within %s", engine.GetCommitted(), position, timeout)
+			return fmt.Errorf("the replica is at %s and did not reach the snapshot's position %s within %s", engine.GetCommitted(), position, timeout)
 		}
 	}
 	return nil

@@ -105,6 +105,27 @@ func TestTypeChangeDuringAWrite(t *testing.T) {
 	}
 }
 
+func TestCommandAndRelayPublishTheSameTable(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (k int PRIMARY KEY, v e); INSERT INTO t VALUES (1, 'a')")
+	p.exec("SELECT slipstream.emit_payload(pg_current_snapshot(), ARRAY[slipstream.defer_table('t'::regclass)])")
+	relay, user := p.primaryServer.Open(t), p.primaryServer.Open(t)
+	pgtest.Exec(t, relay, "BEGIN; SELECT slipstream.capture_untriggered()")
+	result := make(chan error, 1)
+	go func() {
+		_, err := user.Exec(t.Context(), "CREATE CAST (e AS text) WITH INOUT AS IMPLICIT") // It locks no table.
+		result <- err
+	}()
+	pgtest.WaitUntil(t, "the command's trigger waits for the table", func() bool {
+		return len(result) > 0 || pgtest.QueryValue[bool](t, p.primary, "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 't'::regclass AND NOT granted)")
+	})
+	pgtest.Exec(t, relay, "COMMIT")
+	p.must(<-result)
+	p.must(p.replay())
+	p.copyTables()
+	p.checkMatch()
+}
+
 func TestSeedDetectsRenameAfterItsSnapshot(t *testing.T) {
 	t.Parallel()
 	p := startPrimary(t, `CREATE SCHEMA s; CREATE TYPE e AS ENUM ('a'); CREATE TYPE unused AS ENUM ('a'); CREATE FUNCTION f() RETURNS int RETURN 1;

@@ -99,5 +99,8 @@ func (c *TableCopy) Run(ctx context.Context, database string, tables []schema.Ta
 	}), nil
 }
 
+// IsFromPrimary reports whether the snapshot is held on the primary.
+func (c *TableCopy) IsFromPrimary() bool { return c.Source == primarySourceName }
+
 // Close releases the snapshot, unless Run has done so.
 func (c *TableCopy) Close() { c.snapshot.Close() }

@@ -132,6 +132,30 @@ func TestPrimaryReleasesCopyOfPausedReplica(t *testing.T) {
 	expectOneSeed(t, c)
 }
 
+func TestLaggingReplicaReleasesTheSnapshotOfACopy(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture})
+	writer, observer := c.ConnectPrimary(t), c.ConnectPrimary(t)
+	pgtest.Exec(t, writer, "BEGIN; INSERT INTO entry (amount) VALUES (0)")
+	c.ExecPrimary(t, "ALTER TABLE account ADD token uuid DEFAULT gen_random_uuid()")
+	pgtest.WaitUntil(t, "the copy creates its slot", func() bool {
+		return pgtest.QueryValue[bool](t, observer, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE temporary)")
+	})
+	// The replica cannot reach the snapshot's position while the relay is paused.
+	if err := c.Relays[0].Signal(syscall.SIGSTOP); err != nil {
+		t.Fatal(err)
+	}
+	pgtest.Exec(t, writer, "COMMIT")
+	pgtest.WaitUntil(t, "the copy ends with its short timeout", func() bool {
+		return strings.HasSuffix(c.GetReplicaStatus(t, 0).TableCopyError, "within 5s")
+	})
+	if err := c.Relays[0].Signal(syscall.SIGCONT); err != nil {
+		t.Fatal(err)
+	}
+	c.CompareTables(t)
+	expectOneSeed(t, c)
+}
+
 func TestNewReplicaSeedsFromPeer(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture + varietyFixture})

@@ -94,6 +94,9 @@ BEGIN
             EXCEPTION WHEN lock_not_available OR deadlock_detected OR insufficient_privilege THEN
                 RETURN NEXT slipstream.defer_table(t.table_oid);
                 CONTINUE;
+            WHEN duplicate_object THEN
+                -- The command holds no lock on the table, and another transaction has published and described it meanwhile.
+                CONTINUE;
             END;
             IF pg_relation_size(t.table_oid) = 0 THEN
                 RETURN NEXT slipstream.make_entry('event', 'empty', t.table_oid, 0, 0::oid, '{}');
