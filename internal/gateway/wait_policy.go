@@ -27,14 +27,21 @@ type waitPolicy struct {
 	maxWaiterCount, maxSpinnerCount int32
 	waiterCount                     atomic.Int32
 	hasIdleCPUs                     atomic.Bool
+	// executingCount counts the sessions that wait for their backend. Above maxExecutingCount the
+	// runtime's poller receives events in batches, which is cheaper than a wakeup for each.
+	executingCount    atomic.Int32
+	maxExecutingCount int32
 }
 
 func newWaitPolicy(processorCount int) *waitPolicy {
-	return &waitPolicy{maxWaiterCount: int32(processorCount / 2), maxSpinnerCount: int32(processorCount * 3 / 8)}
+	return &waitPolicy{maxWaiterCount: int32(processorCount / 2), maxSpinnerCount: int32(processorCount * 3 / 8), maxExecutingCount: int32(processorCount)}
 }
 
 // beginWait must be followed by endWait if maySleep is set.
 func (p *waitPolicy) beginWait() (maySleep, maySpin bool) {
+	if p.executingCount.Load() > p.maxExecutingCount {
+		return false, false
+	}
 	waiterCount := p.waiterCount.Add(1)
 	if waiterCount > p.maxWaiterCount {
 		p.endWait()
