@@ -2,7 +2,7 @@
 
 **Goal.** 80% of a direct connection's point-query throughput and 90% for scans, with 300 clients.
 
-All figures are provisional: PostgreSQL 15, everything pinned to 8 cores of a shared 32-core machine with a load average
+The [second round](#second-round-an-idle-machine) has the current figures. Those of the first round are provisional: PostgreSQL 15, everything pinned to 8 cores of a shared 32-core machine with a load average
 of 18 to 100, 100 snapshots published a second. `go test ./internal/gateway -run - -bench Pgbench -benchtime 1x`.
 
 ## Result: the point-query goal is missed when the CPU is saturated
@@ -61,3 +61,82 @@ A `min_lsn` read right after its write, on an idle cluster (`go test ./test/clie
 of 500 reads each): p50 9.0 ms and p99 14 ms; with the LSN past the last commit, 8.5 ms and 20 ms.
 
 The benchmark's process, with 300 clients that each fetch 10,000 rows per query, peaked at 60 MiB of resident memory.
+
+## Second round: an idle machine
+
+PostgreSQL 18, 32 cores, `slipstream-lab bench reads`. "Direct" is the primary's TCP port. The first run on an idle machine
+(`--duration 12s`, one run each) was a surprise:
+
+| Clients | Point queries/s | Of direct | Aggregate | Fetch | `min_lsn` p99 |
+|---|---|---|---|---|---|
+| 8 (the default) | 16,435 | **32%** | 95% | 94% | 24.5 ms |
+| 300 | 85,275 | 75% | 92% | 95% | 23.7 ms |
+
+With 8 clients the CPUs are mostly idle and a query took 487 µs against 157 µs. The first round had looked only at CPU time.
+
+### Roofline
+
+- **Few clients: wakeups.** Waking an idle virtual CPU costs tens of microseconds. A direct query has two wakeups, and a proxy
+  that sleeps has four, so about 50 to 60%. Go's poller has more: one thread waits for all sockets, runs the goroutine that it
+  finds, and has to wake another to take over the polling. Only a proxy that does not sleep can reach 80%. Its limit is
+  two more sends and receives, about 16 µs on 200 µs, or 92%.
+- **Many clients: CPU.** From `perf` at 300 clients, per query: direct, 70 µs in the server and 46 µs in the client; through the
+  gateway 100 µs, 40 µs and 65 µs in the gateway. Four fifths of the gateway's time is system calls and scheduling. With only
+  those, and no extra cost in the store, the limit is about 116 / (116 + 50) = 70%.
+
+### Attempts
+
+Thousands of point queries a second, on a second machine whose speed drifts. The variants of one table were switched at run
+time in one cluster and alternated. Mean of 4 rounds of 0.5 s:
+
+| How a session waits | 8 clients | 32 | 300 |
+|---|---|---|---|
+| Direct | 36 | 106 | 157 |
+| The runtime's poller (before) | 17 | 34 | 102 |
+| `ppoll` on its own thread, at most 28 sessions | 22 | 52 | 133 |
+| Spinning with `sched_yield`, at most 16 sessions | 27 | 60 | 115 |
+| The same with a private epoll (see below) | 30 | 54 | 121 |
+| The same without `sched_yield` | 32 | 32 | 97 |
+| Private epoll; 12 spin, up to 28 in `ppoll` | 32 | 56 | 130 |
+
+**The gain at 300 clients did not repeat.** In the next run 28 waiters gave 85 against 107, and 7% of queries took over 10 ms
+instead of 2%, because the waiters hold the runtime's processors. With 16 waiters that share was unchanged. Hence the limit of half
+the processors, which also leaves some for apply. An ordinary `ppoll` system call, whose processor the runtime can take, was no better.
+
+**A private epoll, built and removed.** The runtime's poller is woken for every message even if the session receives it by
+itself, and whenever a socket becomes writable. Putting each socket into an epoll instance of its own, which the poller watches
+and the session mutes, avoids both. The first version hung: `EPOLL_CTL_MOD` wakes nobody for an item that is still on the ready list.
+Once correct, it was better with 8 clients and worse with 300, and needed twice the descriptors and a polling `Write`:
+
+| | 8 clients, 12 rounds | 300 clients, 6 rounds |
+|---|---|---|
+| Direct | 40.3 (37 to 43) | 162 (137 to 184) |
+| Before | 19.9 (19 to 21), 49% | 110 (94 to 128), 68% |
+| Private epoll alone | | 94 (83 to 113) |
+| Private epoll, thread waits | | 89 (79 to 97) |
+| The same, but none while more than 32 backends execute | 37.1 (35 to 39), 92% | 99 (79 to 126) |
+| **Chosen:** that without the private epoll | 34.3 (33 to 36), 85% | 110 (81 to 125), 68% |
+
+With 32 clients the chosen variant gave 38 against 25 before and 89 direct (2 rounds). So the goal is met for a few clients, by
+spending idle CPUs, and missed from about 16 busy clients on. Shared backends remain the only way that I see to 80% there, and were not built.
+
+### Low rates
+
+`go test ./internal/gateway -run - -bench LowRate -benchtime 1x`: 100 snapshots and 450 queries a second on 25 connections. The variants ran
+at the same time, 4 times beside 32 busy loops and 3 times on the idle machine. Microseconds of CPU per query in the Go process:
+
+| | Busy | Idle |
+|---|---|---|
+| Before | 293 / 270 / 306 / 321 | 215 / 212 / 219 |
+| Private epoll, `ppoll` for every answer of the backend | 336 / 288 / 353 / 326 | 306 / 248 / 312 |
+| Also `CLOCK_BOOTTIME` as a raw system call (**kept**) | 207 / 161 / 154 / 151 | 177 / 171 / 196 |
+| Also thread waits only if the client is fast too (**kept**) | 217 / 97 / 206 / 228 | 110 / 155 / 157 |
+
+This explains why raw socket calls gained nothing at low rates in the first round: `unix.ClockGettime` still woke the runtime's
+monitor thread for each query. The store's 280 to 390 µs per query did not change.
+
+- **Exports as prepared statements (kept).** Store CPU per snapshot, busy: 600 / 620 / 482 / 373 → 445 / 444 / 428 / 327 µs. Idle: no clear change.
+- **`pg_snapshots` on a tmpfs (not built).** I suspected that an export stalls behind checkpoints. Creating and renaming a file 100 times a
+  second on the same disk during other benchmarks took 0.35 ms, 0.7 to 2.3 ms at p99 and 21 ms at most. That file system has no journal.
+
+In `bench full` with 3 replicas and no rebill, the sessions then used 0.06 cores of each replica's Go process, and `Publish` 0.01.
