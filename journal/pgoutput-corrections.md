@@ -64,7 +64,7 @@ later rows are decoded with the catalog from before the DDL.
 | Decode again every stream that overlaps DDL | Any migration during a rebill would cost the whole rebill. |
 | Detect the discarded snapshot | Chosen. Stream Stop carries the LSN of the last change that was processed, and the queued snapshot has the LSN of its commit. A chunk that follows such a commit but ends before it has lost the snapshot. |
 
-At that stream's next chunk or commit, or at an internal error of the walsender, the source reconnects without streaming, passes the primary's present position, and reconnects with streaming.
+At that stream's next chunk or commit, or at a decoding error of the walsender, the source reconnects without streaming, passes the primary's present position, and reconnects with streaming.
 The server does not stream what precedes a connection's start, so the same place does not fail again.
 
 A new connection does not know which earlier commits changed the catalog, and assumes that the last one did. So a large transaction that is idle across a reconnect can be decoded again needlessly.

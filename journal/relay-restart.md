@@ -59,3 +59,7 @@ Nothing on it waits for the relay's disk: frames are served from memory before t
 written under the mutex that each heartbeat takes, so a stalled disk delayed proofs of freshness. The only timer is the 2 ms batch, against a median lag of 31 to 34 ms in these runs.
 
 In profiles of these runs a replica's relay client took 0.035 to 0.06 cores, of which zstd was 0.02 to 0.04.
+
+**Tried and dropped:** decompressing in `Next`, which removes one goroutine and one wakeup for each frame. `BenchmarkFanOut` with 12 subscribers, alternately and three times each, took
+7.9 to 8.4 s of CPU time before and 8.2 to 8.3 s after, with a p99 of 5.8 to 6.7 ms and 6.0 to 6.5 ms. Beside other load it had the higher p99 in all three pairs. The whole path, from the
+source's append to `Next`, has a median of 2.5 ms.

@@ -3,6 +3,7 @@ package primary
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -22,14 +23,11 @@ const (
 	codeInsufficientPrivilege = "42501"
 )
 
-// SQLSTATE codes that the sources handle.
-const (
-	CodeUndefinedFile = "58P01"
-	CodeInternalError = "XX000"
-)
+// CodeUndefinedFile is the SQLSTATE for a WAL segment or a history file that the primary does not have.
+const CodeUndefinedFile = "58P01"
 
-// HasErrorCode reports whether err wraps a server error with one of the SQLSTATE codes.
+// HasErrorCode reports whether err wraps a server error with one of the SQLSTATE codes or two-character classes.
 func HasErrorCode(err error, codes ...string) bool {
 	var serverErr *pgconn.PgError
-	return errors.As(err, &serverErr) && slices.Contains(codes, serverErr.Code)
+	return errors.As(err, &serverErr) && slices.ContainsFunc(codes, func(code string) bool { return strings.HasPrefix(serverErr.Code, code) })
 }

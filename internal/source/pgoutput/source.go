@@ -100,8 +100,7 @@ func (s *logicalSource) Run(ctx context.Context, history change.History, after c
 	delivered := progress{history, after}
 	for {
 		err := s.replicate(ctx, &delivered, true, sink)
-		// A stale catalog that lacks a table's new file gives the internal error "could not map filenode".
-		if !errors.Is(err, errStaleCatalog) && !primary.HasErrorCode(err, primary.CodeInternalError) {
+		if !isCausedByStaleCatalog(err) {
 			return err
 		}
 		s.config.Logger.Warn("pgoutput continues without streaming until it has reached the primary's present position", "reason", err)
@@ -109,6 +108,12 @@ func (s *logicalSource) Run(ctx context.Context, history change.History, after c
 			return err
 		}
 	}
+}
+
+// isCausedByStaleCatalog also accepts the errors of a walsender that misses a file, an enum label or a type.
+func isCausedByStaleCatalog(err error) bool {
+	const internalErrorClass, dataExceptionClass, undefinedObjectClass = "XX", "22", "42"
+	return errors.Is(err, errStaleCatalog) || primary.HasErrorCode(err, internalErrorClass, dataExceptionClass, undefinedObjectClass)
 }
 
 // replicate runs one connection, and advances delivered. Without streaming it returns errEndReached

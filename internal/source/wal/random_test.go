@@ -134,7 +134,8 @@ func (g generator) runTransaction(execute func(string) bool, preparedName string
 		case choice < 34 && depth > 0:
 			statement = "ROLLBACK TO s"
 		case choice < 48:
-			statement = g.generateDDL()
+			// The pgoutput source relies on the row that the event triggers add.
+			statement = g.generateDDL() + "; INSERT INTO slipstream.schema_change VALUES (nextval('change_ids'), 'DDL')"
 		case choice < 49:
 			statement = "INSERT INTO bulk SELECT generate_series(1, 9000)"
 		}
@@ -160,7 +161,7 @@ func TestRandomWorkloadEqualsPgoutputAndTables(t *testing.T) {
 	seed := uint64(readIntegerVariable(t, "SLIPSTREAM_WAL_SEED", rand.IntN(1<<30)))
 	t.Logf("SLIPSTREAM_WAL_SEED=%d", seed)
 	f := newFixture(t, map[string]string{"deadlock_timeout": "20ms", "log_min_messages": "log", "log_checkpoints": "off", "max_wal_senders": "30"}, "--wal-segsize=1")
-	f.exec(userTypesSQL, layoutsSQL, "CREATE ROLE reader; CREATE TYPE changing AS ENUM ('v0', 'v1'); CREATE TABLE bulk (id int); CALL publish('bulk')")
+	f.exec(userTypesSQL, layoutsSQL, "CREATE SEQUENCE change_ids; CREATE ROLE reader; CREATE TYPE changing AS ENUM ('v0', 'v1'); CREATE TABLE bulk (id int); CALL publish('bulk')")
 	schema := generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 	for number := range randomTableCount {
 		definition := "id int PRIMARY KEY"
