@@ -68,3 +68,6 @@ At that stream's next chunk or commit, or at a decoding error of the walsender, 
 The server does not stream what precedes a connection's start, so the same place does not fail again.
 
 A new connection does not know which earlier commits changed the catalog, and assumes that the last one did. So a large transaction that is idle across a reconnect can be decoded again needlessly.
+
+**The first version of the detection had a hole.** One of 16 random runs with a lagging, streaming reference still had a wrong layout. The server queues the snapshot before it sends the DDL's commit,
+and the queueing itself can exceed the memory limit. The cut chunk then *precedes* that commit. So the chunks since the previous commit are examined too: a cut one ends at a change that was not sent.

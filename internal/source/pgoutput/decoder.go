@@ -15,12 +15,8 @@ import (
 // maxScratchBytes is the largest tuple buffer that is kept for the next change.
 const maxScratchBytes = 4 << 20
 
-var (
-	// errStaleCatalog means that the walsender would decode a stream with an outdated catalog snapshot.
-	errStaleCatalog = errors.New("the walsender may have skipped a schema change")
-	// errEndReached means that the decoder has delivered a commit at or after its endPosition.
-	errEndReached = errors.New("the decoder has reached its end position")
-)
+// errEndReached means that the decoder has delivered a commit at or after its endPosition.
+var errEndReached = errors.New("the decoder has reached its end position")
 
 // abortChecker asks the primary about aborts that pgoutput omits or reports late.
 type abortChecker interface {
@@ -46,8 +42,7 @@ type stream struct {
 	orphaned bool
 	// changesCatalog is set by a schema change or a truncation.
 	changesCatalog bool
-	// staleErr wraps errStaleCatalog once a chunk has ended before a catalog change that preceded it.
-	staleErr error
+	snapshot       snapshotState
 }
 
 // decoder is the state machine of one pgoutput connection. It allocates nothing per row.
@@ -55,9 +50,10 @@ type decoder struct {
 	assembler *source.Assembler
 	checker   abortChecker
 	// position is that of the latest commit, or the position after which the connection started.
-	position change.Position
-	// catalogLSN is the start of the latest commit record that may have changed the catalog.
-	catalogLSN change.Position
+	position  change.Position
+	snapshots snapshotTracker
+	// rowLSN is the LSN of the latest row or truncation.
+	rowLSN change.Position
 	// changesCatalog is stream.changesCatalog for the transaction between Begin and Commit.
 	changesCatalog bool
 	endPosition    change.Position
@@ -78,7 +74,7 @@ type decoder struct {
 
 func newDecoder(assembler *source.Assembler, checker abortChecker, after change.Position) *decoder {
 	return &decoder{
-		assembler: assembler, checker: checker, position: after, catalogLSN: after, endPosition: math.MaxUint64,
+		assembler: assembler, checker: checker, position: after, snapshots: snapshotTracker{catalogLSN: after}, endPosition: math.MaxUint64,
 		state: stateIdle, streams: map[uint32]*stream{}, relations: relationMap{},
 	}
 }
@@ -87,6 +83,9 @@ func newDecoder(assembler *source.Assembler, checker abortChecker, after change.
 func (d *decoder) decode(message []byte, lsn change.Position) error {
 	input := cursor{rest: message}
 	kind := input.readByte()
+	if kind == messageInsert || kind == messageUpdate || kind == messageDelete || kind == messageTruncate {
+		d.rowLSN = lsn
+	}
 	var err error
 	switch {
 	case d.state == stateIdle:
@@ -96,7 +95,7 @@ func (d *decoder) decode(message []byte, lsn change.Position) error {
 		err = d.decodeCommit(d.top, &input)
 	case d.state == stateInChunk && kind == messageStreamStop:
 		d.state, err = stateIdle, input.checkEnd()
-		d.checkChunkEnd(lsn)
+		d.snapshots.observeChunkEnd(chunkEnd{&d.chunkStream.snapshot, lsn, lsn == d.rowLSN})
 	case kind == messageOrigin:
 	case d.state == stateInTransaction:
 		err = d.decodeContent(kind, &input, d.top, d.relations)
@@ -110,18 +109,6 @@ func (d *decoder) decode(message []byte, lsn change.Position) error {
 		return errEndReached
 	}
 	return nil
-}
-
-// checkChunkEnd detects a stream whose catalog snapshot has missed a commit.
-//
-// At each commit that changes the catalog, the server queues a new snapshot among the changes of
-// every open transaction, so the next complete chunk ends at or after that commit. But when the
-// server finds that the subtransaction which it is streaming has since been rolled back, it ends
-// the chunk and discards the whole queue. The transaction then keeps its old snapshot.
-func (d *decoder) checkChunkEnd(lsn change.Position) {
-	if lsn < d.catalogLSN {
-		d.chunkStream.staleErr = fmt.Errorf("%w at %s: a chunk of transaction %d ended at %s", errStaleCatalog, d.catalogLSN, d.top, lsn)
-	}
 }
 
 // decodeBoundary processes the messages that are valid outside a transaction.
@@ -142,6 +129,8 @@ func (d *decoder) decodeBoundary(kind byte, input *cursor) error {
 		}
 		if sub == top {
 			delete(d.streams, top)
+		} else if open := d.streams[top]; open != nil {
+			open.snapshot.observeRollback()
 		}
 		return d.assembler.AbortSubtransaction(top, sub)
 	}
@@ -167,7 +156,7 @@ func (d *decoder) decodeStreamStart(input *cursor) error {
 	if d.chunkStream.orphaned {
 		return nil
 	}
-	return d.chunkStream.staleErr
+	return d.chunkStream.snapshot.err
 }
 
 func (d *decoder) decodeCommit(top uint32, input *cursor) error {
@@ -179,13 +168,11 @@ func (d *decoder) decodeCommit(top uint32, input *cursor) error {
 		return fmt.Errorf("%w: transaction %d commits at the earlier position %s", errProtocol, top, position)
 	}
 	committed := d.streams[top]
-	if committed != nil && committed.staleErr != nil {
-		return committed.staleErr
+	if committed != nil && committed.snapshot.err != nil {
+		return committed.snapshot.err
 	}
 	d.position = position
-	if committed == nil && d.changesCatalog || committed != nil && committed.changesCatalog {
-		d.catalogLSN = commitLSN
-	}
+	d.snapshots.observeCommit(commitLSN, committed == nil && d.changesCatalog || committed != nil && committed.changesCatalog)
 	if committed == nil {
 		return d.assembler.Commit(top, position)
 	}

@@ -240,8 +240,10 @@ func TestStreamThatMissedConcurrentDDLIsDecodedAgain(t *testing.T) {
 	}{
 		"replaced column":              {"ALTER TABLE target DROP amount, ADD amount int", false},
 		"replaced column, reconnected": {"ALTER TABLE target DROP amount, ADD amount int", true},
-		"added column":                 {"ALTER TABLE target ADD extra int DEFAULT 7", false},
-		"rewritten table":              {"VACUUM FULL target", false},
+		"chunk caused by the DDL's commit": {`ALTER TABLE target DROP amount, ADD amount int;
+			DO $$ BEGIN FOR i IN 1..100 LOOP EXECUTE format('CREATE TABLE filler_%s (note text)', i); END LOOP; END $$`, false},
+		"added column":    {"ALTER TABLE target ADD extra int DEFAULT 7", false},
+		"rewritten table": {"VACUUM FULL target", false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
