@@ -31,10 +31,10 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 	}
 	settings := postgres.DeriveMemorySettings(1)
 	maps.Copy(settings, map[string]string{
-		"wal_level": "minimal", "max_wal_senders": "0", "wal_buffers": "64MB", "wal_init_zero": "off",
-		// max_wal_size=8GB with wal_compression=lz4 cuts p99 lag in a 5M-row rebill from about 480 ms
-		// to 77 ms. It is off because max_wal_size bounds the time of crash recovery and the disk
-		// space. Set both where other replicas can serve during a recovery (journal/store-checkpoints.md).
+		"wal_level": "minimal", "max_wal_senders": "0", "wal_init_zero": "off",
+		// The first scan after a mass update logs an image of every page. Apply stalls if that fills the buffers.
+		"wal_buffers": fmt.Sprintf("%dMB", min(max(postgres.GetMemoryBytes()>>20/128, 64), 256)),
+		// max_wal_size bounds the time of crash recovery, and the disk space (journal/store-checkpoints.md).
 		"max_wal_size": "1536MB", "min_wal_size": "1536MB", "checkpoint_timeout": "15min",
 		// The file guard reads the WAL of the last seconds, also after a checkpoint, to recognize truncations by VACUUM.
 		"wal_keep_size":             "512MB",
