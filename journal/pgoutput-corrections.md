@@ -71,3 +71,10 @@ A new connection does not know which earlier commits changed the catalog, and as
 
 **The first version of the detection had a hole.** One of 16 random runs with a lagging, streaming reference still had a wrong layout. The server queues the snapshot before it sends the DDL's commit,
 and the queueing itself can exceed the memory limit. The cut chunk then *precedes* that commit. So the chunks since the previous commit are examined too: a cut one ends at a change that was not sent.
+A case of the test reproduces that hole on 15 and 18.
+
+With both rules, 24 of 24 random runs of 2,000 transactions passed on 15, 16 and 18, with 15 to 41 fallbacks each. They used 64 kB chunks, ten times the usual share of bulk inserts, and a
+fallback cut to 600 kB of WAL so that streaming kept resuming. In 31 of 32 runs of 4,500 transactions, the reconnections took longer than the 125 s timeout, so those show nothing.
+This is evidence and no proof that the server has no further cause. The detection sees only DDL that has a schema-change row or is a `TRUNCATE`.
+
+Once, on 15, the walsender failed with `unexpected duplicate for tablespace 0, relfilenode`, also without streaming. That workload rewrites `pg_class` beside DDL. The source stops there and sends no row.
