@@ -132,11 +132,27 @@ at the same time, 4 times beside 32 busy loops and 3 times on the idle machine. 
 | Also `CLOCK_BOOTTIME` as a raw system call (**kept**) | 207 / 161 / 154 / 151 | 177 / 171 / 196 |
 | Also thread waits only if the client is fast too (**kept**) | 217 / 97 / 206 / 228 | 110 / 155 / 157 |
 
-This explains why raw socket calls gained nothing at low rates in the first round: `unix.ClockGettime` still woke the runtime's
-monitor thread for each query. The store's 280 to 390 µs per query did not change.
+Those rows include the private epoll. Without it, in 3 further busy runs, the final code took 347 / 307 / 278 µs against 393 / 360 / 395
+before (and the store 460 / 413 / 415 against 412 / 371 / 405), so a part of the gain went with it.
+
+The clock explains why raw socket calls gained nothing at low rates in the first round: `unix.ClockGettime` still woke the runtime's
+monitor thread for each query. Nothing was tried for the store's CPU per query, which is mostly cold caches and wakeups, I assume.
 
 - **Exports as prepared statements (kept).** Store CPU per snapshot, busy: 600 / 620 / 482 / 373 → 445 / 444 / 428 / 327 µs. Idle: no clear change.
 - **`pg_snapshots` on a tmpfs (not built).** I suspected that an export stalls behind checkpoints. Creating and renaming a file 100 times a
   second on the same disk during other benchmarks took 0.35 ms, 0.7 to 2.3 ms at p99 and 21 ms at most. That file system has no journal.
 
 In `bench full` with 3 replicas and no rebill, the sessions then used 0.06 cores of each replica's Go process, and `Publish` 0.01.
+
+### Result
+
+`slipstream-lab bench reads --duration 8s --warm-up 1s` on the second machine with nothing else running, old and new alternately.
+Percentages are of the primary's TCP port, and in parentheses of the store's Unix socket.
+
+| | Point queries/s | Point | Aggregate | Fetch | `min_lsn` p99, ms |
+|---|---|---|---|---|---|
+| Before | 10,971 / 18,538 / 17,880 | 46 / 53 / 52 (37 / 44 / 44) | 99 / 100 / 89 (100 / 94 / 98) | 97 / 105 / 138 (84 / 102 / 92) | 24.7 / 20.5 / 20.0 |
+| After | 27,289 / 32,398 / 25,419 | 81 / 85 / 99 (71 / 73 / 69) | 89 / 83 / 82 (102 / 98 / 98) | 91 / 91 / 86 (94 / 98 / 79) | 20.0 / 19.1 / 21.5 |
+
+A scan's figure rests on about 10 to 30 queries per path. The aggregate fell from about 4.9 to 4.3 a second also on the store's own socket,
+so that is not the gateway. The new build had other changes too, and the cause was not looked for.
