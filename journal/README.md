@@ -14,6 +14,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | Relay | [Change log: serve from memory, index by headers, replay in turns](change-log.md) |
 | | [Relay protocol: failover without flapping, and what counts as final](relay-failover.md) |
 | Apply | [Coordination between the leader and the workers](apply-coordination.md) |
+| | [Applying a batch on several connections without a flush](batch-lanes.md) |
 | | [Keeping open streams across a change of log](relay-failover-streams.md) |
 | | [Restarting a relay late in a large transaction](relay-restart.md) |
 | | [The store's checkpoints: lag against recovery time](store-checkpoints.md) |

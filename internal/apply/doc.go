@@ -3,7 +3,8 @@
 // # Roles
 //
 // The leader reads the log in order. It merges consecutive small transactions into a batch and
-// applies it on one session or, if the batch is large, on several (lanes), partitioned by key.
+// applies it on one session or on several (lanes): as consecutive slices or, if it is very large,
+// partitioned by key.
 // It appends the chunks of a streamed transaction (a stream) to that stream's queue, which
 // never blocks. Workers apply a stream while it is still open on the primary, each on its own
 // session and its own partition of the keys. The monitor resolves lock conflicts, and the
@@ -11,7 +12,8 @@
 //
 // # Safety: only prefixes of the commit order are visible
 //
-//  1. Only the leader commits, one unit (a batch or a stream) at a time, in log order.
+//  1. Only the leader commits, one unit (a batch, a slice or a stream) at a time, in log order.
+//     A slice writes a row that an earlier slice also writes only after that one has committed.
 //  2. A unit on several sessions is atomic across a crash: every session but one prepares, the
 //     remaining one commits together with the unit's position, which is the decision, and then
 //     the prepared parts commit. Store recovery completes decided parts and rolls back the rest.

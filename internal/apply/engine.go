@@ -90,6 +90,9 @@ type Engine struct {
 	idleSessions        []Session
 	leaderWait          leaderWait
 	lockWaits           []LockWait // the monitor's latest observation
+	// The watchdog sets needsWorkerLockWaits, and the monitor answers with workerLockWaits.
+	needsWorkerLockWaits bool
+	workerLockWaits      []LockWait
 
 	// beforeWorkerWait, if a test sets it, runs between a worker's test of its predicate and its wait.
 	beforeWorkerWait func()

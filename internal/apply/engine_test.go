@@ -320,3 +320,41 @@ func TestWatchdogEndsStall(t *testing.T) {
 		}
 	})
 }
+
+func TestWatchdogFindsHungWorkerBeforeTheCommit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScenario(t, Config{})
+		s.store.isFrozen = true
+		s.start()
+		large := s.primary.beginStream()
+		s.writeRows(large.addInsert, 0, 1)
+		s.primary.emitChunk(large)
+		s.sendRecords()
+		select {
+		case err := <-s.result:
+			if !errors.Is(err, ErrStalled) {
+				t.Errorf("error = %v; expected a stall", err)
+			}
+		case <-time.After(6 * time.Second):
+			t.Error("the watchdog did not end the run")
+		}
+	})
+}
+
+func TestWorkerMayWaitForAnotherStreamsLock(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScenario(t, Config{})
+		s.start()
+		for range 2 { // The second insert was logged before its unique check.
+			large := s.primary.beginStream()
+			s.writeRows(large.addInsert, 0, 1)
+			s.primary.emitChunk(large)
+			s.settle(time.Minute)
+		}
+		if lockWaits, _ := s.store.ListLockWaits(t.Context()); len(lockWaits) != 1 {
+			t.Errorf("lock waits = %v; expected one", lockWaits)
+		}
+	})
+}

@@ -164,8 +164,8 @@ func (m *modelStore) Terminate(_ context.Context, id SessionID) error {
 	return fmt.Errorf("session %d is the engine's own", id)
 }
 
-func (m *modelStore) MeasureActivity([]SessionID) uint64 { return 0 }
-func (m *modelStore) ResumeStopped() int                 { return 0 }
+func (m *modelStore) MeasureActivity([]SessionID) Activity { return Activity{} }
+func (m *modelStore) ResumeStopped() int                   { return 0 }
 
 // runCall wraps the effect of one call with delays, interrupts and crashes.
 func (s *modelSession) runCall(isRollback bool, effect func() error) error {

@@ -41,10 +41,29 @@ func (e *Engine) runMonitor(ctx context.Context) error {
 				return fmt.Errorf("resolve lock waits: %w", err)
 			}
 		}
+		if err := e.reportWorkerLockWaits(ctx); err != nil {
+			return fmt.Errorf("list lock waits: %w", err)
+		}
 		if err := e.interruptRewindingWorkers(ctx); err != nil {
 			return fmt.Errorf("interrupt a worker: %w", err)
 		}
 	}
+}
+
+// reportWorkerLockWaits answers the watchdog, which must not wait for the store itself.
+func (e *Engine) reportWorkerLockWaits(ctx context.Context) error {
+	e.mutex.Lock()
+	isNeeded := e.needsWorkerLockWaits
+	e.needsWorkerLockWaits = false
+	e.mutex.Unlock()
+	if !isNeeded {
+		return nil
+	}
+	lockWaits, err := e.config.Store.ListLockWaits(ctx)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.workerLockWaits = lockWaits
+	return err
 }
 
 // resolveLockWaits acts on the holders of the locks that the leader's wait with this sequence depends on.

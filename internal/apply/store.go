@@ -29,6 +29,14 @@ type LockWait struct {
 	Waiter, Holder SessionID
 }
 
+// Activity is an observation of some sessions.
+type Activity struct {
+	// Progress keeps changing while one of the sessions works.
+	Progress uint64
+	// IsDiskBusy is set while another process of the store waits for the disk, and the sessions perhaps for that process.
+	IsDiskBusy bool
+}
+
 // Store is the database that an Engine writes. The monitor alone calls ListLockWaits, Interrupt and Terminate.
 type Store interface {
 	// Connect opens a session. When ctx ends, the session closes and its running call fails.
@@ -39,9 +47,8 @@ type Store interface {
 	Interrupt(ctx context.Context, id SessionID) error
 	// Terminate closes a session that Connect did not open.
 	Terminate(ctx context.Context, id SessionID) error
-	// MeasureActivity returns a value that keeps changing while one of the sessions makes
-	// progress or the store waits for its disk. It does not depend on the store to answer.
-	MeasureActivity(ids []SessionID) uint64
+	// MeasureActivity observes sessions without depending on the store to answer.
+	MeasureActivity(ids []SessionID) Activity
 	// ResumeStopped continues the store's stopped processes and returns their number.
 	ResumeStopped() int
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 )
 
@@ -19,14 +21,29 @@ const (
 // ErrStalled means that the watchdog ended Run.
 var ErrStalled = errors.New("apply stalled")
 
+// idleCounter counts the watchdog's periods in which sessions made no progress.
+type idleCounter struct {
+	progress uint64
+	periods  int
+}
+
+// observeActivity leaves out a period with a busy disk: a restart does not make a slow disk faster.
+func (c *idleCounter) observeActivity(activity Activity) {
+	if activity.Progress != c.progress {
+		*c = idleCounter{progress: activity.Progress}
+	} else if !activity.IsDiskBusy {
+		c.periods++
+	}
+}
+
 // runWatchdog resolves stalls that the monitor cannot, which only a fault or a defect causes.
 // It never waits for the store.
 func (e *Engine) runWatchdog(ctx context.Context) error {
 	ticker := time.NewTicker(watchdogPeriod)
 	defer ticker.Stop()
-	var observedProgress, observedActivity uint64
-	var idlePeriods int
-	observedSteps := map[*worker]int{}
+	var observedProgress uint64
+	var leaderIdle idleCounter
+	steps := map[*worker]*observedStep{}
 	for period := 1; ; period++ {
 		select {
 		case <-ctx.Done():
@@ -35,41 +52,64 @@ func (e *Engine) runWatchdog(ctx context.Context) error {
 		}
 		e.mutex.Lock()
 		wait, sessions := e.leaderWait, e.leaderWait.listSessions()
-		isWorkerIdle := period%resumePeriods == 0 && e.observeWorkerSteps(observedSteps)
 		e.mutex.Unlock()
 
-		idlePeriods++
 		if wait.description == "" || wait.progress != observedProgress {
-			observedProgress, idlePeriods = wait.progress, 0
-		} else if activity := e.config.Store.MeasureActivity(sessions); activity != observedActivity {
-			observedActivity, idlePeriods = activity, 0
+			observedProgress, leaderIdle.periods = wait.progress, 0
+		} else {
+			leaderIdle.observeActivity(e.config.Store.MeasureActivity(sessions))
 		}
-		if idlePeriods >= stallPeriods {
-			e.recordResolution("rolling back all uncommitted work", e.GetStatus().WaitGraph)
-			return fmt.Errorf("%w: no progress for %s in: %s", ErrStalled, stallPeriods*watchdogPeriod, wait.description)
-		}
-		if isWorkerIdle || idlePeriods > 0 && idlePeriods%resumePeriods == 0 {
+		workerPeriods := e.observeWorkerSteps(steps)
+		switch {
+		case leaderIdle.periods >= stallPeriods:
+			return e.reportStall(wait.description)
+		case workerPeriods >= stallPeriods:
+			return e.reportStall("apply an open stream")
+		case period%resumePeriods == 0 && max(leaderIdle.periods, workerPeriods) > 0:
 			graph := e.GetStatus().WaitGraph
 			if count := e.config.Store.ResumeStopped(); count > 0 {
 				e.recordResolution(fmt.Sprintf("continued %d stopped processes of the store", count), graph)
-				idlePeriods = 0
+				leaderIdle.periods = 0
+				clear(steps)
 			}
 		}
 	}
 }
 
-// observeWorkerSteps reports whether a worker is in the same step as at the previous call. That
-// is no stall yet, but a stopped backend found now does not delay the stream's commit.
-func (e *Engine) observeWorkerSteps(observed map[*worker]int) (isIdle bool) {
-	stepping := e.findWorkers(func(w *worker) bool { return w.next < w.reached })
-	for _, assigned := range stepping {
-		isIdle = isIdle || observed[assigned] == assigned.reached
+// observedStep is the call of the store that a worker was in at the watchdog's previous period.
+type observedStep struct {
+	callCount uint64
+	idle      idleCounter
+}
+
+// observeWorkerSteps returns the most periods for which a worker has been idle in one call of the store
+// without waiting for a lock. A hung backend that is found now does not delay the stream's commit.
+func (e *Engine) observeWorkerSteps(steps map[*worker]*observedStep) (idlePeriods int) {
+	e.mutex.Lock()
+	previous := maps.Clone(steps)
+	clear(steps)
+	unchanged := map[SessionID]*observedStep{}
+	for _, busy := range e.findWorkers(func(w *worker) bool { return w.session != nil && (w.next < w.reached || w.isRewinding()) }) {
+		id := busy.session.ID()
+		isLockWaiter := slices.ContainsFunc(e.workerLockWaits, func(wait LockWait) bool { return wait.Waiter == id })
+		if steps[busy] = previous[busy]; steps[busy] == nil || steps[busy].callCount != busy.callCount || isLockWaiter {
+			steps[busy] = &observedStep{callCount: busy.callCount}
+		} else {
+			unchanged[id] = steps[busy]
+		}
 	}
-	clear(observed)
-	for _, assigned := range stepping {
-		observed[assigned] = assigned.reached
+	e.workerLockWaits, e.needsWorkerLockWaits = nil, len(unchanged) > 0
+	e.mutex.Unlock()
+	for id, step := range unchanged {
+		step.idle.observeActivity(e.config.Store.MeasureActivity([]SessionID{id}))
+		idlePeriods = max(idlePeriods, step.idle.periods)
 	}
-	return isIdle
+	return idlePeriods
+}
+
+func (e *Engine) reportStall(description string) error {
+	e.recordResolution("rolling back all uncommitted work", e.GetStatus().WaitGraph)
+	return fmt.Errorf("%w: no progress for %s in: %s", ErrStalled, stallPeriods*watchdogPeriod, description)
 }
 
 func (e *Engine) recordResolution(action string, graph []string) {

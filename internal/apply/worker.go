@@ -35,6 +35,8 @@ type worker struct {
 	// isRetired forbids further steps. isDetached means that the leader has taken the session.
 	isRetired, isDetached bool
 
+	// callCount increases with each step and each rewind.
+	callCount uint64
 	// isInStatement is set while the monitor may interrupt the session, and isInterrupting while it does.
 	isInStatement, isInterrupting bool
 
@@ -125,8 +127,10 @@ func (w *worker) run(ctx context.Context) error {
 	for err == nil && !engine.stopped && !w.isDetached {
 		switch {
 		case w.isRewinding():
+			w.callCount++
 			err = w.rewindChunks(ctx)
 		case w.canStep():
+			w.callCount++
 			err = w.applyStep(ctx)
 		default:
 			if engine.leaderWait.stream == w.stream {

@@ -29,21 +29,20 @@ func readProcess(pid int) (procfs.ProcStat, error) {
 	return process.Stat()
 }
 
-// MeasureActivity implements apply.Store. It returns the sessions' CPU time, or the clock while
-// one of them is runnable or any process of the server is in a disk wait. A backend that waits
-// for another's write is not stalled, and a restart does not make a slow disk faster.
-func (s *Store) MeasureActivity(ids []apply.SessionID) uint64 {
-	var ticks uint64
+// MeasureActivity implements apply.Store. Progress is the sessions' CPU time, or the clock while
+// one of them is runnable or in a disk wait.
+func (s *Store) MeasureActivity(ids []apply.SessionID) (activity apply.Activity) {
 	for _, status := range s.listProcesses() {
-		isSession := slices.Contains(ids, apply.SessionID(status.PID))
-		if status.State == "D" || isSession && status.State == "R" {
-			return uint64(time.Now().UnixNano())
-		}
-		if isSession {
-			ticks += uint64(status.UTime + status.STime)
+		switch {
+		case !slices.Contains(ids, apply.SessionID(status.PID)):
+			activity.IsDiskBusy = activity.IsDiskBusy || status.State == "D"
+		case status.State == "R" || status.State == "D":
+			return apply.Activity{Progress: uint64(time.Now().UnixNano())}
+		default:
+			activity.Progress += uint64(status.UTime + status.STime)
 		}
 	}
-	return ticks
+	return activity
 }
 
 // ResumeStopped implements apply.Store.
