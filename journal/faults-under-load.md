@@ -1,0 +1,74 @@
+# Faults under the full load
+
+## Problem
+
+The [earlier campaigns](separate-machines.md) ran at 250 commits a second on 50,000 rows. Crash recovery, catch-up and copies were short there, so they said
+little about P3. Someone who wrote none of the product made these runs.
+
+## Method
+
+| Question | Options | Chosen |
+|---|---|---|
+| How to check 40,000 bookings/s | Model each booking; or keep the modelled workload and run the benchmark's beside it | Beside it. A model would need every booking's position. Instead each client checks its answer, counts of the bookings tie the freight tables to the position that P4 judges, and checksums cover the end. |
+| The commit order | `test_decoding`, which formats every row (not tried at this load); a parser of physical WAL, too similar to the product's; pgoutput with an empty publication | pgoutput, with 4 GB of decoding memory. It yields only messages and commits. At the full load it used half a core and 2.4 GB, and was 40 MB behind when sampled. |
+| pgoutput, which cannot carry the load | Only a lower rate; or also a run that judges only safety | Both. `--overloaded` still prints every missed bound. Recoveries do not end in such a run, so the checks that a fault suspends (watchdog, held snapshots) see little. |
+
+No bound changed, with one addition: a slot may retain the WAL of a rebill that was open 90 s earlier, since rebills took up to 116 s.
+The first version counted a replica as recovered while a freight table was still being copied (512 refusals "without a fault" in seed 2109). Builds from 4ee41b3 on require a count of the bookings too.
+
+## Runs
+
+AMD EPYC virtual machines; every run is listed. **No run had a wrong or stale answer, a lost durable position, an unjustified seed or a failed write, and all that finished had equal checksums.**
+
+With 40,000 bookings/s offered and 5M-row rebills, without table rewrites:
+
+| Seed | Build | Source | Machines | Bookings/s | Faults | Reads | Result |
+|---|---|---|---|---|---|---|---|
+| 2201 | aff2dac | wal | Separate, PostgreSQL 15 | 35,480 | 9 | 91,807 | **12 late recoveries**, of up to 12 min: findings 1 to 3, and a saturated network |
+| 2001 | 85bfbb9 | wal | One of 32 cores, PostgreSQL 18 | 40,124 | 32 | 132,274 | **A recovery of 61.3 s**: 14 s of redo, then finding 1 |
+| 2001 | 4ee41b3 | wal | The same | 40,059 | 68 | 158,810 | No violation; longest recovery 37 s. The primary's faults aborted three of five rebills, and the end of the run a fourth. |
+| 2202 | 85bfbb9 | pgoutput | Separate, overloaded | 37,833 | 8 | 202,522 | No violation of safety. Lag reached minutes. |
+| 2203 | b40934e | wal | Separate | | | | Abandoned unchecked: the relay lagged before any fault. Its link carried 32 MB/s, and the load writes 47 MB/s of WAL. |
+
+With 1M-row rebills and PostgreSQL 15, on one 8-core machine (2 relays, 2 replicas, `--load 0.5`, all kinds but full disks) unless stated. Numbers in parentheses are findings.
+
+| Seed | Build | Source | Bookings/s | Variant | Faults | Reads | Violations |
+|---|---|---|---|---|---|---|---|
+| 2101 | aff2dac | wal | 8,000 | Rewrites | 70 | 132,303 | 0 |
+| 2102 | aff2dac | wal | 8,000 | | 98 | 162,160 | 0 |
+| 2105 | aff2dac | wal | 8,000 | Rewrites | 74 | 161,525 | Stall of 10.3 s (6) |
+| 2107 | 85bfbb9 | wal | 8,000 | Rewrites | 33 | 153,978 | 3 recoveries of up to 108 s; a snapshot held for 20 s (5) |
+| 2108 | 85bfbb9 | wal | 8,000 | Backends, stores and crashes | 102 | 162,569 | Stall of 16.1 s (6) |
+| 2109 | 85bfbb9 | wal | 8,000 | Disk faults on a tmpfs, 500,000 rows | 88 | 120,403 | 0 |
+| 2111 | b40934e | wal | 8,000 | | 101 | 153,718 | Stall of 14.6 s (6) |
+| 2115 | 4ee41b3 | wal | 8,000 | Rewrites | 79 | 148,001 | 0 |
+| 2204 | 4ee41b3 | wal | 12,000 | Separate machines, real power loss | 16 | 151,917 | 0 |
+| 2107 | cb18131 | wal | 8,000 | Rewrites; repeated after the fixes | 54 | 133,118 | 0 |
+| 2116 | cb18131 | pgoutput | 2,500 | | 62 | 128,797 | Stall of 14.2 s (6) |
+| 2117 | cb18131 | pgoutput | 2,500 | Rewrites | 63 | 115,245 | 0 |
+| 2103 | aff2dac | pgoutput | 5,000 | | 69 | 164,848 | Recovery of 60.8 s (4) |
+| 2104 | aff2dac | pgoutput | 5,000 | Rewrites | 50 | 176,985 | 0 |
+| 2112 | b40934e | pgoutput | 5,000 | 2M rows | 55 | 156,615 | Stall of 21.9 s (6) |
+| 2114 | 4ee41b3 | pgoutput | 5,000 | | 62 | 134,712 | A relay's recovery of 62.9 s (7) |
+| 2113 | 4ee41b3 | pgoutput | 7,500 | | 42 | 65,391 | 4 recoveries of over 3 min (7) |
+| 2110 | b40934e | pgoutput | 10,000 | | 8 | 16,711 | 2 recoveries of 160 s or more; slots over 15 s behind (7) |
+| 2205 | 4ee41b3 | pgoutput | 10,000 | Separate machines, real power loss | 14 | 68,336 | 2 recoveries of 63 s (7) |
+| 2106 | aff2dac | pgoutput | 20,000 | Overloaded | 22 | 115,782 | 0 |
+
+## Findings
+
+1. **One key change serialized a whole batch.** An update of a key that keeps a TOASTed value put all of a catch-up batch on one connection, in 46 of 54 samples. A replica then stayed 36 to 43 s behind
+   with half of its machine idle. Neither workload shows this alone. Fixed in b40934e.
+2. **A crash gave a 5M-row table fillfactor 10.** The crash reset the statistics, so the table seemed to have no live rows. It grew to 6.5 GB, against 2.1 GB on the other replica. Fixed in b40934e.
+3. **A relay read the open rebill's WAL twice after each reconnect.** A 12 s partition of the primary left replicas without a relay for 52 s more. Fixed by [resume points](relay-restart.md).
+   My first report blamed this for recoveries of minutes. Most of that time was the network: two relays shared 110 MB/s.
+4. **A copy from the primary waits for the open rebill**, and DDL during that wait makes it start again. A 500-row table was unreadable for 42 s. A peer's change of a fillfactor also caused such a copy.
+   Copies now come from a peer that has the table (5b4a10e); a rewrite that reaches every replica still waits.
+5. **A lagging replica held a snapshot on the primary** while it waited to reach a table copy's position, with a timeout of 2 min. That violates P5. cb18131 limits the wait to 5 s.
+6. **Open: a hung backend of an open rebill exceeds the 10 s bound.** Nothing waits for that backend until the rebill commits. Then the watchdog's 5 s, 1 s of recovery timeout, the store's
+   restart (3 to 8 s here, 16 s at the full load) and applying the rebill again all pass without a visible commit. At the full load one such stall took 22 s; an overlapping partition kept it from counting.
+7. **pgoutput needs spare capacity to recover.** The relay stays `lagging` after its fault, because its walsender has little left to catch up with. On the 8-core machines the two walsenders also
+   compete with everything else, so these rates are no limit of the source.
+   Even at 2,500 bookings/s, up to 385 reads of a run were refused without a fault.
+
+Not analysed: 106 reads of the second run of seed 2001 failed with the retryable `40001`, `could not import the published snapshot`, during faults.
