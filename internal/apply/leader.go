@@ -8,6 +8,7 @@ import (
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
+	"slipstream/internal/rangeset"
 )
 
 const (
@@ -111,7 +112,7 @@ func (e *Engine) handleRecord(ctx context.Context, record *change.Record) error 
 	case open == nil:
 		return nil
 	case record.Kind == change.KindRollback:
-		return e.rollBackRanges(ctx, open, open.resolveRollback(indexRange{record.FirstIndex, record.EndIndex})...)
+		return e.rollBackRanges(ctx, open, open.resolveRollback(rangeset.NewRange(record.FirstIndex, record.EndIndex))...)
 	case record.Kind == change.KindStreamAbort:
 		return e.abortStream(ctx, open)
 	}

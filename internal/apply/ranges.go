@@ -1,59 +1,17 @@
 package apply
 
 import (
-	"slices"
 	"sort"
 
 	"slipstream/internal/change"
+	"slipstream/internal/rangeset"
 )
 
-// indexRange is the change indexes [first, end) of a stream.
-type indexRange struct {
-	first, end uint64
-}
-
-func (r indexRange) getLength() uint64 { return r.end - r.first }
-
-// rangeSet is sorted, disjoint ranges.
-type rangeSet []indexRange
-
-// findTouching returns the bounds of the elements that overlap or adjoin target.
-func (s rangeSet) findTouching(target indexRange) (low, high int) {
-	low = sort.Search(len(s), func(index int) bool { return s[index].end >= target.first })
-	high = sort.Search(len(s), func(index int) bool { return s[index].first > target.end })
-	return low, high
-}
-
-func (s *rangeSet) addRange(added indexRange) {
-	if added.getLength() == 0 {
-		return
-	}
-	low, high := s.findTouching(added)
-	if low < high {
-		added = indexRange{min(added.first, (*s)[low].first), max(added.end, (*s)[high-1].end)}
-	}
-	*s = slices.Replace(*s, low, high, added)
-}
-
-// copyTouching returns the elements that matter for the indexes in target.
-func (s rangeSet) copyTouching(target indexRange) rangeSet {
-	low, high := s.findTouching(target)
-	return slices.Clone(s[low:high])
-}
-
-func (s rangeSet) containsIndex(index uint64) bool {
-	return s.countMissing(indexRange{index, index + 1}) == 0
-}
-
-// countMissing returns the number of indexes in target that are not in the set.
-func (s rangeSet) countMissing(target indexRange) uint64 {
-	count := target.getLength()
-	low, high := s.findTouching(target)
-	for _, element := range s[low:high] {
-		count -= min(element.end, target.end) - max(element.first, target.first)
-	}
-	return count
-}
+type (
+	// indexRange is a range of the indexes of a stream's changes.
+	indexRange = rangeset.Range[uint64]
+	rangeSet   = rangeset.Set[uint64]
+)
 
 // indexMap translates the log's indexes of a stream's changes to the stream's own. They differ
 // only after a Reset.
@@ -70,29 +28,29 @@ type indexSegment struct {
 
 // appendRange maps the log's next indexes to own.
 func (m *indexMap) appendRange(own indexRange) {
-	logged := indexRange{m.logEnd, m.logEnd + own.getLength()}
-	m.logEnd = logged.end
+	logged := rangeset.NewRange(m.logEnd, m.logEnd+own.Len())
+	m.logEnd = logged.End
 	if count := len(m.segments); count > 0 {
-		if last := &m.segments[count-1]; last.logged.end == logged.first && last.ownFirst+last.logged.getLength() == own.first {
-			last.logged.end = logged.end
+		if last := &m.segments[count-1]; last.logged.End == logged.Start && last.ownFirst+last.logged.Len() == own.Start {
+			last.logged.End = logged.End
 			return
 		}
 	}
-	if own.getLength() > 0 {
-		m.segments = append(m.segments, indexSegment{logged, own.first})
+	if own.Len() > 0 {
+		m.segments = append(m.segments, indexSegment{logged, own.Start})
 	}
 }
 
 // findSegment returns the number of the first segment that ends after logIndex.
 func (m *indexMap) findSegment(logIndex uint64) int {
-	return sort.Search(len(m.segments), func(number int) bool { return m.segments[number].logged.end > logIndex })
+	return sort.Search(len(m.segments), func(number int) bool { return m.segments[number].logged.End > logIndex })
 }
 
 // removeSuffix maps the log's indexes in [logFirst, logEnd) to nothing.
 func (m *indexMap) removeSuffix(logFirst uint64) {
 	count := m.findSegment(logFirst)
-	if count < len(m.segments) && m.segments[count].logged.first < logFirst {
-		m.segments[count].logged.end = logFirst
+	if count < len(m.segments) && m.segments[count].logged.Start < logFirst {
+		m.segments[count].logged.End = logFirst
 		count++
 	}
 	m.segments = m.segments[:count]
@@ -100,13 +58,13 @@ func (m *indexMap) removeSuffix(logFirst uint64) {
 
 // translateRange returns the stream's own indexes for a range of the log's.
 func (m *indexMap) translateRange(logged indexRange) (own []indexRange) {
-	for _, segment := range m.segments[m.findSegment(logged.first):] {
-		first, end := max(logged.first, segment.logged.first), min(logged.end, segment.logged.end)
+	for _, segment := range m.segments[m.findSegment(logged.Start):] {
+		first, end := max(logged.Start, segment.logged.Start), min(logged.End, segment.logged.End)
 		if first >= end {
 			break
 		}
-		ownFirst := segment.ownFirst + first - segment.logged.first
-		own = append(own, indexRange{ownFirst, ownFirst + end - first})
+		ownFirst := segment.ownFirst + first - segment.logged.Start
+		own = append(own, rangeset.NewRange(ownFirst, ownFirst+end-first))
 	}
 	return own
 }
@@ -118,10 +76,10 @@ func visitChanges(encoded []byte, firstIndex uint64, voided rangeSet, visit func
 		if encoded, err = decoded.Decode(encoded); err != nil {
 			return err
 		}
-		for len(voided) > 0 && voided[0].end <= index {
+		for len(voided) > 0 && voided[0].End <= index {
 			voided = voided[1:]
 		}
-		if len(voided) > 0 && voided[0].first <= index {
+		if len(voided) > 0 && voided[0].Start <= index {
 			continue
 		}
 		if err := visit(&decoded); err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"slipstream/internal/change"
+	"slipstream/internal/rangeset"
 )
 
 // candidateTimeout is how long a candidate waits for its first replayed chunk. It starts at the
@@ -48,7 +49,7 @@ func (s *stream) isHeldForReplay(sequence int) bool {
 }
 
 func (s *stream) getDivergingRange() indexRange {
-	return indexRange{s.replay.retainedEnd, s.getEndIndex()}
+	return rangeset.NewRange(s.replay.retainedEnd, s.getEndIndex())
 }
 
 // resetStreams turns the streams that have workers into candidates, and drops the others.
@@ -67,7 +68,7 @@ func (e *Engine) resetStreams(ctx context.Context, history change.History) error
 		}
 		e.mutex.Lock()
 		if open.replay != nil {
-			open.voided.addRange(open.getDivergingRange()) // No worker has applied it.
+			open.voided.Add(open.getDivergingRange()) // No worker has applied it.
 		}
 		open.logIndexes = indexMap{}
 		open.replay = &replay{retainedEnd: open.getEndIndex(), retainedChunkCount: len(open.chunks), resetPosition: e.committed}
@@ -97,7 +98,7 @@ func (e *Engine) dropExpiredCandidates(ctx context.Context) error {
 // the stream's indexes of the longest equal prefix, and the replayed changes that follow it.
 func (s *stream) matchRetained(replayed []byte) (matched rangeSet, rest []byte, err error) {
 	r := s.replay
-	if r == nil || s.voided.countMissing(s.getDivergingRange()) > 0 {
+	if r == nil || s.voided.CountMissing(s.getDivergingRange()) > 0 {
 		return nil, replayed, nil
 	}
 	var decoded change.Change
@@ -113,14 +114,14 @@ func (s *stream) matchRetained(replayed []byte) (matched rangeSet, rest []byte, 
 		if err != nil {
 			return nil, nil, err
 		}
-		if r.nextIndex >= r.matchedEnd && !s.voided.containsIndex(r.nextIndex) {
+		if r.nextIndex >= r.matchedEnd && !s.voided.Contains(r.nextIndex) {
 			// The encoding is self-delimiting, so an equal prefix is an equal change.
 			var isEqual bool
 			if replayed, isEqual = bytes.CutPrefix(replayed, r.unread[:len(r.unread)-len(following)]); !isEqual {
 				break
 			}
 			r.matchedEnd = r.nextIndex + 1
-			matched.addRange(indexRange{r.nextIndex, r.matchedEnd})
+			matched.Add(rangeset.NewRange(r.nextIndex, r.matchedEnd))
 		}
 		r.unread, r.nextIndex = following, r.nextIndex+1
 	}
@@ -134,17 +135,17 @@ func (s *stream) matchRetained(replayed []byte) (matched rangeSet, rest []byte, 
 // attempt may have matched the retained retry.
 func (s *stream) resolveRollback(logged indexRange) (voided []indexRange) {
 	ranges, r := s.logIndexes.translateRange(logged), s.replay
-	if r == nil || logged.end != s.logIndexes.logEnd {
+	if r == nil || logged.End != s.logIndexes.logEnd {
 		return ranges
 	}
-	s.logIndexes.removeSuffix(logged.first)
+	s.logIndexes.removeSuffix(logged.Start)
 	for _, own := range ranges {
-		if own.first < r.matchedEnd {
-			r.matchedEnd, r.unread, r.nextSequence = own.first, nil, s.findChunk(own.first)
-			r.nextIndex = s.chunks[r.nextSequence].first
+		if own.Start < r.matchedEnd {
+			r.matchedEnd, r.unread, r.nextSequence = own.Start, nil, s.findChunk(own.Start)
+			r.nextIndex = s.chunks[r.nextSequence].Start
 		}
-		if own.end > r.retainedEnd {
-			voided = append(voided, indexRange{max(own.first, r.retainedEnd), own.end})
+		if own.End > r.retainedEnd {
+			voided = append(voided, rangeset.NewRange(max(own.Start, r.retainedEnd), own.End))
 		}
 	}
 	return voided
@@ -153,22 +154,22 @@ func (s *stream) resolveRollback(logged indexRange) (voided []indexRange) {
 // isReplayDecided reports whether no unmatched change survives, or the diverging changes that the
 // workers are kept from are as many as further matching could save.
 func (s *stream) isReplayDecided() bool {
-	unmatched := indexRange{s.replay.matchedEnd, s.replay.retainedEnd}
-	return s.voided.countMissing(unmatched) == 0 || s.voided.countMissing(s.getDivergingRange()) >= unmatched.getLength()
+	unmatched := rangeset.NewRange(s.replay.matchedEnd, s.replay.retainedEnd)
+	return s.voided.CountMissing(unmatched) == 0 || s.voided.CountMissing(s.getDivergingRange()) >= unmatched.Len()
 }
 
 // finishReplay voids the unmatched changes, which makes the stream an ordinary one.
 func (e *Engine) finishReplay(ctx context.Context, open *stream) error {
 	// The changes that the comparison has passed since matchedEnd are void already.
-	unmatched := indexRange{max(open.replay.matchedEnd, open.replay.nextIndex), open.replay.retainedEnd}
-	voidedCount := open.voided.countMissing(unmatched)
+	unmatched := rangeset.NewRange(max(open.replay.matchedEnd, open.replay.nextIndex), open.replay.retainedEnd)
+	voidedCount := open.voided.CountMissing(unmatched)
 	if voidedCount > 0 {
 		if err := e.rollBackRanges(ctx, open, unmatched); err != nil {
 			return err
 		}
 	}
 	e.config.Logger.Info("resumed an open transaction after a change of log", "stream", open.id,
-		"kept_changes", open.voided.countMissing(indexRange{0, open.replay.retainedEnd}), "voided_changes", voidedCount)
+		"kept_changes", open.voided.CountMissing(rangeset.NewRange(0, open.replay.retainedEnd)), "voided_changes", voidedCount)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	open.replay = nil

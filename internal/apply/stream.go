@@ -10,6 +10,7 @@ import (
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/queue"
+	"slipstream/internal/rangeset"
 )
 
 // stream is an open streamed transaction. Engine.mutex guards it; only the leader modifies
@@ -47,12 +48,12 @@ func (s *stream) getEndIndex() uint64 {
 	if len(s.chunks) == 0 {
 		return 0
 	}
-	return s.chunks[len(s.chunks)-1].end
+	return s.chunks[len(s.chunks)-1].End
 }
 
 // findChunk returns the sequence number of the chunk that holds a change.
 func (s *stream) findChunk(index uint64) int {
-	return sort.Search(len(s.chunks), func(sequence int) bool { return s.chunks[sequence].end > index })
+	return sort.Search(len(s.chunks), func(sequence int) bool { return s.chunks[sequence].End > index })
 }
 
 // visitChunks calls visit for the surviving changes of the chunks from firstSequence on.
@@ -62,7 +63,7 @@ func (s *stream) visitChunks(firstSequence int, headers []chunkHeader, voided ra
 		if err != nil {
 			return err
 		}
-		if err := visitChanges(encoded, header.first, voided.copyTouching(header.indexRange), visit); err != nil {
+		if err := visitChanges(encoded, header.Start, voided.Intersect(header.indexRange), visit); err != nil {
 			return err
 		}
 	}
@@ -86,7 +87,7 @@ func (e *Engine) addChunk(ctx context.Context, record *change.Record) error {
 	if err := summary.Add(added); err != nil {
 		return err
 	}
-	header := chunkHeader{indexRange: indexRange{open.getEndIndex(), uint64(summary.ChangeCount)}, hasSubtransaction: record.Savepoint, size: len(added)}
+	header := chunkHeader{indexRange: rangeset.NewRange(open.getEndIndex(), uint64(summary.ChangeCount)), hasSubtransaction: record.Savepoint, size: len(added)}
 	expectedFirst := open.logIndexes.logEnd
 	for _, own := range append(matched, header.indexRange) {
 		open.logIndexes.appendRange(own)
@@ -180,8 +181,8 @@ func (e *Engine) rollBackRanges(ctx context.Context, open *stream, ranges ...ind
 	e.mutex.Lock()
 	firstIndex := open.getEndIndex()
 	for _, voided := range ranges {
-		open.voided.addRange(voided)
-		firstIndex = min(firstIndex, voided.first)
+		open.voided.Add(voided)
+		firstIndex = min(firstIndex, voided.Start)
 	}
 	sequence := open.findChunk(firstIndex)
 	isAffected := false

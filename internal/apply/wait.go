@@ -110,7 +110,7 @@ func (e *Engine) GetStatus() Status {
 		if len(open.workers) == 0 {
 			status.WaitGraph = append(status.WaitGraph, fmt.Sprintf("stream %d -> a free worker, or its commit", id))
 		} else if slowest > 0 {
-			described.AppliedChanges = open.chunks[slowest-1].end
+			described.AppliedChanges = open.chunks[slowest-1].End
 		}
 		status.Streams = append(status.Streams, described)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
+	"slipstream/internal/rangeset"
 )
 
 const (
@@ -186,7 +187,7 @@ func (w *worker) applyStep(ctx context.Context) error {
 	}
 	w.reached = end
 	headers, catalog, savepointNumber := open.chunks[first:end], w.engine.catalog, len(w.savepoints)-1
-	voided := open.voided.copyTouching(indexRange{headers[0].first, headers[len(headers)-1].end})
+	voided := open.voided.Intersect(rangeset.NewRange(headers[0].Start, headers[len(headers)-1].End))
 	isCommitted := open.isCommitted
 
 	if needsSavepoint {

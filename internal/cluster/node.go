@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"slipstream/internal/store"
 )
 
 // Role is a node's subcommand.
@@ -98,6 +100,6 @@ func (n *Node) OpenStoreSocket() (dsn string, directory io.Closer, err error) {
 	if err != nil {
 		return "", nil, err
 	}
-	parameters := url.Values{"host": {fmt.Sprintf("/proc/self/fd/%d", file.Fd())}, "port": {"5432"}, "user": {storeSuperuserName}}
+	parameters := url.Values{"host": {fmt.Sprintf("/proc/self/fd/%d", file.Fd())}, "port": {"5432"}, "user": {store.Superuser}}
 	return "postgres:///" + url.PathEscape(n.cluster.reader.database) + "?" + parameters.Encode(), file, nil
 }

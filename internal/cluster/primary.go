@@ -20,7 +20,6 @@ const Database = "freight"
 
 const (
 	superuserName       = "postgres"
-	storeSuperuserName  = "slipstream_store"
 	readerName          = "slipstream_reader"
 	primaryPasswordFile = "primary.password"
 	readerPasswordFile  = "reader.password"

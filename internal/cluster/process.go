@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -17,6 +16,7 @@ import (
 
 	"slipstream/internal/datadir"
 	"slipstream/internal/postgres"
+	"slipstream/internal/subprocess"
 )
 
 const (
@@ -71,18 +71,10 @@ func (n *Node) Start() error {
 	// In one session, all nodes together would get the share of a single backend.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGTERM}
 	run := &process{exited: make(chan struct{})}
-	started := make(chan error)
-	go func() {
-		// Pdeathsig fires when the parent thread exits, so that thread must outlive the child.
-		runtime.LockOSThread()
-		err := command.Start()
-		started <- err
-		if err == nil {
-			run.exitError = command.Wait()
-			close(run.exited)
-		}
-	}()
-	if err := <-started; err != nil {
+	if err := subprocess.Start(command, func(err error) {
+		run.exitError = err
+		close(run.exited)
+	}); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
 	run.Process, n.process = command.Process, run
@@ -181,12 +173,12 @@ func (n *Node) KillStore() error {
 	if _, err := os.Stat(n.StoreDirectory()); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	store, err := postgres.Open(postgres.Config{Installation: n.cluster.Installation, Directory: n.StoreDirectory()})
+	server, err := postgres.Open(postgres.Config{Installation: n.cluster.Installation, Directory: n.StoreDirectory()})
 	if err != nil {
 		return err
 	}
-	store.Kill()
-	return store.Close()
+	server.Kill()
+	return server.Close()
 }
 
 // Restart stops the node if it is running, and starts it again.

@@ -10,12 +10,13 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
+
+	"slipstream/internal/subprocess"
 )
 
 const (
@@ -45,18 +46,9 @@ func (s *Server) Start(ctx context.Context) error {
 	command := s.NewCommand(context.WithoutCancel(ctx), "postgres", "-D", ChildDirectory+"/data", "-c", "cluster_name="+s.clusterName)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr.Pdeathsig = syscall.SIGINT
-	started, exited := make(chan error), make(chan struct{})
-	go func() {
-		// Pdeathsig fires when the parent thread exits, so that thread must outlive the child.
-		runtime.LockOSThread()
-		defer close(exited)
-		err := command.Start()
-		started <- err
-		if err == nil {
-			_ = command.Wait() // The log has the reason.
-		}
-	}()
-	if err := <-started; err != nil {
+	exited := make(chan struct{})
+	// The log has the reason for an exit.
+	if err := subprocess.Start(command, func(error) { close(exited) }); err != nil {
 		return fmt.Errorf("start PostgreSQL: %w", err)
 	}
 	s.mutex.Lock()

@@ -54,6 +54,9 @@ type Table struct {
 	Revision int64
 }
 
+// QualifiedName returns the table's name as SQL.
+func (t Table) QualifiedName() string { return pgx.Identifier{t.Schema, t.Name}.Sanitize() }
+
 // FormatName returns the unquoted name that messages and the status show.
 func (t Table) FormatName() string { return t.Schema + "." + t.Name }
 

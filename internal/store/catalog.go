@@ -160,7 +160,7 @@ func (s *session) loadColumns(ctx context.Context, tables []schema.Table) (map[u
 
 func newTableDefinition(table schema.Table, available []column) (*tableDefinition, error) {
 	definition := &tableDefinition{
-		storeOID: table.StoreOID, name: quoteTableName(table), layout: table.Layout, revision: table.Revision,
+		storeOID: table.StoreOID, name: table.QualifiedName(), layout: table.Layout, revision: table.Revision,
 		statements: map[statementKey]*rowStatement{},
 	}
 	for _, name := range table.Columns {

@@ -14,6 +14,7 @@ import (
 
 	"slipstream/internal/datadir"
 	"slipstream/internal/postgres"
+	"slipstream/internal/rangeset"
 )
 
 // FileGuard detects relation files that were truncated or removed, and pages that were zeroed.
@@ -219,7 +220,7 @@ func (g *FileGuard) measureRelations(relations map[string]relation) (map[string]
 		case len(file.UsedPages) > 0 && !measured.getModificationTime().Equal(file.modificationTime):
 			// A file that was truncated and has grown again does not have its old last page on disk yet.
 			end := file.UsedPages[len(file.UsedPages)-1].End
-			if err := g.findZeroedPage(path, pageRange{end - 1, end}, losses); err != nil {
+			if err := g.findZeroedPage(path, rangeset.NewRange(end-1, end), losses); err != nil {
 				return nil, nil, err
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"slipstream/internal/datadir"
+	"slipstream/internal/rangeset"
 )
 
 const (
@@ -68,7 +69,7 @@ type fileRecord struct {
 func (f *fileRecord) limitPages(pageCount int64) {
 	f.Pages, f.DurablePages, f.nextUnreadPage = min(f.Pages, pageCount), min(f.DurablePages, pageCount), min(f.nextUnreadPage, pageCount)
 	f.Growth = slices.DeleteFunc(f.Growth, func(step growthStep) bool { return step.Pages > pageCount })
-	f.UsedPages = f.UsedPages.intersect(pageRange{0, pageCount})
+	f.UsedPages = f.UsedPages.Intersect(rangeset.NewRange(0, pageCount))
 }
 
 func (f *fileRecord) applyCheckpoint(redoLSN pglogrepl.LSN) {

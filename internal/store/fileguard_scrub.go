@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/rangeset"
 )
 
 // One call of ScrubPages reads the headers of at most this many pages.
@@ -37,13 +39,13 @@ func (g *FileGuard) verifyUsedPages(ctx context.Context, conn *pgx.Conn) error {
 		path := g.scrubQueue[0]
 		var unverified pageSet
 		if file := g.record.Files[path]; file != nil {
-			unverified = file.UsedPages.intersect(pageRange{g.scrubPage, file.Pages})
+			unverified = file.UsedPages.Intersect(rangeset.NewRange(g.scrubPage, file.Pages))
 		}
 		if len(unverified) == 0 {
 			g.scrubQueue, g.scrubPage = g.scrubQueue[1:], 0
 			continue
 		}
-		pages := pageRange{unverified[0].Start, min(unverified[0].End, unverified[0].Start+remainingPages)}
+		pages := rangeset.NewRange(unverified[0].Start, min(unverified[0].End, unverified[0].Start+remainingPages))
 		losses := map[string]pageLoss{}
 		if err := g.findZeroedPage(path, pages, losses); err != nil {
 			return err
@@ -51,7 +53,7 @@ func (g *FileGuard) verifyUsedPages(ctx context.Context, conn *pgx.Conn) error {
 		if err := g.checkLosses(ctx, conn, losses); err != nil {
 			return err
 		}
-		g.scrubPage, remainingPages = pages.End, remainingPages-pages.getPageCount()
+		g.scrubPage, remainingPages = pages.End, remainingPages-pages.Len()
 	}
 	return nil
 }
@@ -72,17 +74,17 @@ func (g *FileGuard) readNewPages() error {
 		if !file.isScrubbed {
 			continue
 		}
-		for _, pages := range file.UsedPages.complement(pageRange{file.nextUnreadPage, file.DurablePages}) {
+		for _, pages := range file.UsedPages.Complement(rangeset.NewRange(file.nextUnreadPage, file.DurablePages)) {
 			pages.End = min(pages.End, pages.Start+remainingPages)
 			if err := readPageHeaders(g.getFilePath(path), pages, func(pageIndex int64, header *pageHeader) {
 				if header.isUsed() {
-					file.UsedPages = file.UsedPages.add(pageRange{pageIndex, pageIndex + 1})
+					file.UsedPages.Add(rangeset.NewRange(pageIndex, pageIndex+1))
 				}
 			}); err != nil {
 				return err
 			}
 			file.nextUnreadPage = pages.End
-			if remainingPages -= pages.getPageCount(); remainingPages == 0 {
+			if remainingPages -= pages.Len(); remainingPages == 0 {
 				return nil
 			}
 		}

@@ -265,34 +265,6 @@ func TestFileGuardAcceptsConcurrentMaintenance(t *testing.T) {
 	}
 }
 
-func TestPageSetMatchesABitmap(t *testing.T) {
-	const pageCount = 24
-	toBitmap := func(set pageSet) (bitmap uint32) {
-		for index, pages := range set {
-			if pages.getPageCount() <= 0 || index > 0 && pages.Start <= set[index-1].End {
-				t.Fatalf("%v has an empty, adjacent or unordered range", set)
-			}
-			bitmap |= 1<<pages.End - 1<<pages.Start
-		}
-		return bitmap
-	}
-	drawRange := func(maxCount int64) pageRange {
-		start := rand.Int64N(pageCount)
-		return pageRange{start, min(pageCount, start+1+rand.Int64N(maxCount))}
-	}
-	for range 500 {
-		var set pageSet
-		var expected uint32
-		for range 8 {
-			added, bounds := drawRange(4), drawRange(pageCount)
-			set, expected = set.add(added), expected|toBitmap(pageSet{added})
-			if mask := toBitmap(pageSet{bounds}); toBitmap(set) != expected || toBitmap(set.intersect(bounds)) != expected&mask || toBitmap(set.complement(bounds)) != mask&^expected {
-				t.Fatalf("set %v, bounds %v: expected bitmap %b", set, bounds, expected)
-			}
-		}
-	}
-}
-
 func FuzzDecodeGuardRecord(f *testing.F) {
 	f.Add([]byte(`{"version":1,"observed":{"start":{"lsn":"0/1"},"bytes":{"a":8192}},"short_files":{"a":{"bytes":-1}}}`))
 	f.Add([]byte(`{"version":2,"files":{"a":{"pages":2,"growth":[{"lsn":1,"pages":2}],"used_pages":[{"start":0,"end":1}]},"b":null}}`))

@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"slipstream/internal/rangeset"
 )
 
 const (
@@ -17,6 +19,11 @@ const (
 	segmentPages    = 1 << 30 / pageBytes
 	// missingFilePages is the size of a relation that has no file.
 	missingFilePages = -1
+)
+
+type (
+	pageRange = rangeset.Range[int64]
+	pageSet   = rangeset.Set[int64]
 )
 
 func getSegmentPath(firstPath string, segmentIndex int64) string {
@@ -98,10 +105,10 @@ func (h *pageHeader) isUsed() bool {
 
 // readPageHeaders calls visit for each of the pages, in order. It skips those that do not exist.
 func readPageHeaders(firstPath string, pages pageRange, visit func(pageIndex int64, header *pageHeader)) error {
-	for pages.getPageCount() > 0 {
+	for pages.Len() > 0 {
 		segmentIndex := pages.Start / segmentPages
 		end := min(pages.End, (segmentIndex+1)*segmentPages)
-		err := readSegmentHeaders(getSegmentPath(firstPath, segmentIndex), pageRange{pages.Start, end}, visit)
+		err := readSegmentHeaders(getSegmentPath(firstPath, segmentIndex), rangeset.NewRange(pages.Start, end), visit)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) {
 			return err
 		}

@@ -50,7 +50,7 @@ func PrepareTable(ctx context.Context, conn *pgx.Conn, table schema.Table, stati
 	if statistics.chooseFillfactor() == defaultFillfactor {
 		return nil
 	}
-	return setFillfactor(ctx, conn, quoteTableName(table), rewrittenFillfactor)
+	return setFillfactor(ctx, conn, table.QualifiedName(), rewrittenFillfactor)
 }
 
 // Headroom gives a seed's tables room for their first mass update, which no statistics predict. The room
@@ -69,7 +69,7 @@ func (h *Headroom) PrepareTable(ctx context.Context, conn *pgx.Conn, table schem
 	if statistics.chooseFillfactor() != defaultFillfactor || len(table.KeyColumns) == 0 || heapBytes < minHeadroomBytes {
 		return PrepareTable(ctx, conn, table, statistics)
 	}
-	name := quoteTableName(table)
+	name := table.QualifiedName()
 	if _, isKnown := h.tables[name]; !isKnown {
 		var limit int64
 		if err := conn.QueryRow(ctx, "SELECT pg_size_bytes(current_setting('shared_buffers')) / 2").Scan(&limit); err != nil || h.usedBytes+heapBytes > limit {
@@ -137,8 +137,4 @@ func limitHotFillfactor(ctx context.Context, conn *pgx.Conn, tableOID uint32) (f
 func setFillfactor(ctx context.Context, conn *pgx.Conn, quotedName string, fillfactor int) error {
 	_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL lock_timeout = '50ms'; ALTER TABLE ONLY %s SET (fillfactor = %d)", quotedName, fillfactor))
 	return err
-}
-
-func quoteTableName(table schema.Table) string {
-	return pgx.Identifier{table.Schema, table.Name}.Sanitize()
 }

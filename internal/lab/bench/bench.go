@@ -18,7 +18,6 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/workload"
-	"slipstream/internal/notify"
 	"slipstream/internal/postgres"
 )
 
@@ -136,35 +135,4 @@ func (r *run) addFailure(format string, arguments ...any) {
 		r.result.Failures = append(r.result.Failures, fmt.Sprintf(format, arguments...))
 		r.logger.Error("check failed", "failure", r.result.Failures[len(r.result.Failures)-1])
 	}
-}
-
-// retryUntilSuccess calls attempt every interval until it returns nil or timeout has passed.
-func retryUntilSuccess(ctx context.Context, interval, timeout time.Duration, attempt func(context.Context) error) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout after %s", timeout))
-	defer cancel()
-	var reason error
-	for {
-		err := attempt(ctx)
-		if err == nil {
-			return nil
-		}
-		if reason == nil || ctx.Err() == nil {
-			reason = err
-		}
-		if !notify.Sleep(ctx, interval) {
-			return fmt.Errorf("%w: %w", context.Cause(ctx), reason)
-		}
-	}
-}
-
-// startBackground runs task until the returned function is called. That function waits for the
-// task, returns its error and may be called repeatedly.
-func startBackground(ctx context.Context, task func(context.Context) error) (stop func() error) {
-	ctx, cancel := context.WithCancel(ctx)
-	finished := make(chan error, 1)
-	go func() { finished <- task(ctx) }()
-	return sync.OnceValue(func() error {
-		cancel()
-		return <-finished
-	})
 }

@@ -113,9 +113,6 @@ func divideBlocks(blockCount, totalBytes int64) []BlockRange {
 // IsBinary reports whether the whole table can be copied in the binary format.
 func (t *Table) IsBinary() bool { return !slices.Contains(t.HasBinaryFormat, false) }
 
-// QualifiedName returns the table's name, quoted for SQL.
-func (t *Table) QualifiedName() string { return pgx.Identifier{t.Schema, t.Name}.Sanitize() }
-
 // ColumnList returns Columns, quoted for SQL and separated by commas.
 func (t *Table) ColumnList() string {
 	quoted := make([]string, len(t.Columns))
