@@ -65,3 +65,9 @@ writer was 381 ms and 170 ms. `SLIPSTREAM_TEST_HANDOFF_DURATION=10m` selects the
 
 `TestSeededInterleavings` passed 20,000 seeds. That run and the handoff runs precede
 [keeping streams across a Reset](relay-failover-streams.md).
+
+## A hung backend of an open stream
+The watchdog watched only the leader, so it found such a backend when the stream committed, and the visible position then stood still for the detection, the store's recovery
+and the whole stream: 10 to 22 s. It now also watches each worker's call. A worker may wait for another stream's lock for any time, so the monitor reports the lock waits on request.
+A disk wait of an unrelated process used to reset the count of idle periods, which under load postponed detection without limit. Such a period is now only left out.
+The store's crash recovery remains: a backend that holds row locks and takes no signal can only be killed.

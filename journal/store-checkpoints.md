@@ -8,7 +8,7 @@ slowed at the same time (p99 82 to 129 ms against about 20 ms), so the shared di
 The likely cause of the last peak is that the first scan after the commit sets hint bits on the whole table, and with data checksums each page then
 goes to the WAL as an image. Checkpoints were 6 s apart then. This was not confirmed by a run without checksums, which detect damaged disks and stay on.
 
-## Options
+## First attempt
 | Store settings | p50 / p99 / max (ms), 5M rows | Recovery after SIGKILL late in the rebill |
 |---|---|---|
 | `max_wal_size=1536MB` (default) | 33 to 40 / 383 to 843 / 1,021 to 2,374, five runs | 35.7 s |
@@ -17,10 +17,29 @@ goes to the WAL as an image. Checkpoints were 6 s apart then. This was not confi
 The two settings were not measured apart. The default stays: recovery already takes 36 of the 60 s that P3 allows, and five times the WAL would
 probably exceed them. A promise comes before speed.
 
-## Wrong guess
-I lowered `max_wal_size` from 2 GB to 1.5 GB to fit twelve stores into 60 GB. It did not fit them ([twelve replicas](twelve-replicas.md)), and it made the checkpoints more frequent.
+**Wrong guess.** I lowered `max_wal_size` from 2 GB to 1.5 GB to fit twelve stores into 60 GB. It did not fit them ([twelve replicas](twelve-replicas.md)), and it made the checkpoints more frequent.
 
-## Next to try
-`wal_compression` alone; 3 or 4 GB with the recovery time measured; `backend_flush_after`, so that a checkpoint's `fsync` finds less to write; checkpoints of
-stores that share a disk at different times.
-The size guard also syncs the relation files after each checkpoint, and was added between the 2.5M-row and the 5M-row runs: time it by itself.
+## Second attempt: write less, and never wait for the disk
+A timeline of the disk, the WAL and the wait events showed two things. After the rebill's commit a store logged 500,000 page images at 200 MB/s, which started a
+checkpoint every 4 s, each of which made the images necessary again. And apply was exposed to every disk stall only because of its two-phase commits.
+
+`max_wal_size` stayed at 1536MB. Each row below removes one change from the final set (or adds one), on an idle machine, with 3 replicas and a 5M-row rebill.
+
+| Variant | p50 / p99 / max (ms) | Store cores | Machine's writes, MB/s |
+|---|---|---|---|
+| Final, three runs | 26 / 51 / 107; 25 / 49 / 84; 26 / 51 / 97 | 1.50 to 1.55 | 261 to 274 |
+| Without [slices](batch-lanes.md) | 31 / 75 / 196 | 1.53 | 265 |
+| Without [room for the first rebill](store-row-cost.md#room-for-the-first-mass-update) | 28 / 83 / 276 | 2.32 | 365 |
+| Without `wal_compression=lz4` (with early writeback) | 27 / 60 / 571, the peak after the commit | 1.52 | 343 |
+| `wal_buffers=64MB` instead of 256MB (with early writeback) | 27 / 53 / 106; on another machine 23 / 56 / 243, the peak after the commit | 1.57 | 281 |
+| With early writeback, alternating with the first row | 42 / 733 / 999; 26 / 50 / 79; 26 / 52 / 101 | 1.51 to 1.87 | 264 to 299 |
+| With that, `checkpoint_timeout=30s` and `max_wal_size=3GB` | 26 / 57 / 132 | 1.59 | 273 |
+
+In the run with a p99 of 733 ms the host took a core away, and the primary's own commits had a p99 of 543 ms. The larger WAL buffers are kept on weak evidence: one peak.
+The file guard [stopped syncing busy files](store-file-sizes.md) before all of these runs, and was not timed by itself.
+
+**Wrong guess: early writeback.** The server extends a file with empty pages in the page cache, and those wait for a checkpoint's `fsync`, which took 0.3 to 0.8 s. Starting
+their writeback every 2 s with `sync_file_range` changed no percentile, and wrote 7% more. It was removed.
+
+**Wrong guess: checkpoints by time.** They should have kept the page images from speeding up a checkpoint. With lz4 that no longer happens with three replicas, and with twelve
+[the disk is saturated](twelve-replicas.md) either way. They would have doubled the worst recovery time.

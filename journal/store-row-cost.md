@@ -33,9 +33,23 @@ All three changes and a purpose-built hash table for merging (the map took 10% o
 | Before | 148, 119, 117 | 373, 267, 331 | 520, 389, 735 | 3.45, 3.24, 3.24 | 0.51, 0.47, 0.47 |
 | After | 35, 37, 35 | 69, 81, 72 | 150, 156, 122 | 2.09, 2.11, 2.10 | 0.43, 0.45, 0.43 |
 
+## Room for the first mass update
+Statistics cannot predict a table's first rebill, and on full pages it costs twice as much and grows the table and its indexes anyway. A seed therefore loads keyed
+tables at fillfactor 49, up to half of `shared_buffers` in all, and then resets the fillfactor, so that inserts may use the room and a table that only grows stays dense.
+
+| One run each, 3 replicas, 5M rows | Without | With |
+|---|---|---|
+| Lag, p50 / p99 / max (ms) | 28 / 83 / 276 | 26 / 57 / 132 |
+| Store cores; the machine's writes | 2.32; 365 MB/s | 1.59; 273 MB/s |
+| First rebill from a backlog, rows/s (the first figure is from an earlier build) | 240,000 | 583,000 |
+| The dashboard's scan during the rebill, p50 | 468 ms | 422 ms |
+| The same scan of a table that is never updated, 8 clients | 4.9 a second | 4.3 |
+
+The last row is the price: such a table is scanned 12% slower and takes twice the space until inserts fill it.
+
+**A bug.** A crash resets the statistics, so a 5M-row table seemed to have no rows, got the fillfactor 10, and grew to 6.5 GB. That fillfactor now also requires a file of at most 64 MB.
+
 ## Not built
-- **A position row per partition, rolled forward on recovery**, instead of two-phase commit. It would remove the flushes from split
-  batches. After a crash the replica could not publish until a relay had replayed the unit, and the replay would have to
-  reproduce the partitioning even if it arrived as a stream from another source. Splitting less often took the flushes out of the common case instead.
+- **A position row per partition, rolled forward on recovery.** [Slices](batch-lanes.md) removed the flushes instead.
 - **A non-unique key index** would remove the unique check, but also the detection of duplicate keys, and `GROUP BY` on a primary key.
 - **Sending only changed columns.** The WAL has no old values without `REPLICA IDENTITY FULL`.

@@ -35,3 +35,23 @@ on first use of memory.
 
 **Wrong guess:** that a smaller `max_wal_size` would bound the disk use. It is a soft limit, and the run with the smaller one used more. The
 stores' tables account for about 3 GB each, so the rest is presumably WAL that slow checkpoints had not removed; I did not measure it during the run.
+
+## After [slices](batch-lanes.md), lz4 and room for the first rebill
+
+5M rows, first rebill, one run each. The first two lost 5 and 3 cores to the host.
+
+| Settings | Lag, p50 / p99 / max | Commit on the primary | Bookings/s | Written, MB/s | Peak disk use |
+|---|---|---|---|---|---|
+| Partitions from 40,000 changes on, whatever the disk | 0.5 / 3.8 / 6.6 s | 0.11 / 1.4 / 2.7 s | 29,100 | 210 to 1,075 | 74 GB |
+| Early writeback, `checkpoint_timeout=30s`, `max_wal_size=3GB` | 0.7 / 8.8 / 20 s | 0.18 / 3.5 / 5.1 s | 31,700 | 490 | 68 GB |
+| Early writeback | 0.6 / 7.3 / 9.6 s | 0.15 / 3.7 / 4.6 s | 39,200 | 639 | 66 GB |
+| Default | 0.4 / 6.5 / 16 s | 0.08 / 4.7 / 5.4 s | 36,300 | 520 | 65 GB |
+
+A replica now needs 1.9 cores instead of 2.9, and the machine was 25 to 27 cores busy. **The limit has moved to the disk**: the primary's own commits wait up to 5 s for it, which is more than
+the goal for the whole lag. With three replicas the machine writes 270 MB/s, about 55 of them for each store: 25 of WAL, and the rest data pages, among them the empty ones that extend a file.
+Twelve and the primary need 760 MB/s, and more after the commit, when each store logs and writes the whole table again for its hint bits. This disk sustained about 600.
+
+Late in the rebill a store held 2.3 GB of data and 1.6 GB of WAL, and the primary 7 GB. Checkpointing less often would halve the writes, but needs about 3.3 GB of WAL for each store, and so
+breaks both the 60 GB and the recovery time. Without data checksums the hint bits would not be logged, but a damaged page would be served. Neither was tried.
+
+The profile of the stores is flat: buffer lookups 5%, `XidInMVCCSnapshot` 4% (the workers' savepoints), page faults of parallel query workers 6%, first use of page cache 4%.

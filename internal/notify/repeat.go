@@ -2,6 +2,7 @@ package notify
 
 import (
 	"context"
+	"fmt"
 	"time"
 )
 
@@ -18,6 +19,24 @@ func RepeatPeriodically(ctx context.Context, period time.Duration, run func() er
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-ticker.C:
+		}
+	}
+}
+
+// RetryUntilSuccess calls attempt every interval until it returns nil or ctx ends. The error then includes
+// that of the last attempt which ctx did not interrupt.
+func RetryUntilSuccess(ctx context.Context, interval time.Duration, attempt func() error) error {
+	var reason error
+	for {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if reason == nil || ctx.Err() == nil {
+			reason = err
+		}
+		if !Sleep(ctx, interval) {
+			return fmt.Errorf("%w: %w", context.Cause(ctx), reason)
 		}
 	}
 }

@@ -186,8 +186,6 @@ func (g *FileGuard) updateRecord(ctx context.Context, conn *pgx.Conn) error {
 		if file == nil {
 			file = &fileRecord{vacuumState: relations[path].vacuumState}
 			g.record.Files[path] = file
-		} else if measured.pageCount > file.Pages {
-			startWriteback(g.getFilePath(path), file.Pages, measured.pageCount)
 		}
 		file.applyCheckpoint(redoLSN)
 		file.applyObservation(relations[path], measured, insertLSN)

@@ -13,19 +13,7 @@ import (
 func retryUntilSuccess(ctx context.Context, interval, timeout time.Duration, attempt func(context.Context) error) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout after %s", timeout))
 	defer cancel()
-	var reason error
-	for {
-		err := attempt(ctx)
-		if err == nil {
-			return nil
-		}
-		if reason == nil || ctx.Err() == nil {
-			reason = err
-		}
-		if !notify.Sleep(ctx, interval) {
-			return fmt.Errorf("%w: %w", context.Cause(ctx), reason)
-		}
-	}
+	return notify.RetryUntilSuccess(ctx, interval, func() error { return attempt(ctx) })
 }
 
 // startBackground runs task until the returned function is called. That function waits for the

@@ -29,19 +29,7 @@ func (r *recording) waitUntilRecovered(ctx context.Context) error {
 
 // retryUntilSuccess calls attempt until it returns nil or ctx ends, and then returns its last error.
 func retryUntilSuccess(ctx context.Context, attempt func() error) error {
-	var last error
-	for {
-		err := attempt()
-		if err == nil {
-			return nil
-		}
-		if last == nil || ctx.Err() == nil {
-			last = err
-		}
-		if !notify.Sleep(ctx, retryInterval/2) {
-			return fmt.Errorf("%w: %w", context.Cause(ctx), last)
-		}
-	}
+	return notify.RetryUntilSuccess(ctx, retryInterval/2, attempt)
 }
 
 // waitUntilApplied waits until every node has a write that began at or after since, and each replica
