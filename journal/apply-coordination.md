@@ -71,3 +71,4 @@ The watchdog watched only the leader, so it found such a backend when the stream
 and the whole stream: 10 to 22 s. It now also watches each worker's call. A worker may wait for another stream's lock for any time, so the monitor reports the lock waits on request.
 A disk wait of an unrelated process used to reset the count of idle periods, which under load postponed detection without limit. Such a period is now only left out.
 The store's crash recovery remains: a backend that holds row locks and takes no signal can only be killed.
+Its redo took up to 14.5 s, so the watchdog starts a checkpoint after 1.5 s without progress, and does not wait for it.

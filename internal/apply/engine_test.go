@@ -333,8 +333,8 @@ func TestWatchdogFindsHungWorkerBeforeTheCommit(t *testing.T) {
 		s.sendRecords()
 		select {
 		case err := <-s.result:
-			if !errors.Is(err, ErrStalled) {
-				t.Errorf("error = %v; expected a stall", err)
+			if count := s.store.checkpointCount.Load(); !errors.Is(err, ErrStalled) || count != 1 {
+				t.Errorf("error = %v after %d checkpoints; expected a stall after one", err, count)
 			}
 		case <-time.After(6 * time.Second):
 			t.Error("the watchdog did not end the run")

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"slipstream/internal/apply/rowset"
@@ -56,7 +57,8 @@ type modelStore struct {
 	// peakTransactions is the largest number of sessions that had written at one time.
 	peakTransactions int
 	// writeCount is the number of row writes, including those that were rolled back.
-	writeCount int
+	writeCount      int
+	checkpointCount atomic.Int64
 }
 
 func newModelStore(seed uint64, maxDelay time.Duration) *modelStore {
@@ -166,6 +168,13 @@ func (m *modelStore) Terminate(_ context.Context, id SessionID) error {
 
 func (m *modelStore) MeasureActivity([]SessionID) Activity { return Activity{} }
 func (m *modelStore) ResumeStopped() int                   { return 0 }
+
+// RunCheckpoint blocks, as it does if a hung backend holds a page lock.
+func (m *modelStore) RunCheckpoint(ctx context.Context) error {
+	m.checkpointCount.Add(1)
+	<-ctx.Done()
+	return ctx.Err()
+}
 
 // runCall wraps the effect of one call with delays, interrupts and crashes.
 func (s *modelSession) runCall(isRollback bool, effect func() error) error {

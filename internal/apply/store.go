@@ -51,6 +51,8 @@ type Store interface {
 	MeasureActivity(ids []SessionID) Activity
 	// ResumeStopped continues the store's stopped processes and returns their number.
 	ResumeStopped() int
+	// RunCheckpoint shortens the store's next crash recovery. It may block until ctx ends.
+	RunCheckpoint(ctx context.Context) error
 }
 
 // Decision names the commit of one unit.

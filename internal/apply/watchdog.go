@@ -14,6 +14,8 @@ const (
 	watchdogPeriod = 250 * time.Millisecond
 	// resumePeriods without progress: look for stopped processes of the store.
 	resumePeriods = 4
+	// checkpointPeriods without progress: start a checkpoint, because a hung backend can only be removed by a crash.
+	checkpointPeriods = 6
 	// stallPeriods without progress: end Run, which rolls back all uncommitted work.
 	stallPeriods = 20
 )
@@ -43,6 +45,7 @@ func (e *Engine) runWatchdog(ctx context.Context) error {
 	defer ticker.Stop()
 	var observedProgress uint64
 	var leaderIdle idleCounter
+	var wasSuspect bool
 	steps := map[*worker]*observedStep{}
 	for period := 1; ; period++ {
 		select {
@@ -60,12 +63,17 @@ func (e *Engine) runWatchdog(ctx context.Context) error {
 			leaderIdle.observeActivity(e.config.Store.MeasureActivity(sessions))
 		}
 		workerPeriods := e.observeWorkerSteps(steps)
+		idlePeriods := max(leaderIdle.periods, workerPeriods)
+		if idlePeriods >= checkpointPeriods && !wasSuspect {
+			e.goroutines.Go(func() { e.runCheckpoint(ctx) })
+		}
+		wasSuspect = idlePeriods >= checkpointPeriods
 		switch {
 		case leaderIdle.periods >= stallPeriods:
 			return e.reportStall(wait.description)
 		case workerPeriods >= stallPeriods:
 			return e.reportStall("apply an open stream")
-		case period%resumePeriods == 0 && max(leaderIdle.periods, workerPeriods) > 0:
+		case period%resumePeriods == 0 && idlePeriods > 0:
 			graph := e.GetStatus().WaitGraph
 			if count := e.config.Store.ResumeStopped(); count > 0 {
 				e.recordResolution(fmt.Sprintf("continued %d stopped processes of the store", count), graph)
@@ -105,6 +113,12 @@ func (e *Engine) observeWorkerSteps(steps map[*worker]*observedStep) (idlePeriod
 		idlePeriods = max(idlePeriods, step.idle.periods)
 	}
 	return idlePeriods
+}
+
+func (e *Engine) runCheckpoint(ctx context.Context) {
+	if err := e.config.Store.RunCheckpoint(ctx); err != nil && ctx.Err() == nil {
+		e.config.Logger.Warn("the checkpoint before a possible restart of the store failed", "error", err)
+	}
 }
 
 func (e *Engine) reportStall(description string) error {

@@ -3,6 +3,8 @@ package schema
 import (
 	"errors"
 
+	"github.com/jackc/pgx/v5"
+
 	"slipstream/internal/change"
 )
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"slices"
 	"syscall"
 	"time"
@@ -53,4 +54,15 @@ func (s *Store) ResumeStopped() (count int) {
 		}
 	}
 	return count
+}
+
+// RunCheckpoint implements apply.Store. Its connection is not an apply session, so recovery does not wait for it.
+func (s *Store) RunCheckpoint(ctx context.Context) error {
+	conn, err := ConnectSuperuser(ctx, s.config.Server, s.config.Database, nil)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	_, err = conn.Exec(ctx, "CHECKPOINT")
+	return err
 }
