@@ -98,3 +98,79 @@ looked its OID up in the new one. The monitor now compares the store's start tim
 - P5 with a long reader on a replica, and the bound of `max_slot_wal_keep_size` for a dead relay.
 - Failover and a restored primary, which only `test/faults` covers. Power loss of the primary, partitions between machines and clock steps were not repeated.
 - Any version but PostgreSQL 15, and managed services.
+
+## After the second tuning of apply
+
+Another independent tester repeated the three campaigns on the same kind of machines, with PostgreSQL 15.18. Every run is listed, and all ended with equal checksums.
+
+### Faults
+
+`chaos` on one 8-core machine a run. Runs with a rate have `--full-load`, 2 relays, 2 replicas and 1M-row rebills; only seed 2107 among them has table rewrites.
+
+| Seed | Build | Source | Bookings/s | Kinds | Faults | Checked reads | Violations |
+|---|---|---|---|---|---|---|---|
+| 2301 | 3541201 | wal | | All | 126 | 16,274 | 0 |
+| 2302 | 3541201 | pgoutput | | All | 128 | 17,439 | 0 |
+| 2107 | 3541201 | wal | 8,000 | All but full disks | 84 | 140,747 | 0 |
+| 2116 | 3541201 | pgoutput | 2,500 | All but full disks | 73 | 135,664 | 0 |
+| 2109 | 3541201 | wal | 8,000 | Disks and `store-kill`; 500,000 rows | 92 | 115,869 | 0 |
+| 2304 | 3541201 | wal | 8,000 | Crash points, `store-kill`, `replica-kill` | 77 | 120,447 | 0 |
+| 2303 | 3541201 | wal | 8,000 | `backend-*` | 68 | 195,820 | **P3: stalls of 10.7, 12.7, 16.1 and 25.2 s** |
+| 2303 | 6ddd51d | wal | 8,000 | `backend-*` | 70 | 196,462 | **P3: a stall of 10.06 s** |
+| 2306 | 6ddd51d | wal | 8,000 | `backend-*` | 64 | 213,783 | **P3: a stall of 14.5 s** |
+| 2305 | 3541201 | wal | 12,000 | Real power loss, a machine for each node | 40 | 236,360 | 0 |
+
+**Every violation is a `backend-hang`.** Only a crash of the store removes a hung backend, so the stall is the watchdog's 5 s, 1 s of recovery timeout and the store's
+restart, whose redo took up to 14.5 s. 6ddd51d starts a checkpoint when it suspects a hang, and the misses went from 4 of 19 hangs to 2 of 37. In those two the backend
+hung inside a statement and the checkpoint had not finished at the crash. It may have waited for a lock of that backend; this was not confirmed.
+
+Power loss hit replicas 23 times and relays 17 times, and caused no seed. The longest recovery took 29 s for a replica and 45 s for a relay.
+Batch sizes were not recorded, so it is not known how many losses interrupted a batch of several slices. pgoutput was not tested with power loss.
+
+### Twelve replicas
+
+`bench full --cluster` with 8 cores a machine, as above, beside a physical standby with feedback. Each run had a new primary and newly seeded replicas.
+The goal was a p99 under 100 ms, a maximum under 350 ms, and half the standby's lag.
+
+**A link between two machines carried only 40 to 60 MB/s, which is no more than this load's WAL.** Runs with the relay on the primary's machine avoid that link:
+a second relay follows it and serves the replicas, and that stream is 4 MB/s. The standby cannot avoid it.
+
+| Run | Build | Relay | Primary's settings | Bookings/s | Rebill | Slipstream | Replicas' p99 | Standby | Commit on the primary (included) |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 3541201 | Own machine | | 40,013 | 72 s | **515 / 20,597 / 21,664** | 20,476 to 20,844 | 661 / 4,100 / 4,203 | 12 / 111 / 165 |
+| 2 | 3541201 | Primary's | | 40,004 | 59 s | 46 / 163 / 258 | 141 to 193 | 2,030 / 8,099 / 8,195 | 9 / 91 / 144 |
+| 3 | 3541201 | Primary's | | 39,995 | 66 s | 47 / 165 / 246 | 144 to 185 | 7,223 / 13,685 / 13,845 | 8 / 87 / 133 |
+| 4 | 3541201 | Own machine | `wal_compression=lz4` | 24,997 of 25,000 | 70 s | 39 / 207 / 456 | 190 to 247 | 135 / 635 / 714 | 6 / 81 / 123 |
+| 5 | 6ddd51d | Primary's | | 39,472 | 84 s | 54 / 208 / 310 | 191 to 236 | 6,919 / 10,689 / 10,797 | 13 / 112 / 181 |
+| 6 | 6ddd51d | Primary's | `wal_compression=lz4`, `wal_init_zero=off` | 39,993 | 85 s | 46 / 195 / 469 | 76 to 96, and one at 298 | 3,083 / 5,743 / 5,787 | 11 / 39 / 60 |
+
+- **No run met the goal for the p99.** The primary's own commit took about half of it in runs 2 to 5. Runs 2, 3 and 5 met the goal for the maximum.
+- Lag doubled about 30 s into runs 2 to 5, probably when the new primary had to start creating WAL segments. Run 6 does not fill them with zeros and shows no such step.
+  Eleven replicas then met the goal for the p99; the twelfth lost 2.2 cores to CPU steal.
+- **The standby's figures measure the network and support no comparison.** In run 3 up to 619 MB of its WAL were unsent, while it replayed within 0.5 s of receipt.
+  Run 4 is the closest to a fair one, with a third of the standby's p99, but the link delayed both there.
+- In run 1 the relay fell behind as the standby did. Past 2 s of staleness the replicas refused reads for 20 s, and refused time counts as lag. No other run had a refusal.
+
+### 100 replicas
+
+6ddd51d, **2 cores** a replica, and otherwise the deployment of the first campaign, with 8 cores a relay, 1M shipments and `wal_init_zero=off` on the primary. A rebill updates all shipments,
+in 10 to 13 s. The runs share one deployment, in the order of their numbers, and the bookings were truncated before each.
+
+| Run | Replicas | Bookings/s | Rebill | Lag | Median and worst replica's p99 | Cores on the primary |
+|---|---|---|---|---|---|---|
+| 2 | 100 | 20,000 | No | 38 / 100 / 473 | 86; 281 | 0.095 |
+| 5 | 100 | 30,000 | No | 43 / 173 / 507 | 140; 382 | 0.083 |
+| 3 | 100 | 40,000 | No | **57 / 555 / 2,242** | 228; 1,942 | 0.087 |
+| 1 | 100 | 10,000 | Yes | 43 / 473 / 1,424 | 451; 1,209 | 0.062 |
+| 4 | 100 | 20,000 | Yes | 45 / 454 / 1,368 | 295; 1,214 | 0.074 |
+| 6 | 100 | 20,000 | Yes | **49 / 6,974 / 9,718** | 6,865; 9,418 | 0.068 |
+| 7 | 100 | 30,000 | Yes | **44 / 1,448 / 8,002** | 474; 7,702 | 0.089 |
+| 8 | 3 | 20,000 | No | 32 / 79 / 173 | 94; 102 | 0.039 |
+| 9 | 3 | 20,000 | Yes | 38 / 170 / 430 | 181; 280 | 0.047 |
+
+The goal of a p99 under 500 ms is met up to 30,000 bookings/s without a rebill. With one it is met narrowly, in two of three runs of up to 20,000.
+In run 6 every replica refused reads for 5 to 8 s. The primary's link is the likely cause: it carried 33 to 38 MB/s during the rebill, against 43 to 47 in run 4.
+In run 7 one replica refused for 6 s. The median replica used 1.0 to 1.4 cores, and up to 1.9 at its peak.
+
+The primary served one walsender and three other sessions for 100 replicas as for 3. **Its CPU time for them was not the same:** 0.07 to 0.10 cores against 0.04 to 0.05 at an equal load.
+Most of the difference is in the other sessions, and its cause was not analysed.
