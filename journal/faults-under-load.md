@@ -65,10 +65,55 @@ With 1M-row rebills and PostgreSQL 15, on one 8-core machine (2 relays, 2 replic
 4. **A copy from the primary waits for the open rebill**, and DDL during that wait makes it start again. A 500-row table was unreadable for 42 s. A peer's change of a fillfactor also caused such a copy.
    Copies now come from a peer that has the table (5b4a10e); a rewrite that reaches every replica still waits.
 5. **A lagging replica held a snapshot on the primary** while it waited to reach a table copy's position, with a timeout of 2 min. That violates P5. cb18131 limits the wait to 5 s.
-6. **Open: a hung backend of an open rebill exceeds the 10 s bound.** Nothing waits for that backend until the rebill commits. Then the watchdog's 5 s, 1 s of recovery timeout, the store's
-   restart (3 to 8 s here, 16 s at the full load) and applying the rebill again all pass without a visible commit. At the full load one such stall took 22 s; an overlapping partition kept it from counting.
+6. **A hung backend of an open rebill exceeded the 10 s bound** ([still open in part](#the-repeat-after-the-last-fixes)). Nothing waited for that backend until the rebill committed. Then the watchdog's 5 s, 1 s of recovery timeout, the store's
+   restart (3 to 8 s here, 16 s at the full load) and applying the rebill again all passed without a visible commit. At the full load one such stall took 22 s; an overlapping partition kept it from counting.
 7. **pgoutput needs spare capacity to recover.** The relay stays `lagging` after its fault, because its walsender has little left to catch up with. On the 8-core machines the two walsenders also
    compete with everything else, so these rates are no limit of the source.
    Even at 2,500 bookings/s, up to 385 reads of a run were refused without a fault.
 
 Not analysed: 106 reads of the second run of seed 2001 failed with the retryable `40001`, `could not import the published snapshot`, during faults.
+
+## The repeat after the last fixes
+
+A second tester, who also wrote none of the product, ran build 6ddd51d with new seeds: one machine of 32 cores, PostgreSQL 18, 2 relays, 3 replicas, 5M-row rebills, no table rewrites.
+Each run was made once. [The runs at lower rates](separate-machines.md) of the same code, with real power loss, are recorded separately.
+
+| Seed | Source | Fault kinds | Bookings/s | Rebills committed | Faults | Reads | Steal time, mean (maximum) | Result |
+|---|---|---|---|---|---|---|---|---|
+| 3001 | wal | Kills, restarts, pauses, partitions, backends and `crash-after-*`; no kill or restart of the primary, so that rebills finish | 39,983 | 3 | 41 | 189,829 | 5% (12%) | **P3: a stall of 19.6 s.** Longest recovery 54.0 s |
+| 3002 | wal | Kills, `backend-hang`, `crash-*`, `relay-partition`, `replica-empty-disk` | 39,983 | 3 | 51 | 148,633 | 1% (4%) | No violation. Longest recovery 57.8 s; 3 seeds |
+| 3003 | pgoutput, overloaded | As 3001; no fault of the primary was drawn | 39,974 | 2 | 20 | 353,275 | 6% (13%) | No violation of safety. Not judged: 5 recoveries of 323 to 409 s, and 41 samples of a slot over 15 s behind |
+
+All checksums were equal. No run reached the fourth rebill's rollback.
+
+### Hung backends
+
+Of the five hangs, three stopped a backend that was idle in a transaction, and the watchdog never had to act. The other two stopped an `UPDATE`:
+
+| Seed | Backend | Watchdog's checkpoint | Redo | Stall |
+|---|---|---|---|---|
+| 3001 | A batch's lane | Not finished at the kill, about 4.7 s after its request | 787 MB in 8.6 s | 19.6 s |
+| 3002 | Not a lane: batches kept committing until the watchdog fired | Wrote 764 MB in about 1 s | 166 MB in 1.3 s | 8.2 s, with a second kill during the recovery |
+
+So the checkpoint helps, but not always. The store does not log checkpoints, so it is not known whether the first one was slow or waited for a lock of the stopped backend.
+At 8,000 bookings/s, 2 of 37 hangs exceeded the bound with the checkpoint, and 4 of 19 without it. **The violation remains open.**
+
+I expected the checkpoint to postpone detection, because the watchdog leaves out periods in which a process of the store waits for the disk. It fired after 5.8 s in both cases.
+
+### Checked by script, not by the checker
+
+- Every failed read had `72000`, `57P03`, `57P01`, `55000` or `40001`, or a broken connection after a fault of its own replica.
+- All 17 errors `40001` named a schema change or `TRUNCATE`, and the workload had begun one during that read. Row changes cancelled no reader.
+- With the wal source, no client of the benchmark was refused outside a fault or its recovery.
+- `could not import the published snapshot` did not occur. The rerun of seed 2303 had 296 errors `40001`, whose messages were not analysed.
+
+### Review of the checker and of apply
+
+The checker's changes since 2abaa2e weaken no promise. A slot has to retain an open transaction's WAL, so the allowance for a rebill is correct, and it ends 90 s after that rebill. Three gaps remain:
+
+- The rule on retained WAL needs relays without a fault for the whole period, which the allowance lengthens. It judged no sample of seeds 3001 and 3002.
+  By script, a slot kept WAL for at most 93 s and 9 s longer than an open rebill required, relays' faults included.
+- A hang is not judged if a fault of any relay overlaps it, even of a relay that the replica does not use.
+- A killed store or backend counts as a crash, so its stall (up to 19.7 s here) is held only to the 60 s bound.
+
+Reading the slices, their dependency test, the range set, the session's planner settings, the fillfactors and the watchdog of workers found no defect.
