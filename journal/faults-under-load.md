@@ -82,7 +82,7 @@ Each run was made once. [The runs at lower rates](separate-machines.md) of the s
 |---|---|---|---|---|---|---|---|---|
 | 3001 | wal | Kills, restarts, pauses, partitions, backends and `crash-after-*`; no kill or restart of the primary, so that rebills finish | 39,983 | 3 | 41 | 189,829 | 5% (12%) | **P3: a stall of 19.6 s.** Longest recovery 54.0 s |
 | 3002 | wal | Kills, `backend-hang`, `crash-*`, `relay-partition`, `replica-empty-disk` | 39,983 | 3 | 51 | 148,633 | 1% (4%) | No violation. Longest recovery 57.8 s; 3 seeds |
-| 3003 | pgoutput, overloaded | As 3001; no fault of the primary was drawn | 39,974 | 2 | 20 | 353,275 | 6% (13%) | No violation of safety. Not judged: 5 recoveries of 323 to 409 s, and 41 samples of a slot over 15 s behind |
+| 3003 | pgoutput, overloaded | Kills, restarts, pauses, partitions, backends and `crash-after-*`; no fault of the primary was drawn | 39,974 | 2 | 20 | 353,275 | 6% (13%) | No violation of safety. Not judged: 5 recoveries of 323 to 409 s, and 41 samples of a slot over 15 s behind |
 
 All checksums were equal. No run reached the fourth rebill's rollback.
 
@@ -98,12 +98,12 @@ Of the five hangs, three stopped a backend that was idle in a transaction, and t
 So the checkpoint helps, but not always. The store does not log checkpoints, so it is not known whether the first one was slow or waited for a lock of the stopped backend.
 At 8,000 bookings/s, 2 of 37 hangs exceeded the bound with the checkpoint, and 4 of 19 without it. **The violation remains open.**
 
-I expected the checkpoint to postpone detection, because the watchdog leaves out periods in which a process of the store waits for the disk. It fired after 5.8 s in both cases.
+I expected the checkpoint to postpone detection, because the watchdog leaves out periods in which a process of the store waits for the disk. It fired after 5.7 and 5.8 s.
 
 ### Checked by script, not by the checker
 
 - Every failed read had `72000`, `57P03`, `57P01`, `55000` or `40001`, or a broken connection after a fault of its own replica.
-- All 17 errors `40001` named a schema change or `TRUNCATE`, and the workload had begun one during that read. Row changes cancelled no reader.
+- All 17 errors `40001` named a schema change or `TRUNCATE`, and the workload had run one during that read or just before it. Row changes cancelled no reader.
 - With the wal source, no client of the benchmark was refused outside a fault or its recovery.
 - `could not import the published snapshot` did not occur. The rerun of seed 2303 had 296 errors `40001`, whose messages were not analysed.
 
