@@ -23,9 +23,9 @@ One run each, on an idle machine, with the [other changes](store-checkpoints.md)
 | Scenario | Partitions only | Slices |
 |---|---|---|
 | `rebill` | 31 / 75 / 196; the store used 1.53 cores | 26 / 57 / 132; 1.59 cores |
-| `bookings` (100,000/s) | 73 / 314 / 430 (without the other changes) | 33 / 67 / 108 |
+| `bookings` (100,000/s) | 73 / 314 / 430 (without the other changes) | 33 / 67 / 108; later runs 35 / 239 / 386 and 68 / 466 / 669 |
 | `bookings`, 6 slices of 500 changes instead of 4 of 1,000 | | 34 / 70 / 126, and 12% more CPU in the store |
-| `drain`, bookings/s | 303,000, with 6.9 µs each in Go | 229,000 on 8 slices, with 3.2 µs |
+| `drain`, bookings/s | 303,000 and 277,000, with 6.9 µs each in Go | 229,000 on 8 slices, with 3.2 µs |
 
 Each lane starts at another table, so that the lanes do not append to the same pages at the same time. That was not timed by itself.
 

@@ -156,3 +156,8 @@ Percentages are of the primary's TCP port, and in parentheses of the store's Uni
 
 A scan's figure rests on about 10 to 30 queries per path. The aggregate fell from about 4.9 to 4.3 a second also on the store's own socket,
 so that is not the gateway. The new build had other changes too, and the cause was not looked for.
+
+## The final code on a second machine
+
+Two runs of `bench reads --duration 12s` on the idle machine where the release had reached 32% gave 49 and 51% of the primary's TCP port (25,600 and 27,900 queries/s), not the
+81 to 99% above. The gateway's rate is the same on both machines; the direct connection is faster on this one. So the goal of 80% is not met in general.

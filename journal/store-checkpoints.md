@@ -38,6 +38,9 @@ checkpoint every 4 s, each of which made the images necessary again. And apply w
 In the run with a p99 of 733 ms the host took a core away, and the primary's own commits had a p99 of 543 ms. The larger WAL buffers are kept on weak evidence: one peak.
 The file guard [stopped syncing busy files](store-file-sizes.md) before all of these runs, and was not timed by itself.
 
+In 6 of 15 runs the primary's commits began to stall at some moment and kept stalling, without a matching event in the stores. Most of those were a machine's first run or used more disk than
+the runs before, so the likely cause is the first write to a block of the virtual disk. That was not confirmed.
+
 **Wrong guess: early writeback.** The server extends a file with empty pages in the page cache, and those wait for a checkpoint's `fsync`, which took 0.3 to 0.8 s. Starting
 their writeback every 2 s with `sync_file_range` changed no percentile, and wrote 7% more. It was removed.
 

@@ -46,6 +46,7 @@ stores' tables account for about 3 GB each, so the rest is presumably WAL that s
 | Early writeback, `checkpoint_timeout=30s`, `max_wal_size=3GB` | 0.7 / 8.8 / 20 s | 0.18 / 3.5 / 5.1 s | 31,700 | 490 | 68 GB |
 | Early writeback | 0.6 / 7.3 / 9.6 s | 0.15 / 3.7 / 4.6 s | 39,200 | 639 | 66 GB |
 | Default | 0.4 / 6.5 / 16 s | 0.08 / 4.7 / 5.4 s | 36,300 | 520 | 65 GB |
+| Default, final build | 0.3 / 3.4 / 9.8 s | 0.08 / 2.4 / 2.8 s | Not recorded | Not recorded | 66 GB |
 
 A replica now needs 1.9 cores instead of 2.9, and the machine was 25 to 27 cores busy. **The limit has moved to the disk**: the primary's own commits wait up to 5 s for it, which is more than
 the goal for the whole lag. With three replicas the machine writes 270 MB/s, about 55 of them for each store: 25 of WAL, and the rest data pages, among them the empty ones that extend a file.
