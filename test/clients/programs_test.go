@@ -13,6 +13,7 @@ import (
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/subprocess"
 	"slipstream/internal/testsupport"
 )
 
@@ -100,12 +101,13 @@ default_pool_size = 1
 	}
 	var output strings.Builder
 	command.Stdout, command.Stderr, command.SysProcAttr = &output, &output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := command.Start(); err != nil {
+	exited := make(chan struct{})
+	if err := subprocess.Start(command, func(error) { close(exited) }); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
 		_ = command.Process.Kill()
-		if _ = command.Wait(); t.Failed() {
+		if <-exited; t.Failed() {
 			t.Logf("PgBouncer's log:\n%s", &output)
 		}
 	})

@@ -19,6 +19,7 @@ import (
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/subprocess"
 )
 
 const deployDirectory = "../../deploy"
@@ -77,12 +78,13 @@ func startProgram(t *testing.T, command *exec.Cmd) {
 	t.Helper()
 	command.Stdout, command.Stderr = t.Output(), t.Output()
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := command.Start(); err != nil {
+	exited := make(chan struct{})
+	if err := subprocess.Start(command, func(error) { close(exited) }); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
 		_ = command.Process.Kill()
-		_ = command.Wait()
+		<-exited
 	})
 }
 
