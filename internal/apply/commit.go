@@ -3,8 +3,9 @@ package apply
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
@@ -32,18 +33,11 @@ func runInParallel(count int, run func(index int) error) error {
 	if count == 1 {
 		return run(0)
 	}
-	var group sync.WaitGroup
-	var once sync.Once
-	var firstErr error
+	var group errgroup.Group
 	for index := range count {
-		group.Go(func() {
-			if err := run(index); err != nil {
-				once.Do(func() { firstErr = err })
-			}
-		})
+		group.Go(func() error { return run(index) })
 	}
-	group.Wait()
-	return firstErr
+	return group.Wait()
 }
 
 // commitUnit commits the sessions' transactions atomically, and calls finishUnit.
