@@ -3,6 +3,7 @@ package apply
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"slipstream/internal/apply/rowset"
@@ -14,12 +15,20 @@ const (
 	partitionSaving = 20 * time.Millisecond
 	// twoPhaseDecayBatches is the number of batches over which a slow two-phase commit is forgotten.
 	twoPhaseDecayBatches = 256
+	// maxSliceCount divides the lanes: slices use those below it, and insert lanes the others.
+	maxSliceCount = 4
+	// maxEconomyFactor multiplies the batch interval and the rows of a lane when no CPU time is idle.
+	maxEconomyFactor = 8
 )
 
-// batchLimits decides how a batch is divided. The measurements are in journal/batch-lanes.md.
+// batchLimits decides how a batch is divided. The measurements are in journal/batch-lanes.md and journal/lag-floor.md.
 type batchLimits struct {
-	// changesPerSlice is the number of changes for which a batch gets another slice.
+	// changesPerSlice is the number of changes, other than early inserts, for which a batch gets another slice.
 	changesPerSlice, maxSlices int
+	// insertsPerLane is the number of inserts for which a batch gets another insert lane.
+	insertsPerLane, maxInsertLanes int
+	// minSharedInserts is the least part of one table's inserts that gets a lane of its own.
+	minSharedInserts int
 	// From minPartitionedChanges on a batch is partitioned by key instead. That merges more changes and
 	// leaves no row for a serial phase, but its two-phase commit waits for the disk twice.
 	minPartitionedChanges, partitionCount int
@@ -27,9 +36,15 @@ type batchLimits struct {
 
 func newBatchLimits(processorCount int) batchLimits {
 	return batchLimits{
-		changesPerSlice: 1000, maxSlices: min(processorCount, 4),
+		changesPerSlice: 300, maxSlices: min(processorCount, maxSliceCount),
+		insertsPerLane: 100, maxInsertLanes: min(processorCount/2, MaxLanes-maxSliceCount), minSharedInserts: 2000,
 		minPartitionedChanges: 40_000, partitionCount: min(max(processorCount, 2), MaxLanes),
 	}
+}
+
+// batchPlan is the number of a batch's sessions of each kind. It has either partitions, or slices and insert lanes.
+type batchPlan struct {
+	partitionCount, sliceCount, insertLaneCount int
 }
 
 // batch is consecutive small transactions that become visible together.
@@ -75,19 +90,21 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 	defer clear(flushed.commits)
 	e.markReceived(flushed.position)
 	e.twoPhaseDuration -= e.twoPhaseDuration / twoPhaseDecayBatches
-	laneCount, isSliced := e.batchLimits.chooseLanes(flushed, e.twoPhaseDuration)
-	lanes, err := e.acquireLanes(ctx, laneCount)
+	plan := e.batchLimits.planBatch(flushed, e.twoPhaseDuration, e.getEconomyFactor())
+	lanes, err := e.acquireLanes(ctx, 0, plan.partitionCount+plan.sliceCount)
 	if err != nil {
 		return err
 	}
-	err = e.callStore("apply a batch", lanes, func() error {
-		if isSliced {
-			// Commits without changes may follow the last one with changes.
-			flushed.commits[len(flushed.commits)-1].position = flushed.position
-			return e.applySlices(ctx, lanes, flushed.commits)
+	insertLanes, err := e.acquireLanes(ctx, maxSliceCount, plan.insertLaneCount)
+	if err != nil {
+		return err
+	}
+	err = e.callStore("apply a batch", slices.Concat(lanes, insertLanes), func() error {
+		if plan.sliceCount > 0 {
+			return e.applySlices(ctx, lanes, insertLanes, flushed)
 		}
-		return runInParallel(laneCount, func(lane int) error {
-			operations, err := e.mergeCommits(lane, flushed.commits, rowset.Partition{Index: lane, Count: laneCount})
+		return runInParallel(len(lanes), func(lane int) error {
+			operations, err := e.mergeCommits(lane, flushed.commits, rowset.NewBatchPartition(lane, len(lanes)))
 			if err != nil {
 				return err
 			}
@@ -102,22 +119,36 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 	}
 	e.config.Counters.Transactions.Add(uint64(len(flushed.commits)))
 	e.config.Counters.Changes.Add(uint64(flushed.summary.ChangeCount))
-	if isSliced {
-		return e.finishUnit(ctx, lanes, flushed.position, nil)
+	if plan.sliceCount > 0 {
+		return e.finishUnit(ctx, flushed.position, nil)
 	}
 	return e.commitUnit(ctx, lanes, flushed.position, nil)
 }
 
-// chooseLanes returns the number of sessions for a batch, and whether they get slices or partitions.
-// Partitions have to save more time than a two-phase commit has recently taken: on a busy disk
-// that commit would make the next batch larger, and so sustain itself.
-func (l batchLimits) chooseLanes(divided batch, twoPhaseDuration time.Duration) (count int, isSliced bool) {
-	changeCount := divided.summary.ChangeCount
-	if !divided.summary.NeedsWhole && changeCount >= l.minPartitionedChanges*int(1+twoPhaseDuration/partitionSaving) {
-		return l.partitionCount, false
+// getEconomyFactor trades lag for CPU time: each batch and each lane has a fixed cost.
+func (e *Engine) getEconomyFactor() float64 {
+	if e.config.GetCPUPressure == nil {
+		return 1
 	}
-	count = max(min(1+changeCount/l.changesPerSlice, l.maxSlices, len(divided.commits)), 1)
-	return count, count > 1
+	return 1 + (maxEconomyFactor-1)*e.config.GetCPUPressure()
+}
+
+// planBatch chooses partitions only if they save more time than a two-phase commit has recently
+// taken: on a busy disk that commit would make the next batch larger, and so sustain itself.
+func (l batchLimits) planBatch(divided batch, twoPhaseDuration time.Duration, economyFactor float64) (plan batchPlan) {
+	changeCount, insertCount := divided.summary.ChangeCount, divided.summary.InsertCount
+	if !divided.summary.NeedsWhole && changeCount >= l.minPartitionedChanges*int(1+twoPhaseDuration/partitionSaving) {
+		return batchPlan{partitionCount: l.partitionCount}
+	}
+	countLanes := func(rowCount, rowsPerLane int) int { return rowCount / int(float64(rowsPerLane)*economyFactor) }
+	if plan.insertLaneCount = min(countLanes(insertCount, l.insertsPerLane), l.maxInsertLanes); plan.insertLaneCount > 0 {
+		changeCount -= insertCount
+	}
+	plan.sliceCount = min(1+countLanes(changeCount, l.changesPerSlice), l.maxSlices, len(divided.commits))
+	if plan.sliceCount <= 1 && plan.insertLaneCount == 0 {
+		return batchPlan{partitionCount: 1}
+	}
+	return plan
 }
 
 // mergeCommits returns the net changes of one partition. They are valid until the lane's builder is reset.

@@ -3,6 +3,7 @@ package apply
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,13 +19,19 @@ func (e *Engine) markReceived(position change.Position) {
 	e.received = position
 }
 
-func (e *Engine) acquireLanes(ctx context.Context, count int) ([]Session, error) {
-	lanes := make([]Session, count)
-	return lanes, e.callStore("connect", nil, func() (err error) {
-		for index := 0; index < count && err == nil; index++ {
-			lanes[index], err = e.acquireSession(ctx)
-		}
-		return err
+// acquireLanes returns count of the leader's sessions from the lane first on, and opens those that it lacks.
+func (e *Engine) acquireLanes(ctx context.Context, first, count int) ([]Session, error) {
+	lanes := e.lanes[first : first+count]
+	if !slices.Contains(lanes, nil) {
+		return lanes, nil
+	}
+	return lanes, e.callStore("connect", nil, func() error {
+		return runInParallel(count, func(index int) (err error) {
+			if lanes[index] == nil {
+				lanes[index], err = e.config.Store.Connect(ctx)
+			}
+			return err
+		})
 	})
 }
 
@@ -65,13 +72,11 @@ func (e *Engine) commitUnit(ctx context.Context, sessions []Session, position ch
 	}); err != nil {
 		return fmt.Errorf("commit at %s: %w", position, err)
 	}
-	return e.finishUnit(ctx, sessions, position, catalog)
+	return e.finishUnit(ctx, position, catalog)
 }
 
-// finishUnit releases the sessions of a committed unit and publishes the result. A non-nil catalog
-// is the one that the unit leaves behind.
-func (e *Engine) finishUnit(ctx context.Context, sessions []Session, position change.Position, catalog rowset.Catalog) error {
-	e.releaseSessions(sessions...)
+// finishUnit publishes a committed unit. A non-nil catalog is the one that the unit leaves behind.
+func (e *Engine) finishUnit(ctx context.Context, position change.Position, catalog rowset.Catalog) error {
 	if catalog != nil {
 		e.replaceCatalog(catalog)
 	}

@@ -3,8 +3,8 @@
 // # Roles
 //
 // The leader reads the log in order. It merges consecutive small transactions into a batch and
-// applies it on one session or on several (lanes): as consecutive slices or, if it is very large,
-// partitioned by key.
+// applies it on one session or on several (lanes): as consecutive slices, whose inserts go
+// to further lanes by table, or, if it is very large, partitioned by key.
 // It appends the chunks of a streamed transaction (a stream) to that stream's queue, which
 // never blocks. Workers apply a stream while it is still open on the primary, each on its own
 // session and its own partition of the keys. The monitor resolves lock conflicts, and the
@@ -17,7 +17,11 @@
 //  2. A unit on several sessions is atomic across a crash: every session but one prepares, the
 //     remaining one commits together with the unit's position, which is the decision, and then
 //     the prepared parts commit. Store recovery completes decided parts and rolls back the rest.
-//  3. Readers use only snapshots that the leader publishes between units.
+//     An early insert is a row with a key that no earlier slice of its batch writes. It commits before
+//     any slice of the batch does, together with a record of its key and its slice's position. The
+//     store loses commits only from the end, so a decided slice has all its rows, and recovery deletes
+//     the early inserts of the others. Only their own slice or a later one could have written them since.
+//  3. Readers use only snapshots that the leader publishes between batches and streams.
 //  4. Partitions have disjoint keys, and the store enforces no constraint across keys, so the
 //     result does not depend on how the sessions of a unit interleave.
 //  5. A stream commits only when each worker has applied every chunk, without the voided index

@@ -22,7 +22,7 @@ const MaxLanes = 8
 
 const (
 	defaultQueueBytes    = 32 << 20
-	defaultBatchInterval = 10 * time.Millisecond
+	defaultBatchInterval = 5 * time.Millisecond
 )
 
 // Config describes one run of an Engine. Zero limits mean the defaults.
@@ -39,9 +39,12 @@ type Config struct {
 	// QueueBytes limits the memory for chunks. The rest spills to files in SpillDirectory.
 	QueueBytes     int64
 	SpillDirectory string
-	// BatchInterval is the least time between the starts of two batches. It bounds the CPU time
-	// that their fixed costs take, and delays nothing on an idle replica.
+	// BatchInterval is the least mean time between the starts of two batches. It bounds the CPU time
+	// that their fixed costs take, and delays nothing while records arrive less often.
 	BatchInterval time.Duration
+	// GetCPUPressure, if set, returns a value from 0 (processors are idle) to 1 (none is). Under
+	// pressure, batches are less frequent and use fewer sessions.
+	GetCPUPressure func() float64
 	// KeepForeignSessions stops the monitor from terminating other sessions that block committed
 	// work. It is for an Engine that shares its store with one that has priority.
 	KeepForeignSessions bool
@@ -67,8 +70,10 @@ type Engine struct {
 	done        chan struct{}
 
 	// Only the leader uses these.
-	history      change.History
-	batch        batch
+	history change.History
+	batch   batch
+	// lanes are opened on first use. Each keeps its role, and so its backend's caches.
+	lanes        [MaxLanes]Session
 	builders     [MaxLanes]rowset.Builder
 	dependencies rowset.Dependencies
 	// twoPhaseDuration is a moving average of the commits on several sessions.
@@ -146,7 +151,7 @@ func (e *Engine) Run(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// acquireSession returns an idle session or opens one.
+// acquireSession returns an idle session for a worker, or opens one.
 func (e *Engine) acquireSession(ctx context.Context) (Session, error) {
 	e.mutex.Lock()
 	if last := len(e.idleSessions) - 1; last >= 0 {

@@ -94,6 +94,7 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *Counters) {
 		})
 		engine.batchLimits = batchLimits{
 			changesPerSlice: 1 + random.IntN(4), maxSlices: 1 + random.IntN(4), minPartitionedChanges: 1 + random.IntN(30), partitionCount: 2 + random.IntN(MaxLanes-1),
+			insertsPerLane: 1 + random.IntN(2), maxInsertLanes: random.IntN(5), minSharedInserts: 1 + random.IntN(3),
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		err := engine.Run(ctx)

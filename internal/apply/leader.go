@@ -8,6 +8,7 @@ import (
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
+	"slipstream/internal/notify"
 	"slipstream/internal/rangeset"
 )
 
@@ -54,6 +55,7 @@ func (e *Engine) runLeader(ctx context.Context) error {
 	}
 	var records []change.Record
 	var requests []*request
+	var pacer notify.Pacer
 	for {
 		clear(records)
 		e.mutex.Lock()
@@ -69,13 +71,16 @@ func (e *Engine) runLeader(ctx context.Context) error {
 			return ctx.Err()
 		}
 
-		startTime := time.Now()
+		pacer.RecordEvent(time.Duration(float64(e.config.BatchInterval) * e.getEconomyFactor()))
 		for index := range records {
 			if err := e.handleRecord(ctx, &records[index]); err != nil {
 				return err
 			}
 		}
 		if err := e.flushBatch(ctx); err != nil {
+			return err
+		}
+		if err := e.queues.MakeRoom(); err != nil {
 			return err
 		}
 		if err := e.dropExpiredCandidates(ctx); err != nil {
@@ -88,7 +93,7 @@ func (e *Engine) runLeader(ctx context.Context) error {
 			}
 		}
 		if !isBehind {
-			time.Sleep(e.config.BatchInterval - time.Since(startTime))
+			time.Sleep(pacer.GetDelay())
 		}
 	}
 }
@@ -140,7 +145,7 @@ func (e *Engine) RunBetweenCommits(ctx context.Context, run func(position change
 
 // refreshCatalog loads the catalog and publishes the committed state.
 func (e *Engine) refreshCatalog(ctx context.Context) error {
-	sessions, err := e.acquireLanes(ctx, 1)
+	sessions, err := e.acquireLanes(ctx, 0, 1)
 	if err != nil {
 		return err
 	}
@@ -151,7 +156,6 @@ func (e *Engine) refreshCatalog(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	e.releaseSessions(sessions...)
 	e.replaceCatalog(catalog)
 	return e.publishSnapshot(ctx)
 }

@@ -52,6 +52,8 @@ type modelStore struct {
 	committed modelState
 	decision  Decision
 	prepared  map[string][]modelWrite
+	// earlyKeys holds the keys of early inserts, with the positions of their slices.
+	earlyKeys map[change.Position][]string
 	sessions  []*modelSession
 	locks     map[string]*modelSession
 	// peakTransactions is the largest number of sessions that had written at one time.
@@ -65,6 +67,7 @@ func newModelStore(seed uint64, maxDelay time.Duration) *modelStore {
 	store := &modelStore{
 		random: rand.New(rand.NewPCG(seed, 1)), maxDelay: maxDelay,
 		committed: modelState{}, prepared: map[string][]modelWrite{}, locks: map[string]*modelSession{},
+		earlyKeys: map[change.Position][]string{},
 	}
 	store.changed.L = &store.mutex
 	return store
@@ -81,7 +84,7 @@ type modelSession struct {
 	isActive, isInterrupted bool
 }
 
-// recover ends all sessions and resolves the prepared parts, as the real store does.
+// recover ends all sessions and resolves the prepared parts and the early inserts, as the real store does.
 func (m *modelStore) recover() Decision {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -91,6 +94,14 @@ func (m *modelStore) recover() Decision {
 	for part := range MaxLanes * 8 {
 		m.committed.applyWrites(m.prepared[formatModelPart(m.decision, part)])
 	}
+	for position, keys := range m.earlyKeys {
+		for _, key := range keys {
+			if position > m.decision.Position {
+				delete(m.committed, key)
+			}
+		}
+	}
+	clear(m.earlyKeys)
 	clear(m.prepared)
 	clear(m.locks)
 	m.sessions = nil
@@ -363,6 +374,25 @@ func (s *modelSession) Prepare(_ context.Context, decision Decision, part int) e
 	return s.runCall(false, func() error {
 		s.store.prepared[formatModelPart(decision, part)] = s.writes
 		return nil
+	})
+}
+
+func (s *modelSession) CommitInserts(_ context.Context, inserts []EarlyInsert) error {
+	return s.runCall(false, func() error {
+		keys := map[change.Position][]string{}
+		for _, insert := range inserts {
+			for _, row := range insert.Rows {
+				if err := s.applyRow(rowset.Insert, row); err != nil {
+					return err
+				}
+				keys[insert.Position] = append(keys[insert.Position], string(change.Value(row.Key).Data()))
+			}
+		}
+		for position, own := range keys {
+			s.store.earlyKeys[position] = append(s.store.earlyKeys[position], own...)
+		}
+		s.store.committed.applyWrites(s.writes)
+		return s.endTransaction()
 	})
 }
 

@@ -10,10 +10,11 @@ const (
 	// maxSavepoints replaces that number for a stream that has rolled back before: applying
 	// long ranges again and again costs more than the overflow.
 	maxSavepoints = 1000
-	// The other savepoints are spaced geometrically, so that a rewind repeats at most a fifth of
-	// the work: about 31 of them in 12,000 chunks.
-	minSavepointDistance     = 8
-	savepointDistanceDivisor = 5
+	// The other savepoints are spaced geometrically. Every subtransaction id slows each visibility test of every
+	// reader, so a worker starts with few: a rewind repeats at most half of the work, and 12,000 chunks get 10.
+	sparseSavepointDistance, sparseSavepointDivisor = 16, 2
+	// Once it has had to retry, a rewind repeats at most a fifth, and 12,000 chunks get about 31.
+	denseSavepointDistance, denseSavepointDivisor = 8, 5
 )
 
 // savepointList holds the sequence number of the chunk that follows each savepoint. Element 0
@@ -36,5 +37,9 @@ func (w *worker) needsSavepoint(sequence int) bool {
 		limit = maxSavepoints
 	}
 	isLikelyTarget := w.stream.chunks[sequence].hasSubtransaction || sequence == w.failedAt
-	return isLikelyTarget && len(w.savepoints) < limit || distance >= max(minSavepointDistance, sequence/savepointDistanceDivisor)
+	spacing := max(sparseSavepointDistance, sequence/sparseSavepointDivisor)
+	if w.retryDelay > 0 {
+		spacing = max(denseSavepointDistance, sequence/denseSavepointDivisor)
+	}
+	return isLikelyTarget && len(w.savepoints) < limit || distance >= spacing
 }

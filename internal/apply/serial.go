@@ -26,7 +26,7 @@ type serialTransaction struct {
 // applySerially applies and commits the changes that visit passes to its argument.
 func (e *Engine) applySerially(ctx context.Context, position change.Position, visit func(apply func(*change.Change) error) error) error {
 	e.markReceived(position)
-	sessions, err := e.acquireLanes(ctx, 1)
+	sessions, err := e.acquireLanes(ctx, 0, 1)
 	if err != nil {
 		return err
 	}

@@ -61,6 +61,13 @@ type Decision struct {
 	Position change.Position
 }
 
+// EarlyInsert is rows that are committed before the decision of their slice, which ends at Position.
+type EarlyInsert struct {
+	Table    *rowset.Table
+	Rows     []rowset.Row
+	Position change.Position
+}
+
 // Session is one connection with at most one transaction, which the first write begins.
 // After an error, only a rollback is valid.
 type Session interface {
@@ -84,6 +91,8 @@ type Session interface {
 
 	// Prepare ends the transaction as a part that recovery commits if and only if the decision committed.
 	Prepare(ctx context.Context, decision Decision, part int) error
+	// CommitInserts inserts rows with keys and commits. Recovery deletes those whose Position is after the latest decision.
+	CommitInserts(ctx context.Context, inserts []EarlyInsert) error
 	// Commit commits the transaction together with the decision.
 	Commit(ctx context.Context, decision Decision) error
 	CommitPrepared(ctx context.Context, decision Decision, part int) error

@@ -159,7 +159,7 @@ func (e *Engine) startWorkers(ctx context.Context, open *stream, limit int) {
 		count = 1
 	}
 	for index := range count {
-		started := newWorker(e, open, rowset.Partition{Index: index, Count: count})
+		started := newWorker(e, open, rowset.NewStreamPartition(index, count))
 		open.workers = append(open.workers, started)
 		e.goroutines.Go(func() {
 			if err := started.run(ctx); err != nil {
@@ -278,6 +278,7 @@ func (e *Engine) commitStream(ctx context.Context, open *stream, position change
 	e.config.Counters.Changes.Add(open.getEndIndex())
 	sessions := e.detachWorkers(open)
 	defer e.removeStream(ctx, open)
+	defer e.releaseSessions(sessions...)
 	return e.commitUnit(ctx, sessions, position, nil)
 }
 

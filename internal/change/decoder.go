@@ -49,7 +49,15 @@ func (d *decoder) readUvarint() uint64 {
 	return value
 }
 
-func (d *decoder) readBytes() []byte { return d.readFixed(d.readUvarint()) }
+func (d *decoder) readBytes() []byte {
+	// Most lengths take one byte.
+	if rest := d.rest; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
+		end := 1 + int(rest[0])
+		d.rest = rest[end:]
+		return rest[1:end:end]
+	}
+	return d.readFixed(d.readUvarint())
+}
 
 func appendBytes(buffer, field []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)

@@ -42,8 +42,11 @@ func (t Tuple) AppendNull() Tuple { return append(t, 0xff, 0xff, 0xff, 0xff) }
 func (t Tuple) AppendUnchanged() Tuple { return append(t, 0xff, 0xff, 0xff, 0xfe) }
 
 // Split appends the tuple's values to values.
-func (t Tuple) Split(values []Value) ([]Value, error) {
-	for len(t) > 0 {
+func (t Tuple) Split(values []Value) ([]Value, error) { return t.SplitPrefix(values, len(t)) }
+
+// SplitPrefix appends the tuple's first count values, or all if it has fewer, to values.
+func (t Tuple) SplitPrefix(values []Value, count int) ([]Value, error) {
+	for ; count > 0 && len(t) > 0; count-- {
 		if len(t) < valueHeaderSize {
 			return nil, fmt.Errorf("%w: tuple ends inside a value length", ErrMalformed)
 		}

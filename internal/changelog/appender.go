@@ -10,10 +10,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"slipstream/internal/change"
+	"slipstream/internal/notify"
 )
 
 const (
-	// batchInterval is both the longest that a commit waits in a batch and the shortest time between
+	// batchInterval is both the longest that a commit waits in a batch and the least mean time between
 	// two batches that are not full. It bounds each subscriber's wakeups and socket writes.
 	batchInterval = 2 * time.Millisecond
 	maxBatchBytes = 256 << 10
@@ -37,14 +38,14 @@ type appender struct {
 	capacity *semaphore.Weighted
 	sealed   chan *batch // never full, because of capacity
 
-	mutex        sync.Mutex
-	history      change.History
-	position     change.Position
-	isStarted    bool // by a reset or by ContinueAt, since the log was opened
-	chunkEnds    map[change.StreamID]uint64
-	buffer       *[]byte // the open batch
-	lastSealTime time.Time
-	timer        *time.Timer
+	mutex     sync.Mutex
+	history   change.History
+	position  change.Position
+	isStarted bool // by a reset or by ContinueAt, since the log was opened
+	chunkEnds map[change.StreamID]uint64
+	buffer    *[]byte // the open batch
+	pacer     notify.Pacer
+	timer     *time.Timer
 }
 
 func newAppender(ctx context.Context, end Point) *appender {
@@ -131,11 +132,11 @@ func (a *appender) trackRecord(record *change.Record) {
 	}
 }
 
-// flush seals the open batch, unless the last one is so recent that the timer is left to do it.
+// flush seals the open batch, unless the last ones are so recent that the timer is left to do it.
 func (a *appender) flush() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(*a.buffer) == 0 || time.Since(a.lastSealTime) < batchInterval {
+	if len(*a.buffer) == 0 || a.pacer.GetDelay() > 0 {
 		return context.Cause(a.ctx)
 	}
 	return a.sealCommits()
@@ -185,7 +186,7 @@ func (a *appender) sealCommits() error {
 		return nil
 	}
 	a.timer.Stop()
-	a.lastSealTime = time.Now()
+	a.pacer.RecordEvent(batchInterval)
 	return a.sealBatch(change.KindCommit, 0)
 }
 

@@ -21,6 +21,7 @@ const (
 	AfterPrepare        Point = "after-prepare"
 	AfterDecision       Point = "after-decision"
 	AfterCommitPrepared Point = "after-commit-prepared"
+	AfterEarlyInserts   Point = "after-early-inserts"
 	AfterSlice          Point = "after-slice"
 	BeforePublish       Point = "before-publish"
 	MidSpill            Point = "mid-spill"

@@ -14,7 +14,6 @@
 package queue
 
 import (
-	"bytes"
 	"container/list"
 	"encoding/binary"
 	"errors"
@@ -32,6 +31,8 @@ import (
 const (
 	formatVersion   = 1
 	entryHeaderSize = 13
+	// reserveDivisor gives the part of the memory limit that MakeRoom frees.
+	reserveDivisor = 16
 )
 
 // ErrDamaged means that a chunk file does not hold what was written to it.
@@ -39,7 +40,7 @@ var ErrDamaged = errors.New("damaged chunk file")
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-// Pool is a memory limit shared by queues. One goroutine calls Append and Close on all of its
+// Pool is a memory limit shared by queues. One goroutine calls MakeRoom, and Append and Close on all of its
 // queues; any goroutine may call Read.
 type Pool struct {
 	directory    string
@@ -79,18 +80,25 @@ type chunk struct {
 // NewQueue returns an empty queue.
 func (p *Pool) NewQueue() *Queue { return &Queue{pool: p} }
 
-// Append adds a copy of data as the next chunk.
+// Append adds data, which the caller must not modify afterwards, as the next chunk.
 func (q *Queue) Append(data []byte) error {
 	pool := q.pool
-	added := &chunk{queue: q, sequence: len(q.chunks), size: len(data), data: bytes.Clone(data)}
+	added := &chunk{queue: q, sequence: len(q.chunks), size: len(data), data: data}
 	pool.mutex.Lock()
 	q.chunks = append(q.chunks, added)
 	added.element = pool.resident.PushBack(added)
 	pool.memoryBytes += int64(added.size)
 	pool.mutex.Unlock()
-	for pool.memoryBytes > pool.memoryLimit {
-		if err := pool.spillChunk(pool.resident.Front().Value.(*chunk)); err != nil {
-			return fmt.Errorf("spill a chunk to %s: %w", pool.directory, err)
+	return pool.spillDownTo(pool.memoryLimit)
+}
+
+// MakeRoom spills in advance, at a time that the caller chooses, so that the next chunks need not.
+func (p *Pool) MakeRoom() error { return p.spillDownTo(p.memoryLimit - p.memoryLimit/reserveDivisor) }
+
+func (p *Pool) spillDownTo(memoryBytes int64) error {
+	for p.memoryBytes > memoryBytes {
+		if err := p.spillChunk(p.resident.Front().Value.(*chunk)); err != nil {
+			return fmt.Errorf("spill a chunk to %s: %w", p.directory, err)
 		}
 	}
 	return nil

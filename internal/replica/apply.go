@@ -50,8 +50,9 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	relayConfig.OnFresh = s.publisher.ConfirmFresh
 	subscription := relay.Subscribe(relayConfig, start.History, start.Position)
 	defer subscription.Close()
+	var cpu cpuMonitor
 	engine := apply.New(apply.Config{
-		Store: applyStore, Log: subscription, Publisher: s.publisher, Start: start,
+		Store: applyStore, Log: subscription, Publisher: s.publisher, Start: start, GetCPUPressure: cpu.getPressure,
 		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction,
 		QueueBytes: s.config.QueueBytes, SpillDirectory: s.getSpillDirectory(), Counters: &s.counters, Logger: s.logger,
 	})
@@ -63,6 +64,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	s.logger.Info("applying", "position", start.Position)
 
 	group.Go(func() error { return engine.Run(ctx) })
+	group.Go(func() error { return cpu.run(ctx) })
 	group.Go(func() error {
 		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.flushCommits(ctx, conn, engine, subscription) })
 	})

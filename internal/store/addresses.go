@@ -2,7 +2,7 @@ package store
 
 import (
 	"encoding/binary"
-	"sync/atomic"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,28 +23,49 @@ const (
 // square of the time. A lookup by address does not. An entry is only a hint: the statement also
 // compares the key, and a row that it misses is looked up through the index.
 type addressCache struct {
+	mutex sync.Mutex
 	// A slot holds 16 bits of the key's hash and the address. Zero is empty, since no address is zero.
-	slots [1 << addressSlotBits]atomic.Uint64
+	// Nearly every access misses the processor's cache, so the methods take many keys, whose misses overlap.
+	slots [1 << addressSlotBits]uint64
 }
 
-func (c *addressCache) findSlot(table change.TableID, key change.Tuple) (slot *atomic.Uint64, tag uint64) {
-	hash := xxh3.HashSeed(key, uint64(table))
-	return &c.slots[hash%uint64(len(c.slots))], hash >> addressBits << addressBits
-}
-
-// getAddress returns zero if the cache has no entry.
-func (c *addressCache) getAddress(table change.TableID, key change.Tuple) uint64 {
-	slot, tag := c.findSlot(table, key)
-	if address := slot.Load() ^ tag; address>>addressBits == 0 {
-		return address
+func hashKeys(table change.TableID, rows []rowset.Row) []uint64 {
+	hashes := make([]uint64, len(rows))
+	for index := range rows {
+		hashes[index] = xxh3.HashSeed(rows[index].Key, uint64(table))
 	}
-	return 0
+	return hashes
 }
 
-// putAddress takes the address in the binary format of the type tid.
-func (c *addressCache) putAddress(table change.TableID, key change.Tuple, encoded []byte) {
-	slot, tag := c.findSlot(table, key)
-	slot.Store(tag | uint64(binary.BigEndian.Uint32(encoded))<<16 | uint64(binary.BigEndian.Uint16(encoded[4:])))
+// getAddresses returns the address of each row, or zero where the cache has no entry.
+func (c *addressCache) getAddresses(table change.TableID, rows []rowset.Row) []uint64 {
+	addresses := hashKeys(table, rows)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, hash := range addresses {
+		addresses[index] = c.slots[hash%uint64(len(c.slots))] ^ hash>>addressBits<<addressBits
+	}
+	for index, address := range addresses {
+		if address>>addressBits != 0 {
+			addresses[index] = 0
+		}
+	}
+	return addresses
+}
+
+// putAddresses records the address of each row. Zero removes the entry.
+func (c *addressCache) putAddresses(table change.TableID, rows []rowset.Row, addresses []uint64) {
+	hashes := hashKeys(table, rows)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, hash := range hashes {
+		c.slots[hash%uint64(len(c.slots))] = hash>>addressBits<<addressBits | addresses[index]
+	}
+}
+
+// decodeAddress takes the binary format of the type tid.
+func decodeAddress(encoded []byte) uint64 {
+	return uint64(binary.BigEndian.Uint32(encoded))<<16 | uint64(binary.BigEndian.Uint16(encoded[4:]))
 }
 
 func appendAddress(buffer []byte, address uint64) []byte {
@@ -52,60 +73,57 @@ func appendAddress(buffer []byte, address uint64) []byte {
 	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(buffer, uint32(address>>16)), uint16(address))
 }
 
-// addressedUpdate is an update by address that has been queued.
+// addressedUpdate is a queued update that returns its rows' new addresses.
 type addressedUpdate struct {
 	operation rowset.Operation
-	isUpdated []bool
+	// newAddresses stays zero for a row that the update misses.
+	newAddresses []uint64
 }
 
 // addRecurringUpdate queues an update of the rows with a known address, and one of the others.
-func (s *session) addRecurringUpdate(operation *rowset.Operation) addressedUpdate {
+func (s *session) addRecurringUpdate(operation *rowset.Operation) []addressedUpdate {
 	known, unknown := *operation, *operation
-	rows, addresses := make([]rowset.Row, len(operation.Rows)), make([]uint64, 0, len(operation.Rows))
-	unknownStart := len(rows)
-	for _, row := range operation.Rows {
-		if address := s.store.addresses.getAddress(operation.Table.ID, row.Key); address != 0 {
-			rows[len(addresses)], addresses = row, append(addresses, address)
+	rows, addresses := make([]rowset.Row, len(operation.Rows)), s.store.addresses.getAddresses(operation.Table.ID, operation.Rows)
+	knownCount, unknownStart := 0, len(rows)
+	for index, address := range addresses {
+		if address != 0 {
+			rows[knownCount], addresses[knownCount] = operation.Rows[index], address
+			knownCount++
 		} else {
 			unknownStart--
-			rows[unknownStart] = row
+			rows[unknownStart] = operation.Rows[index]
 		}
 	}
-	known.Rows, unknown.Rows = rows[:unknownStart], rows[unknownStart:]
-	update := addressedUpdate{known, make([]bool, len(known.Rows))}
-	s.addUpdateReturningAddresses(&known, addresses, update.isUpdated)
-	s.addUpdateReturningAddresses(&unknown, nil, nil)
+	known.Rows, unknown.Rows = rows[:knownCount], rows[knownCount:]
+	return []addressedUpdate{s.addAddressedUpdate(known, byAddress, addresses), s.addAddressedUpdate(unknown, byKeyReturningAddress, nil)}
+}
+
+// addAddressedUpdate queues an update, unless it has no rows. With byAddress it may miss rows.
+func (s *session) addAddressedUpdate(operation rowset.Operation, lookup lookupMethod, addresses []uint64) addressedUpdate {
+	update := addressedUpdate{operation, make([]uint64, len(operation.Rows))}
+	if len(operation.Rows) > 0 {
+		s.addArrayStatement(&operation, lookup, addresses).onRow = func(values [][]byte) {
+			update.newAddresses[binary.BigEndian.Uint64(values[0])] = decodeAddress(values[1])
+		}
+	}
 	return update
 }
 
-// addUpdateReturningAddresses queues an update that records the rows' new addresses. With
-// addresses it may miss rows, and marks the others in isUpdated.
-func (s *session) addUpdateReturningAddresses(operation *rowset.Operation, addresses []uint64, isUpdated []bool) {
-	rows, table := operation.Rows, operation.Table.ID
-	if len(rows) == 0 {
-		return
-	}
-	lookup := byKeyReturningAddress
-	if addresses != nil {
-		lookup = byAddress
-	}
-	s.addArrayStatement(operation, lookup, addresses).onRow = func(values [][]byte) {
-		index := binary.BigEndian.Uint64(values[0])
-		s.store.addresses.putAddress(table, rows[index].Key, values[1])
-		if isUpdated != nil {
-			isUpdated[index] = true
+// finishAddressedUpdates records the addresses of updates that have run, and queues an update
+// through the index for the rows whose address was outdated.
+func (s *session) finishAddressedUpdates(updates []addressedUpdate) (queued []addressedUpdate) {
+	for _, update := range updates {
+		missed := update.operation
+		s.store.addresses.putAddresses(missed.Table.ID, missed.Rows, update.newAddresses)
+		missed.Rows = nil
+		for index, address := range update.newAddresses {
+			if address == 0 {
+				missed.Rows = append(missed.Rows, update.operation.Rows[index])
+			}
+		}
+		if len(missed.Rows) > 0 {
+			queued = append(queued, s.addAddressedUpdate(missed, byKeyReturningAddress, nil))
 		}
 	}
-}
-
-// addMissedRows queues an update through the index for the rows whose address was outdated.
-func (s *session) addMissedRows(update addressedUpdate) {
-	missed := update.operation
-	missed.Rows = nil
-	for index, isUpdated := range update.isUpdated {
-		if !isUpdated {
-			missed.Rows = append(missed.Rows, update.operation.Rows[index])
-		}
-	}
-	s.addUpdateReturningAddresses(&missed, nil, nil)
+	return queued
 }

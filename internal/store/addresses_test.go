@@ -47,7 +47,7 @@ func TestUpdateByAddressSurvivesOutdatedAddresses(t *testing.T) {
 		}
 	}
 	stored := pgtest.QueryValue[string](t, f.conn, "SELECT ctid::text FROM account WHERE id = '7'")
-	if address := writer.store.addresses.getAddress(1, change.Tuple{}.AppendData([]byte("7"))); fmt.Sprintf("(%d,%d)", address>>16, uint16(address)) != stored {
+	if address := writer.store.addresses.getAddresses(1, []rowset.Row{{Key: change.Tuple{}.AppendData([]byte("7"))}})[0]; fmt.Sprintf("(%d,%d)", address>>16, uint16(address)) != stored {
 		t.Errorf("cached address %#x; expected %s", address, stored)
 	}
 	pgtest.Exec(t, f.conn, "DELETE FROM account WHERE id = '7'")

@@ -144,11 +144,11 @@ func (d *handoffDriver) Publish(ctx context.Context, position change.Position) e
 }
 
 // seedHandoffTable creates the table handoff in a store, from a primary's definition.
-func seedHandoffTable(f *fixture) schema.Table {
+func seedTable(f *fixture, createSQL string) schema.Table {
 	t, ctx := f.t, f.t.Context()
 	primaryServer := pgtest.StartPrimary(t, nil)
 	source := primaryServer.Open(t)
-	pgtest.Exec(t, source, "CREATE TABLE handoff (id int PRIMARY KEY, version int)")
+	pgtest.Exec(t, source, createSQL)
 	f.require(primary.Setup(ctx, primaryServer.TCPDSN()))
 	plan, err := schema.CreateObjects(ctx, source, f.conn, schema.Options{})
 	f.require(err)
@@ -176,7 +176,7 @@ func TestHandoffStress(t *testing.T) {
 	server := pgtest.Start(t, map[string]string{"max_connections": "100"})
 	f := &fixture{t: t, server: server, conn: server.Open(t)}
 	driver := &handoffDriver{
-		table: seedHandoffTable(f), Store: f.openStore(), conn: server.Open(t), chunksPerStream: chunksPerStream, position: seededDecision.Position,
+		table: seedTable(f, "CREATE TABLE handoff (id int PRIMARY KEY, version int)"), Store: f.openStore(), conn: server.Open(t), chunksPerStream: chunksPerStream, position: seededDecision.Position,
 		readyWriters: make(chan int, handoffWriterCount), commits: make(chan handoffCommit, handoffWriterCount),
 	}
 	for writer := range handoffWriterCount {

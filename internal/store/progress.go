@@ -108,7 +108,10 @@ func (s *Store) recover(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	if s.isAuxiliary() {
+		return nil
+	}
+	return s.undoEarlyInserts(ctx, decision.Position)
 }
 
 func quoteLiteral(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
@@ -126,13 +129,14 @@ func NewFlusher(ctx context.Context, conn *pgx.Conn) (*Flusher, error) {
 }
 
 // Flush returns when a position that is committed in the store is on disk. A synchronous commit
-// that has written WAL flushes all earlier WAL. It also removes the older progress rows.
+// that has written WAL flushes all earlier WAL. It also removes the older progress rows and the decided undo rows.
 func (f *Flusher) Flush(ctx context.Context, committed change.Position) error {
 	if committed <= f.flushed {
 		return nil
 	}
 	if _, err := f.conn.Exec(ctx, `
-		WITH removed AS (DELETE FROM slipstream.progress WHERE position >= $1::text::pg_lsn AND position < $2::text::pg_lsn)
+		WITH removed AS (DELETE FROM slipstream.progress WHERE position >= $1::text::pg_lsn AND position < $2::text::pg_lsn),
+			decided AS (DELETE FROM slipstream.undo WHERE position > $1::text::pg_lsn AND position <= $2::text::pg_lsn)
 		SELECT pg_logical_emit_message(true, 'slipstream', ''::text)`, f.flushed.String(), committed.String()); err != nil {
 		return fmt.Errorf("flush the store: %w", err)
 	}

@@ -19,6 +19,12 @@ import (
 const (
 	// minCopyRows is the row count from which COPY is faster than INSERT, whose plan is cached.
 	minCopyRows = 24
+	// COPY allocates a slot for each of its first 1,000 rows, at a cost that grows with the square of
+	// their number. So fewer than minWholeCopyRows are divided among statements of at most maxCopyPieceRows.
+	maxCopyPieceRows = 250
+	minWholeCopyRows = 2000
+	// positionOID is the type pg_lsn.
+	positionOID = 3220
 	// maxDeletedTableBytes is the size up to which a truncation runs as a DELETE, which readers
 	// on older snapshots survive.
 	maxDeletedTableBytes = 1 << 20
@@ -58,6 +64,7 @@ type session struct {
 	conn     *pgx.Conn
 	pipeline *pipeline
 	values   []change.Value
+	undoKeys change.Tuple
 	// hasCatalogPlanner is set while catalogPlannerStatement may be in effect.
 	hasCatalogPlanner bool
 }
@@ -96,30 +103,51 @@ func (s *session) Apply(_ context.Context, operations []rowset.Operation) error 
 	// Rows that an update by address misses are updated last. Only around a Move does the order matter.
 	isOrdered := slices.ContainsFunc(operations, func(operation rowset.Operation) bool { return operation.Kind == rowset.Move })
 	var addressed []addressedUpdate
+	s.beginRowWork()
+	for index := range operations {
+		operation := &operations[index]
+		switch {
+		case operation.Kind == rowset.Insert:
+			s.addInsert(operation)
+		case operation.Kind == rowset.Update && operation.IsRecurring && !isOrdered:
+			addressed = append(addressed, s.addRecurringUpdate(operation)...)
+		default:
+			s.addArrayStatement(operation, byKey, nil)
+		}
+	}
+	for {
+		// An update through the index misses no row without an error, so this runs at most twice.
+		if err := s.pipeline.runStatements(); err != nil {
+			return err
+		}
+		if addressed = s.finishAddressedUpdates(addressed); len(addressed) == 0 {
+			return nil
+		}
+	}
+}
+
+// beginRowWork queues what row changes need first: a transaction, and rowPlannerSettings.
+func (s *session) beginRowWork() {
 	s.addBegin()
 	if s.hasCatalogPlanner {
 		s.pipeline.addStatement(rowPlannerStatement, anyRowCount, nil)
 		s.hasCatalogPlanner = false
 	}
-	for index := range operations {
-		operation := &operations[index]
-		definition := operation.Table.Definition.(*tableDefinition)
-		switch {
-		case operation.Kind == rowset.Insert && definition.copyStatement != nil && (len(operation.Rows) >= minCopyRows || len(definition.columns) == 0):
-			s.pipeline.addCopy(definition.copyStatement, len(definition.columns), operation.Rows)
-		case operation.Kind == rowset.Update && operation.IsRecurring && !isOrdered:
-			addressed = append(addressed, s.addRecurringUpdate(operation))
-		default:
-			s.addArrayStatement(operation, byKey, nil)
-		}
+}
+
+func (s *session) addInsert(operation *rowset.Operation) {
+	definition, rowCount := operation.Table.Definition.(*tableDefinition), len(operation.Rows)
+	if definition.copyStatement == nil || rowCount < minCopyRows && len(definition.columns) > 0 {
+		s.addArrayStatement(operation, byKey, nil)
+		return
 	}
-	if err := s.pipeline.runStatements(); err != nil {
-		return err
+	pieceCount := 1
+	if rowCount < minWholeCopyRows {
+		pieceCount += rowCount / maxCopyPieceRows
 	}
-	for _, update := range addressed {
-		s.addMissedRows(update)
+	for piece := range pieceCount {
+		s.pipeline.addCopy(definition.copyStatement, len(definition.columns), operation.Rows[rowCount*piece/pieceCount:rowCount*(piece+1)/pieceCount])
 	}
-	return s.pipeline.runStatements()
 }
 
 // addArrayStatement queues an operation as a statement with one array per column.

@@ -54,11 +54,13 @@ type Builder struct {
 	partition  Partition
 	operations []Operation
 
-	tables     []*tableChanges // in order of first use
-	byID       map[change.TableID]*tableChanges
-	spare      []*tableChanges
-	rowStorage []Row
-	arena      change.Tuple // keys and tuples that are not contiguous in a change
+	tables []*tableChanges // in order of first use
+	byID   map[change.TableID]*tableChanges
+	// recentTables caches byID.
+	recentTables [64]*tableChanges
+	spare        []*tableChanges
+	rowStorage   []Row
+	arena        change.Tuple // keys and tuples that are not contiguous in a change
 
 	oldValues, newValues, earlierValues []change.Value
 }
@@ -78,6 +80,7 @@ func (b *Builder) Reset(catalog Catalog, partition Partition) {
 	}
 	clear(b.operations)
 	clear(b.rowStorage)
+	clear(b.recentTables[:])
 	b.spare = append(b.spare, b.tables...)
 	b.catalog, b.partition, b.byID = catalog, partition, map[change.TableID]*tableChanges{}
 	b.operations, b.tables, b.rowStorage, b.arena = b.operations[:0], b.tables[:0], b.rowStorage[:0], b.arena[:0]
@@ -93,6 +96,14 @@ func (b *Builder) ListTables() []change.TableID {
 }
 
 func (b *Builder) findTable(id change.TableID) *tableChanges {
+	recent := &b.recentTables[id%change.TableID(len(b.recentTables))]
+	if *recent == nil || (*recent).id != id {
+		*recent = b.findOrAddTable(id)
+	}
+	return *recent
+}
+
+func (b *Builder) findOrAddTable(id change.TableID) *tableChanges {
 	changes := b.byID[id]
 	if changes != nil {
 		return changes
@@ -124,6 +135,9 @@ func (b *Builder) Add(added *change.Change) error {
 			return err
 		}
 	}
+	if !hasOld && b.isKeyForeign(table, added.New) {
+		return nil
+	}
 	newTuple := added.New
 	if added.Op != change.OpDelete {
 		if b.newValues, err = splitTuple(table, newTuple, b.newValues); err != nil {
@@ -147,6 +161,21 @@ func (b *Builder) Add(added *change.Change) error {
 		return b.moveRow(changes, newTuple)
 	}
 	return errors.Join(b.deleteRow(changes), b.writeRow(changes, newTuple, false))
+}
+
+// isKeyForeign reads a new tuple only up to its last key column, and reports whether it belongs to another
+// partition. That partition validates the rest. A malformed tuple is foreign to none.
+func (b *Builder) isKeyForeign(table *Table, tuple change.Tuple) bool {
+	if b.partition.Count == 1 || len(table.Key) == 0 {
+		return false
+	}
+	count := 0
+	for _, column := range table.Key {
+		count = max(count, column.Index+1)
+	}
+	var err error
+	b.newValues, err = tuple.SplitPrefix(b.newValues[:0], count)
+	return err == nil && len(b.newValues) == count && !b.partition.containsKey(table, b.newValues)
 }
 
 func splitTuple(table *Table, tuple change.Tuple, values []change.Value) ([]change.Value, error) {

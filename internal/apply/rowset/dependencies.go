@@ -1,6 +1,7 @@
 package rowset
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -11,27 +12,45 @@ import (
 // Dependencies finds the rows of consecutive slices of a log that an earlier slice also writes.
 // It compares hashes, so it may report a row that is independent, but never misses one.
 type Dependencies struct {
-	// firstSlices holds the first slice that writes each key hash.
-	firstSlices map[uint64]int
+	// slots is a hash table of the keys that the slices write, with more slots than keys. An entry
+	// is a key's hash with the number of its first slice, counted from 1, in place of the low byte.
+	slots []uint64
 	// orderedTables have had a Move, which writes two keys and cannot be reordered. All their rows are dependent.
-	orderedTables []*Table
-	sliceCount    int
-	values        []change.Value
+	orderedTables           []*Table
+	sliceNumber, sliceCount int
+	values                  []change.Value
 }
 
-// Reset forgets all slices.
-func (d *Dependencies) Reset() {
-	if d.firstSlices == nil {
-		d.firstSlices = map[uint64]int{}
+const sliceNumberMask = 0xff
+
+// Reset prepares for sliceCount slices, which is less than 256, with changeCount changes in all.
+func (d *Dependencies) Reset(sliceCount, changeCount int) {
+	d.orderedTables, d.sliceNumber, d.sliceCount = nil, 0, sliceCount
+	if sliceCount > 1 {
+		size := 1 << bits.Len(uint(2*changeCount)) // A change writes at most two keys.
+		d.slots = slices.Grow(d.slots[:0], size)[:size]
+		clear(d.slots)
 	}
-	clear(d.firstSlices)
-	d.orderedTables, d.sliceCount = nil, 0
+}
+
+// recordKey notes that the present slice writes a key, and reports whether an earlier one does.
+func (d *Dependencies) recordKey(hash uint64) (isDependent bool) {
+	for probe := hash >> 8; ; probe++ {
+		slot := &d.slots[probe&uint64(len(d.slots)-1)]
+		if *slot == 0 {
+			*slot = hash&^sliceNumberMask | uint64(d.sliceNumber)
+			return false
+		}
+		if (*slot^hash)&^sliceNumberMask == 0 {
+			return int(*slot&sliceNumberMask) < d.sliceNumber
+		}
+	}
 }
 
 // SplitSlice takes the operations of the next slice, and reorders their rows. The independent
 // operations commute with those of all earlier slices. The dependent ones must run after them.
 func (d *Dependencies) SplitSlice(operations []Operation) (independent, dependent []Operation) {
-	d.sliceCount++
+	d.sliceNumber++
 	for _, operation := range operations {
 		if operation.Kind == Move && !slices.Contains(d.orderedTables, operation.Table) {
 			d.orderedTables = append(d.orderedTables, operation.Table)
@@ -44,10 +63,7 @@ func (d *Dependencies) SplitSlice(operations []Operation) (independent, dependen
 		}
 		rows, count := operation.Rows, 0
 		for index := range rows {
-			hash := d.hashRow(operation.Table, &rows[index])
-			if first, isWritten := d.firstSlices[hash]; !isWritten {
-				d.firstSlices[hash] = d.sliceCount
-			} else if first < d.sliceCount {
+			if d.sliceCount > 1 && d.recordKey(d.hashRow(operation.Table, &rows[index])) {
 				continue
 			}
 			rows[count], rows[index] = rows[index], rows[count]

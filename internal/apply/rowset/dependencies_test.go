@@ -42,7 +42,7 @@ func TestSplitSlice(t *testing.T) {
 		{"after a move", []Operation{write(keyed, Move, "a")}, []Operation{write(keyed, Update, "b"), write(other, Update, "c")}, []string{"c"}, []string{"b"}},
 	} {
 		var dependencies Dependencies
-		dependencies.Reset()
+		dependencies.Reset(2, 6)
 		dependencies.SplitSlice(test.earlier)
 		independent, dependent := dependencies.SplitSlice(test.later)
 		if !slices.Equal(listKeys(independent), test.independent) || !slices.Equal(listKeys(dependent), test.dependent) {

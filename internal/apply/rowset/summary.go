@@ -4,7 +4,8 @@ import "slipstream/internal/change"
 
 // Summary says how a sequence of changes can be applied.
 type Summary struct {
-	ChangeCount int
+	// ChangeCount includes InsertCount.
+	ChangeCount, InsertCount int
 	// ChangesCatalog is set by a schema change or a truncation, which a Builder does not accept.
 	ChangesCatalog bool
 	// NeedsWhole is set by an update that may change a key while it keeps an out-of-line value.
@@ -21,6 +22,9 @@ func (s *Summary) Add(encoded []byte) (err error) {
 			return err
 		}
 		s.ChangeCount++
+		if decoded.Op == change.OpInsert {
+			s.InsertCount++
+		}
 		if decoded.Op == change.OpSchema || decoded.Op == change.OpTruncate {
 			s.ChangesCatalog = true
 		}

@@ -24,8 +24,13 @@ const (
 	HashInteger
 )
 
-// integerBlockBits is the number of low bits that HashInteger ignores.
-const integerBlockBits = 9
+// These are the numbers of low bits that HashInteger ignores.
+const (
+	batchBlockBits = 9
+	// streamBlockBits makes a block as large as a chunk. Workers that keep up with a mass update then take
+	// turns. With smaller blocks they all run at once, and contend for the WAL and for the index's upper pages.
+	streamBlockBits = 12
+)
 
 // KeyColumn is one column of a table's replica identity.
 type KeyColumn struct {
@@ -53,7 +58,14 @@ type Catalog map[change.TableID]*Table
 // Partition selects one of Count disjoint sets of keys.
 type Partition struct {
 	Index, Count int
+	blockBits    uint8
 }
+
+// NewBatchPartition returns one of count partitions of a batch.
+func NewBatchPartition(index, count int) Partition { return Partition{index, count, batchBlockBits} }
+
+// NewStreamPartition returns one of count partitions of a stream.
+func NewStreamPartition(index, count int) Partition { return Partition{index, count, streamBlockBits} }
 
 // Whole is the partition with every key.
 var Whole = Partition{Count: 1}
@@ -72,9 +84,9 @@ func (p Partition) containsKey(table *Table, values []change.Value) bool {
 		switch {
 		case column.Hashing == HashNone:
 		case column.Hashing == HashInteger && len(data) == 8:
-			hash = hash*31 + binary.BigEndian.Uint64(data)>>integerBlockBits
+			hash = hash*31 + binary.BigEndian.Uint64(data)>>p.blockBits
 		case column.Hashing == HashInteger && len(data) == 4:
-			hash = hash*31 + uint64(binary.BigEndian.Uint32(data))>>integerBlockBits
+			hash = hash*31 + uint64(binary.BigEndian.Uint32(data))>>p.blockBits
 		default:
 			hash = hash*31 + xxh3.Hash(data)
 		}

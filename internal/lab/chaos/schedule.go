@@ -52,7 +52,7 @@ func selectFaultKinds(options Options) ([]*faultKind, error) {
 			}
 		}
 		if len(selected) == count {
-			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v; full disks need --tmpfs, and crash-after-slice needs --full-load", pattern, ListFaultKinds())
+			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v; full disks need --tmpfs, and crash-after-slice and crash-after-early-inserts need --full-load", pattern, ListFaultKinds())
 		}
 	}
 	return selected, nil

@@ -25,7 +25,9 @@ const (
 	messageBufferSize = 129 << 10
 	messageCount      = 32
 	dataHeaderSize    = 25
-	keepaliveSize     = 18
+	// flushedOffset locates the primary's flush position in the header of a data message.
+	flushedOffset = 9
+	keepaliveSize = 18
 
 	statusInterval = time.Second
 	// idleInterval is how often the consumer is called while no WAL arrives.
@@ -58,11 +60,13 @@ type stream struct {
 type message struct {
 	buffer [messageBufferSize]byte
 	data   []byte
+	// hasSuccessor is set if the primary had flushed more WAL when it sent data.
+	hasSuccessor bool
 	xlog.Batch
 }
 
 // consumer processes the next records, which are valid until it returns. It is also called without
-// records each idleInterval. isDrained is set if no more are at hand.
+// records each idleInterval. isDrained is set if no more are at hand or on their way.
 type consumer func(records []xlog.Record, isDrained bool) error
 
 func (s *stream) close() {
@@ -153,7 +157,7 @@ func (s *stream) run(ctx context.Context, consume consumer) error {
 			if !isOpen {
 				return stageErr
 			}
-			err = consume(next.Records, len(received)+len(parsed) == 0)
+			err = consume(next.Records, !next.hasSuccessor && len(received)+len(parsed) == 0)
 			free <- next
 		}
 		if errors.Is(err, errStreamDone) {
@@ -213,6 +217,7 @@ func (s *stream) receive(ctx context.Context, free <-chan *message, received cha
 		if next.data, err = s.readWAL(next.buffer[:]); err != nil {
 			return err
 		}
+		next.hasSuccessor = binary.BigEndian.Uint64(next.buffer[flushedOffset:]) > s.received.Load()
 		received <- next
 	}
 }

@@ -1,0 +1,52 @@
+package apply
+
+import (
+	"fmt"
+	"testing"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+)
+
+func TestDistributeInserts(t *testing.T) {
+	for _, test := range []struct {
+		rowCounts []int // of each table, in each of two slices
+		laneCount int
+		expected  string // each lane's row count by table
+	}{
+		{nil, 4, "[]"},
+		{[]int{20, 20, 1}, 4, "[map[0:40] map[1:40] map[2:2]]"},
+		{[]int{20, 20, 1}, 2, "[map[0:40] map[1:40 2:2]]"},
+		{[]int{10, 10, 10, 10}, 2, "[map[0:20 1:20] map[2:20 3:20]]"},
+		{[]int{150}, 4, "[map[0:100] map[0:100] map[0:100]]"},
+		{[]int{500, 500}, 4, "[map[0:500] map[0:500] map[1:500] map[1:500]]"},
+	} {
+		var inserts []EarlyInsert
+		for id, count := range test.rowCounts {
+			insert := EarlyInsert{Table: &rowset.Table{ID: change.TableID(id)}, Rows: make([]rowset.Row, count)}
+			inserts = append(append([]EarlyInsert{insert}, inserts...), insert)
+		}
+		var actual []map[change.TableID]int
+		for _, lane := range distributeInserts(inserts, test.laneCount, 100) {
+			counts := map[change.TableID]int{}
+			for _, insert := range lane {
+				counts[insert.Table.ID] += len(insert.Rows)
+			}
+			actual = append(actual, counts)
+		}
+		if fmt.Sprint(actual) != test.expected {
+			t.Errorf("%v on %d lanes: %v; expected %s", test.rowCounts, test.laneCount, actual, test.expected)
+		}
+	}
+}
+
+func TestInsertAfterDeleteStaysInItsSlice(t *testing.T) {
+	keyed, replaced, keyless := modelTable, new(*modelTable), &rowset.Table{}
+	remaining, inserts := extractInserts([]rowset.Operation{
+		{Table: replaced, Kind: rowset.Delete}, {Table: replaced, Kind: rowset.Insert},
+		{Table: keyed, Kind: rowset.Update}, {Table: keyed, Kind: rowset.Insert}, {Table: keyless, Kind: rowset.Insert},
+	}, nil, 5)
+	if len(remaining) != 4 || len(inserts) != 1 || inserts[0].Table != keyed || inserts[0].Position != 5 {
+		t.Errorf("%d operations remain, and the early inserts are %v; expected 4, and the insert into the table without a delete", len(remaining), inserts)
+	}
+}

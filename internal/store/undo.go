@@ -1,0 +1,166 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/klauspost/compress/s2"
+
+	"slipstream/internal/apply"
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+)
+
+// installUndoSQL creates the table that names the rows of early inserts. The column keys is an S2 block of
+// a tuple with two values for each insert: its table's ID, and its rows' keys as one tuple.
+// Row security without a policy hides the keys from members of pg_read_all_data.
+const installUndoSQL = `
+CREATE TABLE slipstream.undo (position pg_lsn NOT NULL, keys bytea NOT NULL) WITH (toast_tuple_target = 8160);
+ALTER TABLE slipstream.undo ALTER keys SET STORAGE EXTERNAL, ENABLE ROW LEVEL SECURITY;
+CREATE INDEX ON slipstream.undo (position)`
+
+// maxUndoBytes bounds the memory that a damaged value of keys can claim. It is the size limit of a bytea.
+const maxUndoBytes = 1 << 30
+
+var undoStatement = &statement{
+	sql: "INSERT INTO slipstream.undo VALUES ($1, $2)", parameterTypes: []uint32{positionOID, pgtype.ByteaOID}, description: "record the keys of early inserts",
+}
+
+func (s *session) CommitInserts(_ context.Context, inserts []apply.EarlyInsert) error {
+	s.beginRowWork()
+	var positions []change.Position
+	var rows []rowset.Row
+	for index, insert := range inserts {
+		if !slices.Contains(positions, insert.Position) {
+			positions = append(positions, insert.Position)
+		}
+		// The inserts of several slices into one table share their statements.
+		if rows == nil {
+			rows = slices.Clip(insert.Rows)
+		} else {
+			rows = append(rows, insert.Rows...)
+		}
+		if index+1 == len(inserts) || inserts[index+1].Table != insert.Table {
+			s.addInsert(&rowset.Operation{Table: insert.Table, Kind: rowset.Insert, Rows: rows})
+			rows = nil
+		}
+	}
+	if !s.store.isAuxiliary() {
+		for _, position := range positions {
+			s.addUndoRecord(inserts, position)
+		}
+	}
+	// An insert writes all its rows or fails, so the commit need not wait for the check of the row counts.
+	s.pipeline.addStatement(commitStatement, anyRowCount, nil)
+	return s.pipeline.runStatements()
+}
+
+// addUndoRecord queues the row of slipstream.undo for those inserts that have position.
+func (s *session) addUndoRecord(inserts []apply.EarlyInsert, position change.Position) {
+	s.undoKeys = s.undoKeys[:0]
+	for _, insert := range inserts {
+		if insert.Position == position {
+			s.undoKeys = appendUndoKeys(s.undoKeys, insert)
+		}
+	}
+	s.pipeline.addStatement(undoStatement, 1, func(index int) {
+		buffer := s.pipeline.buffer
+		if index == 0 {
+			s.pipeline.buffer = binary.BigEndian.AppendUint64(buffer, uint64(position))
+			return
+		}
+		buffer = slices.Grow(buffer, s2.MaxEncodedLen(len(s.undoKeys)))
+		s.pipeline.buffer = buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], s.undoKeys))]
+	})
+}
+
+func appendUndoKeys(keys change.Tuple, insert apply.EarlyInsert) change.Tuple {
+	keys = keys.AppendData(binary.BigEndian.AppendUint32(nil, uint32(insert.Table.ID)))
+	size := 0
+	for _, row := range insert.Rows {
+		size += len(row.Key)
+	}
+	keys = binary.BigEndian.AppendUint32(keys, uint32(size))
+	for _, row := range insert.Rows {
+		keys = append(keys, row.Key...)
+	}
+	return keys
+}
+
+// decodeUndoKeys returns the deletes that undo the inserts in one value of keys. It skips a table
+// that catalog lacks, because that table will be copied again before it is read.
+func decodeUndoKeys(compressed []byte, catalog rowset.Catalog) (deletes []rowset.Operation, _ error) {
+	if size, err := s2.DecodedLen(compressed); err != nil || size > maxUndoBytes {
+		return nil, fmt.Errorf("a block of %d bytes has no valid length", len(compressed))
+	}
+	keys, err := s2.Decode(nil, compressed)
+	if err != nil {
+		return nil, err
+	}
+	fields, err := change.Tuple(keys).Split(nil)
+	if err != nil {
+		return nil, err
+	}
+	for pair := range slices.Chunk(fields, 2) {
+		if len(pair) != 2 || len(pair[0].Data()) != 4 {
+			return nil, fmt.Errorf("%d values are not pairs of a table ID and keys", len(fields))
+		}
+		table := catalog[change.TableID(binary.BigEndian.Uint32(pair[0].Data()))]
+		if table == nil {
+			continue
+		}
+		values, err := change.Tuple(pair[1].Data()).Split(nil)
+		if err != nil || len(values) == 0 || len(table.Key) == 0 || len(values)%len(table.Key) != 0 {
+			return nil, fmt.Errorf("%d values are not keys of table %s, which has %d key columns", len(values), table.Name, len(table.Key))
+		}
+		operation := rowset.Operation{Table: table, Kind: rowset.Delete}
+		for key := range slices.Chunk(values, len(table.Key)) {
+			operation.Rows = append(operation.Rows, rowset.Row{Key: change.Tuple(slices.Concat(key...))})
+		}
+		deletes = append(deletes, operation)
+	}
+	return deletes, nil
+}
+
+// undoEarlyInserts deletes the rows that were inserted for commits after decided. It also
+// creates slipstream.undo in a store that lacks it.
+func (s *Store) undoEarlyInserts(ctx context.Context, decided change.Position) error {
+	var isInstalled bool
+	if err := s.control.QueryRow(ctx, "SELECT to_regclass('slipstream.undo') IS NOT NULL").Scan(&isInstalled); err != nil {
+		return err
+	}
+	if !isInstalled {
+		_, err := s.control.Exec(ctx, installUndoSQL)
+		return err
+	}
+	rows, _ := s.control.Query(ctx, "SELECT keys FROM slipstream.undo WHERE position > $1::text::pg_lsn", decided.String()) // CollectRows returns the error.
+	records, err := pgx.CollectRows(rows, pgx.RowTo[[]byte])
+	if err != nil || len(records) == 0 {
+		return err
+	}
+
+	ctx, closeSession := context.WithCancel(ctx)
+	defer closeSession()
+	opened, err := s.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	catalog, err := opened.LoadCatalog(ctx, nil)
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		deletes, err := decodeUndoKeys(record, catalog)
+		if err != nil {
+			return fmt.Errorf("%w: slipstream.undo: %w", ErrDamaged, err)
+		}
+		if err := opened.Apply(ctx, deletes); err != nil {
+			return fmt.Errorf("delete the rows of commits after %s: %w", decided, err)
+		}
+	}
+	return opened.(*session).runInTransaction(ctx, fmt.Sprintf("DELETE FROM slipstream.undo WHERE position > '%s'; COMMIT", decided))
+}
