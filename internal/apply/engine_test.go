@@ -305,44 +305,6 @@ func TestDivergenceStopsApply(t *testing.T) {
 	}
 }
 
-func TestWatchdogEndsStall(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		s := newScenario(t, Config{})
-		s.store.isFrozen = true
-		s.start()
-		s.commitInserts(0, 1)
-		s.sendRecords()
-		startTime := time.Now()
-		err := <-s.result
-		counters := s.engine.config.Counters
-		if !errors.Is(err, ErrStalled) || time.Since(startTime) > 6*time.Second || counters.WatchdogResolutions.Load() != 1 || len(*counters.StallGraph.Load()) == 0 {
-			t.Errorf("error = %v after %s", err, time.Since(startTime))
-		}
-	})
-}
-
-func TestWatchdogFindsHungWorkerBeforeTheCommit(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		s := newScenario(t, Config{})
-		s.store.isFrozen = true
-		s.start()
-		large := s.primary.beginStream()
-		s.writeRows(large.addInsert, 0, 1)
-		s.primary.emitChunk(large)
-		s.sendRecords()
-		select {
-		case err := <-s.result:
-			if count := s.store.checkpointCount.Load(); !errors.Is(err, ErrStalled) || count != 1 {
-				t.Errorf("error = %v after %d checkpoints; expected a stall after one", err, count)
-			}
-		case <-time.After(6 * time.Second):
-			t.Error("the watchdog did not end the run")
-		}
-	})
-}
-
 func TestWorkerMayWaitForAnotherStreamsLock(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

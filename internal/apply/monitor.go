@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"slipstream/internal/notify"
 )
 
 const (
@@ -15,17 +17,10 @@ const (
 
 // runMonitor makes committed work win every lock conflict.
 func (e *Engine) runMonitor(ctx context.Context) error {
-	ticker := time.NewTicker(monitorPeriod)
-	defer ticker.Stop()
 	var observedSequence uint64
 	var waitPeriods int
 	blockPeriods := map[SessionID]int{}
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-ticker.C:
-		}
+	return notify.RepeatPeriodically(ctx, monitorPeriod, func() error {
 		e.mutex.Lock()
 		if e.leaderWait.sequence != observedSequence || e.leaderWait.description == "" {
 			observedSequence, waitPeriods, e.lockWaits = e.leaderWait.sequence, 0, nil
@@ -47,7 +42,8 @@ func (e *Engine) runMonitor(ctx context.Context) error {
 		if err := e.interruptRewindingWorkers(ctx); err != nil {
 			return fmt.Errorf("interrupt a worker: %w", err)
 		}
-	}
+		return nil
+	})
 }
 
 // reportWorkerLockWaits answers the watchdog, which must not wait for the store itself.

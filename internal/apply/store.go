@@ -37,8 +37,31 @@ type Activity struct {
 	IsDiskBusy bool
 }
 
+// Suspension is a period in which the kernel keeps a process of the store from running.
+// Two observations are equal only if the process has not run between them.
+type Suspension struct {
+	Process SessionID
+	// Cause is empty if the process is not suspended.
+	Cause      string
+	SleepCount uint64
+}
+
+// Inspector observes the store's processes without depending on the store to answer.
+type Inspector interface {
+	// ListProcesses returns the sessions, whoever opened them, and the background processes.
+	ListProcesses() []SessionID
+	MeasureActivity(ids []SessionID) Activity
+	// MeasureCheckpoint observes the process that does the work of RunCheckpoint.
+	MeasureCheckpoint() Activity
+	// ReadSuspension also reports whether a tracer has work to do, after which it may continue the process.
+	ReadSuspension(id SessionID) (suspension Suspension, isTracerBusy bool)
+	// HasLightweightLockWait reports whether a process waits for a lock that is held within a statement.
+	HasLightweightLockWait() bool
+}
+
 // Store is the database that an Engine writes. The monitor alone calls ListLockWaits, Interrupt and Terminate.
 type Store interface {
+	Inspector
 	// Connect opens a session. When ctx ends, the session closes and its running call fails.
 	Connect(ctx context.Context) (Session, error)
 	// ListLockWaits returns the waits for locks that are held until a transaction ends.
@@ -47,8 +70,6 @@ type Store interface {
 	Interrupt(ctx context.Context, id SessionID) error
 	// Terminate closes a session that Connect did not open.
 	Terminate(ctx context.Context, id SessionID) error
-	// MeasureActivity observes sessions without depending on the store to answer.
-	MeasureActivity(ids []SessionID) Activity
 	// ResumeStopped continues the store's stopped processes and returns their number.
 	ResumeStopped() int
 	// RunCheckpoint shortens the store's next crash recovery. It may block until ctx ends.

@@ -30,6 +30,8 @@ const (
 // an earlier parent left on the directory. The server shuts down when this process exits.
 func (s *Server) Start(ctx context.Context) error {
 	s.Stop()
+	_, lockFileErr := os.Stat(filepath.Join(s.DataDirectory(), "postmaster.pid"))
+	wasKilled := lockFileErr == nil
 	if err := s.prepareFiles(); err != nil {
 		return fmt.Errorf("prepare %s: %w", s.DataDirectory(), err)
 	}
@@ -55,6 +57,11 @@ func (s *Server) Start(ctx context.Context) error {
 	s.process, s.exited = command.Process, exited
 	s.mutex.Unlock()
 
+	if wasKilled {
+		prefaultCtx, stopPrefault := context.WithCancel(ctx)
+		defer stopPrefault()
+		go s.prefaultSharedMemory(prefaultCtx)
+	}
 	for !s.isReady() {
 		select {
 		case <-exited:
@@ -175,7 +182,7 @@ func (s *Server) FindProcesses() (postmaster int, children []int) {
 		}
 		commandLine, _ := os.ReadFile("/proc/" + entry.Name() + "/cmdline")
 		switch {
-		case bytes.HasPrefix(commandLine, []byte("postgres: "+s.clusterName+": ")):
+		case s.hasTitle(commandLine, ""):
 			children = append(children, pid)
 		case !bytes.Contains(commandLine, []byte("\x00cluster_name="+s.clusterName+"\x00")):
 		case postmaster == 0:
@@ -185,6 +192,21 @@ func (s *Server) FindProcesses() (postmaster int, children []int) {
 		}
 	}
 	return postmaster, children
+}
+
+func (s *Server) hasTitle(commandLine []byte, prefix string) bool {
+	return bytes.HasPrefix(commandLine, []byte("postgres: "+s.clusterName+": "+prefix))
+}
+
+// FindBackgroundProcess returns the id of the process with a name such as "checkpointer", or zero.
+// Background processes start before the backends, whose titles begin with the name of a role.
+func (s *Server) FindBackgroundProcess(name string) int {
+	for _, pid := range s.ListRunningProcesses() {
+		if commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); s.hasTitle(commandLine, name) {
+			return pid
+		}
+	}
+	return 0
 }
 
 func signalProcesses(pids []int, signal syscall.Signal) {

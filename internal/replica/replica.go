@@ -231,12 +231,7 @@ func (n *node) connectStore(ctx context.Context, database string) (*pgx.Conn, er
 
 // useDatabase calls use with a connection that it closes afterwards.
 func (n *node) useDatabase(ctx context.Context, database string, use func(*pgx.Conn) error) error {
-	conn, err := n.connectStore(ctx, database)
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
-	return use(conn)
+	return store.UseDatabase(ctx, n.server, database, use)
 }
 
 func (n *node) connectExporter(ctx context.Context) (*pgconn.PgConn, error) {

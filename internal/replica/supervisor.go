@@ -103,7 +103,13 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.runApply(ctx, state.Database) })
+	return s.runWhileStoreRuns(ctx, func(ctx context.Context) error {
+		err := s.runApply(ctx, state.Database)
+		if errors.Is(err, apply.ErrHung) {
+			s.server.Kill()
+		}
+		return err
+	})
 }
 
 func (s *supervisor) handleFailure(err error) {
@@ -119,7 +125,7 @@ func (s *supervisor) handleFailure(err error) {
 		s.seedCause = err
 		s.withdraw(admin.ReplicaSeeding, err.Error())
 	default:
-		if errors.Is(err, apply.ErrStalled) {
+		if errors.Is(err, apply.ErrStalled) && s.isStoreRunning() {
 			s.recoveryTimeout = stalledRecoveryTimeout
 		}
 		s.logger.Error("apply stopped; resuming from the stored position", "error", err)

@@ -63,7 +63,7 @@ func (n *node) setTableCopyState(isRunning bool, err error) {
 	n.isCopyingTables, n.tableCopyError = isRunning, err
 }
 
-// run copies tables until ctx ends. A failed copy never stops apply.
+// run copies tables until ctx ends. A failed copy stops apply only if the store has to be restarted.
 func (c *tableCopier) run(ctx context.Context) error {
 	defer c.setTableCopyState(false, nil)
 	var failure error
@@ -92,6 +92,9 @@ func (c *tableCopier) run(ctx context.Context) error {
 			failureCount = 0
 			c.setTableCopyState(false, nil)
 			continue
+		}
+		if errors.Is(err, apply.ErrHung) {
+			return err
 		}
 		c.logger.Warn("a table copy will be repeated", "reason", err)
 		c.setTableCopyState(false, err)

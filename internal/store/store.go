@@ -94,6 +94,16 @@ func ConnectSuperuser(ctx context.Context, server *postgres.Server, database str
 	return conn, nil
 }
 
+// UseDatabase calls use with a connection of ConnectSuperuser, which it closes afterwards.
+func UseDatabase(ctx context.Context, server *postgres.Server, database string, use func(*pgx.Conn) error) error {
+	conn, err := ConnectSuperuser(ctx, server, database, nil)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	return use(conn)
+}
+
 // Connect implements apply.Store.
 func (s *Store) Connect(ctx context.Context) (apply.Session, error) {
 	parameters := map[string]string{
