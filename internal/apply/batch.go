@@ -15,6 +15,9 @@ const (
 	partitionSaving = 20 * time.Millisecond
 	// twoPhaseDecayBatches is the number of batches over which a slow two-phase commit is forgotten.
 	twoPhaseDecayBatches = 256
+	// insertWeight and updateWeight are the relative costs of changes. The latter also counts for a delete.
+	insertWeight, updateWeight = 2, 3
+	sampledCommitCount         = 1000
 	// maxSliceCount divides the lanes: slices use those below it, and insert lanes the others.
 	maxSliceCount = 4
 	// maxEconomyFactor multiplies the batch interval and the rows of a lane when no CPU time is idle.
@@ -36,7 +39,7 @@ type batchLimits struct {
 
 func newBatchLimits(processorCount int) batchLimits {
 	return batchLimits{
-		changesPerSlice: 300, maxSlices: min(processorCount, maxSliceCount),
+		changesPerSlice: 500, maxSlices: min(processorCount, maxSliceCount),
 		insertsPerLane: 100, maxInsertLanes: min(processorCount/2, MaxLanes-maxSliceCount), minSharedInserts: 2000,
 		minPartitionedChanges: 40_000, partitionCount: min(max(processorCount, 2), MaxLanes),
 	}
@@ -103,8 +106,12 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 		if plan.sliceCount > 0 {
 			return e.applySlices(ctx, lanes, insertLanes, flushed)
 		}
-		return runInParallel(len(lanes), func(lane int) error {
-			operations, err := e.mergeCommits(lane, flushed.commits, rowset.NewBatchPartition(lane, len(lanes)))
+		partitions := []rowset.Partition{rowset.Whole}
+		if len(lanes) > 1 {
+			partitions = rowset.NewBatchPartitions(len(lanes), flushed.estimateTableWeights())
+		}
+		return e.commitParts(ctx, lanes, flushed.position, func(lane int) error {
+			operations, err := e.mergeCommits(lane, flushed.commits, partitions[lane])
 			if err != nil {
 				return err
 			}
@@ -119,10 +126,24 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 	}
 	e.config.Counters.Transactions.Add(uint64(len(flushed.commits)))
 	e.config.Counters.Changes.Add(uint64(flushed.summary.ChangeCount))
-	if plan.sliceCount > 0 {
-		return e.finishUnit(ctx, flushed.position, nil)
+	return e.finishUnit(ctx, flushed.position, nil)
+}
+
+// estimateTableWeights returns the relative time that each table's changes take, from a sample of the commits.
+func (b batch) estimateTableWeights() map[change.TableID]uint64 {
+	weights := map[change.TableID]uint64{}
+	addWeight := func(sampled *change.Change) error {
+		if sampled.Op == change.OpInsert {
+			weights[sampled.Table] += insertWeight
+		} else {
+			weights[sampled.Table] += updateWeight
+		}
+		return nil
 	}
-	return e.commitUnit(ctx, lanes, flushed.position, nil)
+	for index := 0; index < len(b.commits); index += 1 + len(b.commits)/sampledCommitCount {
+		_ = visitChanges(b.commits[index].changes, 0, nil, addWeight) // addCommit has decoded them.
+	}
+	return weights
 }
 
 // getEconomyFactor trades lag for CPU time: each batch and each lane has a fixed cost.
@@ -156,7 +177,7 @@ func (e *Engine) mergeCommits(lane int, commits []smallCommit, partition rowset.
 	builder := &e.builders[lane]
 	builder.Reset(e.catalog, partition)
 	for _, commit := range commits {
-		if err := visitChanges(commit.changes, 0, nil, builder.Add); err != nil {
+		if err := builder.AddEncoded(commit.changes); err != nil {
 			return nil, err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,30 +50,50 @@ func runInParallel(count int, run func(index int) error) error {
 
 // commitUnit commits the sessions' transactions atomically, and calls finishUnit.
 func (e *Engine) commitUnit(ctx context.Context, sessions []Session, position change.Position, catalog rowset.Catalog) error {
-	decision := Decision{History: e.history, Position: position}
-	parts := sessions[1:]
 	if err := e.callStore("commit", sessions, func() error {
-		if len(parts) == 0 {
-			return sessions[0].Commit(ctx, decision)
-		}
-		defer func(startTime time.Time) { e.twoPhaseDuration = (e.twoPhaseDuration + time.Since(startTime)) / 2 }(time.Now())
-		crashpoint.Pass(crashpoint.BeforePrepare)
-		if err := runInParallel(len(parts), func(part int) error { return parts[part].Prepare(ctx, decision, part) }); err != nil {
-			return err
-		}
-		crashpoint.Pass(crashpoint.AfterPrepare)
-		if err := sessions[0].Commit(ctx, decision); err != nil {
-			return err
-		}
-		crashpoint.Pass(crashpoint.AfterDecision)
-		return runInParallel(len(parts), func(part int) error {
-			defer crashpoint.Pass(crashpoint.AfterCommitPrepared)
-			return parts[part].CommitPrepared(ctx, decision, part)
-		})
+		return e.commitParts(ctx, sessions, position, func(int) error { return nil })
 	}); err != nil {
 		return fmt.Errorf("commit at %s: %w", position, err)
 	}
 	return e.finishUnit(ctx, position, catalog)
+}
+
+// commitParts calls writePart for all sessions at once, and commits their transactions atomically. Each session
+// prepares as soon as it has written its part, except the last to finish, which commits the decision.
+func (e *Engine) commitParts(ctx context.Context, sessions []Session, position change.Position, writePart func(part int) error) error {
+	decision := Decision{History: e.history, Position: position}
+	var writtenCount atomic.Int64
+	var lastPart int
+	var writtenTime time.Time
+	if err := runInParallel(len(sessions), func(part int) error {
+		if err := writePart(part); err != nil {
+			return err
+		}
+		if int(writtenCount.Add(1)) == len(sessions) {
+			lastPart, writtenTime = part, time.Now()
+			return nil
+		}
+		crashpoint.Pass(crashpoint.BeforePrepare)
+		return sessions[part].Prepare(ctx, decision, part)
+	}); err != nil {
+		return err
+	}
+	if len(sessions) == 1 {
+		return sessions[0].Commit(ctx, decision)
+	}
+	defer func() { e.twoPhaseDuration = (e.twoPhaseDuration + time.Since(writtenTime)) / 2 }()
+	crashpoint.Pass(crashpoint.AfterPrepare)
+	if err := sessions[lastPart].Commit(ctx, decision); err != nil {
+		return err
+	}
+	crashpoint.Pass(crashpoint.AfterDecision)
+	return runInParallel(len(sessions), func(part int) error {
+		if part == lastPart {
+			return nil
+		}
+		defer crashpoint.Pass(crashpoint.AfterCommitPrepared)
+		return sessions[part].CommitPrepared(ctx, decision, part)
+	})
 }
 
 // finishUnit publishes a committed unit. A non-nil catalog is the one that the unit leaves behind.

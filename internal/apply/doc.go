@@ -15,7 +15,7 @@
 //  1. Only the leader commits, one unit (a batch, a slice or a stream) at a time, in log order.
 //     A slice writes a row that an earlier slice also writes only after that one has committed.
 //  2. A unit on several sessions is atomic across a crash: every session but one prepares, the
-//     remaining one commits together with the unit's position, which is the decision, and then
+//     last one to finish commits together with the unit's position, which is the decision, and then
 //     the prepared parts commit. Store recovery completes decided parts and rolls back the rest.
 //     An early insert is a row with a key that no earlier slice of its batch writes. It commits before
 //     any slice of the batch does, together with a record of its key and its slice's position. The

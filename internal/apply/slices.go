@@ -33,15 +33,21 @@ func (e *Engine) applySlices(ctx context.Context, sliceLanes, insertLanes []Sess
 	commits, started := divided.commits, make([]slice, len(sliceLanes))
 	// Commits without changes may follow the last one with changes.
 	commits[len(commits)-1].position = divided.position
+	selectCommits := func(lane int) []smallCommit {
+		return commits[len(commits)*lane/len(sliceLanes) : len(commits)*(lane+1)/len(sliceLanes)]
+	}
+	merged := make([][]rowset.Operation, len(sliceLanes))
+	if err := runInParallel(len(sliceLanes), func(lane int) (err error) {
+		merged[lane], err = e.mergeCommits(lane, selectCommits(lane), rowset.Whole)
+		return err
+	}); err != nil {
+		return err
+	}
 	var inserts []EarlyInsert
 	for lane, session := range sliceLanes {
-		own := commits[len(commits)*lane/len(sliceLanes) : len(commits)*(lane+1)/len(sliceLanes)]
+		own := selectCommits(lane)
 		position := own[len(own)-1].position
-		operations, err := e.mergeCommits(lane, own, rowset.Whole)
-		if err != nil {
-			return err
-		}
-		independent, dependent := e.dependencies.SplitSlice(operations)
+		independent, dependent := e.dependencies.SplitSlice(merged[lane])
 		if len(insertLanes) > 0 {
 			independent, inserts = extractInserts(independent, inserts, position)
 		}

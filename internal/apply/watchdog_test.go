@@ -61,11 +61,12 @@ type suspendingStore struct {
 
 const (
 	firstSessionID    SessionID = 0
+	workerSessionID   SessionID = 1
 	backgroundProcess SessionID = 1000
 )
 
 func (s *suspendingStore) ListProcesses() []SessionID {
-	return []SessionID{firstSessionID, backgroundProcess}
+	return []SessionID{firstSessionID, workerSessionID, backgroundProcess}
 }
 
 func (s *suspendingStore) ReadSuspension(id SessionID) (suspension Suspension, isTracerBusy bool) {
@@ -122,6 +123,9 @@ func TestWatchdogJudgesSuspendedProcess(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s, store := newScenario(t, Config{WorkersPerTransaction: 1}), testCase.store
 				store.modelStore, store.startTime = s.store, time.Now()
+				if testCase.isStreamOpen && store.suspended == firstSessionID {
+					store.suspended = workerSessionID
+				}
 				s.engine.config.Store, s.store.isFrozen = &store, testCase.isApplyBlocked
 				s.start()
 				if testCase.isStreamOpen {

@@ -80,7 +80,8 @@ func (c *Change) Decode(encoded []byte) ([]byte, error) {
 	*c = Change{Op: Op(input.readByte())}
 	switch c.Op {
 	case OpInsert, OpUpdate, OpDelete:
-		c.Table, c.Layout = TableID(input.readUint32()), Layout(input.readUint32())
+		header := input.readUint64()
+		c.Table, c.Layout = TableID(header>>32), Layout(header)
 		c.Old, c.New = input.readBytes(), input.readBytes()
 	case OpTruncate:
 		c.Table = TableID(input.readUint32())

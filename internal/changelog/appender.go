@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// two batches that are not full. It bounds each subscriber's wakeups and socket writes.
 	batchInterval = 2 * time.Millisecond
 	maxBatchBytes = 256 << 10
+	// maxDeferredBytes bounds the chunks that wait for the open batch.
+	maxDeferredBytes = 1 << 20
 	// pipelineBytes bounds the uncompressed batches that are sealed and not yet published.
 	pipelineBytes = 16 << 20
 	// minBatchWeight is what the smallest batch counts against pipelineBytes.
@@ -28,24 +31,30 @@ const (
 type batch struct {
 	weight     int64
 	history    change.History
+	position   change.Position
 	frame      Frame // set before compressed is closed
 	compressed chan struct{}
 }
 
 // appender validates records, groups commits into batches and compresses batches in parallel.
+//
+// It publishes a chunk after the batch of commits that is open at the time, so that those commits stay
+// one frame and do not wait for the chunk's compression. Delaying an uncommitted change is always safe.
 type appender struct {
 	ctx      context.Context
 	capacity *semaphore.Weighted
 	sealed   chan *batch // never full, because of capacity
 
-	mutex     sync.Mutex
-	history   change.History
-	position  change.Position
-	isStarted bool // by a reset or by ContinueAt, since the log was opened
-	chunkEnds map[change.StreamID]uint64
-	buffer    *[]byte // the open batch
-	pacer     notify.Pacer
-	timer     *time.Timer
+	mutex         sync.Mutex
+	history       change.History
+	position      change.Position
+	isStarted     bool // by a reset or by ContinueAt, since the log was opened
+	chunkEnds     map[change.StreamID]uint64
+	buffer        *[]byte // the open batch
+	deferred      []*batch
+	deferredBytes int
+	pacer         notify.Pacer
+	timer         *time.Timer
 }
 
 func newAppender(ctx context.Context, end Point) *appender {
@@ -56,7 +65,7 @@ func newAppender(ctx context.Context, end Point) *appender {
 	a.timer = time.AfterFunc(batchInterval, func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		_ = a.sealCommits() // It fails only when the log has ended, which the next append reports.
+		_ = a.sealOpenBatches() // It fails only when the log has ended, which the next append reports.
 	})
 	return a
 }
@@ -70,24 +79,30 @@ func (a *appender) appendRecord(record *change.Record) error {
 	if err := a.validateRecord(record); err != nil {
 		return fmt.Errorf("invalid record %q after position %s: %w", byte(record.Kind), a.position, err)
 	}
-	isBatched := record.Kind == change.KindCommit || record.Kind == change.KindHeartbeat
-	if !isBatched {
-		if err := a.sealCommits(); err != nil {
-			return err
-		}
-	} else if len(*a.buffer) == 0 {
+	if a.isEmpty() {
 		a.timer.Reset(batchInterval)
 	}
-	*a.buffer = record.AppendTo(*a.buffer)
-	a.trackRecord(record)
-	switch {
-	case !isBatched:
-		return a.sealBatch(record.Kind, record.Stream)
-	case len(*a.buffer) >= maxBatchBytes:
-		return a.sealCommits()
+	switch record.Kind {
+	case change.KindCommit, change.KindHeartbeat:
+		*a.buffer = record.AppendTo(*a.buffer)
+		a.trackRecord(record)
+	case change.KindChunk:
+		a.deferred, a.deferredBytes = append(a.deferred, compressRecord(record)), a.deferredBytes+max(len(record.Changes), minBatchWeight)
+		a.trackRecord(record)
+	default:
+		if err := a.sealOpenBatches(); err != nil {
+			return err
+		}
+		a.trackRecord(record)
+		return a.sealBatch(compressRecord(record))
+	}
+	if len(*a.buffer) >= maxBatchBytes || a.deferredBytes >= maxDeferredBytes {
+		return a.sealOpenBatches()
 	}
 	return nil
 }
+
+func (a *appender) isEmpty() bool { return len(*a.buffer) == 0 && len(a.deferred) == 0 }
 
 func (a *appender) validateRecord(record *change.Record) error {
 	switch {
@@ -136,16 +151,16 @@ func (a *appender) trackRecord(record *change.Record) {
 func (a *appender) flush() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(*a.buffer) == 0 || a.pacer.GetDelay() > 0 {
+	if a.isEmpty() || a.pacer.GetDelay() > 0 {
 		return context.Cause(a.ctx)
 	}
-	return a.sealCommits()
+	return a.sealOpenBatches()
 }
 
 // drain waits until every appended record is published.
 func (a *appender) drain(ctx context.Context) error {
 	a.mutex.Lock()
-	err := a.sealCommits()
+	err := a.sealOpenBatches()
 	a.mutex.Unlock()
 	if err != nil {
 		return err
@@ -181,29 +196,48 @@ func (a *appender) continueStreams(chunkEnds map[change.StreamID]uint64) {
 	a.isStarted = true
 }
 
-func (a *appender) sealCommits() error {
-	if len(*a.buffer) == 0 {
-		return nil
-	}
+// sealOpenBatches seals the open batch of commits and then the deferred chunks.
+func (a *appender) sealOpenBatches() error {
 	a.timer.Stop()
-	a.pacer.RecordEvent(batchInterval)
-	return a.sealBatch(change.KindCommit, 0)
+	batches := a.deferred
+	a.deferred, a.deferredBytes = nil, 0
+	if len(*a.buffer) > 0 {
+		a.pacer.RecordEvent(batchInterval)
+		batches = slices.Insert(batches, 0, compressBatch(change.KindCommit, 0, a.buffer))
+		a.buffer = acquireBuffer()
+	}
+	for _, open := range batches {
+		if err := a.sealBatch(open); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (a *appender) sealBatch(kind change.Kind, stream change.StreamID) error {
-	raw, position := a.buffer, a.position
-	sealed := &batch{weight: min(max(int64(len(*raw)), minBatchWeight), pipelineBytes), history: a.history, compressed: make(chan struct{})}
+func (a *appender) sealBatch(sealed *batch) error {
 	if a.capacity.Acquire(a.ctx, sealed.weight) != nil {
 		return context.Cause(a.ctx)
 	}
-	a.buffer = acquireBuffer()
+	sealed.history, sealed.position = a.history, a.position
 	a.sealed <- sealed
-	go func() {
-		sealed.frame = encodeFrame(kind, stream, position, *raw)
-		releaseBuffer(raw)
-		close(sealed.compressed)
-	}()
 	return nil
+}
+
+func compressRecord(record *change.Record) *batch {
+	raw := acquireBuffer()
+	*raw = record.AppendTo(*raw)
+	return compressBatch(record.Kind, record.Stream, raw)
+}
+
+// compressBatch takes ownership of raw, and compresses it in the background.
+func compressBatch(kind change.Kind, stream change.StreamID, raw *[]byte) *batch {
+	started := &batch{weight: min(max(int64(len(*raw)), minBatchWeight), pipelineBytes), compressed: make(chan struct{})}
+	go func() {
+		started.frame = encodeFrame(kind, stream, *raw)
+		releaseBuffer(raw)
+		close(started.compressed)
+	}()
+	return started
 }
 
 // takeBatch returns the oldest sealed batch once it is compressed, or nil when the log has ended.

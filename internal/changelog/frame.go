@@ -87,8 +87,8 @@ var (
 	})
 )
 
-// encodeFrame returns a frame without an offset: setOffset completes it.
-func encodeFrame(kind change.Kind, stream change.StreamID, position change.Position, raw []byte) Frame {
+// encodeFrame returns a frame without an offset and a position: completeHeader sets them.
+func encodeFrame(kind change.Kind, stream change.StreamID, raw []byte) Frame {
 	payload, codec := raw, byte(codecNone)
 	if len(raw) >= minCompressBytes {
 		scratch := acquireBuffer()
@@ -100,14 +100,14 @@ func encodeFrame(kind change.Kind, stream change.StreamID, position change.Posit
 	frame := append(make(Frame, frameHeaderSize, frameHeaderSize+len(payload)), payload...)
 	frame[0], frame[1], frame[2] = FormatVersion, codec, byte(kind)
 	binary.BigEndian.PutUint32(frame[4:], uint32(stream))
-	binary.BigEndian.PutUint64(frame[16:], uint64(position))
 	binary.BigEndian.PutUint32(frame[24:], uint32(len(payload)))
 	binary.BigEndian.PutUint32(frame[28:], uint32(len(raw)))
 	binary.BigEndian.PutUint32(frame[32:], computeChecksum(payload))
 	return frame
 }
 
-func (f Frame) setOffset(offset Offset) {
+func (f Frame) completeHeader(offset Offset, position change.Position) {
+	binary.BigEndian.PutUint64(f[16:], uint64(position))
 	binary.BigEndian.PutUint64(f[8:], uint64(offset))
 	binary.BigEndian.PutUint32(f[36:], computeChecksum(f[:36]))
 }

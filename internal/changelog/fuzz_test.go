@@ -18,8 +18,8 @@ func buildSampleFrames() []Frame {
 	var frames []Frame
 	var offset Offset
 	for record := (change.Record{Kind: change.KindReset, History: logtest.History}); len(frames) < 12; record = generator.NewRecord() {
-		frame := encodeFrame(record.Kind, record.Stream, generator.Position, record.AppendTo(nil))
-		frame.setOffset(offset)
+		frame := encodeFrame(record.Kind, record.Stream, record.AppendTo(nil))
+		frame.completeHeader(offset, generator.Position)
 		frames, offset = append(frames, frame), frame.End()
 	}
 	return frames
@@ -33,7 +33,7 @@ func repairChecksums(data []byte, offset Offset) int {
 	size := min(Frame(data).size(), len(data))
 	binary.BigEndian.PutUint32(data[28:], uint32(Frame(data).RawSize()%(1<<20)))
 	binary.BigEndian.PutUint32(data[32:], computeChecksum(data[frameHeaderSize:size]))
-	Frame(data).setOffset(offset)
+	Frame(data).completeHeader(offset, Frame(data).Position())
 	return size
 }
 

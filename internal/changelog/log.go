@@ -156,7 +156,7 @@ func (l *Log) Context() context.Context { return l.ctx }
 func (l *Log) Incarnation() string { return l.incarnation }
 
 // Append adds a copy of record. It blocks while the tail is full of frames that are not durable.
-// It refuses a record that would break the invariants of the record sequence.
+// A chunk may be published after the small transactions that follow it. It refuses a record that would break the invariants of the record sequence.
 func (l *Log) Append(record *change.Record) error { return l.appender.appendRecord(record) }
 
 // Flush publishes the appended records without waiting for more.
@@ -207,18 +207,18 @@ func (l *Log) publishBatches() {
 		if err != nil {
 			return
 		}
-		l.publishFrame(sealed.frame, sealed.history)
+		l.publishFrame(sealed.frame, sealed.history, sealed.position)
 		l.appender.releaseBatch(sealed)
 	}
 }
 
-func (l *Log) publishFrame(frame Frame, history change.History) {
+func (l *Log) publishFrame(frame Frame, history change.History, position change.Position) {
 	segmentBytes := Offset(min(maxSegmentBytes, l.options.RetentionBytes/8))
 	l.mutex.Lock()
 	if l.index.end.Offset-l.index.segments[len(l.index.segments)-1].Offset >= segmentBytes {
 		l.index.startSegment()
 	}
-	frame.setOffset(l.index.end.Offset)
+	frame.completeHeader(l.index.end.Offset, position)
 	l.index.addFrame(frame, history)
 	l.tail = append(l.tail, frame)
 	l.tailBytes += len(frame)

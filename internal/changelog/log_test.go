@@ -6,10 +6,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"slipstream/internal/change"
 	"slipstream/internal/changelog/logtest"
@@ -242,4 +244,29 @@ func TestRecordLargerThanEveryBufferRoundTrips(t *testing.T) {
 	log.sync()
 	log.reopen()
 	log.checkContent(logtest.StartPosition)
+}
+
+func TestChunkFollowsTheOpenBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, first := newTestLog(t, 1, Options{}), logtest.StartPosition+1
+		l.appendRecords(
+			change.Record{Kind: change.KindCommit, Position: first},
+			change.Record{Kind: change.KindChunk, Stream: 7},
+			change.Record{Kind: change.KindCommit, Position: first + 1},
+			change.Record{Kind: change.KindStreamCommit, Stream: 7, Position: first + 2},
+		)
+		testsupport.RequireNoError(t, l.Sync(t.Context()))
+		cursor, err := l.OpenCursor(logtest.StartPosition)
+		testsupport.RequireNoError(t, err)
+		defer cursor.Close()
+		frames, err := cursor.Next(t.Context())
+		testsupport.RequireNoError(t, err)
+		var actual []string
+		for _, frame := range frames {
+			actual = append(actual, fmt.Sprintf("%c%d", frame.kind(), frame.Position()-first))
+		}
+		if expected := []string{"C1", "K1", "c2"}; !slices.Equal(actual, expected) {
+			t.Errorf("kinds and positions of the frames = %q; expected %q", actual, expected)
+		}
+	})
 }

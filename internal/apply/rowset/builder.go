@@ -66,8 +66,9 @@ type Builder struct {
 }
 
 type tableChanges struct {
-	id    change.TableID
-	table *Table // nil if the table's changes are skipped
+	id        change.TableID
+	table     *Table // nil if the table's changes are skipped
+	partition tablePartition
 	netRows
 }
 
@@ -113,16 +114,27 @@ func (b *Builder) findOrAddTable(id change.TableID) *tableChanges {
 	} else {
 		changes = &tableChanges{}
 	}
-	changes.id, changes.table = id, b.catalog[id]
+	changes.id, changes.table, changes.partition = id, b.catalog[id], b.partition.selectTable(id)
 	b.byID[id], b.tables = changes, append(b.tables, changes)
 	return changes
+}
+
+// AddEncoded calls Add for each change of a sequence.
+func (b *Builder) AddEncoded(encoded []byte) (err error) {
+	var decoded change.Change
+	for len(encoded) > 0 && err == nil {
+		if encoded, err = decoded.Decode(encoded); err == nil {
+			err = b.Add(&decoded)
+		}
+	}
+	return err
 }
 
 // Add merges an insert, an update or a delete.
 func (b *Builder) Add(added *change.Change) error {
 	changes := b.findTable(added.Table)
 	table := changes.table
-	if table == nil {
+	if table == nil || changes.partition.isEmpty {
 		return nil
 	}
 	if added.Layout != table.Layout {
@@ -135,7 +147,7 @@ func (b *Builder) Add(added *change.Change) error {
 			return err
 		}
 	}
-	if !hasOld && b.isKeyForeign(table, added.New) {
+	if !hasOld && b.isKeyForeign(changes, added.New) {
 		return nil
 	}
 	newTuple := added.New
@@ -165,8 +177,9 @@ func (b *Builder) Add(added *change.Change) error {
 
 // isKeyForeign reads a new tuple only up to its last key column, and reports whether it belongs to another
 // partition. That partition validates the rest. A malformed tuple is foreign to none.
-func (b *Builder) isKeyForeign(table *Table, tuple change.Tuple) bool {
-	if b.partition.Count == 1 || len(table.Key) == 0 {
+func (b *Builder) isKeyForeign(changes *tableChanges, tuple change.Tuple) bool {
+	table := changes.table
+	if changes.partition.isWhole || len(table.Key) == 0 {
 		return false
 	}
 	count := 0
@@ -175,7 +188,7 @@ func (b *Builder) isKeyForeign(table *Table, tuple change.Tuple) bool {
 	}
 	var err error
 	b.newValues, err = tuple.SplitPrefix(b.newValues[:0], count)
-	return err == nil && len(b.newValues) == count && !b.partition.containsKey(table, b.newValues)
+	return err == nil && len(b.newValues) == count && !changes.partition.containsKey(table, b.newValues)
 }
 
 func splitTuple(table *Table, tuple change.Tuple, values []change.Value) ([]change.Value, error) {
@@ -222,7 +235,7 @@ func (b *Builder) extractKey(table *Table, values []change.Value) change.Tuple {
 // writeRow merges an insert, or an update that keeps the key.
 func (b *Builder) writeRow(changes *tableChanges, tuple change.Tuple, isUpdate bool) (err error) {
 	table := changes.table
-	if !b.partition.containsKey(table, b.newValues) {
+	if !changes.partition.containsKey(table, b.newValues) {
 		return nil
 	}
 	row := changes.findRow(b.extractKey(table, b.newValues), isUpdate)
@@ -242,7 +255,7 @@ func (b *Builder) writeRow(changes *tableChanges, tuple change.Tuple, isUpdate b
 }
 
 func (b *Builder) deleteRow(changes *tableChanges) error {
-	if !b.partition.containsKey(changes.table, b.oldValues) {
+	if !changes.partition.containsKey(changes.table, b.oldValues) {
 		return nil
 	}
 	row := changes.findRow(b.extractKey(changes.table, b.oldValues), true)
@@ -274,7 +287,7 @@ func (b *Builder) moveRow(changes *tableChanges, tuple change.Tuple) error {
 }
 
 func (b *Builder) addKeyless(changes *tableChanges, added *change.Change, newTuple change.Tuple) error {
-	if added.Op != change.OpInsert && b.partition.containsRow(added.Old) {
+	if added.Op != change.OpInsert && changes.partition.containsRow(added.Old) {
 		changes.findRow(added.Old, false).Count--
 	}
 	if added.Op == change.OpDelete {
@@ -283,7 +296,7 @@ func (b *Builder) addKeyless(changes *tableChanges, added *change.Change, newTup
 	if hasUnchanged(b.newValues) {
 		return fmt.Errorf("%w: an update of the keyless table %s lacks the old value of an unchanged column", ErrMismatch, changes.table.Name)
 	}
-	if b.partition.containsRow(newTuple) {
+	if changes.partition.containsRow(newTuple) {
 		changes.findRow(newTuple, false).Count++
 	}
 	return nil

@@ -2,13 +2,7 @@
 // set-based operations, and partitions the changes among connections by key.
 package rowset
 
-import (
-	"encoding/binary"
-
-	"github.com/zeebo/xxh3"
-
-	"slipstream/internal/change"
-)
+import "slipstream/internal/change"
 
 // Hashing says how a key column takes part in partitioning.
 type Hashing uint8
@@ -22,14 +16,6 @@ const (
 	// HashInteger ignores the low bits, so that rows with adjacent keys, which usually share heap
 	// and index pages, go to one connection.
 	HashInteger
-)
-
-// These are the numbers of low bits that HashInteger ignores.
-const (
-	batchBlockBits = 9
-	// streamBlockBits makes a block as large as a chunk. Workers that keep up with a mass update then take
-	// turns. With smaller blocks they all run at once, and contend for the WAL and for the index's upper pages.
-	streamBlockBits = 12
 )
 
 // KeyColumn is one column of a table's replica identity.
@@ -54,46 +40,3 @@ type Table struct {
 
 // Catalog holds the tables that receive changes. Changes of other tables are skipped.
 type Catalog map[change.TableID]*Table
-
-// Partition selects one of Count disjoint sets of keys.
-type Partition struct {
-	Index, Count int
-	blockBits    uint8
-}
-
-// NewBatchPartition returns one of count partitions of a batch.
-func NewBatchPartition(index, count int) Partition { return Partition{index, count, batchBlockBits} }
-
-// NewStreamPartition returns one of count partitions of a stream.
-func NewStreamPartition(index, count int) Partition { return Partition{index, count, streamBlockBits} }
-
-// Whole is the partition with every key.
-var Whole = Partition{Count: 1}
-
-func (p Partition) containsHash(hash uint64) bool {
-	return int((hash*0x9E3779B97F4A7C15)>>32*uint64(p.Count)>>32) == p.Index
-}
-
-func (p Partition) containsKey(table *Table, values []change.Value) bool {
-	if p.Count == 1 {
-		return true
-	}
-	hash := uint64(table.ID)
-	for _, column := range table.Key {
-		data := values[column.Index].Data()
-		switch {
-		case column.Hashing == HashNone:
-		case column.Hashing == HashInteger && len(data) == 8:
-			hash = hash*31 + binary.BigEndian.Uint64(data)>>p.blockBits
-		case column.Hashing == HashInteger && len(data) == 4:
-			hash = hash*31 + uint64(binary.BigEndian.Uint32(data))>>p.blockBits
-		default:
-			hash = hash*31 + xxh3.Hash(data)
-		}
-	}
-	return p.containsHash(hash)
-}
-
-func (p Partition) containsRow(row change.Tuple) bool {
-	return p.Count == 1 || p.containsHash(xxh3.Hash(row))
-}
