@@ -23,6 +23,9 @@ const MaxLanes = 8
 const (
 	defaultQueueBytes    = 32 << 20
 	defaultBatchInterval = 5 * time.Millisecond
+	maxWorkersPerReplay  = 16
+	// replayStartTime is the time after its first record within which the log sends the first chunks of the open streams.
+	replayStartTime = time.Second
 )
 
 // Config describes one run of an Engine. Zero limits mean the defaults.
@@ -34,7 +37,7 @@ type Config struct {
 	Start Decision
 	// MaxWorkers limits the workers of all open streams together.
 	MaxWorkers int
-	// WorkersPerTransaction limits the workers of one stream.
+	// WorkersPerTransaction limits the workers of one stream. By default, those that were open at the start get more.
 	WorkersPerTransaction int
 	// QueueBytes limits the memory for chunks. The rest spills to files in SpillDirectory.
 	QueueBytes     int64
@@ -65,13 +68,18 @@ type Engine struct {
 	config      Config
 	queues      *queue.Pool
 	batchLimits batchLimits
-	goroutines  sync.WaitGroup
-	fail        context.CancelCauseFunc
-	done        chan struct{}
+	// workersPerReplay is for a stream that was open at the start. Its commit, and so every later one,
+	// may have to wait while it is applied from the beginning.
+	workersPerReplay int
+	goroutines       sync.WaitGroup
+	fail             context.CancelCauseFunc
+	done             chan struct{}
 
 	// Only the leader uses these.
 	history change.History
 	batch   batch
+	// firstRecordTime is when the leader took its first record from the log.
+	firstRecordTime time.Time
 	// lanes are opened on first use. Each keeps its role, and so its backend's caches.
 	lanes        [MaxLanes]Session
 	builders     [MaxLanes]rowset.Builder
@@ -107,20 +115,22 @@ type Engine struct {
 func New(config Config) *Engine {
 	processorCount := runtime.GOMAXPROCS(0)
 	config.MaxWorkers = cmp.Or(config.MaxWorkers, DefaultMaxWorkers)
+	workersPerReplay := cmp.Or(config.WorkersPerTransaction, min(max(processorCount, 2), maxWorkersPerReplay))
 	config.WorkersPerTransaction = cmp.Or(config.WorkersPerTransaction, min(max(processorCount, 2), 4))
 	config.QueueBytes = cmp.Or(config.QueueBytes, defaultQueueBytes)
 	config.BatchInterval = cmp.Or(config.BatchInterval, defaultBatchInterval)
 	config.Counters = cmp.Or(config.Counters, &Counters{})
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	engine := &Engine{
-		config:      config,
-		queues:      queue.NewPool(config.SpillDirectory, config.QueueBytes, &config.Counters.SpilledBytes),
-		batchLimits: newBatchLimits(processorCount),
-		done:        make(chan struct{}),
-		history:     config.Start.History,
-		committed:   config.Start.Position,
-		received:    config.Start.Position,
-		streams:     map[change.StreamID]*stream{},
+		config:           config,
+		queues:           queue.NewPool(config.SpillDirectory, config.QueueBytes, &config.Counters.SpilledBytes),
+		batchLimits:      newBatchLimits(processorCount),
+		workersPerReplay: workersPerReplay,
+		done:             make(chan struct{}),
+		history:          config.Start.History,
+		committed:        config.Start.Position,
+		received:         config.Start.Position,
+		streams:          map[change.StreamID]*stream{},
 	}
 	engine.leaderWake.L, engine.readerWake.L = &engine.mutex, &engine.mutex
 	return engine

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -318,6 +319,29 @@ func TestWorkerMayWaitForAnotherStreamsLock(t *testing.T) {
 		}
 		if lockWaits, _ := s.store.ListLockWaits(t.Context()); len(lockWaits) != 1 {
 			t.Errorf("lock waits = %v; expected one", lockWaits)
+		}
+	})
+}
+
+func TestStreamsThatWereOpenAtTheStartGetMoreWorkers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScenario(t, Config{MaxWorkers: 24, WorkersPerTransaction: 2})
+		s.engine.workersPerReplay = 8
+		s.start()
+		for index, delay := range []time.Duration{0, 0, 0, time.Minute} {
+			time.Sleep(delay)
+			large := s.primary.beginStream()
+			s.writeRows(large.addInsert, index, index+1)
+			s.primary.emitChunk(large)
+			s.settle(100 * time.Millisecond)
+		}
+		var workerCounts []int
+		for _, open := range s.engine.GetStatus().Streams {
+			workerCounts = append(workerCounts, open.WorkerCount)
+		}
+		if expected := []int{8, 4, 2, 2}; !slices.Equal(workerCounts, expected) {
+			t.Errorf("worker counts = %v; expected %v", workerCounts, expected)
 		}
 	})
 }

@@ -99,6 +99,9 @@ func (e *Engine) runLeader(ctx context.Context) error {
 }
 
 func (e *Engine) handleRecord(ctx context.Context, record *change.Record) error {
+	if e.firstRecordTime.IsZero() {
+		e.firstRecordTime = time.Now()
+	}
 	if record.IsCommit() && record.Position <= max(e.batch.position, e.committed) {
 		return fmt.Errorf("the log has a commit at %s after one at %s", record.Position, max(e.batch.position, e.committed))
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
@@ -32,6 +33,8 @@ type stream struct {
 	// tables holds every table whose changes a worker has merged or skipped.
 	tables  map[change.TableID]struct{}
 	workers []*worker
+	// wasOpenAtStart is set if the stream probably began before the Engine did.
+	wasOpenAtStart bool
 	// isCommitted is set once every earlier commit is in the store and the leader waits for this one.
 	isCommitted bool
 }
@@ -74,7 +77,7 @@ func (e *Engine) addChunk(ctx context.Context, record *change.Record) error {
 	open := e.streams[record.Stream]
 	if open == nil {
 		open = &stream{id: record.Stream, queue: e.queues.NewQueue(), tables: map[change.TableID]struct{}{}}
-		open.wake.L = &e.mutex
+		open.wake.L, open.wasOpenAtStart = &e.mutex, time.Since(e.firstRecordTime) < replayStartTime
 		e.mutex.Lock()
 		e.streams[open.id] = open
 		e.mutex.Unlock()
@@ -157,6 +160,8 @@ func (e *Engine) startWorkers(ctx context.Context, open *stream, limit int) {
 		count = 0
 	} else if open.summary.NeedsWhole {
 		count = 1
+	} else if open.wasOpenAtStart { // Half of the pool remains for other streams.
+		count = max(count, min(e.workersPerReplay, e.config.MaxWorkers/2-e.workerCount))
 	}
 	for index := range count {
 		started := newWorker(e, open, rowset.NewStreamPartition(index, count))
