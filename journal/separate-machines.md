@@ -173,4 +173,4 @@ In run 6 every replica refused reads for 5 to 8 s. The primary's link is the lik
 In run 7 one replica refused for 6 s. The median replica used 1.0 to 1.4 cores, and up to 1.9 at its peak.
 
 The primary served one walsender and three other sessions for 100 replicas as for 3. **Its CPU time for them was not the same:** 0.07 to 0.10 cores against 0.04 to 0.05 at an equal load.
-Most of the difference is in the other sessions, and its cause was not analysed.
+Most of the difference is in the other sessions, and [heartbeats explain it](heartbeat-schedule.md).

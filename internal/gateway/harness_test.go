@@ -67,7 +67,7 @@ func startReplica(t testing.TB, configure ...func(*Config)) *testReplica {
 		Connect: func(ctx context.Context) (*pgconn.PgConn, error) {
 			return pgconn.Connect(ctx, r.store.DSN(pgtest.Database))
 		},
-		RequestHeartbeat: func(token uint64) {
+		RequestHeartbeat: func(token uint64, _ bool) {
 			if !r.isPartitioned.Load() {
 				r.publisher.ConfirmFresh(token, change.Position(r.position.Load()))
 			}

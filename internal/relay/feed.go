@@ -40,7 +40,7 @@ func (f *feed) startStreaming(lineage change.Lineage) {
 	f.lineage, f.isStreaming = lineage, true
 	f.mutex.Unlock()
 	f.streamingSignal.Broadcast()
-	f.heartbeats.request() // An earlier write may have been lost with the primary.
+	f.heartbeats.request(true) // An earlier write may have been lost with the primary.
 }
 
 func (f *feed) stopStreaming() {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"go.uber.org/goleak"
@@ -80,6 +81,8 @@ func (p *fakePrimary) forkTimeline(position change.Position) {
 
 // fakeOrigin is one slot on a fakePrimary. Its fields are guarded by the primary's mutex.
 type fakeOrigin struct {
+	urgentWriteCount atomic.Int64
+
 	primary *fakePrimary
 	// streamOffset makes the stream ids differ between logs.
 	streamOffset change.StreamID
@@ -167,8 +170,11 @@ func (o *fakeOrigin) Run(ctx context.Context, _ change.History, after change.Pos
 }
 
 func (o *fakeOrigin) runBackground(ctx context.Context, f *feed) {
-	f.heartbeats.run(ctx, slog.New(slog.DiscardHandler), func(_ context.Context, write heartbeat) (err error) {
+	f.heartbeats.run(ctx, slog.New(slog.DiscardHandler), primaryPacing, func(_ context.Context, write heartbeat) (err error) {
 		f.counters.heartbeats.Add(1)
+		if write.isUrgent {
+			o.urgentWriteCount.Add(1)
+		}
 		o.primary.update(func() {
 			if o.isDown {
 				err = errPrimaryDown
@@ -395,7 +401,7 @@ func (s *testSubscriber) requireFinalError(expected error) {
 // requestProof requests a heartbeat and waits for its position.
 func (s *testSubscriber) requestProof(ctx context.Context) (position change.Position, err error) {
 	s.requestedToken++
-	s.RequestHeartbeat(s.requestedToken)
+	s.RequestHeartbeat(s.requestedToken, true)
 	err = s.proofSignal.WaitUntil(ctx, &s.proofMutex, func() bool {
 		position = s.provenPosition
 		return s.provenToken == s.requestedToken

@@ -13,11 +13,20 @@ import (
 )
 
 const (
-	// minHeartbeatInterval bounds the primary's cost, whatever the number of replicas.
-	minHeartbeatInterval  = 10 * time.Millisecond
 	idleHeartbeatInterval = time.Second
 	// maxPendingHeartbeats bounds the memory of a relay that is minutes behind.
 	maxPendingHeartbeats = 1 << 14
+)
+
+// heartbeatPacing is the least time from the start of one write to that of the next, by the kind of request.
+type heartbeatPacing struct{ urgent, deferrable time.Duration }
+
+var (
+	// primaryPacing bounds the primary's cost. Each replica has a deferrable request pending before
+	// that interval ends, so one replica causes as many writes as any number of them.
+	primaryPacing = heartbeatPacing{urgent: 10 * time.Millisecond, deferrable: 100 * time.Millisecond}
+	// upstreamPacing only merges requests. A second schedule would add its interval to the staleness.
+	upstreamPacing = heartbeatPacing{urgent: time.Millisecond, deferrable: 10 * time.Millisecond}
 )
 
 // heartbeat is one write on the primary.
@@ -25,6 +34,7 @@ type heartbeat struct {
 	number      uint64
 	nonce       change.Nonce
 	requestTime time.Time
+	isUrgent    bool
 }
 
 // heartbeatTracker turns requests into writes, and arrivals in the stream into proofs of freshness.
@@ -39,6 +49,7 @@ type heartbeatTracker struct {
 	mutex          sync.Mutex
 	startedNumber  uint64
 	requestTime    time.Time   // of the oldest request that no write has started for, or zero
+	isUrgent       bool        // one of those requests is urgent
 	pending        []heartbeat // started and not proven, in order
 	provenNumber   uint64
 	provenPosition change.Position
@@ -50,11 +61,15 @@ func newHeartbeatTracker() *heartbeatTracker {
 }
 
 // request returns the number that getProof must reach to answer this request.
-func (t *heartbeatTracker) request() uint64 {
+func (t *heartbeatTracker) request(isUrgent bool) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.requestTime.IsZero() {
 		t.requestTime = time.Now()
+		notify.Wake(t.wakeups)
+	}
+	if isUrgent && !t.isUrgent {
+		t.isUrgent = true
 		notify.Wake(t.wakeups)
 	}
 	return t.startedNumber + 1
@@ -68,7 +83,7 @@ func (t *heartbeatTracker) getProof() (uint64, change.Position) {
 
 // waitForProof returns an upper bound for the positions of the commits that preceded the call.
 func (t *heartbeatTracker) waitForProof(ctx context.Context) (position change.Position, err error) {
-	number := t.request()
+	number := t.request(true)
 	err = t.proofSignal.WaitUntil(ctx, &t.mutex, func() bool {
 		position = t.provenPosition
 		return t.provenNumber >= number
@@ -126,11 +141,11 @@ func (t *heartbeatTracker) startWrite() heartbeat {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.startedNumber++
-	write.number, write.requestTime = t.startedNumber, t.requestTime
+	write.number, write.requestTime, write.isUrgent = t.startedNumber, t.requestTime, t.isUrgent
 	if t.requestTime.IsZero() {
 		write.requestTime = time.Now()
 	}
-	t.requestTime = time.Time{}
+	t.requestTime, t.isUrgent = time.Time{}, false
 	select {
 	case <-t.wakeups: // This write serves the request that left the wakeup.
 	default:
@@ -140,8 +155,21 @@ func (t *heartbeatTracker) startWrite() heartbeat {
 	return write
 }
 
+// getInterval returns the time between the last write and the next, for the present requests.
+func (t *heartbeatTracker) getInterval(pacing heartbeatPacing) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case t.isUrgent:
+		return pacing.urgent
+	case !t.requestTime.IsZero():
+		return pacing.deferrable
+	}
+	return idleHeartbeatInterval
+}
+
 // run performs one write at a time, until ctx ends.
-func (t *heartbeatTracker) run(ctx context.Context, logger *slog.Logger, write func(context.Context, heartbeat) error) {
+func (t *heartbeatTracker) run(ctx context.Context, logger *slog.Logger, pacing heartbeatPacing, write func(context.Context, heartbeat) error) {
 	var failures errorLog
 	for ctx.Err() == nil {
 		startTime := time.Now()
@@ -155,11 +183,16 @@ func (t *heartbeatTracker) run(ctx context.Context, logger *slog.Logger, write f
 			}
 			continue
 		}
-		notify.Sleep(ctx, minHeartbeatInterval-time.Since(startTime))
-		select {
-		case <-t.wakeups:
-		case <-time.After(idleHeartbeatInterval - time.Since(startTime)):
-		case <-ctx.Done():
+		for ctx.Err() == nil {
+			remaining := t.getInterval(pacing) - time.Since(startTime)
+			if remaining <= 0 {
+				break
+			}
+			select {
+			case <-t.wakeups:
+			case <-time.After(remaining):
+			case <-ctx.Done():
+			}
 		}
 	}
 }

@@ -182,7 +182,7 @@ func (o *primaryOrigin) runBackground(ctx context.Context, f *feed) {
 	polling.Go(func() { o.pollPrimary(ctx) })
 	session := primary.NewSession(o.config.PrimaryDSN)
 	defer session.Close()
-	f.heartbeats.run(ctx, o.config.Logger, func(ctx context.Context, write heartbeat) error {
+	f.heartbeats.run(ctx, o.config.Logger, primaryPacing, func(ctx context.Context, write heartbeat) error {
 		f.counters.heartbeats.Add(1)
 		return session.Run(ctx, heartbeatTimeout, func(ctx context.Context, conn *pgx.Conn) error {
 			return primary.WriteHeartbeat(ctx, conn, o.getIdentity().ID, write.nonce)

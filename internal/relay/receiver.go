@@ -147,10 +147,13 @@ func (s *Subscription) enqueueRecords(frame changelog.Frame, records []change.Re
 
 func (r *receiver) sendReports(ctx context.Context) error {
 	s := r.subscription
+	var sentRequest uint64
 	return r.conn.sendReports(ctx, s.reportWakeups, func() wire.Report {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		return wire.Report{CreditBytes: r.decodedBytes.Load() + windowBytes, HeartbeatRequest: s.heartbeatRequest, Durable: s.durable}
+		isDeferrable := r.conn.reply.AcceptsDeferrable && s.urgentRequest <= sentRequest
+		sentRequest = s.heartbeatRequest
+		return wire.Report{CreditBytes: r.decodedBytes.Load() + windowBytes, HeartbeatRequest: sentRequest, IsDeferrable: isDeferrable, Durable: s.durable}
 	})
 }
 

@@ -132,6 +132,7 @@ func (s *server) admitSession(ctx context.Context, client *session) (reply *wire
 		return nil, &wire.Refusal{Code: wire.RefusalDenied, Message: fmt.Sprintf("unknown purpose %q", client.hello.Purpose)}
 	}
 	status := client.feed.log.GetStatus()
+	reply.AcceptsDeferrable = true
 	reply.CompleteFrom, reply.Position = status.Start.Position, status.Published.Position
 	return reply, nil
 }

@@ -79,7 +79,7 @@ func (s *session) readReports() error {
 		s.mutex.Lock()
 		if report.HeartbeatRequest > s.report.HeartbeatRequest {
 			// The waiter is registered under the mutex that updateState takes, so it cannot miss its proof.
-			waiter := heartbeatWaiter{request: report.HeartbeatRequest, number: s.feed.heartbeats.request()}
+			waiter := heartbeatWaiter{request: report.HeartbeatRequest, number: s.feed.heartbeats.request(!report.IsDeferrable)}
 			count := len(s.waiters)
 			if count == maxPendingHeartbeats || (count > 0 && s.waiters[count-1].number == waiter.number) {
 				count--

@@ -51,6 +51,8 @@ type Subscription struct {
 	durable     change.Position
 	// heartbeatRequest is the newest token plus 1, as the wire has no request 0.
 	heartbeatRequest uint64
+	// urgentRequest is the newest heartbeatRequest that was urgent.
+	urgentRequest uint64
 }
 
 // Subscribe starts reading the commits after `after`, which is a position on history.
@@ -97,10 +99,14 @@ func (s *Subscription) Next(ctx context.Context) (records []change.Record, err e
 }
 
 // RequestHeartbeat asks for a call of OnFresh with token or a later one. Tokens must increase.
-// It does not block, and the request outlives reconnections.
-func (s *Subscription) RequestHeartbeat(token uint64) {
+// It does not block, and the request outlives reconnections. An urgent request causes a heartbeat
+// at once. Any other waits for the next one of the relay's schedule, and so costs the primary nothing more.
+func (s *Subscription) RequestHeartbeat(token uint64, isUrgent bool) {
 	s.mutex.Lock()
 	s.heartbeatRequest = max(s.heartbeatRequest, token+1)
+	if isUrgent {
+		s.urgentRequest = s.heartbeatRequest
+	}
 	s.mutex.Unlock()
 	notify.Wake(s.reportWakeups)
 }

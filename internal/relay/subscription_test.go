@@ -176,7 +176,7 @@ func TestProofsCoverEarlierCommitsAtABoundedCost(t *testing.T) {
 		})
 	}
 	testsupport.RequireNoError(t, group.Wait())
-	if count, limit := relay.node.counters.heartbeats.Load(), uint64(time.Since(startTime)/minHeartbeatInterval)+1; count > limit {
+	if count, limit := relay.node.counters.heartbeats.Load(), uint64(time.Since(startTime)/primaryPacing.urgent)+1; count > limit {
 		t.Fatalf("the relay wrote %d heartbeats, expected at most %d", count, limit)
 	}
 }
@@ -185,7 +185,7 @@ func TestWriteThatStartedBeforeARequestDoesNotAnswerIt(t *testing.T) {
 	t.Parallel()
 	tracker := newHeartbeatTracker()
 	early := tracker.startWrite()
-	number := tracker.request()
+	number := tracker.request(true)
 	tracker.observeNonce(early.nonce, 10)
 	tracker.observeNonce(change.Nonce{1}, 20)
 	if proven, _ := tracker.getProof(); proven >= number {

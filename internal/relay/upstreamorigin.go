@@ -162,11 +162,11 @@ func (o *upstreamOrigin) runBackground(ctx context.Context, f *feed) {
 	o.mutex.Lock()
 	o.heartbeats = f.heartbeats
 	o.mutex.Unlock()
-	f.heartbeats.run(ctx, o.config.Logger, func(_ context.Context, write heartbeat) error {
+	f.heartbeats.run(ctx, o.config.Logger, upstreamPacing, func(_ context.Context, write heartbeat) error {
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
 		if o.subscription != nil { // Otherwise the next Reset asks again.
-			o.subscription.RequestHeartbeat(write.number)
+			o.subscription.RequestHeartbeat(write.number, write.isUrgent)
 			f.counters.heartbeats.Add(1)
 		}
 		return nil

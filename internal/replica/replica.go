@@ -201,9 +201,9 @@ func (n *node) findInstallation() (postgres.Installation, error) {
 
 func (n *node) getSpillDirectory() string { return filepath.Join(n.directory, "spill") }
 
-func (n *node) requestHeartbeat(token uint64) {
+func (n *node) requestHeartbeat(token uint64, isUrgent bool) {
 	if subscription := n.subscription.Load(); subscription != nil {
-		subscription.RequestHeartbeat(token)
+		subscription.RequestHeartbeat(token, isUrgent)
 	}
 }
 

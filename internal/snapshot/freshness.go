@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	heartbeatInterval = 100 * time.Millisecond
+	// heartbeatInterval is the time between two requests that no reader waits for. The relay answers those on
+	// its own schedule, so this only bounds how much older than its heartbeat the newest answered token is.
+	heartbeatInterval = 25 * time.Millisecond
 	// minHeartbeatSpacing merges the requests of readers that start to wait at about the same time.
 	minHeartbeatSpacing = 2 * time.Millisecond
 	maxConfirmations    = 4096
@@ -97,10 +99,11 @@ func (p *Publisher) requestHeartbeats(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
+			p.config.RequestHeartbeat(uint64(Now()), false)
 		case <-p.heartbeatDemands:
+			p.config.RequestHeartbeat(uint64(Now()), true)
+			time.Sleep(minHeartbeatSpacing)
 		}
-		p.config.RequestHeartbeat(uint64(Now()))
 		timer.Reset(heartbeatInterval)
-		time.Sleep(minHeartbeatSpacing)
 	}
 }

@@ -41,8 +41,8 @@ const (
 type Config struct {
 	// Connect opens a superuser connection to the store's replicated database.
 	Connect func(context.Context) (*pgconn.PgConn, error)
-	// RequestHeartbeat asks the relay for a heartbeat. It must not block.
-	RequestHeartbeat func(token uint64)
+	// RequestHeartbeat asks the relay for a heartbeat. It must not block. isUrgent means that a reader waits for it.
+	RequestHeartbeat func(token uint64, isUrgent bool)
 	Logger           *slog.Logger
 }
 

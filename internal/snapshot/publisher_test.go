@@ -45,7 +45,7 @@ func startFixture(t *testing.T) *fixture {
 			config.RuntimeParams = map[string]string{"application_name": "exporter", "idle_in_transaction_session_timeout": "300ms"}
 			return pgconn.ConnectConfig(ctx, config)
 		},
-		RequestHeartbeat: func(token uint64) {
+		RequestHeartbeat: func(token uint64, _ bool) {
 			if previous := f.lastToken.Swap(token); token <= previous {
 				t.Errorf("token %d follows %d", token, previous)
 			}

@@ -66,17 +66,29 @@ func (c *Conn) ReadReply() (*Reply, error) {
 
 // WriteReport sends report.
 func (c *Conn) WriteReport(report Report) error {
-	return writeMessages(c, TypeReport, encodeFields(report.CreditBytes, report.HeartbeatRequest, uint64(report.Durable)))
+	messageType := TypeReport
+	if report.IsDeferrable {
+		messageType = TypeDeferrableReport
+	}
+	return writeMessages(c, messageType, encodeFields(report.CreditBytes, report.HeartbeatRequest, uint64(report.Durable)))
 }
 
 // ReadReport reads the client's next message.
 func (c *Conn) ReadReport() (Report, error) {
-	body, err := c.readMessage(TypeReport, fixedBodyBytes)
+	next, err := c.reader.Peek(1)
+	if err != nil {
+		return Report{}, err
+	}
+	messageType := TypeReport
+	if Type(next[0]) == TypeDeferrableReport {
+		messageType = TypeDeferrableReport
+	}
+	body, err := c.readMessage(messageType, fixedBodyBytes)
 	if err != nil {
 		return Report{}, err
 	}
 	credit, request, durable, err := decodeFields(body)
-	return Report{CreditBytes: credit, HeartbeatRequest: request, Durable: change.Position(durable)}, err
+	return Report{CreditBytes: credit, HeartbeatRequest: request, IsDeferrable: messageType == TypeDeferrableReport, Durable: change.Position(durable)}, err
 }
 
 // WriteState sends state.

@@ -16,7 +16,7 @@ import (
 var (
 	sampleHello = Hello{Purpose: PurposeSubscribe, Token: "secret", History: change.History{SystemID: 1 << 63, Timeline: 2}, After: 1 << 60,
 		Bookmark: changelog.Bookmark{Incarnation: "a", Next: 1<<60 + 1, Streams: map[change.StreamID]changelog.Offset{7: 9}}}
-	sampleReport = Report{CreditBytes: 1, HeartbeatRequest: 2, Durable: 3}
+	sampleReport = Report{CreditBytes: 1, HeartbeatRequest: 2, IsDeferrable: true, Durable: 3}
 	sampleState  = State{HeartbeatRequest: 4, FreshPosition: 5, Delay: time.Second}
 )
 

@@ -26,6 +26,8 @@ const (
 	TypeReply  Type = 'A'
 	TypeState  Type = 'S'
 	TypeFrame  Type = 'F'
+	// TypeDeferrableReport is a Report with IsDeferrable.
+	TypeDeferrableReport Type = 'D'
 )
 
 // Purpose is what a client wants from a connection.
@@ -68,6 +70,8 @@ type Reply struct {
 	Bookmark  changelog.Bookmark `json:"bookmark"`
 	// Peers are gateway addresses of replicas that serve reads, sent for PurposeHold.
 	Peers []string `json:"peers,omitempty"`
+	// AcceptsDeferrable allows the client to set Report.IsDeferrable. A relay that omits it rejects such a report.
+	AcceptsDeferrable bool `json:"accepts_deferrable,omitempty"`
 }
 
 // RefusalCode classifies a Refusal by what the client does next.
@@ -125,13 +129,15 @@ func decodeJSON(body []byte, value any) error {
 	return nil
 }
 
-// Report is the client's state, and its liveness ping. Every field only increases.
+// Report is the client's state, and its liveness ping. Every number only increases.
 type Report struct {
 	// CreditBytes is the total size of frames up to which the relay may start another frame.
 	CreditBytes uint64
 	// HeartbeatRequest numbers the newest request for a heartbeat, from 1.
 	HeartbeatRequest uint64
-	Durable          change.Position
+	// IsDeferrable means that the requests since the previous report can wait for a scheduled heartbeat.
+	IsDeferrable bool
+	Durable      change.Position
 }
 
 // State is the relay's state, and its liveness ping.
