@@ -68,7 +68,7 @@ with `resync` and `verify` running) ended with equal tables in every run, the lo
 
 Under the full load, a 500-row table that was altered during a seed stayed unreadable for 42 s: each copy needed a temporary slot on the primary, which waits for the
 open rebill. A peer that already has the table now supplies it, at a position not before the replica's own. `resync` keeps the primary, and so does every second attempt
-after a failure. A rewrite that reaches all replicas at once still waits, because no peer has the table then.
+after a failure. No peer has the table after a rewrite that reaches all replicas at once; that copy now [avoids the slot](copy-snapshot.md).
 
 A replica that was up to 60 s behind also held a copy's snapshot on the primary while it caught up. It now waits until it is fresh, and releases the snapshot after 5 s.
 The price is that a replica that stays more than 5 s behind cannot copy from the primary.

@@ -150,6 +150,7 @@ func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []s
 
 func (c *tableCopier) openSource(ctx context.Context, hold *relay.RetentionHold, tables []schema.Table, mayUsePeer bool) (*seed.TableCopy, error) {
 	config := c.newSeedConfig()
+	config.FilterByLog = c.newAuxiliaryRelayConfig("table copy").ListUnchangedTables
 	// An operator requests a copy when rows are in doubt, and a peer can have the same ones.
 	if mayUsePeer && !slices.ContainsFunc(tables, func(table schema.Table) bool { return table.Reason == resyncReason }) {
 		config.Peers = c.listPeers(hold)

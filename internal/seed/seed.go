@@ -37,6 +37,8 @@ type Config struct {
 	Schema          schema.Options
 	// ConnectStore connects to a database of the store as its superuser.
 	ConnectStore func(ctx context.Context, database string) (*pgx.Conn, error)
+	// FilterByLog is required by BeginTableCopy.
+	FilterByLog scan.LogFilter
 	// PrepareTable, if set, is called for each table while it is empty, one call at a time.
 	PrepareTable func(ctx context.Context, store *pgx.Conn, table schema.Table, statistics TableStatistics) error
 	// Progress and Logger are optional.
@@ -76,7 +78,10 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		config.Logger.Warn("seeding from a peer failed; using another source", "peer", address, "reason", err)
 	}
 	for {
-		result, err := seedFrom(ctx, config, primarySourceName, func() (*scan.Snapshot, error) { return openPrimary(ctx, config) })
+		result, err := seedFrom(ctx, config, primarySourceName, func() (*scan.Snapshot, error) {
+			defer logLongWait(config).Stop()
+			return scan.OpenPrimary(ctx, config.PrimaryDSN, config.Progress.setPhase)
+		})
 		if !errors.Is(err, scan.ErrTypeChanged) && !errors.Is(err, schema.ErrConcurrentDDL) {
 			return result, err
 		}
@@ -84,13 +89,11 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	}
 }
 
-// openPrimary takes a snapshot of the primary, and logs the reason if that takes long.
-func openPrimary(ctx context.Context, config Config) (*scan.Snapshot, error) {
-	timer := time.AfterFunc(3*time.Second, func() {
+// logLongWait logs what a snapshot of the primary is waiting for, unless the timer is stopped first.
+func logLongWait(config Config) *time.Timer {
+	return time.AfterFunc(3*time.Second, func() {
 		config.Logger.Info("waiting for a snapshot of the primary", "phase", config.Progress.Get().Phase)
 	})
-	defer timer.Stop()
-	return scan.OpenPrimary(ctx, config.PrimaryDSN, config.Progress.setPhase)
 }
 
 func seedFrom(ctx context.Context, config Config, sourceName string, openSnapshot func() (*scan.Snapshot, error)) (Result, error) {

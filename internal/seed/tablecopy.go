@@ -20,7 +20,7 @@ type TableCopy struct {
 	Position change.Position
 	// Source names the primary or the peer.
 	Source string
-	// Tables are those of the requested tables that the source has.
+	// Tables are those of the requested tables that the snapshot can supply.
 	Tables []schema.Table
 
 	config   Config
@@ -30,7 +30,7 @@ type TableCopy struct {
 }
 
 // BeginTableCopy takes the snapshot: that of one of config.Peers if it has any of the tables, and otherwise
-// one of the primary, which has to wait for the primary's open write transactions.
+// one of the primary, which has to wait for the writers of the tables.
 func BeginTableCopy(ctx context.Context, config Config, tables []schema.Table) (*TableCopy, error) {
 	config.setDefaults()
 	c := &TableCopy{config: config, sourceOIDs: map[change.TableID]uint32{}}
@@ -50,12 +50,15 @@ func BeginTableCopy(ctx context.Context, config Config, tables []schema.Table) (
 }
 
 func (c *TableCopy) openPrimary(ctx context.Context, tables []schema.Table) (err error) {
-	c.Source, c.Tables = primarySourceName, tables
+	c.Source = primarySourceName
 	c.config.Progress.start(c.Source)
+	defer logLongWait(c.config).Stop()
+	var ids []change.TableID
 	for _, table := range tables {
-		c.sourceOIDs[table.ID] = uint32(table.ID)
+		c.sourceOIDs[table.ID], ids = uint32(table.ID), append(ids, table.ID)
 	}
-	c.snapshot, err = openPrimary(ctx, c.config)
+	c.snapshot, ids, err = scan.OpenPrimaryTables(ctx, c.config.PrimaryDSN, ids, c.config.FilterByLog, c.config.Progress.setPhase)
+	c.Tables = slices.DeleteFunc(slices.Clone(tables), func(table schema.Table) bool { return !slices.Contains(ids, table.ID) })
 	return err
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/seed/scan"
 )
 
 func expectOneSeed(t *testing.T, c *clustertest.Cluster) {
@@ -47,13 +48,19 @@ func TestTableCopyKeepsPrefixUnderLoad(t *testing.T) {
 	expectOneSeed(t, c)
 }
 
+// blockPrimaryScans takes every admission lock. No snapshot of the primary can be taken until the returned session commits.
+func blockPrimaryScans(t *testing.T, c *clustertest.Cluster) *pgx.Conn {
+	t.Helper()
+	conn := c.ConnectPrimary(t)
+	pgtest.Exec(t, conn, fmt.Sprintf("BEGIN; SELECT pg_advisory_xact_lock(%d, i) FROM generate_series(0, %d) i", scan.AdvisoryLockClass, scan.MaxPrimaryScans-1))
+	return conn
+}
+
 // pauseCopy makes the replica start a copy of table account, and returns when the copy has its
 // snapshot and waits for a lock of the returned session.
 func pauseCopy(t *testing.T, c *clustertest.Cluster) *pgx.Conn {
 	t.Helper()
-	// No slot can be created until this transaction ends.
-	writer := c.ConnectPrimary(t)
-	pgtest.Exec(t, writer, "BEGIN; SELECT pg_current_xact_id()")
+	writer := blockPrimaryScans(t, c)
 	c.ExecPrimary(t, "ALTER TABLE account ALTER note TYPE text USING md5(random()::text)")
 	c.WaitUntilCaughtUp(t)
 	blocker := connectStore(t, c, 0)
@@ -135,11 +142,10 @@ func TestPrimaryReleasesCopyOfPausedReplica(t *testing.T) {
 func TestLaggingReplicaReleasesTheSnapshotOfACopy(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture})
-	writer, observer := c.ConnectPrimary(t), c.ConnectPrimary(t)
-	pgtest.Exec(t, writer, "BEGIN; INSERT INTO entry (amount) VALUES (0)")
+	writer, observer := blockPrimaryScans(t, c), c.ConnectPrimary(t)
 	c.ExecPrimary(t, "ALTER TABLE account ADD token uuid DEFAULT gen_random_uuid()")
-	pgtest.WaitUntil(t, "the copy creates its slot", func() bool {
-		return pgtest.QueryValue[bool](t, observer, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE temporary)")
+	pgtest.WaitUntil(t, "the copy waits for admission", func() bool {
+		return pgtest.QueryValue[bool](t, observer, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE starts_with(query, 'SELECT pg_try_advisory_lock'))")
 	})
 	// The replica cannot reach the snapshot's position while the relay is paused.
 	if err := c.Relays[0].Signal(syscall.SIGSTOP); err != nil {
@@ -186,9 +192,7 @@ func TestTableIsCopiedFromPeerUnlessAnOperatorAsks(t *testing.T) {
 	c.ExecPrimary(t, "ALTER TABLE account ADD token uuid DEFAULT gen_random_uuid()")
 	c.CompareTables(t)
 
-	// No snapshot of the primary can be taken until this transaction ends.
-	writer := c.ConnectPrimary(t)
-	pgtest.Exec(t, writer, "BEGIN; SELECT pg_current_xact_id()")
+	writer := blockPrimaryScans(t, c)
 	transfers := startWrites(t, c, transferSQL)
 	requireNoError(c.Replicas[0].Start())
 	c.WaitUntilCaughtUp(t)

@@ -1,0 +1,123 @@
+package scan
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+)
+
+const (
+	// The pause between two attempts grows from the first to the second, because each reads pg_locks.
+	minAttemptInterval = time.Millisecond
+	maxAttemptInterval = 50 * time.Millisecond
+	// logCheckTimeout bounds the time for which an attempt holds its snapshot while a relay lags.
+	logCheckTimeout = 2 * time.Second
+)
+
+// LogFilter returns those of tables that no commit with a position in (after, through] can have changed.
+type LogFilter func(ctx context.Context, history change.History, after, through change.Position, tables []change.TableID) ([]change.TableID, error)
+
+// writerLocksSQL selects the locks l under which a transaction can change the tables t in the array %[1]s.
+// Each is held until the commit is visible. A change of a type locks no table, but writes slipstream.type_change.
+const writerLocksSQL = `
+FROM unnest('%[1]s'::oid[]) t(oid) JOIN pg_locks l ON l.relation IN (t.oid, 'slipstream.type_change'::regclass)
+WHERE l.locktype = 'relation' AND l.granted AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+  AND l.mode IN ('RowExclusiveLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')`
+
+// attemptSQL takes a snapshot between two positions, and lists the tables that a commit before the first can still
+// be changing. A client that is idle in its transaction, or waits for a lock, has not written a commit record.
+// The writers in the array %[2]s are awaited all the same: they can predate the DDL that requires the copy,
+// and so commit rows that the log lacks or has in an earlier format.
+// An extension's C code can release the lock on its own table before the commit.
+const attemptSQL = `
+BEGIN;
+SELECT pg_current_wal_insert_lsn();
+SELECT t.oid ` + writerLocksSQL + `
+  AND NOT (l.relation = t.oid AND l.mode = 'RowExclusiveLock' AND l.virtualtransaction <> ALL ('%[2]s'::text[]) AND EXISTS (
+    SELECT FROM pg_stat_activity a WHERE a.pid = l.pid AND a.backend_type = 'client backend' AND (a.state = 'idle in transaction' OR a.wait_event_type = 'Lock')))
+UNION SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = ANY ('%[1]s'::oid[]) AND deptype = 'e';
+COMMIT;
+` + beginSQL + `;
+SELECT pg_current_wal_insert_lsn()`
+
+// findQuiescentView returns an ordinary snapshot that equals the state at a position for some of tables.
+// It takes no lock on them, and ignores the transactions that hold none.
+//
+// A commit becomes visible some time after its record is written, so an ordinary snapshot is no prefix of
+// the commit order. For one table it is, if
+//
+//  1. after position A, no transaction that locks the table can be between those two steps,
+//  2. the snapshot is taken next, and then position B is read, and
+//  3. the log has no change of the table in (A, B].
+//
+// By 1 the snapshot has every change through A, and by 2 none after B.
+func (s *Snapshot) findQuiescentView(ctx context.Context, tables []change.TableID, filterByLog LogFilter) (_ view, err error) {
+	var found view
+	if found.exporter, err = s.openSession(ctx, ""); err != nil {
+		return view{}, err
+	}
+	defer found.closeOnError(&err)
+	oids := strings.ReplaceAll("{"+strings.Trim(fmt.Sprint(tables), "[]")+"}", " ", ",")
+	var earlierWriters, systemID string
+	if err := found.exporter.queryRow(ctx, []any{&earlierWriters, &systemID, &found.history.DatabaseOID, &found.history.Timeline}, fmt.Sprintf(`
+		SELECT ARRAY(SELECT DISTINCT l.virtualtransaction `+writerLocksSQL+`)::text, (pg_control_system()).system_identifier::text,
+		       (SELECT oid FROM pg_database WHERE datname = current_database()), ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8`,
+		oids)); err != nil {
+		return view{}, fmt.Errorf("list the writers of the tables: %w", err)
+	}
+	signedID, err := strconv.ParseInt(systemID, 10, 64)
+	if err != nil {
+		return view{}, err
+	}
+	found.history.SystemID = uint64(signedID)
+
+	for attemptCount := time.Duration(0); ; attemptCount++ {
+		var after change.Position
+		if after, err = found.attemptSnapshot(ctx, fmt.Sprintf(attemptSQL, oids, earlierWriters), tables); err != nil {
+			return view{}, fmt.Errorf("take an ordinary snapshot: %w", err)
+		}
+		if len(found.tables) > 0 && after < found.position {
+			logCtx, cancel := context.WithTimeout(ctx, logCheckTimeout)
+			found.tables, err = filterByLog(logCtx, found.history, after, found.position, found.tables)
+			cancel()
+			if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+				return view{}, fmt.Errorf("read the log from %s through %s: %w", after, found.position, err)
+			}
+		}
+		if err == nil && len(found.tables) > 0 {
+			return found, nil
+		}
+		if err := found.exporter.exec(ctx, "ROLLBACK"); err != nil {
+			return view{}, err
+		}
+		if err := sleep(ctx, min(minAttemptInterval+attemptCount*minAttemptInterval/8, maxAttemptInterval)); err != nil {
+			return view{}, err
+		}
+	}
+}
+
+// attemptSnapshot runs attemptSQL, sets the position to B and the tables to those that meet condition 1, and returns A.
+func (v *view) attemptSnapshot(ctx context.Context, sql string, tables []change.TableID) (after change.Position, err error) {
+	err = v.exporter.query(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+		results, err := conn.PgConn().Exec(ctx, sql).ReadAll()
+		if err != nil {
+			return err
+		}
+		v.tables = slices.DeleteFunc(slices.Clone(tables), func(table change.TableID) bool {
+			return slices.ContainsFunc(results[2].Rows, func(row [][]byte) bool { return string(row[0]) == fmt.Sprint(table) })
+		})
+		if after, err = change.ParsePosition(string(results[1].Rows[0][0])); err == nil {
+			v.position, err = change.ParsePosition(string(results[5].Rows[0][0]))
+		}
+		return err
+	})
+	return after, err
+}
