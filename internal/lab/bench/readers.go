@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/lab/workload"
-	"slipstream/internal/notify"
 )
 
 // The kinds of query.
@@ -95,12 +94,12 @@ func (r *run) runClients(ctx context.Context, targetIndex int, recorder *readRec
 	group.Wait()
 }
 
-// runClient starts a random one of queries every interval, or when the previous one has ended if that is later.
+// runClient starts a random one of queries every interval.
 func (r *run) runClient(ctx context.Context, target target, recorder *readRecorder, random *rand.Rand, interval time.Duration, queries []namedQuery) {
 	client := &session{dsn: target.dsn}
 	defer client.close()
-	for delay := time.Duration(random.Int64N(int64(interval))); notify.Sleep(ctx, delay); {
-		startTime, next := time.Now(), queries[random.IntN(len(queries))]
+	workload.RunPaced(ctx, random, interval, func() {
+		next := queries[random.IntN(len(queries))]
 		latency, err := client.read(ctx, func(ctx context.Context, conn *pgx.Conn) error { return next.query(ctx, conn, random) })
 		if errors.Is(err, workload.ErrWrongAnswer) {
 			r.addFailure("%s: %v", target.name, err)
@@ -108,8 +107,7 @@ func (r *run) runClient(ctx context.Context, target target, recorder *readRecord
 		if ctx.Err() == nil {
 			recorder.record(next.kind, latency, err)
 		}
-		delay = interval - time.Since(startTime)
-	}
+	})
 }
 
 // newLongReader returns a query that keeps one transaction open and checks that its snapshot does

@@ -167,10 +167,7 @@ func (f *freight) newRandom() *rand.Rand { return f.workload.NewRandom(1<<63 | f
 func (f *freight) runClient(ctx context.Context, node string, client session, kind string, interval time.Duration, query freightQuery) {
 	defer client.close()
 	random := f.newRandom()
-	for delay := time.Duration(random.Int64N(int64(interval))); notify.Sleep(ctx, delay); {
-		read := f.read(ctx, node, &client, kind, random, query)
-		delay = interval - (read.End - read.Start)
-	}
+	workload.RunPaced(ctx, random, interval, func() { f.read(ctx, node, &client, kind, random, query) })
 }
 
 // read runs and records one query.

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/notify"
 )
 
 // ErrWrongAnswer is wrapped by the error for an answer that no committed state of the primary gives.
@@ -19,6 +22,15 @@ const (
 
 // Query runs one read and checks its answer.
 type Query func(ctx context.Context, conn *pgx.Conn, random *rand.Rand) error
+
+// RunPaced calls read every interval, or when the previous call has ended if that is later, until ctx ends. The first call has a random delay.
+func RunPaced(ctx context.Context, random *rand.Rand, interval time.Duration, read func()) {
+	for delay := time.Duration(random.Int64N(int64(interval))); notify.Sleep(ctx, delay); {
+		startTime := time.Now()
+		read()
+		delay = interval - time.Since(startTime)
+	}
+}
 
 func computeAmount(weight, tariffVersion int64) int64 {
 	return weight * (baseCentsPerKilogram + tariffVersion)
