@@ -117,3 +117,8 @@ The checker's changes since 2abaa2e weaken no promise. A slot has to retain an o
 - A killed store or backend counts as a crash, so its stall (up to 19.7 s here) is held only to the 60 s bound.
 
 Reading the slices, their dependency test, the range set, the session's planner settings, the fillfactors and the watchdog of workers found no defect.
+
+### The first two gaps, closed
+
+- Each slot is judged by the faults of its own relay only, and from 20 s after that relay's recovery instead of 90 s or more. PostgreSQL needs one running-transactions record, written every 15 s, to move `restart_lsn`. The report counts the judged samples.
+- A relay's fault permits a stall or the watchdog only on a replica that was connected to that relay last before the fault, or at some time until the relay's recovery. The other rules keep the wider episodes, since dropping a fault there would also drop the check of its recovery.

@@ -103,6 +103,7 @@ func (d *deployment) newNodeConfigurer(failure *error) func(*cluster.NodeConfig)
 		config.PrimaryDSN = dsn.String()
 		for index, address := range config.RelayAddresses {
 			config.RelayAddresses[index] = addLink(config.Name, relayNames[address], address)
+			d.recording.relayNames[config.RelayAddresses[index]] = relayNames[address]
 		}
 		if config.Role == cluster.RoleRelay {
 			relayNames[config.ListenAddress] = config.Name

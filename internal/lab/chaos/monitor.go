@@ -28,7 +28,9 @@ type monitor struct {
 	adminURL  string
 	isReplica bool
 	recorder  *recorder
-	latest    atomic.Pointer[checker.Sample]
+	// relayNames maps the addresses at which replicas reach relays to node names.
+	relayNames map[string]string
+	latest     atomic.Pointer[checker.Sample]
 
 	incarnation int64
 	previous    *admin.ReplicaStatus
@@ -57,7 +59,7 @@ func (m *monitor) readStatus(ctx context.Context, sample *checker.Sample) error 
 	if !m.isReplica {
 		status, err := admin.GetStatus[admin.RelayStatus](ctx, m.adminURL)
 		sample.State, sample.Reason, sample.Durable = status.State, status.Reason, checker.LSN(status.DurableLSN)
-		sample.Healthy = status.State == admin.RelayStreaming
+		sample.Healthy, sample.Slot = status.State == admin.RelayStreaming, status.Slot
 		return err
 	}
 	status, err := admin.GetStatus[admin.ReplicaStatus](ctx, m.adminURL)
@@ -70,7 +72,7 @@ func (m *monitor) readStatus(ctx context.Context, sample *checker.Sample) error 
 		m.incarnation++
 	}
 	sample.State, sample.Reason, sample.Upstream = string(status.State), status.Reason, status.RelayAddress
-	sample.Healthy = status.State == admin.ReplicaServing
+	sample.Healthy, sample.Relay = status.State == admin.ReplicaServing, m.relayNames[status.RelayAddress]
 	if sample.Seeding = status.State == admin.ReplicaSeeding || status.SeedCount > previous.SeedCount; sample.Seeding {
 		sample.Reason = cmp.Or(status.SeedReason, status.Reason)
 	}

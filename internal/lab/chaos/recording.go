@@ -21,6 +21,8 @@ type recording struct {
 	primaryDSN string
 	// freight is nil unless Options.Freight is set.
 	freight *freight
+	// relayNames maps the addresses at which replicas reach relays to node names. It is empty for an external deployment.
+	relayNames map[string]string
 
 	writeLog    writeLog
 	commitOrder commitOrder
@@ -48,7 +50,7 @@ func createRecording(historyPath string, options Options) (*recording, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &recording{recorder: recorder, options: options}
+	r := &recording{recorder: recorder, options: options, relayNames: map[string]string{}}
 	if load := options.Freight; load != nil {
 		r.freight = &freight{options: *load, workload: workload.New(load.Dataset, load.ZipfExponent, options.Seed), recorder: recorder, acceptsStale: options.Overloaded}
 	}
@@ -111,7 +113,7 @@ func (r *recording) start(ctx context.Context, manifest cluster.Manifest) error 
 		}
 	}
 	for index, probe := range r.probes {
-		replica := &monitor{node: probe.node, adminURL: manifest.Replicas[index].AdminURL, isReplica: true, recorder: r.recorder}
+		replica := &monitor{node: probe.node, adminURL: manifest.Replicas[index].AdminURL, isReplica: true, recorder: r.recorder, relayNames: r.relayNames}
 		r.observers.Go(func() { replica.run(observerContext) })
 		for _, meanPause := range readerMeanPauses {
 			streamIndex++

@@ -49,7 +49,7 @@ func Check(history *History) (*Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the history cannot be checked: %w", err)
 	}
-	episodes := buildEpisodes(history, oracle)
+	episodes := buildEpisodes(history, oracle, keepEveryFault)
 	report := buildReport(history, oracle, episodes)
 	report.Violations = slices.Concat(
 		checkPrefix(history, oracle),
@@ -57,6 +57,7 @@ func Check(history *History) (*Report, error) {
 		checkLiveness(history, oracle, episodes),
 		checkFreshness(history, oracle),
 		checkPrimarySafety(history, episodes),
+		checkSlots(history, episodes, report),
 		checkFreight(history),
 	)
 	slices.SortStableFunc(report.Violations, func(a, b Violation) int { return int(a.Time - b.Time) })

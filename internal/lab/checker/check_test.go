@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	replica = "replica-0"
-	relay   = "relay-0"
+	replica     = "replica-0"
+	relay       = "relay-0"
+	secondRelay = "relay-1"
 	// lastSecond is the length of the history that buildHistory returns.
 	lastSecond = 200
 )
@@ -80,6 +81,28 @@ func (h *History) restartReplica(second int) {
 	for ; second <= lastSecond; second++ {
 		h.replicaSampleAt(second).Incarnation++
 	}
+}
+
+// addSecondRelay adds a healthy relay that has no slot. The replica uses it from firstSecond on.
+func (h *History) addSecondRelay(firstSecond int) {
+	h.Run.Relays = append(h.Run.Relays, secondRelay)
+	for second := 1; second <= lastSecond; second++ {
+		sample := *h.relaySampleAt(second)
+		sample.Node = secondRelay
+		h.Samples = append(h.Samples, sample)
+		h.relaySampleAt(second).Slot = "slot"
+		h.replicaSampleAt(second).Upstream, h.replicaSampleAt(second).Relay = "address", relay
+		if second >= firstSecond {
+			h.replicaSampleAt(second).Relay = secondRelay
+		}
+	}
+}
+
+// hangBackendDuringRelayFault stalls the replica for 11 s, during a fault of the second relay.
+func (h *History) hangBackendDuringRelayFault() {
+	h.addFault(Fault{Node: replica, StallsApply: true}, 10, 22)
+	h.addFault(Fault{Node: secondRelay}, 12, 14)
+	h.freezeReplica(10, 21)
 }
 
 func (h *History) addFault(fault Fault, start, end float64) {
@@ -176,6 +199,30 @@ func TestCheck(t *testing.T) {
 			h.addFault(Fault{Node: replica, StallsApply: true}, 10, 22)
 			h.freezeReplica(10, 21)
 		}},
+		{"stall during a fault of an unused relay", Liveness, func(_ *testing.T, h *History) {
+			h.addSecondRelay(30)
+			h.hangBackendDuringRelayFault()
+		}},
+		{"stall during a fault of the replica's relay", accepted, func(_ *testing.T, h *History) {
+			h.addSecondRelay(1)
+			h.hangBackendDuringRelayFault()
+		}},
+		{"stall after a move to a relay that is recovering", accepted, func(_ *testing.T, h *History) {
+			h.addSecondRelay(14)
+			h.hangBackendDuringRelayFault()
+		}},
+		{"stall during a relay's fault, with an unknown upstream", accepted, func(_ *testing.T, h *History) {
+			h.addSecondRelay(30)
+			h.replicaSampleAt(12).Relay = ""
+			h.hangBackendDuringRelayFault()
+		}},
+		{"watchdog during a fault of an unused relay", Liveness, func(_ *testing.T, h *History) {
+			h.addSecondRelay(lastSecond + 1)
+			h.addFault(Fault{Node: secondRelay}, 10, 20)
+			for second := 15; second <= lastSecond; second++ {
+				h.replicaSampleAt(second).WatchdogResolutions = 1
+			}
+		}},
 		{"recovery in 58 s", accepted, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: relay}, 10, 20)
 			h.freezeReplica(10, 77)
@@ -241,6 +288,24 @@ func TestCheck(t *testing.T) {
 		{"paused replica holds back a slot", PrimarySafety, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: replica}, 10, 40)
 			h.PrimarySamples[30].Slots[0].Confirmed = positionAt(10)
+		}},
+		{"slot retains WAL during a fault of another relay", PrimarySafety, func(_ *testing.T, h *History) {
+			h.addSecondRelay(1)
+			h.addFault(Fault{Node: secondRelay}, 140, 160)
+			h.PrimarySamples[150].Slots[0].Restart = positionAt(10)
+		}},
+		{"slot is unconfirmed during a fault of another relay", PrimarySafety, func(_ *testing.T, h *History) {
+			h.addSecondRelay(1)
+			h.addFault(Fault{Node: secondRelay}, 140, 160)
+			h.PrimarySamples[150].Slots[0].Confirmed = positionAt(130)
+		}},
+		{"slot retains WAL 25 s after its relay's recovery", PrimarySafety, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: relay}, 100, 125)
+			h.PrimarySamples[150].Slots[0].Restart = positionAt(10)
+		}},
+		{"slot retains WAL 15 s after its relay's recovery", accepted, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: relay}, 100, 135)
+			h.PrimarySamples[150].Slots[0].Restart = positionAt(10)
 		}},
 		{"slot retains WAL", PrimarySafety, func(_ *testing.T, h *History) { h.PrimarySamples[150].Slots[0].Restart = positionAt(10) }},
 	})

@@ -1,6 +1,9 @@
 package checker
 
-import "slices"
+import (
+	"slices"
+	"sort"
+)
 
 // episode is a period in which one node was affected by faults, up to its recovery. A fault that begins
 // before the node has recovered from the previous one joins the same episode.
@@ -48,7 +51,8 @@ func overlapsEpisode(episodes map[string][]episode, nodes []string, start, end T
 // A replica has recovered when a read of all tables succeeds that includes a write begun after the fault
 // healed and lags by less than LagBound. A relay has recovered when it reports such a position as durable.
 // Under the freight workload a replica must also have counted the bookings at such a position, which reads every table that changes.
-func buildEpisodes(history *History, oracle *oracle) map[string][]episode {
+// Only the faults that satisfy keep count.
+func buildEpisodes(history *History, oracle *oracle, keep func(fault Fault, node string) bool) map[string][]episode {
 	episodes := map[string][]episode{}
 	for _, node := range slices.Concat(history.Run.Relays, history.Run.Replicas) {
 		var proofs, freightProofs []progress
@@ -69,6 +73,9 @@ func buildEpisodes(history *History, oracle *oracle) map[string][]episode {
 		}
 		var list []episode
 		for _, fault := range history.listFaultsAffecting(node) {
+			if !keep(fault, node) {
+				continue
+			}
 			if len(list) == 0 || list[len(list)-1].recovered < fault.Start {
 				list = append(list, episode{start: fault.Start})
 			}
@@ -88,6 +95,32 @@ func buildEpisodes(history *History, oracle *oracle) map[string][]episode {
 		episodes[node] = list
 	}
 	return episodes
+}
+
+func keepEveryFault(Fault, string) bool { return true }
+
+// buildDirectEpisodes returns episodes without the faults of relays that a replica did not use, from the
+// start of the fault until the recovery of that relay.
+func buildDirectEpisodes(history *History, oracle *oracle, episodes map[string][]episode) map[string][]episode {
+	connectedSamples := map[string][]Sample{}
+	for _, node := range history.Run.Replicas {
+		connectedSamples[node] = filter(history.listSamples(node), func(sample Sample) bool { return sample.Upstream != "" })
+	}
+	return buildEpisodes(history, oracle, func(fault Fault, node string) bool {
+		if fault.Node == node || fault.Node == PrimaryNode {
+			return true
+		}
+		end := fault.End
+		if relayEpisode := findEpisode(episodes[fault.Node], fault.End); relayEpisode != nil {
+			end = relayEpisode.recovered
+		}
+		// The last sample before the fault counts too, as it shows the relay that a disconnected replica has lost.
+		samples := connectedSamples[node]
+		first := sort.Search(len(samples), func(index int) bool { return samples[index].End > fault.Start }) - 1
+		return first < 0 || slices.ContainsFunc(samples[first:], func(sample Sample) bool {
+			return sample.Start <= end && (sample.Relay == "" || sample.Relay == fault.Node)
+		})
+	})
 }
 
 // progress is evidence that a node had reached position by time.

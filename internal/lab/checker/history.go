@@ -108,9 +108,13 @@ type Sample struct {
 	State       string `json:"state,omitempty"`
 	Reason      string `json:"reason,omitempty"`
 	// Healthy means that the node reports itself connected and streaming.
-	Healthy             bool   `json:"healthy,omitempty"`
-	Seeding             bool   `json:"seeding,omitempty"`
-	Upstream            string `json:"upstream,omitempty"`
+	Healthy bool `json:"healthy,omitempty"`
+	Seeding bool `json:"seeding,omitempty"`
+	// Upstream is the address of a replica's relay, and Relay that relay's node name, if it is known.
+	Upstream string `json:"upstream,omitempty"`
+	Relay    string `json:"relay,omitempty"`
+	// Slot is the name of a relay's slot.
+	Slot                string `json:"slot,omitempty"`
 	Visible             LSN    `json:"visible,omitempty"`
 	Durable             LSN    `json:"durable,omitempty"`
 	WatchdogResolutions int64  `json:"watchdog_resolutions,omitempty"`

@@ -19,6 +19,8 @@ const (
 //   - a replica's visible position never stands still for StallBound while commits are pending,
 //     unless a fault other than a stall of apply is in force or being recovered from;
 //   - the watchdog fires only during a fault, and no process exits by itself.
+//
+// A fault of a relay that the replica does not use permits neither a stall nor the watchdog.
 func checkLiveness(history *History, oracle *oracle, episodes map[string][]episode) []Violation {
 	var violations violationList
 	for _, node := range slices.Concat(history.Run.Relays, history.Run.Replicas) {
@@ -34,6 +36,7 @@ func checkLiveness(history *History, oracle *oracle, episodes map[string][]episo
 				LagBound, RecoveryBound, fault.Kind, fault.Node, result, describeStates(history.listSamples(node), episode.healed, episode.recovered))
 		}
 	}
+	episodes = buildDirectEpisodes(history, oracle, episodes)
 	for _, node := range history.Run.Replicas {
 		for _, stall := range listStalls(history, oracle, node, episodes[node]) {
 			if stall.end-stall.start > StallBound {

@@ -16,13 +16,14 @@ const (
 	releaseBound = 90 * time.Second
 	// restartSlack is how long before its oldest open transaction a slot's restart_lsn can be: two such records.
 	restartSlack = 30 * time.Second
+	// recoveredReleaseBound is the time after a relay's recovery from which releaseBound applies again: one such record, and a margin.
+	recoveredReleaseBound = 20 * time.Second
 )
 
 // checkPrimarySafety checks P5:
 //   - a write fails only by its own conflict or during a fault of the primary;
-//   - Slipstream is never a synchronous standby, and no relay's slot holds back vacuum of user tables;
-//   - no snapshot outlives snapshotBound unless a copy can be running;
-//   - the slots advance whatever happens to replicas and readers.
+//   - Slipstream is never a synchronous standby;
+//   - no snapshot outlives snapshotBound unless a copy can be running.
 func checkPrimarySafety(history *History, episodes map[string][]episode) []Violation {
 	var violations violationList
 	primaryFaults := history.listFaultsAffecting(PrimaryNode)
@@ -39,17 +40,7 @@ func checkPrimarySafety(history *History, episodes map[string][]episode) []Viola
 	copyRequests := filter(history.Transactions, func(transaction Transaction) bool {
 		return slices.ContainsFunc(transaction.Operations, func(operation Operation) bool { return operation.Kind == Rewrite })
 	})
-	samples := history.PrimarySamples
-	// getFlushedBefore returns the flush position that was sampled at least age before sample.
-	getFlushedBefore := func(sample PrimarySample, age time.Duration) (earlier PrimarySample, relaysHealthy bool) {
-		count := sort.Search(len(samples), func(index int) bool { return samples[index].Time > sample.Time-age })
-		if count == 0 {
-			return PrimarySample{}, false
-		}
-		earlier = samples[count-1]
-		return earlier, !overlapsEpisode(episodes, history.Run.Relays, earlier.Time, sample.Time, acceptEveryEpisode)
-	}
-	for _, sample := range samples {
+	for _, sample := range history.PrimarySamples {
 		if sample.SynchronousStandbys > 0 {
 			violations.add(PrimarySafety, PrimaryNode, sample.Time, "%d connections are synchronous standbys", sample.SynchronousStandbys)
 		}
@@ -65,20 +56,56 @@ func checkPrimarySafety(history *History, episodes map[string][]episode) []Viola
 				violations.add(PrimarySafety, PrimaryNode, sample.Time, "%s has held a snapshot for %s", sample.OldestSnapshotOwner, sample.OldestSnapshotAge)
 			}
 		}
+	}
+	return violations
+}
+
+// checkSlots checks the part of P5 on slots: none holds back vacuum of user tables, and each advances
+// whatever happens to replicas, readers and other relays. It counts the judged samples in report.
+func checkSlots(history *History, episodes map[string][]episode, report *Report) []Violation {
+	var violations violationList
+	samples := history.PrimarySamples
+	owners := map[string][]string{}
+	for _, sample := range history.Samples {
+		if sample.Slot != "" && !slices.Contains(owners[sample.Slot], sample.Node) {
+			owners[sample.Slot] = append(owners[sample.Slot], sample.Node)
+		}
+	}
+	// findSampleBefore returns the last sample that is at least age older than sample.
+	findSampleBefore := func(sample PrimarySample, age time.Duration) (earlier PrimarySample, isFound bool) {
+		count := sort.Search(len(samples), func(index int) bool { return samples[index].Time > sample.Time-age })
+		if count == 0 {
+			return PrimarySample{}, false
+		}
+		return samples[count-1], true
+	}
+	for _, sample := range samples {
 		// Every slot has to retain an open transaction's WAL, and only a rebill is open for longer than releaseBound.
 		retainedAge := releaseBound
 		if rebill := history.findOpenRebill(sample.Time - releaseBound); rebill != nil {
 			retainedAge = sample.Time - rebill.Start + restartSlack
 		}
 		for _, slot := range sample.Slots {
+			relays := owners[slot.Name]
+			if relays == nil {
+				relays = history.Run.Relays
+			}
+			isHealthySince := func(start Time) bool {
+				return !overlapsEpisode(episodes, relays, start, sample.Time, acceptEveryEpisode)
+			}
+			report.SlotSamples++
 			if slot.HoldsXmin {
 				violations.add(PrimarySafety, PrimaryNode, sample.Time, "slot %s holds an xmin", slot.Name)
 			}
-			if earlier, healthy := getFlushedBefore(sample, confirmBound); healthy && slot.Confirmed != 0 && slot.Confirmed < earlier.Flushed {
+			if earlier, isFound := findSampleBefore(sample, confirmBound); isFound && slot.Confirmed != 0 && isHealthySince(earlier.Time) && slot.Confirmed < earlier.Flushed {
 				violations.addDelay(PrimarySafety, PrimaryNode, sample.Time, "slot %s has confirmed %s, but %s was flushed %s earlier",
 					slot.Name, slot.Confirmed, earlier.Flushed, sample.Time-earlier.Time)
 			}
-			if earlier, healthy := getFlushedBefore(sample, retainedAge); healthy && slot.Restart != 0 && slot.Restart < earlier.Flushed {
+			earlier, isFound := findSampleBefore(sample, retainedAge)
+			if !isFound || slot.Restart == 0 || !isHealthySince(sample.Time-recoveredReleaseBound) {
+				continue
+			}
+			if report.JudgedSlotSamples++; slot.Restart < earlier.Flushed {
 				violations.addDelay(PrimarySafety, PrimaryNode, sample.Time, "slot %s retains WAL from %s, but %s was flushed %s earlier",
 					slot.Name, slot.Restart, earlier.Flushed, sample.Time-earlier.Time)
 			}

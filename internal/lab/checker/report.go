@@ -39,6 +39,9 @@ type Report struct {
 	WatchdogResolutions int         `json:"watchdog_resolutions"`
 	MaxSpilledBytes     int64       `json:"max_spilled_bytes"`
 	Violations          []Violation `json:"violations"`
+	// JudgedSlotSamples counts those of SlotSamples to which the bound on retained WAL applied.
+	SlotSamples       int `json:"slot_samples"`
+	JudgedSlotSamples int `json:"judged_slot_samples"`
 	// Delays are the missed bounds of an overloaded run.
 	Delays  []Violation     `json:"delays,omitempty"`
 	Freight *FreightSummary `json:"freight,omitempty"`
@@ -127,6 +130,7 @@ func (r *Report) Print(output io.Writer) {
 	if r.Freight != nil {
 		r.Freight.print(output, *r.Run.Freight)
 	}
+	fmt.Fprintf(output, "retained WAL: judged in %d of %d samples of slots\n", r.JudgedSlotSamples, r.SlotSamples)
 	fmt.Fprintf(output, "faults: %d; seeds: %d; watchdog_resolutions: %d; highest spilled_bytes: %d\n\n",
 		r.FaultCount, r.Seeds, r.WatchdogResolutions, r.MaxSpilledBytes)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
