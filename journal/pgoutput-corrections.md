@@ -77,4 +77,16 @@ With both rules, 24 of 24 random runs of 2,000 transactions passed on 15, 16 and
 fallback cut to 600 kB of WAL so that streaming kept resuming. In 31 of 32 runs of 4,500 transactions, the reconnections took longer than the 125 s timeout, so those show nothing.
 This is evidence and no proof that the server has no further cause. The detection sees only DDL that has a schema-change row or is a `TRUNCATE`.
 
-Once, on 15, the walsender failed with `unexpected duplicate for tablespace 0, relfilenode`, also without streaming. That workload rewrites `pg_class` beside DDL. The source stops there and sends no row.
+## `unexpected duplicate for tablespace 0, relfilenode`
+
+The random test met this error of the walsender once, on 15, also without streaming.
+
+**Wrong guesses:** the workload's `VACUUM FULL pg_class`, and the temporary relations that PostgreSQL's commit "Ignore temporary relations in RelidByRelfilenumber()" deals with (the server had that fix).
+
+**A cause that reproduces it** on 14, 15 and 18: a subtransaction changes a table's `pg_class` row and rolls back, the discarded version is vacuumed, and a later command of the same transaction reuses its item pointer.
+Decoding keeps the first command ID for that pointer, so an earlier row change sees both versions. On 14 and 15 a heap-only update does not show it. The random test has all these steps, but its one failure cannot be replayed.
+It is PostgreSQL's bug 19555, fixed by "Reorderbuffer: handle catalog-change-bearing aborted subxacts better" in 14.25, 15.20, 16.16, 17.12 and 18.7. That commit knows only of assertion failures, and thinks wrong output possible.
+An attempt to get a wrong enum label that way failed.
+
+No connection can pass that transaction. The relay retried for good, with the error in its status, until the slot exceeded `max_slot_wal_keep_size` and all replicas seeded again. It now declares the gap
+after three equal internal errors at one position. Other error classes are still retried: their causes, such as a missing function, would recur with a new slot.

@@ -41,6 +41,10 @@ const (
 	startTimeout = 15 * time.Second
 	// slotCreationLogDelay is after how long Initialize says what it waits for.
 	slotCreationLogDelay = 3 * time.Second
+	// maxDecodingFailures is the number of equal internal errors of the walsender after which its slot is given up.
+	maxDecodingFailures = 3
+
+	internalErrorCode = "XX000"
 )
 
 var slotNamePattern = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
@@ -49,6 +53,14 @@ type logicalSource struct {
 	config source.Config
 	// durable is the argument of the latest Confirm.
 	durable atomic.Uint64
+	// failure is the latest internal error of a walsender that did not stream, and failureCount how often it occurred in a row.
+	failure      decodingFailure
+	failureCount int
+}
+
+type decodingFailure struct {
+	after   progress
+	message string
 }
 
 // New returns a source that reads the logical slot config.SlotName. It keeps no state on disk.
@@ -105,9 +117,26 @@ func (s *logicalSource) Run(ctx context.Context, history change.History, after c
 		}
 		s.config.Logger.Warn("pgoutput continues without streaming until it has reached the primary's present position", "reason", err)
 		if err := s.replicate(ctx, &delivered, false, sink); !errors.Is(err, errEndReached) {
-			return err
+			return s.classifyFailure(delivered, err)
 		}
 	}
+}
+
+// classifyFailure wraps change.ErrGap if the walsender keeps failing at one transaction. Decoding is
+// deterministic, so no later connection would pass it, while the slot would retain ever more WAL.
+func (s *logicalSource) classifyFailure(delivered progress, err error) error {
+	serverErr, isServerErr := errors.AsType[*pgconn.PgError](err)
+	if !isServerErr || serverErr.Code != internalErrorCode {
+		return err
+	}
+	if failure := (decodingFailure{delivered, serverErr.Message}); failure != s.failure {
+		s.failure, s.failureCount = failure, 0
+	}
+	if s.failureCount++; s.failureCount < maxDecodingFailures {
+		return err
+	}
+	return fmt.Errorf("%w: the primary failed %d times to decode the transaction after %s; install its newest minor release: %w",
+		change.ErrGap, s.failureCount, delivered.position, err)
 }
 
 // isCausedByStaleCatalog also accepts the errors of a walsender that misses a file, an enum label or a type.

@@ -1,13 +1,16 @@
 package pgoutput
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"slipstream/internal/change"
 	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/source/sourcetest"
 )
 
 func insertItems(first, last int) string {
@@ -266,4 +269,40 @@ func TestStreamThatMissedConcurrentDDLIsDecodedAgain(t *testing.T) {
 			h.waitUntil("the next transaction is streamed", func() bool { h.writeHeartbeat(); return h.recorder.CountOpenChanges() > 0 })
 		})
 	}
+}
+
+// A rolled-back version of a pg_class row is vacuumed, and the same transaction reuses its item pointer. Decoding then takes the
+// new version for as old as the discarded one, and finds two rows with one relfilenode (PostgreSQL's bug 19555).
+func TestRepeatedDecodingErrorIsAGap(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, itemsDDL+"; CREATE TABLE target (id int PRIMARY KEY)")
+	firstFixedVersions := map[int]int{14: 140025, 15: 150020, 16: 160016, 17: 170012, 18: 180007}
+	if version := pgtest.QueryValue[int](t, h.conn, "SELECT current_setting('server_version_num')::int"); version >= firstFixedVersions[version/10000] {
+		t.Skipf("version %d has the fix", version)
+	}
+	const pointerSQL = "SELECT ctid::text FROM pg_class WHERE relname = 'renamed'"
+	writer := h.server.Open(t)
+	for isReused := false; !isReused; {
+		h.exec("VACUUM (INDEX_CLEANUP on) pg_class")
+		pgtest.Exec(t, writer, "ROLLBACK; BEGIN; SAVEPOINT a; ALTER TABLE target RENAME TO renamed")
+		discarded := pgtest.QueryValue[string](t, writer, pointerSQL)
+		pgtest.Exec(t, writer, "ROLLBACK TO a")
+		h.exec("VACUUM (INDEX_CLEANUP on) pg_class")
+		pgtest.Exec(t, writer, "COMMENT ON TABLE items IS 'a later command'; INSERT INTO target VALUES (1); ALTER TABLE target RENAME TO renamed")
+		isReused = pgtest.QueryValue[string](t, writer, pointerSQL) == discarded
+	}
+	pgtest.Exec(t, writer, "COMMIT")
+	for count := 1; count <= maxDecodingFailures; count++ {
+		h.start()
+		pgtest.WaitUntil(t, "the source stops", func() bool { return len(h.done) > 0 })
+		err := h.waitForExit()
+		if !strings.Contains(err.Error(), "unexpected duplicate") || errors.Is(err, change.ErrGap) != (count == maxDecodingFailures) {
+			t.Fatalf("attempt %d of %d ended with: %v", count, maxDecodingFailures, err)
+		}
+	}
+	h.initialize()
+	h.recorder = &sourcetest.Recorder{}
+	h.start()
+	h.exec(insertItems(1, 10))
+	h.assertTableMatches("items")
 }
