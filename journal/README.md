@@ -13,6 +13,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Speed and restart of the WAL decoder](wal-decoder-speed.md) |
 | Relay | [Change log: serve from memory, index by headers, replay in turns](change-log.md) |
 | | [Relay protocol: failover without flapping, and what counts as final](relay-failover.md) |
+| | [Heartbeats on a schedule](heartbeat-schedule.md) |
 | Apply | [Coordination between the leader and the workers](apply-coordination.md) |
 | | [Applying a batch on several connections without a flush](batch-lanes.md) |
 | | [Keeping open streams across a change of log](relay-failover-streams.md) |
@@ -25,7 +26,10 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Casts, and objects whose absence changes a query](schema-casts.md) |
 | | [Objects in `pg_catalog`, and edited built-in objects](schema-system-objects.md) |
 | | [Commands that event triggers see too late](schema-concurrent-commands.md) |
+| | [Direct writes to the primary's catalogs](catalog-audit.md) |
+| | [Showing foreign keys](foreign-keys.md) |
 | Copies | [Seeding and table copies](seeding.md) |
+| | [A table's snapshot without a slot](copy-snapshot.md) |
 | | [Comparing a replica with the primary at one position](verify.md) |
 | Reads | [Exporting up to 200 snapshots a second](snapshot-exporters.md) |
 | | [Keeping client SQL on the published snapshot](gateway-transactions.md) |

@@ -28,6 +28,10 @@ const (
 	heartbeatTimeout = 3 * time.Second
 	pollInterval     = time.Second
 	pollTimeout      = 10 * time.Second
+	// The time between two audits of the catalogs is auditCostFactor times the duration of one, within these bounds.
+	minAuditInterval = 5 * time.Second
+	maxAuditInterval = 5 * time.Minute
+	auditCostFactor  = 200
 )
 
 // primaryOrigin reads the primary through one slot.
@@ -202,12 +206,18 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 	session := primary.NewSession(o.config.PrimaryDSN)
 	defer session.Close()
 	var failures errorLog
+	nextAuditTime := time.Now().Add(minAuditInterval)
 	for ctx.Err() == nil {
 		err := session.Run(ctx, pollTimeout, func(ctx context.Context, conn *pgx.Conn) error {
-			return errors.Join(schema.CaptureUntriggered(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn))
+			err := errors.Join(schema.CaptureUntriggered(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn))
+			if startTime := time.Now(); startTime.After(nextAuditTime) && !conn.IsClosed() {
+				err = errors.Join(err, schema.AuditCatalogs(ctx, conn))
+				nextAuditTime = time.Now().Add(min(max(auditCostFactor*time.Since(startTime), minAuditInterval), maxAuditInterval))
+			}
+			return err
 		})
 		if notify.Sleep(ctx, pollInterval) && err != nil {
-			failures.warn(o.config.Logger, "cannot poll the primary for role changes and slot retention", err)
+			failures.warn(o.config.Logger, "cannot poll the primary for role changes, catalog writes and slot retention", err)
 		}
 	}
 }

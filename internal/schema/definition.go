@@ -1,5 +1,7 @@
 package schema
 
+import "encoding/json"
+
 // definition is a decoded description. The SQL in sql/primary_describe.sql fills the fields that
 // apply to the object's class. OIDs are the primary's. SQL text names objects as they were named
 // when it was written, so it is executed only for the change that brought it.
@@ -47,6 +49,8 @@ type definition struct {
 	Key []int64
 	// Text is a comment.
 	Text string
+	// ForeignKeys is the list that sql/store_foreign_keys.sql reads.
+	ForeignKeys json.RawMessage
 }
 
 // Values of a relation's Kind.

@@ -16,6 +16,10 @@
 // change of that object that the snapshot does not include. The primary stores no descriptions, so
 // capture adds no conflict between two transactions.
 //
+// # Writes without an event trigger
+//
+// Relays periodically send the recently written catalog rows. A store that has another description seeds again.
+//
 // # Failure
 //
 // An object that the store cannot create becomes a placeholder that raises the reason when it is

@@ -11,10 +11,14 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-const maintenanceInterval = 500 * time.Millisecond
+const (
+	maintenanceInterval = 500 * time.Millisecond
+	// searchInterval is the time between two searches for work in a schema that has not changed.
+	searchInterval = 10 * time.Second
+)
 
 // RunMaintenance does the schema work that apply leaves for later: it builds and drops indexes
-// concurrently, and removes guards that no snapshot needs. It returns when ctx ends.
+// concurrently, adds foreign keys, and removes guards that no snapshot needs. It returns when ctx ends.
 //
 // A concurrent build waits for older snapshots and open writers, but blocks only DDL and TRUNCATE.
 // Apply terminates its backend if it blocks one of those, and the build then starts again.
@@ -27,7 +31,10 @@ func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Con
 	guardsDone := make(chan struct{})
 	go func() {
 		defer close(guardsDone)
-		repeatTask(ctx, connect, logger, removeGuards)
+		var foreignKeys foreignKeyMaintainer
+		repeatTask(ctx, connect, logger, func(ctx context.Context, s session) error {
+			return errors.Join(removeGuards(ctx, s), foreignKeys.addForeignKeys(ctx, s))
+		})
 	}()
 	repeatTask(ctx, connect, logger, m.maintainIndexes)
 	<-guardsDone
@@ -121,7 +128,7 @@ const pendingIndexesSQL = `
 
 func (m *maintainer) maintainIndexes(ctx context.Context, s session) error {
 	version, err := queryValue[string](ctx, s.conn, "SELECT version::text FROM slipstream.catalog_version")
-	if err != nil || version == m.catalogVersion && time.Since(m.searchedAt) < 10*time.Second {
+	if err != nil || version == m.catalogVersion && time.Since(m.searchedAt) < searchInterval {
 		return err
 	}
 	if err := m.dropObsoleteIndexes(ctx, s); err != nil {

@@ -30,6 +30,8 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 	case e.Class == classRelabel:
 		r.relabels = append(r.relabels, e)
 		return nil
+	case e.Class == classAudit:
+		return r.checkAudit(ctx, e)
 	case e.Mode == modeEvent:
 		table := r.touchTable(e.OID)
 		table.isRewritten = table.isRewritten || e.Class == classRewrite

@@ -196,6 +196,7 @@ func (p *pair) run(sql string) {
 func (p *pair) replay() error {
 	ctx := p.t.Context()
 	p.must(CaptureUntriggered(ctx, p.primary))
+	p.must(AuditCatalogs(ctx, p.primary))
 	messages, err := queryRows(ctx, p.primary, pgx.RowTo[[]byte],
 		"SELECT data FROM pg_logical_slot_get_binary_changes('test', NULL, NULL, 'proto_version', '1', 'publication_names', 'slipstream')")
 	p.must(err)

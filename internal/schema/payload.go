@@ -65,6 +65,8 @@ const (
 
 	// classRelabel is about an enum whose labels changed. It lists the tables whose writers the primary waited for.
 	classRelabel class = "relabel"
+	// classAudit holds entries that are only compared with the stored descriptions.
+	classAudit class = "audit"
 )
 
 // mode says how an entry changes the stored description.

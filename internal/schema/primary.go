@@ -12,7 +12,7 @@ import (
 func InstallSQL() string {
 	return "SET LOCAL check_function_bodies = off;\n" + readSQL("primary_common", "deparse", "primary_describe",
 		"primary_publication", "primary_type_change", "primary_trigger", "primary_concurrent", "primary_start",
-		"primary_untriggered", "primary_activate")
+		"primary_untriggered", "primary_audit", "primary_activate")
 }
 
 // UninstallSQL returns the idempotent script that undoes InstallSQL.
@@ -22,14 +22,26 @@ func UninstallSQL() string { return readSQL("primary_uninstall") }
 // memberships, the database's privileges and settings, and REASSIGN OWNED. It writes nothing if
 // there are none. Several relays may call it concurrently.
 func CaptureUntriggered(ctx context.Context, primary *pgx.Conn) error {
-	err := pgx.BeginTxFunc(ctx, primary, pgx.TxOptions{IsoLevel: pgx.ReadCommitted, AccessMode: pgx.ReadWrite}, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, "SELECT slipstream.capture_untriggered()")
-		return err
-	})
-	if err != nil {
+	if err := execReadCommitted(ctx, primary, "SELECT slipstream.capture_untriggered()"); err != nil {
 		return fmt.Errorf("capture roles and database settings: %w", err)
 	}
 	return nil
+}
+
+// AuditCatalogs sends replicas the catalog rows that were written since the last call, so that they notice
+// a write that fired no event trigger. It scans the largest catalogs. Several relays may call it concurrently.
+func AuditCatalogs(ctx context.Context, primary *pgx.Conn) error {
+	if err := execReadCommitted(ctx, primary, "SELECT slipstream.audit_catalogs()"); err != nil {
+		return fmt.Errorf("audit the catalogs: %w", err)
+	}
+	return nil
+}
+
+func execReadCommitted(ctx context.Context, primary *pgx.Conn, sql string) error {
+	return pgx.BeginTxFunc(ctx, primary, pgx.TxOptions{IsoLevel: pgx.ReadCommitted, AccessMode: pgx.ReadWrite}, func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, sql)
+		return err
+	})
 }
 
 // IneligibleTable is a table of the primary that cannot be replicated.

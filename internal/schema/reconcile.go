@@ -90,7 +90,7 @@ func (r *reconciler) excludeReaders(ctx context.Context, o *object) error {
 
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
-		r.reconcileRoles, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects, r.checkRenamedLabels,
+		r.reconcileRoles, r.removeForeignKeys, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects, r.checkRenamedLabels,
 		r.touchReselectedTables, r.reconcileTables, r.dropRetiredRoles, r.save,
 	} {
 		if err := step(ctx); err != nil {

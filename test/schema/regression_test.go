@@ -71,6 +71,7 @@ func TestRegressionScripts(t *testing.T) {
 	seedCount := uint64(1)
 	for index, scripts := range groups[*regressFirst:] {
 		runScripts(t, primary, scripts)
+		c.ExecPrimary(t, "SELECT slipstream.audit_catalogs()")
 		compareRelations(t, c, outcomes)
 		status := c.GetReplicaStatus(t, 0)
 		t.Logf("group %d (%d scripts from %s): %d seeds; %s", *regressFirst+index, len(scripts), scripts[0], status.SeedCount, status.SeedReason)

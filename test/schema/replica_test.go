@@ -150,3 +150,19 @@ func TestNonASCIINamesInLATIN1(t *testing.T) {
 		checkUndisturbed(t, c)
 	})
 }
+
+// Without the audit, the replica would round the price for good and keep the old label.
+func TestDirectCatalogWriteIsRepaired(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: `CREATE TYPE mood AS ENUM ('sad');
+			CREATE TABLE item (id int PRIMARY KEY, m mood, price numeric(8, 2)); INSERT INTO item VALUES (1, 'sad', NULL)`})
+		c.ExecPrimary(t, `UPDATE pg_attribute SET atttypmod = atttypmod + 2 WHERE attrelid = 'item'::regclass AND attname = 'price';
+			UPDATE pg_enum SET enumlabel = 'blue'`)
+		c.ExecPrimary(t, "INSERT INTO item VALUES (2, NULL, 1.2345)")
+		pgtest.WaitUntil(t, "the replica seeds again", func() bool {
+			return strings.Contains(c.GetReplicaStatus(t, 0).SeedReason, "without an event trigger")
+		})
+		c.CompareTables(t)
+	})
+}

@@ -87,7 +87,7 @@ BEGIN
     FROM pg_inherits h WHERE inhrelid = ANY (oids) AND NOT inhdetachpending AND (NOT own_only OR slipstream.is_own(h.xmin));
 END $$;
 
--- All indexes of tables, and the list that lets the store find indexes and links that are gone.
+-- All indexes and foreign keys of tables, and the list that lets the store find indexes and links that are gone.
 -- PostgreSQL replaces indexes and removes links without reporting them to an event trigger.
 CREATE OR REPLACE FUNCTION slipstream.describe_indexes(oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
 BEGIN
@@ -96,6 +96,15 @@ BEGIN
         'indexes', ARRAY(SELECT indexrelid::bigint FROM pg_index WHERE indrelid = t.oid),
         'parents', ARRAY(SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = t.oid),
         'children', ARRAY(SELECT inhrelid::bigint FROM pg_inherits WHERE inhparent = t.oid)))
+    FROM unnest(oids) t(oid);
+
+    RETURN QUERY
+    SELECT slipstream.make_entry('observe', 'comment', t.oid, -1, t.oid, jsonb_build_object('foreignKeys', ARRAY(
+        SELECT jsonb_build_object('name', conname, 'table', confrelid::bigint, 'columns', conkey, 'referencedColumns', confkey,
+            'properties', jsonb_build_object('condeferrable', condeferrable, 'condeferred', condeferred, 'convalidated', convalidated,
+                'confupdtype', confupdtype, 'confdeltype', confdeltype, 'confmatchtype', confmatchtype,
+                'conenforced', coalesce(to_jsonb(k) -> 'conenforced', 'true')))
+        FROM pg_constraint k WHERE conrelid = t.oid AND contype = 'f' AND conparentid = 0 ORDER BY conname)))
     FROM unnest(oids) t(oid);
 
     RETURN QUERY

@@ -1,0 +1,72 @@
+package schema
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// A foreign key on the store is for display only: a row of pg_constraint without triggers and without
+// dependencies. Writes and TRUNCATE therefore ignore it, and the planner uses it for row estimates at most.
+// ATTACH PARTITION would not ignore it, and a drop would leave it behind. So apply removes the foreign keys
+// of a table before such DDL, and RunMaintenance adds the missing ones. The row of slipstream.catalog_version
+// keeps the two apart.
+
+// foreignKeysSub is the Sub of the entry of classComment that lists a table's foreign keys. No column has
+// this number, so a release that does not know the list stores and exports it without acting on it.
+const foreignKeysSub = -1
+
+// removeForeignKeys removes those from and to the tables whose structure is about to change.
+func (r *reconciler) removeForeignKeys(ctx context.Context) error {
+	var tables []uint32
+	for _, o := range slices.Concat(r.changed, r.dropped) {
+		switch {
+		case o.Class == classLink:
+			tables = append(tables, o.OID, o.parent)
+		case o.Class == classColumn, o.Class == classComment && o.Sub == foreignKeysSub, o.Class == classIndex && o.isDropped:
+			tables = append(tables, o.parent)
+		case o.Class == classRelation && o.isDropped:
+			tables = append(tables, o.OID)
+		}
+	}
+	if len(tables) == 0 || r.isSeeding {
+		return nil
+	}
+	if err := r.exec(ctx, "UPDATE slipstream.catalog_version SET version = version + 1"); err != nil {
+		return err
+	}
+	_, err := r.conn.Exec(ctx, `
+		WITH changed AS (SELECT ARRAY(SELECT store_oid FROM slipstream.table_state WHERE id = ANY ($1)) AS oids)
+		DELETE FROM pg_constraint k USING changed WHERE contype = 'f' AND (conrelid = ANY (oids) OR confrelid = ANY (oids))
+			AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_constraint'::regclass AND objid = k.oid)`, tables)
+	return err
+}
+
+// foreignKeyMaintainer adds the foreign keys that the store lacks.
+type foreignKeyMaintainer struct {
+	// catalogVersion identifies the schema in which the last search found nothing to do.
+	catalogVersion string
+	searchedAt     time.Time
+}
+
+func (m *foreignKeyMaintainer) addForeignKeys(ctx context.Context, s session) error {
+	version, err := queryValue[string](ctx, s.conn, "SELECT version::text FROM slipstream.catalog_version")
+	if err != nil || version == m.catalogVersion && time.Since(m.searchedAt) < searchInterval {
+		return err
+	}
+	missingSQL := readSQL("store_foreign_keys")
+	if isMissing, err := queryValue[bool](ctx, s.conn, "SELECT EXISTS ("+missingSQL+")"); err != nil {
+		return err
+	} else if !isMissing {
+		m.catalogVersion, m.searchedAt = version, time.Now()
+		return nil
+	}
+	// The limit bounds the time for which apply can have to wait.
+	return runWithLockTimeout(ctx, s, func() error {
+		_, err := s.conn.Exec(ctx, `SELECT FROM slipstream.catalog_version FOR UPDATE;
+			INSERT INTO pg_constraint SELECT k.* FROM (
+				SELECT fields || jsonb_build_object('oid', pg_nextoid('pg_constraint', 'oid', 'pg_constraint_oid_index'))
+				FROM (`+missingSQL+` LIMIT 500) missing(fields)) numbered(fields), jsonb_populate_record(NULL::pg_constraint, fields) k`)
+		return err
+	})
+}

@@ -1,0 +1,58 @@
+package schema
+
+import (
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+)
+
+const foreignKeySummarySQL = `SELECT format('%s %s %s %s', conrelid::regclass, conname, conindid::regclass, pg_get_constraintdef(oid))
+	FROM pg_constraint WHERE contype = 'f' AND conparentid = 0`
+
+// checkForeignKeys runs maintenance until the store has the primary's foreign keys.
+func (p *pair) checkForeignKeys() {
+	p.t.Helper()
+	defer p.startMaintenance()()
+	expected := p.queryLines(p.primary, foreignKeySummarySQL)
+	pgtest.WaitUntil(p.t, "the store has as many foreign keys as the primary", func() bool {
+		return len(p.queryLines(p.reader, foreignKeySummarySQL)) >= len(expected)
+	})
+	p.checkSameResult(foreignKeySummarySQL)
+}
+
+func TestForeignKeysAreShownAndInert(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `
+		CREATE TABLE customer (removed int, id int PRIMARY KEY, region text, code text, UNIQUE (code, region)); ALTER TABLE customer DROP removed;
+		CREATE TABLE invoice (id int PRIMARY KEY, customer_id bigint REFERENCES customer ON DELETE CASCADE, region text, code text,
+			FOREIGN KEY (region, code) REFERENCES customer (region, code) MATCH FULL DEFERRABLE) PARTITION BY RANGE (id);
+		CREATE TABLE invoice_0 PARTITION OF invoice FOR VALUES FROM (0) TO (10);
+		CREATE TABLE line (id int PRIMARY KEY, invoice_id int REFERENCES invoice, parent_id int);
+		ALTER TABLE line ADD FOREIGN KEY (parent_id) REFERENCES line NOT VALID;
+		INSERT INTO customer VALUES (1, 'r', 'c'); INSERT INTO invoice VALUES (1, 1, 'r', 'c'); INSERT INTO line VALUES (1, 1, 1)`)
+	p.checkOnEverySeed(p.checkForeignKeys)
+
+	// Neither a write nor the planner relies on a foreign key.
+	pgtest.Exec(t, p.store, `BEGIN; SET LOCAL session_replication_role = origin; TRUNCATE ONLY public.customer; INSERT INTO public.line VALUES (2, 99, 99)`)
+	if joined := p.queryLines(p.store, "SELECT i.id::text FROM public.invoice i JOIN public.customer c ON c.id = customer_id"); len(joined) > 0 {
+		t.Errorf("a join with an empty table returned %v", joined)
+	}
+	pgtest.Exec(t, p.store, "ROLLBACK")
+
+	for _, sql := range []string{
+		"CREATE TABLE invoice_1 PARTITION OF invoice FOR VALUES FROM (10) TO (20)",
+		"ALTER TABLE customer ALTER id TYPE bigint; ALTER TABLE customer RENAME code TO label; ALTER TABLE invoice RENAME TO bill",
+		"ALTER TABLE line VALIDATE CONSTRAINT line_parent_id_fkey; ALTER TABLE line RENAME CONSTRAINT line_parent_id_fkey TO nesting",
+		"CREATE SCHEMA archive; ALTER TABLE line SET SCHEMA archive; TRUNCATE customer CASCADE",
+		"ALTER TABLE bill DETACH PARTITION invoice_1; CREATE INDEX ON invoice_1 (region)",
+		"ALTER TABLE bill ATTACH PARTITION invoice_1 FOR VALUES FROM (10) TO (20)",
+		"ALTER TABLE archive.line DROP CONSTRAINT nesting; ALTER TABLE customer DROP label CASCADE",
+		"DROP TABLE customer CASCADE",
+		"DROP SCHEMA archive CASCADE",
+	} {
+		p.run(sql)
+		p.copyTables()
+		p.checkForeignKeys()
+		p.checkMatch()
+	}
+}
