@@ -16,9 +16,11 @@ import (
 
 const (
 	maxPrefaultThreads = 6
+	prefaultPeriod     = 10 * time.Millisecond
+	// prefaultLeadBytes covers the structures that precede the buffers, and the lead over redo.
+	prefaultLeadBytes = 512 << 20
 	// prefaultPagesPerCall is at most IOV_MAX.
 	prefaultPagesPerCall = 1024
-	prefaultPollInterval = 5 * time.Millisecond
 )
 
 // prefaultSharedMemory maps the server's shared memory ahead of crash recovery, until ctx ends.
@@ -27,36 +29,34 @@ const (
 // memory to its host, their first page faults take as long as all its other work (journal/hung-backend.md).
 // Errors, such as a missing permission to read the server's memory, only forgo the gain.
 func (s *Server) prefaultSharedMemory(ctx context.Context) {
-	postmaster := s.PID()
+	chunkBytes := uintptr(prefaultPagesPerCall * os.Getpagesize())
+	var threads errgroup.Group
+	threads.SetLimit(min(runtime.GOMAXPROCS(0), maxPrefaultThreads))
+	defer func() { _ = threads.Wait() }()
 	var mapping *procfs.ProcMap
-	for mapping == nil && notify.Sleep(ctx, prefaultPollInterval) {
-		mapping = findSharedMapping(postmaster)
-	}
-	if mapping == nil {
-		return
-	}
+	var offset uintptr
 	var startup int
-	hasStartup := func() bool {
-		startup = s.FindBackgroundProcess("startup")
-		return startup != 0 || ctx.Err() != nil
-	}
-	touchMapping(postmaster, mapping, hasStartup)
-	for !hasStartup() {
-		time.Sleep(prefaultPollInterval)
-	}
-	// The startup process inherits the pages, but not the page table entries.
-	touchMapping(startup, mapping, func() bool { return ctx.Err() != nil })
-}
-
-// touchMapping faults in a mapping of another process in ascending order, until isDone or an error.
-func touchMapping(pid int, mapping *procfs.ProcMap, isDone func() bool) {
-	threads, ctx := errgroup.WithContext(context.Background())
-	threads.SetLimit(min(max(runtime.GOMAXPROCS(0)-1, 1), maxPrefaultThreads))
-	callBytes := uintptr(prefaultPagesPerCall * os.Getpagesize())
-	for start := mapping.StartAddr; start < mapping.EndAddr && ctx.Err() == nil && !isDone(); start += callBytes {
-		threads.Go(func() error { return touchPages(pid, start, min(start+callBytes, mapping.EndAddr)) })
-	}
-	_ = threads.Wait()
+	_ = notify.RepeatPeriodically(ctx, prefaultPeriod, func() error {
+		if mapping == nil {
+			if mapping = findSharedMapping(s.PID()); mapping == nil {
+				return nil
+			}
+		}
+		if startup == 0 {
+			startup = s.FindBackgroundProcess("startup")
+		}
+		// A fault in the startup process's address space also saves it the page table entry.
+		pid, limit := s.PID(), uintptr(prefaultLeadBytes)
+		if startup != 0 {
+			// Redo fills up to about 2.5 bytes of buffers from a byte of WAL. Mapping all buffers would delay its exit.
+			pid, limit = startup, limit+getReadBytes(startup)*5/2
+		}
+		for ; offset < min(limit, mapping.EndAddr-mapping.StartAddr) && ctx.Err() == nil; offset += chunkBytes {
+			start := mapping.StartAddr + offset
+			threads.Go(func() error { return touchPages(pid, start, min(start+chunkBytes, mapping.EndAddr)) })
+		}
+		return nil
+	})
 }
 
 // findSharedMapping returns the postmaster's main shared memory, or nil before it exists or if it has huge pages.
@@ -70,6 +70,16 @@ func findSharedMapping(postmaster int) *procfs.ProcMap {
 		return mappings[index]
 	}
 	return nil
+}
+
+// getReadBytes returns the bytes that a process has read from files, or zero if they are unknown.
+func getReadBytes(pid int) uintptr {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	counters, _ := process.IO()
+	return uintptr(counters.RChar)
 }
 
 // touchPages reads one byte of each page from start to end in another process.
