@@ -148,8 +148,20 @@ func (s *Server) Stop() {
 	s.Kill()
 }
 
-// Kill ends every process of the server at once, as a crash would, and waits for their exit.
+// Kill ends every process of the server at once, as a crash would, and waits until none can run again.
+//
+// The last process to exit frees the shared memory, which takes over a second for 4 GB. The postmaster
+// exits first, while its children are stopped, so that Kill need not wait for that.
 func (s *Server) Kill() {
+	killedPostmaster, children := s.FindProcesses()
+	signalProcesses(children, syscall.SIGSTOP)
+	s.mutex.Lock()
+	process, exited := s.process, s.exited
+	s.mutex.Unlock()
+	if process != nil {
+		_ = process.Kill() // Fails if it has exited.
+	}
+	<-exited
 	for {
 		postmaster, processes := s.FindProcesses()
 		if postmaster != 0 {
@@ -161,14 +173,7 @@ func (s *Server) Kill() {
 		signalProcesses(processes, syscall.SIGKILL)
 		time.Sleep(pollInterval)
 	}
-	s.mutex.Lock()
-	process, exited := s.process, s.exited
-	s.mutex.Unlock()
-	if process != nil {
-		_ = process.Kill() // Fails if it has exited.
-	}
-	<-exited
-	s.removeSharedMemory()
+	s.removeSharedMemory(killedPostmaster)
 }
 
 // FindProcesses returns the process ids of the server on this directory, whoever started it.

@@ -44,15 +44,10 @@ func TestServerKeepsDataAcrossStopAndKill(t *testing.T) {
 		if postmaster, children := server.FindProcesses(); postmaster != 0 || len(children) != 0 {
 			t.Fatalf("processes %d and %v are still running", postmaster, children)
 		}
-		segments, err := os.ReadFile("/proc/sysvipc/shm")
-		if err != nil {
-			t.Fatal(err)
-		}
-		for line := range strings.Lines(string(segments)) {
-			if fields := strings.Fields(line); fields[1] == segmentID {
-				t.Fatalf("shared memory segment %s remains", segmentID)
-			}
-		}
+		pgtest.WaitUntil(t, "shared memory segment "+segmentID+" is removed", func() bool {
+			segments, err := os.ReadFile("/proc/sysvipc/shm")
+			return err == nil && !regexp.MustCompile(`(?m)^ *\S+ +`+segmentID+` `).Match(segments)
+		})
 		if err := server.Start(t.Context()); err != nil {
 			t.Fatal(err)
 		}

@@ -25,7 +25,7 @@ const (
 // segment, of which the kernel allows 4096 by default, and the dynamic segments in /dev/shm.
 // PostgreSQL does so only at a restart on the same data directory, which a new seed replaces.
 // Errors are ignored, because a segment that remains does no harm to this server.
-func (s *Server) removeSharedMemory() {
+func (s *Server) removeSharedMemory(killedPostmaster int) {
 	const segmentLineIndex = 6
 	content, _ := os.ReadFile(filepath.Join(s.DataDirectory(), "postmaster.pid"))
 	lines := strings.Split(string(content), "\n")
@@ -38,7 +38,7 @@ func (s *Server) removeSharedMemory() {
 	if _, err := fmt.Sscan(lines[0]+" "+lines[segmentLineIndex], &postmaster, &key, &id); err != nil {
 		return
 	}
-	if !waitUntilDetached(id, postmaster) {
+	if !waitUntilUnused(id, postmaster, int(postmaster) == killedPostmaster) {
 		return
 	}
 	if header, err := unix.SysvShmAttach(id, 0, unix.SHM_RDONLY); err == nil {
@@ -50,15 +50,16 @@ func (s *Server) removeSharedMemory() {
 	_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil)
 }
 
-// waitUntilDetached reports whether segment id was created by postmaster and is no longer in use.
-// A killed process loses its command line, and so counts as exited, before it detaches.
-func waitUntilDetached(id int, postmaster int32) bool {
+// waitUntilUnused reports whether segment id was created by postmaster and is no longer in use.
+// A killed process loses its command line, and so counts as exited, before it detaches. Unless
+// isKilled, the lock file may be a copy, and the attached processes those of another server.
+func waitUntilUnused(id int, postmaster int32, isKilled bool) bool {
 	for deadline := time.Now().Add(detachTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
 		var segment unix.SysvShmDesc
 		if _, err := unix.SysvShmCtl(id, unix.IPC_STAT, &segment); err != nil || segment.Cpid != postmaster {
 			return false
 		}
-		if segment.Nattch == 0 {
+		if isKilled || segment.Nattch == 0 {
 			return true
 		}
 	}
