@@ -45,7 +45,7 @@ var rowPlannerSettings = newPlannerSettings("off", "force_generic_plan")
 func newPlannerSettings(isEnabled, cacheMode string) map[string]string {
 	return map[string]string{
 		"enable_seqscan": isEnabled, "enable_bitmapscan": isEnabled, "enable_hashjoin": isEnabled, "enable_mergejoin": isEnabled,
-		"enable_memoize": isEnabled, "plan_cache_mode": cacheMode,
+		"enable_memoize": isEnabled, "enable_nestloop": "on", "plan_cache_mode": cacheMode,
 	}
 }
 
@@ -111,6 +111,8 @@ func (s *session) Apply(_ context.Context, operations []rowset.Operation) error 
 			s.addInsert(operation)
 		case operation.Kind == rowset.Update && operation.IsRecurring && !isOrdered:
 			addressed = append(addressed, s.addRecurringUpdate(operation)...)
+		case operation.Kind == rowset.Update && s.canScanKeys(operation):
+			s.addKeyScanUpdate(operation)
 		default:
 			s.addArrayStatement(operation, byKey, nil)
 		}

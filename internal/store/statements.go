@@ -23,11 +23,13 @@ var (
 	addressColumn = column{Type: pgtype.TIDOID, ElementType: pgtype.TIDOID, ArrayType: pgtype.TIDArrayOID}
 )
 
-// lookupMethod says how an update finds its rows. All but byKey return each row's index and new address.
+// lookupMethod says how an update finds its rows. byKeyReturningAddress and byAddress return each row's index and new address.
 type lookupMethod uint8
 
 const (
 	byKey lookupMethod = iota
+	// byKeyScan reads all keys in one index scan, and joins the rows to their new values by hash.
+	byKeyScan
 	byKeyReturningAddress
 	byAddress
 )
@@ -134,8 +136,11 @@ func (d *tableDefinition) buildUpdate(built *rowStatement, key statementKey) {
 		// IS TRUE keeps the planner from using the index.
 		condition = fmt.Sprintf("target.ctid = %s AND (%s) IS TRUE", built.addColumn(addressColumn, addressValueIndex), condition)
 	}
+	if key.lookup == byKeyScan {
+		condition += fmt.Sprintf(" AND target.%s = ANY ($1)", d.columns[d.key[0]].QuotedName)
+	}
 	var results, returning string
-	if key.lookup != byKey {
+	if key.lookup == byKeyReturningAddress || key.lookup == byAddress {
 		results = built.addColumn(bigintColumn, rowIndexValueIndex) + ", target.ctid"
 		returning = " RETURNING " + results
 	}

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/crashpoint"
 	"slipstream/internal/postgres/pgtest"
 )
 
@@ -75,6 +77,19 @@ func TestRestarts(t *testing.T) {
 				time.Sleep(time.Duration(round) * 100 * time.Millisecond)
 				s.restartNode(s.cluster.Replicas[0])
 			}
+		}},
+		// Without their removal, the inserts would be duplicates after the restart, and cause a seed.
+		{"replica_is_killed_after_early_inserts", insertItems(1, 100), func(s *scenario) {
+			replica := s.cluster.Replicas[0]
+			s.compareTables()
+			s.requireNoError(replica.Stop())
+			s.exec(insertItems(101, 3000) + updateItems(1, 100, "decided later"))
+			environment := replica.Environment
+			replica.Environment = append(slices.Clone(environment), "SLIPSTREAM_CRASH_POINT="+string(crashpoint.AfterEarlyInserts))
+			s.requireNoError(replica.Start())
+			pgtest.WaitUntil(s.T, "the replica has reached its crash point", func() bool { return !replica.IsRunning() })
+			replica.Environment = environment
+			s.restartNode(replica)
 		}},
 		{"relay_is_restored_from_an_old_disk", "", func(s *scenario) {
 			relay, replica := s.cluster.Relays[0], s.cluster.Replicas[0]

@@ -1,0 +1,54 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"testing"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema"
+)
+
+func TestUpdateOfAdjacentKeys(t *testing.T) {
+	const rowCount = 1000
+	f, ctx := newFixture(t), t.Context()
+	pgtest.Exec(t, f.conn, "CREATE TABLE account (id bigint PRIMARY KEY, value bigint); INSERT INTO account SELECT generate_series(0, 99999), -1")
+	writer := f.writeParts(ctx, 1)[0]
+	described := schema.Table{
+		StoreOID: pgtest.QueryValue[uint32](t, f.conn, "SELECT 'account'::regclass::oid"),
+		Schema:   "public", Name: "account", Columns: []string{"id", "value"}, KeyColumns: []string{"id"},
+	}
+	columns, err := writer.loadColumns(ctx, []schema.Table{described})
+	f.require(err)
+	definition, err := newTableDefinition(described, columns[described.StoreOID])
+	f.require(err)
+	newUpdate := func(first, stride int) *rowset.Operation {
+		operation := &rowset.Operation{Table: definition.newTable(1), Kind: rowset.Update}
+		for index := range rowCount {
+			key := change.Tuple{}.AppendData(binary.BigEndian.AppendUint64(nil, uint64(first+index*stride)))
+			operation.Rows = append(operation.Rows, rowset.Row{Key: key, Values: slices.Concat(key, key)})
+		}
+		return operation
+	}
+	adjacent := newUpdate(5000, 2)
+	if isSupported := f.server.Installation().MajorVersion >= minKeyScanVersion; writer.canScanKeys(adjacent) != isSupported || writer.canScanKeys(newUpdate(0, 300)) {
+		t.Errorf("expected a scan of adjacent keys only, and only if the server supports it (%t)", isSupported)
+	}
+	f.require(writer.Apply(ctx, []rowset.Operation{*adjacent}))
+	var state string
+	f.require(writer.conn.QueryRow(ctx, `SELECT concat_ws(' ', current_setting('enable_nestloop'), current_setting('enable_hashjoin'),
+		pg_stat_get_xact_tuples_returned('public.account_pkey'::regclass))`).Scan(&state))
+	if expected := "on off 1000"; state != expected {
+		t.Errorf("planner settings and index entries read = %q; expected %q", state, expected)
+	}
+	f.require(writer.runCommand(ctx, "COMMIT"))
+	if count := pgtest.QueryValue[int](t, f.conn, "SELECT count(*) FROM account WHERE (value = id) <> (id BETWEEN 5000 AND 6998 AND id % 2 = 0)"); count != 0 {
+		t.Errorf("%d rows have a wrong value", count)
+	}
+	if err := writer.Apply(ctx, []rowset.Operation{*newUpdate(99001, 1)}); !errors.Is(err, rowset.ErrMismatch) {
+		t.Errorf("update of a missing row: error = %v", err)
+	}
+}
