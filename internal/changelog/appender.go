@@ -62,6 +62,8 @@ func newAppender(ctx context.Context, end Point) *appender {
 		ctx: ctx, capacity: semaphore.NewWeighted(pipelineBytes), sealed: make(chan *batch, pipelineBytes/minBatchWeight),
 		history: end.History, position: end.Position, chunkEnds: make(map[change.StreamID]uint64), buffer: acquireBuffer(),
 	}
+	a.mutex.Lock() // The callback reads a.timer.
+	defer a.mutex.Unlock()
 	a.timer = time.AfterFunc(batchInterval, func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
