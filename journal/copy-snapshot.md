@@ -32,6 +32,8 @@ Four writers commit to two tables (synchronously, asynchronously, with `commit_d
 | Without the check of the log | 600 | 51 |
 | Tolerating active writers too | 600 | 75 |
 
+In one fault run with table rewrites (seed 4101: 8,000 bookings/s, eight 1M-row rebills of up to 16.7 s, 3 replicas, 61 faults, no violation), the 15 table copies took 0.2 to 1.0 s each. The full load was not run.
+
 ## Not solved
 
 A seed from the primary and `verify` still use a slot. They need all tables at one position, and a busy database has no moment without a commit in progress. A seed could leave the busy

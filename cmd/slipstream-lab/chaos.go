@@ -122,7 +122,7 @@ func addChaosLoadFlags(command *cobra.Command, options *chaos.Options) {
 	flags.StringVar(&options.OutputDirectory, "output-dir", "", "directory for the history, the report and the logs (default results/chaos-TIME)")
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", chaos.DefaultRecoveryTimeout,
 		"raise to continue after a late recovery, which remains a violation")
-	flags.BoolVar(&options.OmitRewrites, "omit-rewrites", false, "omit the DDL after which replicas copy a table again; such a copy waits for an open rebill")
+	flags.BoolVar(&options.OmitRewrites, "omit-rewrites", false, "omit the DDL after which replicas copy a table again")
 	flags.BoolVar(&options.Overloaded, "overloaded", false, "the load exceeds the deployment's capacity: do not wait for recoveries, and report delays without judging them")
 
 	defaults, _ := bench.NewOptions(bench.DefaultScenario) // Fails only for an unknown name.
