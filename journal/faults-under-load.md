@@ -122,3 +122,5 @@ Reading the slices, their dependency test, the range set, the session's planner 
 
 - Each slot is judged by the faults of its own relay only, and from 20 s after that relay's recovery instead of 90 s or more. PostgreSQL needs one running-transactions record, written every 15 s, to move `restart_lsn`. The report counts the judged samples: 145 of 748 in a run of 196 s with 17 faults of relays (seed 4101, 8,000 bookings/s), whose first 90 s cannot be judged.
 - A relay's fault permits a stall or the watchdog only on a replica that was connected to that relay last before the fault, or at some time until the relay's recovery. The other rules keep the wider episodes, since dropping a fault there would also drop the check of its recovery.
+- **One allowance was added.** Two runs without a fault of a relay reported a slot that retained 90.2 s of WAL at the end of a rebill of 87 to 89 s. A slot starts a few seconds before its oldest open transaction, and the 30 s for that
+  applied only to a rebill that had been open for 90 s. They now also apply to one that began 60 to 90 s earlier and was still open 20 s earlier. Without such a rebill the bound is unchanged.

@@ -34,6 +34,12 @@ func (h *History) retainRebill(endSecond float64, restartSecond int) {
 	h.PrimarySamples[159].Slots[0].Restart = positionAt(restartSecond)
 }
 
+// retainYoungRebill is retainRebill for a rebill from second 72.
+func (h *History) retainYoungRebill(endSecond float64, restartSecond int) {
+	h.retainRebill(endSecond, restartSecond)
+	h.FreightWrites[len(h.FreightWrites)-1].Start = seconds(72)
+}
+
 // refuseCountsAfterFault adds a fault from second 10 to 20, after which the replica counts no bookings through endSecond.
 func (h *History) refuseCountsAfterFault(endSecond int) {
 	h.addFault(Fault{Node: replica}, 10, 20)
@@ -69,6 +75,10 @@ func TestCheckFreight(t *testing.T) {
 		{"slot retains an open rebill", accepted, func(_ *testing.T, h *History) { h.retainRebill(150, 50) }},
 		{"slot retains WAL from long before an open rebill", PrimarySafety, func(_ *testing.T, h *History) { h.retainRebill(150, 10) }},
 		{"slot retains a rebill that has long ended", PrimarySafety, func(_ *testing.T, h *History) { h.retainRebill(65, 50) }},
+		{"slot retains 3 s before an open rebill of 88 s", accepted, func(_ *testing.T, h *History) { h.retainYoungRebill(170, 69) }},
+		{"slot retains 40 s before an open rebill of 88 s", PrimarySafety, func(_ *testing.T, h *History) { h.retainYoungRebill(170, 32) }},
+		{"slot retains 3 s before a rebill that ended 25 s ago", PrimarySafety, func(_ *testing.T, h *History) { h.retainYoungRebill(135, 69) }},
+		{"slot retains 91 s without a rebill", PrimarySafety, func(_ *testing.T, h *History) { h.PrimarySamples[159].Slots[0].Restart = positionAt(69) }},
 		{"booking fails during a relay's fault", PrimarySafety, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: relay}, 9, 10)
 			h.FreightWrites[9].Failure = failure

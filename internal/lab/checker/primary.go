@@ -84,6 +84,9 @@ func checkSlots(history *History, episodes map[string][]episode, report *Report)
 		retainedAge := releaseBound
 		if rebill := history.findOpenRebill(sample.Time - releaseBound); rebill != nil {
 			retainedAge = sample.Time - rebill.Start + restartSlack
+		} else if rebill := history.findOpenRebill(sample.Time - recoveredReleaseBound); rebill != nil {
+			// A younger rebill needs restartSlack too, until the slot has had the time to release it.
+			retainedAge = max(releaseBound, sample.Time-rebill.Start+restartSlack)
 		}
 		for _, slot := range sample.Slots {
 			relays := owners[slot.Name]
