@@ -93,7 +93,7 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 	defer clear(flushed.commits)
 	e.markReceived(flushed.position)
 	e.twoPhaseDuration -= e.twoPhaseDuration / twoPhaseDecayBatches
-	plan := e.batchLimits.planBatch(flushed, e.twoPhaseDuration, e.getEconomyFactor())
+	plan := e.batchLimits.planBatch(flushed, e.estimateTwoPhaseDuration(), e.getEconomyFactor())
 	lanes, err := e.acquireLanes(ctx, 0, plan.partitionCount+plan.sliceCount)
 	if err != nil {
 		return err
@@ -170,6 +170,14 @@ func (l batchLimits) planBatch(divided batch, twoPhaseDuration time.Duration, ec
 		return batchPlan{partitionCount: 1}
 	}
 	return plan
+}
+
+// estimateTwoPhaseDuration uses the recent two-phase commits and, since those can be rare, the two flushes that one needs.
+func (e *Engine) estimateTwoPhaseDuration() time.Duration {
+	if e.config.GetFlushDuration == nil {
+		return e.twoPhaseDuration
+	}
+	return max(e.twoPhaseDuration, 2*e.config.GetFlushDuration())
 }
 
 // mergeCommits returns the net changes of one partition. They are valid until the lane's builder is reset.

@@ -48,6 +48,8 @@ type Config struct {
 	// GetCPUPressure, if set, returns a value from 0 (processors are idle) to 1 (none is). Under
 	// pressure, batches are less frequent and use fewer sessions.
 	GetCPUPressure func() float64
+	// GetFlushDuration, if set, returns how long the store needs at present to make a commit durable.
+	GetFlushDuration func() time.Duration
 	// KeepForeignSessions stops the monitor from terminating other sessions that block committed
 	// work. It is for an Engine that shares its store with one that has priority.
 	KeepForeignSessions bool

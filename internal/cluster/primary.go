@@ -45,11 +45,12 @@ func (c *Cluster) startOwnPrimary(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("primary: %w", err)
 	}
-	settings := derivePrimarySettings()
+	settings := derivePrimarySettings(c.Installation)
 	maps.Copy(settings, c.options.PrimarySettings)
 	c.Primary, err = postgres.Open(postgres.Config{
 		Installation: c.Installation, Directory: filepath.Join(c.Directory, "primary"), Superuser: superuserName,
-		Port: port, Settings: settings, InitdbArguments: c.options.InitdbArguments,
+		Port: port, Settings: settings,
+		InitdbArguments: append(postgres.SelectWALSegmentSize(primaryWALSegmentMebibytes, c.options.PrimarySettings), c.options.InitdbArguments...),
 	})
 	if err != nil {
 		return err

@@ -6,8 +6,10 @@ import (
 	"slipstream/internal/postgres"
 )
 
+const primaryWALSegmentMebibytes = 256
+
 // derivePrimarySettings sizes a primary for tens of thousands of transactions a second. Durability stays at its defaults.
-func derivePrimarySettings() map[string]string {
+func derivePrimarySettings(installation postgres.Installation) map[string]string {
 	// The primary gets the share of one of two servers, whatever the number of replicas.
 	settings := postgres.DeriveMemorySettings(2)
 	maps.Copy(settings, map[string]string{
@@ -19,7 +21,13 @@ func derivePrimarySettings() map[string]string {
 		"max_prepared_transactions": "100",
 		"wal_buffers":               "64MB",
 		"max_wal_size":              "8GB",
+		"min_wal_size":              "1GB",
 		"checkpoint_timeout":        "15min",
+		// Commits wait while a new WAL segment is filled with zeros.
+		"wal_init_zero": "off",
 	})
+	if installation.AcceptsSetting("wal_compression", "lz4") {
+		settings["wal_compression"] = "lz4"
+	}
 	return settings
 }

@@ -51,8 +51,9 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	subscription := relay.Subscribe(relayConfig, start.History, start.Position)
 	defer subscription.Close()
 	var cpu cpuMonitor
+	var flushes flushTimer
 	engine := apply.New(apply.Config{
-		Store: applyStore, Log: subscription, Publisher: s.publisher, Start: start, GetCPUPressure: cpu.getPressure,
+		Store: applyStore, Log: subscription, Publisher: s.publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
 		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction,
 		QueueBytes: s.config.QueueBytes, SpillDirectory: s.getSpillDirectory(), Counters: &s.counters, Logger: s.logger,
 	})
@@ -66,7 +67,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	group.Go(func() error { return engine.Run(ctx) })
 	group.Go(func() error { return cpu.run(ctx) })
 	group.Go(func() error {
-		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.flushCommits(ctx, conn, engine, subscription) })
+		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.flushCommits(ctx, conn, engine, subscription, &flushes) })
 	})
 	group.Go(func() error {
 		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) })
@@ -133,7 +134,7 @@ func (n *node) openDatabase(ctx context.Context, database string) error {
 }
 
 // flushCommits keeps the durable position close behind the committed one.
-func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *apply.Engine, subscription *relay.Subscription) error {
+func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *apply.Engine, subscription *relay.Subscription, flushes *flushTimer) error {
 	flusher, err := store.NewFlusher(ctx, conn)
 	if err != nil {
 		return err
@@ -145,7 +146,7 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 	defer markFile.Close()
 	return notify.RepeatPeriodically(ctx, flushPeriod, func() error {
 		committed := engine.GetCommitted()
-		if err := flusher.Flush(ctx, committed); err != nil {
+		if err := flushes.timeFlush(func() error { return flusher.Flush(ctx, committed) }); err != nil {
 			return err
 		}
 		if err := writeDurableMark(markFile, committed); err != nil {

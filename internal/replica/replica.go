@@ -181,7 +181,7 @@ func (n *node) openStore() (err error) {
 	}
 	n.serverConfig = postgres.Config{
 		Installation: installation, Directory: filepath.Join(n.directory, "store"), Superuser: store.Superuser,
-		Settings: settings, InitdbArguments: []string{"--data-checksums"},
+		Settings: settings, InitdbArguments: append(postgres.SelectWALSegmentSize(storeWALSegmentMebibytes, n.config.StoreSettings), "--data-checksums"),
 	}
 	n.server, err = postgres.Open(n.serverConfig)
 	n.fileGuard = store.NewFileGuard(n.server, n.getSizeRecordPath())

@@ -15,6 +15,8 @@ const (
 	maxClientConnections = 500
 	// serviceConnections covers exporters, seeding, table copies, maintenance and the gateway's own session.
 	serviceConnections = 64
+	// storeWALSegmentMebibytes is small enough for the checkpoints, which start at the end of a segment.
+	storeWALSegmentMebibytes = 64
 )
 
 // buildStoreSettings returns the store's parameters. StoreSettings may override any but those that a promise depends on.
@@ -34,8 +36,9 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		"wal_level": "minimal", "max_wal_senders": "0", "wal_init_zero": "off",
 		// The first scan after a mass update logs an image of every page. Apply stalls if that fills the buffers.
 		"wal_buffers": fmt.Sprintf("%dMB", min(max(postgres.GetMemoryBytes()>>20/128, 64), 256)),
-		// max_wal_size bounds the time of crash recovery, and the disk space (journal/store-checkpoints.md).
-		"max_wal_size": "1536MB", "min_wal_size": "1536MB", "checkpoint_timeout": "15min",
+		// A checkpoint starts after about 500 MB of WAL and ends soon, so that the crash recovery after a hang
+		// fits into the 10 s in which a stall must be resolved (journal/store-checkpoints.md).
+		"max_wal_size": "704MB", "min_wal_size": "704MB", "checkpoint_completion_target": "0.3", "checkpoint_timeout": "15min",
 		// The file guard reads the WAL of the last seconds, also after a checkpoint, to recognize truncations by VACUUM.
 		"wal_keep_size":             "512MB",
 		"max_locks_per_transaction": "256",

@@ -45,7 +45,7 @@ func (r *run) addPeerTarget(ctx context.Context, system string, index int) (targ
 	// A standby refuses to start with lower limits than its primary's.
 	settings, err := workload.QueryValue[map[string]string](ctx, r.writerDSN, `SELECT json_object_agg(name, current_setting(name)) FROM pg_settings
 		WHERE name IN ('max_connections', 'max_prepared_transactions', 'max_wal_senders', 'max_worker_processes', 'max_locks_per_transaction',
-			'max_wal_size', 'wal_buffers', 'checkpoint_timeout')`)
+			'min_wal_size', 'max_wal_size', 'wal_init_zero', 'wal_compression', 'wal_buffers', 'checkpoint_timeout')`)
 	if err != nil {
 		return target{}, err
 	}

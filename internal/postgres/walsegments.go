@@ -1,0 +1,19 @@
+package postgres
+
+import (
+	"strconv"
+	"strings"
+)
+
+// SelectWALSegmentSize returns the arguments of initdb for large WAL segments. Every flush of the WAL waits while a
+// segment is created, and that takes several flushes itself, so on a busy disk small segments limit the WAL's rate.
+//
+// The server requires room for two segments, so a user who sizes the WAL in userSettings gets the default segments.
+func SelectWALSegmentSize(mebibytes int, userSettings map[string]string) []string {
+	for name := range userSettings {
+		if strings.EqualFold(name, "min_wal_size") || strings.EqualFold(name, "max_wal_size") {
+			return nil
+		}
+	}
+	return []string{"--wal-segsize", strconv.Itoa(mebibytes)}
+}
