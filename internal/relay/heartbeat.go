@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"slipstream/internal/change"
+	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 )
 
@@ -170,7 +171,7 @@ func (t *heartbeatTracker) getInterval(pacing heartbeatPacing) time.Duration {
 
 // run performs one write at a time, until ctx ends.
 func (t *heartbeatTracker) run(ctx context.Context, logger *slog.Logger, pacing heartbeatPacing, write func(context.Context, heartbeat) error) {
-	var failures errorLog
+	var failures errorlog.Limiter
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		err := write(ctx, t.startWrite())
@@ -179,7 +180,7 @@ func (t *heartbeatTracker) run(ctx context.Context, logger *slog.Logger, pacing 
 		t.mutex.Unlock()
 		if err != nil {
 			if notify.Sleep(ctx, retryInterval) {
-				failures.warn(logger, "cannot write a heartbeat", err)
+				failures.Warn(logger, "cannot write a heartbeat", err)
 			}
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/change"
+	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/relay/wire"
 )
@@ -86,7 +87,7 @@ func (h *RetentionHold) Close() {
 
 // keepHold holds the relay at address, through reconnections, until ctx ends.
 func keepHold(ctx context.Context, config ClientConfig, address string, replies chan<- *wire.Reply) {
-	var failures errorLog
+	var failures errorlog.Limiter
 	hasReplied := false
 	for attempt := 0; attempt == 0 || notify.Sleep(ctx, retryInterval); attempt++ {
 		conn, err := config.connect(ctx, address, wire.Hello{Purpose: wire.PurposeHold})
@@ -100,7 +101,7 @@ func keepHold(ctx context.Context, config ClientConfig, address string, replies 
 			replies <- nil
 		}
 		if ctx.Err() == nil {
-			failures.warn(config.Logger, "cannot hold the relay's log", err)
+			failures.Warn(config.Logger, "cannot hold the relay's log", err)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
+	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
 	"slipstream/internal/source"
@@ -36,14 +37,14 @@ type forkError struct {
 // ingest keeps the log filled until ctx ends. A log is never continued across a gap: it is
 // replaced, and subscribers that the new one does not cover seed again.
 func (n *node) ingest(ctx context.Context) error {
-	var failures errorLog
+	var failures errorlog.Limiter
 	for err := n.origin.prepare(ctx); err != nil; err = n.origin.prepare(ctx) {
 		// A relay may come back with an empty disk during an outage of the primary.
 		if ctx.Err() != nil || !primary.IsUnavailable(err) {
 			return err
 		}
 		n.setPhase(admin.RelayStarting, err)
-		failures.warn(n.config.Logger, "waiting for the primary", err)
+		failures.Warn(n.config.Logger, "waiting for the primary", err)
 		notify.Sleep(ctx, retryInterval)
 	}
 	for {
@@ -53,7 +54,7 @@ func (n *node) ingest(ctx context.Context) error {
 		}
 		if err = n.repairLog(ctx, err); err != nil && ctx.Err() == nil {
 			n.setPhase(admin.RelayFailed, err)
-			failures.warn(n.config.Logger, "the relay has no usable log", err)
+			failures.Warn(n.config.Logger, "the relay has no usable log", err)
 			notify.Sleep(ctx, time.Second)
 		}
 	}
@@ -130,7 +131,7 @@ func (n *node) runFeed(ctx context.Context, log *changelog.Log) error {
 		background.Wait()
 	}()
 
-	var failures errorLog
+	var failures errorlog.Limiter
 	for retryDelay := retryInterval; ; retryDelay = min(retryDelay+retryInterval/2, time.Second) {
 		startTime := time.Now()
 		err := n.runSource(ctx, f)
@@ -142,7 +143,7 @@ func (n *node) runFeed(ctx context.Context, log *changelog.Log) error {
 		}
 		n.counters.sourceFailures.Add(1)
 		n.setPhase(admin.RelayConnecting, err)
-		failures.warn(n.config.Logger, "the source is disconnected", err)
+		failures.Warn(n.config.Logger, "the source is disconnected", err)
 		if time.Since(startTime) > time.Second {
 			retryDelay = 0
 		}

@@ -15,6 +15,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
 	"slipstream/internal/datadir"
+	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
 	"slipstream/internal/schema"
@@ -205,7 +206,7 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 	}
 	session := primary.NewSession(o.config.PrimaryDSN)
 	defer session.Close()
-	var failures errorLog
+	var failures errorlog.Limiter
 	nextAuditTime := time.Now().Add(minAuditInterval)
 	for ctx.Err() == nil {
 		err := session.Run(ctx, pollTimeout, func(ctx context.Context, conn *pgx.Conn) error {
@@ -217,7 +218,7 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 			return err
 		})
 		if notify.Sleep(ctx, pollInterval) && err != nil {
-			failures.warn(o.config.Logger, "cannot poll the primary for role changes, catalog writes and slot retention", err)
+			failures.Warn(o.config.Logger, "cannot poll the primary for role changes, catalog writes and slot retention", err)
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/relay/wire"
 )
@@ -32,11 +33,11 @@ type server struct {
 	token    string
 	logger   *slog.Logger
 	// getFeed returns the feed if it is streaming, and else the reason.
-	getFeed func() (*feed, error)
+	getFeed  func() (*feed, error)
+	failures errorlog.Limiter
 
 	mutex       sync.Mutex
 	subscribers map[*session]struct{}
-	failures    errorLog
 }
 
 // serve returns when ctx has ended and every connection is closed.
@@ -50,7 +51,7 @@ func (s *server) serve(ctx context.Context) {
 		if err != nil {
 			capacity.Release(1)
 			if notify.Sleep(ctx, retryInterval) {
-				s.warn("cannot accept a connection", err)
+				s.failures.Warn(s.logger, "cannot accept a connection", err)
 			}
 			continue
 		}
@@ -59,12 +60,6 @@ func (s *server) serve(ctx context.Context) {
 			s.handleConnection(ctx, socket)
 		})
 	}
-}
-
-func (s *server) warn(message string, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.failures.warn(s.logger, message, err)
 }
 
 func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
@@ -83,7 +78,7 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 	}
 	if err != nil {
 		if errors.Is(err, wire.ErrProtocol) || hello.Purpose != "" {
-			s.warn("denied a connection", fmt.Errorf("client %s: %w", getHost(socket.RemoteAddr().String()), err))
+			s.failures.Warn(s.logger, "denied a connection", fmt.Errorf("client %s: %w", getHost(socket.RemoteAddr().String()), err))
 		}
 		_ = conn.WriteReply(&wire.Reply{Refusal: &wire.Refusal{Code: wire.RefusalDenied, Message: err.Error()}})
 		return

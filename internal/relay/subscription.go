@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"slipstream/internal/change"
+	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/relay/wire"
 )
@@ -149,7 +150,7 @@ func (s *Subscription) setLastError(isConnected bool, err error) {
 // run connects and reconnects until ctx ends or the subscriber has to seed again.
 func (s *Subscription) run(ctx context.Context) error {
 	addresses := s.config.Addresses
-	var failures errorLog
+	var failures errorlog.Limiter
 	var refusedSince time.Time
 	for ctx.Err() == nil {
 		conn, errs := s.config.connectToAny(ctx, addresses, s.getProgress())
@@ -182,7 +183,7 @@ func (s *Subscription) run(ctx context.Context) error {
 			err = s.config.Validate()
 		}
 		s.setLastError(false, err)
-		failures.warn(s.config.Logger, "no relay can serve", err)
+		failures.Warn(s.config.Logger, "no relay can serve", err)
 		notify.Sleep(ctx, retryInterval)
 	}
 	return context.Cause(ctx)
