@@ -17,6 +17,7 @@ import (
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
+	"slipstream/internal/change/changetest"
 )
 
 var errFinished = errors.New("the last commit is published")
@@ -115,13 +116,13 @@ type scenario struct {
 	store     *modelStore
 	publisher *checkingPublisher
 	engine    *Engine
-	log       channelLog
+	log       changetest.ChannelLog
 	sentCount int
 	result    chan error
 }
 
 func newScenario(t *testing.T, config Config) *scenario {
-	s := &scenario{t: t, primary: newModelPrimary(1, 1), store: newModelStore(1, 0), log: make(channelLog), result: make(chan error, 1)}
+	s := &scenario{t: t, primary: newModelPrimary(1, 1), store: newModelStore(1, 0), log: make(changetest.ChannelLog), result: make(chan error, 1)}
 	s.publisher = &checkingPublisher{store: s.store, primary: s.primary}
 	config.Store, config.Log, config.Publisher, config.SpillDirectory = s.store, s.log, s.publisher, t.TempDir()
 	config.Logger = slog.New(slog.DiscardHandler)

@@ -281,15 +281,3 @@ func (l *pacedLog) Next(ctx context.Context) ([]change.Record, error) {
 	l.records = l.records[count:]
 	return records, nil
 }
-
-// channelLog delivers the records that a test sends.
-type channelLog chan []change.Record
-
-func (l channelLog) Next(ctx context.Context) ([]change.Record, error) {
-	select {
-	case records := <-l:
-		return records, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}

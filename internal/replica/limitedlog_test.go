@@ -1,28 +1,17 @@
 package replica
 
 import (
-	"context"
 	"testing"
 	"testing/synctest"
 
 	"slipstream/internal/change"
+	"slipstream/internal/change/changetest"
 )
-
-type channelLog chan []change.Record
-
-func (l channelLog) Next(ctx context.Context) ([]change.Record, error) {
-	select {
-	case records := <-l:
-		return records, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
 
 func TestLimitedLogStopsExactlyAtItsLimit(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		source := make(channelLog, 1)
+		source := make(changetest.ChannelLog, 1)
 		log := newLimitedLog(source, 10)
 		_ = log.Publish(t.Context(), 10)
 		// This goroutine stands for an engine.
