@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
+	"slipstream/internal/processors"
 	"slipstream/internal/queue"
 )
 
@@ -115,7 +115,7 @@ type Engine struct {
 
 // New returns an Engine that has not started.
 func New(config Config) *Engine {
-	processorCount := runtime.GOMAXPROCS(0)
+	processorCount := processors.GetCount()
 	config.MaxWorkers = cmp.Or(config.MaxWorkers, DefaultMaxWorkers)
 	workersPerReplay := cmp.Or(config.WorkersPerTransaction, min(max(processorCount, 2), maxWorkersPerReplay))
 	config.WorkersPerTransaction = cmp.Or(config.WorkersPerTransaction, min(max(processorCount, 2), 4))

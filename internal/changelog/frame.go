@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"runtime"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
 	"slipstream/internal/change"
+	"slipstream/internal/processors"
 )
 
 // ErrCorrupt is wrapped by every error that reports a damaged frame or file.
@@ -71,7 +71,7 @@ func (f Frame) RawSize() int { return int(binary.BigEndian.Uint32(f[28:])) }
 var (
 	getCompressor = sync.OnceValue(func() *zstd.Encoder {
 		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(1<<20), zstd.WithEncoderConcurrency(min(4, runtime.GOMAXPROCS(0))))
+			zstd.WithWindowSize(1<<20), zstd.WithEncoderConcurrency(min(4, processors.GetCount())))
 		if err != nil {
 			panic(err)
 		}
@@ -79,7 +79,7 @@ var (
 	})
 	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
 		decoder, err := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(MaxPayloadBytes),
-			zstd.WithDecoderConcurrency(runtime.GOMAXPROCS(0)))
+			zstd.WithDecoderConcurrency(processors.GetCount()))
 		if err != nil {
 			panic(err)
 		}

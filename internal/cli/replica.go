@@ -37,6 +37,7 @@ func newReplicaCommand() *cobra.Command {
 	flags.Var((*countValue)(&config.WorkersPerTransaction), "workers-per-transaction", "workers that share one large transaction (default: 2 to 4, by the number of cores; up to 16 if it was open at a restart)")
 	flags.Var((*sizeValue)(&config.QueueBytes), "queue-bytes", "memory for the changes of open transactions, beyond which they spill to disk (default 32 MiB)")
 	flags.DurationVar(&config.MaxSnapshotAge, "max-snapshot-age", gateway.DefaultMaxSnapshotAge, "age at which a client's transaction is ended")
+	flags.BoolVar(&config.DisableCPUPinning, "no-cpu-pinning", false, "never pin busy sessions and their backends to CPUs, which makes point queries slower")
 	flags.Var((*mapValue)(&config.StoreSettings), "store-setting", "PostgreSQL parameter of the store (repeatable)")
 	flags.StringSliceVar(&config.Schema.IncludeTables, "include-table", nil, "replicate only the tables that match these `patterns`: table or schema.table, with * as a wildcard")
 	flags.StringSliceVar(&config.Schema.ExcludeTables, "exclude-table", nil, "do not replicate the tables that match these `patterns`")

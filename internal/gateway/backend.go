@@ -1,8 +1,7 @@
 package gateway
 
 import (
-	"net"
-
+	"slipstream/internal/gateway/transport"
 	"slipstream/internal/snapshot"
 )
 
@@ -94,7 +93,7 @@ var boundaries = [boundaryCount]struct{ name, sql string }{
 
 // backend is a session's connection to the store, with the requests that are queued or in flight.
 type backend struct {
-	conn       net.Conn
+	conn       *transport.Socket
 	reader     messageReader
 	socketPath string
 	processID  uint32

@@ -52,12 +52,11 @@ func (s *session) connectBackend() bool {
 		s.refuseConnection("its store is not running")
 		return false
 	}
-	conn, err := newRawSocket(dialed, s.server.waitPolicy)
+	conn, err := s.poller.Adopt(dialed)
 	if err != nil {
 		s.refuseConnection("could not set up a connection to its store: " + err.Error())
 		return false
 	}
-	conn.peer, s.socket.peer = s.socket, conn
 	b.conn, b.reader, b.socketPath = conn, newMessageReader(conn, backendBufferSize), s.login.store.SocketPath
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	fields := []string{encodeUint32(protocolVersion)}

@@ -158,11 +158,11 @@ func (s *session) beginRead(demand snapshot.Demand) {
 }
 
 // runWait calls wait with a context that a cancel request, an interruption or a termination ends.
-func (s *session) runWait(wait func(context.Context) error) error {
+func (s *session) runWait(wait func(context.Context) error) (err error) {
 	s.flushClient()
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
-	s.mutex.Lock()
+	s.poller.Lock(&s.mutex)
 	s.cancelWait = cancel
 	s.mutex.Unlock()
 	if cause := s.termination.Load(); cause != nil {
@@ -170,7 +170,8 @@ func (s *session) runWait(wait func(context.Context) error) error {
 	}
 	startedAt := time.Now()
 	defer func() { s.server.metrics.waitSeconds.Observe(time.Since(startedAt).Seconds()) }()
-	return wait(ctx)
+	s.poller.RunBlocking(func() { err = wait(ctx) })
+	return err
 }
 
 // openReadingBlock queues the import, so that it shares one write with the client's query.
@@ -231,7 +232,9 @@ func (s *session) importClientSnapshot(snapshotID string) {
 		return
 	}
 	// If the import succeeds, the exporting transaction was open throughout, so this is its lease.
-	exporterLease, err := s.server.findExporterLease(snapshotID)
+	var exporterLease *snapshot.Lease
+	var err error
+	s.poller.RunBlocking(func() { exporterLease, err = s.server.findExporterLease(snapshotID) })
 	next := &block{session: s, isShared: true}
 	if err == nil {
 		next.lease, err = exporterLease.Share(demand, next)
@@ -328,7 +331,7 @@ func (s *session) replaceBlock(next *block) {
 	if next != nil {
 		next.startedAt = time.Now()
 	}
-	s.mutex.Lock()
+	s.poller.Lock(&s.mutex)
 	previous := s.block.Swap(next)
 	s.mutex.Unlock()
 	if previous != nil && previous.lease != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 func TestAuthentication(t *testing.T) {
@@ -102,7 +103,7 @@ func TestTLSWithChannelBinding(t *testing.T) {
 	}
 	r.expectLoginError("28P01", keywords, "password=wrong")
 
-	remoteServer, remoteClient := openTCPPair(t)
+	remoteServer, remoteClient := testsupport.OpenTCPPair(t)
 	go r.server.serveConnection(t.Context(), remoteConn{remoteServer})
 	startup, _ := (&pgproto3.StartupMessage{ProtocolVersion: protocolVersion, Parameters: map[string]string{"user": "reader"}}).Encode(nil)
 	_, _ = remoteClient.Write(startup)

@@ -87,6 +87,9 @@ func startReplica(t testing.TB, configure ...func(*Config)) *testReplica {
 	if r.server, err = Listen(config); err != nil {
 		t.Fatal(err)
 	}
+	if strings.HasPrefix(t.Name(), "TestOnLoops/") {
+		r.server.loops.PinsEverySession = true
+	}
 	publisherCtx, stopPublisher := context.WithCancel(context.Background())
 	serverCtx, stopServer := context.WithCancel(context.Background())
 	r.stop = stopServer

@@ -112,5 +112,5 @@ func (s *session) terminate(cause *sqlError) {
 	}
 	s.mutex.Unlock()
 	// The session may have replaced the deadlines just before it would have seen the cause.
-	time.AfterFunc(2*closeTimeout, func() { _ = s.socket.Close() })
+	time.AfterFunc(2*closeTimeout, s.socket.Shutdown)
 }

@@ -4,6 +4,7 @@ import "github.com/prometheus/client_golang/prometheus"
 
 type metrics struct {
 	sessions          prometheus.Gauge
+	pinnedSessions    prometheus.Gauge
 	failedLogins      prometheus.Counter
 	importedSnapshots prometheus.Counter
 	reusedSnapshots   prometheus.Counter
@@ -18,6 +19,7 @@ func newMetrics() metrics {
 	}
 	return metrics{
 		sessions:          prometheus.NewGauge(prometheus.GaugeOpts{Name: prefix + "sessions", Help: "Open client sessions."}),
+		pinnedSessions:    prometheus.NewGauge(prometheus.GaugeOpts{Name: prefix + "pinned_sessions", Help: "Busy sessions that are pinned to a CPU with their backends."}),
 		failedLogins:      newCounter("failed_logins_total", "Connections that failed password authentication."),
 		importedSnapshots: newCounter("snapshot_imports_total", "Client transactions that imported a snapshot."),
 		reusedSnapshots:   newCounter("snapshot_reuses_total", "Client transactions that reused their session's previous import."),
@@ -35,7 +37,7 @@ func (m metrics) register(registerer prometheus.Registerer) error {
 	if registerer == nil {
 		return nil
 	}
-	for _, collector := range []prometheus.Collector{m.sessions, m.failedLogins, m.importedSnapshots, m.reusedSnapshots, m.refusals, m.waitSeconds} {
+	for _, collector := range []prometheus.Collector{m.sessions, m.pinnedSessions, m.failedLogins, m.importedSnapshots, m.reusedSnapshots, m.refusals, m.waitSeconds} {
 		if err := registerer.Register(collector); err != nil {
 			return err
 		}

@@ -25,8 +25,6 @@ func (s *session) drain() bool {
 		return !s.hasError
 	}
 	s.isExecuting.Store(true)
-	s.server.waitPolicy.executingCount.Add(1)
-	defer s.server.waitPolicy.executingCount.Add(-1)
 	if !b.requests[len(b.requests)-1].isSyncPoint() {
 		b.queue('S', responseDiscard)
 	}

@@ -33,8 +33,6 @@ import (
 	"log/slog"
 	"maps"
 	"net"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,6 +41,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"slipstream/internal/errorlog"
+	"slipstream/internal/gateway/transport"
 	"slipstream/internal/snapshot"
 )
 
@@ -80,9 +80,12 @@ type Config struct {
 	// MaxSnapshotAge is how long one transaction may last.
 	MaxSnapshotAge time.Duration
 	MaxConnections int
-	Publisher      *snapshot.Publisher
-	Logger         *slog.Logger
-	Registerer     prometheus.Registerer
+	// DisableCPUPinning keeps busy sessions and their backends off the event loops. That costs point queries a third or more of
+	// their throughput, and is for machines whose CPUs something else assigns (journal/gateway-speed.md).
+	DisableCPUPinning bool
+	Publisher         *snapshot.Publisher
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 	// Store returns the store's address, or the reason why it accepts no clients.
 	Store func() (StoreAddress, error)
 }
@@ -99,7 +102,10 @@ type Server struct {
 	mockSaltKey string
 	catalog     *catalog
 	metrics     metrics
-	waitPolicy  *waitPolicy
+	// failures limits the warnings that every connection could repeat.
+	failures errorlog.Limiter
+	// loops is nil if Config.DisableCPUPinning is set.
+	loops *transport.LoopPool
 
 	defaultMaxStaleness atomic.Int64
 	isDraining          atomic.Bool
@@ -134,11 +140,13 @@ func Listen(config Config) (*Server, error) {
 		mockSaltKey:   rand.Text(),
 		catalog:       newCatalog(config.Store),
 		metrics:       newMetrics(),
-		waitPolicy:    newWaitPolicy(runtime.GOMAXPROCS(0)),
 		largeMessages: semaphore.NewWeighted(largeMessageBudget),
 		sockets:       semaphore.NewWeighted(int64(config.MaxConnections + maxHandshakes)),
 		logins:        semaphore.NewWeighted(int64(config.MaxConnections)),
 		sessions:      make(map[uint32]*session),
+	}
+	if !config.DisableCPUPinning {
+		s.loops = transport.NewLoopPool()
 	}
 	s.SetDefaultMaxStaleness(DefaultMaxStaleness)
 	if config.TLSCertFile != "" || config.TLSKeyFile != "" {
@@ -187,14 +195,13 @@ func (s *Server) Serve(ctx context.Context) error {
 	monitorCtx, stopMonitor := context.WithCancel(context.WithoutCancel(ctx))
 	var monitor sync.WaitGroup
 	monitor.Go(func() { s.monitorSessions(monitorCtx) })
-	monitor.Go(func() { s.waitPolicy.sampleIdleCPUs(monitorCtx) })
 	context.AfterFunc(ctx, func() { _ = s.listener.Close() })
 
 	for ctx.Err() == nil {
 		conn, err := s.listener.Accept()
 		switch {
 		case err != nil && ctx.Err() == nil:
-			s.config.Logger.Warn("the gateway could not accept a connection", "error", err)
+			s.failures.Warn(s.config.Logger, "the gateway could not accept a connection", err)
 			time.Sleep(acceptRetryDelay)
 		case err != nil:
 		case !s.sockets.TryAcquire(1):
@@ -236,20 +243,15 @@ func (s *Server) drainSessions() {
 }
 
 func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
-	socket, err := newRawSocket(conn, s.waitPolicy)
+	poller, socket, err := adoptClient(conn)
 	if err != nil {
-		s.config.Logger.Warn("the gateway could not set up a connection", "error", err)
+		s.failures.Warn(s.config.Logger, "the gateway could not set up a connection", err)
 		return
 	}
-	client := &session{server: s, socket: socket, client: socket, acceptedAt: time.Now()}
+	defer poller.Close()
+	client := &session{server: s, poller: poller, socket: socket, client: socket, acceptedAt: time.Now()}
 	defer client.close()
-	defer func() {
-		// One client's input must not end the replica, which also applies changes.
-		if recovered := recover(); recovered != nil {
-			s.config.Logger.Error("a gateway session panicked", "panic", recovered, "stack", string(debug.Stack()))
-			client.abort(newError(codeInternalError, "internal error in the gateway"))
-		}
-	}()
+	defer client.recoverFromPanic()
 	if !client.authenticate(ctx) {
 		return
 	}
@@ -265,6 +267,19 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 	defer s.removeSession(client)
 	client.flushClient()
 	client.run()
+}
+
+// adoptClient closes conn if it fails.
+func adoptClient(conn net.Conn) (*transport.Poller, *transport.Socket, error) {
+	poller, err := transport.NewPoller()
+	if err != nil {
+		return nil, nil, errors.Join(err, conn.Close())
+	}
+	socket, err := poller.Adopt(conn)
+	if err != nil {
+		poller.Close()
+	}
+	return poller, socket, err
 }
 
 func (s *Server) addSession(added *session) {

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"net"
 	"os"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/gateway/transport"
 )
 
 const (
@@ -26,14 +28,16 @@ const (
 	closeTimeout = 200 * time.Millisecond
 )
 
-// session relays one client to one backend of the store, on one goroutine.
+// session relays one client to one backend of the store, on its goroutine or, while it is busy, on an
+// event loop. It must therefore wait for anything but its sockets through poller.
 //
 // A group is the client's messages up to a Sync, or one simple query. Methods that return a bool
 // report whether the group is still free of errors; the client has then been sent the error.
 type session struct {
 	server *Server
+	poller *transport.Poller
 	// socket is the TCP connection under client. Other goroutines only set its deadlines.
-	socket *rawSocket
+	socket *transport.Socket
 	client net.Conn
 
 	clientReader         messageReader
@@ -77,10 +81,33 @@ type session struct {
 
 // run relays messages until the client leaves or a fatal error occurs.
 func (s *session) run() {
+	s.poller.EnableLoops(s.server.loops, s.backend.conn, int(s.backend.processID), s.wake)
+	for isOpen := true; isOpen && s.relayMessages(); {
+		if err := s.poller.RunOnLoop(func() {
+			defer s.recoverFromPanic()
+			s.server.metrics.pinnedSessions.Inc()
+			defer s.server.metrics.pinnedSessions.Dec()
+			isOpen = s.relayMessages()
+		}); err != nil {
+			s.server.failures.Warn(s.server.config.Logger, "could not pin a busy session and its backend to a CPU", err)
+		}
+	}
+}
+
+// recoverFromPanic keeps one client's input from ending the replica, which also applies changes.
+func (s *session) recoverFromPanic() {
+	if recovered := recover(); recovered != nil {
+		s.server.config.Logger.Error("a gateway session panicked", "panic", recovered, "stack", string(debug.Stack()))
+		s.abort(newError(codeInternalError, "internal error in the gateway"))
+	}
+}
+
+// relayMessages returns true if the session has to move to or from a loop, and false if it has ended.
+func (s *session) relayMessages() (shouldMove bool) {
 	for s.fatalError == nil {
-		message := s.readMessage()
+		message, shouldMove := s.readMessage()
 		if message == nil || message[0] == 'X' {
-			return
+			return shouldMove
 		}
 		if !s.isInGroup {
 			s.isInGroup, s.isBusy = true, time.Since(s.answeredAt) < retentionTime
@@ -96,11 +123,12 @@ func (s *session) run() {
 			s.clientReader.resize(max(clientBufferSize, len(s.clientReader.unread())))
 		}
 	}
+	return false
 }
 
 // readMessage returns the next client message, which is valid until the next call, or nil.
 // The backend is idle whenever the session waits for its client.
-func (s *session) readMessage() []byte {
+func (s *session) readMessage() (message []byte, shouldMove bool) {
 	reader := &s.clientReader
 	for s.fatalError == nil {
 		if cause := s.termination.Load(); cause != nil {
@@ -115,13 +143,16 @@ func (s *session) readMessage() []byte {
 			}
 			if size <= len(unread) {
 				reader.start += size
-				return unread[:size]
+				return unread[:size], false
 			}
 		}
 		s.drain()
 		s.flushClient()
 		if s.server.isDraining.Load() && !s.isInGroup && !s.transaction.isExplicit && time.Since(s.acceptedAt) > newSessionGraceTime {
 			s.abort(errShutdown)
+		}
+		if s.poller.ShouldMove(size > largeMessageSize) {
+			return nil, s.fatalError == nil
 		}
 		if s.reserveMessageMemory(size); s.fatalError != nil {
 			break
@@ -134,7 +165,7 @@ func (s *session) readMessage() []byte {
 			break
 		}
 	}
-	return nil
+	return nil, false
 }
 
 func (s *session) reserveMessageMemory(size int) {
@@ -196,6 +227,7 @@ func (s *session) finishGroup() {
 		return
 	}
 	s.hasError, s.isInGroup, s.answeredAt = false, false, time.Now()
+	s.poller.CountRequest(s.answeredAt)
 	s.clientOutput = appendMessage(s.clientOutput, 'Z', s.transaction.getStatus())
 	s.flushClient()
 }

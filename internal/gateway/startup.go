@@ -51,7 +51,7 @@ func (s *session) authenticate(ctx context.Context) bool {
 	default:
 		if s.login, err = s.server.catalog.findLogin(strings.ToValidUTF8(name, "?")); err != nil {
 			s.refuseConnection("its store does not answer")
-			s.server.config.Logger.Warn("could not look up a role", "error", err)
+			s.server.failures.Warn(s.server.config.Logger, "could not look up a role", err)
 		}
 	}
 	s.login.name, s.login.parameters, s.login.store = name, parameters, store

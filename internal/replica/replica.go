@@ -48,6 +48,7 @@ type Config struct {
 	// ReaderPasswordFile enables the local role slipstream_reader, which reads every table.
 	ReaderPasswordFile string
 	MaxSnapshotAge     time.Duration
+	DisableCPUPinning  bool
 	// AdminToken admits operators on other machines to the endpoints of package operator.
 	AdminToken string
 	// DrainDelay is the time at shutdown for which /readyz fails while clients are still admitted,
@@ -125,7 +126,7 @@ func Run(ctx context.Context, config Config) error {
 	registry.MustRegister(statusCollector{n})
 	if n.gateway, err = gateway.Listen(gateway.Config{
 		ListenAddress: config.ListenAddress, TLSCertFile: config.TLSCertFile, TLSKeyFile: config.TLSKeyFile,
-		MaxSnapshotAge: config.MaxSnapshotAge, MaxConnections: maxClientConnections,
+		MaxSnapshotAge: config.MaxSnapshotAge, MaxConnections: maxClientConnections, DisableCPUPinning: config.DisableCPUPinning,
 		Publisher: n.publisher, Store: n.getStoreAddress, Logger: n.logger, Registerer: registry,
 	}); err != nil {
 		return err

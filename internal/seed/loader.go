@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -16,6 +15,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/primary"
+	"slipstream/internal/processors"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed/scan"
 )
@@ -175,7 +175,7 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, copied chan
 	}
 	var nextIndex atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(len(tasks), maxCopyWorkers, runtime.GOMAXPROCS(0), int(totalBytes>>22)+1) {
+	for range min(len(tasks), maxCopyWorkers, processors.GetCount(), int(totalBytes>>22)+1) {
 		group.Go(func() error {
 			reader, err := l.snapshot.OpenReader(ctx)
 			if err != nil {
@@ -238,7 +238,7 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 // finishTables builds the indexes of each copied table, and then freezes and analyzes it, so that
 // the first readers set no hint bits and index-only scans work at once.
 func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) error {
-	pool := newStorePool(min(maxStepWorkers, runtime.GOMAXPROCS(0)), func(ctx context.Context) (*pgx.Conn, error) {
+	pool := newStorePool(min(maxStepWorkers, processors.GetCount()), func(ctx context.Context) (*pgx.Conn, error) {
 		return connectStore(ctx, l.config, l.database)
 	})
 	defer pool.close()

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"slipstream/internal/change"
@@ -30,8 +31,8 @@ type Lease struct {
 	position    change.Position
 	isImporting bool // the lease keeps the snapshot's exporter open
 
-	// Written by the holder under publisher.mutex.
-	freshAsOf, arrivedAt, grantedAt Instant
+	freshAsOf            atomic.Int64 // an Instant
+	arrivedAt, grantedAt Instant
 
 	isRevoked bool // guarded by publisher.mutex
 }
@@ -88,8 +89,9 @@ func (p *Publisher) grantLease(demand Demand, reader Reader, arrivedAt, now Inst
 	}
 	lease := &Lease{
 		publisher: p, reader: reader, snapshot: current.snapshot, position: current.position, isImporting: true,
-		freshAsOf: current.freshAsOf, arrivedAt: arrivedAt, grantedAt: now,
+		arrivedAt: arrivedAt, grantedAt: now,
 	}
+	lease.freshAsOf.Store(int64(current.freshAsOf))
 	current.snapshot.exporter.importCount.Add(1)
 	p.leases[lease] = struct{}{}
 	return lease, current
@@ -112,26 +114,24 @@ func (l *Lease) FinishImport() {
 // Renew reports whether TryAcquire(demand) would return the leased snapshot again.
 // If so, the lease counts as granted now.
 func (l *Lease) Renew(demand Demand) bool {
-	if l.publisher.state.Load().snapshot != l.snapshot {
-		return false
-	}
+	// It needs no mutex: the lease stays registered, so a later barrier or withdrawal finds it.
 	now := Now()
-	l.publisher.mutex.Lock()
-	defer l.publisher.mutex.Unlock()
 	current := l.publisher.state.Load()
 	if current.snapshot != l.snapshot || current.hasBarrier || !demand.isMetBy(l.position, current.freshAsOf, now, now) {
 		return false
 	}
-	l.freshAsOf, l.arrivedAt, l.grantedAt = current.freshAsOf, now, now
+	l.freshAsOf.Store(int64(current.freshAsOf))
+	l.arrivedAt, l.grantedAt = now, now
 	return true
 }
 
 // CheckDemand returns a *RefusedError unless the snapshot met demand when the lease was granted.
 func (l *Lease) CheckDemand(demand Demand) error {
-	if demand.isMetBy(l.position, l.freshAsOf, l.arrivedAt, l.grantedAt) {
+	freshAsOf := Instant(l.freshAsOf.Load())
+	if demand.isMetBy(l.position, freshAsOf, l.arrivedAt, l.grantedAt) {
 		return nil
 	}
-	return demand.explainRefusal(l.position, l.freshAsOf, l.grantedAt)
+	return demand.explainRefusal(l.position, freshAsOf, l.grantedAt)
 }
 
 // Share returns another lease on the same snapshot, for a reader that imports it from the holder's
@@ -143,7 +143,8 @@ func (l *Lease) Share(demand Demand, reader Reader) (*Lease, error) {
 	if _, isHeld := p.leases[l]; !isHeld || l.isRevoked || p.state.Load().hasBarrier {
 		return nil, &RevokedError{Reason: "the transaction that exported the snapshot has ended or is being ended"}
 	}
-	shared := &Lease{publisher: p, reader: reader, snapshot: l.snapshot, position: l.position, freshAsOf: l.freshAsOf, arrivedAt: now, grantedAt: now}
+	shared := &Lease{publisher: p, reader: reader, snapshot: l.snapshot, position: l.position, arrivedAt: now, grantedAt: now}
+	shared.freshAsOf.Store(l.freshAsOf.Load())
 	if err := shared.CheckDemand(demand); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package testsupport
 
 import (
 	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -30,4 +31,18 @@ func WriteFile(t testing.TB, name, content string) string {
 	path := filepath.Join(t.TempDir(), name)
 	RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
+}
+
+// OpenTCPPair returns both ends of a loopback connection that lasts until the test ends.
+func OpenTCPPair(t testing.TB) (accepted *net.TCPConn, dialed net.Conn) {
+	t.Helper()
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	RequireNoError(t, err)
+	defer listener.Close()
+	dialed, err = net.Dial("tcp", listener.Addr().String())
+	RequireNoError(t, err)
+	accepted, err = listener.AcceptTCP()
+	RequireNoError(t, err)
+	t.Cleanup(func() { _, _ = accepted.Close(), dialed.Close() })
+	return accepted, dialed
 }

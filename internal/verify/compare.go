@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/change"
+	"slipstream/internal/processors"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed/scan"
 )
@@ -59,7 +59,7 @@ func newComparer(ctx context.Context, primary, store *scan.Snapshot) (_ *compare
 		return nil, err
 	}
 	for side, snapshot := range []*scan.Snapshot{primarySide: primary, replicaSide: store} {
-		for range min(maxReadersPerSide, max(1, runtime.GOMAXPROCS(0)/4)) {
+		for range min(maxReadersPerSide, max(1, processors.GetCount()/4)) {
 			reader, err := snapshot.OpenReader(ctx)
 			if err != nil {
 				c.close()
