@@ -168,6 +168,9 @@ func (s *session) runWait(wait func(context.Context) error) (err error) {
 	if cause := s.termination.Load(); cause != nil {
 		return cause
 	}
+	if s.isCanceled.Load() {
+		return errCanceledByUser
+	}
 	startedAt := time.Now()
 	defer func() { s.server.metrics.waitSeconds.Observe(time.Since(startedAt).Seconds()) }()
 	s.poller.RunBlocking(func() { err = wait(ctx) })

@@ -163,6 +163,14 @@ func TestCancelRequest(t *testing.T) {
 		t.Fatal(err)
 	}
 	client.expectResponse("canceled wait", "!57014 I")
+
+	// The request arrives before the wait has begun.
+	client.send(&pgproto3.Parse{Query: "SHOW work_mem"}, &pgproto3.Flush{})
+	if _, err := client.conn.ReceiveMessage(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	r.server.cancelStatement(client.conn.PID(), client.conn.SecretKey())
+	client.expectPipeline([]string{readCounter}, "!57014 I")
 	client.expect("RESET ALL; "+readCounter, "1 I")
 }
 

@@ -74,6 +74,7 @@ func (s *session) wake() { _ = s.socket.SetReadDeadline(time.Unix(1, 0)) }
 func (s *session) cancelStatement() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.isCanceled.Store(true)
 	s.cancelWork(errCanceledByUser)
 }
 

@@ -74,6 +74,8 @@ type session struct {
 	// State that other goroutines use to interrupt the session.
 	block       atomic.Pointer[block] // written under mutex
 	isExecuting atomic.Bool           // the backend has unanswered requests
+	// isCanceled is set from a cancel request to the next group, so that it also ends a wait that starts later.
+	isCanceled  atomic.Bool
 	termination atomic.Pointer[sqlError]
 	mutex       sync.Mutex
 	cancelWait  context.CancelCauseFunc // ends the wait for a snapshot; guarded by mutex
@@ -111,6 +113,7 @@ func (s *session) relayMessages() (shouldMove bool) {
 		}
 		if !s.isInGroup {
 			s.isInGroup, s.isBusy = true, time.Since(s.answeredAt) < retentionTime
+			s.isCanceled.Store(false)
 		}
 		if len(s.backend.output)+len(message) > maxQueuedBytes {
 			s.drain()
