@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 
 const (
 	readRoundCount = 3
+	// readWarmUpTime covers preparing the query, and the time until the gateway pins a busy session.
+	readWarmUpTime = 150 * time.Millisecond
 	// fetchedRowCount is the size of the scan that returns its rows to the client.
 	fetchedRowCount = 100_000
 )
@@ -81,29 +84,35 @@ func (r *run) startBookings() (stop func() error) {
 	})
 }
 
-// measureThroughput returns the queries per second of closed-loop clients. Connecting and preparing are not timed.
+// measureThroughput returns the queries per second of closed-loop clients. They start together, after
+// connecting, and their first readWarmUpTime is not timed.
 func (r *run) measureThroughput(dsn string, clientCount int, query workload.Query, duration time.Duration) (float64, error) {
 	rates := make([]float64, clientCount)
 	group, ctx := errgroup.WithContext(r.ctx)
+	var connecting sync.WaitGroup
+	connecting.Add(clientCount)
 	for index := range clientCount {
 		group.Go(func() error {
 			conn, err := workload.Connect(ctx, dsn)
-			if err != nil {
+			if connecting.Done(); err != nil {
 				return err
 			}
 			defer conn.Close(ctx)
+			connecting.Wait()
 			random := r.workload.NewRandom(rand.Uint64())
-			if err := query(ctx, conn, random); err != nil {
-				return err
-			}
-			startTime, queryCount := time.Now(), 0
-			for ; queryCount == 0 || time.Since(startTime) < duration; queryCount++ {
-				if err := query(ctx, conn, random); err != nil {
-					return err
+			repeatQuery := func(duration time.Duration) (float64, error) {
+				startTime, queryCount := time.Now(), 0
+				for ; queryCount == 0 || time.Since(startTime) < duration; queryCount++ {
+					if err := query(ctx, conn, random); err != nil {
+						return 0, err
+					}
 				}
+				return float64(queryCount) / time.Since(startTime).Seconds(), nil
 			}
-			rates[index] = float64(queryCount) / time.Since(startTime).Seconds()
-			return nil
+			if _, err = repeatQuery(readWarmUpTime); err == nil {
+				rates[index], err = repeatQuery(duration)
+			}
+			return err
 		})
 	}
 	err := group.Wait()
