@@ -31,14 +31,14 @@ type eventWaiter struct {
 // wait returns the next events, or none after tickInterval, and the time.
 func (w *eventWaiter) wait(hasExecutingBackend bool) (events []unix.EpollEvent, now time.Time) {
 	if hasExecutingBackend {
-		return w.poll(tickInterval), time.Now()
+		return w.sleep(), time.Now()
 	}
 	startedAt := time.Now()
 	if w.maySpin && w.lastIdleTime < maxSpinTime && startedAt.After(w.backoffEnd) {
 		events = w.spin(startedAt)
 	}
 	if len(events) == 0 {
-		events = w.poll(tickInterval)
+		events = w.sleep()
 	}
 	now = time.Now()
 	w.lastIdleTime = now.Sub(startedAt)
@@ -46,12 +46,12 @@ func (w *eventWaiter) wait(hasExecutingBackend bool) (events []unix.EpollEvent, 
 }
 
 func (w *eventWaiter) spin(startedAt time.Time) []unix.EpollEvent {
-	events := w.poll(0)
+	events := w.poll()
 	if len(events) > 0 {
 		return events
 	}
 	switchCount := countContextSwitches()
-	for now := startedAt; len(events) == 0 && now.Sub(startedAt) < maxSpinTime; events = w.poll(0) {
+	for now := startedAt; len(events) == 0 && now.Sub(startedAt) < maxSpinTime; events = w.poll() {
 		previous := now
 		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 		now = time.Now()
@@ -69,11 +69,19 @@ func countContextSwitches() int64 {
 	return int64(usage.Nivcsw) //nolint:unconvert // The field has 32 bits on some architectures.
 }
 
-// poll keeps the goroutine's processor. The runtime's preemption signal interrupts it, which is its only error.
-func (w *eventWaiter) poll(timeout time.Duration) []unix.EpollEvent {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.epoll),
-		uintptr(unsafe.Pointer(&w.events)), uintptr(len(w.events)), uintptr(timeout.Milliseconds()), 0, 0)
+// poll does not wait, and is not announced to Go's scheduler.
+func (w *eventWaiter) poll() []unix.EpollEvent {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.epoll), uintptr(unsafe.Pointer(&w.events)), uintptr(len(w.events)), 0, 0, 0)
 	if errno != 0 {
+		return nil
+	}
+	return w.events[:count]
+}
+
+// sleep is announced to Go's scheduler, so that a garbage collection need not wait until the loop gets its CPU.
+func (w *eventWaiter) sleep() []unix.EpollEvent {
+	count, err := unix.EpollWait(w.epoll, w.events[:], int(tickInterval.Milliseconds()))
+	if err != nil { // EINTR
 		return nil
 	}
 	return w.events[:count]
