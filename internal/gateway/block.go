@@ -15,7 +15,9 @@ import (
 const (
 	// retentionTime bounds both how long a block can start further transactions of the client,
 	// and so how far now() can lag inside a view, and how long an idle session keeps it.
-	retentionTime       = 25 * time.Millisecond
+	retentionTime = 25 * time.Millisecond
+	// backToBackTime is the idle time below which a session retains its block even if snapshots change faster.
+	backToBackTime      = 2 * time.Millisecond
 	maxRollbackAttempts = 4
 
 	// READ COMMITTED holds no snapshot between statements.
@@ -291,8 +293,16 @@ func (s *session) verifyBlock() bool {
 // canRetainBlock reports whether the client could not tell the block from a new one.
 func (s *session) canRetainBlock(current *block) bool {
 	t := &s.transaction
-	return s.isBusy && current.lease != nil && !current.isShared && !current.hasNamedPortal &&
+	return current.lease != nil && !current.isShared && !current.hasNamedPortal &&
 		!t.needsCommit && !t.hasSavepoint && !t.isFailed && current.getInterruption() == nil
+}
+
+// predictBlockReuse reports whether the next transaction will probably come in time to use a block on
+// snapshotID. If it does not, the block's rollback costs a timer and a round trip of its own.
+func (s *session) predictBlockReuse(snapshotID string) bool {
+	isUnchanged := snapshotID == s.previousSnapshotID
+	s.previousSnapshotID = snapshotID
+	return s.idleTime < backToBackTime || s.idleTime < retentionTime && isUnchanged
 }
 
 // canDropBlock reports whether the block holds locks that the client's transaction does not need.

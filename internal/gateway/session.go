@@ -66,8 +66,10 @@ type session struct {
 
 	// isInGroup is set from a group's first message to its end.
 	isInGroup bool
-	// isBusy is set when the current group followed the previous one within retentionTime.
-	isBusy                 bool
+	// idleTime is the time between the previous group and the current one.
+	idleTime time.Duration
+	// previousSnapshotID is the snapshot of the latest transaction that could have retained its block.
+	previousSnapshotID     string
 	acceptedAt, answeredAt time.Time
 	idleDeadline           time.Time
 
@@ -112,7 +114,7 @@ func (s *session) relayMessages() (shouldMove bool) {
 			return shouldMove
 		}
 		if !s.isInGroup {
-			s.isInGroup, s.isBusy = true, time.Since(s.answeredAt) < retentionTime
+			s.isInGroup, s.idleTime = true, time.Since(s.answeredAt)
 			s.isCanceled.Store(false)
 		}
 		if len(s.backend.output)+len(message) > maxQueuedBytes {

@@ -246,7 +246,7 @@ func (s *session) endTransaction(commit bool) {
 			s.backend.queueBoundaryCommand("COMMIT")
 		}
 	case current == nil || current.isRetained || s.hasError:
-	case s.canRetainBlock(current):
+	case s.canRetainBlock(current) && s.predictBlockReuse(current.lease.SnapshotID()):
 		current.isRetained = s.drain()
 	default:
 		s.backend.queueBoundary(boundaryRollback)
