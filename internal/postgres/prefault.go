@@ -3,7 +3,6 @@ package postgres
 import (
 	"context"
 	"os"
-	"runtime"
 	"slices"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"slipstream/internal/notify"
+	"slipstream/internal/processors"
 )
 
 const (
@@ -31,7 +31,7 @@ const (
 func (s *Server) prefaultSharedMemory(ctx context.Context) {
 	chunkBytes := uintptr(prefaultPagesPerCall * os.Getpagesize())
 	var threads errgroup.Group
-	threads.SetLimit(min(runtime.GOMAXPROCS(0), maxPrefaultThreads))
+	threads.SetLimit(min(processors.GetCount(), maxPrefaultThreads))
 	defer func() { _ = threads.Wait() }()
 	var mapping *procfs.ProcMap
 	var offset uintptr
