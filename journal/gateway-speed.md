@@ -161,3 +161,72 @@ so that is not the gateway. The new build had other changes too, and the cause w
 
 Two runs of `bench reads --duration 12s` on the idle machine where the release had reached 32% gave 49 and 51% of the primary's TCP port (25,600 and 27,900 queries/s), not the
 81 to 99% above. The gateway's rate is the same on both machines; the direct connection is faster on this one. So the goal of 80% is not met in general.
+
+## Third round: one CPU for a session and its backend
+
+PostgreSQL 18, 32 virtual CPUs, one server for all paths, so "direct" is the store's own TCP port. The variants alternate in runs of 0.3 to 2 s.
+The hypervisor took 0 to 8 cores, and a run's rate can vary by a factor of two, so differences below 10 points mean little.
+
+### Roofline
+
+| Per query | System calls outside the client and the backend | Wakeups of an idle CPU |
+|---|---|---|
+| Direct | 0 | 2 |
+| A proxy that sleeps | 6 (2 each of wait, receive, send) | 4 |
+| The same under Go's poller | 8 or more | 5 or more: the Unix socket also reports free space when the backend has read |
+| A proxy that spins | 4, and the polls | 2 |
+| A proxy on its backend's CPU | 6 | 2, and 2 context switches |
+| That, spinning while the backend is idle | 6, and the polls | 1 |
+
+A wakeup takes 50 to 70 µs here (1 client: 160 µs direct, 270 µs through a proxy that sleeps), and the system calls about 15 µs together. The second
+round was wrong that only spinning or shared backends could help: it had not considered where the backend runs.
+
+I measured the designs first as a 40-line C proxy that only copies bytes. Percent of direct, pgx clients:
+
+| Design | 1 client | 8 | 32 | 300 |
+|---|---|---|---|---|
+| The gateway before | 87 | 92 | 48 | 70 |
+| HAProxy 2.6, TCP mode | 58 | 69 | 71 | 84 |
+| A thread per session | 65 | 64 | 77 | 84 |
+| 8 epoll loops | 59 | 68 | 67 | 68 |
+| 8 epoll loops that spin | 108 | 95 | 78 | 83 |
+| A thread per session, pinned with its backend | 91 | 88 | 76 | 102 |
+| A loop per CPU, pinned with its backends | 92 | 91; 86 | 83; 64 | 105; 103 |
+| That, spinning 0.5 ms while the backends are idle | | 115 | 68 | 112 |
+| That on 16 CPUs | | 114 | 73 | 107 |
+| **That on 24 CPUs** | 151 | 116 | 118 | 121 |
+| That on 16 CPUs, spinning 0.1 ms | | 94 | 66 | 112 |
+
+With 32 loops for 32 clients, the clients' threads find no idle CPU, I assume. Hence the rule that leaves a quarter of the CPUs free up to two sessions per CPU.
+
+### In Go
+
+A busy session becomes a coroutine (`iter.Pull`) of a loop on a locked, pinned thread, so the protocol code stayed sequential. A coroutine cannot change
+its locked thread, so a session moves only while it waits for its client. A thread per session would have needed a runtime processor for each.
+
+| Step, percent of direct | 8 clients | 32 | 300 |
+|---|---|---|---|
+| Goroutines with a private epoll instance, no loops | 47 | 19 | 65 |
+| Pinned loops | 89 | 45 | 96 |
+| Spinning too | 114 | 52 | 81 |
+| Sleeping in an announced system call too (**chosen**) | 128 | 60 | 86 |
+
+In that run the hypervisor took 2 to 5 cores. Without that, the third row gave 113, 87 and 86.
+
+- **`GOMAXPROCS` is doubled while loops run.** A loop keeps its processor while it sleeps. With 32 loops on `GOMAXPROCS=4`, 32 clients got 11% of direct, against 55% before.
+  So the loops are now at most `GOMAXPROCS`, and get processors of their own. On 2 CPUs doubling gave 88 / 67 / 63% against 81 / 59 / 55% (1 / 8 / 32 clients; before: 52 / 40 / 46%).
+- **Sleeping in a raw system call** was up to 7 points faster without spinning, but a garbage collection then waits until every loop gets its CPU. The median pause with 64 clients was 6.8 ms against
+  3.6 ms announced and 2.6 ms without loops; beside 32 busy loops 15.5, 8.9 and 7.0 ms. Under the race detector on an overloaded machine, tests failed on pauses of 200 ms.
+- **No gain:** a timerfd in place of the timeout of `epoll_wait`; not locking the thread, to avoid the handoff at each preemption; choosing the CPU by `SO_INCOMING_CPU`; yielding every 8 ms.
+- **Not measured by itself:** `Lease.Renew` without the publisher's mutex. A loop that parks on a mutex stops all its sessions.
+- **Backing off after a slow `sched_yield`** gave 17,100 against 15,100 queries/s beside 32 busy loops in one run, and nothing on an idle machine. It stays so that loops do not spin beside apply.
+- **Not tried:** io_uring. It would save at most the 15 µs of system calls, and no wakeup.
+
+### Where 80% is out of reach
+
+`pgbench -j 32` with 32 or more clients keeps all 32 CPUs busy. The kernel then runs each client on its backend's CPU, no CPU is ever woken, and a direct query costs 40 µs of CPU in all:
+730,000 to 870,000 queries/s. The best C proxy reached 63 to 69% of that with 32 clients and 41 to 53% with 300, HAProxy 16 and 25%, and the gateway before 19 and 13 to 22%.
+The gateway now reached 43% with 300 clients. A second TCP or Unix hop alone costs more than the 10 µs that 80% would allow. The same happens on the CPUs that are left beside 24 busy loops:
+39 and 55% (8 and 32 clients), against 25 and 30% before.
+
+That also is the likely reason for the 49 to 51% on the other machine: the cheaper its wakeups, the faster a direct connection, while the old gateway's rate was bound by Go's poller. I could not test there.

@@ -210,6 +210,9 @@ func TestOnlyFrequentCheapRequestsMakeASessionBusy(t *testing.T) {
 		"frequent, but expensive": {3 * time.Millisecond, 2 * time.Millisecond, true, false},
 	} {
 		s := startSession(t, NewLoopPool())
+		for readCPUTime(s.processID) == 0 { // The kernel has not yet accounted for the new process.
+			time.Sleep(time.Millisecond)
+		}
 		const requestCount = 100
 		now, a := time.Now(), &s.activity
 		a.isBusy, a.requestCount, a.windowStart = test.wasBusy, requestCount, now.Add(-requestCount*test.interval)
