@@ -2,7 +2,7 @@
 
 **Goal.** 80% of a direct connection's point-query throughput and 90% for scans, with 300 clients.
 
-The [second round](#second-round-an-idle-machine) has the current figures. Those of the first round are provisional: PostgreSQL 15, everything pinned to 8 cores of a shared 32-core machine with a load average
+The [third round](#third-round-one-cpu-for-a-session-and-its-backend) has the current figures. Those of the first round are provisional: PostgreSQL 15, everything pinned to 8 cores of a shared 32-core machine with a load average
 of 18 to 100, 100 snapshots published a second. `go test ./internal/gateway -run - -bench Pgbench -benchtime 1x`.
 
 ## Result: the point-query goal is missed when the CPU is saturated
@@ -216,17 +216,54 @@ In that run the hypervisor took 2 to 5 cores. Without that, the third row gave 1
 - **`GOMAXPROCS` is doubled while loops run.** A loop keeps its processor while it sleeps. With 32 loops on `GOMAXPROCS=4`, 32 clients got 11% of direct, against 55% before.
   So the loops are now at most `GOMAXPROCS`, and get processors of their own. On 2 CPUs doubling gave 88 / 67 / 63% against 81 / 59 / 55% (1 / 8 / 32 clients; before: 52 / 40 / 46%).
 - **Sleeping in a raw system call** was up to 7 points faster without spinning, but a garbage collection then waits until every loop gets its CPU. The median pause with 64 clients was 6.8 ms against
-  3.6 ms announced and 2.6 ms without loops; beside 32 busy loops 15.5, 8.9 and 7.0 ms. Under the race detector on an overloaded machine, tests failed on pauses of 200 ms.
+  3.6 ms announced and 2.6 ms without loops; beside 32 busy processes 15.5, 8.9 and 7.0 ms. Under the race detector on an overloaded machine, tests failed on pauses of 200 ms.
 - **No gain:** a timerfd in place of the timeout of `epoll_wait`; not locking the thread, to avoid the handoff at each preemption; choosing the CPU by `SO_INCOMING_CPU`; yielding every 8 ms.
 - **Not measured by itself:** `Lease.Renew` without the publisher's mutex. A loop that parks on a mutex stops all its sessions.
-- **Backing off after a slow `sched_yield`** gave 17,100 against 15,100 queries/s beside 32 busy loops in one run, and nothing on an idle machine. It stays so that loops do not spin beside apply.
+- **Backing off after a slow `sched_yield`** gave 17,100 against 15,100 queries/s beside 32 busy processes in one run, and nothing on an idle machine. It stays so that loops do not spin beside apply.
 - **Not tried:** io_uring. It would save at most the 15 µs of system calls, and no wakeup.
 
 ### Where 80% is out of reach
 
 `pgbench -j 32` with 32 or more clients keeps all 32 CPUs busy. The kernel then runs each client on its backend's CPU, no CPU is ever woken, and a direct query costs 40 µs of CPU in all:
-730,000 to 870,000 queries/s. The best C proxy reached 63 to 69% of that with 32 clients and 41 to 53% with 300, HAProxy 16 and 25%, and the gateway before 19 and 13 to 22%.
-The gateway now reached 43% with 300 clients. A second TCP or Unix hop alone costs more than the 10 µs that 80% would allow. The same happens on the CPUs that are left beside 24 busy loops:
+730,000 to 870,000 queries/s. The pinned C proxy reached 63 to 69% of that with 32 clients and 41 to 53% with 300, HAProxy 16 and 25%, and the gateway before 19 and 13 to 22%.
+The gateway now reached 43% with 300 clients. With 32 it reached 14 to 23% before it spun, far below the C proxy for a reason that I did not find, and was not measured again.
+The second hop alone costs more than the 10 µs that 80% would allow. Direct connections seem to gain in the same way beside 24 busy processes, where the gateway reached
 39 and 55% (8 and 32 clients), against 25 and 30% before.
 
 That also is the likely reason for the 49 to 51% on the other machine: the cheaper its wakeups, the faster a direct connection, while the old gateway's rate was bound by Go's poller. I could not test there.
+
+### Low rates
+
+26 clients, 450 queries a second at random times, a snapshot every 7 ms, beside 32 busy processes, the variants at the same time. Such sessions stay on goroutines. CPU per query in µs:
+
+| | Gateway | Store |
+|---|---|---|
+| Before | 268 / 286 / 273 | 304 / 313 / 293 |
+| A private epoll instance | 270 / 375 / 299 | 313 / 394 / 283 |
+| The C proxy, which imports nothing | 83 / 86 / 74 | 182 / 178 / 154 |
+| Before, in a later run | 266 / 268 / 287 | 319 / 295 / 348 |
+| Also retaining a block only if its reuse is likely (**kept**) | 242 / 159 / 215 | 336 / 290 / 330 |
+
+A third of these queries follow the previous one within 25 ms. Their block was retained, and then mostly rolled back by a timer in a round trip of its own. Clients with a fixed
+interval above 25 ms gain nothing from that change. One unpinned loop for all idle sessions might approach the C proxy, and was not built.
+
+### Result
+
+Thousands of point queries a second with pgx, and the median ratio:
+
+| Clients | Direct | Before | After | HAProxy |
+|---|---|---|---|---|
+| 1 | 6.3 / 7.8 / 8.0 | 4.9 / 5.2 / 5.9, 74% | 3.3 / 8.9 / 10.3, 114% | 56% |
+| 8 | 41 / 41 / 42 | 34 / 34 / 27, 83% | 47 / 40 / 48, 114% | 63% |
+| 32 | 121 / 128 / 131 | 67 / 66 / 62, 52% | 79 / 107 / 107, 82% | 56% |
+| 300 | 174 / 179 / 192 | 129 / 101 / 123, 64% | 161 / 158 / 183, 93% | 75% |
+
+`pgbench -j 8`, percent of direct before and after. One run each, but three for prepared statements with 32 clients:
+
+| | 1 client | 8 | 32 | 300 |
+|---|---|---|---|---|
+| Simple protocol | 98, 115 | 79, 125 | 76, 100 | 74, 89 |
+| Prepared | 75, 122 | 53, 92 | 54, 95 | 72, 79 |
+
+With 32 pgx clients the machine used 18.9 cores against 15.2 before and 13.3 direct: the gain is partly bought with idle CPUs.
+Fetches of 100,000 rows ran 14 / 15 / 11 times a second direct, 14 / 19 / 18 before and 22 / 21 / 14 after. Nothing was changed for them.
