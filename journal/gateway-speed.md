@@ -267,3 +267,14 @@ Thousands of point queries a second with pgx, and the median ratio:
 
 With 32 pgx clients the machine used 18.9 cores against 15.2 before and 13.3 direct: the gain is partly bought with idle CPUs.
 Fetches of 100,000 rows ran 14 / 15 / 11 times a second direct, 14 / 19 / 18 before and 22 / 21 / 14 after. Nothing was changed for them.
+
+`slipstream-lab bench reads --duration 6s --rows 200000 --clients N`, one run each, percent of the primary's TCP port (and of the store's Unix socket). The benchmark now starts
+its clients together after a warm-up, so these figures are not comparable with the second round's. The scans always use one client, and a figure rests on about 30 queries.
+
+| Clients | Point queries/s | Point | Aggregate | Fetch |
+|---|---|---|---|---|
+| 8 | 49,971 | 109 (94) | 118 (94) | 101 (88) |
+| 32 | 100,842 | 116 (107) | 105 (102) | 149 (134) |
+| 300 | 190,502 | 88 (88) | 113 (96) | 82 (82) |
+
+Not measured: the lag of apply while pinned sessions saturate the machine, and several replicas with busy sessions on one machine.
