@@ -16,6 +16,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Heartbeats on a schedule](heartbeat-schedule.md) |
 | Apply | [Coordination between the leader and the workers](apply-coordination.md) |
 | | [Applying a batch on several connections without a flush](batch-lanes.md) |
+| | [The floor of the lag, and the CPU time per change](lag-floor.md) |
 | | [Keeping open streams across a change of log](relay-failover-streams.md) |
 | | [Restarting a relay late in a large transaction](relay-restart.md) |
 | | [The store's checkpoints: lag against recovery time](store-checkpoints.md) |
