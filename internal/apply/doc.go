@@ -50,6 +50,7 @@
 //	worker   the commits that precede its next chunk        the leader, which flushes before it waits
 //	worker   the replay after a Reset                       the leader: a chunk, the commit, or candidateTimeout
 //	worker   a retry delay                                  a timer, a rollback, or the stream's commit
+//	worker   a checkpoint while a process is suspended      the watchdog
 //	worker   a lock in the store                            its holder, or the monitor's interrupt
 //	leader   workers to release rolled-back locks           the workers; the monitor interrupts their statements
 //	leader   the workers of a committed stream to finish    the workers: every earlier commit is in the store

@@ -105,6 +105,8 @@ type Engine struct {
 	idleSessions        []Session
 	leaderWait          leaderWait
 	lockWaits           []LockWait // the monitor's latest observation
+	// areWorkersHeld is set during the checkpoint before a restart, which would have to redo their steps and then discard them.
+	areWorkersHeld bool
 	// The watchdog sets needsWorkerLockWaits, and the monitor answers with workerLockWaits.
 	needsWorkerLockWaits bool
 	workerLockWaits      []LockWait

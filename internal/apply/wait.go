@@ -134,6 +134,8 @@ func (w *worker) describeWait() string {
 		return fmt.Sprintf("log: chunk %d", w.next)
 	case !w.isChunkDue(w.next):
 		return fmt.Sprintf("leader: commit %s", w.stream.chunks[w.next].precedingCommit)
+	case w.engine.areWorkersHeld:
+		return "watchdog: a checkpoint"
 	case w.canStep():
 		return fmt.Sprintf("nothing: chunk %d is due", w.next)
 	}

@@ -98,6 +98,7 @@ func (w *watchdog) checkProgress(ctx context.Context) error {
 
 	// A checkpoint that finishes saves the crash recovery, which takes several times as long.
 	isWaitUseful := suspendedPeriods > 0 && w.isCheckpointAdvancing()
+	e.holdWorkers(isWaitUseful)
 	switch {
 	case suspendedPeriods >= stallPeriods, suspendedPeriods >= hungPeriods && !isWaitUseful:
 		e.recordResolution("restarting the store", e.GetStatus().WaitGraph)
@@ -216,6 +217,15 @@ func (w *watchdog) isCheckpointAdvancing() bool {
 	}
 	w.checkpointIdle.observeActivity(w.store.MeasureCheckpoint())
 	return w.checkpointIdle.periods == 0
+}
+
+func (e *Engine) holdWorkers(areHeld bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.areWorkersHeld != areHeld {
+		e.areWorkersHeld = areHeld
+		e.wakeAllWorkers()
+	}
 }
 
 func (e *Engine) reportStall(description string) error {

@@ -52,6 +52,8 @@ type suspendingStore struct {
 	suspended SessionID
 	// isSingleStepped lets the process run between any two observations, as strace does.
 	isSingleStepped, isTracerBusy bool
+	// The suspension ends after resumeDelay, unless that is zero.
+	resumeDelay time.Duration
 	// The checkpoint works for checkpointDuration, and then ends or, if isCheckpointBlocked, sleeps.
 	checkpointDuration  time.Duration
 	isCheckpointBlocked bool
@@ -70,7 +72,7 @@ func (s *suspendingStore) ListProcesses() []SessionID {
 }
 
 func (s *suspendingStore) ReadSuspension(id SessionID) (suspension Suspension, isTracerBusy bool) {
-	if id == s.suspended {
+	if id == s.suspended && (s.resumeDelay == 0 || time.Since(s.startTime) < s.resumeDelay) {
 		suspension = Suspension{Process: id, Cause: "stopped by a tracer"}
 	}
 	if s.isSingleStepped {
@@ -148,4 +150,24 @@ func TestWatchdogJudgesSuspendedProcess(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWorkersWaitDuringTheCheckpointUntilTheSuspensionEnds(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScenario(t, Config{WorkersPerTransaction: 1})
+		s.engine.config.Store = &suspendingStore{
+			modelStore: s.store, suspended: workerSessionID, resumeDelay: 2 * time.Second, checkpointDuration: time.Hour, startTime: time.Now(),
+		}
+		s.start()
+		large := s.primary.beginStream()
+		for index, expectedCount := range []uint64{1, 1, 3} {
+			s.writeRows(large.addInsert, index, index+1)
+			s.primary.emitChunk(large)
+			s.settle(900 * time.Millisecond)
+			if count := s.engine.GetStatus().Streams[0].AppliedChanges; count != expectedCount {
+				t.Errorf("%d changes are applied after chunk %d; expected %d", count, index, expectedCount)
+			}
+		}
+	})
 }

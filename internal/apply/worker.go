@@ -72,7 +72,7 @@ func (w *worker) isChunkDue(sequence int) bool {
 
 func (w *worker) canStep() bool {
 	isDelayed := w.retryTimer != nil || w.yieldedCount > 0 && w.yieldedAt == w.engine.committed
-	return !w.isRetired && w.isChunkDue(w.next) && (w.stream.isCommitted || !isDelayed)
+	return !w.isRetired && !w.engine.areWorkersHeld && w.isChunkDue(w.next) && (w.stream.isCommitted || !isDelayed)
 }
 
 // delayRetry postpones the next speculative step, twice as long each time.

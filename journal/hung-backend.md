@@ -1,0 +1,80 @@
+# A hung backend of the store
+
+## Problem
+
+A backend in a ptrace stop keeps its locks, and only a crash of the store removes it. Under the full load that [stalled a replica for 19.6 s](faults-under-load.md#hung-backends), against P3's 10 s.
+
+The timings below are from the full load (40,000 bookings/s, 5M-row rebills) on PostgreSQL 18.6 and AMD EPYC virtual machines. Unless stated, the primary and the relay shared one of 8 cores,
+and each replica had one of 8 cores to itself. A script stopped a backend inside a statement, **once the WAL since the last completed checkpoint had reached a threshold near its maximum**.
+These hangs are therefore worse than random ones.
+
+## Timeline
+
+| Phase, in seconds | Before | After |
+|---|---|---|
+| Until the watchdog's verdict | 5.3 to 5.5 | 0.8 to 0.9, or until the checkpoint ends or blocks |
+| Attempt to terminate the backend, and the kill | 1.15; more for a store that has used all its buffers | 0.1 to 0.2 |
+| New shared memory | 0.55 | 0.3 to 0.4 |
+| `fsync` of the data directory | 0.2 | 0.2 |
+| Redo | 9.1 for 1,005 MB; 18 for 1,440 MB | 3.9 to 4.9 for about 550 MB; 11.7 for the same 1,440 MB |
+| End-of-recovery checkpoint, until the server is ready | 1.2 to 1.6 | 1.1 to 1.6 |
+| Recovery of apply, sessions, first snapshot | 0.1 | 0.1 |
+| A committed 5M-row stream, applied again | 11 | 7 to 10; 5 to 6 on 32 cores |
+
+The four hangs before the change stalled for 7.6, 17.7, 23.6 and 7.5 s. The file guard, the readiness polling and the schema checks were suspects, and together take about 0.1 s. They are unchanged.
+
+## Detection
+
+The watchdog asks the kernel. A process counts as suspended if it is stopped, traced or in a frozen control group, and its count of voluntary context switches has not changed.
+That is a fault by itself, so no load or slow disk can cause a verdict, and 0.75 s suffice.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Which processes | Every one; or only those that apply depends on | The sessions of the current batch and of open streams, even while idle. Any other process only while apply is blocked: a debugger on a reader should not crash the store. |
+| The holder of a lightweight lock | Read PostgreSQL's shared memory; or assume it | Assume that it is the suspended process. PostgreSQL does not record shared holders. |
+| `strace` | The state `t` alone; or also the context switches | Both. A period in which the tracer is runnable or waits for the disk does not count either. |
+| A hung snapshot exporter | Crash; or the exporter's own timeout | The timeout: a stall of 4.0 s, without an outage. |
+| Other hangs | A shorter timeout than 5 s | No. A session that sleeps for a second may be waiting for a starved process, or for the replica's own read of a spill file. |
+
+## The checkpoint
+
+A checkpoint takes about 1 s, and saves up to 6 s. The watchdog starts it after 125 ms of suspension, and kills the store when it has ended or the checkpointer has slept for a period.
+It **blocks for good when the hung backend holds a page lock**, as it did after about a third of the hangs inside a statement. So it improves the typical stall to between 2 and 4 s, and not the worst.
+
+## Redo
+
+Redo is one process. One crash image (1,440 MB of WAL, 9.3M records, 1.5 GB of dirty pages), one run each, with `recovery_prefetch=off`:
+
+| Variant | User | System | Redo | Notes |
+|---|---|---|---|---|
+| Unchanged | 9.6 | 8.3 | 18.1 | Under `perf`, 42% was page faults in the new shared buffers: the host takes back free memory. |
+| Four threads fault the buffers in | 9.9 | 1.5 | 11.7 | Chosen |
+| `shared_buffers=128MB` for the recovery | 11.2 | 2.5 | 13.9 | The final checkpoint is 0.7 s shorter, but a second start follows, and it loses where faults are cheap. |
+| `MADV_COLLAPSE` for huge pages | | | | `EINVAL`: the mapping is not aligned to 2 MB. |
+
+The replica reads one byte of each page with `process_vm_readv`. That needs no setting, unlike attaching System V memory, and it also fills the startup process's page table.
+Page faults are now 4% of redo. What remains is about 1 µs a record, and reading the WAL.
+
+Not built: several processes that each replay a filtered WAL (one table and its index had most of the records, so it would gain a factor of about 2), and promotion instead of the
+end-of-recovery checkpoint (it needs `wal_level=replica` and changes the timeline).
+
+**The WAL since the last completed checkpoint therefore decides the worst stall.** With a blocked checkpoint, on 8 cores:
+
+| WAL at the hang | 500 to 565 MB | 590 to 665 MB | 748 MB | 1,566 MB (first version) |
+|---|---|---|---|---|
+| Stall | 6.9 to 8.4 s | 7.9 to 9.4 s | 10.3 s | 16.1 s |
+
+## Wrong guesses
+
+- **Prefaulting all 4 GB** is simpler than following redo. The startup process then took 0.7 s longer to exit, and the next kill up to 1.3 s. The lead is now bounded by the bytes that redo has read.
+- **A kill is instant.** The last process to exit frees the shared memory, and that was the postmaster, whose exit the replica awaits. It now exits first, while its children are stopped.
+- **More workers make a replayed stream proportionally faster.** Twice as many gained about a quarter on 8 cores, which they nearly saturate. Sixteen on 32 cores take 5 to 6 s.
+- **The relay's replay delays earlier commits.** It already alternates with them, and they are visible within 0.1 to 0.6 s of the restart.
+
+## What remains
+
+If a backend hangs within about 1.5 s of a large transaction's commit, no earlier commit is left to show after the restart. The restart and the whole transaction then form one stall.
+At 5M rows on 8 cores that took 14.6, 16.4 and 18.9 s.
+
+Preparing the healthy workers' transactions before the kill would save three quarters of the work. It was not built: a prepared part can neither return to a savepoint nor
+update its rows again, the stream's state would have to outlive its engine, and `PREPARE` blocks if the hung backend holds a WAL insertion lock.
