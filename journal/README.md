@@ -20,6 +20,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Keeping open streams across a change of log](relay-failover-streams.md) |
 | | [Restarting a relay late in a large transaction](relay-restart.md) |
 | | [The store's checkpoints: lag against recovery time](store-checkpoints.md) |
+| | [A hung backend of the store](hung-backend.md) |
 | | [Running the store when the node runs as root](running-postgres-as-root.md) |
 | | [Detecting truncated files and zeroed pages](store-file-sizes.md) |
 | Schema | [Capturing schema changes](schema-capture.md) |

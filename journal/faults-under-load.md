@@ -96,7 +96,7 @@ Of the five hangs, three stopped a backend that was idle in a transaction, and t
 | 3002 | Not a lane: batches kept committing until the watchdog fired | Wrote 764 MB in about 1 s | 166 MB in 1.3 s | 8.2 s, with a second kill during the recovery |
 
 So the checkpoint helps, but not always. The store does not log checkpoints, so it is not known whether the first one was slow or waited for a lock of the stopped backend.
-At 8,000 bookings/s, 2 of 37 hangs exceeded the bound with the checkpoint, and 4 of 19 without it. **The violation remains open.**
+At 8,000 bookings/s, 2 of 37 hangs exceeded the bound with the checkpoint, and 4 of 19 without it. [A later change](hung-backend.md) removed most of these.
 
 I expected the checkpoint to postpone detection, because the watchdog leaves out periods in which a process of the store waits for the disk. It fired after 5.7 and 5.8 s.
 

@@ -19,7 +19,7 @@ These hangs are therefore worse than random ones.
 | Redo | 9.1 for 1,005 MB; 18 for 1,440 MB | 3.9 to 4.9 for about 550 MB; 11.7 for the same 1,440 MB |
 | End-of-recovery checkpoint, until the server is ready | 1.2 to 1.6 | 1.1 to 1.6 |
 | Recovery of apply, sessions, first snapshot | 0.1 | 0.1 |
-| A committed 5M-row stream, applied again | 11 | 7 to 10; 5 to 6 on 32 cores |
+| A committed 5M-row stream, applied again | 11 | 7 to 11 |
 
 The four hangs before the change stalled for 7.6, 17.7, 23.6 and 7.5 s. The file guard, the readiness polling and the schema checks were suspects, and together take about 0.1 s. They are unchanged.
 
@@ -36,10 +36,14 @@ That is a fault by itself, so no load or slow disk can cause a verdict, and 0.75
 | A hung snapshot exporter | Crash; or the exporter's own timeout | The timeout: a stall of 4.0 s, without an outage. |
 | Other hangs | A shorter timeout than 5 s | No. A session that sleeps for a second may be waiting for a starved process, or for the replica's own read of a spill file. |
 
+At the full load the watchdog did not fire with `strace` on every process, with `perf` at 4 kHz, beside 30 busy loops on 8 cores (also with `strace`), or with the disk capped at 10 operations a second for 6, 10 and 15 s.
+A WAL writer and a checkpointer that hung without a lock caused no stall and no restart. A backend in a frozen control group was killed after 0.9 and 1.0 s.
+
 ## The checkpoint
 
 A checkpoint takes about 1 s, and saves up to 6 s. The watchdog starts it after 125 ms of suspension, and kills the store when it has ended or the checkpointer has slept for a period.
 It **blocks for good when the hung backend holds a page lock**, as it did after about a third of the hangs inside a statement. So it improves the typical stall to between 2 and 4 s, and not the worst.
+Workers wait meanwhile: while catching up they had written 480 MB of WAL during the checkpoint, to be redone and discarded. That change was not timed by itself.
 
 ## Redo
 
@@ -68,13 +72,33 @@ end-of-recovery checkpoint (it needs `wal_level=replica` and changes the timelin
 
 - **Prefaulting all 4 GB** is simpler than following redo. The startup process then took 0.7 s longer to exit, and the next kill up to 1.3 s. The lead is now bounded by the bytes that redo has read.
 - **A kill is instant.** The last process to exit frees the shared memory, and that was the postmaster, whose exit the replica awaits. It now exits first, while its children are stopped.
-- **More workers make a replayed stream proportionally faster.** Twice as many gained about a quarter on 8 cores, which they nearly saturate. Sixteen on 32 cores take 5 to 6 s.
+- **More workers make a replayed stream proportionally faster.** Twice as many gained about a quarter on 8 cores, which they nearly saturate.
+  Sixteen on 32 cores seemed to take 5 to 6 s, but that was only the part after the commit. The whole took 11.6 s, with half of them queued for the 8 WAL insertion locks.
+  With 5M updates that are not heap-only, 4 workers took 21.8 s, 8 took 14.6 s, and 16 took 12.3 and 14.1 s (the 4 also had `GOMAXPROCS=4`).
 - **The relay's replay delays earlier commits.** It already alternates with them, and they are visible within 0.1 to 0.6 s of the restart.
+
+## Runs
+
+Every run at the full load after the change. All but the interrupted one ended with equal checksums. Two replicas on 8 cores share each run.
+
+| Build | `max_wal_size` | Cores | Hangs | Stalls over 10 s | Longest other stall |
+|---|---|---|---|---|---|
+| Detection, first prefault | 1536MB; 8 workers | 8 | 24 | 10.3, 10.4, 11.1, 16.1 | 9.5 |
+| The same | 640MB | 8 | 30 | 14.6 | 9.4 |
+| More workers, all buffers prefaulted | 640MB | 8 | 60 | 16.4 | 9.4 |
+| The same, `chaos` seed 3001 | 640MB | 32 | 16 | | 8.9 |
+| Bounded prefault (interrupted) | 640MB | 8 | 45 | | 8.5 |
+| Faster kill | 768MB | 8 | 49 | 10.3, 18.9 | 9.5 |
+| The same, `chaos` seed 3002 | 768MB | 32 | 16 | 22.8 | 7.5 |
+| Workers wait for the checkpoint | 640MB | 8 | 31 | 11.1 | 9.2 |
+
+At 8,000 bookings/s, seeds 2303 and 2306 (`backend-*`) ran twice each, with 1536MB and 640MB: 84 hangs, a longest stall of 5.6 s and no violation. Before, 2 of their 37 hangs exceeded the bound.
+Seed 2107 (105 faults of all kinds) had no violation. Seed 2302 on pgoutput ended early with a crash of a relay, and seed 3001 reported a slot's retained WAL. Neither came from a hang, and both causes were changed since.
 
 ## What remains
 
 If a backend hangs within about 1.5 s of a large transaction's commit, no earlier commit is left to show after the restart. The restart and the whole transaction then form one stall.
-At 5M rows on 8 cores that took 14.6, 16.4 and 18.9 s.
+At 5M rows on 8 cores that took 14.6, 16.4 and 18.9 s, and once the transaction alone took 11.1 s. On 32 cores a second hang hit such a transaction while it was being applied again, for a stall of 22.8 s.
 
 Preparing the healthy workers' transactions before the kill would save three quarters of the work. It was not built: a prepared part can neither return to a savepoint nor
 update its rows again, the stream's state would have to outlive its engine, and `PREPARE` blocks if the hung backend holds a WAL insertion lock.
