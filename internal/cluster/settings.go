@@ -26,8 +26,6 @@ func derivePrimarySettings(installation postgres.Installation) map[string]string
 		// Commits wait while a new WAL segment is filled with zeros.
 		"wal_init_zero": "off",
 	})
-	if installation.AcceptsSetting("wal_compression", "lz4") {
-		settings["wal_compression"] = "lz4"
-	}
+	installation.EnableWALCompression(settings)
 	return settings
 }

@@ -81,8 +81,16 @@ func inspectProgram(program string) (Installation, error) {
 // GetProgramPath returns the path of one of the installation's programs, such as "psql".
 func (i Installation) GetProgramPath(name string) string { return filepath.Join(i.BinDirectory, name) }
 
-// AcceptsSetting reports whether the server accepts a value for a parameter. That can depend on how it was built.
-func (i Installation) AcceptsSetting(name, value string) bool {
+// EnableWALCompression sets wal_compression to lz4 in settings, if the server was built with it.
+// Page images are most of the WAL after a checkpoint and after a mass update. pglz is too slow for them.
+func (i Installation) EnableWALCompression(settings map[string]string) {
+	if i.acceptsSetting("wal_compression", "lz4") {
+		settings["wal_compression"] = "lz4"
+	}
+}
+
+// acceptsSetting reports whether the server accepts a value for a parameter.
+func (i Installation) acceptsSetting(name, value string) bool {
 	// -C prints the parameter and exits before it looks at the data directory.
 	return exec.Command(i.GetProgramPath("postgres"), "-C", name, "-c", name+"="+value, "-c", "config_file=/dev/null", "-D", i.BinDirectory).Run() == nil
 }

@@ -46,10 +46,7 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		// Clients' errors and statements do not belong in the store's log.
 		"log_min_messages": "log", "log_min_error_statement": "panic", "log_checkpoints": "off",
 	})
-	// Page images are most of the WAL after a checkpoint and after a mass update. pglz is too slow for them.
-	if installation.AcceptsSetting("wal_compression", "lz4") {
-		settings["wal_compression"] = "lz4"
-	}
+	installation.EnableWALCompression(settings)
 	for name, value := range config.StoreSettings {
 		name = strings.ToLower(name)
 		if _, isRequired := required[name]; isRequired || name == "port" || name == "unix_socket_directories" {

@@ -3,7 +3,6 @@ package schema
 import (
 	"context"
 	"slices"
-	"time"
 )
 
 // A foreign key on the store is for display only: a row of pg_constraint without triggers and without
@@ -42,23 +41,17 @@ func (r *reconciler) removeForeignKeys(ctx context.Context) error {
 	return err
 }
 
-// foreignKeyMaintainer adds the foreign keys that the store lacks.
-type foreignKeyMaintainer struct {
-	// catalogVersion identifies the schema in which the last search found nothing to do.
-	catalogVersion string
-	searchedAt     time.Time
-}
-
-func (m *foreignKeyMaintainer) addForeignKeys(ctx context.Context, s session) error {
-	version, err := queryValue[string](ctx, s.conn, "SELECT version::text FROM slipstream.catalog_version")
-	if err != nil || version == m.catalogVersion && time.Since(m.searchedAt) < searchInterval {
+// addForeignKeys adds the foreign keys that the store lacks.
+func addForeignKeys(ctx context.Context, s session, schedule *searchSchedule) error {
+	version, isDue, err := schedule.checkDue(ctx, s)
+	if !isDue {
 		return err
 	}
 	missingSQL := readSQL("store_foreign_keys")
 	if isMissing, err := queryValue[bool](ctx, s.conn, "SELECT EXISTS ("+missingSQL+")"); err != nil {
 		return err
 	} else if !isMissing {
-		m.catalogVersion, m.searchedAt = version, time.Now()
+		schedule.recordEmptySearch(version)
 		return nil
 	}
 	// The limit bounds the time for which apply can have to wait.

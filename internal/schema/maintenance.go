@@ -31,9 +31,9 @@ func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Con
 	guardsDone := make(chan struct{})
 	go func() {
 		defer close(guardsDone)
-		var foreignKeys foreignKeyMaintainer
+		var foreignKeySchedule searchSchedule
 		repeatTask(ctx, connect, logger, func(ctx context.Context, s session) error {
-			return errors.Join(removeGuards(ctx, s), foreignKeys.addForeignKeys(ctx, s))
+			return errors.Join(removeGuards(ctx, s), addForeignKeys(ctx, s, &foreignKeySchedule))
 		})
 	}()
 	repeatTask(ctx, connect, logger, m.maintainIndexes)
@@ -100,13 +100,28 @@ func runWithLockTimeout(ctx context.Context, s session, action func() error) err
 	return err
 }
 
+// searchSchedule skips the searches for work in a schema that has not changed.
+type searchSchedule struct {
+	// catalogVersion identifies the schema in which the last search found nothing to do.
+	catalogVersion string
+	searchedAt     time.Time
+}
+
+// checkDue returns the present catalog version, and whether a search is due.
+func (c *searchSchedule) checkDue(ctx context.Context, s session) (version string, isDue bool, err error) {
+	version, err = queryValue[string](ctx, s.conn, "SELECT version::text FROM slipstream.catalog_version")
+	return version, err == nil && (version != c.catalogVersion || time.Since(c.searchedAt) >= searchInterval), err
+}
+
+func (c *searchSchedule) recordEmptySearch(version string) {
+	c.catalogVersion, c.searchedAt = version, time.Now()
+}
+
 type maintainer struct {
 	logger         *slog.Logger
 	replicaIndexes []replicaIndex
 	failures       map[string]indexFailure
-	// catalogVersion identifies the schema in which the last search found nothing to do.
-	catalogVersion string
-	searchedAt     time.Time
+	schedule       searchSchedule
 }
 
 // pendingIndex is a described index that the store lacks.
@@ -127,8 +142,8 @@ const pendingIndexesSQL = `
 		SELECT FROM pg_class c JOIN pg_index ON indexrelid = c.oid WHERE c.relname = (i.definition ->> 'name')::name AND indrelid = t.store_oid)`
 
 func (m *maintainer) maintainIndexes(ctx context.Context, s session) error {
-	version, err := queryValue[string](ctx, s.conn, "SELECT version::text FROM slipstream.catalog_version")
-	if err != nil || version == m.catalogVersion && time.Since(m.searchedAt) < searchInterval {
+	version, isDue, err := m.schedule.checkDue(ctx, s)
+	if !isDue {
 		return err
 	}
 	if err := m.dropObsoleteIndexes(ctx, s); err != nil {
@@ -144,7 +159,7 @@ func (m *maintainer) maintainIndexes(ctx context.Context, s session) error {
 	if err := m.buildReplicaIndexes(ctx, s); err != nil {
 		return err
 	}
-	m.catalogVersion, m.searchedAt = version, time.Now()
+	m.schedule.recordEmptySearch(version)
 	return nil
 }
 

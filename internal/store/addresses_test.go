@@ -11,19 +11,25 @@ import (
 	"slipstream/internal/schema"
 )
 
+// defineAccountTable returns the definition of a table account (id PRIMARY KEY, value).
+func (f *fixture) defineAccountTable(writer *session) *tableDefinition {
+	described := schema.Table{
+		StoreOID: pgtest.QueryValue[uint32](f.t, f.conn, "SELECT 'account'::regclass::oid"),
+		Schema:   "public", Name: "account", Columns: []string{"id", "value"}, KeyColumns: []string{"id"},
+	}
+	columns, err := writer.loadColumns(f.t.Context(), []schema.Table{described})
+	f.require(err)
+	definition, err := newTableDefinition(described, columns[described.StoreOID])
+	f.require(err)
+	return definition
+}
+
 func TestUpdateByAddressSurvivesOutdatedAddresses(t *testing.T) {
 	const rowCount = 5000 // The responses exceed the socket's buffer.
 	f, ctx := newFixture(t), t.Context()
 	pgtest.Exec(t, f.conn, fmt.Sprintf("CREATE TABLE account (id text PRIMARY KEY, value text); INSERT INTO account SELECT generate_series(1, %d), ''", rowCount))
 	writer := f.writeParts(ctx, 1)[0]
-	described := schema.Table{
-		StoreOID: pgtest.QueryValue[uint32](t, f.conn, "SELECT 'account'::regclass::oid"),
-		Schema:   "public", Name: "account", Columns: []string{"id", "value"}, KeyColumns: []string{"id"},
-	}
-	columns, err := writer.loadColumns(ctx, []schema.Table{described})
-	f.require(err)
-	definition, err := newTableDefinition(described, columns[described.StoreOID])
-	f.require(err)
+	definition := f.defineAccountTable(writer)
 	updateAll := func(round int) error {
 		operation := rowset.Operation{Table: definition.newTable(1), Kind: rowset.Update, IsRecurring: true}
 		for id := 1; id <= rowCount; id++ {

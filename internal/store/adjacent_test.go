@@ -9,7 +9,6 @@ import (
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema"
 )
 
 func TestUpdateOfAdjacentKeys(t *testing.T) {
@@ -17,14 +16,7 @@ func TestUpdateOfAdjacentKeys(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	pgtest.Exec(t, f.conn, "CREATE TABLE account (id bigint PRIMARY KEY, value bigint); INSERT INTO account SELECT generate_series(0, 99999), -1")
 	writer := f.writeParts(ctx, 1)[0]
-	described := schema.Table{
-		StoreOID: pgtest.QueryValue[uint32](t, f.conn, "SELECT 'account'::regclass::oid"),
-		Schema:   "public", Name: "account", Columns: []string{"id", "value"}, KeyColumns: []string{"id"},
-	}
-	columns, err := writer.loadColumns(ctx, []schema.Table{described})
-	f.require(err)
-	definition, err := newTableDefinition(described, columns[described.StoreOID])
-	f.require(err)
+	definition := f.defineAccountTable(writer)
 	newUpdate := func(first, stride int) *rowset.Operation {
 		operation := &rowset.Operation{Table: definition.newTable(1), Kind: rowset.Update}
 		for index := range rowCount {

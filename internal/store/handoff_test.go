@@ -143,7 +143,7 @@ func (d *handoffDriver) Publish(ctx context.Context, position change.Position) e
 	return nil
 }
 
-// seedHandoffTable creates the table handoff in a store, from a primary's definition.
+// seedTable creates the table of createSQL in a store, from a primary's definition.
 func seedTable(f *fixture, createSQL string) schema.Table {
 	t, ctx := f.t, f.t.Context()
 	primaryServer := pgtest.StartPrimary(t, nil)

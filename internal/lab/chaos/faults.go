@@ -7,18 +7,16 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
 	"slipstream/internal/notify"
+	"slipstream/internal/subprocess"
 )
 
 const (
@@ -268,24 +266,12 @@ func pauseBackend(i *injection) error {
 
 // hangBackend holds a backend in a ptrace stop. Like a hung disk, and unlike SIGSTOP, that yields only to SIGKILL.
 func hangBackend(i *injection) error {
-	runtime.LockOSThread() // A tracer is a thread.
-	defer runtime.UnlockOSThread()
 	for _, pid := range i.chooseBackend() {
-		if unix.PtraceSeize(pid) != nil { // It has exited, or the system forbids ptrace.
+		ctx, cancel := context.WithTimeout(i.ctx, backendPauseDuration)
+		if subprocess.HoldInPtraceStop(ctx, pid, func() {}) != nil {
 			i.fault.Kind = ""
-			return nil
 		}
-		_ = unix.PtraceInterrupt(pid)
-		for deadline := time.Now().Add(backendPauseDuration); time.Now().Before(deadline) && notify.Sleep(i.ctx, 5*time.Millisecond); {
-			// The parent learns of an exit only after the tracer has.
-			var status unix.WaitStatus
-			if reported, err := unix.Wait4(pid, &status, unix.WNOHANG|unix.WALL, nil); err != nil || reported == pid && !status.Stopped() {
-				return nil
-			}
-		}
-		if unix.PtraceDetach(pid) != nil { // It was killed just now.
-			_, _ = unix.Wait4(pid, nil, unix.WALL, nil)
-		}
+		cancel()
 	}
 	return nil
 }
