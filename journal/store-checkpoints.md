@@ -46,3 +46,31 @@ their writeback every 2 s with `sync_file_range` changed no percentile, and wrot
 
 **Wrong guess: checkpoints by time.** They should have kept the page images from speeding up a checkpoint. With lz4 that no longer happens with three replicas, and with twelve
 [the disk is saturated](twelve-replicas.md) either way. They would have doubled the worst recovery time.
+
+## All runs after the second attempt
+3 replicas, 5M rows; p50 / p99 / max in milliseconds.
+
+| Slipstream | Commit on the primary, p99 | One physical standby with feedback, in the same run |
+|---|---|---|
+| 26 / 51 / 107; 25 / 49 / 84; 26 / 51 / 97 | 16 to 18 | |
+| 26 / 50 / 79; 26 / 52 / 101; 26 / 50 / 76; 26 / 52 / 99; 26 / 50 / 95 † | 16 to 18 | |
+| 27 / 207 / 353; 34 / 333 / 588; 42 / 733 / 999 † | 82; 217; 543 | |
+| 27 / 51 / 104 † | 17 | 14 / 48 / 70 |
+| 30 / 141 / 204 † | 71 | 25 / 214 / 262 |
+| 24 / 134 / 240 | 80 | 15 / 231 / 339 |
+| 31 / 310 / 519 †, while the host took 3 cores away | 60 | 18 / 170 / 239 |
+| The tag `baseline`: 196 / 1,271 / 2,886; 190 / 706 / 958 | 34; 50 | |
+
+† With an [early writeback](#second-attempt-write-less-and-never-wait-for-the-disk) that changed no percentile and is not in the product.
+
+## Third attempt: a bound for the redo
+A [hung backend](hung-backend.md) can block the watchdog's checkpoint, so P3's 10 s allow only about 670 MB of WAL since the last completed one. With 1536MB and a completion target of 0.9 that reached 1,440 MB.
+
+| Policy, 3 replicas, 5M rows | p50 / p99 / max (ms) | Commit on the primary, p99 | Machine's writes, MB/s |
+|---|---|---|---|
+| **`max_wal_size=704MB`, target 0.3, 64 MB segments**; the second run beside a standby | 18 / 39 / 71; 16 / 34 / 83 | 17; 13 | 305; 355 |
+| That, with `checkpoint_flush_after=2MB`, beside a standby (15 / 155 / 342) | 18 / 50 / 343 | 24 | 374 |
+| An immediate `CHECKPOINT` every 700 MB, with `checkpoint_flush_after=0` | 17 / 80 / 193 | 48 | 259 |
+
+Immediate checkpoints write less, but their `fsync` delays the primary's commits. The chosen policy writes about 305 MB/s where the previous one wrote about 270.
+The stall after a hang was measured with 640MB and 768MB, not with this policy. A saturated disk delays checkpoints whatever the policy, so the bound does not hold for [twelve stores on one disk](twelve-replicas.md#the-disk-measured).

@@ -56,3 +56,48 @@ Late in the rebill a store held 2.3 GB of data and 1.6 GB of WAL, and the primar
 breaks both the 60 GB and the recovery time. Without data checksums the hint bits would not be logged, but a damaged page would be served. Neither was tried.
 
 The profile of the stores is flat: buffer lookups 5%, `XidInMVCCSnapshot` 4% (the workers' savepoints), page faults of parallel query workers 6%, first use of page cache 4%.
+
+## The disk, measured
+
+Twelve writers with direct I/O, beside a probe that flushes one page, on the steadier of two machines (B):
+
+| Offered | Achieved, MB/s | Slowest flush in each 5 s |
+|---|---|---|
+| 400 MB/s of new blocks | 400 | 2 to 3 ms |
+| 800 MB/s of new blocks, the first 30 s | 465 to 607 | 60 to 374 ms |
+| 2,000 MB/s over the same 12 GB | 2,000 | 3 to 10 ms |
+
+The host seems to cache the writes, and to throttle them to about 500 MB/s once enough distinct blocks are dirty. The load writes 490 to 680 MB/s on average, of which about 290 are the stores' WAL.
+In every run on that machine's disk, flushes reached 380 ms or more and the primary's commits over 2 s.
+
+One run each, with 5M rows. Lag is p50 / p99 / max in milliseconds. The first run on a fresh machine (*) also pays for the first use of its memory. **The runs vary too much to rank most of these variants.**
+
+| Machine | Variant | Lag | Commit on the primary, p99 | Peak disk, GB |
+|---|---|---|---|---|
+| A | As before: stores at 1536MB and 0.9 | 287 / 1,753 / 2,420 | 1,209 | 64 |
+| B* | The primary with `wal_init_zero=off` and lz4, as in all rows below | 450 / 4,825 / 9,281 | 3,231 | 69 |
+| B | Stores at 1024MB and 0.3 | 262 / 6,188 / 13,705 | 3,312 | 61 |
+| B | One slice, a 30 ms interval | 192 / 14,849 / 27,079 | 5,370 | 62 |
+| B | Huge pages (the machine used 24.4 cores instead of 26.4 to 26.7) | 725 / 7,861 / 16,023 | 3,723 | 65 |
+| B* | [New batching](lag-floor.md) and 256 MB segments on the primary, as in all rows below; stores with 64 MB segments, at 1024MB and 0.3 | 254 / 3,766 / 9,111 | 1,830 | 77 |
+| B | The same at 640MB | 167 / 6,587 / 13,852 | 2,090 | 60 |
+| B | At 1024MB, without autovacuum, `wal_writer_flush_after=8MB` | 128 / 2,229 / 4,565 | 1,455 | 61 |
+| B* | 16 MB segments, 768MB and 0.25, pauses for the checkpointer; **on a tmpfs** | 86 / 354 / 749 | 56 | 54 |
+| B | The same on the disk | 140 / 5,327 / 12,108 | 1,682 | 66 |
+| A | The same | 192 / 1,638 / 4,455 | 607 | 64 |
+| B | The same at 1536MB and 0.9 | 158 / 27,154 / 37,474 | 2,337 | 71 |
+| B* | 64 MB segments; immediate checkpoints at random phases, postponed on a slow disk | 251 / 6,641 / 13,448 | 2,045 | 66 |
+| B | The same | 140 / 3,031 / 6,995 | 2,235 | 57 |
+| A | The same | 229 / 2,014 / 4,220 | 1,063 | 70 |
+| B* | **Chosen:** 64 MB segments, 704MB and 0.3 | 536 / 12,715 / 20,715 | 2,211 | 75 |
+| A | The same | 125 / 3,282 / 5,905 | 1,443 | 53 |
+
+The goal is missed on both disks and the maximum is under 1 s on a tmpfs, so the disk is the limit. The best run on a disk was the first, so the earlier checkpoints may have made this scenario worse. They stay, because
+[P3 needs them](store-checkpoints.md#third-attempt-a-bound-for-the-redo). With large segments, the p99 of the primary's commits on B fell from 3.2 to 5.4 s to 1.5 to 2.3 s; the batching changed at the same time.
+
+**Unexplained.** The first run with immediate checkpoints verified only 6 replicas, and its messages were lost. The filter that dropped them would have kept a differing checksum. All other runs had equal checksums.
+
+- **Wrong guess: the primary's zero-filling of WAL segments causes its stalls.** Without it they remained at 3 s and more.
+- **Wrong guess: pausing the batches lets a starved checkpoint finish.** The checkpointer holds a page's lock while it flushes the WAL, and apply's main wait on a saturated disk is for page locks.
+  With pauses of up to 1 s between batches, a checkpoint still had not finished after 50 s. They were removed. That the checkpointer holds those locks was not confirmed.
+- **Kept, not timed by itself:** a batch is not partitioned while the store's flushes are slow. The duration of past two-phase commits had missed the first slow one.
