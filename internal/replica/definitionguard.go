@@ -4,16 +4,20 @@ import (
 	"context"
 	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/apply"
+	"slipstream/internal/apply/rowset"
 	"slipstream/internal/schema"
 )
 
 // definitionGuard detects that the engine has changed what the names in a copy's SQL, or the enum
 // labels in its rows, stand for.
 type definitionGuard struct {
+	// mutex serializes the checks of sessions that commit at the same time.
+	mutex      sync.Mutex
 	conn       *pgx.Conn
 	tables     []schema.Table
 	enumLabels map[uint32]string
@@ -38,6 +42,8 @@ func (g *definitionGuard) listUnchangedTables(ctx context.Context) ([]schema.Tab
 
 // check returns errCopyOutdated if a definition has changed.
 func (g *definitionGuard) check(ctx context.Context) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	unchanged, err := g.listUnchangedTables(ctx)
 	if err != nil {
 		return err
@@ -68,8 +74,8 @@ func readEnumLabels(ctx context.Context, conn *pgx.Conn) (map[uint32]string, err
 }
 
 // guardedStore commits nothing after a schema change of the main engine has outdated its SQL. A
-// statement that a rename has sent to another table holds that table's lock until it is rolled
-// back, so the rename is still in effect when the guard looks.
+// statement that a rename has sent to another table ran after that rename's commit, which has
+// increased the Revision that the guard compares.
 type guardedStore struct {
 	apply.Store
 	guard *definitionGuard
@@ -95,4 +101,16 @@ func (s guardedSession) Commit(ctx context.Context, decision apply.Decision) err
 		return err
 	}
 	return s.Session.Commit(ctx, decision)
+}
+
+// CommitInserts commits through the guard. An auxiliary store records neither a decision nor keys to undo.
+func (s guardedSession) CommitInserts(ctx context.Context, inserts []apply.EarlyInsert) error {
+	operations := make([]rowset.Operation, len(inserts))
+	for index, insert := range inserts {
+		operations[index] = rowset.Operation{Table: insert.Table, Kind: rowset.Insert, Rows: insert.Rows}
+	}
+	if err := s.Apply(ctx, operations); err != nil {
+		return err
+	}
+	return s.Commit(ctx, apply.Decision{})
 }

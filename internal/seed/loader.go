@@ -139,8 +139,8 @@ func (l *loader) prepareTable(ctx context.Context, store *pgx.Conn, table *scan.
 	})
 }
 
-// writeTable calls write. On a live store it does so in a transaction in which the table's name
-// cannot come to mean another table.
+// writeTable calls write. On a live store it does so in a transaction that commits only if the
+// table's name has not come to mean another table.
 func (l *loader) writeTable(ctx context.Context, store *pgx.Conn, table *scan.Table, write func() error) error {
 	if !l.isLive {
 		return write()
@@ -156,7 +156,19 @@ func (l *loader) writeTable(ctx context.Context, store *pgx.Conn, table *scan.Ta
 		if oid != table.StoreOID {
 			return scan.ErrTableChanged
 		}
-		return write()
+		if err := write(); err != nil {
+			return err
+		}
+		// The lock does not prevent a rename of the schema. A statement keeps a lock only on the table that it has written.
+		var isWritten bool
+		if err := store.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_locks
+			WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation = $1 AND mode <> 'AccessShareLock')`, table.StoreOID).Scan(&isWritten); err != nil {
+			return err
+		}
+		if !isWritten {
+			return scan.ErrTableChanged
+		}
+		return nil
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/seed/scan"
+	"slipstream/internal/testsupport"
 )
 
 func expectOneSeed(t *testing.T, c *clustertest.Cluster) {
@@ -66,10 +67,15 @@ func pauseCopy(t *testing.T, c *clustertest.Cluster) *pgx.Conn {
 	blocker := connectStore(t, c, 0)
 	pgtest.Exec(t, blocker, "BEGIN; LOCK TABLE account IN ACCESS SHARE MODE")
 	pgtest.Exec(t, writer, "COMMIT")
+	waitUntilCopyIsBlocked(t, blocker)
+	return blocker
+}
+
+func waitUntilCopyIsBlocked(t *testing.T, blocker *pgx.Conn) {
+	t.Helper()
 	pgtest.WaitUntil(t, "the copy waits for the lock", func() bool {
 		return pgtest.QueryValue[bool](t, blocker, "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'account'::regclass AND NOT granted)")
 	})
-	return blocker
 }
 
 func TestTableCopyHandsOverOpenTransaction(t *testing.T) {
@@ -117,6 +123,42 @@ func TestTableCopyIsRepeatedAfterInterference(t *testing.T) {
 	}
 	c.CompareTables(t)
 	expectOneSeed(t, c)
+}
+
+// Renaming a schema locks no table, and a statement that has waited for a lock resolves its table's name again.
+func TestTableCopyNeverWritesTheTableThatTakesItsName(t *testing.T) {
+	t.Parallel()
+	for step, pause := range map[string]func(*testing.T, *clustertest.Cluster) *pgx.Conn{"truncation": pauseCopy, "early_inserts": pauseCatchUp} {
+		t.Run(step, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture + `
+		CREATE SCHEMA staging; CREATE TABLE staging.account (LIKE account INCLUDING ALL); INSERT INTO staging.account VALUES (1, 0, 'twin')`})
+			blocker := pause(t, c)
+			c.ExecPrimary(t, "ALTER SCHEMA public RENAME TO swapped; ALTER SCHEMA staging RENAME TO public; ALTER SCHEMA swapped RENAME TO staging")
+			c.WaitUntilCaughtUp(t)
+			_ = blocker.Close(t.Context())
+			c.CompareTables(t)
+			expectOneSeed(t, c)
+		})
+	}
+}
+
+// pauseCatchUp is like pauseCopy, but the copy waits with early inserts of rows that were committed after its snapshot.
+// The paused relay withholds those until the table is locked.
+func pauseCatchUp(t *testing.T, c *clustertest.Cluster) *pgx.Conn {
+	t.Helper()
+	blocker, relay := pauseCopy(t, c), c.Relays[0]
+	c.ExecPrimary(t, "INSERT INTO account SELECT i, 0, 'inserted early' FROM generate_series(20001, 23000) i")
+	c.WaitUntilCaughtUp(t)
+	testsupport.RequireNoError(t, relay.Signal(syscall.SIGSTOP))
+	pgtest.Exec(t, blocker, "COMMIT")
+	pgtest.WaitUntil(t, "the catch-up has loaded the catalog", func() bool {
+		return pgtest.QueryValue[bool](t, blocker, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'slipstream-apply-auxiliary' AND query = 'COMMIT')")
+	})
+	pgtest.Exec(t, blocker, "BEGIN; LOCK TABLE account IN SHARE MODE")
+	testsupport.RequireNoError(t, relay.Signal(syscall.SIGCONT))
+	waitUntilCopyIsBlocked(t, blocker)
+	return blocker
 }
 
 func TestPrimaryReleasesCopyOfPausedReplica(t *testing.T) {
