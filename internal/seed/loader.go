@@ -107,13 +107,16 @@ func (l *loader) prepareTables(ctx context.Context, tables []schema.Table) ([]*t
 		if l.isLive && (errors.Is(err, pgx.ErrNoRows) || err == nil && load.SourceOID != l.sourceOIDs[table.ID]) {
 			err = scan.ErrTableChanged
 		}
+		if err == nil {
+			if err = l.prepareTable(ctx, store, load.Table); err != nil {
+				err = fmt.Errorf("prepare table %s: %w", load.QualifiedName(), err)
+			}
+		}
 		if errors.Is(err, scan.ErrTableChanged) {
 			load.Table = &scan.Table{Table: table, Ranges: []scan.BlockRange{{}}}
 			load.isChanged.Store(true)
 		} else if err != nil {
 			return nil, err
-		} else if err := l.prepareTable(ctx, store, load.Table); err != nil {
-			return nil, fmt.Errorf("prepare table %s: %w", load.QualifiedName(), err)
 		}
 		load.remainingRanges.Store(int64(len(load.Ranges)))
 		loads = append(loads, load)
@@ -140,7 +143,7 @@ func (l *loader) prepareTable(ctx context.Context, store *pgx.Conn, table *scan.
 }
 
 // writeTable calls write. On a live store it does so in a transaction that commits only if the
-// table's name has not come to mean another table.
+// table still waits for this copy, and its name has not come to mean another table.
 func (l *loader) writeTable(ctx context.Context, store *pgx.Conn, table *scan.Table, write func() error) error {
 	if !l.isLive {
 		return write()
@@ -149,11 +152,13 @@ func (l *loader) writeTable(ctx context.Context, store *pgx.Conn, table *scan.Ta
 		if _, err := store.Exec(ctx, "LOCK TABLE ONLY "+table.QualifiedName()+" IN ACCESS SHARE MODE"); err != nil {
 			return err
 		}
-		var oid uint32
-		if err := store.QueryRow(ctx, "SELECT $1::text::regclass::oid", table.QualifiedName()).Scan(&oid); err != nil {
+		// Apply truncates a table when it ends its copy, so the lock keeps the generation from changing.
+		var isCurrent bool
+		if err := store.QueryRow(ctx, `SELECT EXISTS (SELECT FROM slipstream.table_state WHERE id = $1 AND generation = $2 AND store_oid = $3::text::regclass)`,
+			uint32(table.ID), table.Generation, table.QualifiedName()).Scan(&isCurrent); err != nil {
 			return err
 		}
-		if oid != table.StoreOID {
+		if !isCurrent {
 			return scan.ErrTableChanged
 		}
 		if err := write(); err != nil {

@@ -61,8 +61,16 @@ func blockPrimaryScans(t *testing.T, c *clustertest.Cluster) *pgx.Conn {
 // snapshot and waits for a lock of the returned session.
 func pauseCopy(t *testing.T, c *clustertest.Cluster) *pgx.Conn {
 	t.Helper()
+	return pauseCopyAfter(t, c, rewriteAccountSQL)
+}
+
+const rewriteAccountSQL = "ALTER TABLE account ALTER note TYPE text USING md5(random()::text)"
+
+// pauseCopyAfter is pauseCopy with SQL that requires a copy of table account, and perhaps of others.
+func pauseCopyAfter(t *testing.T, c *clustertest.Cluster, sql string) *pgx.Conn {
+	t.Helper()
 	writer := blockPrimaryScans(t, c)
-	c.ExecPrimary(t, "ALTER TABLE account ALTER note TYPE text USING md5(random()::text)")
+	c.ExecPrimary(t, sql)
 	c.WaitUntilCaughtUp(t)
 	blocker := connectStore(t, c, 0)
 	pgtest.Exec(t, blocker, "BEGIN; LOCK TABLE account IN ACCESS SHARE MODE")
@@ -159,6 +167,21 @@ func pauseCatchUp(t *testing.T, c *clustertest.Cluster) *pgx.Conn {
 	testsupport.RequireNoError(t, relay.Signal(syscall.SIGCONT))
 	waitUntilCopyIsBlocked(t, blocker)
 	return blocker
+}
+
+// A table that is empty when it becomes replicable again is ready at once, although a copy from an earlier snapshot is running.
+func TestTableCopyNeverWritesATableThatHasBecomeReady(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture + "INSERT INTO entry (amount) VALUES (1)"})
+	blocker := pauseCopyAfter(t, c, rewriteAccountSQL+"; ALTER TABLE entry ALTER amount TYPE bigint; TRUNCATE entry")
+	c.ExecPrimary(t, "ALTER TABLE entry REPLICA IDENTITY NOTHING")
+	c.ExecPrimary(t, "ALTER TABLE entry REPLICA IDENTITY DEFAULT")
+	c.ExecPrimary(t, "INSERT INTO entry (amount) VALUES (2)")
+	c.CompareTables(t, "public.account")
+	pgtest.Exec(t, blocker, "COMMIT")
+	c.CompareTables(t, "public.entry")
+	c.CompareTables(t)
+	expectOneSeed(t, c)
 }
 
 func TestPrimaryReleasesCopyOfPausedReplica(t *testing.T) {
