@@ -1,12 +1,17 @@
 package schema
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres/pgtest"
 )
@@ -46,6 +51,16 @@ func TestConcurrentDDL(t *testing.T) {
 	}
 }
 
+// statementLog has a line for each statement of a session, which starts with the time at which it ended.
+type statementLog []string
+
+func (l *statementLog) exec(t *testing.T, conn *pgx.Conn, sql string) error {
+	startTime := time.Now()
+	_, err := conn.Exec(t.Context(), sql)
+	*l = append(*l, fmt.Sprintf("%s backend %d, %v: %s: error %v", time.Now().Format("15:04:05.000000"), conn.PgConn().PID(), time.Since(startTime), sql, err))
+	return err
+}
+
 func TestRandomConcurrentDDL(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, `CREATE ROLE alice; CREATE TYPE e AS ENUM (); CREATE TABLE p (id int PRIMARY KEY) PARTITION BY LIST (id)`)
@@ -60,22 +75,30 @@ func TestRandomConcurrentDDL(t *testing.T) {
 	}
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
+	logs := make([]statementLog, 3)
+	defer func() { // The seed does not determine the interleaving.
+		if t.Failed() {
+			lines := slices.Concat(logs...)
+			slices.Sort(lines)
+			t.Logf("statements:\n%s\npayloads:\n%s", strings.Join(lines, "\n"), bytes.Join(p.payloads, []byte("\n")))
+		}
+	}()
 	var sessions sync.WaitGroup
 	for index := range uint64(3) {
 		conn := p.primaryServer.Open(t)
 		pgtest.Exec(t, conn, "SET lock_timeout = '50ms'")
 		sessions.Go(func() {
-			random := rand.New(rand.NewPCG(seed, index))
+			random, log := rand.New(rand.NewPCG(seed, index)), &logs[index]
 			for range 100 {
 				// Most statements fail or conflict, which is part of the test.
-				_, _ = conn.Exec(t.Context(), choose(random.IntN(3) == 0, "BEGIN ISOLATION LEVEL REPEATABLE READ", "BEGIN"))
+				_ = log.exec(t, conn, choose(random.IntN(3) == 0, "BEGIN ISOLATION LEVEL REPEATABLE READ", "BEGIN"))
 				for range 3 {
 					statement := fmt.Sprintf(statements[random.IntN(len(statements))], random.IntN(4), random.IntN(4))
-					if _, err := conn.Exec(t.Context(), "SAVEPOINT s;"+statement); err != nil {
+					if err := log.exec(t, conn, "SAVEPOINT s;"+statement); err != nil {
 						_, _ = conn.Exec(t.Context(), "ROLLBACK TO s")
 					}
 				}
-				_, _ = conn.Exec(t.Context(), choose(random.IntN(8) == 0, "ROLLBACK", "COMMIT"))
+				_ = log.exec(t, conn, choose(random.IntN(8) == 0, "ROLLBACK", "COMMIT"))
 			}
 		})
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 const foreignKeySummarySQL = `SELECT format('%s %s %s %s', conrelid::regclass, conname, conindid::regclass, pg_get_constraintdef(oid))
-	FROM pg_constraint WHERE contype = 'f' AND conparentid = 0`
+	FROM pg_constraint WHERE contype = 'f' AND conparentid = 0 AND connamespace <> 'slipstream'::regnamespace`
 
 // checkForeignKeys runs maintenance until the store has the primary's foreign keys.
 func (p *pair) checkForeignKeys() {

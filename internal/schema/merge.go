@@ -64,6 +64,11 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 		if e.Mode == modePatch || e.Mode == modeRefresh || r.objects[e.key()] != nil {
 			return nil
 		}
+		if e.IsUnlocked && e.Class == classIndex {
+			if isReplacement, err := r.replacesPrunedIndex(e); !isReplacement {
+				return err
+			}
+		}
 		o = &object{objectKey: e.key(), parent: e.Parent, fields: fields{}, creator: r.payload.XID}
 		r.add(o)
 	}
@@ -123,6 +128,14 @@ func (r *reconciler) pruneMembers(ctx context.Context, e *entry) error {
 		}
 	}
 	return nil
+}
+
+// replacesPrunedIndex reports whether e describes an index that this change has pruned under the OID that it had before REINDEX CONCURRENTLY.
+func (r *reconciler) replacesPrunedIndex(e *entry) (bool, error) {
+	observed, err := e.Definition.decode()
+	return err == nil && slices.ContainsFunc(r.dropped, func(old *object) bool {
+		return old.Class == classIndex && old.parent == e.Parent && (old.Name == observed.Name || old.Body == observed.Body)
+	}), err
 }
 
 // findIndexByName finds a dropped index whose OID was changed by REINDEX CONCURRENTLY.

@@ -32,6 +32,8 @@ type pair struct {
 	reader       *pgx.Conn
 	options      Options
 	barrierCount int
+	// payloads are the schema changes that replay has applied.
+	payloads [][]byte
 }
 
 func startPrimary(t *testing.T, fixture string, initdbArguments ...string) *pair {
@@ -193,10 +195,15 @@ func (p *pair) run(sql string) {
 	}
 }
 
+// replay does a relay's poll and audit, and then replayLog.
 func (p *pair) replay() error {
+	p.must(CaptureUntriggered(p.t.Context(), p.primary))
+	p.must(AuditCatalogs(p.t.Context(), p.primary))
+	return p.replayLog()
+}
+
+func (p *pair) replayLog() error {
 	ctx := p.t.Context()
-	p.must(CaptureUntriggered(ctx, p.primary))
-	p.must(AuditCatalogs(ctx, p.primary))
 	messages, err := queryRows(ctx, p.primary, pgx.RowTo[[]byte],
 		"SELECT data FROM pg_logical_slot_get_binary_changes('test', NULL, NULL, 'proto_version', '1', 'publication_names', 'slipstream')")
 	p.must(err)
@@ -220,7 +227,10 @@ func (p *pair) replay() error {
 		case *pglogrepl.InsertMessage:
 			if relations[m.RelationID].RelationName != "schema_change" {
 				p.replayInsert(relations[m.RelationID], m.Tuple)
-			} else if err := Apply(ctx, p.store, m.Tuple.Columns[1].Data, p.options, func(context.Context) error {
+				continue
+			}
+			p.payloads = append(p.payloads, m.Tuple.Columns[1].Data)
+			if err := Apply(ctx, p.store, m.Tuple.Columns[1].Data, p.options, func(context.Context) error {
 				p.barrierCount++
 				return nil
 			}); err != nil {

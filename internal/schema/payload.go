@@ -103,6 +103,8 @@ type entry struct {
 	Sub        int64
 	Parent     uint32
 	Definition fields
+	// IsUnlocked is set if the transaction observed an index without locking its table, so the index may have been dropped since.
+	IsUnlocked bool
 	// Writer is set by a seeding peer.
 	Writer uint64 `json:",string"`
 }

@@ -2,7 +2,7 @@
 
 -- Everything after "CREATE INDEX name ON table ".
 CREATE OR REPLACE FUNCTION slipstream.get_index_body(index_oid oid, table_oid oid) RETURNS text
-LANGUAGE plpgsql STRICT AS $$
+LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
     statement text := pg_get_indexdef(index_oid);
     marker text := ' ' || table_oid::regclass::text || ' USING ';
@@ -13,17 +13,17 @@ BEGIN
 END $$;
 
 -- An index's expressions and predicate as a select list, or NULL if it has neither.
-CREATE OR REPLACE FUNCTION slipstream.get_index_expressions(i pg_index) RETURNS text LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION slipstream.get_index_expressions(i pg_index) RETURNS text LANGUAGE sql STABLE AS $$
     SELECT nullif(concat_ws(', ', pg_get_expr(i.indexprs, i.indrelid), pg_get_expr(i.indpred, i.indrelid)), '')
 $$;
 
-CREATE OR REPLACE FUNCTION slipstream.get_object_name(catalog regclass, object_oid oid) RETURNS text LANGUAGE sql STRICT AS $$
+CREATE OR REPLACE FUNCTION slipstream.get_object_name(catalog regclass, object_oid oid) RETURNS text LANGUAGE sql STABLE STRICT AS $$
     SELECT (pg_identify_object(catalog, nullif(object_oid, 0), 0)).identity
 $$;
 
 -- The statement that creates a function, aggregate, operator, collation or text search object.
 CREATE OR REPLACE FUNCTION slipstream.get_create_statement(class text, object_oid oid) RETURNS text
-LANGUAGE plpgsql STRICT AS $$
+LANGUAGE plpgsql STABLE STRICT AS $$
 BEGIN
     CASE class
     WHEN 'function' THEN
@@ -40,7 +40,7 @@ BEGIN
                 'SERIALFUNC = ' || nullif(aggserialfn::text, '-'), 'DESERIALFUNC = ' || nullif(aggdeserialfn::text, '-'),
                 'PARALLEL = ' || CASE proparallel WHEN 's' THEN 'SAFE' WHEN 'r' THEN 'RESTRICTED' ELSE 'UNSAFE' END,
                 CASE aggkind WHEN 'h' THEN 'HYPOTHETICAL' END))
-            FROM pg_aggregate JOIN pg_proc p ON p.oid = aggfnoid WHERE p.oid = object_oid ORDER BY age(p.xmin) LIMIT 1);
+            FROM pg_aggregate JOIN pg_proc p ON p.oid = aggfnoid WHERE p.oid = object_oid LIMIT 1);
     WHEN 'operator' THEN
         RETURN (SELECT format('CREATE OPERATOR %s.%s (%s)', oprnamespace::regnamespace, oprname, concat_ws(', ',
                 'FUNCTION = ' || oprcode::text, 'LEFTARG = ' || nullif(oprleft, 0)::regtype::text, 'RIGHTARG = ' || oprright::regtype::text))
@@ -56,7 +56,7 @@ BEGIN
     WHEN 'dictionary' THEN
         RETURN (SELECT format('CREATE TEXT SEARCH DICTIONARY %s (%s)', oid::regdictionary,
                 concat_ws(', ', 'TEMPLATE = ' || slipstream.get_object_name('pg_ts_template', dicttemplate), dictinitoption))
-            FROM pg_ts_dict WHERE oid = object_oid ORDER BY age(xmin) LIMIT 1);
+            FROM pg_ts_dict WHERE oid = object_oid LIMIT 1);
     WHEN 'configuration' THEN
         RETURN (SELECT format('CREATE TEXT SEARCH CONFIGURATION %s (PARSER = %s)', oid::regconfig,
                 slipstream.get_object_name('pg_ts_parser', cfgparser))
@@ -65,7 +65,7 @@ BEGIN
 END $$;
 
 -- The statements that fill an empty text search configuration.
-CREATE OR REPLACE FUNCTION slipstream.get_mapping_statements(configuration oid) RETURNS text LANGUAGE sql STRICT AS $$
+CREATE OR REPLACE FUNCTION slipstream.get_mapping_statements(configuration oid) RETURNS text LANGUAGE sql STABLE STRICT AS $$
     SELECT string_agg(statement, '; ' ORDER BY statement) FROM (
         SELECT format('ALTER TEXT SEARCH CONFIGURATION %s ADD MAPPING FOR %I WITH %s', configuration::regconfig, t.alias,
             string_agg(mapdict::regdictionary::text, ', ' ORDER BY mapseqno))

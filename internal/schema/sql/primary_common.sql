@@ -21,7 +21,7 @@ CREATE TABLE IF NOT EXISTS slipstream.capture_state (
     captured_at timestamptz
 );
 
-CREATE OR REPLACE FUNCTION slipstream.get_xid_status(short_xid xid) RETURNS text LANGUAGE plpgsql STRICT AS $$
+CREATE OR REPLACE FUNCTION slipstream.get_xid_status(short_xid xid) RETURNS text LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
     base bigint := pg_snapshot_xmax(pg_current_snapshot())::text::bigint;
 BEGIN
@@ -31,7 +31,7 @@ EXCEPTION WHEN invalid_parameter_value THEN
 END $$;
 
 -- Whether this transaction wrote a visible row: no other running transaction's rows are visible.
-CREATE OR REPLACE FUNCTION slipstream.is_own(row_xmin xid) RETURNS boolean LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION slipstream.is_own(row_xmin xid) RETURNS boolean LANGUAGE sql STABLE AS $$
     SELECT CASE WHEN age(row_xmin) BETWEEN -134217728 AND 0
         THEN slipstream.get_xid_status(row_xmin) IS NOT DISTINCT FROM 'in progress' ELSE false END
 $$;

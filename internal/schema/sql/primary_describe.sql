@@ -2,7 +2,7 @@
 -- transaction wrote it. Here and in the triggers, OFFSET 0 keeps a subquery an index lookup, where
 -- the planner could choose to read the whole catalog once.
 
-CREATE OR REPLACE FUNCTION slipstream.describe_privileges(acl aclitem[]) RETURNS jsonb LANGUAGE plpgsql STRICT AS $$
+CREATE OR REPLACE FUNCTION slipstream.describe_privileges(acl aclitem[]) RETURNS jsonb LANGUAGE plpgsql STABLE STRICT AS $$
 BEGIN
     IF cardinality(acl) = 0 THEN
         RETURN '[]';
@@ -12,7 +12,7 @@ BEGIN
 END $$;
 
 -- A reference to a type. The store resolves it by OID if it has that object, and else by name.
-CREATE OR REPLACE FUNCTION slipstream.refer_to_type(type_oid oid, modifier integer) RETURNS jsonb LANGUAGE plpgsql STRICT AS $$
+CREATE OR REPLACE FUNCTION slipstream.refer_to_type(type_oid oid, modifier integer) RETURNS jsonb LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
     reference jsonb := jsonb_build_object('sql', format_type(type_oid, modifier), 'id', type_oid::bigint, 'modifier', modifier);
 BEGIN
@@ -43,7 +43,7 @@ BEGIN
 END $$;
 
 -- Relations with their columns and inheritance links.
-CREATE OR REPLACE FUNCTION slipstream.describe_relations(oids oid[], own_only boolean) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.describe_relations(oids oid[], own_only boolean) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('set', 'relation', c.oid, 0, 0::oid, slipstream.describe_name(relname, relnamespace, relowner)
@@ -63,7 +63,7 @@ BEGIN
         WHEN 'S' THEN (
             SELECT jsonb_build_object('parameters', format('AS %s INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s %sCYCLE',
                 seqtypid::regtype, seqincrement, seqmin, seqmax, seqstart, seqcache, CASE WHEN NOT seqcycle THEN 'NO ' END))
-            FROM pg_sequence s WHERE seqrelid = c.oid ORDER BY age(s.xmin) LIMIT 1)
+            FROM pg_sequence s WHERE seqrelid = c.oid LIMIT 1)
         ELSE '{}' END)
     FROM pg_class c WHERE c.oid = ANY (oids) AND (NOT own_only OR slipstream.is_own(c.xmin));
 
@@ -78,18 +78,18 @@ BEGIN
         'missingValue', CASE WHEN own_only AND atthasmissing THEN attmissingval::text END,
         'privileges', slipstream.describe_privileges(attacl)))
     FROM pg_attribute a LEFT JOIN LATERAL (
-        SELECT oid, adbin FROM pg_attrdef WHERE atthasdef AND adrelid = attrelid AND adnum = attnum ORDER BY age(xmin) LIMIT 1) d ON true
+        SELECT oid, adbin FROM pg_attrdef WHERE atthasdef AND adrelid = attrelid AND adnum = attnum LIMIT 1) d ON true
     WHERE attrelid = ANY (oids) AND attnum > 0 AND NOT attisdropped AND (NOT own_only OR slipstream.is_own(a.xmin));
 
     RETURN QUERY
     SELECT slipstream.make_entry('set', 'link', inhrelid, inhparent::bigint, inhparent, jsonb_build_object('sequence', inhseqno,
-        'bound', (SELECT pg_get_expr(relpartbound, c.oid) FROM pg_class c WHERE c.oid = inhrelid ORDER BY age(c.xmin) LIMIT 1)))
+        'bound', (SELECT pg_get_expr(relpartbound, c.oid) FROM pg_class c WHERE c.oid = inhrelid LIMIT 1)))
     FROM pg_inherits h WHERE inhrelid = ANY (oids) AND NOT inhdetachpending AND (NOT own_only OR slipstream.is_own(h.xmin));
 END $$;
 
 -- All indexes and foreign keys of tables, and the list that lets the store find indexes and links that are gone.
 -- PostgreSQL replaces indexes and removes links without reporting them to an event trigger.
-CREATE OR REPLACE FUNCTION slipstream.describe_indexes(oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.describe_indexes(oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('observe', 'members', t.oid, 0, 0::oid, jsonb_build_object(
@@ -117,19 +117,17 @@ BEGIN
             'constraint', (SELECT contype FROM pg_constraint WHERE conrelid = indrelid AND conindid = c.oid
                 AND contype IN ('p', 'u') AND NOT indisexclusion LIMIT 1)))
     FROM pg_index i JOIN pg_class c ON c.oid = indexrelid
-    WHERE indrelid = ANY (oids) AND (indisvalid OR relkind = 'I')
-      AND NOT (current_setting('transaction_isolation') <> 'read committed' AND current_setting('transaction_read_only') = 'off'
-          AND (slipstream.is_superseded(i.xmax) OR slipstream.is_superseded(c.xmax)));
+    WHERE indrelid = ANY (oids) AND (indisvalid OR relkind = 'I');
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.describe_comments(oids oid[], only_attnum integer) RETURNS SETOF jsonb LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION slipstream.describe_comments(oids oid[], only_attnum integer) RETURNS SETOF jsonb LANGUAGE sql STABLE AS $$
     SELECT slipstream.make_entry('set', 'comment', objoid, objsubid, objoid, jsonb_build_object('text', description))
     FROM pg_description WHERE objoid = ANY (oids) AND classoid = 'pg_class'::regclass
       AND (only_attnum IS NULL OR objsubid = only_attnum AND slipstream.is_own(xmin))
 $$;
 
 -- Objects of any class but relations.
-CREATE OR REPLACE FUNCTION slipstream.describe_objects(class text, oids oid[], own_only boolean) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.describe_objects(class text, oids oid[], own_only boolean) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     CASE class
     WHEN 'schema' THEN RETURN QUERY
@@ -189,7 +187,7 @@ BEGIN
                 WHEN 'operator' THEN (SELECT format('(%s) RETURNS %s', concat_ws(', ', nullif(oprleft, 0)::regtype, oprright::regtype), oprresult::regtype)
                     FROM pg_operator WHERE oid = o.oid LIMIT 1)
                 WHEN 'configuration' THEN slipstream.get_mapping_statements(o.oid)
-                WHEN 'dictionary' THEN (SELECT dictinitoption FROM pg_ts_dict WHERE oid = o.oid ORDER BY age(xmin) LIMIT 1) END))
+                WHEN 'dictionary' THEN (SELECT dictinitoption FROM pg_ts_dict WHERE oid = o.oid LIMIT 1) END))
         FROM (SELECT tableoid, xmin, oid, oprname, oprnamespace, oprowner FROM pg_operator WHERE class = 'operator' AND oprcode <> 0
             UNION ALL SELECT tableoid, xmin, oid, collname, collnamespace, collowner FROM pg_collation WHERE class = 'collation'
             UNION ALL SELECT tableoid, xmin, oid, dictname, dictnamespace, dictowner FROM pg_ts_dict WHERE class = 'dictionary'
@@ -202,7 +200,7 @@ END $$;
 
 -- Those of the functions that are built in or an extension's, and whose rows were written after initdb or the extension's
 -- script. That includes a GRANT, so the store compares each with its own. initdb creates plpgsql last.
-CREATE OR REPLACE FUNCTION slipstream.describe_rewritten_builtins(oids oid[], own_only boolean) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.describe_rewritten_builtins(oids oid[], own_only boolean) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
     initdb_xid bigint := (SELECT max(d.xmin::text::bigint) FROM pg_extension e, LATERAL (
         SELECT xmin FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND refobjid = e.oid OFFSET 0) d WHERE extname = 'plpgsql' AND e.oid < 16384);
@@ -222,7 +220,7 @@ END $$;
 -- PostgreSQL does not say which objects GRANT, REVOKE, DROP OWNED or REASSIGN OWNED changed,
 -- so this scans the catalogs of the given classes. Mode "patch" describes own rows only.
 CREATE OR REPLACE FUNCTION slipstream.describe_access_changes(mode text, classes text[], maximum_age integer) RETURNS SETOF jsonb
-LANGUAGE sql SET enable_seqscan = on AS $$
+LANGUAGE sql STABLE SET enable_seqscan = on AS $$
     SELECT slipstream.make_entry(mode, class, oid, sub, 0::oid,
         jsonb_build_object('owner', owner_oid::bigint, 'privileges', slipstream.describe_privileges(acl)))
     FROM (SELECT 'relation', xmin, oid, 0, relowner, relacl FROM pg_class

@@ -1,19 +1,23 @@
 -- Keeps the publication equal to the set of eligible tables.
 
 CREATE OR REPLACE FUNCTION slipstream.check_eligibility(oid[]) RETURNS TABLE (table_oid oid, refusal text, key_columns int2[])
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN QUERY /* eligibility query */;
 END $$;
 
--- Unlike a query of pg_publication_rel, this is not limited by the transaction's snapshot.
+CREATE OR REPLACE FUNCTION slipstream.is_published_in_snapshot(table_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE prrelid = table_oid AND pubname = 'slipstream');
+END $$;
+
+-- For callers that cannot use read_catalogs, which writes. This is not limited by the transaction's snapshot.
 CREATE OR REPLACE FUNCTION slipstream.is_published(table_oid oid) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     names text[];
 BEGIN
     IF current_setting('transaction_isolation') = 'read committed' OR current_setting('transaction_read_only') = 'on' THEN
-        RETURN EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
-            WHERE prrelid = table_oid AND pubname = 'slipstream');
+        RETURN slipstream.is_published_in_snapshot(table_oid);
     END IF;
     names := (pg_identify_object_as_address('pg_class'::regclass, table_oid, 0)).object_names;
     PERFORM pg_get_object_address('publication relation', names, '{slipstream}');
@@ -39,10 +43,6 @@ END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.set_published(table_oid oid, published boolean) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    IF published THEN
-        -- A transaction that is already writing to the table would have its changes decoded in part.
-        EXECUTE format('LOCK TABLE ONLY %s IN SHARE MODE', table_oid::regclass);
-    END IF;
     PERFORM slipstream.execute_without_triggers(format('ALTER PUBLICATION slipstream %s TABLE ONLY %s',
         CASE WHEN published THEN 'ADD' ELSE 'DROP' END, table_oid::regclass));
 END $$;
@@ -58,52 +58,49 @@ CREATE OR REPLACE FUNCTION slipstream.describe_replication(oids oid[]) RETURNS S
     FROM slipstream.check_eligibility(oids)
 $$;
 
--- Whether the transaction's snapshot hides committed DDL that the table's eligibility depends on.
-CREATE OR REPLACE FUNCTION slipstream.is_description_stale(table_oid oid) RETURNS boolean LANGUAGE plpgsql AS $$
+-- A table may be published only while it has no writer, whose changes would be decoded in part. is_locked says that
+-- this transaction excludes writers, and already blocks all that the lock of ALTER PUBLICATION does.
+CREATE OR REPLACE FUNCTION slipstream.inspect_publication(oids oid[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    IF current_setting('transaction_isolation') = 'read committed' THEN
-        RETURN false;
-    END IF;
-    RETURN EXISTS (SELECT FROM pg_class WHERE oid = table_oid AND slipstream.is_superseded(xmax))
-        OR EXISTS (SELECT FROM pg_index WHERE indrelid = table_oid AND slipstream.is_superseded(xmax))
-        OR EXISTS (SELECT FROM pg_attribute a WHERE attrelid = table_oid AND NOT attisdropped
-            AND (slipstream.is_superseded(a.xmax) OR NOT EXISTS (SELECT FROM pg_type WHERE oid = atttypid)))
-        OR NOT EXISTS (SELECT FROM (SELECT pg_get_replica_identity_index(table_oid)::oid) k(oid)
-            WHERE k.oid IS NULL OR EXISTS (SELECT FROM pg_index WHERE indexrelid = k.oid));
+    RETURN (WITH t AS MATERIALIZED (SELECT *, slipstream.is_published_in_snapshot(table_oid) AS was_published FROM slipstream.check_eligibility(oids)),
+        locked(oids) AS MATERIALIZED (SELECT slipstream.filter_locked_relations(ARRAY(SELECT table_oid FROM t WHERE was_published <> (refusal IS NULL)),
+            '{ShareRowExclusiveLock,ExclusiveLock,AccessExclusiveLock}'))
+        SELECT coalesce(jsonb_agg(to_jsonb(t) || jsonb_build_object('is_locked', table_oid = ANY (locked.oids)) ORDER BY table_oid), '[]') FROM t, locked);
 END $$;
 
--- Publishes or unpublishes each table, and describes the result. A table that cannot be
--- examined or locked now stays unpublished until capture_untriggered has settled it.
+-- Publishes or unpublishes each table, and describes the result. A lock that excludes writers would last until the user's
+-- transaction ends and could deadlock one, so a table that lacks it stays unpublished until capture_untriggered has settled it.
 CREATE OR REPLACE FUNCTION slipstream.update_publication(oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
 DECLARE
     t record;
-    was_published boolean;
     published boolean;
+    mode text;
 BEGIN
-    FOR t IN SELECT DISTINCT ON (table_oid) * FROM slipstream.check_eligibility(oids) LOOP
-        was_published := slipstream.is_published(t.table_oid);
-        published := t.refusal IS NULL;
-        IF slipstream.is_description_stale(t.table_oid) THEN
-            RETURN NEXT slipstream.defer_table(t.table_oid);
-            CONTINUE;
-        ELSIF was_published AND NOT published THEN
+    FOR t IN SELECT * FROM jsonb_to_recordset(slipstream.read_catalogs(format('slipstream.inspect_publication(%L)', oids)))
+        AS state(table_oid oid, refusal text, key_columns int2[], was_published boolean, is_locked boolean)
+    LOOP
+        published := t.refusal IS NULL AND (t.was_published OR t.is_locked);
+        mode := CASE WHEN published = t.was_published THEN 'observe' ELSE 'set' END;
+        IF t.refusal IS NULL AND NOT published THEN
+            INSERT INTO slipstream.deferred_table VALUES (t.table_oid);
+        ELSIF t.was_published AND NOT published THEN
+            IF NOT t.is_locked THEN
+                PERFORM slipstream.lock_table(t.table_oid, 'SHARE UPDATE EXCLUSIVE', '700 ms');
+                CONTINUE WHEN NOT slipstream.is_published(t.table_oid); -- The lock's last holder has unpublished and described it.
+            END IF;
             PERFORM slipstream.set_published(t.table_oid, false);
-        ELSIF published AND NOT was_published THEN
+        ELSIF published AND NOT t.was_published THEN
             BEGIN
                 PERFORM slipstream.set_published(t.table_oid, true);
             EXCEPTION WHEN lock_not_available OR deadlock_detected OR insufficient_privilege THEN
                 RETURN NEXT slipstream.defer_table(t.table_oid);
-                CONTINUE;
-            WHEN duplicate_object THEN
-                -- The command holds no lock on the table, and another transaction has published and described it meanwhile.
                 CONTINUE;
             END;
             IF pg_relation_size(t.table_oid) = 0 THEN
                 RETURN NEXT slipstream.make_entry('event', 'empty', t.table_oid, 0, 0::oid, '{}');
             END IF;
         END IF;
-        RETURN NEXT slipstream.make_replication_entry(CASE WHEN published = was_published THEN 'observe' ELSE 'set' END,
-            t.table_oid, published, t.refusal, t.key_columns);
+        RETURN NEXT slipstream.make_replication_entry(mode, t.table_oid, published, t.refusal, t.key_columns);
     END LOOP;
 END $$;
 

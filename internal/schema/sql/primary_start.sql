@@ -8,6 +8,17 @@ CREATE OR REPLACE FUNCTION slipstream.resolve_relation(relation_name text, user_
         WHERE relation IS NOT NULL ORDER BY n LIMIT 1))::oid
 $$;
 
+-- The published tables that SET UNLOGGED or SET EXPRESSION of the table would fail on, if the session's user may alter them.
+CREATE OR REPLACE FUNCTION slipstream.list_blocking_tables(table_oid oid, is_set_expression boolean, adds_generated_column boolean) RETURNS oid[]
+LANGUAGE sql STABLE AS $$
+    WITH RECURSIVE family(oid) AS (
+        SELECT table_oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = oid WHERE is_set_expression)
+    SELECT ARRAY(SELECT c.oid FROM family JOIN pg_class c USING (oid)
+        WHERE CASE WHEN relkind = 'r' AND pg_has_role(session_user, relowner, 'MEMBER') AND slipstream.is_user_schema(relnamespace)
+            AND (NOT is_set_expression OR adds_generated_column OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v'))
+            THEN slipstream.is_published_in_snapshot(c.oid) END)
+$$;
+
 -- PostgreSQL rejects SET UNLOGGED, and SET EXPRESSION of a virtual column, on a published table.
 -- A ddl_command_start trigger is not told a command's table, so this one finds it in the statement's
 -- text and unpublishes it. A false match costs replicas a copy of the table, and nothing else.
@@ -30,13 +41,8 @@ BEGIN
     LOOP
         table_oid := slipstream.resolve_relation(parts[1], user_search_path);
         PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY(
-            WITH RECURSIVE family(oid) AS (
-                SELECT table_oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = oid WHERE upper(parts[3]) = 'EXPRESSION')
-            SELECT slipstream.defer_table(c.oid) FROM family JOIN pg_class c USING (oid)
-            WHERE CASE WHEN relkind = 'r' AND pg_has_role(session_user, relowner, 'MEMBER') AND slipstream.is_user_schema(relnamespace)
-                AND (upper(parts[3]) = 'UNLOGGED' OR parts[2] ~* 'GENERATED'
-                    OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v'))
-                THEN slipstream.is_published(c.oid) END));
+            SELECT slipstream.defer_table(oid::oid) FROM jsonb_array_elements_text(slipstream.read_catalogs(format(
+                'slipstream.list_blocking_tables(%L, %L, %L)', table_oid, upper(parts[3]) = 'EXPRESSION', parts[2] ~* 'GENERATED'))) oid));
     END LOOP;
 EXCEPTION WHEN OTHERS THEN
     RAISE LOG 'slipstream could not prepare for ALTER TABLE: %', sqlerrm;

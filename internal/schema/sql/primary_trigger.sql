@@ -1,70 +1,59 @@
 -- The event triggers: they find the objects that a command touched and emit their descriptions.
 
 -- The given relations, plus those that a command on them, or on the given types, can have changed.
-CREATE OR REPLACE FUNCTION slipstream.expand_relations(relations oid[], types oid[]) RETURNS oid[] LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.expand_relations(relations oid[], types oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    candidates oid[];
+    written oid[];
 BEGIN
-    IF current_setting('transaction_isolation') = 'read committed' THEN
-        -- Descendants, typed tables and owned sequences.
-        WITH RECURSIVE related(oid) AS (
-            SELECT unnest(relations)
-            UNION
-            SELECT n.oid FROM related r, LATERAL (
-                SELECT inhrelid FROM pg_inherits WHERE inhparent = r.oid
-                UNION ALL SELECT objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = r.oid
-                    AND classid = 'pg_class'::regclass AND objsubid = 0 AND refobjsubid > 0
-                UNION ALL SELECT objid FROM pg_class c, LATERAL (
-                        SELECT * FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = reltype OFFSET 0) d
-                    WHERE c.oid = r.oid AND relkind = 'c' AND classid = 'pg_class'::regclass AND objsubid = 0) n(oid))
-        SELECT array_agg(oid) INTO candidates FROM related;
-    ELSIF cardinality(relations) > 0 THEN
-        -- An older snapshot can lack the rows that lead to a descendant.
-        candidates := ARRAY(SELECT oid FROM pg_class WHERE slipstream.is_own(xmin)
-            UNION SELECT attrelid FROM pg_attribute WHERE slipstream.is_own(xmin)
-            UNION SELECT indrelid FROM pg_index WHERE slipstream.is_own(xmin));
-    END IF;
-    relations := relations || ARRAY(SELECT c.oid FROM unnest(candidates) c(oid)
-        WHERE EXISTS (SELECT FROM pg_class WHERE oid = c.oid AND slipstream.is_own(xmin) OFFSET 0)
-           OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND slipstream.is_own(xmin) OFFSET 0)
-           OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND slipstream.is_own(xmin) OFFSET 0));
-    RETURN slipstream.filter_relations(relations || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types)), 'rpvmfSc');
+    -- Descendants, typed tables and owned sequences.
+    WITH RECURSIVE related(oid) AS (
+        SELECT unnest(relations)
+        UNION
+        SELECT n.oid FROM related r, LATERAL (
+            SELECT inhrelid FROM pg_inherits WHERE inhparent = r.oid
+            UNION ALL SELECT objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = r.oid
+                AND classid = 'pg_class'::regclass AND objsubid = 0 AND refobjsubid > 0
+            UNION ALL SELECT objid FROM pg_class c, LATERAL (
+                    SELECT * FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = reltype OFFSET 0) d
+                WHERE c.oid = r.oid AND relkind = 'c' AND classid = 'pg_class'::regclass AND objsubid = 0) n(oid))
+    SELECT array_agg(c.oid) INTO written FROM related c WHERE c.oid <> ALL (array_remove(relations, NULL))
+      AND (EXISTS (SELECT FROM pg_class WHERE oid = c.oid AND slipstream.is_own(xmin) OFFSET 0)
+        OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND slipstream.is_own(xmin) OFFSET 0)
+        OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND slipstream.is_own(xmin) OFFSET 0));
+    -- GRANT writes rows of a relation that it does not lock. Such a relation is not this command's, and can change at any time.
+    RETURN slipstream.filter_relations(relations || slipstream.filter_locked_relations(coalesce(written, '{}'), NULL)
+        || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types)), 'rpvmfSc');
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.capture_relations(relations oid[], types oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
-DECLARE
-    type_users oid[] := slipstream.note_type_changes(relations, types);
-BEGIN
-    IF cardinality(relations) > 0 THEN
-        RETURN QUERY SELECT slipstream.describe_relations(relations, true);
-        RETURN QUERY SELECT slipstream.describe_indexes(slipstream.filter_relations(relations, 'rpf'));
-        RETURN QUERY SELECT slipstream.update_publication(slipstream.filter_relations(relations || type_users, 'rmf'));
-    END IF;
-END $$;
-
--- Casts and operator classes affect the eligibility of the tables that use their types.
-CREATE OR REPLACE FUNCTION slipstream.recheck_type_users(types oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+-- Casts and operator classes affect the eligibility of the tables that use their types, which can be built in.
+CREATE OR REPLACE FUNCTION slipstream.find_all_type_users(types oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
 DECLARE
     tables oid[] := slipstream.find_type_users(types);
 BEGIN
     IF 16384::oid > ANY (types) THEN -- The users of a built-in type are not in pg_depend.
         tables := slipstream.filter_relations(tables || ARRAY(SELECT attrelid FROM pg_attribute WHERE atttypid = ANY (types)), 'r');
     END IF;
-    RETURN QUERY SELECT slipstream.update_publication(tables);
+    RETURN tables;
 END $$;
 
--- ALTER INDEX does not lock the table, which deparsing would wait for. The new name is what matters.
-CREATE OR REPLACE FUNCTION slipstream.capture_altered_indexes(indexes oid[]) RETURNS SETOF jsonb
-LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+-- ALTER INDEX does not lock the table, so only the new name is certain to hold until it commits. The table's indexes are
+-- observed in case REINDEX CONCURRENTLY has changed their OIDs, unless deparsing would have to wait for the table.
+CREATE OR REPLACE FUNCTION slipstream.capture_altered_indexes(indexes oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN QUERY SELECT unnest(ARRAY(SELECT slipstream.describe_indexes(
-        slipstream.filter_relations(ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = ANY (indexes)), 'rp'))));
-EXCEPTION WHEN lock_not_available THEN
+    BEGIN
+        IF NOT slipstream.is_deadlock_check_due() THEN
+            RETURN QUERY SELECT entry || jsonb_build_object('mode', 'observe', 'isUnlocked', (entry ->> 'oid')::oid <> ALL (indexes))
+            FROM unnest(ARRAY(SELECT slipstream.describe_indexes(
+                slipstream.filter_relations(ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = ANY (indexes)), 'rp')))) entry;
+        END IF;
+    EXCEPTION WHEN lock_not_available THEN
+        NULL;
+    END;
     RETURN QUERY SELECT slipstream.make_entry('patch', 'index', oid, 0, 0::oid, jsonb_build_object('name', relname))
     FROM pg_class WHERE oid = ANY (indexes) AND slipstream.is_own(xmin);
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.capture_privileges(object_type text) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.capture_privileges(object_type text) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
     classes text[] := CASE WHEN object_type IN ('TABLE', 'SEQUENCE') THEN '{relation}' WHEN object_type = 'SCHEMA' THEN '{schema}'
         WHEN object_type IN ('FUNCTION', 'PROCEDURE', 'ROUTINE') THEN '{function}'
@@ -80,6 +69,120 @@ BEGIN
     END IF;
 END $$;
 
+-- Finds the relations and types that an event touched, and describes the other objects. The eligibility of
+-- rechecked_tables may have changed, and excluded_tables have moved to a system schema.
+CREATE OR REPLACE FUNCTION slipstream.inspect_event(event text, tag text, OUT snapshot pg_snapshot, OUT entries jsonb[],
+    OUT relations oid[], OUT types oid[], OUT rechecked_tables oid[], OUT excluded_tables oid[]) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    catalogs oid[];
+    oids oid[];
+    indexes oid[] := '{}';
+BEGIN
+    snapshot := pg_current_snapshot();
+    IF event = 'table_rewrite' THEN
+        entries := ARRAY(SELECT slipstream.make_entry('event', 'rewrite', oid, 0, 0::oid, '{}')
+            FROM unnest(slipstream.filter_relations(ARRAY[pg_event_trigger_table_rewrite_oid()], 'r')) oid);
+    ELSIF event = 'sql_drop' THEN
+        entries := ARRAY(SELECT slipstream.make_entry('drop', CASE WHEN objsubid <> 0 THEN 'column'
+                WHEN object_type = 'index' THEN 'index' ELSE slipstream.get_class(classid) END, objid, objsubid, 0::oid,
+                jsonb_build_object('name', object_name, 'schema', to_regnamespace(quote_ident(schema_name))::oid::bigint))
+            FROM pg_event_trigger_dropped_objects()
+            WHERE NOT is_temporary AND slipstream.get_class(classid) IS NOT NULL AND schema_name IS DISTINCT FROM 'pg_toast');
+        relations := ARRAY(SELECT CASE WHEN objsubid <> 0 THEN objid
+                ELSE to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid END
+            FROM pg_event_trigger_dropped_objects()
+            WHERE NOT is_temporary AND (objsubid <> 0 OR object_type IN ('table constraint', 'default value')));
+        IF tag IN ('DROP CAST', 'DROP FUNCTION') THEN
+            rechecked_tables := slipstream.find_all_type_users(ARRAY(
+                SELECT type_oid::oid FROM pg_event_trigger_dropped_objects(),
+                    to_regtype(CASE object_type WHEN 'cast' THEN address_names[1] END) type_oid WHERE type_oid::oid >= 16384));
+        END IF;
+        -- A dropped index does not name its table.
+        IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'index' AND NOT is_temporary)
+                AND tag NOT IN ('DROP TABLE', 'ALTER TABLE') THEN
+            relations := relations || ARRAY(SELECT oid FROM pg_class WHERE relkind = 'r' AND relreplident = 'i'
+                AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = pg_class.oid AND indisreplident));
+        END IF;
+    ELSIF tag IN ('GRANT', 'REVOKE') THEN
+        entries := ARRAY(SELECT slipstream.capture_privileges(object_type) FROM pg_event_trigger_ddl_commands() WHERE NOT in_extension);
+    ELSIF tag = 'DROP OWNED' THEN
+        entries := ARRAY(SELECT slipstream.capture_privileges('ANY')
+            UNION ALL SELECT slipstream.describe_objects('policy', ARRAY(SELECT oid FROM pg_policy), true));
+    ELSIF tag = 'COMMENT' THEN
+        entries := ARRAY(SELECT coalesce((SELECT slipstream.describe_comments(ARRAY[objid], objsubid)),
+                slipstream.make_entry('set', 'comment', objid, objsubid, objid, '{"text": null}'))
+            FROM pg_event_trigger_ddl_commands()
+            WHERE classid = 'pg_class'::regclass AND slipstream.filter_relations(ARRAY[objid], 'rpvmfS') <> '{}');
+    ELSE
+        -- An extension's objects are described once its script has finished.
+        WITH command AS (SELECT classid, objid FROM pg_event_trigger_ddl_commands()
+            WHERE NOT in_extension AND objid IS NOT NULL AND schema_name IS DISTINCT FROM 'pg_temp')
+        SELECT array_agg(classid), array_agg(objid) INTO catalogs, oids FROM (
+            SELECT classid, objid FROM command
+            UNION SELECT d.classid, d.objid FROM command c, LATERAL (
+                    SELECT * FROM pg_depend WHERE refclassid = c.classid AND refobjid = c.objid OFFSET 0) d
+                WHERE c.classid = 'pg_extension'::regclass AND deptype = 'e'
+            UNION SELECT d.refclassid, d.refobjid FROM command c, LATERAL (
+                    SELECT * FROM pg_depend WHERE classid = c.classid AND objid = c.objid OFFSET 0) d
+                WHERE c.classid = 'pg_extension'::regclass
+            UNION SELECT 'pg_ts_config'::regclass::oid, objid FROM command WHERE classid = 'pg_ts_config_map'::regclass) touched;
+        IF oids IS NULL AND tag <> 'CREATE SCHEMA' THEN
+            RETURN;
+        END IF;
+        IF tag <> 'CREATE INDEX' THEN
+            indexes := ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands()
+                WHERE object_type = 'index' AND command_tag IN ('ALTER INDEX', 'ALTER TABLE') AND schema_name <> 'pg_temp');
+        END IF;
+        relations := ARRAY(SELECT CASE catalog
+                WHEN 'pg_class'::regclass THEN coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = o.oid LIMIT 1), o.oid)
+                WHEN 'pg_constraint'::regclass THEN (SELECT conrelid FROM pg_constraint WHERE oid = o.oid LIMIT 1)
+                ELSE (SELECT ev_class FROM pg_rewrite WHERE oid = o.oid LIMIT 1) END
+            FROM unnest(catalogs, oids) o(catalog, oid)
+            WHERE catalog IN ('pg_class'::regclass, 'pg_constraint'::regclass, 'pg_rewrite'::regclass) AND oid <> ALL (indexes));
+        types := ARRAY(SELECT oid FROM unnest(catalogs, oids) o(catalog, oid) WHERE catalog = 'pg_type'::regclass);
+        entries := ARRAY(SELECT slipstream.describe_objects(class, array_agg(oid), true)
+            FROM unnest(catalogs, oids) o(catalog, oid), slipstream.get_class(catalog) class WHERE class <> 'relation' GROUP BY class);
+        IF tag ~ ' (FUNCTION|PROCEDURE|ROUTINE)$' THEN
+            entries := entries || ARRAY(SELECT slipstream.describe_rewritten_builtins(oids, true));
+        END IF;
+        IF tag LIKE 'ALTER %' THEN -- A store ignores the entry unless the object has just moved there.
+            entries := entries || ARRAY(SELECT slipstream.make_entry('patch', class, objid, 0, 0::oid, '{"isExcluded": true}')
+                FROM pg_event_trigger_ddl_commands(), slipstream.get_class(classid) class
+                WHERE class IS NOT NULL AND (schema_name = 'information_schema' OR schema_name = 'pg_catalog' AND class = 'relation'));
+            -- No later command on such a table is examined, so it could lose its key while it is published.
+            excluded_tables := ARRAY(SELECT DISTINCT objid FROM pg_event_trigger_ddl_commands() WHERE CASE
+                WHEN object_type = 'table' AND schema_name IN ('pg_catalog', 'information_schema') THEN slipstream.is_published_in_snapshot(objid) END);
+        END IF;
+        IF tag IN ('CREATE OPERATOR CLASS', 'CREATE CAST') THEN
+            rechecked_tables := slipstream.find_all_type_users(ARRAY(
+                SELECT opcintype FROM pg_opclass WHERE oid = ANY (oids) AND opcdefault
+                UNION ALL SELECT castsource FROM pg_cast WHERE oid = ANY (oids) AND castcontext = 'i' AND castsource >= 16384));
+        END IF;
+        IF cardinality(indexes) > 0 THEN
+            entries := entries || ARRAY(SELECT slipstream.capture_altered_indexes(indexes));
+        END IF;
+        IF tag = 'CREATE SCHEMA' THEN -- It can contain GRANT.
+            entries := entries || ARRAY(SELECT slipstream.capture_privileges(object_type)
+                FROM pg_event_trigger_ddl_commands() WHERE command_tag = 'GRANT');
+        END IF;
+    END IF;
+    IF cardinality(relations || types) > 0 THEN
+        relations := slipstream.expand_relations(coalesce(relations, '{}'), types);
+    END IF;
+END $$;
+
+-- tables are those whose eligibility may have changed. The other results are those of find_type_changes.
+CREATE OR REPLACE FUNCTION slipstream.inspect_relations(relations oid[], types oid[], OUT entries jsonb[], OUT tables oid[],
+    OUT enums oid[], OUT type_users oid[]) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    SELECT * INTO enums, type_users FROM slipstream.find_type_changes(relations, types);
+    IF cardinality(relations) > 0 THEN
+        entries := ARRAY(SELECT slipstream.describe_relations(relations, true)
+            UNION ALL SELECT slipstream.describe_indexes(slipstream.filter_relations(relations, 'rpf')));
+        tables := slipstream.filter_relations(relations || type_users, 'rmf');
+    END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.capture_event() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */
 SET lock_timeout = '700ms' SET client_min_messages = error SET plan_cache_mode = force_generic_plan SET enable_seqscan = off
@@ -87,109 +190,31 @@ SET enable_indexscan = on SET enable_nestloop = on SET enable_tidscan = on SET e
 AS $$
 DECLARE
     snapshot pg_snapshot;
-    entries jsonb[] := '{}';
-    relations oid[] := '{}';
-    types oid[] := '{}';
-    catalogs oid[];
-    oids oid[];
-    indexes oid[] := '{}';
+    entries jsonb[];
+    relations oid[];
+    types oid[];
+    rechecked_tables oid[];
+    excluded_tables oid[];
+    inspected record;
     table_oid oid;
 BEGIN
     IF tg_tag ~ 'PUBLICATION|SUBSCRIPTION|TRIGGER|STATISTICS|REFRESH|DEFAULT PRIVILEGES' THEN
         RETURN;
     END IF;
     BEGIN
-        snapshot := pg_current_snapshot();
-        IF tg_event = 'table_rewrite' THEN
-            entries := ARRAY(SELECT slipstream.make_entry('event', 'rewrite', oid, 0, 0::oid, '{}')
-                FROM unnest(slipstream.filter_relations(ARRAY[pg_event_trigger_table_rewrite_oid()], 'r')) oid);
-        ELSIF tg_event = 'sql_drop' THEN
-            entries := ARRAY(SELECT slipstream.make_entry('drop', CASE WHEN objsubid <> 0 THEN 'column'
-                    WHEN object_type = 'index' THEN 'index' ELSE slipstream.get_class(classid) END, objid, objsubid, 0::oid,
-                    jsonb_build_object('name', object_name, 'schema', to_regnamespace(quote_ident(schema_name))::oid::bigint))
-                FROM pg_event_trigger_dropped_objects()
-                WHERE NOT is_temporary AND slipstream.get_class(classid) IS NOT NULL AND schema_name IS DISTINCT FROM 'pg_toast');
-            relations := ARRAY(SELECT CASE WHEN objsubid <> 0 THEN objid
-                    ELSE to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid END
-                FROM pg_event_trigger_dropped_objects()
-                WHERE NOT is_temporary AND (objsubid <> 0 OR object_type IN ('table constraint', 'default value')));
-            IF tg_tag IN ('DROP CAST', 'DROP FUNCTION') THEN
-                entries := entries || ARRAY(SELECT slipstream.recheck_type_users(ARRAY(
-                    SELECT type_oid::oid FROM pg_event_trigger_dropped_objects(),
-                        to_regtype(CASE object_type WHEN 'cast' THEN address_names[1] END) type_oid WHERE type_oid::oid >= 16384)));
-            END IF;
-            -- A dropped index does not name its table.
-            IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'index' AND NOT is_temporary)
-                    AND tg_tag NOT IN ('DROP TABLE', 'ALTER TABLE') THEN
-                relations := relations || ARRAY(SELECT oid FROM pg_class WHERE relkind = 'r' AND relreplident = 'i'
-                    AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = pg_class.oid AND indisreplident AND NOT slipstream.is_superseded(xmax)));
-            END IF;
-        ELSIF tg_tag IN ('GRANT', 'REVOKE') THEN
-            entries := ARRAY(SELECT slipstream.capture_privileges(object_type) FROM pg_event_trigger_ddl_commands() WHERE NOT in_extension);
-        ELSIF tg_tag = 'DROP OWNED' THEN
-            entries := ARRAY(SELECT slipstream.capture_privileges('ANY')
-                UNION ALL SELECT slipstream.describe_objects('policy', ARRAY(SELECT oid FROM pg_policy), true));
-        ELSIF tg_tag = 'COMMENT' THEN
-            entries := ARRAY(SELECT coalesce((SELECT slipstream.describe_comments(ARRAY[objid], objsubid)),
-                    slipstream.make_entry('set', 'comment', objid, objsubid, objid, '{"text": null}'))
-                FROM pg_event_trigger_ddl_commands()
-                WHERE classid = 'pg_class'::regclass AND slipstream.filter_relations(ARRAY[objid], 'rpvmfS') <> '{}');
-        ELSE
-            -- An extension's objects are described once its script has finished.
-            WITH command AS (SELECT classid, objid FROM pg_event_trigger_ddl_commands()
-                WHERE NOT in_extension AND objid IS NOT NULL AND schema_name IS DISTINCT FROM 'pg_temp')
-            SELECT array_agg(classid), array_agg(objid) INTO catalogs, oids FROM (
-                SELECT classid, objid FROM command
-                UNION SELECT d.classid, d.objid FROM command c, LATERAL (
-                        SELECT * FROM pg_depend WHERE refclassid = c.classid AND refobjid = c.objid OFFSET 0) d
-                    WHERE c.classid = 'pg_extension'::regclass AND deptype = 'e'
-                UNION SELECT d.refclassid, d.refobjid FROM command c, LATERAL (
-                        SELECT * FROM pg_depend WHERE classid = c.classid AND objid = c.objid OFFSET 0) d
-                    WHERE c.classid = 'pg_extension'::regclass
-                UNION SELECT 'pg_ts_config'::regclass::oid, objid FROM command WHERE classid = 'pg_ts_config_map'::regclass) touched;
-            IF oids IS NULL AND tg_tag <> 'CREATE SCHEMA' THEN
-                RETURN;
-            END IF;
-            IF tg_tag <> 'CREATE INDEX' THEN
-                indexes := ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands()
-                    WHERE object_type = 'index' AND command_tag IN ('ALTER INDEX', 'ALTER TABLE') AND schema_name <> 'pg_temp');
-            END IF;
-            relations := ARRAY(SELECT CASE catalog
-                    WHEN 'pg_class'::regclass THEN coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = o.oid LIMIT 1), o.oid)
-                    WHEN 'pg_constraint'::regclass THEN (SELECT conrelid FROM pg_constraint WHERE oid = o.oid LIMIT 1)
-                    ELSE (SELECT ev_class FROM pg_rewrite WHERE oid = o.oid LIMIT 1) END
-                FROM unnest(catalogs, oids) o(catalog, oid)
-                WHERE catalog IN ('pg_class'::regclass, 'pg_constraint'::regclass, 'pg_rewrite'::regclass) AND oid <> ALL (indexes));
-            types := ARRAY(SELECT oid FROM unnest(catalogs, oids) o(catalog, oid) WHERE catalog = 'pg_type'::regclass);
-            entries := ARRAY(SELECT slipstream.describe_objects(class, array_agg(oid), true)
-                FROM unnest(catalogs, oids) o(catalog, oid), slipstream.get_class(catalog) class WHERE class <> 'relation' GROUP BY class);
-            IF tg_tag ~ ' (FUNCTION|PROCEDURE|ROUTINE)$' THEN
-                entries := entries || ARRAY(SELECT slipstream.describe_rewritten_builtins(oids, true));
-            END IF;
-            IF tg_tag LIKE 'ALTER %' THEN -- A store ignores the entry unless the object has just moved there.
-                entries := entries || ARRAY(SELECT slipstream.make_entry('patch', class, objid, 0, 0::oid, '{"isExcluded": true}')
-                    FROM pg_event_trigger_ddl_commands(), slipstream.get_class(classid) class
-                    WHERE class IS NOT NULL AND (schema_name = 'information_schema' OR schema_name = 'pg_catalog' AND class = 'relation'));
-                -- No later command on such a table is examined, so it could lose its key while it is published.
-                PERFORM slipstream.set_published(objid, false) FROM pg_event_trigger_ddl_commands()
-                WHERE CASE WHEN object_type = 'table' AND schema_name IN ('pg_catalog', 'information_schema') THEN slipstream.is_published(objid) END;
-            END IF;
-            IF tg_tag IN ('CREATE OPERATOR CLASS', 'CREATE CAST') THEN
-                entries := entries || ARRAY(SELECT slipstream.recheck_type_users(ARRAY(
-                    SELECT opcintype FROM pg_opclass WHERE oid = ANY (oids) AND opcdefault
-                    UNION ALL SELECT castsource FROM pg_cast WHERE oid = ANY (oids) AND castcontext = 'i' AND castsource >= 16384)));
-            END IF;
-            IF cardinality(indexes) > 0 THEN
-                entries := entries || ARRAY(SELECT slipstream.capture_altered_indexes(indexes));
-            END IF;
-            IF tg_tag = 'CREATE SCHEMA' THEN -- It can contain GRANT.
-                entries := entries || ARRAY(SELECT slipstream.capture_privileges(object_type)
-                    FROM pg_event_trigger_ddl_commands() WHERE command_tag = 'GRANT');
-            END IF;
+        SELECT * INTO snapshot, entries, relations, types, rechecked_tables, excluded_tables
+        FROM jsonb_to_record(slipstream.read_catalogs(format('slipstream.inspect_event(%L, %L)', tg_event, tg_tag)))
+            AS result(snapshot pg_snapshot, entries jsonb[], relations oid[], types oid[], rechecked_tables oid[], excluded_tables oid[]);
+        PERFORM slipstream.set_published(oid, false) FROM unnest(excluded_tables) oid;
+        IF cardinality(relations || types) > 0 THEN
+            SELECT * INTO inspected FROM jsonb_to_record(slipstream.read_catalogs(format('slipstream.inspect_relations(%L, %L)', relations, types)))
+                AS result(entries jsonb[], tables oid[], enums oid[], type_users oid[]);
+            PERFORM slipstream.schedule_wait_for_type_users(inspected.type_users, inspected.enums);
+            entries := entries || inspected.entries;
+            rechecked_tables := rechecked_tables || inspected.tables;
         END IF;
-        IF cardinality(relations) + cardinality(types) > 0 THEN
-            relations := slipstream.expand_relations(relations, types);
-            entries := entries || ARRAY(SELECT slipstream.capture_relations(relations, types));
+        IF cardinality(rechecked_tables) > 0 THEN
+            entries := entries || ARRAY(SELECT slipstream.update_publication(rechecked_tables));
         END IF;
         PERFORM slipstream.emit_payload(snapshot, entries);
     EXCEPTION WHEN OTHERS THEN
@@ -200,7 +225,7 @@ BEGIN
             RAISE LOG 'slipstream could not tell replicas to seed again: %', sqlerrm;
         END;
         -- A table that lost its key must not stay published: UPDATE and DELETE on it would fail.
-        FOREACH table_oid IN ARRAY relations LOOP
+        FOREACH table_oid IN ARRAY coalesce(relations, '{}') LOOP
             BEGIN
                 PERFORM slipstream.defer_table(table_oid) WHERE slipstream.filter_relations(ARRAY[table_oid], 'r') <> '{}';
             EXCEPTION WHEN OTHERS THEN

@@ -7,7 +7,7 @@
 CREATE TABLE IF NOT EXISTS slipstream.type_change (tables oid[] NOT NULL CHECK (slipstream.require_capture_role()), enums oid[] NOT NULL);
 
 -- The tables with a column that contains one of the types.
-CREATE OR REPLACE FUNCTION slipstream.find_type_users(types oid[]) RETURNS oid[] LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.find_type_users(types oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN slipstream.filter_relations(ARRAY(
         WITH RECURSIVE containing(type_oid, relation_oid) AS (
@@ -21,25 +21,28 @@ BEGIN
 END $$;
 
 -- Whether this transaction may have updated a row of the catalog.
-CREATE OR REPLACE FUNCTION slipstream.has_updated(catalog regclass) RETURNS boolean LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION slipstream.has_updated(catalog regclass) RETURNS boolean LANGUAGE sql STABLE AS $$
     SELECT pg_stat_get_xact_tuples_updated(catalog) > 0 OR NOT current_setting('track_counts')::boolean
 $$;
 
--- Returns the tables whose value format the command may have changed, and schedules the wait.
-CREATE OR REPLACE FUNCTION slipstream.note_type_changes(relations oid[], types oid[]) RETURNS oid[] LANGUAGE plpgsql AS $$
-DECLARE
-    enums oid[] := ARRAY(SELECT DISTINCT enumtypid FROM pg_enum
+-- The enums, and the tables, whose value format a command on the relations and types may have changed.
+CREATE OR REPLACE FUNCTION slipstream.find_type_changes(relations oid[], types oid[], OUT enums oid[], OUT tables oid[]) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    enums := ARRAY(SELECT DISTINCT enumtypid FROM pg_enum
         WHERE enumtypid = ANY (types) AND slipstream.is_own(xmin) AND slipstream.has_updated('pg_enum'));
-    tables oid[] := slipstream.find_type_users(enums || ARRAY(
+    tables := slipstream.find_type_users(enums || ARRAY(
         SELECT reltype FROM pg_class c WHERE oid = ANY (relations)
             AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND slipstream.is_own(xmin) OFFSET 0)));
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.schedule_wait_for_type_users(tables oid[], enums oid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
     inserted tid;
 BEGIN
     IF cardinality(tables || enums) > 0 THEN
         INSERT INTO slipstream.type_change VALUES (tables, enums) RETURNING ctid INTO inserted;
         DELETE FROM slipstream.type_change WHERE ctid = inserted;
     END IF;
-    RETURN tables;
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.wait_for_type_users() RETURNS trigger
@@ -50,12 +53,13 @@ DECLARE
     tables oid[];
     entries jsonb[];
 BEGIN
-    tables := slipstream.filter_relations(OLD.tables || slipstream.find_type_users(OLD.enums), 'r');
+    tables := ARRAY(SELECT jsonb_array_elements_text(slipstream.read_catalogs(
+        format('slipstream.filter_relations(%L::oid[] || slipstream.find_type_users(%L), ''r'')', OLD.tables, OLD.enums)))::oid);
     entries := ARRAY(SELECT slipstream.make_entry('event', 'relabel', oid, 0, 0::oid, jsonb_build_object('tables', tables::bigint[]))
         FROM unnest(OLD.enums) oid);
     FOREACH table_oid IN ARRAY tables LOOP
         BEGIN
-            EXECUTE format('LOCK TABLE ONLY %s IN SHARE MODE %s', table_oid::regclass, CASE WHEN clock_timestamp() > deadline THEN 'NOWAIT' END);
+            PERFORM slipstream.lock_table(table_oid, 'SHARE', CASE WHEN clock_timestamp() > deadline THEN interval '0' ELSE '100 ms' END);
         EXCEPTION WHEN OTHERS THEN
             entries := entries || slipstream.make_entry('event', 'busy', table_oid, 0, 0::oid, '{}');
         END;

@@ -65,7 +65,8 @@ BEGIN
     IF state.ownership_hash <> ownership THEN
         entries := ARRAY(SELECT slipstream.describe_access_changes('refresh', '{relation,column,function,schema,type}', age(state.oldest_xid::xid)));
     END IF;
-    WITH taken AS (DELETE FROM slipstream.deferred_table RETURNING oid)
+    -- A request waits longer than deadlock_timeout, so the transaction must hold no lock that blocks writers.
+    WITH taken AS (DELETE FROM slipstream.deferred_table WHERE cardinality(requested) = 0 RETURNING oid)
     SELECT slipstream.filter_relations(array_agg(oid), 'rmf') INTO deferred FROM taken;
     FOR n IN 1 .. cardinality(deferred) LOOP
         BEGIN
@@ -73,11 +74,15 @@ BEGIN
                 RAISE lock_not_available; -- Its replica identity index is about to be dropped.
             END IF;
             IF slipstream.filter_relations(deferred[n:n], 'r') <> '{}' THEN
-                EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', deferred[n]::regclass);
+                -- One lock suffices for update_publication. An upgrade could deadlock with another transaction's upgrade.
+                PERFORM slipstream.lock_table(table_oid, CASE WHEN (refusal IS NULL) = slipstream.is_published(table_oid) THEN 'ACCESS SHARE'
+                    WHEN refusal IS NULL THEN 'SHARE ROW EXCLUSIVE' ELSE 'SHARE UPDATE EXCLUSIVE' END, '100 ms')
+                FROM slipstream.check_eligibility(deferred[n:n]);
             END IF;
             entries := entries || ARRAY(SELECT slipstream.describe_indexes(slipstream.filter_relations(deferred[n:n], 'r'))
                 UNION ALL SELECT slipstream.update_publication(deferred[n:n]));
-        EXCEPTION WHEN lock_not_available OR undefined_table OR insufficient_privilege THEN
+        EXCEPTION WHEN lock_not_available OR deadlock_detected OR undefined_table OR syntax_error OR insufficient_privilege THEN
+            -- A table that has just been dropped has its OID as its name, which is the syntax error.
             INSERT INTO slipstream.deferred_table VALUES (deferred[n]);
         END;
     END LOOP;

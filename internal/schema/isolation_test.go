@@ -1,0 +1,143 @@
+package schema
+
+import (
+	"compress/gzip"
+	"io"
+	"os"
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+)
+
+const beginOldSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"
+
+// interleaving leaves first open, commits second in another session, and then runs third and commits.
+type interleaving struct{ first, second, third string }
+
+// interleavingFixture is in a schema of its own for each interleaving.
+const interleavingFixture = `CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 1, 1); CREATE INDEX by_a ON t (a);
+	CREATE TABLE p (id int PRIMARY KEY, a int, b int) PARTITION BY LIST (id); CREATE TABLE parent (id int PRIMARY KEY, a int);
+	CREATE VIEW v AS SELECT id FROM t; CREATE TYPE c AS (x int)`
+
+// checkInterleaving expects the store to follow without a seed and to match.
+func (p *pair) checkInterleaving(schema string, steps interleaving) {
+	t := p.t
+	first, second := p.primaryServer.Open(t), p.primaryServer.Open(t)
+	pgtest.Exec(t, first, "CREATE SCHEMA "+schema+"; SET search_path = "+schema+";"+interleavingFixture)
+	pgtest.Exec(t, first, steps.first)
+	pgtest.Exec(t, second, "SET search_path = "+schema+"; SET lock_timeout = '1min';"+steps.second)
+	pgtest.Exec(t, first, steps.third+"; COMMIT")
+	p.must(p.replayLog())
+	p.checkSameResult(schemaSummarySQL) // It must not depend on a relay's poll.
+	p.checkConverges()
+}
+
+// runInterleavings shares a pair between the cases until one fails.
+func runInterleavings(t *testing.T, cases map[string]interleaving) {
+	p := startPair(t, "CREATE ROLE alice")
+	for name, steps := range cases {
+		if !t.Run(name, func(t *testing.T) {
+			p.t = t
+			p.checkInterleaving(name, steps)
+		}) {
+			p = startPair(t, "CREATE ROLE alice")
+		}
+	}
+}
+
+func TestDDLOnObjectsNewerThanTheSnapshot(t *testing.T) {
+	t.Parallel()
+	const create = "CREATE TABLE u (id int PRIMARY KEY, a int DEFAULT 7, b int);"
+	const attach = "ALTER TABLE p ATTACH PARTITION t FOR VALUES IN (1)"
+	runInterleavings(t, map[string]interleaving{
+		"rename_column":   {beginOldSnapshot, create, "ALTER TABLE u RENAME b TO c; INSERT INTO u VALUES (1, 2, 3)"},
+		"column_type":     {beginOldSnapshot, create, "ALTER TABLE u ALTER b TYPE text; INSERT INTO u VALUES (1, 2, 'x')"},
+		"swap_privileges": {beginOldSnapshot, create + "GRANT SELECT (a) ON u TO alice", "ALTER TABLE u RENAME a TO c; ALTER TABLE u RENAME b TO a; ALTER TABLE u RENAME c TO b"},
+		"keep_default":    {beginOldSnapshot, "ALTER TABLE t ADD c int DEFAULT 7", "ALTER TABLE t RENAME c TO d"},
+		"keep_generation": {beginOldSnapshot, "ALTER TABLE t ADD c int GENERATED ALWAYS AS (a + 1) STORED", "ALTER TABLE t RENAME c TO d; INSERT INTO t VALUES (2, 2)"},
+		"detach":          {beginOldSnapshot, attach, "ALTER TABLE p DETACH PARTITION t"},
+		"detach_and_add":  {beginOldSnapshot, attach, "ALTER TABLE p DETACH PARTITION t; ALTER TABLE t ADD c int; ALTER TABLE t DROP b"},
+		"no_inherit":      {beginOldSnapshot, "ALTER TABLE t INHERIT parent", "ALTER TABLE t NO INHERIT parent"},
+		"replace_view":    {beginOldSnapshot, "CREATE OR REPLACE VIEW v AS SELECT id FROM p", "CREATE OR REPLACE VIEW v AS SELECT id + 1 AS id FROM t"},
+		"view_dependency": {beginOldSnapshot, "CREATE OR REPLACE VIEW v AS SELECT id FROM t WHERE a = 1", "CREATE OR REPLACE VIEW v AS SELECT id FROM p; DROP TABLE t"},
+		"row_security":    {beginOldSnapshot, "GRANT SELECT ON t TO alice", "ALTER TABLE t ENABLE ROW LEVEL SECURITY"},
+		"alter_policy":    {"CREATE POLICY visible ON t USING (true); COMMIT;" + beginOldSnapshot, "ALTER POLICY visible ON t USING (a > 0)", "ALTER POLICY visible ON t USING (false)"},
+		"rename_twice":    {beginOldSnapshot, "ALTER TABLE t RENAME b TO c", "ALTER TABLE t RENAME c TO d; INSERT INTO t VALUES (2)"},
+		"create_index":    {beginOldSnapshot, create, "CREATE INDEX ON u (a)"},
+		"replace_index":   {beginOldSnapshot, "CREATE INDEX by_b ON t (b)", "ALTER TABLE t ALTER b TYPE bigint; ALTER INDEX by_b RENAME TO renamed"},
+		"partition_key":   {beginOldSnapshot, "CREATE TABLE u (id int) PARTITION BY HASH (id)", "ALTER TABLE u RENAME TO w"},
+		"comment":         {beginOldSnapshot, create, "COMMENT ON TABLE u IS 'text'"},
+		"set_unlogged":    {beginOldSnapshot, create, "ALTER TABLE u SET UNLOGGED; ALTER TABLE u SET LOGGED"},
+		"composite_type":  {beginOldSnapshot, "CREATE TABLE u (id int PRIMARY KEY, v c)", "ALTER TYPE c ADD ATTRIBUTE y regclass; ALTER TYPE c DROP ATTRIBUTE y; INSERT INTO u VALUES (1, '(1)')"},
+		"serializable":    {"BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE INDEX ON t (b)", "BEGIN ISOLATION LEVEL SERIALIZABLE;" + create + "COMMIT", "ALTER TABLE u RENAME b TO c"},
+		"replica_session": {beginOldSnapshot + "; SET LOCAL session_replication_role = replica", create,
+			"ALTER TABLE u RENAME b TO c; SELECT 1 / (current_setting('session_replication_role') = 'replica')::int"},
+	})
+}
+
+func TestDDLThatDoesNotLockItsTable(t *testing.T) {
+	t.Parallel()
+	const rename = "BEGIN; ALTER INDEX t_pkey RENAME TO renamed"
+	runInterleavings(t, map[string]interleaving{
+		"drop_other_index": {rename, "DROP INDEX by_a", ""},
+		"drop_column":      {rename, "ALTER TABLE t DROP a", ""},
+	})
+}
+
+func TestIndexRenameAfterConcurrentReindex(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, interleavingFixture)
+	p.exec("REINDEX TABLE CONCURRENTLY t")
+	p.run("ALTER INDEX by_a RENAME TO renamed")
+	p.checkMatch()
+}
+
+// A VOLATILE function below read_catalogs would read the catalogs with the transaction's snapshot.
+func TestStableFunctionsCallNoVolatileOnes(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, "")
+	if calls := p.queryLines(p.primary, `
+		WITH f AS (SELECT * FROM pg_proc WHERE pronamespace = 'slipstream'::regnamespace)
+		SELECT caller.proname || ' calls ' || callee.proname
+		FROM f caller, regexp_matches(prosrc, '(read_catalogs\(\s*format\(\s*'')?slipstream\.(\w+)\(', 'g') call JOIN f callee ON callee.proname = call[2]
+		WHERE (caller.provolatile <> 'v' OR call[1] IS NOT NULL) AND callee.provolatile = 'v'`); len(calls) > 0 {
+		t.Errorf("%q, expected only calls of STABLE or IMMUTABLE functions", calls)
+	}
+}
+
+func TestReleasedCaptureIsUpgraded(t *testing.T) {
+	t.Parallel()
+	file, err := os.Open("testdata/released_install.sql.gz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	p := startPrimary(t, "")
+	reader, err := gzip.NewReader(file)
+	p.must(err)
+	releasedSQL, err := io.ReadAll(reader)
+	p.must(err)
+	p.exec(UninstallSQL() + string(releasedSQL))
+	p.exec("SELECT pg_drop_replication_slot('test')")
+	p.exec("SELECT pg_create_logical_replication_slot('test', 'pgoutput')")
+	p.seed(p.primary)
+
+	const create, rename = "CREATE TABLE u (id int PRIMARY KEY, a int)", "ALTER TABLE u RENAME a TO b; INSERT INTO u VALUES (1, 1)"
+	p.checkInterleaving("before_upgrade", interleaving{"BEGIN", create + "; REINDEX TABLE u", rename + "; ALTER INDEX by_a RENAME TO renamed"})
+	// The user's session has run the released functions, and its snapshot precedes the upgrade.
+	user := p.primaryServer.Open(t)
+	pgtest.Exec(t, user, "CREATE TABLE earlier (id int PRIMARY KEY)")
+	pgtest.Exec(t, user, beginOldSnapshot)
+	p.exec(create + ";" + InstallSQL())
+	pgtest.Exec(t, user, rename+"; COMMIT")
+	p.checkInterleaving("after_upgrade", interleaving{beginOldSnapshot, create, rename})
+
+	// A relay of the release installs its own script when it restarts.
+	p.exec(string(releasedSQL))
+	p.checkInterleaving("after_downgrade", interleaving{"BEGIN", create, rename})
+	p.exec("BEGIN ISOLATION LEVEL REPEATABLE READ;" + InstallSQL() + "COMMIT")
+	p.checkInterleaving("after_second_upgrade", interleaving{beginOldSnapshot, create, rename})
+
+	p.exec(UninstallSQL())
+	p.exec("DROP TABLE slipstream.heartbeat; DROP SCHEMA slipstream RESTRICT")
+}
