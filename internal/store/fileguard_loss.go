@@ -94,19 +94,24 @@ func (g *FileGuard) excludeTruncations(ctx context.Context, losses map[string]pa
 // dumpStorageRecords returns the output of pg_waldump from start to the end of the WAL. It names the segments, because
 // pg_waldump would otherwise take their size from an arbitrary one, and fail if that is preallocated and still zero.
 func (g *FileGuard) dumpStorageRecords(ctx context.Context, start pglogrepl.LSN) (string, error) {
-	// The store has initdb's segment size, and never leaves its first timeline.
-	const walSegmentBytes, timeline = 16 << 20, 1
-	firstSegment := fmt.Sprintf("%08X%08X%08X", timeline, uint32(start>>32), uint32(start)/walSegmentBytes)
 	entries, err := os.ReadDir(g.getFilePath("pg_wal"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	lastSegment := firstSegment
+	var lastSegment string
+	var segmentBytes uint32
 	for _, entry := range entries {
-		if walSegmentPattern.MatchString(entry.Name()) {
-			lastSegment = max(lastSegment, entry.Name())
+		// A segment that has been recycled since the listing has no Info.
+		if info, err := entry.Info(); err == nil && walSegmentPattern.MatchString(entry.Name()) {
+			lastSegment, segmentBytes = max(lastSegment, entry.Name()), max(segmentBytes, uint32(info.Size()))
 		}
 	}
+	if segmentBytes == 0 {
+		return "", nil
+	}
+	const timeline = 1 // The store never leaves its first.
+	firstSegment := fmt.Sprintf("%08X%08X%08X", timeline, uint32(start>>32), uint32(start)/segmentBytes)
+	lastSegment = max(lastSegment, firstSegment)
 	return g.runProgram(ctx, "pg_waldump", "--rmgr=Storage", "--start="+start.String(), "--path="+postgres.ChildDirectory+"/data/pg_wal", firstSegment, lastSegment)
 }
 

@@ -31,8 +31,8 @@ func (f *guardFixture) exec(statements ...string) {
 	}
 }
 
-func startGuardedServer(t *testing.T) *pgtest.Server {
-	return pgtest.Start(t, map[string]string{"wal_level": "minimal", "max_wal_senders": "0", "autovacuum": "off"})
+func startGuardedServer(t *testing.T, initdbArguments ...string) *pgtest.Server {
+	return pgtest.Start(t, map[string]string{"wal_level": "minimal", "max_wal_senders": "0", "autovacuum": "off"}, initdbArguments...)
 }
 
 func newGuardFixture(t *testing.T, server *pgtest.Server) *guardFixture {
@@ -210,6 +210,23 @@ func TestFileGuard(t *testing.T) {
 					f.expectResult(err, testCase.damage != nil)
 				})
 			}
+		})
+	}
+}
+
+func TestFileGuardFindsTruncationsWithAnyWALSegmentSize(t *testing.T) {
+	t.Parallel()
+	for _, mebibytes := range []string{"1", "64"} {
+		t.Run(mebibytes+"MB", func(t *testing.T) {
+			t.Parallel()
+			f := newGuardFixture(t, startGuardedServer(t, "--wal-segsize", mebibytes))
+			f.truncateByVacuum()
+			f.require(f.scrubStore())
+
+			f.exec("DELETE FROM big", "VACUUM big")
+			f.server.Kill()
+			f.startServer()
+			f.require(f.guard.CheckRelations(t.Context(), f.conn))
 		})
 	}
 }
