@@ -212,11 +212,11 @@ func TestLaggingReplicaReleasesTheSnapshotOfACopy(t *testing.T) {
 	pgtest.WaitUntil(t, "the copy waits for admission", func() bool {
 		return pgtest.QueryValue[bool](t, observer, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE starts_with(query, 'SELECT pg_try_advisory_lock'))")
 	})
-	// The replica cannot reach the snapshot's position while the relay is paused.
+	// The snapshot includes this insert, so the replica cannot reach its position while the relay is paused.
 	if err := c.Relays[0].Signal(syscall.SIGSTOP); err != nil {
 		t.Fatal(err)
 	}
-	pgtest.Exec(t, writer, "COMMIT")
+	pgtest.Exec(t, writer, "INSERT INTO entry (amount) VALUES (0); COMMIT")
 	pgtest.WaitUntil(t, "the copy ends with its short timeout", func() bool {
 		return strings.HasSuffix(c.GetReplicaStatus(t, 0).TableCopyError, "within 5s")
 	})
