@@ -31,8 +31,8 @@ func (f *guardFixture) exec(statements ...string) {
 	}
 }
 
-func startGuardedServer(t *testing.T, initdbArguments ...string) *pgtest.Server {
-	return pgtest.Start(t, map[string]string{"wal_level": "minimal", "max_wal_senders": "0", "autovacuum": "off"}, initdbArguments...)
+func startGuardedServer(t *testing.T) *pgtest.Server {
+	return pgtest.Start(t, map[string]string{"wal_level": "minimal", "max_wal_senders": "0", "autovacuum": "off"})
 }
 
 func newGuardFixture(t *testing.T, server *pgtest.Server) *guardFixture {
@@ -219,7 +219,7 @@ func TestFileGuardFindsTruncationsWithAnyWALSegmentSize(t *testing.T) {
 	for _, mebibytes := range []string{"1", "64"} {
 		t.Run(mebibytes+"MB", func(t *testing.T) {
 			t.Parallel()
-			f := newGuardFixture(t, startGuardedServer(t, "--wal-segsize", mebibytes))
+			f := newGuardFixture(t, pgtest.Start(t, map[string]string{"autovacuum": "off", "min_wal_size": "128MB"}, "--wal-segsize", mebibytes))
 			f.truncateByVacuum()
 			f.require(f.scrubStore())
 
