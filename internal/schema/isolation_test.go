@@ -2,8 +2,10 @@ package schema
 
 import (
 	"compress/gzip"
+	"errors"
 	"io"
 	"os"
+	"strings"
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
@@ -90,6 +92,16 @@ func TestIndexRenameAfterConcurrentReindex(t *testing.T) {
 	p.exec("REINDEX TABLE CONCURRENTLY t")
 	p.run("ALTER INDEX by_a RENAME TO renamed")
 	p.checkMatch()
+}
+
+func TestDisabledSnapshotTriggerSparesTheStatement(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+	p.exec("ALTER TABLE slipstream.snapshot_request DISABLE TRIGGER ALL")
+	p.exec(beginOldSnapshot + "; ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET id = 2; COMMIT")
+	if err := p.replay(); !errors.Is(err, ErrReseed) || !strings.Contains(err.Error(), "is disabled") {
+		t.Fatalf("replay: %v, expected ErrReseed for a disabled trigger", err)
+	}
 }
 
 // A VOLATILE function below read_catalogs would read the catalogs with the transaction's snapshot.

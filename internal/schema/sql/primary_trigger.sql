@@ -20,9 +20,11 @@ BEGIN
       AND (EXISTS (SELECT FROM pg_class WHERE oid = c.oid AND slipstream.is_own(xmin) OFFSET 0)
         OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND slipstream.is_own(xmin) OFFSET 0)
         OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND slipstream.is_own(xmin) OFFSET 0));
-    -- GRANT writes rows of a relation that it does not lock. Such a relation is not this command's, and can change at any time.
-    RETURN slipstream.filter_relations(relations || slipstream.filter_locked_relations(coalesce(written, '{}'), NULL)
-        || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types)), 'rpvmfSc');
+    IF written IS NOT NULL THEN
+        -- GRANT writes rows of a relation that it does not lock. Such a relation is not this command's, and can change at any time.
+        relations := relations || slipstream.filter_locked_relations(slipstream.filter_relations(written, 'rpvmfSc'), NULL);
+    END IF;
+    RETURN slipstream.filter_relations(relations || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types)), 'rpvmfSc');
 END $$;
 
 -- Casts and operator classes affect the eligibility of the tables that use their types, which can be built in.
@@ -225,9 +227,17 @@ BEGIN
             RAISE LOG 'slipstream could not tell replicas to seed again: %', sqlerrm;
         END;
         -- A table that lost its key must not stay published: UPDATE and DELETE on it would fail.
+        BEGIN
+            IF snapshot IS NULL THEN -- The first read_catalogs has failed, so this uses the transaction's snapshot.
+                relations := ARRAY(SELECT jsonb_array_elements_text(nullif(
+                    slipstream.evaluate_call(format('slipstream.inspect_event(%L, %L)', tg_event, tg_tag)) -> 'relations', 'null'))::oid);
+            END IF;
+        EXCEPTION WHEN OTHERS THEN
+            RAISE LOG 'slipstream could not find the tables of %: %', tg_tag, sqlerrm;
+        END;
         FOREACH table_oid IN ARRAY coalesce(relations, '{}') LOOP
             BEGIN
-                PERFORM slipstream.defer_table(table_oid) WHERE slipstream.filter_relations(ARRAY[table_oid], 'r') <> '{}';
+                PERFORM slipstream.defer_table(table_oid);
             EXCEPTION WHEN OTHERS THEN
                 RAISE LOG 'slipstream could not unpublish table %: %', table_oid::regclass, sqlerrm;
             END;
