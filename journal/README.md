@@ -28,6 +28,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Casts, and objects whose absence changes a query](schema-casts.md) |
 | | [Objects in `pg_catalog`, and edited built-in objects](schema-system-objects.md) |
 | | [Commands that event triggers see too late](schema-concurrent-commands.md) |
+| | [Concurrent DDL: old snapshots and deadlocks](concurrent-ddl.md) |
 | | [Direct writes to the primary's catalogs](catalog-audit.md) |
 | | [Showing foreign keys](foreign-keys.md) |
 | Copies | [Seeding and table copies](seeding.md) |

@@ -11,10 +11,11 @@
 //
 // A description corresponds to one catalog row, and a trigger describes only rows that its own
 // transaction wrote. PostgreSQL serializes the writers of a row, so commit order is version order,
-// whatever locks the commands take and whatever their isolation level. The few descriptions of rows
-// that the transaction only read carry its snapshot, and the store ignores one if it has applied a
-// change of that object that the snapshot does not include. The primary stores no descriptions, so
-// capture adds no conflict between two transactions.
+// whatever locks the commands take. At every isolation level, the trigger reads the catalogs with a
+// new snapshot (sql/primary_snapshot.sql). The few descriptions of rows that the transaction only
+// read carry that snapshot, and the store ignores one if it has applied a change of that object that
+// the snapshot does not include. The primary stores no descriptions, so capture adds no row conflict
+// between two transactions. sql/primary_lock.sql keeps its lock waits out of deadlocks.
 //
 // # Writes without an event trigger
 //
