@@ -174,3 +174,71 @@ In run 7 one replica refused for 6 s. The median replica used 1.0 to 1.4 cores, 
 
 The primary served one walsender and three other sessions for 100 replicas as for 3. **Its CPU time for them was not the same:** 0.07 to 0.10 cores against 0.04 to 0.05 at an equal load.
 Most of the difference is in the other sessions, and [heartbeats explain it](heartbeat-schedule.md).
+
+## 100 replicas with early inserts and scheduled heartbeats
+
+Build ddbc9ee, PostgreSQL 15.18 and the same kind of machines: 2 cores a replica with default settings, and 8 each for the primary and the load generator. The first relay ran on the primary's machine, and five relays
+of 3 cores followed it, with 20 replicas each. The primary had `wal_init_zero=off`, `wal_compression=lz4` and 256 MB segments, and sent at most 31 MB/s.
+
+```sh
+slipstream-lab bench --cluster cluster.json --rows 1000000 --clients 3 --probe-interval 10ms --rate 20000 --rebills 1
+```
+
+The runs share one deployment, in the order of their numbers, and measure 30 s each. The bookings were truncated and the shipments vacuumed before each. The tables were created after the replicas had started,
+and again before run 8, each time with an 8 s run at 2,000 bookings/s (19 / 35 / 85 and 20 / 39 / 80). A rebill took 8 to 15 s, and its column gives its number on that table.
+**The primary held its rate, and every replica's checksums equalled the primary's, in all 13 runs.** No replica seeded again.
+
+| Run | Replicas | Bookings/s | Rebill | Lag | Median and worst replica's p99 | Longest refusal | Cores on the primary |
+|---|---|---|---|---|---|---|---|
+| 7 | 100 | 20,000 | None | 23 / 63 / 315 | 54; 204 | | 0.027 |
+| 3 | 100 | 40,000 | None | 33 / 183 / 923 | 153; 806 | | 0.031 |
+| 1 | 100 | 20,000 | 1st | **42 / 1,890 / 5,857** | 497; 5,557 | 3.9 s | 0.041 |
+| 8* | 100 | 20,000 | 1st | **35 / 2,596 / 8,710** | 604; 8,410 | 6.8 s | 0.032 |
+| 2 | 100 | 20,000 | 2nd | **45 / 6,815 / 12,836** | 3,573; 12,536 | 10.9 s | 0.036 |
+| 9* | 100 | 20,000 | 2nd | **33 / 5,784 / 10,935** | 3,351; 10,635 | 9.0 s | 0.031 |
+| 10* | 100 | 20,000 | 3rd | 27 / 134 / 765 | 99; 595 | | 0.034 |
+| 5 | 100 | 20,000 | 4th | 27 / 135 / 879 | 98; 754 | | 0.033 |
+| 6 | 100 | 20,000 | 5th | 27 / 131 / 574 | 104; 398 | | 0.034 |
+| 4 | 100 | 30,000 | 3rd | 31 / 300 / 1,438 | 174; 1,178 | | 0.033 |
+| 11 | 1 | 20,000 | 4th | 24 / 54 / 81 | | | 0.047 |
+| 12 | 1 | 20,000 | 5th | 24 / 68 / 121 | | | 0.041 |
+| 13 | 1 | 20,000 | None | 22 / 43 / 81 | | | 0.031 |
+
+\* Half of the stores had `max_wal_size=8GB`.
+
+**The primary's cost is now no higher for 100 replicas than for one.** The last column is its one walsender and three other sessions, without the relay's process. The sessions took 0.007 to 0.012 cores in every run.
+The primary's machine lost 0.3 to 0.9 cores to steal in runs 11 to 13, and under 0.2 in the others, which may explain their higher figures. The replica of those three runs was one of the faster ones.
+
+### The first two rebills miss the goal
+
+The goal of a p99 under 500 ms is met without a rebill, and from a table's third rebill on. The first two saturate two cores: the median replica peaked at 1.94, and those that fell 2 s behind refused reads, which counts as lag.
+
+They are the rebills that find no [room for updates](../docs/performance.md#room-for-updates). A table that arrives through replication starts with full pages. On the one store that was sampled:
+
+| After rebill | HOT updates of that rebill | Heap |
+|---|---|---|
+| None | | 95 MiB |
+| 1st | 437 | 190 MiB, and the fillfactor is now 49 |
+| 2nd | 830 | 386 MiB |
+| 3rd | 1,001,065 | 386 MiB |
+
+So the first rebill writes full pages, the second moves the rows to pages with room, and only the third updates no index. A seed leaves room at once in a table of this size; that case was not run.
+
+I suspected the stores' smaller `max_wal_size`, since more checkpoints mean more page images to compress. It explains at most a part. The halves of the fleet were the same in each run:
+
+| Run | Rebill | `max_wal_size` of the second half | Median p99 of the first half (default) | Of the second half |
+|---|---|---|---|---|
+| 1 | 1st | Default | 673 | 410 |
+| 8 | 1st | 8GB | 1,629 | 361 |
+| 2 | 2nd | Default | 3,588 | 3,573 |
+| 9 | 2nd | 8GB | 3,799 | 2,803 |
+
+In the [previous campaign](#100-replicas-1) the second rebill had a p99 of 454. That was another set of machines, and the two builds were not compared, so a regression is neither shown nor excluded.
+
+### An abandoned deployment
+
+The first attempt used 860d8dd, with 4 cores a relay, at 20,000 bookings/s. After the same short run (20 / 36 / 78), its first rebill gave **43 / 2,784 / 10,254**, with equal checksums.
+The second gave **52 / 9,573 / 13,586**, and only 81 replicas could be compared (all equal), because the other 19 were seeding.
+
+From the end of that run, **all 100 replicas reported a damaged store within a minute, and seeded again.** Autovacuum had truncated `slipstream.undo`, its TOAST table or `slipstream.progress`. The size guard looked for the truncation
+in WAL segments named as if they had 16 MB, and a default store's have 64 MB. 3d1a7be had just fixed that, and the 13 runs above confirm the fix.
