@@ -95,10 +95,9 @@ Every run at the full load after the change. All but the interrupted one ended w
 At 8,000 bookings/s, seeds 2303 and 2306 (`backend-*`) ran twice each, with 1536MB and 640MB: 84 hangs, a longest stall of 5.6 s and no violation. Before, 2 of their 37 hangs exceeded the bound.
 Seed 2107 (105 faults of all kinds) had no violation. Seed 2302 on pgoutput ended early with a crash of a relay, and seed 3001 reported a slot's retained WAL. Neither came from a hang, and both causes were changed since.
 
-## What remains
+## Near a large commit
 
 If a backend hangs within about 1.5 s of a large transaction's commit, no earlier commit is left to show after the restart. The restart and the whole transaction then form one stall.
 At 5M rows on 8 cores that took 14.6, 16.4 and 18.9 s, and once the transaction alone took 11.1 s. On 32 cores a second hang hit such a transaction while it was being applied again, for a stall of 22.8 s.
 
-Preparing the healthy workers' transactions before the kill would save three quarters of the work. It was not built: a prepared part can neither return to a savepoint nor
-update its rows again, the stream's state would have to outlive its engine, and `PREPARE` blocks if the hung backend holds a WAL insertion lock.
+[Segments](stream-segments.md) reduce that.

@@ -2,7 +2,6 @@ package apply
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -46,16 +45,6 @@ func runInParallel(count int, run func(index int) error) error {
 		group.Go(func() error { return run(index) })
 	}
 	return group.Wait()
-}
-
-// commitUnit commits the sessions' transactions atomically, and calls finishUnit.
-func (e *Engine) commitUnit(ctx context.Context, sessions []Session, position change.Position, catalog rowset.Catalog) error {
-	if err := e.callStore("commit", sessions, func() error {
-		return e.commitParts(ctx, sessions, position, func(int) error { return nil })
-	}); err != nil {
-		return fmt.Errorf("commit at %s: %w", position, err)
-	}
-	return e.finishUnit(ctx, position, catalog)
 }
 
 // commitParts calls writePart for all sessions at once, and commits their transactions atomically. Each session

@@ -17,6 +17,7 @@
 //  2. A unit on several sessions is atomic across a crash: every session but one prepares, the
 //     last one to finish commits together with the unit's position, which is the decision, and then
 //     the prepared parts commit. Store recovery completes decided parts and rolls back the rest.
+//     A stream's parts are segments, which its decision lists: see below.
 //     An early insert is a row with a key that no earlier slice of its batch writes. It commits before
 //     any slice of the batch does, together with a record of its key and its slice's position. The
 //     store loses commits only from the end, so a decided slice has all its rows, and recovery deletes
@@ -43,6 +44,23 @@
 // is the same: the worker holds the lock of each row that it wrote, so a commit that writes such a
 // row first makes it roll back, like any other speculative work.
 //
+// # Keeping streams across a crash of the store
+//
+// A worker can end its transaction with a prepare, as a segment, and continue in a new one. It does so when
+// the watchdog is about to end Run, after Config.SegmentChanges, and at the commit of a stream with several
+// workers. A stream's list has only segments that the commit may include: a rewind removes those that it reaches
+// at once, under the mutex, together with the later ones of the same keys.
+//
+// When Run ends, the streams with segments form a Handover. Recovery keeps those segments, unless they are
+// decided, and the next Engine treats the streams as candidates. It divides their partitions further, and each
+// worker starts at the end of the segments that contain its partition. A segment has held its locks throughout,
+// and its prepare has flushed every commit that it depends on, so rule 5 holds as it does after a Reset.
+//
+// A transaction cannot change a row that its worker's segment wrote. The row is locked or, if the segment
+// inserted it, missing, so the attempt waits or fails and never has a wrong result. In a keyless table it may
+// take an identical row instead, which is the same change of the multiset. After a failure or a wait
+// the worker rolls back its segments and starts again in one transaction. Only a failure without segments counts.
+//
 // # Liveness: every wait is for earlier work, or is broken in favor of committed work
 //
 //	waiter   waits for                                      ended by
@@ -51,6 +69,8 @@
 //	worker   the replay after a Reset                       the leader: a chunk, the commit, or candidateTimeout
 //	worker   a retry delay                                  a timer, a rollback, or the stream's commit
 //	worker   a checkpoint while a process is suspended      the watchdog
+//	worker   the rollback of a discarded segment            the worker that discarded it
+//	worker   a lock of its own segment                      the monitor, which makes it roll back its segments
 //	worker   a lock in the store                            its holder, or the monitor's interrupt
 //	leader   workers to release rolled-back locks           the workers; the monitor interrupts their statements
 //	leader   the workers of a committed stream to finish    the workers: every earlier commit is in the store
@@ -60,7 +80,8 @@
 // Log order is not always a valid order of row access: an insert is logged before its unique
 // check, and an abort can be late or missing. So a worker's progress is speculative. After an
 // error it returns to its latest savepoint and tries again later. If it blocks committed work, the
-// monitor rolls it back one savepoint, then twice as many each time, until the lock is free.
+// monitor rolls it back one savepoint, then twice as many each time, until the lock is free. If a
+// prepared transaction blocks committed work, the monitor rolls back the segments of all open streams.
 // Committed work therefore waits for an open stream only for a bounded number of monitor
 // periods, and never for the primary. Only an error in committed work ends Run.
 //

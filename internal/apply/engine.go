@@ -39,6 +39,9 @@ type Config struct {
 	MaxWorkers int
 	// WorkersPerTransaction limits the workers of one stream. By default, those that were open at the start get more.
 	WorkersPerTransaction int
+	// SegmentChanges, if positive, is the number of a stream's changes after which its workers prepare a segment.
+	// Otherwise they do so only at its commit and before the watchdog ends Run.
+	SegmentChanges uint64
 	// QueueBytes limits the memory for chunks. The rest spills to files in SpillDirectory.
 	QueueBytes     int64
 	SpillDirectory string
@@ -102,9 +105,11 @@ type Engine struct {
 	streams             map[change.StreamID]*stream
 	unassigned          []*stream // waiting for workers, oldest first
 	workerCount         int
-	idleSessions        []Session
-	leaderWait          leaderWait
-	lockWaits           []LockWait // the monitor's latest observation
+	// segmentCount includes the segments that are being prepared or rolled back.
+	segmentCount int
+	idleSessions []Session
+	leaderWait   leaderWait
+	lockWaits    []LockWait // the monitor's latest observation
 	// areWorkersHeld is set during the checkpoint before a restart, which would have to redo their steps and then discard them.
 	areWorkersHeld bool
 	// The watchdog sets needsWorkerLockWaits, and the monitor answers with workerLockWaits.
@@ -143,6 +148,12 @@ func New(config Config) *Engine {
 // Run publishes the store's state and applies the log until ctx ends or an error occurs. It
 // closes its sessions without waiting for the store, so the store needs recovery afterwards.
 func (e *Engine) Run(ctx context.Context) error {
+	next, err := e.RunWithHandover(ctx, nil)
+	next.Close()
+	return err
+}
+
+func (e *Engine) runUntilError(ctx context.Context, previous *Handover) error {
 	defer close(e.done)
 	ctx, e.fail = context.WithCancelCause(ctx)
 	e.goroutines.Go(func() {
@@ -157,11 +168,8 @@ func (e *Engine) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{e.readLog, e.runMonitor, e.runWatchdog} {
 		e.goroutines.Go(func() { e.fail(run(ctx)) })
 	}
-	e.fail(e.runLeader(ctx))
+	e.fail(e.runLeader(ctx, previous))
 	e.goroutines.Wait()
-	for _, open := range e.streams {
-		open.queue.Close()
-	}
 	return context.Cause(ctx)
 }
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -18,6 +19,7 @@ import (
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/change/changetest"
+	"slipstream/internal/notify"
 )
 
 var errFinished = errors.New("the last commit is published")
@@ -59,7 +61,7 @@ func getCountFromEnvironment(t *testing.T, name string, defaultCount int) int {
 }
 
 // TestSeededInterleavings runs random logs on a virtual clock, with random limits, store latencies,
-// relay failovers and crashes.
+// relay failovers, requests for segments, and crashes with handovers.
 func TestSeededInterleavings(t *testing.T) {
 	t.Parallel()
 	counters := &Counters{}
@@ -81,10 +83,16 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *Counters) {
 		primary.runRandomStep()
 	}
 	store := newModelStore(seed, time.Millisecond<<random.IntN(6))
+	store.isCatalogStable = random.IntN(3) != 0
 	publisher := &checkingPublisher{store: store, primary: primary, stopAt: primary.position}
+	var handover *Handover
+	defer func() { handover.Close() }()
 	for {
-		start := store.recover()
-		store.crashAfter = int(seed%2) * (1 + random.IntN(400))
+		if random.IntN(10) == 0 {
+			handover.Close()
+		}
+		start := store.recover(handover.ListSegments())
+		store.crashAfter = int(seed%2) * (1 + random.IntN(400>>(seed/2%3)))
 		records := listRecordsAfter(primary.records, start.Position)
 		if seed%3 != 0 {
 			records = listRecordsWithFailovers(t, random, primary.records, start.Position)
@@ -92,14 +100,24 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *Counters) {
 		engine := New(Config{
 			Store: store, Log: &pacedLog{random, records}, Publisher: publisher, Start: start,
 			MaxWorkers: 1 + random.IntN(12), WorkersPerTransaction: 1 + random.IntN(4),
-			QueueBytes: 1 << random.IntN(14), SpillDirectory: t.TempDir(), Counters: counters, Logger: slog.New(slog.DiscardHandler),
+			SegmentChanges: random.Uint64N(2) << random.IntN(5),
+			QueueBytes:     1 << random.IntN(14), SpillDirectory: t.TempDir(), Counters: counters, Logger: slog.New(slog.DiscardHandler),
 		})
 		engine.batchLimits = batchLimits{
 			changesPerSlice: 1 + random.IntN(4), maxSlices: 1 + random.IntN(4), minPartitionedChanges: 1 + random.IntN(30), partitionCount: 2 + random.IntN(MaxLanes-1),
 			insertsPerLane: 1 + random.IntN(2), maxInsertLanes: random.IntN(5), minSharedInserts: 1 + random.IntN(3),
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		err := engine.Run(ctx)
+		engine.workersPerReplay = 1 + random.IntN(8)
+		if period := time.Millisecond << random.IntN(10); seed%5 != 0 {
+			go func() {
+				for notify.Sleep(ctx, period) {
+					engine.requestSegments()
+				}
+			}()
+		}
+		var err error
+		handover, err = engine.RunWithHandover(ctx, handover)
 		cancel()
 		if errors.Is(err, errFinished) {
 			return
@@ -119,6 +137,8 @@ type scenario struct {
 	log       changetest.ChannelLog
 	sentCount int
 	result    chan error
+	// handover is that of the latest Engine that has ended.
+	handover *Handover
 }
 
 func newScenario(t *testing.T, config Config) *scenario {
@@ -132,10 +152,17 @@ func newScenario(t *testing.T, config Config) *scenario {
 
 func (s *scenario) start() {
 	ctx, cancel := context.WithCancel(s.t.Context())
-	go func() { s.result <- s.engine.Run(ctx) }()
+	var running sync.WaitGroup
+	engine, previous := s.engine, s.handover
+	running.Go(func() {
+		var err error
+		s.handover, err = engine.RunWithHandover(ctx, previous)
+		s.result <- err
+	})
 	s.t.Cleanup(func() {
 		cancel()
-		<-s.engine.done
+		running.Wait()
+		s.handover.Close()
 	})
 }
 

@@ -49,7 +49,10 @@ func (e *Engine) readLog(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (e *Engine) runLeader(ctx context.Context) error {
+func (e *Engine) runLeader(ctx context.Context, previous *Handover) error {
+	if err := e.adoptStreams(ctx, previous); err != nil {
+		return err
+	}
 	if err := e.refreshCatalog(ctx); err != nil {
 		return err
 	}

@@ -48,10 +48,16 @@ type modelStore struct {
 	onApply func()
 	// isFrozen makes every Apply wait.
 	isFrozen bool
+	// isCatalogStable keeps LoadCatalog from returning a new definition.
+	isCatalogStable bool
 
 	committed modelState
 	decision  Decision
 	prepared  map[string][]modelWrite
+	// segments holds each segment as a session that has its writes and its locks.
+	segments                      map[SegmentID]*modelSession
+	decidedSegments, keptSegments []SegmentID
+	segmentCount, peakSegments    int
 	// earlyKeys holds the keys of early inserts, with the positions of their slices.
 	earlyKeys map[change.Position][]string
 	sessions  []*modelSession
@@ -67,7 +73,7 @@ func newModelStore(seed uint64, maxDelay time.Duration) *modelStore {
 	store := &modelStore{
 		random: rand.New(rand.NewPCG(seed, 1)), maxDelay: maxDelay,
 		committed: modelState{}, prepared: map[string][]modelWrite{}, locks: map[string]*modelSession{},
-		earlyKeys: map[change.Position][]string{},
+		earlyKeys: map[change.Position][]string{}, segments: map[SegmentID]*modelSession{},
 	}
 	store.changed.L = &store.mutex
 	return store
@@ -82,10 +88,12 @@ type modelSession struct {
 	waitsFor                *modelSession
 	isFailed, isClosed      bool
 	isActive, isInterrupted bool
+	// isHung makes each call wait until the session closes.
+	isHung bool
 }
 
 // recover ends all sessions and resolves the prepared parts and the early inserts, as the real store does.
-func (m *modelStore) recover() Decision {
+func (m *modelStore) recover(segmentsToKeep []SegmentID) Decision {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, session := range m.sessions {
@@ -98,13 +106,26 @@ func (m *modelStore) recover() Decision {
 		for _, key := range keys {
 			if position > m.decision.Position {
 				delete(m.committed, key)
+				if holder := m.locks[key]; holder != nil && holder.id == PreparedHolder {
+					segmentsToKeep = nil
+				}
 			}
 		}
 	}
 	clear(m.earlyKeys)
 	clear(m.prepared)
 	clear(m.locks)
-	m.sessions = nil
+	m.sessions, m.keptSegments = nil, nil
+	for id, holder := range m.segments {
+		if slices.Contains(m.decidedSegments, id) {
+			m.committed.applyWrites(holder.writes)
+		} else if slices.Contains(segmentsToKeep, id) {
+			m.keptSegments = append(m.keptSegments, id)
+			_ = holder.truncateWrites(len(holder.writes)) // It takes the locks again.
+			continue
+		}
+		delete(m.segments, id)
+	}
 	return m.decision
 }
 
@@ -177,6 +198,7 @@ func (m *modelStore) Terminate(_ context.Context, id SessionID) error {
 	return fmt.Errorf("session %d is the engine's own", id)
 }
 
+func (m *modelStore) ListKeptSegments() []SegmentID               { return m.keptSegments }
 func (m *modelStore) ListProcesses() []SessionID                  { return nil }
 func (m *modelStore) MeasureActivity([]SessionID) Activity        { return Activity{} }
 func (m *modelStore) MeasureCheckpoint() Activity                 { return Activity{} }
@@ -198,6 +220,9 @@ func (s *modelSession) runCall(isRollback bool, effect func() error) error {
 	defer m.mutex.Unlock()
 	m.delay()
 	s.isActive = true
+	for s.isHung && !s.isClosed {
+		m.changed.Wait()
+	}
 	m.delay()
 	m.crashAfter--
 	isCrash := m.crashAfter == 0
@@ -326,7 +351,7 @@ func (s *modelSession) ChangeSchema(context.Context, []byte, func(context.Contex
 // LoadCatalog sometimes returns a new definition, which restarts the open streams.
 func (s *modelSession) LoadCatalog(_ context.Context, previous rowset.Catalog) (catalog rowset.Catalog, err error) {
 	err = s.runCall(false, func() error {
-		if catalog = previous; previous == nil || s.store.random.IntN(2) == 0 {
+		if catalog = previous; previous == nil || !s.store.isCatalogStable && s.store.random.IntN(2) == 0 {
 			catalog = rowset.Catalog{modelTableID: new(*modelTable)}
 		}
 		return nil
@@ -400,10 +425,10 @@ func (s *modelSession) CommitInserts(_ context.Context, inserts []EarlyInsert) e
 	})
 }
 
-func (s *modelSession) Commit(_ context.Context, decision Decision) error {
+func (s *modelSession) Commit(_ context.Context, decision Decision, segments ...SegmentID) error {
 	return s.runCall(false, func() error {
 		s.store.committed.applyWrites(s.writes)
-		s.store.decision = decision
+		s.store.decision, s.store.decidedSegments = decision, segments
 		return s.endTransaction()
 	})
 }
@@ -414,4 +439,39 @@ func (s *modelSession) CommitPrepared(_ context.Context, decision Decision, part
 		delete(s.store.prepared, formatModelPart(decision, part))
 		return s.endTransaction()
 	})
+}
+
+func (s *modelSession) PrepareSegment(context.Context) (id SegmentID, _ error) {
+	err := s.runCall(false, func() error {
+		m, holder := s.store, &modelSession{store: s.store, id: PreparedHolder, writes: s.writes}
+		err := errors.Join(s.endTransaction(), holder.truncateWrites(len(holder.writes)))
+		m.segmentCount++
+		id = SegmentID(fmt.Sprint(m.segmentCount))
+		m.segments[id] = holder
+		m.peakSegments = max(m.peakSegments, len(m.segments))
+		return err
+	})
+	return id, err
+}
+
+func (s *modelSession) endSegment(id SegmentID, isCommit bool) error {
+	return s.runCall(false, func() error {
+		holder := s.store.segments[id]
+		if holder == nil || len(s.writes)+len(s.savepoints) > 0 || isCommit != slices.Contains(s.store.decidedSegments, id) {
+			return fmt.Errorf("cannot end segment %s (commit: %t): it is unknown, the decision differs, or the session has a transaction", id, isCommit)
+		}
+		if isCommit {
+			s.store.committed.applyWrites(holder.writes)
+		}
+		delete(s.store.segments, id)
+		return holder.truncateWrites(0)
+	})
+}
+
+func (s *modelSession) CommitSegment(_ context.Context, id SegmentID) error {
+	return s.endSegment(id, true)
+}
+
+func (s *modelSession) RollBackSegment(_ context.Context, id SegmentID) error {
+	return s.endSegment(id, false)
 }

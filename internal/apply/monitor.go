@@ -47,6 +47,7 @@ func (e *Engine) runMonitor(ctx context.Context) error {
 }
 
 // reportWorkerLockWaits answers the watchdog, which must not wait for the store itself.
+// It also ends the waits of workers for their own segments.
 func (e *Engine) reportWorkerLockWaits(ctx context.Context) error {
 	e.mutex.Lock()
 	isNeeded := e.needsWorkerLockWaits
@@ -59,6 +60,11 @@ func (e *Engine) reportWorkerLockWaits(ctx context.Context) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.workerLockWaits = lockWaits
+	for _, wait := range lockWaits {
+		if wait.Holder == PreparedHolder {
+			e.resolveOwnSegmentWait(wait.Waiter)
+		}
+	}
 	return err
 }
 
@@ -97,7 +103,9 @@ func (e *Engine) yieldBlockingWorkers(sequence uint64, lockWaits []LockWait) (fo
 		if !slices.Contains(committedWork, wait.Waiter) || slices.Contains(committedWork, wait.Holder) {
 			continue
 		}
-		if holders := e.findWorkers(func(w *worker) bool { return w.session != nil && w.session.ID() == wait.Holder }); len(holders) > 0 {
+		if wait.Holder == PreparedHolder {
+			e.resolveCommittedSegmentWait(wait.Waiter)
+		} else if holders := e.findWorkers(func(w *worker) bool { return w.session != nil && w.session.ID() == wait.Holder }); len(holders) > 0 {
 			holders[0].yieldLocks()
 		} else if !slices.Contains(foreign, wait.Holder) {
 			foreign = append(foreign, wait.Holder)

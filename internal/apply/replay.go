@@ -67,14 +67,19 @@ func (e *Engine) resetStreams(ctx context.Context, history change.History) error
 			continue
 		}
 		e.mutex.Lock()
-		if open.replay != nil {
-			open.voided.Add(open.getDivergingRange()) // No worker has applied it.
-		}
-		open.logIndexes = indexMap{}
-		open.replay = &replay{retainedEnd: open.getEndIndex(), retainedChunkCount: len(open.chunks), resetPosition: e.committed}
+		open.beginReplay(e.committed)
 		e.mutex.Unlock()
 	}
 	return nil
+}
+
+// beginReplay turns the stream into a candidate. It requires the mutex.
+func (s *stream) beginReplay(committed change.Position) {
+	if s.replay != nil {
+		s.voided.Add(s.getDivergingRange()) // No worker has applied it.
+	}
+	s.logIndexes = indexMap{}
+	s.replay = &replay{retainedEnd: s.getEndIndex(), retainedChunkCount: len(s.chunks), resetPosition: committed}
 }
 
 // dropExpiredCandidates drops the candidates that the new log has not begun to replay in time:

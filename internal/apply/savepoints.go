@@ -21,7 +21,7 @@ const (
 // is the start of the transaction.
 type savepointList []int
 
-// findLatest returns the number of the latest savepoint at or before a chunk.
+// findLatest returns the number of the latest savepoint at or before a chunk, or -1 for a chunk of a segment.
 func (l savepointList) findLatest(sequence int) int {
 	return sort.Search(len(l), func(number int) bool { return l[number] > sequence }) - 1
 }

@@ -44,7 +44,10 @@ func (e *Engine) applySerially(ctx context.Context, position change.Position, vi
 		return fmt.Errorf("apply the commit at %s: %w", position, err)
 	}
 	e.config.Counters.Transactions.Add(1)
-	return e.commitUnit(ctx, sessions, position, transaction.catalog)
+	if err := e.commitSegments(ctx, sessions, position, nil); err != nil {
+		return err
+	}
+	return e.finishUnit(ctx, position, transaction.catalog)
 }
 
 func (t *serialTransaction) applyChange(ctx context.Context, next *change.Change) error {

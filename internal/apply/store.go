@@ -24,6 +24,12 @@ type Publisher interface {
 // SessionID identifies a connection to the store, whoever opened it.
 type SessionID int
 
+// PreparedHolder stands for any prepared transaction that holds a lock.
+const PreparedHolder SessionID = -1
+
+// SegmentID names a prepared transaction with a part of a stream's work. It is unique across runs of an Engine.
+type SegmentID string
+
 // LockWait is an edge of the store's wait-for graph.
 type LockWait struct {
 	Waiter, Holder SessionID
@@ -64,6 +70,8 @@ type Store interface {
 	Inspector
 	// Connect opens a session. When ctx ends, the session closes and its running call fails.
 	Connect(ctx context.Context) (Session, error)
+	// ListKeptSegments returns the segments of earlier Engines that recovery has left prepared.
+	ListKeptSegments() []SegmentID
 	// ListLockWaits returns the waits for locks that are held until a transaction ends.
 	ListLockWaits(ctx context.Context) ([]LockWait, error)
 	// Interrupt fails the session's running statement, if there is one.
@@ -114,7 +122,13 @@ type Session interface {
 	Prepare(ctx context.Context, decision Decision, part int) error
 	// CommitInserts inserts rows with keys and commits. Recovery deletes those whose Position is after the latest decision.
 	CommitInserts(ctx context.Context, inserts []EarlyInsert) error
-	// Commit commits the transaction together with the decision.
-	Commit(ctx context.Context, decision Decision) error
+	// Commit commits the transaction together with the decision, after which recovery commits segments.
+	Commit(ctx context.Context, decision Decision, segments ...SegmentID) error
 	CommitPrepared(ctx context.Context, decision Decision, part int) error
+
+	// PrepareSegment ends the transaction as a segment. It returns when that and every earlier commit are durable.
+	PrepareSegment(ctx context.Context) (SegmentID, error)
+	// CommitSegment and RollBackSegment end a segment of any session. This one must have no transaction.
+	CommitSegment(ctx context.Context, id SegmentID) error
+	RollBackSegment(ctx context.Context, id SegmentID) error
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // stream is an open streamed transaction. Engine.mutex guards it; only the leader modifies
-// chunks, voided, replay, summary, workers and isCommitted.
+// chunks, voided, replay, summary, partitions, workers and isCommitted.
 type stream struct {
 	id    change.StreamID
 	queue *queue.Queue
@@ -31,8 +31,14 @@ type stream struct {
 	// replay is nil unless the stream has retained changes that the log has yet to confirm.
 	replay *replay
 	// tables holds every table whose changes a worker has merged or skipped.
-	tables  map[change.TableID]struct{}
-	workers []*worker
+	tables map[change.TableID]struct{}
+	// partitions are those of the latest workers.
+	partitions []rowset.Partition
+	workers    []*worker
+	// segments hold, for each partition, the effects of a prefix of the chunks. One that must be undone leaves
+	// the list at once, and counts in discardedCount until it is rolled back.
+	segments       []segment
+	discardedCount int
 	// wasOpenAtStart is set if the stream probably began before the Engine did.
 	wasOpenAtStart bool
 	// isCommitted is set once every earlier commit is in the store and the leader waits for this one.
@@ -163,8 +169,17 @@ func (e *Engine) startWorkers(ctx context.Context, open *stream, limit int) {
 	} else if open.wasOpenAtStart { // Half of the pool remains for other streams.
 		count = max(count, min(e.workersPerReplay, e.config.MaxWorkers/2-e.workerCount))
 	}
+	open.partitions = make([]rowset.Partition, count)
 	for index := range count {
-		started := newWorker(e, open, rowset.NewStreamPartition(index, count))
+		open.partitions[index] = rowset.NewStreamPartition(index, count)
+	}
+	e.startPartitionWorkers(ctx, open)
+}
+
+// startPartitionWorkers starts one worker for each of the stream's partitions. It requires the mutex.
+func (e *Engine) startPartitionWorkers(ctx context.Context, open *stream) {
+	for index, partition := range open.partitions {
+		started := newWorker(e, open, partition)
 		open.workers = append(open.workers, started)
 		e.goroutines.Go(func() {
 			if err := started.run(ctx); err != nil {
@@ -172,7 +187,7 @@ func (e *Engine) startWorkers(ctx context.Context, open *stream, limit int) {
 			}
 		})
 	}
-	e.workerCount += count
+	e.workerCount += len(open.partitions)
 }
 
 func (e *Engine) wakeAllWorkers() {
@@ -190,12 +205,11 @@ func (e *Engine) rollBackRanges(ctx context.Context, open *stream, ranges ...ind
 		firstIndex = min(firstIndex, voided.Start)
 	}
 	sequence := open.findChunk(firstIndex)
-	isAffected := false
 	for _, assigned := range open.workers {
 		assigned.requestRewind(sequence)
 		assigned.cancelRetryDelay() // The voided changes may have caused its error.
-		isAffected = isAffected || assigned.isRewinding()
 	}
+	isAffected := slices.ContainsFunc(open.workers, (*worker).isRewinding)
 	open.wake.Broadcast()
 	e.mutex.Unlock()
 	if !isAffected {
@@ -282,9 +296,12 @@ func (e *Engine) commitStream(ctx context.Context, open *stream, position change
 	e.config.Counters.Transactions.Add(1)
 	e.config.Counters.Changes.Add(open.getEndIndex())
 	sessions := e.detachWorkers(open)
+	if err := e.commitSegments(ctx, sessions, position, open.listSegmentIDs()); err != nil {
+		return err // The stream remains for the Handover.
+	}
 	defer e.removeStream(ctx, open)
 	defer e.releaseSessions(sessions...)
-	return e.commitUnit(ctx, sessions, position, nil)
+	return e.finishUnit(ctx, position, nil)
 }
 
 // replaceCatalog installs a catalog. A stream that has met a table whose definition differs

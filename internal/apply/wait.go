@@ -103,9 +103,9 @@ func (e *Engine) GetStatus() Status {
 		open := e.streams[id]
 		described := StreamStatus{ID: id, ReceivedChanges: open.getEndIndex(), WorkerCount: len(open.workers), RetainedBytes: open.bytes}
 		slowest := len(open.chunks)
-		for _, assigned := range open.workers {
+		for index, assigned := range open.workers {
 			slowest = min(slowest, assigned.next)
-			status.WaitGraph = append(status.WaitGraph, fmt.Sprintf("stream %d worker %d -> %s", id, assigned.partition.Index, assigned.describeWait()))
+			status.WaitGraph = append(status.WaitGraph, fmt.Sprintf("stream %d worker %d -> %s", id, index, assigned.describeWait()))
 		}
 		if len(open.workers) == 0 {
 			status.WaitGraph = append(status.WaitGraph, fmt.Sprintf("stream %d -> a free worker, or its commit", id))
@@ -126,6 +126,8 @@ func (w *worker) describeWait() string {
 		return "store: connect"
 	case w.isRewinding():
 		return fmt.Sprintf("store session %d: roll back to chunk %d", w.session.ID(), w.rewindTarget)
+	case w.isPreparing:
+		return fmt.Sprintf("store session %d: prepare the chunks before %d", w.session.ID(), w.next)
 	case w.next < w.reached:
 		return fmt.Sprintf("store session %d: apply chunk %d", w.session.ID(), w.next)
 	case w.stream.isHeldForReplay(w.next):
@@ -136,6 +138,8 @@ func (w *worker) describeWait() string {
 		return fmt.Sprintf("leader: commit %s", w.stream.chunks[w.next].precedingCommit)
 	case w.engine.areWorkersHeld:
 		return "watchdog: a checkpoint"
+	case w.stream.discardedCount > 0:
+		return "another worker: the rollback of a segment"
 	case w.canStep():
 		return fmt.Sprintf("nothing: chunk %d is due", w.next)
 	}

@@ -16,9 +16,11 @@ const (
 	watchdogPeriod = 125 * time.Millisecond
 	// hungPeriods for which a process that apply depends on stays suspended: end Run with ErrHung.
 	hungPeriods = 6
+	// segmentLeadPeriods before either verdict: make the workers prepare their transactions.
+	segmentLeadPeriods = 4
 	// checkpointPeriods without progress: start a checkpoint, because a hung backend can only be removed by a crash.
 	checkpointPeriods = 12
-	// stallPeriods without progress: end Run, which rolls back all uncommitted work.
+	// stallPeriods without progress: end Run, which rolls back all uncommitted work but the segments.
 	stallPeriods = 40
 )
 
@@ -58,7 +60,7 @@ type watchdog struct {
 	// suspendedPeriods has the periods since each suspension was first observed.
 	suspendedPeriods map[Suspension]int
 
-	wasSuspect bool
+	wasSuspect, wasVerdictNear bool
 	// checkpointDone is closed when the latest checkpoint has ended.
 	checkpointDone chan struct{}
 	checkpointIdle idleCounter
@@ -94,7 +96,11 @@ func (w *watchdog) checkProgress(ctx context.Context) error {
 	if isSuspect && !w.wasSuspect && !w.isCheckpointRunning() {
 		w.startCheckpoint(ctx)
 	}
-	w.wasSuspect = isSuspect
+	isVerdictNear := suspendedPeriods >= hungPeriods-segmentLeadPeriods || idlePeriods >= stallPeriods-segmentLeadPeriods
+	if isVerdictNear && !w.wasVerdictNear {
+		e.requestSegments()
+	}
+	w.wasSuspect, w.wasVerdictNear = isSuspect, isVerdictNear
 
 	// A checkpoint that finishes saves the crash recovery, which takes several times as long.
 	isWaitUseful := suspendedPeriods > 0 && w.isCheckpointAdvancing()
@@ -136,7 +142,7 @@ func (w *watchdog) observeWorkerSteps() (idlePeriods int, isBlocked bool) {
 	previous := maps.Clone(steps)
 	clear(steps)
 	unchanged := map[SessionID]*observedStep{}
-	for _, busy := range e.findWorkers(func(w *worker) bool { return w.session != nil && (w.next < w.reached || w.isRewinding()) }) {
+	for _, busy := range e.findWorkers(func(w *worker) bool { return w.session != nil && w.isInCall() }) {
 		id := busy.session.ID()
 		isLockWaiter := slices.ContainsFunc(e.workerLockWaits, func(wait LockWait) bool { return wait.Waiter == id })
 		if steps[busy] = previous[busy]; steps[busy] == nil || steps[busy].callCount != busy.callCount || isLockWaiter {

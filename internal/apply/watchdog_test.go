@@ -65,13 +65,28 @@ const (
 	firstSessionID    SessionID = 0
 	workerSessionID   SessionID = 1
 	backgroundProcess SessionID = 1000
+	noProcess         SessionID = 1001
 )
 
+func (s *suspendingStore) suspendProcess(id SessionID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.suspended = id
+}
+
 func (s *suspendingStore) ListProcesses() []SessionID {
-	return []SessionID{firstSessionID, workerSessionID, backgroundProcess}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ids := []SessionID{backgroundProcess}
+	for _, session := range s.sessions {
+		ids = append(ids, session.id)
+	}
+	return ids
 }
 
 func (s *suspendingStore) ReadSuspension(id SessionID) (suspension Suspension, isTracerBusy bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if id == s.suspended && (s.resumeDelay == 0 || time.Since(s.startTime) < s.resumeDelay) {
 		suspension = Suspension{Process: id, Cause: "stopped by a tracer"}
 	}

@@ -27,16 +27,21 @@ type worker struct {
 	builder   rowset.Builder
 	session   Session // nil while it connects
 
-	// The session holds the effects of the chunks before next, and perhaps of those before reached.
+	// The segments and the session hold the effects of the chunks before next, and perhaps of those before reached.
 	// next < reached during a step and after a failed one.
 	next, reached int
 	savepoints    savepointList
 	// rewindTarget asks the worker to undo every chunk from that sequence number on.
 	rewindTarget int
+	// discardedSegments are for the worker's next rewind to roll back.
+	discardedSegments               []SegmentID
+	isSegmentRequested, isPreparing bool
+	// conflictEnd is where the worker was when it last abandoned its segments. A new one that ends earlier would conflict again.
+	conflictEnd int
 	// isRetired forbids further steps. isDetached means that the leader has taken the session.
 	isRetired, isDetached bool
 
-	// callCount increases with each step and each rewind.
+	// callCount increases with each step, rewind and segment.
 	callCount uint64
 	// isInStatement is set while the monitor may interrupt the session, and isInterrupting while it does.
 	isInStatement, isInterrupting bool
@@ -51,17 +56,24 @@ type worker struct {
 }
 
 func newWorker(engine *Engine, open *stream, partition rowset.Partition) *worker {
-	return &worker{engine: engine, stream: open, partition: partition, savepoints: savepointList{0}, rewindTarget: noRewind}
+	start := open.findSegmentsEnd(partition)
+	return &worker{engine: engine, stream: open, partition: partition, next: start, reached: start, savepoints: savepointList{start}, rewindTarget: noRewind}
 }
 
 func (w *worker) isRewinding() bool { return w.rewindTarget != noRewind }
 
-func (w *worker) isFinished() bool { return w.next == len(w.stream.chunks) && !w.isRewinding() }
+// isInCall reports whether the worker is in a call of the store, or about to make one.
+func (w *worker) isInCall() bool { return w.next < w.reached || w.isRewinding() || w.isPreparing }
+
+func (w *worker) isFinished() bool {
+	return w.session != nil && w.next == len(w.stream.chunks) && !w.isInCall() && !w.needsSegment()
+}
 
 // requestRewind has no effect on a worker that has not reached the chunk.
 func (w *worker) requestRewind(sequence int) {
 	if sequence < w.reached {
 		w.rewindTarget = min(w.rewindTarget, sequence)
+		w.discardSegments(sequence)
 	}
 }
 
@@ -72,7 +84,7 @@ func (w *worker) isChunkDue(sequence int) bool {
 
 func (w *worker) canStep() bool {
 	isDelayed := w.retryTimer != nil || w.yieldedCount > 0 && w.yieldedAt == w.engine.committed
-	return !w.isRetired && !w.engine.areWorkersHeld && w.isChunkDue(w.next) && (w.stream.isCommitted || !isDelayed)
+	return !w.isRetired && !w.engine.areWorkersHeld && w.stream.discardedCount == 0 && w.isChunkDue(w.next) && (w.stream.isCommitted || !isDelayed)
 }
 
 // delayRetry postpones the next speculative step, twice as long each time.
@@ -102,7 +114,7 @@ func (w *worker) cancelRetryDelay() {
 // yieldLocks rolls the worker back because it blocks committed work. The store does not say
 // which chunk took the lock, so each call for the same blocked commit undoes twice as much.
 func (w *worker) yieldLocks() {
-	if w.isRewinding() || w.reached == 0 {
+	if w.isRewinding() || w.reached == w.getTransactionStart() {
 		return
 	}
 	if w.yieldedCount == 0 || w.yieldedAt != w.engine.committed {
@@ -130,6 +142,9 @@ func (w *worker) run(ctx context.Context) error {
 		case w.isRewinding():
 			w.callCount++
 			err = w.rewindChunks(ctx)
+		case w.needsSegment():
+			w.callCount++
+			err = w.prepareSegment(ctx)
 		case w.canStep():
 			w.callCount++
 			err = w.applyStep(ctx)
@@ -153,20 +168,20 @@ func (w *worker) runUnlocked(run func() error) error {
 	return run()
 }
 
-// rewindChunks returns to the latest savepoint at or before rewindTarget.
-func (w *worker) rewindChunks(ctx context.Context) error {
-	number := w.savepoints.findLatest(w.rewindTarget)
-	if err := w.runUnlocked(func() error {
-		if number == 0 {
-			return w.session.RollBack(ctx)
-		}
-		return w.session.RollBackToSavepoint(ctx, number)
-	}); err != nil {
+// rewindChunks returns to the latest savepoint or end of a segment at or before rewindTarget.
+func (w *worker) rewindChunks(ctx context.Context) (err error) {
+	if number := w.savepoints.findLatest(w.rewindTarget); number > 0 {
+		err = w.runUnlocked(func() error { return w.session.RollBackToSavepoint(ctx, number) })
+		w.savepoints = w.savepoints[:number+1]
+	} else {
+		err = w.rollBackTransactions(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	w.savepoints = w.savepoints[:number+1]
-	w.next, w.reached = w.savepoints[number], w.savepoints[number]
-	if w.rewindTarget >= w.next { // Otherwise a further request arrived meanwhile.
+	w.next = w.savepoints[len(w.savepoints)-1]
+	w.reached = w.next
+	if w.rewindTarget >= w.next && len(w.discardedSegments) == 0 { // Otherwise a further request arrived meanwhile.
 		w.rewindTarget = noRewind
 		w.engine.leaderWake.Signal()
 	}
@@ -216,6 +231,7 @@ func (w *worker) applyStep(ctx context.Context) error {
 	case err == nil:
 		w.next = end
 		w.engine.leaderWait.noteProgress(open)
+	case w.abandonSegments(): // They may have caused the error.
 	case isCommitted:
 		return err
 	default:

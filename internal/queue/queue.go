@@ -80,6 +80,9 @@ type chunk struct {
 // NewQueue returns an empty queue.
 func (p *Pool) NewQueue() *Queue { return &Queue{pool: p} }
 
+// Len returns the number of chunks. Only the goroutine that calls Append may call it.
+func (q *Queue) Len() int { return len(q.chunks) }
+
 // Append adds data, which the caller must not modify afterwards, as the next chunk.
 func (q *Queue) Append(data []byte) error {
 	pool := q.pool

@@ -54,7 +54,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	var flushes flushTimer
 	engine := apply.New(apply.Config{
 		Store: applyStore, Log: subscription, Publisher: s.publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
-		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction,
+		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction, SegmentChanges: uint64(s.config.SegmentRows),
 		QueueBytes: s.config.QueueBytes, SpillDirectory: s.getSpillDirectory(), Counters: &s.counters, Logger: s.logger,
 	})
 	s.history = start.History
@@ -64,7 +64,10 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	defer s.engine.Store(nil)
 	s.logger.Info("applying", "position", start.Position)
 
-	group.Go(func() error { return engine.Run(ctx) })
+	group.Go(func() (err error) {
+		s.handover, err = engine.RunWithHandover(ctx, s.handover)
+		return err
+	})
 	group.Go(func() error { return cpu.run(ctx) })
 	group.Go(func() error {
 		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.flushCommits(ctx, conn, engine, subscription, &flushes) })
@@ -92,7 +95,7 @@ func (s *supervisor) recoverStore(ctx context.Context, database string) (*store.
 	recoveryCtx, cancel := context.WithTimeout(ctx, s.recoveryTimeout)
 	defer cancel()
 	var start apply.Decision
-	applyStore, err := store.Open(recoveryCtx, store.Config{Server: s.server, Database: database, Schema: s.config.Schema})
+	applyStore, err := store.Open(recoveryCtx, store.Config{Server: s.server, Database: database, Schema: s.config.Schema, SegmentsToKeep: s.handover.ListSegments()})
 	if err == nil {
 		if start, err = applyStore.ReadDecision(recoveryCtx); err == nil {
 			err = s.checkDurableMark(start.Position)

@@ -96,11 +96,11 @@ type guardedSession struct {
 	store guardedStore
 }
 
-func (s guardedSession) Commit(ctx context.Context, decision apply.Decision) error {
+func (s guardedSession) Commit(ctx context.Context, decision apply.Decision, segments ...apply.SegmentID) error {
 	if err := s.store.guard.check(s.store.guardCtx); err != nil {
 		return err
 	}
-	return s.Session.Commit(ctx, decision)
+	return s.Session.Commit(ctx, decision, segments...)
 }
 
 // CommitInserts commits through the guard. An auxiliary store records neither a decision nor keys to undo.

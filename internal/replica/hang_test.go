@@ -1,9 +1,12 @@
 package replica_test
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
@@ -38,5 +41,74 @@ func TestHungProcessRestartsTheStoreWithoutFurtherTimeouts(t *testing.T) {
 	requireNoError(t, err)
 	if strings.Count(string(log), "has been stopped by a tracer") != 2 || strings.Contains(string(log), "did not recover within") {
 		t.Errorf("expected two hung processes and no recovery timeout in the log:\n%s", log)
+	}
+}
+
+func TestOpenTransactionSurvivesAHungWorker(t *testing.T) {
+	t.Parallel()
+	continueAfterStoreFault(t, nil, func(_ *clustertest.Cluster, store *pgx.Conn) {
+		pgtest.HangProcess(t, pgtest.QueryValue[int](t, store, `
+			SELECT pid FROM pg_stat_activity WHERE application_name = 'slipstream-apply' AND state = 'idle in transaction' ORDER BY xact_start LIMIT 1`))
+	})
+}
+
+func TestOpenTransactionWithSegmentRowsSurvivesACrash(t *testing.T) {
+	t.Parallel()
+	continueAfterStoreFault(t, []string{"--segment-rows=5000"}, func(c *clustertest.Cluster, store *pgx.Conn) {
+		pgtest.WaitUntil(t, "every worker has a segment", func() bool {
+			return pgtest.QueryValue[bool](t, store, `
+				SELECT EXISTS (SELECT FROM pg_prepared_xacts WHERE prepared < now() - interval '200 ms')
+					AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE state = 'active' AND query ~ '^PREPARE TRANSACTION')`)
+		})
+		requireNoError(t, c.Replicas[0].KillStore())
+	})
+}
+
+// continueAfterStoreFault continues transactions after injectFault has caused a restart of the store, with
+// changes that can and that cannot follow their prepared work.
+func continueAfterStoreFault(t *testing.T, replicaArguments []string, injectFault func(c *clustertest.Cluster, store *pgx.Conn)) {
+	const rowCount = 40_000
+	c := clustertest.Start(t, clustertest.Options{Source: "wal", ReplicaArguments: replicaArguments, Fixture: fmt.Sprintf(`
+		CREATE TABLE item (id int PRIMARY KEY, version int, padding text);
+		CREATE TABLE note (id int);
+		ALTER TABLE note REPLICA IDENTITY FULL;
+		INSERT INTO item SELECT id, 0, repeat('x', 100) FROM generate_series(1, %d) id`, rowCount)})
+	countLogLines := func(text string) int {
+		log, err := os.ReadFile(c.Replicas[0].LogPath())
+		requireNoError(t, err)
+		return strings.Count(string(log), text)
+	}
+	for round, testCase := range []struct {
+		endSQL      string
+		hasConflict bool
+	}{
+		{"INSERT INTO item SELECT max(id) + 1 FROM item; COMMIT", false},
+		{"UPDATE item SET version = -version WHERE id % 100 = 0; COMMIT", true},
+		{"DELETE FROM note; COMMIT", true},
+		{"ROLLBACK TO large; UPDATE item SET version = 0 WHERE id % 100 = 0; COMMIT", false},
+		{"ROLLBACK", false},
+	} {
+		writer, store := c.ConnectPrimary(t), c.ConnectStore(t, 0)
+		pgtest.Exec(t, writer, `BEGIN; SAVEPOINT large;
+			INSERT INTO note SELECT generate_series(1, 1000) * (random() * 1e6)::int; UPDATE item SET version = version + 1`)
+		pgtest.WaitUntil(t, "the workers have applied most of the transaction", func() bool {
+			streams := c.GetReplicaStatus(t, 0).Streams
+			return len(streams) == 1 && streams[0].AppliedChanges > rowCount/2
+		})
+		before, conflictCount := c.GetReplicaStatus(t, 0), countLogLines("after a conflict")
+		injectFault(c, store)
+		pgtest.WaitUntil(t, "the replica has kept the prepared work", func() bool { return countLogLines("kept prepared work") == round+1 })
+		pgtest.Exec(t, writer, testCase.endSQL)
+		c.CompareTables(t)
+		if after := c.GetReplicaStatus(t, 0); after.StorePID == before.StorePID || after.SeedCount != before.SeedCount {
+			t.Errorf("%s: the status went from %+v to %+v; expected a restart of the store and no seed", testCase.endSQL, before, after)
+		}
+		if hasConflict := countLogLines("after a conflict") > conflictCount; hasConflict != testCase.hasConflict {
+			t.Errorf("%s: conflict = %t; expected %t", testCase.endSQL, hasConflict, testCase.hasConflict)
+		}
+		store = c.ConnectStore(t, 0)
+		pgtest.WaitUntil(t, "no prepared transaction remains", func() bool {
+			return pgtest.QueryValue[int](t, store, "SELECT count(*) FROM pg_prepared_xacts") == 0
+		})
 	}
 }

@@ -23,11 +23,12 @@ const (
 func buildStoreSettings(config Config, installation postgres.Installation) (map[string]string, error) {
 	// A committed stream may exceed the worker limit, and a table copy runs a second Engine.
 	applyConnections := cmp.Or(config.MaxWorkers, apply.DefaultMaxWorkers) + config.WorkersPerTransaction + 4*apply.MaxLanes
+	segmentCount := apply.SegmentsPerWorker * (cmp.Or(config.MaxWorkers, apply.DefaultMaxWorkers) + catchUpMaxWorkers)
 	required := map[string]string{
 		"fsync": "on", "full_page_writes": "on", "listen_addresses": "",
 		// The supervisor has to withdraw the snapshots and recover after a crash.
 		"restart_after_crash":            "off",
-		"max_prepared_transactions":      strconv.Itoa(applyConnections),
+		"max_prepared_transactions":      strconv.Itoa(applyConnections + segmentCount),
 		"superuser_reserved_connections": strconv.Itoa(applyConnections + serviceConnections),
 		"max_connections":                strconv.Itoa(applyConnections + serviceConnections + maxClientConnections),
 	}

@@ -22,6 +22,8 @@ import (
 const (
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = 2 * time.Second
+	// maxStuckHandovers is the number of attempts in a row without a durable commit after which prepared work is given up.
+	maxStuckHandovers = 4
 	// minFreeBytes is the free space below which a failure of the store counts as a full disk.
 	minFreeBytes = 64 << 20
 )
@@ -40,6 +42,8 @@ type supervisor struct {
 	seedCause error
 	// hold pins the relay's log from the start of a seed until the replica has caught up.
 	hold *relay.RetentionHold
+	// handover has the open transactions whose prepared work the next run of apply continues.
+	handover *apply.Handover
 	// recoveryTimeout doubles whenever it expires, so that a slow disk cannot prevent recovery for good.
 	recoveryTimeout time.Duration
 	// history and reportedPosition are the latest that this process has reported as durable.
@@ -51,10 +55,11 @@ type supervisor struct {
 func (n *node) supervise(ctx context.Context) error {
 	s := &supervisor{node: n, recoveryTimeout: minRecoveryTimeout}
 	defer s.releaseHold()
+	defer func() { s.handover.Close() }()
 	defer n.recordFinalSizes(ctx)
 	var backoff retryBackoff
-	for {
-		startTime := time.Now()
+	for stuckCount := 0; ; {
+		startTime, startPosition := time.Now(), s.reportedPosition
 		err := s.runOnce(ctx)
 		if ctx.Err() != nil {
 			return nil
@@ -63,6 +68,13 @@ func (n *node) supervise(ctx context.Context) error {
 		}
 		delay := backoff.nextDelay(err, time.Since(startTime))
 		s.handleFailure(err)
+		if stuckCount++; s.reportedPosition != startPosition {
+			stuckCount = 0
+		}
+		// The handover could be the cause of repeated failures, and its chunk files use disk space.
+		if stuckCount >= maxStuckHandovers || s.seedCause != nil || s.isDiskFull() {
+			s.handover.Close()
+		}
 		select {
 		case <-ctx.Done():
 		case <-time.After(delay):

@@ -10,13 +10,14 @@ import (
 
 // listLockWaitsSQL leaves out the locks that are released within a statement, such as relation
 // extension. It avoids pg_locks, which scans the whole lock table while it keeps every backend out of it.
+// $1 replaces the process ID 0 of a prepared transaction.
 const listLockWaitsSQL = `
-SELECT pid, unnest(pg_blocking_pids(pid)) FROM pg_stat_get_activity(NULL)
+SELECT pid, unnest(array_replace(pg_blocking_pids(pid), 0, $1)) FROM pg_stat_get_activity(NULL)
 WHERE wait_event_type = 'Lock' AND wait_event IN ('transactionid', 'tuple', 'relation', 'object', 'virtualxid', 'advisory')`
 
 // ListLockWaits implements apply.Store.
 func (s *Store) ListLockWaits(ctx context.Context) ([]apply.LockWait, error) {
-	rows, _ := s.control.Query(ctx, listLockWaitsSQL) // CollectRows returns the error.
+	rows, _ := s.control.Query(ctx, listLockWaitsSQL, apply.PreparedHolder) // CollectRows returns the error.
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[apply.LockWait])
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -98,11 +99,17 @@ func (s *Store) recover(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	fields := strings.Split(incarnation, segmentSeparator)
+	decidedPrefix, decidedSegments := formatPartPrefix(applicationName, fields[0], decision.Position), fields[1:]
+	s.keptSegments = nil
 	for _, part := range parts {
 		// The parts of a decision commit before the next unit begins, so only the latest can have any left.
 		outcome := "ROLLBACK"
-		if strings.HasPrefix(part, formatPartPrefix(applicationName, incarnation, decision.Position)) {
+		if strings.HasPrefix(part, decidedPrefix) || slices.Contains(decidedSegments, part) {
 			outcome = "COMMIT"
+		} else if id := apply.SegmentID(part); slices.Contains(s.config.SegmentsToKeep, id) {
+			s.keptSegments = append(s.keptSegments, id)
+			continue
 		}
 		if _, err := s.control.Exec(ctx, outcome+" PREPARED "+quoteLiteral(part)); err != nil {
 			return err
@@ -111,7 +118,12 @@ func (s *Store) recover(ctx context.Context) error {
 	if s.isAuxiliary() {
 		return nil
 	}
-	return s.undoEarlyInserts(ctx, decision.Position)
+	if err = s.undoEarlyInserts(ctx, decision.Position); err != nil && ctx.Err() == nil && len(s.keptSegments) > 0 {
+		// A segment may hold the lock of an early insert, through a change that the primary rolled back.
+		s.config.SegmentsToKeep = nil
+		return s.recover(ctx)
+	}
+	return err
 }
 
 func quoteLiteral(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }

@@ -243,23 +243,27 @@ func (s *session) RollBackToSavepoint(ctx context.Context, number int) error {
 func (s *session) RollBack(ctx context.Context) error { return s.runCommand(ctx, "ROLLBACK") }
 
 func (s *session) formatPart(decision apply.Decision, part int) string {
-	return quoteLiteral(fmt.Sprint(formatPartPrefix(s.store.name, s.store.incarnation, decision.Position), part))
+	return fmt.Sprint(formatPartPrefix(s.store.name, s.store.incarnation, decision.Position), part)
 }
 
 // Prepare and CommitPrepared flush the WAL, whatever synchronous_commit is. So the decision, which
 // lies between them in the WAL, is never lost while a part has committed.
 func (s *session) Prepare(ctx context.Context, decision apply.Decision, part int) error {
-	if s.conn.PgConn().TxStatus() == 'E' {
-		// PREPARE TRANSACTION would roll back and report success.
-		return fmt.Errorf("part %d of the commit at %s is a failed transaction", part, decision.Position)
-	}
-	return s.runInTransaction(ctx, "PREPARE TRANSACTION "+s.formatPart(decision, part))
+	return s.prepareTransaction(ctx, s.formatPart(decision, part))
 }
 
-func (s *session) Commit(_ context.Context, decision apply.Decision) error {
+func (s *session) prepareTransaction(ctx context.Context, name string) error {
+	if s.conn.PgConn().TxStatus() == 'E' {
+		// PREPARE TRANSACTION would roll back and report success.
+		return fmt.Errorf("cannot prepare %s: the transaction has failed", name)
+	}
+	return s.runInTransaction(ctx, "PREPARE TRANSACTION "+quoteLiteral(name))
+}
+
+func (s *session) Commit(_ context.Context, decision apply.Decision, segments ...apply.SegmentID) error {
 	s.addBegin()
 	if !s.store.isAuxiliary() {
-		values := formatProgress(decision, s.store.incarnation)
+		values := formatProgress(decision, formatIncarnation(s.store.incarnation, segments))
 		s.pipeline.addStatement(progressStatement, 1, func(index int) { s.pipeline.buffer = append(s.pipeline.buffer, values[index]...) })
 	}
 	s.pipeline.addStatement(commitStatement, anyRowCount, nil)
@@ -267,5 +271,5 @@ func (s *session) Commit(_ context.Context, decision apply.Decision) error {
 }
 
 func (s *session) CommitPrepared(ctx context.Context, decision apply.Decision, part int) error {
-	return s.runCommand(ctx, "COMMIT PREPARED "+s.formatPart(decision, part))
+	return s.runCommand(ctx, "COMMIT PREPARED "+quoteLiteral(s.formatPart(decision, part)))
 }

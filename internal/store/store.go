@@ -11,6 +11,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"maps"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
@@ -37,6 +38,8 @@ type Config struct {
 	// copy. It writes only these tables, whatever their state, ignores schema changes and
 	// records no position, so its work is void after a failure.
 	AuxiliaryTables []change.TableID
+	// SegmentsToKeep are left prepared by recovery, unless they are decided or block it.
+	SegmentsToKeep []apply.SegmentID
 }
 
 // Store is one incarnation of the apply sessions on a database.
@@ -45,14 +48,16 @@ type Store struct {
 	// name is the application_name of the sessions, and the prefix of their prepared transactions.
 	name string
 	// incarnation keeps this Store's prepared transactions apart from those of earlier ones.
-	incarnation string
-	control     *pgx.Conn
-	addresses   addressCache
+	incarnation  string
+	control      *pgx.Conn
+	addresses    addressCache
+	keptSegments []apply.SegmentID
+	segmentCount atomic.Uint64
 }
 
 var _ apply.Store = (*Store)(nil)
 
-// Open ends the work of earlier incarnations and returns a Store without uncommitted work.
+// Open ends the work of earlier incarnations and returns a Store without uncommitted work, except for the kept segments.
 func Open(ctx context.Context, config Config) (*Store, error) {
 	store := &Store{config: config, name: applicationName, incarnation: rand.Text()}
 	if store.isAuxiliary() {

@@ -149,6 +149,11 @@ func (s *Store) undoEarlyInserts(ctx context.Context, decided change.Position) e
 	if err != nil {
 		return err
 	}
+	if len(s.keptSegments) > 0 {
+		if err := opened.(*session).runCommand(ctx, "SET lock_timeout = '100ms'"); err != nil {
+			return err
+		}
+	}
 	catalog, err := opened.LoadCatalog(ctx, nil)
 	if err != nil {
 		return err

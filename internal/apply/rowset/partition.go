@@ -39,6 +39,16 @@ func NewStreamPartition(index, count int) Partition {
 	return Partition{Index: index, Count: count, blockBits: streamBlockBits}
 }
 
+// Split returns the two halves of the partition.
+func (p Partition) Split() []Partition {
+	return []Partition{{2 * p.Index, 2 * p.Count, p.blockBits, p.spans}, {2*p.Index + 1, 2 * p.Count, p.blockBits, p.spans}}
+}
+
+// Contains reports whether p has every key of other. Both must derive from the same set of partitions.
+func (p Partition) Contains(other Partition) bool {
+	return p.Index*other.Count <= other.Index*p.Count && (other.Index+1)*p.Count <= (p.Index+1)*other.Count
+}
+
 // NewBatchPartitions returns count partitions of about equal weight in which few share a table, because sessions
 // that write one table contend for its pages. All share a table that weights lacks. Weights are positive.
 func NewBatchPartitions(count int, weights map[change.TableID]uint64) []Partition {

@@ -1,0 +1,196 @@
+package apply
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+	"slipstream/internal/crashpoint"
+)
+
+// SegmentsPerWorker times Config.MaxWorkers limits the segments of open streams. A committed
+// stream has one more for each of its workers.
+const SegmentsPerWorker = 2
+
+// segmentGrowthDivisor makes a segment at least that part of the changes before it, so that their number grows
+// logarithmically: 50M changes need about 30 for each worker if Config.SegmentChanges is 500,000.
+const segmentGrowthDivisor = 8
+
+// segment is a prepared transaction with the effects of the chunks in [first, end) on one partition.
+type segment struct {
+	id         SegmentID
+	partition  rowset.Partition
+	first, end int
+}
+
+// findSegmentsEnd returns the sequence number of the first chunk whose effects on partition no segment holds.
+func (s *stream) findSegmentsEnd(partition rowset.Partition) (end int) {
+	for _, prepared := range s.segments {
+		if prepared.partition.Contains(partition) {
+			end = max(end, prepared.end)
+		}
+	}
+	return end
+}
+
+func (s *stream) listSegmentIDs() []SegmentID {
+	ids := make([]SegmentID, len(s.segments))
+	for index, prepared := range s.segments {
+		ids[index] = prepared.id
+	}
+	return ids
+}
+
+// requestSegments makes each worker prepare what it has applied, so that a crash of the store does not discard it.
+func (e *Engine) requestSegments() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, assigned := range e.findWorkers(func(w *worker) bool { return w.reached > w.getTransactionStart() }) {
+		assigned.isSegmentRequested = true
+	}
+	e.wakeAllWorkers()
+}
+
+// getTransactionStart returns the sequence number of the first chunk of the session's transaction. Segments hold the earlier ones.
+func (w *worker) getTransactionStart() int { return w.savepoints[0] }
+
+// needsSegment reports whether the worker prepares its transaction next.
+func (w *worker) needsSegment() bool {
+	switch {
+	case w.next == w.getTransactionStart():
+		return false
+	case w.stream.isCommitted && w.next == len(w.stream.chunks):
+		return len(w.stream.workers) > 1 // A single worker's transaction commits with the decision.
+	}
+	isDue := w.isSegmentRequested && w.next >= w.conflictEnd || w.conflictEnd == 0 && w.isSegmentFull()
+	return isDue && w.engine.segmentCount < SegmentsPerWorker*w.engine.config.MaxWorkers
+}
+
+// isSegmentFull reports whether the session's transaction, which has at least one chunk, has reached Config.SegmentChanges.
+func (w *worker) isSegmentFull() bool {
+	limit, first := w.engine.config.SegmentChanges, w.stream.chunks[w.getTransactionStart()].Start
+	return limit > 0 && w.stream.chunks[w.next-1].End-first >= max(limit, first/segmentGrowthDivisor)
+}
+
+// prepareSegment ends the session's transaction as a segment.
+func (w *worker) prepareSegment(ctx context.Context) error {
+	prepared := segment{partition: w.partition, first: w.getTransactionStart(), end: w.next}
+	w.isSegmentRequested, w.isPreparing = false, true
+	w.engine.segmentCount++
+	if err := w.runUnlocked(func() (err error) {
+		crashpoint.Pass(crashpoint.BeforePrepare)
+		prepared.id, err = w.session.PrepareSegment(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
+	w.isPreparing, w.savepoints = false, savepointList{w.next}
+	w.stream.segments = append(w.stream.segments, prepared)
+	w.discardSegments(w.rewindTarget) // A request may have arrived meanwhile.
+	w.engine.leaderWait.noteProgress(w.stream)
+	return nil
+}
+
+// discardSegments takes those segments from the stream that hold effects of the chunks from sequence on
+// for the worker's partition. Every worker that depends on one rewinds to its start, and this one rolls it back.
+func (w *worker) discardSegments(sequence int) {
+	open := w.stream
+	for {
+		index := slices.IndexFunc(open.segments, func(prepared segment) bool {
+			return prepared.end > sequence && prepared.partition.Contains(w.partition)
+		})
+		if index < 0 {
+			return
+		}
+		discarded := open.segments[index]
+		open.segments, w.discardedSegments = slices.Delete(open.segments, index, index+1), append(w.discardedSegments, discarded.id)
+		open.discardedCount++
+		for _, assigned := range open.workers {
+			if discarded.partition.Contains(assigned.partition) {
+				assigned.requestRewind(discarded.first)
+			}
+		}
+		open.wake.Broadcast()
+	}
+}
+
+// rollBackTransactions rolls back the session's transaction and the discarded segments.
+func (w *worker) rollBackTransactions(ctx context.Context) error {
+	discarded := w.discardedSegments
+	w.discardedSegments = nil
+	if err := w.runUnlocked(func() error {
+		err := w.session.RollBack(ctx)
+		for index := 0; index < len(discarded) && err == nil; index++ {
+			err = w.session.RollBackSegment(ctx, discarded[index])
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	w.savepoints = savepointList{w.stream.findSegmentsEnd(w.partition)}
+	w.engine.segmentCount -= len(discarded)
+	w.stream.discardedCount -= len(discarded)
+	w.stream.wake.Broadcast()
+	return nil
+}
+
+// abandonSegments makes a worker that has segments start again in one transaction, and reports whether it had any.
+// A transaction does not see the rows that a segment inserted, and waits for those that it wrote.
+func (w *worker) abandonSegments() bool {
+	if w.getTransactionStart() == 0 {
+		return false
+	}
+	if w.stream.findSegmentsEnd(w.partition) > 0 {
+		w.engine.config.Logger.Info("rolling back prepared work of an open transaction after a conflict", "stream", w.stream.id)
+	}
+	w.conflictEnd = max(w.conflictEnd, w.reached)
+	w.requestRewind(0)
+	return true
+}
+
+// resolveOwnSegmentWait reports whether the waiter is a worker with segments, which it then abandons.
+// The store does not say which prepared transaction holds a lock. It requires the mutex.
+func (e *Engine) resolveOwnSegmentWait(waiter SessionID) bool {
+	waiters := e.findWorkers(func(w *worker) bool { return w.isInStatement && w.session.ID() == waiter })
+	return len(waiters) > 0 && waiters[0].abandonSegments()
+}
+
+// resolveCommittedSegmentWait ends a wait of committed work for a prepared transaction. It requires the mutex.
+func (e *Engine) resolveCommittedSegmentWait(waiter SessionID) {
+	if !e.resolveOwnSegmentWait(waiter) {
+		for _, speculative := range e.findWorkers(func(w *worker) bool { return !w.stream.isCommitted && w.getTransactionStart() > 0 }) {
+			speculative.abandonSegments()
+			speculative.yieldedAt, speculative.yieldedCount = e.committed, 1 // It must not take the lock again first.
+		}
+	}
+}
+
+// commitSegments commits the decision on the first of sessions, and then the segments.
+func (e *Engine) commitSegments(ctx context.Context, sessions []Session, position change.Position, ids []SegmentID) error {
+	if err := e.callStore("commit", sessions, func() error {
+		if len(ids) > 0 {
+			crashpoint.Pass(crashpoint.AfterPrepare)
+		}
+		if err := sessions[0].Commit(ctx, Decision{History: e.history, Position: position}, ids...); err != nil || len(ids) == 0 {
+			return err
+		}
+		crashpoint.Pass(crashpoint.AfterDecision)
+		return runInParallel(len(sessions), func(first int) error {
+			for index := first; index < len(ids); index += len(sessions) {
+				if err := sessions[first].CommitSegment(ctx, ids[index]); err != nil {
+					return err
+				}
+				crashpoint.Pass(crashpoint.AfterCommitPrepared)
+			}
+			return nil
+		})
+	}); err != nil {
+		return fmt.Errorf("commit at %s: %w", position, err)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.segmentCount -= len(ids)
+	return nil
+}

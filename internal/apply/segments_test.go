@@ -1,0 +1,200 @@
+package apply
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"slipstream/internal/change"
+)
+
+// hangWorker suspends the session of a stream's first worker, and returns the number of its uncommitted writes
+// once the watchdog has ended the Engine. The Engine must use store.
+func (s *scenario) hangWorker(store *suspendingStore) (lostCount int) {
+	s.t.Helper()
+	s.engine.mutex.Lock()
+	hung := s.engine.findWorkers(func(*worker) bool { return true })[0].session.(*modelSession)
+	s.engine.mutex.Unlock()
+	s.store.mutex.Lock()
+	hung.isHung, lostCount = true, len(hung.writes)
+	s.store.mutex.Unlock()
+	store.suspendProcess(hung.id)
+	s.sendRecords()
+	if err := <-s.result; !errors.Is(err, ErrHung) {
+		s.t.Fatalf("error = %v; expected %v", err, ErrHung)
+	}
+	store.suspendProcess(noProcess)
+	return lostCount
+}
+
+// restartEngine recovers the store, starts an Engine with the handover, and replays the log.
+func (s *scenario) restartEngine() {
+	config := s.engine.config
+	config.Start = s.store.recover(s.handover.ListSegments())
+	s.engine = New(config)
+	s.engine.workersPerReplay = 8
+	s.start()
+	s.log <- listRecordsAfter(s.primary.records, config.Start.Position)
+	s.sentCount = len(s.primary.records)
+}
+
+func (s *scenario) countSegments() int {
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	return len(s.store.segments)
+}
+
+// startSuspendableUpdate returns a scenario whose four workers have applied an open stream that updates every row.
+func startSuspendableUpdate(t *testing.T) (*scenario, *suspendingStore, *modelTransaction) {
+	s := newScenario(t, Config{WorkersPerTransaction: 4, QueueBytes: 1000})
+	store := &suspendingStore{modelStore: s.store, suspended: noProcess, startTime: time.Now()}
+	s.engine.config.Store, s.store.isCatalogStable = store, true
+	s.start()
+	s.commitInserts(0, replayRowCount)
+	large := s.primary.beginStream()
+	for first := 0; first < replayRowCount; first += 10 {
+		s.writeRows(large.addUpdate, first, first+10)
+		s.primary.emitChunk(large)
+	}
+	s.settle(time.Second)
+	return s, store, large
+}
+
+func TestHangLosesOnlyTheHungWorkersRows(t *testing.T) {
+	t.Parallel()
+	for _, isCommitted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s, store, large := startSuspendableUpdate(t)
+			if isCommitted {
+				s.primary.commit(large)
+			}
+			writeCount, lostCount := s.countWrites(), s.hangWorker(store)
+			s.restartEngine()
+			if !isCommitted {
+				s.settle(time.Second)
+				if streams := s.engine.GetStatus().Streams; streams[0].WorkerCount != 8 {
+					t.Errorf("streams = %+v; expected 8 workers", streams)
+				}
+				// A second hang loses no more than the hung worker has applied since the first.
+				lostCount += s.hangWorker(store)
+				s.primary.commit(large)
+				s.restartEngine()
+			}
+			s.settle(time.Second)
+			if count := s.countWrites() - writeCount; count != lostCount || count == 0 || count > replayRowCount/2 || s.countSegments() != 0 {
+				t.Errorf("committed: %t: %d rows were written again and %d segments remain; expected %d and none", isCommitted, count, s.countSegments(), lostCount)
+			}
+		})
+	}
+}
+
+func TestKeptSegmentsAreRolledBackIfNecessary(t *testing.T) {
+	t.Parallel()
+	for name, continueStream := range map[string]func(*scenario, *modelTransaction){
+		"rows are written again": func(s *scenario, large *modelTransaction) {
+			s.writeRows(large.addUpdate, 0, replayRowCount)
+			s.primary.emitChunk(large)
+			s.settle(time.Second)
+			if open := s.engine.GetStatus().Streams[0]; open.AppliedChanges != open.ReceivedChanges {
+				s.t.Errorf("stream = %+v; expected all changes to be applied before the commit", open)
+			}
+			s.primary.commit(large)
+		},
+		"rows are written again at the commit": func(s *scenario, large *modelTransaction) {
+			s.writeRows(large.addUpdate, 0, replayRowCount)
+			s.primary.commit(large)
+		},
+		"savepoint rollback": func(s *scenario, large *modelTransaction) {
+			s.primary.rollBack(large, 200, false)
+			s.primary.commit(large)
+		},
+		"lost rollback": func(s *scenario, large *modelTransaction) {
+			s.primary.rollBack(large, 200, true)
+			s.commitUpdates(200, replayRowCount)
+			s.settle(200 * time.Millisecond)
+			s.primary.commit(large)
+		},
+		"truncation": func(s *scenario, large *modelTransaction) {
+			s.primary.keyCount = replayRowCount
+			s.primary.addCatalogChange(large)
+			s.primary.commit(large)
+		},
+		"abort": func(s *scenario, large *modelTransaction) {
+			s.primary.records = append(s.primary.records, change.Record{Kind: change.KindStreamAbort, Stream: large.id})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				s, store, large := startSuspendableUpdate(t)
+				s.hangWorker(store)
+				s.restartEngine()
+				s.settle(time.Second)
+				if count := s.countSegments(); count != 3 {
+					t.Fatalf("%d segments were kept; expected 3", count)
+				}
+				continueStream(s, large)
+				s.settle(time.Second)
+				if s.countSegments() != 0 || s.countLocks() != 0 {
+					t.Errorf("%d segments and %d locks remain; expected none", s.countSegments(), s.countLocks())
+				}
+			})
+		})
+	}
+}
+
+func TestSegmentsAreLimited(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const workerCount = 2
+		s := newScenario(t, Config{MaxWorkers: workerCount, WorkersPerTransaction: workerCount})
+		s.start()
+		large := s.primary.beginStream()
+		for first := 0; first < 100; first += 10 {
+			s.writeRows(large.addInsert, first, first+10)
+			s.primary.emitChunk(large)
+			s.settle(time.Second)
+			s.engine.requestSegments()
+			synctest.Wait()
+		}
+		s.primary.commit(large)
+		s.settle(time.Second)
+		if expected := (SegmentsPerWorker + 1) * workerCount; s.store.peakSegments != expected {
+			t.Errorf("at most %d segments existed; expected %d", s.store.peakSegments, expected)
+		}
+	})
+}
+
+// TestCrashAtEachCallOfASegmentedCommit crashes before or after each call of the store from a stream's last chunk to its publication.
+func TestCrashAtEachCallOfASegmentedCommit(t *testing.T) {
+	t.Parallel()
+	for callCount := 1; callCount <= 17; callCount++ {
+		for seed := range 4 {
+			t.Run(fmt.Sprintf("calls=%d,seed=%d", callCount, seed), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					s, _, large := startSuspendableUpdate(t)
+					s.engine.requestSegments()
+					synctest.Wait()
+					for range seed {
+						s.store.random.Uint64()
+					}
+					s.store.crashAfter = callCount // 4 steps, 4 further segments, the decision and 8 commits.
+					s.writeRows(large.addInsert, replayRowCount, replayRowCount+40)
+					writeCount := s.countWrites()
+					s.primary.commit(large)
+					s.sendRecords()
+					if err := <-s.result; !errors.Is(err, errCrashed) {
+						t.Fatalf("error = %v; expected %v", err, errCrashed)
+					}
+					s.restartEngine()
+					s.settle(time.Second)
+					if count := s.countWrites() - writeCount; count > 80 || s.countSegments() != 0 {
+						t.Errorf("%d rows were written and %d segments remain; expected the last 40 at most twice, and none", count, s.countSegments())
+					}
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"slipstream/internal/apply"
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/postgres/pgtest"
+)
+
+// openKeepingSegments recovers the store, and expects expectedKept of segmentsToKeep and nothing else to stay prepared.
+func (f *fixture) openKeepingSegments(segmentsToKeep, expectedKept []apply.SegmentID) *Store {
+	f.t.Helper()
+	store, err := Open(f.t.Context(), Config{Server: f.server.Server, Database: pgtest.Database, SegmentsToKeep: segmentsToKeep})
+	f.require(err)
+	f.t.Cleanup(store.Close)
+	kept, preparedCount := slices.Sorted(slices.Values(store.ListKeptSegments())), pgtest.QueryValue[int](f.t, f.conn, "SELECT count(*) FROM pg_prepared_xacts")
+	if !slices.Equal(kept, slices.Sorted(slices.Values(expectedKept))) || preparedCount != len(kept) {
+		f.t.Fatalf("kept %q of %d prepared transactions; expected only %q", kept, preparedCount, expectedKept)
+	}
+	return store
+}
+
+func (f *fixture) prepareSegments(count int) (ids []apply.SegmentID) {
+	for _, writer := range f.writeParts(f.t.Context(), count) {
+		id, err := writer.PrepareSegment(f.t.Context())
+		f.require(err)
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// TestRecoveryAfterEachStepOfSegmentedCommit commits the segments of an incarnation that ended with a crash.
+func TestRecoveryAfterEachStepOfSegmentedCommit(t *testing.T) {
+	t.Parallel()
+	for stepCount := range 4 {
+		for _, crashesServer := range []bool{false, true} {
+			t.Run(fmt.Sprintf("steps=%d,crash=%t", stepCount, crashesServer), func(t *testing.T) {
+				f, ctx := newFixture(t), t.Context()
+				ids := f.prepareSegments(3)[:2]
+				f.crashServer()
+				committer, err := f.openKeepingSegments(ids, ids).Connect(ctx)
+				f.require(err)
+				steps := []func() error{
+					func() error { return committer.Commit(ctx, nextDecision, ids...) },
+					func() error { return committer.CommitSegment(ctx, ids[0]) },
+					func() error { return committer.CommitSegment(ctx, ids[1]) },
+				}
+				for _, step := range steps[:stepCount] {
+					f.require(step())
+				}
+				if crashesServer {
+					f.crashServer()
+				}
+				// A crash may lose the decision as long as no segment has committed.
+				isCommitted := pgtest.QueryValue[string](t, f.conn, "SELECT slipstream.position()::text") == nextDecision.Position.String()
+				if isOptional := crashesServer && stepCount == 1; isCommitted != (stepCount > 0) && !isOptional {
+					t.Errorf("committed = %t", isCommitted)
+				}
+				if isCommitted {
+					f.openKeepingSegments(ids, nil)
+				} else {
+					f.openKeepingSegments(ids, ids)
+				}
+				f.expectAtomicRecovery(2)
+			})
+		}
+	}
+}
+
+func TestWaitForSegmentIsListedAndEndsWithItsRollback(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	pgtest.Exec(t, f.conn, "INSERT INTO item VALUES (7)")
+	sessions := f.writeParts(ctx, 2)
+	holder, waiter := sessions[0], sessions[1]
+	const deleteSQL = "DELETE FROM public.item WHERE part = 7"
+	f.require(holder.runCommand(ctx, deleteSQL))
+	id, err := holder.PrepareSegment(ctx)
+	f.require(err)
+	result := make(chan error)
+	go func() { result <- waiter.runCommand(ctx, deleteSQL) }()
+	pgtest.WaitUntil(t, "the wait is listed", func() bool {
+		waits, err := holder.store.ListLockWaits(ctx)
+		f.require(err)
+		return slices.Equal(waits, []apply.LockWait{{Waiter: waiter.ID(), Holder: apply.PreparedHolder}})
+	})
+	f.require(holder.RollBackSegment(ctx, id))
+	f.require(<-result)
+}
+
+func TestRecoveryRollsBackSegmentThatLocksAnUndecidedInsert(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t, nil)
+	f, ctx := &fixture{t: t, server: server, conn: server.Open(t)}, t.Context()
+	seeded := seedTable(f, "CREATE TABLE item (name text, id text, PRIMARY KEY (name, id))")
+	for _, isLocked := range []bool{false, true} {
+		writer, err := f.openStore().Connect(ctx)
+		f.require(err)
+		catalog, err := writer.LoadCatalog(ctx, nil)
+		f.require(err)
+		insert := newEarlyInsert(catalog[seeded.ID], 0, 2, nextDecision.Position)
+		f.require(writer.CommitInserts(ctx, []apply.EarlyInsert{insert}))
+		if isLocked {
+			f.require(writer.Apply(ctx, []rowset.Operation{{Table: insert.Table, Kind: rowset.Delete, Rows: insert.Rows[:1]}}))
+		}
+		id, err := writer.PrepareSegment(ctx)
+		f.require(err)
+		if ids := []apply.SegmentID{id}; isLocked {
+			f.openKeepingSegments(ids, nil)
+		} else {
+			f.openKeepingSegments(ids, ids)
+		}
+		if count := pgtest.QueryValue[int](t, f.conn, "SELECT count(*) FROM public.item"); count != 0 {
+			t.Errorf("locked: %t: %d undecided rows remain", isLocked, count)
+		}
+	}
+}
