@@ -54,7 +54,7 @@ type Config struct {
 	// GetFlushDuration, if set, returns how long the store needs at present to make a commit durable.
 	GetFlushDuration func() time.Duration
 	// KeepForeignSessions stops the monitor from terminating other sessions that block committed
-	// work. It is for an Engine that shares its store with one that has priority.
+	// work, and postpones segments until a stream is complete. It is for an Engine that shares its store with one that has priority.
 	KeepForeignSessions bool
 	Counters            *Counters
 	Logger              *slog.Logger

@@ -100,8 +100,8 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *Counters) {
 		engine := New(Config{
 			Store: store, Log: &pacedLog{random, records}, Publisher: publisher, Start: start,
 			MaxWorkers: 1 + random.IntN(12), WorkersPerTransaction: 1 + random.IntN(4),
-			SegmentChanges: random.Uint64N(2) << random.IntN(5),
-			QueueBytes:     1 << random.IntN(14), SpillDirectory: t.TempDir(), Counters: counters, Logger: slog.New(slog.DiscardHandler),
+			SegmentChanges: random.Uint64N(2) << random.IntN(5), KeepForeignSessions: random.IntN(8) == 0,
+			QueueBytes: 1 << random.IntN(14), SpillDirectory: t.TempDir(), Counters: counters, Logger: slog.New(slog.DiscardHandler),
 		})
 		engine.batchLimits = batchLimits{
 			changesPerSlice: 1 + random.IntN(4), maxSlices: 1 + random.IntN(4), minPartitionedChanges: 1 + random.IntN(30), partitionCount: 2 + random.IntN(MaxLanes-1),

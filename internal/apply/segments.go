@@ -58,11 +58,14 @@ func (w *worker) getTransactionStart() int { return w.savepoints[0] }
 
 // needsSegment reports whether the worker prepares its transaction next.
 func (w *worker) needsSegment() bool {
+	open := w.stream
 	switch {
 	case w.next == w.getTransactionStart():
 		return false
-	case w.stream.isCommitted && w.next == len(w.stream.chunks):
-		return len(w.stream.workers) > 1 // A single worker's transaction commits with the decision.
+	case w.engine.config.KeepForeignSessions && (!open.isCommitted || slices.ContainsFunc(open.workers, (*worker).hasChunksLeft)):
+		return false // The Engine that has priority can end a session that blocks it, but not a segment.
+	case open.isCommitted && !w.hasChunksLeft():
+		return len(open.workers) > 1 // A single worker's transaction commits with the decision.
 	}
 	isDue := w.isSegmentRequested && w.next >= w.conflictEnd || w.conflictEnd == 0 && w.isSegmentFull()
 	return isDue && w.engine.segmentCount < SegmentsPerWorker*w.engine.config.MaxWorkers
@@ -79,6 +82,7 @@ func (w *worker) prepareSegment(ctx context.Context) error {
 	prepared := segment{partition: w.partition, first: w.getTransactionStart(), end: w.next}
 	w.isSegmentRequested, w.isPreparing = false, true
 	w.engine.segmentCount++
+	w.stream.wake.Broadcast() // The other workers may have waited for this one's last step.
 	if err := w.runUnlocked(func() (err error) {
 		crashpoint.Pass(crashpoint.BeforePrepare)
 		prepared.id, err = w.session.PrepareSegment(ctx)

@@ -198,3 +198,22 @@ func TestCrashAtEachCallOfASegmentedCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestEngineWithoutPriorityPreparesOnlyACompleteStream(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScenario(t, Config{WorkersPerTransaction: 4, SegmentChanges: 1, KeepForeignSessions: true})
+		s.start()
+		large := s.primary.beginStream()
+		s.writeRows(large.addInsert, 0, 100)
+		s.primary.emitChunk(large)
+		s.settle(time.Second)
+		s.engine.requestSegments()
+		s.settle(time.Second)
+		if count := s.countSegments(); count != 0 {
+			t.Errorf("the open stream has %d segments; expected none", count)
+		}
+		s.primary.commit(large)
+		s.settle(time.Second)
+	})
+}

@@ -65,8 +65,10 @@ func (w *worker) isRewinding() bool { return w.rewindTarget != noRewind }
 // isInCall reports whether the worker is in a call of the store, or about to make one.
 func (w *worker) isInCall() bool { return w.next < w.reached || w.isRewinding() || w.isPreparing }
 
+func (w *worker) hasChunksLeft() bool { return w.next < len(w.stream.chunks) }
+
 func (w *worker) isFinished() bool {
-	return w.session != nil && w.next == len(w.stream.chunks) && !w.isInCall() && !w.needsSegment()
+	return w.session != nil && !w.hasChunksLeft() && !w.isInCall() && !w.needsSegment()
 }
 
 // requestRewind has no effect on a worker that has not reached the chunk.
