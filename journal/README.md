@@ -42,6 +42,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | Testing | [The benchmark's workload and lag measurement](benchmark-workload.md) |
 | | [Fault testing](fault-testing.md) |
 | | [Separate machines: 12 and 100 replicas, and a second fault campaign](separate-machines.md) |
+| | [Power loss with early inserts](power-loss.md) |
 | | [Faults under the full load](faults-under-load.md) |
 | | [The gateway tests' time, and the delay of a revocation](gateway-test-time.md) |
 | Performance | [The baseline](baseline.md) |
