@@ -2,13 +2,16 @@ package operations
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/operator"
 	"slipstream/internal/postgres/pgtest"
@@ -23,19 +26,40 @@ var interferences = []string{
 	"ALTER TABLE side_a ALTER x TYPE text USING md5(random()::text)",
 	"TRUNCATE side_b; INSERT INTO side_b SELECT i, 'sad', 'x', 'y' FROM generate_series(1, 20000) i",
 	"VACUUM FULL side_a",
+	"ALTER SCHEMA blue RENAME TO swapped; ALTER SCHEMA green RENAME TO blue; ALTER SCHEMA swapped RENAME TO green",
+	"ALTER TABLE blue.event RENAME TO swapped; ALTER TABLE green.event SET SCHEMA blue; ALTER TABLE blue.swapped SET SCHEMA green; ALTER TABLE green.swapped RENAME TO event",
+	"ALTER TABLE blue.event ALTER note TYPE text USING md5(random()::text)",
+	"ALTER TABLE green.event ALTER note TYPE text USING md5(random()::text); TRUNCATE green.event",
+	"ALTER TABLE green.event REPLICA IDENTITY NOTHING; COMMIT; ALTER TABLE green.event REPLICA IDENTITY DEFAULT",
+	"TRUNCATE blue.event; ALTER TABLE blue.event SET UNLOGGED; ALTER TABLE blue.event SET LOGGED",
+	"ALTER TABLE blue.event REPLICA IDENTITY FULL; COMMIT; DELETE FROM blue.event WHERE id % 2 = 0; COMMIT; ALTER TABLE blue.event REPLICA IDENTITY DEFAULT",
 	"UPDATE side_a SET y = md5(y); SELECT pg_sleep(0.2)",
 	"BEGIN; UPDATE side_b SET x = 'kept'; SAVEPOINT s; DELETE FROM side_b; ROLLBACK TO s; COMMIT",
 }
 
-// TestCopiesUnderStress runs for SLIPSTREAM_STRESS_DURATION, such as 2m.
-func TestCopiesUnderStress(t *testing.T) {
+// getStressDuration skips the test unless SLIPSTREAM_STRESS_DURATION is set, such as to 2m.
+func getStressDuration(t *testing.T) time.Duration {
 	duration, err := time.ParseDuration(os.Getenv("SLIPSTREAM_STRESS_DURATION"))
 	if err != nil {
 		t.Skip("SLIPSTREAM_STRESS_DURATION is not set")
 	}
+	return duration
+}
+
+// useDefaultWALSettings gives a store the WAL segments and checkpoints that it has outside tests.
+func useDefaultWALSettings(config *cluster.NodeConfig) {
+	config.StoreSettings = map[string]string{"shared_buffers": "64MB", "autovacuum_naptime": "2s"}
+}
+
+// TestCopiesUnderStress runs for SLIPSTREAM_STRESS_DURATION.
+func TestCopiesUnderStress(t *testing.T) {
+	duration := getStressDuration(t)
 	t.Parallel()
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
-		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: accountFixture + `
+		c := clustertest.Start(t, clustertest.Options{Source: source, ReplicaCount: 2, ConfigureNode: useDefaultWALSettings, Fixture: accountFixture + `
+			CREATE SCHEMA blue; CREATE SCHEMA green; CREATE SEQUENCE event_id;
+			CREATE TABLE blue.event (id bigint DEFAULT nextval('event_id') CONSTRAINT blue_key PRIMARY KEY, note text);
+			CREATE TABLE green.event (id bigint DEFAULT nextval('event_id') CONSTRAINT green_key PRIMARY KEY, note text);
 			CREATE TYPE mood AS ENUM ('sad', 'glad');
 			CREATE TABLE side_a (id int PRIMARY KEY, m mood, x text, y text); INSERT INTO side_a SELECT i, 'sad', 'a', 'b' FROM generate_series(1, 20000) i;
 			CREATE TABLE side_b (LIKE side_a INCLUDING ALL); INSERT INTO side_b SELECT * FROM side_a`})
@@ -49,7 +73,7 @@ func TestCopiesUnderStress(t *testing.T) {
 		outcomes := map[verify.Outcome]int{}
 		repeaters := []*repeater{
 			startRepeater(t, func() error {
-				time.Sleep(rand.N(800 * time.Millisecond))
+				time.Sleep(rand.N(400 * time.Millisecond))
 				_, err := migrations.Exec(context.Background(), interferences[rand.IntN(len(interferences))])
 				return err
 			}),
@@ -58,7 +82,7 @@ func TestCopiesUnderStress(t *testing.T) {
 			startRepeater(t, func() error { return checkInvariantDuringCopy(reader) }),
 			startRepeater(t, func() error {
 				time.Sleep(rand.N(time.Second))
-				return post(operator.ResyncPath, operator.TablesRequest{Tables: []string{[]string{"account", "entry", "side_a", "side_b"}[rand.IntN(4)]}}, nil)
+				return post(operator.ResyncPath, operator.TablesRequest{Tables: []string{chooseRandom([]string{"account", "entry", "side_a", "side_b", "blue.event", "green.event"})}}, nil)
 			}),
 			startRepeater(t, func() error {
 				var response operator.VerifyResponse
@@ -70,6 +94,14 @@ func TestCopiesUnderStress(t *testing.T) {
 				}
 				return err
 			}),
+			// These inserts commit before their batch. The pauses let the peer of a copy lag.
+			startWrites(t, c, "INSERT INTO blue.event (note) SELECT 'inserted' FROM generate_series(1, 1000); SELECT pg_sleep(0.03)"),
+			startRepeater(t, func() error {
+				time.Sleep(rand.N(2 * time.Second))
+				err := c.Replicas[1].Signal(syscall.SIGSTOP)
+				time.Sleep(rand.N(300 * time.Millisecond))
+				return errors.Join(err, c.Replicas[1].Signal(syscall.SIGCONT))
+			}),
 		}
 		time.Sleep(duration)
 		for _, running := range repeaters {
@@ -78,5 +110,8 @@ func TestCopiesUnderStress(t *testing.T) {
 		t.Logf("%d interferences, %d resyncs, verified tables %v", repeaters[0].count.Load(), repeaters[4].count.Load(), outcomes)
 		c.CompareTables(t)
 		expectOneSeed(t, c)
+		if status := c.GetReplicaStatus(t, 1); status.SeedCount > 1 {
+			t.Errorf("the peer has seeded again: %s", status.SeedReason)
+		}
 	})
 }
