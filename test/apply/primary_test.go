@@ -90,7 +90,8 @@ func TestAttachingToAnExistingPrimary(t *testing.T) {
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
 		server := pgtest.StartPrimary(t, map[string]string{"max_replication_slots": "2"})
 		locale := "LOCALE_PROVIDER icu ICU_LOCALE 'sv'"
-		if server.Installation().MajorVersion < 15 {
+		hasICU := pgtest.QueryValue[bool](t, server.Open(t), "SELECT EXISTS (SELECT FROM pg_collation WHERE collname = 'sv-x-icu')")
+		if server.Installation().MajorVersion < 15 || !hasICU {
 			locale = ""
 		}
 		pgtest.Exec(t, server.Open(t), "CREATE DATABASE shop TEMPLATE template0 ENCODING 'LATIN1' "+locale)
