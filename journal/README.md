@@ -44,6 +44,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Separate machines: 12 and 100 replicas, and a second fault campaign](separate-machines.md) |
 | | [Power loss with early inserts](power-loss.md) |
 | | [Faults under the full load](faults-under-load.md) |
+| | [Repeated runs under CPU contention, and a review of the newest code](soak-tests.md) |
 | | [The gateway tests' time, and the delay of a revocation](gateway-test-time.md) |
 | Performance | [The baseline](baseline.md) |
 | | [The store's cost per row](store-row-cost.md) |

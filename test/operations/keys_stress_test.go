@@ -308,9 +308,6 @@ func TestKeyTypesUnderStress(t *testing.T) {
 		for _, replica := range c.Replicas {
 			log, err := os.ReadFile(replica.LogPath())
 			testsupport.RequireNoError(t, err)
-			for _, line := range regexp.MustCompile(`.*(the replica has to seed|apply stopped|watchdog|will be repeated).*`).FindAll(log, -1) {
-				t.Logf("NOTE %s: %s", replica.Name, line)
-			}
 			for _, match := range regexp.MustCompile(`msg="the replica has to seed" reason=(.*)`).FindAllSubmatch(log, -1) {
 				if string(match[1]) != `"the store is empty"` {
 					t.Errorf("%s has seeded because %s", replica.Name, match[1])
