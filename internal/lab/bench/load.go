@@ -222,6 +222,10 @@ func (l *loadRun) runRounds(ctx context.Context) error {
 			BookingRate: float64(l.committed.Load()-startCount) / (endOffset - startOffset).Seconds(),
 		})
 	}
+	// The first scan after a rebill writes every page of the table, so the measured time has to include it.
+	if l.options.DashboardCount > 0 {
+		notify.Sleep(ctx, l.options.DashboardInterval)
+	}
 	notify.Sleep(ctx, l.options.Margin)
 	return nil
 }
