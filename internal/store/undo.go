@@ -18,8 +18,9 @@ import (
 // installUndoSQL creates the table that names the rows of early inserts. The column keys is an S2 block of
 // a tuple with two values for each insert: its table's ID, and its rows' keys as one tuple.
 // Row security without a policy hides the keys from members of pg_read_all_data.
+// A truncation by VACUUM would lock the table, and so block apply, while it flushes the WAL.
 const installUndoSQL = `
-CREATE TABLE slipstream.undo (position pg_lsn NOT NULL, keys bytea NOT NULL) WITH (toast_tuple_target = 8160);
+CREATE TABLE slipstream.undo (position pg_lsn NOT NULL, keys bytea NOT NULL) WITH (toast_tuple_target = 8160, vacuum_truncate = off, toast.vacuum_truncate = off);
 ALTER TABLE slipstream.undo ALTER keys SET STORAGE EXTERNAL, ENABLE ROW LEVEL SECURITY;
 CREATE INDEX ON slipstream.undo (position)`
 

@@ -155,6 +155,26 @@ func TestExistingDeploymentShowsPauseAndDamage(t *testing.T) {
 	}
 }
 
+func TestUnexpectedSeedFailsRun(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	if err := c.WriteManifest(); err != nil {
+		t.Fatal(err)
+	}
+	options := newSmallOptions(t, "moderate")
+	options.ManifestPath, options.ClientCount = c.Directory, 0
+	store := c.ConnectStore(t, 0)
+	deleteCustomers := sync.OnceFunc(func() {
+		if _, err := store.Exec(t.Context(), "DELETE FROM freight.customer"); err != nil {
+			t.Error(err)
+		}
+	})
+	result := runScenario(t, options, Observer{OnProgress: func(Progress) { deleteCustomers() }})
+	if report := strings.Join(result.Failures, "\n"); !strings.Contains(report, "replica-0 seeded again") {
+		t.Errorf("the failures do not name the seed:\n%s", report)
+	}
+}
+
 func TestEveryScenarioIsValid(t *testing.T) {
 	t.Parallel()
 	for _, scenario := range Scenarios {

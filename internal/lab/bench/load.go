@@ -119,6 +119,7 @@ func (l *loadRun) startObservers() (stop func()) {
 		probe, recorder := &lagProbe{schedule: l.schedule}, l.recorders[target.system]
 		l.probes = append(l.probes, probe)
 		l.statuses[index].Store(&admin.ReplicaStatus{})
+		l.refreshStatus(ctx, index)
 		group.Go(func() { probe.run(ctx, target.dsn, l.options.ProbeInterval) })
 		group.Go(func() { l.runClients(ctx, index, recorder, l.options.LongReader && isFirstOfSystem) })
 		group.Go(func() {
@@ -133,10 +134,14 @@ func (l *loadRun) startObservers() (stop func()) {
 	}
 }
 
+// refreshStatus also fails the run if the replica has begun a seed since its previous status: no scenario destroys data.
 func (l *loadRun) refreshStatus(ctx context.Context, index int) {
 	if adminURL := l.targets[index].adminURL; adminURL != "" {
 		if status, err := admin.GetStatus[admin.ReplicaStatus](ctx, adminURL); err == nil {
-			l.statuses[index].Store(&status)
+			previous := l.statuses[index].Swap(&status)
+			if previous.State != "" && status.SeedCount > previous.SeedCount {
+				l.addFailure("%s seeded again: %s", l.targets[index].name, status.SeedReason)
+			}
 		}
 	}
 }

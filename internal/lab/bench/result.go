@@ -24,7 +24,7 @@ type Result struct {
 	// VerifiedTableCount tables had equal checksums on the primary and on each of VerifiedReplicaCount replicas.
 	VerifiedTableCount   int `json:"verified_tables"`
 	VerifiedReplicaCount int `json:"verified_replicas"`
-	// Failures lists the wrong answers, and the replicas that did not catch up. A run with any has failed.
+	// Failures lists the wrong answers, and the replicas that seeded again or did not catch up. A run with any has failed.
 	Failures []string `json:"failures"`
 }
 
