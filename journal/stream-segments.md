@@ -38,8 +38,19 @@ So all three replicas recover at once, which is worse than one. Every run ended 
 | On suspicion, first version | 2.6, 6.9, 8.2, 21.5, 24.0, 31.9 | See below for the last three. |
 | On suspicion | 2.9, 6.2, 8.5, 9.7, 13.2, 13.6 | 13.2: only one worker of four could prepare. 13.6: a restart of 5.5 s, and then one partition. |
 | Also every 500,000 rows | 2.3, 2.7, 2.7, 5.2, 5.5, 6.6 | |
+| The same | 2.1, 3.1, 4.4, 4.5, 7.0, 7.4 | The restart is 5 to 7 s of the longest. |
 
 `slipstream-lab bench`, one run each: lag p50, p99 and maximum were 13.3, 36.4 and 263 ms without segments, and 13.0, 35.0 and 178 ms by default.
+With segments every 500,000 rows, two runs had 14.2, 103 and 279 ms, and 15.1, 122 and 532 ms. The cause of that p99 was not investigated.
+
+The lag at the commit of one transaction on 5M rows, with one replica and no other load, one run each:
+
+| Transaction | Default | Every 500,000 rows |
+|---|---|---|
+| Insert all rows | 0.06 s | 0.06 s |
+| Update all rows | 0.12 s | 0.12 s |
+| Update all rows, then 1,000 scattered ones | 0.05 s | **12.1 s** |
+| Update all rows twice | 0.03 s | Not measured: the run's time limit ended it. |
 
 `slipstream-lab chaos --source wal` had no violation in 66 faults of all kinds by default, nor in 62 faults of backends, stores and commits with segments every 2,000 rows.
 The latter run had 5 streams that were kept across a restart, and 459 conflicts with segments.
