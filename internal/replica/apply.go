@@ -76,6 +76,9 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) })
 	})
 	group.Go(func() error {
+		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return applyStore.ManageLoadRoom(ctx, conn) })
+	})
+	group.Go(func() error {
 		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error {
 			return notify.RepeatPeriodically(ctx, sizeRecordPeriod, func() error {
 				if err := s.fileGuard.RecordSizes(ctx, conn); err != nil {

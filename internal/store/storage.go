@@ -27,6 +27,10 @@ const (
 	minUpdatedRows = 10_000
 	// minHeadroomBytes is the size below which even a mass update is over before it causes lag.
 	minHeadroomBytes = 1 << 20
+
+	storageLockTimeout = "50ms"
+	// fillfactorSQL is the fillfactor in a row of pg_class, or NULL for the default.
+	fillfactorSQL = "(SELECT option_value::int FROM pg_options_to_table(reloptions) WHERE option_name = 'fillfactor')"
 )
 
 // UpdateStatistics is what a server has counted for a table.
@@ -83,7 +87,7 @@ func (h *Headroom) PrepareTable(ctx context.Context, conn *pgx.Conn, table schem
 // FinishLoad ends the reservation for new rows, so that a table that only grows is written densely.
 func (h *Headroom) FinishLoad(ctx context.Context, conn *pgx.Conn) error {
 	for name := range h.tables {
-		if _, err := conn.Exec(ctx, "ALTER TABLE IF EXISTS ONLY "+name+" RESET (fillfactor)"); err != nil {
+		if err := resetFillfactor(ctx, conn, name); err != nil {
 			return fmt.Errorf("reset the fillfactor of %s: %w", name, err)
 		}
 	}
@@ -99,7 +103,7 @@ func AdaptTables(ctx context.Context, conn *pgx.Conn) error {
 		UpdateStatistics
 	}
 	rows, _ := conn.Query(ctx, `
-		SELECT oid, oid::regclass::text, coalesce((SELECT option_value::int FROM pg_options_to_table(reloptions) WHERE option_name = 'fillfactor'), $2),
+		SELECT oid, oid::regclass::text, coalesce(`+fillfactorSQL+`, $2),
 			pg_stat_get_tuples_updated(oid), greatest(pg_stat_get_live_tuples(oid), reltuples::bigint)
 		FROM pg_class WHERE relkind = 'r' AND relnamespace NOT IN ('pg_catalog'::regnamespace, 'slipstream'::regnamespace) AND pg_stat_get_tuples_updated(oid) >= $1`,
 		minUpdatedRows, defaultFillfactor) // CollectRows returns the error.
@@ -119,12 +123,19 @@ func AdaptTables(ctx context.Context, conn *pgx.Conn) error {
 		if err == nil && fillfactor != table.Fillfactor {
 			err = setFillfactor(ctx, conn, table.Name, fillfactor)
 		}
-		// The server refuses if the table is locked or has just been dropped. The next call tries again.
-		if _, isRefusal := errors.AsType[*pgconn.PgError](err); err != nil && !isRefusal {
+		if err = ignoreRefusal(err); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// ignoreRefusal drops an error of the server, which refuses if a table is locked or has just been dropped. The next period tries again.
+func ignoreRefusal(err error) error {
+	if _, isRefusal := errors.AsType[*pgconn.PgError](err); isRefusal {
+		return nil
+	}
+	return err
 }
 
 // limitHotFillfactor returns hotFillfactor unless the table is too large for it. Unlike pg_relation_size, it takes no lock.
@@ -135,6 +146,11 @@ func limitHotFillfactor(ctx context.Context, conn *pgx.Conn, tableOID uint32) (f
 }
 
 func setFillfactor(ctx context.Context, conn *pgx.Conn, quotedName string, fillfactor int) error {
-	_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL lock_timeout = '50ms'; ALTER TABLE ONLY %s SET (fillfactor = %d)", quotedName, fillfactor))
+	_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL lock_timeout = '%s'; ALTER TABLE ONLY %s SET (fillfactor = %d)", storageLockTimeout, quotedName, fillfactor))
+	return err
+}
+
+func resetFillfactor(ctx context.Context, conn *pgx.Conn, quotedName string) error {
+	_, err := conn.Exec(ctx, "ALTER TABLE IF EXISTS ONLY "+quotedName+" RESET (fillfactor)")
 	return err
 }

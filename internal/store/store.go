@@ -51,6 +51,7 @@ type Store struct {
 	incarnation  string
 	control      *pgx.Conn
 	addresses    addressCache
+	inserts      *insertObserver
 	keptSegments []apply.SegmentID
 	segmentCount atomic.Uint64
 }
@@ -59,7 +60,7 @@ var _ apply.Store = (*Store)(nil)
 
 // Open ends the work of earlier incarnations and returns a Store without uncommitted work, except for the kept segments.
 func Open(ctx context.Context, config Config) (*Store, error) {
-	store := &Store{config: config, name: applicationName, incarnation: rand.Text()}
+	store := &Store{config: config, name: applicationName, incarnation: rand.Text(), inserts: newInsertObserver()}
 	if store.isAuxiliary() {
 		store.name = auxiliaryApplicationName
 	}

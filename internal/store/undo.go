@@ -46,7 +46,7 @@ func (s *session) CommitInserts(_ context.Context, inserts []apply.EarlyInsert) 
 			rows = append(rows, insert.Rows...)
 		}
 		if index+1 == len(inserts) || inserts[index+1].Table != insert.Table {
-			s.addInsert(&rowset.Operation{Table: insert.Table, Kind: rowset.Insert, Rows: rows})
+			s.addInsert(&rowset.Operation{Table: insert.Table, Kind: rowset.Insert, Rows: rows, IsRecurring: true})
 			rows = nil
 		}
 	}
