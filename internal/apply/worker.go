@@ -79,9 +79,10 @@ func (w *worker) requestRewind(sequence int) {
 	}
 }
 
+// isChunkDue does not compare positions for a committed stream: after a Handover, precedingCommit may be one that only the previous log had.
 func (w *worker) isChunkDue(sequence int) bool {
 	return sequence < len(w.stream.chunks) && !w.stream.isHeldForReplay(sequence) &&
-		w.stream.chunks[sequence].precedingCommit <= w.engine.committed
+		(w.stream.isCommitted || w.stream.chunks[sequence].precedingCommit <= w.engine.committed)
 }
 
 func (w *worker) canStep() bool {

@@ -23,7 +23,8 @@ const (
 func buildStoreSettings(config Config, installation postgres.Installation) (map[string]string, error) {
 	// A committed stream may exceed the worker limit, and a table copy runs a second Engine.
 	applyConnections := cmp.Or(config.MaxWorkers, apply.DefaultMaxWorkers) + config.WorkersPerTransaction + 4*apply.MaxLanes
-	segmentCount := apply.SegmentsPerWorker * (cmp.Or(config.MaxWorkers, apply.DefaultMaxWorkers) + catchUpMaxWorkers)
+	// Crash recovery fails if more transactions are prepared than the limit allows, so a lower MaxWorkers does not lower it.
+	segmentCount := apply.SegmentsPerWorker * (max(config.MaxWorkers, apply.DefaultMaxWorkers) + catchUpMaxWorkers)
 	required := map[string]string{
 		"fsync": "on", "full_page_writes": "on", "listen_addresses": "",
 		// The supervisor has to withdraw the snapshots and recover after a crash.
