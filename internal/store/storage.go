@@ -113,7 +113,9 @@ func AdaptTables(ctx context.Context, conn *pgx.Conn) error {
 	}
 	for _, table := range tables {
 		fillfactor := table.chooseFillfactor()
-		if fillfactor == table.Fillfactor || fillfactor == defaultFillfactor {
+		// A crash resets UpdatedRows, so only growth ends hotFillfactor. A table above maxHotBytes could not regain it.
+		isStillHot := table.Fillfactor == hotFillfactor && table.LiveRows <= maxHotRows
+		if fillfactor == table.Fillfactor || fillfactor == defaultFillfactor || isStillHot {
 			continue
 		}
 		var err error

@@ -43,6 +43,22 @@ func TestLargeTableWithoutStatisticsIsNotHot(t *testing.T) {
 	}
 }
 
+func TestHotTableStaysHotAfterItsStatisticsAreReset(t *testing.T) {
+	f := newFixture(t)
+	pgtest.Exec(t, f.conn, "CREATE TABLE hot WITH (fillfactor = 10) AS SELECT generate_series(1, 20000) AS value; ANALYZE hot")
+	pgtest.WaitUntil(t, "the rows are counted", func() bool {
+		return pgtest.QueryValue[bool](t, f.conn, "SELECT pg_stat_get_tuples_inserted('hot'::regclass) > 0")
+	})
+	pgtest.Exec(t, f.conn, "SELECT pg_stat_reset(); UPDATE hot SET value = 0 WHERE value <= 15000")
+	pgtest.WaitUntil(t, "the updates are counted", func() bool {
+		return pgtest.QueryValue[bool](t, f.conn, "SELECT pg_stat_get_tuples_updated('hot'::regclass) = 15000")
+	})
+	f.require(AdaptTables(t.Context(), f.conn))
+	if options := f.getStorageOptions(t, "hot"); options != "{fillfactor=10}" {
+		t.Errorf("storage options = %s; expected {fillfactor=10}", options)
+	}
+}
+
 func TestHeadroomIsLimitedAndEndsWithTheLoad(t *testing.T) {
 	f := newFixture(t)
 	pgtest.Exec(t, f.conn, "CREATE TABLE first (); CREATE TABLE second (); CREATE TABLE updated ()")
