@@ -49,6 +49,30 @@ The last row is the price: such a table is scanned 12% slower and takes twice th
 
 **A bug.** A crash resets the statistics, so a 5M-row table seemed to have no rows, got the fillfactor 10, and grew to 6.5 GB. That fillfactor now also requires a file of at most 64 MB.
 
+## Room in a table that is loaded after the seed
+With [100 replicas](separate-machines.md#the-first-two-rebills-miss-the-goal) the tables arrived through replication, so they had full pages, and only their third rebill was heap-only.
+A table of at most 64 MB now gets the fillfactor 48 as soon as a large transaction inserts into it. The value marks the room as provisional, so no other state has to survive a restart.
+
+Three replicas of `slipstream cluster` under `bench --cluster`, alternating. The CPU time includes the load of the 5M rows.
+
+| | Without | With |
+|---|---|---|
+| Heap-only updates of the rebill | 0.03% | 98% |
+| CPU time of a store, s | 221, 201, 199 | 195, 171, 181 |
+| Lag, p50 / p99 / max (ms) | 18 / 64 / 132; 17 / 48 / 173; 19 / 399 / 1,096 | 18 / 37 / 91; 18 / 93 / 335; 17 / 36 / 143 |
+| Commit on the primary, p99 | 33, 20, 235 | 13, 57, 12 |
+| The dashboard's scan, p50 (ms) | 488, 424, 436 | 478, 482, 491 |
+
+The lag follows the primary's commits too closely to rank the two. The 100 replicas were not run again.
+A transaction that creates or truncates a table and also fills it gets no room, because it locks the table.
+
+- **Rejected: room in every new table.** A table that only grows would be written at twice its size until a limit is reached.
+- **Not built: the fillfactor 49 during a table's first rebill.** The second would then be heap-only, but the first would write twice the pages.
+- **A bug that the test found.** Early inserts did not carry the mark of small transactions, so a burst of them looked like a load.
+
+**Another bug from reset statistics**, found by the [promise check](faults-under-load.md). After a crash, a hot table's update count passed through the range that selects 49, and a table above 64 MB never regained 10.
+Its updates were then 62% heap-only instead of 91%.
+
 ## Not built
 - **A position row per partition, rolled forward on recovery.** [Slices](batch-lanes.md) removed the flushes instead.
 - **A non-unique key index** would remove the unique check, but also the detection of duplicate keys, and `GROUP BY` on a primary key.

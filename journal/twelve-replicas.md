@@ -101,3 +101,26 @@ The goal is missed on both disks and the maximum is under 1 s on a tmpfs, so the
 - **Wrong guess: pausing the batches lets a starved checkpoint finish.** The checkpointer holds a page's lock while it flushes the WAL, and apply's main wait on a saturated disk is for page locks.
   With pauses of up to 1 s between batches, a checkpoint still had not finished after 50 s. They were removed. That the checkpointer holds those locks was not confirmed.
 - **Kept, not timed by itself:** a batch is not partitioned while the store's flushes are slow. The duration of past two-phase commits had missed the first slow one.
+
+**A later explanation.** Stores with 64 MB segments [seeded again whenever vacuum truncated a table](soak-tests.md), and the benchmark did not report that as a failure. A seeding replica is not verified,
+so this is the likely cause of the unexplained run, and it may have worsened the others with such segments. A seed now fails a benchmark.
+
+## I/O priorities
+The primary's flush waits behind the stores' writes, and the disk's scheduler (`mq-deadline`) honours priorities. One run each on a machine like B, still with the defect above:
+
+| Variant | Lag | Commit on the primary, p99 | Peak disk, GB |
+|---|---|---|---|
+| Default | 396 / 7,193 / 13,522 | 3,022 | 74 |
+| Checkpointers in the idle class | 382 / 10,363 / 18,292; the disk filled | 2,065 | 81 |
+| That, with the primary in the real-time class and `wal_buffers=768MB` | 196 / 14,452 / 24,348 | 2,653 | 64 |
+| Checkpointers idle, `wal_buffers=768MB`, `wal_compression=zstd` | No result: the host stalled the disk for 234 s, and it then filled | | |
+| Whole stores in the idle class, `wal_buffers=768MB` | 708 / 49,303 / 60,220 | 2,106 | 74 |
+| Default, with the defect fixed (another machine) | 285 / 6,427 / 10,205 | 2,323 | 74 |
+
+**Wrong guess.** The primary's commits still waited 2 to 3 s, and apply waited longer for page locks. For long periods this disk took only 300 to 400 MB/s, which is about the WAL alone.
+
+**Wrong guess: new blocks are the slow ones**, so recycling more WAL segments would help. On A, twelve writers at 900 MB/s had a slowest flush of 203 ms on new blocks,
+364 ms when overwriting those 40 GB, and 18 ms when overwriting 5 GB again and again. The number of distinct blocks matters, and a store's ring of WAL is too large to profit.
+
+**The benchmark had a blind spot.** Its measured time ended 5 s after the rebill, and a dashboard runs every 10 s. The first scan of the new rows logs about 200,000 page images in each store.
+In one run on A the measured maximum was 3.3 s, and lag reached 4.1 s after it. The measured time now includes that scan.
