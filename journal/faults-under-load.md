@@ -18,7 +18,7 @@ The first version counted a replica as recovered while a freight table was still
 
 ## Runs
 
-AMD EPYC virtual machines; every run is listed. **No run had a wrong or stale answer, a lost durable position, an unjustified seed or a failed write, and all that finished had equal checksums.**
+AMD EPYC virtual machines; every run is listed here or in a later section. **No run had a wrong or stale answer, a lost durable position, an unjustified seed or a failed write, and all that finished had equal checksums.**
 
 With 40,000 bookings/s offered and 5M-row rebills, without table rewrites:
 
@@ -124,3 +124,179 @@ Reading the slices, their dependency test, the range set, the session's planner 
 - A relay's fault permits a stall or the watchdog only on a replica that was connected to that relay last before the fault, or at some time until the relay's recovery. The other rules keep the wider episodes, since dropping a fault there would also drop the check of its recovery.
 - **One allowance was added.** Two runs without a fault of a relay reported a slot that retained 90.2 s of WAL at the end of a rebill of 87 to 89 s. A slot starts a few seconds before its oldest open transaction, and the 30 s for that
   applied only to a rebill that had been open for 90 s. They now also apply to one that began 60 to 90 s earlier and was still open 20 s earlier. Without such a rebill the bound is unchanged.
+
+## The repeat with segments
+
+A third tester, who wrote none of the checked code, ran one machine of 32 cores with PostgreSQL 18.6, 2 relays, 3 replicas, 5M-row rebills and default settings.
+Every run achieved at least 39,970 bookings/s, with under 1% of mean steal time. [The runs with power loss](power-loss.md#with-prepared-segments) were made at the same time.
+
+```sh
+slipstream-lab chaos --full-load --replicas 3 --faults 200 --warm-up 25s --seed SEED --source SOURCE --kinds KINDS --max-duration DURATION
+```
+
+| Seed | Build | Source | Kinds | Duration | Faults | Reads | Result |
+|---|---|---|---|---|---|---|---|
+| 7001 | 6cde7a1 | wal | `*-kill,*-restart,*-pause,*-partition,backend-hang,crash-*` | 6 min | 78 | 187,771 | No violation. Longest recovery 25.1 s |
+| 7002 | 6cde7a1 | pgoutput, overloaded | The same; no hang was drawn | 3 min | 23 | 373,715 | No violation of safety. Not judged: 7 recoveries of 359 to 483 s, and 57 samples of a slot over 15 s behind |
+| 7003 | 6cde7a1 | wal | `backend-hang` four times, `store-kill,crash-after-early-inserts` | 6.5 min | 46 | 207,947 | **P3: a recovery of 62.3 s** |
+| 7004 | 6cde7a1 | wal | `replica-kill,store-kill,backend-hang,backend-kill,crash-after-*,relay-kill,relay-partition,replica-empty-disk,relay-empty-disk` | 6.5 min | 32 | 241,108 | **P3: recoveries of 69.6, 91.7 and 95.8 s. P5: 5 samples of a snapshot held for 10 to 12 s** |
+| 7003 | da90f3f | wal | As before, after the fix | 6.5 min | 77 | 195,665 | No violation. Longest recovery 27.4 s |
+| 7006 | da90f3f | wal | As 7001 | 5 min | 83 | 153,484 | No violation. Longest recovery 26.1 s. No kill or restart of the primary was drawn. |
+
+Only 7004 had table rewrites. **No answer was wrong or stale, no durable position was lost, and all final checksums were equal.** `crash-after-early-inserts` ran for the first time, and reached its point 20 times.
+The hangs of the two runs of seed 7003 left 24 and 61 streams with kept segments. No hang fell into the last 3 s of a rebill, so these runs say nothing new about the stall near a commit.
+
+### A crash cost a hot table its fillfactor
+
+In the first run of seed 7003, a replica's store was killed 35 s into a rebill. After 6 s of restart and 30 s of catching up, it stayed 2 to 3 s behind until the rebill committed.
+Another replica fell as far behind, 80 s after its last fault. The checker does not judge that; it shows as 434 refused reads "without a fault".
+
+I first suspected the savepoints of the 16 workers that a restart gives an open stream. They had at most 112 subtransaction ids and no overflow when sampled, and `XidInMVCCSnapshot` was not among the top 20 symbols of a profile.
+Sampling the stores of run 7004 instead showed `freight.customer` with fillfactor 49 on one replica, where about 62% of updates were heap-only, and with 10 and 91% on the others.
+A crash resets the count of updates. While it passed from half the row count to the row count, `AdaptTables` raised the fillfactor, and a table of over 64 MB never got 10 back. Within 5 minutes that had hit all three replicas.
+
+da90f3f fixes it, with a test that the tester wrote and the code's author reviewed. On the same schedule all 54 samples had fillfactor 10, and 77 faults fitted into the time of 46.
+The first run's stores were deleted before I looked, so its cause is inferred from this comparison of one run each. The sampling and a build ran beside run 7004, and the sampling also beside the second run of 7003.
+
+The second run still refused 314 reads "without a fault". Replicas that had restarted about 13 s before a rebill's commit were fresh in between, and stale again for 5 to 8 s at that commit.
+Run 7006 had 386 such refusals.
+
+### Empty disks wait for the rebill
+
+Still open. All violations of seed 7004 follow from waiting for the primary's open write transactions:
+
+- A relay with an empty disk starts a new log, and waited 69 and 91 s in two of three cases. Replicas used the other relay.
+- A replica lost its disk while both peers were restarting, so it chose the primary. It waited 53 s, although the peers were back within seconds, then copied for 21 s and caught up for 16 s. Trying the peers again during the wait would avoid that.
+- P5 permits a copy's snapshot, but the checker does so only for 60 s after the fault, and this copy began after 58 s.
+
+### Review of tests and of segments
+
+| Change | Verdict |
+|---|---|
+| 0e0b218, more retained WAL around a rebill | Correct. It adds at most 30 s, only for a rebill that began 60 to 90 s earlier and was open 20 s earlier. By script, in the runs of seed 7003 no slot kept more than 7.5 s of WAL beyond what a rebill required that was open or had ended within 20 s. |
+| 1cf79d4, slots and stalls by relay | Stricter. |
+| 44f922a, a7b3aa9, shared pacing and ptrace stop; 874be23, a crash point | No bound changed. |
+| 12f60fd, 6094a14, ddbc9ee | The same assertions. They correct a precondition, run without ICU where it is missing, and make room for 64 MB WAL segments. |
+| Existing tests of `schema` and `apply` since 35475c8 | As strict or stricter. The foreign key summary now leaves out Slipstream's own schema, which has a key of its own. |
+
+Reading the segments found no counterexample to P1, P2, P4 or P5. It found two to P3, which 6cde7a1 fixes: a kept chunk could wait for a position that only the previous log had,
+and a lower `--max-workers` could leave more prepared transactions than crash recovery accepts.
+
+### Promises that these runs do not check
+
+| Promise | Test |
+|---|---|
+| Histories are never mixed after a failover; a restored primary is refused | `test/faults` |
+| Rolling restarts behind HAProxy, `verify`, `resync`, a default staleness, seeds from peers | `test/operations` |
+| Table subsets, replica-only indexes, revocations, direct writes to catalogs | `test/schema` |
+| Readers never see half of a schema change; the maximum snapshot age | `internal/gateway` |
+| A damaged store is detected | `internal/replica`, and the disk faults of earlier builds below |
+| `max_staleness = 0`, long readers and relays behind relays, during faults | None in the fault runs |
+
+## Figures of earlier builds
+
+These runs predate segments, and most of them predate early inserts.
+
+All times are the worst observed, in seconds, with PostgreSQL 15 on AMD EPYC virtual machines whose speed can vary by a factor of 2.
+Except [with bookings and rebills](#with-bookings-and-rebills), the database is small (about 50,000 rows), so seeds and crash recovery are short.
+
+- **Detection:** from the fault until the status of a node that it affects shows it. A dash means that none did, as for a node that is down.
+- **Stall:** the longest time without progress on a replica, including the fault's own duration.
+- **Recovery:** from the end of the fault until a replica answers a read of every table with lag under 2 s, or a relay has caught up. It includes
+  copying a table that the workload has rewritten meanwhile.
+- **Overlapped:** recovery when the fault was the last of several to end. The other three columns are for faults that overlapped no other.
+
+### On one machine
+
+`slipstream-lab chaos`, 68 runs on 6 or 8 cores with each relay and replica on a tmpfs: **9,479 faults (4,783 on the wal source, 4,696 on pgoutput),
+1,344,645 checked reads and one violation**, the `backend-hang` stall of 11.5 s. The watchdog never fired without a fault. Most runs had the default node counts
+and faults of up to 15 s. Eleven had a single relay, where a relay's fault stops every replica.
+
+This table and the next are from [builds](separate-machines.md) that did not commit batches as slices. With slices, one run on each source (254 faults, 33,713 checked reads) had no violation.
+
+| Fault | Count | Detection | Stall | Recovery | Overlapped |
+|---|---|---|---|---|---|
+| `backend-hang` | 267 | 4.3 | 11.5 | 8.7 | 31.9 |
+| `backend-kill` | 443 | 0.6 | 2.9 | 7.9 | 11.1 |
+| `backend-pause` | 261 | 2.5 | 4.6 | 3.1 | 23.0 |
+| `crash-after-commit-prepared` | 253 | 0.1 | 1.2 | 5.9 | 4.8 |
+| `crash-after-decision` | 256 | 0.1 | 1.1 | 5.9 | 3.8 |
+| `crash-after-prepare` | 254 | 0.1 | 1.2 | 6.9 | 1.3 |
+| `crash-before-prepare` | 251 | 0.1 | 1.0 | 6.5 | 5.1 |
+| `crash-before-publish` | 257 | 0.1 | 1.6 | 5.9 | 3.6 |
+| `crash-mid-spill` | 126 | 0.1 | 1.4 | 17.5 | 1.9 |
+| `primary-kill` | 125 | 2.2 | 10.7 | 5.5 | 7.3 |
+| `primary-partition` | 173 | 2.1 | 12.8 | 26.2 | 32.7 |
+| `primary-pause` | 128 | 2.1 | 12.1 | 9.4 | 9.0 |
+| `primary-restart` | 124 | 2.1 | 1.9 | 19.9 | 7.8 |
+| `relay-damaged-disk` | 177 | 0.2 | 12.8 | 13.1 | 2.6 |
+| `relay-empty-disk` | 184 | 0.3 | 8.9 | 9.1 | 9.2 |
+| `relay-full-disk` | 253 | 0.3 | 1.3 | 5.6 | 18.2 |
+| `relay-kill` | 272 | 1.1 | 12.1 | 8.6 | 7.8 |
+| `relay-lost-slot` | 202 | 1.1 | 11.9 | 13.9 | 18.8 |
+| `relay-old-disk` | 180 | 2.9 | 9.5 | 9.7 | 23.2 |
+| `relay-partition` | 281 | 2.1 | 14.6 | 5.7 | 37.6 |
+| `relay-pause` | 259 | 2.1 | 10.4 | 5.4 | 10.9 |
+| `relay-restart` | 265 | 0.2 | 0.8 | 3.8 | 8.5 |
+| `replica-damaged-disk` | 410 | 0.1 | 6.3 | 8.3 | 6.5 |
+| `replica-empty-disk` | 307 | - | 12.2 | 14.1 | 6.9 |
+| `replica-full-disk` | 469 | 5.7 | 16.3 | 17.3 | 15.8 |
+| `replica-kill` | 611 | 0.1 | 15.2 | 14.7 | 12.9 |
+| `replica-old-disk` | 261 | - | 8.1 | 7.4 | 18.6 |
+| `replica-partition` | 513 | 2.1 | 19.2 | 5.6 | 11.6 |
+| `replica-pause` | 511 | 2.0 | 18.8 | 12.5 | 28.0 |
+| `replica-restart` | 499 | 0.6 | 1.6 | 6.4 | 14.0 |
+| `store-kill` | 486 | 1.2 | 2.9 | 9.9 | 8.5 |
+| `store-pause` | 421 | 1.6 | 2.4 | 7.6 | 27.5 |
+
+`backend-pause` is SIGSTOP on one store backend, and `backend-hang` a ptrace stop that SIGCONT does not end. Both last for up to 14 s, so their
+stall is the figure that the 10 s bound applies to. `crash-*` kills a replica at that step of its commit. Partitions drop all traffic, and half of
+them leave connections half-open. Damaged disks have overwritten, truncated or removed table, catalog, WAL, control or log files.
+
+### On separate machines
+
+`slipstream-lab chaos observe --load 2` against a primary, 2 relays and 3 replicas on machines of 2 to 4 cores. In some runs their clocks were hours
+apart and were stepped during partitions. Power loss drops unsynced writes, and twice hit all nodes at once. Partitions last for up to 70 s. A deployment on each
+source ran on the same machines, so each of the 232 node faults counts twice: **206,756 checked reads, no violation, no seed and no watchdog resolution.**
+
+| Fault | Count | Detection | Stall | Recovery | Overlapped |
+|---|---|---|---|---|---|
+| `primary-partition` | 18 | 2.2 | 70.6 | 41.8 | 20.9 |
+| `primary-power-loss` | 20 | 2.2 | 5.1 | 3.8 | 7.4 |
+| `relay-partition` | 38 | 2.2 | 1.5 | 7.3 | 8.0 |
+| `relay-pause` | 4 | - | - | 5.6 | 8.6 |
+| `relay-power-loss` | 132 | 0.9 | 0.8 | 8.2 | 14.3 |
+| `replica-partition` | 10 | 2.2 | 70.4 | 15.9 | 9.2 |
+| `replica-pause` | 2 | - | 8.1 | 3.4 | - |
+| `replica-power-loss` | 240 | - | 6.0 | 17.1 | 5.1 |
+
+### With bookings and rebills
+
+`--full-load`, 11 runs with **680 faults and 2,046,889 checked reads. No answer was wrong or stale, no durable position was lost, no write failed, and all final checksums were equal.**
+Every violation was a stall from a hung backend, with builds that took 5 s to detect one; [Hung backends](#hung-backends-before-segments) has later figures. The sections above have each run, and those of earlier builds.
+
+| Source | Bookings/s | Rebill | Machines | Faults | P3 |
+|---|---|---|---|---|---|
+| wal | 40,000 | 5M rows | One of 32 cores, PostgreSQL 18 | 92 | **A stall of 19.6 s**, from 1 of 4 hung backends. The longest recovery took 58 s. Seeds took up to 17 s. |
+| pgoutput | 40,000 | 5M rows | The same | 20 | Not judged: recoveries took up to 409 s, and ended only after the load. |
+| wal | 8,000 | 1M rows | One of 8 cores | 134, all of backends | **Stalls of 10.1 and 14.5 s**, from 2 of 37 hung backends |
+| wal* | 8,000 | 1M rows | The same | 68, all of backends | **Four stalls of 10.7 to 25.2 s**, from 19 hung backends |
+| wal* | 8,000 | 1M rows or fewer | The same | 253 | Held, also with disk faults and table rewrites |
+| wal* | 12,000 | 1M rows | Separate, real power loss | 40 | Held; the longest recovery took 45 s. |
+| pgoutput* | 2,500 | 1M rows | One of 8 cores | 73 | Held |
+
+\* Without the checkpoint that the watchdog starts when a backend seems hung.
+
+The runs at 40,000 bookings/s had no table rewrite and no crash or restart of the primary, and an empty disk was their only disk fault.
+Each of their failed reads had a [documented SQLSTATE](../docs/reading.md#errors), or lost its connection to a fault of that replica. Row changes cancelled no reader.
+
+### Hung backends before segments
+
+| Bookings/s | Rebill | Replica's machine | `max_wal_size` | Hangs | Over 10 s, all [near a rebill's commit](../docs/guarantees.md#limits) | Longest other stall | Longest recovery |
+|---|---|---|---|---|---|---|---|
+| 40,000 | 5M rows | 32 cores, shared with the primary | 640MB, 768MB | 32 | 1, of 22.8 s | 8.9 s | 24 s |
+| 40,000 | 5M rows | 8 cores; hangs aimed at the end of a checkpoint interval | 640MB | 136 | 2, of 11.1 and 16.4 s | 9.4 s | 22 s |
+| 8,000 | 1M rows | 8 cores, shared with 4 other nodes | 640MB, 1536MB | 84 | 0 | 5.6 s | 7 s |
+
+The first and last rows are `chaos --full-load` with `--kinds backend-hang` and `'backend-*'`. PostgreSQL is 18, and 15 in the last row.
+[The runs with segments](stream-segments.md#runs) came later.

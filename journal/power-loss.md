@@ -47,7 +47,32 @@ In the next run the same machine caught up at 45 MB/s, with 60% of its CPU time 
 Seed 5003, on ddbc9ee, left time for autovacuum between the losses. Each store truncated a table, the replicas then lost power 18 times in all, one recovery undid 540 rows, and none seeded again.
 But the test script restarted the primary while its old lock file still looked valid, so it stayed down, and only the first 6 of those losses were followed by apply. The history was not checked.
 
+## With prepared segments
+
+A tester who wrote none of the checked code repeated this with 1M-row rebills, 8 s apart, and with kills of the store between the losses. With default settings a [segment](stream-segments.md) exists only during a commit or a hang,
+and no loss hit one. So one replica had the defaults, one `--segment-rows 100000` and one `--segment-rows 10000`. The primary had 6 cores in the first run and 8 in the others.
+
+```sh
+slipstream-lab chaos observe cluster.json --full-load --rate 10000 --rows 1000000 --load 0.5 --clients 8 --rebill-pause 8s --duration 540s --output-dir run
+```
+
+| Seed | Build | Source | Bookings/s offered | Losses of replicas, relays, the primary | Losses with prepared transactions | Store kills | Streams kept | Checked reads | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 6001 | 4c61301 | wal | 10,000 | 17, 12, 0 | 7 | 16 | 6 | 73,620 | 0 |
+| 6002 | 6cde7a1 | wal | 10,000 | 57, 7, 2 | 23 | 3 | 0 | 90,790 | **4 of P5, from a wrong fault file**; then 0 |
+| 6003 | 6cde7a1 | pgoutput | 2,500 | 27, 2, 0 | 18 | 18 | 8 | 67,225 | **2 of P5: a slot 15.1 s behind** |
+
+**No answer was wrong or stale, no durable position was lost, no replica seeded again, and all final checksums were equal.** Every recovery took under 18 s, and 24 undid early inserts.
+The stores logged `recovering prepared transaction` for 3 to 104 transactions after those losses, close to the number of segments in `pg_prepared_xacts` just before.
+Seeds 6002 and 6003 cut all three replicas together, and one loss of seed 6002 hit all six servers.
+
+- **Seed 6002.** The fault file ended the primary's losses when its server was started. Four rebills then got `57P03` during PostgreSQL's own 12 to 15 s of crash recovery. `primary-kill` ends when the primary accepts connections,
+  so I took those two times from its log, and a second reader confirmed them. The same history then has no violation, and P3 also held from the earlier times. The run was not repeated.
+- **Seed 6003, still open.** 80 s after the last fault, both relays detected that [a stream may have missed a schema change](pgoutput-corrections.md#a-stream-that-misses-a-schema-change) and decoded the open rebill again, one of them twice.
+  Each walsender used a whole core. All replicas refused reads for 28 s, which no rule judges, and that relay's slot exceeded the 15 s bound in two samples.
+- **Seed 6001.** All replicas refused reads for 8 s without a fault. The primary had 20% of steal time and sent about 50 MB/s, while two relays needed 40 MB/s each.
+
 ## Not covered
 
-- A checked run with a truncation by autovacuum shortly before a loss. Frequent crashes probably kept autovacuum from running, since these runs missed the [size guard's false alarm](separate-machines.md#an-abandoned-deployment) that cd91e14 has.
-- pgoutput, PostgreSQL versions other than 15, and torn blocks.
+- A checked run with a truncation by autovacuum shortly before a loss. Frequent crashes probably kept autovacuum from running, since seeds 5001 and 5002 missed the [size guard's false alarm](separate-machines.md#an-abandoned-deployment) that cd91e14 has.
+- PostgreSQL versions other than 15, torn blocks, and 40,000 bookings/s, which these machines' links cannot carry.
