@@ -159,7 +159,7 @@ da90f3f fixes it, with a test that the tester wrote and the code's author review
 The first run's stores were deleted before I looked, so its cause is inferred from this comparison of one run each. The sampling and a build ran beside run 7004, and the sampling also beside the second run of 7003.
 
 The second run still refused 314 reads "without a fault". Replicas that had restarted about 13 s before a rebill's commit were fresh in between, and stale again for 5 to 8 s at that commit.
-Run 7006 had 386 such refusals.
+Run 7006 had 386 such refusals. There, replicas refused reads for up to 15 s from a commit that followed their own faults within seconds.
 
 ### Empty disks wait for the rebill
 
