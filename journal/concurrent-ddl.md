@@ -75,3 +75,10 @@ Not fixed: `DROP INDEX` also observes, without a lock, every table whose replica
 | 14 | 391 | 0 |
 
 A wider workload that is not in the repository added policies, inheritance, owners, keys, functions and a polling relay, and compared 25 times per run. It passed 28 runs on version 18 and 14 runs on version 14.
+
+## A regression from the polling
+PostgreSQL's regression scripts then caused a needless seed in 2 of 4 runs of one group, and in none of 3 with the released capture: `could not capture DROP FUNCTION: canceling statement due to lock timeout`.
+That group runs `VACUUM FULL` on catalogs. The 1 ms timeout also covered the code between two attempts, which has no handler. It now covers only an attempt, and 8 of 8 runs passed.
+The counts above predate this change.
+
+**Wrong guess: capture crashed the primary.** Scripts newer than the 18.6 server test a crash of `REINDEX CONCURRENTLY` that was fixed later. A plain 18.6 server crashes on them too.

@@ -126,3 +126,17 @@ func TestCaptureSkipsAPartitionThatItOnlyGranted(t *testing.T) {
 	pgtest.Exec(t, other, "COMMIT")
 	p.checkConverges()
 }
+
+// Between two attempts to deparse, capture reads pg_locks. VACUUM FULL can lock any catalog in the same way.
+func TestCaptureWaitsForACatalogBetweenAttempts(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); CREATE FUNCTION f() RETURNS bigint RETURN (SELECT count(*) FROM t)")
+	migration, holder := p.primaryServer.Open(t), p.primaryServer.Open(t)
+	pgtest.Exec(t, migration, "BEGIN; ALTER FUNCTION f COST 1; ROLLBACK") // It compiles the triggers.
+	pgtest.Exec(t, holder, "BEGIN; LOCK TABLE t, pg_catalog.pg_locks")
+	result := startStatement(t, migration, "ALTER FUNCTION f COST 1")
+	p.waitUntilBlocked(migration, result)
+	pgtest.Exec(t, holder, "SELECT pg_sleep(0.05); COMMIT")
+	p.must(<-result)
+	p.checkConverges()
+}

@@ -26,13 +26,15 @@ END $$;
 
 -- LOCK TABLE, which raises lock_not_available after timeout. It polls while waiting in the queue is unsafe.
 CREATE OR REPLACE FUNCTION slipstream.lock_table(table_oid oid, mode text, timeout interval) RETURNS void
-LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+LANGUAGE plpgsql SET lock_timeout = '700ms' AS $$
 DECLARE
     deadline timestamptz := clock_timestamp() + timeout;
     can_queue boolean := false;
 BEGIN
     LOOP
         BEGIN
+            PERFORM set_config('lock_timeout', greatest(1, CASE WHEN can_queue THEN 1000 * extract(epoch FROM
+                least(deadline - clock_timestamp(), slipstream.get_deadlock_timeout() / 4)) END)::integer::text, true);
             EXECUTE format('LOCK TABLE ONLY %s IN %s MODE %s', table_oid::regclass, mode, CASE WHEN NOT can_queue THEN 'NOWAIT' END);
             RETURN;
         EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
@@ -41,10 +43,7 @@ BEGIN
             END IF;
         END;
         can_queue := slipstream.filter_locked_relations(ARRAY[table_oid], NULL) = '{}' AND NOT slipstream.is_deadlock_check_due();
-        IF can_queue THEN
-            PERFORM set_config('lock_timeout', greatest(1, 1000 * extract(epoch FROM
-                least(deadline - clock_timestamp(), slipstream.get_deadlock_timeout() / 4)))::integer::text, true);
-        ELSE
+        IF NOT can_queue THEN
             PERFORM pg_sleep(0.005);
         END IF;
     END LOOP;

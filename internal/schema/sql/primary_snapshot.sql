@@ -11,14 +11,15 @@ CREATE UNLOGGED TABLE IF NOT EXISTS slipstream.snapshot_cascade (
     id bigint REFERENCES slipstream.snapshot_request ON DELETE CASCADE CHECK (slipstream.require_capture_role()));
 
 -- Deparsing waits for locks on tables that the command may not have locked. It has no NOWAIT, so this polls
--- with the shortest timeout (see primary_lock.sql).
-CREATE OR REPLACE FUNCTION slipstream.evaluate_call(function_call text) RETURNS jsonb LANGUAGE plpgsql STABLE SET lock_timeout = '1ms' AS $$
+-- with the shortest timeout (see primary_lock.sql). Only an attempt has it: the rest may wait for a catalog, as during VACUUM FULL.
+CREATE OR REPLACE FUNCTION slipstream.evaluate_call(function_call text) RETURNS jsonb LANGUAGE plpgsql STABLE SET lock_timeout = '700ms' AS $$
 DECLARE
     deadline timestamptz;
     result jsonb;
 BEGIN
     LOOP
         BEGIN
+            PERFORM set_config('lock_timeout', '1ms', true);
             EXECUTE format('SELECT to_jsonb(result) FROM %s result', function_call) INTO result;
             RETURN result;
         EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
