@@ -85,8 +85,8 @@ func (o *insertObserver) reserveRoom(ctx context.Context, conn *pgx.Conn) error 
 	tableOIDs := slices.Collect(maps.Keys(o.loads))
 	o.mutex.Unlock()
 	rows, _ := conn.Query(ctx, `
-		SELECT oid::regclass::text FROM pg_class
-		WHERE CASE WHEN oid = ANY ($1) AND `+fillfactorSQL+` IS NULL THEN pg_relation_size(oid) <= $2 END`, tableOIDs, maxLoadStartBytes) // CollectRows returns the error.
+		WITH candidate AS MATERIALIZED (SELECT oid FROM pg_class WHERE oid = ANY ($1) AND `+fillfactorSQL+` IS NULL)
+		SELECT oid::regclass::text FROM candidate WHERE pg_relation_size(oid) <= $2`, tableOIDs, maxLoadStartBytes) // CollectRows returns the error.
 	names, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	for _, name := range names {
 		if err := ignoreRefusal(setFillfactor(ctx, conn, name, loadFillfactor)); err != nil {

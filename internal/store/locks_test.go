@@ -11,15 +11,21 @@ import (
 	"slipstream/internal/postgres/pgtest"
 )
 
+const deleteLockedRowSQL = "DELETE FROM public.item WHERE part = 7"
+
+// lockRow returns a session that has run deleteLockedRowSQL in an open transaction, and another session.
+func (f *fixture) lockRow(t *testing.T) (holder, waiter *session) {
+	pgtest.Exec(t, f.conn, "INSERT INTO item VALUES (7)")
+	sessions := f.writeParts(t.Context(), 2)
+	f.require(sessions[0].runCommand(t.Context(), deleteLockedRowSQL))
+	return sessions[0], sessions[1]
+}
+
 func TestLockWaitIsListedAndInterrupted(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
-	pgtest.Exec(t, f.conn, "INSERT INTO item VALUES (7)")
-	sessions := f.writeParts(ctx, 2)
-	holder, waiter := sessions[0], sessions[1]
-	const deleteSQL = "DELETE FROM public.item WHERE part = 7"
-	f.require(holder.runCommand(ctx, deleteSQL))
+	holder, waiter := f.lockRow(t)
 	result := make(chan error)
-	go func() { result <- waiter.runCommand(ctx, deleteSQL) }()
+	go func() { result <- waiter.runCommand(ctx, deleteLockedRowSQL) }()
 	pgtest.WaitUntil(t, "the wait is listed", func() bool {
 		waits, err := holder.store.ListLockWaits(ctx)
 		f.require(err)

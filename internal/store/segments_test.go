@@ -72,15 +72,11 @@ func TestRecoveryAfterEachStepOfSegmentedCommit(t *testing.T) {
 
 func TestWaitForSegmentIsListedAndEndsWithItsRollback(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
-	pgtest.Exec(t, f.conn, "INSERT INTO item VALUES (7)")
-	sessions := f.writeParts(ctx, 2)
-	holder, waiter := sessions[0], sessions[1]
-	const deleteSQL = "DELETE FROM public.item WHERE part = 7"
-	f.require(holder.runCommand(ctx, deleteSQL))
+	holder, waiter := f.lockRow(t)
 	id, err := holder.PrepareSegment(ctx)
 	f.require(err)
 	result := make(chan error)
-	go func() { result <- waiter.runCommand(ctx, deleteSQL) }()
+	go func() { result <- waiter.runCommand(ctx, deleteLockedRowSQL) }()
 	pgtest.WaitUntil(t, "the wait is listed", func() bool {
 		waits, err := holder.store.ListLockWaits(ctx)
 		f.require(err)
