@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -61,6 +62,22 @@ func Hold(ctx context.Context, config ClientConfig) (*RetentionHold, error) {
 		}
 	}
 	return hold, nil
+}
+
+// ListPeers returns the present RetentionHold.Peers, or none unless a relay on history answers in time.
+func (c ClientConfig) ListPeers(ctx context.Context, history change.History) []string {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	c.Logger = slog.New(slog.DiscardHandler) // The caller's own hold reports the unreachable relays.
+	hold, err := Hold(ctx, c)
+	if err != nil {
+		return nil
+	}
+	defer hold.Close()
+	if hold.History != history {
+		return nil
+	}
+	return hold.Peers
 }
 
 // mergeReply prefers the newest timeline: a relay on an older one has not noticed a failover yet.

@@ -43,7 +43,7 @@ func (s *supervisor) fillStore(ctx context.Context) error {
 	s.setPhase(admin.ReplicaSeeding, s.seedCause.Error())
 
 	config := s.newSeedConfig()
-	config.Peers = s.listPeers(hold)
+	config.ListPeers = func(ctx context.Context) []string { return s.listPeers(ctx, hold.History) }
 	config.MinimumPosition = hold.CompleteFrom
 	if hold.History == s.history {
 		config.MinimumPosition = max(config.MinimumPosition, s.reportedPosition)

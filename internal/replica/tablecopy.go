@@ -86,7 +86,7 @@ func (c *tableCopier) run(ctx context.Context) error {
 			c.setTableCopyState(true, failure)
 			defer c.requestTableCopy()
 			// A peer that fails in mid-copy must not prevent the copy for good.
-			return c.copyTables(ctx, conn, tables, failureCount%2 == 0)
+			return c.copyTables(ctx, conn, tables, failureCount%2 == 1)
 		})
 		if failure = err; err == nil || ctx.Err() != nil {
 			failureCount = 0
@@ -109,14 +109,14 @@ func (c *tableCopier) run(ctx context.Context) error {
 	}
 }
 
-func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []schema.Table, mayUsePeer bool) error {
+func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []schema.Table, prefersPrimary bool) error {
 	startTime := time.Now()
 	hold, err := relay.Hold(ctx, c.newAuxiliaryRelayConfig("table copy"))
 	if err != nil {
 		return err
 	}
 	defer hold.Close()
-	source, err := c.openSource(ctx, hold, tables, mayUsePeer)
+	source, err := c.openSource(ctx, hold, tables, prefersPrimary)
 	if err != nil {
 		return err
 	}
@@ -148,14 +148,12 @@ func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []s
 	return c.listUnavailableTables(ctx, conn)
 }
 
-func (c *tableCopier) openSource(ctx context.Context, hold *relay.RetentionHold, tables []schema.Table, mayUsePeer bool) (*seed.TableCopy, error) {
+func (c *tableCopier) openSource(ctx context.Context, hold *relay.RetentionHold, tables []schema.Table, prefersPrimary bool) (*seed.TableCopy, error) {
 	config := c.newSeedConfig()
 	config.FilterByLog = c.newAuxiliaryRelayConfig("table copy").ListUnchangedTables
 	// An operator requests a copy when rows are in doubt, and a peer can have the same ones.
-	if mayUsePeer && !slices.ContainsFunc(tables, func(table schema.Table) bool { return table.Reason == resyncReason }) {
-		config.Peers = c.listPeers(hold)
-	}
-	if len(config.Peers) > 0 {
+	if !slices.ContainsFunc(tables, func(table schema.Table) bool { return table.Reason == resyncReason }) {
+		config.ListPeers = func(ctx context.Context) []string { return c.listPeers(ctx, hold.History) }
 		// GetCommitted can still precede the schema change that made the copy necessary.
 		if err := runBetweenCommits(c.engine, func(position change.Position) error {
 			config.MinimumPosition = max(hold.CompleteFrom, position)
@@ -164,8 +162,8 @@ func (c *tableCopier) openSource(ctx context.Context, hold *relay.RetentionHold,
 			return nil, err
 		}
 	}
-	source, err := seed.BeginTableCopy(ctx, config, tables)
-	if err == nil && len(config.Peers) > 0 && source.History != hold.History {
+	source, err := seed.BeginTableCopy(ctx, config, tables, prefersPrimary)
+	if err == nil && !source.IsFromPrimary() && source.History != hold.History {
 		source.Close()
 		return nil, fmt.Errorf("the %s has history %+v, but the relay has %+v", source.Source, source.History, hold.History)
 	}
@@ -192,9 +190,10 @@ func waitUntilCommitted(ctx context.Context, engine *apply.Engine, position chan
 	return nil
 }
 
-// listPeers returns the gateway addresses of the other replicas.
-func (n *node) listPeers(hold *relay.RetentionHold) []string {
-	return slices.DeleteFunc(hold.Peers, func(peer string) bool { return peer == n.gateway.Address() })
+// listPeers returns the gateway addresses of the other replicas that the relays of history serve at present.
+func (n *node) listPeers(ctx context.Context, history change.History) []string {
+	peers := n.newRelayConfig().ListPeers(ctx, history)
+	return slices.DeleteFunc(peers, func(peer string) bool { return peer == n.gateway.Address() })
 }
 
 // newAuxiliaryRelayConfig is for a subscriber that is neither a peer for seeds nor a node of the fleet.

@@ -1,5 +1,5 @@
 // Package seed fills a replica's store from a snapshot with a known position: a peer replica's
-// published snapshot if there is a peer, and otherwise a temporary logical slot's on the primary.
+// published snapshot if there is a peer, and otherwise one of the primary.
 package seed
 
 import (
@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -20,8 +19,8 @@ import (
 
 const (
 	maintenanceDatabase = "template1"
-	primarySourceName   = "primary"
-	maxPeerAttempts     = 2
+	// maxPeerFailures is the number of copies from peers that may fail before a seed prefers the primary.
+	maxPeerFailures = 2
 )
 
 // TableStatistics describes a table on the server that it is copied from.
@@ -30,8 +29,8 @@ type TableStatistics = scan.Statistics
 // Config is the input of Run and BeginTableCopy.
 type Config struct {
 	PrimaryDSN string
-	// Peers are the gateway addresses of replicas that serve reads.
-	Peers []string
+	// ListPeers, if set, returns the gateway addresses of the replicas that serve reads at present.
+	ListPeers func(context.Context) []string
 	// MinimumPosition is the earliest position from which the replica can follow the log.
 	MinimumPosition change.Position
 	Schema          schema.Options
@@ -67,42 +66,37 @@ type Result struct {
 // schema.TableCopying. Commits are asynchronous: the caller makes the result durable.
 func Run(ctx context.Context, config Config) (Result, error) {
 	config.setDefaults()
-	for _, index := range rand.Perm(len(config.Peers))[:min(len(config.Peers), maxPeerAttempts)] {
-		address := config.Peers[index]
-		result, err := seedFrom(ctx, config, "peer "+address, func() (*scan.Snapshot, error) {
-			return scan.OpenPeer(ctx, config.PrimaryDSN, address, config.MinimumPosition)
-		})
-		if err == nil || ctx.Err() != nil {
-			return result, err
-		}
-		config.Logger.Warn("seeding from a peer failed; using another source", "peer", address, "reason", err)
+	opener := sourceOpener{
+		openPrimary: func(ctx context.Context) (*source, error) {
+			snapshot, err := scan.OpenPrimary(ctx, config.PrimaryDSN, config.Progress.setPhase)
+			return &source{snapshot: snapshot}, err
+		},
+		openPeer: func(ctx context.Context, address string) (*source, error) {
+			snapshot, err := scan.OpenPeer(ctx, config.PrimaryDSN, address, config.MinimumPosition)
+			return &source{snapshot: snapshot}, err
+		},
 	}
-	for {
-		result, err := seedFrom(ctx, config, primarySourceName, func() (*scan.Snapshot, error) {
-			defer logLongWait(config).Stop()
-			return scan.OpenPrimary(ctx, config.PrimaryDSN, config.Progress.setPhase)
-		})
-		if !errors.Is(err, scan.ErrTypeChanged) && !errors.Is(err, schema.ErrConcurrentDDL) {
+	for peerFailureCount := 0; ; {
+		opened, err := opener.openFirst(ctx, config, peerFailureCount >= maxPeerFailures)
+		if err != nil {
+			return Result{}, err
+		}
+		result, err := seedFrom(ctx, config, opened.name, opened.snapshot)
+		switch {
+		case err == nil || ctx.Err() != nil:
+			return result, err
+		case opened.name != primarySourceName && peerFailureCount < 2*maxPeerFailures:
+			peerFailureCount++
+		case !errors.Is(err, scan.ErrTypeChanged) && !errors.Is(err, schema.ErrConcurrentDDL):
 			return result, err
 		}
-		config.Logger.Warn("repeating the seed", "reason", err)
+		config.Logger.Warn("repeating the seed", "source", opened.name, "reason", err)
 	}
 }
 
-// logLongWait logs what a snapshot of the primary is waiting for, unless the timer is stopped first.
-func logLongWait(config Config) *time.Timer {
-	return time.AfterFunc(3*time.Second, func() {
-		config.Logger.Info("waiting for a snapshot of the primary", "phase", config.Progress.Get().Phase)
-	})
-}
-
-func seedFrom(ctx context.Context, config Config, sourceName string, openSnapshot func() (*scan.Snapshot, error)) (Result, error) {
+// seedFrom closes snapshot.
+func seedFrom(ctx context.Context, config Config, sourceName string, snapshot *scan.Snapshot) (Result, error) {
 	started := time.Now()
-	config.Progress.start(sourceName)
-	snapshot, err := openSnapshot()
-	if err != nil {
-		return Result{}, fmt.Errorf("take a snapshot of the %s: %w", sourceName, err)
-	}
 	defer snapshot.Close()
 	config.Logger.Info("seeding", "source", sourceName, "position", snapshot.Position)
 

@@ -340,7 +340,7 @@ func TestUnusablePeerFallsBackToPrimary(t *testing.T) {
 	}
 	defer listener.Close()
 	// The listener never answers.
-	f.config.Peers = []string{listener.Addr().String()}
+	f.config.ListPeers = func(context.Context) []string { return []string{listener.Addr().String()} }
 	_, storeConn := f.runSeed(t)
 	f.compareTables(t, storeConn, "item")
 }

@@ -3,8 +3,6 @@ package seed
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -29,64 +27,63 @@ type TableCopy struct {
 	sourceOIDs map[change.TableID]uint32
 }
 
-// BeginTableCopy takes the snapshot: that of one of config.Peers if it has any of the tables, and otherwise
-// one of the primary, which has to wait for the writers of the tables.
-func BeginTableCopy(ctx context.Context, config Config, tables []schema.Table) (*TableCopy, error) {
+// BeginTableCopy takes the snapshot: that of a peer that has any of the tables, or one of the primary,
+// which has to wait for the writers of the tables.
+func BeginTableCopy(ctx context.Context, config Config, tables []schema.Table, prefersPrimary bool) (*TableCopy, error) {
 	config.setDefaults()
-	c := &TableCopy{config: config, sourceOIDs: map[change.TableID]uint32{}}
-	if len(config.Peers) > 0 {
-		if err := c.openPeer(ctx, config.Peers[rand.IntN(len(config.Peers))], tables); err != nil {
-			config.Logger.Info("a peer cannot supply the tables; using the primary", "source", c.Source, "reason", err)
-			c.snapshot = nil
-		}
+	opened, err := sourceOpener{
+		openPrimary: func(ctx context.Context) (*source, error) { return openPrimaryTables(ctx, config, tables) },
+		openPeer: func(ctx context.Context, address string) (*source, error) {
+			return openPeerTables(ctx, config, address, tables)
+		},
+	}.openFirst(ctx, config, prefersPrimary)
+	if err != nil {
+		return nil, err
 	}
-	if c.snapshot == nil {
-		if err := c.openPrimary(ctx, tables); err != nil {
-			return nil, fmt.Errorf("take a snapshot of the primary: %w", err)
-		}
-	}
-	c.History, c.Position = c.snapshot.History, c.snapshot.Position
-	return c, nil
+	return &TableCopy{
+		History: opened.snapshot.History, Position: opened.snapshot.Position, Source: opened.name,
+		Tables: slices.DeleteFunc(slices.Clone(tables), func(table schema.Table) bool { return opened.tableOIDs[table.ID] == 0 }),
+		config: config, snapshot: opened.snapshot, sourceOIDs: opened.tableOIDs,
+	}, nil
 }
 
-func (c *TableCopy) openPrimary(ctx context.Context, tables []schema.Table) (err error) {
-	c.Source = primarySourceName
-	c.config.Progress.start(c.Source)
-	defer logLongWait(c.config).Stop()
+func openPrimaryTables(ctx context.Context, config Config, tables []schema.Table) (*source, error) {
 	var ids []change.TableID
 	for _, table := range tables {
-		c.sourceOIDs[table.ID], ids = uint32(table.ID), append(ids, table.ID)
+		ids = append(ids, table.ID)
 	}
-	c.snapshot, ids, err = scan.OpenPrimaryTables(ctx, c.config.PrimaryDSN, ids, c.config.FilterByLog, c.config.Progress.setPhase)
-	c.Tables = slices.DeleteFunc(slices.Clone(tables), func(table schema.Table) bool { return !slices.Contains(ids, table.ID) })
-	return err
+	snapshot, ids, err := scan.OpenPrimaryTables(ctx, config.PrimaryDSN, ids, config.FilterByLog, config.Progress.setPhase)
+	opened := &source{snapshot: snapshot, tableOIDs: map[change.TableID]uint32{}}
+	for _, id := range ids {
+		opened.tableOIDs[id] = uint32(id)
+	}
+	return opened, err
 }
 
-func (c *TableCopy) openPeer(ctx context.Context, address string, tables []schema.Table) (err error) {
-	c.Source = "peer " + address
-	c.config.Progress.start(c.Source)
-	if c.snapshot, err = scan.OpenPeer(ctx, c.config.PrimaryDSN, address, c.config.MinimumPosition); err != nil {
-		return err
+func openPeerTables(ctx context.Context, config Config, address string, tables []schema.Table) (*source, error) {
+	snapshot, err := scan.OpenPeer(ctx, config.PrimaryDSN, address, config.MinimumPosition)
+	if err != nil {
+		return nil, err
 	}
-	err = c.snapshot.RunMonitored(ctx, func(ctx context.Context) error {
-		return c.snapshot.QueryCatalog(ctx, func(peer *pgx.Conn) error {
+	opened := &source{snapshot: snapshot, tableOIDs: map[change.TableID]uint32{}}
+	err = snapshot.RunMonitored(ctx, func(ctx context.Context) error {
+		return snapshot.QueryCatalog(ctx, func(peer *pgx.Conn) error {
 			peerTables, err := schema.LoadTables(ctx, peer)
 			for _, table := range peerTables {
 				if table.State == schema.TableReady {
-					c.sourceOIDs[table.ID] = table.StoreOID
+					opened.tableOIDs[table.ID] = table.StoreOID
 				}
 			}
 			return err
 		})
 	})
-	c.Tables = slices.DeleteFunc(slices.Clone(tables), func(table schema.Table) bool { return c.sourceOIDs[table.ID] == 0 })
-	if err == nil && len(c.Tables) == 0 {
+	if err == nil && !slices.ContainsFunc(tables, func(table schema.Table) bool { return opened.tableOIDs[table.ID] != 0 }) {
 		err = errors.New("the peer has none of the tables")
 	}
 	if err != nil {
-		c.snapshot.Close()
+		opened.close()
 	}
-	return err
+	return opened, err
 }
 
 // Run replaces the rows of tables, which apply and readers must be ignoring, with those at

@@ -132,8 +132,7 @@ func TestTableSnapshotWaitsForEarlierWritersAndTypeChanges(t *testing.T) {
 			}
 			result <- err
 		}()
-		const hasSlotSQL = "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE temporary)"
-		pgtest.WaitUntil(t, "the copy also tries a slot", func() bool { return len(result) > 0 || pgtest.QueryValue[bool](t, observer, hasSlotSQL) })
+		pgtest.WaitUntil(t, "the copy also tries a slot", func() bool { return len(result) > 0 || pgtest.QueryValue[bool](t, observer, hasTemporarySlotSQL) })
 		if len(result) > 0 {
 			t.Fatalf("the call ended with %v while a transaction with %s was open", <-result, statement)
 		}
@@ -141,7 +140,7 @@ func TestTableSnapshotWaitsForEarlierWritersAndTypeChanges(t *testing.T) {
 		if err := <-result; err != nil {
 			t.Fatal(err)
 		}
-		pgtest.WaitUntil(t, "the slot is dropped", func() bool { return !pgtest.QueryValue[bool](t, observer, hasSlotSQL) })
+		pgtest.WaitUntil(t, "the slot is dropped", func() bool { return !pgtest.QueryValue[bool](t, observer, hasTemporarySlotSQL) })
 	}
 }
 

@@ -3,7 +3,6 @@ package operations
 import (
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -239,27 +238,19 @@ func TestNewReplicaSeedsFromPeer(t *testing.T) {
 	c.AwaitReady(t)
 	transfers.stop()
 	c.CompareTables(t, "public.unreplicated")
-	if log, _ := os.ReadFile(node.LogPath()); !strings.Contains(string(log), `msg=seeded source="peer `+c.Replicas[0].ListenAddress) {
-		t.Errorf("the replica did not seed from its peer:\n%s", log)
-	}
+	expectInLog(t, node, `msg=seeded source="peer `+c.Replicas[0].ListenAddress)
 }
 
 func TestTableIsCopiedFromPeerUnlessAnOperatorAsks(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture, ReplicaCount: 2})
-	requireNoError := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	requireNoError(c.Replicas[0].Stop())
+	requireNoError(t, c.Replicas[0].Stop())
 	c.ExecPrimary(t, "ALTER TABLE account ADD token uuid DEFAULT gen_random_uuid()")
 	c.CompareTables(t)
 
 	writer := blockPrimaryScans(t, c)
 	transfers := startWrites(t, c, transferSQL)
-	requireNoError(c.Replicas[0].Start())
+	requireNoError(t, c.Replicas[0].Start())
 	c.WaitUntilCaughtUp(t)
 	reader := c.ConnectReplica(t, 0)
 	pgtest.WaitUntil(t, "the table is copied", func() bool {
