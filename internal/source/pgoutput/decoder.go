@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"slipstream/internal/change"
+	"slipstream/internal/schema"
 	"slipstream/internal/source"
 )
 
@@ -18,12 +19,14 @@ const maxScratchBytes = 4 << 20
 // errEndReached means that the decoder has delivered a commit at or after its endPosition.
 var errEndReached = errors.New("the decoder has reached its end position")
 
-// abortChecker asks the primary about aborts that pgoutput omits or reports late.
-type abortChecker interface {
+// primaryInspector asks the primary what pgoutput omits or reports late.
+type primaryInspector interface {
 	// findAborted returns those of xids that have aborted.
 	findAborted(xids iter.Seq[uint32]) (map[uint32]bool, error)
 	// isOrphaned reports whether xid aborted, or ended in a crash, before this connection began.
 	isOrphaned(xid uint32) (bool, error)
+	// containsRowType reports whether the values of one of the types can contain a composite value.
+	containsRowType(typeOIDs []uint32) (bool, error)
 }
 
 type decoderState string
@@ -40,23 +43,26 @@ type stream struct {
 	relations relationMap
 	// orphaned is set if the transaction is known to have aborted. Its changes are dropped.
 	orphaned bool
-	// changesCatalog is set by a schema change or a truncation.
-	changesCatalog bool
-	snapshot       snapshotState
+	// impacts are those of its schema changes and truncations.
+	impacts  []schema.Impact
+	snapshot snapshotState
 }
 
 // decoder is the state machine of one pgoutput connection. It allocates nothing per row.
 type decoder struct {
 	assembler *source.Assembler
-	checker   abortChecker
+	checker   primaryInspector
 	// position is that of the latest commit, or the position after which the connection started.
 	position  change.Position
 	snapshots snapshotTracker
-	// rowLSN is the LSN of the latest row or truncation.
+	// rowLSN and rowXID belong to the latest row or truncation of a chunk.
 	rowLSN change.Position
-	// changesCatalog is stream.changesCatalog for the transaction between Begin and Commit.
-	changesCatalog bool
-	endPosition    change.Position
+	rowXID uint32
+	// rollbackLSN is that of the latest abort of a subtransaction.
+	rollbackLSN change.Position
+	// impacts is stream.impacts for the transaction between Begin and Commit.
+	impacts     []schema.Impact
+	endPosition change.Position
 
 	state decoderState
 	// top is the current top-level transaction, unless state is stateIdle.
@@ -72,9 +78,9 @@ type decoder struct {
 	values []change.Value
 }
 
-func newDecoder(assembler *source.Assembler, checker abortChecker, after change.Position) *decoder {
+func newDecoder(assembler *source.Assembler, checker primaryInspector, after change.Position, history *catalogHistory) *decoder {
 	return &decoder{
-		assembler: assembler, checker: checker, position: after, snapshots: snapshotTracker{catalogLSN: after}, endPosition: math.MaxUint64,
+		assembler: assembler, checker: checker, position: after, snapshots: snapshotTracker{primary: checker, history: history}, endPosition: math.MaxUint64,
 		state: stateIdle, streams: map[uint32]*stream{}, relations: relationMap{},
 	}
 }
@@ -83,24 +89,24 @@ func newDecoder(assembler *source.Assembler, checker abortChecker, after change.
 func (d *decoder) decode(message []byte, lsn change.Position) error {
 	input := cursor{rest: message}
 	kind := input.readByte()
-	if kind == messageInsert || kind == messageUpdate || kind == messageDelete || kind == messageTruncate {
-		d.rowLSN = lsn
-	}
 	var err error
 	switch {
 	case d.state == stateIdle:
-		err = d.decodeBoundary(kind, &input)
+		err = d.decodeBoundary(kind, &input, lsn)
 	case d.state == stateInTransaction && kind == messageCommit:
 		d.state = stateIdle
 		err = d.decodeCommit(d.top, &input)
 	case d.state == stateInChunk && kind == messageStreamStop:
-		d.state, err = stateIdle, input.checkEnd()
-		d.snapshots.observeChunkEnd(chunkEnd{&d.chunkStream.snapshot, lsn, lsn == d.rowLSN})
+		err = d.decodeStreamStop(&input, lsn)
 	case kind == messageOrigin:
 	case d.state == stateInTransaction:
 		err = d.decodeContent(kind, &input, d.top, d.relations)
 	case !d.chunkStream.orphaned:
-		err = d.decodeContent(kind, &input, input.readUint32(), d.chunkStream.relations)
+		sub := input.readUint32()
+		if kind != messageRelation && kind != messageType {
+			d.rowLSN, d.rowXID = lsn, sub
+		}
+		err = d.decodeContent(kind, &input, sub, d.chunkStream.relations)
 	}
 	if err != nil {
 		return fmt.Errorf("message %q after position %s: %w", kind, d.position, err)
@@ -112,11 +118,11 @@ func (d *decoder) decode(message []byte, lsn change.Position) error {
 }
 
 // decodeBoundary processes the messages that are valid outside a transaction.
-func (d *decoder) decodeBoundary(kind byte, input *cursor) error {
+func (d *decoder) decodeBoundary(kind byte, input *cursor, lsn change.Position) error {
 	switch kind {
 	case messageBegin:
 		input.readBytes(8 + 8) // commit LSN, commit time
-		d.state, d.top, d.changesCatalog = stateInTransaction, input.readUint32(), false
+		d.state, d.top, d.impacts = stateInTransaction, input.readUint32(), nil
 		return input.checkEnd()
 	case messageStreamStart:
 		return d.decodeStreamStart(input)
@@ -129,8 +135,8 @@ func (d *decoder) decodeBoundary(kind byte, input *cursor) error {
 		}
 		if sub == top {
 			delete(d.streams, top)
-		} else if open := d.streams[top]; open != nil {
-			open.snapshot.observeRollback()
+		} else {
+			d.rollbackLSN = lsn
 		}
 		return d.assembler.AbortSubtransaction(top, sub)
 	}
@@ -150,13 +156,26 @@ func (d *decoder) decodeStreamStart(input *cursor) error {
 		if err != nil {
 			return err
 		}
-		d.streams[d.top] = &stream{relations: relationMap{}, orphaned: orphaned}
+		d.streams[d.top] = &stream{relations: relationMap{}, orphaned: orphaned, snapshot: snapshotState{xid: d.top}}
 	}
 	d.state, d.chunkStream = stateInChunk, d.streams[d.top]
 	if d.chunkStream.orphaned {
 		return nil
 	}
-	return d.chunkStream.snapshot.err
+	return d.chunkStream.snapshot.checkStream()
+}
+
+func (d *decoder) decodeStreamStop(input *cursor, lsn change.Position) error {
+	d.state = stateIdle
+	if err := input.checkEnd(); err != nil {
+		return err
+	}
+	end := chunkEnd{snapshot: &d.chunkStream.snapshot, lsn: lsn}
+	if lsn == d.rowLSN {
+		end.rowXID = d.rowXID
+	}
+	d.rowLSN = 0
+	return d.snapshots.observeChunkEnd(end)
 }
 
 func (d *decoder) decodeCommit(top uint32, input *cursor) error {
@@ -168,14 +187,27 @@ func (d *decoder) decodeCommit(top uint32, input *cursor) error {
 		return fmt.Errorf("%w: transaction %d commits at the earlier position %s", errProtocol, top, position)
 	}
 	committed := d.streams[top]
-	if committed != nil && committed.snapshot.err != nil {
-		return committed.snapshot.err
+	impacts := d.impacts
+	if committed != nil {
+		impacts = committed.impacts
 	}
-	d.position = position
-	d.snapshots.observeCommit(commitLSN, committed == nil && d.changesCatalog || committed != nil && committed.changesCatalog)
+	d.impacts = nil
+	if err := d.snapshots.observeCommit(commitLSN, impacts); err != nil {
+		return err
+	}
+	var err error
 	if committed == nil {
-		return d.assembler.Commit(top, position)
+		err = d.assembler.Commit(top, position)
+	} else {
+		err = d.commitStream(top, committed, position)
 	}
+	if err == nil {
+		d.position = position
+	}
+	return err
+}
+
+func (d *decoder) commitStream(top uint32, committed *stream, position change.Position) error {
 	if committed.orphaned {
 		return fmt.Errorf("%w: transaction %d commits, but pg_xact_status reported it as aborted", errProtocol, top)
 	}
@@ -204,7 +236,7 @@ func (d *decoder) decodeCommit(top uint32, input *cursor) error {
 func (d *decoder) decodeContent(kind byte, input *cursor, sub uint32, relations relationMap) error {
 	switch kind {
 	case messageInsert, messageUpdate, messageDelete:
-		table, err := findRelation(relations, input.readUint32())
+		table, err := d.findRelation(relations, input.readUint32())
 		if err != nil {
 			return err
 		}
@@ -224,16 +256,24 @@ func (d *decoder) decodeContent(kind byte, input *cursor, sub uint32, relations 
 		}
 		d.relationSequence++
 		table.sequence, relations[table.id] = d.relationSequence, table
-		return nil
+		return d.checkSnapshot(table)
 	case messageType:
 		return nil
 	}
 	return fmt.Errorf("%w: unexpected %s", errProtocol, d.state)
 }
 
-func findRelation(relations relationMap, oid uint32) (*relation, error) {
+// checkSnapshot returns an error if the current chunk's catalog snapshot can be outdated for table.
+func (d *decoder) checkSnapshot(table *relation) error {
+	if d.state != stateInChunk {
+		return nil
+	}
+	return d.snapshots.checkTable(&d.chunkStream.snapshot, table)
+}
+
+func (d *decoder) findRelation(relations relationMap, oid uint32) (*relation, error) {
 	if table := relations[change.TableID(oid)]; table != nil {
-		return table, nil
+		return table, d.checkSnapshot(table)
 	}
 	return nil, fmt.Errorf("%w: no Relation message has described the table with OID %d", errProtocol, oid)
 }
@@ -281,16 +321,23 @@ func (d *decoder) addInternalRow(table *relation, sub uint32) (err error) {
 		}
 		d.assembler.SetHeartbeat(d.top, change.Nonce(value.Data()))
 	case d.row.Op == change.OpInsert && !value.IsNull():
-		return d.addCatalogChange(sub, &change.Change{Op: change.OpSchema, Payload: value.Data()})
+		return d.addCatalogChange(sub, &change.Change{Op: change.OpSchema, Payload: value.Data()}, schema.FindImpact(value.Data()))
 	}
 	return nil
 }
 
-func (d *decoder) addCatalogChange(sub uint32, c *change.Change) error {
-	if d.state == stateInChunk {
-		d.chunkStream.changesCatalog = true
-	} else {
-		d.changesCatalog = true
+func (d *decoder) addCatalogChange(sub uint32, c *change.Change, impact schema.Impact) error {
+	switch {
+	case !impact.ChangesCatalog:
+	case d.state == stateInChunk:
+		d.chunkStream.impacts = append(d.chunkStream.impacts, impact)
+		snapshot := &d.chunkStream.snapshot
+		snapshot.hasSchemaChange = snapshot.hasSchemaChange || c.Op == change.OpSchema
+		if err := snapshot.checkStream(); err != nil {
+			return err
+		}
+	default:
+		d.impacts = append(d.impacts, impact)
 	}
 	return d.assembler.AddChange(d.top, sub, c)
 }
@@ -303,9 +350,10 @@ func (d *decoder) decodeTruncate(input *cursor, sub uint32, relations relationMa
 		return err
 	}
 	for oid := range slices.Chunk(oids, 4) {
-		table, err := findRelation(relations, binary.BigEndian.Uint32(oid))
+		table, err := d.findRelation(relations, binary.BigEndian.Uint32(oid))
 		if err == nil && table.role == roleUserTable {
-			err = d.addCatalogChange(sub, &change.Change{Op: change.OpTruncate, Table: table.id})
+			err = d.addCatalogChange(sub, &change.Change{Op: change.OpTruncate, Table: table.id},
+				schema.Impact{ChangesCatalog: true, Tables: []change.TableID{table.id}})
 		}
 		if err != nil {
 			return err

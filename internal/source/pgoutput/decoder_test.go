@@ -29,6 +29,8 @@ func (oddAbortChecker) findAborted(xids iter.Seq[uint32]) (map[uint32]bool, erro
 
 func (oddAbortChecker) isOrphaned(uint32) (bool, error) { return false, nil }
 
+func (oddAbortChecker) containsRowType([]uint32) (bool, error) { return false, nil }
+
 // encodeFields concatenates big-endian integers and raw strings.
 func encodeFields(fields ...any) []byte {
 	var encoded []byte
@@ -84,7 +86,7 @@ func receiveAll(input io.Reader, sink source.Sink) error {
 		io.Reader
 		io.Writer
 	}{input, io.Discard}
-	return newReceiver(conn, newFeedback(conn, new(atomic.Uint64), 0), &pacer{}).run(newDecoder(assembler, oddAbortChecker{}, 0))
+	return newReceiver(conn, newFeedback(conn, new(atomic.Uint64), 0), &pacer{}).run(newDecoder(assembler, oddAbortChecker{}, 0, newCatalogHistory(0)))
 }
 
 func TestReceiverReassemblesFragmentedInput(t *testing.T) {
@@ -130,7 +132,7 @@ func TestInvalidInputIsRejected(t *testing.T) {
 }
 
 func TestDecoderDoesNotAllocatePerRow(t *testing.T) {
-	decoder := newDecoder(source.NewAssembler(drainSink{}), oddAbortChecker{}, 0)
+	decoder := newDecoder(source.NewAssembler(drainSink{}), oddAbortChecker{}, 0, newCatalogHistory(0))
 	commitMessage := encodeFields("C\x00", [24]byte{})
 	transaction := [][]byte{beginMessage, relationMessage, insertMessage, commitMessage}
 	allocationCount := testing.AllocsPerRun(1000, func() {

@@ -204,6 +204,17 @@ func (h *harness) replayTable(table string) map[string]string {
 	return rows
 }
 
+func encodeTuple(values [][]byte) (tuple change.Tuple) {
+	for _, value := range values {
+		if value == nil {
+			tuple = tuple.AppendNull()
+		} else {
+			tuple = tuple.AppendData(value)
+		}
+	}
+	return tuple
+}
+
 // assertTableMatches compares the replayed table with the primary's, in binary format.
 func (h *harness) assertTableMatches(table string) {
 	h.Helper()
@@ -211,14 +222,7 @@ func (h *harness) assertTableMatches(table string) {
 	result := h.conn.PgConn().ExecParams(h.Context(), "TABLE "+table, nil, nil, nil, []int16{pgx.BinaryFormatCode})
 	expected := map[string]string{}
 	for result.NextRow() {
-		var row change.Tuple
-		for _, value := range result.Values() {
-			if value == nil {
-				row = row.AppendNull()
-			} else {
-				row = row.AppendData(value)
-			}
-		}
+		row := encodeTuple(result.Values())
 		expected[string(h.splitTuple(row)[0])] = string(row)
 	}
 	_, err := result.Close()

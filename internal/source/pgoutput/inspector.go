@@ -30,6 +30,17 @@ SELECT extract(epoch FROM pg_postmaster_start_time())::text,
        coalesce(array_agg(xid) FILTER (WHERE status = 'aborted'), '{}'), min(xid) FILTER (WHERE status IS NULL)
 FROM statuses`
 
+// rowTypeSQL returns whether a type in $1 is or contains a row type, or has been dropped. It follows only references that no DDL changes.
+const rowTypeSQL = `
+WITH RECURSIVE used(oid) AS (
+    SELECT unnest($1::oid[])
+    UNION
+    SELECT part.oid FROM used JOIN pg_type t USING (oid), LATERAL (
+        SELECT t.typbasetype UNION ALL SELECT t.typelem
+        UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) part(oid)
+    WHERE part.oid <> 0)
+SELECT bool_or(coalesce(typtype = 'c', true)) FROM used LEFT JOIN pg_type USING (oid)`
+
 // inspector asks the primary, on an ordinary connection, what the replication stream does not say.
 // It lives for one call of Source.Run, whose context it holds.
 type inspector struct {
@@ -40,7 +51,7 @@ type inspector struct {
 	walSenderPID uint32
 }
 
-// findAborted implements abortChecker.
+// findAborted implements primaryInspector.
 //
 // A commit can be decoded while pg_xact_status still reports it as in progress, for as long as it
 // waits for a synchronous standby. That needs no wait here: a backend records a subtransaction's
@@ -83,7 +94,7 @@ func (i *inspector) collectAborted(xids []int64, aborted map[uint32]bool) error 
 	return nil
 }
 
-// isOrphaned implements abortChecker. A crash also ends the replication connection, so only a
+// isOrphaned implements primaryInspector. A crash also ends the replication connection, so only a
 // transaction that was complete when this one began needs a query.
 func (i *inspector) isOrphaned(xid uint32) (bool, error) {
 	if int32(xid-i.server.snapshotXmax) >= 0 {
@@ -91,6 +102,17 @@ func (i *inspector) isOrphaned(xid uint32) (bool, error) {
 	}
 	aborted, err := i.findAborted(slices.Values([]uint32{xid}))
 	return aborted[xid], err
+}
+
+// containsRowType implements primaryInspector.
+func (i *inspector) containsRowType(typeOIDs []uint32) (hasRowType bool, err error) {
+	err = i.session.Run(i.ctx, queryTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, rowTypeSQL, typeOIDs).Scan(&hasRowType)
+	})
+	if err != nil {
+		return false, fmt.Errorf("read the types with the OIDs %d: %w", typeOIDs, err)
+	}
+	return hasRowType, nil
 }
 
 // isWALSenderBusy reports whether the walsender is alive and has read no status update that was

@@ -11,6 +11,9 @@ import (
 // maxColumnCount is PostgreSQL's limit on the columns of a table.
 const maxColumnCount = 1600
 
+// firstUserOID is the lowest OID of an object that initdb has not created.
+const firstUserOID = 16384
+
 // relationRole says what the changes of a relation become.
 type relationRole int
 
@@ -26,6 +29,8 @@ type relation struct {
 	layout      change.Layout
 	columnCount int
 	role        relationRole
+	// userTypes are the OIDs of the column types that are not built in.
+	userTypes []uint32
 	// payloadColumn is the index of the heartbeat's nonce or of the schema change's definition.
 	payloadColumn int
 	// sequence orders the Relation messages of one connection.
@@ -52,6 +57,7 @@ func (c *cursor) readRelation() (*relation, error) {
 		return nil, err
 	}
 	r.layout = change.HashLayout(names, typeOIDs)
+	r.userTypes = slices.DeleteFunc(typeOIDs, func(oid uint32) bool { return oid < firstUserOID })
 
 	if schemaName == primary.SchemaName {
 		switch tableName {

@@ -11,7 +11,7 @@
 //   - A transaction that ended in a crash can be streamed again long before its abort. A stream
 //     that is older than the connection is checked at its first chunk.
 //   - A stream with a rolled-back subtransaction can miss another transaction's schema change, and
-//     then has wrong values or fails. Run detects this, and passes that WAL without streaming.
+//     then has wrong values or fails. If the stream depends on that change, Run decodes it again.
 package pgoutput
 
 import (
@@ -56,6 +56,9 @@ type logicalSource struct {
 	// failure is the latest internal error of a walsender that did not stream, and failureCount how often it occurred in a row.
 	failure      decodingFailure
 	failureCount int
+	// catalog holds the schema changes through catalogEnd, so that a reconnection does not forget them.
+	catalog    *catalogHistory
+	catalogEnd progress
 }
 
 type decodingFailure struct {
@@ -104,19 +107,32 @@ type progress struct {
 	position change.Position
 }
 
+// connectionResult describes a connection that has ended.
+type connectionResult struct {
+	// flushPosition is where the primary's WAL ended when the connection began.
+	flushPosition change.Position
+	// hasPassedRollbacks is set if it has delivered a commit after the last abort of a subtransaction.
+	hasPassedRollbacks bool
+}
+
 // Run implements source.Source.
 //
-// The walsender does not stream the WAL before the position at which a connection starts. So once
-// a connection without streaming has passed the rollback that made a stream's catalog stale, the next one can stream again.
+// The walsender does not stream the WAL before the position at which a connection starts. So a connection that
+// starts after the rollback which made a stream's catalog stale can stream. If no commit has followed that
+// rollback, or the backlog holds a second such stream, a connection without streaming passes the backlog first.
 func (s *logicalSource) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
 	delivered := progress{history, after}
-	for {
-		err := s.replicate(ctx, &delivered, true, sink)
+	for isRetry := false; ; isRetry = true {
+		result, err := s.replicate(ctx, &delivered, true, sink)
 		if !isCausedByStaleCatalog(err) {
 			return err
 		}
+		if result.hasPassedRollbacks && (!isRetry || delivered.position >= result.flushPosition) {
+			s.config.Logger.Warn("pgoutput reconnects to decode the open transactions again", "reason", err)
+			continue
+		}
 		s.config.Logger.Warn("pgoutput continues without streaming until it has reached the primary's present position", "reason", err)
-		if err := s.replicate(ctx, &delivered, false, sink); !errors.Is(err, errEndReached) {
+		if _, err := s.replicate(ctx, &delivered, false, sink); !errors.Is(err, errEndReached) {
 			return s.classifyFailure(delivered, err)
 		}
 	}
@@ -147,15 +163,15 @@ func isCausedByStaleCatalog(err error) bool {
 
 // replicate runs one connection, and advances delivered. Without streaming it returns errEndReached
 // after the first commit that is not older than the connection.
-func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isStreaming bool, sink source.Sink) error {
+func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isStreaming bool, sink source.Sink) (result connectionResult, err error) {
 	after := delivered.position
 	conn, lineage, err := s.connect(ctx)
 	if err != nil {
-		return err
+		return result, err
 	}
 	defer primary.Close(conn)
 	if err := lineage.CheckPosition(delivered.history, after); err != nil {
-		return err
+		return result, err
 	}
 	// The log can have lost its end since the last Confirm. The slot must never be ahead of it.
 	if s.durable.Load() > uint64(after) {
@@ -163,7 +179,7 @@ func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isSt
 	}
 	server, confirmed, err := s.prepare(ctx, conn, after)
 	if err != nil {
-		return err
+		return result, err
 	}
 
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -171,14 +187,17 @@ func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isSt
 	defer inspector.session.Close()
 	hijacked, err := conn.Hijack()
 	if err != nil {
-		return err
+		return result, err
 	}
 	socket := findSocket(hijacked.Conn)
 	defer socket.Close()
 	context.AfterFunc(groupCtx, func() { _ = socket.Close() })
 
 	assembler := source.NewAssembler(sink)
-	decoder := newDecoder(assembler, inspector, after)
+	if s.catalog == nil || s.catalogEnd != (progress{lineage.History, after}) {
+		s.catalog = newCatalogHistory(after)
+	}
+	decoder := newDecoder(assembler, inspector, after, s.catalog)
 	if !isStreaming {
 		decoder.endPosition = max(server.flushPosition, after+1)
 	}
@@ -201,7 +220,9 @@ func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isSt
 	})
 	err = group.Wait()
 	*delivered = progress{lineage.History, decoder.position}
-	return cmp.Or(ctx.Err(), err)
+	s.catalogEnd = *delivered
+	result = connectionResult{server.flushPosition, decoder.rollbackLSN != 0 && decoder.position > decoder.rollbackLSN}
+	return result, cmp.Or(ctx.Err(), err)
 }
 
 func (s *logicalSource) connect(ctx context.Context) (*pgconn.PgConn, change.Lineage, error) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"slipstream/internal/change"
+	"slipstream/internal/schema"
 )
 
 // errStaleCatalog means that the walsender would decode a stream with an outdated catalog snapshot.
@@ -13,10 +14,13 @@ var errStaleCatalog = errors.New("the walsender may have skipped a schema change
 
 // snapshotState is what is known of one stream's catalog snapshot.
 type snapshotState struct {
-	// err wraps errStaleCatalog once the snapshot may be stale.
-	err error
-	// errOnRollback becomes err if a subtransaction is rolled back.
-	errOnRollback error
+	xid uint32
+	// missed holds the commits that the snapshot may lack.
+	missed catalogHistory
+	// unaffected holds the definitions that have been checked against missed.
+	unaffected map[*relation]bool
+	// hasSchemaChange is set by the stream's own DDL, which can make any table depend on a missed commit.
+	hasSchemaChange bool
 }
 
 // chunkEnd describes a Stream Stop.
@@ -24,59 +28,106 @@ type chunkEnd struct {
 	snapshot *snapshotState
 	// lsn is that of the last change that the server began to process.
 	lsn change.Position
-	// isDelivered is set if a row with that LSN was sent.
-	isDelivered bool
+	// rowXID is the (sub)transaction of the row that was sent with that LSN, or 0 if there was none.
+	rowXID uint32
 }
 
-// snapshotTracker detects the streams whose catalog snapshot has missed a commit.
+// snapshotTracker detects the streams whose catalog snapshot has missed a commit that they depend on.
 //
 // At each commit that changes the catalog, the server queues a new snapshot among the changes of
 // every open transaction, so the next complete chunk ends at or after that commit. But when the server
-// finds that the subtransaction which it is streaming has since been rolled back, it ends the chunk
-// without sending the present change, and discards the whole queue. The transaction keeps its old snapshot.
+// finds that the subtransaction which it is streaming has since been rolled back, it interrupts the chunk
+// without sending the present change, and discards the whole queue. The transaction keeps its old snapshot,
+// which is still right for the tables that the missed commits did not affect.
 type snapshotTracker struct {
-	// catalogLSN is the start of the latest commit record that may have changed the catalog.
-	catalogLSN change.Position
-	// recentEnds holds each stream's first delivered and first undelivered end since the last commit.
+	primary primaryInspector
+	history *catalogHistory
+	// recentEnds holds the ends since the last commit, without repetitions of a stream and rowXID.
 	recentEnds []chunkEnd
 }
 
-func newStaleError(commitLSN change.Position, end chunkEnd) error {
-	return fmt.Errorf("%w at %s: a chunk ended at %s", errStaleCatalog, commitLSN, end.lsn)
-}
-
-func (t *snapshotTracker) observeChunkEnd(end chunkEnd) {
-	if end.lsn < t.catalogLSN {
-		end.snapshot.err = newStaleError(t.catalogLSN, end)
+func (t *snapshotTracker) observeChunkEnd(end chunkEnd) error {
+	// If the top-level transaction has aborted, every later catalog scan for it is interrupted too.
+	if end.rowXID == end.snapshot.xid {
+		return nil
 	}
-	if !slices.ContainsFunc(t.recentEnds, func(other chunkEnd) bool {
-		return other.snapshot == end.snapshot && other.isDelivered == end.isDelivered
-	}) {
+	if !slices.ContainsFunc(t.recentEnds, func(other chunkEnd) bool { return other.snapshot == end.snapshot && other.rowXID == end.rowXID }) {
 		t.recentEnds = append(t.recentEnds, end)
 	}
+	return t.recordMissedCommits(end)
 }
 
 // observeCommit also examines the chunks just before the commit. Queueing its snapshot can exceed the
-// server's memory limit, and the chunks that this causes are sent first. One that ends with a delivered
-// row is complete, unless the server stopped between two rows of one record, which a rollback follows.
-func (t *snapshotTracker) observeCommit(commitLSN change.Position, changesCatalog bool) {
-	if changesCatalog {
-		t.catalogLSN = commitLSN
-		for _, end := range t.recentEnds {
-			switch {
-			case end.lsn >= commitLSN:
-			case end.isDelivered:
-				end.snapshot.errOnRollback = newStaleError(commitLSN, end)
-			default:
-				end.snapshot.err = newStaleError(commitLSN, end)
-			}
+// server's memory limit, and the chunks that this causes are sent first.
+func (t *snapshotTracker) observeCommit(commitLSN change.Position, impacts []schema.Impact) error {
+	ends := t.recentEnds
+	t.recentEnds = t.recentEnds[:0]
+	if len(impacts) == 0 {
+		return nil
+	}
+	for _, impact := range impacts {
+		t.history.addImpact(commitLSN, impact)
+	}
+	for _, end := range ends {
+		if err := t.recordMissedCommits(end); err != nil {
+			return err
 		}
 	}
-	t.recentEnds = t.recentEnds[:0]
+	return nil
 }
 
-func (s *snapshotState) observeRollback() {
-	if s.err == nil {
-		s.err = s.errOnRollback
+// recordMissedCommits notes the commits after end, unless its chunk was complete. One that ends with a row
+// is complete, unless the server stopped between two rows of one record of an aborted subtransaction.
+func (t *snapshotTracker) recordMissedCommits(end chunkEnd) error {
+	if end.lsn >= t.history.latest {
+		return nil
 	}
+	if end.rowXID != 0 {
+		aborted, err := t.primary.findAborted(slices.Values([]uint32{end.rowXID}))
+		if err != nil || !aborted[end.rowXID] {
+			return err
+		}
+	}
+	end.snapshot.missed.addCommitsAfter(t.history, end.lsn)
+	end.snapshot.unaffected = map[*relation]bool{}
+	return nil
+}
+
+// checkStream returns an error if any further change of the stream can be wrong or missing.
+func (s *snapshotState) checkStream() error {
+	switch {
+	case s.missed.unbounded != 0:
+		return s.newStaleError(s.missed.unbounded, "can have published a table")
+	case s.missed.latest != 0 && s.hasSchemaChange:
+		return s.newStaleError(s.missed.latest, "overlaps the transaction's own DDL")
+	}
+	return nil
+}
+
+// checkTable returns an error if the stream's definition or rows of table can be wrong.
+func (t *snapshotTracker) checkTable(s *snapshotState, table *relation) error {
+	if s.missed.latest == 0 || s.unaffected[table] {
+		return nil
+	}
+	if commitLSN := s.missed.tables[table.id]; commitLSN != 0 {
+		return s.newStaleError(commitLSN, fmt.Sprintf("changed the table with OID %d", table.id))
+	}
+	if len(table.userTypes) > 0 && s.missed.userTypes != 0 {
+		return s.newStaleError(s.missed.userTypes, fmt.Sprintf("can have changed a type in the table with OID %d", table.id))
+	}
+	if len(table.userTypes) > 0 && s.missed.rowTypes != 0 {
+		hasRowType, err := t.primary.containsRowType(table.userTypes)
+		if err != nil {
+			return err
+		}
+		if hasRowType {
+			return s.newStaleError(s.missed.rowTypes, fmt.Sprintf("can have changed a row type in the table with OID %d", table.id))
+		}
+	}
+	s.unaffected[table] = true
+	return nil
+}
+
+func (s *snapshotState) newStaleError(commitLSN change.Position, reason string) error {
+	return fmt.Errorf("%w in transaction %d: the commit at %s %s", errStaleCatalog, s.xid, commitLSN, reason)
 }

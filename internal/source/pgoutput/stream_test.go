@@ -271,6 +271,49 @@ func TestStreamThatMissedConcurrentDDLIsDecodedAgain(t *testing.T) {
 	}
 }
 
+// The stream misses ddl and then inserts into target. It is decoded again only if it can depend on ddl.
+func TestStreamIsDecodedAgainOnlyIfItDependsOnMissedDDL(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, itemsDDL+`; CREATE TYPE state AS ENUM ('open'); CREATE TYPE pair AS (a int); CREATE DOMAIN pairs AS pair[];
+		CREATE TABLE others (id int PRIMARY KEY); CREATE TABLE keyless (id int); CREATE TABLE plain (id int PRIMARY KEY);
+		CREATE TABLE states (id int PRIMARY KEY, state state DEFAULT 'open'); CREATE TABLE nested (id int PRIMARY KEY, pairs pairs DEFAULT '{(1)}');
+		CREATE TABLE uncached (id int PRIMARY KEY)`)
+	h.start()
+	large := h.server.Open(t)
+	for index, test := range []struct {
+		ddl, ownDDL, target string
+		connectionCount     int
+	}{
+		{"ALTER TABLE others ADD a int", "", "plain", 0},
+		{"ALTER TABLE others ADD b int", "", "states", 0},
+		{"TRUNCATE others", "", "nested", 0},
+		{"CREATE INDEX ON plain (id)", "", "plain", 0},
+		{"CREATE VIEW report AS TABLE plain; CREATE FUNCTION get_one() RETURNS int RETURN 1", "", "plain", 0},
+		{"ALTER TYPE state ADD VALUE 'paid'", "", "plain", 0},
+		{"ALTER TABLE plain ADD a int DEFAULT 7", "", "plain", 1},
+		{"ALTER TYPE state RENAME VALUE 'open' TO 'new'", "", "states", 1},
+		{"ALTER TYPE pair ADD ATTRIBUTE b int", "", "nested", 1},
+		{"ALTER TABLE others ADD c int", "ALTER TABLE plain ADD other others;", "plain", 1},
+		{"ALTER TABLE keyless ADD PRIMARY KEY (id)", "", "keyless", 1},
+	} {
+		h.exec("TRUNCATE plain, states, nested, uncached")
+		resume := h.suspendWALSender()
+		resetCount := h.recorder.CountRecords(change.KindReset)
+		first := index * 10000
+		pgtest.Exec(t, large, "BEGIN;"+insertItems(first, first)+"SAVEPOINT a; INSERT INTO uncached VALUES (1)")
+		h.exec(test.ddl)
+		pgtest.Exec(t, large, insertItems(first+1, first+3000)+"ROLLBACK TO a")
+		h.writeHeartbeat()
+		pgtest.Exec(t, large, test.ownDDL+"INSERT INTO "+test.target+" (id) VALUES (1); COMMIT")
+		resume()
+		h.assertTableMatches(test.target)
+		if count := h.recorder.CountRecords(change.KindReset) - resetCount; count != test.connectionCount {
+			t.Errorf("%s, then an insert into %s: %d new connections, expected %d", test.ddl, test.target, count, test.connectionCount)
+		}
+	}
+	h.assertTableMatches("items")
+}
+
 // A rolled-back version of a pg_class row is vacuumed, and the same transaction reuses its item pointer. Decoding then takes the
 // new version for as old as the discarded one, and finds two rows with one relfilenode (PostgreSQL's bug 19555).
 func TestRepeatedDecodingErrorIsAGap(t *testing.T) {
