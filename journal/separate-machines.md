@@ -242,3 +242,59 @@ The second gave **52 / 9,573 / 13,586**, and only 81 replicas could be compared 
 
 From the end of that run, **all 100 replicas reported a damaged store within a minute, and seeded again.** Autovacuum had truncated `slipstream.undo`, its TOAST table or `slipstream.progress`. The size guard looked for the truncation
 in WAL segments named as if they had 16 MB, and a default store's have 64 MB. 3d1a7be had just fixed that, and the 13 runs above confirm the fix.
+
+## The present batching, and room in loaded tables
+
+Build dee4a1f with default settings, PostgreSQL 15.18 and the same kind of machines. The primary had 8 cores and [the benchmark's settings](../docs/benchmarks.md#the-primary), and ran the first relay.
+The load generator, the probes and the clients had another 8-core machine. The tables were created after the replicas had started.
+Every run is listed. **In each, every answer passed its check, every replica's checksums equalled the primary's, and no read was refused.**
+
+### Twelve replicas with 4 and with 8 cores
+
+`slipstream-lab bench full --cluster cluster.json`. Two relays of 2 cores followed the first, with six replicas each. No machine sent more than 26 MB/s.
+Runs 1 and 2 share their machines, as do 3 and 4; each run had new tables. The goal was a p99 under 100 ms and a maximum under 350 ms.
+
+| Run | Cores a replica | Bookings/s | During the rebill; worst second | Rebill | Lag | Commit on the primary (included) |
+|---|---|---|---|---|---|---|
+| 1 | 4 | 39,999 | 39,965; 37,262 | 86 s | **37 / 439 / 1,324** | 7 / 31 / 330 |
+| 2 | 4 | 40,003 | 38,273; 26,502 | 109 s | **55 / 484 / 1,829** | 14 / 38 / 77 |
+| 3 | 8 | **38,752** | 36,997; 30,764 | 102 s | 37 / 90 / **458** | 13 / 43 / 365 |
+| 4 | 8 | 39,981 | 38,132; 30,559 | 103 s | 36 / 77 / 162 | 12 / 32 / 85 |
+
+| Run | Each replica's p99 | Busy cores of a replica's machine, mean | In its busiest second |
+|---|---|---|---|
+| 1 | 228, 226, 635, 561, 914, 179, 176, 211, 163, 361, 260, 242 | 2.2 to 3.0 | 3.6 to 4.0 |
+| 2 | 190, 165, 560, 251, 1,229, 221, 134, 107, 158, 283, 440, 539 | 1.9 to 2.9 | 3.8 to 3.9 |
+| 3 | 89, 98, 85, 91, 86, 84, 95, 91, 91, 90, 90, 87 | 2.1 to 3.2 | 4.3 to 6.5 |
+| 4 | 73, 89, 71, 77, 75, 69, 81, 76, 76, 78, 76, 72 | 2.0 to 3.1 | 4.6 to 6.1 |
+
+**With 8 cores every replica met the goal for the p99.** Run 3 missed the one for the maximum on all replicas alike (437 to 458), and a commit on the primary took 365 ms in it.
+The primary was at its limit, with 5.7 to 6.1 cores busy. It fell below the offered rate during the rebills of runs 2 to 4, caught up afterwards except in run 3,
+and wrote only 46,000 to 58,000 rebill rows/s. A faster primary would be a harder test. Slipstream's sessions took about 0.05 of its cores.
+
+**The guess that 4 cores would do, since a replica needs about 2, was wrong.** That is apply alone; the clients' queries come in bursts. Run 2 sampled every process of the replicas twice a second.
+On the slowest replica, lag peaked every 10 s, with the dashboard's parallel scan:
+
+| Second | Lag of the slowest replica | Cores of running queries and their parallel workers | Of the store's own sessions | Of all processes |
+|---|---|---|---|---|
+| 100.7 | 128 | under 0.1 | 0.9 | 2.1 |
+| 98.6 | 1,010 | 2.1 | 0.7 | 4.0 |
+| 108.6 | 1,144 | 1.9 | 0.7 | 3.8 |
+| 119.1 | 1,789 | 1.6 | 0.6 | 3.9 |
+
+The store's sessions averaged 1.2 cores on that machine. All processes had the same priority, so a scan took from apply the CPU time that it needed to keep up.
+
+### The first rebill on 100 replicas
+
+The [deployment and the command](#100-replicas-with-early-inserts-and-scheduled-heartbeats) are as before: 2 cores a replica, 20,000 bookings/s and 1M shipments. An 8 s run at 2,000 bookings/s created the tables (18 / 43 / 127).
+
+| Build | Rebill | Lag | Median and worst replica's p99 | Longest refusal |
+|---|---|---|---|---|
+| ddbc9ee, above | 1st | 42 / 1,890 / 5,857; 35 / 2,596 / 8,710 | 497; 5,557 and 604; 8,410 | 3.9 s; 6.8 s |
+| dee4a1f, one run on other machines | 1st | **29 / 602 / 2,484** | 187; 2,248 | None |
+
+**The goal of a p99 under 500 ms is still missed**, by less. 89 replicas met it. The primary held its rate, wrote the rebill in 10 s, and committed in 4 / 9 / 15. Slipstream's sessions took 0.024 of its cores.
+
+[The room](store-row-cost.md#room-in-a-table-that-is-loaded-after-the-seed) was there: on the sampled store the heap had 200 MiB before the rebill and 202 MiB after it, with 1,001,120 HOT updates.
+But the median replica still peaked at 1.87 of its 2 cores. During the rebill the eleven that missed used a median of 1.7 cores, and the others 1.5.
+Why this rebill was slower than the later ones of the earlier campaign (p99 of 131 to 135) was not established; the machines differed.

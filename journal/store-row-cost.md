@@ -63,7 +63,7 @@ Three replicas of `slipstream cluster` under `bench --cluster`, alternating. The
 | Commit on the primary, p99 | 33, 20, 235 | 13, 57, 12 |
 | The dashboard's scan, p50 (ms) | 488, 424, 436 | 478, 482, 491 |
 
-The lag follows the primary's commits too closely to rank the two. The 100 replicas were not run again.
+The lag follows the primary's commits too closely to rank the two. On [100 replicas](separate-machines.md#the-first-rebill-on-100-replicas) the first rebill then had a p99 of 602 ms.
 A transaction that creates or truncates a table and also fills it gets no room, because it locks the table.
 
 - **Rejected: room in every new table.** A table that only grows would be written at twice its size until a limit is reached.
