@@ -19,6 +19,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"slipstream/internal/change"
+	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/snapshot"
 )
@@ -80,6 +81,7 @@ func startReplica(t testing.TB, configure ...func(*Config)) *testReplica {
 		}
 		return StoreAddress{SocketPath: r.store.SocketPath(), Database: pgtest.Database, Superuser: "postgres"}, nil
 	}}
+	config.ParallelWorkers = &postgres.ParallelWorkerFinder{Server: r.store.Server}
 	for _, change := range configure {
 		change(&config)
 	}

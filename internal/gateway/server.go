@@ -87,7 +87,8 @@ type Config struct {
 	Logger            *slog.Logger
 	Registerer        prometheus.Registerer
 	// Store returns the store's address, or the reason why it accepts no clients.
-	Store func() (StoreAddress, error)
+	Store           func() (StoreAddress, error)
+	ParallelWorkers ParallelWorkerFinder
 }
 
 // Server is a listening gateway.
@@ -121,8 +122,8 @@ type Server struct {
 
 // Listen validates config and opens the listening socket.
 func Listen(config Config) (*Server, error) {
-	if config.Publisher == nil || config.Store == nil {
-		return nil, errors.New("gateway: Config.Publisher and Config.Store are required")
+	if config.Publisher == nil || config.Store == nil || config.ParallelWorkers == nil {
+		return nil, errors.New("gateway: Config.Publisher, Config.Store and Config.ParallelWorkers are required")
 	}
 	if config.MaxSnapshotAge < 0 || config.MaxConnections < 0 {
 		return nil, fmt.Errorf("gateway: the maximum snapshot age (%s) and connection count (%d) must not be negative",
@@ -195,6 +196,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	monitorCtx, stopMonitor := context.WithCancel(context.WithoutCancel(ctx))
 	var monitor sync.WaitGroup
 	monitor.Go(func() { s.monitorSessions(monitorCtx) })
+	monitor.Go(func() { s.monitorPriorities(monitorCtx) })
 	context.AfterFunc(ctx, func() { _ = s.listener.Close() })
 
 	for ctx.Err() == nil {

@@ -129,7 +129,8 @@ func Run(ctx context.Context, config Config) error {
 	if n.gateway, err = gateway.Listen(gateway.Config{
 		ListenAddress: config.ListenAddress, TLSCertFile: config.TLSCertFile, TLSKeyFile: config.TLSKeyFile,
 		MaxSnapshotAge: config.MaxSnapshotAge, MaxConnections: maxClientConnections, DisableCPUPinning: config.DisableCPUPinning,
-		Publisher: n.publisher, Store: n.getStoreAddress, Logger: n.logger, Registerer: registry,
+		Publisher: n.publisher, Store: n.getStoreAddress, ParallelWorkers: &postgres.ParallelWorkerFinder{Server: n.server},
+		Logger: n.logger, Registerer: registry,
 	}); err != nil {
 		return err
 	}

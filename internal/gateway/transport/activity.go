@@ -3,7 +3,7 @@ package transport
 import (
 	"time"
 
-	"golang.org/x/sys/unix"
+	"slipstream/internal/processors"
 )
 
 const (
@@ -45,22 +45,12 @@ func (a *activity) evaluate(now time.Time) bool {
 	}
 	var cpuTime time.Duration
 	if elapsed <= time.Duration(a.requestCount)*maxInterval {
-		cpuTime = readCPUTime(a.processID)
+		cpuTime = processors.ReadCPUTime(a.processID)
 	}
 	a.isBusy = cpuTime != 0 && a.startCPUTime != 0 && cpuTime-a.startCPUTime <= time.Duration(a.requestCount)*maxRequestCPUTime
 	a.isBusy = a.isBusy || a.pool.PinsEverySession
 	a.windowStart, a.requestCount, a.startCPUTime = now, 0, cpuTime
 	return true
-}
-
-// readCPUTime returns 0 if the process does not exist.
-func readCPUTime(processID int) time.Duration {
-	const schedulerClock = 2 // The clock ID is that of clock_getcpuclockid(3).
-	var used unix.Timespec
-	if unix.ClockGettime(int32(^processID<<3|schedulerClock), &used) != nil {
-		return 0
-	}
-	return time.Duration(used.Nano())
 }
 
 // EnableLoops lets the session use the loops of pool, which may be nil. backend is the socket of the process processID.
