@@ -245,7 +245,7 @@ in WAL segments named as if they had 16 MB, and a default store's have 64 MB. 3d
 
 ## The present batching, and room in loaded tables
 
-Build dee4a1f with default settings, PostgreSQL 15.18 and the same kind of machines. The primary had 8 cores and [the benchmark's settings](../docs/benchmarks.md#the-primary), and ran the first relay.
+Build dee4a1f unless stated, with default settings, PostgreSQL 15.18 and the same kind of machines. The primary had 8 cores and [the benchmark's settings](../docs/benchmarks.md#the-primary), and ran the first relay.
 The load generator, the probes and the clients had another 8-core machine. The tables were created after the replicas had started.
 Every run is listed. **In each, every answer passed its check, every replica's checksums equalled the primary's, and no read was refused.**
 
@@ -283,6 +283,26 @@ On the slowest replica, lag peaked every 10 s, with the dashboard's parallel sca
 | 119.1 | 1,789 | 1.6 | 0.6 | 3.9 |
 
 The store's sessions averaged 1.2 cores on that machine. All processes had the same priority, so a scan took from apply the CPU time that it needed to keep up.
+
+### Four cores with a lower priority for long queries
+
+b0ee4e4 lowers the CPU priority of long queries and their parallel workers. Two more runs used new 4-core machines, with six replicas on each build. For run 6 the halves exchanged their builds
+and started with empty stores. The relays stayed on dee4a1f. The builds also differ by two commits to pgoutput and to seeding.
+
+| Run | Bookings/s | During the rebill; worst second | Rebill | Lag of all twelve | Commit on the primary (included) |
+|---|---|---|---|---|---|
+| 5 | **37,643** | 36,010; 24,558 | 111 s | 44 / 219 / 521 | 11 / 39 / 286 |
+| 6 | **37,581** | 35,333; 22,402 | 106 s | 53 / 258 / 1,096 | 12 / 44 / 95 |
+
+| Machines | Build | Run | Each replica's p99 | Each replica's maximum |
+|---|---|---|---|---|
+| 0 to 5 | dee4a1f | 5 | 248, 215, 283, 317, 271, 202 | 389 to 521 |
+| 0 to 5 | b0ee4e4 | 6 | 125, 146, 109, 165, 126, 147 | 224 to 264 |
+| 6 to 11 | dee4a1f | 6 | 181, 396, 252, 678, 252, 240 | 374 to 1,096 |
+| 6 to 11 | b0ee4e4 | 5 | 101, 138, 126, 178, 106, 115 | 370 to 404 |
+
+**The p99 was lower on all twelve machines, and its median fell from 252 to 126. No 4-core replica met the goal of 100.** This primary held only 94% of the offered rate, for both builds alike.
+What the queries pay is not known, because the report pools their times over both builds: the dashboard took 1.0 s at p50 and 2.8 to 3.0 s at p99, against 0.9 to 1.0 s and 2.3 to 2.6 s in runs 1 and 2.
 
 ### The first rebill on 100 replicas
 
