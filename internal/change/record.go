@@ -17,7 +17,8 @@ type Kind byte
 
 // The kinds of record, each with the fields of Record that it encodes, in order.
 const (
-	// KindCommit is a whole committed transaction: Position, Changes.
+	// KindCommit is a whole committed transaction: Position, Changes. A source also sets Stream
+	// to its transaction id, which is not encoded.
 	KindCommit Kind = 'C'
 	// KindChunk is the changes [FirstIndex, EndIndex) of an open transaction:
 	// Stream, FirstIndex, EndIndex, Savepoint, Changes. A stream's chunks are contiguous from index 0.

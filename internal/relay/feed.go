@@ -22,6 +22,7 @@ type feed struct {
 	log        *changelog.Log
 	heartbeats *heartbeatTracker
 	counters   *counters
+	commits    commitIndex
 
 	streamingSignal notify.Signal
 	mutex           sync.Mutex
@@ -36,6 +37,8 @@ type counters struct {
 }
 
 func (f *feed) startStreaming(lineage change.Lineage) {
+	_, end := f.log.GetAppended()
+	f.commits.reset(end)
 	f.mutex.Lock()
 	f.lineage, f.isStreaming = lineage, true
 	f.mutex.Unlock()

@@ -90,7 +90,7 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 		_ = conn.WriteReply(&wire.Reply{Refusal: wire.NewRefusal(err)})
 		return
 	}
-	if conn.WriteReply(reply) != nil || socket.SetDeadline(time.Time{}) != nil {
+	if conn.WriteReply(reply) != nil || hello.Purpose == wire.PurposeLocate || socket.SetDeadline(time.Time{}) != nil {
 		return
 	}
 	if hello.Purpose != wire.PurposeSubscribe {
@@ -119,6 +119,8 @@ func (s *server) admitSession(ctx context.Context, client *session) (reply *wire
 		if client.cursor, reply, err = client.feed.openCursor(ctx, client.hello); err != nil {
 			return nil, err
 		}
+	case wire.PurposeLocate:
+		return client.feed.locateSnapshot(ctx, client.hello)
 	case wire.PurposeHold:
 		client.pin = client.feed.log.Pin()
 		reply = &wire.Reply{Peers: s.listPeers(client.getStatus().GatewayAddress)}

@@ -36,6 +36,7 @@ func (s feedSink) Append(record *change.Record) error {
 	if err := f.log.Append(record); err != nil {
 		return err
 	}
+	f.commits.addRecord(record)
 	f.counters.changeBytes.Add(uint64(len(record.Changes)))
 	switch record.Kind {
 	case change.KindCommit, change.KindStreamCommit:

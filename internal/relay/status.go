@@ -70,7 +70,7 @@ func (n *node) getStatus() admin.RelayStatus {
 	case failure != nil:
 		explain(phase, failure, "Remove the cause that the reason names. The relay keeps retrying.")
 	case !isStreaming && phase == admin.RelayInitializing:
-		explain(phase, "creating the replication slot and a new log", "Wait. Creating a slot waits for the write transactions that are open on the primary.")
+		explain(phase, "creating the replication slot and a new log", "Wait. The relay reads the write transactions that are open on the primary, or waits for those whose start no slot retains.")
 	case !isStreaming:
 		explain(phase, "checking the log and connecting to the source", "Wait.")
 	case delay > suspicionDelay && heartbeatErr != nil:

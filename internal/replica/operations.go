@@ -116,7 +116,8 @@ func (n *node) verifyTables(ctx context.Context, request operator.TablesRequest)
 		return response, err
 	}
 	response.Tables, err = verify.Run(ctx, verify.Config{
-		PrimaryDSN: n.config.PrimaryDSN, Tables: tables,
+		LocateSnapshot: n.newAuxiliaryRelayConfig("verify").LocateSnapshot,
+		PrimaryDSN:     n.config.PrimaryDSN, Tables: tables,
 		Subscribe: func(history change.History, after change.Position) verify.Subscription {
 			return relay.Subscribe(n.newAuxiliaryRelayConfig("verify"), history, after)
 		},

@@ -82,6 +82,7 @@ func (s *supervisor) fillStore(ctx context.Context) error {
 func (n *node) newSeedConfig() seed.Config {
 	return seed.Config{
 		PrimaryDSN: n.config.PrimaryDSN, Schema: n.config.Schema, ConnectStore: n.connectStore, Progress: &n.seedProgress, Logger: n.logger,
+		LocateSnapshot: n.newAuxiliaryRelayConfig("seed").LocateSnapshot,
 		PrepareTable: func(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics seed.TableStatistics) error {
 			return store.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics))
 		},

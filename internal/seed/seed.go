@@ -38,6 +38,8 @@ type Config struct {
 	ConnectStore func(ctx context.Context, database string) (*pgx.Conn, error)
 	// FilterByLog is required by BeginTableCopy.
 	FilterByLog scan.LogFilter
+	// LocateSnapshot, if set, spares the wait for the primary's open write transactions.
+	LocateSnapshot scan.Locator
 	// PrepareTable, if set, is called for each table while it is empty, one call at a time.
 	PrepareTable func(ctx context.Context, store *pgx.Conn, table schema.Table, statistics TableStatistics) error
 	// Progress and Logger are optional.
@@ -68,7 +70,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	config.setDefaults()
 	opener := sourceOpener{
 		openPrimary: func(ctx context.Context) (*source, error) {
-			snapshot, err := scan.OpenPrimary(ctx, config.PrimaryDSN, config.Progress.setPhase)
+			snapshot, err := scan.OpenPrimary(ctx, config.PrimaryDSN, config.LocateSnapshot, config.Progress.setPhase)
 			return &source{snapshot: snapshot}, err
 		},
 		openPeer: func(ctx context.Context, address string) (*source, error) {

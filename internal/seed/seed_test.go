@@ -201,7 +201,7 @@ func TestSlotSnapshotWithOutdatedXmax(t *testing.T) {
 	var snapshot *scan.Snapshot
 	go func() {
 		var err error
-		snapshot, err = scan.OpenPrimary(t.Context(), f.config.PrimaryDSN, func(string) {})
+		snapshot, err = scan.OpenPrimary(t.Context(), f.config.PrimaryDSN, nil, func(string) {})
 		result <- err
 	}()
 	waitForSlot(1)
@@ -280,7 +280,7 @@ func TestSnapshotIncludesWriterThatOverlapsLabelRename(t *testing.T) {
 	pgtest.Exec(t, writers[0], "BEGIN; INSERT INTO item VALUES ('a')")
 	result := make(chan error, 1)
 	go func() {
-		snapshot, err := scan.OpenPrimary(t.Context(), f.config.PrimaryDSN, func(string) {})
+		snapshot, err := scan.OpenPrimary(t.Context(), f.config.PrimaryDSN, nil, func(string) {})
 		if err == nil {
 			snapshot.Close()
 		}
@@ -380,7 +380,7 @@ func TestFleetSharesFewSlots(t *testing.T) {
 	var group sync.WaitGroup
 	for range 12 {
 		group.Go(func() {
-			snapshot, err := scan.OpenPrimary(t.Context(), server.TCPDSN(), func(string) {})
+			snapshot, err := scan.OpenPrimary(t.Context(), server.TCPDSN(), nil, func(string) {})
 			if err != nil {
 				t.Error(err)
 				return

@@ -52,7 +52,7 @@ func openPrimaryTables(ctx context.Context, config Config, tables []schema.Table
 	for _, table := range tables {
 		ids = append(ids, table.ID)
 	}
-	snapshot, ids, err := scan.OpenPrimaryTables(ctx, config.PrimaryDSN, ids, config.FilterByLog, config.Progress.setPhase)
+	snapshot, ids, err := scan.OpenPrimaryTables(ctx, config.PrimaryDSN, ids, config.FilterByLog, config.LocateSnapshot, config.Progress.setPhase)
 	opened := &source{snapshot: snapshot, tableOIDs: map[change.TableID]uint32{}}
 	for _, id := range ids {
 		opened.tableOIDs[id] = uint32(id)

@@ -167,9 +167,9 @@ func (a *Assembler) Commit(top uint32, position change.Position) error {
 		}
 		return a.emit(change.Record{Kind: change.KindStreamCommit, Stream: change.StreamID(top), Position: position})
 	case t.sealed.count() > 0:
-		return a.emit(change.Record{Kind: change.KindCommit, Position: position, Changes: append(t.sealed.encoded, t.open.encoded...)})
+		return a.emit(change.Record{Kind: change.KindCommit, Stream: change.StreamID(top), Position: position, Changes: append(t.sealed.encoded, t.open.encoded...)})
 	case t.open.count() > 0:
-		return a.emit(change.Record{Kind: change.KindCommit, Position: position, Changes: t.open.encoded})
+		return a.emit(change.Record{Kind: change.KindCommit, Stream: change.StreamID(top), Position: position, Changes: t.open.encoded})
 	case t.hasHeartbeat:
 		return a.emit(change.Record{Kind: change.KindHeartbeat, Position: position, Nonce: t.nonce})
 	}

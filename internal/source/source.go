@@ -42,8 +42,8 @@ type Source interface {
 	// change.ErrGap if the slot is missing, invalidated or past after, and change.ErrHistory if
 	// after on history is not in the primary's history.
 	Run(ctx context.Context, history change.History, after change.Position, sink Sink) error
-	// Initialize drops any earlier slot and state, creates the slot and returns the position
-	// from which Run is complete.
+	// Initialize drops any earlier state, creates the slot or takes over an earlier one, and
+	// returns the position from which Run is complete.
 	Initialize(ctx context.Context) (change.History, change.Position, error)
 	// Confirm reports that the log is on disk through durable. It is safe for concurrent use.
 	Confirm(durable change.Position)

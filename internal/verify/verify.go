@@ -31,7 +31,9 @@ const maxAttempts = 5
 
 // Config is the input of Run.
 type Config struct {
-	PrimaryDSN string
+	// LocateSnapshot, if set, spares the wait for the primary's open write transactions.
+	LocateSnapshot scan.Locator
+	PrimaryDSN     string
 	// OpenStore returns a snapshot of the store at the first possible position that is not before minimum.
 	OpenStore func(ctx context.Context, minimum change.Position) (*scan.Snapshot, error)
 	// Subscribe returns the log after a position.
@@ -123,7 +125,7 @@ func isCausedByOtherWork(err error) bool {
 
 // comparePending compares the pending tables at one position, and removes those that have a verdict.
 func comparePending(ctx context.Context, config Config, pending map[change.TableID]*TableResult) error {
-	primary, err := scan.OpenPrimary(ctx, config.PrimaryDSN, func(string) {})
+	primary, err := scan.OpenPrimary(ctx, config.PrimaryDSN, config.LocateSnapshot, func(string) {})
 	if err != nil {
 		return fmt.Errorf("take a snapshot of the primary: %w", err)
 	}

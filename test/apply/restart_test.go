@@ -25,6 +25,7 @@ func (s *scenario) waitUntilDurable() (position string) {
 // waitUntilConfirmed waits until the relay has advanced its slot as far as open transactions allow.
 func (s *scenario) waitUntilConfirmed() {
 	position := s.waitUntilDurable()
+	pgtest.Exec(s.T, s.conn, "CHECKPOINT") // A physical slot advances to the list of running transactions that it logs.
 	pgtest.WaitUntil(s.T, "the slot is confirmed", func() bool {
 		// A physical slot stays at the oldest open transaction.
 		return pgtest.QueryValue[bool](s.T, s.conn, `

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -37,18 +38,38 @@ var eventTransactions = [][]string{
 	{"BEGIN; INSERT INTO event_%[1]d DEFAULT VALUES; PREPARE TRANSACTION '%[2]d'", "COMMIT PREPARED '%[2]d'"},
 }
 
+// snapshotOpener returns a snapshot of the primary, and those of tables for which it is valid.
+type snapshotOpener func(ctx context.Context, c *clustertest.Cluster, tables ...change.TableID) (*scan.Snapshot, []change.TableID, error)
+
+func newRelayConfig(c *clustertest.Cluster) relay.ClientConfig {
+	return relay.ClientConfig{Addresses: []string{c.Relays[0].ListenAddress}, Logger: slog.New(slog.DiscardHandler)}
+}
+
 func openTableSnapshot(ctx context.Context, c *clustertest.Cluster, tables ...change.TableID) (*scan.Snapshot, []change.TableID, error) {
-	config := relay.ClientConfig{Addresses: []string{c.Relays[0].ListenAddress}, Logger: slog.New(slog.DiscardHandler)}
-	return scan.OpenPrimaryTables(ctx, c.PrimaryDSN, tables, config.ListUnchangedTables, func(string) {})
+	config := newRelayConfig(c)
+	return scan.OpenPrimaryTables(ctx, c.PrimaryDSN, tables, config.ListUnchangedTables, config.LocateSnapshot, func(string) {})
+}
+
+func openDatabaseSnapshot(ctx context.Context, c *clustertest.Cluster, tables ...change.TableID) (*scan.Snapshot, []change.TableID, error) {
+	snapshot, err := scan.OpenPrimary(ctx, c.PrimaryDSN, newRelayConfig(c).LocateSnapshot, func(string) {})
+	return snapshot, tables, err
+}
+
+func TestTableSnapshotMatchesItsPositionBesideAnOpenTransaction(t *testing.T) {
+	t.Parallel()
+	checkSnapshotPositions(t, openTableSnapshot, 40, 4*time.Millisecond)
+}
+
+func TestDatabaseSnapshotMatchesItsPositionBesideAnOpenTransaction(t *testing.T) {
+	t.Parallel()
+	checkSnapshotPositions(t, openDatabaseSnapshot, 12, time.Millisecond)
 }
 
 // The oracle is a logical slot: a snapshot must have the rows of exactly the transactions that committed through its position.
 // SLIPSTREAM_TEST_SNAPSHOT_COUNT sets the number of snapshots.
-func TestTableSnapshotMatchesItsPositionBesideAnOpenTransaction(t *testing.T) {
-	t.Parallel()
-	snapshotCount, err := strconv.Atoi(os.Getenv("SLIPSTREAM_TEST_SNAPSHOT_COUNT"))
-	if err != nil {
-		snapshotCount = 40
+func checkSnapshotPositions(t *testing.T, openSnapshot snapshotOpener, snapshotCount int, maxPause time.Duration) {
+	if count, err := strconv.Atoi(os.Getenv("SLIPSTREAM_TEST_SNAPSHOT_COUNT")); err == nil {
+		snapshotCount = count
 	}
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
 		c := clustertest.Start(t, clustertest.Options{Source: source, ReplicaCount: -1, Fixture: eventFixture,
@@ -67,7 +88,7 @@ func TestTableSnapshotMatchesItsPositionBesideAnOpenTransaction(t *testing.T) {
 					if _, err := writer.Exec(context.Background(), fmt.Sprintf(statement+" -- %[2]d", tableIndex, index)); err != nil {
 						return err
 					}
-					time.Sleep(rand.N(4 * time.Millisecond))
+					time.Sleep(rand.N(maxPause))
 				}
 				return nil
 			}))
@@ -82,7 +103,7 @@ func TestTableSnapshotMatchesItsPositionBesideAnOpenTransaction(t *testing.T) {
 		var observations []observation
 		for range snapshotCount {
 			ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout)
-			snapshot, validTables, err := openTableSnapshot(ctx, c, tables...)
+			snapshot, validTables, err := openSnapshot(ctx, c, tables...)
 			cancel()
 			if err != nil {
 				t.Fatal(err)
@@ -158,4 +179,47 @@ func TestRewrittenTableIsCopiedBesideAnOpenTransaction(t *testing.T) {
 	pgtest.Exec(t, large, "COMMIT")
 	c.CompareTables(t)
 	expectOneSeed(t, c)
+}
+
+// expectSnapshotToWait checks that no snapshot of the database is taken until release is called.
+func expectSnapshotToWait(t *testing.T, c *clustertest.Cluster, release func()) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if snapshot, _, err := openDatabaseSnapshot(ctx, c); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the call returned %+v and %v, expected a timeout", snapshot, err)
+	}
+	release()
+	snapshot, _, err := openDatabaseSnapshot(t.Context(), c)
+	requireNoError(t, err)
+	snapshot.Close()
+}
+
+func TestDatabaseSnapshotWaitsForInvisibleCommitsAndOutdatedLabels(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{ReplicaCount: -1, Fixture: eventFixture + `;
+		CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE diary (id int PRIMARY KEY, moods mood[])`})
+	observer, writer := c.ConnectPrimary(t), c.ConnectPrimary(t)
+	pgtest.Exec(t, c.ConnectPrimary(t), "BEGIN; INSERT INTO unrelated DEFAULT VALUES")
+
+	pgtest.Exec(t, writer, "BEGIN; INSERT INTO diary VALUES (1, '{sad}')")
+	pgtest.Exec(t, observer, "ALTER TYPE mood RENAME VALUE 'sad' TO 'glad'")
+	expectSnapshotToWait(t, c, func() { pgtest.Exec(t, writer, "COMMIT") })
+
+	// This commit is in the log before the call begins, but stays invisible while it waits for a standby.
+	setStandbyNames := func(names string) {
+		pgtest.Exec(t, observer, "ALTER SYSTEM SET synchronous_standby_names = '"+names+"'")
+		pgtest.Exec(t, observer, "SELECT pg_reload_conf()")
+	}
+	setStandbyNames("absent")
+	commits := startRepeater(t, func() error {
+		_, err := writer.Exec(context.Background(), "INSERT INTO event_0 DEFAULT VALUES")
+		return err
+	})
+	pgtest.WaitUntil(t, "a commit waits for the standby", func() bool {
+		return pgtest.QueryValue[bool](t, observer, "SELECT wait_event IS NOT DISTINCT FROM 'SyncRep' FROM pg_stat_activity WHERE pid = $1", writer.PgConn().PID())
+	})
+	defer commits.stop()
+	defer setStandbyNames("")
+	expectSnapshotToWait(t, c, func() { setStandbyNames("") })
 }

@@ -8,6 +8,7 @@ import (
 	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/primary"
 )
 
 const hasTemporarySlotSQL = "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE temporary)"
@@ -53,6 +54,37 @@ func TestSeedUsesPeerThatReturnsDuringTheWaitForThePrimary(t *testing.T) {
 	c.CompareTables(t)
 }
 
+func TestRelayRecoversBesideAnOpenTransaction(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: accountFixture, RelayCount: 2})
+		observer, rebill := c.ConnectPrimary(t), c.ConnectPrimary(t)
+		pgtest.Exec(t, observer, "CHECKPOINT") // It logs the running transactions, as the server does every 15 s.
+		pgtest.Exec(t, rebill, "BEGIN; UPDATE account SET note = 'rebilled' WHERE id > 100")
+		transfers := startWrites(t, c, transferSQL)
+		pgtest.Exec(t, observer, "CHECKPOINT")
+
+		restartWithEmptyDisk(t, c.Relays[0])
+		c.AwaitReady(t)
+		c.WaitUntilCaughtUp(t)
+		slot := c.GetRelayStatus(t, 1).Slot
+		c.Relays[1].Kill()
+		requireNoError(t, primary.DropSlot(t.Context(), observer, slot))
+		restartWithEmptyDisk(t, c.Relays[1])
+		c.AwaitReady(t)
+		c.WaitUntilCaughtUp(t)
+		if pgtest.QueryValue[bool](t, observer, "SELECT EXISTS (SELECT FROM pg_replication_slots s WHERE plugin IS NOT NULL AND to_jsonb(s) ->> 'failover' = 'false')") {
+			t.Error("a logical slot lacks the failover option")
+		}
+
+		c.Relays[0].Kill()
+		pgtest.Exec(t, rebill, "COMMIT")
+		transfers.stop()
+		c.CompareTables(t)
+		expectOneSeed(t, c)
+	})
+}
+
 func TestTableCopyUsesPeerThatReturnsDuringTheWaitForThePrimary(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture, ReplicaCount: 2})
@@ -71,4 +103,37 @@ func TestTableCopyUsesPeerThatReturnsDuringTheWaitForThePrimary(t *testing.T) {
 	pgtest.Exec(t, writer, "COMMIT")
 	c.CompareTables(t)
 	expectOneSeed(t, c)
+}
+
+// The rebill is one statement that neither ends nor waits for its client.
+func TestNodesStartWithoutDataBesideARunningRebill(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: accountFixture + "CREATE SEQUENCE stop_signal"})
+		observer, rebill := c.ConnectPrimary(t), c.ConnectPrimary(t)
+		pgtest.Exec(t, observer, "CHECKPOINT")
+		rebillResult := make(chan error, 1)
+		go func() {
+			_, err := rebill.Exec(t.Context(), `DO $$ BEGIN
+				UPDATE account SET note = repeat('rebilled', 20) WHERE id > 100;
+				WHILE NOT (SELECT is_called FROM stop_signal) LOOP END LOOP;
+			END $$`)
+			rebillResult <- err
+		}()
+		transfers := startWrites(t, c, transferSQL)
+		pgtest.WaitUntil(t, "the rebill is streamed", func() bool { return c.GetRelayStatus(t, 0).OpenStreams > 0 })
+
+		if source == "wal" { // A walsender streams an open transaction again only after its next change.
+			restartWithEmptyDisk(t, c.Relays[0])
+		}
+		restartWithEmptyDisk(t, c.Replicas[0])
+		c.AwaitReady(t)
+		requireNoError(t, checkInvariant(c.ConnectReplica(t, 0)))
+		expectOutput(t, []string{"verify", "--admin-url", c.Replicas[0].AdminURL()}, 0)
+		pgtest.Exec(t, observer, "SELECT nextval('stop_signal')")
+		requireNoError(t, <-rebillResult)
+		transfers.stop()
+		c.CompareTables(t)
+		expectOneSeed(t, c)
+	})
 }

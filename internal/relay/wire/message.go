@@ -41,6 +41,9 @@ const (
 	PurposeProbe Purpose = "probe"
 	// PurposeHold suspends retention while the connection lasts.
 	PurposeHold Purpose = "hold"
+	// PurposeLocate asks for the position of Hello.Snapshot. The Reply has it, or 0, and ends the connection.
+	// A relay that predates this purpose denies it.
+	PurposeLocate Purpose = "locate"
 )
 
 // Hello opens a connection.
@@ -55,6 +58,8 @@ type Hello struct {
 	History  change.History     `json:"history"`
 	After    change.Position    `json:"after"`
 	Bookmark changelog.Bookmark `json:"bookmark"`
+
+	Snapshot *change.Snapshot `json:"snapshot,omitempty"`
 }
 
 // Reply answers a Hello.

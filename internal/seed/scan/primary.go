@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -26,8 +25,8 @@ const (
 	admissionPollInterval = 50 * time.Millisecond
 	slotRetryInterval     = 250 * time.Millisecond
 	visibilityTimeout     = 5 * time.Second
-	// slotDelay is the time after which a table copy also starts to create a slot.
-	slotDelay = 500 * time.Millisecond
+	// fallbackDelay is the time after which the other ways to take a snapshot are tried beside the cheapest.
+	fallbackDelay = 500 * time.Millisecond
 )
 
 // view is a session inside a snapshot of the primary that has not been exported yet.
@@ -45,46 +44,43 @@ func (v *view) closeOnError(err *error) {
 	}
 }
 
-// OpenPrimary takes the snapshot of a temporary logical slot, which waits for every open write transaction.
-// The slot exists only during this call. reportWait receives a description of what the call is waiting for.
-func OpenPrimary(ctx context.Context, dsn string, reportWait func(description string)) (*Snapshot, error) {
+// OpenPrimary takes a snapshot of the whole database. A temporary logical slot, which exists only during this call, supplies
+// one after every open write transaction has ended. If that takes long and locate is not nil, an ordinary snapshot usually
+// comes first. reportWait receives a description of what the call is waiting for.
+func OpenPrimary(ctx context.Context, dsn string, locate Locator, reportWait func(description string)) (*Snapshot, error) {
 	return openPrimary(ctx, dsn, reportWait, func(ctx context.Context, s *Snapshot) (view, error) {
-		return s.waitForSlotView(ctx, dsn, "the primary's open write transactions to end", reportWait)
+		return s.openFirstView(ctx, nil, locate, MakeFinal(func(ctx context.Context) (view, error) {
+			return s.waitForSlotView(ctx, dsn, "the primary's open write transactions to end", reportWait)
+		}))
 	})
 }
 
-// OpenPrimaryTables takes a snapshot that is valid for at least one of tables, and returns those. It waits
-// only for the writers of these tables, unless they commit without a pause. Then a slot supplies the snapshot.
-func OpenPrimaryTables(ctx context.Context, dsn string, tables []change.TableID, filterByLog LogFilter, reportWait func(description string)) (*Snapshot, []change.TableID, error) {
+// OpenPrimaryTables takes a snapshot that is valid for at least one of tables, and returns those. It waits only for the
+// writers of these tables, unless they commit without a pause and locate is nil or fails. Then a slot supplies the snapshot.
+func OpenPrimaryTables(ctx context.Context, dsn string, tables []change.TableID, filterByLog LogFilter, locate Locator, reportWait func(description string),
+) (*Snapshot, []change.TableID, error) {
 	var chosen view
-	snapshot, err := openPrimary(ctx, dsn, reportWait, func(ctx context.Context, s *Snapshot) (view, error) {
+	snapshot, err := openPrimary(ctx, dsn, reportWait, func(ctx context.Context, s *Snapshot) (_ view, err error) {
 		reportWait("waiting for the writers of the tables")
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		var slotView view
-		var slotErr error
-		var slotCreation sync.WaitGroup
-		slotCreation.Go(func() {
-			if slotErr = sleep(ctx, slotDelay); slotErr == nil {
-				slotView, slotErr = s.waitForSlotView(ctx, dsn, "the writers of the tables to pause, or the primary's open write transactions to end", reportWait)
-			}
-			cancel()
-		})
-		var err error
-		if chosen, err = s.findQuiescentView(ctx, tables, filterByLog); err == nil {
-			cancel()
-			slotCreation.Wait()
-			slotView.exporter.close()
-			return chosen, nil
-		}
-		slotCreation.Wait()
-		if slotErr != nil && !errors.Is(err, context.Canceled) {
-			slotErr = errors.Join(slotErr, err)
-		}
-		chosen.tables = tables
-		return slotView, slotErr
+		chosen, err = s.openFirstView(ctx, tables, locate,
+			func(ctx context.Context) (view, error) { return s.findQuiescentView(ctx, tables, filterByLog) },
+			MakeFinal(DelayAttempt(fallbackDelay, func(ctx context.Context) (view, error) {
+				return s.waitForSlotView(ctx, dsn, "the writers of the tables, or the primary's open write transactions to end", reportWait)
+			})))
+		return chosen, err
 	})
+	if chosen.tables == nil {
+		chosen.tables = tables
+	}
 	return snapshot, chosen.tables, err
+}
+
+// openFirstView returns the first view that one of attempts or findLocatedView opens.
+func (s *Snapshot) openFirstView(ctx context.Context, tables []change.TableID, locate Locator, attempts ...Attempt[view]) (view, error) {
+	if locate != nil {
+		attempts = append(attempts, DelayAttempt(fallbackDelay, func(ctx context.Context) (view, error) { return s.findLocatedView(ctx, tables, locate) }))
+	}
+	return OpenFirst(ctx, func(opened view) { opened.exporter.close() }, attempts...)
 }
 
 func openPrimary(ctx context.Context, dsn string, reportWait func(string), openView func(context.Context, *Snapshot) (view, error)) (_ *Snapshot, err error) {

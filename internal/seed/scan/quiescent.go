@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -60,24 +59,16 @@ SELECT pg_current_wal_insert_lsn()`
 //
 // By 1 the snapshot has every change through A, and by 2 none after B.
 func (s *Snapshot) findQuiescentView(ctx context.Context, tables []change.TableID, filterByLog LogFilter) (_ view, err error) {
-	var found view
-	if found.exporter, err = s.openSession(ctx, ""); err != nil {
-		return view{}, err
-	}
-	defer found.closeOnError(&err)
-	oids := strings.ReplaceAll("{"+strings.Trim(fmt.Sprint(tables), "[]")+"}", " ", ",")
-	var earlierWriters, systemID string
-	if err := found.exporter.queryRow(ctx, []any{&earlierWriters, &systemID, &found.history.DatabaseOID, &found.history.Timeline}, fmt.Sprintf(`
-		SELECT ARRAY(SELECT DISTINCT l.virtualtransaction `+writerLocksSQL+`)::text, (pg_control_system()).system_identifier::text,
-		       (SELECT oid FROM pg_database WHERE datname = current_database()), ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8`,
-		oids)); err != nil {
-		return view{}, fmt.Errorf("list the writers of the tables: %w", err)
-	}
-	signedID, err := strconv.ParseInt(systemID, 10, 64)
+	found, err := s.openOrdinaryView(ctx)
 	if err != nil {
 		return view{}, err
 	}
-	found.history.SystemID = uint64(signedID)
+	defer found.closeOnError(&err)
+	oids := formatOIDArray(tables)
+	earlierWriters, err := found.listWriters(ctx, oids)
+	if err != nil {
+		return view{}, err
+	}
 
 	for attemptCount := time.Duration(0); ; attemptCount++ {
 		var after change.Position
@@ -120,4 +111,33 @@ func (v *view) attemptSnapshot(ctx context.Context, sql string, tables []change.
 		return err
 	})
 	return after, err
+}
+
+// openOrdinaryView returns a view with its history, whose exporter is outside a transaction.
+func (s *Snapshot) openOrdinaryView(ctx context.Context) (_ view, err error) {
+	var opened view
+	if opened.exporter, err = s.openSession(ctx, ""); err != nil {
+		return view{}, err
+	}
+	defer opened.closeOnError(&err)
+	var systemID int64
+	if err := opened.exporter.queryRow(ctx, []any{&systemID, &opened.history.DatabaseOID, &opened.history.Timeline}, `
+		SELECT (pg_control_system()).system_identifier, (SELECT oid FROM pg_database WHERE datname = current_database()),
+		       ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8`); err != nil {
+		return view{}, fmt.Errorf("read the primary's history: %w", err)
+	}
+	opened.history.SystemID = uint64(systemID)
+	return opened, nil
+}
+
+// listWriters returns an array literal with the virtual ids of the transactions that can change the tables in the array literal oids.
+func (v *view) listWriters(ctx context.Context, oids string) (writers string, err error) {
+	if err := v.exporter.queryRow(ctx, []any{&writers}, fmt.Sprintf("SELECT ARRAY(SELECT DISTINCT l.virtualtransaction "+writerLocksSQL+")::text", oids)); err != nil {
+		return "", fmt.Errorf("list the writers of the tables: %w", err)
+	}
+	return writers, nil
+}
+
+func formatOIDArray(tables []change.TableID) string {
+	return strings.ReplaceAll("{"+strings.Trim(fmt.Sprint(tables), "[]")+"}", " ", ",")
 }

@@ -59,6 +59,8 @@ type logicalSource struct {
 	// catalog holds the schema changes through catalogEnd, so that a reconnection does not forget them.
 	catalog    *catalogHistory
 	catalogEnd progress
+	// adoptedAt is the result of the latest Initialize that took over a slot.
+	adoptedAt change.Position
 }
 
 type decodingFailure struct {
@@ -84,13 +86,18 @@ func (s *logicalSource) Initialize(ctx context.Context) (change.History, change.
 	defer primary.Close(conn)
 	session := primary.NewSession(s.config.PrimaryDSN)
 	defer session.Close()
-	err = session.Run(ctx, startTimeout, func(ctx context.Context, conn *pgx.Conn) error {
-		return primary.DropSlot(ctx, conn, s.config.SlotName)
+	var adoptedAt change.Position
+	err = session.Run(ctx, startTimeout, func(ctx context.Context, sqlConn *pgx.Conn) (err error) {
+		adoptedAt, err = s.adoptSlot(ctx, conn, sqlConn)
+		return err
 	})
 	if err != nil {
 		return change.History{}, 0, err
 	}
 	s.durable.Store(0)
+	if adoptedAt != 0 {
+		return lineage.History, adoptedAt, nil
+	}
 
 	notice := time.AfterFunc(slotCreationLogDelay, func() {
 		s.config.Logger.Info("slot creation waits for open write transactions on the primary to end; see pg_stat_activity and pg_prepared_xacts",

@@ -16,9 +16,9 @@ type bootstrap struct {
 	// The snapshot sees the ids that precede nextXID and are not in running.
 	nextXID uint32
 	running map[uint32]bool
-	// end is a position after the snapshot.
-	end      change.Position
-	deferred map[uint32][]*xlog.Record
+	// The catalogs' files are those of the snapshot from filesPosition on. end is a position after the snapshot.
+	filesPosition, end change.Position
+	deferred           map[uint32][]*xlog.Record
 }
 
 // newBootstrap returns the bootstrap for a snapshot with these 64-bit transaction ids.

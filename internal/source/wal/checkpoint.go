@@ -1,9 +1,11 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"slipstream/internal/change"
 	"slipstream/internal/source/wal/catalog"
@@ -16,12 +18,16 @@ const checkpointFileName = "wal-checkpoint"
 type checkpoint struct {
 	History change.History
 	Format  xlog.Format
-	// Position is the record boundary at which Catalog and Transactions were copied. The slot
-	// retains the WAL from here.
-	Position     change.Position
+	// Position is the record boundary at which Catalog and Transactions were copied.
+	Position change.Position
+	// ReplayFrom, unless it is 0, precedes every record of those of Transactions that have IsReplayed.
+	ReplayFrom change.Position
+	// Horizon, unless it is 0, is the last record before Position that lists the running transactions. The slot
+	// retains it, so that a decoder that has lost this file can prove where the open transactions begin.
+	Horizon      change.Position
 	Catalog      *catalog.State
 	Transactions []savedTransaction
-	// SettledAt is a position by which every one of Transactions that has rows had ended.
+	// SettledAt is a position by which every one of Transactions that has rows and is not replayed had ended.
 	SettledAt change.Position
 	// CompleteFrom is the position of the last commit that was delivered before SettledAt. Resuming
 	// delivers every later commit whole.
@@ -29,9 +35,25 @@ type checkpoint struct {
 }
 
 type savedTransaction struct {
-	XID                 uint32
-	Subtransactions     []xidGroup
-	IsPrepared, HasRows bool
+	XID                       uint32
+	Subtransactions           []xidGroup
+	IsPrepared, HasRows       bool
+	IsReplayed, PredatesSetup bool
+}
+
+// getStart returns the position from which resuming reads the WAL.
+func (c *checkpoint) getStart() change.Position { return cmp.Or(c.ReplayFrom, c.Position) }
+
+// getRetainedPosition returns the position from which the slot keeps the WAL.
+func (c *checkpoint) getRetainedPosition() change.Position {
+	return min(c.getStart(), cmp.Or(c.Horizon, c.Position))
+}
+
+func (c *checkpoint) getHeader() string {
+	if slices.ContainsFunc(c.Transactions, func(t savedTransaction) bool { return t.IsReplayed || t.PredatesSetup }) {
+		return replayStateHeader
+	}
+	return stateHeader
 }
 
 func (c *checkpoint) validate() error {

@@ -62,15 +62,18 @@ type checkpointer struct {
 	checkpoints  saver[*checkpoint]
 	resumePoints saver[*resumePoint]
 	pending      *checkpoint
+	// retainedPosition is what the slot is told. It never decreases, because the WAL before it may be gone.
+	retainedPosition atomic.Uint64
 	// needsResumePoint is set while the newest checkpoint is distant and no resume point covers it.
 	needsResumePoint bool
 }
 
-func newCheckpointer(s *physicalSource, history change.History, from *checkpoint, sink source.ResumableSink) *checkpointer {
+func newCheckpointer(s *physicalSource, history change.History, from *checkpoint, slotPosition change.Position, sink source.ResumableSink) *checkpointer {
 	c := &checkpointer{source: s, history: history, sink: sink}
 	c.checkpoints.path, c.checkpoints.taken = s.checkpointPath, make(chan *checkpoint, 1)
 	c.resumePoints.path, c.resumePoints.taken = s.resumePointPath, make(chan *resumePoint, 1)
 	c.checkpoints.savedPosition.Store(uint64(from.Position))
+	c.retainedPosition.Store(uint64(max(slotPosition, from.getRetainedPosition())))
 	return c
 }
 
@@ -121,7 +124,11 @@ func (c *checkpointer) saveCheckpoints(ctx context.Context, completeFrom change.
 			}
 		}
 		completeFrom = next.CompleteFrom
-		return c.checkpoints.save(next, next.Position)
+		cost, err := c.checkpoints.save(next, next.Position)
+		if err == nil {
+			c.retainedPosition.Store(max(c.retainedPosition.Load(), uint64(next.getRetainedPosition())))
+		}
+		return cost, err
 	})
 }
 

@@ -28,6 +28,12 @@ type transaction struct {
 	skipsRows bool
 	// delaysCheckpoint is set if it had rows before the pending checkpoint.
 	delaysCheckpoint bool
+	// isReplayed is set if its records before decoder.replayEnd are decoded.
+	isReplayed bool
+	// predatesSetup is set if it may have begun before the primary was set up, so that its DDL may not be captured.
+	predatesSetup bool
+	// hasCatalogChange is maintained only during the bootstrap.
+	hasCatalogChange bool
 
 	toast datum.TOASTBuffer
 	// speculative is an INSERT ... ON CONFLICT row that awaits confirmation, if its Op is set.
@@ -51,6 +57,10 @@ type decoder struct {
 	resumed map[uint32]bool
 	// bootstrap is set until a catalog that was read with a snapshot has caught up with position.
 	bootstrap *bootstrap
+	// The catalog and the transactions are already in the state at replayEnd.
+	replayEnd change.Position
+	// latestHorizon is the position of the latest record that lists the running transactions, or 0.
+	latestHorizon change.Position
 
 	transactions    map[uint32]*transaction
 	subtransactions subtransactionIndex
@@ -77,16 +87,17 @@ func newDecoder(from *checkpoint, assembler *source.Assembler, after change.Posi
 	}
 	d := &decoder{
 		format: from.Format, database: replayed.GetDatabaseOID(),
-		catalog: replayed, assembler: assembler, position: from.Position, after: after, resumed: resumed,
+		catalog: replayed, assembler: assembler, position: from.Position, after: after, resumed: resumed, latestHorizon: from.Horizon,
 		transactions: map[uint32]*transaction{}, subtransactions: subtransactionIndex{groups: map[uint32]*member{}},
 	}
 	for _, saved := range from.Transactions {
 		t := d.openTransaction(saved.XID)
-		t.isPrepared, t.hasRows, t.skipsRows = saved.IsPrepared, saved.HasRows, saved.HasRows
+		t.isPrepared, t.hasRows, t.skipsRows, t.predatesSetup = saved.IsPrepared, saved.HasRows, saved.HasRows, saved.PredatesSetup
 		for _, group := range saved.Subtransactions {
 			d.subtransactions.add(t, group)
 		}
 	}
+	d.startReplay(from)
 	return d, nil
 }
 
@@ -102,6 +113,9 @@ func (d *decoder) decode(records []xlog.Record, limit change.Position) ([]xlog.R
 }
 
 func (d *decoder) decodeRecord(record *xlog.Record) error {
+	if record.End <= d.replayEnd {
+		return d.replayRecord(record)
+	}
 	if record.TopXID != 0 {
 		d.subtransactions.add(d.openTransaction(record.TopXID), getGroup(record.XID))
 	}
@@ -112,6 +126,10 @@ func (d *decoder) decodeRecord(record *xlog.Record) error {
 		return d.decodeCompletion(record)
 	case xlog.ManagerXLOG:
 		return d.decodeServerRecord(record)
+	case xlog.ManagerStandby:
+		if _, found := record.FindRunningTransactions(); found {
+			d.latestHorizon = record.Start
+		}
 	case xlog.ManagerDatabase:
 		if tablespace, found := record.FindNewTablespace(d.database); found {
 			d.catalog.SetTablespace(tablespace)
@@ -124,6 +142,9 @@ func (d *decoder) decodeServerRecord(record *xlog.Record) error {
 	switch {
 	case record.DisablesLogicalLevel():
 		return fmt.Errorf("%w: the primary ran with a wal_level below logical from %s", change.ErrGap, record.Start)
+	case record.IsRestart() && d.bootstrap != nil:
+		// The wal_level can have been lower when a transaction that is still prepared wrote its rows.
+		return fmt.Errorf("%w: the primary restarted at %s", change.ErrGap, record.Start)
 	case record.IsRestart():
 		// A transaction that a crash ended has no abort record.
 		for _, xid := range slices.Sorted(maps.Keys(d.transactions)) {
@@ -153,11 +174,7 @@ func (d *decoder) decodeCompletion(record *xlog.Record) error {
 	if completion.Outcome == xlog.OutcomeNone {
 		return nil
 	}
-	t := d.findTransaction(completion.XID)
-	// The abort of a subtransaction that wrote no record of its own does not name its top level.
-	for index := 0; t == nil && index < completion.CountSubtransactions(); index++ {
-		t = d.findTransaction(completion.GetSubtransaction(index))
-	}
+	t := d.findCompletedTransaction()
 	var err error
 	switch {
 	case t == nil:
@@ -174,6 +191,16 @@ func (d *decoder) decodeCompletion(record *xlog.Record) error {
 		d.catalog.DropFile(locator)
 	}
 	return err
+}
+
+// findCompletedTransaction returns the top level that d.completion belongs to, or nil.
+func (d *decoder) findCompletedTransaction() *transaction {
+	t := d.findTransaction(d.completion.XID)
+	// The abort of a subtransaction that wrote no record of its own does not name its top level.
+	for index := 0; t == nil && index < d.completion.CountSubtransactions(); index++ {
+		t = d.findTransaction(d.completion.GetSubtransaction(index))
+	}
+	return t
 }
 
 func (d *decoder) commit(t *transaction, record *xlog.Record) error {
@@ -263,9 +290,11 @@ func (d *decoder) findTransactionsWithRows() map[uint32]bool {
 
 // copyState returns the catalog and the open transactions at d.position.
 func (d *decoder) copyState() *checkpoint {
-	state := &checkpoint{Format: d.format, Position: d.position, Catalog: d.catalog.GetState()}
+	state := &checkpoint{Format: d.format, Position: d.position, Horizon: d.latestHorizon, Catalog: d.catalog.GetState()}
 	for xid, t := range d.transactions {
-		state.Transactions = append(state.Transactions, savedTransaction{xid, t.listSubtransactions(), t.isPrepared, t.hasRows})
+		state.Transactions = append(state.Transactions, savedTransaction{
+			XID: xid, Subtransactions: t.listSubtransactions(), IsPrepared: t.isPrepared, HasRows: t.hasRows, PredatesSetup: t.predatesSetup,
+		})
 	}
 	return state
 }

@@ -81,6 +81,7 @@ func TestSlotAdvancesOnlyPastConfirmedAndEndedTransactions(t *testing.T) {
 	expectSlotBefore := func(position change.Position) {
 		t.Helper()
 		for deadline := time.Now().Add(2 * statusInterval); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			f.exec("CHECKPOINT")
 			f.catchUp()
 			if actual := f.getRestartPosition(); actual >= position {
 				t.Fatalf("the slot advanced to %s, expected a position before %s", actual, position)
@@ -99,7 +100,7 @@ func TestSlotAdvancesOnlyPastConfirmedAndEndedTransactions(t *testing.T) {
 	f.decoder.restart()
 	f.exec("COMMIT PREPARED 'held'")
 	f.expectIDs(1)
-	f.decoder.waitUntil("the slot advances", func() bool { return f.getRestartPosition() > afterPrepare })
+	f.waitForSlotToAdvance()
 }
 
 func TestGapsAndForeignHistories(t *testing.T) {
@@ -110,9 +111,8 @@ func TestGapsAndForeignHistories(t *testing.T) {
 	path, history := f.getSource().checkpointPath, f.decoder.history
 	oldCheckpoint, err := os.ReadFile(path)
 	requireNoError(t, err)
-	f.catchUp()
+	f.waitForSlotToAdvance()
 	f.waitForCheckpoint()
-	f.decoder.waitUntil("the slot advances", func() bool { return f.getRestartPosition() >= f.decoder.getPosition() })
 	f.decoder.stop()
 	position := f.decoder.getPosition()
 	f.exec("INSERT INTO items VALUES (1)")
@@ -128,7 +128,7 @@ func TestGapsAndForeignHistories(t *testing.T) {
 	requireNoError(t, err)
 	damaged := slices.Clone(current)
 	damaged[len(damaged)/2] ^= 1
-	for _, content := range [][]byte{oldCheckpoint, damaged, current[:len(current)-1], bytes.Replace(current, []byte(" 1\n"), []byte(" 2\n"), 1)} {
+	for _, content := range [][]byte{oldCheckpoint, damaged, current[:len(current)-1], bytes.Replace(current, []byte(" 1\n"), []byte(" 3\n"), 1)} {
 		requireNoError(t, os.WriteFile(path, content, 0o600))
 		f.expectRunError(history, position, change.ErrGap)
 	}
@@ -307,7 +307,7 @@ func TestInitializeOverlapsTransactions(t *testing.T) {
 		defer close(initialized)
 		initialized <- newFollower(t, f.newSource())
 	}()
-	waitForQuery("pg_stat_activity WHERE query LIKE 'SELECT pg_snapshot_xmin%'")
+	waitForQuery("pg_stat_activity WHERE query LIKE '%FROM pg_snapshot_xip(%running%' AND pid <> pg_backend_pid()")
 
 	pgtest.Exec(t, second, `BEGIN; INSERT INTO items VALUES (2); ALTER TABLE altered ADD note text DEFAULT 'x';
 		SAVEPOINT a; ALTER TABLE replaced RENAME id TO discarded; ROLLBACK TO a; SAVEPOINT b; ALTER TABLE altered RENAME note TO discarded`)

@@ -97,3 +97,5 @@ func (p *resumePoint) validate() error {
 	}
 	return p.Decoder.validate()
 }
+
+func (p *resumePoint) getHeader() string { return p.Decoder.getHeader() }

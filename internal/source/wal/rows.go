@@ -22,6 +22,9 @@ func (d *decoder) decodeHeap(record *xlog.Record) error {
 		return nil
 	}
 	if !heap.IsLogical {
+		if err := d.checkCatalogChange(record); err != nil {
+			return err
+		}
 		return d.replayCatalog(record)
 	}
 	t := d.openTransaction(record.XID)

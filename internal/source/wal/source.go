@@ -78,7 +78,7 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 	if err := live.lineage.CheckPosition(history, after); err != nil {
 		return err
 	}
-	from, flushed, err := s.findCheckpoint(ctx, live.lineage, after)
+	from, retained, err := s.findCheckpoint(ctx, live.lineage, after)
 	if err != nil {
 		return err
 	}
@@ -89,7 +89,7 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 	resumable, _ := sink.(source.ResumableSink)
 	var point *resumePoint
 	if resumable != nil {
-		point = s.findResumePoint(from, live.lineage.History, flushed, resumable)
+		point = s.findResumePoint(from, live.lineage.History, retained.end, resumable)
 	}
 	observer := &commitObserver{Sink: sink, lastCommit: after}
 	assembler := source.NewAssembler(observer)
@@ -97,8 +97,8 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 	if err != nil {
 		return err
 	}
-	checkpoints := newCheckpointer(s, live.lineage.History, from, resumable)
-	live.slot, live.retained = s.config.SlotName, &checkpoints.checkpoints.savedPosition
+	checkpoints := newCheckpointer(s, live.lineage.History, from, retained.start, resumable)
+	live.slot, live.retained = s.config.SlotName, &checkpoints.retainedPosition
 	if err := live.start(ctx, from.Format, d.position); err != nil {
 		return err
 	}
@@ -169,9 +169,11 @@ func (s *physicalSource) connect(ctx context.Context) (*stream, error) {
 	return &stream{conn: conn, lineage: lineage, timeout: s.streamTimeout}, nil
 }
 
+// retainedWAL is the WAL from the slot's position to the primary's flush position.
+type retainedWAL struct{ start, end change.Position }
+
 // findCheckpoint returns the saved checkpoint if it and the slot can deliver every commit after after.
-// It also returns the end of the primary's flushed WAL.
-func (s *physicalSource) findCheckpoint(ctx context.Context, lineage change.Lineage, after change.Position) (*checkpoint, change.Position, error) {
+func (s *physicalSource) findCheckpoint(ctx context.Context, lineage change.Lineage, after change.Position) (*checkpoint, retainedWAL, error) {
 	var flushedText string
 	var restartText *string
 	session := primary.NewSession(s.config.PrimaryDSN)
@@ -182,36 +184,36 @@ func (s *physicalSource) findCheckpoint(ctx context.Context, lineage change.Line
 			s.config.SlotName).Scan(&flushedText, &restartText)
 	})
 	if err != nil {
-		return nil, 0, fmt.Errorf("read replication slot %s: %w", s.config.SlotName, err)
+		return nil, retainedWAL{}, fmt.Errorf("read replication slot %s: %w", s.config.SlotName, err)
 	}
 	flushed, err := change.ParsePosition(flushedText)
 	if err != nil {
-		return nil, 0, err
+		return nil, retainedWAL{}, err
 	}
 	if after > flushed {
-		return nil, 0, fmt.Errorf("%w: the log ends at %s, but the primary's WAL ends at %s", change.ErrHistory, after, flushed)
+		return nil, retainedWAL{}, fmt.Errorf("%w: the log ends at %s, but the primary's WAL ends at %s", change.ErrHistory, after, flushed)
 	}
 	if restartText == nil {
-		return nil, 0, fmt.Errorf("%w: physical replication slot %s is missing or invalidated", change.ErrGap, s.config.SlotName)
+		return nil, retainedWAL{}, fmt.Errorf("%w: physical replication slot %s is missing or invalidated", change.ErrGap, s.config.SlotName)
 	}
 	restart, err := change.ParsePosition(*restartText)
 	if err != nil {
-		return nil, 0, err
+		return nil, retainedWAL{}, err
 	}
 	from, err := loadCheckpoint(s.checkpointPath)
 	switch {
 	case err != nil:
-		return nil, 0, err
+		return nil, retainedWAL{}, err
 	case from.CompleteFrom > after:
-		return nil, 0, fmt.Errorf("%w: the log ends at %s, but the WAL decoder's checkpoint is complete only from %s", change.ErrGap, after, from.CompleteFrom)
-	case restart > from.Position:
-		return nil, 0, fmt.Errorf("%w: replication slot %s retains the WAL from %s, but decoding resumes at %s; the relay's disk may be an old copy",
-			change.ErrGap, s.config.SlotName, restart, from.Position)
+		return nil, retainedWAL{}, fmt.Errorf("%w: the log ends at %s, but the WAL decoder's checkpoint is complete only from %s", change.ErrGap, after, from.CompleteFrom)
+	case restart > from.getStart():
+		return nil, retainedWAL{}, fmt.Errorf("%w: replication slot %s retains the WAL from %s, but decoding resumes at %s; the relay's disk may be an old copy",
+			change.ErrGap, s.config.SlotName, restart, from.getStart())
 	case from.SettledAt > flushed || lineage.CheckPosition(from.History, from.SettledAt) != nil:
-		return nil, 0, fmt.Errorf("%w: the WAL decoder's checkpoint at %s on timeline %d is not in the primary's history",
+		return nil, retainedWAL{}, fmt.Errorf("%w: the WAL decoder's checkpoint at %s on timeline %d is not in the primary's history",
 			change.ErrGap, from.SettledAt, from.History.Timeline)
 	}
-	return from, flushed, nil
+	return from, retainedWAL{restart, flushed}, nil
 }
 
 // findOpenTransactions reads the WAL from the checkpoint to after, and returns the transactions

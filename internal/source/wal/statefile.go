@@ -16,17 +16,22 @@ import (
 const (
 	// stateHeader names the file format and its version. A checksummed zstd frame with the gob
 	// encoding of a savedState follows it.
-	stateHeader  = "slipstream WAL checkpoint 1\n"
-	maxStateSize = 1 << 30
+	stateHeader = "slipstream WAL checkpoint 1\n"
+	// replayStateHeader marks a state that a reader of version 1 would misinterpret.
+	replayStateHeader = "slipstream WAL checkpoint 2\n"
+	maxStateSize      = 1 << 30
 )
 
 var errStateDamaged = errors.New("the file is unusable")
 
 // savedState is a pointer to a checkpoint or to a resume point.
-type savedState interface{ validate() error }
+type savedState interface {
+	validate() error
+	getHeader() string
+}
 
 func saveState(path string, state savedState) error {
-	encoded := bytes.NewBufferString(stateHeader)
+	encoded := bytes.NewBufferString(state.getHeader())
 	compressor, err := zstd.NewWriter(encoded, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<17))
 	if err != nil {
 		return err
@@ -55,7 +60,10 @@ func loadState(path string, state savedState) error {
 func parseState(encoded []byte, state savedState) error {
 	compressed, found := bytes.CutPrefix(encoded, []byte(stateHeader))
 	if !found {
-		return fmt.Errorf("it does not begin with %q", stateHeader)
+		compressed, found = bytes.CutPrefix(encoded, []byte(replayStateHeader))
+	}
+	if !found {
+		return fmt.Errorf("it begins with neither %q nor %q", stateHeader, replayStateHeader)
 	}
 	decompressor, err := zstd.NewReader(bytes.NewReader(compressed), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(1<<23))
 	if err != nil {

@@ -82,6 +82,12 @@ func (c *Catalog) FindTableByFile(top uint32, locator xlog.Locator) (*Table, err
 	return nil, fmt.Errorf("no relation has file number %d in tablespace %d", locator.Number, locator.Tablespace)
 }
 
+// IsUserFile reports whether the transaction top sees locator as the file of a relation that initdb did not create.
+func (c *Catalog) IsUserFile(top uint32, locator xlog.Locator) bool {
+	table, err := c.FindTableByFile(top, locator)
+	return err == nil && table.ID >= firstUserOID
+}
+
 // FindTableByOID returns a relation as the transaction top sees it.
 func (c *Catalog) FindTableByOID(top, oid uint32) (*Table, error) {
 	v := c.getView(top)

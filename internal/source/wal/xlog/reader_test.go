@@ -176,6 +176,7 @@ func FuzzRecord(f *testing.F) {
 			checkError(new(Transaction).Parse(record, testFormat))
 			record.DisablesLogicalLevel()
 			record.FindNewTablespace(0)
+			record.FindRunningTransactions()
 			for _, block := range record.Blocks {
 				page, err := block.RestoreImage()
 				checkError(err)

@@ -15,6 +15,7 @@ const (
 	ManagerXLOG        Manager = 0
 	ManagerTransaction Manager = 1
 	ManagerDatabase    Manager = 4
+	ManagerStandby     Manager = 8
 	ManagerHeap2       Manager = 9
 	ManagerHeap        Manager = 10
 )
@@ -90,7 +91,7 @@ func (r *Record) isRelevant() bool {
 	case ManagerHeap, ManagerHeap2:
 		return r.TopXID != 0 || r.changesRows()
 	}
-	return r.TopXID != 0
+	return r.TopXID != 0 || r.isRunningTransactions()
 }
 
 func (r *Record) newError(part string) error {
