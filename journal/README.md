@@ -34,6 +34,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Showing foreign keys](foreign-keys.md) |
 | Copies | [Seeding and table copies](seeding.md) |
 | | [A table's snapshot without a slot](copy-snapshot.md) |
+| | [A lost disk beside a long transaction](lost-disk.md) |
 | | [Comparing a replica with the primary at one position](verify.md) |
 | Reads | [Exporting up to 200 snapshots a second](snapshot-exporters.md) |
 | | [Keeping client SQL on the published snapshot](gateway-transactions.md) |

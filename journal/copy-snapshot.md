@@ -38,3 +38,4 @@ In one fault run with table rewrites (seed 4101: 8,000 bookings/s, eight 1M-row 
 
 A seed from the primary and `verify` still use a slot. They need all tables at one position, and a busy database has no moment without a commit in progress. A seed could leave the busy
 tables to later copies, but those would wait for a slot in turn. Only transaction IDs in the log would remove that wait.
+[Later](lost-disk.md), IDs in the relay's memory did.

@@ -163,7 +163,7 @@ Run 7006 had 386 such refusals. There, replicas refused reads for up to 15 s fro
 
 ### Empty disks wait for the rebill
 
-Still open. All violations of seed 7004 follow from waiting for the primary's open write transactions:
+[Fixed later](lost-disk.md). All violations of seed 7004 follow from waiting for the primary's open write transactions:
 
 - A relay with an empty disk starts a new log, and waited 69 and 91 s in two of three cases. Replicas used the other relay.
 - A replica lost its disk while both peers were restarting, so it chose the primary. It waited 53 s, although the peers were back within seconds, then copied for 21 s and caught up for 16 s. Trying the peers again during the wait would avoid that.

@@ -32,7 +32,7 @@ var idPattern = regexp.MustCompile(`^[0-9a-f]{12}$`)
 func (i identity) getSlotName() string { return primary.SlotPrefix + i.ID }
 
 // readIdentity returns the stored identity, or a new one. A new id is derived from the host name and
-// the data directory, so that a relay whose disk was emptied replaces its slot and does not abandon it.
+// the data directory, so that a relay whose disk was emptied takes over its slot and does not abandon it.
 func readIdentity(directory string, logger *slog.Logger) (identity, error) {
 	var stored identity
 	path := filepath.Join(directory, identityFileName)
