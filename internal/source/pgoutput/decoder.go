@@ -125,7 +125,7 @@ func (d *decoder) decodeBoundary(kind byte, input *cursor, lsn change.Position) 
 		d.state, d.top, d.impacts = stateInTransaction, input.readUint32(), nil
 		return input.checkEnd()
 	case messageStreamStart:
-		return d.decodeStreamStart(input)
+		return d.decodeStreamStart(input, lsn)
 	case messageStreamCommit:
 		return d.decodeCommit(input.readUint32(), input)
 	case messageStreamAbort:
@@ -143,7 +143,7 @@ func (d *decoder) decodeBoundary(kind byte, input *cursor, lsn change.Position) 
 	return fmt.Errorf("%w: unexpected %s", errProtocol, d.state)
 }
 
-func (d *decoder) decodeStreamStart(input *cursor) error {
+func (d *decoder) decodeStreamStart(input *cursor, lsn change.Position) error {
 	d.top = input.readUint32()
 	input.readByte() // first-segment flag
 	if err := input.checkEnd(); err != nil {
@@ -162,6 +162,7 @@ func (d *decoder) decodeStreamStart(input *cursor) error {
 	if d.chunkStream.orphaned {
 		return nil
 	}
+	d.snapshots.observeChunkStart(&d.chunkStream.snapshot, lsn)
 	return d.chunkStream.snapshot.checkStream()
 }
 

@@ -34,7 +34,8 @@ const (
 		CREATE TABLE t2 (id int PRIMARY KEY, amount int DEFAULT 1, state state DEFAULT 's0');
 		CREATE TABLE t3 (id int PRIMARY KEY, amount int DEFAULT 1, pairs pairs DEFAULT '{(1)}');
 		CREATE TABLE t4 (id int NOT NULL, amount int DEFAULT 1);
-		CREATE TABLE bulk (id int PRIMARY KEY)`
+		CREATE TABLE bulk (id int PRIMARY KEY); CREATE TABLE unpublished (id int);
+		CREATE TABLE toasted (id int PRIMARY KEY, body text DEFAULT repeat('x', 100000)); ALTER TABLE toasted ALTER body SET STORAGE EXTERNAL`
 	randomTableCount = 5
 )
 
@@ -149,6 +150,8 @@ func (w *randomWorkload) drawDDL() string {
 		"TRUNCATE {table}",
 		"CLUSTER t0 USING t0_pkey",
 		"ANALYZE {table}",
+		// Its invalidation messages exceed the server's memory limit, so its commit causes chunks.
+		"ALTER TABLE {table} DROP amount, ADD amount int DEFAULT {n}; DO $$ BEGIN FOR i IN 1..40 LOOP CREATE TEMP TABLE filler (note text); DROP TABLE filler; END LOOP; END $$",
 	}
 	w.nameCount++
 	return strings.NewReplacer("{table}", w.drawTable(), "{n}", strconv.Itoa(w.nameCount)).Replace(statements[w.random.IntN(len(statements))])
@@ -175,12 +178,12 @@ func (w *randomWorkload) runStep(s *randomSession) {
 	case choice < 7:
 		w.writeRows(s, w.drawTable(), updateSQL)
 	case choice < 10:
-		w.writeRows(s, "bulk", bulkInsertSQL)
+		w.writeBulk(s)
 	case choice < 13:
 		w.addSavepoint(s)
 		w.writeRows(s, w.drawTable(), insertSQL)
 	case choice < 16 && len(s.savepoints) > 0:
-		w.writeRows(s, "bulk", bulkInsertSQL)
+		w.writeBulk(s)
 		w.rollBackTo(s, w.random.IntN(len(s.savepoints)))
 		w.writeRows(s, w.drawTable(), insertSQL)
 	case choice == 16 && len(s.savepoints) == 0:
@@ -191,6 +194,18 @@ func (w *randomWorkload) runStep(s *randomSession) {
 		}
 	case choice > 16:
 		w.endTransaction(s, w.random.IntN(6) > 0)
+	}
+}
+
+// writeBulk makes the server send a chunk, which can end without a row, or spill changes to disk.
+func (w *randomWorkload) writeBulk(s *randomSession) {
+	switch w.random.IntN(6) {
+	case 0:
+		w.writeRows(s, "unpublished", bulkInsertSQL)
+	case 1:
+		w.writeRows(s, "toasted", insertSQL)
+	default:
+		w.writeRows(s, "bulk", bulkInsertSQL)
 	}
 }
 
@@ -254,7 +269,8 @@ func (w *randomWorkload) assertChangesMatch() {
 	actual = slices.DeleteFunc(actual, func(c change.Change) bool { return c.Op == change.OpSchema || c.Op == change.OpTruncate })
 	for index := range min(len(actual), len(w.expected)) {
 		if a, e := actual[index], w.expected[index]; a.Op != e.Op || a.Table != e.Table || a.Layout != e.Layout || !bytes.Equal(a.New, e.New) {
-			w.Fatalf("row change %d is %+v, expected %+v", index, a, e)
+			w.Fatalf("row change %d is %c of table %d with layout %d and row %.200x, expected %c of %d with %d and %.200x",
+				index, a.Op, a.Table, a.Layout, a.New, e.Op, e.Table, e.Layout, e.New)
 		}
 	}
 	if len(actual) != len(w.expected) {

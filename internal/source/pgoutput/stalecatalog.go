@@ -17,6 +17,8 @@ type snapshotState struct {
 	xid uint32
 	// missed holds the commits that the snapshot may lack.
 	missed catalogHistory
+	// suspected holds those that it lacks if the latest chunk was sent while the server decoded the last of them.
+	suspected catalogHistory
 	// unaffected holds the definitions that have been checked against missed.
 	unaffected map[*relation]bool
 	// hasSchemaChange is set by the stream's own DDL, which can make any table depend on a missed commit.
@@ -30,6 +32,8 @@ type chunkEnd struct {
 	lsn change.Position
 	// rowXID is the (sub)transaction of the row that was sent with that LSN, or 0 if there was none.
 	rowXID uint32
+	// nextStart is the LSN of the first change of the stream's next chunk, or 0 if that is not known.
+	nextStart change.Position
 }
 
 // snapshotTracker detects the streams whose catalog snapshot has missed a commit that they depend on.
@@ -42,8 +46,23 @@ type chunkEnd struct {
 type snapshotTracker struct {
 	primary primaryInspector
 	history *catalogHistory
-	// recentEnds holds the ends since the last commit, without repetitions of a stream and rowXID.
+	// recentEnds holds the ends that the next commit can have caused.
 	recentEnds []chunkEnd
+}
+
+// observeChunkStart uses that a chunk empties its stream's queue. So if the next one starts before a commit, the server
+// had not reached that commit. lsn is 0 if the server gives none.
+func (t *snapshotTracker) observeChunkStart(s *snapshotState, lsn change.Position) {
+	if s.suspected.latest != 0 && (lsn == 0 || lsn >= s.suspected.latest) {
+		s.addMissedCommits(&s.suspected, 0)
+	}
+	s.suspected = catalogHistory{}
+	t.recentEnds = slices.DeleteFunc(t.recentEnds, func(end chunkEnd) bool { return end.nextStart != 0 && end.nextStart < lsn })
+	for index := range t.recentEnds {
+		if end := &t.recentEnds[index]; end.snapshot == s && end.nextStart == 0 {
+			end.nextStart = lsn
+		}
+	}
 }
 
 func (t *snapshotTracker) observeChunkEnd(end chunkEnd) error {
@@ -51,10 +70,12 @@ func (t *snapshotTracker) observeChunkEnd(end chunkEnd) error {
 	if end.rowXID == end.snapshot.xid {
 		return nil
 	}
-	if !slices.ContainsFunc(t.recentEnds, func(other chunkEnd) bool { return other.snapshot == end.snapshot && other.rowXID == end.rowXID }) {
-		t.recentEnds = append(t.recentEnds, end)
+	t.recentEnds = append(t.recentEnds, end)
+	mayHaveMissed, err := t.mayHaveMissedCommit(end)
+	if mayHaveMissed {
+		end.snapshot.addMissedCommits(t.history, end.lsn)
 	}
-	return t.recordMissedCommits(end)
+	return err
 }
 
 // observeCommit also examines the chunks just before the commit. Queueing its snapshot can exceed the
@@ -69,28 +90,34 @@ func (t *snapshotTracker) observeCommit(commitLSN change.Position, impacts []sch
 		t.history.addImpact(commitLSN, impact)
 	}
 	for _, end := range ends {
-		if err := t.recordMissedCommits(end); err != nil {
+		if end.nextStart != 0 && end.nextStart < commitLSN {
+			continue
+		}
+		switch mayHaveMissed, err := t.mayHaveMissedCommit(end); {
+		case err != nil:
 			return err
+		case mayHaveMissed && end.nextStart == 0:
+			end.snapshot.suspected.addCommitsAfter(t.history, end.lsn)
+		case mayHaveMissed:
+			end.snapshot.addMissedCommits(t.history, end.lsn)
 		}
 	}
 	return nil
 }
 
-// recordMissedCommits notes the commits after end, unless its chunk was complete. One that ends with a row
-// is complete, unless the server stopped between two rows of one record of an aborted subtransaction.
-func (t *snapshotTracker) recordMissedCommits(end chunkEnd) error {
-	if end.lsn >= t.history.latest {
-		return nil
+// mayHaveMissedCommit reports whether a commit follows end, and the chunk can have been interrupted. One that ends
+// with a row is complete, unless the server stopped between two rows of one record of an aborted subtransaction.
+func (t *snapshotTracker) mayHaveMissedCommit(end chunkEnd) (bool, error) {
+	if end.lsn >= t.history.latest || end.rowXID == 0 {
+		return end.lsn < t.history.latest, nil
 	}
-	if end.rowXID != 0 {
-		aborted, err := t.primary.findAborted(slices.Values([]uint32{end.rowXID}))
-		if err != nil || !aborted[end.rowXID] {
-			return err
-		}
-	}
-	end.snapshot.missed.addCommitsAfter(t.history, end.lsn)
-	end.snapshot.unaffected = map[*relation]bool{}
-	return nil
+	aborted, err := t.primary.findAborted(slices.Values([]uint32{end.rowXID}))
+	return aborted[end.rowXID], err
+}
+
+func (s *snapshotState) addMissedCommits(history *catalogHistory, after change.Position) {
+	s.missed.addCommitsAfter(history, after)
+	s.unaffected = map[*relation]bool{}
 }
 
 // checkStream returns an error if any further change of the stream can be wrong or missing.

@@ -314,6 +314,21 @@ func TestStreamIsDecodedAgainOnlyIfItDependsOnMissedDDL(t *testing.T) {
 	h.assertTableMatches("items")
 }
 
+// The chunks of an unpublished table end without a row, as an interrupted chunk does.
+func TestStreamWithoutRollbackIsNotDecodedAgain(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, itemsDDL+"; CREATE TABLE keyless (id int)")
+	h.start()
+	large := h.server.Open(t)
+	pgtest.Exec(t, large, "BEGIN; COMMENT ON TABLE items IS 'own DDL';"+insertItems(1, 1)+"INSERT INTO keyless SELECT generate_series(1, 3000)")
+	h.exec("CREATE TABLE created (id int PRIMARY KEY)")
+	pgtest.Exec(t, large, "INSERT INTO created VALUES (1); COMMIT")
+	h.assertTableMatches("created")
+	if count := h.recorder.CountRecords(change.KindReset); count != 1 {
+		t.Errorf("%d connections, expected 1", count)
+	}
+}
+
 // A rolled-back version of a pg_class row is vacuumed, and the same transaction reuses its item pointer. Decoding then takes the
 // new version for as old as the discarded one, and finds two rows with one relfilenode (PostgreSQL's bug 19555).
 func TestRepeatedDecodingErrorIsAGap(t *testing.T) {
