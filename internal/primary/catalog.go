@@ -33,11 +33,25 @@ var catalogChecks = []struct {
 	{SeverityError, `
 		SELECT format('role %I cannot publish the %s tables of role %s', current_user, count(*), c.relowner::regrole),
 		       format('GRANT %s TO %I;', c.relowner::regrole, current_user)
-		` + userTablesSQL + ` AND NOT pg_has_role(c.relowner, 'USAGE') GROUP BY c.relowner`},
+		` + userTablesSQL + ` AND NOT pg_has_role(c.relowner, 'USAGE') AND NOT (SELECT rolsuper FROM pg_roles WHERE oid = c.relowner) GROUP BY c.relowner`},
+	// A managed service's own superuser owns the tables of extensions, and its role is never granted.
+	{SeverityWarning, `
+		SELECT format('role %I cannot publish the tables of the superuser %s, so reading them on a replica is an error: %s',
+		           current_user, c.relowner::regrole, string_agg(format('%I.%I', nspname, relname), ', ' ORDER BY nspname, relname)),
+		       'Give them another owner, or read them from the primary.'
+		` + userTablesSQL + ` AND NOT pg_has_role(c.relowner, 'USAGE') AND (SELECT rolsuper FROM pg_roles WHERE oid = c.relowner) GROUP BY c.relowner`},
 	{SeverityError, `
 		SELECT format('row-level security hides rows of table %s from role %I, so it cannot be copied', c.oid::regclass, current_user),
 		       format('ALTER ROLE %I BYPASSRLS;', current_user)
-		` + userTablesSQL + ` AND row_security_active(c.oid)`},
+		` + userTablesSQL + ` AND pg_has_role(c.relowner, 'USAGE') AND row_security_active(c.oid)`},
+	{SeverityWarning, `
+		SELECT format('role %I does not bypass row-level security, so seeds and verify fail once a table has FORCE ROW LEVEL SECURITY', current_user),
+		       format('ALTER ROLE %I BYPASSRLS;', current_user)
+		FROM pg_roles WHERE rolname = current_user AND NOT rolsuper AND NOT rolbypassrls`},
+	{SeverityWarning, `
+		SELECT format('role %I cannot read pg_authid, so the primary''s roles cannot log in to replicas', current_user),
+		       'Start replicas with --reader-password-file, and connect as slipstream_reader.'
+		WHERE NOT has_table_privilege('pg_authid', 'SELECT')`},
 	{SeverityError, `
 		SELECT format('schema slipstream exists and belongs to role %I, which could forge heartbeats', r.rolname),
 		       'ALTER SCHEMA slipstream RENAME TO another_name;'
@@ -97,6 +111,8 @@ func checkTables(ctx context.Context, conn *pgx.Conn, report *Report) error {
 	for _, table := range tables {
 		fix := "Change the table, or read it from the primary."
 		switch reason := strings.ToLower(table.Reason); {
+		case strings.Contains(reason, "not a member of its owner"):
+			continue // catalogChecks reports each owner once.
 		case strings.Contains(reason, "unlogged"):
 			fix = fmt.Sprintf("ALTER TABLE %s SET LOGGED;", table.Name)
 		case strings.Contains(reason, "generated"):

@@ -59,14 +59,18 @@ func TestPreflightReportsCatalog(t *testing.T) {
 	pgtest.Exec(t, conn, `
 		CREATE TABLE keyless (id int); CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE); CREATE UNLOGGED TABLE scratch (id int PRIMARY KEY);
 		CREATE TABLE secured (id int PRIMARY KEY); ALTER TABLE secured ENABLE ROW LEVEL SECURITY;
-		CREATE EXTENSION hstore; SELECT lo_create(0); CREATE PUBLICATION everything FOR ALL TABLES; CREATE ROLE ordinary LOGIN`)
+		CREATE EXTENSION hstore; SELECT lo_create(0); CREATE PUBLICATION everything FOR ALL TABLES; CREATE ROLE ordinary LOGIN;
+		CREATE ROLE app; ALTER TABLE keyless OWNER TO app;
+		ALTER TABLE secured OWNER TO ordinary, FORCE ROW LEVEL SECURITY`)
 	report := runPreflight(t, server.TCPDSN())
 	testsupport.RequireNoError(t, report.Err())
 	assertProblems(t, report, SeverityWarning, "ALTER TABLE public.keyless REPLICA IDENTITY FULL", "public.deferred",
 		"ALTER TABLE public.scratch SET LOGGED", "hstore", "large objects", "FOR ALL TABLES", "slipstream_dead")
 
 	assertProblems(t, runPreflight(t, server.TCPDSN()+"&user=ordinary"), SeverityError,
-		"SUPERUSER", "REPLICATION", "GRANT CREATE ON DATABASE", "GRANT postgres TO ordinary", "BYPASSRLS")
+		"SUPERUSER", "REPLICATION", "GRANT CREATE ON DATABASE", "GRANT app TO ordinary", "BYPASSRLS")
+	assertProblems(t, runPreflight(t, server.TCPDSN()+"&user=ordinary"), SeverityWarning,
+		"tables of the superuser postgres", "FORCE ROW LEVEL SECURITY", "pg_authid")
 
 	pgtest.Exec(t, conn, "CREATE SCHEMA slipstream AUTHORIZATION ordinary; CREATE PUBLICATION slipstream")
 	assertProblems(t, runPreflight(t, server.TCPDSN()), SeverityError, "belongs to role ordinary", "a publication named slipstream")

@@ -4,6 +4,10 @@ SELECT c.oid, CASE
     WHEN c.relkind = 'm' THEN 'materialized views are not replicated'
     WHEN c.relkind = 'f' THEN 'foreign tables are not replicated'
     WHEN c.relpersistence <> 'p' THEN 'it is unlogged'
+    -- Only a member of its owner can publish a table. One that is published stays so under another owner.
+    WHEN NOT pg_catalog.pg_has_role(publisher.role_name, c.relowner, 'USAGE') AND NOT EXISTS (
+        SELECT FROM pg_catalog.pg_publication_rel WHERE prrelid = c.oid AND prpubid = publisher.publication_oid OFFSET 0)
+        THEN format('Slipstream''s role %I on the primary is not a member of its owner %s', publisher.role_name, c.relowner::regrole)
     WHEN bad_column.reason IS NOT NULL THEN bad_column.reason
     WHEN c.relreplident = 'f' AND EXISTS (
         SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped OFFSET 0)
@@ -14,7 +18,9 @@ SELECT c.oid, CASE
     WHEN key.columns IS NULL THEN 'it has no primary key; add one, or set REPLICA IDENTITY FULL'
     ELSE key.reason END AS reason,
     CASE WHEN key.reason IS NULL THEN key.columns END AS key
-FROM pg_catalog.pg_class c
+FROM (SELECT min(oid), coalesce(pg_catalog.pg_get_userbyid(min(pubowner)), current_user) FROM pg_catalog.pg_publication WHERE pubname = 'slipstream')
+    publisher(publication_oid, role_name)
+CROSS JOIN pg_catalog.pg_class c
 LEFT JOIN LATERAL (
     SELECT k.columns, CASE
         WHEN NOT i.indimmediate THEN 'its primary key is deferrable'

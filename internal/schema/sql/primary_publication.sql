@@ -29,15 +29,21 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.execute_without_triggers(statement text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     replication_role text := current_setting('session_replication_role');
+    is_role_changed boolean := false;
 BEGIN
     -- The user's event triggers must not see the statement. The setting discards cached plans,
     -- so it is changed only if there are such triggers.
     IF EXISTS (SELECT FROM pg_event_trigger WHERE evtname NOT LIKE '0\_slipstream\_%' AND evtenabled = 'O') THEN
-        PERFORM set_config('session_replication_role', 'replica', true);
-        EXECUTE statement;
+        BEGIN
+            PERFORM set_config('session_replication_role', 'replica', true);
+            is_role_changed := true;
+        EXCEPTION WHEN insufficient_privilege THEN
+            NULL; -- A managed service can reserve the setting. The triggers then fire.
+        END;
+    END IF;
+    EXECUTE statement;
+    IF is_role_changed THEN
         PERFORM set_config('session_replication_role', replication_role, true);
-    ELSE
-        EXECUTE statement;
     END IF;
 END $$;
 

@@ -65,6 +65,13 @@ BEGIN
     IF state.ownership_hash <> ownership THEN
         entries := ARRAY(SELECT slipstream.describe_access_changes('refresh', '{relation,column,function,schema,type}', age(state.oldest_xid::xid)));
     END IF;
+    IF state.access_hash IS DISTINCT FROM (SELECT access_hash FROM slipstream.capture_state) THEN
+        -- A new membership lets this role publish the tables of another owner.
+        INSERT INTO slipstream.deferred_table SELECT table_oid FROM slipstream.check_eligibility(slipstream.filter_relations(ARRAY(
+            SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r'
+            EXCEPT SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = 'slipstream'), 'r'))
+        WHERE refusal IS NULL;
+    END IF;
     -- A request waits longer than deadlock_timeout, so the transaction must hold no lock that blocks writers.
     WITH taken AS (DELETE FROM slipstream.deferred_table WHERE cardinality(requested) = 0 RETURNING oid)
     SELECT slipstream.filter_relations(array_agg(oid), 'rmf') INTO deferred FROM taken;
