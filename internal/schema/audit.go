@@ -14,10 +14,13 @@ type auditedFields struct {
 	Source string
 	// Labels are the OIDs of all labels of an enum.
 	Labels []uint32
+	// ColumnNumbers are the attribute numbers of all columns of a relation, in ascending order.
+	ColumnNumbers []int64
 }
 
 // checkAudit compares the catalog rows that sql/primary_audit.sql has read with the stored descriptions. A difference
 // needs a seed and no repair, because the rows since the write may have been converted by the outdated definition.
+// An audit with isDeparsed has the names that the text of an altered function or policy uses.
 func (r *reconciler) checkAudit(ctx context.Context, audit *entry) error {
 	var entries []entry
 	if err := decodeJSON(audit.Definition["entries"], &entries); err != nil {
@@ -39,6 +42,8 @@ func (r *reconciler) checkAudit(ctx context.Context, audit *entry) error {
 		}
 		if isSame, err := r.matchesAudit(ctx, o, e.Definition); err != nil {
 			return err
+		} else if !isSame && audit.Definition["isDeparsed"] != nil {
+			return fmt.Errorf("%w: %s %q was altered while another transaction altered a function or policy that reads it", ErrReseed, o.objectKey, o.Name)
 		} else if !isSame {
 			return fmt.Errorf("%w: %s %q was changed on the primary without an event trigger, as by a direct write to a catalog", ErrReseed, o.objectKey, o.Name)
 		}
@@ -59,6 +64,10 @@ func (r *reconciler) matchesAudit(ctx context.Context, o *object, observed field
 	}
 	isSame := d.Name == o.Name && d.Schema == o.Schema && d.Sequence == o.Sequence && d.hasSameType(&o.columnDefinition) &&
 		d.RowSecurity == o.RowSecurity && d.ForceRowSecurity == o.ForceRowSecurity && (o.Member || strings.Contains(o.Create, audited.Source))
+	if isSame && audited.ColumnNumbers != nil {
+		columns, err := r.listChildren(ctx, o.OID, classColumn)
+		return slices.EqualFunc(columns, audited.ColumnNumbers, func(column *object, number int64) bool { return column.Sub == number }), err
+	}
 	if !isSame || audited.Labels == nil {
 		return isSame, nil
 	}

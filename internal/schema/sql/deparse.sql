@@ -40,11 +40,11 @@ BEGIN
                 'SERIALFUNC = ' || nullif(aggserialfn::text, '-'), 'DESERIALFUNC = ' || nullif(aggdeserialfn::text, '-'),
                 'PARALLEL = ' || CASE proparallel WHEN 's' THEN 'SAFE' WHEN 'r' THEN 'RESTRICTED' ELSE 'UNSAFE' END,
                 CASE aggkind WHEN 'h' THEN 'HYPOTHETICAL' END))
-            FROM pg_aggregate JOIN pg_proc p ON p.oid = aggfnoid WHERE p.oid = object_oid LIMIT 1);
+            FROM pg_aggregate JOIN pg_proc p ON p.oid = aggfnoid WHERE p.oid = object_oid);
     WHEN 'operator' THEN
         RETURN (SELECT format('CREATE OPERATOR %s.%s (%s)', oprnamespace::regnamespace, oprname, concat_ws(', ',
                 'FUNCTION = ' || oprcode::text, 'LEFTARG = ' || nullif(oprleft, 0)::regtype::text, 'RIGHTARG = ' || oprright::regtype::text))
-            FROM pg_operator WHERE oid = object_oid LIMIT 1);
+            FROM pg_operator WHERE oid = object_oid);
     WHEN 'collation' THEN
         -- The row goes through jsonb because the locale columns differ between major versions.
         RETURN (SELECT format('CREATE COLLATION %s (%s)', slipstream.get_object_name('pg_collation', c.oid), concat_ws(', ',
@@ -52,15 +52,15 @@ BEGIN
                 ELSE format('PROVIDER = %s, LOCALE = %L', CASE collprovider WHEN 'i' THEN 'icu' ELSE 'builtin' END,
                     coalesce(j ->> 'colllocale', j ->> 'colliculocale', j ->> 'collcollate')) END,
                 'RULES = ' || quote_literal(j ->> 'collicurules'), 'DETERMINISTIC = ' || collisdeterministic::text))
-            FROM pg_collation c, to_jsonb(c) j WHERE c.oid = object_oid LIMIT 1);
+            FROM pg_collation c, to_jsonb(c) j WHERE c.oid = object_oid);
     WHEN 'dictionary' THEN
         RETURN (SELECT format('CREATE TEXT SEARCH DICTIONARY %s (%s)', oid::regdictionary,
                 concat_ws(', ', 'TEMPLATE = ' || slipstream.get_object_name('pg_ts_template', dicttemplate), dictinitoption))
-            FROM pg_ts_dict WHERE oid = object_oid LIMIT 1);
+            FROM pg_ts_dict WHERE oid = object_oid);
     WHEN 'configuration' THEN
         RETURN (SELECT format('CREATE TEXT SEARCH CONFIGURATION %s (PARSER = %s)', oid::regconfig,
                 slipstream.get_object_name('pg_ts_parser', cfgparser))
-            FROM pg_ts_config WHERE oid = object_oid LIMIT 1);
+            FROM pg_ts_config WHERE oid = object_oid);
     END CASE;
 END $$;
 

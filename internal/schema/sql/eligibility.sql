@@ -43,7 +43,7 @@ LEFT JOIN LATERAL (
         JOIN pg_catalog.pg_opclass o ON o.oid = i.indclass[n]) k
     WHERE i.indrelid = c.oid AND i.indisvalid
       AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
-    LIMIT 1) key ON true
+    OFFSET 0) key ON true
 LEFT JOIN LATERAL (
     -- A type without a send function travels as text, which is impossible inside a container.
     WITH RECURSIVE used(column_name, type_oid, is_nested) AS (
@@ -73,5 +73,6 @@ LEFT JOIN LATERAL (
             THEN 'which a user-defined operator class sorts or groups'
         WHEN is_nested AND (t.typsend = 0 OR t.typreceive = 0) OR t.typsend <> 0 AND t.typreceive = 0
             THEN 'which has no binary format' END) p(problem)
-    WHERE problem IS NOT NULL ORDER BY 1 LIMIT 1) bad_column ON true
+    -- A value that cannot be decoded comes first: see is_comparison_refusal.
+    WHERE problem IS NOT NULL ORDER BY problem LIKE '%operator class%', 1 LIMIT 1) bad_column ON true
 WHERE c.oid = ANY ($1) AND c.relkind IN ('r', 'm', 'f')

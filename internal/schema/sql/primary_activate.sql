@@ -12,8 +12,8 @@ BEGIN
         FROM (SELECT 'FUNCTION ' || oid::regprocedure, proowner, coalesce(proacl, acldefault('f', proowner))
                 FROM pg_proc WHERE pronamespace = 'slipstream'::regnamespace
             UNION ALL SELECT 'TABLE ' || oid::regclass, relowner, relacl FROM pg_class
-                WHERE relnamespace = 'slipstream'::regnamespace AND relname IN ('schema_change', 'deferred_table', 'capture_state', 'type_change', 'pending_detach',
-                    'snapshot_request', 'snapshot_cascade')
+                WHERE relnamespace = 'slipstream'::regnamespace AND relname IN ('schema_change', 'deferred_table', 'capture_state', 'type_change',
+                    'commit_call', 'snapshot_request', 'snapshot_cascade')
         ) o(object, owner_oid, acl), aclexplode(acl) WHERE grantee <> owner_oid
     LOOP
         EXECUTE statement;

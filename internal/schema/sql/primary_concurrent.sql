@@ -1,36 +1,18 @@
 -- Commands with CONCURRENTLY commit a first transaction, long before ddl_command_end fires.
 
 -- The first transaction of DETACH PARTITION CONCURRENTLY hides the partition from its parent.
--- A row that is deleted from this table makes a trigger describe that when the transaction commits.
-CREATE TABLE IF NOT EXISTS slipstream.pending_detach (CHECK (slipstream.require_capture_role()));
-
 CREATE OR REPLACE FUNCTION slipstream.prepare_detach() RETURNS void LANGUAGE plpgsql /* fixed settings */ AS $$
-DECLARE
-    inserted tid;
 BEGIN
     IF current_query() ~* 'DETACH.*CONCURRENTLY' AND current_setting('transaction_read_only') = 'off' THEN
-        INSERT INTO slipstream.pending_detach DEFAULT VALUES RETURNING ctid INTO inserted;
-        DELETE FROM slipstream.pending_detach WHERE ctid = inserted;
+        PERFORM slipstream.schedule_commit_call('slipstream.capture_pending_detaches()', 0);
     END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.capture_pending_detach() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ AS $$
-BEGIN
-    PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY(
+CREATE OR REPLACE FUNCTION slipstream.capture_pending_detaches() RETURNS void LANGUAGE sql AS $$
+    SELECT slipstream.emit_payload(pg_current_snapshot(), ARRAY(
         SELECT slipstream.make_entry('drop', 'link', inhrelid, inhparent::bigint, inhparent, '{}')
-        FROM pg_inherits WHERE inhdetachpending AND slipstream.is_own(xmin)));
-    RETURN NULL;
-END $$;
-
-DO $$
-BEGIN
-    IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = 'slipstream.pending_detach'::pg_catalog.regclass) THEN
-        CREATE CONSTRAINT TRIGGER capture_pending_detach AFTER DELETE ON slipstream.pending_detach
-            DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION slipstream.capture_pending_detach();
-        -- Without a replica identity, a publication of all tables would make DELETE fail.
-        ALTER TABLE slipstream.pending_detach ENABLE ALWAYS TRIGGER capture_pending_detach, REPLICA IDENTITY FULL;
-    END IF;
-END $$;
+        FROM pg_inherits WHERE inhdetachpending AND slipstream.is_own(xmin)))
+$$;
 
 -- The first transaction of DROP INDEX CONCURRENTLY can remove a table's replica identity, and from
 -- then on UPDATE and DELETE fail while the table is published. The command must be the first to
@@ -91,10 +73,19 @@ BEGIN
 END $$;
 
 -- The timeout exceeds the default deadlock_timeout, after which a blocking autovacuum is canceled.
-CREATE OR REPLACE FUNCTION slipstream.unpublish_requested_table(table_oid oid) RETURNS SETOF jsonb
-LANGUAGE plpgsql SET lock_timeout = '1500ms' AS $$
+-- So the transaction must hold no lock that a user needs, and from its second table on it does not wait.
+CREATE OR REPLACE FUNCTION slipstream.unpublish_requested_tables(oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    timeout interval := '1500 ms';
+    table_oid oid;
 BEGIN
-    RETURN NEXT slipstream.defer_table(table_oid);
-EXCEPTION WHEN lock_not_available OR deadlock_detected OR insufficient_privilege THEN
-    RETURN;
+    FOREACH table_oid IN ARRAY oids LOOP
+        BEGIN
+            PERFORM slipstream.lock_table(table_oid, 'SHARE UPDATE EXCLUSIVE', timeout, 'queue');
+            RETURN NEXT slipstream.defer_table(table_oid);
+            timeout := '0';
+        EXCEPTION WHEN lock_not_available OR deadlock_detected OR insufficient_privilege THEN
+            NULL;
+        END;
+    END LOOP;
 END $$;

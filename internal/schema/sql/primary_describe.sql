@@ -23,7 +23,7 @@ BEGIN
         SELECT jsonb_build_object('class', CASE e.typrelid WHEN 0 THEN 'type' ELSE 'relation' END,
             'oid', coalesce(nullif(e.typrelid, 0), e.oid)::bigint, 'array', e.oid <> t.oid)
         FROM pg_type t JOIN pg_type e ON e.oid = CASE WHEN t.typtype = 'b' AND t.typelem <> 0 AND t.typlen = -1 THEN t.typelem ELSE t.oid END
-        WHERE t.oid = type_oid LIMIT 1), '{}');
+        WHERE t.oid = type_oid), '{}');
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.refer_to_collation(collation_oid oid) RETURNS jsonb LANGUAGE sql STABLE AS $$
@@ -59,11 +59,11 @@ BEGIN
             SELECT jsonb_build_object('partitionKey', pg_get_partkeydef(c.oid), 'expressions', pg_get_expr(partexprs, c.oid),
                 'hashesOIDs', partstrat = 'h' AND EXISTS (
                     SELECT FROM pg_opclass WHERE oid = ANY (partclass::oid[]) AND opcname = 'enum_ops'))
-            FROM pg_partitioned_table WHERE partrelid = c.oid LIMIT 1)
+            FROM pg_partitioned_table WHERE partrelid = c.oid)
         WHEN 'S' THEN (
             SELECT jsonb_build_object('parameters', format('AS %s INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s %sCYCLE',
                 seqtypid::regtype, seqincrement, seqmin, seqmax, seqstart, seqcache, CASE WHEN NOT seqcycle THEN 'NO ' END))
-            FROM pg_sequence s WHERE seqrelid = c.oid LIMIT 1)
+            FROM pg_sequence s WHERE seqrelid = c.oid)
         ELSE '{}' END)
     FROM pg_class c WHERE c.oid = ANY (oids) AND (NOT own_only OR slipstream.is_own(c.xmin));
 
@@ -78,14 +78,27 @@ BEGIN
         'missingValue', CASE WHEN own_only AND atthasmissing THEN attmissingval::text END,
         'privileges', slipstream.describe_privileges(attacl)))
     FROM pg_attribute a LEFT JOIN LATERAL (
-        SELECT oid, adbin FROM pg_attrdef WHERE atthasdef AND adrelid = attrelid AND adnum = attnum LIMIT 1) d ON true
+        SELECT oid, adbin FROM pg_attrdef WHERE atthasdef AND adrelid = attrelid AND adnum = attnum OFFSET 0) d ON true
     WHERE attrelid = ANY (oids) AND attnum > 0 AND NOT attisdropped AND (NOT own_only OR slipstream.is_own(a.xmin));
 
     RETURN QUERY
     SELECT slipstream.make_entry('set', 'link', inhrelid, inhparent::bigint, inhparent, jsonb_build_object('sequence', inhseqno,
-        'bound', (SELECT pg_get_expr(relpartbound, c.oid) FROM pg_class c WHERE c.oid = inhrelid LIMIT 1)))
+        'bound', (SELECT pg_get_expr(relpartbound, c.oid) FROM pg_class c WHERE c.oid = inhrelid)))
     FROM pg_inherits h WHERE inhrelid = ANY (oids) AND NOT inhdetachpending AND (NOT own_only OR slipstream.is_own(h.xmin));
 END $$;
+
+-- The names of a relation and its columns, and the numbers of those, as the catalog cache has them.
+CREATE OR REPLACE FUNCTION slipstream.describe_cached_names(relation_oid oid) RETURNS SETOF jsonb LANGUAGE sql STABLE AS $$
+    WITH RECURSIVE part(number, names) AS (
+        SELECT 0, (pg_identify_object_as_address('pg_class'::regclass, relation_oid, 0)).object_names
+        UNION ALL SELECT number + 1, (pg_identify_object_as_address('pg_class'::regclass, relation_oid, number + 1)).object_names
+            FROM part WHERE names IS NOT NULL),
+    live_column AS (SELECT number, names[3] AS name FROM part WHERE names[3] NOT LIKE '........pg.dropped.%')
+    SELECT slipstream.make_entry('observe', 'relation', relation_oid, 0, 0::oid, jsonb_build_object('name', names[2],
+        'schema', to_regnamespace(quote_ident(names[1]))::oid::bigint, 'columnNumbers', ARRAY(SELECT number FROM live_column ORDER BY 1)))
+    FROM part WHERE number = 0
+    UNION ALL SELECT slipstream.make_entry('observe', 'column', relation_oid, number, 0::oid, jsonb_build_object('name', name)) FROM live_column
+$$;
 
 -- All indexes and foreign keys of tables, and the list that lets the store find indexes and links that are gone.
 -- PostgreSQL replaces indexes and removes links without reporting them to an event trigger.
@@ -115,7 +128,7 @@ BEGIN
                 THEN (indkey::int2[])[0:indnkeyatts - 1] END,
             'identity', indisreplident,
             'constraint', (SELECT contype FROM pg_constraint WHERE conrelid = indrelid AND conindid = c.oid
-                AND contype IN ('p', 'u') AND NOT indisexclusion LIMIT 1)))
+                AND contype IN ('p', 'u') AND NOT indisexclusion)))
     FROM pg_index i JOIN pg_class c ON c.oid = indexrelid
     WHERE indrelid = ANY (oids) AND (indisvalid OR relkind = 'I');
 END $$;
@@ -185,9 +198,9 @@ BEGIN
             || jsonb_build_object('create', slipstream.get_create_statement(class, o.oid),
                 'member', is_member OR class = 'collation' AND schema_oid = 11, 'parameters', CASE class
                 WHEN 'operator' THEN (SELECT format('(%s) RETURNS %s', concat_ws(', ', nullif(oprleft, 0)::regtype, oprright::regtype), oprresult::regtype)
-                    FROM pg_operator WHERE oid = o.oid LIMIT 1)
+                    FROM pg_operator WHERE oid = o.oid)
                 WHEN 'configuration' THEN slipstream.get_mapping_statements(o.oid)
-                WHEN 'dictionary' THEN (SELECT dictinitoption FROM pg_ts_dict WHERE oid = o.oid LIMIT 1) END))
+                WHEN 'dictionary' THEN (SELECT dictinitoption FROM pg_ts_dict WHERE oid = o.oid) END))
         FROM (SELECT tableoid, xmin, oid, oprname, oprnamespace, oprowner FROM pg_operator WHERE class = 'operator' AND oprcode <> 0
             UNION ALL SELECT tableoid, xmin, oid, collname, collnamespace, collowner FROM pg_collation WHERE class = 'collation'
             UNION ALL SELECT tableoid, xmin, oid, dictname, dictnamespace, dictowner FROM pg_ts_dict WHERE class = 'dictionary'
@@ -210,7 +223,7 @@ BEGIN
         'extensionVersion', extversion, 'behavior', /* function behavior */))
     FROM pg_proc p LEFT JOIN LATERAL (
         SELECT extversion, p.xmin IN (d.xmin, e.xmin) AS is_from_script FROM pg_depend d JOIN pg_extension e ON e.oid = refobjid
-        WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e' LIMIT 1) e ON true
+        WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e' OFFSET 0) e ON true
     WHERE p.oid = ANY (oids) AND (p.oid < 16384 OR extversion IS NOT NULL) AND CASE WHEN own_only THEN slipstream.is_own(p.xmin)
         WHEN p.oid < 16384 THEN p.xmin::text::bigint > coalesce(initdb_xid, 2)
         ELSE NOT is_from_script END;

@@ -64,18 +64,25 @@ CREATE OR REPLACE FUNCTION slipstream.describe_replication(oids oid[]) RETURNS S
     FROM slipstream.check_eligibility(oids)
 $$;
 
--- A table may be published only while it has no writer, whose changes would be decoded in part. is_locked says that
--- this transaction excludes writers, and already blocks all that the lock of ALTER PUBLICATION does.
+-- A table may be published only while it has no writer, whose changes would be decoded in part. is_locked says that this transaction
+-- already blocks all that the lock of ALTER PUBLICATION does, and that it excludes writers if the table is to be published.
 CREATE OR REPLACE FUNCTION slipstream.inspect_publication(oids oid[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (WITH t AS MATERIALIZED (SELECT *, slipstream.is_published_in_snapshot(table_oid) AS was_published FROM slipstream.check_eligibility(oids)),
-        locked(oids) AS MATERIALIZED (SELECT slipstream.filter_locked_relations(ARRAY(SELECT table_oid FROM t WHERE was_published <> (refusal IS NULL)),
-            '{ShareRowExclusiveLock,ExclusiveLock,AccessExclusiveLock}'))
+        locked(oids) AS MATERIALIZED (SELECT ARRAY(SELECT unnest(slipstream.filter_locked_relations(array_agg(table_oid),
+                slipstream.list_covering_modes(CASE WHEN was_published THEN 'SHARE UPDATE EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END)))
+            FROM t WHERE was_published <> (refusal IS NULL) GROUP BY was_published))
         SELECT coalesce(jsonb_agg(to_jsonb(t) || jsonb_build_object('is_locked', table_oid = ANY (locked.oids)) ORDER BY table_oid), '[]') FROM t, locked);
 END $$;
 
--- Publishes or unpublishes each table, and describes the result. A lock that excludes writers would last until the user's
--- transaction ends and could deadlock one, so a table that lacks it stays unpublished until capture_untriggered has settled it.
+-- Whether a refusal of eligibility.sql leaves the table's key intact and its values decodable, so that it can stay published.
+CREATE OR REPLACE FUNCTION slipstream.is_comparison_refusal(refusal text) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
+    SELECT refusal ~ '^an implicit cast |operator class sorts or groups$'
+$$;
+
+-- Publishes or unpublishes each table, and describes the result. A lock that the command lacks would last until the user's
+-- transaction ends and could deadlock another, so capture_untriggered settles such a table, and replicas refuse it meanwhile.
+-- The exception is a table whose values a source could not decode, because this transaction can go on to write it.
 CREATE OR REPLACE FUNCTION slipstream.update_publication(oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
 DECLARE
     t record;
@@ -89,9 +96,12 @@ BEGIN
         mode := CASE WHEN published = t.was_published THEN 'observe' ELSE 'set' END;
         IF t.refusal IS NULL AND NOT published THEN
             INSERT INTO slipstream.deferred_table VALUES (t.table_oid);
+        ELSIF t.was_published AND NOT t.is_locked AND slipstream.is_comparison_refusal(t.refusal) THEN
+            INSERT INTO slipstream.deferred_table VALUES (t.table_oid);
+            mode := 'patch'; -- Another transaction can drop the table before this one commits.
         ELSIF t.was_published AND NOT published THEN
             IF NOT t.is_locked THEN
-                PERFORM slipstream.lock_table(t.table_oid, 'SHARE UPDATE EXCLUSIVE', '700 ms');
+                PERFORM slipstream.lock_table(t.table_oid, 'SHARE UPDATE EXCLUSIVE', '700 ms', 'poll');
                 CONTINUE WHEN NOT slipstream.is_published(t.table_oid); -- The lock's last holder has unpublished and described it.
             END IF;
             PERFORM slipstream.set_published(t.table_oid, false);

@@ -10,8 +10,8 @@ CREATE UNLOGGED TABLE IF NOT EXISTS slipstream.snapshot_request (id bigint PRIMA
 CREATE UNLOGGED TABLE IF NOT EXISTS slipstream.snapshot_cascade (
     id bigint REFERENCES slipstream.snapshot_request ON DELETE CASCADE CHECK (slipstream.require_capture_role()));
 
--- Deparsing waits for locks on tables that the command may not have locked. It has no NOWAIT, so this polls
--- with the shortest timeout (see primary_lock.sql). Only an attempt has it: the rest may wait for a catalog, as during VACUUM FULL.
+-- Retries function_call until it gets its locks, and releases them. lock_for_deparsing takes them without a wait. The 1 ms timeout
+-- is for those that it cannot take, and for catalogs, which VACUUM FULL locks. The code between two attempts has no handler for it.
 CREATE OR REPLACE FUNCTION slipstream.evaluate_call(function_call text) RETURNS jsonb LANGUAGE plpgsql STABLE SET lock_timeout = '700ms' AS $$
 DECLARE
     deadline timestamptz;
@@ -21,20 +21,16 @@ BEGIN
         BEGIN
             PERFORM set_config('lock_timeout', '1ms', true);
             EXECUTE format('SELECT to_jsonb(result) FROM %s result', function_call) INTO result;
+            RAISE SQLSTATE 'SS001'; -- Rolling back releases the locks.
+        EXCEPTION WHEN SQLSTATE 'SS001' THEN
             RETURN result;
-        EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+        WHEN lock_not_available OR deadlock_detected THEN
             deadline := coalesce(deadline, clock_timestamp() + interval '700 ms');
             IF clock_timestamp() >= deadline THEN
                 RAISE;
             END IF;
         END;
-        LOOP
-            PERFORM pg_sleep(0.01);
-            EXIT WHEN NOT slipstream.is_deadlock_check_due();
-            IF clock_timestamp() >= deadline THEN
-                RAISE lock_not_available USING MESSAGE = 'another transaction kept a table locked for 700 ms';
-            END IF;
-        END LOOP;
+        PERFORM pg_sleep(0.01);
     END LOOP;
 END $$;
 

@@ -29,6 +29,8 @@ DECLARE
     statements text;
     parts text[];
     table_oid oid;
+    blocking_tables oid[];
+    is_taking_command_lock boolean := false;
 BEGIN
     GET DIAGNOSTICS statements = PG_CONTEXT; -- It quotes the statements that functions are running.
     statements := concat(statements, ';', current_query());
@@ -40,11 +42,20 @@ BEGIN
         FROM regexp_split_to_table(statements, ';|\nSQL statement') statement
     LOOP
         table_oid := slipstream.resolve_relation(parts[1], user_search_path);
-        PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY(
-            SELECT slipstream.defer_table(oid::oid) FROM jsonb_array_elements_text(slipstream.read_catalogs(format(
-                'slipstream.list_blocking_tables(%L, %L, %L)', table_oid, upper(parts[3]) = 'EXPRESSION', parts[2] ~* 'GENERATED'))) oid));
+        blocking_tables := ARRAY(SELECT jsonb_array_elements_text(slipstream.read_catalogs(format(
+            'slipstream.list_blocking_tables(%L, %L, %L)', table_oid, upper(parts[3]) = 'EXPRESSION', parts[2] ~* 'GENERATED')))::oid);
+        -- The only ALTER TABLE of the text is this command. Taking its lock first avoids an upgrade from that of ALTER PUBLICATION.
+        IF cardinality(blocking_tables) > 0 AND statements !~* 'ALTER\s+TABLE.*ALTER\s+TABLE' AND has_table_privilege(table_oid, 'UPDATE') THEN
+            is_taking_command_lock := true;
+            EXECUTE format('LOCK TABLE %s %s', CASE upper(parts[3]) WHEN 'UNLOGGED' THEN 'ONLY' END, table_oid::regclass);
+            is_taking_command_lock := false;
+        END IF;
+        PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY(SELECT slipstream.defer_table(oid) FROM unnest(blocking_tables) oid));
     END LOOP;
 EXCEPTION WHEN OTHERS THEN
+    IF is_taking_command_lock AND sqlstate IN ('55P03', '40P01') THEN -- The command's own wait would have ended so.
+        RAISE;
+    END IF;
     RAISE LOG 'slipstream could not prepare for ALTER TABLE: %', sqlerrm;
 END $$;
 

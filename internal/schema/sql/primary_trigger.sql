@@ -41,18 +41,37 @@ END $$;
 -- ALTER INDEX does not lock the table, so only the new name is certain to hold until it commits. The table's indexes are
 -- observed in case REINDEX CONCURRENTLY has changed their OIDs, unless deparsing would have to wait for the table.
 CREATE OR REPLACE FUNCTION slipstream.capture_altered_indexes(indexes oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    tables oid[] := slipstream.filter_relations(ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = ANY (indexes)), 'rp');
 BEGIN
     BEGIN
-        IF NOT slipstream.is_deadlock_check_due() THEN
-            RETURN QUERY SELECT entry || jsonb_build_object('mode', 'observe', 'isUnlocked', (entry ->> 'oid')::oid <> ALL (indexes))
-            FROM unnest(ARRAY(SELECT slipstream.describe_indexes(
-                slipstream.filter_relations(ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = ANY (indexes)), 'rp')))) entry;
-        END IF;
+        PERFORM slipstream.lock_for_deparsing(tables);
+        RETURN QUERY SELECT entry || jsonb_build_object('mode', 'observe', 'isUnlocked', (entry ->> 'oid')::oid <> ALL (indexes))
+        FROM unnest(ARRAY(SELECT slipstream.describe_indexes(tables))) entry;
     EXCEPTION WHEN lock_not_available THEN
         NULL;
     END;
     RETURN QUERY SELECT slipstream.make_entry('patch', 'index', oid, 0, 0::oid, jsonb_build_object('name', relname))
     FROM pg_class WHERE oid = ANY (indexes) AND slipstream.is_own(xmin);
+END $$;
+
+-- Describes objects of which this transaction has written the row, but perhaps not the parsed SQL. Then it has no lock on the
+-- relations that the SQL reads, and another transaction can rename them before this one commits. So an audit entry has replicas
+-- check the names that deparsing has used. They are read from the catalog cache, as deparsing does, and not with the snapshot.
+CREATE OR REPLACE FUNCTION slipstream.capture_altered_objects(class text, oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    relations oid[] := ARRAY(SELECT DISTINCT parts[1]::oid FROM (
+            SELECT prosqlbody::text FROM pg_proc WHERE class = 'function' AND oid = ANY (oids) AND slipstream.is_own(xmin)
+            UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy WHERE class = 'policy' AND oid = ANY (oids) AND slipstream.is_own(xmin)
+        ) o(tree), regexp_matches(tree, ' :relid ([1-9]\d*) ', 'g') parts);
+BEGIN
+    PERFORM slipstream.lock_for_deparsing(relations || ARRAY(
+        SELECT polrelid FROM pg_policy WHERE class = 'policy' AND oid = ANY (oids) AND slipstream.is_own(xmin)));
+    RETURN QUERY SELECT slipstream.describe_objects(class, oids, true);
+    IF cardinality(relations) > 0 THEN
+        RETURN NEXT slipstream.make_entry('event', 'audit', 0::oid, 0, 0::oid, jsonb_build_object('isDeparsed', true,
+            'entries', ARRAY(SELECT slipstream.describe_cached_names(oid) FROM unnest(relations) oid)));
+    END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.capture_privileges(object_type text) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
@@ -66,8 +85,8 @@ BEGIN
     END IF;
     RETURN QUERY SELECT slipstream.describe_access_changes('patch', classes, 0);
     IF 'function' = ANY (classes) THEN
-        RETURN QUERY SELECT slipstream.describe_objects('function', ARRAY(SELECT oid FROM pg_proc
-            WHERE oid >= 16384 AND slipstream.is_own(xmin) AND slipstream.is_extension_member('pg_proc', oid)), true);
+        RETURN QUERY SELECT slipstream.capture_altered_objects('function', ARRAY(SELECT oid FROM pg_proc
+            WHERE oid >= 16384 AND slipstream.is_own(xmin) AND slipstream.is_extension_member('pg_proc', oid)));
     END IF;
 END $$;
 
@@ -109,7 +128,7 @@ BEGIN
         entries := ARRAY(SELECT slipstream.capture_privileges(object_type) FROM pg_event_trigger_ddl_commands() WHERE NOT in_extension);
     ELSIF tag = 'DROP OWNED' THEN
         entries := ARRAY(SELECT slipstream.capture_privileges('ANY')
-            UNION ALL SELECT slipstream.describe_objects('policy', ARRAY(SELECT oid FROM pg_policy), true));
+            UNION ALL SELECT slipstream.capture_altered_objects('policy', ARRAY(SELECT oid FROM pg_policy)));
     ELSIF tag = 'COMMENT' THEN
         entries := ARRAY(SELECT coalesce((SELECT slipstream.describe_comments(ARRAY[objid], objsubid)),
                 slipstream.make_entry('set', 'comment', objid, objsubid, objid, '{"text": null}'))
@@ -136,14 +155,16 @@ BEGIN
                 WHERE object_type = 'index' AND command_tag IN ('ALTER INDEX', 'ALTER TABLE') AND schema_name <> 'pg_temp');
         END IF;
         relations := ARRAY(SELECT CASE catalog
-                WHEN 'pg_class'::regclass THEN coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = o.oid LIMIT 1), o.oid)
-                WHEN 'pg_constraint'::regclass THEN (SELECT conrelid FROM pg_constraint WHERE oid = o.oid LIMIT 1)
-                ELSE (SELECT ev_class FROM pg_rewrite WHERE oid = o.oid LIMIT 1) END
+                WHEN 'pg_class'::regclass THEN coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = o.oid), o.oid)
+                WHEN 'pg_constraint'::regclass THEN (SELECT conrelid FROM pg_constraint WHERE oid = o.oid)
+                ELSE (SELECT ev_class FROM pg_rewrite WHERE oid = o.oid) END
             FROM unnest(catalogs, oids) o(catalog, oid)
             WHERE catalog IN ('pg_class'::regclass, 'pg_constraint'::regclass, 'pg_rewrite'::regclass) AND oid <> ALL (indexes));
         types := ARRAY(SELECT oid FROM unnest(catalogs, oids) o(catalog, oid) WHERE catalog = 'pg_type'::regclass);
-        entries := ARRAY(SELECT slipstream.describe_objects(class, array_agg(oid), true)
-            FROM unnest(catalogs, oids) o(catalog, oid), slipstream.get_class(catalog) class WHERE class <> 'relation' GROUP BY class);
+        entries := ARRAY(WITH touched(class, oids) AS (SELECT class, array_agg(oid)
+                FROM unnest(catalogs, oids) o(catalog, oid), slipstream.get_class(catalog) class WHERE class <> 'relation' GROUP BY class)
+            SELECT slipstream.describe_objects(class, t.oids, true) FROM touched t WHERE tag LIKE 'CREATE %'
+            UNION ALL SELECT slipstream.capture_altered_objects(class, t.oids) FROM touched t WHERE tag NOT LIKE 'CREATE %');
         IF tag ~ ' (FUNCTION|PROCEDURE|ROUTINE)$' THEN
             entries := entries || ARRAY(SELECT slipstream.describe_rewritten_builtins(oids, true));
         END IF;
@@ -179,6 +200,7 @@ CREATE OR REPLACE FUNCTION slipstream.inspect_relations(relations oid[], types o
 BEGIN
     SELECT * INTO enums, type_users FROM slipstream.find_type_changes(relations, types);
     IF cardinality(relations) > 0 THEN
+        PERFORM slipstream.lock_for_deparsing(slipstream.filter_relations(relations, 'rp'));
         entries := ARRAY(SELECT slipstream.describe_relations(relations, true)
             UNION ALL SELECT slipstream.describe_indexes(slipstream.filter_relations(relations, 'rpf')));
         tables := slipstream.filter_relations(relations || type_users, 'rmf');
@@ -218,7 +240,9 @@ BEGIN
         IF cardinality(rechecked_tables) > 0 THEN
             entries := entries || ARRAY(SELECT slipstream.update_publication(rechecked_tables));
         END IF;
-        PERFORM slipstream.emit_payload(snapshot, entries);
+        PERFORM slipstream.emit_payload(snapshot, ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' <> 'audit'));
+        -- These must hold at the commit, so their snapshot includes every transaction.
+        PERFORM slipstream.emit_payload('9223372036854775807:9223372036854775807:', ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' = 'audit'));
     EXCEPTION WHEN OTHERS THEN
         RAISE LOG 'slipstream could not capture %: %', tg_tag, sqlerrm;
         BEGIN
@@ -237,7 +261,11 @@ BEGIN
         END;
         FOREACH table_oid IN ARRAY coalesce(relations, '{}') LOOP
             BEGIN
-                PERFORM slipstream.defer_table(table_oid);
+                IF slipstream.filter_locked_relations(ARRAY[table_oid], slipstream.list_covering_modes('SHARE UPDATE EXCLUSIVE')) <> '{}' THEN
+                    PERFORM slipstream.defer_table(table_oid);
+                ELSE -- The command cannot have removed its key.
+                    INSERT INTO slipstream.deferred_table VALUES (table_oid);
+                END IF;
             EXCEPTION WHEN OTHERS THEN
                 RAISE LOG 'slipstream could not unpublish table %: %', table_oid::regclass, sqlerrm;
             END;

@@ -4,6 +4,8 @@
 -- those tables' writers. Replicas copy a table again if its writers do not finish in time,
 -- or if the table uses the enum and this transaction could not see that (label.go).
 
+-- It has no rows. A transaction that changes a type locks it, which tells a table copy to wait (internal/seed/scan/quiescent.go).
+-- A relay of an earlier release needs the columns.
 CREATE TABLE IF NOT EXISTS slipstream.type_change (tables oid[] NOT NULL CHECK (slipstream.require_capture_role()), enums oid[] NOT NULL);
 
 -- The tables with a column that contains one of the types.
@@ -13,7 +15,7 @@ BEGIN
         WITH RECURSIVE containing(type_oid, relation_oid) AS (
             SELECT unnest(types), 0::oid
             UNION
-            SELECT CASE classid WHEN 'pg_type'::regclass THEN objid ELSE (SELECT reltype FROM pg_class WHERE oid = objid LIMIT 1) END,
+            SELECT CASE classid WHEN 'pg_type'::regclass THEN objid ELSE (SELECT reltype FROM pg_class WHERE oid = objid) END,
                    CASE classid WHEN 'pg_class'::regclass THEN objid ELSE 0::oid END
             FROM containing, LATERAL (SELECT * FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = type_oid OFFSET 0) d
             WHERE classid = 'pg_type'::regclass OR classid = 'pg_class'::regclass AND objsubid > 0)
@@ -36,17 +38,14 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.schedule_wait_for_type_users(tables oid[], enums oid[]) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    inserted tid;
 BEGIN
     IF cardinality(tables || enums) > 0 THEN
-        INSERT INTO slipstream.type_change VALUES (tables, enums) RETURNING ctid INTO inserted;
-        DELETE FROM slipstream.type_change WHERE ctid = inserted;
+        LOCK TABLE slipstream.type_change IN ROW EXCLUSIVE MODE;
+        PERFORM slipstream.schedule_commit_call(format('slipstream.lock_type_users(%L, %L)', tables, enums), 0);
     END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.wait_for_type_users() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '100ms' AS $$
+CREATE OR REPLACE FUNCTION slipstream.lock_type_users(known_tables oid[], enums oid[]) RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
 DECLARE
     deadline timestamptz := clock_timestamp() + interval '300 ms';
     table_oid oid;
@@ -54,29 +53,17 @@ DECLARE
     entries jsonb[];
 BEGIN
     tables := ARRAY(SELECT jsonb_array_elements_text(slipstream.read_catalogs(
-        format('slipstream.filter_relations(%L::oid[] || slipstream.find_type_users(%L), ''r'')', OLD.tables, OLD.enums)))::oid);
+        format('slipstream.filter_relations(%L::oid[] || slipstream.find_type_users(%L), ''r'')', known_tables, enums)))::oid);
     entries := ARRAY(SELECT slipstream.make_entry('event', 'relabel', oid, 0, 0::oid, jsonb_build_object('tables', tables::bigint[]))
-        FROM unnest(OLD.enums) oid);
+        FROM unnest(enums) oid);
     FOREACH table_oid IN ARRAY tables LOOP
         BEGIN
-            PERFORM slipstream.lock_table(table_oid, 'SHARE', CASE WHEN clock_timestamp() > deadline THEN interval '0' ELSE '100 ms' END);
+            PERFORM slipstream.lock_table(table_oid, 'SHARE', CASE WHEN clock_timestamp() > deadline THEN interval '0' ELSE '100 ms' END, 'queue if safe');
         EXCEPTION WHEN OTHERS THEN
             entries := entries || slipstream.make_entry('event', 'busy', table_oid, 0, 0::oid, '{}');
         END;
     END LOOP;
     PERFORM slipstream.emit_payload(pg_current_snapshot(), entries);
-    RETURN NULL;
 EXCEPTION WHEN OTHERS THEN
     PERFORM slipstream.emit_payload(pg_current_snapshot(), '{}', 'the writers of a changed type: ' || sqlerrm);
-    RETURN NULL;
-END $$;
-
-DO $$
-BEGIN
-    IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = 'slipstream.type_change'::pg_catalog.regclass) THEN
-        CREATE CONSTRAINT TRIGGER wait_for_type_users AFTER DELETE ON slipstream.type_change
-            DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION slipstream.wait_for_type_users();
-        -- Without a replica identity, a publication of all tables would make DELETE fail.
-        ALTER TABLE slipstream.type_change ENABLE ALWAYS TRIGGER wait_for_type_users, REPLICA IDENTITY FULL;
-    END IF;
 END $$;

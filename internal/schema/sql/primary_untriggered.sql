@@ -45,6 +45,7 @@ DECLARE
     entries jsonb[] := '{}';
     deferred oid[];
     requested oid[] := slipstream.list_unpublish_requests();
+    wait_method text := 'queue';
 BEGIN
     SELECT * INTO state FROM slipstream.capture_state;
     IF state.access_hash = encode(sha256(convert_to(ARRAY(SELECT slipstream.describe_access())::text, getdatabaseencoding())), 'hex')
@@ -83,16 +84,17 @@ BEGIN
             IF slipstream.filter_relations(deferred[n:n], 'r') <> '{}' THEN
                 -- One lock suffices for update_publication. An upgrade could deadlock with another transaction's upgrade.
                 PERFORM slipstream.lock_table(table_oid, CASE WHEN (refusal IS NULL) = slipstream.is_published(table_oid) THEN 'ACCESS SHARE'
-                    WHEN refusal IS NULL THEN 'SHARE ROW EXCLUSIVE' ELSE 'SHARE UPDATE EXCLUSIVE' END, '100 ms')
+                    WHEN refusal IS NULL THEN 'SHARE ROW EXCLUSIVE' ELSE 'SHARE UPDATE EXCLUSIVE' END, '100 ms', wait_method)
                 FROM slipstream.check_eligibility(deferred[n:n]);
             END IF;
             entries := entries || ARRAY(SELECT slipstream.describe_indexes(slipstream.filter_relations(deferred[n:n], 'r'))
                 UNION ALL SELECT slipstream.update_publication(deferred[n:n]));
+            wait_method := 'poll'; -- Users can now wait for this transaction.
         EXCEPTION WHEN lock_not_available OR deadlock_detected OR undefined_table OR syntax_error OR insufficient_privilege THEN
             -- A table that has just been dropped has its OID as its name, which is the syntax error.
             INSERT INTO slipstream.deferred_table VALUES (deferred[n]);
         END;
     END LOOP;
-    entries := entries || ARRAY(SELECT slipstream.unpublish_requested_table(oid) FROM unnest(requested) oid);
+    entries := entries || ARRAY(SELECT slipstream.unpublish_requested_tables(requested));
     PERFORM slipstream.emit_payload(snapshot, access || entries);
 END $$;

@@ -25,7 +25,7 @@ const (
 type LogFilter func(ctx context.Context, history change.History, after, through change.Position, tables []change.TableID) ([]change.TableID, error)
 
 // writerLocksSQL selects the locks l under which a transaction can change the tables t in the array %[1]s.
-// Each is held until the commit is visible. A change of a type locks no table, but writes slipstream.type_change.
+// Each is held until the commit is visible. A change of a type locks no table but slipstream.type_change.
 const writerLocksSQL = `
 FROM unnest('%[1]s'::oid[]) t(oid) JOIN pg_locks l ON l.relation IN (t.oid, 'slipstream.type_change'::regclass)
 WHERE l.locktype = 'relation' AND l.granted AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())

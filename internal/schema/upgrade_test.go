@@ -1,0 +1,62 @@
+package schema
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"os"
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
+)
+
+// Each file in testdata is the InstallSQL of a release.
+func TestReleasedCaptureIsUpgraded(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"install_before_read_catalogs", "install_before_commit_call"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			compressed, err := os.ReadFile("testdata/" + name + ".sql.gz")
+			testsupport.RequireNoError(t, err)
+			reader, err := gzip.NewReader(bytes.NewReader(compressed))
+			testsupport.RequireNoError(t, err)
+			releasedSQL, err := io.ReadAll(reader)
+			testsupport.RequireNoError(t, err)
+			checkUpgrade(t, string(releasedSQL))
+		})
+	}
+}
+
+func checkUpgrade(t *testing.T, releasedSQL string) {
+	p := startPrimary(t, "")
+	p.exec(UninstallSQL() + releasedSQL)
+	p.exec("SELECT pg_drop_replication_slot('test')")
+	p.exec("SELECT pg_create_logical_replication_slot('test', 'pgoutput')")
+	p.seed(p.primary)
+
+	const create, rename = "CREATE TABLE u (id int PRIMARY KEY, a int)", "ALTER TABLE u RENAME a TO b; INSERT INTO u VALUES (1, 1)"
+	p.checkInterleaving("before_upgrade", interleaving{"BEGIN", create + "; REINDEX TABLE u", rename + "; ALTER INDEX by_a RENAME TO renamed"})
+	// The user's session has run the released functions, and its snapshot precedes the upgrade.
+	user := p.primaryServer.Open(t)
+	pgtest.Exec(t, user, "CREATE TABLE earlier (id int PRIMARY KEY)")
+	pgtest.Exec(t, user, beginOldSnapshot)
+	// This transaction has an event of the released deferred trigger.
+	renamer := p.primaryServer.Open(t)
+	pgtest.Exec(t, renamer, "CREATE TYPE e AS ENUM ('a'); CREATE TABLE labeled (v e PRIMARY KEY); INSERT INTO labeled VALUES ('a')")
+	pgtest.Exec(t, renamer, "BEGIN; ALTER TYPE e RENAME VALUE 'a' TO 'b'")
+	p.exec(create + ";" + InstallSQL())
+	pgtest.Exec(t, renamer, "COMMIT")
+	pgtest.Exec(t, user, rename+"; ALTER TYPE e RENAME VALUE 'b' TO 'c'; COMMIT")
+	p.checkInterleaving("after_upgrade", interleaving{beginOldSnapshot, create, rename})
+
+	// A relay of the release installs its own script when it restarts.
+	p.exec(releasedSQL)
+	p.exec("ALTER TYPE e RENAME VALUE 'c' TO 'd'")
+	p.checkInterleaving("after_downgrade", interleaving{"BEGIN", create, rename})
+	p.exec("BEGIN ISOLATION LEVEL REPEATABLE READ;" + InstallSQL() + "COMMIT")
+	p.checkInterleaving("after_second_upgrade", interleaving{beginOldSnapshot, create, rename})
+
+	p.exec(UninstallSQL())
+	p.exec("DROP TABLE slipstream.heartbeat; DROP SCHEMA slipstream RESTRICT")
+}
