@@ -246,7 +246,7 @@ func TestKeyTypesUnderStress(t *testing.T) {
 	t.Parallel()
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
 		c := clustertest.Start(t, clustertest.Options{
-			Source: source, Fixture: buildKeyedFixture(), RelayCount: 2, ReplicaCount: 2, ConfigureNode: useDefaultWALSettings,
+			Source: source, Fixture: buildKeyedFixture(), RelayCount: 2, ReplicaCount: 2, StoreSettings: frequentVacuumSettings,
 			PrimarySettings: map[string]string{"deadlock_timeout": "20ms"},
 		})
 		var repeaters []*repeater

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"slipstream/internal/admin"
-	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/operator"
 	"slipstream/internal/postgres/pgtest"
@@ -46,17 +45,15 @@ func getStressDuration(t *testing.T) time.Duration {
 	return duration
 }
 
-// useDefaultWALSettings gives a store the WAL segments and checkpoints that it has outside tests.
-func useDefaultWALSettings(config *cluster.NodeConfig) {
-	config.StoreSettings = map[string]string{"shared_buffers": "64MB", "autovacuum_naptime": "2s"}
-}
+// frequentVacuumSettings make a store's autovacuum run during a test.
+var frequentVacuumSettings = map[string]string{"autovacuum_naptime": "2s"}
 
 // TestCopiesUnderStress runs for SLIPSTREAM_STRESS_DURATION.
 func TestCopiesUnderStress(t *testing.T) {
 	duration := getStressDuration(t)
 	t.Parallel()
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
-		c := clustertest.Start(t, clustertest.Options{Source: source, ReplicaCount: 2, ConfigureNode: useDefaultWALSettings, Fixture: accountFixture + `
+		c := clustertest.Start(t, clustertest.Options{Source: source, ReplicaCount: 2, StoreSettings: frequentVacuumSettings, Fixture: accountFixture + `
 			CREATE SCHEMA blue; CREATE SCHEMA green; CREATE SEQUENCE event_id;
 			CREATE TABLE blue.event (id bigint DEFAULT nextval('event_id') CONSTRAINT blue_key PRIMARY KEY, note text);
 			CREATE TABLE green.event (id bigint DEFAULT nextval('event_id') CONSTRAINT green_key PRIMARY KEY, note text);

@@ -7,25 +7,42 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
+
+	"slipstream/internal/testsupport"
 )
 
 // BuildExecutable returns the path of the slipstream program, built from the module under test.
 // It has the race detector if the test does.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
-	path, err := buildOnce()
-	if err != nil {
-		t.Fatal(err)
+	if !isRaceEnabled {
+		return BuildStaticExecutable(t)
 	}
+	path, err := buildRaceOnce()
+	testsupport.RequireNoError(t, err)
 	return path
 }
 
-// buildOnce builds into the module's bin directory, so that the test processes of all packages share one link step.
-var buildOnce = sync.OnceValues(func() (string, error) {
+// BuildStaticExecutable builds the program without cgo, as a release does, and so without the race detector.
+func BuildStaticExecutable(t testing.TB) string {
+	t.Helper()
+	path, err := buildStaticOnce()
+	testsupport.RequireNoError(t, err)
+	return path
+}
+
+var (
+	buildRaceOnce   = sync.OnceValues(func() (string, error) { return buildProgram("test-race", "CGO_ENABLED=1", "-race") })
+	buildStaticOnce = sync.OnceValues(func() (string, error) { return buildProgram("test", "CGO_ENABLED=0") })
+)
+
+// buildProgram builds into the module's bin directory, so that the test processes of all packages share one link step.
+func buildProgram(directoryName, environmentVariable string, flags ...string) (string, error) {
 	output, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env GOMOD: %w", err)
@@ -35,12 +52,7 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 
-	outputDirectory := filepath.Join(moduleDirectory, "bin", "test")
-	arguments := []string{"build", "-buildvcs=false"}
-	if isRaceEnabled {
-		outputDirectory += "-race"
-		arguments = append(arguments, "-race")
-	}
+	outputDirectory := filepath.Join(moduleDirectory, "bin", directoryName)
 	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
 		return "", err
 	}
@@ -54,13 +66,13 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	}
 
 	path := filepath.Join(outputDirectory, "slipstream")
-	command := exec.Command("go", append(arguments, "-o", path, "./cmd/slipstream")...)
-	command.Dir = moduleDirectory
+	command := exec.Command("go", slices.Concat([]string{"build", "-buildvcs=false", "-o", path}, flags, []string{"./cmd/slipstream"})...)
+	command.Dir, command.Env = moduleDirectory, append(os.Environ(), environmentVariable)
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build cmd/slipstream: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}
 
 // visitSources makes every file under directory an input of go test's result cache, which does not see what a child process reads.
 func visitSources(directory string) error {

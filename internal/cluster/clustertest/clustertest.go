@@ -43,6 +43,8 @@ type Options struct {
 	ReplicaArguments []string
 	// ConfigureNode may change a node's configuration before its first start.
 	ConfigureNode func(*cluster.NodeConfig)
+	// Executable defaults to the result of BuildExecutable.
+	Executable string
 	// SkipReadyWait makes Start return as soon as the processes exist.
 	SkipReadyWait bool
 }
@@ -65,10 +67,18 @@ func ForEachSource(t *testing.T, test func(t *testing.T, source string)) {
 	}
 }
 
-// GetSmallSettings returns server parameters that let many servers share a small machine, overridden by settings.
+// GetSmallSettings returns the memory parameters that let many servers share a small machine, overridden by settings.
+// It must not size the WAL: a store would then not get its default segments and checkpoints.
 func GetSmallSettings(settings map[string]string) map[string]string {
-	merged := map[string]string{"shared_buffers": "64MB", "wal_buffers": "4MB", "maintenance_work_mem": "64MB", "max_wal_size": "512MB", "min_wal_size": "32MB"}
+	merged := map[string]string{"shared_buffers": "64MB", "wal_buffers": "4MB", "maintenance_work_mem": "64MB"}
 	maps.Copy(merged, settings)
+	return merged
+}
+
+// GetSmallPrimarySettings adds PostgreSQL's default WAL size to GetSmallSettings, and so its default segments of 16 MB.
+func GetSmallPrimarySettings(settings map[string]string) map[string]string {
+	merged := map[string]string{"max_wal_size": "1GB", "min_wal_size": "80MB"}
+	maps.Copy(merged, GetSmallSettings(settings))
 	return merged
 }
 
@@ -76,13 +86,16 @@ func GetSmallSettings(settings map[string]string) map[string]string {
 // race or a panic in any node fails it, and a failed test prints the end of every log.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	executable := BuildExecutable(t)
+	executable := options.Executable
+	if executable == "" {
+		executable = BuildExecutable(t)
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()
 	started, err := cluster.Start(ctx, cluster.Options{
 		Directory: t.TempDir(), Executable: executable, PrimaryDSN: options.PrimaryDSN, Source: options.Source,
 		RelayCount: max(0, cmp.Or(options.RelayCount, 1)), ReplicaCount: max(0, cmp.Or(options.ReplicaCount, 1)),
-		PrimarySettings: GetSmallSettings(options.PrimarySettings), StoreSettings: GetSmallSettings(options.StoreSettings),
+		PrimarySettings: GetSmallPrimarySettings(options.PrimarySettings), StoreSettings: GetSmallSettings(options.StoreSettings),
 		InitdbArguments: options.InitdbArguments,
 		PreparePrimary: func(ctx context.Context, dsn string) error {
 			conn, err := pgx.Connect(ctx, dsn)

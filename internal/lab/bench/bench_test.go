@@ -25,7 +25,7 @@ func newSmallOptions(t *testing.T, scenario string) Options {
 		t.Fatal(err)
 	}
 	options.Executable, options.Directory, options.OutputDirectory = clustertest.BuildExecutable(t), t.TempDir(), t.TempDir()
-	options.PrimarySettings, options.StoreSettings = clustertest.GetSmallSettings(nil), clustertest.GetSmallSettings(nil)
+	options.PrimarySettings, options.StoreSettings = clustertest.GetSmallPrimarySettings(nil), clustertest.GetSmallSettings(nil)
 	options.Dataset.ShipmentCount, options.Dataset.CustomerCount = 20_000, 1000
 	options.ReplicaCount, options.BookingRate, options.BacklogCount, options.ClientCount = min(options.ReplicaCount, 1), 200, 500, 2
 	options.WarmUp, options.Margin, options.Duration = 200*time.Millisecond, 200*time.Millisecond, 2*time.Second

@@ -35,7 +35,7 @@ func TestDemoShowsReplicasVerifiesAndCleansUp(t *testing.T) {
 		t.Fatal(err)
 	}
 	options.Executable = clustertest.BuildExecutable(t)
-	options.PrimarySettings, options.StoreSettings = clustertest.GetSmallSettings(nil), clustertest.GetSmallSettings(nil)
+	options.PrimarySettings, options.StoreSettings = clustertest.GetSmallPrimarySettings(nil), clustertest.GetSmallSettings(nil)
 	options.Dataset.CustomerCount, options.WarmUp, options.Margin, options.Duration = 1000, 0, time.Second, time.Second
 	temporaryDirectory := t.TempDir()
 	t.Setenv("TMPDIR", temporaryDirectory)
