@@ -16,41 +16,6 @@ import (
 	"slipstream/internal/postgres/pgtest"
 )
 
-// Each case leaves first open, commits second in another session, and then runs third and commits.
-func TestConcurrentDDL(t *testing.T) {
-	t.Parallel()
-	const oldSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"
-	p := startPair(t, "CREATE ROLE alice")
-	first, second := p.primaryServer.Open(t), p.primaryServer.Open(t)
-	for index, c := range []struct{ first, second, third string }{
-		{"BEGIN; CREATE INDEX one ON t (a)", "CREATE INDEX two ON t (b)", ""},
-		{"BEGIN; ALTER TABLE t SET (fillfactor = 90)", "REVOKE SELECT (b) ON t FROM alice; ALTER INDEX t_pkey RENAME TO renamed", ""},
-		{"BEGIN; ALTER INDEX t_pkey RENAME TO renamed", "ALTER TABLE t ADD c int", ""},
-		{"BEGIN; ALTER TABLE t ADD c int", "ALTER INDEX t_pkey RENAME TO renamed", ""},
-		{"BEGIN; CREATE TABLE u (k e PRIMARY KEY)", "ALTER TYPE e RENAME TO renamed; CREATE TYPE e AS ENUM ('other')", "INSERT INTO u VALUES ('x')"},
-		{oldSnapshot, "ALTER TABLE t ADD c int DEFAULT 3; ALTER TABLE t RENAME a TO aa", "ALTER TABLE t ADD d int DEFAULT 4; INSERT INTO t VALUES (2)"},
-		{oldSnapshot, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a)", "ALTER TABLE t ADD c int; UPDATE t SET c = NULL WHERE false"},
-		{oldSnapshot, "ALTER TABLE t REPLICA IDENTITY FULL", "ALTER TABLE t DROP CONSTRAINT t_pkey; DELETE FROM t WHERE false"},
-		{oldSnapshot, "CREATE TABLE u (id int PRIMARY KEY); INSERT INTO u VALUES (1)", "ALTER TABLE u ADD c int DEFAULT 1; CREATE INDEX ON u (c)"},
-		{oldSnapshot, "CREATE TABLE child (PRIMARY KEY (id)) INHERITS (t)", "ALTER TABLE t ADD c int; INSERT INTO child VALUES (5)"},
-		{oldSnapshot, "ALTER TYPE e ADD VALUE 'y'; CREATE INDEX one ON t (a)", "ALTER TYPE e ADD VALUE 'z'; CREATE INDEX two ON t (b)"},
-		{"BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE TABLE u (id int PRIMARY KEY)",
-			"BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE TABLE v (id int PRIMARY KEY); COMMIT", "CREATE TABLE w (id int PRIMARY KEY)"},
-	} {
-		schema := fmt.Sprint("case_", index)
-		pgtest.Exec(t, first, "CREATE SCHEMA "+schema+"; SET search_path = "+schema+`; CREATE TYPE e AS ENUM ('x');
-			CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 1, 1); GRANT SELECT (b) ON t TO alice`)
-		pgtest.Exec(t, first, c.first)
-		pgtest.Exec(t, second, "SET search_path = "+schema+"; SET lock_timeout = '1min';"+c.second)
-		pgtest.Exec(t, first, c.third+"; COMMIT")
-		p.run("")
-		p.copyTables()
-		if p.checkMatch(); t.Failed() {
-			t.Fatalf("case %d: %+v", index, c)
-		}
-	}
-}
-
 // statementLog has a line for each statement of a session, which starts with the time at which it ended.
 type statementLog []string
 
@@ -131,22 +96,14 @@ func TestTypeChangeDuringAWrite(t *testing.T) {
 func TestCommandAndRelayPublishTheSameTable(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (k int PRIMARY KEY, v e); INSERT INTO t VALUES (1, 'a')")
-	p.exec("SELECT slipstream.emit_payload(pg_current_snapshot(), ARRAY[slipstream.defer_table('t'::regclass)])")
+	p.exec(deferTableSQL)
 	relay, user := p.primaryServer.Open(t), p.primaryServer.Open(t)
 	pgtest.Exec(t, relay, "BEGIN; SELECT slipstream.capture_untriggered()")
-	result := make(chan error, 1)
-	go func() {
-		_, err := user.Exec(t.Context(), "CREATE CAST (e AS text) WITH INOUT AS IMPLICIT") // It locks no table.
-		result <- err
-	}()
-	pgtest.WaitUntil(t, "the command's trigger waits for the table", func() bool {
-		return len(result) > 0 || pgtest.QueryValue[bool](t, p.primary, "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 't'::regclass AND NOT granted)")
-	})
+	result := startStatement(t, user, "CREATE CAST (e AS text) WITH INOUT AS IMPLICIT") // It locks no table.
+	p.waitUntilBlocked(user, result)
 	pgtest.Exec(t, relay, "COMMIT")
 	p.must(<-result)
-	p.must(p.replay())
-	p.copyTables()
-	p.checkMatch()
+	p.checkConverges()
 }
 
 func TestSeedDetectsRenameAfterItsSnapshot(t *testing.T) {
@@ -171,7 +128,7 @@ func TestSeedDetectsRenameAfterItsSnapshot(t *testing.T) {
 	}
 }
 
-func TestCaptureFailureSparesTheStatement(t *testing.T) {
+func TestStatementSucceedsWhenCaptureFails(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
 	p.run("DROP FUNCTION slipstream.describe_indexes")

@@ -15,7 +15,8 @@
 // new snapshot (sql/primary_snapshot.sql). The few descriptions of rows that the transaction only
 // read carry that snapshot, and the store ignores one if it has applied a change of that object that
 // the snapshot does not include. The primary stores no descriptions, so capture adds no row conflict
-// between two transactions. sql/primary_lock.sql keeps its lock waits out of deadlocks.
+// between two transactions. sql/primary_lock.sql keeps its lock waits out of deadlocks, and
+// sql/primary_commit.sql delays the locks that must last until the commit.
 //
 // # Writes without an event trigger
 //

@@ -16,7 +16,7 @@ type interleaving struct{ first, second, third string }
 // interleavingFixture is in a schema of its own for each interleaving.
 const interleavingFixture = `CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 1, 1); CREATE INDEX by_a ON t (a);
 	CREATE TABLE p (id int PRIMARY KEY, a int, b int) PARTITION BY LIST (id); CREATE TABLE parent (id int PRIMARY KEY, a int);
-	CREATE VIEW v AS SELECT id FROM t; CREATE TYPE c AS (x int)`
+	CREATE VIEW v AS SELECT id FROM t; CREATE TYPE c AS (x int); CREATE TYPE e AS ENUM ('x')`
 
 // checkInterleaving expects the store to follow without a seed and to match.
 func (p *pair) checkInterleaving(schema string, steps interleaving) {
@@ -74,6 +74,27 @@ func TestDDLOnObjectsNewerThanTheSnapshot(t *testing.T) {
 	})
 }
 
+func TestConcurrentDDL(t *testing.T) {
+	t.Parallel()
+	const serializable = "BEGIN ISOLATION LEVEL SERIALIZABLE;"
+	runInterleavings(t, map[string]interleaving{
+		"two_indexes": {"BEGIN; CREATE INDEX one ON t (a)", "CREATE INDEX two ON t (b)", ""},
+		"revoke": {"GRANT SELECT (b) ON t TO alice; COMMIT; BEGIN; ALTER TABLE t SET (fillfactor = 90)",
+			"REVOKE SELECT (b) ON t FROM alice; ALTER INDEX t_pkey RENAME TO renamed", ""},
+		"rename_index_first": {"BEGIN; ALTER INDEX t_pkey RENAME TO renamed", "ALTER TABLE t ADD c int", ""},
+		"add_column_first":   {"BEGIN; ALTER TABLE t ADD c int", "ALTER INDEX t_pkey RENAME TO renamed", ""},
+		"rename_type":        {"BEGIN; CREATE TABLE u (k e PRIMARY KEY)", "ALTER TYPE e RENAME TO renamed; CREATE TYPE e AS ENUM ('other')", "INSERT INTO u VALUES ('x')"},
+		"two_columns":        {beginOldSnapshot, "ALTER TABLE t ADD c int DEFAULT 3; ALTER TABLE t RENAME a TO aa", "ALTER TABLE t ADD d int DEFAULT 4; INSERT INTO t VALUES (2)"},
+		"new_key":            {beginOldSnapshot, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a)", "ALTER TABLE t ADD c int; UPDATE t SET c = NULL WHERE false"},
+		"full_identity":      {beginOldSnapshot, "ALTER TABLE t REPLICA IDENTITY FULL", "ALTER TABLE t DROP CONSTRAINT t_pkey; DELETE FROM t WHERE false"},
+		"new_table":          {beginOldSnapshot, "CREATE TABLE u (id int PRIMARY KEY); INSERT INTO u VALUES (1)", "ALTER TABLE u ADD c int DEFAULT 1; CREATE INDEX ON u (c)"},
+		"new_child":          {beginOldSnapshot, "CREATE TABLE child (PRIMARY KEY (id)) INHERITS (t)", "ALTER TABLE t ADD c int; INSERT INTO child VALUES (5)"},
+		"two_labels":         {beginOldSnapshot, "ALTER TYPE e ADD VALUE 'y'; CREATE INDEX one ON t (a)", "ALTER TYPE e ADD VALUE 'z'; CREATE INDEX two ON t (b)"},
+		"two_serializable": {serializable + "CREATE TABLE u (id int PRIMARY KEY)", serializable + "CREATE TABLE w (id int PRIMARY KEY); COMMIT",
+			"CREATE TABLE x (id int PRIMARY KEY)"},
+	})
+}
+
 func TestDDLThatDoesNotLockItsTable(t *testing.T) {
 	t.Parallel()
 	const rename = "BEGIN; ALTER INDEX t_pkey RENAME TO renamed"
@@ -91,7 +112,7 @@ func TestIndexRenameAfterConcurrentReindex(t *testing.T) {
 	p.checkMatch()
 }
 
-func TestDisabledSnapshotTriggerSparesTheStatement(t *testing.T) {
+func TestStatementSucceedsWithADisabledSnapshotTrigger(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
 	p.exec("ALTER TABLE slipstream.snapshot_request DISABLE TRIGGER ALL")

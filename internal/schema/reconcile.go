@@ -189,7 +189,7 @@ func (r *reconciler) reconcileObjects(ctx context.Context) error {
 	return nil
 }
 
-// reconcileObject alters o, or tries to create it. On the final try it settles for a placeholder.
+// reconcileObject alters o, or tries to create it. On the final attempt it falls back to a placeholder.
 func (r *reconciler) reconcileObject(ctx context.Context, o *object, isFinal bool) (isDone bool, err error) {
 	defer func() {
 		if err != nil {

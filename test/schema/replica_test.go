@@ -135,6 +135,22 @@ func TestTablesWithCastsAreApplied(t *testing.T) {
 	checkUndisturbed(t, c)
 }
 
+// The table stays published until a relay's next poll, so its rows still reach the replica.
+func TestRowsOfATableThatAwaitsUnpublishingAreIgnored(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: `CREATE TYPE e AS ENUM ('a');
+			CREATE TABLE t (id int, k e DEFAULT 'a', PRIMARY KEY (id, k)); INSERT INTO t VALUES (0)`})
+		c.ExecPrimary(t, `INSERT INTO t SELECT generate_series(1, 10000); CREATE CAST (e AS text) WITH INOUT AS IMPLICIT;
+			UPDATE t SET id = -id; COMMIT; DELETE FROM t WHERE id % 2 = 0`)
+		c.WaitUntilCaughtUp(t)
+		checkRefused(t, connectReplica(t, c), "TABLE t", "makes = ambiguous")
+		c.ExecPrimary(t, "DROP CAST (e AS text); INSERT INTO t VALUES (1)")
+		c.CompareTables(t)
+		checkUndisturbed(t, c)
+	})
+}
+
 // One table is seeded, one is created later, and one is copied by itself.
 func TestNonASCIINamesInLATIN1(t *testing.T) {
 	t.Parallel()

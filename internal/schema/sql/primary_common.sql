@@ -10,7 +10,7 @@ CREATE TABLE IF NOT EXISTS slipstream.schema_change (
     definition text
 );
 
--- Tables whose publication a command could not settle. It has no key, so inserts never wait.
+-- Tables whose publication a command has left to a relay. It has no key, so inserts never wait.
 CREATE TABLE IF NOT EXISTS slipstream.deferred_table (oid oid NOT NULL CHECK (slipstream.require_capture_role()));
 
 -- What capture_untriggered last sent.

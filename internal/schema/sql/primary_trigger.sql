@@ -1,210 +1,37 @@
--- The event triggers: they find the objects that a command touched and emit their descriptions.
+-- The event trigger that emits the descriptions of primary_inspect.sql and updates the publication. It never fails the user's statement.
 
--- The given relations, plus those that a command on them, or on the given types, can have changed.
-CREATE OR REPLACE FUNCTION slipstream.expand_relations(relations oid[], types oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+-- Makes replicas seed again. snapshot and relations are the results of inspect_event, or NULL if that has failed.
+CREATE OR REPLACE FUNCTION slipstream.handle_capture_failure(event text, tag text, snapshot pg_snapshot, relations oid[], failure text)
+RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    written oid[];
+    table_oid oid;
 BEGIN
-    -- Descendants, typed tables and owned sequences.
-    WITH RECURSIVE related(oid) AS (
-        SELECT unnest(relations)
-        UNION
-        SELECT n.oid FROM related r, LATERAL (
-            SELECT inhrelid FROM pg_inherits WHERE inhparent = r.oid
-            UNION ALL SELECT objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = r.oid
-                AND classid = 'pg_class'::regclass AND objsubid = 0 AND refobjsubid > 0
-            UNION ALL SELECT objid FROM pg_class c, LATERAL (
-                    SELECT * FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = reltype OFFSET 0) d
-                WHERE c.oid = r.oid AND relkind = 'c' AND classid = 'pg_class'::regclass AND objsubid = 0) n(oid))
-    SELECT array_agg(c.oid) INTO written FROM related c WHERE c.oid <> ALL (array_remove(relations, NULL))
-      AND (EXISTS (SELECT FROM pg_class WHERE oid = c.oid AND slipstream.is_own(xmin) OFFSET 0)
-        OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND slipstream.is_own(xmin) OFFSET 0)
-        OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND slipstream.is_own(xmin) OFFSET 0));
-    IF written IS NOT NULL THEN
-        -- GRANT writes rows of a relation that it does not lock. Such a relation is not this command's, and can change at any time.
-        relations := relations || slipstream.filter_locked_relations(slipstream.filter_relations(written, 'rpvmfSc'), NULL);
-    END IF;
-    RETURN slipstream.filter_relations(relations || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types)), 'rpvmfSc');
-END $$;
-
--- Casts and operator classes affect the eligibility of the tables that use their types, which can be built in.
-CREATE OR REPLACE FUNCTION slipstream.find_all_type_users(types oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    tables oid[] := slipstream.find_type_users(types);
-BEGIN
-    IF 16384::oid > ANY (types) THEN -- The users of a built-in type are not in pg_depend.
-        tables := slipstream.filter_relations(tables || ARRAY(SELECT attrelid FROM pg_attribute WHERE atttypid = ANY (types)), 'r');
-    END IF;
-    RETURN tables;
-END $$;
-
--- ALTER INDEX does not lock the table, so only the new name is certain to hold until it commits. The table's indexes are
--- observed in case REINDEX CONCURRENTLY has changed their OIDs, unless deparsing would have to wait for the table.
-CREATE OR REPLACE FUNCTION slipstream.capture_altered_indexes(indexes oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    tables oid[] := slipstream.filter_relations(ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = ANY (indexes)), 'rp');
-BEGIN
+    RAISE LOG 'slipstream could not capture %', failure;
     BEGIN
-        PERFORM slipstream.lock_for_deparsing(tables);
-        RETURN QUERY SELECT entry || jsonb_build_object('mode', 'observe', 'isUnlocked', (entry ->> 'oid')::oid <> ALL (indexes))
-        FROM unnest(ARRAY(SELECT slipstream.describe_indexes(tables))) entry;
-    EXCEPTION WHEN lock_not_available THEN
-        NULL;
+        PERFORM slipstream.emit_payload(snapshot, '{}', failure);
+    EXCEPTION WHEN OTHERS THEN
+        RAISE LOG 'slipstream could not tell replicas to seed again: %', sqlerrm;
     END;
-    RETURN QUERY SELECT slipstream.make_entry('patch', 'index', oid, 0, 0::oid, jsonb_build_object('name', relname))
-    FROM pg_class WHERE oid = ANY (indexes) AND slipstream.is_own(xmin);
-END $$;
-
--- Describes objects of which this transaction has written the row, but perhaps not the parsed SQL. Then it has no lock on the
--- relations that the SQL reads, and another transaction can rename them before this one commits. So an audit entry has replicas
--- check the names that deparsing has used. They are read from the catalog cache, as deparsing does, and not with the snapshot.
-CREATE OR REPLACE FUNCTION slipstream.capture_altered_objects(class text, oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    relations oid[] := ARRAY(SELECT DISTINCT parts[1]::oid FROM (
-            SELECT prosqlbody::text FROM pg_proc WHERE class = 'function' AND oid = ANY (oids) AND slipstream.is_own(xmin)
-            UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy WHERE class = 'policy' AND oid = ANY (oids) AND slipstream.is_own(xmin)
-        ) o(tree), regexp_matches(tree, ' :relid ([1-9]\d*) ', 'g') parts);
-BEGIN
-    PERFORM slipstream.lock_for_deparsing(relations || ARRAY(
-        SELECT polrelid FROM pg_policy WHERE class = 'policy' AND oid = ANY (oids) AND slipstream.is_own(xmin)));
-    RETURN QUERY SELECT slipstream.describe_objects(class, oids, true);
-    IF cardinality(relations) > 0 THEN
-        RETURN NEXT slipstream.make_entry('event', 'audit', 0::oid, 0, 0::oid, jsonb_build_object('isDeparsed', true,
-            'entries', ARRAY(SELECT slipstream.describe_cached_names(oid) FROM unnest(relations) oid)));
-    END IF;
-END $$;
-
-CREATE OR REPLACE FUNCTION slipstream.capture_privileges(object_type text) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    classes text[] := CASE WHEN object_type IN ('TABLE', 'SEQUENCE') THEN '{relation}' WHEN object_type = 'SCHEMA' THEN '{schema}'
-        WHEN object_type IN ('FUNCTION', 'PROCEDURE', 'ROUTINE') THEN '{function}'
-        WHEN object_type = 'ANY' THEN '{relation,function,schema}' ELSE '{}' END;
-BEGIN
-    IF 'relation' = ANY (classes) AND slipstream.has_updated('pg_attribute') THEN
-        classes := classes || 'column'::text;
-    END IF;
-    RETURN QUERY SELECT slipstream.describe_access_changes('patch', classes, 0);
-    IF 'function' = ANY (classes) THEN
-        RETURN QUERY SELECT slipstream.capture_altered_objects('function', ARRAY(SELECT oid FROM pg_proc
-            WHERE oid >= 16384 AND slipstream.is_own(xmin) AND slipstream.is_extension_member('pg_proc', oid)));
-    END IF;
-END $$;
-
--- Finds the relations and types that an event touched, and describes the other objects. The eligibility of
--- rechecked_tables may have changed, and excluded_tables have moved to a system schema.
-CREATE OR REPLACE FUNCTION slipstream.inspect_event(event text, tag text, OUT snapshot pg_snapshot, OUT entries jsonb[],
-    OUT relations oid[], OUT types oid[], OUT rechecked_tables oid[], OUT excluded_tables oid[]) LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    catalogs oid[];
-    oids oid[];
-    indexes oid[] := '{}';
-BEGIN
-    snapshot := pg_current_snapshot();
-    IF event = 'table_rewrite' THEN
-        entries := ARRAY(SELECT slipstream.make_entry('event', 'rewrite', oid, 0, 0::oid, '{}')
-            FROM unnest(slipstream.filter_relations(ARRAY[pg_event_trigger_table_rewrite_oid()], 'r')) oid);
-    ELSIF event = 'sql_drop' THEN
-        entries := ARRAY(SELECT slipstream.make_entry('drop', CASE WHEN objsubid <> 0 THEN 'column'
-                WHEN object_type = 'index' THEN 'index' ELSE slipstream.get_class(classid) END, objid, objsubid, 0::oid,
-                jsonb_build_object('name', object_name, 'schema', to_regnamespace(quote_ident(schema_name))::oid::bigint))
-            FROM pg_event_trigger_dropped_objects()
-            WHERE NOT is_temporary AND slipstream.get_class(classid) IS NOT NULL AND schema_name IS DISTINCT FROM 'pg_toast');
-        relations := ARRAY(SELECT CASE WHEN objsubid <> 0 THEN objid
-                ELSE to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid END
-            FROM pg_event_trigger_dropped_objects()
-            WHERE NOT is_temporary AND (objsubid <> 0 OR object_type IN ('table constraint', 'default value')));
-        IF tag IN ('DROP CAST', 'DROP FUNCTION') THEN
-            rechecked_tables := slipstream.find_all_type_users(ARRAY(
-                SELECT type_oid::oid FROM pg_event_trigger_dropped_objects(),
-                    to_regtype(CASE object_type WHEN 'cast' THEN address_names[1] END) type_oid WHERE type_oid::oid >= 16384));
+    -- A table that lost its key must not stay published: UPDATE and DELETE on it would fail.
+    BEGIN
+        IF snapshot IS NULL THEN -- The first read_catalogs has failed, so this uses the transaction's snapshot.
+            relations := ARRAY(SELECT jsonb_array_elements_text(nullif(
+                slipstream.evaluate_call(format('slipstream.inspect_event(%L, %L)', event, tag)) -> 'relations', 'null'))::oid);
         END IF;
-        -- A dropped index does not name its table.
-        IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'index' AND NOT is_temporary)
-                AND tag NOT IN ('DROP TABLE', 'ALTER TABLE') THEN
-            relations := relations || ARRAY(SELECT oid FROM pg_class WHERE relkind = 'r' AND relreplident = 'i'
-                AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = pg_class.oid AND indisreplident));
-        END IF;
-    ELSIF tag IN ('GRANT', 'REVOKE') THEN
-        entries := ARRAY(SELECT slipstream.capture_privileges(object_type) FROM pg_event_trigger_ddl_commands() WHERE NOT in_extension);
-    ELSIF tag = 'DROP OWNED' THEN
-        entries := ARRAY(SELECT slipstream.capture_privileges('ANY')
-            UNION ALL SELECT slipstream.capture_altered_objects('policy', ARRAY(SELECT oid FROM pg_policy)));
-    ELSIF tag = 'COMMENT' THEN
-        entries := ARRAY(SELECT coalesce((SELECT slipstream.describe_comments(ARRAY[objid], objsubid)),
-                slipstream.make_entry('set', 'comment', objid, objsubid, objid, '{"text": null}'))
-            FROM pg_event_trigger_ddl_commands()
-            WHERE classid = 'pg_class'::regclass AND slipstream.filter_relations(ARRAY[objid], 'rpvmfS') <> '{}');
-    ELSE
-        -- An extension's objects are described once its script has finished.
-        WITH command AS (SELECT classid, objid FROM pg_event_trigger_ddl_commands()
-            WHERE NOT in_extension AND objid IS NOT NULL AND schema_name IS DISTINCT FROM 'pg_temp')
-        SELECT array_agg(classid), array_agg(objid) INTO catalogs, oids FROM (
-            SELECT classid, objid FROM command
-            UNION SELECT d.classid, d.objid FROM command c, LATERAL (
-                    SELECT * FROM pg_depend WHERE refclassid = c.classid AND refobjid = c.objid OFFSET 0) d
-                WHERE c.classid = 'pg_extension'::regclass AND deptype = 'e'
-            UNION SELECT d.refclassid, d.refobjid FROM command c, LATERAL (
-                    SELECT * FROM pg_depend WHERE classid = c.classid AND objid = c.objid OFFSET 0) d
-                WHERE c.classid = 'pg_extension'::regclass
-            UNION SELECT 'pg_ts_config'::regclass::oid, objid FROM command WHERE classid = 'pg_ts_config_map'::regclass) touched;
-        IF oids IS NULL AND tag <> 'CREATE SCHEMA' THEN
-            RETURN;
-        END IF;
-        IF tag <> 'CREATE INDEX' THEN
-            indexes := ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands()
-                WHERE object_type = 'index' AND command_tag IN ('ALTER INDEX', 'ALTER TABLE') AND schema_name <> 'pg_temp');
-        END IF;
-        relations := ARRAY(SELECT CASE catalog
-                WHEN 'pg_class'::regclass THEN coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = o.oid), o.oid)
-                WHEN 'pg_constraint'::regclass THEN (SELECT conrelid FROM pg_constraint WHERE oid = o.oid)
-                ELSE (SELECT ev_class FROM pg_rewrite WHERE oid = o.oid) END
-            FROM unnest(catalogs, oids) o(catalog, oid)
-            WHERE catalog IN ('pg_class'::regclass, 'pg_constraint'::regclass, 'pg_rewrite'::regclass) AND oid <> ALL (indexes));
-        types := ARRAY(SELECT oid FROM unnest(catalogs, oids) o(catalog, oid) WHERE catalog = 'pg_type'::regclass);
-        entries := ARRAY(WITH touched(class, oids) AS (SELECT class, array_agg(oid)
-                FROM unnest(catalogs, oids) o(catalog, oid), slipstream.get_class(catalog) class WHERE class <> 'relation' GROUP BY class)
-            SELECT slipstream.describe_objects(class, t.oids, true) FROM touched t WHERE tag LIKE 'CREATE %'
-            UNION ALL SELECT slipstream.capture_altered_objects(class, t.oids) FROM touched t WHERE tag NOT LIKE 'CREATE %');
-        IF tag ~ ' (FUNCTION|PROCEDURE|ROUTINE)$' THEN
-            entries := entries || ARRAY(SELECT slipstream.describe_rewritten_builtins(oids, true));
-        END IF;
-        IF tag LIKE 'ALTER %' THEN -- A store ignores the entry unless the object has just moved there.
-            entries := entries || ARRAY(SELECT slipstream.make_entry('patch', class, objid, 0, 0::oid, '{"isExcluded": true}')
-                FROM pg_event_trigger_ddl_commands(), slipstream.get_class(classid) class
-                WHERE class IS NOT NULL AND (schema_name = 'information_schema' OR schema_name = 'pg_catalog' AND class = 'relation'));
-            -- No later command on such a table is examined, so it could lose its key while it is published.
-            excluded_tables := ARRAY(SELECT DISTINCT objid FROM pg_event_trigger_ddl_commands() WHERE CASE
-                WHEN object_type = 'table' AND schema_name IN ('pg_catalog', 'information_schema') THEN slipstream.is_published_in_snapshot(objid) END);
-        END IF;
-        IF tag IN ('CREATE OPERATOR CLASS', 'CREATE CAST') THEN
-            rechecked_tables := slipstream.find_all_type_users(ARRAY(
-                SELECT opcintype FROM pg_opclass WHERE oid = ANY (oids) AND opcdefault
-                UNION ALL SELECT castsource FROM pg_cast WHERE oid = ANY (oids) AND castcontext = 'i' AND castsource >= 16384));
-        END IF;
-        IF cardinality(indexes) > 0 THEN
-            entries := entries || ARRAY(SELECT slipstream.capture_altered_indexes(indexes));
-        END IF;
-        IF tag = 'CREATE SCHEMA' THEN -- It can contain GRANT.
-            entries := entries || ARRAY(SELECT slipstream.capture_privileges(object_type)
-                FROM pg_event_trigger_ddl_commands() WHERE command_tag = 'GRANT');
-        END IF;
-    END IF;
-    IF cardinality(relations || types) > 0 THEN
-        relations := slipstream.expand_relations(coalesce(relations, '{}'), types);
-    END IF;
-END $$;
-
--- tables are those whose eligibility may have changed. The other results are those of find_type_changes.
-CREATE OR REPLACE FUNCTION slipstream.inspect_relations(relations oid[], types oid[], OUT entries jsonb[], OUT tables oid[],
-    OUT enums oid[], OUT type_users oid[]) LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    SELECT * INTO enums, type_users FROM slipstream.find_type_changes(relations, types);
-    IF cardinality(relations) > 0 THEN
-        PERFORM slipstream.lock_for_deparsing(slipstream.filter_relations(relations, 'rp'));
-        entries := ARRAY(SELECT slipstream.describe_relations(relations, true)
-            UNION ALL SELECT slipstream.describe_indexes(slipstream.filter_relations(relations, 'rpf')));
-        tables := slipstream.filter_relations(relations || type_users, 'rmf');
-    END IF;
+    EXCEPTION WHEN OTHERS THEN
+        RAISE LOG 'slipstream could not find the tables of %: %', tag, sqlerrm;
+    END;
+    FOREACH table_oid IN ARRAY coalesce(relations, '{}') LOOP
+        BEGIN
+            IF slipstream.filter_locked_relations(ARRAY[table_oid], slipstream.list_covering_modes('SHARE UPDATE EXCLUSIVE')) <> '{}' THEN
+                PERFORM slipstream.defer_table(table_oid);
+            ELSE -- The command cannot have removed its key.
+                INSERT INTO slipstream.deferred_table VALUES (table_oid);
+            END IF;
+        EXCEPTION WHEN OTHERS THEN
+            RAISE LOG 'slipstream could not unpublish table %: %', table_oid::regclass, sqlerrm;
+        END;
+    END LOOP;
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.capture_event() RETURNS event_trigger
@@ -220,7 +47,6 @@ DECLARE
     rechecked_tables oid[];
     excluded_tables oid[];
     inspected record;
-    table_oid oid;
 BEGIN
     IF tg_tag ~ 'PUBLICATION|SUBSCRIPTION|TRIGGER|STATISTICS|REFRESH|DEFAULT PRIVILEGES' THEN
         RETURN;
@@ -244,31 +70,6 @@ BEGIN
         -- These must hold at the commit, so their snapshot includes every transaction.
         PERFORM slipstream.emit_payload('9223372036854775807:9223372036854775807:', ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' = 'audit'));
     EXCEPTION WHEN OTHERS THEN
-        RAISE LOG 'slipstream could not capture %: %', tg_tag, sqlerrm;
-        BEGIN
-            PERFORM slipstream.emit_payload(snapshot, '{}', format('%s: %s (SQLSTATE %s)', tg_tag, sqlerrm, sqlstate));
-        EXCEPTION WHEN OTHERS THEN
-            RAISE LOG 'slipstream could not tell replicas to seed again: %', sqlerrm;
-        END;
-        -- A table that lost its key must not stay published: UPDATE and DELETE on it would fail.
-        BEGIN
-            IF snapshot IS NULL THEN -- The first read_catalogs has failed, so this uses the transaction's snapshot.
-                relations := ARRAY(SELECT jsonb_array_elements_text(nullif(
-                    slipstream.evaluate_call(format('slipstream.inspect_event(%L, %L)', tg_event, tg_tag)) -> 'relations', 'null'))::oid);
-            END IF;
-        EXCEPTION WHEN OTHERS THEN
-            RAISE LOG 'slipstream could not find the tables of %: %', tg_tag, sqlerrm;
-        END;
-        FOREACH table_oid IN ARRAY coalesce(relations, '{}') LOOP
-            BEGIN
-                IF slipstream.filter_locked_relations(ARRAY[table_oid], slipstream.list_covering_modes('SHARE UPDATE EXCLUSIVE')) <> '{}' THEN
-                    PERFORM slipstream.defer_table(table_oid);
-                ELSE -- The command cannot have removed its key.
-                    INSERT INTO slipstream.deferred_table VALUES (table_oid);
-                END IF;
-            EXCEPTION WHEN OTHERS THEN
-                RAISE LOG 'slipstream could not unpublish table %: %', table_oid::regclass, sqlerrm;
-            END;
-        END LOOP;
+        PERFORM slipstream.handle_capture_failure(tg_event, tg_tag, snapshot, relations, format('%s: %s (SQLSTATE %s)', tg_tag, sqlerrm, sqlstate));
     END;
 END $$;

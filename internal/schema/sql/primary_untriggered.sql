@@ -1,5 +1,5 @@
 -- Captures what fires no event trigger: roles, the database's privileges and settings, and
--- REASSIGN OWNED. It also settles deferred tables, and unpublishes tables on request.
+-- REASSIGN OWNED. It also updates the publication of deferred tables, and unpublishes tables on request.
 
 CREATE OR REPLACE FUNCTION slipstream.describe_access() RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
 DECLARE
@@ -53,7 +53,7 @@ BEGIN
             AND NOT EXISTS (SELECT FROM slipstream.deferred_table) AND cardinality(requested) = 0 THEN
         RETURN;
     END IF;
-    -- Relays take turns, so that payloads commit in the order of their snapshots.
+    -- The row lock serializes relays, so that payloads commit in the order of their snapshots.
     SELECT * INTO state FROM slipstream.capture_state FOR UPDATE SKIP LOCKED;
     IF NOT FOUND THEN
         RETURN;

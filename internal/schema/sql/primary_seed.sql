@@ -1,0 +1,50 @@
+-- What a seed calls in its snapshot.
+
+CREATE OR REPLACE FUNCTION slipstream.describe_database() RETURNS SETOF jsonb LANGUAGE plpgsql /* fixed settings */ AS $$
+DECLARE
+    relations oid[] := slipstream.filter_relations(ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384), 'rpvmfSc');
+    batch oid[];
+    entries jsonb[];
+BEGIN
+    RETURN QUERY SELECT slipstream.describe_access();
+    RETURN QUERY SELECT slipstream.describe_replication(relations);
+    RETURN QUERY SELECT slipstream.describe_comments(relations, NULL);
+    RETURN QUERY SELECT slipstream.describe_objects(slipstream.get_class(tableoid), array_agg(oid), false)
+    FROM (SELECT tableoid, oid FROM pg_namespace UNION ALL SELECT tableoid, oid FROM pg_extension UNION ALL SELECT tableoid, oid FROM pg_type
+        UNION ALL SELECT tableoid, oid FROM pg_proc UNION ALL SELECT tableoid, oid FROM pg_policy UNION ALL SELECT tableoid, oid FROM pg_operator
+        UNION ALL SELECT tableoid, oid FROM pg_collation UNION ALL SELECT tableoid, oid FROM pg_ts_dict
+        UNION ALL SELECT tableoid, oid FROM pg_ts_config UNION ALL SELECT tableoid, oid FROM pg_cast) o
+    WHERE oid >= 16384 OR oid = 2200 OR tableoid IN ('pg_ts_dict'::regclass, 'pg_ts_config'::regclass) GROUP BY tableoid;
+    RETURN QUERY SELECT slipstream.describe_rewritten_builtins(ARRAY(SELECT oid FROM pg_proc), false);
+    FOR batch IN SELECT array_agg(oid) FROM unnest(relations) WITH ORDINALITY r(oid, n) GROUP BY n / 100 LOOP
+        BEGIN
+            entries := ARRAY(SELECT slipstream.describe_relations(batch, false)
+                UNION ALL SELECT slipstream.describe_indexes(slipstream.filter_relations(batch, 'rp')));
+            RAISE SQLSTATE 'SS001'; -- Rolling back releases the locks that deparsing a view takes.
+        EXCEPTION WHEN SQLSTATE 'SS001' THEN
+            RETURN QUERY SELECT unnest(entries);
+        END;
+    END LOOP;
+END $$;
+
+-- An object that was renamed after the transaction's snapshot, or NULL. Deparsing ignores the
+-- snapshot, so it would have used the new name. Other later changes reach the store from the log.
+CREATE OR REPLACE FUNCTION slipstream.find_renamed_object() RETURNS text LANGUAGE sql /* fixed settings */ AS $$
+    SELECT array_to_string(names, '.') FROM (
+        SELECT tableoid, oid, 0, xmax, ARRAY[relnamespace::regnamespace::text, quote_ident(relname)] FROM pg_class
+            WHERE relpersistence <> 't' AND relkind NOT IN ('i', 'I', 't')
+        UNION ALL SELECT 'pg_class'::regclass, attrelid, attnum, a.xmax, ARRAY[relnamespace::regnamespace::text, quote_ident(relname), quote_ident(attname)]
+            FROM pg_attribute a JOIN pg_class c ON c.oid = attrelid WHERE relpersistence <> 't' AND relkind NOT IN ('i', 'I', 't') AND attnum > 0
+        UNION ALL SELECT tableoid, oid, 0, xmax, ARRAY[pronamespace::regnamespace::text, quote_ident(proname)] FROM pg_proc
+        UNION ALL SELECT tableoid, oid, 0, xmax, ARRAY[quote_ident(nspname)] FROM pg_namespace
+    ) o(catalog, oid, sub, row_xmax, names)
+    WHERE CASE WHEN slipstream.is_superseded(row_xmax) THEN (
+        SELECT array_agg(quote_ident(part)) <> names AND NOT bool_or(part LIKE '........pg.dropped.%')
+        FROM unnest((pg_identify_object_as_address(catalog, oid, sub)).object_names) part) END
+    UNION ALL
+    SELECT enumlabel FROM pg_enum WHERE CASE WHEN slipstream.is_superseded(xmax) THEN format_type(enumtypid, NULL) <> '???' END
+    UNION ALL
+    SELECT typname FROM pg_type WHERE typtype IN ('e', 'd', 'r') AND CASE WHEN slipstream.is_superseded(xmax)
+        THEN format_type(oid, NULL) NOT IN ('???', format('%s.%I', typnamespace::regnamespace, typname)) END
+    LIMIT 1
+$$;
