@@ -42,6 +42,9 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.fileGuard.CheckRelations(ctx, conn) }); err != nil {
 		return err
 	}
+	if err := s.resolveOversizedEntry(ctx, database); err != nil {
+		return err
+	}
 	if err := s.openDatabase(ctx, database); err != nil {
 		return err
 	}
@@ -88,7 +91,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 			})
 		})
 	})
-	group.Go(func() error { return schema.RunMaintenance(ctx, s.connectDatabase, s.config.Schema, s.logger) })
+	group.Go(func() error { return s.runMaintenance(ctx) })
 	group.Go(func() error { return (&tableCopier{node: s.node, engine: engine, database: database}).run(ctx) })
 	return group.Wait()
 }

@@ -43,7 +43,8 @@ type supervisor struct {
 	// hold pins the relay's log from the start of a seed until the replica has caught up.
 	hold *relay.RetentionHold
 	// handover has the open transactions whose prepared work the next run of apply continues.
-	handover *apply.Handover
+	handover  *apply.Handover
+	oversized oversizedEntryState
 	// recoveryTimeout doubles whenever it expires, so that a slow disk cannot prevent recovery for good.
 	recoveryTimeout time.Duration
 	// history and reportedPosition are the latest that this process has reported as durable.
@@ -87,8 +88,9 @@ type retryBackoff struct{ delay time.Duration }
 
 // nextDelay returns the delay after an attempt that failed with err after attemptDuration. A stall resets the
 // backoff: resolving it can take two more attempts, and their delays count against the 10 s bound.
+// So does an oversized index entry, because the next attempt removes its cause.
 func (b *retryBackoff) nextDelay(err error, attemptDuration time.Duration) time.Duration {
-	if attemptDuration > 5*maxRetryDelay || errors.Is(err, apply.ErrStalled) {
+	if attemptDuration > 5*maxRetryDelay || errors.Is(err, apply.ErrStalled) || schema.IsOversizedEntry(err) {
 		b.delay = 0
 	}
 	delay := b.delay
@@ -125,6 +127,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 }
 
 func (s *supervisor) handleFailure(err error) {
+	oversized, isOversized := errors.AsType[*schema.OversizedEntryError](err)
 	switch {
 	case store.IsDiskFull(err) || s.isDiskFull():
 		s.logger.Error("the disk is full; retrying", "error", err)
@@ -132,6 +135,8 @@ func (s *supervisor) handleFailure(err error) {
 	case s.seedCause != nil:
 		s.logger.Error("seeding failed; retrying", "error", err)
 		s.withdraw(admin.ReplicaFailed, err.Error())
+	case isOversized:
+		s.recordOversizedEntry(oversized, err)
 	case errors.Is(err, errUnseeded), errors.Is(err, change.ErrGap), errors.Is(err, change.ErrHistory), errors.Is(err, schema.ErrReseed), store.IsPermanent(err):
 		s.logger.Warn("the replica has to seed", "reason", err)
 		s.seedCause = err

@@ -63,7 +63,7 @@ func (n *node) setTableCopyState(isRunning bool, err error) {
 	n.isCopyingTables, n.tableCopyError = isRunning, err
 }
 
-// run copies tables until ctx ends. A failed copy stops apply only if the store has to be restarted.
+// run copies tables until ctx ends. A failed copy stops apply only if the store has to be restarted, or an index has to be dropped.
 func (c *tableCopier) run(ctx context.Context) error {
 	defer c.setTableCopyState(false, nil)
 	var failure error
@@ -93,7 +93,7 @@ func (c *tableCopier) run(ctx context.Context) error {
 			c.setTableCopyState(false, nil)
 			continue
 		}
-		if errors.Is(err, apply.ErrHung) {
+		if errors.Is(err, apply.ErrHung) || schema.IsOversizedEntry(err) {
 			return err
 		}
 		c.logger.Warn("a table copy will be repeated", "reason", err)

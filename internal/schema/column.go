@@ -130,7 +130,8 @@ func (a *columnAlteration) formatFromClause() string {
 
 func (c *object) isColumnAltered() bool {
 	return c.previous == nil || c.Name != c.previous.Name || !c.hasSameType(&c.previous.columnDefinition) ||
-		c.NotNull != c.previous.NotNull || c.Generated != c.previous.Generated || c.DefaultOID != c.previous.DefaultOID
+		c.NotNull != c.previous.NotNull || c.Generated != c.previous.Generated || c.DefaultOID != c.previous.DefaultOID ||
+		c.Compression != c.previous.Compression
 }
 
 func (r *reconciler) alterColumns(ctx context.Context, relation *object) error {
@@ -155,6 +156,9 @@ func (r *reconciler) alterColumns(ctx context.Context, relation *object) error {
 	}
 	if !relation.isTable() {
 		return nil
+	}
+	if err := r.setColumnCompression(ctx, relation); err != nil {
+		return err
 	}
 	return r.setNotNull(ctx, relation)
 }

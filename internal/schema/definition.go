@@ -79,6 +79,8 @@ type relationDefinition struct {
 type columnDefinition struct {
 	Type, Collation reference
 	NotNull         bool
+	// Compression is attcompression.
+	Compression string
 	// Generated is attgenerated. Default then holds the generation expression.
 	Generated  string
 	Default    string

@@ -31,10 +31,15 @@ func (r *reconciler) removeForeignKeys(ctx context.Context) error {
 	if len(tables) == 0 || r.isSeeding {
 		return nil
 	}
-	if err := r.exec(ctx, "UPDATE slipstream.catalog_version SET version = version + 1"); err != nil {
+	return r.deleteForeignKeys(ctx, tables)
+}
+
+// deleteForeignKeys deletes those from and to the tables, which are OIDs of the primary. It also schedules RunMaintenance's searches.
+func (s session) deleteForeignKeys(ctx context.Context, tables []uint32) error {
+	if err := s.exec(ctx, "UPDATE slipstream.catalog_version SET version = version + 1"); err != nil {
 		return err
 	}
-	_, err := r.conn.Exec(ctx, `
+	_, err := s.conn.Exec(ctx, `
 		WITH changed AS (SELECT ARRAY(SELECT store_oid FROM slipstream.table_state WHERE id = ANY ($1)) AS oids)
 		DELETE FROM pg_constraint k USING changed WHERE contype = 'f' AND (conrelid = ANY (oids) OR confrelid = ANY (oids))
 			AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_constraint'::regclass AND objid = k.oid)`, tables)

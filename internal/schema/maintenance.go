@@ -18,7 +18,8 @@ const (
 )
 
 // RunMaintenance does the schema work that apply leaves for later: it builds and drops indexes
-// concurrently, adds foreign keys, and removes guards that no snapshot needs. It returns when ctx ends.
+// concurrently, adds foreign keys, follows the primary's default compression, and removes guards that no
+// snapshot needs. It returns when ctx ends.
 //
 // A concurrent build waits for older snapshots and open writers, but blocks only DDL and TRUNCATE.
 // Apply terminates its backend if it blocks one of those, and the build then starts again.
@@ -33,7 +34,7 @@ func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Con
 		defer close(guardsDone)
 		var foreignKeySchedule searchSchedule
 		repeatTask(ctx, connect, logger, func(ctx context.Context, s session) error {
-			return errors.Join(removeGuards(ctx, s), addForeignKeys(ctx, s, &foreignKeySchedule))
+			return errors.Join(setDefaultCompression(ctx, s), removeGuards(ctx, s), addForeignKeys(ctx, s, &foreignKeySchedule))
 		})
 	}()
 	repeatTask(ctx, connect, logger, m.maintainIndexes)

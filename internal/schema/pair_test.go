@@ -269,7 +269,7 @@ f AS (SELECT p.* FROM pg_proc p JOIN n ON n.oid = pronamespace WHERE NOT EXISTS 
 SELECT format('schema %s %s', nspname, nspowner::regrole) FROM n
 UNION ALL SELECT format('relation %s %s %s %s %s %s %s', name, relkind, relowner::regrole, relrowsecurity, relforcerowsecurity,
 	pg_get_expr(relpartbound, oid), CASE relkind WHEN 'p' THEN pg_get_partkeydef(oid) WHEN 'v' THEN reloptions::text END) FROM c
-UNION ALL SELECT format('columns %s %s', name, array_agg(format('%s %s %s %s %s', attname, format_type(atttypid, atttypmod),
+UNION ALL SELECT format('columns %s %s', name, array_agg(format('%s %s %s %s %s %s', attname, attcompression, format_type(atttypid, atttypmod),
 	attcollation::regcollation, attnotnull, attgenerated) ORDER BY attnum))
 	FROM c JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped GROUP BY name
 UNION ALL SELECT format('default %s %s %s', name, attname, pg_get_expr(adbin, adrelid))

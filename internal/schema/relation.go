@@ -57,6 +57,9 @@ func (r *reconciler) finishRelation(ctx context.Context, o *object) error {
 	if !o.isTable() {
 		return nil
 	}
+	if err := r.setColumnCompression(ctx, o); err != nil {
+		return err
+	}
 	if err := r.setNotNull(ctx, o); err != nil {
 		return err
 	}

@@ -36,6 +36,9 @@ func CreateObjects(ctx context.Context, source, store *pgx.Conn, options Options
 	if err := r.reconcile(ctx); err != nil {
 		return SeedPlan{}, err
 	}
+	if err := setDefaultCompression(ctx, r.session); err != nil {
+		return SeedPlan{}, err
+	}
 	tables, err := LoadTables(ctx, store)
 	return SeedPlan{Tables: tables, IndexStatements: r.indexStatements}, err
 }

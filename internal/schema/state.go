@@ -158,6 +158,8 @@ func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus
 		return TableUnreplicated, refusal
 	case table.isLeaf() && touched.isBusy:
 		return TableCopying, "a type of its columns changed while it was being written"
+	case touched.isEmpty && slices.Contains(r.options.AlwaysCopiedTables, change.TableID(table.OID)):
+		return TableCopying, "one of its values was too large for an index"
 	case !table.isLeaf(), touched.isEmpty, r.isSeeding && !touched.isAbsent:
 		return TableReady, ""
 	case r.isSeeding:

@@ -21,6 +21,9 @@ type Options struct {
 	IncludeTables, ExcludeTables []string
 	// ReplicaIndexes are CREATE INDEX statements for indexes that exist on this replica only.
 	ReplicaIndexes []string
+	// AlwaysCopiedTables are copied when they become replicable, even without rows. The transaction that creates
+	// a table can then not fail with an OversizedEntryError, whose resolution needs the table to exist.
+	AlwaysCopiedTables []change.TableID
 }
 
 // TableState says whether the store holds a table's rows.
@@ -67,5 +70,6 @@ type SeedPlan struct {
 	// Tables lists every table. The seed copies those whose State is TableReady.
 	Tables []Table
 	// IndexStatements are run on the store, in any order, after the table's rows are copied.
+	// FinishSeed deals with an index that IsOversizedEntry has left missing.
 	IndexStatements map[change.TableID][]string
 }

@@ -246,7 +246,7 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 		return err
 	}
 	if writeErr != nil {
-		return fmt.Errorf("write table %s to the store: %w", table.QualifiedName(), writeErr)
+		return fmt.Errorf("write table %s to the store: %w", table.QualifiedName(), schema.ClassifyWriteError(table.ID, writeErr))
 	}
 	l.config.Progress.addCopied(task.blocks.Bytes, tag.RowsAffected())
 	return nil
@@ -286,7 +286,12 @@ func (l *loader) finishTable(ctx context.Context, pool *storePool, table *tableL
 	}
 	indexes, indexCtx := errgroup.WithContext(ctx)
 	for _, statement := range l.indexStatements[table.ID] {
-		indexes.Go(func() error { return runStep(indexCtx, statement) })
+		indexes.Go(func() error {
+			if err := runStep(indexCtx, statement); !schema.IsOversizedEntry(err) {
+				return err
+			}
+			return nil
+		})
 	}
 	if err := indexes.Wait(); err != nil {
 		return err

@@ -17,6 +17,7 @@ import (
 
 // tableDefinition is the store's part of a rowset.Table.
 type tableDefinition struct {
+	id       change.TableID
 	storeOID uint32
 	name     string
 	layout   change.Layout
@@ -159,7 +160,7 @@ func (s *session) loadColumns(ctx context.Context, tables []schema.Table) (map[u
 }
 
 func newTableDefinition(table schema.Table, available []column) (*tableDefinition, error) {
-	definition := &tableDefinition{
+	definition := &tableDefinition{id: table.ID,
 		storeOID: table.StoreOID, name: table.QualifiedName(), layout: table.Layout, revision: table.Revision,
 		statements: map[statementKey]*rowStatement{},
 	}
@@ -183,7 +184,7 @@ func newTableDefinition(table schema.Table, available []column) (*tableDefinitio
 			columnList = "(" + strings.Join(definition.listColumnNames(""), ", ") + ")"
 		}
 		definition.copyStatement = &statement{
-			sql: fmt.Sprintf("COPY %s %s FROM STDIN (FORMAT binary)", definition.name, columnList), description: "COPY into " + definition.name,
+			sql: fmt.Sprintf("COPY %s %s FROM STDIN (FORMAT binary)", definition.name, columnList), description: "COPY into " + definition.name, table: table.ID,
 		}
 	}
 	return definition, nil

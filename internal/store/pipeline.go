@@ -11,6 +11,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+	"slipstream/internal/schema"
 )
 
 const (
@@ -29,6 +31,8 @@ type statement struct {
 	parameterTypes []uint32
 	// description names the statement in errors.
 	description string
+	// table is set if the statement writes rows of a replicated table.
+	table change.TableID
 }
 
 type expectation struct {
@@ -203,7 +207,8 @@ func (p *pipeline) readResponses() (firstErr error) {
 			if firstErr == nil {
 				firstErr = pgconn.ErrorResponseToPgError(message)
 				if len(expectations) > 0 {
-					firstErr = fmt.Errorf("%s: %w", expectations[0].statement.description, firstErr)
+					failed := expectations[0].statement
+					firstErr = fmt.Errorf("%s: %w", failed.description, schema.ClassifyWriteError(failed.table, firstErr))
 				}
 			}
 		case *pgproto3.ReadyForQuery:

@@ -86,6 +86,7 @@ func (r *rowStatement) formatSource() string {
 
 func (d *tableDefinition) buildStatement(key statementKey) *rowStatement {
 	built, kind := &rowStatement{}, key.kind
+	built.table = d.id
 	switch {
 	case kind == rowset.Insert:
 		// The rows of a keyless table have no key columns before their columns.

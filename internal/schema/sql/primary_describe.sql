@@ -74,7 +74,7 @@ BEGIN
         -- From version 18, attnotnull is also set by a constraint that is NOT VALID.
         'notNull', attnotnull AND NOT EXISTS (
             SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated OFFSET 0),
-        'generated', attgenerated, 'default', pg_get_expr(d.adbin, attrelid), 'defaultOID', d.oid::bigint,
+        'compression', attcompression, 'generated', attgenerated, 'default', pg_get_expr(d.adbin, attrelid), 'defaultOID', d.oid::bigint,
         'missingValue', CASE WHEN own_only AND atthasmissing THEN attmissingval::text END,
         'privileges', slipstream.describe_privileges(attacl)))
     FROM pg_attribute a LEFT JOIN LATERAL (

@@ -26,7 +26,11 @@ BEGIN
     FROM pg_roles r WHERE rolname !~ '^pg_' ORDER BY r.oid;
     RETURN QUERY
     SELECT slipstream.make_entry('set', 'database', 0::oid, 0, 0::oid, jsonb_build_object('name', datname, 'owner', datdba::bigint,
-        'privileges', slipstream.describe_privileges(datacl), 'rowVersion', xmin::text))
+        'privileges', slipstream.describe_privileges(datacl), 'rowVersion', xmin::text,
+        -- This session may have started before an ALTER DATABASE.
+        'defaultCompression', coalesce((SELECT lower(split_part(setting, '=', 2)) FROM pg_db_role_setting, unnest(setconfig) setting
+            WHERE setrole = 0 AND setdatabase IN (0, database_oid) AND setting LIKE 'default\_toast\_compression=%' ORDER BY setdatabase DESC LIMIT 1),
+            current_setting('default_toast_compression'))))
     FROM pg_database WHERE oid = database_oid;
 END $$;
 

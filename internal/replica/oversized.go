@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/notify"
+	"slipstream/internal/schema"
+)
+
+// oversizedEntryState carries a schema.OversizedEntryError from one run of apply to the next.
+type oversizedEntryState struct {
+	// unresolved is set until the store has been changed so that the failed write can succeed.
+	unresolved *schema.OversizedEntryError
+	// isWritePending is set until apply has passed that write. An index that was built earlier would fail it again.
+	isWritePending bool
+}
+
+// recordOversizedEntry ends the readers and the prepared work, whose locks would block the resolution.
+func (s *supervisor) recordOversizedEntry(oversized *schema.OversizedEntryError, err error) {
+	s.logger.Warn("a value is too large for an index of the store; resuming without that index or table", "error", err)
+	s.withdraw(admin.ReplicaStarting, err.Error())
+	s.handover.Close()
+	s.oversized = oversizedEntryState{unresolved: oversized, isWritePending: true}
+	if !slices.Contains(s.config.Schema.AlwaysCopiedTables, oversized.Table) {
+		s.config.Schema.AlwaysCopiedTables = append(s.config.Schema.AlwaysCopiedTables, oversized.Table)
+	}
+}
+
+func (s *supervisor) resolveOversizedEntry(ctx context.Context, database string) error {
+	if s.oversized.unresolved == nil {
+		return nil
+	}
+	err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.ResolveOversizedEntry(ctx, conn, s.oversized.unresolved) })
+	if err == nil {
+		s.oversized.unresolved = nil
+	}
+	return err
+}
+
+// runMaintenance runs schema.RunMaintenance. A heartbeat that was requested after the withdrawal follows the pending write.
+func (s *supervisor) runMaintenance(ctx context.Context) error {
+	for s.oversized.isWritePending && !s.publisher.Status().StalenessKnown {
+		if !notify.Sleep(ctx, flushPeriod) {
+			return nil
+		}
+	}
+	s.oversized.isWritePending = false
+	return schema.RunMaintenance(ctx, s.connectDatabase, s.config.Schema, s.logger)
+}

@@ -1,0 +1,66 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/notify"
+)
+
+// An index entry has a size limit that applies after compression, so a store compresses as the primary does.
+// oversized.go handles the values that a session of the primary has compressed by a method of its own.
+
+const reloadPollInterval = 5 * time.Millisecond
+
+// compressionMethods maps the values of attcompression to SQL.
+var compressionMethods = map[string]string{"": "default", "p": "pglz", "l": "lz4"}
+
+// setColumnCompression gives the table's columns their described methods. A column keeps its method if the store's build lacks the new one.
+func (r *reconciler) setColumnCompression(ctx context.Context, table *object) error {
+	columns, err := r.listChildren(ctx, table.OID, classColumn)
+	if err != nil {
+		return err
+	}
+	var names, methods []string
+	for _, column := range columns {
+		names, methods = append(names, column.Name), append(methods, column.Compression)
+	}
+	differing, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[struct{ Table, Name, Method string }], `
+		SELECT attrelid::regclass::text, name, method FROM unnest($2::text[], $3::text[]) c(name, method)
+		JOIN pg_attribute ON attrelid = $1 AND attname = name::name WHERE attcompression::text <> method`, table.storeOID, names, methods)
+	for _, column := range differing {
+		if _, err := r.tryExec(ctx, "ALTER TABLE ONLY %s ALTER COLUMN %s SET COMPRESSION %s",
+			column.Table, quoteIdentifier(column.Name), quoteIdentifier(compressionMethods[column.Method])); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// setDefaultCompression gives every session of the store the primary's default_toast_compression, unless the store's
+// build lacks that method or the replica's configuration sets the parameter. It runs outside a transaction.
+func setDefaultCompression(ctx context.Context, s session) error {
+	methods, err := queryRows(ctx, s.conn, pgx.RowTo[string], `
+		SELECT method FROM slipstream.object, jsonb_extract_path_text(definition, 'defaultCompression') method
+		WHERE class = 'database' AND CASE WHEN method <> current_setting('default_toast_compression') THEN (
+			SELECT method = ANY (enumvals) AND (source = 'default' OR sourcefile LIKE '%/postgresql.auto.conf')
+			FROM pg_settings WHERE name = 'default_toast_compression') END`)
+	if len(methods) == 0 {
+		return err
+	}
+	if err := s.exec(ctx, "ALTER SYSTEM SET default_toast_compression = %s", quoteLiteral(methods[0])); err != nil {
+		return fmt.Errorf("set default_toast_compression to %s: %w", methods[0], err)
+	}
+	// The server reloads before it signals its sessions, so a session that starts after this loop has the value.
+	for err = s.exec(ctx, "SELECT pg_reload_conf()"); err == nil && notify.Sleep(ctx, reloadPollInterval); {
+		var method string
+		if method, err = queryValue[string](ctx, s.conn, "SHOW default_toast_compression"); method == methods[0] {
+			return nil
+		}
+	}
+	return cmp.Or(err, ctx.Err())
+}

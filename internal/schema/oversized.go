@@ -1,0 +1,96 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"slipstream/internal/change"
+)
+
+// OversizedEntryError says that a row of a table is too large for one of the store's indexes. That is no divergence:
+// the primary has compressed the value by another method, or does not have the index.
+type OversizedEntryError struct {
+	Table change.TableID
+	cause *pgconn.PgError
+}
+
+func (e *OversizedEntryError) Error() string { return e.cause.Error() }
+func (e *OversizedEntryError) Unwrap() error { return e.cause }
+
+// IsOversizedEntry reports whether err is the store's rejection of an index entry for its size.
+func IsOversizedEntry(err error) bool {
+	serverError, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && serverError.Code == "54000" && strings.HasPrefix(serverError.Message, "index row ")
+}
+
+// ClassifyWriteError returns an *OversizedEntryError if that is what the store's err means for a write to table, and else err.
+func ClassifyWriteError(table change.TableID, err error) error {
+	if serverError, _ := errors.AsType[*pgconn.PgError](err); IsOversizedEntry(err) {
+		return &OversizedEntryError{table, serverError}
+	}
+	return err
+}
+
+// ResolveOversizedEntry lets the failed write be repeated. It drops the indexes that can be the cause, and RunMaintenance builds them
+// again or records why it cannot. If only the key's index can be the cause, the table is refused until its next schema change.
+//
+// Apply must be stopped, and readers excluded. RunMaintenance must not run before the write has been repeated.
+func ResolveOversizedEntry(ctx context.Context, store *pgx.Conn, oversized *OversizedEntryError) error {
+	s := session{store}
+	err := pgx.BeginFunc(ctx, store, func(pgx.Tx) error {
+		if _, err := store.Exec(ctx, formatSettings("SET LOCAL ", ";")+"SET LOCAL lock_timeout = '10s'"); err != nil {
+			return err
+		}
+		type suspect struct {
+			OID   uint32
+			Name  string
+			IsKey bool
+		}
+		suspects, err := queryRows(ctx, store, pgx.RowToStructByPos[suspect], `
+			SELECT c.oid, relname::text, indisunique FROM slipstream.table_state JOIN pg_index ON indrelid = store_oid JOIN pg_class c ON c.oid = indexrelid
+			WHERE id = $1 AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attlen = -1)`, uint32(oversized.Table))
+		if err != nil {
+			return err
+		}
+		// The error for an entry above 8 KiB names no index.
+		suspects = slices.DeleteFunc(suspects, func(index suspect) bool {
+			_, name, isNamed := strings.Cut(oversized.cause.Message, " for index ")
+			return index.IsKey || isNamed && name != `"`+index.Name+`"`
+		})
+		if len(suspects) == 0 {
+			return s.refuseTable(ctx, oversized.Table, "a value is too large for its key index with the store's compression: "+oversized.cause.Message)
+		}
+		for _, index := range suspects {
+			if err := s.setIndexRole(ctx, index.OID, false, ""); err != nil {
+				return err
+			}
+			if err := s.dropStoreIndex(ctx, index.OID); err != nil {
+				return err
+			}
+		}
+		return s.deleteForeignKeys(ctx, []uint32{uint32(oversized.Table)}) // One can name a dropped index.
+	})
+	if err != nil {
+		return fmt.Errorf("resolve an oversized index entry of table %d: %w", oversized.Table, err)
+	}
+	return nil
+}
+
+// refuseTable moves a table to TableUnreplicated and empties it. It leaves an unreplicated or unknown table alone.
+func (s session) refuseTable(ctx context.Context, id change.TableID, reason string) error {
+	names, err := queryRows(ctx, s.conn, pgx.RowTo[string], `
+		WITH refused AS (
+			UPDATE slipstream.table_state SET state = 'unreplicated', reason = $2, generation = generation + 1
+			WHERE id = $1 AND state <> 'unreplicated' RETURNING store_oid, generation)
+		SELECT store_oid::regclass::text FROM refused, slipstream.install_guard(store_oid, generation)`, uint32(id), reason)
+	if len(names) == 0 {
+		return err
+	}
+	return s.exec(ctx, "TRUNCATE ONLY %s", names[0])
+}
