@@ -116,8 +116,8 @@ func TestCallReachesCustomHandler(t *testing.T) {
 		t.Fatalf("Call = %d, %v; expected 42", doubled, err)
 	}
 	err := Call(t.Context(), http.MethodPost, server.URL(), "/double", strings.Repeat("x", maxRequestBytes), nil)
-	if err == nil {
-		t.Fatal("an oversized request was accepted")
+	if err == nil || !strings.Contains(err.Error(), "too large") {
+		t.Fatalf("an oversized request returned %v, expected an error about its size", err)
 	}
 }
 

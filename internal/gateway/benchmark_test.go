@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 var processedPattern = regexp.MustCompile(`actually processed: (\d+)(?s:.*)tps = ([0-9.]+)`)
@@ -43,14 +43,6 @@ func startPublishingReplica(b *testing.B) *testReplica {
 	return r
 }
 
-func writeScript(b *testing.B, script string) (scriptFile string) {
-	scriptFile = filepath.Join(b.TempDir(), "script.sql")
-	if err := os.WriteFile(scriptFile, []byte(script), 0o600); err != nil {
-		b.Fatal(err)
-	}
-	return scriptFile
-}
-
 // BenchmarkLowRate measures the CPU time per published snapshot, and the further time per query of
 // 25 clients that send 450 queries a second together. Run it with -benchtime 1x.
 func BenchmarkLowRate(b *testing.B) {
@@ -64,7 +56,7 @@ func BenchmarkLowRate(b *testing.B) {
 	}
 	idleGateway, idleStore := measureCPU()
 	pgbench := exec.Command(r.store.Installation().GetProgramPath("pgbench"),
-		"-n", "-M", "prepared", "-c", "25", "-R", strconv.Itoa(queryRate), "-T", "5", "-f", writeScript(b, pointScript), r.getDSN())
+		"-n", "-M", "prepared", "-c", "25", "-R", strconv.Itoa(queryRate), "-T", "5", "-f", testsupport.WriteFile(b, "script.sql", pointScript), r.getDSN())
 	if err := pgbench.Start(); err != nil {
 		b.Fatal(err)
 	}
@@ -106,7 +98,7 @@ func BenchmarkPgbench(b *testing.B) {
 		{"aggregate-300", "SELECT sum(balance) FROM account WHERE id <= 50000;", "-M prepared -c 300"},
 		{"rows-300", "SELECT * FROM account WHERE id <= 10000;", "-M prepared -c 300"},
 	} {
-		arguments := append(strings.Fields(load.arguments), "-n", "-j", "4", "-T", "10", "-f", writeScript(b, load.script))
+		arguments := append(strings.Fields(load.arguments), "-n", "-j", "4", "-T", "10", "-f", testsupport.WriteFile(b, "script.sql", load.script))
 		b.Run(load.name+"/direct", func(b *testing.B) { runPgbench(b, r, append(arguments, r.store.TCPDSN())) })
 		b.Run(load.name+"/gateway", func(b *testing.B) {
 			runPgbench(b, r, append(arguments, r.getDSN("options='-c slipstream.max_staleness=1min'")))

@@ -25,7 +25,7 @@ func newCatalog(getAddress func() (StoreAddress, error)) *catalog {
 	return &catalog{getAddress: getAddress, lock: semaphore.NewWeighted(1)}
 }
 
-// login is what the store knows about a role that wants to connect.
+// login is what the store knows about a role that is connecting.
 type login struct {
 	roleOID uint32
 	name    string

@@ -2,20 +2,12 @@ package gateway
 
 import (
 	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"io"
 	"net"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -68,24 +60,6 @@ func TestRevocationEndsOpenSessions(t *testing.T) {
 	unaffected.expect(readCounter, "1 I")
 }
 
-func writeCertificate(t *testing.T) (certificateFile, keyFile string) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		t.Fatal(err)
-	}
-	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
-	template.Subject.CommonName = "127.0.0.1"
-	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, template, &key.PublicKey, key)
-	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(key)
-	certificateFile, keyFile = filepath.Join(t.TempDir(), "server.crt"), filepath.Join(t.TempDir(), "server.key")
-	if err := errors.Join(certificateErr, keyErr,
-		os.WriteFile(certificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600),
-		os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	return certificateFile, keyFile
-}
-
 // remoteConn reports the address of another host.
 type remoteConn struct{ *net.TCPConn }
 
@@ -93,7 +67,8 @@ func (remoteConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 
 
 func TestTLSWithChannelBinding(t *testing.T) {
 	t.Parallel()
-	certificateFile, keyFile := writeCertificate(t)
+	certificate, key := testsupport.NewCertificate(t)
+	certificateFile, keyFile := testsupport.WriteFile(t, "server.crt", certificate), testsupport.WriteFile(t, "server.key", key)
 	r := startReplica(t, func(config *Config) { config.TLSCertFile, config.TLSKeyFile = certificateFile, keyFile })
 	keywords := "sslmode=verify-full sslrootcert=" + certificateFile
 

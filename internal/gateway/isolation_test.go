@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -287,17 +288,17 @@ func TestRetainedBlockIsInvisibleAndReleased(t *testing.T) {
 func TestBarrierEndsOlderReaders(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
-	idle, running, stubborn, notReading, unstarted := r.connect(), r.connect(), r.connect(), r.connect(), r.connect()
+	idle, running, uncancelable, notReading, unstarted := r.connect(), r.connect(), r.connect(), r.connect(), r.connect()
 	idle.expect("BEGIN; SAVEPOINT a; "+readCounter, "1 T")
 	unstarted.expect("BEGIN; SET LOCAL slipstream.wait_timeout = '1min'", "T")
 	running.send(&pgproto3.Query{String: "SELECT pg_sleep(600) FROM counter"})
 	// The store signals a backend twice per cancel request, and the second signal can arrive outside the innermost block.
 	const depth = 8
-	stubborn.send(&pgproto3.Query{String: "DO $$ BEGIN PERFORM FROM counter; " + strings.Repeat("LOOP BEGIN ", depth) + "PERFORM pg_sleep(600); " +
+	uncancelable.send(&pgproto3.Query{String: "DO $$ BEGIN PERFORM FROM counter; " + strings.Repeat("LOOP BEGIN ", depth) + "PERFORM pg_sleep(600); " +
 		strings.Repeat("EXCEPTION WHEN query_canceled THEN END; END LOOP; ", depth) + "END $$"})
 	notReading.send(&pgproto3.Query{String: "SELECT repeat('x', 10000), generate_series(1, 1000000) FROM counter"})
 	r.waitUntilRunning(running)
-	r.waitUntilRunning(stubborn)
+	r.waitUntilRunning(uncancelable)
 	pgtest.WaitUntil(t, "the result fills the socket buffers", func() bool {
 		return pgtest.QueryValue[bool](t, r.admin, "SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'ClientWrite'")
 	})
@@ -311,7 +312,7 @@ func TestBarrierEndsOlderReaders(t *testing.T) {
 
 	unstarted.expectResponse("read held by the barrier", "2 T")
 	running.expectResponse("running query", "!40001 I", "!40001 closed")
-	stubborn.expectResponse("query that catches the cancellation", "!40001 closed")
+	uncancelable.expectResponse("query that catches the cancellation", "!40001 closed")
 	if actual := notReading.receive(false); !strings.HasSuffix(actual, "closed") && !strings.HasSuffix(actual, "!40001 I") {
 		t.Errorf("client that does not read: got a transcript that ends in %q", actual[len(actual)-20:])
 	}
@@ -326,6 +327,7 @@ func TestReadersNeverSeeHalfOfAChange(t *testing.T) {
 	r := startReplica(t)
 	stop := make(chan struct{})
 	var readers sync.WaitGroup
+	var answerCount atomic.Int64
 	for index := range 8 {
 		client := r.connect("options='-c slipstream.wait_timeout=1min'")
 		readers.Go(func() {
@@ -348,6 +350,7 @@ func TestReadersNeverSeeHalfOfAChange(t *testing.T) {
 				actual, value := client.receive(false), 0
 				if _, err := fmt.Sscanf(actual, "%d", &value); err == nil && value >= max(lastValue, 1) {
 					lastValue = value
+					answerCount.Add(1)
 				} else if !strings.HasPrefix(actual, "!40001") && !strings.HasPrefix(actual, "!25P02") {
 					t.Errorf("got %q after value %d", actual, lastValue)
 					return
@@ -368,6 +371,9 @@ func TestReadersNeverSeeHalfOfAChange(t *testing.T) {
 	}
 	close(stop)
 	readers.Wait()
+	if answerCount.Load() == 0 {
+		t.Error("no read succeeded")
+	}
 }
 
 func TestMaxSnapshotAge(t *testing.T) {

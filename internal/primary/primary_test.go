@@ -139,9 +139,9 @@ func TestTeardownKeepsTheSlotsOfOtherDatabases(t *testing.T) {
 	other, err := Connect(t.Context(), otherDSN)
 	testsupport.RequireNoError(t, err)
 	defer Close(other)
-	testsupport.RequireNoError(t, WriteHeartbeat(t.Context(), other, "theirs", change.Nonce{1}))
+	testsupport.RequireNoError(t, WriteHeartbeat(t.Context(), other, "other_relay", change.Nonce{1}))
 	pgtest.Exec(t, other, "SELECT pg_create_logical_replication_slot('slipstream_logical', 'pgoutput')")
-	pgtest.Exec(t, conn, "SELECT pg_create_physical_replication_slot(name) FROM unnest('{slipstream_theirs,slipstream_orphan,standby}'::name[]) name")
+	pgtest.Exec(t, conn, "SELECT pg_create_physical_replication_slot(name) FROM unnest('{slipstream_other_relay,slipstream_orphan,standby}'::name[]) name")
 
 	report, err := Teardown(t.Context(), server.TCPDSN())
 	if err != nil || !slices.Equal(report.DroppedSlots, []string{"slipstream_orphan"}) {
@@ -149,7 +149,7 @@ func TestTeardownKeepsTheSlotsOfOtherDatabases(t *testing.T) {
 	}
 }
 
-func TestSetupGivesUpOnALockedTable(t *testing.T) {
+func TestSetupTimesOutOnALockedTable(t *testing.T) {
 	t.Parallel()
 	server := pgtest.StartPrimary(t, nil)
 	conn := server.Open(t)

@@ -25,8 +25,8 @@ type storeIndex struct {
 	Name       string
 	IsUnique   bool
 	Constraint string
-	// IsSettled is false if the constraint's name is outdated or a partitioned index is still live.
-	IsSettled    bool
+	// IsUpToDate is false if the constraint's name is outdated or a partitioned index is still live.
+	IsUpToDate   bool
 	UserFunction string
 }
 
@@ -107,7 +107,7 @@ func (r *reconciler) reconcileIndexes(ctx context.Context, table *object, name s
 		if exists && actual.UserFunction != "" { // ALTER COLUMN TYPE parses index expressions again.
 			index.setFailure(describeUserFunction(actual.UserFunction).Error())
 			err = r.dropStoreIndex(ctx, actual.OID)
-		} else if exists && (!actual.IsSettled || actual.IsUnique != (index == keyIndex) || actual.Constraint != index.Constraint) {
+		} else if exists && (!actual.IsUpToDate || actual.IsUnique != (index == keyIndex) || actual.Constraint != index.Constraint) {
 			err = r.setIndexRole(ctx, actual.OID, index == keyIndex, index.Constraint)
 		}
 		if err != nil {

@@ -18,6 +18,7 @@ import (
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/lab/checksum"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 const (
@@ -100,9 +101,7 @@ func newScenario(t *testing.T, shared *clustertest.Cluster, schema string) *scen
 
 func (s *scenario) requireNoError(err error) {
 	s.Helper()
-	if err != nil {
-		s.Fatal(err)
-	}
+	testsupport.RequireNoError(s.T, err)
 }
 
 func (s *scenario) connect(dsn string) *pgx.Conn {

@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/cluster/clustertest"
-	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 const fixture = `
@@ -66,19 +66,9 @@ func TestClients(t *testing.T) {
 	}
 }
 
-// runProgram returns a program's output. It fails the test if the program fails.
-func runProgram(t *testing.T, command *exec.Cmd) string {
-	t.Helper()
-	output, err := command.CombinedOutput()
-	if err != nil {
-		t.Fatalf("%s: %v\n%s", command.Path, err, output)
-	}
-	return string(output)
-}
-
 func (e *environment) runPostgresProgram(t *testing.T, name string, arguments ...string) string {
 	t.Helper()
-	return runProgram(t, exec.CommandContext(t.Context(), e.cluster.Installation.GetProgramPath(name), arguments...))
+	return testsupport.RunProgram(t, exec.CommandContext(t.Context(), e.cluster.Installation.GetProgramPath(name), arguments...))
 }
 
 func expectSubstrings(t *testing.T, output string, expected ...string) {
@@ -94,7 +84,7 @@ func expectSubstrings(t *testing.T, output string, expected ...string) {
 func (e *environment) runDriverScript(t *testing.T, variables []string, program string, arguments ...string) {
 	command := exec.CommandContext(t.Context(), program, arguments...)
 	command.Env = append(os.Environ(), append(variables, "PRIMARY_URL="+e.primary.getURL(), "REPLICA_URL="+e.replica.getURL())...)
-	if output := runProgram(t, command); output != "ok\n" {
+	if output := testsupport.RunProgram(t, command); output != "ok\n" {
 		t.Errorf("got output %q", output)
 	}
 }
@@ -126,18 +116,4 @@ func testJDBC(t *testing.T, e *environment) {
 		t.Skip("a JDK or the JDBC driver is not installed (Debian packages default-jdk-headless and libpostgresql-jdbc-java)")
 	}
 	e.runDriverScript(t, nil, "java", "-cp", driver, "testdata/JdbcClient.java")
-}
-
-func TestRevocationOnThePrimaryEndsSessions(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.Start(t, clustertest.Options{Fixture: fixture})
-	url := parseEndpoint(t, cluster.Replicas[0].DSN()).getURL()
-	conn := clustertest.Connect(t, url)
-	cluster.ExecPrimary(t, "ALTER ROLE app NOLOGIN")
-	pgtest.WaitUntil(t, "the open session has ended", func() bool {
-		_ = conn.Ping(t.Context())
-		return conn.IsClosed()
-	})
-	_, err := pgconn.Connect(t.Context(), url)
-	expectCode(t, err, "28000")
 }

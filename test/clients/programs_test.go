@@ -5,15 +5,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/subprocess"
 	"slipstream/internal/testsupport"
 )
 
@@ -99,18 +96,7 @@ default_pool_size = 1
 	if os.Geteuid() == 0 {
 		command.Args = append(command.Args, "--user=nobody")
 	}
-	var output strings.Builder
-	command.Stdout, command.Stderr, command.SysProcAttr = &output, &output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	exited := make(chan struct{})
-	if err := subprocess.Start(command, func(error) { close(exited) }); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		_ = command.Process.Kill()
-		if <-exited; t.Failed() {
-			t.Logf("PgBouncer's log:\n%s", &output)
-		}
-	})
+	testsupport.StartProgram(t, command)
 	pgtest.WaitUntil(t, "PgBouncer accepts connections", func() bool {
 		conn, err := pgx.Connect(t.Context(), pooler.getURL())
 		return err == nil && conn.Close(t.Context()) == nil

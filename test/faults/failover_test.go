@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 const (
@@ -50,9 +51,7 @@ func startFailoverCluster(t *testing.T, source string) *failoverCluster {
 	if output, err := backup.CombinedOutput(); err != nil {
 		t.Fatalf("pg_basebackup: %v: %s", err, output)
 	}
-	if err := standby.Start(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	testsupport.RequireNoError(t, standby.Start(t.Context()))
 	dsn := fmt.Sprintf("postgres://postgres@127.0.0.1:%d,127.0.0.1:%d/%s?sslmode=disable&target_session_attrs=read-write",
 		primary.Port(), standby.Port(), pgtest.Database)
 	cluster := clustertest.Start(t, clustertest.Options{Source: source, PrimaryDSN: dsn, Fixture: failoverFixture})
@@ -85,9 +84,7 @@ func (c *failoverCluster) copySlots(t *testing.T) {
 }
 
 func (c *failoverCluster) promoteStandby(t *testing.T) {
-	if err := c.standby.Start(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	testsupport.RequireNoError(t, c.standby.Start(t.Context()))
 	if !pgtest.QueryValue[bool](t, c.standby.Open(t), "SELECT pg_promote()") {
 		t.Fatal("pg_promote() timed out")
 	}
@@ -110,9 +107,7 @@ func TestFailoverWithSurvivingSlotNeedsNoSeed(t *testing.T) {
 		c.copySlots(t)
 		c.promoteStandby(t)
 		c.insertRows(t, "new", 10)
-		if err := c.Relays[0].Start(); err != nil {
-			t.Fatal(err)
-		}
+		testsupport.RequireNoError(t, c.Relays[0].Start())
 		c.CompareTables(t)
 
 		// Both nodes must have stored the new timeline.
@@ -120,9 +115,7 @@ func TestFailoverWithSurvivingSlotNeedsNoSeed(t *testing.T) {
 			if status := c.GetReplicaStatus(t, 0); status.SeedCount != seedCount {
 				t.Fatalf("the replica seeded again: %s", status.SeedReason)
 			}
-			if err := node.Restart(); err != nil {
-				t.Fatal(err)
-			}
+			testsupport.RequireNoError(t, node.Restart())
 			c.insertRows(t, "new", 10)
 			c.CompareTables(t)
 		}
@@ -175,9 +168,7 @@ func TestFailoverNeverServesLostHistory(t *testing.T) {
 				if test.slotSurvives {
 					c.copySlots(t)
 				}
-				if err := c.Relays[0].Start(); err != nil {
-					t.Fatal(err)
-				}
+				testsupport.RequireNoError(t, c.Relays[0].Start())
 				c.insertRows(t, "lost", test.lostRowCount)
 				c.CompareTables(t)
 				c.Relays[0].Kill()
@@ -186,9 +177,7 @@ func TestFailoverNeverServesLostHistory(t *testing.T) {
 				c.promoteStandby(t)
 				c.insertRows(t, "new", test.newRowCount)
 				minLSN := pgtest.QueryValue[string](t, c.standby.Open(t), "SELECT pg_current_wal_insert_lsn()::text")
-				if err := c.Relays[0].Start(); err != nil {
-					t.Fatal(err)
-				}
+				testsupport.RequireNoError(t, c.Relays[0].Start())
 				c.checkReadsUntilConverged(t, killedAt, minLSN)
 				c.CompareTables(t)
 			})

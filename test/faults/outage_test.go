@@ -11,6 +11,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 func TestRelayWithAnEmptyDiskWaitsForThePrimary(t *testing.T) {
@@ -20,19 +21,13 @@ func TestRelayWithAnEmptyDiskWaitsForThePrimary(t *testing.T) {
 	c.Primary.Kill()
 	relay := c.Relays[0]
 	relay.Kill()
-	if err := os.RemoveAll(relay.DataDirectory); err != nil {
-		t.Fatal(err)
-	}
-	if err := relay.Start(); err != nil {
-		t.Fatal(err)
-	}
+	testsupport.RequireNoError(t, os.RemoveAll(relay.DataDirectory))
+	testsupport.RequireNoError(t, relay.Start())
 	pgtest.WaitUntil(t, "the relay reports that the primary is unavailable", func() bool {
 		status := c.GetRelayStatus(t, 0)
 		return status.State == admin.RelayStarting && strings.Contains(status.Reason, "connect to the primary")
 	})
-	if err := c.Primary.Start(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	testsupport.RequireNoError(t, c.Primary.Start(t.Context()))
 	c.ExecPrimary(t, "INSERT INTO entry VALUES (1, 'new')")
 	c.CompareTables(t)
 	if actual := c.GetRelayStatus(t, 0).Source; actual != source {
@@ -50,9 +45,7 @@ func TestRestoredPrimaryIsRefused(t *testing.T) {
 			if output, err := exec.Command(command, arguments...).CombinedOutput(); err != nil {
 				t.Fatalf("%s: %v: %s", command, err, output)
 			}
-			if err := c.Primary.Start(t.Context()); err != nil {
-				t.Fatal(err)
-			}
+			testsupport.RequireNoError(t, c.Primary.Start(t.Context()))
 		}
 		dataDirectory := c.Primary.DataDirectory()
 		restartPrimary("cp", "-a", dataDirectory, dataDirectory+"_old")
@@ -61,9 +54,7 @@ func TestRestoredPrimaryIsRefused(t *testing.T) {
 		c.Relays[0].Kill()
 		restartPrimary("sh", "-c", `rm -r "$0" && mv "$0_old" "$0"`, dataDirectory)
 		c.insertRows(t, "new", 30_000) // The primary passes the relay's position before the relay is back.
-		if err := c.Relays[0].Start(); err != nil {
-			t.Fatal(err)
-		}
+		testsupport.RequireNoError(t, c.Relays[0].Start())
 		pgtest.WaitUntil(t, "the relay reports the restore or streams", func() bool {
 			status := c.GetRelayStatus(t, 0)
 			return strings.Contains(status.Reason, "restored") || status.State == admin.RelayStreaming
@@ -78,14 +69,10 @@ func TestRestoredPrimaryIsRefused(t *testing.T) {
 
 		// The remedy that the relay names.
 		for _, node := range c.Nodes() {
-			if err := errors.Join(node.Stop(), os.RemoveAll(node.DataDirectory)); err != nil {
-				t.Fatal(err)
-			}
+			testsupport.RequireNoError(t, errors.Join(node.Stop(), os.RemoveAll(node.DataDirectory)))
 		}
 		for _, node := range c.Nodes() {
-			if err := node.Start(); err != nil {
-				t.Fatal(err)
-			}
+			testsupport.RequireNoError(t, node.Start())
 		}
 		c.CompareTables(t)
 	})

@@ -37,7 +37,7 @@ func startBalancer(t *testing.T, c *clustertest.Cluster) *balancer {
 	// The monitor answers 200 while both replicas are up, which tells the test what HAProxy believes.
 	config += fmt.Sprintf("frontend monitor\n mode http\n no log\n bind %s\n monitor-uri /readyz\n monitor fail if { nbsrv(fresh) lt 2 }\n", monitorAddress)
 
-	startProgram(t, exec.Command("haproxy", "-db", "-f", testsupport.WriteFile(t, "file", config)))
+	testsupport.StartProgram(t, exec.Command("haproxy", "-db", "-f", testsupport.WriteFile(t, "file", config)))
 	b := &balancer{dsn: strings.Replace(c.Replicas[0].DSN(), c.Replicas[0].ListenAddress, address, 1), monitorURL: "http://" + monitorAddress}
 	b.waitForServers(t, true)
 	return b

@@ -12,14 +12,12 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/subprocess"
 )
 
 const deployDirectory = "../../deploy"
@@ -61,31 +59,6 @@ func requirePrograms(t *testing.T, names ...string) {
 			t.Skip(err)
 		}
 	}
-}
-
-// runProgram returns the output of a command that must succeed.
-func runProgram(t *testing.T, command *exec.Cmd) string {
-	t.Helper()
-	output, err := command.CombinedOutput()
-	if err != nil {
-		t.Fatalf("%s: %v\n%s", command, err, output)
-	}
-	return string(output)
-}
-
-// startProgram runs a server until the test ends.
-func startProgram(t *testing.T, command *exec.Cmd) {
-	t.Helper()
-	command.Stdout, command.Stderr = t.Output(), t.Output()
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	exited := make(chan struct{})
-	if err := subprocess.Start(command, func(error) { close(exited) }); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		_ = command.Process.Kill()
-		<-exited
-	})
 }
 
 // expectOutput runs a command and checks its exit status, and that its output has each of the texts.

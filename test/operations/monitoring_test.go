@@ -20,8 +20,8 @@ import (
 func TestAlertRulesFireAsSpecified(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "promtool")
-	runProgram(t, exec.Command("promtool", "check", "rules", "--lint-fatal", deployDirectory+"/prometheus/alerts.yml"))
-	runProgram(t, exec.Command("promtool", "test", "rules", "testdata/alerts_test.yml"))
+	testsupport.RunProgram(t, exec.Command("promtool", "check", "rules", "--lint-fatal", deployDirectory+"/prometheus/alerts.yml"))
+	testsupport.RunProgram(t, exec.Command("promtool", "test", "rules", "testdata/alerts_test.yml"))
 }
 
 // prometheus scrapes a cluster, and evaluates the alert rules of deploy/ without their delays.
@@ -39,7 +39,7 @@ rule_files: [%q]
 scrape_configs: [{job_name: slipstream, static_configs: [{targets: [%q, %q]}]}]`,
 		testsupport.WriteFile(t, "alerts.yml", rules), c.Relays[0].AdminAddress, c.Replicas[0].AdminAddress)
 	address := fmt.Sprint("127.0.0.1:", pgtest.FindFreePort(t))
-	startProgram(t, exec.Command("prometheus", "--log.level=warn", "--web.listen-address", address,
+	testsupport.StartProgram(t, exec.Command("prometheus", "--log.level=warn", "--web.listen-address", address,
 		"--config.file", testsupport.WriteFile(t, "prometheus.yml", config), "--storage.tsdb.path", t.TempDir()))
 	p := &prometheus{t, "http://" + address}
 	pgtest.WaitUntil(t, "Prometheus is ready", func() bool { return admin.Call(t.Context(), http.MethodGet, p.url, "/-/ready", nil, nil) == nil })
@@ -75,12 +75,26 @@ func (p *prometheus) waitForAlerts(names ...string) {
 	}
 }
 
-func listDashboardExpressions(t *testing.T) (expressions []string) {
+// listDashboardExpressions fills in $instance as Grafana does for "All": with the results of the variable's own query.
+func (p *prometheus) listDashboardExpressions() (expressions []string) {
+	t := p.t
 	var dashboard struct {
+		Templating struct {
+			List []struct{ Name, Query string }
+		}
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
 	testsupport.RequireNoError(t, json.Unmarshal([]byte(readDeployFile(t, "grafana/dashboard.json")), &dashboard))
-	variables := strings.NewReplacer("$instance", ".+", "$__rate_interval", "1m")
+	var instances []string
+	for _, variable := range dashboard.Templating.List {
+		if match := regexp.MustCompile(`^label_values\((.*), (\w+)\)$`).FindStringSubmatch(variable.Query); match != nil && variable.Name == "instance" {
+			instances = p.queryLabel(match[1], match[2])
+		}
+	}
+	if len(instances) != 2 {
+		t.Fatalf("the dashboard's variable lists the instances %q, expected the relay and the replica", instances)
+	}
+	variables := strings.NewReplacer("$instance", "("+strings.ReplaceAll(strings.Join(instances, "|"), ".", `\\.`)+")", "$__rate_interval", "1m")
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
 			expressions = append(expressions, variables.Replace(target.Expr))
@@ -111,7 +125,7 @@ func TestPrometheusShowsTheDashboardAndAlertsOnFaults(t *testing.T) {
 		}
 	}
 	metricNames := regexp.MustCompile(`\b(slipstream|process)_[a-z_]+`).FindAllString(readDeployFile(t, "prometheus/alerts.yml"), -1)
-	for _, expression := range slices.Concat(listDashboardExpressions(t), metricNames) {
+	for _, expression := range slices.Concat(p.listDashboardExpressions(), metricNames) {
 		pgtest.WaitUntil(t, expression+" has data", func() bool {
 			makeRefusedReads(1)
 			return len(p.queryLabel(expression, "instance")) > 0
@@ -122,7 +136,7 @@ func TestPrometheusShowsTheDashboardAndAlertsOnFaults(t *testing.T) {
 		testsupport.RequireNoError(t, admin.Call(t.Context(), http.MethodGet, node.AdminURL(), "/metrics", nil, &metrics))
 		lint := exec.Command("promtool", "check", "metrics")
 		lint.Stdin = strings.NewReader(metrics)
-		runProgram(t, lint)
+		testsupport.RunProgram(t, lint)
 	}
 	makeRefusedReads(400)
 	p.waitForAlerts("ReadsRefused")

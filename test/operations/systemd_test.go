@@ -18,7 +18,7 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 	for _, name := range []string{"slipstream-relay.service", "slipstream-replica.service"} {
 		unit := strings.ReplaceAll(readDeployFile(t, "systemd/"+name), "/usr/local/bin/slipstream", clustertest.BuildExecutable(t))
 		// An unknown key or an invalid value is only a warning.
-		if output := runProgram(t, exec.Command("systemd-analyze", "verify", testsupport.WriteFile(t, name, unit))); strings.Contains(output, name) {
+		if output := testsupport.RunProgram(t, exec.Command("systemd-analyze", "verify", testsupport.WriteFile(t, name, unit))); strings.Contains(output, name) {
 			t.Errorf("systemd-analyze verify reported:\n%s", output)
 		}
 	}
@@ -33,7 +33,7 @@ func TestUnitsRunUnderSystemd(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	script, err := filepath.Abs("testdata/boot-systemd")
 	testsupport.RequireNoError(t, err)
-	output := runProgram(t, exec.Command(script, clustertest.BuildExecutable(t), deployDirectory, installation.BinDirectory, t.TempDir()))
+	output := testsupport.RunProgram(t, exec.Command(script, clustertest.BuildExecutable(t), deployDirectory, installation.BinDirectory, t.TempDir()))
 	if t.Log(output); !strings.Contains(output, "The scenario has passed") {
 		t.Error("the scenario did not reach its end")
 	}

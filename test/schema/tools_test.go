@@ -3,7 +3,6 @@ package schema
 import (
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strconv"
 	"testing"
 
@@ -11,14 +10,8 @@ import (
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
-
-func runCommand(t *testing.T, command *exec.Cmd) {
-	t.Helper()
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("%s: %v\n%s", filepath.Base(command.Path), err, output)
-	}
-}
 
 // checkSameSchema compares columns, index names and key constraints.
 func checkSameSchema(t *testing.T, c *clustertest.Cluster) {
@@ -39,7 +32,7 @@ func TestPgbenchInitialization(t *testing.T) {
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
 		c := clustertest.Start(t, clustertest.Options{Source: source})
 		runPgbench := func(arguments ...string) {
-			runCommand(t, exec.CommandContext(t.Context(), c.Installation.GetProgramPath("pgbench"), append(arguments, c.PrimaryDSN)...))
+			testsupport.RunProgram(t, exec.CommandContext(t.Context(), c.Installation.GetProgramPath("pgbench"), append(arguments, c.PrimaryDSN)...))
 		}
 		runPgbench("--initialize")
 		runPgbench("--initialize", "--partitions=3", "--foreign-keys")
@@ -68,7 +61,7 @@ func TestDjangoMigrations(t *testing.T) {
 				"--pythonpath=testdata", "--settings=django_settings"}, arguments...)...)
 			command.Env = append(os.Environ(), "PGHOST="+config.Host, "PGPORT="+strconv.Itoa(int(config.Port)),
 				"PGUSER="+config.User, "PGPASSWORD="+config.Password, "PGDATABASE="+config.Database)
-			runCommand(t, command)
+			testsupport.RunProgram(t, command)
 			c.CompareTables(t)
 			checkSameSchema(t, c)
 		}
