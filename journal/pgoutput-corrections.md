@@ -77,6 +77,53 @@ With both rules, 24 of 24 random runs of 2,000 transactions passed on 15, 16 and
 fallback cut to 600 kB of WAL so that streaming kept resuming. In 31 of 32 runs of 4,500 transactions, the reconnections took longer than the 125 s timeout, so those show nothing.
 This is evidence and no proof that the server has no further cause. The detection sees only DDL that has a schema-change row or is a `TRUNCATE`.
 
+## Decoding again only what depends on the DDL
+
+**Problem.** The rule above reconnected twice for any stream that had missed any commit with a schema-change row, the relay's own audit included. Each connection decodes every open transaction from its start.
+The chaos workload has such a stream about once a minute, although its streams never write the table that its DDL alters.
+
+**The exact condition**, from `reorderbuffer.c`, `snapbuild.c` and `pgoutput.c` of 18.6; 14.23's `reorderbuffer.c` differs in nothing that matters here. A chunk is interrupted only by a catalog scan for a (sub)transaction that has already aborted.
+The stream keeps its old snapshot until it processes a later one. That snapshot is still right for every catalog row that the missed commits did not write.
+
+| Option | Verdict |
+|---|---|
+| Make the walsender refresh the snapshot with a catalog commit of ours | The walsender is behind, so the affected changes are already in the WAL before that commit. |
+| Repair one stream through a second slot | Its commit, and every later one, would wait for a second decoding from the same restart position. |
+| Let replicas copy the table again | The walsender's caches are shared, so a stale entry can reach other transactions. |
+| Suspect a chunk only after a Stream Abort | That message is omitted if the interruption is at the last change of a spilled subtransaction. |
+| Compare what the stream sends with what the missed commits changed | Chosen. `schema.FindImpact` reads that from the payload. |
+
+| Missed commit | The stream is decoded again |
+|---|---|
+| Changed or truncated a table | At that table's Relation message or row |
+| Changed an enum, domain or extension | At a table with a type that is not built in |
+| Changed any columns | At a table whose types contain a row type; the primary is asked |
+| Published a table, as `CREATE TABLE` does; or precedes the relay's start | At its next chunk, because omitted rows cannot be seen |
+| Any other DDL | If the stream has DDL of its own. It could see two versions of one `pg_class` row. |
+
+Four smaller changes remove false alarms and work. Their gains were not measured separately.
+
+- A chunk that ends with a row is complete unless `pg_xact_status` reports that row's subtransaction as aborted.
+- A chunk before a commit is harmless if the stream's next chunk starts before that commit. Without this, an ordinary large migration reconnected with no rollback at all.
+- The source remembers the commits across its reconnections.
+- If a commit has followed the rollback, one streaming connection replaces the two.
+
+**Measured** with `slipstream-lab chaos --full-load --source pgoutput --rate 2500 --rows 1000000 --replicas 2 --omit-rewrites --faults 0 --warm-up 150s --seed 6003 --primary-setting max_wal_size=3GB`, on 32 cores and PostgreSQL 15, with 1 to 2% of steal time:
+
+| Build | Load | Fallbacks of each relay | Freight reads refused | Largest slot lag | Violations |
+|---|---|---|---|---|---|
+| dee4a1f | 237 s: the replicas were never fresh enough to end the run | 3 | 8,749, in 188 s | 24.1 s | 310, of P3 and P5 |
+| ff0d6d3 | 164 s | 0 | 1,976, in 44 s | 8.5 s | 0 |
+
+**The remaining refusals are the walsender's capacity.** Replicas lagged as much as their relay, only during and just after rebills, and the lag grew above about 20 MB/s of WAL. The walsender then used 93% of a core:
+42% of its samples were in `send`, once for each row, and 21% in its poll for replies, once for each WAL record. The lab's proxy lies between it and the relay, so [pacing](pgoutput-reader.md) cannot reach it.
+The logs of the earlier runs with up to 385 refusals are gone, so it is not known which of the two causes they had.
+
+**The random test** stops the walsender during each round, and compares every decoded row with its writer's `RETURNING`. Its first form passed 40 seeds on each of 14, 15 and 18, but noticed the removal of the table rule in only 2 seeds of 10.
+
+Two of its failures were not this defect. A walsender that sends a composite value waits for an open `ALTER TYPE`, which deadlocked the single-threaded test. And a row that was written before a concurrent change of its type
+can be sent in the later format, which is why replicas copy such a table again.
+
 ## `unexpected duplicate for tablespace 0, relfilenode`
 
 The random test met this error of the walsender once, on 15, also without streaming.
