@@ -30,6 +30,8 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Objects in `pg_catalog`, and edited built-in objects](schema-system-objects.md) |
 | | [Commands that event triggers see too late](schema-concurrent-commands.md) |
 | | [Concurrent DDL: old snapshots and deadlocks](concurrent-ddl.md) |
+| | [The last deadlocks of schema capture](capture-deadlocks.md) |
+| | [Index entries that fit only on the primary](oversized-index-entries.md) |
 | | [Direct writes to the primary's catalogs](catalog-audit.md) |
 | | [Showing foreign keys](foreign-keys.md) |
 | Copies | [Seeding and table copies](seeding.md) |

@@ -52,7 +52,7 @@ Milliseconds per command, PostgreSQL 18, 1,000 tables, means of 30, three altern
 | Queue, unless `pg_locks.waitstart` shows a check that is near, or the transaction already has a lock on the table | Chosen. It polls in those cases. |
 
 A user's transaction now publishes a table only if it already holds a strong enough lock, and the relay takes one lock without an upgrade. Deparsing has no `NOWAIT`, so it retries with a 1 ms timeout. Its first try is
-not guarded, because that would read `pg_locks` in every command. `docs/schema-changes.md` lists the deadlocks that remain possible.
+not guarded, because that would read `pg_locks` in every command. That left three cases: see `capture-deadlocks.md`.
 
 Not fixed: `DROP INDEX` also observes, without a lock, every table whose replica identity index is missing. Such a table is not replicated, but its store could keep a concurrently dropped index until the table's next DDL.
 

@@ -1,0 +1,47 @@
+# The last deadlocks of schema capture
+
+Problem: after `concurrent-ddl.md`, capture could still make a statement fail with a deadlock in three documented cases. Each was reproduced on the released functions (PostgreSQL 15) before its fix.
+
+| Case | Test (fails on the released functions) | Fix |
+|---|---|---|
+| A session has its own `deadlock_timeout`. The guard assumed the server's. | `TestWriterSurvivesItsDeadlockCheckDuringCapture` (300 ms and 2.2 s), `TestCaptureJoinsNoLockQueue` (1 ms) | Poll. A relay queues only for its first table. The wait for a type's users queues only while nobody else has waited for 20 ms. |
+| The migration goes on to wait for a transaction that needs capture's lock | `TestMigrationWaitsWithoutALockOfCapture` (six cases) | Release the locks of deparsing. Leave the unpublishing after a cast or operator class to a relay. Lock a type's users after all deferred triggers. |
+| The 1 ms wait of deparsing | `TestCaptureJoinsNoLockQueue` (function, view, policy, index) | Take its locks first, with `NOWAIT`. |
+| Not documented before: `SET UNLOGGED` upgraded from the lock of `ALTER PUBLICATION` | `TestWriterUpgradesItsLockWhileSetUnloggedWaits` | Take the command's own lock first. |
+
+## Releasing the locks of deparsing
+
+Without the lock, another transaction can swap two names and commit first, and the store would bind the function's text to the wrong table.
+
+| Option | Result |
+|---|---|
+| Send only the altered attributes | Rejected unbuilt: a replica of the release would ignore them, `SECURITY DEFINER` included. |
+| Check the names again at the commit, on the primary | Rejected unbuilt: it cannot tell the transaction's own later renames from another's. |
+| Send the names that deparsing used, and have the store compare them at that point of the log | Chosen. It is an audit entry whose snapshot includes every transaction, so by their code replicas of the release check the names too. A difference causes a seed. |
+
+## Running last at the commit
+
+PostgreSQL does not tell a deferred trigger why it fires. So the trigger queues a second event. If that fires at once, the constraint is immediate, and the trigger defers it by name.
+Otherwise the transaction is committing, and 16 rounds let 16 generations of the user's triggers go first. A deeper chain, or a holdable cursor that waits for a lock, would still run later.
+
+## What cannot be removed
+
+| Case | Why |
+|---|---|
+| A superuser's `SET deadlock_timeout` below 0.2 s, during the wait for a type's users | No session can read another's setting, and any wait in a queue is visible to the deadlock detector. Polling removes the case, but a table that always has a writer would then be copied after every label rename (not measured). A relay cannot queue on the migration's behalf: the writers that queue behind it make the migration's `NOWAIT` fail. |
+| The lock that unpublishes a table after `ALTER TYPE ... ADD ATTRIBUTE` | The same transaction can go on to write the table. A published row with an attribute such as `aclitem` has no binary format, so a source could not pass it. |
+| `SET UNLOGGED` among several `ALTER TABLE` commands of one text | The start trigger is not told which command is starting, and `ACCESS EXCLUSIVE` on a later command's table would change the user's lock order. |
+| Deparsing a view, materialized view, foreign table or sequence | `LOCK TABLE` rejects them or also locks a view's tables. Capture reads `pg_locks` instead, which leaves the time between that and the deparsing. |
+
+Found by reading and not fixed: after `SET TRANSACTION READ ONLY`, the commit of a label rename cannot write its payload. It fails, because replicas could otherwise be wrong.
+
+## Wrong guesses
+
+- *`slipstream.type_change` is only the old trigger's queue.* Table copies wait for the holders of its lock, and replicas of the release name it. It stays, as a table without rows.
+- *`NOWAIT` succeeds if the transaction has a stronger lock.* Before version 17 it fails if a writer is waiting, which caused a needless copy (`TestMigrationThatLocksATypesUserCausesNoCopy`).
+
+## Runs
+
+- `TestRegressionScripts` on PostgreSQL 18, in six parts that cover all groups: no wrong answer, and only the intended seed of `alter_table`. At the end of the last part, 580 tables and 42 views matched, and 66 tables were refused.
+- The tests of `internal/schema`, `TestRandomConcurrentDDL` among them, passed on PostgreSQL 14 and 18.
+- The cost of the new locking to a DDL command was not timed.
