@@ -100,6 +100,9 @@ The stream keeps its old snapshot until it processes a later one. That snapshot 
 | Changed any columns | At a table whose types contain a row type; the primary is asked |
 | Published a table, as `CREATE TABLE` does; or precedes the relay's start | At its next chunk, because omitted rows cannot be seen |
 | Any other DDL | If the stream has DDL of its own. It could see two versions of one `pg_class` row. |
+| One that the stream does not show, such as `CLUSTER` | At DDL of its own after a rollback that can have interrupted a chunk |
+
+The last row closes a hole that the earlier rule had too. After a missed `CLUSTER`, the stream's own `ADD COLUMN` gave a wrong row on 14, 15 and 18. That rule needs the Stream Abort, so it misses the omitted one.
 
 Four smaller changes remove false alarms and work. Their gains were not measured separately.
 
@@ -115,11 +118,15 @@ Four smaller changes remove false alarms and work. Their gains were not measured
 | dee4a1f | 237 s: the replicas were never fresh enough to end the run | 3 | 8,749, in 188 s | 24.1 s | 310, of P3 and P5 |
 | ff0d6d3 | 164 s | 0 | 1,976, in 44 s | 8.5 s | 0 |
 
+Each build ran once. The rules about a stream's next chunk and about commits that the stream does not show came after ff0d6d3.
+
 **The remaining refusals are the walsender's capacity.** Replicas lagged as much as their relay, only during and just after rebills, and the lag grew above about 20 MB/s of WAL. The walsender then used 93% of a core:
 42% of its samples were in `send`, once for each row, and 21% in its poll for replies, once for each WAL record. The lab's proxy lies between it and the relay, so [pacing](pgoutput-reader.md) cannot reach it.
 The logs of the earlier runs with up to 385 refusals are gone, so it is not known which of the two causes they had.
 
 **The random test** stops the walsender during each round, and compares every decoded row with its writer's `RETURNING`. Its first form passed 40 seeds on each of 14, 15 and 18, but noticed the removal of the table rule in only 2 seeds of 10.
+Its present form forces the interruption, and passed 10 seeds on each version with about 25 reconnections a seed. With one rule removed, this many of 5 seeds failed on 15:
+tables 5, chunks before a commit 3, types 1, publication 1, own DDL 0. The deterministic tests notice the first four too, and have cases for own DDL.
 
 Two of its failures were not this defect. A walsender that sends a composite value waits for an open `ALTER TYPE`, which deadlocked the single-threaded test. And a row that was written before a concurrent change of its type
 can be sent in the later format, which is why replicas copy such a table again.

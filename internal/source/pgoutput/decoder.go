@@ -137,6 +137,9 @@ func (d *decoder) decodeBoundary(kind byte, input *cursor, lsn change.Position) 
 			delete(d.streams, top)
 		} else {
 			d.rollbackLSN = lsn
+			if open := d.streams[top]; open != nil {
+				open.snapshot.observeRollback()
+			}
 		}
 		return d.assembler.AbortSubtransaction(top, sub)
 	}
@@ -332,10 +335,10 @@ func (d *decoder) addCatalogChange(sub uint32, c *change.Change, impact schema.I
 	case !impact.ChangesCatalog:
 	case d.state == stateInChunk:
 		d.chunkStream.impacts = append(d.chunkStream.impacts, impact)
-		snapshot := &d.chunkStream.snapshot
-		snapshot.hasSchemaChange = snapshot.hasSchemaChange || c.Op == change.OpSchema
-		if err := snapshot.checkStream(); err != nil {
-			return err
+		if c.Op == change.OpSchema {
+			if err := d.chunkStream.snapshot.observeSchemaChange(); err != nil {
+				return err
+			}
 		}
 	default:
 		d.impacts = append(d.impacts, impact)

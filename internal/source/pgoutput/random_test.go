@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	randomRoundCount = 30
-	randomStepCount  = 30
+	randomRoundCount = 60
+	randomStepCount  = 10
 
 	insertSQL = "INSERT INTO %s (id) VALUES (nextval('ids'))"
 	updateSQL = "UPDATE %s SET amount = amount + 1 WHERE id = (SELECT id FROM %[1]s ORDER BY id DESC LIMIT 1 FOR UPDATE SKIP LOCKED)"
@@ -34,7 +34,7 @@ const (
 		CREATE TABLE t2 (id int PRIMARY KEY, amount int DEFAULT 1, state state DEFAULT 's0');
 		CREATE TABLE t3 (id int PRIMARY KEY, amount int DEFAULT 1, pairs pairs DEFAULT '{(1)}');
 		CREATE TABLE t4 (id int NOT NULL, amount int DEFAULT 1);
-		CREATE TABLE bulk (id int PRIMARY KEY); CREATE TABLE unpublished (id int);
+		CREATE TABLE bulk (id int PRIMARY KEY); CREATE TABLE unpublished (id int); CREATE TABLE uncached (id int PRIMARY KEY);
 		CREATE TABLE toasted (id int PRIMARY KEY, body text DEFAULT repeat('x', 100000)); ALTER TABLE toasted ALTER body SET STORAGE EXTERNAL`
 	randomTableCount = 5
 )
@@ -55,6 +55,8 @@ type randomWorkload struct {
 	sessions []*randomSession
 	// expected holds the committed row changes in commit order.
 	expected []change.Change
+	// favoredTable is drawn more often than the others during one round.
+	favoredTable int
 	// nameCount makes names and default values unique.
 	nameCount int
 }
@@ -98,6 +100,7 @@ func (w *randomWorkload) runRound() {
 		w.start()
 	}
 	defer w.suspendWALSender()()
+	w.favoredTable = w.random.IntN(randomTableCount)
 	for range randomStepCount {
 		if w.random.IntN(6) > 0 {
 			w.runStep(w.sessions[w.random.IntN(len(w.sessions))])
@@ -130,7 +133,12 @@ func (h *harness) suspendWALSender() (resume func()) {
 	return func() { h.requireNoError(syscall.Kill(pid, syscall.SIGCONT)) }
 }
 
-func (w *randomWorkload) drawTable() string { return fmt.Sprint("t", w.random.IntN(randomTableCount)) }
+func (w *randomWorkload) drawTable() string {
+	if w.random.IntN(2) == 0 {
+		return fmt.Sprint("t", w.favoredTable)
+	}
+	return fmt.Sprint("t", w.random.IntN(randomTableCount))
+}
 
 func (w *randomWorkload) drawDDL() string {
 	statements := []string{
@@ -140,6 +148,7 @@ func (w *randomWorkload) drawDDL() string {
 		"ALTER TABLE {table} ALTER amount TYPE " + []string{"int", "bigint"}[w.random.IntN(2)],
 		"ALTER TABLE {table} REPLICA IDENTITY FULL",
 		"ALTER TABLE t4 REPLICA IDENTITY " + []string{"FULL", "NOTHING"}[w.random.IntN(2)],
+		"CREATE OR REPLACE TRIGGER skip BEFORE UPDATE ON {table} FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()",
 		"DROP TABLE t1; CREATE TABLE t1 (id int PRIMARY KEY, amount int DEFAULT {n})",
 		"DROP INDEX IF EXISTS {table}_amount; CREATE INDEX {table}_amount ON {table} (amount)",
 		"COMMENT ON TABLE {table} IS '{n}'; GRANT SELECT ON {table} TO PUBLIC",
@@ -148,7 +157,7 @@ func (w *randomWorkload) drawDDL() string {
 		"LOCK t2; DO $$ BEGIN EXECUTE format('ALTER TYPE state RENAME VALUE %L TO ''s{n}''', enum_first(NULL::state)); END $$",
 		"LOCK t3; ALTER TYPE pair ADD ATTRIBUTE a{n} int",
 		"TRUNCATE {table}",
-		"CLUSTER t0 USING t0_pkey",
+		"CLUSTER t0 USING t0_pkey; CLUSTER t2 USING t2_pkey",
 		"ANALYZE {table}",
 		// Its invalidation messages exceed the server's memory limit, so its commit causes chunks.
 		"ALTER TABLE {table} DROP amount, ADD amount int DEFAULT {n}; DO $$ BEGIN FOR i IN 1..40 LOOP CREATE TEMP TABLE filler (note text); DROP TABLE filler; END LOOP; END $$",
@@ -173,6 +182,8 @@ func (w *randomWorkload) runStep(s *randomSession) {
 		s.isOpen = true
 	}
 	switch choice := w.random.IntN(20); {
+	case choice < 4:
+		w.rollBackAroundDDL(s)
 	case choice < 6:
 		w.writeRows(s, w.drawTable(), insertSQL)
 	case choice < 7:
@@ -186,14 +197,47 @@ func (w *randomWorkload) runStep(s *randomSession) {
 		w.writeBulk(s)
 		w.rollBackTo(s, w.random.IntN(len(s.savepoints)))
 		w.writeRows(s, w.drawTable(), insertSQL)
-	case choice == 16 && len(s.savepoints) == 0:
-		// DDL that is rolled back to a savepoint can cause the error of TestRepeatedDecodingErrorIsAGap.
-		// The walsender waits for the lock on a composite type, so that one must not outlast the round.
-		if ddl := w.drawDDL(); !strings.Contains(ddl, "pair") && !w.tryStatement(s.conn, ddl) {
-			w.endTransaction(s, false)
-		}
+	case choice == 16:
+		w.runOwnDDL(s)
 	case choice > 16:
 		w.endTransaction(s, w.random.IntN(6) > 0)
+	}
+}
+
+// rollBackAroundDDL makes the stream miss the DDL: the walsender never gets to cache a table that only rolled-back changes use.
+func (w *randomWorkload) rollBackAroundDDL(s *randomSession) {
+	if w.random.IntN(2) == 0 {
+		for _, session := range w.sessions {
+			w.endTransaction(session, true)
+		}
+		pgtest.Exec(w.T, s.conn, "BEGIN")
+		s.isOpen = true
+	}
+	w.addSavepoint(s)
+	w.writeRows(s, "uncached", insertSQL)
+	for range 1 + w.random.IntN(2) {
+		w.tryStatement(w.conn, w.drawDDL())
+	}
+	if w.random.IntN(4) > 0 {
+		w.writeBulk(s)
+	}
+	w.rollBackTo(s, len(s.savepoints)-1)
+	if w.random.IntN(2) == 0 {
+		w.writeHeartbeat()
+	}
+	if w.random.IntN(4) == 0 {
+		w.runOwnDDL(s)
+	}
+	for count := w.random.IntN(4); count > 0 && s.isOpen; count-- {
+		w.writeRows(s, w.drawTable(), insertSQL)
+	}
+}
+
+func (w *randomWorkload) runOwnDDL(s *randomSession) {
+	// DDL that is rolled back to a savepoint can cause the error of TestRepeatedDecodingErrorIsAGap.
+	// The walsender waits for the lock on a composite type, so that one must not outlast the round.
+	if ddl := w.drawDDL(); len(s.savepoints) == 0 && !strings.Contains(ddl, "pair") && !w.tryStatement(s.conn, ddl) {
+		w.endTransaction(s, false)
 	}
 }
 

@@ -23,6 +23,9 @@ type snapshotState struct {
 	unaffected map[*relation]bool
 	// hasSchemaChange is set by the stream's own DDL, which can make any table depend on a missed commit.
 	hasSchemaChange bool
+	// hasEndWithoutRow is set by a chunk that ends without a row, until one ends with a row of the top-level transaction.
+	// mayBeInterrupted is set by a rollback in that time.
+	hasEndWithoutRow, mayBeInterrupted bool
 }
 
 // chunkEnd describes a Stream Stop.
@@ -68,8 +71,10 @@ func (t *snapshotTracker) observeChunkStart(s *snapshotState, lsn change.Positio
 func (t *snapshotTracker) observeChunkEnd(end chunkEnd) error {
 	// If the top-level transaction has aborted, every later catalog scan for it is interrupted too.
 	if end.rowXID == end.snapshot.xid {
+		end.snapshot.hasEndWithoutRow = false
 		return nil
 	}
+	end.snapshot.hasEndWithoutRow = end.snapshot.hasEndWithoutRow || end.rowXID == 0
 	t.recentEnds = append(t.recentEnds, end)
 	mayHaveMissed, err := t.mayHaveMissedCommit(end)
 	if mayHaveMissed {
@@ -118,6 +123,20 @@ func (t *snapshotTracker) mayHaveMissedCommit(end chunkEnd) (bool, error) {
 func (s *snapshotState) addMissedCommits(history *catalogHistory, after change.Position) {
 	s.missed.addCommitsAfter(history, after)
 	s.unaffected = map[*relation]bool{}
+}
+
+func (s *snapshotState) observeRollback() {
+	s.mayBeInterrupted = s.mayBeInterrupted || s.hasEndWithoutRow
+}
+
+// observeSchemaChange also allows for a missed commit that the stream does not show, such as one of CLUSTER or CREATE TRIGGER.
+// If it wrote the pg_class row that the stream now alters, the server sees both versions, and can omit a new column.
+func (s *snapshotState) observeSchemaChange() error {
+	s.hasSchemaChange = true
+	if s.mayBeInterrupted {
+		return fmt.Errorf("%w in transaction %d: its DDL follows a rollback that can have interrupted a chunk", errStaleCatalog, s.xid)
+	}
+	return s.checkStream()
 }
 
 // checkStream returns an error if any further change of the stream can be wrong or missing.

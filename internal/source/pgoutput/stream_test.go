@@ -294,9 +294,12 @@ func TestStreamIsDecodedAgainOnlyIfItDependsOnMissedDDL(t *testing.T) {
 		{"ALTER TYPE state RENAME VALUE 'open' TO 'new'", "", "states", 1},
 		{"ALTER TYPE pair ADD ATTRIBUTE b int", "", "nested", 1},
 		{"ALTER TABLE others ADD c int", "ALTER TABLE plain ADD other others;", "plain", 1},
+		{"ALTER TABLE others ADD FOREIGN KEY (id) REFERENCES plain", "ALTER TABLE plain ADD b int DEFAULT 7;", "plain", 1},
+		{"CLUSTER plain USING plain_pkey", "ALTER TABLE plain ADD c int DEFAULT 7;", "plain", 1},
+		{"CREATE TRIGGER skip BEFORE UPDATE ON states FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()", "ALTER TABLE states ADD a int DEFAULT 7;", "states", 1},
 		{"ALTER TABLE keyless ADD PRIMARY KEY (id)", "", "keyless", 1},
 	} {
-		h.exec("TRUNCATE plain, states, nested, uncached")
+		h.exec("TRUNCATE others, plain, states, nested, uncached")
 		resume := h.suspendWALSender()
 		resetCount := h.recorder.CountRecords(change.KindReset)
 		first := index * 10000
