@@ -28,7 +28,7 @@ Otherwise the transaction is committing, and 16 rounds let 16 generations of the
 
 | Case | Why |
 |---|---|
-| A superuser's `SET deadlock_timeout` below 0.2 s, during the wait for a type's users | No session can read another's setting, and any wait in a queue is visible to the deadlock detector. Polling removes the case, but a table that always has a writer would then be copied after every label rename (not measured). A relay cannot queue on the migration's behalf: the writers that queue behind it make the migration's `NOWAIT` fail. |
+| A superuser's `SET deadlock_timeout` below 0.2 s, during the wait for a type's users | No session can read another's setting, and any wait in a queue is visible to the deadlock detector. Polling removes the case, but busy tables would often be copied: within 100 ms, polling got the lock in 20, 11 and 9 of 20 attempts with 1, 4 and 16 writers, and queueing in all (on a shared machine). A relay cannot queue on the migration's behalf: the writers that queue behind it make the migration's `NOWAIT` fail. |
 | The lock that unpublishes a table after `ALTER TYPE ... ADD ATTRIBUTE` | The same transaction can go on to write the table. A published row with an attribute such as `aclitem` has no binary format, so a source could not pass it. |
 | `SET UNLOGGED` among several `ALTER TABLE` commands of one text | The start trigger is not told which command is starting, and `ACCESS EXCLUSIVE` on a later command's table would change the user's lock order. |
 | Deparsing a view, materialized view, foreign table or sequence | `LOCK TABLE` rejects them or also locks a view's tables. Capture reads `pg_locks` instead, which leaves the time between that and the deparsing. |
@@ -43,5 +43,6 @@ Found by reading and not fixed: after `SET TRANSACTION READ ONLY`, the commit of
 ## Runs
 
 - `TestRegressionScripts` on PostgreSQL 18, in six parts that cover all groups: no wrong answer, and only the intended seed of `alter_table`. At the end of the last part, 580 tables and 42 views matched, and 66 tables were refused.
-- The tests of `internal/schema`, `TestRandomConcurrentDDL` among them, passed on PostgreSQL 14 and 18.
+- The tests of `internal/schema`, `TestRandomConcurrentDDL` among them, passed on PostgreSQL 14, 15 and 18. With the final SQL, 24 more runs of the random test passed on 18.
 - The cost of the new locking to a DDL command was not timed.
+- The script of `dee4a1f` fails on a primary that the new script prepared *first* (`cannot ALTER TABLE "pending_detach" because it has pending trigger events`). It was found too late to fix. A downgrade after an upgrade works (`TestReleasedCaptureIsUpgraded`), because that table then exists.
