@@ -76,6 +76,7 @@ type Engine struct {
 	// workersPerReplay is for a stream that was open at the start. Its commit, and so every later one,
 	// may have to wait while it is applied from the beginning.
 	workersPerReplay int
+	paceCheckIndex   uint64
 	goroutines       sync.WaitGroup
 	fail             context.CancelCauseFunc
 	done             chan struct{}
@@ -135,6 +136,7 @@ func New(config Config) *Engine {
 		queues:           queue.NewPool(config.SpillDirectory, config.QueueBytes, &config.Counters.SpilledBytes),
 		batchLimits:      newBatchLimits(processorCount),
 		workersPerReplay: workersPerReplay,
+		paceCheckIndex:   defaultPaceCheckIndex,
 		done:             make(chan struct{}),
 		history:          config.Start.History,
 		committed:        config.Start.Position,

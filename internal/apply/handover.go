@@ -78,7 +78,7 @@ func (e *Engine) adoptStreams(ctx context.Context, previous *Handover) error {
 		}
 		unclaimed = slices.DeleteFunc(unclaimed, func(id SegmentID) bool { return slices.Contains(ids, id) })
 		open.wake, open.workers, open.discardedCount = sync.Cond{L: &e.mutex}, nil, 0
-		open.isCommitted, open.wasOpenAtStart = false, true
+		open.isCommitted, open.needsMoreWorkers = false, true
 		open.beginReplay(e.committed)
 		e.streams[open.id], adopted = open, append(adopted, open)
 		e.segmentCount += len(ids)

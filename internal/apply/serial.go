@@ -1,8 +1,11 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
@@ -16,8 +19,10 @@ const serialFlushBytes = 2 << 20
 type serialTransaction struct {
 	engine  *Engine
 	session Session
-	builder *rowset.Builder
-	catalog rowset.Catalog
+	// builder merges the next rows while the session writes those of writtenBuilder.
+	builder, writtenBuilder *rowset.Builder
+	write                   errgroup.Group
+	catalog                 rowset.Catalog
 	// isCatalogStale postpones the reload until a change needs it, so a run of schema changes costs one.
 	isCatalogStale bool
 	pendingBytes   int
@@ -30,11 +35,11 @@ func (e *Engine) applySerially(ctx context.Context, position change.Position, vi
 	if err != nil {
 		return err
 	}
-	transaction := serialTransaction{engine: e, session: sessions[0], builder: &e.builders[0], catalog: e.catalog}
+	transaction := serialTransaction{engine: e, session: sessions[0], builder: &e.builders[0], writtenBuilder: &e.builders[1], catalog: e.catalog}
 	transaction.builder.Reset(e.catalog, rowset.Whole)
 	if err := e.callStore("apply a schema change or a truncation", sessions, func() error {
 		if err := visit(func(next *change.Change) error { return transaction.applyChange(ctx, next) }); err != nil {
-			return err
+			return cmp.Or(transaction.write.Wait(), err)
 		}
 		if err := transaction.flushRows(ctx); err != nil {
 			return err
@@ -53,8 +58,12 @@ func (e *Engine) applySerially(ctx context.Context, position change.Position, vi
 func (t *serialTransaction) applyChange(ctx context.Context, next *change.Change) error {
 	t.engine.config.Counters.Changes.Add(1)
 	barrier := t.engine.config.Publisher.BeginBarrier
-	if next.Op == change.OpSchema || next.Op == change.OpTruncate || t.pendingBytes >= serialFlushBytes {
+	if next.Op == change.OpSchema || next.Op == change.OpTruncate {
 		if err := t.flushRows(ctx); err != nil {
+			return err
+		}
+	} else if t.pendingBytes >= serialFlushBytes {
+		if err := t.startWrite(ctx); err != nil {
 			return err
 		}
 	}
@@ -75,13 +84,31 @@ func (t *serialTransaction) applyChange(ctx context.Context, next *change.Change
 	return nil
 }
 
-func (t *serialTransaction) flushRows(ctx context.Context) error {
-	defer t.builder.Reset(t.catalog, rowset.Whole)
-	t.pendingBytes = 0
-	return t.session.Apply(ctx, t.builder.Finish())
+// startWrite hands the merged rows to the session, once it has written the previous ones.
+func (t *serialTransaction) startWrite(ctx context.Context) error {
+	operations := t.builder.Finish()
+	if err := t.write.Wait(); err != nil {
+		return err
+	}
+	written := t.builder
+	t.write.Go(func() error {
+		defer written.Reset(nil, rowset.Whole)
+		return t.session.Apply(ctx, operations)
+	})
+	t.builder, t.writtenBuilder, t.pendingBytes = t.writtenBuilder, written, 0
+	t.builder.Reset(t.catalog, rowset.Whole)
+	return nil
 }
 
-// reloadCatalog requires an empty builder if the catalog is stale.
+// flushRows returns when the session has written all merged rows.
+func (t *serialTransaction) flushRows(ctx context.Context) error {
+	if err := t.startWrite(ctx); err != nil {
+		return err
+	}
+	return t.write.Wait()
+}
+
+// reloadCatalog requires that flushRows has been called if the catalog is stale.
 func (t *serialTransaction) reloadCatalog(ctx context.Context) (err error) {
 	if t.isCatalogStale {
 		t.isCatalogStale = false

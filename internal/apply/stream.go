@@ -39,8 +39,8 @@ type stream struct {
 	// the list at once, and counts in discardedCount until it is rolled back.
 	segments       []segment
 	discardedCount int
-	// wasOpenAtStart is set if the stream probably began before the Engine did.
-	wasOpenAtStart bool
+	// needsMoreWorkers is set if the stream probably began before the Engine did, or has outpaced its workers.
+	needsMoreWorkers bool
 	// isCommitted is set once every earlier commit is in the store and the leader waits for this one.
 	isCommitted bool
 }
@@ -83,7 +83,7 @@ func (e *Engine) addChunk(ctx context.Context, record *change.Record) error {
 	open := e.streams[record.Stream]
 	if open == nil {
 		open = &stream{id: record.Stream, queue: e.queues.NewQueue(), tables: map[change.TableID]struct{}{}}
-		open.wake.L, open.wasOpenAtStart = &e.mutex, time.Since(e.firstRecordTime) < replayStartTime
+		open.wake.L, open.needsMoreWorkers = &e.mutex, time.Since(e.firstRecordTime) < replayStartTime
 		e.mutex.Lock()
 		e.streams[open.id] = open
 		e.mutex.Unlock()
@@ -127,6 +127,9 @@ func (e *Engine) appendChunk(ctx context.Context, open *stream, header chunkHead
 	isNew := len(open.chunks) == 0
 	// Workers that cannot apply this chunk make way before they can see it.
 	mustReassign := summary.ChangesCatalog && len(open.workers) > 0 || summary.NeedsWhole && len(open.workers) > 1
+	if e.isOutpacingWorkers(open, header) {
+		open.needsMoreWorkers, mustReassign = true, true
+	}
 	if mustReassign {
 		if err := e.retireWorkers(ctx, open); err != nil {
 			return err
@@ -166,8 +169,8 @@ func (e *Engine) startWorkers(ctx context.Context, open *stream, limit int) {
 		count = 0
 	} else if open.summary.NeedsWhole {
 		count = 1
-	} else if open.wasOpenAtStart { // Half of the pool remains for other streams.
-		count = max(count, min(e.workersPerReplay, e.config.MaxWorkers/2-e.workerCount))
+	} else if open.needsMoreWorkers {
+		count = max(count, e.countWorkersForBacklog(e.workerCount))
 	}
 	open.partitions = make([]rowset.Partition, count)
 	for index := range count {

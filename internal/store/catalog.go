@@ -90,7 +90,7 @@ func (c column) isHashable() bool {
 // an index on each keyless table.
 func (s *session) LoadCatalog(ctx context.Context, previous rowset.Catalog) (rowset.Catalog, error) {
 	wasInTransaction := s.isInTransaction()
-	if err := s.beginCatalogWork(); err != nil {
+	if err := s.beginCatalogWork(ctx); err != nil {
 		return nil, err
 	}
 	tables, err := schema.LoadTables(ctx, s.conn)
@@ -126,6 +126,7 @@ func (s *session) LoadCatalog(ctx context.Context, previous rowset.Catalog) (row
 		catalog[table.ID] = definition.newTable(table.ID)
 	}
 	if !wasInTransaction {
+		s.bulkLoads = nil
 		err = s.runCommand(ctx, "COMMIT")
 	}
 	return catalog, err

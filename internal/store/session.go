@@ -67,6 +67,9 @@ type session struct {
 	undoKeys change.Tuple
 	// hasCatalogPlanner is set while catalogPlannerStatement may be in effect.
 	hasCatalogPlanner bool
+	// bulkLoads holds the runs of inserts by table OID. It is nil unless the transaction has used the catalog,
+	// and such a transaction ends only with Commit or with the session.
+	bulkLoads map[uint32]bulkLoad
 }
 
 func (s *session) ID() apply.SessionID { return apply.SessionID(s.conn.PgConn().PID()) }
@@ -96,9 +99,14 @@ func (s *session) runInTransaction(ctx context.Context, sql string) error {
 	return s.runCommand(ctx, sql)
 }
 
-func (s *session) Apply(_ context.Context, operations []rowset.Operation) error {
+func (s *session) Apply(ctx context.Context, operations []rowset.Operation) error {
 	if len(operations) == 0 {
 		return nil
+	}
+	if s.bulkLoads != nil {
+		if err := s.trackBulkLoads(ctx, operations); err != nil {
+			return err
+		}
 	}
 	// Rows that an update by address misses are updated last. Only around a Move does the order matter.
 	isOrdered := slices.ContainsFunc(operations, func(operation rowset.Operation) bool { return operation.Kind == rowset.Move })
@@ -198,7 +206,11 @@ func appendBigint(buffer []byte, value int) []byte {
 }
 
 // beginCatalogWork opens a transaction, if necessary, with the ordinary planner.
-func (s *session) beginCatalogWork() error {
+func (s *session) beginCatalogWork(ctx context.Context) error {
+	if err := s.finishBulkLoads(ctx); err != nil {
+		return err
+	}
+	s.bulkLoads = map[uint32]bulkLoad{}
 	s.addBegin()
 	s.pipeline.addStatement(catalogPlannerStatement, anyRowCount, nil)
 	s.hasCatalogPlanner = true
@@ -206,7 +218,7 @@ func (s *session) beginCatalogWork() error {
 }
 
 func (s *session) Truncate(ctx context.Context, table *rowset.Table, barrier func(context.Context) error) error {
-	if err := s.beginCatalogWork(); err != nil {
+	if err := s.beginCatalogWork(ctx); err != nil {
 		return err
 	}
 	definition := table.Definition.(*tableDefinition)
@@ -227,7 +239,7 @@ func (s *session) ChangeSchema(ctx context.Context, payload []byte, barrier func
 	if s.store.isAuxiliary() {
 		return nil
 	}
-	if err := s.beginCatalogWork(); err != nil {
+	if err := s.beginCatalogWork(ctx); err != nil {
 		return err
 	}
 	return schema.Apply(ctx, s.conn, payload, s.store.config.Schema, barrier)
@@ -261,7 +273,10 @@ func (s *session) prepareTransaction(ctx context.Context, name string) error {
 	return s.runInTransaction(ctx, "PREPARE TRANSACTION "+quoteLiteral(name))
 }
 
-func (s *session) Commit(_ context.Context, decision apply.Decision, segments ...apply.SegmentID) error {
+func (s *session) Commit(ctx context.Context, decision apply.Decision, segments ...apply.SegmentID) error {
+	if err := s.finishBulkLoads(ctx); err != nil {
+		return err
+	}
 	s.addBegin()
 	if !s.store.isAuxiliary() {
 		values := formatProgress(decision, formatIncarnation(s.store.incarnation, segments))
