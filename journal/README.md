@@ -52,3 +52,5 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | Performance | [The baseline](baseline.md) |
 | | [The store's cost per row](store-row-cost.md) |
 | | [Twelve replicas on one machine](twelve-replicas.md) |
+| | [Readers take CPU time from apply](reader-priority.md) |
+| | [Workloads that the code was not tuned to](untuned-workloads.md) |
