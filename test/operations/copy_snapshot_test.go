@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/relay"
 	"slipstream/internal/seed/scan"
+	"slipstream/internal/testsupport"
 )
 
 const eventFixture = `
@@ -191,7 +192,7 @@ func expectSnapshotToWait(t *testing.T, c *clustertest.Cluster, release func()) 
 	}
 	release()
 	snapshot, _, err := openDatabaseSnapshot(t.Context(), c)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	snapshot.Close()
 }
 

@@ -27,7 +27,7 @@ func TestTableCopyKeepsPrefixUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture})
 	transfers := startWrites(t, c, transferSQL)
-	reader := c.ConnectReplica(t, 0)
+	reader, secondReader := c.ConnectReplica(t, 0), c.ConnectReplica(t, 0)
 	pgtest.Exec(t, reader, "SET slipstream.max_staleness = off")
 	reads := startRepeater(t, func() error { return checkInvariantDuringCopy(reader) })
 	for round := range 3 {
@@ -37,6 +37,7 @@ func TestTableCopyKeepsPrefixUnderLoad(t *testing.T) {
 		for _, table := range []string{"account", "entry", "entry", "entry"} {
 			expectOutput(t, []string{"resync", table, "--admin-url", c.Replicas[0].AdminURL()}, 0)
 			reads.waitForMore(t, 5)
+			pgtest.WaitUntil(t, "a read succeeds between two copies", func() bool { return checkInvariant(secondReader) == nil })
 		}
 	}
 	transfers.stop()
@@ -244,13 +245,13 @@ func TestNewReplicaSeedsFromPeer(t *testing.T) {
 func TestTableIsCopiedFromPeerUnlessAnOperatorAsks(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture, ReplicaCount: 2})
-	requireNoError(t, c.Replicas[0].Stop())
+	testsupport.RequireNoError(t, c.Replicas[0].Stop())
 	c.ExecPrimary(t, "ALTER TABLE account ADD token uuid DEFAULT gen_random_uuid()")
 	c.CompareTables(t)
 
 	writer := blockPrimaryScans(t, c)
 	transfers := startWrites(t, c, transferSQL)
-	requireNoError(t, c.Replicas[0].Start())
+	testsupport.RequireNoError(t, c.Replicas[0].Start())
 	c.WaitUntilCaughtUp(t)
 	reader := c.ConnectReplica(t, 0)
 	pgtest.WaitUntil(t, "the table is copied", func() bool {

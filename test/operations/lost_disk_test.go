@@ -9,22 +9,16 @@ import (
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/testsupport"
 )
 
 const hasTemporarySlotSQL = "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE temporary)"
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func restartWithEmptyDisk(t *testing.T, node *cluster.Node) {
 	t.Helper()
 	node.Kill()
-	requireNoError(t, os.RemoveAll(node.DataDirectory))
-	requireNoError(t, node.Start())
+	testsupport.RequireNoError(t, os.RemoveAll(node.DataDirectory))
+	testsupport.RequireNoError(t, node.Start())
 }
 
 func expectInLog(t *testing.T, node *cluster.Node, text string) {
@@ -40,11 +34,11 @@ func TestSeedUsesPeerThatReturnsDuringTheWaitForThePrimary(t *testing.T) {
 	observer, migration := c.ConnectPrimary(t), c.ConnectPrimary(t)
 	// Every snapshot of the primary waits for open DDL.
 	pgtest.Exec(t, migration, "BEGIN; CREATE TABLE added (id int PRIMARY KEY); INSERT INTO added VALUES (1)")
-	requireNoError(t, c.Replicas[1].Stop())
+	testsupport.RequireNoError(t, c.Replicas[1].Stop())
 	restartWithEmptyDisk(t, c.Replicas[0])
 	pgtest.WaitUntil(t, "the seed creates a slot", func() bool { return pgtest.QueryValue[bool](t, observer, hasTemporarySlotSQL) })
 
-	requireNoError(t, c.Replicas[1].Start())
+	testsupport.RequireNoError(t, c.Replicas[1].Start())
 	c.AwaitReady(t)
 	expectInLog(t, c.Replicas[0], `msg=seeded source="peer `+c.Replicas[1].ListenAddress)
 	pgtest.WaitUntil(t, "the slot and the admission lock are released", func() bool {
@@ -69,7 +63,7 @@ func TestRelayRecoversBesideAnOpenTransaction(t *testing.T) {
 		c.WaitUntilCaughtUp(t)
 		slot := c.GetRelayStatus(t, 1).Slot
 		c.Relays[1].Kill()
-		requireNoError(t, primary.DropSlot(t.Context(), observer, slot))
+		testsupport.RequireNoError(t, primary.DropSlot(t.Context(), observer, slot))
 		restartWithEmptyDisk(t, c.Relays[1])
 		c.AwaitReady(t)
 		c.WaitUntilCaughtUp(t)
@@ -88,16 +82,16 @@ func TestRelayRecoversBesideAnOpenTransaction(t *testing.T) {
 func TestTableCopyUsesPeerThatReturnsDuringTheWaitForThePrimary(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture, ReplicaCount: 2})
-	requireNoError(t, c.Replicas[0].Stop())
+	testsupport.RequireNoError(t, c.Replicas[0].Stop())
 	c.ExecPrimary(t, rewriteAccountSQL)
 	c.CompareTables(t)
-	requireNoError(t, c.Replicas[1].Stop())
+	testsupport.RequireNoError(t, c.Replicas[1].Stop())
 	observer, writer := c.ConnectPrimary(t), c.ConnectPrimary(t)
 	pgtest.Exec(t, writer, "BEGIN; UPDATE account SET note = 'rebilled'")
-	requireNoError(t, c.Replicas[0].Start())
+	testsupport.RequireNoError(t, c.Replicas[0].Start())
 	pgtest.WaitUntil(t, "the copy creates a slot", func() bool { return pgtest.QueryValue[bool](t, observer, hasTemporarySlotSQL) })
 
-	requireNoError(t, c.Replicas[1].Start())
+	testsupport.RequireNoError(t, c.Replicas[1].Start())
 	c.CompareTables(t)
 	pgtest.WaitUntil(t, "the slot is dropped", func() bool { return !pgtest.QueryValue[bool](t, observer, hasTemporarySlotSQL) })
 	pgtest.Exec(t, writer, "COMMIT")
@@ -128,10 +122,10 @@ func TestNodesStartWithoutDataBesideARunningRebill(t *testing.T) {
 		}
 		restartWithEmptyDisk(t, c.Replicas[0])
 		c.AwaitReady(t)
-		requireNoError(t, checkInvariant(c.ConnectReplica(t, 0)))
+		testsupport.RequireNoError(t, checkInvariant(c.ConnectReplica(t, 0)))
 		expectOutput(t, []string{"verify", "--admin-url", c.Replicas[0].AdminURL()}, 0)
 		pgtest.Exec(t, observer, "SELECT nextval('stop_signal')")
-		requireNoError(t, <-rebillResult)
+		testsupport.RequireNoError(t, <-rebillResult)
 		transfers.stop()
 		c.CompareTables(t)
 		expectOneSeed(t, c)

@@ -11,6 +11,7 @@ import (
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/source"
 	"slipstream/internal/source/wal/xlog"
+	"slipstream/internal/testsupport"
 )
 
 const freightSQL = `
@@ -72,7 +73,7 @@ func newBacklog(t testing.TB, fill string, write func(*fixture)) *backlog {
 	write(f)
 	f.writeHeartbeat()
 	end, err := change.ParsePosition(pgtest.QueryValue[string](t, f.conn, "SELECT pg_current_wal_flush_lsn()::text"))
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	b := &backlog{fixture: f, end: end}
 	b.receive(func(data []byte) {
 		b.messages, b.byteCount = append(b.messages, append([]byte(nil), data...)), b.byteCount+len(data)
@@ -82,20 +83,20 @@ func newBacklog(t testing.TB, fill string, write func(*fixture)) *backlog {
 
 func (b *backlog) loadCheckpoint() *checkpoint {
 	from, err := loadCheckpoint(b.getSource().checkpointPath)
-	requireNoError(b.t, err)
+	testsupport.RequireNoError(b.t, err)
 	return from
 }
 
 // receive passes the backlog to consume without parsing it.
 func (b *backlog) receive(consume func([]byte)) {
 	raw, err := b.getSource().connect(b.t.Context())
-	requireNoError(b.t, err)
+	testsupport.RequireNoError(b.t, err)
 	defer raw.close()
 	from := b.loadCheckpoint()
-	requireNoError(b.t, raw.start(b.t.Context(), from.Format, from.Position))
+	testsupport.RequireNoError(b.t, raw.start(b.t.Context(), from.Format, from.Position))
 	for buffer := make([]byte, messageBufferSize); raw.received.Load() < uint64(b.end); {
 		data, err := raw.readWAL(buffer)
-		requireNoError(b.t, err)
+		testsupport.RequireNoError(b.t, err)
 		consume(data)
 	}
 }
@@ -118,7 +119,7 @@ func (s *countingSink) Append(record *change.Record) error {
 func (b *backlog) newReplay(sink source.Sink) func(messages [][]byte) {
 	from := b.loadCheckpoint()
 	d, err := newDecoder(from, source.NewAssembler(sink), 0, nil)
-	requireNoError(b.t, err)
+	testsupport.RequireNoError(b.t, err)
 	reader, batch := xlog.NewReader(from.Format, from.Position), &xlog.Batch{}
 	return func(messages [][]byte) {
 		for _, data := range messages {

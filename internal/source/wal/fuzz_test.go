@@ -15,6 +15,7 @@ import (
 	"slipstream/internal/source/sourcetest"
 	"slipstream/internal/source/wal/catalog"
 	"slipstream/internal/source/wal/xlog"
+	"slipstream/internal/testsupport"
 )
 
 // FuzzDecoder replays real WAL in which one record is altered.
@@ -29,7 +30,7 @@ func FuzzDecoder(f *testing.F) {
 	b.server.Kill()
 	from := b.loadCheckpoint()
 	var batch xlog.Batch
-	requireNoError(f, xlog.NewReader(from.Format, from.Position).Parse(slices.Concat(b.messages...), &batch))
+	testsupport.RequireNoError(f, xlog.NewReader(from.Format, from.Position).Parse(slices.Concat(b.messages...), &batch))
 	f.Add(uint16(0), uint8(0), uint8(0), uint16(0), []byte{})
 	for part := range uint8(4) {
 		f.Add(uint16(len(batch.Records)/(2+int(part))), part, uint8(0), uint16(2), []byte{1})
@@ -58,7 +59,7 @@ func FuzzDecoder(f *testing.F) {
 		recorder := &sourcetest.Recorder{}
 		assembler := source.NewAssembler(recorder)
 		d, err := newDecoder(from, assembler, 0, nil)
-		requireNoError(t, errors.Join(err, assembler.Reset(from.History)))
+		testsupport.RequireNoError(t, errors.Join(err, assembler.Reset(from.History)))
 		_, err = d.decode(records, endOfWAL)
 		if err != nil && !errors.Is(err, ErrUndecodable) && !errors.Is(err, change.ErrGap) {
 			t.Fatalf("decode returned %v, expected ErrUndecodable or ErrGap", err)
@@ -72,9 +73,9 @@ func FuzzDecoder(f *testing.F) {
 func FuzzCheckpoint(f *testing.F) {
 	path := filepath.Join(f.TempDir(), checkpointFileName)
 	saved := checkpoint{Format: xlog.Format{MajorVersion: 18, SegmentSize: 1 << 24}, Position: 42, Catalog: &catalog.State{Database: catalog.Database{OID: 5}}}
-	requireNoError(f, saveState(path, &saved))
+	testsupport.RequireNoError(f, saveState(path, &saved))
 	encoded, err := os.ReadFile(path)
-	requireNoError(f, err)
+	testsupport.RequireNoError(f, err)
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, content []byte) {
 		var parsed checkpoint

@@ -22,6 +22,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 const (
@@ -254,12 +255,12 @@ func (f *fixture) findWrongLayouts(followed *follower, nonce change.Nonce) []cha
 				continue
 			}
 			values, err := c.New.Split(nil)
-			requireNoError(f.t, err)
+			testsupport.RequireNoError(f.t, err)
 			var names []string
 			var typeOIDs []uint32
 			for column := range slices.Chunk(strings.Fields(string(values[1].Data())), 2) {
 				oid, err := strconv.ParseUint(column[1], 10, 32)
-				requireNoError(f.t, err)
+				testsupport.RequireNoError(f.t, err)
 				names, typeOIDs = append(names, column[0]), append(typeOIDs, uint32(oid))
 			}
 			logged[change.TableID(binary.BigEndian.Uint32(values[0].Data()))] = change.HashLayout(names, typeOIDs)
@@ -281,7 +282,7 @@ func (f *fixture) compareTable(table string) {
 		}
 	}
 	result := f.conn.PgConn().ExecParams(f.t.Context(), "SELECT id, c0, c1, c2, c3, c4 FROM "+table, nil, nil, nil, []int16{pgx.BinaryFormatCode}).Read()
-	requireNoError(f.t, result.Err)
+	testsupport.RequireNoError(f.t, result.Err)
 	if len(rows) != len(result.Rows) {
 		f.t.Fatalf("%s has %d rows after applying the changes, expected %d", table, len(rows), len(result.Rows))
 	}
@@ -301,7 +302,7 @@ func (f *fixture) applyChange(rows map[string][]change.Value, c change.Change) {
 	}
 	oldValues, oldErr := c.Old.Split(nil)
 	newValues, newErr := c.New.Split(nil)
-	requireNoError(f.t, errors.Join(oldErr, newErr))
+	testsupport.RequireNoError(f.t, errors.Join(oldErr, newErr))
 	key := string(slices.Concat(oldValues, newValues)[0].Data())
 	previous, exists := rows[key]
 	if exists == (c.Op == change.OpInsert) {

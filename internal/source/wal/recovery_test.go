@@ -14,20 +14,14 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 func (f *fixture) getRestartPosition() change.Position {
 	f.t.Helper()
 	position, err := change.ParsePosition(pgtest.QueryValue[string](f.t, f.conn, "SELECT restart_lsn::text FROM pg_replication_slots WHERE slot_name = 'slipstream_wal'"))
-	requireNoError(f.t, err)
+	testsupport.RequireNoError(f.t, err)
 	return position
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func (f *fixture) expectRunError(history change.History, after change.Position, expected error) {
@@ -39,7 +33,7 @@ func (f *fixture) expectRunError(history change.History, after change.Position, 
 
 func (f *fixture) startServer() {
 	f.t.Helper()
-	requireNoError(f.t, f.server.Start(f.t.Context()))
+	testsupport.RequireNoError(f.t, f.server.Start(f.t.Context()))
 	f.conn = f.server.Open(f.t)
 }
 
@@ -110,7 +104,7 @@ func TestGapsAndForeignHistories(t *testing.T) {
 	f.startDecoder()
 	path, history := f.getSource().checkpointPath, f.decoder.history
 	oldCheckpoint, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	f.waitForSlotToAdvance()
 	f.waitForCheckpoint()
 	f.decoder.stop()
@@ -125,17 +119,17 @@ func TestGapsAndForeignHistories(t *testing.T) {
 	f.expectRunError(history, f.decoder.start, change.ErrGap)
 
 	current, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	damaged := slices.Clone(current)
 	damaged[len(damaged)/2] ^= 1
 	for _, content := range [][]byte{oldCheckpoint, damaged, current[:len(current)-1], bytes.Replace(current, []byte(" 1\n"), []byte(" 3\n"), 1)} {
-		requireNoError(t, os.WriteFile(path, content, 0o600))
+		testsupport.RequireNoError(t, os.WriteFile(path, content, 0o600))
 		f.expectRunError(history, position, change.ErrGap)
 	}
-	requireNoError(t, os.Remove(path))
+	testsupport.RequireNoError(t, os.Remove(path))
 	f.expectRunError(history, position, change.ErrGap)
 
-	requireNoError(t, os.WriteFile(path, current, 0o600))
+	testsupport.RequireNoError(t, os.WriteFile(path, current, 0o600))
 	f.decoder.begin()
 	f.expectIDs(1)
 	f.decoder.stop()
@@ -186,7 +180,7 @@ func TestOverwrittenContinuationRecord(t *testing.T) {
 	f.exec("SELECT pg_switch_wal()")
 	segment := pgtest.QueryValue[string](t, f.conn, "SELECT pg_walfile_name(pg_logical_emit_message(true, 'a', repeat('x', 1500000)))")
 	f.server.Kill()
-	requireNoError(t, os.Remove(filepath.Join(f.server.DataDirectory(), "pg_wal", segment)))
+	testsupport.RequireNoError(t, os.Remove(filepath.Join(f.server.DataDirectory(), "pg_wal", segment)))
 	f.startServer()
 	f.exec("INSERT INTO items VALUES (2)", "CREATE EXTENSION pg_walinspect")
 	if !pgtest.QueryValue[bool](t, f.conn, "SELECT bool_or(record_type = 'OVERWRITE_CONTRECORD') FROM pg_get_wal_records_info($1::text::pg_lsn, pg_current_wal_flush_lsn())",
@@ -209,7 +203,7 @@ func TestTimelineSwitches(t *testing.T) {
 		pgtest.Exec(t, f.server.Open(t), "BEGIN; INSERT INTO items SELECT generate_series(10, 20000)")
 		f.exec(fmt.Sprintf("INSERT INTO items VALUES (%d)", id))
 		f.server.Kill()
-		requireNoError(t, os.WriteFile(filepath.Join(f.server.DataDirectory(), "standby.signal"), nil, 0o644))
+		testsupport.RequireNoError(t, os.WriteFile(filepath.Join(f.server.DataDirectory(), "standby.signal"), nil, 0o644))
 		f.startServer()
 		f.exec("SELECT pg_promote()")
 	}
@@ -281,11 +275,11 @@ func TestConnectionSurvivesBlockedSinkAndDetectsSilentPrimary(t *testing.T) {
 	f.expectIDs(1)
 
 	walSender := pgtest.QueryValue[int](t, f.conn, "SELECT active_pid FROM pg_replication_slots")
-	requireNoError(t, syscall.Kill(walSender, syscall.SIGSTOP))
+	testsupport.RequireNoError(t, syscall.Kill(walSender, syscall.SIGSTOP))
 	if err := f.decoder.waitForError(); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("Run returned %v, expected a timeout", err)
 	}
-	requireNoError(t, syscall.Kill(walSender, syscall.SIGCONT))
+	testsupport.RequireNoError(t, syscall.Kill(walSender, syscall.SIGCONT))
 	f.decoder.begin()
 	f.expectIDs(1)
 }
@@ -336,7 +330,7 @@ func TestReplicationRoleSuffices(t *testing.T) {
 		t.Fatalf("CheckSupport returned %v, expected the refused replication connection", err)
 	}
 	f.exec("ALTER ROLE relay REPLICATION")
-	requireNoError(t, CheckSupport(t.Context(), f.dsn))
+	testsupport.RequireNoError(t, CheckSupport(t.Context(), f.dsn))
 	f.startDecoder()
 	f.exec("INSERT INTO items VALUES (1)")
 	f.expectIDs(1)

@@ -11,6 +11,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/testsupport"
 )
 
 // waitForSlotToAdvance waits until the slot retains nothing that has been written so far. The checkpoint logs a horizon.
@@ -60,7 +61,7 @@ func TestInitializeReplaysOpenTransactions(t *testing.T) {
 	config := f.conn.Config()
 	config.Database = "other"
 	foreign, err := pgx.ConnectConfig(t.Context(), config)
-	requireNoError(t, err)
+	testsupport.RequireNoError(t, err)
 	defer primary.Close(foreign)
 	pgtest.Exec(t, foreign, "BEGIN; CREATE TABLE unrelated (id int)")
 	f.waitForSlotToAdvance()

@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/source"
 	"slipstream/internal/source/sourcetest"
 	"slipstream/internal/source/wal/xlog"
+	"slipstream/internal/testsupport"
 )
 
 // A resume point can fall between any two records: inside a TOAST value, a speculative insert, DDL or a savepoint.
@@ -27,23 +28,23 @@ func TestDecoderRestoredAfterAnyRecordDeliversTheSameCommits(t *testing.T) {
 	})
 	from, path := b.loadCheckpoint(), filepath.Join(t.TempDir(), resumePointFileName)
 	var batch xlog.Batch
-	requireNoError(t, xlog.NewReader(from.Format, from.Position).Parse(slices.Concat(b.messages...), &batch))
+	testsupport.RequireNoError(t, xlog.NewReader(from.Format, from.Position).Parse(slices.Concat(b.messages...), &batch))
 
 	decodeAll := func(restarts bool) []sourcetest.Transaction {
 		sink := &follower{recorder: &sourcetest.Recorder{}}
 		d, err := newDecoder(from, source.NewAssembler(sink), 0, nil)
-		requireNoError(t, errors.Join(err, d.assembler.Reset(from.History)))
+		testsupport.RequireNoError(t, errors.Join(err, d.assembler.Reset(from.History)))
 		for index, record := range batch.Records {
 			_, err := d.decode(batch.Records[index:index+1], endOfWAL)
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 			if !restarts || record.Manager != xlog.ManagerHeap && record.Manager != xlog.ManagerTransaction {
 				continue
 			}
 			point, err := d.takeResumePoint(from.History, sink)
 			var loaded resumePoint
-			requireNoError(t, errors.Join(err, saveState(path, point), loadState(path, &loaded)))
+			testsupport.RequireNoError(t, errors.Join(err, saveState(path, point), loadState(path, &loaded)))
 			d, err = loaded.restoreDecoder(source.NewAssembler(sink))
-			requireNoError(t, err)
+			testsupport.RequireNoError(t, err)
 		}
 		return sink.recorder.GetCommitted()
 	}
@@ -89,7 +90,7 @@ func TestRestartContinuesAnOpenStreamOrFallsBackToTheCheckpoint(t *testing.T) {
 	expectCounts(1, 2)
 
 	f.decoder.stop()
-	requireNoError(t, os.Truncate(f.getSource().resumePointPath, 100))
+	testsupport.RequireNoError(t, os.Truncate(f.getSource().resumePointPath, 100))
 	f.decoder.begin()
 	expectCounts(2, 2)
 	waitForResumePoint()
