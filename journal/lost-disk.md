@@ -53,3 +53,18 @@ Counterexamples that still wait:
 
 ## Evidence
 
+The four tests in `test/operations/lost_disk_test.go` time out on dee4a1f. Seed 7004, once, on the same kind of machine with PostgreSQL 18, 39,986 bookings/s and rebills of 86 to 94 s. Steal time was 11% (at most 22%).
+
+| | Before | After |
+|---|---|---|
+| Faults in 6.5 min | 32 | 54 |
+| Violations | 3 recoveries; 5 samples of a held snapshot | 0, with 198,992 checked reads and 737 judged samples of slots |
+| A relay's empty disk during a rebill | 69 and 91 s | 4 cases: a new log after 4, 6, 15 and 15 s, and recovery within 29.4 s |
+| A snapshot of the primary during a rebill | 53 s | 2.2 s from the start of the process, with `initdb` |
+| A replica's empty disk | 96 s | 52.6 s at most, and 57.7 s when other faults overlapped it |
+
+The margin is thin. The last seed lost 16 s because its peer twice had to apply a schema change, which revokes the snapshot, and then copied 3.9 GB from the primary in 27 s. Preferring the primary after one such failure was not tried.
+No seed of this run had to wait for a returning peer, so that change has only its tests. A run before it, with 500,000 rows and 4,000 bookings/s, had 25 faults and no violation.
+
+With the binaries of dee4a1f, by script: a new replica beside two old relays waited for the open transaction, and seeded 2.6 s after one relay was upgraded. An old replica seeded from a new relay,
+and an upgraded relay went back to the old binary during an open transaction. The rows were equal each time.
