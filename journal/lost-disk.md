@@ -68,3 +68,6 @@ No seed of this run had to wait for a returning peer, so that change has only it
 
 With the binaries of dee4a1f, by script: a new replica beside two old relays waited for the open transaction, and seeded 2.6 s after one relay was upgraded. An old replica seeded from a new relay,
 and an upgraded relay went back to the old binary during an open transaction. The rows were equal each time.
+
+The oracle of [the table snapshots](copy-snapshot.md#evidence) also checks the snapshots of a whole database. With 200 snapshots of two tables on both sources, 0 of 400 tables were wrong, and 75 without the check for a prefix.
+Each took about 0.7 s, of which 0.5 s is the slot's head start. Without the evidence for running transactions, the test with a commit that waits for a standby fails.
