@@ -47,6 +47,17 @@ func runInParallel(count int, run func(index int) error) error {
 	return group.Wait()
 }
 
+// runOnSessions calls run for each index below count, with a session that no other call is using, and returns the first error.
+func runOnSessions(sessions []Session, count int, run func(session Session, index int) error) error {
+	var startedCount atomic.Int64
+	return runInParallel(len(sessions), func(own int) (err error) {
+		for index := own; index < count && err == nil; index = len(sessions) + int(startedCount.Add(1)) - 1 {
+			err = run(sessions[own], index)
+		}
+		return err
+	})
+}
+
 // commitParts calls writePart for all sessions at once, and commits their transactions atomically. Each session
 // prepares as soon as it has written its part, except the last to finish, which commits the decision.
 func (e *Engine) commitParts(ctx context.Context, sessions []Session, position change.Position, writePart func(part int) error) error {

@@ -17,7 +17,7 @@
 //  2. A unit on several sessions is atomic across a crash: every session but one prepares, the
 //     last one to finish commits together with the unit's position, which is the decision, and then
 //     the prepared parts commit. Store recovery completes decided parts and rolls back the rest.
-//     A stream's parts are segments, which its decision lists: see below.
+//     A stream's parts are segments, which its decision lists together with their deferred changes: see below.
 //     An early insert is a row with a key that no earlier slice of its batch writes. It commits before
 //     any slice of the batch does, together with a record of its key and its slice's position. The
 //     store loses commits only from the end, so a decided slice has all its rows, and recovery deletes
@@ -56,10 +56,24 @@
 // worker starts at the end of the segments that contain its partition. A segment has held its locks throughout,
 // and its prepare has flushed every commit that it depends on, so rule 5 holds as it does after a Reset.
 //
-// A transaction cannot change a row that its worker's segment wrote. The row is locked or, if the segment
-// inserted it, missing, so the attempt waits or fails and never has a wrong result. In a keyless table it may
-// take an identical row instead, which is the same change of the multiset. After a failure or a wait
-// the worker rolls back its segments and starts again in one transaction. Only a failure without segments counts.
+// # Changes of a segment's rows
+//
+// Nothing can change a row that a segment wrote until that segment ends. So a worker records
+// the hashes of the keys that its transaction writes, and the segment that the transaction becomes owns them.
+// A change of an owned key is deferred: the worker appends it to its owner's list and does not apply it. Keys that may
+// be equal have one hash, and a hash has one owner, so each key's changes stay in order. A rewind truncates the lists.
+//
+// The decision records the lists. After a segment's commit, a further transaction applies its list and removes
+// the record. The stream is published only after all of them, and an Engine begins with those that remain.
+//
+// When the lists grow long, a worker reopens its segments one at a time: it rolls one back, and applies all changes of
+// its keys in the worker's own transaction. That transaction then starts at the segment's first chunk, and its
+// rollback or loss discards every segment that ends later. A commit waits for at most the present reopening and a bounded list.
+//
+// A segment owns no key if it has too many, or if its stream needs a whole partition. A change of its row finds that row locked
+// or, if the segment inserted it, missing, so the attempt waits or fails and never has a wrong result. In a keyless table it may
+// take an identical row instead, which is the same change of the multiset. After any failure, or a wait for a prepared
+// transaction, a worker rolls back its segments and starts again in one transaction. Only a failure without segments counts.
 //
 // # Liveness: every wait is for earlier work, or is broken in favor of committed work
 //
@@ -70,7 +84,8 @@
 //	worker   a retry delay                                  a timer, a rollback, or the stream's commit
 //	worker   a checkpoint while a process is suspended      the watchdog
 //	worker   the rollback of a discarded segment            the worker that discarded it
-//	worker   a lock of its own segment                      the monitor, which makes it roll back its segments
+//	worker   the spare session, to reopen a segment         the end of another worker's rollback of a segment
+//	worker   a lock of a segment                            the monitor, which makes it roll back its own segments
 //	worker   a lock in the store                            its holder, or the monitor's interrupt
 //	leader   workers to release rolled-back locks           the workers; the monitor interrupts their statements
 //	leader   the workers of a committed stream to finish    the workers: every earlier commit is in the store

@@ -17,6 +17,9 @@ import (
 // DefaultMaxWorkers is the default size of the worker pool.
 const DefaultMaxWorkers = 64
 
+// DefaultSegmentChanges is the recommended Config.SegmentChanges. Four workers apply that many changes in about a second.
+const DefaultSegmentChanges = 500_000
+
 // MaxLanes is the largest number of sessions that apply one batch.
 const MaxLanes = 8
 
@@ -70,9 +73,12 @@ type Counters struct {
 
 // Engine is the leader, its workers, the monitor and the watchdog. It runs once.
 type Engine struct {
-	config      Config
-	queues      *queue.Pool
-	batchLimits batchLimits
+	config         Config
+	queues         *queue.Pool
+	batchLimits    batchLimits
+	deferralLimits deferralLimits
+	// spareSession holds one session, or nil until its first use.
+	spareSession chan Session
 	// workersPerReplay is for a stream that was open at the start. Its commit, and so every later one,
 	// may have to wait while it is applied from the beginning.
 	workersPerReplay int
@@ -135,6 +141,8 @@ func New(config Config) *Engine {
 		config:           config,
 		queues:           queue.NewPool(config.SpillDirectory, config.QueueBytes, &config.Counters.SpilledBytes),
 		batchLimits:      newBatchLimits(processorCount),
+		deferralLimits:   deferralLimits{1 + int(cmp.Or(config.SegmentChanges, DefaultSegmentChanges)/reopenDivisor), maxDeferredBytes, maxTransactionKeyEntries},
+		spareSession:     make(chan Session, 1),
 		workersPerReplay: workersPerReplay,
 		paceCheckIndex:   defaultPaceCheckIndex,
 		done:             make(chan struct{}),
@@ -144,6 +152,7 @@ func New(config Config) *Engine {
 		streams:          map[change.StreamID]*stream{},
 	}
 	engine.leaderWake.L, engine.readerWake.L = &engine.mutex, &engine.mutex
+	engine.spareSession <- nil
 	return engine
 }
 

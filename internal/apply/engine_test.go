@@ -110,6 +110,7 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *Counters) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		engine.workersPerReplay = 1 + random.IntN(8)
 		engine.paceCheckIndex = random.Uint64N(40)
+		engine.deferralLimits = deferralLimits{changeCount: 1 << random.IntN(7), byteCount: 1 << random.IntN(14), keyEntryCount: 1 << random.IntN(12)}
 		if period := time.Millisecond << random.IntN(10); seed%5 != 0 {
 			go func() {
 				for notify.Sleep(ctx, period) {

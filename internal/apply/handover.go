@@ -27,7 +27,7 @@ type Handover struct {
 func (h *Handover) ListSegments() (ids []SegmentID) {
 	if h != nil {
 		for _, open := range h.streams {
-			ids = append(ids, open.listSegmentIDs()...)
+			ids = append(ids, listSegmentIDs(open.segments)...)
 		}
 	}
 	return ids
@@ -50,6 +50,9 @@ func (e *Engine) RunWithHandover(ctx context.Context, previous *Handover) (next 
 	err = e.runUntilError(ctx, previous)
 	next = &Handover{history: e.history, catalog: e.catalog, queues: e.queues}
 	for _, open := range e.streams {
+		for _, assigned := range open.workers {
+			assigned.discardDependentSegments()
+		}
 		// A failed spill leaves a chunk in the queue that has no header.
 		if len(open.segments) > 0 && open.queue.Len() == len(open.chunks) {
 			next.streams = append(next.streams, open)
@@ -71,7 +74,7 @@ func (e *Engine) adoptStreams(ctx context.Context, previous *Handover) error {
 	e.mutex.Lock()
 	e.catalog, e.queues = previous.catalog, previous.queues
 	for _, open := range previous.streams {
-		ids := open.listSegmentIDs()
+		ids := listSegmentIDs(open.segments)
 		if previous.history != e.history || slices.ContainsFunc(ids, func(id SegmentID) bool { return !slices.Contains(unclaimed, id) }) {
 			open.queue.Close()
 			continue

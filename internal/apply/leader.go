@@ -53,8 +53,10 @@ func (e *Engine) runLeader(ctx context.Context, previous *Handover) error {
 	if err := e.adoptStreams(ctx, previous); err != nil {
 		return err
 	}
-	if err := e.refreshCatalog(ctx); err != nil {
-		return err
+	for _, start := range []func(context.Context) error{e.loadCatalog, e.completeDecision, e.publishSnapshot} {
+		if err := start(ctx); err != nil {
+			return err
+		}
 	}
 	var records []change.Record
 	var requests []*request
@@ -91,7 +93,10 @@ func (e *Engine) runLeader(ctx context.Context, previous *Handover) error {
 		}
 		for _, pending := range requests {
 			pending.result <- pending.run(e.committed)
-			if err := e.refreshCatalog(ctx); err != nil {
+			if err := e.loadCatalog(ctx); err != nil {
+				return err
+			}
+			if err := e.publishSnapshot(ctx); err != nil {
 				return err
 			}
 		}
@@ -149,8 +154,7 @@ func (e *Engine) RunBetweenCommits(ctx context.Context, run func(position change
 	}
 }
 
-// refreshCatalog loads the catalog and publishes the committed state.
-func (e *Engine) refreshCatalog(ctx context.Context) error {
+func (e *Engine) loadCatalog(ctx context.Context) error {
 	sessions, err := e.acquireLanes(ctx, 0, 1)
 	if err != nil {
 		return err
@@ -163,5 +167,5 @@ func (e *Engine) refreshCatalog(ctx context.Context) error {
 		return err
 	}
 	e.replaceCatalog(catalog)
-	return e.publishSnapshot(ctx)
+	return nil
 }

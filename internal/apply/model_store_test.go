@@ -58,6 +58,8 @@ type modelStore struct {
 	segments                      map[SegmentID]*modelSession
 	decidedSegments, keptSegments []SegmentID
 	segmentCount, peakSegments    int
+	// deferred holds the committed records of deferred changes.
+	deferred map[SegmentID][]byte
 	// earlyKeys holds the keys of early inserts, with the positions of their slices.
 	earlyKeys map[change.Position][]string
 	sessions  []*modelSession
@@ -73,7 +75,7 @@ func newModelStore(seed uint64, maxDelay time.Duration) *modelStore {
 	store := &modelStore{
 		random: rand.New(rand.NewPCG(seed, 1)), maxDelay: maxDelay,
 		committed: modelState{}, prepared: map[string][]modelWrite{}, locks: map[string]*modelSession{},
-		earlyKeys: map[change.Position][]string{}, segments: map[SegmentID]*modelSession{},
+		earlyKeys: map[change.Position][]string{}, segments: map[SegmentID]*modelSession{}, deferred: map[SegmentID][]byte{},
 	}
 	store.changed.L = &store.mutex
 	return store
@@ -85,6 +87,7 @@ type modelSession struct {
 	writes                  []modelWrite
 	latest                  map[string]*modelRow
 	savepoints              map[int]int
+	savedDeferred           []DeferredChanges
 	waitsFor                *modelSession
 	isFailed, isClosed      bool
 	isActive, isInterrupted bool
@@ -379,6 +382,7 @@ func (s *modelSession) endTransaction() error {
 	}
 	s.store.peakTransactions = max(s.store.peakTransactions, writerCount)
 	clear(s.savepoints)
+	s.savedDeferred = nil
 	return s.truncateWrites(0)
 }
 
@@ -429,6 +433,12 @@ func (s *modelSession) Commit(_ context.Context, decision Decision, segments ...
 	return s.runCall(false, func() error {
 		s.store.committed.applyWrites(s.writes)
 		s.store.decision, s.store.decidedSegments = decision, segments
+		if len(s.store.deferred) > 0 {
+			return errors.New("a decision precedes the deferred changes of an earlier one")
+		}
+		for _, saved := range s.savedDeferred {
+			s.store.deferred[saved.Segment] = saved.Changes
+		}
 		return s.endTransaction()
 	})
 }
@@ -474,4 +484,29 @@ func (s *modelSession) CommitSegment(_ context.Context, id SegmentID) error {
 
 func (s *modelSession) RollBackSegment(_ context.Context, id SegmentID) error {
 	return s.endSegment(id, false)
+}
+
+func (s *modelSession) SaveDeferred(_ context.Context, deferred []DeferredChanges) error {
+	return s.runCall(false, func() error { s.savedDeferred = deferred; return nil })
+}
+
+func (s *modelSession) CommitDeferred(_ context.Context, id SegmentID) error {
+	return s.runCall(false, func() error {
+		if s.store.deferred[id] == nil || s.store.segments[id] != nil {
+			return fmt.Errorf("segment %s has no deferred changes, or is still prepared", id)
+		}
+		delete(s.store.deferred, id)
+		s.store.committed.applyWrites(s.writes)
+		return s.endTransaction()
+	})
+}
+
+func (s *modelSession) ListDeferred(context.Context) (deferred []DeferredChanges, _ error) {
+	err := s.runCall(false, func() error {
+		for _, id := range slices.Sorted(maps.Keys(s.store.deferred)) {
+			deferred = append(deferred, DeferredChanges{id, s.store.deferred[id]})
+		}
+		return nil
+	})
+	return deferred, err
 }

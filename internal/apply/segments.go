@@ -18,11 +18,20 @@ const SegmentsPerWorker = 2
 // logarithmically: 50M changes need about 30 for each worker if Config.SegmentChanges is 500,000.
 const segmentGrowthDivisor = 8
 
-// segment is a prepared transaction with the effects of the chunks in [first, end) on one partition.
+// segment is a prepared transaction with the effects of the chunks in [first, end) on those keys of one partition that no other segment has.
 type segment struct {
 	id         SegmentID
 	partition  rowset.Partition
 	first, end int
+	// keys is nil if they are unknown. deferred has the changes of those keys from end on.
+	keys                         *rowset.KeySet
+	deferred                     []deferredBatch
+	deferredCount, deferredBytes int
+}
+
+// listSegments returns the segments that contain partition.
+func (s *stream) listSegments(partition rowset.Partition) []*segment {
+	return slices.DeleteFunc(slices.Clone(s.segments), func(prepared *segment) bool { return !prepared.partition.Contains(partition) })
 }
 
 // findSegmentsEnd returns the sequence number of the first chunk whose effects on partition no segment holds.
@@ -35,9 +44,9 @@ func (s *stream) findSegmentsEnd(partition rowset.Partition) (end int) {
 	return end
 }
 
-func (s *stream) listSegmentIDs() []SegmentID {
-	ids := make([]SegmentID, len(s.segments))
-	for index, prepared := range s.segments {
+func listSegmentIDs(segments []*segment) []SegmentID {
+	ids := make([]SegmentID, len(segments))
+	for index, prepared := range segments {
 		ids[index] = prepared.id
 	}
 	return ids
@@ -65,32 +74,51 @@ func (w *worker) needsSegment() bool {
 	case w.engine.config.KeepForeignSessions && (!open.isCommitted || slices.ContainsFunc(open.workers, (*worker).hasChunksLeft)):
 		return false // The Engine that has priority can end a session that blocks it, but not a segment.
 	case open.isCommitted && !w.hasChunksLeft():
-		return len(open.workers) > 1 // A single worker's transaction commits with the decision.
+		return len(open.workers) > 1 || w.hasReopened // Otherwise its transaction commits with the decision.
 	}
 	isDue := w.isSegmentRequested && w.next >= w.conflictEnd || w.conflictEnd == 0 && w.isSegmentFull()
 	return isDue && w.engine.segmentCount < SegmentsPerWorker*w.engine.config.MaxWorkers
 }
 
 // isSegmentFull reports whether the session's transaction, which has at least one chunk, has reached Config.SegmentChanges.
+// Half of that suffices before a subtransaction, because a rollback into a segment repeats all of its earlier work.
 func (w *worker) isSegmentFull() bool {
-	limit, first := w.engine.config.SegmentChanges, w.stream.chunks[w.getTransactionStart()].Start
-	return limit > 0 && w.stream.chunks[w.next-1].End-first >= max(limit, first/segmentGrowthDivisor)
+	open := w.stream
+	if w.engine.config.SegmentChanges == 0 || open.summary.NeedsWhole {
+		return false
+	}
+	first := open.chunks[w.getTransactionStart()].Start
+	limit := max(w.engine.config.SegmentChanges, first/segmentGrowthDivisor)
+	if w.hasChunksLeft() && open.chunks[w.next].hasSubtransaction {
+		limit /= 2
+	}
+	return open.chunks[w.next-1].End-first >= limit && open.countKeyBytes() < maxKeyBytes
+}
+
+func (s *stream) countKeyBytes() (byteCount int) {
+	for _, prepared := range s.segments {
+		if prepared.keys != nil {
+			byteCount += prepared.keys.CountBytes()
+		}
+	}
+	return byteCount
 }
 
 // prepareSegment ends the session's transaction as a segment.
 func (w *worker) prepareSegment(ctx context.Context) error {
-	prepared := segment{partition: w.partition, first: w.getTransactionStart(), end: w.next}
+	prepared := &segment{partition: w.partition, first: w.getTransactionStart(), end: w.next}
 	w.isSegmentRequested, w.isPreparing = false, true
 	w.engine.segmentCount++
 	w.stream.wake.Broadcast() // The other workers may have waited for this one's last step.
 	if err := w.runUnlocked(func() (err error) {
+		prepared.keys, w.keys = w.keys.buildSet(), transactionKeys{}
 		crashpoint.Pass(crashpoint.BeforePrepare)
 		prepared.id, err = w.session.PrepareSegment(ctx)
 		return err
 	}); err != nil {
 		return err
 	}
-	w.isPreparing, w.savepoints = false, savepointList{w.next}
+	w.isPreparing, w.hasReopened, w.savepoints = false, false, savepointList{w.next}
 	w.stream.segments = append(w.stream.segments, prepared)
 	w.discardSegments(w.rewindTarget) // A request may have arrived meanwhile.
 	w.engine.leaderWait.noteProgress(w.stream)
@@ -102,7 +130,7 @@ func (w *worker) prepareSegment(ctx context.Context) error {
 func (w *worker) discardSegments(sequence int) {
 	open := w.stream
 	for {
-		index := slices.IndexFunc(open.segments, func(prepared segment) bool {
+		index := slices.IndexFunc(open.segments, func(prepared *segment) bool {
 			return prepared.end > sequence && prepared.partition.Contains(w.partition)
 		})
 		if index < 0 {
@@ -120,8 +148,12 @@ func (w *worker) discardSegments(sequence int) {
 	}
 }
 
+// discardDependentSegments is for the loss of the worker's transaction. If that has reopened a segment, the later ones follow a gap.
+func (w *worker) discardDependentSegments() { w.discardSegments(w.getTransactionStart()) }
+
 // rollBackTransactions rolls back the session's transaction and the discarded segments.
 func (w *worker) rollBackTransactions(ctx context.Context) error {
+	w.discardDependentSegments()
 	discarded := w.discardedSegments
 	w.discardedSegments = nil
 	if err := w.runUnlocked(func() error {
@@ -133,17 +165,23 @@ func (w *worker) rollBackTransactions(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	w.savepoints = savepointList{w.stream.findSegmentsEnd(w.partition)}
+	w.savepoints, w.hasReopened = savepointList{w.stream.findSegmentsEnd(w.partition)}, false
+	w.keys = transactionKeys{}
 	w.engine.segmentCount -= len(discarded)
 	w.stream.discardedCount -= len(discarded)
 	w.stream.wake.Broadcast()
 	return nil
 }
 
+// hasSegments counts a discarded segment until the worker has rewound.
+func (w *worker) hasSegments() bool {
+	return w.getTransactionStart() > 0 || w.stream.findSegmentsEnd(w.partition) > 0
+}
+
 // abandonSegments makes a worker that has segments start again in one transaction, and reports whether it had any.
 // A transaction does not see the rows that a segment inserted, and waits for those that it wrote.
 func (w *worker) abandonSegments() bool {
-	if w.getTransactionStart() == 0 {
+	if !w.hasSegments() {
 		return false
 	}
 	if w.stream.findSegmentsEnd(w.partition) > 0 {
@@ -164,31 +202,53 @@ func (e *Engine) resolveOwnSegmentWait(waiter SessionID) bool {
 // resolveCommittedSegmentWait ends a wait of committed work for a prepared transaction. It requires the mutex.
 func (e *Engine) resolveCommittedSegmentWait(waiter SessionID) {
 	if !e.resolveOwnSegmentWait(waiter) {
-		for _, speculative := range e.findWorkers(func(w *worker) bool { return !w.stream.isCommitted && w.getTransactionStart() > 0 }) {
+		for _, speculative := range e.findWorkers(func(w *worker) bool { return !w.stream.isCommitted && w.hasSegments() }) {
 			speculative.abandonSegments()
 			speculative.yieldedAt, speculative.yieldedCount = e.committed, 1 // It must not take the lock again first.
 		}
 	}
 }
 
-// commitSegments commits the decision on the first of sessions, and then the segments.
-func (e *Engine) commitSegments(ctx context.Context, sessions []Session, position change.Position, ids []SegmentID) error {
+// commitSegments commits the decision on the first of sessions, and then each segment and its deferred changes.
+func (e *Engine) commitSegments(ctx context.Context, sessions []Session, position change.Position, segments []*segment) error {
+	// Those with the most work come first.
+	segments = slices.SortedStableFunc(slices.Values(segments), func(a, b *segment) int { return b.deferredBytes - a.deferredBytes })
+	var deferred []DeferredChanges
+	for _, prepared := range segments {
+		if prepared.deferredBytes > 0 {
+			deferred = append(deferred, DeferredChanges{prepared.id, prepared.appendDeferred(nil)})
+		}
+	}
+	ids := listSegmentIDs(segments)
+	if len(ids) > len(sessions) { // Each segment's commit waits for the disk, and concurrent ones share a flush.
+		lanes, err := e.acquireLanes(ctx, 0, e.batchLimits.partitionCount)
+		if err != nil {
+			return err
+		}
+		sessions = slices.Concat(sessions, lanes)
+	}
 	if err := e.callStore("commit", sessions, func() error {
 		if len(ids) > 0 {
 			crashpoint.Pass(crashpoint.AfterPrepare)
+		}
+		if len(deferred) > 0 {
+			if err := sessions[0].SaveDeferred(ctx, deferred); err != nil {
+				return err
+			}
 		}
 		if err := sessions[0].Commit(ctx, Decision{History: e.history, Position: position}, ids...); err != nil || len(ids) == 0 {
 			return err
 		}
 		crashpoint.Pass(crashpoint.AfterDecision)
-		return runInParallel(len(sessions), func(first int) error {
-			for index := first; index < len(ids); index += len(sessions) {
-				if err := sessions[first].CommitSegment(ctx, ids[index]); err != nil {
-					return err
-				}
-				crashpoint.Pass(crashpoint.AfterCommitPrepared)
+		return runOnSessions(sessions, len(ids), func(session Session, index int) error {
+			if err := session.CommitSegment(ctx, ids[index]); err != nil {
+				return err
 			}
-			return nil
+			crashpoint.Pass(crashpoint.AfterCommitPrepared)
+			if index >= len(deferred) {
+				return nil
+			}
+			return e.commitDeferred(ctx, session, deferred[index])
 		})
 	}); err != nil {
 		return fmt.Errorf("commit at %s: %w", position, err)

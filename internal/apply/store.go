@@ -97,6 +97,12 @@ type EarlyInsert struct {
 	Position change.Position
 }
 
+// DeferredChanges are encoded changes of rows that Segment has written. They follow its commit.
+type DeferredChanges struct {
+	Segment SegmentID
+	Changes []byte
+}
+
 // Session is one connection with at most one transaction, which the first write begins.
 // After an error, only a rollback is valid.
 type Session interface {
@@ -131,4 +137,11 @@ type Session interface {
 	// CommitSegment and RollBackSegment end a segment of any session. This one must have no transaction.
 	CommitSegment(ctx context.Context, id SegmentID) error
 	RollBackSegment(ctx context.Context, id SegmentID) error
+
+	// SaveDeferred records deferred changes in the transaction, which goes on to commit the decision.
+	SaveDeferred(ctx context.Context, deferred []DeferredChanges) error
+	// CommitDeferred commits the transaction, which has applied a segment's deferred changes, together with the removal of their record.
+	CommitDeferred(ctx context.Context, id SegmentID) error
+	// ListDeferred returns the records that remain.
+	ListDeferred(ctx context.Context) ([]DeferredChanges, error)
 }

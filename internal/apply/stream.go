@@ -35,9 +35,9 @@ type stream struct {
 	// partitions are those of the latest workers.
 	partitions []rowset.Partition
 	workers    []*worker
-	// segments hold, for each partition, the effects of a prefix of the chunks. One that must be undone leaves
-	// the list at once, and counts in discardedCount until it is rolled back.
-	segments       []segment
+	// segments hold, for each partition, the effects of a prefix of the chunks, except those that a worker has reopened.
+	// One that must be undone leaves the list at once, and counts in discardedCount until it is rolled back.
+	segments       []*segment
 	discardedCount int
 	// needsMoreWorkers is set if the stream probably began before the Engine did, or has outpaced its workers.
 	needsMoreWorkers bool
@@ -126,7 +126,7 @@ func (e *Engine) addChunk(ctx context.Context, record *change.Record) error {
 func (e *Engine) appendChunk(ctx context.Context, open *stream, header chunkHeader, changes []byte, summary rowset.Summary) error {
 	isNew := len(open.chunks) == 0
 	// Workers that cannot apply this chunk make way before they can see it.
-	mustReassign := summary.ChangesCatalog && len(open.workers) > 0 || summary.NeedsWhole && len(open.workers) > 1
+	mustReassign := len(open.workers) > 0 && (summary.ChangesCatalog || summary.NeedsWhole && !open.summary.NeedsWhole)
 	if e.isOutpacingWorkers(open, header) {
 		open.needsMoreWorkers, mustReassign = true, true
 	}
@@ -299,7 +299,7 @@ func (e *Engine) commitStream(ctx context.Context, open *stream, position change
 	e.config.Counters.Transactions.Add(1)
 	e.config.Counters.Changes.Add(open.getEndIndex())
 	sessions := e.detachWorkers(open)
-	if err := e.commitSegments(ctx, sessions, position, open.listSegmentIDs()); err != nil {
+	if err := e.commitSegments(ctx, sessions, position, open.segments); err != nil {
 		return err // The stream remains for the Handover.
 	}
 	defer e.removeStream(ctx, open)

@@ -128,6 +128,8 @@ func (w *worker) describeWait() string {
 		return fmt.Sprintf("store session %d: roll back to chunk %d", w.session.ID(), w.rewindTarget)
 	case w.isPreparing:
 		return fmt.Sprintf("store session %d: prepare the chunks before %d", w.session.ID(), w.next)
+	case w.isReopening:
+		return fmt.Sprintf("store session %d: reopen a segment", w.session.ID())
 	case w.next < w.reached:
 		return fmt.Sprintf("store session %d: apply chunk %d", w.session.ID(), w.next)
 	case w.stream.isHeldForReplay(w.next):

@@ -19,12 +19,13 @@ const (
 	maxRetryDelay = 5 * time.Second
 )
 
-// worker applies one partition of a stream. Engine.mutex guards its fields, except builder.
+// worker applies one partition of a stream. Engine.mutex guards its fields, except builder and keys.
 type worker struct {
 	engine    *Engine
 	stream    *stream
 	partition rowset.Partition
 	builder   rowset.Builder
+	keys      transactionKeys
 	session   Session // nil while it connects
 
 	// The segments and the session hold the effects of the chunks before next, and perhaps of those before reached.
@@ -36,12 +37,14 @@ type worker struct {
 	// discardedSegments are for the worker's next rewind to roll back.
 	discardedSegments               []SegmentID
 	isSegmentRequested, isPreparing bool
-	// conflictEnd is where the worker was when it last abandoned its segments. A new one that ends earlier would conflict again.
+	// isReopening is set while the worker reopens a segment, and hasReopened while its transaction holds a reopened one.
+	isReopening, hasReopened bool
+	// conflictEnd is where the worker was when it last abandoned or reopened segments. A new one that ends earlier would conflict again.
 	conflictEnd int
 	// isRetired forbids further steps. isDetached means that the leader has taken the session.
 	isRetired, isDetached bool
 
-	// callCount increases with each step, rewind and segment.
+	// callCount increases with each step, rewind and segment, and with each piece of a reopened one.
 	callCount uint64
 	// isInStatement is set while the monitor may interrupt the session, and isInterrupting while it does.
 	isInStatement, isInterrupting bool
@@ -57,13 +60,16 @@ type worker struct {
 
 func newWorker(engine *Engine, open *stream, partition rowset.Partition) *worker {
 	start := open.findSegmentsEnd(partition)
+	open.dropDeferred(partition, start)
 	return &worker{engine: engine, stream: open, partition: partition, next: start, reached: start, savepoints: savepointList{start}, rewindTarget: noRewind}
 }
 
 func (w *worker) isRewinding() bool { return w.rewindTarget != noRewind }
 
 // isInCall reports whether the worker is in a call of the store, or about to make one.
-func (w *worker) isInCall() bool { return w.next < w.reached || w.isRewinding() || w.isPreparing }
+func (w *worker) isInCall() bool {
+	return w.next < w.reached || w.isRewinding() || w.isPreparing || w.isReopening
+}
 
 func (w *worker) hasChunksLeft() bool { return w.next < len(w.stream.chunks) }
 
@@ -85,9 +91,11 @@ func (w *worker) isChunkDue(sequence int) bool {
 		(w.stream.isCommitted || w.stream.chunks[sequence].precedingCommit <= w.engine.committed)
 }
 
-func (w *worker) canStep() bool {
+func (w *worker) canStep() bool { return w.isChunkDue(w.next) && w.canTakeLocks() }
+
+func (w *worker) canTakeLocks() bool {
 	isDelayed := w.retryTimer != nil || w.yieldedCount > 0 && w.yieldedAt == w.engine.committed
-	return !w.isRetired && !w.engine.areWorkersHeld && w.stream.discardedCount == 0 && w.isChunkDue(w.next) && (w.stream.isCommitted || !isDelayed)
+	return !w.isRetired && !w.engine.areWorkersHeld && w.stream.discardedCount == 0 && !w.stream.isCandidate() && (w.stream.isCommitted || !isDelayed)
 }
 
 // delayRetry postpones the next speculative step, twice as long each time.
@@ -148,6 +156,9 @@ func (w *worker) run(ctx context.Context) error {
 		case w.needsSegment():
 			w.callCount++
 			err = w.prepareSegment(ctx)
+		case w.needsReopening():
+			w.callCount++
+			err = w.reopenSegment(ctx)
 		case w.canStep():
 			w.callCount++
 			err = w.applyStep(ctx)
@@ -176,6 +187,7 @@ func (w *worker) rewindChunks(ctx context.Context) (err error) {
 	if number := w.savepoints.findLatest(w.rewindTarget); number > 0 {
 		err = w.runUnlocked(func() error { return w.session.RollBackToSavepoint(ctx, number) })
 		w.savepoints = w.savepoints[:number+1]
+		w.keys.rollBackToSavepoint(number)
 	} else {
 		err = w.rollBackTransactions(ctx)
 	}
@@ -184,6 +196,7 @@ func (w *worker) rewindChunks(ctx context.Context) (err error) {
 	}
 	w.next = w.savepoints[len(w.savepoints)-1]
 	w.reached = w.next
+	w.stream.dropDeferred(w.partition, w.next)
 	if w.rewindTarget >= w.next && len(w.discardedSegments) == 0 { // Otherwise a further request arrived meanwhile.
 		w.rewindTarget = noRewind
 		w.engine.leaderWake.Signal()
@@ -204,35 +217,22 @@ func (w *worker) applyStep(ctx context.Context) error {
 		end, size = end+1, size+open.chunks[end].size
 	}
 	w.reached = end
-	headers, catalog, savepointNumber := open.chunks[first:end], w.engine.catalog, len(w.savepoints)-1
-	voided := open.voided.Intersect(rangeset.NewRange(headers[0].Start, headers[len(headers)-1].End))
-	isCommitted := open.isCommitted
+	savepointNumber, isCommitted := len(w.savepoints)-1, open.isCommitted
+	filter, finishDeferral := w.beginDeferral()
 
 	if needsSavepoint {
-		if err := w.runUnlocked(func() error { return w.session.SetSavepoint(ctx, savepointNumber) }); err != nil {
+		if err := w.setSavepoint(ctx, savepointNumber); err != nil {
 			return err
 		}
 	}
-	w.builder.Reset(catalog, w.partition)
-	defer w.builder.Reset(nil, rowset.Whole)
-	err := w.runUnlocked(func() error { return open.visitChunks(first, headers, voided, w.builder.Add) })
-	for _, id := range w.builder.ListTables() {
-		open.tables[id] = struct{}{}
-		if catalog[id] != w.engine.catalog[id] {
-			w.requestRewind(first)
-		}
-	}
-	if err == nil && !w.isRewinding() {
-		err = w.runStatements(ctx)
-	}
-
-	switch {
+	switch err := w.applyChunks(ctx, first, end, filter); {
 	case w.session.IsBroken():
 		return err
 	case w.isRewinding():
 		w.requestRewind(first)
 	case err == nil:
 		w.next = end
+		finishDeferral()
 		w.engine.leaderWait.noteProgress(open)
 	case w.abandonSegments(): // They may have caused the error.
 	case isCommitted:
@@ -246,6 +246,31 @@ func (w *worker) applyStep(ctx context.Context) error {
 		w.delayRetry()
 	}
 	return nil
+}
+
+func (w *worker) setSavepoint(ctx context.Context, number int) error {
+	w.keys.setSavepoint(number)
+	return w.runUnlocked(func() error { return w.session.SetSavepoint(ctx, number) })
+}
+
+// applyChunks applies what filter accepts of the chunks in [first, end), unless the worker has to rewind.
+func (w *worker) applyChunks(ctx context.Context, first, end int, filter rowset.Filter) error {
+	open := w.stream
+	headers, catalog := open.chunks[first:end], w.engine.catalog
+	voided := open.voided.Intersect(rangeset.NewRange(headers[0].Start, headers[len(headers)-1].End))
+	w.builder.ResetWithFilter(catalog, w.partition, filter)
+	defer w.builder.Reset(nil, rowset.Whole)
+	err := w.runUnlocked(func() error { return open.visitChunks(first, headers, voided, w.builder.Add) })
+	for _, id := range w.builder.ListTables() {
+		open.tables[id] = struct{}{}
+		if catalog[id] != w.engine.catalog[id] {
+			w.requestRewind(first)
+		}
+	}
+	if err != nil || w.isRewinding() {
+		return err
+	}
+	return w.runStatements(ctx)
 }
 
 // runStatements is the only call that the monitor interrupts. It returns after any interrupt

@@ -30,6 +30,10 @@ var errHandoverTimeout = errors.New("the copied tables did not reach the replica
 // catchUp applies the changes of the guarded tables from start on, and hands the tables over to c.engine.
 func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, start apply.Decision) error {
 	config := store.Config{Server: c.server, Database: c.database, Schema: c.config.Schema}
+	// Nothing commits after a schema change of the main engine has outdated its SQL. A statement that a rename has sent
+	// to another table ran after that rename's commit, which has increased the Revision that the guard compares.
+	// ctx outlasts the engine, whose end must not close the guard's connection.
+	config.BeforeCommit = func() error { return guard.check(ctx) }
 	for _, table := range guard.tables {
 		config.AuxiliaryTables = append(config.AuxiliaryTables, table.ID)
 	}
@@ -46,7 +50,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, start
 	var running sync.WaitGroup
 	running.Go(func() {
 		stopEngine(apply.New(apply.Config{
-			Store: guardedStore{auxiliary, guard, ctx}, Log: log, Publisher: log, Start: start, KeepForeignSessions: true,
+			Store: auxiliary, Log: log, Publisher: log, Start: start, KeepForeignSessions: true,
 			MaxWorkers: catchUpMaxWorkers, QueueBytes: catchUpQueueBytes, BatchInterval: time.Millisecond,
 			SpillDirectory: c.getSpillDirectory(), Logger: c.logger,
 		}).Run(engineCtx))

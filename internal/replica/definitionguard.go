@@ -8,8 +8,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"slipstream/internal/apply"
-	"slipstream/internal/apply/rowset"
 	"slipstream/internal/schema"
 )
 
@@ -71,46 +69,4 @@ func readEnumLabels(ctx context.Context, conn *pgx.Conn) (map[uint32]string, err
 		return nil
 	})
 	return labels, err
-}
-
-// guardedStore commits nothing after a schema change of the main engine has outdated its SQL. A
-// statement that a rename has sent to another table ran after that rename's commit, which has
-// increased the Revision that the guard compares.
-type guardedStore struct {
-	apply.Store
-	guard *definitionGuard
-	// guardCtx outlasts the engine, whose end must not close the guard's connection.
-	guardCtx context.Context
-}
-
-func (s guardedStore) Connect(ctx context.Context) (apply.Session, error) {
-	session, err := s.Store.Connect(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return guardedSession{session, s}, nil
-}
-
-type guardedSession struct {
-	apply.Session
-	store guardedStore
-}
-
-func (s guardedSession) Commit(ctx context.Context, decision apply.Decision, segments ...apply.SegmentID) error {
-	if err := s.store.guard.check(s.store.guardCtx); err != nil {
-		return err
-	}
-	return s.Session.Commit(ctx, decision, segments...)
-}
-
-// CommitInserts commits through the guard. An auxiliary store records neither a decision nor keys to undo.
-func (s guardedSession) CommitInserts(ctx context.Context, inserts []apply.EarlyInsert) error {
-	operations := make([]rowset.Operation, len(inserts))
-	for index, insert := range inserts {
-		operations[index] = rowset.Operation{Table: insert.Table, Kind: rowset.Insert, Rows: insert.Rows}
-	}
-	if err := s.Apply(ctx, operations); err != nil {
-		return err
-	}
-	return s.Commit(ctx, apply.Decision{})
 }

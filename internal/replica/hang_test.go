@@ -65,7 +65,7 @@ func TestOpenTransactionWithSegmentRowsSurvivesACrash(t *testing.T) {
 }
 
 // continueAfterStoreFault continues transactions after injectFault has caused a restart of the store, with
-// changes that can and that cannot follow their prepared work.
+// changes of other rows and of those in their prepared work.
 func continueAfterStoreFault(t *testing.T, replicaArguments []string, injectFault func(c *clustertest.Cluster, store *pgx.Conn)) {
 	const rowCount = 40_000
 	c := clustertest.Start(t, clustertest.Options{Source: "wal", ReplicaArguments: replicaArguments, Fixture: fmt.Sprintf(`
@@ -78,15 +78,13 @@ func continueAfterStoreFault(t *testing.T, replicaArguments []string, injectFaul
 		requireNoError(t, err)
 		return strings.Count(string(log), text)
 	}
-	for round, testCase := range []struct {
-		endSQL      string
-		hasConflict bool
-	}{
-		{"INSERT INTO item SELECT max(id) + 1 FROM item; COMMIT", false},
-		{"UPDATE item SET version = -version WHERE id % 100 = 0; COMMIT", true},
-		{"DELETE FROM note; COMMIT", true},
-		{"ROLLBACK TO large; UPDATE item SET version = 0 WHERE id % 100 = 0; COMMIT", false},
-		{"ROLLBACK", false},
+	for round, endSQL := range []string{
+		"INSERT INTO item SELECT max(id) + 1 FROM item; COMMIT",
+		"UPDATE item SET version = -version WHERE id % 100 = 0; COMMIT",
+		"DELETE FROM note; COMMIT",
+		"UPDATE item SET version = -version; COMMIT",
+		"ROLLBACK TO large; UPDATE item SET version = 0 WHERE id % 100 = 0; COMMIT",
+		"ROLLBACK",
 	} {
 		writer, store := c.ConnectPrimary(t), c.ConnectStore(t, 0)
 		pgtest.Exec(t, writer, `BEGIN; SAVEPOINT large;
@@ -95,16 +93,17 @@ func continueAfterStoreFault(t *testing.T, replicaArguments []string, injectFaul
 			streams := c.GetReplicaStatus(t, 0).Streams
 			return len(streams) == 1 && streams[0].AppliedChanges > rowCount/2
 		})
-		before, conflictCount := c.GetReplicaStatus(t, 0), countLogLines("after a conflict")
+		before := c.GetReplicaStatus(t, 0)
 		injectFault(c, store)
 		pgtest.WaitUntil(t, "the replica has kept the prepared work", func() bool { return countLogLines("kept prepared work") == round+1 })
-		pgtest.Exec(t, writer, testCase.endSQL)
+		pgtest.Exec(t, writer, endSQL)
 		c.CompareTables(t)
 		if after := c.GetReplicaStatus(t, 0); after.StorePID == before.StorePID || after.SeedCount != before.SeedCount {
-			t.Errorf("%s: the status went from %+v to %+v; expected a restart of the store and no seed", testCase.endSQL, before, after)
+			t.Errorf("%s: the status went from %+v to %+v; expected a restart of the store and no seed", endSQL, before, after)
 		}
-		if hasConflict := countLogLines("after a conflict") > conflictCount; hasConflict != testCase.hasConflict {
-			t.Errorf("%s: conflict = %t; expected %t", testCase.endSQL, hasConflict, testCase.hasConflict)
+		// Many rows may exceed the limit of deferred changes, after which workers abandon the segments that they share.
+		if count := countLogLines("after a conflict"); round < 2 && count > 0 {
+			t.Errorf("%s: %d conflicts; expected the changes to be deferred", endSQL, count)
 		}
 		store = c.ConnectStore(t, 0)
 		pgtest.WaitUntil(t, "no prepared transaction remains", func() bool {

@@ -118,12 +118,30 @@ func (s *Store) recover(ctx context.Context) error {
 	if s.isAuxiliary() {
 		return nil
 	}
+	if err := s.installMissingTables(ctx); err != nil {
+		return err
+	}
 	if err = s.undoEarlyInserts(ctx, decision.Position); err != nil && ctx.Err() == nil && len(s.keptSegments) > 0 {
 		// A segment may hold the lock of an early insert, through a change that the primary rolled back.
 		s.config.SegmentsToKeep = nil
 		return s.recover(ctx)
 	}
 	return err
+}
+
+// installMissingTables creates the tables that a new store, or one of an earlier release, lacks.
+func (s *Store) installMissingTables(ctx context.Context) error {
+	for name, sql := range map[string]string{"slipstream.undo": installUndoSQL, "slipstream.deferred": installDeferredSQL} {
+		var isMissing bool
+		err := s.control.QueryRow(ctx, "SELECT to_regclass($1) IS NULL", name).Scan(&isMissing)
+		if err == nil && isMissing {
+			_, err = s.control.Exec(ctx, sql)
+		}
+		if err != nil {
+			return fmt.Errorf("create %s: %w", name, err)
+		}
+	}
+	return nil
 }
 
 func quoteLiteral(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }

@@ -282,6 +282,19 @@ func (s *session) Commit(ctx context.Context, decision apply.Decision, segments 
 		values := formatProgress(decision, formatIncarnation(s.store.incarnation, segments))
 		s.pipeline.addStatement(progressStatement, 1, func(index int) { s.pipeline.buffer = append(s.pipeline.buffer, values[index]...) })
 	}
+	return s.commitTransaction()
+}
+
+// commitTransaction runs the queued statements and commits, in one round trip unless Config.BeforeCommit is set.
+func (s *session) commitTransaction() error {
+	if beforeCommit := s.store.config.BeforeCommit; beforeCommit != nil {
+		if err := s.pipeline.runStatements(); err != nil {
+			return err
+		}
+		if err := beforeCommit(); err != nil {
+			return err
+		}
+	}
 	s.pipeline.addStatement(commitStatement, anyRowCount, nil)
 	return s.pipeline.runStatements()
 }

@@ -40,6 +40,9 @@ type Config struct {
 	AuxiliaryTables []change.TableID
 	// SegmentsToKeep are left prepared by recovery, unless they are decided or block it.
 	SegmentsToKeep []apply.SegmentID
+	// BeforeCommit, if set, runs after a transaction's last write. Its error prevents the commit,
+	// and so that of the prepared parts and segments which the transaction decides.
+	BeforeCommit func() error
 }
 
 // Store is one incarnation of the apply sessions on a database.

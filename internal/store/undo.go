@@ -8,7 +8,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
-	"github.com/klauspost/compress/s2"
 
 	"slipstream/internal/apply"
 	"slipstream/internal/apply/rowset"
@@ -23,9 +22,6 @@ const installUndoSQL = `
 CREATE TABLE slipstream.undo (position pg_lsn NOT NULL, keys bytea NOT NULL) WITH (toast_tuple_target = 8160, vacuum_truncate = off, toast.vacuum_truncate = off);
 ALTER TABLE slipstream.undo ALTER keys SET STORAGE EXTERNAL, ENABLE ROW LEVEL SECURITY;
 CREATE INDEX ON slipstream.undo (position)`
-
-// maxUndoBytes bounds the memory that a damaged value of keys can claim. It is the size limit of a bytea.
-const maxUndoBytes = 1 << 30
 
 var undoStatement = &statement{
 	sql: "INSERT INTO slipstream.undo VALUES ($1, $2)", parameterTypes: []uint32{positionOID, pgtype.ByteaOID}, description: "record the keys of early inserts",
@@ -56,8 +52,7 @@ func (s *session) CommitInserts(_ context.Context, inserts []apply.EarlyInsert) 
 		}
 	}
 	// An insert writes all its rows or fails, so the commit need not wait for the check of the row counts.
-	s.pipeline.addStatement(commitStatement, anyRowCount, nil)
-	return s.pipeline.runStatements()
+	return s.commitTransaction()
 }
 
 // addUndoRecord queues the row of slipstream.undo for those inserts that have position.
@@ -69,13 +64,11 @@ func (s *session) addUndoRecord(inserts []apply.EarlyInsert, position change.Pos
 		}
 	}
 	s.pipeline.addStatement(undoStatement, 1, func(index int) {
-		buffer := s.pipeline.buffer
 		if index == 0 {
-			s.pipeline.buffer = binary.BigEndian.AppendUint64(buffer, uint64(position))
-			return
+			s.pipeline.buffer = binary.BigEndian.AppendUint64(s.pipeline.buffer, uint64(position))
+		} else {
+			s.pipeline.buffer = appendBlock(s.pipeline.buffer, s.undoKeys)
 		}
-		buffer = slices.Grow(buffer, s2.MaxEncodedLen(len(s.undoKeys)))
-		s.pipeline.buffer = buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], s.undoKeys))]
 	})
 }
 
@@ -95,10 +88,7 @@ func appendUndoKeys(keys change.Tuple, insert apply.EarlyInsert) change.Tuple {
 // decodeUndoKeys returns the deletes that undo the inserts in one value of keys. It skips a table
 // that catalog lacks, because that table will be copied again before it is read.
 func decodeUndoKeys(compressed []byte, catalog rowset.Catalog) (deletes []rowset.Operation, _ error) {
-	if size, err := s2.DecodedLen(compressed); err != nil || size > maxUndoBytes {
-		return nil, fmt.Errorf("a block of %d bytes has no valid length", len(compressed))
-	}
-	keys, err := s2.Decode(nil, compressed)
+	keys, err := decodeBlock(compressed)
 	if err != nil {
 		return nil, err
 	}
@@ -127,17 +117,8 @@ func decodeUndoKeys(compressed []byte, catalog rowset.Catalog) (deletes []rowset
 	return deletes, nil
 }
 
-// undoEarlyInserts deletes the rows that were inserted for commits after decided. It also
-// creates slipstream.undo in a store that lacks it.
+// undoEarlyInserts deletes the rows that were inserted for commits after decided.
 func (s *Store) undoEarlyInserts(ctx context.Context, decided change.Position) error {
-	var isInstalled bool
-	if err := s.control.QueryRow(ctx, "SELECT to_regclass('slipstream.undo') IS NOT NULL").Scan(&isInstalled); err != nil {
-		return err
-	}
-	if !isInstalled {
-		_, err := s.control.Exec(ctx, installUndoSQL)
-		return err
-	}
 	rows, _ := s.control.Query(ctx, "SELECT keys FROM slipstream.undo WHERE position > $1::text::pg_lsn", decided.String()) // CollectRows returns the error.
 	records, err := pgx.CollectRows(rows, pgx.RowTo[[]byte])
 	if err != nil || len(records) == 0 {

@@ -48,10 +48,16 @@ type Operation struct {
 	IsRecurring bool
 }
 
+// Filter reports whether a Builder merges part, which is a change's effect on one key of the Builder's partition.
+// An update of a key, or of a keyless row, has a delete and an insert as its parts. part is valid only during the call.
+type Filter func(key KeyHash, part *change.Change) bool
+
 // Builder merges the changes of one partition. It refers to the changes' memory until Reset.
 type Builder struct {
 	catalog    Catalog
 	partition  Partition
+	filter     Filter
+	part       change.Change
 	operations []Operation
 
 	tables []*tableChanges // in order of first use
@@ -74,6 +80,13 @@ type tableChanges struct {
 
 // Reset empties the builder, and invalidates the operations that it returned.
 func (b *Builder) Reset(catalog Catalog, partition Partition) {
+	b.ResetWithFilter(catalog, partition, nil)
+}
+
+// ResetWithFilter is Reset for a builder that merges only what filter accepts, unless that is nil.
+// A filter does not admit the changes that set Summary.NeedsWhole.
+func (b *Builder) ResetWithFilter(catalog Catalog, partition Partition, filter Filter) {
+	b.filter, b.part = filter, change.Change{}
 	for _, changes := range b.tables {
 		if len(changes.rows) > 0 { // Finish has cleared the others.
 			changes.clearRows()
@@ -166,13 +179,13 @@ func (b *Builder) Add(added *change.Change) error {
 	case added.Op == change.OpInsert:
 		return b.writeRow(changes, newTuple, false)
 	case added.Op == change.OpDelete:
-		return b.deleteRow(changes)
+		return b.deleteRow(changes, added.Old)
 	case !hasOld || b.isKeyKept(table):
 		return b.writeRow(changes, newTuple, true)
 	case hasUnchanged(b.newValues):
 		return b.moveRow(changes, newTuple)
 	}
-	return errors.Join(b.deleteRow(changes), b.writeRow(changes, newTuple, false))
+	return errors.Join(b.deleteRow(changes, added.Old), b.writeRow(changes, newTuple, false))
 }
 
 // isKeyForeign reads a new tuple only up to its last key column, and reports whether it belongs to another
@@ -232,10 +245,27 @@ func (b *Builder) extractKey(table *Table, values []change.Value) change.Tuple {
 	return b.arena[start:]
 }
 
+// isRejected passes a part to the filter. tuple, whose values are given if the table has a key, is old for a delete and otherwise new.
+func (b *Builder) isRejected(table *Table, op change.Op, tuple change.Tuple, values []change.Value) bool {
+	if b.filter == nil {
+		return false
+	}
+	if b.part = (change.Change{Op: op, Table: table.ID, Layout: table.Layout, New: tuple}); op == change.OpDelete {
+		b.part.Old, b.part.New = tuple, nil
+	}
+	if len(table.Key) == 0 {
+		return !b.filter(hashKeylessRow(table, tuple), &b.part)
+	}
+	return !b.filter(hashKey(table, values), &b.part)
+}
+
 // writeRow merges an insert, or an update that keeps the key.
 func (b *Builder) writeRow(changes *tableChanges, tuple change.Tuple, isUpdate bool) (err error) {
-	table := changes.table
-	if !changes.partition.containsKey(table, b.newValues) {
+	table, op := changes.table, change.OpInsert
+	if isUpdate {
+		op = change.OpUpdate
+	}
+	if !changes.partition.containsKey(table, b.newValues) || b.isRejected(table, op, tuple, b.newValues) {
 		return nil
 	}
 	row := changes.findRow(b.extractKey(table, b.newValues), isUpdate)
@@ -254,8 +284,8 @@ func (b *Builder) writeRow(changes *tableChanges, tuple change.Tuple, isUpdate b
 	return nil
 }
 
-func (b *Builder) deleteRow(changes *tableChanges) error {
-	if !changes.partition.containsKey(changes.table, b.oldValues) {
+func (b *Builder) deleteRow(changes *tableChanges, old change.Tuple) error {
+	if !changes.partition.containsKey(changes.table, b.oldValues) || b.isRejected(changes.table, change.OpDelete, old, b.oldValues) {
 		return nil
 	}
 	row := changes.findRow(b.extractKey(changes.table, b.oldValues), true)
@@ -277,8 +307,8 @@ func newRowError(table *Table, row *netRow) error {
 // moveRow handles a key change that keeps a value which only the store has. It cannot be merged,
 // so it follows the table's earlier changes as an operation of its own.
 func (b *Builder) moveRow(changes *tableChanges, tuple change.Tuple) error {
-	if b.partition.Count != 1 {
-		return fmt.Errorf("a key change with an unchanged value in table %s reached one of %d partitions", changes.table.Name, b.partition.Count)
+	if b.partition.Count != 1 || b.filter != nil {
+		return fmt.Errorf("a key change with an unchanged value in table %s reached a filter or one of %d partitions", changes.table.Name, b.partition.Count)
 	}
 	row := Row{Key: b.extractKey(changes.table, b.oldValues), Values: tuple}
 	b.emitOperations(changes)
@@ -287,7 +317,7 @@ func (b *Builder) moveRow(changes *tableChanges, tuple change.Tuple) error {
 }
 
 func (b *Builder) addKeyless(changes *tableChanges, added *change.Change, newTuple change.Tuple) error {
-	if added.Op != change.OpInsert && changes.partition.containsRow(added.Old) {
+	if added.Op != change.OpInsert && changes.partition.containsRow(added.Old) && !b.isRejected(changes.table, change.OpDelete, added.Old, nil) {
 		changes.findRow(added.Old, false).Count--
 	}
 	if added.Op == change.OpDelete {
@@ -296,7 +326,7 @@ func (b *Builder) addKeyless(changes *tableChanges, added *change.Change, newTup
 	if hasUnchanged(b.newValues) {
 		return fmt.Errorf("%w: an update of the keyless table %s lacks the old value of an unchanged column", ErrMismatch, changes.table.Name)
 	}
-	if changes.partition.containsRow(newTuple) {
+	if changes.partition.containsRow(newTuple) && !b.isRejected(changes.table, change.OpInsert, newTuple, nil) {
 		changes.findRow(newTuple, false).Count++
 	}
 	return nil
