@@ -57,7 +57,8 @@ FROM pg_attribute a
 JOIN pg_type t ON t.oid = a.atttypid
 LEFT JOIN pg_collation c ON c.oid = a.attcollation
 LEFT JOIN pg_type element ON element.oid =
-	CASE WHEN t.typsend = 0 THEN 'text'::regtype WHEN t.typarray <> 0 THEN t.oid::regtype ELSE to_regtype('slipstream.array_' || t.oid) END
+	CASE WHEN t.typsend = 0 THEN 'text'::regtype WHEN t.typarray <> 0 THEN t.oid::regtype
+	ELSE (SELECT oid::regtype FROM pg_type WHERE typname = ('array_' || t.oid)::name AND typnamespace = 'slipstream'::regnamespace) END
 LEFT JOIN LATERAL (
 	SELECT format('OPERATOR(%s.%s)', o.oprnamespace::regnamespace, o.oprname) AS operator,
 		(SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = i.indcollation[n] AND oid <> a.attcollation) AS collate_clause
@@ -68,6 +69,9 @@ LEFT JOIN LATERAL (
 	WHERE i.indrelid = a.attrelid AND i.indisunique AND i.indkey[n] = a.attnum
 	ORDER BY i.indisreplident DESC, i.indisprimary DESC LIMIT 1) key ON true
 WHERE a.attrelid = ANY ($1) AND a.attnum > 0 AND NOT a.attisdropped`
+
+// createArrayDomainSQL tolerates that the session of a table copy, or of apply, creates the same domain first.
+const createArrayDomainSQL = "BEGIN CREATE DOMAIN slipstream.array_%d AS %s; EXCEPTION WHEN unique_violation OR duplicate_object THEN END"
 
 func (c column) getHashing() rowset.Hashing {
 	switch c.BaseType {
@@ -153,7 +157,7 @@ func (s *session) loadColumns(ctx context.Context, tables []schema.Table) (map[u
 		return byTable, nil
 	}
 	for typeOID, typeName := range missingDomains {
-		if err := s.runCommand(ctx, fmt.Sprintf("CREATE DOMAIN slipstream.array_%d AS %s", typeOID, typeName)); err != nil {
+		if err := s.runCommand(ctx, "DO "+quoteLiteral(fmt.Sprintf(createArrayDomainSQL, typeOID, typeName))); err != nil {
 			return nil, err
 		}
 	}
