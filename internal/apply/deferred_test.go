@@ -39,7 +39,7 @@ func (s *scenario) streamUpdates(transaction *modelTransaction, first, end, stri
 		}
 		s.primary.emitChunk(transaction)
 		s.primary.records[len(s.primary.records)-1].Savepoint = false
-		s.settle(time.Second)
+		s.deliverAndExpectPublished(time.Second)
 	}
 }
 
@@ -48,7 +48,7 @@ func (s *scenario) commitAndCountWrites(transaction *modelTransaction) int {
 	s.t.Helper()
 	writeCount := s.countWrites()
 	s.primary.commit(transaction)
-	s.settle(time.Second)
+	s.deliverAndExpectPublished(time.Second)
 	if s.countSegments()+s.countLocks()+len(s.store.deferred) != 0 {
 		s.t.Errorf("%d segments, %d locks and %d deferred records remain; expected none", s.countSegments(), s.countLocks(), len(s.store.deferred))
 	}
@@ -121,7 +121,7 @@ func TestSegmentEndsBeforeASubtransaction(t *testing.T) {
 			s.writeRows(large.addInsert, first, first+10)
 			s.primary.emitChunk(large)
 			s.primary.records[len(s.primary.records)-1].Savepoint = first == replayRowCount+40
-			s.settle(time.Second)
+			s.deliverAndExpectPublished(time.Second)
 		}
 		s.primary.rollBack(large, replayRowCount+40, false)
 		if count := s.commitAndCountWrites(large); count != 0 {
@@ -172,7 +172,7 @@ func crashAfterDeferral(t *testing.T, limits deferralLimits, seed, callCount int
 		}
 		s.restartEngine()
 	}
-	s.settle(time.Second)
+	s.deliverAndExpectPublished(time.Second)
 	if s.countSegments()+len(s.store.deferred) != 0 {
 		t.Errorf("call %d: %d segments and %d deferred records remain; expected none", callCount, s.countSegments(), len(s.store.deferred))
 	}
@@ -189,7 +189,7 @@ func TestKeptStreamDoesNotWaitForAPositionOfAnotherLog(t *testing.T) {
 		heartbeat := s.primary.position
 		s.writeRows(large.addInsert, replayRowCount, replayRowCount+40)
 		s.primary.emitChunk(large)
-		s.settle(time.Second)
+		s.deliverAndExpectPublished(time.Second)
 		s.hangWorker(store)
 
 		s.store.decision = durable
@@ -197,6 +197,6 @@ func TestKeptStreamDoesNotWaitForAPositionOfAnotherLog(t *testing.T) {
 		s.primary.records = slices.DeleteFunc(s.primary.records, func(record change.Record) bool { return record.Position == heartbeat })
 		s.primary.commit(large)
 		s.restartEngine()
-		s.settle(time.Second)
+		s.deliverAndExpectPublished(time.Second)
 	})
 }

@@ -179,8 +179,8 @@ func (s *scenario) sendRecords() {
 	}
 }
 
-// settle delivers the primary's new records and expects its last commit to be published within timeout.
-func (s *scenario) settle(timeout time.Duration) {
+// deliverAndExpectPublished delivers the primary's new records and expects its last commit to be published within timeout.
+func (s *scenario) deliverAndExpectPublished(timeout time.Duration) {
 	s.t.Helper()
 	s.sendRecords()
 	time.Sleep(timeout)
@@ -228,15 +228,15 @@ func TestSavepointRollbackReleasesLocks(t *testing.T) {
 				s.writeRows(large.addUpdate, first, first+10)
 				s.primary.emitChunk(large)
 			}
-			s.settle(time.Second)
+			s.deliverAndExpectPublished(time.Second)
 			for _, index := range []int{395, 203, 17} { // Nested savepoints, innermost first.
 				s.primary.rollBack(large, uint64(index), false)
 				s.commitUpdates(index, 400)
-				s.settle(time.Millisecond)
-				s.settle(time.Minute)
+				s.deliverAndExpectPublished(time.Millisecond)
+				s.deliverAndExpectPublished(time.Minute)
 			}
 			s.primary.commit(large)
-			s.settle(time.Second)
+			s.deliverAndExpectPublished(time.Second)
 			if counters := s.engine.config.Counters; counters.SpeculativeRollbacks.Load()+counters.WatchdogResolutions.Load() != 0 {
 				t.Errorf("%d speculative rollbacks and %d watchdog resolutions; expected none", counters.SpeculativeRollbacks.Load(), counters.WatchdogResolutions.Load())
 			}
@@ -256,11 +256,11 @@ func TestCommittedWorkWinsAfterLostRollback(t *testing.T) {
 			s.primary.emitChunk(large)
 		}
 		s.primary.rollBack(large, 3, true)
-		s.settle(time.Second)
+		s.deliverAndExpectPublished(time.Second)
 		s.commitUpdates(3, 4)
-		s.settle(200 * time.Millisecond)
+		s.deliverAndExpectPublished(200 * time.Millisecond)
 		s.primary.commit(large)
-		s.settle(time.Second)
+		s.deliverAndExpectPublished(time.Second)
 		if s.engine.config.Counters.SpeculativeRollbacks.Load() == 0 {
 			t.Error("no worker gave way")
 		}
@@ -282,13 +282,13 @@ func TestQueueSaturation(t *testing.T) {
 				s.writeRows(large.addInsert, 50+int(large.changeCount), 51+int(large.changeCount))
 				s.primary.emitChunk(large)
 			}
-			s.settle(20 * time.Millisecond)
+			s.deliverAndExpectPublished(20 * time.Millisecond)
 			if stream := s.engine.GetStatus().Streams[0]; stream.AppliedChanges != large.changeCount {
 				t.Fatalf("round %d: %d of %d changes are applied before the commit", round, stream.AppliedChanges, large.changeCount)
 			}
 		}
 		s.primary.commit(large)
-		s.settle(time.Second)
+		s.deliverAndExpectPublished(time.Second)
 		if s.engine.config.Counters.SpilledBytes.Load() == 0 {
 			t.Error("nothing spilled")
 		}
@@ -306,9 +306,9 @@ func TestCommittedStreamNeedsNoFreeWorker(t *testing.T) {
 			s.writeRows(last.addInsert, key, key+1)
 			s.primary.emitChunk(last)
 		}
-		s.settle(time.Second)
+		s.deliverAndExpectPublished(time.Second)
 		s.primary.commit(last)
-		s.settle(time.Second)
+		s.deliverAndExpectPublished(time.Second)
 		if s.store.peakTransactions != 65 {
 			t.Errorf("%d sessions had written; expected the 64 workers and one more", s.store.peakTransactions)
 		}
@@ -325,7 +325,7 @@ func TestDivergenceStopsApply(t *testing.T) {
 			s.writeRows(transaction.addUpdate, 0, 1)
 			if isStreamed {
 				s.primary.emitChunk(transaction)
-				s.settle(time.Minute) // An open transaction proves nothing.
+				s.deliverAndExpectPublished(time.Minute) // An open transaction proves nothing.
 			}
 			s.primary.commit(transaction)
 			s.sendRecords()
@@ -345,7 +345,7 @@ func TestWorkerMayWaitForAnotherStreamsLock(t *testing.T) {
 			large := s.primary.beginStream()
 			s.writeRows(large.addInsert, 0, 1)
 			s.primary.emitChunk(large)
-			s.settle(time.Minute)
+			s.deliverAndExpectPublished(time.Minute)
 		}
 		if lockWaits, _ := s.store.ListLockWaits(t.Context()); len(lockWaits) != 1 {
 			t.Errorf("lock waits = %v; expected one", lockWaits)
@@ -364,7 +364,7 @@ func TestStreamsThatWereOpenAtTheStartGetMoreWorkers(t *testing.T) {
 			large := s.primary.beginStream()
 			s.writeRows(large.addInsert, index, index+1)
 			s.primary.emitChunk(large)
-			s.settle(100 * time.Millisecond)
+			s.deliverAndExpectPublished(100 * time.Millisecond)
 		}
 		var workerCounts []int
 		for _, open := range s.engine.GetStatus().Streams {

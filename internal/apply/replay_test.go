@@ -31,7 +31,7 @@ func startLargeUpdate(t *testing.T) (*scenario, *modelTransaction) {
 			s.primary.retryAfterRollback(large, false, func() { s.writeRows(large.addUpdate, 0, 7) }, func() { s.writeRows(large.addUpdate, 7, 30) })
 		}
 	}
-	s.settle(time.Second)
+	s.deliverAndExpectPublished(time.Second)
 	return s, large
 }
 
@@ -65,7 +65,7 @@ func TestReplayAppliesNoRowTwice(t *testing.T) {
 			}
 			s.log <- replayed
 			s.sentCount = len(s.primary.records)
-			s.settle(time.Second)
+			s.deliverAndExpectPublished(time.Second)
 			if count := s.countWrites() - writeCount; count != laterRowCount {
 				t.Errorf("seed %d: %d rows were written after the reset; expected only the %d new ones", seed, count, laterRowCount)
 			}
@@ -87,7 +87,7 @@ func TestReplayCommitsOnlyReplayedChanges(t *testing.T) {
 			s.log <- replayed
 			s.writeRows(large.addUpdate, 0, laterRowCount)
 			s.primary.commit(large)
-			s.settle(time.Second)
+			s.deliverAndExpectPublished(time.Second)
 		})
 	}
 }
@@ -98,23 +98,23 @@ func TestCandidateWithoutReplayIsDropped(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s, _ := startLargeUpdate(t)
 			s.log <- []change.Record{{Kind: change.KindReset}}
-			s.settle(2 * candidateTimeout)
+			s.deliverAndExpectPublished(2 * candidateTimeout)
 			s.commitInserts(replayRowCount, replayRowCount+1)
-			s.settle(time.Second)
+			s.deliverAndExpectPublished(time.Second)
 			if count := s.countLocks(); count != replayRowCount {
 				t.Fatalf("the candidate holds %d locks at the first commit after the reset; expected %d", count, replayRowCount)
 			}
 			if comesAsPlainCommit {
 				s.commitUpdates(0, replayRowCount)
-				s.settle(200 * time.Millisecond)
-				s.settle(time.Second)
+				s.deliverAndExpectPublished(200 * time.Millisecond)
+				s.deliverAndExpectPublished(time.Second)
 				if count := s.countLocks(); count != 0 {
 					t.Errorf("the candidate holds %d locks after it has yielded them; expected none", count)
 				}
 			}
-			s.settle(candidateTimeout)
+			s.deliverAndExpectPublished(candidateTimeout)
 			s.commitInserts(replayRowCount+1, replayRowCount+2)
-			s.settle(time.Second)
+			s.deliverAndExpectPublished(time.Second)
 			if streams := s.engine.GetStatus().Streams; len(streams) != 0 || s.countLocks() != 0 {
 				t.Errorf("streams %+v and %d locks remain; expected none", streams, s.countLocks())
 			}
@@ -140,7 +140,7 @@ func TestResetToOtherHistoryDropsStreams(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, _ := startLargeUpdate(t)
 		s.log <- []change.Record{{Kind: change.KindReset, History: change.History{Timeline: 2}}}
-		s.settle(time.Second)
+		s.deliverAndExpectPublished(time.Second)
 		if streams := s.engine.GetStatus().Streams; len(streams) != 0 || s.countLocks() != 0 {
 			t.Errorf("streams %+v and %d locks remain; expected none", streams, s.countLocks())
 		}
@@ -160,6 +160,6 @@ func TestReplayKeepsOrderOfChanges(t *testing.T) {
 		last.FirstIndex, last.EndIndex = last.FirstIndex+1, last.EndIndex+1
 		s.log <- append(replayed, last)
 		s.primary.commit(large)
-		s.settle(time.Second)
+		s.deliverAndExpectPublished(time.Second)
 	})
 }

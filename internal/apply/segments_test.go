@@ -58,7 +58,7 @@ func startSuspendableUpdate(t *testing.T) (*scenario, *suspendingStore, *modelTr
 		s.writeRows(large.addUpdate, first, first+10)
 		s.primary.emitChunk(large)
 	}
-	s.settle(time.Second)
+	s.deliverAndExpectPublished(time.Second)
 	return s, store, large
 }
 
@@ -73,7 +73,7 @@ func TestHangLosesOnlyTheHungWorkersRows(t *testing.T) {
 			writeCount, lostCount := s.countWrites(), s.hangWorker(store)
 			s.restartEngine()
 			if !isCommitted {
-				s.settle(time.Second)
+				s.deliverAndExpectPublished(time.Second)
 				if streams := s.engine.GetStatus().Streams; streams[0].WorkerCount != 8 {
 					t.Errorf("streams = %+v; expected 8 workers", streams)
 				}
@@ -82,7 +82,7 @@ func TestHangLosesOnlyTheHungWorkersRows(t *testing.T) {
 				s.primary.commit(large)
 				s.restartEngine()
 			}
-			s.settle(time.Second)
+			s.deliverAndExpectPublished(time.Second)
 			if count := s.countWrites() - writeCount; count != lostCount || count == 0 || count > replayRowCount/2 || s.countSegments() != 0 {
 				t.Errorf("committed: %t: %d rows were written again and %d segments remain; expected %d and none", isCommitted, count, s.countSegments(), lostCount)
 			}
@@ -96,7 +96,7 @@ func TestKeptSegmentsAreRolledBackIfNecessary(t *testing.T) {
 		"rows are written again": func(s *scenario, large *modelTransaction) {
 			s.writeRows(large.addUpdate, 0, replayRowCount)
 			s.primary.emitChunk(large)
-			s.settle(time.Second)
+			s.deliverAndExpectPublished(time.Second)
 			if open := s.engine.GetStatus().Streams[0]; open.AppliedChanges != open.ReceivedChanges {
 				s.t.Errorf("stream = %+v; expected all changes to be applied before the commit", open)
 			}
@@ -113,7 +113,7 @@ func TestKeptSegmentsAreRolledBackIfNecessary(t *testing.T) {
 		"lost rollback": func(s *scenario, large *modelTransaction) {
 			s.primary.rollBack(large, 200, true)
 			s.commitUpdates(200, replayRowCount)
-			s.settle(200 * time.Millisecond)
+			s.deliverAndExpectPublished(200 * time.Millisecond)
 			s.primary.commit(large)
 		},
 		"truncation": func(s *scenario, large *modelTransaction) {
@@ -131,12 +131,12 @@ func TestKeptSegmentsAreRolledBackIfNecessary(t *testing.T) {
 				s, store, large := startSuspendableUpdate(t)
 				s.hangWorker(store)
 				s.restartEngine()
-				s.settle(time.Second)
+				s.deliverAndExpectPublished(time.Second)
 				if count := s.countSegments(); count != 3 {
 					t.Fatalf("%d segments were kept; expected 3", count)
 				}
 				continueStream(s, large)
-				s.settle(time.Second)
+				s.deliverAndExpectPublished(time.Second)
 				if s.countSegments() != 0 || s.countLocks() != 0 {
 					t.Errorf("%d segments and %d locks remain; expected none", s.countSegments(), s.countLocks())
 				}
@@ -155,12 +155,12 @@ func TestSegmentsAreLimited(t *testing.T) {
 		for first := 0; first < 100; first += 10 {
 			s.writeRows(large.addInsert, first, first+10)
 			s.primary.emitChunk(large)
-			s.settle(time.Second)
+			s.deliverAndExpectPublished(time.Second)
 			s.engine.requestSegments()
 			synctest.Wait()
 		}
 		s.primary.commit(large)
-		s.settle(time.Second)
+		s.deliverAndExpectPublished(time.Second)
 		if expected := (SegmentsPerWorker + 1) * workerCount; s.store.peakSegments != expected {
 			t.Errorf("at most %d segments existed; expected %d", s.store.peakSegments, expected)
 		}
@@ -189,7 +189,7 @@ func TestCrashAtEachCallOfASegmentedCommit(t *testing.T) {
 						t.Fatalf("error = %v; expected %v", err, errCrashed)
 					}
 					s.restartEngine()
-					s.settle(time.Second)
+					s.deliverAndExpectPublished(time.Second)
 					if count := s.countWrites() - writeCount; count > 80 || s.countSegments() != 0 {
 						t.Errorf("%d rows were written and %d segments remain; expected the last 40 at most twice, and none", count, s.countSegments())
 					}
@@ -207,13 +207,13 @@ func TestEngineWithoutPriorityPreparesOnlyACompleteStream(t *testing.T) {
 		large := s.primary.beginStream()
 		s.writeRows(large.addInsert, 0, 100)
 		s.primary.emitChunk(large)
-		s.settle(time.Second)
+		s.deliverAndExpectPublished(time.Second)
 		s.engine.requestSegments()
-		s.settle(time.Second)
+		s.deliverAndExpectPublished(time.Second)
 		if count := s.countSegments(); count != 0 {
 			t.Errorf("the open stream has %d segments; expected none", count)
 		}
 		s.primary.commit(large)
-		s.settle(time.Second)
+		s.deliverAndExpectPublished(time.Second)
 	})
 }

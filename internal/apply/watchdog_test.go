@@ -179,7 +179,7 @@ func TestWorkersWaitDuringTheCheckpointUntilTheSuspensionEnds(t *testing.T) {
 		for index, expectedCount := range []uint64{1, 1, 3} {
 			s.writeRows(large.addInsert, index, index+1)
 			s.primary.emitChunk(large)
-			s.settle(900 * time.Millisecond)
+			s.deliverAndExpectPublished(900 * time.Millisecond)
 			if count := s.engine.GetStatus().Streams[0].AppliedChanges; count != expectedCount {
 				t.Errorf("%d changes are applied after chunk %d; expected %d", count, index, expectedCount)
 			}

@@ -22,8 +22,8 @@ import (
 const (
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = 2 * time.Second
-	// maxStuckHandovers is the number of attempts in a row without a durable commit after which prepared work is given up.
-	maxStuckHandovers = 4
+	// maxHandoversWithoutProgress is the number of attempts in a row without a durable commit after which prepared work is given up.
+	maxHandoversWithoutProgress = 4
 	// minFreeBytes is the free space below which a failure of the store counts as a full disk.
 	minFreeBytes = 64 << 20
 )
@@ -59,7 +59,7 @@ func (n *node) supervise(ctx context.Context) error {
 	defer func() { s.handover.Close() }()
 	defer n.recordFinalSizes(ctx)
 	var backoff retryBackoff
-	for stuckCount := 0; ; {
+	for attemptsWithoutProgress := 0; ; {
 		startTime, startPosition := time.Now(), s.reportedPosition
 		err := s.runOnce(ctx)
 		if ctx.Err() != nil {
@@ -69,11 +69,11 @@ func (n *node) supervise(ctx context.Context) error {
 		}
 		delay := backoff.nextDelay(err, time.Since(startTime))
 		s.handleFailure(err)
-		if stuckCount++; s.reportedPosition != startPosition {
-			stuckCount = 0
+		if attemptsWithoutProgress++; s.reportedPosition != startPosition {
+			attemptsWithoutProgress = 0
 		}
 		// The handover could be the cause of repeated failures, and its chunk files use disk space.
-		if stuckCount >= maxStuckHandovers || s.seedCause != nil || s.isDiskFull() {
+		if attemptsWithoutProgress >= maxHandoversWithoutProgress || s.seedCause != nil || s.isDiskFull() {
 			s.handover.Close()
 		}
 		select {
