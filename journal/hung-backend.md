@@ -100,4 +100,4 @@ Seed 2107 (105 faults of all kinds) had no violation. Seed 2302 on pgoutput ende
 If a backend hangs within about 1.5 s of a large transaction's commit, no earlier commit is left to show after the restart. The restart and the whole transaction then form one stall.
 At 5M rows on 8 cores that took 14.6, 16.4 and 18.9 s, and once the transaction alone took 11.1 s. On 32 cores a second hang hit such a transaction while it was being applied again, for a stall of 22.8 s.
 
-[Segments](stream-segments.md) reduce that.
+[Segments](stream-segments.md#intervals-by-default) reduce the transaction's part of that to under 2 s.

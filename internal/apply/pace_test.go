@@ -23,19 +23,19 @@ func TestStreamGetsMoreWorkersOnlyIfItOutpacesThemAndCPUsAreIdle(t *testing.T) {
 				s.engine.workersPerReplay, s.engine.paceCheckIndex, s.store.maxDelay = 8, 50, 20*time.Millisecond
 				s.start()
 				s.commitInserts(0, 1)
-				s.settle(time.Minute)
+				s.deliverAndExpectPublished(time.Minute)
 				large := s.primary.beginStream()
 				for key := 1; key <= 100; key++ {
 					s.writeRows(large.addInsert, key, key+1)
 					s.primary.emitChunk(large)
-					s.settle(test.chunkInterval)
+					s.deliverAndExpectPublished(test.chunkInterval)
 				}
-				s.settle(time.Minute)
+				s.deliverAndExpectPublished(time.Minute)
 				if actual := s.engine.GetStatus().Streams[0].WorkerCount; actual != test.expectedWorkerCount {
 					t.Errorf("the stream has %d workers; expected %d", actual, test.expectedWorkerCount)
 				}
 				s.primary.commit(large)
-				s.settle(time.Minute)
+				s.deliverAndExpectPublished(time.Minute)
 			})
 		})
 	}

@@ -18,6 +18,10 @@ const SegmentsPerWorker = 2
 // logarithmically: 50M changes need about 30 for each worker if Config.SegmentChanges is 500,000.
 const segmentGrowthDivisor = 8
 
+// workersPerInterval is the number of workers for which a stream's interval is Config.SegmentChanges. More workers
+// apply a longer one in the same time, and would otherwise reach the limit of segments early.
+const workersPerInterval = 4
+
 // segment is a prepared transaction with the effects of the chunks in [first, end) on those keys of one partition that no other segment has.
 type segment struct {
 	id         SegmentID
@@ -88,7 +92,7 @@ func (w *worker) isSegmentFull() bool {
 		return false
 	}
 	first := open.chunks[w.getTransactionStart()].Start
-	limit := max(w.engine.config.SegmentChanges, first/segmentGrowthDivisor)
+	limit := max(w.engine.config.SegmentChanges*uint64(max(len(open.workers)/workersPerInterval, 1)), first/segmentGrowthDivisor)
 	if w.hasChunksLeft() && open.chunks[w.next].hasSubtransaction {
 		limit /= 2
 	}
