@@ -125,6 +125,7 @@ Updating all rows twice lagged 0.08 s, in one run of a build that still read chu
 |---|---|
 | Hangs aimed at a running `UPDATE` in a rebill's last 100,000 rows, on 3 replicas at once | Stalls of 4.2, 4.5, 4.9, 7.2, 8.5 and **11.1** s in one run, and 2.7, 3.2, 3.5, 3.7, 3.7 and 3.9 s in another. Steal was not recorded. Equal checksums, and no wrong or stale read. |
 | `chaos --source wal`, segments of 500 rows, faults of backends, stores and commits, and kills | 70 faults, no violation. Workers began to reopen 211 times, 10 streams were kept, and 1 start rolled deferred changes forward. |
+| `chaos --source pgoutput`, segments of 4,000 rows, similar faults | 38 faults, no violation. |
 | A store of the previous release | It opened without a seed, and applied a transaction that wrote prepared rows again. |
 
 The 11.1 s were 1.4 s until the kill, 8.9 s of restart (0.8 for shared memory, 1.0 for `fsync`, 5.0 for 460 MB of redo after a blocked checkpoint, 1.7 for the final checkpoint) and 0.8 s for the first batch.

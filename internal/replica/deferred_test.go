@@ -14,7 +14,7 @@ import (
 // TestRewrittenRowsOfSegmentsSurviveCrashes writes prepared rows of each kind of table again, and kills the replica after the decision.
 func TestRewrittenRowsOfSegmentsSurviveCrashes(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Source: "wal", ReplicaArguments: []string{"--segment-rows=8000"}, Fixture: `
+	c := clustertest.Start(t, clustertest.Options{Source: "wal", ReplicaArguments: []string{"--segment-rows=8000", "--workers-per-transaction=4"}, Fixture: `
 		CREATE TABLE item (id int PRIMARY KEY, version int, document text);
 		ALTER TABLE item ALTER document SET STORAGE EXTERNAL;
 		CREATE TABLE price (amount numeric PRIMARY KEY, version int);

@@ -47,8 +47,13 @@ func TestHungProcessRestartsTheStoreWithoutFurtherTimeouts(t *testing.T) {
 func TestOpenTransactionSurvivesAHungWorker(t *testing.T) {
 	t.Parallel()
 	continueAfterStoreFault(t, nil, func(_ *clustertest.Cluster, store *pgx.Conn) {
-		pgtest.HangProcess(t, pgtest.QueryValue[int](t, store, `
-			SELECT pid FROM pg_stat_activity WHERE application_name = 'slipstream-apply' AND state = 'idle in transaction' ORDER BY xact_start LIMIT 1`))
+		var pid int
+		pgtest.WaitUntil(t, "a worker is between two steps", func() bool {
+			pid = pgtest.QueryValue[int](t, store, `SELECT coalesce((
+				SELECT pid FROM pg_stat_activity WHERE application_name = 'slipstream-apply' AND state = 'idle in transaction' ORDER BY xact_start LIMIT 1), 0)`)
+			return pid != 0
+		})
+		pgtest.HangProcess(t, pid)
 	})
 }
 
