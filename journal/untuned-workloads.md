@@ -44,3 +44,7 @@ Not built:
 ## A bug found on the way
 I wanted lz4 in the store for large values. Whether an index entry fits depends on its compression, and the store did not use the primary's method. An entry that fitted only with lz4
 [made the replica seed again](oversized-index-entries.md).
+
+## A bug of my own
+The first version left the indexes invalid until their `REINDEX`, which then sets `indcheckxmin` if the table has a recent heap-only update. The planner ignored the key's index while an older stream
+was open, and an update of 3,000 rows took 37 s. The [promise check](faults-under-load.md) found it by review. The indexes are now marked valid just before they are rebuilt.

@@ -40,7 +40,7 @@ type Config struct {
 	Start Decision
 	// MaxWorkers limits the workers of all open streams together.
 	MaxWorkers int
-	// WorkersPerTransaction limits the workers of one stream. By default, those that were open at the start get more.
+	// WorkersPerTransaction limits the workers of one stream. By default, one that was open at the start or outpaces them gets more.
 	WorkersPerTransaction int
 	// SegmentChanges, if positive, is the number of a stream's changes after which its workers prepare a segment.
 	// Otherwise they do so only at its commit and before the watchdog ends Run.
@@ -79,7 +79,7 @@ type Engine struct {
 	deferralLimits deferralLimits
 	// spareSession holds one session, or nil until its first use.
 	spareSession chan Session
-	// workersPerReplay is for a stream that was open at the start. Its commit, and so every later one,
+	// workersPerReplay is for a stream with needsMoreWorkers. Its commit, and so every later one,
 	// may have to wait while it is applied from the beginning.
 	workersPerReplay int
 	paceCheckIndex   uint64

@@ -34,7 +34,7 @@ func newReplicaCommand() *cobra.Command {
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `file` with the private key of --tls-cert")
 	flags.StringVar(&config.ReaderPasswordFile, "reader-password-file", "", "`file` with the password of the role slipstream_reader, which can read every table")
 	flags.Var((*countValue)(&config.MaxWorkers), "max-workers", "maximum number of store connections that apply large transactions")
-	flags.Var((*countValue)(&config.WorkersPerTransaction), "workers-per-transaction", "workers that share one large transaction (default: 2 to 4, by the number of cores; up to 16 if it was open at a restart)")
+	flags.Var((*countValue)(&config.WorkersPerTransaction), "workers-per-transaction", "workers that share one large transaction (default: 2 to 4, by the number of cores; up to 16 if it outpaces them or was open at a restart)")
 	flags.Var((*countValue)(&config.SegmentRows), "segment-rows", "row changes of a large transaction after which its work is saved against a crash of the store; 0 saves it only when the watchdog suspects a hang")
 	flags.Var((*sizeValue)(&config.QueueBytes), "queue-bytes", "memory for the changes of open transactions, beyond which they spill to disk (default 32 MiB)")
 	flags.DurationVar(&config.MaxSnapshotAge, "max-snapshot-age", gateway.DefaultMaxSnapshotAge, "age at which a client's transaction is ended")

@@ -18,7 +18,7 @@ const (
 	maxBulkLoadStartBytes = 16 << 20
 )
 
-// The exclusive lock shows that nobody reads the table. REINDEX makes an index ready and valid again.
+// The exclusive lock shows that nobody reads the table.
 const suspendIndexesSQL = `
 UPDATE pg_index SET indisready = false, indisvalid = false
 WHERE indrelid = $1::oid AND indisready AND indisvalid AND (SELECT pg_relation_size($1::oid) <= $2 AND EXISTS (
@@ -72,7 +72,9 @@ func (s *session) finishBulkLoad(ctx context.Context, tableOID uint32) error {
 	load := s.bulkLoads[tableOID]
 	delete(s.bulkLoads, tableOID)
 	for _, name := range load.suspendedIndexes {
-		if err := s.runCommand(ctx, "REINDEX INDEX "+name); err != nil {
+		// A REINDEX of an invalid index can set indcheckxmin, which hides it from the planner. Only inserts ran, so no HOT chain is broken.
+		restoreSQL := "UPDATE pg_index SET indisready = true, indisvalid = true WHERE indexrelid = " + quoteLiteral(name) + "::regclass"
+		if err := s.runCommand(ctx, restoreSQL+"; REINDEX INDEX "+name); err != nil {
 			return err
 		}
 	}

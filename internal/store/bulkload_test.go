@@ -29,7 +29,7 @@ func TestBulkLoadRebuildsItsIndexesBeforeTheyAreUsed(t *testing.T) {
 	}
 	expectUsableIndexes := func(when string, expected int) {
 		t.Helper()
-		const sql = "SELECT count(*) FROM pg_index WHERE indrelid = 'public.item'::regclass AND indisready AND indisvalid"
+		const sql = "SELECT count(*) FROM pg_index WHERE indrelid = 'public.item'::regclass AND indisready AND indisvalid AND NOT indcheckxmin"
 		if actual := pgtest.QueryValue[int](t, writer.conn, sql); actual != expected {
 			t.Fatalf("%s, %d indexes are usable; expected %d", when, actual, expected)
 		}
@@ -52,6 +52,14 @@ func TestBulkLoadRebuildsItsIndexesBeforeTheyAreUsed(t *testing.T) {
 	if actual := pgtest.QueryValue[int](t, f.conn, "SELECT count(*) FROM public.item WHERE id >= ''"); actual != rowCount {
 		t.Errorf("an index finds %d rows; expected %d", actual, rowCount)
 	}
+
+	// A heap-only update before the load must not keep the planner from using the rebuilt indexes.
+	f.require(writer.Truncate(ctx, table, func(context.Context) error { return nil }))
+	pgtest.Exec(t, writer.conn, "INSERT INTO public.item VALUES ('', ''); UPDATE public.item SET id = id")
+	f.require(applyRows(rowset.Insert, 0, rowCount))
+	expectUsableIndexes("during a load after an update", 0)
+	f.require(commit())
+	expectUsableIndexes("after an update and a load", 2)
 
 	reload(0)
 	f.require(applyRows(rowset.Delete, 0, 10))
