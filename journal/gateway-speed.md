@@ -278,3 +278,16 @@ its clients together after a warm-up, so these figures are not comparable with t
 | 300 | 190,502 | 88 (88) | 113 (96) | 82 (82) |
 
 Not measured: the lag of apply while pinned sessions saturate the machine, and several replicas with busy sessions on one machine.
+
+### On a busy host
+
+`pgbench -S -M prepared`, two alternating rounds of 2 s, on a machine whose host took cores away. Thousands of queries a second:
+
+| Clients | Stolen cores | Direct | Gateway |
+|---|---|---|---|
+| 1 | 0 | 6; 6 | 7; 7 |
+| 8 | 1 to 4 | 24; 25 | 43; 36 |
+| 32 | 3 to 15 | 130; 42 | 22; 29 |
+| 300 | 5 to 9 | 95; 66 | 79; 42 |
+
+The ratio follows the host more than the code. With 32 clients the gateway uses 24 CPUs, and I assume that a pinned session waits whenever its CPU is taken, while the kernel moves a direct one. Nothing was changed.

@@ -92,3 +92,14 @@ The p99 is 0.59 to 0.73 of the standby's, not half. With idle processors the Go 
 - Splitting one table's early inserts by key range. The present pieces are consecutive in the log, and so share index pages.
 - `pg_snapshots` on a tmpfs. An export creates a file, and ext4 without a journal searches past recently deleted inodes for it: in some runs 0.5 ms and 0.08 cores.
 - Fewer goroutine handoffs. A third of the Go process's time is in the kernel, mostly waking threads.
+
+## Later runs at 100,000 bookings/s
+No change was made for this scenario. Lag is p50 / p99 / max.
+
+| Warm-up | Stolen cores | Lag | Where the peak was |
+|---|---|---|---|
+| 5 s | 0.1 to 0.8 | 25 / 124 / 190; 27 / 144 / 197; 26 / 108 / 158; 24 / 105 / 175 | The first 4 to 8 s, while the primary caught up |
+| 5 s | 4.0; 8.7 | 50 / 112 / 175; 122 / 265 / 400 | Throughout. In the second the primary reached only 92,600 a second. |
+| 15 s | 1.4; 2.2 | 23 / 114 / 176; 35 / 118 / 176 | Mostly in the second half |
+
+**Wrong guess: a longer warm-up would bring the p99 under 100.** Those two runs lost cores to the host instead. Apply's sampled waits are spinlock delays and file extension.

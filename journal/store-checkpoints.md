@@ -74,3 +74,30 @@ A [hung backend](hung-backend.md) can block the watchdog's checkpoint, so P3's 1
 
 Immediate checkpoints write less, but their `fsync` delays the primary's commits. The chosen policy writes about 305 MB/s where the previous one wrote about 270.
 The stall after a hang was measured with 640MB and 768MB, not with this policy. A saturated disk delays checkpoints whatever the policy, so the bound does not hold for [twelve stores on one disk](twelve-replicas.md#the-disk-measured).
+
+## Runs before segments were the default
+3 replicas, 5M rows; p50 / p99 / max in milliseconds. § marks a run during which the host took 3 or more cores away.
+The primary held its rate in each run, and no read was refused. The runs of the tag `baseline` alternated with the first four.
+
+| Slipstream | Commit on the primary, p99 | One physical standby with feedback, in the same run |
+|---|---|---|
+| 21 / **312 / 539** | 237 | 20 / 446 / 674 |
+| 18 / 41 / 173 | 17 | 14 / 38 / 154 |
+| 18 / **673 / 1,172** | 400 | 15 / 969 / 1,329 |
+| 17 / 41 / 142 | 15 | 14 / 40 / 139 |
+| 16 / 54 / 208 (the plot) | 27 | 14 / 76 / 216 |
+| 93 / **967 / 1,517** § | 722 | 79 / 2,008 / 2,468 |
+| Tables loaded after the seed: 18 / 37 / 91; 18 / 93 / 335; 17 / 36 / 143 | 13; 57; 12 | |
+| `baseline`: 143 / 597 / 1,696; 171 / 562 / 939; 157 / 486 / 734 | 19; 27; 32 | |
+
+Other scenarios at that time. † marks a still earlier build. The drain reached 315,000 bookings/s and 580,000 rows/s, and a seed of 20M rows took 33 s against a subscription's 185 s.
+
+| Scenario | Lag | Remark |
+|---|---|---|
+| `--rows 2000000 --rate 10000 --replicas 1 --peers logical` † | 21 / 48 / 99 | A logical subscription in the same run: 4,790 / 14,482 / 14,735 |
+| `bookings`, 100,000 a second | p99 of 67 and **211**; five runs §: **129 to 232** | In the 211 only the first 4 s were slow, while the primary caught up after its warm-up. |
+| `large-transaction --rows 50000000 --rate 1000` † | 18 / 233 / 1,135 | 1 replica. The primary's commit took up to 1,082. The Go processes peaked at 409 MiB. |
+| `concurrent-rebills` | 26 / 1,112 / 1,639; 233 / 1,855 / **2,244** § | The primary wrote 178,000 rebill rows/s in the first, and lost its rate in the second. |
+| `long-reader` † | 26 / 125 / 264 | 1 replica, ten minutes |
+| `kill-relay` § | 24 / 210 / 419 | No read refused |
+| `kill-replica` § | 37 / 2,143 / 4,524 | Under 2 s again after 12.6 s. A crash of its store takes [longer](../docs/guarantees.md#limits). |

@@ -124,3 +124,8 @@ The primary's flush waits behind the stores' writes, and the disk's scheduler (`
 
 **The benchmark had a blind spot.** Its measured time ended 5 s after the rebill, and a dashboard runs every 10 s. The first scan of the new rows logs about 200,000 page images in each store.
 In one run on A the measured maximum was 3.3 s, and lag reached 4.1 s after it. The measured time now includes that scan.
+
+## With reader priority and segments
+One run each on a machine like B. With the [lower priority of long queries](reader-priority.md): 456 / 7,967 / 19,730, and 76 GB. With [segments](stream-segments.md) too, while the host took 2 cores: 444 / 20,133 / 27,653, and 79 GB.
+The machine wrote 506 and 523 MB/s, apply waited mostly for WAL writes, and the primary's commits took over 2 s at p99. Both are worse than the run before, and within the range of earlier ones.
+I did not establish whether either change costs anything here.

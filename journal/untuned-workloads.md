@@ -19,6 +19,8 @@ Seconds, one run each unless two are given.
 | A delete of a third of a keyless table | 0.5 to 0.8 | 0.9; 0.9 | 0.4 |
 | A delete of every row, by a random text key | 1.2 to 1.6 | 2.5; 2.5 | 1.8 |
 
+With segments as the default, the last three rows took 1.1, 0.5 and 0.7 s, and the `TRUNCATE` 2.5 s. An update of every row and then of every tenth took 1.6 s, against 0.06 s without segments.
+
 Three changes made the difference. They were timed together, but apply to different rows:
 
 - **Merging overlaps writing** in a transaction that changes the catalog. Only this one applies to `ADD COLUMN`.
