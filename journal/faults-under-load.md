@@ -193,6 +193,62 @@ and a lower `--max-workers` could leave more prepared transactions than crash re
 | A damaged store is detected | `internal/replica`, and the disk faults of earlier builds below |
 | `max_staleness = 0`, long readers and relays behind relays, during faults | None in the fault runs |
 
+## The repeat with lost disks and deferred changes
+
+A fourth tester, who wrote none of the checked code, used the same machine and command. Build 3104031 is d45e30f with the fix of the bulk load below. Each run was made once.
+Every run at the full load achieved at least 39,960 bookings/s. Mean steal time was at most 3.3%.
+
+| Seed | Build | Source | Kinds | Duration | Faults | Reads | Result |
+|---|---|---|---|---|---|---|---|
+| 8001 | d45e30f | wal, with rewrites | `replica-kill,store-kill,relay-kill,*-partition,crash-after-*`, and both `*-empty-disk` twice | 6 min | 59 | 174,552 | No violation. Longest recovery 51.5 s |
+| 8002 | d45e30f | wal | `backend-hang` four times, `store-kill` twice, `crash-*` | 6.5 min | 69 | 169,959 | No violation. Longest recovery 23.6 s; 16 hangs with stalls of up to 6.1 s |
+| 8003 | d45e30f | pgoutput, overloaded | `*-kill,*-restart,*-pause,*-partition,backend-hang,crash-after-*` | 2 min | 6 | 165,711 | No violation of safety. A kill of the primary aborted the rebill and took 42 s, so the run shows little. Recoveries of up to 124 s |
+| 8008 | 3104031 | pgoutput, overloaded | Kills and partitions of replicas and relays, `store-kill,relay-restart,replica-pause,backend-hang,crash-after-*` | 2.3 min | 17 | 241,441 | No violation of safety. Not judged: recoveries of 209 to 294 s, and a relay that still lagged at the end |
+| 8009 | 3104031 | wal, with rewrites | As 8003, and `*-empty-disk,relay-lost-slot` | 5.75 min | 54 | 189,741 | **P3: a relay's recovery of 106.4 s. P5: 149 samples of one slot** |
+
+Four runs of the small load ran side by side on 3104031, with `chaos --faults 150 --max-duration 6m --tmpfs`. Each drew all 32 kinds, and no recovery took 5 s.
+
+| Seed | Source | PostgreSQL | Faults | Reads | Violations |
+|---|---|---|---|---|---|
+| 8004 | wal | 18 | 148 | 19,480 | 0 |
+| 8005 | pgoutput | 18 | 122 | 19,339 | **P5: 32 samples of one snapshot** |
+| 8006 | wal | 15 | 139 | 20,776 | 0 |
+| 8007 | pgoutput | 15 | 176 | 19,378 | 0 |
+
+**No answer was wrong or stale, no durable position was lost, and all final checksums were equal.** [The run with power loss](power-loss.md#with-segments-by-default) was made at the same time.
+
+- Of the 6 seeds of run 8001, one finished from a peer. The slowest lost 20 s because its peer twice cancelled the copy, as in [the earlier run](lost-disk.md#evidence).
+- Run 8002 refused 553 reads "without a fault". Replicas that had restarted shortly before a rebill's commit were fresh in between, and stale again for 6 to 9 s. Segments by default did not remove that.
+- Not analysed: 12 reads of the small load failed with the retryable `40001` because the snapshot to import did not exist.
+
+### A rebill right after a restart of the primary
+
+Still open. In run 8009 a kill of the primary aborted a rebill, and crash recovery ended 67 s later. Two seconds after that a relay lost its slot, and then the primary was restarted. A rebill of 94 s began as it came back.
+
+- **P3.** That relay copied the other's slot, logged `cannot replay the open transactions`, with the restart as the reason, and waited for the rebill. Its horizon must follow the restart and precede the rebill, and it had none.
+  A shutdown checkpoint without prepared transactions might serve as one. That was not tried.
+- **P5.** The other relay streamed, but its slot stayed near the start of the aborted rebill until the new one committed. It resumed twice from the same checkpoint.
+  My reading, not reproduced: it saved no checkpoint in the 3 s between the two faults, and the next one had to wait for the new rebill's end.
+
+### A snapshot during authentication
+
+In run 8005 a half-open partition began while a relay was connecting. The backend kept an `xmin` until `authentication_timeout` ended it after 60 s, and the checker counts every backend that is not its own.
+I first took that for a hold on vacuum. But the backend belongs to no database yet: beside such a connection, `VACUUM` removed all dead rows of a user table on PostgreSQL 15 and 18.
+Only 18 lists it in `pg_stat_activity`. The rule was not changed, so it can fire again.
+
+### Review and reproductions
+
+| Change since dee4a1f | Check | Result |
+|---|---|---|
+| Bulk loads | 8 migrations with partitions, keyless tables, savepoints and five kinds of index; then `amcheck` and the flags in `pg_index` | **A stall without a fault, fixed in 3104031.** `REINDEX` of the invalid index set `indcheckxmin` after one heap-only update, so the planner ignored the key's index. A later update of 3,000 rows took 37.4 s beside an open stream, and now takes 0.08 s. |
+| Relays without a log, snapshots without a slot | Three writers with transactions of several seconds, savepoints, upserts, TOAST and `PREPARE`; 28 times, one or both relays or both replicas lost their disks; both sources | No wrong answer in 680 reads of digests, and equal tables |
+| Deferred changes | The same load with `--segment-rows 6000` and 75 kills and crashes | No wrong answer in 1,065 reads, and equal tables. 15 restarts applied deferred changes. `chaos` has no kind for the crash point `before-deferred-commit`. |
+| Locks of schema capture | 13 changes of types and tables inside prepared, serializable, read-only and procedural transactions | Capture failed no statement. On PostgreSQL 15, a rename of a label inside `CREATE MATERIALIZED VIEW` makes replicas seed again. |
+| pgoutput's rule for decoding again; the pace check | Read only | No counterexample found |
+| Tests | The changes of `test/{faults,apply}`, and of the stress, copy, seed and decoder recovery tests | The checker and `chaos` are unchanged. Tests of a slot's advance now force a checkpoint, which matches the documented longer retention. No other assertion became weaker. |
+
+The two stress tests ran on the branch of deferred changes shortly before it became d45e30f.
+
 ## Figures of earlier builds
 
 These runs predate segments, and most of them predate early inserts.

@@ -72,7 +72,19 @@ Seeds 6002 and 6003 cut all three replicas together, and one loss of seed 6002 h
   Each walsender used a whole core. All replicas refused reads for 28 s, which no rule judges, and that relay's slot exceeded the 15 s bound in two samples.
 - **Seed 6001.** All replicas refused reads for 8 s without a fault. The primary had 20% of steal time and sent about 50 MB/s, while two relays needed 40 MB/s each.
 
+## With segments by default
+
+Another tester repeated that command once on d45e30f, for 640 s, with the wal source and default settings on all three replicas. The fault file ended a loss of the primary when it accepted connections.
+
+| Seed | Bookings/s | Losses of replicas, relays, the primary | Losses with prepared transactions | Recoveries that undid inserts | Checked reads | Violations |
+|---|---|---|---|---|---|---|
+| 8101 | 9,997 | 62, 16, 2 | 12 | 10 | 103,053 | 0 |
+
+**No answer was wrong or stale, no durable position was lost, no replica seeded again, and all final checksums were equal.** The longest recovery took 20.2 s, and 20 rebills committed.
+Fifteen times all three replicas lost power together, once with the other three servers. Once both relays did. The stores recovered 2 to 5 prepared transactions after each of the 12 losses.
+
 ## Not covered
 
+- A power loss between a decision and its deferred changes: no restart of seed 8101 found any.
 - A checked run with a truncation by autovacuum shortly before a loss. Frequent crashes probably kept autovacuum from running, since seeds 5001 and 5002 missed the [size guard's false alarm](separate-machines.md#an-abandoned-deployment) that cd91e14 has.
 - PostgreSQL versions other than 15, torn blocks, and 40,000 bookings/s, which these machines' links cannot carry.
