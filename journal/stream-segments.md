@@ -137,3 +137,9 @@ The rebill kept its 40 segments, and its commit stalled the replica for 1.7 s. W
   A plain update of 5M rows lagged 3.2 s, and 18 s in a run with heavy steal. Workers now record the keys as they apply them, which was also less code.
 - **The store does not apply 400,000 deferred rows a second.** Scattered rows took about 100,000 a second on four sessions, which is why the commit borrows the leader's.
 - **Not unified:** batches' parts and streams' segments. A part is named after its decision and needs no list, and its last writer commits without a `PREPARE`, so one protocol would add a flush to large batches.
+
+## Keys that cannot be hashed
+
+A `numeric` key has no hash, because equal values can differ in their bytes. So the first segment owned every key of such a table, and all later changes were deferred.
+A plain update of 740,000 or 850,000 rows then lagged 3.7 and 3.6 s. Every test and timing had used hashable keys.
+Such a stream now gets no segment at an interval, and lagged 0.12 and 0.14 s (one run each). A hang near its commit can still repeat all of it.

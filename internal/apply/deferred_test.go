@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"slipstream/internal/change"
+
+	"slipstream/internal/apply/rowset"
 )
 
 const (
@@ -199,4 +201,26 @@ func TestKeptStreamDoesNotWaitForAPositionOfAnotherLog(t *testing.T) {
 		s.restartEngine()
 		s.deliverAndExpectPublished(time.Second)
 	})
+}
+
+func TestKeysWithoutDistinctHashesGetNoSegmentsAtIntervals(t *testing.T) {
+	t.Parallel()
+	for hashing, expectsSegments := range map[rowset.Hashing]bool{rowset.HashBytes: true, rowset.HashNone: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScenario(t, Config{SegmentChanges: 10})
+			table := *modelTable
+			table.Key = []rowset.KeyColumn{{Hashing: hashing}}
+			s.engine.catalog, s.store.isCatalogStable = rowset.Catalog{table.ID: &table}, true
+			s.start()
+			large := s.primary.beginStream()
+			for first := 0; first < 50; first += 10 {
+				s.writeRows(large.addInsert, first, first+10)
+				s.primary.emitChunk(large)
+				s.deliverAndExpectPublished(time.Second)
+			}
+			if actual := s.store.peakSegments > 0; actual != expectsSegments {
+				t.Errorf("hashing %d: the stream has segments: %t; expected %t", hashing, actual, expectsSegments)
+			}
+		})
+	}
 }

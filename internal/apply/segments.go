@@ -96,7 +96,19 @@ func (w *worker) isSegmentFull() bool {
 	if w.hasChunksLeft() && open.chunks[w.next].hasSubtransaction {
 		limit /= 2
 	}
-	return open.chunks[w.next-1].End-first >= limit && open.countKeyBytes() < maxKeyBytes
+	return open.chunks[w.next-1].End-first >= limit && open.countKeyBytes() < maxKeyBytes && w.canDistinguishKeys()
+}
+
+// canDistinguishKeys reports whether different keys of the stream's tables have different hashes. Otherwise
+// a segment would own keys that it has not written, and all their changes would be deferred.
+func (w *worker) canDistinguishKeys() bool {
+	isUnhashed := func(column rowset.KeyColumn) bool { return column.Hashing == rowset.HashNone }
+	for id := range w.stream.tables {
+		if table := w.engine.catalog[id]; table != nil && slices.ContainsFunc(table.Key, isUnhashed) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *stream) countKeyBytes() (byteCount int) {
