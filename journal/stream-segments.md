@@ -142,4 +142,5 @@ The rebill kept its 40 segments, and its commit stalled the replica for 1.7 s. W
 
 A `numeric` key has no hash, because equal values can differ in their bytes. So the first segment owned every key of such a table, and all later changes were deferred.
 A plain update of 740,000 or 850,000 rows then lagged 3.7 and 3.6 s. Every test and timing had used hashable keys.
-Such a stream now gets no segment at an interval, and lagged 0.12 and 0.14 s (one run each). A hang near its commit can still repeat all of it.
+Without segments at intervals it lagged 0.12 and 0.14 s (one run each), so a stream with many such changes now gets none.
+My first rule counted a single such row, and a test of deferred changes failed on that: a mass update would have lost its segments to one row of a price list. A hang near its commit can still repeat all of it.

@@ -9,9 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"slipstream/internal/change"
-
 	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
 )
 
 const (

@@ -22,6 +22,10 @@ const segmentGrowthDivisor = 8
 // apply a longer one in the same time, and would otherwise reach the limit of segments early.
 const workersPerInterval = 4
 
+// unhashedDivisor gives the changes of keys with an unhashed column, as a part of Config.SegmentChanges, above which a stream has no
+// segment at an interval. A segment would own such keys without having written them, and all their changes would be deferred.
+const unhashedDivisor = 64
+
 // segment is a prepared transaction with the effects of the chunks in [first, end) on those keys of one partition that no other segment has.
 type segment struct {
 	id         SegmentID
@@ -88,7 +92,7 @@ func (w *worker) needsSegment() bool {
 // Half of that suffices before a subtransaction, because a rollback into a segment repeats all of its earlier work.
 func (w *worker) isSegmentFull() bool {
 	open := w.stream
-	if w.engine.config.SegmentChanges == 0 || open.summary.NeedsWhole {
+	if w.engine.config.SegmentChanges == 0 || open.summary.NeedsWhole || open.unhashedCount > w.engine.config.SegmentChanges/unhashedDivisor {
 		return false
 	}
 	first := open.chunks[w.getTransactionStart()].Start
@@ -96,19 +100,7 @@ func (w *worker) isSegmentFull() bool {
 	if w.hasChunksLeft() && open.chunks[w.next].hasSubtransaction {
 		limit /= 2
 	}
-	return open.chunks[w.next-1].End-first >= limit && open.countKeyBytes() < maxKeyBytes && w.canDistinguishKeys()
-}
-
-// canDistinguishKeys reports whether different keys of the stream's tables have different hashes. Otherwise
-// a segment would own keys that it has not written, and all their changes would be deferred.
-func (w *worker) canDistinguishKeys() bool {
-	isUnhashed := func(column rowset.KeyColumn) bool { return column.Hashing == rowset.HashNone }
-	for id := range w.stream.tables {
-		if table := w.engine.catalog[id]; table != nil && slices.ContainsFunc(table.Key, isUnhashed) {
-			return false
-		}
-	}
-	return true
+	return open.chunks[w.next-1].End-first >= limit && open.countKeyBytes() < maxKeyBytes
 }
 
 func (s *stream) countKeyBytes() (byteCount int) {

@@ -39,6 +39,8 @@ type stream struct {
 	// One that must be undone leaves the list at once, and counts in discardedCount until it is rolled back.
 	segments       []*segment
 	discardedCount int
+	// unhashedCount sums rowset.Builder.CountUnhashed over the workers' steps.
+	unhashedCount uint64
 	// needsMoreWorkers is set if the stream probably began before the Engine did, or has outpaced its workers.
 	needsMoreWorkers bool
 	// isCommitted is set once every earlier commit is in the store and the leader waits for this one.

@@ -261,6 +261,7 @@ func (w *worker) applyChunks(ctx context.Context, first, end int, filter rowset.
 	w.builder.ResetWithFilter(catalog, w.partition, filter)
 	defer w.builder.Reset(nil, rowset.Whole)
 	err := w.runUnlocked(func() error { return open.visitChunks(first, headers, voided, w.builder.Add) })
+	open.unhashedCount += w.builder.CountUnhashed()
 	for _, id := range w.builder.ListTables() {
 		open.tables[id] = struct{}{}
 		if catalog[id] != w.engine.catalog[id] {

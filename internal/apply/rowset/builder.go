@@ -109,6 +109,16 @@ func (b *Builder) ListTables() []change.TableID {
 	return ids
 }
 
+// CountUnhashed returns the number of merged rows whose key has a column with HashNone. It must precede Finish.
+func (b *Builder) CountUnhashed() (rowCount uint64) {
+	for _, changes := range b.tables {
+		if changes.table != nil && slices.ContainsFunc(changes.table.Key, func(column KeyColumn) bool { return column.Hashing == HashNone }) {
+			rowCount += uint64(len(changes.rows))
+		}
+	}
+	return rowCount
+}
+
 func (b *Builder) findTable(id change.TableID) *tableChanges {
 	recent := &b.recentTables[id%change.TableID(len(b.recentTables))]
 	if *recent == nil || (*recent).id != id {
