@@ -249,6 +249,11 @@ Only 18 lists it in `pg_stat_activity`. The rule was not changed, so it can fire
 
 The two stress tests ran on the branch of deferred changes shortly before it became d45e30f.
 
+### After the last fix
+
+The rule for [keys that cannot be hashed](stream-segments.md#keys-that-cannot-be-hashed) came after these runs. Its author ran seed 8010 on f435b44 (wal, full load, 4 minutes of kills, hangs and crash points):
+60 faults, 123,702 checked reads, no violation, and a longest recovery of 15 s. The benchmark's tables have no such keys, so that shows only that the other paths still work.
+
 ## Figures of earlier builds
 
 These runs predate segments, and most of them predate early inserts.
