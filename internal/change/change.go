@@ -14,6 +14,9 @@ var ErrMalformed = errors.New("malformed change encoding")
 // TableID is the primary's OID of a table. A partitioned table replicates as its leaf partitions.
 type TableID uint32
 
+// FirstUserOID is the lowest OID of an object that initdb has not created.
+const FirstUserOID = 16384
+
 // Layout is a hash of a table's replicated columns. Every row change carries it, so a replica
 // detects a schema that differs from the primary's without relation records in the log.
 type Layout uint32

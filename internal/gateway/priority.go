@@ -77,7 +77,11 @@ func (m *priorityMonitor) lowerPriorities(processIDs []int) {
 		if !m.loweredProcesses[processID] {
 			err = processors.LowerPriority(processID)
 		}
-		if lowered[processID] = !errors.Is(err, syscall.EAGAIN); err != nil && lowered[processID] && !errors.Is(err, syscall.ESRCH) {
+		if errors.Is(err, syscall.EAGAIN) {
+			continue // The next period tries again.
+		}
+		lowered[processID] = true
+		if err != nil && !errors.Is(err, syscall.ESRCH) {
 			m.server.failures.Warn(m.server.config.Logger, "the gateway could not lower the CPU priority of a long query", err)
 		}
 	}

@@ -1,9 +1,6 @@
 package postgres
 
-import (
-	"fmt"
-	"os"
-)
+import "fmt"
 
 // ParallelWorkerFinder finds a server's parallel workers by their process titles. It reads each process's title once.
 // One goroutine at a time may use it.
@@ -19,11 +16,11 @@ func (f *ParallelWorkerFinder) FindParallelWorkers() map[int]int {
 	for _, pid := range f.Server.ListRunningProcesses()[1:] {
 		leader, isKnown := f.leaders[pid]
 		if !isKnown {
-			commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+			commandLine := readCommandLine(pid)
 			if !f.Server.hasTitle(commandLine, "") {
 				continue // It has exited, or has not set its title yet.
 			}
-			_, _ = fmt.Sscanf(string(commandLine), "postgres: "+f.Server.clusterName+": parallel worker for PID %d", &leader)
+			_, _ = fmt.Sscanf(string(commandLine), f.Server.formatTitle("parallel worker for PID %d"), &leader)
 		}
 		if leaders[pid] = leader; leader != 0 {
 			workers[pid] = leader

@@ -185,7 +185,7 @@ func (s *Server) FindProcesses() (postmaster int, children []int) {
 		if err != nil {
 			continue
 		}
-		commandLine, _ := os.ReadFile("/proc/" + entry.Name() + "/cmdline")
+		commandLine := readCommandLine(pid)
 		switch {
 		case s.hasTitle(commandLine, ""):
 			children = append(children, pid)
@@ -199,15 +199,23 @@ func (s *Server) FindProcesses() (postmaster int, children []int) {
 	return postmaster, children
 }
 
+// readCommandLine returns nothing for a process that has exited.
+func readCommandLine(pid int) []byte {
+	commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	return commandLine
+}
+
+func (s *Server) formatTitle(text string) string { return "postgres: " + s.clusterName + ": " + text }
+
 func (s *Server) hasTitle(commandLine []byte, prefix string) bool {
-	return bytes.HasPrefix(commandLine, []byte("postgres: "+s.clusterName+": "+prefix))
+	return bytes.HasPrefix(commandLine, []byte(s.formatTitle(prefix)))
 }
 
 // FindBackgroundProcess returns the id of the process with a name such as "checkpointer", or zero.
 // Background processes start before the backends, whose titles begin with the name of a role.
 func (s *Server) FindBackgroundProcess(name string) int {
 	for _, pid := range s.ListRunningProcesses() {
-		if commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); s.hasTitle(commandLine, name) {
+		if s.hasTitle(readCommandLine(pid), name) {
 			return pid
 		}
 	}

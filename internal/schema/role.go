@@ -8,11 +8,12 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
 )
 
 const (
 	bootstrapRoleOID = 10
-	firstUserOID     = 16384
 	// superusersRole holds the read privileges of the primary's superusers.
 	superusersRole = "slipstream_superusers"
 	// ReaderRole is the replica's own role that reads every table. It may not exist yet.
@@ -23,7 +24,7 @@ const (
 // a client run programs, touch files, or disturb apply.
 var readOnlyBuiltinRoles = []string{"pg_read_all_data", "pg_read_all_settings", "pg_read_all_stats", "pg_stat_scan_tables", "pg_monitor"}
 
-func isBuiltinRole(oid uint32) bool { return oid != bootstrapRoleOID && oid < firstUserOID }
+func isBuiltinRole(oid uint32) bool { return oid != bootstrapRoleOID && oid < change.FirstUserOID }
 
 // getStoreRoleName returns the role's unquoted name on the store. A role with an empty definition is
 // a placeholder: it is referenced but not yet described, or it was dropped but still owns something.

@@ -11,9 +11,6 @@ import (
 // maxColumnCount is PostgreSQL's limit on the columns of a table.
 const maxColumnCount = 1600
 
-// firstUserOID is the lowest OID of an object that initdb has not created.
-const firstUserOID = 16384
-
 // relationRole says what the changes of a relation become.
 type relationRole int
 
@@ -57,7 +54,7 @@ func (c *cursor) readRelation() (*relation, error) {
 		return nil, err
 	}
 	r.layout = change.HashLayout(names, typeOIDs)
-	r.userTypes = slices.DeleteFunc(typeOIDs, func(oid uint32) bool { return oid < firstUserOID })
+	r.userTypes = slices.DeleteFunc(typeOIDs, func(oid uint32) bool { return oid < change.FirstUserOID })
 
 	if schemaName == primary.SchemaName {
 		switch tableName {

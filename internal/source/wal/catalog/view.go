@@ -19,7 +19,6 @@ const (
 	arraySendOID      = 2401
 	int2vectorSendOID = 2411
 	oidvectorSendOID  = 2421
-	firstUserOID      = 16384
 )
 
 // Role says what becomes of a table's rows.
@@ -85,7 +84,7 @@ func (c *Catalog) FindTableByFile(top uint32, locator xlog.Locator) (*Table, err
 // IsUserFile reports whether the transaction top sees locator as the file of a relation that initdb did not create.
 func (c *Catalog) IsUserFile(top uint32, locator xlog.Locator) bool {
 	table, err := c.FindTableByFile(top, locator)
-	return err == nil && table.ID >= firstUserOID
+	return err == nil && table.ID >= change.FirstUserOID
 }
 
 // FindTableByOID returns a relation as the transaction top sees it.
@@ -105,7 +104,7 @@ func (c *Catalog) CheckTypes() error {
 	hasPublication := c.HasPublication()
 	for class := range v.findAllRows(classOID) {
 		oid := c.getOID(class, classOID)
-		isCandidate := oid >= firstUserOID && c.getChar(class, classKind) == 'r' && c.getChar(class, classPersistence) == 'p'
+		isCandidate := oid >= change.FirstUserOID && c.getChar(class, classKind) == 'r' && c.getChar(class, classPersistence) == 'p'
 		if !isCandidate || hasPublication && !v.isPublished(class) {
 			continue
 		}

@@ -1,9 +1,10 @@
 package datum
 
-import "bytes"
+import (
+	"bytes"
 
-// firstUserOID is the lowest OID of an object that initdb did not create.
-const firstUserOID = 16384
+	"slipstream/internal/change"
+)
 
 var (
 	fixed32  = &Type{Storage: Storage{Length: 4}, convert: swapWords(4), shortcut: shortcutSwap32}
@@ -74,7 +75,7 @@ func NewBase(storage Storage, name string, oid uint32, encoding string) *Type {
 	switch {
 	case oid == xmlOID:
 		known = newVariable(convertXML(encoding))
-	case oid >= firstUserOID:
+	case oid >= change.FirstUserOID:
 		known = contribTypes[name]
 	}
 	if known == nil || known.Length != storage.Length {

@@ -21,7 +21,7 @@ func listTypes() []*Type {
 		types = append(types, NewBase(Storage{Length: builtinTypes[oid].Length, Alignment: 4}, "", oid, "UTF8"))
 	}
 	for _, name := range slices.Sorted(maps.Keys(contribTypes)) {
-		types = append(types, NewBase(varlenaStorage, name, firstUserOID, "UTF8"))
+		types = append(types, NewBase(varlenaStorage, name, change.FirstUserOID, "UTF8"))
 	}
 	for _, element := range []*Type{NewBase(Storage{Length: 8, Alignment: 8}, "int8", 20, "UTF8"), NewBase(varlenaStorage, "numeric", 1700, "UTF8")} {
 		column := Column{Storage: element.Storage, Type: element}
@@ -71,8 +71,8 @@ func TestIncompleteTOASTValueIsAnError(t *testing.T) {
 func TestUnknownBaseTypesAreUnsupported(t *testing.T) {
 	t.Parallel()
 	for _, unknown := range []*Type{
-		NewBase(varlenaStorage, "geometry", firstUserOID, "UTF8"),
-		NewBase(Storage{Length: 16, Alignment: 4}, "hstore", firstUserOID, "UTF8"),
+		NewBase(varlenaStorage, "geometry", change.FirstUserOID, "UTF8"),
+		NewBase(Storage{Length: 16, Alignment: 4}, "hstore", change.FirstUserOID, "UTF8"),
 		NewBase(varlenaStorage, "jsonpath", 4072, "UTF8"),
 	} {
 		_, err := unknown.AppendValue(nil, make([]byte, 16))
