@@ -42,6 +42,11 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.fileGuard.CheckRelations(ctx, conn) }); err != nil {
 		return err
 	}
+	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.MigrateStore(ctx, conn) }); errors.Is(err, schema.ErrNewerStore) {
+		return fmt.Errorf("%w: %w", errConfiguration, err)
+	} else if err != nil {
+		return err
+	}
 	if err := s.resolveOversizedEntry(ctx, database); err != nil {
 		return err
 	}

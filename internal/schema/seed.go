@@ -25,8 +25,11 @@ func CreateObjects(ctx context.Context, source, store *pgx.Conn, options Options
 	if err != nil {
 		return SeedPlan{}, fmt.Errorf("describe the source's objects: %w", err)
 	}
-	if _, err := store.Exec(ctx, seedSettings+readSQL("store_catalog", "deparse", "store_export")); err != nil {
-		return SeedPlan{}, fmt.Errorf("create the store's catalog: %w", err)
+	if _, err := store.Exec(ctx, seedSettings); err != nil {
+		return SeedPlan{}, err
+	}
+	if err := MigrateStore(ctx, store); err != nil {
+		return SeedPlan{}, err
 	}
 	r := newReconciler(store, options)
 	r.isSeeding, r.isComplete = true, true

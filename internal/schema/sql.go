@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-//go:embed sql/*.sql
+//go:embed sql
 var sqlFiles embed.FS
 
 // fixedSettings are in force wherever SQL text is deparsed or parsed, so that names and constants

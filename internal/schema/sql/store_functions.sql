@@ -1,45 +1,6 @@
--- The store's record of the primary's objects, and the guards that refuse reads.
-CREATE SCHEMA IF NOT EXISTS slipstream;
-GRANT USAGE ON SCHEMA slipstream TO PUBLIC;
+-- The guards that refuse reads, and the functions that the reconciler calls.
 
-CREATE TABLE slipstream.object (
-    class text COLLATE "C",
-    oid oid,                   -- on the primary
-    sub bigint,
-    parent oid NOT NULL,
-    definition jsonb NOT NULL,
-    store_oid oid NOT NULL,    -- 0 for an object that is missing, or is found by its name
-    error text NOT NULL,       -- why the store's object differs from the definition
-    writer xid8 NOT NULL,      -- the primary's transaction that last changed the definition
-    creator xid8 NOT NULL,
-    PRIMARY KEY (class, oid, sub)
-);
-CREATE INDEX ON slipstream.object (parent, class);
-CREATE INDEX object_error ON slipstream.object (class) WHERE error <> '';
-CREATE INDEX object_changed_label ON slipstream.object (writer) WHERE class = 'label' AND writer <> creator;
-CREATE INDEX object_index_name ON slipstream.object ((definition ->> 'name')) WHERE class = 'index';
-
-CREATE TABLE slipstream.table_state (
-    id oid PRIMARY KEY,
-    store_oid oid NOT NULL UNIQUE,
-    is_leaf boolean NOT NULL,
-    is_selected boolean NOT NULL,
-    state text NOT NULL,
-    reason text NOT NULL,
-    generation bigint NOT NULL,
-    layout bigint NOT NULL,
-    columns text[] NOT NULL,
-    key_columns text[] NOT NULL,
-    revision bigint NOT NULL
-);
-
--- version increases with every change that can leave work for the background index builder, and
--- type_revision with every change of the name of a type that a column can have.
-CREATE TABLE slipstream.catalog_version AS SELECT 0::bigint AS version, 0::bigint AS type_revision;
-
-CREATE TABLE slipstream.guard_template ();
-
-CREATE FUNCTION slipstream.refuse(reason text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+CREATE OR REPLACE FUNCTION slipstream.refuse(reason text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
 BEGIN
     RAISE object_not_in_prerequisite_state USING MESSAGE = reason;
 END $$;
@@ -47,7 +8,7 @@ END $$;
 -- A guard is an extended statistics object on a call of this function. The planner folds the
 -- call for every plan that scans the table, and the function reads with the query's snapshot.
 -- So it fails unless that snapshot holds the table's rows, of this generation or a later one.
-CREATE FUNCTION slipstream.check_guard(table_oid oid, minimum_generation bigint) RETURNS boolean
+CREATE OR REPLACE FUNCTION slipstream.check_guard(table_oid oid, minimum_generation bigint) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     t slipstream.table_state;
@@ -67,7 +28,7 @@ BEGIN
 END $$;
 
 -- Guards are in pg_catalog so that pg_dump skips them.
-CREATE FUNCTION slipstream.install_guard(table_oid oid, generation bigint) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.install_guard(table_oid oid, generation bigint) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     guard text := 'slipstream_guard_' || table_oid;
     is_sequence boolean := (SELECT relkind = 'S' FROM pg_class WHERE oid = table_oid);
@@ -87,7 +48,7 @@ END $$;
 
 -- Sets what an index enforces and which constraint it shows as, without rebuilding it. The
 -- primary has already verified the rows. The constraint depends on the index, so it goes with it.
-CREATE FUNCTION slipstream.set_index_role(index_oid oid, is_unique boolean, constraint_type text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.set_index_role(index_oid oid, is_unique boolean, constraint_type text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     i pg_index;
     c pg_class;
@@ -122,7 +83,7 @@ END $$;
 
 -- The name of a function that an object calls and that a role of the primary could define, or NULL.
 -- Only built-in code and extensions' code may run as the store's superuser.
-CREATE FUNCTION slipstream.find_user_function(catalog regclass, object_oid oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION slipstream.find_user_function(catalog regclass, object_oid oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (SELECT slipstream.get_object_name(d.refclassid, d.refobjid) FROM pg_depend d
         WHERE d.classid = catalog AND d.objid = object_oid AND d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
@@ -131,7 +92,7 @@ BEGIN
 END $$;
 
 -- Fails if the expressions would call such a function. A view parses them without evaluating them.
-CREATE FUNCTION slipstream.check_expressions(expressions text, from_clause text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.check_expressions(expressions text, from_clause text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     probe text := 'slipstream.expression_probe_' || pg_backend_pid();
     function_name text;
@@ -153,30 +114,3 @@ BEGIN
         END IF;
     END;
 END $$;
-
--- Large objects and sequence values are not replicated. The built-in functions would report
--- that they do not exist or were never used, so functions that give the reason take their names.
-DO $$
-DECLARE
-    f record;
-BEGIN
-    FOR f IN SELECT oid, proname, pg_get_function_arguments(oid) AS arguments, pg_get_function_identity_arguments(oid) AS inputs,
-            pg_get_function_result(oid) AS result
-        FROM pg_proc WHERE oid < 16384 AND proname IN ('lo_open', 'lo_get', 'pg_sequence_last_value', 'pg_get_sequence_data')
-    LOOP
-        EXECUTE format('ALTER FUNCTION %s RENAME TO %I', f.oid::regprocedure, 'slipstream_builtin_' || f.proname);
-        EXECUTE format('CREATE FUNCTION pg_catalog.%I(%s) RETURNS %s LANGUAGE plpgsql AS %L', f.proname, f.arguments, f.result,
-            format('BEGIN PERFORM slipstream.refuse(%L); END',
-                CASE WHEN f.proname LIKE 'lo%' THEN 'large objects' ELSE 'sequence values' END || ' are not replicated'));
-    END LOOP;
-END $$;
-
--- What a superuser of the primary may do on a replica.
-DO $$
-BEGIN
-    IF to_regrole('slipstream_superusers') IS NULL THEN
-        CREATE ROLE slipstream_superusers IN ROLE pg_read_all_data, pg_monitor;
-    END IF;
-END $$;
-
-DROP SCHEMA IF EXISTS public;
