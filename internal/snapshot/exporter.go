@@ -67,7 +67,7 @@ func (e *exporter) finishImport() {
 }
 
 func (e *exporter) canEnd(now time.Time) bool {
-	if e.retiredAt.IsZero() {
+	if e.retiredAt.IsZero() || e.isExporting {
 		return false
 	}
 	return now.Sub(e.retiredAt) >= importTimeout ||
@@ -87,14 +87,25 @@ type exporterPool struct {
 	idle       []*pgconn.PgConn
 }
 
-// exportSnapshot tries a second time on a new connection, because one backend can fail by itself.
+// exportSnapshot tries a second time on a new connection, because one backend can fail by itself. If ctx ends,
+// the export finishes in the background: interrupting it would close the connection that holds the newest snapshot.
 func (p *exporterPool) exportSnapshot(ctx context.Context) (*exportedSnapshot, error) {
-	exported, err := p.tryExport(ctx, false)
-	if err != nil && ctx.Err() == nil {
-		p.logger.Warn("snapshot export failed; trying a new connection", "error", err)
-		exported, err = p.tryExport(ctx, true)
+	var exported *exportedSnapshot
+	var err error
+	done := make(chan struct{})
+	p.background.Go(func() {
+		defer close(done)
+		if exported, err = p.tryExport(context.WithoutCancel(ctx), false); err != nil && ctx.Err() == nil {
+			p.logger.Warn("snapshot export failed; trying a new connection", "error", err)
+			exported, err = p.tryExport(ctx, true)
+		}
+	})
+	select {
+	case <-done:
+		return exported, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	return exported, err
 }
 
 func (p *exporterPool) tryExport(ctx context.Context, needsNewConnection bool) (*exportedSnapshot, error) {
@@ -104,7 +115,7 @@ func (p *exporterPool) tryExport(ctx context.Context, needsNewConnection bool) (
 	p.mutex.Lock()
 	generation, selected := p.generation, p.newest
 	// Without an idle connection the newest exporter continues, so that apply does not wait for a connect.
-	if selected == nil || needsNewConnection || len(p.idle) > 0 && time.Since(selected.startedAt) >= rotationInterval {
+	if selected == nil || selected.isExporting || needsNewConnection || len(p.idle) > 0 && time.Since(selected.startedAt) >= rotationInterval {
 		selected = &exporter{startedAt: time.Now()}
 		if !needsNewConnection && len(p.idle) > 0 {
 			selected.conn, p.idle = p.idle[len(p.idle)-1], p.idle[:len(p.idle)-1]
