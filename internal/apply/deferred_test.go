@@ -94,7 +94,7 @@ func TestBacklogOfRewrittenRowsIsMergedWithSegments(t *testing.T) {
 			s.writeRows(large.addUpdate, first, first+10)
 			s.primary.emitChunk(large)
 		}
-		s.engine.holdWorkers(true) // The watchdog releases them.
+		watchdogSubject{s.engine}.SetPaused(true) // The watchdog releases them.
 		if count := s.commitAndCountWrites(large); count > replayRowCount+segmentRowCount {
 			t.Errorf("%d rows were written; expected nearly all of %d only once", count, replayRowCount)
 		}

@@ -12,6 +12,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/processors"
 	"slipstream/internal/queue"
+	"slipstream/internal/watchdog"
 )
 
 // DefaultMaxWorkers is the default size of the worker pool.
@@ -65,10 +66,8 @@ type Config struct {
 
 // Counters accumulate over the Engines that share them.
 type Counters struct {
-	Transactions, Changes, SpilledBytes       atomic.Uint64
-	SpeculativeRollbacks, WatchdogResolutions atomic.Uint64
-	// StallGraph is the wait-for graph of the latest stall.
-	StallGraph atomic.Pointer[[]string]
+	Transactions, Changes, SpilledBytes, SpeculativeRollbacks atomic.Uint64
+	Watchdog                                                  watchdog.Counters
 }
 
 // Engine is the leader, its workers, the monitor and the watchdog. It runs once.
@@ -83,6 +82,7 @@ type Engine struct {
 	// may have to wait while it is applied from the beginning.
 	workersPerReplay int
 	paceCheckIndex   uint64
+	leaderTask       watchdog.TaskID
 	goroutines       sync.WaitGroup
 	fail             context.CancelCauseFunc
 	done             chan struct{}
@@ -145,6 +145,7 @@ func New(config Config) *Engine {
 		spareSession:     make(chan Session, 1),
 		workersPerReplay: workersPerReplay,
 		paceCheckIndex:   defaultPaceCheckIndex,
+		leaderTask:       watchdog.NewTaskID(),
 		done:             make(chan struct{}),
 		history:          config.Start.History,
 		committed:        config.Start.Position,
@@ -179,7 +180,7 @@ func (e *Engine) runUntilError(ctx context.Context, previous *Handover) error {
 	for _, run := range []func(context.Context) error{e.readLog, e.runMonitor, e.runWatchdog} {
 		e.goroutines.Go(func() { e.fail(run(ctx)) })
 	}
-	e.fail(e.runLeader(ctx, previous))
+	e.fail(e.leaderTask.Run(ctx, func(ctx context.Context) error { return e.runLeader(ctx, previous) }))
 	e.goroutines.Wait()
 	return context.Cause(ctx)
 }

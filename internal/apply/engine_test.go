@@ -70,9 +70,9 @@ func TestSeededInterleavings(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { runSeededInterleaving(t, seed, counters) })
 		})
 	}
-	if counters.SpeculativeRollbacks.Load() == 0 || counters.SpilledBytes.Load() == 0 || counters.WatchdogResolutions.Load() != 0 {
+	if counters.SpeculativeRollbacks.Load() == 0 || counters.SpilledBytes.Load() == 0 || counters.Watchdog.Resolutions.Load() != 0 {
 		t.Errorf("speculative rollbacks: %d, spilled bytes: %d, watchdog resolutions: %d; expected some, some and none",
-			counters.SpeculativeRollbacks.Load(), counters.SpilledBytes.Load(), counters.WatchdogResolutions.Load())
+			counters.SpeculativeRollbacks.Load(), counters.SpilledBytes.Load(), counters.Watchdog.Resolutions.Load())
 	}
 }
 
@@ -124,7 +124,7 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *Counters) {
 		if errors.Is(err, errFinished) {
 			return
 		} else if !errors.Is(err, errCrashed) {
-			t.Fatalf("%v\nstall graph: %q", err, counters.StallGraph.Load())
+			t.Fatalf("%v\nstall graph: %q", err, counters.Watchdog.StallGraph.Load())
 		}
 	}
 }
@@ -237,8 +237,8 @@ func TestSavepointRollbackReleasesLocks(t *testing.T) {
 			}
 			s.primary.commit(large)
 			s.deliverAndExpectPublished(time.Second)
-			if counters := s.engine.config.Counters; counters.SpeculativeRollbacks.Load()+counters.WatchdogResolutions.Load() != 0 {
-				t.Errorf("%d speculative rollbacks and %d watchdog resolutions; expected none", counters.SpeculativeRollbacks.Load(), counters.WatchdogResolutions.Load())
+			if counters := s.engine.config.Counters; counters.SpeculativeRollbacks.Load()+counters.Watchdog.Resolutions.Load() != 0 {
+				t.Errorf("%d speculative rollbacks and %d watchdog resolutions; expected none", counters.SpeculativeRollbacks.Load(), counters.Watchdog.Resolutions.Load())
 			}
 		})
 	}

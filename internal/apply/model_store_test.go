@@ -13,6 +13,7 @@ import (
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
+	"slipstream/internal/watchdog"
 )
 
 const modelTableID = 1
@@ -201,13 +202,15 @@ func (m *modelStore) Terminate(_ context.Context, id SessionID) error {
 	return fmt.Errorf("session %d is the engine's own", id)
 }
 
-func (m *modelStore) ListKeptSegments() []SegmentID               { return m.keptSegments }
-func (m *modelStore) ListProcesses() []SessionID                  { return nil }
-func (m *modelStore) MeasureActivity([]SessionID) Activity        { return Activity{} }
-func (m *modelStore) MeasureCheckpoint() Activity                 { return Activity{} }
-func (m *modelStore) ReadSuspension(SessionID) (Suspension, bool) { return Suspension{}, false }
-func (m *modelStore) HasLightweightLockWait() bool                { return false }
-func (m *modelStore) ResumeStopped() int                          { return 0 }
+func (m *modelStore) ListKeptSegments() []SegmentID                 { return m.keptSegments }
+func (m *modelStore) ListProcesses() []SessionID                    { return nil }
+func (m *modelStore) MeasureActivity([]SessionID) watchdog.Activity { return watchdog.Activity{} }
+func (m *modelStore) MeasureCheckpoint() watchdog.Activity          { return watchdog.Activity{} }
+func (m *modelStore) ReadSuspension(SessionID) (watchdog.Suspension, bool) {
+	return watchdog.Suspension{}, false
+}
+func (m *modelStore) HasLightweightLockWait() bool { return false }
+func (m *modelStore) ResumeStopped() int           { return 0 }
 
 // RunCheckpoint blocks, as it does if a hung backend holds a page lock.
 func (m *modelStore) RunCheckpoint(ctx context.Context) error {

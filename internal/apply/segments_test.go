@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"slipstream/internal/change"
+	"slipstream/internal/watchdog"
 )
 
 // hangWorker suspends the session of a stream's first worker, and returns the number of its uncommitted writes
@@ -22,8 +23,8 @@ func (s *scenario) hangWorker(store *suspendingStore) (lostCount int) {
 	s.store.mutex.Unlock()
 	store.suspendProcess(hung.id)
 	s.sendRecords()
-	if err := <-s.result; !errors.Is(err, ErrHung) {
-		s.t.Fatalf("error = %v; expected %v", err, ErrHung)
+	if err := <-s.result; !errors.Is(err, watchdog.ErrHung) {
+		s.t.Fatalf("error = %v; expected %v", err, watchdog.ErrHung)
 	}
 	store.suspendProcess(noProcess)
 	return lostCount

@@ -5,6 +5,7 @@ import (
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
+	"slipstream/internal/watchdog"
 )
 
 // Log is the change log from the position at which an Engine starts.
@@ -22,7 +23,7 @@ type Publisher interface {
 }
 
 // SessionID identifies a connection to the store, whoever opened it.
-type SessionID int
+type SessionID = watchdog.ProcessID
 
 // PreparedHolder stands for any prepared transaction that holds a lock.
 const PreparedHolder SessionID = -1
@@ -35,39 +36,9 @@ type LockWait struct {
 	Waiter, Holder SessionID
 }
 
-// Activity is an observation of some sessions.
-type Activity struct {
-	// Progress keeps changing while one of the sessions works.
-	Progress uint64
-	// IsDiskBusy is set while another process of the store waits for the disk, and the sessions perhaps for that process.
-	IsDiskBusy bool
-}
-
-// Suspension is a period in which the kernel keeps a process of the store from running.
-// Two observations are equal only if the process has not run between them.
-type Suspension struct {
-	Process SessionID
-	// Cause is empty if the process is not suspended.
-	Cause      string
-	SleepCount uint64
-}
-
-// Inspector observes the store's processes without depending on the store to answer.
-type Inspector interface {
-	// ListProcesses returns the sessions, whoever opened them, and the background processes.
-	ListProcesses() []SessionID
-	MeasureActivity(ids []SessionID) Activity
-	// MeasureCheckpoint observes the process that does the work of RunCheckpoint.
-	MeasureCheckpoint() Activity
-	// ReadSuspension also reports whether a tracer has work to do, after which it may continue the process.
-	ReadSuspension(id SessionID) (suspension Suspension, isTracerBusy bool)
-	// HasLightweightLockWait reports whether a process waits for a lock that is held within a statement.
-	HasLightweightLockWait() bool
-}
-
 // Store is the database that an Engine writes. The monitor alone calls ListLockWaits, Interrupt and Terminate.
 type Store interface {
-	Inspector
+	watchdog.Inspector
 	// Connect opens a session. When ctx ends, the session closes and its running call fails.
 	Connect(ctx context.Context) (Session, error)
 	// ListKeptSegments returns the segments of earlier Engines that recovery has left prepared.
@@ -78,8 +49,6 @@ type Store interface {
 	Interrupt(ctx context.Context, id SessionID) error
 	// Terminate closes a session that Connect did not open.
 	Terminate(ctx context.Context, id SessionID) error
-	// ResumeStopped continues the store's stopped processes and returns their number.
-	ResumeStopped() int
 	// RunCheckpoint shortens the store's next crash recovery. It may block until ctx ends.
 	RunCheckpoint(ctx context.Context) error
 }

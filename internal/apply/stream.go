@@ -187,7 +187,7 @@ func (e *Engine) startPartitionWorkers(ctx context.Context, open *stream) {
 		started := newWorker(e, open, partition)
 		open.workers = append(open.workers, started)
 		e.goroutines.Go(func() {
-			if err := started.run(ctx); err != nil {
+			if err := started.task.Run(ctx, started.run); err != nil {
 				e.fail(fmt.Errorf("stream %d, worker %d: %w", open.id, index, err))
 			}
 		})

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"slipstream/internal/change"
+	"slipstream/internal/watchdog"
 )
 
 // leaderWait is what the leader waits for, unless that is the log. Engine.mutex guards it.
@@ -40,6 +41,16 @@ func (w *leaderWait) listSessions() []SessionID {
 			if assigned.session != nil {
 				ids = append(ids, assigned.session.ID())
 			}
+		}
+	}
+	return ids
+}
+
+// listTasks returns the workers that the leader waits for.
+func (w *leaderWait) listTasks() (ids []watchdog.TaskID) {
+	if w.stream != nil {
+		for _, assigned := range w.stream.workers {
+			ids = append(ids, assigned.task)
 		}
 	}
 	return ids

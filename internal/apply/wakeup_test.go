@@ -40,7 +40,7 @@ func TestChunkArrivesAsWorkerFindsQueueEmpty(t *testing.T) {
 				t.Fatalf("the worker missed its wakeup: %q", s.engine.GetStatus().WaitGraph)
 			}
 		}
-		if resolutions := s.engine.config.Counters.WatchdogResolutions.Load(); resolutions != 0 {
+		if resolutions := s.engine.config.Counters.Watchdog.Resolutions.Load(); resolutions != 0 {
 			t.Errorf("%d watchdog resolutions", resolutions)
 		}
 	}
@@ -82,7 +82,7 @@ func TestHandoffStress(t *testing.T) {
 			t.Fatalf("stall in round %d: %q", round, s.engine.GetStatus().WaitGraph)
 		}
 	}
-	if resolutions := s.engine.config.Counters.WatchdogResolutions.Load(); resolutions != 0 {
+	if resolutions := s.engine.config.Counters.Watchdog.Resolutions.Load(); resolutions != 0 {
 		t.Errorf("%d watchdog resolutions", resolutions)
 	}
 	t.Logf("%d handoffs at %.0f a second", handoffCount, float64(handoffCount)/time.Since(startTime).Seconds())

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"slipstream/internal/watchdog"
 )
 
 func TestWatchdogEndsStall(t *testing.T) {
@@ -19,7 +21,7 @@ func TestWatchdogEndsStall(t *testing.T) {
 		startTime := time.Now()
 		err := <-s.result
 		counters := s.engine.config.Counters
-		if !errors.Is(err, ErrStalled) || time.Since(startTime) > 6*time.Second || counters.WatchdogResolutions.Load() != 1 || len(*counters.StallGraph.Load()) == 0 {
+		if !errors.Is(err, watchdog.ErrStalled) || time.Since(startTime) > 6*time.Second || counters.Watchdog.Resolutions.Load() != 1 || len(*counters.Watchdog.StallGraph.Load()) == 0 {
 			t.Errorf("error = %v after %s", err, time.Since(startTime))
 		}
 	})
@@ -37,7 +39,7 @@ func TestWatchdogFindsHungWorkerBeforeTheCommit(t *testing.T) {
 		s.sendRecords()
 		select {
 		case err := <-s.result:
-			if count := s.store.checkpointCount.Load(); !errors.Is(err, ErrStalled) || count != 1 {
+			if count := s.store.checkpointCount.Load(); !errors.Is(err, watchdog.ErrStalled) || count != 1 {
 				t.Errorf("error = %v after %d checkpoints; expected a stall after one", err, count)
 			}
 		case <-time.After(6 * time.Second):
@@ -84,11 +86,11 @@ func (s *suspendingStore) ListProcesses() []SessionID {
 	return ids
 }
 
-func (s *suspendingStore) ReadSuspension(id SessionID) (suspension Suspension, isTracerBusy bool) {
+func (s *suspendingStore) ReadSuspension(id SessionID) (suspension watchdog.Suspension, isTracerBusy bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if id == s.suspended && (s.resumeDelay == 0 || time.Since(s.startTime) < s.resumeDelay) {
-		suspension = Suspension{Process: id, Cause: "stopped by a tracer"}
+		suspension = watchdog.Suspension{Process: id, Cause: "stopped by a tracer"}
 	}
 	if s.isSingleStepped {
 		suspension.SleepCount = uint64(time.Since(s.startTime))
@@ -107,8 +109,8 @@ func (s *suspendingStore) RunCheckpoint(ctx context.Context) error {
 	return nil
 }
 
-func (s *suspendingStore) MeasureCheckpoint() Activity {
-	return Activity{Progress: uint64(min(time.Since(s.startTime), s.checkpointDuration))}
+func (s *suspendingStore) MeasureCheckpoint() watchdog.Activity {
+	return watchdog.Activity{Progress: uint64(min(time.Since(s.startTime), s.checkpointDuration))}
 }
 
 func TestWatchdogJudgesSuspendedProcess(t *testing.T) {
@@ -122,18 +124,18 @@ func TestWatchdogJudgesSuspendedProcess(t *testing.T) {
 		expectedErr error
 		minDelay    time.Duration
 	}{
-		{name: "lane", isApplyBlocked: true, expectedErr: ErrHung, minDelay: 750 * time.Millisecond},
-		{name: "idle worker", isStreamOpen: true, expectedErr: ErrHung, minDelay: 750 * time.Millisecond},
-		{name: "lock holder", store: suspendingStore{suspended: backgroundProcess}, isApplyBlocked: true, expectedErr: ErrHung, minDelay: 750 * time.Millisecond},
+		{name: "lane", isApplyBlocked: true, expectedErr: watchdog.ErrHung, minDelay: 750 * time.Millisecond},
+		{name: "idle worker", isStreamOpen: true, expectedErr: watchdog.ErrHung, minDelay: 750 * time.Millisecond},
+		{name: "lock holder", store: suspendingStore{suspended: backgroundProcess}, isApplyBlocked: true, expectedErr: watchdog.ErrHung, minDelay: 750 * time.Millisecond},
 		{name: "unrelated process", store: suspendingStore{suspended: backgroundProcess}, isStreamOpen: true},
 		{name: "strace", store: suspendingStore{isSingleStepped: true}, isStreamOpen: true},
 		{name: "starved tracer", store: suspendingStore{isTracerBusy: true}, isStreamOpen: true},
-		{name: "checkpoint finishes", store: suspendingStore{checkpointDuration: 2 * time.Second}, isApplyBlocked: true, expectedErr: ErrHung, minDelay: 2 * time.Second},
+		{name: "checkpoint finishes", store: suspendingStore{checkpointDuration: 2 * time.Second}, isApplyBlocked: true, expectedErr: watchdog.ErrHung, minDelay: 2 * time.Second},
 		{
 			name: "checkpoint blocks", store: suspendingStore{checkpointDuration: 2 * time.Second, isCheckpointBlocked: true},
-			isApplyBlocked: true, expectedErr: ErrHung, minDelay: 2 * time.Second,
+			isApplyBlocked: true, expectedErr: watchdog.ErrHung, minDelay: 2 * time.Second,
 		},
-		{name: "checkpoint is too slow", store: suspendingStore{checkpointDuration: time.Hour}, isStreamOpen: true, expectedErr: ErrHung, minDelay: 5 * time.Second},
+		{name: "checkpoint is too slow", store: suspendingStore{checkpointDuration: time.Hour}, isStreamOpen: true, expectedErr: watchdog.ErrHung, minDelay: 5 * time.Second},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/rangeset"
+	"slipstream/internal/watchdog"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 // worker applies one partition of a stream. Engine.mutex guards its fields, except builder and keys.
 type worker struct {
 	engine    *Engine
+	task      watchdog.TaskID
 	stream    *stream
 	partition rowset.Partition
 	builder   rowset.Builder
@@ -45,7 +47,8 @@ type worker struct {
 	isRetired, isDetached bool
 
 	// callCount increases with each step, rewind and segment, and with each piece of a reopened one.
-	callCount uint64
+	// observedCallCount is its value in the watchdog's previous period.
+	callCount, observedCallCount uint64
 	// isInStatement is set while the monitor may interrupt the session, and isInterrupting while it does.
 	isInStatement, isInterrupting bool
 
@@ -61,7 +64,10 @@ type worker struct {
 func newWorker(engine *Engine, open *stream, partition rowset.Partition) *worker {
 	start := open.findSegmentsEnd(partition)
 	open.dropDeferred(partition, start)
-	return &worker{engine: engine, stream: open, partition: partition, next: start, reached: start, savepoints: savepointList{start}, rewindTarget: noRewind}
+	return &worker{
+		engine: engine, task: watchdog.NewTaskID(), stream: open, partition: partition,
+		next: start, reached: start, savepoints: savepointList{start}, rewindTarget: noRewind,
+	}
 }
 
 func (w *worker) isRewinding() bool { return w.rewindTarget != noRewind }

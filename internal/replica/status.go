@@ -58,7 +58,7 @@ func (n *node) getStatus() admin.ReplicaStatus {
 	status := admin.ReplicaStatus{
 		Role: "replica", GatewayAddress: n.gateway.Address(), VisibleLSN: published.Position, DurableLSN: n.getDurablePosition(),
 		AppliedTransactions: n.counters.Transactions.Load(), AppliedRows: n.counters.Changes.Load(), SpilledBytes: n.counters.SpilledBytes.Load(),
-		SpeculativeRollbacks: n.counters.SpeculativeRollbacks.Load(), WatchdogResolutions: n.counters.WatchdogResolutions.Load(),
+		SpeculativeRollbacks: n.counters.SpeculativeRollbacks.Load(), WatchdogResolutions: n.counters.Watchdog.Resolutions.Load(),
 		Streams: []admin.StreamStatus{}, WaitGraph: []string{},
 	}
 	n.mutex.Lock()
@@ -80,7 +80,7 @@ func (n *node) getStatus() admin.ReplicaStatus {
 	if published.StalenessKnown {
 		status.StalenessSeconds = new(published.Staleness.Seconds())
 	}
-	if graph := n.counters.StallGraph.Load(); graph != nil {
+	if graph := n.counters.Watchdog.StallGraph.Load(); graph != nil {
 		status.StallGraph = *graph
 	}
 	engine, subscription := n.engine.Load(), n.subscription.Load()

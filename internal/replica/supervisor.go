@@ -17,6 +17,7 @@ import (
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/store"
+	"slipstream/internal/watchdog"
 )
 
 const (
@@ -90,7 +91,7 @@ type retryBackoff struct{ delay time.Duration }
 // backoff: resolving it can take two more attempts, and their delays count against the 10 s bound.
 // So does an oversized index entry, because the next attempt removes its cause.
 func (b *retryBackoff) nextDelay(err error, attemptDuration time.Duration) time.Duration {
-	if attemptDuration > 5*maxRetryDelay || errors.Is(err, apply.ErrStalled) || schema.IsOversizedEntry(err) {
+	if attemptDuration > 5*maxRetryDelay || errors.Is(err, watchdog.ErrStalled) || schema.IsOversizedEntry(err) {
 		b.delay = 0
 	}
 	delay := b.delay
@@ -119,7 +120,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 	}
 	return s.runWhileStoreRuns(ctx, func(ctx context.Context) error {
 		err := s.runApply(ctx, state.Database)
-		if errors.Is(err, apply.ErrHung) {
+		if errors.Is(err, watchdog.ErrHung) {
 			s.server.Kill()
 		}
 		return err
@@ -142,7 +143,7 @@ func (s *supervisor) handleFailure(err error) {
 		s.seedCause = err
 		s.withdraw(admin.ReplicaSeeding, err.Error())
 	default:
-		if errors.Is(err, apply.ErrStalled) && s.isStoreRunning() {
+		if errors.Is(err, watchdog.ErrStalled) && s.isStoreRunning() {
 			s.recoveryTimeout = stalledRecoveryTimeout
 		}
 		s.logger.Error("apply stopped; resuming from the stored position", "error", err)

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"slipstream/internal/apply"
+	"slipstream/internal/watchdog"
 )
 
 func TestStallResetsRetryBackoff(t *testing.T) {
@@ -21,7 +21,7 @@ func TestStallResetsRetryBackoff(t *testing.T) {
 		t.Fatalf("the delay after 10 failures is %s, expected %s", delay, maxRetryDelay)
 	}
 	// A hung backend ends two attempts: the watchdog ends the first, and the recovery timeout the second.
-	delay = backoff.nextDelay(fmt.Errorf("%w: no progress", apply.ErrStalled), 7*time.Second)
+	delay = backoff.nextDelay(fmt.Errorf("%w: no progress", watchdog.ErrStalled), 7*time.Second)
 	delay += backoff.nextDelay(context.DeadlineExceeded, stalledRecoveryTimeout)
 	if delay > minRetryDelay {
 		t.Errorf("the delays after a stall add up to %s, expected at most %s", delay, minRetryDelay)

@@ -15,6 +15,7 @@ import (
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed"
+	"slipstream/internal/watchdog"
 )
 
 const (
@@ -93,7 +94,7 @@ func (c *tableCopier) run(ctx context.Context) error {
 			c.setTableCopyState(false, nil)
 			continue
 		}
-		if errors.Is(err, apply.ErrHung) || schema.IsOversizedEntry(err) {
+		if errors.Is(err, watchdog.ErrHung) || schema.IsOversizedEntry(err) {
 			return err
 		}
 		c.logger.Warn("a table copy will be repeated", "reason", err)

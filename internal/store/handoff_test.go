@@ -192,8 +192,8 @@ func TestHandoffStress(t *testing.T) {
 	if err := engine.Run(t.Context()); !errors.Is(err, errHandoffsFinished) {
 		t.Fatalf("%v; waits: %q", err, engine.GetStatus().WaitGraph)
 	}
-	if counters.WatchdogResolutions.Load() != 0 || counters.SpeculativeRollbacks.Load() != 0 {
-		t.Errorf("%d watchdog resolutions and %d speculative rollbacks; expected none", counters.WatchdogResolutions.Load(), counters.SpeculativeRollbacks.Load())
+	if counters.Watchdog.Resolutions.Load() != 0 || counters.SpeculativeRollbacks.Load() != 0 {
+		t.Errorf("%d watchdog resolutions and %d speculative rollbacks; expected none", counters.Watchdog.Resolutions.Load(), counters.SpeculativeRollbacks.Load())
 	}
 	elapsed, handoffCount := time.Since(startTime), counters.Changes.Load()
 	t.Logf("%d handoffs in %s (%.0f a second), %d commits checked, at most %s between two chunks of a writer",

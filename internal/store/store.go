@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/postgres"
 	"slipstream/internal/schema"
+	"slipstream/internal/store/inspector"
 )
 
 // Superuser is the store's only superuser.
@@ -47,6 +48,7 @@ type Config struct {
 
 // Store is one incarnation of the apply sessions on a database.
 type Store struct {
+	inspector.Inspector
 	config Config
 	// name is the application_name of the sessions, and the prefix of their prepared transactions.
 	name string
@@ -63,7 +65,7 @@ var _ apply.Store = (*Store)(nil)
 
 // Open ends the work of earlier incarnations and returns a Store without uncommitted work, except for the kept segments.
 func Open(ctx context.Context, config Config) (*Store, error) {
-	store := &Store{config: config, name: applicationName, incarnation: rand.Text(), inserts: newInsertObserver()}
+	store := &Store{Inspector: inspector.New(config.Server), config: config, name: applicationName, incarnation: rand.Text(), inserts: newInsertObserver()}
 	if store.isAuxiliary() {
 		store.name = auxiliaryApplicationName
 	}
@@ -128,4 +130,12 @@ func (s *Store) Connect(ctx context.Context) (apply.Session, error) {
 	socket := conn.PgConn().Conn()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	return &session{store: s, conn: conn, pipeline: newPipeline(conn.PgConn())}, nil
+}
+
+// RunCheckpoint implements apply.Store. Its connection is not an apply session, so recovery does not wait for it.
+func (s *Store) RunCheckpoint(ctx context.Context) error {
+	return UseDatabase(ctx, s.config.Server, s.config.Database, func(conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, "CHECKPOINT")
+		return err
+	})
 }

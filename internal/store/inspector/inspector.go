@@ -1,0 +1,111 @@
+// Package inspector observes the processes of a PostgreSQL server through /proc.
+package inspector
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"slipstream/internal/postgres"
+	"slipstream/internal/watchdog"
+)
+
+// Inspector implements watchdog.Inspector.
+type Inspector struct{ server *postgres.Server }
+
+// New returns an Inspector that follows server across its restarts.
+func New(server *postgres.Server) Inspector { return Inspector{server} }
+
+// process is the kernel's view of a process. Its State is empty if it has exited.
+type process struct{ procfs.ProcStat }
+
+func readProcess(id watchdog.ProcessID) (observed process) {
+	if found, err := procfs.NewProc(int(id)); err == nil {
+		observed.ProcStat, _ = found.Stat()
+	}
+	return observed
+}
+
+// isBusy reports whether the process is runnable or waits for the disk.
+func (p process) isBusy() bool { return p.State == "R" || p.State == "D" }
+
+// readWaitChannel returns the kernel function in which a process sleeps, or "0" or "" if the kernel does not disclose it.
+func readWaitChannel(id watchdog.ProcessID) string {
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", id))
+	return string(content)
+}
+
+// ListProcesses implements watchdog.Inspector.
+func (i Inspector) ListProcesses() (ids []watchdog.ProcessID) {
+	for _, pid := range i.server.ListRunningProcesses() {
+		ids = append(ids, watchdog.ProcessID(pid))
+	}
+	return ids
+}
+
+// MeasureActivity implements watchdog.Inspector. Progress is the sessions' CPU time, or the clock while
+// one of them is runnable or in a disk wait.
+func (i Inspector) MeasureActivity(ids []watchdog.ProcessID) (activity watchdog.Activity) {
+	for _, id := range ids {
+		observed := readProcess(id)
+		if observed.isBusy() {
+			return watchdog.Activity{Progress: uint64(time.Now().UnixNano())}
+		}
+		activity.Progress += uint64(observed.UTime + observed.STime)
+	}
+	activity.IsDiskBusy = slices.ContainsFunc(i.ListProcesses(), func(id watchdog.ProcessID) bool { return readProcess(id).State == "D" })
+	return activity
+}
+
+// MeasureCheckpoint implements watchdog.Inspector.
+func (i Inspector) MeasureCheckpoint() watchdog.Activity {
+	return i.MeasureActivity([]watchdog.ProcessID{watchdog.ProcessID(i.server.FindBackgroundProcess("checkpointer"))})
+}
+
+// HasLightweightLockWait implements watchdog.Inspector. No other wait of PostgreSQL uses a semaphore, and so a futex, for long.
+func (i Inspector) HasLightweightLockWait() bool {
+	return slices.ContainsFunc(i.ListProcesses(), func(id watchdog.ProcessID) bool { return strings.Contains(readWaitChannel(id), "futex") })
+}
+
+var suspensionPattern = regexp.MustCompile(`(?s)\nTracerPid:\s+(\d+).*\nvoluntary_ctxt_switches:\s+(\d+)`)
+
+// ReadSuspension implements watchdog.Inspector.
+func (i Inspector) ReadSuspension(id watchdog.ProcessID) (suspension watchdog.Suspension, isTracerBusy bool) {
+	switch state := readProcess(id).State; {
+	case state == "T":
+		suspension.Cause = "stopped by a signal"
+	case state == "t":
+		suspension.Cause = "stopped by a tracer"
+	// The freezer of control groups version 2 puts a process to sleep in one of these, depending on inlining.
+	case state == "S" && slices.Contains([]string{"do_freezer_trap", "get_signal"}, readWaitChannel(id)):
+		suspension.Cause = "frozen"
+	default:
+		return suspension, false
+	}
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", id))
+	match := suspensionPattern.FindStringSubmatch(string(status))
+	if match == nil {
+		return watchdog.Suspension{}, false
+	}
+	tracer, _ := strconv.Atoi(match[1]) // The pattern admits only digits.
+	suspension.Process = id
+	suspension.SleepCount, _ = strconv.ParseUint(match[2], 10, 64)
+	return suspension, readProcess(watchdog.ProcessID(tracer)).isBusy()
+}
+
+// ResumeStopped implements watchdog.Inspector.
+func (i Inspector) ResumeStopped() (count int) {
+	for _, id := range i.ListProcesses() {
+		if readProcess(id).State == "T" && syscall.Kill(int(id), syscall.SIGCONT) == nil {
+			count++
+		}
+	}
+	return count
+}
