@@ -18,6 +18,7 @@ import (
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/store"
+	"slipstream/internal/store/fillfactor"
 )
 
 const (
@@ -84,7 +85,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) })
 	})
 	group.Go(func() error {
-		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return applyStore.ManageLoadRoom(ctx, conn) })
+		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return applyStore.GetInsertObserver().AdjustLoadFillfactor(ctx, conn) })
 	})
 	group.Go(func() error {
 		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error {
@@ -182,7 +183,7 @@ func (n *node) inspectStore(ctx context.Context, conn *pgx.Conn) error {
 		if err := store.CheckPages(ctx, conn); err != nil {
 			return err
 		}
-		if err := store.AdaptTables(ctx, conn); err != nil {
+		if err := fillfactor.AdaptTables(ctx, conn); err != nil {
 			return err
 		}
 		return n.listUnavailableTables(ctx, conn)

@@ -29,6 +29,7 @@ import (
 	"slipstream/internal/seed"
 	"slipstream/internal/snapshot"
 	"slipstream/internal/store"
+	"slipstream/internal/store/fileguard"
 )
 
 // formatVersion covers the data directory's layout and the store's schema slipstream.
@@ -74,7 +75,7 @@ type node struct {
 	serverConfig   postgres.Config
 	server         *postgres.Server
 	// fileGuard is used by the supervisor only, and replaced by each seed.
-	fileGuard *store.FileGuard
+	fileGuard *fileguard.Guard
 	publisher *snapshot.Publisher
 	gateway   *gateway.Server
 	adminURL  string
@@ -188,7 +189,7 @@ func (n *node) openStore() (err error) {
 		Settings: settings, InitdbArguments: append(postgres.SelectWALSegmentSize(storeWALSegmentMebibytes, n.config.StoreSettings), "--data-checksums"),
 	}
 	n.server, err = postgres.Open(n.serverConfig)
-	n.fileGuard = store.NewFileGuard(n.server, n.getSizeRecordPath())
+	n.fileGuard = fileguard.New(n.server, n.getSizeRecordPath())
 	return err
 }
 

@@ -13,6 +13,8 @@ import (
 	"slipstream/internal/schema"
 	"slipstream/internal/seed"
 	"slipstream/internal/store"
+	"slipstream/internal/store/fileguard"
+	"slipstream/internal/store/fillfactor"
 )
 
 // seedStore replaces the store with a copy of a peer or of the primary.
@@ -27,7 +29,7 @@ func (s *supervisor) seedStore(ctx context.Context) error {
 	if err := s.discardSeed(); err != nil {
 		return err
 	}
-	s.fileGuard = store.NewFileGuard(s.server, s.getSizeRecordPath())
+	s.fileGuard = fileguard.New(s.server, s.getSizeRecordPath())
 	if err := s.startEmptyStore(ctx, s.server); err != nil {
 		return err
 	}
@@ -49,7 +51,7 @@ func (s *supervisor) fillStore(ctx context.Context) error {
 	if hold.History == s.history {
 		config.MinimumPosition = max(config.MinimumPosition, s.reportedPosition)
 	}
-	headroom := store.NewHeadroom()
+	headroom := fillfactor.NewHeadroom()
 	config.PrepareTable = func(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics seed.TableStatistics) error {
 		return headroom.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics), statistics.HeapBytes)
 	}
@@ -85,13 +87,13 @@ func (n *node) newSeedConfig() seed.Config {
 		PrimaryDSN: n.config.PrimaryDSN, Schema: n.config.Schema, ConnectStore: n.connectStore, Progress: &n.seedProgress, Logger: n.logger,
 		LocateSnapshot: n.newAuxiliaryRelayConfig("seed").LocateSnapshot,
 		PrepareTable: func(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics seed.TableStatistics) error {
-			return store.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics))
+			return fillfactor.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics))
 		},
 	}
 }
 
-func getUpdateStatistics(statistics seed.TableStatistics) store.UpdateStatistics {
-	return store.UpdateStatistics{UpdatedRows: statistics.UpdatedRows, LiveRows: statistics.LiveRows}
+func getUpdateStatistics(statistics seed.TableStatistics) fillfactor.UpdateStatistics {
+	return fillfactor.UpdateStatistics{UpdatedRows: statistics.UpdatedRows, LiveRows: statistics.LiveRows}
 }
 
 // releaseHold lets the relay drop the log that the latest seed depended on.

@@ -147,7 +147,7 @@ func (s *session) beginRowWork() {
 
 func (s *session) addInsert(operation *rowset.Operation) {
 	definition, rowCount := operation.Table.Definition.(*tableDefinition), len(operation.Rows)
-	s.store.inserts.recordInsert(definition.storeOID, operation)
+	s.store.inserts.RecordInsert(definition.storeOID, operation)
 	if definition.copyStatement == nil || rowCount < minCopyRows && len(definition.columns) > 0 {
 		s.addArrayStatement(operation, byKey, nil)
 		return

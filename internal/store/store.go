@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/postgres"
 	"slipstream/internal/schema"
+	"slipstream/internal/store/fillfactor"
 	"slipstream/internal/store/inspector"
 )
 
@@ -56,7 +57,7 @@ type Store struct {
 	incarnation  string
 	control      *pgx.Conn
 	addresses    addressCache
-	inserts      *insertObserver
+	inserts      *fillfactor.InsertObserver
 	keptSegments []apply.SegmentID
 	segmentCount atomic.Uint64
 }
@@ -65,7 +66,7 @@ var _ apply.Store = (*Store)(nil)
 
 // Open ends the work of earlier incarnations and returns a Store without uncommitted work, except for the kept segments.
 func Open(ctx context.Context, config Config) (*Store, error) {
-	store := &Store{Inspector: inspector.New(config.Server), config: config, name: applicationName, incarnation: rand.Text(), inserts: newInsertObserver()}
+	store := &Store{Inspector: inspector.New(config.Server), config: config, name: applicationName, incarnation: rand.Text(), inserts: fillfactor.NewInsertObserver()}
 	if store.isAuxiliary() {
 		store.name = auxiliaryApplicationName
 	}
@@ -82,6 +83,9 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 
 // Close closes the connection for lock monitoring. Sessions close with the context of their Connect.
 func (s *Store) Close() { _ = s.control.PgConn().Conn().Close() }
+
+// GetInsertObserver returns the observer of the sessions' inserts.
+func (s *Store) GetInsertObserver() *fillfactor.InsertObserver { return s.inserts }
 
 func (s *Store) isAuxiliary() bool { return s.config.AuxiliaryTables != nil }
 

@@ -1,11 +1,30 @@
-package store
+package fillfactor
 
 import (
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema"
 )
+
+type fixture struct {
+	t    *testing.T
+	conn *pgx.Conn
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	return &fixture{t, pgtest.Start(t, nil).Open(t)}
+}
+
+func (f *fixture) require(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
 
 func TestAdaptTablesFollowsUpdates(t *testing.T) {
 	f := newFixture(t)

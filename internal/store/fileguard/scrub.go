@@ -1,4 +1,4 @@
-package store
+package fileguard
 
 import (
 	"context"
@@ -19,8 +19,8 @@ const (
 )
 
 // ScrubPages reads the next part of the tables and B-tree indexes. It returns an error that wraps
-// ErrDamaged if a page that had content is zero. It does nothing until CheckRelations has passed.
-func (g *FileGuard) ScrubPages(ctx context.Context, conn *pgx.Conn) error {
+// store.ErrDamaged if a page that had content is zero. It does nothing until CheckRelations has passed.
+func (g *Guard) ScrubPages(ctx context.Context, conn *pgx.Conn) error {
 	if !g.isChecked {
 		return nil
 	}
@@ -31,7 +31,7 @@ func (g *FileGuard) ScrubPages(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // verifyUsedPages advances only past pages without damage, so a later call reports the same error.
-func (g *FileGuard) verifyUsedPages(ctx context.Context, conn *pgx.Conn) error {
+func (g *Guard) verifyUsedPages(ctx context.Context, conn *pgx.Conn) error {
 	if len(g.scrubQueue) == 0 {
 		g.scrubQueue = slices.Sorted(maps.Keys(g.record.Files))
 	}
@@ -59,7 +59,7 @@ func (g *FileGuard) verifyUsedPages(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // findZeroedPage adds the first of the pages that is zero to losses.
-func (g *FileGuard) findZeroedPage(path string, pages pageRange, losses map[string]pageLoss) error {
+func (g *Guard) findZeroedPage(path string, pages pageRange, losses map[string]pageLoss) error {
 	return readPageHeaders(g.getFilePath(path), pages, func(pageIndex int64, header *pageHeader) {
 		if _, isFound := losses[path]; header.isNew() && !isFound {
 			losses[path] = pageLoss{PageIndex: pageIndex, Description: fmt.Sprintf("has zeros in page %d, which had content", pageIndex)}
@@ -68,7 +68,7 @@ func (g *FileGuard) findZeroedPage(path string, pages pageRange, losses map[stri
 }
 
 // readNewPages extends UsedPages. It stops at DurablePages, because most later pages are still only in the server's buffers.
-func (g *FileGuard) readNewPages() error {
+func (g *Guard) readNewPages() error {
 	remainingPages := int64(maxNewPages)
 	for path, file := range g.record.Files {
 		if !file.isScrubbed {

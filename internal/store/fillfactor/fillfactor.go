@@ -1,4 +1,5 @@
-package store
+// Package fillfactor chooses how much free space the pages of the store's tables keep for updates.
+package fillfactor
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package store
+package fileguard
 
 import (
 	"context"
@@ -14,15 +14,27 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/store"
 )
 
 var guardStressDuration = flag.Duration("guard-stress", 4*time.Second, "duration of TestFileGuardAcceptsConcurrentMaintenance")
 
 // guardFixture is a server whose table big was last checkpointed and recorded with 10,000 rows.
 type guardFixture struct {
-	*fixture
-	guard *FileGuard
+	t      *testing.T
+	server *pgtest.Server
+	conn   *pgx.Conn
+	guard  *Guard
+}
+
+func (f *guardFixture) require(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
 }
 
 func (f *guardFixture) exec(statements ...string) {
@@ -36,7 +48,7 @@ func startGuardedServer(t *testing.T) *pgtest.Server {
 }
 
 func newGuardFixture(t *testing.T, server *pgtest.Server) *guardFixture {
-	f := &guardFixture{&fixture{t, server, server.Open(t)}, NewFileGuard(server.Server, filepath.Join(t.TempDir(), "sizes.json"))}
+	f := &guardFixture{t, server, server.Open(t), New(server.Server, filepath.Join(t.TempDir(), "sizes.json"))}
 	f.exec("DROP TABLE IF EXISTS big", "SELECT pg_switch_wal()", "CREATE TABLE big (id int PRIMARY KEY)",
 		"INSERT INTO big SELECT generate_series(1, 10000)", "ANALYZE big", "CHECKPOINT")
 	f.require(f.guard.CheckRelations(t.Context(), f.conn))
@@ -60,8 +72,8 @@ func (f *guardFixture) expectResult(err error, isDamaged bool) {
 	f.t.Helper()
 	if !isDamaged {
 		f.require(err)
-	} else if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), `"big"`) {
-		f.t.Errorf("got %v, expected ErrDamaged for table big", err)
+	} else if !errors.Is(err, store.ErrDamaged) || !strings.Contains(err.Error(), `"big"`) {
+		f.t.Errorf("got %v, expected store.ErrDamaged for table big", err)
 	}
 }
 
@@ -105,7 +117,7 @@ func (f *guardFixture) preallocateWAL() {
 
 // startServer starts the stopped server as a new replica process does.
 func (f *guardFixture) startServer() {
-	f.guard = NewFileGuard(f.server.Server, f.guard.record.path)
+	f.guard = New(f.server.Server, f.guard.record.path)
 	f.require(f.guard.InspectFiles(f.t.Context()))
 	f.require(f.server.Start(f.t.Context()))
 	f.conn = f.server.Open(f.t)

@@ -1,4 +1,4 @@
-package store
+package fileguard
 
 import (
 	"bytes"
@@ -14,6 +14,7 @@ import (
 
 	"slipstream/internal/datadir"
 	"slipstream/internal/rangeset"
+	"slipstream/internal/store"
 )
 
 const (
@@ -109,7 +110,7 @@ func (f *fileRecord) removeSmallestStep() {
 	f.Growth = slices.Delete(f.Growth, smallest, smallest+1)
 }
 
-// guardRecord is the content of a FileGuard's file.
+// guardRecord is the content of a Guard's file.
 type guardRecord struct {
 	Version int `json:"version"`
 	// WALStart precedes every truncation that Files does not reflect.
@@ -137,7 +138,7 @@ func (r *recordFile) read() error {
 		return err
 	}
 	if err := r.decode(content); err != nil {
-		return fmt.Errorf("%w: read %s: %w", ErrDamaged, r.path, err)
+		return fmt.Errorf("%w: read %s: %w", store.ErrDamaged, r.path, err)
 	}
 	return nil
 }

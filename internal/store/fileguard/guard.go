@@ -1,4 +1,5 @@
-package store
+// Package fileguard detects damage to the files of the store that PostgreSQL does not.
+package fileguard
 
 import (
 	"context"
@@ -15,14 +16,15 @@ import (
 	"slipstream/internal/datadir"
 	"slipstream/internal/postgres"
 	"slipstream/internal/rangeset"
+	"slipstream/internal/store"
 )
 
-// FileGuard detects relation files that were truncated or removed, and pages that were zeroed.
+// Guard detects relation files that were truncated or removed, and pages that were zeroed.
 // PostgreSQL reads both as a table with fewer rows, and no page checksum fails.
 //
 // Call InspectFiles before the server starts, CheckRelations after it has recovered, and then
 // RecordSizes and ScrubPages periodically. It is not safe for concurrent use.
-type FileGuard struct {
+type Guard struct {
 	server *postgres.Server
 	record recordFile
 	// isChecked is set from CheckRelations until the next InspectFiles.
@@ -35,9 +37,9 @@ type FileGuard struct {
 	scrubPage  int64
 }
 
-// NewFileGuard returns a FileGuard that keeps its record at path. Without that file it expects nothing.
-func NewFileGuard(server *postgres.Server, path string) *FileGuard {
-	return &FileGuard{server: server, record: recordFile{path: path, guardRecord: guardRecord{Files: map[string]*fileRecord{}}}}
+// New returns a Guard that keeps its record at path. Without that file it expects nothing.
+func New(server *postgres.Server, path string) *Guard {
+	return &Guard{server: server, record: recordFile{path: path, guardRecord: guardRecord{Files: map[string]*fileRecord{}}}}
 }
 
 // relation is a committed, WAL-logged relation that has storage.
@@ -66,21 +68,21 @@ func listRelations(ctx context.Context, conn *pgx.Conn) (map[string]relation, er
 
 var controlFilePattern = regexp.MustCompile(`Database cluster state: +(.+)\n(?s:.*)REDO location: +(\S+)\n.*REDO WAL file: +(\S+)`)
 
-func (g *FileGuard) readControlFile(ctx context.Context) (redo walLocation, isShutDown bool, err error) {
+func (g *Guard) readControlFile(ctx context.Context) (redo walLocation, isShutDown bool, err error) {
 	output, err := g.runProgram(ctx, "pg_controldata", postgres.ChildDirectory+"/data")
 	if err != nil {
 		return redo, false, err
 	}
 	match := controlFilePattern.FindStringSubmatch(output)
 	if match == nil || redo.LSN.Scan(match[2]) != nil {
-		return redo, false, fmt.Errorf("%w: pg_controldata reports no checkpoint: %.200s", ErrDamaged, output)
+		return redo, false, fmt.Errorf("%w: pg_controldata reports no checkpoint: %.200s", store.ErrDamaged, output)
 	}
 	redo.Segment = match[3]
 	return redo, match[1] == "shut down", nil
 }
 
 // InspectFiles compares the files of the stopped server with the record, and stores the result for CheckRelations.
-func (g *FileGuard) InspectFiles(ctx context.Context) error {
+func (g *Guard) InspectFiles(ctx context.Context) error {
 	g.isChecked, g.scrubQueue, g.scrubPage = false, nil, 0
 	if err := g.record.read(); err != nil || len(g.record.Files) == 0 {
 		return err
@@ -110,9 +112,9 @@ func (g *FileGuard) InspectFiles(ctx context.Context) error {
 	return g.record.write()
 }
 
-// CheckRelations returns an error that wraps ErrDamaged if InspectFiles found a short file whose relation
+// CheckRelations returns an error that wraps store.ErrDamaged if InspectFiles found a short file whose relation
 // exists in the recovered database. The others were dropped, rewritten or never durably created.
-func (g *FileGuard) CheckRelations(ctx context.Context, conn *pgx.Conn) error {
+func (g *Guard) CheckRelations(ctx context.Context, conn *pgx.Conn) error {
 	if g.isChecked {
 		return nil
 	}
@@ -140,15 +142,15 @@ func (g *FileGuard) CheckRelations(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // RecordSizes compares the files' sizes with the record, and updates it. It returns an error that wraps
-// ErrDamaged if a file has shrunk without a cause. It does nothing until CheckRelations has passed.
-func (g *FileGuard) RecordSizes(ctx context.Context, conn *pgx.Conn) error {
+// store.ErrDamaged if a file has shrunk without a cause. It does nothing until CheckRelations has passed.
+func (g *Guard) RecordSizes(ctx context.Context, conn *pgx.Conn) error {
 	if !g.isChecked {
 		return nil
 	}
 	return g.updateRecord(ctx, conn)
 }
 
-func (g *FileGuard) updateRecord(ctx context.Context, conn *pgx.Conn) error {
+func (g *Guard) updateRecord(ctx context.Context, conn *pgx.Conn) error {
 	var redoLSN, insertLSN pglogrepl.LSN
 	var flush walLocation
 	var checkpointTime time.Time
@@ -201,7 +203,7 @@ func (g *FileGuard) updateRecord(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // measureRelations returns the files that exist, and the recorded pages that are missing at their ends.
-func (g *FileGuard) measureRelations(relations map[string]relation) (map[string]*measurement, map[string]pageLoss, error) {
+func (g *Guard) measureRelations(relations map[string]relation) (map[string]*measurement, map[string]pageLoss, error) {
 	measurements, losses := map[string]*measurement{}, map[string]pageLoss{}
 	for path := range relations {
 		measured, err := measureFile(g.getFilePath(path))
@@ -228,7 +230,7 @@ func (g *FileGuard) measureRelations(relations map[string]relation) (map[string]
 
 // syncNewFiles makes the measured size durable for files without a record, and for all files at the
 // server's start. No other file is synced: its growth counts as durable after the next checkpoint.
-func (g *FileGuard) syncNewFiles(ctx context.Context, measurements map[string]*measurement, checkpointTime time.Time) error {
+func (g *Guard) syncNewFiles(ctx context.Context, measurements map[string]*measurement, checkpointTime time.Time) error {
 	directories := map[string]bool{}
 	for path, measured := range measurements {
 		if g.isChecked && g.record.Files[path] != nil {
@@ -248,6 +250,6 @@ func (g *FileGuard) syncNewFiles(ctx context.Context, measurements map[string]*m
 	return nil
 }
 
-func (g *FileGuard) getFilePath(relativePath string) string {
+func (g *Guard) getFilePath(relativePath string) string {
 	return filepath.Join(g.server.DataDirectory(), relativePath)
 }

@@ -1,4 +1,4 @@
-package store
+package fileguard
 
 import (
 	"context"
@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres"
+	"slipstream/internal/store"
 )
 
 // pageLoss is a recorded page that a file no longer has. It is damage unless the relation is gone or VACUUM truncated it.
@@ -35,8 +36,8 @@ func newSizeLoss(pageCount, expectedPageCount int64) pageLoss {
 	return pageLoss{PageIndex: pageCount, Description: fmt.Sprintf("has %d bytes, but %d were on disk", pageCount*pageBytes, expectedPageCount*pageBytes)}
 }
 
-// checkLosses returns an error that wraps ErrDamaged unless the running server has caused every loss.
-func (g *FileGuard) checkLosses(ctx context.Context, conn *pgx.Conn, losses map[string]pageLoss) error {
+// checkLosses returns an error that wraps store.ErrDamaged unless the running server has caused every loss.
+func (g *Guard) checkLosses(ctx context.Context, conn *pgx.Conn, losses map[string]pageLoss) error {
 	if len(losses) == 0 {
 		return nil
 	}
@@ -60,7 +61,7 @@ var (
 
 // excludeTruncations deletes the losses that a truncation in the WAL explains, and applies the truncations to
 // the record. It reads from the record's WALStart or from latestStart, whichever is earlier and still exists.
-func (g *FileGuard) excludeTruncations(ctx context.Context, losses map[string]pageLoss, latestStart walLocation) error {
+func (g *Guard) excludeTruncations(ctx context.Context, losses map[string]pageLoss, latestStart walLocation) error {
 	if len(losses) == 0 {
 		return nil
 	}
@@ -93,7 +94,7 @@ func (g *FileGuard) excludeTruncations(ctx context.Context, losses map[string]pa
 
 // dumpStorageRecords returns the output of pg_waldump from start to the end of the WAL. It names the segments, because
 // pg_waldump would otherwise take their size from an arbitrary one, and fail if that is preallocated and still zero.
-func (g *FileGuard) dumpStorageRecords(ctx context.Context, start pglogrepl.LSN) (string, error) {
+func (g *Guard) dumpStorageRecords(ctx context.Context, start pglogrepl.LSN) (string, error) {
 	entries, err := os.ReadDir(g.getFilePath("pg_wal"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
@@ -115,14 +116,14 @@ func (g *FileGuard) dumpStorageRecords(ctx context.Context, start pglogrepl.LSN)
 	return g.runProgram(ctx, "pg_waldump", "--rmgr=Storage", "--start="+start.String(), "--path="+postgres.ChildDirectory+"/data/pg_wal", firstSegment, lastSegment)
 }
 
-func (g *FileGuard) isRecycled(location walLocation) bool {
+func (g *Guard) isRecycled(location walLocation) bool {
 	_, err := os.Stat(filepath.Join(g.server.DataDirectory(), "pg_wal", location.Segment))
 	return err != nil
 }
 
-// reportLosses returns an error that wraps ErrDamaged for a loss in any of relations. If the WAL
+// reportLosses returns an error that wraps store.ErrDamaged for a loss in any of relations. If the WAL
 // is missing, it accepts the catalog as evidence: VACUUM stores the size to which it has truncated.
-func (g *FileGuard) reportLosses(losses map[string]pageLoss, relations map[string]relation) error {
+func (g *Guard) reportLosses(losses map[string]pageLoss, relations map[string]relation) error {
 	for path, loss := range losses {
 		listed, exists := relations[path]
 		file := g.record.Files[path]
@@ -131,14 +132,14 @@ func (g *FileGuard) reportLosses(losses map[string]pageLoss, relations map[strin
 		case loss.IsWALMissing && file != nil && listed.isNewerThan(file.vacuumState) && listed.CatalogPages <= loss.PageIndex:
 			file.limitPages(listed.CatalogPages)
 		default:
-			return fmt.Errorf("%w: file %s of relation %q %s", ErrDamaged, path, listed.Name, loss.Description)
+			return fmt.Errorf("%w: file %s of relation %q %s", store.ErrDamaged, path, listed.Name, loss.Description)
 		}
 	}
 	return nil
 }
 
 // runProgram accepts any exit status: pg_waldump reports the end of the WAL as a failure.
-func (g *FileGuard) runProgram(ctx context.Context, program string, arguments ...string) (string, error) {
+func (g *Guard) runProgram(ctx context.Context, program string, arguments ...string) (string, error) {
 	output, err := g.server.NewCommand(ctx, program, arguments...).CombinedOutput()
 	if exit, ok := errors.AsType[*exec.ExitError](err); err != nil && (!ok || !exit.Exited()) {
 		return "", fmt.Errorf("run %s: %w", program, err)

@@ -1,4 +1,4 @@
-package store
+package fillfactor
 
 import (
 	"context"
@@ -27,8 +27,8 @@ const (
 	loadReviewPeriod = time.Second
 )
 
-// insertObserver collects which tables receive inserts, by the OIDs of the tables.
-type insertObserver struct {
+// InsertObserver collects which tables receive inserts, by the OIDs of the tables.
+type InsertObserver struct {
 	wakeups chan struct{}
 
 	mutex sync.Mutex
@@ -38,11 +38,13 @@ type insertObserver struct {
 	appendedRows map[uint32]int
 }
 
-func newInsertObserver() *insertObserver {
-	return &insertObserver{wakeups: make(chan struct{}, 1), loads: map[uint32]struct{}{}}
+// NewInsertObserver returns an InsertObserver that has seen no insert.
+func NewInsertObserver() *InsertObserver {
+	return &InsertObserver{wakeups: make(chan struct{}, 1), loads: map[uint32]struct{}{}}
 }
 
-func (o *insertObserver) recordInsert(tableOID uint32, operation *rowset.Operation) {
+// RecordInsert is safe for concurrent use.
+func (o *InsertObserver) RecordInsert(tableOID uint32, operation *rowset.Operation) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if operation.IsRecurring {
@@ -55,9 +57,9 @@ func (o *insertObserver) recordInsert(tableOID uint32, operation *rowset.Operati
 	}
 }
 
-// ManageLoadRoom leaves room in the tables that large transactions load, until ctx ends. It releases the room
+// AdjustLoadFillfactor leaves room in the tables that large transactions load, until ctx ends. It releases the room
 // to later inserts once small transactions append to the table, or such tables together exceed shared_buffers.
-func (s *Store) ManageLoadRoom(ctx context.Context, conn *pgx.Conn) error {
+func (o *InsertObserver) AdjustLoadFillfactor(ctx context.Context, conn *pgx.Conn) error {
 	// pg_relation_size locks its table.
 	if _, err := conn.Exec(ctx, "SET lock_timeout = '"+storageLockTimeout+"'"); err != nil {
 		return fmt.Errorf("set lock_timeout: %w", err)
@@ -69,10 +71,10 @@ func (s *Store) ManageLoadRoom(ctx context.Context, conn *pgx.Conn) error {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-s.inserts.wakeups:
-			err = s.inserts.reserveRoom(ctx, conn)
+		case <-o.wakeups:
+			err = o.lowerFillfactors(ctx, conn)
 		case <-ticker.C:
-			err = s.inserts.releaseRoom(ctx, conn)
+			err = o.resetFillfactors(ctx, conn)
 		}
 		if err = ignoreRefusal(err); err != nil {
 			return fmt.Errorf("adapt the fillfactor of loaded tables: %w", err)
@@ -80,7 +82,7 @@ func (s *Store) ManageLoadRoom(ctx context.Context, conn *pgx.Conn) error {
 	}
 }
 
-func (o *insertObserver) reserveRoom(ctx context.Context, conn *pgx.Conn) error {
+func (o *InsertObserver) lowerFillfactors(ctx context.Context, conn *pgx.Conn) error {
 	o.mutex.Lock()
 	tableOIDs := slices.Collect(maps.Keys(o.loads))
 	o.mutex.Unlock()
@@ -96,7 +98,7 @@ func (o *insertObserver) reserveRoom(ctx context.Context, conn *pgx.Conn) error 
 	return err
 }
 
-func (o *insertObserver) releaseRoom(ctx context.Context, conn *pgx.Conn) error {
+func (o *InsertObserver) resetFillfactors(ctx context.Context, conn *pgx.Conn) error {
 	type loadedTable struct {
 		OID         uint32
 		Name        string

@@ -1,4 +1,4 @@
-package store
+package fileguard
 
 import (
 	"encoding/binary"
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"slipstream/internal/rangeset"
+	"slipstream/internal/store"
 )
 
 const (
@@ -86,7 +87,7 @@ func syncSegments(directory string, segments []fs.FileInfo, checkpointTime time.
 		_ = file.Close()
 		if err != nil {
 			// The kernel may report a lost write only once, so the server would not learn of it.
-			return fmt.Errorf("%w: %w", ErrDamaged, err)
+			return fmt.Errorf("%w: %w", store.ErrDamaged, err)
 		}
 	}
 	return nil
