@@ -150,6 +150,9 @@ func (m *maintainer) maintainIndexes(ctx context.Context, s session) error {
 	if err := m.dropObsoleteIndexes(ctx, s); err != nil {
 		return err
 	}
+	if err := clearIndexSnapshotChecks(ctx, s); err != nil {
+		return err
+	}
 	pending, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[pendingIndex], pendingIndexesSQL+" ORDER BY i.oid LIMIT 1")
 	if err != nil {
 		return err
@@ -195,7 +198,7 @@ func (m *maintainer) buildIndex(ctx context.Context, s session, index pendingInd
 	started := time.Now()
 	err := s.checkExpressions(ctx, index.Expressions, index.TableName)
 	if err == nil {
-		err = s.exec(ctx, "CREATE INDEX CONCURRENTLY %s%d ON %s %s", buildingIndexPrefix, index.OID, index.TableName, index.Body)
+		err = s.createIndexConcurrently(ctx, fmt.Sprint(buildingIndexPrefix, index.OID), index.TableName, index.Body)
 	}
 	if err == nil {
 		m.logger.Info("built an index", "index", index.Name, "table", index.TableName, "duration", time.Since(started).Round(time.Millisecond))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -86,5 +87,42 @@ func TestReplicaIndexMustBePlain(t *testing.T) {
 		if (Options{ReplicaIndexes: []string{statement}}).Validate() == nil {
 			t.Errorf("replica index %q was accepted", statement)
 		}
+	}
+}
+
+func TestBackgroundIndexIsHiddenFromAnOlderImportedSnapshot(t *testing.T) {
+	t.Parallel()
+	const createIndex = "CREATE INDEX by_state ON task (state)"
+	for name, addIndex := range map[string]func(*pair){
+		"replicated":   func(p *pair) { p.run(createIndex) },
+		"replica-only": func(p *pair) { p.options.ReplicaIndexes = []string{createIndex} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := startPair(t, "CREATE TABLE task (id int PRIMARY KEY, state int); INSERT INTO task SELECT n, n FROM generate_series(0, 40000) n")
+			addIndex(p)
+			exporter := p.openStore("postgres")
+			pgtest.Exec(t, exporter, "BEGIN ISOLATION LEVEL REPEATABLE READ")
+			snapshotName := pgtest.QueryValue[string](t, exporter, "SELECT pg_export_snapshot()")
+			pgtest.Exec(t, p.store, "DELETE FROM public.task WHERE id = 0")
+			stop := p.startMaintenance()
+			p.waitForStore("SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE phase = 'waiting for old snapshots' AND current_locker_pid <> 0)")
+			pgtest.Exec(t, p.reader, "SET enable_seqscan = off")
+			pgtest.Exec(t, p.reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT "+quoteLiteral(snapshotName))
+			pgtest.Exec(t, exporter, "COMMIT")
+			p.waitForIndexes("by_state", "task_pkey")
+
+			const query = "SELECT count(*) FROM task WHERE state = 0"
+			if rowCount := pgtest.QueryValue[int](t, p.reader, query); rowCount != 1 {
+				t.Errorf("the older snapshot has %d rows, expected 1", rowCount)
+			}
+			pgtest.Exec(t, p.reader, "COMMIT")
+			pgtest.WaitUntil(t, "a new snapshot uses the index", func() bool {
+				return strings.Contains(strings.Join(p.queryLines(p.reader, "EXPLAIN "+query), ""), "by_state")
+			})
+			stop()
+			p.startMaintenance() // It searches for work at once.
+			p.waitForStore("SELECT NOT bool_or(indcheckxmin) FROM pg_index")
+		})
 	}
 }

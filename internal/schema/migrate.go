@@ -29,6 +29,7 @@ var storeFunctionScripts = []string{
 	"store_functions",
 	"deparse",
 	"store_export",
+	"store_index_build",
 }
 
 // MigrateStore creates the store's schema slipstream, or upgrades it to this build, in one transaction.

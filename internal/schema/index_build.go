@@ -1,0 +1,40 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// createIndexConcurrently builds an index whose name starts with buildingIndexPrefix.
+//
+// The index lacks the rows that were deleted before the build's last snapshot. PostgreSQL waits for the transactions
+// that have an older snapshot, but lists them only once, and a reader can import such a snapshot afterwards. So an event
+// trigger hides the index from older snapshots. It exists only during the build, because pg_dump would list it.
+func (s session) createIndexConcurrently(ctx context.Context, name, tableName, body string) error {
+	const dropTrigger = "DROP EVENT TRIGGER IF EXISTS slipstream_index_build;"
+	if err := s.exec(ctx, dropTrigger+`
+		CREATE EVENT TRIGGER slipstream_index_build ON ddl_command_end WHEN TAG IN ('CREATE INDEX')
+			EXECUTE FUNCTION slipstream.hide_index_from_older_snapshots();
+		ALTER EVENT TRIGGER slipstream_index_build ENABLE ALWAYS`); err != nil {
+		return err
+	}
+	err := s.exec(ctx, "CREATE INDEX CONCURRENTLY %s ON %s %s", name, tableName, body)
+	return cmp.Or(err, s.exec(ctx, dropTrigger))
+}
+
+// clearIndexSnapshotChecks clears indcheckxmin once every snapshot passes the check. Otherwise the next update of
+// an index's row in pg_index would hide the index again.
+func clearIndexSnapshotChecks(ctx context.Context, s session) error {
+	const isPassed = "indcheckxmin AND age(xmin) > (SELECT max(age(backend_xmin)) FROM pg_stat_activity)"
+	tableNames, err := queryRows(ctx, s.conn, pgx.RowTo[string], "SELECT DISTINCT indrelid::regclass::text FROM pg_index WHERE "+isPassed)
+	for _, name := range tableNames {
+		err = errors.Join(err, runWithLockTimeout(ctx, s, func() error {
+			return s.exec(ctx, "LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE; UPDATE pg_index SET indcheckxmin = false WHERE indrelid = %s::regclass AND "+isPassed,
+				name, quoteLiteral(name))
+		}))
+	}
+	return err
+}
