@@ -11,24 +11,21 @@ import (
 	"slipstream/internal/testsupport"
 )
 
-// Each file in testdata is the InstallSQL of a release.
-func TestReleasedCaptureIsUpgraded(t *testing.T) {
-	t.Parallel()
-	for _, name := range []string{"install_before_read_catalogs", "install_before_commit_call"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			compressed, err := os.ReadFile("testdata/" + name + ".sql.gz")
-			testsupport.RequireNoError(t, err)
-			reader, err := gzip.NewReader(bytes.NewReader(compressed))
-			testsupport.RequireNoError(t, err)
-			releasedSQL, err := io.ReadAll(reader)
-			testsupport.RequireNoError(t, err)
-			checkUpgrade(t, string(releasedSQL))
-		})
-	}
+// readReleasedSQL returns the InstallSQL of release d656498.
+func readReleasedSQL(t *testing.T) string {
+	t.Helper()
+	compressed, err := os.ReadFile("testdata/install_d656498.sql.gz")
+	testsupport.RequireNoError(t, err)
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	testsupport.RequireNoError(t, err)
+	script, err := io.ReadAll(reader)
+	testsupport.RequireNoError(t, err)
+	return string(script)
 }
 
-func checkUpgrade(t *testing.T, releasedSQL string) {
+func TestReleasedCaptureIsUpgraded(t *testing.T) {
+	t.Parallel()
+	releasedSQL := readReleasedSQL(t)
 	p := startPrimary(t, "")
 	p.exec(UninstallSQL() + releasedSQL)
 	p.exec("SELECT pg_drop_replication_slot('test')")
@@ -49,13 +46,6 @@ func checkUpgrade(t *testing.T, releasedSQL string) {
 	pgtest.Exec(t, renamer, "COMMIT")
 	pgtest.Exec(t, user, rename+"; ALTER TYPE e RENAME VALUE 'b' TO 'c'; COMMIT")
 	p.checkInterleaving("after_upgrade", interleaving{beginOldSnapshot, create, rename})
-
-	// A relay of the release installs its own script when it restarts.
-	p.exec(releasedSQL)
-	p.exec("ALTER TYPE e RENAME VALUE 'c' TO 'd'")
-	p.checkInterleaving("after_downgrade", interleaving{"BEGIN", create, rename})
-	p.exec("BEGIN ISOLATION LEVEL REPEATABLE READ;" + InstallSQL() + "COMMIT")
-	p.checkInterleaving("after_second_upgrade", interleaving{beginOldSnapshot, create, rename})
 
 	p.exec(UninstallSQL())
 	p.exec("DROP TABLE slipstream.heartbeat; DROP SCHEMA slipstream RESTRICT")

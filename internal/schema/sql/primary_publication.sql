@@ -120,6 +120,23 @@ BEGIN
     END LOOP;
 END $$;
 
+-- update_publication in a user's transaction. It has no lock on the tables that it affects only through a type, so a relay or another
+-- command can change their state before it commits. A relay therefore examines them again after the commit, and a refusal holds until then.
+CREATE OR REPLACE FUNCTION slipstream.recheck_tables(oids oid[], command_relations oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    entry jsonb;
+BEGIN
+    FOR entry IN SELECT slipstream.update_publication(oids) LOOP
+        IF array_position(command_relations, (entry ->> 'oid')::oid) IS NULL THEN
+            INSERT INTO slipstream.deferred_table VALUES ((entry ->> 'oid')::oid);
+            IF entry ->> 'mode' = 'observe' AND entry #>> '{definition,reason}' IS NOT NULL THEN
+                entry := entry || '{"mode": "patch"}';
+            END IF;
+        END IF;
+        RETURN NEXT entry;
+    END LOOP;
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.defer_table(table_oid oid) RETURNS jsonb LANGUAGE plpgsql AS $$
 BEGIN
     IF slipstream.is_published(table_oid) THEN

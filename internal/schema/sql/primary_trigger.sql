@@ -64,7 +64,7 @@ BEGIN
             rechecked_tables := rechecked_tables || inspected.tables;
         END IF;
         IF cardinality(rechecked_tables) > 0 THEN
-            entries := entries || ARRAY(SELECT slipstream.update_publication(rechecked_tables));
+            entries := entries || ARRAY(SELECT slipstream.recheck_tables(rechecked_tables, relations));
         END IF;
         PERFORM slipstream.emit_payload(snapshot, ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' <> 'audit'));
         -- These must hold at the commit, so their snapshot includes every transaction.

@@ -5,8 +5,7 @@
 -- or if the table uses the enum and this transaction could not see that (label.go).
 
 -- It has no rows. A transaction that changes a type locks it, which tells a table copy to wait (internal/seed/scan/quiescent.go).
--- A relay of an earlier release needs the columns.
-CREATE TABLE IF NOT EXISTS slipstream.type_change (tables oid[] NOT NULL CHECK (slipstream.require_capture_role()), enums oid[] NOT NULL);
+CREATE TABLE IF NOT EXISTS slipstream.type_change ();
 
 -- The tables with a column that contains one of the types.
 CREATE OR REPLACE FUNCTION slipstream.find_type_users(types oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$

@@ -5,7 +5,6 @@ DROP EVENT TRIGGER IF EXISTS "0_slipstream_table_rewrite";
 DROP PUBLICATION IF EXISTS slipstream;
 DROP TABLE IF EXISTS slipstream.schema_change, slipstream.deferred_table, slipstream.capture_state, slipstream.type_change,
     slipstream.commit_call, slipstream.snapshot_cascade, slipstream.snapshot_request;
-DROP TABLE IF EXISTS slipstream.pending_detach; -- Earlier releases created it.
 DO $$
 DECLARE
     signature text;

@@ -1,0 +1,50 @@
+package schema
+
+import (
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+)
+
+// A command on a cast does not lock the tables that use its type, so a relay can publish or unpublish them before it commits.
+func TestEligibilityChangeOverlapsRelayPoll(t *testing.T) {
+	t.Parallel()
+	const createCast, dropCast = "CREATE CAST (e AS text) WITH INOUT AS IMPLICIT", "DROP CAST (e AS text)"
+	p := startPair(t, "CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (k e PRIMARY KEY); INSERT INTO t VALUES ('a')")
+	user := p.primaryServer.Open(t)
+	runAroundPoll := func(sql string) {
+		pgtest.Exec(t, user, "BEGIN;"+sql)
+		p.must(p.replay())
+		pgtest.Exec(t, user, "COMMIT")
+		p.must(p.replayLog())
+	}
+	checkReplicated := func() {
+		t.Helper()
+		p.must(p.replay())
+		p.copyTables()
+		if table := p.getTable("t"); table.State != TableReady {
+			t.Fatalf("table t is %s (%s), expected %s", table.State, table.Reason, TableReady)
+		}
+		p.checkMatch()
+	}
+
+	p.exec(createCast)
+	p.exec(dropCast)
+	checkReplicated()
+
+	p.exec(createCast)
+	runAroundPoll(dropCast)
+	checkReplicated()
+
+	p.run(createCast)
+	p.exec(dropCast)
+	runAroundPoll(createCast)
+	p.checkRefused("TABLE t", "makes = ambiguous")
+
+	// Neither transaction sees that the other removes the second reason.
+	p.run("CREATE CAST (e AS name) WITH INOUT AS IMPLICIT")
+	pgtest.Exec(t, user, "BEGIN;"+dropCast)
+	p.run("DROP CAST (e AS name)")
+	pgtest.Exec(t, user, "COMMIT")
+	checkReplicated()
+}
