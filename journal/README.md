@@ -54,3 +54,4 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Twelve replicas on one machine](twelve-replicas.md) |
 | | [Readers take CPU time from apply](reader-priority.md) |
 | | [Workloads that the code was not tuned to](untuned-workloads.md) |
+| | [Measuring any job](benchmark-jobs.md) |

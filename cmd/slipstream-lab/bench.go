@@ -30,38 +30,50 @@ func newBenchCommand() *cobra.Command {
 			if slices.Contains(arguments, "--help") || slices.Contains(arguments, "-h") {
 				return command.Help()
 			}
-			options, err := parseBenchArguments(arguments)
+			options, jobs, err := parseBenchArguments(arguments)
 			if err != nil {
 				return err
 			}
-			return runBench(command, options)
+			if options.OutputDirectory == "" {
+				options.OutputDirectory = filepath.Join("results", options.Scenario+time.Now().UTC().Format("-20060102-150405"))
+			}
+			if options.Scenario == bench.JobScenario || !jobs.isEmpty() {
+				return runJobs(command, options, jobs)
+			}
+			_, err = runBench(command, options)
+			return err
 		},
 	}
 	defaults, _ := bench.NewOptions(bench.DefaultScenario) // Fails only for an unknown name.
 	command.Flags().SortFlags = false
 	addBenchFlags(command.Flags(), &defaults)
+	new(jobSelection).addFlags(command.Flags())
 	return command
 }
 
 // parseBenchArguments parses twice: to find the scenario, and then on top of its options.
-func parseBenchArguments(arguments []string) (options bench.Options, err error) {
+func parseBenchArguments(arguments []string) (options bench.Options, jobs jobSelection, err error) {
 	scenario := bench.DefaultScenario
 	for range 2 {
 		if options, err = bench.NewOptions(scenario); err != nil {
-			return options, err
+			return options, jobs, err
 		}
 		flags := pflag.NewFlagSet("bench", pflag.ContinueOnError)
 		addBenchFlags(flags, &options)
+		jobs.addFlags(flags)
 		if err := flags.Parse(arguments); err != nil {
-			return options, err
+			return options, jobs, err
 		}
 		if flags.NArg() > 1 {
-			return options, fmt.Errorf("expected at most one scenario, but got %q", flags.Args())
+			return options, jobs, fmt.Errorf("expected at most one scenario, but got %q", flags.Args())
 		} else if flags.NArg() == 1 {
 			scenario = flags.Arg(0)
 		}
+		if options.ManifestPath != "" && !flags.Changed("peers") {
+			options.Peers = nil
+		}
 	}
-	return options, nil
+	return options, jobs, nil
 }
 
 // addScaleFlags adds the flags that bench and demo share.
@@ -81,7 +93,7 @@ func addBenchFlags(flags *pflag.FlagSet, o *bench.Options) {
 	flags.StringVar(&o.OutputDirectory, "output", "", "directory for result.json, report.txt, lag.svg and the logs (default results/SCENARIO-TIME)")
 	flags.Uint64Var(&o.Seed, "seed", 0, "seed of the data and the keys (default: a new one)")
 	flags.IntVar(&o.RelayCount, "relays", o.RelayCount, "number of relays")
-	flags.StringSliceVar(&o.Peers, "peers", nil, "other systems to run on the same primary: logical, standby, standby-feedback")
+	flags.StringSliceVar(&o.Peers, "peers", o.Peers, "other systems to run on the same primary: logical, standby, standby-feedback")
 	flags.IntVar(&o.PeerReplicaCount, "peer-replicas", o.PeerReplicaCount, "number of replicas of each peer")
 	flags.StringVar(&o.ManifestPath, "cluster", "", "drive the existing deployment in this cluster.json; writes to the schema freight of its primary")
 	flags.StringArrayVar(&o.ExternalTargets, "target", nil, "with --cluster, another replica to measure, as SYSTEM=DSN (repeatable)")
@@ -117,19 +129,16 @@ func addBenchFlags(flags *pflag.FlagSet, o *bench.Options) {
 	flags.StringArrayVar(&o.ReplicaArguments, "replica-arg", nil, "further argument for each replica, such as --replica-arg=--max-workers=8 (repeatable)")
 }
 
-func runBench(command *cobra.Command, options bench.Options) (err error) {
+func runBench(command *cobra.Command, options bench.Options) (_ *bench.Result, err error) {
 	if options.ManifestPath == "" {
 		if options.Executable, err = findExecutable(options.Executable); err != nil {
-			return err
+			return nil, err
 		}
-	}
-	if options.OutputDirectory == "" {
-		options.OutputDirectory = filepath.Join("results", options.Scenario+time.Now().UTC().Format("-20060102-150405"))
 	}
 	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 	result, err := bench.Run(command.Context(), options, bench.Observer{Logger: logger, OnProgress: func(progress bench.Progress) { logProgress(logger, progress) }})
 	if result == nil {
-		return err
+		return nil, err
 	}
 	output := command.OutOrStdout()
 	result.WriteReport(output)
@@ -137,7 +146,7 @@ func runBench(command *cobra.Command, options bench.Options) (err error) {
 	if err == nil && len(result.Failures) > 0 {
 		err = fmt.Errorf("%d checks failed", len(result.Failures))
 	}
-	return err
+	return result, err
 }
 
 // logProgress logs each system's largest current lag every five seconds.

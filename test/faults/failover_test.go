@@ -46,11 +46,7 @@ func startFailoverCluster(t *testing.T, source string) *failoverCluster {
 		standby.Kill()
 		_ = standby.Close()
 	})
-	backup := standby.NewCommand(t.Context(), "pg_basebackup", "--pgdata", postgres.ChildDirectory+"/data",
-		"--dbname", primary.TCPDSN(), "--write-recovery-conf", "--checkpoint", "fast", "--no-sync")
-	if output, err := backup.CombinedOutput(); err != nil {
-		t.Fatalf("pg_basebackup: %v: %s", err, output)
-	}
+	testsupport.RequireNoError(t, standby.InitializeStandby(t.Context(), primary.TCPDSN(), "", "--no-sync"))
 	testsupport.RequireNoError(t, standby.Start(t.Context()))
 	dsn := fmt.Sprintf("postgres://postgres@127.0.0.1:%d,127.0.0.1:%d/%s?sslmode=disable&target_session_attrs=read-write",
 		primary.Port(), standby.Port(), pgtest.Database)

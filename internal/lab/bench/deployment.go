@@ -60,6 +60,11 @@ func (r *run) setUp() error {
 		if err := os.MkdirAll(r.options.OutputDirectory, 0o755); err != nil {
 			return err
 		}
+		if r.options.Job != nil {
+			if err := r.options.Job.Save(r.options.OutputDirectory); err != nil {
+				return err
+			}
+		}
 	}
 	setUpNodes := r.startDeployment
 	if r.options.ManifestPath != "" {
@@ -101,6 +106,9 @@ func (r *run) startDeployment(ctx context.Context) (err error) {
 				if err := r.runPriorRebill(ctx, dsn); err != nil {
 					return err
 				}
+			}
+			if err := r.setUpJob(ctx, dsn); err != nil {
+				return err
 			}
 			return workload.Exec(ctx, dsn, "CHECKPOINT")
 		},
@@ -187,7 +195,10 @@ func (r *run) attachDeployment(ctx context.Context) (err error) {
 		err = r.options.Dataset.Create(ctx, r.writerDSN, r.options.Seed, true)
 	}
 	r.workload = workload.New(r.options.Dataset, r.options.ZipfExponent, r.options.Seed)
-	return err
+	if err != nil {
+		return err
+	}
+	return r.setUpJob(ctx, r.writerDSN)
 }
 
 // waitUntilCaughtUp commits a marker and waits until each of targets shows it.

@@ -34,6 +34,8 @@ type loadRun struct {
 	schedule  markerSchedule
 	probes    []*lagProbe
 	recorders map[string]*readRecorder
+	// availability has one probe for each target, if the job has a probe query.
+	availability []*availabilityProbe
 
 	committed, rebillRows    atomic.Int64
 	isMeasuring, isRebilling atomic.Bool
@@ -81,8 +83,7 @@ func (r *run) measureLoad() error {
 		return nil
 	})
 	group.Go(func() error {
-		defer stopLoad()
-		return l.runScript(loadCtx)
+		return l.runScript(loadCtx, stopLoad)
 	})
 	if err := group.Wait(); err != nil {
 		return err
@@ -121,6 +122,11 @@ func (l *loadRun) startObservers() (stop func()) {
 		l.statuses[index].Store(&admin.ReplicaStatus{})
 		l.refreshStatus(ctx, index)
 		group.Go(func() { probe.run(ctx, target.dsn, l.options.ProbeInterval) })
+		if job := l.options.Job; job != nil && job.GetProbe() != "" {
+			availability := &availabilityProbe{}
+			l.availability = append(l.availability, availability)
+			group.Go(func() { availability.run(ctx, target.dsn, job.GetProbe()) })
+		}
 		group.Go(func() { l.runClients(ctx, index, recorder, l.options.LongReader && isFirstOfSystem) })
 		group.Go(func() {
 			for notify.Sleep(ctx, time.Second) {
@@ -180,8 +186,8 @@ func (l *loadRun) getRebillFraction() float64 {
 	return float64(l.rebillRows.Load()) / float64(l.options.Dataset.ShipmentCount)
 }
 
-// runScript returns at the end of the measured time.
-func (l *loadRun) runScript(ctx context.Context) error {
+// runScript calls stopLoad at the end of the measured time, before the slow final sample of the resources.
+func (l *loadRun) runScript(ctx context.Context, stopLoad func()) error {
 	notify.Sleep(ctx, l.options.WarmUp-l.getOffset())
 	l.measured.start = l.options.WarmUp
 	startOffset, startCount := l.getOffset(), l.committed.Load()
@@ -193,6 +199,7 @@ func (l *loadRun) runScript(ctx context.Context) error {
 
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return l.runRounds(groupCtx) })
+	group.Go(func() error { return l.runJob(groupCtx) })
 	group.Go(func() error { return l.killNode(groupCtx) })
 	group.Go(func() error { return l.saveProfiles(groupCtx) })
 	err := group.Wait()
@@ -205,7 +212,9 @@ func (l *loadRun) runScript(ctx context.Context) error {
 	l.isMeasuring.Store(false)
 	l.measured.end = l.getOffset()
 	l.load.BookingRate = float64(l.committed.Load()-startCount) / (l.measured.end - startOffset).Seconds()
-	return errors.Join(err, stopMonitor(), ctx.Err())
+	err = errors.Join(err, ctx.Err())
+	stopLoad()
+	return errors.Join(err, stopMonitor())
 }
 
 func (l *loadRun) runRounds(ctx context.Context) error {
@@ -214,18 +223,12 @@ func (l *loadRun) runRounds(ctx context.Context) error {
 	}
 	for range l.options.RoundCount {
 		notify.Sleep(ctx, l.options.Margin)
-		startOffset, startCount := l.getOffset(), l.committed.Load()
 		l.rebillRows.Store(0)
 		l.isRebilling.Store(true)
-		if err := l.runRebills(ctx, &l.rebillRows); err != nil {
+		if err := l.recordBulkWrite("", func() error { return l.runRebills(ctx, &l.rebillRows) }); err != nil {
 			return err
 		}
 		l.isRebilling.Store(false)
-		endOffset := l.getOffset()
-		l.load.Rebills = append(l.load.Rebills, RebillResult{
-			StartSeconds: l.toSeconds(startOffset), EndSeconds: l.toSeconds(endOffset), RowCount: l.rebillRows.Load(),
-			BookingRate: float64(l.committed.Load()-startCount) / (endOffset - startOffset).Seconds(),
-		})
 	}
 	// The first scan after a rebill writes every page of the table, so the measured time has to include it.
 	if l.options.DashboardCount > 0 {
@@ -233,6 +236,18 @@ func (l *loadRun) runRounds(ctx context.Context) error {
 	}
 	notify.Sleep(ctx, l.options.Margin)
 	return nil
+}
+
+// recordBulkWrite times a round of rebills or, if jobName is set, a job.
+func (l *loadRun) recordBulkWrite(jobName string, write func() error) error {
+	startOffset, startCount := l.getOffset(), l.committed.Load()
+	err := write()
+	endOffset := l.getOffset()
+	l.load.Rebills = append(l.load.Rebills, RebillResult{
+		Job: jobName, StartSeconds: l.toSeconds(startOffset), EndSeconds: l.toSeconds(endOffset), RowCount: l.rebillRows.Load(),
+		BookingRate: float64(l.committed.Load()-startCount) / (endOffset - startOffset).Seconds(),
+	})
+	return err
 }
 
 // runRebills runs one round: the rebills that together update every shipment.
@@ -276,12 +291,13 @@ func (l *loadRun) killNode(ctx context.Context) error {
 	return node.Start()
 }
 
-// waitForRecovery keeps the load running until the replicas have recovered from a kill, and for Margin after that.
+// waitForRecovery keeps the load running until the replicas have recovered from a kill or a job, and for Margin after that.
 // It follows the rebill, because a rebill that has to be applied again causes lag only at its commit.
 func (l *loadRun) waitForRecovery(ctx context.Context) {
 	notify.Sleep(ctx, lagBound)
 	for deadline := time.Now().Add(l.options.CatchUpTimeout); time.Now().Before(deadline) && notify.Sleep(ctx, markerInterval); {
-		if !slices.ContainsFunc(l.probes[:len(l.cluster.Replicas)], func(probe *lagProbe) bool { return probe.getCurrentLag() >= lagBound }) {
+		if !slices.ContainsFunc(l.probes[:l.options.ReplicaCount], func(probe *lagProbe) bool { return probe.getCurrentLag() >= lagBound }) &&
+			!slices.ContainsFunc(l.availability, func(probe *availabilityProbe) bool { return !probe.isAnswering() }) {
 			break
 		}
 	}

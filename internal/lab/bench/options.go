@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"slipstream/internal/lab/job"
 	"slipstream/internal/lab/workload"
 )
 
@@ -75,6 +76,9 @@ type Options struct {
 	RebillSavepoint  bool `json:"rebill_savepoint"`
 	RebillContention bool `json:"rebill_contention"`
 
+	// Job runs once under the load, in place of the rebills.
+	Job *job.Job `json:"job,omitempty"`
+
 	// ClientCount clients read from each replica. DashboardCount of them run the aggregate query.
 	ClientCount       int           `json:"clients_per_replica"`
 	DashboardCount    int           `json:"dashboards_per_replica"`
@@ -103,10 +107,17 @@ type Scenario struct {
 // DefaultScenario is the scenario that the others modify.
 const DefaultScenario = "rebill"
 
+// JobScenario is the scenario that measures Options.Job.
+const JobScenario = "jobs"
+
 // Scenarios lists every scenario.
 var Scenarios = []Scenario{
 	{DefaultScenario, "3 replicas, 40,000 bookings/s, a 5M-row rebill and 25 clients per replica", func(*Options) {}, (*run).measureLoad},
 	{"full", "the same on 12 replicas, with 300 clients", func(o *Options) { o.ReplicaCount = 12 }, (*run).measureLoad},
+	{JobScenario, "each job of --job and --generate at 3,000 bookings/s, on 1 replica beside a standby", func(o *Options) {
+		o.ReplicaCount, o.Peers, o.BookingRate, o.RebillCount, o.Dataset.ShipmentCount = 1, []string{SystemStandbyFeedback}, 3000, 0, 100_000
+		o.WarmUp, o.Margin, o.Duration = 2*time.Second, 2*time.Second, time.Second
+	}, (*run).measureLoad},
 	{"moderate", "15,000 bookings/s and no rebill", func(o *Options) {
 		o.BookingRate, o.RebillCount, o.ZipfExponent = 15_000, 0, highSkew
 	}, (*run).measureLoad},
@@ -190,6 +201,8 @@ func (o Options) validate() error {
 	require(o.AbortCount >= 0 && o.AbortCount <= o.RebillCount, "--aborted-rebills is %d, but must be from 0 to --rebills (%d)", o.AbortCount, o.RebillCount)
 	require(min(o.Duration, o.ProbeInterval, o.QueryInterval, o.DashboardInterval, o.CatchUpTimeout) > 0, "--duration, --catch-up-timeout and every interval must be positive")
 	require(o.Kill == "" || o.Kill == KillReplica || o.Kill == KillRelay, "--kill is %q: expected %s or %s", o.Kill, KillReplica, KillRelay)
+	require(o.Job == nil || !slices.Contains(o.Peers, SystemLogical), "the peer %s does not replicate the tables of a job", SystemLogical)
+	require(o.Job == nil || o.RebillCount == 0, "a job runs in place of the rebills: use the scenario %s, or --rebills 0", JobScenario)
 	require(o.Kill == "" || (o.RebillCount > 0 && o.ReplicaCount > 0), "--kill needs a rebill and a replica")
 
 	controlsNodes := slices.Contains([]string{"drain", "reads", "seeding"}, o.Scenario)

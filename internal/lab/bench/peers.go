@@ -96,11 +96,8 @@ func (r *run) startStandby(ctx context.Context, server *postgres.Server, connect
 	if err := workload.Exec(ctx, r.writerDSN, "SELECT pg_create_physical_replication_slot($1, immediately_reserve => true)", slotName); err != nil {
 		return err
 	}
-	command := server.NewCommand(ctx, "pg_basebackup", "--pgdata", postgres.ChildDirectory+"/data", "--dbname", connectionString,
-		"--checkpoint", "fast", "--slot", slotName, "--write-recovery-conf", "--no-manifest")
-	command.Env = append(command.Env, "PGPASSWORD="+password)
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("pg_basebackup: %w: %s", err, output)
+	if err := server.InitializeStandby(ctx, connectionString, password, "--slot", slotName); err != nil {
+		return err
 	}
 	return server.Start(ctx)
 }

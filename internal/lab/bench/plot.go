@@ -42,7 +42,7 @@ func renderPlot(result *Result) string {
 		left, right := p.getX(rebill.StartSeconds), p.getX(rebill.EndSeconds)
 		p.drawRectangle(left, lagTop, right-left, lagBottom-lagTop, "#f3efe4")
 		p.drawRectangle(left, rateTop, right-left, rateBottom-rateTop, "#f3efe4")
-		p.drawText((left+right)/2, lagBottom-6, "middle", textColor, fmt.Sprintf("rebill of %.3gM rows", float64(rebill.RowCount)/1e6))
+		p.drawText((left+right)/2, lagBottom-6, "middle", textColor, rebill.formatName())
 	}
 	p.drawTimeAxis()
 	p.drawLag(load.Systems)

@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -50,13 +52,26 @@ func (d Distribution) formatColumns() string {
 	return formatNumber(d.P50) + "\t" + formatNumber(d.P99) + "\t" + formatNumber(d.Max)
 }
 
+func (r *Result) formatChecks() string {
+	if len(r.Failures) > 0 {
+		return "FAILED"
+	}
+	return "ok"
+}
+
+func (r RebillResult) formatName() string {
+	if r.Job != "" {
+		return "job " + r.Job
+	}
+	return fmt.Sprintf("rebill of %.3gM rows", float64(r.RowCount)/1e6)
+}
+
 // FormatSummary returns the headline figures as one line of name=value pairs.
 func (r *Result) FormatSummary() string {
-	checks := "ok"
-	if len(r.Failures) > 0 {
-		checks = "FAILED"
+	line := fmt.Sprintf("scenario=%s seed=%d source=%s replicas=%d checks=%s", r.Options.Scenario, r.Options.Seed, cmp.Or(r.Source, "none"), r.Options.ReplicaCount, r.formatChecks())
+	if r.Options.Job != nil {
+		line += " job=" + r.Options.Job.Name
 	}
-	line := fmt.Sprintf("scenario=%s seed=%d source=%s replicas=%d checks=%s", r.Options.Scenario, r.Options.Seed, cmp.Or(r.Source, "none"), r.Options.ReplicaCount, checks)
 	for _, figure := range r.Figures {
 		line += " " + figure.Name + "=" + formatNumber(figure.Value)
 	}
@@ -82,6 +97,9 @@ func (r *Result) WriteReport(output io.Writer) {
 	}
 	_ = table.Flush()
 	fmt.Fprintf(output, "\nChecksums of %d tables equal the primary's on %d replicas.\n", r.VerifiedTableCount, r.VerifiedReplicaCount)
+	for _, table := range slices.Sorted(maps.Keys(r.UnreplicatedTables)) {
+		fmt.Fprintf(output, "%s is not replicated: %s\n", table, r.UnreplicatedTables[table])
+	}
 	for _, failure := range r.Failures {
 		fmt.Fprintln(output, "FAILED:", failure)
 	}
@@ -90,12 +108,16 @@ func (r *Result) WriteReport(output io.Writer) {
 func (l *LoadResult) writePrimary(output io.Writer, options Options) {
 	fmt.Fprintf(output, "Bookings (synchronous_commit=%s): %.0f/s offered, %.0f/s achieved over %.0f s.\n", l.SynchronousCommit, options.BookingRate, l.BookingRate, l.Seconds)
 	for _, rebill := range l.Rebills {
-		seconds := rebill.EndSeconds - rebill.StartSeconds
-		fmt.Fprintf(output, "Rebill: %d rows in %.1f s (%.0f/s); bookings meanwhile %.0f/s, worst second %.0f.\n",
-			rebill.RowCount, seconds, float64(rebill.RowCount)/seconds, rebill.BookingRate, rebill.LowestBookingRate)
+		fmt.Fprintf(output, "The %s took %.1f s; bookings meanwhile %.0f/s, worst second %.0f.\n",
+			rebill.formatName(), rebill.EndSeconds-rebill.StartSeconds, rebill.BookingRate, rebill.LowestBookingRate)
 	}
 	if l.ContendedShare > 0 {
 		fmt.Fprintf(output, "In a rebill's second half %.2f%% of the bookings wait for its row locks.\n", 100*l.ContendedShare)
+	}
+	for _, system := range l.Systems {
+		if system.UnavailableSeconds > 0 {
+			fmt.Fprintf(output, "On %s the job's probe query was refused or blocked for %.1f s.\n", system.Name, system.UnavailableSeconds)
+		}
 	}
 	if l.Kill != nil {
 		fmt.Fprintf(output, "Killed %s at %.1f s; lag stayed under %s from %.1f s after that.\n", l.Kill.Node, l.Kill.Seconds, lagBound, l.Kill.RecoverySeconds)
@@ -136,7 +158,7 @@ func (l *LoadResult) writeReads(table io.Writer) {
 func (r Resources) write(table io.Writer) {
 	// A node's Go process and its PostgreSQL server share a row.
 	var names []string
-	rows := map[string][2]string{}
+	rows, writeRates := map[string][2]string{}, map[string]float64{}
 	for _, process := range r.Processes {
 		name, cells := process.Name, fmt.Sprintf("%.2f\t%d", process.Cores, process.MemoryBytes>>20)
 		if process.Kind == ProcessReplication {
@@ -152,10 +174,11 @@ func (r Resources) write(table io.Writer) {
 			row[1] = cells
 		}
 		rows[name] = row
+		writeRates[name] += process.WriteRate
 	}
-	fmt.Fprintln(table, "\nResources\tGo cores\tpeak MiB\tPostgreSQL cores\tMiB")
+	fmt.Fprintln(table, "\nResources\tGo cores\tpeak MiB\tPostgreSQL cores\tMiB\tdisk writes MB/s")
 	for _, name := range names {
-		fmt.Fprintf(table, "%s\t%s\t%s\n", name, rows[name][0], rows[name][1])
+		fmt.Fprintf(table, "%s\t%s\t%s\t%.1f\n", name, rows[name][0], rows[name][1], writeRates[name]/1e6)
 	}
-	fmt.Fprintf(table, "This machine: %.1f cores busy; the run's files peaked at %.1f GB.\n", r.MachineCores, float64(r.PeakDiskBytes)/1e9)
+	fmt.Fprintf(table, "This machine: %.1f cores busy, %.0f MB/s written; the run's files peaked at %.1f GB.\n", r.MachineCores, r.MachineWriteRate/1e6, float64(r.PeakDiskBytes)/1e9)
 }

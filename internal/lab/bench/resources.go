@@ -27,11 +27,14 @@ const (
 	ticksPerSecond = 100
 )
 
-// processGroup accumulates the CPU time of processes that may exit and be replaced.
+// usageCounters are the cumulative use of a process, of a server or of the machine.
+type usageCounters struct{ cpuSeconds, writtenBytes float64 }
+
+// processGroup accumulates the counters of processes that may exit and be replaced.
 type processGroup struct {
 	ProcessUsage
-	// cpuSeconds maps a process to its cumulative CPU time at the first and at the latest sample.
-	cpuSeconds map[int][2]float64
+	// counters maps a process to its counters at the first and at the latest sample.
+	counters map[int][2]usageCounters
 }
 
 // resourceMonitor samples the processes of a run.
@@ -56,37 +59,41 @@ const (
 func (r *run) monitorResources(ctx context.Context) Resources {
 	m := &resourceMonitor{deployment: r.deployment, primary: &session{dsn: r.writerDSN}}
 	defer m.primary.close()
-	startTime, startMachineSeconds := time.Now(), readMachineCPUSeconds()
+	startTime, machineStart := time.Now(), readMachineCounters()
 	m.sample(r.ctx, firstSample)
 	for notify.Sleep(ctx, resourceInterval) {
 		m.sample(r.ctx, laterSample)
 	}
-	seconds, machineSeconds := time.Since(startTime).Seconds(), readMachineCPUSeconds()-startMachineSeconds
+	seconds, machineEnd := time.Since(startTime).Seconds(), readMachineCounters()
 	m.sample(r.ctx, laterSample)
 	m.sample(r.ctx, memorySample)
 
-	resources := Resources{MachineCores: machineSeconds / seconds, PeakDiskBytes: m.peakDiskBytes}
+	resources := Resources{
+		MachineCores: (machineEnd.cpuSeconds - machineStart.cpuSeconds) / seconds, MachineWriteRate: (machineEnd.writtenBytes - machineStart.writtenBytes) / seconds,
+		PeakDiskBytes: m.peakDiskBytes,
+	}
 	for _, group := range m.groups {
-		for _, samples := range group.cpuSeconds {
-			group.Cores += (samples[1] - samples[0]) / seconds
+		for _, samples := range group.counters {
+			group.Cores += (samples[1].cpuSeconds - samples[0].cpuSeconds) / seconds
+			group.WriteRate += (samples[1].writtenBytes - samples[0].writtenBytes) / seconds
 		}
 		resources.Processes = append(resources.Processes, group.ProcessUsage)
 	}
 	return resources
 }
 
-func (m *resourceMonitor) record(name string, kind ProcessKind, pid int, cpuSeconds float64, memoryBytes uint64) {
+func (m *resourceMonitor) record(name string, kind ProcessKind, pid int, counters usageCounters, memoryBytes uint64) {
 	index := slices.IndexFunc(m.groups, func(group *processGroup) bool { return group.Name == name && group.Kind == kind })
 	if index < 0 {
 		index = len(m.groups)
-		m.groups = append(m.groups, &processGroup{ProcessUsage{Name: name, Kind: kind}, map[int][2]float64{}})
+		m.groups = append(m.groups, &processGroup{ProcessUsage{Name: name, Kind: kind}, map[int][2]usageCounters{}})
 	}
 	group := m.groups[index]
 	switch m.phase {
 	case firstSample:
-		group.cpuSeconds[pid] = [2]float64{cpuSeconds, cpuSeconds}
+		group.counters[pid] = [2]usageCounters{counters, counters}
 	case laterSample:
-		group.cpuSeconds[pid] = [2]float64{group.cpuSeconds[pid][0], cpuSeconds}
+		group.counters[pid] = [2]usageCounters{group.counters[pid][0], counters}
 	}
 	group.MemoryBytes = max(group.MemoryBytes, memoryBytes)
 }
@@ -102,7 +109,11 @@ func (m *resourceMonitor) sample(ctx context.Context, phase samplePhase) {
 	recordServer := func(name string, pid int) {
 		if postmaster, exists := table.processes[pid]; exists {
 			cpuSeconds, memoryBytes := table.measureServer(postmaster, phase == memorySample)
-			m.record(name, ProcessPostgres, pid, cpuSeconds, memoryBytes)
+			counters := usageCounters{cpuSeconds, readWrittenBytes(pid)}
+			for _, child := range table.children[pid] {
+				counters.writtenBytes += readWrittenBytes(child.PID)
+			}
+			m.record(name, ProcessPostgres, pid, counters, memoryBytes)
 		}
 	}
 	recordServer("primary", m.cluster.Primary.PID())
@@ -125,7 +136,7 @@ func (m *resourceMonitor) sample(ctx context.Context, phase samplePhase) {
 
 func (m *resourceMonitor) recordOwnProcess(name string, kind ProcessKind, pid int) {
 	if cpuSeconds, peakBytes, err := measureProcess(pid); err == nil {
-		m.record(name, kind, pid, cpuSeconds, peakBytes)
+		m.record(name, kind, pid, usageCounters{cpuSeconds, readWrittenBytes(pid)}, peakBytes)
 	}
 }
 
@@ -142,7 +153,7 @@ func (m *resourceMonitor) sampleReplicationBackends(ctx context.Context, table p
 				system = SystemSlipstream
 			}
 			if backend, exists := table.processes[pid]; exists {
-				m.record(system, ProcessReplication, pid, backend.CPUTime(), 0)
+				m.record(system, ProcessReplication, pid, usageCounters{cpuSeconds: backend.CPUTime()}, 0)
 			}
 			return nil
 		})
@@ -163,7 +174,7 @@ func (m *resourceMonitor) sampleMetrics(ctx context.Context) {
 				values[fields[0]], _ = strconv.ParseFloat(fields[1], 64)
 			}
 		}
-		m.record(name, ProcessGo, int(values["process_start_time_seconds"]), values["process_cpu_seconds_total"], uint64(values["process_resident_memory_bytes"]))
+		m.record(name, ProcessGo, int(values["process_start_time_seconds"]), usageCounters{cpuSeconds: values["process_cpu_seconds_total"]}, uint64(values["process_resident_memory_bytes"]))
 	}
 	for index, relay := range m.manifest.Relays {
 		sampleNode(fmt.Sprintf("relay-%d", index), relay.AdminURL)
@@ -222,14 +233,32 @@ func (t processTable) measureServer(postmaster procfs.ProcStat, includeMemory bo
 	return cpuSeconds, memoryBytes
 }
 
-func readMachineCPUSeconds() float64 {
-	filesystem, err := procfs.NewDefaultFS()
+// readWrittenBytes returns the size of the disk-backed pages that a process and its exited children have dirtied, or zero if it has exited.
+func readWrittenBytes(pid int) float64 {
+	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return 0
 	}
+	counters, _ := process.IO()
+	return float64(counters.WriteBytes)
+}
+
+func readMachineCounters() (counters usageCounters) {
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return counters
+	}
 	stat, _ := filesystem.Stat()
 	total := stat.CPUTotal
-	return total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ
+	counters.cpuSeconds = total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ
+	statistics, _ := os.ReadFile("/proc/vmstat")
+	for line := range strings.Lines(string(statistics)) {
+		if value, isFound := strings.CutPrefix(line, "pgpgout "); isFound {
+			kibibytes, _ := strconv.ParseFloat(strings.TrimSpace(value), 64)
+			counters.writtenBytes = 1024 * kibibytes
+		}
+	}
+	return counters
 }
 
 // measureDirectory returns the disk space of the files under path.

@@ -24,6 +24,8 @@ type Result struct {
 	// VerifiedTableCount tables had equal checksums on the primary and on each of VerifiedReplicaCount replicas.
 	VerifiedTableCount   int `json:"verified_tables"`
 	VerifiedReplicaCount int `json:"verified_replicas"`
+	// UnreplicatedTables maps the tables of a job that were not verified to the reason that replicas give.
+	UnreplicatedTables map[string]string `json:"unreplicated_tables,omitempty"`
 	// Failures lists the wrong answers, and the replicas that seeded again or did not catch up. A run with any has failed.
 	Failures []string `json:"failures"`
 }
@@ -65,8 +67,10 @@ type Point struct {
 	Value   float64 `json:"value"`
 }
 
-// RebillResult describes one round of rebills and the bookings during it.
+// RebillResult describes one round of rebills, or a job, and the bookings during it.
 type RebillResult struct {
+	// Job is empty for a round of rebills. A job has no RowCount.
+	Job          string  `json:"job,omitempty"`
 	StartSeconds float64 `json:"start_seconds"`
 	EndSeconds   float64 `json:"end_seconds"`
 	RowCount     int64   `json:"rows"`
@@ -90,8 +94,17 @@ type SystemResult struct {
 	// Reads is keyed by the kind of query.
 	Reads    map[string]ReadResult `json:"reads"`
 	Replicas []ReplicaResult       `json:"replicas"`
+	// UnavailableSeconds is the longest total time in which a replica refused or blocked the probe query of a job.
+	UnavailableSeconds float64 `json:"unavailable_seconds,omitempty"`
 	// LagTimeline is the largest lag of any replica, in milliseconds, by commit time.
 	LagTimeline []Point `json:"lag_timeline"`
+}
+
+func (s SystemResult) countFailedReads() (count int) {
+	for _, reads := range s.Reads {
+		count += reads.ErrorCount
+	}
+	return count
 }
 
 // ReadResult describes one kind of query. Latency covers the answered ones.
@@ -118,10 +131,11 @@ type ReplicaResult struct {
 
 // Resources is the use of the machine during the measured time.
 type Resources struct {
-	// MachineCores includes programs that are not part of the run.
-	MachineCores  float64        `json:"machine_cores"`
-	PeakDiskBytes int64          `json:"peak_disk_bytes"`
-	Processes     []ProcessUsage `json:"processes"`
+	// MachineCores and MachineWriteRate, in bytes per second, include programs that are not part of the run.
+	MachineWriteRate float64        `json:"machine_write_bytes_per_second"`
+	MachineCores     float64        `json:"machine_cores"`
+	PeakDiskBytes    int64          `json:"peak_disk_bytes"`
+	Processes        []ProcessUsage `json:"processes"`
 }
 
 // ProcessKind classifies a ProcessUsage.
@@ -144,6 +158,8 @@ type ProcessUsage struct {
 	Name  string      `json:"name"`
 	Kind  ProcessKind `json:"kind"`
 	Cores float64     `json:"cores"`
+	// WriteRate is the bytes per second that the processes cause to be written to a disk.
+	WriteRate float64 `json:"write_bytes_per_second"`
 	// MemoryBytes is the peak resident size of a Go process, and the final proportional set size of a server.
 	MemoryBytes uint64 `json:"memory_bytes"`
 }

@@ -13,7 +13,8 @@ const maxTimelinePoints = 600
 // summarize turns the samples of a finished load into the run's result. The probes stopped at finishOffset.
 func (l *loadRun) summarize(finishOffset time.Duration) {
 	load := &l.load
-	firstIndex, endIndex := int(l.measured.start/markerInterval), min(int(l.measured.end/markerInterval)+1, len(l.commitTimes))
+	// Every marker after the warm-up counts, so each refusal under load is part of the lag.
+	firstIndex, endIndex := int(l.measured.start/markerInterval), len(l.commitTimes)
 	load.Seconds, load.SynchronousCommit, load.BookingRates = l.toSeconds(l.measured.end), "off", l.bookingRates
 	load.MarkerCommit = summarizeDurations(l.commitTimes[firstIndex:endIndex])
 	if l.options.RebillContention && l.options.RebillCount > 0 {
@@ -48,6 +49,9 @@ func (l *loadRun) summarize(finishOffset time.Duration) {
 		}
 		system := &load.Systems[slices.IndexFunc(load.Systems, func(system SystemResult) bool { return system.Name == target.system })]
 		system.Replicas = append(system.Replicas, replica)
+		if l.availability != nil {
+			system.UnavailableSeconds = max(system.UnavailableSeconds, l.availability[index].unavailable.Seconds())
+		}
 		lagsBySystem[target.system] = append(lagsBySystem[target.system], lags)
 	}
 	for index := range load.Systems {
@@ -103,6 +107,9 @@ func (l *loadRun) addLoadFigures() {
 		l.addFigure(prefix+"_p50_ms", system.Lag.P50)
 		l.addFigure(prefix+"_p99_ms", system.Lag.P99)
 		l.addFigure(prefix+"_max_ms", system.Lag.Max)
+		if l.availability != nil {
+			l.addFigure(prefix+"_unavailable_s", system.UnavailableSeconds)
+		}
 		if system.Name != SystemSlipstream {
 			continue
 		}
@@ -113,16 +120,26 @@ func (l *loadRun) addLoadFigures() {
 			watchdogResolutions += replica.WatchdogResolutions
 		}
 		l.addFigure("longest_refusal_s", longestRefusal)
+		l.addFigure("failed_reads", float64(system.countFailedReads()))
 		l.addFigure("watchdog_resolutions", float64(watchdogResolutions))
 	}
 	if load.Kill != nil {
 		l.addFigure("recovery_s", load.Kill.RecoverySeconds)
 	}
 	var peakBytes uint64
+	var replicaUsage ProcessUsage
 	for _, process := range load.Resources.Processes {
+		if slices.ContainsFunc(l.targets, func(target target) bool { return target.name == process.Name && target.system == SystemSlipstream }) {
+			replicaUsage.Cores += process.Cores / float64(l.options.ReplicaCount)
+			replicaUsage.WriteRate += process.WriteRate / float64(l.options.ReplicaCount)
+		}
 		if process.Kind == ProcessGo {
 			peakBytes = max(peakBytes, process.MemoryBytes)
 		}
+	}
+	if l.cluster != nil && l.options.ReplicaCount > 0 {
+		l.addFigure("replica_cores", replicaUsage.Cores)
+		l.addFigure("replica_write_mb_per_s", replicaUsage.WriteRate/1e6)
 	}
 	if peakBytes > 0 {
 		l.addFigure("go_peak_mib", float64(peakBytes)/(1<<20))

@@ -7,21 +7,25 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
+	"slipstream/internal/admin"
 	"slipstream/internal/lab/checksum"
+	"slipstream/internal/notify"
+	"slipstream/internal/schema"
 )
 
-// verifyReplicas compares every freight table of every target with the primary's. The load has stopped.
+// verifyReplicas compares the tables of every target with the primary's. The load has stopped.
 func (r *run) verifyReplicas() error {
 	r.logger.Info("comparing checksums")
 	marker, err := r.writeMarker(r.ctx)
 	if err != nil {
 		return err
 	}
-	tables, err := listFreightTables(r.ctx, r.writerDSN)
+	tables, err := r.listVerifiedTables(marker)
 	if err != nil {
 		return err
 	}
@@ -59,14 +63,45 @@ func (r *run) verifyReplicas() error {
 	return nil
 }
 
-func listFreightTables(ctx context.Context, dsn string) ([]string, error) {
-	conn, err := checksum.Connect(ctx, dsn)
+// listVerifiedTables returns the freight tables and, after a job, all others that no replica reports as not replicated.
+func (r *run) listVerifiedTables(marker int64) ([]string, error) {
+	conn, err := checksum.Connect(r.ctx, r.writerDSN)
 	if err != nil {
 		return nil, err
 	}
-	defer conn.Close(ctx)
-	tables, err := checksum.ListTables(ctx, conn)
-	return slices.DeleteFunc(tables, func(table string) bool { return !strings.HasPrefix(table, "freight.") }), err
+	defer conn.Close(r.ctx)
+	if r.options.Job != nil {
+		r.waitForTableCopies(marker)
+	}
+	tables, err := checksum.ListTables(r.ctx, conn)
+	return slices.DeleteFunc(tables, func(table string) bool {
+		_, isUnreplicated := r.result.UnreplicatedTables[strings.ReplaceAll(table, `"`, "")]
+		return !strings.HasPrefix(table, "freight.") && (r.options.Job == nil || isUnreplicated)
+	}), err
+}
+
+// waitForTableCopies also records the tables that are not replicated. After its timeout the comparison reports the cause.
+func (r *run) waitForTableCopies(marker int64) {
+	// A replica updates the tables in its status once a second.
+	const statusDelay = 1500 * time.Millisecond
+	r.result.UnreplicatedTables = map[string]string{}
+	targets := r.targets[:r.options.ReplicaCount]
+	if slices.ContainsFunc(targets, func(target target) bool { return waitForMarker(r.ctx, target, marker, r.options.CatchUpTimeout) != nil }) {
+		return
+	}
+	notify.Sleep(r.ctx, statusDelay)
+	for _, target := range targets {
+		_ = retryUntilSuccess(r.ctx, reconnectInterval, r.options.CatchUpTimeout, func(ctx context.Context) error {
+			status, err := admin.GetStatus[admin.ReplicaStatus](ctx, target.adminURL)
+			for _, table := range status.UnavailableTables {
+				if table.State != string(schema.TableUnreplicated) {
+					return errors.New(table.Reason)
+				}
+				r.result.UnreplicatedTables[table.Name] = table.Reason
+			}
+			return err
+		})
+	}
 }
 
 // computeChecksums repeats a read that the server refuses, as a standby does for a conflict with recovery.

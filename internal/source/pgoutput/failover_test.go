@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"slipstream/internal/change"
-	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
 )
 
@@ -19,11 +18,7 @@ func (h *harness) startStandby() *pgtest.Server {
 	standby := pgtest.StartPrimary(h.T, settings)
 	standby.Kill()
 	h.requireNoError(os.RemoveAll(standby.DataDirectory()))
-	output, err := standby.NewCommand(h.Context(), "pg_basebackup", "--dbname", h.server.TCPDSN(), "--pgdata", postgres.ChildDirectory+"/data",
-		"--checkpoint=fast", "--no-sync", "--write-recovery-conf", "--create-slot", "--slot=standby").CombinedOutput()
-	if err != nil {
-		h.Fatalf("pg_basebackup: %v\n%s", err, output)
-	}
+	h.requireNoError(standby.InitializeStandby(h.Context(), h.server.TCPDSN(), "", "--no-sync", "--create-slot", "--slot=standby"))
 	h.requireNoError(standby.Start(h.Context()))
 	return standby
 }
