@@ -3,6 +3,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,16 @@ func Connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
 }
 
 func connectConfig(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, error) {
+	// A startup parameter would hide the server's own value, which slipstream.read_server_settings reads.
+	config = config.Copy()
+	var statements string
+	for name, value := range sessionSettings {
+		delete(config.RuntimeParams, name)
+		statements += fmt.Sprintf("SET %s = '%s';", name, value)
+	}
+	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		return cmp.Or(conn.Exec(ctx, statements).Close(), validateSession(ctx, conn))
+	}
 	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the primary: %w", err)
