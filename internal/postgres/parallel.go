@@ -13,7 +13,7 @@ type ParallelWorkerFinder struct {
 // FindParallelWorkers returns the process ID of each worker's leader, by the worker's process ID.
 func (f *ParallelWorkerFinder) FindParallelWorkers() map[int]int {
 	leaders, workers := map[int]int{}, map[int]int{}
-	for _, pid := range f.Server.ListRunningProcesses()[1:] {
+	for _, pid := range listChildren(f.Server.PID()) {
 		leader, isKnown := f.leaders[pid]
 		if !isKnown {
 			commandLine := readCommandLine(pid)

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -22,14 +23,16 @@ import (
 const (
 	// shutdownTimeout bounds a fast shutdown. After it the server is killed, and recovers at its next start.
 	shutdownTimeout = 20 * time.Second
-	pollInterval    = 20 * time.Millisecond
-	maximumLogBytes = 16 << 20
+	// exitStatusTimeout bounds the wait for the exit status of a killed postmaster, which a tracer can withhold.
+	exitStatusTimeout = time.Second
+	pollInterval      = 20 * time.Millisecond
+	maximumLogBytes   = 16 << 20
 )
 
 // Start starts the server and waits until it accepts connections. It first ends any server that
 // an earlier parent left on the directory. The server shuts down when this process exits.
 func (s *Server) Start(ctx context.Context) error {
-	s.Stop()
+	s.Shutdown(ctx)
 	_, lockFileErr := os.Stat(filepath.Join(s.DataDirectory(), "postmaster.pid"))
 	wasKilled := lockFileErr == nil
 	if err := s.prepareFiles(); err != nil {
@@ -49,12 +52,13 @@ func (s *Server) Start(ctx context.Context) error {
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr.Pdeathsig = syscall.SIGINT
 	exited := make(chan struct{})
+	markExited := sync.OnceFunc(func() { close(exited) })
 	// The log has the reason for an exit.
-	if err := subprocess.Start(command, func(error) { close(exited) }); err != nil {
+	if err := subprocess.Start(command, func(error) { markExited() }); err != nil {
 		return fmt.Errorf("start PostgreSQL: %w", err)
 	}
 	s.mutex.Lock()
-	s.process, s.exited = command.Process, exited
+	s.process, s.exited, s.markExited = command.Process, exited, markExited
 	s.mutex.Unlock()
 
 	if wasKilled {
@@ -136,8 +140,11 @@ func (s *Server) Exited() <-chan struct{} {
 
 // Stop requests a fast shutdown and waits for every process of the server to exit. It kills
 // them if that takes longer than shutdownTimeout.
-func (s *Server) Stop() {
-	for deadline := time.Now().Add(shutdownTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+func (s *Server) Stop() { s.Shutdown(context.Background()) }
+
+// Shutdown is Stop, but also kills the processes when ctx ends.
+func (s *Server) Shutdown(ctx context.Context) {
+	for deadline := time.Now().Add(shutdownTimeout); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(pollInterval) {
 		postmaster, children := s.FindProcesses()
 		if postmaster == 0 {
 			break
@@ -156,12 +163,16 @@ func (s *Server) Kill() {
 	killedPostmaster, children := s.FindProcesses()
 	signalProcesses(children, syscall.SIGSTOP)
 	s.mutex.Lock()
-	process, exited := s.process, s.exited
+	process, exited, markExited := s.process, s.exited, s.markExited
 	s.mutex.Unlock()
 	if process != nil {
 		_ = process.Kill() // Fails if it has exited.
+		defer markExited()
 	}
-	<-exited
+	select {
+	case <-exited:
+	case <-time.After(exitStatusTimeout):
+	}
 	for {
 		postmaster, processes := s.FindProcesses()
 		if postmaster != 0 {
@@ -228,12 +239,21 @@ func signalProcesses(pids []int, signal syscall.Signal) {
 	}
 }
 
-// ListRunningProcesses returns the process ids of the postmaster that Start started and of its
-// children. Unlike FindProcesses, its cost does not grow with the other processes of the machine.
+// ListRunningProcesses returns the process ids of the postmaster that Start started, of its children, and of the
+// programs of RunProgram. Unlike FindProcesses, its cost does not grow with the other processes of the machine.
 func (s *Server) ListRunningProcesses() []int {
-	postmaster := s.PID()
-	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", postmaster))
-	pids := []int{postmaster}
+	select {
+	case <-s.Exited():
+		return s.listProgramProcesses()
+	default:
+		postmaster := s.PID()
+		return slices.Concat([]int{postmaster}, listChildren(postmaster), s.listProgramProcesses())
+	}
+}
+
+// listChildren requires a process with one thread.
+func listChildren(parent int) (pids []int) {
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", parent))
 	for field := range strings.FieldsSeq(string(content)) {
 		if pid, err := strconv.Atoi(field); err == nil {
 			pids = append(pids, pid)

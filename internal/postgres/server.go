@@ -53,10 +53,14 @@ type Server struct {
 	credential *syscall.Credential // nil unless this process runs as root
 	// clusterName appears in the title of each of the server's processes and identifies them.
 	clusterName string
+	// programs has the process ids of RunProgram as its keys.
+	programs sync.Map
 
 	mutex   sync.Mutex
 	process *os.Process
 	exited  chan struct{}
+	// markExited closes exited, and is idempotent.
+	markExited func()
 }
 
 // Open creates the server's directory if necessary. The caller must be its only user.
@@ -204,7 +208,7 @@ func (s *Server) Initialize(ctx context.Context) error {
 		"--pgdata", ChildDirectory + "/" + name, "--username", s.config.Superuser,
 		"--auth", "trust", "--encoding", "UTF8", "--locale", "C", "--no-sync",
 	}, s.config.InitdbArguments...)
-	if output, err := s.NewCommand(ctx, "initdb", arguments...).CombinedOutput(); err != nil {
+	if output, err := s.RunProgram(ctx, "initdb", arguments...); err != nil {
 		return fmt.Errorf("initdb in %s: %w: %s", s.config.Directory, err, getLastLines(output))
 	}
 	return os.Rename(staging, s.DataDirectory())
@@ -212,7 +216,7 @@ func (s *Server) Initialize(ctx context.Context) error {
 
 // Sync flushes the whole data directory to disk.
 func (s *Server) Sync(ctx context.Context) error {
-	if output, err := s.NewCommand(ctx, "initdb", "--sync-only", "--pgdata", ChildDirectory+"/data").CombinedOutput(); err != nil {
+	if output, err := s.RunProgram(ctx, "initdb", "--sync-only", "--pgdata", ChildDirectory+"/data"); err != nil {
 		return fmt.Errorf("sync %s: %w: %s", s.DataDirectory(), err, getLastLines(output))
 	}
 	return s.directory.Sync()

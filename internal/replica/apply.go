@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/schema"
 	"slipstream/internal/store"
 	"slipstream/internal/store/fillfactor"
+	"slipstream/internal/watchdog"
 )
 
 const (
@@ -40,20 +41,13 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 		return err
 	}
 	defer applyStore.Close()
-	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.fileGuard.CheckRelations(ctx, conn) }); err != nil {
-		return err
+	if err := watchdog.GuardStep(ctx, s.newWatchdogConfig(), "set up the store", func(ctx context.Context) error { return s.setUpStore(ctx, database) }); err != nil {
+		if errors.Is(err, watchdog.ErrStalled) && !errors.Is(err, watchdog.ErrHung) {
+			s.handover.Close() // Only its prepared work holds locks at this time.
+		}
+		return setUpError{err}
 	}
-	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.MigrateStore(ctx, conn) }); errors.Is(err, schema.ErrNewerStore) {
-		return fmt.Errorf("%w: %w", errConfiguration, err)
-	} else if err != nil {
-		return err
-	}
-	if err := s.resolveOversizedEntry(ctx, database); err != nil {
-		return err
-	}
-	if err := s.openDatabase(ctx, database); err != nil {
-		return err
-	}
+	s.setUpFailureCount = 0
 
 	relayConfig := s.newRelayConfig()
 	relayConfig.OnFresh = s.publisher.ConfirmFresh
@@ -78,25 +72,14 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 		return err
 	})
 	group.Go(func() error { return cpu.run(ctx) })
-	group.Go(func() error {
-		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.flushCommits(ctx, conn, engine, subscription, &flushes) })
-	})
-	group.Go(func() error {
-		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) })
-	})
-	group.Go(func() error {
-		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return applyStore.GetInsertObserver().AdjustLoadFillfactor(ctx, conn) })
-	})
-	group.Go(func() error {
-		return s.useDatabase(ctx, database, func(conn *pgx.Conn) error {
-			return notify.RepeatPeriodically(ctx, sizeRecordPeriod, func() error {
-				if err := s.fileGuard.RecordSizes(ctx, conn); err != nil {
-					return err
-				}
-				return s.fileGuard.ScrubPages(ctx, conn)
-			})
-		})
-	})
+	for description, task := range map[string]func(*pgx.Conn) error{
+		"flush commits":                           func(conn *pgx.Conn) error { return s.flushCommits(ctx, conn, engine, subscription, &flushes) },
+		"inspect the store":                       func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) },
+		"check the store's files":                 func(conn *pgx.Conn) error { return s.checkFiles(ctx, conn) },
+		"adjust the fillfactors of loaded tables": func(conn *pgx.Conn) error { return applyStore.GetInsertObserver().AdjustLoadFillfactor(ctx, conn) },
+	} {
+		group.Go(func() error { return s.runHousekeeping(ctx, database, description, task) })
+	}
 	group.Go(func() error { return s.runMaintenance(ctx) })
 	group.Go(func() error { return (&tableCopier{node: s.node, engine: engine, database: database}).run(ctx) })
 	return group.Wait()
@@ -124,6 +107,27 @@ func (s *supervisor) recoverStore(ctx context.Context, database string) (*store.
 		s.server.Kill()
 	}
 	return nil, start, err
+}
+
+// setUpError is a failure of setUpStore. Unlike one of apply, it is no evidence of wrong rows.
+type setUpError struct{ error }
+
+func (e setUpError) Unwrap() error { return e.error }
+
+// setUpStore does what has to follow recovery and precede apply.
+func (s *supervisor) setUpStore(ctx context.Context, database string) error {
+	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.fileGuard.CheckRelations(ctx, conn) }); err != nil {
+		return err
+	}
+	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.MigrateStore(ctx, conn) }); errors.Is(err, schema.ErrNewerStore) {
+		return fmt.Errorf("%w: %w", errConfiguration, err)
+	} else if err != nil {
+		return err
+	}
+	if err := s.resolveOversizedEntry(ctx, database); err != nil {
+		return err
+	}
+	return s.openDatabase(ctx, database)
 }
 
 // openDatabase applies the node's configuration to a newly started store, and admits clients to it.
@@ -186,7 +190,19 @@ func (n *node) inspectStore(ctx context.Context, conn *pgx.Conn) error {
 		if err := fillfactor.AdaptTables(ctx, conn); err != nil {
 			return err
 		}
+		if err := fillfactor.DisableTruncation(ctx, conn); err != nil {
+			return err
+		}
 		return n.listUnavailableTables(ctx, conn)
+	})
+}
+
+func (n *node) checkFiles(ctx context.Context, conn *pgx.Conn) error {
+	return notify.RepeatPeriodically(ctx, sizeRecordPeriod, func() error {
+		if err := n.fileGuard.RecordSizes(ctx, conn); err != nil {
+			return err
+		}
+		return n.fileGuard.ScrubPages(ctx, conn)
 	})
 }
 

@@ -20,7 +20,7 @@ func TestLoadedTableHasRoomUntilItGrows(t *testing.T) {
 		t.Helper()
 		pgtest.WaitUntil(t, "the tables with room are "+expected, func() bool {
 			return expected == pgtest.QueryValue[string](t, store, `
-				SELECT coalesce(string_agg(relname, ',' ORDER BY relname), '') FROM pg_class WHERE reloptions = '{fillfactor=48}'`)
+				SELECT coalesce(string_agg(relname, ',' ORDER BY relname), '') FROM pg_class WHERE reloptions @> '{fillfactor=48}'`)
 		})
 	}
 	c.ExecPrimary(t, "INSERT INTO small SELECT generate_series(1, 300)")
@@ -37,4 +37,25 @@ func TestLoadedTableHasRoomUntilItGrows(t *testing.T) {
 	}
 	waitForRoom("loaded; table")
 	c.CompareTables(t)
+}
+
+func TestVacuumOfTheStoreTruncatesNoTable(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{StoreSettings: map[string]string{"autovacuum": "off"}, Fixture: `
+		CREATE TABLE item (id int PRIMARY KEY, note text);
+		INSERT INTO item SELECT generate_series(1, 1000), (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 100) n)`})
+	c.ExecPrimary(t, "DELETE FROM item")
+	c.WaitUntilCaughtUp(t)
+	store := c.ConnectStore(t, 0)
+	const relations = " FROM pg_class WHERE oid IN ('public.item'::regclass, (SELECT reltoastrelid FROM pg_class WHERE oid = 'public.item'::regclass))"
+	pgtest.WaitUntil(t, "truncation is disabled", func() bool {
+		return pgtest.QueryValue[bool](t, store, "SELECT bool_and(reloptions IS NOT NULL OR current_setting('vacuum_truncate', true) IS NOT NULL)"+relations)
+	})
+	pgtest.WaitUntil(t, "VACUUM has removed the rows", func() bool {
+		pgtest.Exec(t, store, "VACUUM public.item")
+		return pgtest.QueryValue[bool](t, store, "SELECT bool_and(reltuples = 0 AND relallvisible = relpages)"+relations)
+	})
+	if size := pgtest.QueryValue[int64](t, store, "SELECT min(pg_relation_size(oid))"+relations); size == 0 {
+		t.Error("VACUUM has truncated the table or its TOAST table")
+	}
 }

@@ -121,7 +121,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := n.openStore(); err != nil {
 		return err
 	}
-	defer n.server.Close()
+	defer n.closeStore(ctx)
 	n.publisher = snapshot.NewPublisher(snapshot.Config{Connect: n.connectExporter, RequestHeartbeat: n.requestHeartbeat, Logger: n.logger})
 	n.withdraw(admin.ReplicaStarting, "the store is starting")
 

@@ -49,6 +49,9 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		"log_min_messages": "log", "log_min_error_statement": "panic", "log_checkpoints": "off",
 	})
 	installation.EnableWALCompression(settings)
+	if installation.MajorVersion >= 18 {
+		settings["vacuum_truncate"] = "off" // See fillfactor.DisableTruncation.
+	}
 	for name, value := range config.StoreSettings {
 		name = strings.ToLower(name)
 		if _, isRequired := required[name]; isRequired || name == "port" || name == "unix_socket_directories" {

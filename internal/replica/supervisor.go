@@ -25,6 +25,8 @@ const (
 	maxRetryDelay = 2 * time.Second
 	// maxHandoversWithoutProgress is the number of attempts in a row without a durable commit after which prepared work is given up.
 	maxHandoversWithoutProgress = 4
+	// maxSetUpAttempts is the number of consecutive failures of setUpStore from which an error counts as permanent.
+	maxSetUpAttempts = 3
 	// minFreeBytes is the free space below which a failure of the store counts as a full disk.
 	minFreeBytes = 64 << 20
 )
@@ -32,7 +34,7 @@ const (
 var (
 	errUnseeded    = errors.New("the store is empty")
 	errStoreExited = errors.New("the store's server exited")
-	// errConfiguration marks a failure that no retry can mend.
+	// errConfiguration marks a failure that no retry can resolve.
 	errConfiguration = errors.New("invalid configuration")
 )
 
@@ -46,6 +48,8 @@ type supervisor struct {
 	// handover has the open transactions whose prepared work the next run of apply continues.
 	handover  *apply.Handover
 	oversized oversizedEntryState
+	// setUpFailureCount counts the consecutive failures of setUpStore.
+	setUpFailureCount int
 	// recoveryTimeout doubles whenever it expires, so that a slow disk cannot prevent recovery for good.
 	recoveryTimeout time.Duration
 	// history and reportedPosition are the latest that this process has reported as durable.
@@ -62,7 +66,7 @@ func (n *node) supervise(ctx context.Context) error {
 	var backoff retryBackoff
 	for attemptsWithoutProgress := 0; ; {
 		startTime, startPosition := time.Now(), s.reportedPosition
-		err := s.runOnce(ctx)
+		err := s.runGuarded(ctx, s.runOnce)
 		if ctx.Err() != nil {
 			return nil
 		} else if errors.Is(err, errConfiguration) {
@@ -118,13 +122,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.runWhileStoreRuns(ctx, func(ctx context.Context) error {
-		err := s.runApply(ctx, state.Database)
-		if errors.Is(err, watchdog.ErrHung) {
-			s.server.Kill()
-		}
-		return err
-	})
+	return s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.runApply(ctx, state.Database) })
 }
 
 func (s *supervisor) handleFailure(err error) {
@@ -138,7 +136,7 @@ func (s *supervisor) handleFailure(err error) {
 		s.withdraw(admin.ReplicaFailed, err.Error())
 	case isOversized:
 		s.recordOversizedEntry(oversized, err)
-	case errors.Is(err, errUnseeded), errors.Is(err, change.ErrGap), errors.Is(err, change.ErrHistory), errors.Is(err, schema.ErrReseed), store.IsPermanent(err):
+	case errors.Is(err, errUnseeded), errors.Is(err, change.ErrGap), errors.Is(err, change.ErrHistory), errors.Is(err, schema.ErrReseed), s.countPermanentFailure(err):
 		s.logger.Warn("the replica has to seed", "reason", err)
 		s.seedCause = err
 		s.withdraw(admin.ReplicaSeeding, err.Error())
@@ -149,6 +147,15 @@ func (s *supervisor) handleFailure(err error) {
 		s.logger.Error("apply stopped; resuming from the stored position", "error", err)
 		s.setPhase(admin.ReplicaStarting, err.Error())
 	}
+}
+
+// countPermanentFailure reports whether only a seed resolves err. A failure of setUpStore has to recur first.
+func (s *supervisor) countPermanentFailure(err error) bool {
+	if !store.IsPermanent(err) || store.IsDamaged(err) || !errors.As(err, &setUpError{}) {
+		return store.IsPermanent(err)
+	}
+	s.setUpFailureCount++
+	return s.setUpFailureCount >= maxSetUpAttempts
 }
 
 func (n *node) isDiskFull() bool {
@@ -187,14 +194,14 @@ func (n *node) runWhileStoreRuns(ctx context.Context, run func(context.Context) 
 	return err
 }
 
-// startStore starts a seeded store. It blames the data for a failure only if an empty store starts.
+// startStore starts a seeded store. It attributes a failure to the data only if an empty store starts.
 func (n *node) startStore(ctx context.Context) error {
 	n.withdraw(admin.ReplicaStarting, "the store is starting")
 	version, err := n.server.ReadDataVersion()
 	if expected := n.server.Installation().MajorVersion; err != nil || version != expected {
 		return fmt.Errorf("%w: its data directory is not of PostgreSQL %d", errUnseeded, expected)
 	}
-	n.server.Stop() // The server of a killed replica may still be shutting down.
+	n.server.Shutdown(ctx) // The server of a killed replica may still be shutting down.
 	if err := n.fileGuard.InspectFiles(ctx); err != nil {
 		return err
 	}

@@ -23,6 +23,12 @@ func IsDiskFull(err error) bool {
 		err != nil && strings.Contains(err.Error(), "No space left on device")
 }
 
+// IsDamaged reports whether err proves that the store's files are damaged, whichever statement caused it.
+func IsDamaged(err error) bool {
+	serverErr, isServerError := errors.AsType[*pgconn.PgError](err)
+	return errors.Is(err, ErrDamaged) || isServerError && (serverErr.Code == "XX001" || serverErr.Code == "XX002")
+}
+
 // IsPermanent reports whether repeating the committed work that caused err would fail again,
 // because the store's contents are not the primary's or are damaged.
 func IsPermanent(err error) bool {
@@ -33,6 +39,8 @@ func IsPermanent(err error) bool {
 	switch serverErr.Code[:2] {
 	case "08", "40", "53", "57": // Connection, rollback, resources, intervention.
 		return false
+	case "XX": // DDL that takes no lock on its table, such as GRANT, can meet housekeeping's change of the same catalog row.
+		return !strings.HasPrefix(serverErr.Message, "tuple concurrently ")
 	case "58": // An I/O error can pass, but a missing file does not return.
 		return serverErr.Code == "58P01"
 	}

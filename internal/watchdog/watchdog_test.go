@@ -8,7 +8,10 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"slipstream/internal/notify"
 )
 
 // idleStore has processes that sleep.
@@ -86,4 +89,21 @@ func TestOnlyWorkOfTheWaitingTaskIsProgress(t *testing.T) {
 		})
 	}
 	running.Wait()
+}
+
+func TestOnlyAStepHasToMakeProgress(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		config := Config{Inspector: idleStore{}, Counters: &Counters{}, Logger: slog.New(slog.DiscardHandler)}
+		sleepOneMinute := func(ctx context.Context) error {
+			notify.Sleep(ctx, time.Minute)
+			return ctx.Err()
+		}
+		if err := GuardProcesses(t.Context(), config, sleepOneMinute); err != nil {
+			t.Errorf("GuardProcesses() = %v; expected nil", err)
+		}
+		if err := GuardStep(t.Context(), config, "sleep", sleepOneMinute); !errors.Is(err, ErrStalled) {
+			t.Errorf("GuardStep() = %v; expected %v", err, ErrStalled)
+		}
+	})
 }

@@ -140,7 +140,7 @@ func (g *Guard) reportLosses(losses map[string]pageLoss, relations map[string]re
 
 // runProgram accepts any exit status: pg_waldump reports the end of the WAL as a failure.
 func (g *Guard) runProgram(ctx context.Context, program string, arguments ...string) (string, error) {
-	output, err := g.server.NewCommand(ctx, program, arguments...).CombinedOutput()
+	output, err := g.server.RunProgram(ctx, program, arguments...)
 	if exit, ok := errors.AsType[*exec.ExitError](err); err != nil && (!ok || !exit.Exited()) {
 		return "", fmt.Errorf("run %s: %w", program, err)
 	}

@@ -16,7 +16,9 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	return &fixture{t, pgtest.Start(t, nil).Open(t)}
+	conn := pgtest.Start(t, nil).Open(t)
+	pgtest.Exec(t, conn, "CREATE SCHEMA slipstream")
+	return &fixture{t, conn}
 }
 
 func (f *fixture) require(err error) {

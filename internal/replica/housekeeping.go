@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/errorlog"
+	"slipstream/internal/notify"
+	"slipstream/internal/store"
+)
+
+const housekeepingRetryDelay = 200 * time.Millisecond
+
+// runHousekeeping runs a task beside apply, on a new connection after each error. Such an error says nothing about
+// the store's rows: apply terminates a session that blocks it, and DDL can drop what a query has just listed.
+// So it returns only when ctx ends, the store is damaged or the disk is full.
+func (n *node) runHousekeeping(ctx context.Context, database, description string, task func(*pgx.Conn) error) error {
+	var failures errorlog.Limiter
+	for {
+		err := n.useDatabase(ctx, database, task)
+		if err == nil {
+			return nil
+		}
+		if err = fmt.Errorf("%s: %w", description, err); store.IsDamaged(err) || store.IsDiskFull(err) {
+			return err
+		}
+		if !notify.Sleep(ctx, housekeepingRetryDelay) {
+			return ctx.Err()
+		}
+		failures.Warn(n.logger, "a housekeeping task failed and starts again", err)
+	}
+}
