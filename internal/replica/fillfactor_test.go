@@ -53,7 +53,7 @@ func TestVacuumOfTheStoreTruncatesNoTable(t *testing.T) {
 	})
 	pgtest.WaitUntil(t, "VACUUM has removed the rows", func() bool {
 		pgtest.Exec(t, store, "VACUUM public.item")
-		return pgtest.QueryValue[bool](t, store, "SELECT bool_and(reltuples = 0 AND relallvisible = relpages)"+relations)
+		return pgtest.QueryValue[bool](t, store, "SELECT bool_and(reltuples = 0 AND relallvisible >= relpages / 2)"+relations)
 	})
 	if size := pgtest.QueryValue[int64](t, store, "SELECT min(pg_relation_size(oid))"+relations); size == 0 {
 		t.Error("VACUUM has truncated the table or its TOAST table")

@@ -39,7 +39,7 @@ func TestDefaultSettingsSurviveVacuumAndCrashes(t *testing.T) {
 	c.WaitUntilCaughtUp(t)
 	initialBytes := pgtest.QueryValue[int](t, store, "SELECT pg_relation_size('public.item')")
 	pgtest.WaitUntil(t, "VACUUM truncates the store's table", func() bool {
-		pgtest.Exec(t, store, "VACUUM public.item")
+		pgtest.Exec(t, store, "VACUUM (TRUNCATE) public.item")
 		return pgtest.QueryValue[int](t, store, "SELECT pg_relation_size('public.item')") < initialBytes
 	})
 	pgtest.Exec(t, store, "SELECT pg_switch_wal(); CHECKPOINT")
