@@ -93,15 +93,13 @@ func (r *reconciler) reconcileBuiltin(ctx context.Context, function *object) (is
 		return true, nil
 	}
 	function.setFailure("the primary has redefined this built-in or extension function, so calling it is denied")
-	// slipstream.check_expressions recognizes this list.
-	return true, r.exec(ctx, "UPDATE pg_proc SET proacl = ARRAY[makeaclitem(proowner, proowner, 'EXECUTE', true)] WHERE oid = %d", oid)
+	return true, r.exec(ctx, "SELECT slipstream.deny_function(%d)", oid)
 }
 
-// isRedefined reports whether reconcileBuiltin has denied calls of the extension's function.
-func (r *reconciler) isRedefined(ctx context.Context, function *object) (bool, error) {
-	if !function.Member {
+// isRedefined reports whether o is an extension's function whose calls are denied.
+func (r *reconciler) isRedefined(ctx context.Context, o *object) (bool, error) {
+	if o.Class != classFunction || !o.Member {
 		return false, nil
 	}
-	builtin, err := r.find(ctx, objectKey{Class: classBuiltin, OID: function.OID})
-	return builtin != nil && builtin.failure != "", err
+	return queryValue[bool](ctx, r.conn, "SELECT slipstream.is_function_denied($1)", o.storeOID)
 }

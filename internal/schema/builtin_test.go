@@ -76,7 +76,7 @@ func TestRedefinedBuiltinFunctions(t *testing.T) {
 		}
 		p.checkRefused("TABLE g", "the primary has redefined")
 		p.checkSameResult("SELECT concat(log(2.0, 8.0), similarity('a', 'a'), 'A'::citext = 'a')")
-		p.checkProblemCount(3)
+		p.checkProblemCount(4) // The three functions and pg_trgm.
 		p.seed(p.reader)
 	}
 }

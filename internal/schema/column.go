@@ -331,7 +331,7 @@ func (r *reconciler) reconcileDefaults(ctx context.Context, table *object, name 
 				return err
 			}
 		}
-		if column.Default == "" || table.Member {
+		if column.Default == "" {
 			continue
 		}
 		if _, err := r.attempt(ctx, func() error {

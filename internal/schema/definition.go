@@ -39,6 +39,9 @@ type definition struct {
 	// statements, or a function's or operator's argument list and RETURNS clause.
 	Parameters       string
 	ExtensionVersion string
+	// MemberOIDs, in ascending order, and MemberDigests (sql/extension_members.sql) list an extension's members.
+	MemberOIDs    []uint32
+	MemberDigests []string
 	// Expressions is the select list of all that an index or a partition key evaluates.
 	Expressions string
 	// Bound is a link's partition bound, or empty for plain inheritance.

@@ -97,54 +97,12 @@ func (r *reconciler) finishCreation(ctx context.Context, o *object) error {
 	return r.reconcilePrivileges(ctx, o, &definition{})
 }
 
-// adoptMember takes over an object that initdb or its extension has created on the store.
-func (r *reconciler) adoptMember(ctx context.Context, o *object, isFinal bool) (isAdopted bool, err error) {
-	if !o.Member {
-		return false, nil
-	}
-	var oid uint32
-	if o.Class == classFunction {
-		oid, err = queryValue[uint32](ctx, r.conn, "SELECT coalesce(to_regprocedure($1)::oid, 0)", o.Signature)
-	} else {
-		oid, err = r.findStoreOID(ctx, o)
-	}
-	if err != nil || oid == 0 && (isFinal || o.Schema == catalogSchemaOID && o.Class == classCollation) {
-		return false, err
-	} else if oid == 0 {
-		return false, unsupportedError("its extension is missing")
-	}
-	o.setStoreOID(oid)
-	if o.isTextSearch() {
-		return true, r.reconcileTextSearch(ctx, o)
-	}
-	if o.Class == classRelation {
-		if o.Kind == kindTable {
-			// The extension's script may have inserted rows. The primary's are copied instead.
-			if err := r.truncateTable(ctx, o); err != nil {
-				return false, err
-			}
-		}
-		if err := r.finishRelation(ctx, o); err != nil {
-			return false, err
-		}
-	}
-	return true, r.reconcilePrivileges(ctx, o, nil)
-}
-
-// isExtensionMember reports whether the store's object belongs to an extension, which alters and drops it.
-func (r *reconciler) isExtensionMember(ctx context.Context, o *object) (bool, error) {
-	if !o.Member {
-		return false, nil
-	}
-	return queryValue[bool](ctx, r.conn, `
-		SELECT EXISTS (SELECT FROM pg_depend WHERE deptype = 'e' AND (classid = $1::text::regclass AND objid = $2
-			OR classid = 'pg_type'::regclass AND objid = (SELECT reltype FROM pg_class WHERE oid = $2)))`,
-		systemCatalogs[o.Class].table, o.storeOID)
-}
-
 func (r *reconciler) setOwner(ctx context.Context, o *object) error {
 	if o.Class == classExtension {
 		return nil
+	}
+	if isRedefined, err := r.isRedefined(ctx, o); err != nil || isRedefined {
+		return err
 	}
 	owner, err := r.getRoleName(ctx, o.Owner)
 	if err != nil {
@@ -161,9 +119,6 @@ func (r *reconciler) alterIdentity(ctx context.Context, o *object) error {
 	if err := r.recordTypeRename(ctx, o); err != nil {
 		return err
 	}
-	if isMember, err := r.isExtensionMember(ctx, o); err != nil || isMember {
-		return err
-	}
 	if err := checkSystemSchemaMove(o); err != nil {
 		return err
 	}
@@ -172,7 +127,7 @@ func (r *reconciler) alterIdentity(ctx context.Context, o *object) error {
 		return err
 	}
 	if o.Name != o.previous.Name {
-		if err := r.execOn(ctx, "ALTER", o, "RENAME TO "+quoteIdentifier(o.Name)); err != nil {
+		if err := r.renameObject(ctx, o); err != nil {
 			return err
 		}
 	}
@@ -189,6 +144,17 @@ func (r *reconciler) alterIdentity(ctx context.Context, o *object) error {
 		return r.setOwner(ctx, o)
 	}
 	return nil
+}
+
+// renameObject gives the store's object o's name, unless an extension's script has done so.
+func (r *reconciler) renameObject(ctx context.Context, o *object) error {
+	system := systemCatalogs[o.Class]
+	isRenamed, err := queryValue[bool](ctx, r.conn,
+		fmt.Sprintf("SELECT EXISTS (SELECT FROM %s WHERE oid = $1 AND %s = $2)", system.table, system.nameColumn), o.storeOID, o.Name)
+	if err != nil || isRenamed {
+		return err
+	}
+	return r.execOn(ctx, "ALTER", o, "RENAME TO "+quoteIdentifier(o.Name))
 }
 
 // recordTypeRename increases every table's Revision if renaming o changes how a column's type,

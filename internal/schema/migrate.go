@@ -29,6 +29,8 @@ var storeFunctionScripts = []string{
 	"store_functions",
 	"deparse",
 	"store_export",
+	"extension_members",
+	"store_extension",
 	"store_index_build",
 }
 

@@ -11,6 +11,7 @@ import (
 // on the primary. It runs in one transaction, after slipstream.heartbeat exists.
 func InstallSQL() string {
 	return "SET LOCAL check_function_bodies = off;\n" + readSQL("primary_common", "primary_lock", "primary_snapshot", "primary_commit", "deparse",
+		"extension_members", "primary_extension",
 		"primary_describe", "primary_seed", "primary_publication", "primary_type_change", "primary_inspect", "primary_trigger",
 		"primary_concurrent", "primary_start", "primary_untriggered", "primary_audit", "primary_activate")
 }

@@ -56,11 +56,12 @@ type reconciler struct {
 	// isSelectionStale is set if a name that the table patterns could match has changed.
 	isSelectionStale bool
 	indexStatements  map[change.TableID][]string
+	scripts          scriptEffects
 }
 
 // tableChange is what one reconciliation has learned about a relation.
 type tableChange struct {
-	isRewritten, isEmpty, isAbsent, isBusy, isRepublished bool
+	isRewritten, isEmpty, isAbsent, isBusy, isRepublished, isWrittenByScript bool
 	// isAltered is set once a running copy of the table has become invalid.
 	isAltered bool
 }
@@ -90,8 +91,8 @@ func (r *reconciler) excludeReaders(ctx context.Context, o *object) error {
 
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
-		r.reconcileRoles, r.removeForeignKeys, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects, r.checkRenamedLabels,
-		r.touchReselectedTables, r.reconcileTables, r.dropRetiredRoles, r.save,
+		r.reconcileRoles, r.removeForeignKeys, r.updateExtensions, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects,
+		r.checkScriptRelations, r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.dropRetiredRoles, r.save,
 	} {
 		if err := step(ctx); err != nil {
 			return err
@@ -145,13 +146,28 @@ func (r *reconciler) countAncestors(ctx context.Context, o *object) (int, error)
 		SELECT count(*) - 1 FROM ancestor`, o.storeOID)
 }
 
-// reconcileObjects creates or alters each changed object. Those that cannot be created are
-// retried while others succeed, and then get placeholders.
+// reconcileObjects creates or alters each changed object. All extensions precede the objects that can be their members.
 func (r *reconciler) reconcileObjects(ctx context.Context) error {
 	work, err := r.listWork(ctx)
 	if err != nil {
 		return err
 	}
+	laterClasses := creationOrder[slices.Index(creationOrder, classExtension)+1:]
+	boundary := slices.IndexFunc(work, func(o *object) bool { return slices.Contains(laterClasses, o.Class) })
+	if boundary < 0 {
+		boundary = len(work)
+	}
+	if err := r.reconcileWork(ctx, work[:boundary]); err != nil {
+		return err
+	}
+	if err := r.finishExtensions(ctx); err != nil {
+		return err
+	}
+	return r.reconcileWork(ctx, work[boundary:])
+}
+
+// reconcileWork retries the objects that cannot be created while others succeed, and then gives them placeholders.
+func (r *reconciler) reconcileWork(ctx context.Context, work []*object) error {
 	work, overloads, err := r.separateOverloads(ctx, work)
 	if err != nil {
 		return err
@@ -180,6 +196,12 @@ func (r *reconciler) reconcileObjects(ctx context.Context) error {
 			break
 		}
 		work = failed
+	}
+	// A script creates tables together with views that group by their primary keys.
+	if len(work) > 0 && len(r.scripts.adoptable) > 0 && !r.isSeeding {
+		if err := r.reconcileTables(ctx); err != nil {
+			return err
+		}
 	}
 	for _, o := range work {
 		if _, err := reconcileNext(o, true); err != nil {

@@ -74,9 +74,6 @@ func (r *reconciler) alterRelation(ctx context.Context, o *object) error {
 		}
 		return r.execOn(ctx, "ALTER", o, o.Parameters+" RESTART")
 	}
-	if isMember, err := r.isExtensionMember(ctx, o); err != nil || isMember && !o.isTable() {
-		return err
-	}
 	if err := r.alterColumns(ctx, o); err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package schema
 import (
 	"cmp"
 	"context"
-	"fmt"
 )
 
 // createStandalone creates a schema, an extension, or an object that has a Create statement.
@@ -12,15 +11,7 @@ func (r *reconciler) createStandalone(ctx context.Context, o *object) error {
 	case classSchema:
 		return r.exec(ctx, "CREATE SCHEMA %s", quoteIdentifier(o.Name))
 	case classExtension:
-		schema, err := r.getSchemaName(ctx, o.Schema)
-		if err != nil {
-			return err
-		}
-		statement := fmt.Sprintf("CREATE EXTENSION %s SCHEMA %s", quoteIdentifier(o.Name), schema)
-		if failure, err := r.tryExec(ctx, "%s VERSION %s", statement, quoteLiteral(o.ExtensionVersion)); failure == "" {
-			return err
-		}
-		return r.exec(ctx, "%s", statement)
+		return r.createExtension(ctx, o)
 	case classConfiguration:
 		return r.exec(ctx, "%s; %s", o.Create, o.Parameters)
 	}
@@ -32,14 +23,6 @@ func (r *reconciler) createStandalone(ctx context.Context, o *object) error {
 
 func (r *reconciler) alterStandalone(ctx context.Context, o *object) error {
 	switch {
-	case o.Class == classExtension && o.ExtensionVersion != o.previous.ExtensionVersion:
-		if err := r.excludeReaders(ctx, o); err != nil {
-			return err
-		}
-		// This fails if the store already has a newer version, or its packages lack this one.
-		failure, err := r.tryExec(ctx, "ALTER EXTENSION %s UPDATE TO %s", quoteIdentifier(o.Name), quoteLiteral(o.ExtensionVersion))
-		o.setFailure(failure)
-		return err
 	case o.Class == classFunction && o.received["create"] != nil:
 		if isMember, err := r.isExtensionMember(ctx, o); err != nil || isMember {
 			return err

@@ -168,6 +168,8 @@ func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus
 		return TableCopying, "it was created with rows that were not logged"
 	case old.State == TableUnreplicated, touched.isRepublished:
 		return TableCopying, "it has just become replicable"
+	case touched.isWrittenByScript:
+		return TableCopying, "an extension's script wrote it"
 	case touched.isRewritten:
 		return TableCopying, "the primary rewrote it without logging the new rows"
 	}

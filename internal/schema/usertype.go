@@ -82,6 +82,25 @@ func (r *reconciler) createType(ctx context.Context, o *object) error {
 	return r.exec(ctx, "CREATE TYPE %s AS RANGE (SUBTYPE = %s, %s)", name, subtype, o.Parameters)
 }
 
+// adoptType gives an extension's enum the primary's labels.
+func (r *reconciler) adoptType(ctx context.Context, o *object) error {
+	if o.Kind != "e" {
+		return nil
+	}
+	labels, err := r.listLabels(ctx, o)
+	if err != nil {
+		return err
+	}
+	names := make([]string, len(labels))
+	for index, label := range labels {
+		names[index] = label.Name
+	}
+	if _, err := r.conn.Exec(ctx, "DELETE FROM pg_enum WHERE enumtypid = $1 AND enumlabel::text <> ALL ($2)", o.storeOID, names); err != nil {
+		return err
+	}
+	return r.alterLabels(ctx, o)
+}
+
 func (r *reconciler) listLabels(ctx context.Context, enum *object) ([]*object, error) {
 	labels, err := r.listChildren(ctx, enum.OID, classLabel)
 	slices.SortFunc(labels, func(a, b *object) int { return cmp.Compare(a.Sequence, b.Sequence) })
@@ -96,7 +115,7 @@ func (r *reconciler) alterLabels(ctx context.Context, enum *object) error {
 	position := ""
 	for _, label := range slices.Backward(labels) {
 		if label.previous == nil {
-			err = r.execOn(ctx, "ALTER", enum, "ADD VALUE "+quoteLiteral(label.Name)+position)
+			err = r.execOn(ctx, "ALTER", enum, "ADD VALUE IF NOT EXISTS "+quoteLiteral(label.Name)+position)
 		} else if label.Name != label.previous.Name {
 			if err = cmp.Or(r.excludeReaders(ctx, enum), r.restartCopies(ctx)); err == nil {
 				err = r.execOn(ctx, "ALTER", enum, "RENAME VALUE "+quoteLiteral(label.previous.Name)+" TO "+quoteLiteral(label.Name))

@@ -149,11 +149,11 @@ BEGIN
         FROM pg_namespace WHERE oid = ANY (oids) AND slipstream.is_user_schema(oid) AND (NOT own_only OR slipstream.is_own(xmin));
     WHEN 'extension' THEN RETURN QUERY
         SELECT slipstream.make_entry('set', class, oid, 0, 0::oid, slipstream.describe_name(extname, extnamespace, 0::oid)
-            || jsonb_build_object('extensionVersion', extversion))
+            || jsonb_build_object('extensionVersion', extversion) || slipstream.describe_extension_members(oid))
         FROM pg_extension WHERE oid = ANY (oids) AND extname <> 'plpgsql' AND (NOT own_only OR slipstream.is_own(xmin));
     WHEN 'type' THEN RETURN QUERY
         SELECT slipstream.make_entry('set', class, t.oid, 0, 0::oid, slipstream.describe_name(typname, typnamespace, typowner)
-            || jsonb_build_object('kind', typtype) || CASE typtype
+            || jsonb_build_object('kind', typtype, 'member', slipstream.is_extension_member('pg_type', t.oid)) || CASE typtype
             WHEN 'd' THEN jsonb_build_object('type', slipstream.refer_to_type(typbasetype, typtypmod),
                 'collation', slipstream.refer_to_collation(typcollation))
             WHEN 'r' THEN (SELECT jsonb_build_object('type', slipstream.refer_to_type(rngsubtype, -1),
@@ -163,12 +163,12 @@ BEGIN
                 FROM pg_range WHERE rngtypid = t.oid)
             ELSE '{}' END)
         FROM pg_type t WHERE t.oid = ANY (oids) AND typtype IN ('e', 'd', 'r') AND slipstream.is_user_object(t.oid, typnamespace)
-          AND (NOT own_only OR slipstream.is_own(t.xmin)) AND NOT slipstream.is_extension_member('pg_type', t.oid)
+          AND (NOT own_only OR slipstream.is_own(t.xmin))
         UNION ALL
         SELECT slipstream.make_entry('set', 'label', oid, 0, enumtypid, jsonb_build_object('name', enumlabel, 'sequence', enumsortorder))
         FROM pg_enum WHERE enumtypid = ANY (oids) AND (NOT own_only OR slipstream.is_own(xmin));
     WHEN 'function' THEN RETURN QUERY
-        -- An extension's function is described only to carry privileges that differ from the default.
+        -- An extension's function is described only to carry privileges that differ from the default, or the owner that it runs as.
         SELECT slipstream.make_entry('set', class, p.oid, 0, 0::oid, slipstream.describe_name(proname, pronamespace, proowner)
             || jsonb_build_object('privileges', slipstream.describe_privileges(proacl), 'member', is_member,
                 'signature', p.oid::regprocedure::text, 'create', slipstream.get_create_statement(class, p.oid),
@@ -176,7 +176,7 @@ BEGIN
                 'parameters', '(' || pg_get_function_arguments(p.oid) || ')' || coalesce(' RETURNS ' || pg_get_function_result(p.oid), '')))
         FROM pg_proc p, slipstream.is_extension_member('pg_proc', p.oid) is_member
         WHERE p.oid = ANY (oids) AND slipstream.is_user_object(p.oid, pronamespace) AND (NOT own_only OR slipstream.is_own(p.xmin))
-          AND (NOT is_member OR proacl IS NOT NULL AND pronamespace <> 11)
+          AND (NOT is_member OR (proacl IS NOT NULL OR prosecdef) AND pronamespace <> 11)
           AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'i' OFFSET 0);
     WHEN 'cast' THEN RETURN QUERY
         SELECT slipstream.make_entry('set', class, k.oid, 0, 0::oid, jsonb_build_object(

@@ -99,6 +99,11 @@ BEGIN
             jsonb_build_object('name', object_name, 'schema', to_regnamespace(quote_ident(schema_name))::oid::bigint))
         FROM pg_event_trigger_dropped_objects()
         WHERE NOT is_temporary AND slipstream.get_class(classid) IS NOT NULL AND schema_name IS DISTINCT FROM 'pg_toast');
+    IF tag = 'ALTER TABLE' AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE in_extension) THEN
+        -- A store runs the script later, and needs the table as it was.
+        entries := ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' <> 'column');
+        RETURN;
+    END IF;
     relations := ARRAY(SELECT CASE WHEN objsubid <> 0 THEN objid
             ELSE to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid END
         FROM pg_event_trigger_dropped_objects()
@@ -135,8 +140,10 @@ BEGIN
         UNION SELECT d.refclassid, d.refobjid FROM command c, LATERAL (
                 SELECT * FROM pg_depend WHERE classid = c.classid AND objid = c.objid OFFSET 0) d
             WHERE c.classid = 'pg_extension'::regclass
+        UNION SELECT * FROM slipstream.list_written_objects() WHERE tag IN ('CREATE EXTENSION', 'ALTER EXTENSION')
         UNION SELECT 'pg_ts_config'::regclass::oid, objid FROM command WHERE classid = 'pg_ts_config_map'::regclass) touched;
     IF oids IS NULL AND tag <> 'CREATE SCHEMA' THEN
+        excluded_tables := CASE WHEN tag = 'ALTER TABLE' THEN slipstream.list_tables_altered_by_script() END;
         RETURN;
     END IF;
     IF tag <> 'CREATE INDEX' THEN
@@ -156,6 +163,10 @@ BEGIN
         UNION ALL SELECT slipstream.capture_altered_objects(class, t.oids) FROM touched t WHERE tag NOT LIKE 'CREATE %');
     IF tag ~ ' (FUNCTION|PROCEDURE|ROUTINE)$' THEN
         entries := entries || ARRAY(SELECT slipstream.describe_rewritten_builtins(oids, true));
+    END IF;
+    IF tag ~ '^ALTER EXTENSION$| (FUNCTION|PROCEDURE|ROUTINE|AGGREGATE)$' THEN
+        entries := entries || ARRAY(SELECT slipstream.refresh_extension_members(catalogs, oids)
+            UNION ALL SELECT slipstream.describe_dropped_columns(relations) WHERE tag = 'ALTER EXTENSION');
     END IF;
     IF tag LIKE 'ALTER %' THEN -- A store ignores the entry unless the object has just moved there.
         entries := entries || ARRAY(SELECT slipstream.make_entry('patch', class, objid, 0, 0::oid, '{"isExcluded": true}')

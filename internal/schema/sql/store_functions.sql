@@ -17,7 +17,10 @@ BEGIN
         RETURN true;
     END IF;
     SELECT * INTO t FROM slipstream.table_state WHERE store_oid = table_oid;
-    IF NOT FOUND OR t.generation < minimum_generation THEN
+    IF minimum_generation IS NULL THEN
+        RAISE object_not_in_prerequisite_state USING
+            MESSAGE = format('%s is not replicated: an extension''s script created it, and the primary does not have it in that form', table_oid::regclass);
+    ELSIF NOT FOUND OR t.generation < minimum_generation THEN
         RAISE serialization_failure USING HINT = 'Retry the transaction.',
             MESSAGE = format('%s was created or replaced after this transaction''s snapshot', table_oid::regclass);
     ELSIF t.state <> 'ready' THEN

@@ -1,0 +1,255 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// The store runs an extension's scripts for their code: functions, base types, operators and the like. It compares that
+// code with the primary's by digests. Everything else follows the primary's descriptions and rows, as for any other
+// object, so extension_relation.go undoes what a script does to relations.
+
+// extensionMember is a function, operator or cast of an extension on the store.
+type extensionMember struct {
+	OID         uint32
+	Description string
+}
+
+// createExtension installs the primary's version, or the default one if the store's host lacks that.
+func (r *reconciler) createExtension(ctx context.Context, extension *object) error {
+	schema, err := r.getSchemaName(ctx, extension.Schema)
+	if err != nil {
+		return err
+	}
+	statement := fmt.Sprintf("CREATE EXTENSION %s SCHEMA %s", quoteIdentifier(extension.Name), schema)
+	return r.runExtensionScript(ctx, func() error {
+		if failure, err := r.tryExec(ctx, "%s VERSION %s", statement, quoteLiteral(extension.ExtensionVersion)); failure == "" {
+			return err
+		}
+		return r.exec(ctx, "%s", statement)
+	})
+}
+
+func (r *reconciler) listChangedExtensions() []*object {
+	return slices.DeleteFunc(slices.Clone(r.changed), func(o *object) bool { return o.Class != classExtension || o.storeOID == 0 })
+}
+
+// updateExtensions runs the update scripts. It precedes the other effects of the change, which a script does not expect.
+func (r *reconciler) updateExtensions(ctx context.Context) error {
+	for _, extension := range r.listChangedExtensions() {
+		if err := r.updateExtension(ctx, extension); err != nil {
+			return fmt.Errorf("update extension %q to version %q: %w", extension.Name, extension.ExtensionVersion, err)
+		}
+	}
+	return nil
+}
+
+func (r *reconciler) updateExtension(ctx context.Context, extension *object) error {
+	refused, err := r.listDifferingMembers(ctx, extension, extension.previous.MemberDigests)
+	if err != nil {
+		return err
+	}
+	if extension.ExtensionVersion != extension.previous.ExtensionVersion {
+		if err := r.runUpdateScript(ctx, extension); err != nil {
+			return err
+		}
+	}
+	if err := r.releaseMembers(ctx, extension); err != nil {
+		return err
+	}
+	differing, err := r.listDifferingMembers(ctx, extension, extension.MemberDigests)
+	// Existing objects can use a member that is now to be refused, and a refusal cannot be undone.
+	if err == nil && extension.previous.MemberDigests != nil &&
+		!slices.EqualFunc(refused, differing, func(a, b extensionMember) bool { return a.OID == b.OID }) {
+		return fmt.Errorf("%w: the store cannot follow a change of its functions, operators or casts", ErrReseed)
+	}
+	return err
+}
+
+// runUpdateScript does nothing if the store already has that version or a newer one, or its host lacks the script.
+func (r *reconciler) runUpdateScript(ctx context.Context, extension *object) error {
+	hasScript, err := queryValue[bool](ctx, r.conn, `SELECT EXISTS (SELECT FROM pg_extension, pg_extension_update_paths(extname)
+		WHERE oid = $1 AND source = extversion AND target = $2 AND path IS NOT NULL)`, extension.storeOID, extension.ExtensionVersion)
+	if !hasScript {
+		return err
+	}
+	if err := r.excludeReaders(ctx, extension); err != nil {
+		return err
+	}
+	return r.runExtensionScript(ctx, func() error {
+		return r.exec(ctx, "ALTER EXTENSION %s UPDATE TO %s", quoteIdentifier(extension.Name), quoteLiteral(extension.ExtensionVersion))
+	})
+}
+
+// releaseMembers follows ALTER EXTENSION DROP of described objects.
+func (r *reconciler) releaseMembers(ctx context.Context, extension *object) error {
+	released := slices.DeleteFunc(slices.Clone(extension.previous.MemberOIDs), func(oid uint32) bool {
+		_, isMember := slices.BinarySearch(extension.MemberOIDs, oid)
+		return isMember
+	})
+	objects, err := r.load(ctx, "oid = ANY ($1) AND store_oid <> 0", released)
+	if err != nil {
+		return err
+	}
+	for _, o := range objects {
+		isMember, err := r.isExtensionMember(ctx, o)
+		if isMember {
+			err = r.execOn(ctx, "ALTER EXTENSION "+quoteIdentifier(extension.Name)+" DROP", o, "")
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listDifferingMembers returns the store's members that have none of the digests. It returns none for nil digests.
+func (r *reconciler) listDifferingMembers(ctx context.Context, extension *object, digests []string) ([]extensionMember, error) {
+	return queryRows(ctx, r.conn, pgx.RowToStructByPos[extensionMember], `
+		SELECT member_oid, pg_describe_object(catalog, member_oid, 0) FROM slipstream.digest_extension_members($1)
+		WHERE digest <> ALL ($2) ORDER BY 1`, extension.storeOID, digests)
+}
+
+// finishExtensions follows the scripts of a change, and precedes the objects that can use their results.
+func (r *reconciler) finishExtensions(ctx context.Context) error {
+	extensions := r.listChangedExtensions()
+	if len(extensions) == 0 {
+		return nil
+	}
+	for _, extension := range extensions {
+		if err := r.refuseDifferingMembers(ctx, extension); err != nil {
+			return fmt.Errorf("compare extension %q with the primary's: %w", extension.Name, err)
+		}
+	}
+	if err := r.exec(ctx, `UPDATE pg_event_trigger t SET evtenabled = 'D'
+		WHERE EXISTS (SELECT FROM pg_depend WHERE classid = t.tableoid AND objid = t.oid AND deptype = 'e')`); err != nil {
+		return err
+	}
+	return r.resetScriptRelations(ctx)
+}
+
+func (r *reconciler) refuseDifferingMembers(ctx context.Context, extension *object) error {
+	differing, err := r.listDifferingMembers(ctx, extension, extension.MemberDigests)
+	if err != nil {
+		return err
+	}
+	version, err := queryValue[string](ctx, r.conn, `SELECT extversion
+		FROM pg_extension, slipstream.refuse_other_members(oid, $2), slipstream.deny_writing_functions(oid) WHERE oid = $1`,
+		extension.storeOID, extension.MemberDigests)
+	var failure string
+	if version != extension.ExtensionVersion {
+		failure = fmt.Sprintf("the store has version %s, because it could not install %s", version, extension.ExtensionVersion)
+	}
+	if len(differing) > 0 {
+		failure += choose(failure == "", "", "; ") +
+			fmt.Sprintf("%d of its members differ from the primary's and cannot be used, such as %s", len(differing), differing[0].Description)
+	}
+	extension.setFailure(failure)
+	return err
+}
+
+// adoptMember takes over an object that initdb or an extension's script has created on the store.
+func (r *reconciler) adoptMember(ctx context.Context, o *object, isFinal bool) (isAdopted bool, err error) {
+	if o.Class == classRelation {
+		// CREATE OR REPLACE VIEW adopts a view.
+		if !r.scripts.adoptable[o.OID] || o.Kind == kindView {
+			return false, nil
+		}
+		return true, r.adoptRelation(ctx, o)
+	}
+	if !o.Member {
+		return false, r.renameFormerMember(ctx, o)
+	}
+	var oid uint32
+	if o.Class == classFunction {
+		oid, err = queryValue[uint32](ctx, r.conn, "SELECT coalesce(to_regprocedure($1)::oid, 0)", o.Signature)
+	} else {
+		oid, err = r.findStoreOID(ctx, o)
+	}
+	if err != nil || oid == 0 && (isFinal || o.Class != classSchema) {
+		return false, err
+	} else if oid == 0 {
+		return false, unsupportedError("its extension is missing")
+	}
+	o.setStoreOID(oid)
+	switch o.Class {
+	case classDictionary, classConfiguration:
+		return true, r.reconcileTextSearch(ctx, o)
+	case classCollation:
+		return true, nil
+	case classType:
+		if err := r.adoptType(ctx, o); err != nil {
+			return false, err
+		}
+	}
+	if err := r.setOwner(ctx, o); err != nil {
+		return false, err
+	}
+	return true, r.reconcilePrivileges(ctx, o, nil)
+}
+
+// renameFormerMember frees the signature of a function that the primary has removed from its extension. CREATE OR REPLACE
+// would leave it a member on the store, and apply trusts members' code.
+func (r *reconciler) renameFormerMember(ctx context.Context, o *object) error {
+	if o.Class != classFunction || !r.scripts.hasRun {
+		return nil
+	}
+	oid, err := queryValue[uint32](ctx, r.conn, `SELECT coalesce(max(objid), 0) FROM pg_depend
+		WHERE classid = 'pg_proc'::regclass AND objid = to_regprocedure($1) AND deptype = 'e'`, o.Signature)
+	if oid == 0 {
+		return err
+	}
+	return r.execOn(ctx, "ALTER", &object{objectKey: o.objectKey, storeOID: oid}, fmt.Sprint("RENAME TO slipstream_refused_", oid))
+}
+
+// isExtensionMember reports whether the store's object belongs to an extension, which drops it.
+func (r *reconciler) isExtensionMember(ctx context.Context, o *object) (bool, error) {
+	if !o.Member {
+		return false, nil
+	}
+	return queryValue[bool](ctx, r.conn, `
+		SELECT EXISTS (SELECT FROM pg_depend WHERE deptype = 'e' AND (classid = $1::text::regclass AND objid = $2
+			OR classid = 'pg_type'::regclass AND objid = (SELECT reltype FROM pg_class WHERE oid = $2)))`,
+		systemCatalogs[o.Class].table, o.storeOID)
+}
+
+// repairExtensions schedules what release d656498 left undone: it failed to adopt some tables of extensions,
+// kept the constraints and triggers of the others, and left the store's superuser the owner of members.
+func (r *reconciler) repairExtensions(ctx context.Context) error {
+	// A table's owner is also that of its sequences.
+	objects, err := r.load(ctx, `class = 'extension' OR class IN ('schema', 'relation', 'function') AND definition -> 'member' = 'true'
+		ORDER BY definition ->> 'kind' = 'S'`)
+	if err != nil {
+		return err
+	}
+	for _, o := range objects {
+		switch {
+		case o.Class == classExtension && o.storeOID != 0, o.Class == classRelation && o.isTable() && o.storeOID == 0:
+			r.changed = append(r.changed, o)
+			policies, err := r.listChildren(ctx, o.OID, classPolicy)
+			if r.changed = append(r.changed, policies...); err != nil {
+				return err
+			}
+		case o.storeOID != 0:
+			if _, err := r.attempt(ctx, func() error { return r.repairMember(ctx, o) }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *reconciler) repairMember(ctx context.Context, o *object) error {
+	hasOwner, err := queryValue[bool](ctx, r.conn, `SELECT EXISTS (SELECT FROM pg_shdepend JOIN pg_database d ON d.oid = dbid
+		WHERE datname = current_database() AND classid = $1::text::regclass AND objid = $2 AND deptype = 'o')`, systemCatalogs[o.Class].table, o.storeOID)
+	if err != nil || hasOwner {
+		return err
+	}
+	if err := r.setOwner(ctx, o); err != nil || o.Class != classRelation || !o.isTable() {
+		return err
+	}
+	return r.exec(ctx, "SELECT slipstream.remove_enforcement(%[1]d, '{}', ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = %[1]d))", o.storeOID)
+}

@@ -1,0 +1,58 @@
+-- An extension's script is described as a whole, at the end of its CREATE EXTENSION or ALTER EXTENSION.
+
+-- The fields of an extension's description that list its members. A composite type is described as its relation.
+CREATE OR REPLACE FUNCTION slipstream.describe_extension_members(extension_oid oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN jsonb_build_object('memberDigests', ARRAY(SELECT digest FROM slipstream.digest_extension_members(extension_oid) ORDER BY 1),
+        'memberOIDs', ARRAY(
+            SELECT coalesce((SELECT nullif(typrelid, 0) FROM pg_type WHERE classid = 'pg_type'::regclass AND oid = objid), objid)::bigint
+            FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND refobjid = extension_oid AND deptype = 'e' ORDER BY 1));
+END $$;
+
+-- The members of the extensions that the objects are or belong to. They can change without a write to pg_extension.
+CREATE OR REPLACE FUNCTION slipstream.refresh_extension_members(catalogs oid[], oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY
+    SELECT slipstream.make_entry('refresh', 'extension', extension_oid, 0, 0::oid, slipstream.describe_extension_members(extension_oid))
+    FROM (SELECT DISTINCT CASE WHEN catalog = 'pg_extension'::regclass THEN o.oid
+            ELSE (SELECT refobjid FROM pg_depend WHERE classid = catalog AND objid = o.oid AND deptype = 'e') END
+        FROM unnest(catalogs, oids) o(catalog, oid)) e(extension_oid)
+    WHERE extension_oid IS NOT NULL;
+END $$;
+
+-- The objects that a script can have changed. It also creates objects that cannot be members, such as policies, and can alter any other.
+CREATE OR REPLACE FUNCTION slipstream.list_written_objects() RETURNS TABLE (catalog oid, object_oid oid)
+LANGUAGE sql STABLE SET enable_seqscan = on AS $$
+    WITH written(catalog, oid) AS (
+        SELECT DISTINCT catalog, oid FROM (
+            SELECT tableoid, oid, xmin FROM pg_class UNION ALL SELECT 'pg_class'::regclass::oid, attrelid, xmin FROM pg_attribute
+            UNION ALL SELECT 'pg_class'::regclass::oid, indrelid, xmin FROM pg_index
+            UNION ALL SELECT tableoid, oid, xmin FROM pg_type UNION ALL SELECT 'pg_type'::regclass::oid, enumtypid, xmin FROM pg_enum
+            UNION ALL SELECT tableoid, oid, xmin FROM pg_constraint WHERE contypid <> 0
+            UNION ALL SELECT tableoid, oid, xmin FROM pg_policy UNION ALL SELECT tableoid, oid, xmin FROM pg_proc
+            UNION ALL SELECT tableoid, oid, xmin FROM pg_namespace) o(catalog, oid, row_xmin)
+        WHERE slipstream.is_own(row_xmin))
+    SELECT * FROM written WHERE catalog <> 'pg_class'::regclass
+    UNION ALL SELECT 'pg_class'::regclass::oid, unnest(slipstream.filter_locked_relations(slipstream.filter_relations(
+        ARRAY(SELECT oid FROM written WHERE catalog = 'pg_class'::regclass), 'rpvmfSc'), NULL))
+$$;
+
+-- The published tables whose columns a command of a script has altered. Replicas learn the new layout only after the
+-- script, so they could not apply the rows that it goes on to write. The tables are unpublished until then, and copied.
+CREATE OR REPLACE FUNCTION slipstream.list_tables_altered_by_script() RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    tables oid[] := ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands() WHERE in_extension AND classid = 'pg_class'::regclass);
+BEGIN
+    IF cardinality(tables) = 0 THEN
+        RETURN NULL;
+    END IF;
+    RETURN ARRAY(SELECT t.oid FROM unnest(slipstream.expand_relations(tables, NULL)) t(oid)
+        WHERE slipstream.is_published_in_snapshot(t.oid)
+          AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = t.oid AND slipstream.is_own(xmin) OFFSET 0));
+END $$;
+
+-- The columns that this transaction has dropped from the relations.
+CREATE OR REPLACE FUNCTION slipstream.describe_dropped_columns(relations oid[]) RETURNS SETOF jsonb LANGUAGE sql STABLE AS $$
+    SELECT slipstream.make_entry('drop', 'column', attrelid, attnum, 0::oid, '{}')
+    FROM pg_attribute WHERE attrelid = ANY (relations) AND attisdropped AND slipstream.is_own(xmin)
+$$;

@@ -1,0 +1,107 @@
+-- Undoes what an extension's script has done on the store, except for its code. See extension.go.
+
+-- Keeps a table from checking, redirecting or reacting to the writes of apply, and drops the given indexes of it and its other policies.
+CREATE OR REPLACE FUNCTION slipstream.remove_enforcement(table_oid oid, dropped_indexes oid[], kept_policies text[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    name text := table_oid::regclass;
+    statement text;
+BEGIN
+    FOR statement IN
+        -- A foreign key without dependencies is for display only.
+        SELECT format('ALTER TABLE %s DROP CONSTRAINT IF EXISTS %I CASCADE', name, conname) FROM pg_constraint k
+            WHERE conrelid = table_oid AND coninhcount = 0 AND conparentid = 0 AND (contype IN ('c', 'f', 'x') OR conindid = ANY (dropped_indexes))
+              AND EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_constraint'::regclass AND objid = k.oid)
+        UNION ALL SELECT format('DROP INDEX IF EXISTS %s CASCADE', indexrelid::regclass) FROM pg_index
+            WHERE indrelid = table_oid AND indexrelid = ANY (dropped_indexes)
+        UNION ALL SELECT format('DROP POLICY IF EXISTS %I ON %s', polname, name) FROM pg_policy WHERE polrelid = table_oid AND polname <> ALL (kept_policies)
+        UNION ALL SELECT format('ALTER TABLE %s DISABLE TRIGGER ALL', name) FROM pg_class WHERE oid = table_oid AND relhastriggers
+        UNION ALL SELECT format('ALTER TABLE %s DISABLE RULE %I', name, rulename) FROM pg_rewrite WHERE ev_class = table_oid
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+END $$;
+
+-- Reduces a relation that a script has created to its name and its columns' types.
+CREATE OR REPLACE FUNCTION slipstream.reset_relation(relation_oid oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    name text := relation_oid::regclass;
+    column_name text;
+BEGIN
+    UPDATE pg_class SET relacl = NULL, relrowsecurity = false, relforcerowsecurity = false WHERE oid = relation_oid;
+    UPDATE pg_attribute SET attacl = NULL, attidentity = '' WHERE attrelid = relation_oid AND attnum > 0;
+    DELETE FROM pg_shdepend WHERE classid = 'pg_class'::regclass AND objid = relation_oid AND deptype = 'a'
+        AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database());
+    -- A sequence that belongs to a column could not have its own owner and schema.
+    DELETE FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = relation_oid AND objsubid = 0 AND refobjsubid > 0;
+    IF (SELECT relkind = 'r' FROM pg_class WHERE oid = relation_oid) THEN
+        -- A view that groups by a key must outlive the key's constraint.
+        DELETE FROM pg_depend WHERE refclassid = 'pg_constraint'::regclass AND classid IN ('pg_rewrite'::regclass, 'pg_proc'::regclass)
+            AND refobjid IN (SELECT oid FROM pg_constraint WHERE conrelid = relation_oid);
+        PERFORM slipstream.remove_enforcement(relation_oid, ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = relation_oid), '{}');
+        FOR column_name IN SELECT attname FROM pg_attribute WHERE attrelid = relation_oid AND attnum > 0 AND NOT attisdropped LOOP
+            EXECUTE format('ALTER TABLE %s ALTER %2$I DROP DEFAULT, ALTER %2$I DROP NOT NULL', name, column_name);
+        END LOOP;
+        EXECUTE format('TRUNCATE ONLY %1$s; ALTER TABLE %1$s SET LOGGED', name);
+    END IF;
+END $$;
+
+-- check_expressions and is_function_denied recognize this list of privileges.
+CREATE OR REPLACE FUNCTION slipstream.deny_function(function_oid oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('ALTER ROUTINE %s OWNER TO CURRENT_USER', function_oid::regprocedure);
+    UPDATE pg_proc SET proacl = ARRAY[makeaclitem(proowner, proowner, 'EXECUTE', true)] WHERE oid = function_oid;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.is_function_denied(function_oid oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT EXISTS (SELECT FROM pg_proc WHERE oid = function_oid AND pg_get_userbyid(proowner) = 'slipstream_store'
+        AND proacl = ARRAY[makeaclitem(proowner, proowner, 'EXECUTE', true)])
+$$;
+
+-- Frees the name of a relation that a script has created and that the primary does not have in this form. It cannot
+-- be dropped without its extension, so whatever is bound to it by OID fails instead.
+CREATE OR REPLACE FUNCTION slipstream.quarantine_relation(relation_oid oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    c pg_class := (SELECT c FROM pg_class c WHERE oid = relation_oid);
+    object_type text := CASE c.relkind WHEN 'c' THEN 'TYPE' ELSE 'TABLE' END;
+    index_oid oid;
+BEGIN
+    PERFORM slipstream.deny_function(objid) FROM pg_depend WHERE classid = 'pg_proc'::regclass
+        AND (refclassid, refobjid) IN (('pg_class'::regclass, c.oid), ('pg_type'::regclass, c.reltype));
+    -- Its sequences and indexes would move with it.
+    DELETE FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = classid AND (objid = c.oid OR refobjid = c.oid)
+        AND (SELECT relkind = 'S' FROM pg_class WHERE oid = objid);
+    FOR index_oid IN SELECT indexrelid FROM pg_index WHERE indrelid = c.oid LOOP
+        EXECUTE format('ALTER INDEX %s RENAME TO %I', index_oid::regclass, 'slipstream_refused_' || index_oid);
+    END LOOP;
+    EXECUTE format('ALTER %s %s RENAME TO %I', object_type, c.oid::regclass, 'slipstream_refused_' || c.oid);
+    EXECUTE format('ALTER %s %s SET SCHEMA slipstream', object_type, c.oid::regclass);
+    IF c.relkind NOT IN ('v', 'c') THEN
+        PERFORM slipstream.install_guard(c.oid, NULL);
+    END IF;
+END $$;
+
+-- Denies the functions of an extension that write in a read-only transaction or start a session that can, and those that
+-- would run as the store's superuser. Functions outside pg_catalog get the primary's owner instead.
+CREATE OR REPLACE FUNCTION slipstream.deny_writing_functions(extension_oid oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM slipstream.deny_function(p.oid) FROM pg_depend JOIN pg_proc p ON classid = 'pg_proc'::regclass AND p.oid = objid
+    WHERE refclassid = 'pg_extension'::regclass AND refobjid = extension_oid AND deptype = 'e'
+      AND (probin ~ '/pg_(surgery|background)$' OR prosrc = 'pg_truncate_visibility_map' OR prosecdef AND pronamespace = 'pg_catalog'::regnamespace);
+END $$;
+
+-- Makes the members of an extension unusable that have none of the primary's digests.
+CREATE OR REPLACE FUNCTION slipstream.refuse_other_members(extension_oid oid, digests text[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    member record;
+BEGIN
+    FOR member IN SELECT * FROM slipstream.digest_extension_members(extension_oid) WHERE digest <> ALL (digests) LOOP
+        IF member.catalog = 'pg_proc'::regclass THEN
+            PERFORM slipstream.deny_function(member.member_oid);
+        ELSIF member.catalog = 'pg_operator'::regclass THEN
+            EXECUTE format('ALTER OPERATOR %s SET SCHEMA slipstream', member.member_oid::regoperator);
+        ELSE
+            DELETE FROM pg_cast WHERE oid = member.member_oid;
+            DELETE FROM pg_depend WHERE classid = member.catalog AND objid = member.member_oid;
+        END IF;
+    END LOOP;
+END $$;
