@@ -107,7 +107,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer directory.Close()
 	if len(config.Upstreams) > 0 {
-		n.origin = newUpstreamOrigin(n.config, n.admin.URL())
+		n.server.upstream = newUpstreamOrigin(n.config, n.admin.URL())
+		n.origin = n.server.upstream
 	} else if n.origin, err = newPrimaryOrigin(n.config, directory.Path); err != nil {
 		return err
 	}

@@ -33,7 +33,9 @@ type server struct {
 	token    string
 	logger   *slog.Logger
 	// getFeed returns the feed if it is streaming, and else the reason.
-	getFeed  func() (*feed, error)
+	getFeed func() (*feed, error)
+	// upstream is nil if this relay reads the primary.
+	upstream *upstreamOrigin
 	failures errorlog.Limiter
 
 	mutex       sync.Mutex
@@ -120,10 +122,16 @@ func (s *server) admitSession(ctx context.Context, client *session) (reply *wire
 			return nil, err
 		}
 	case wire.PurposeLocate:
+		if s.upstream != nil { // The log that it sends omits the transaction ids.
+			return s.upstream.forwardRequest(ctx, *client.hello)
+		}
 		return client.feed.locateSnapshot(ctx, client.hello)
 	case wire.PurposeHold:
 		client.pin = client.feed.log.Pin()
 		reply = &wire.Reply{Peers: s.listPeers(client.getStatus().GatewayAddress)}
+		if len(reply.Peers) == 0 && s.upstream != nil { // This relay's own replicas are nearer.
+			reply.Peers = s.upstream.listPeers(ctx, *client.hello)
+		}
 		reply.Lineage, _ = client.feed.getLineage()
 	default:
 		return nil, &wire.Refusal{Code: wire.RefusalDenied, Message: fmt.Sprintf("unknown purpose %q", client.hello.Purpose)}

@@ -60,6 +60,8 @@ type Hello struct {
 	Bookmark changelog.Bookmark `json:"bookmark"`
 
 	Snapshot *change.Snapshot `json:"snapshot,omitempty"`
+	// HopCount is the number of following relays that have forwarded the request.
+	HopCount uint32 `json:"hop_count,omitempty"`
 }
 
 // Reply answers a Hello.
