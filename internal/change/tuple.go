@@ -8,6 +8,9 @@ import (
 // Tuple is a sequence of encoded values, one per replicated column.
 type Tuple []byte
 
+// MaxTupleBytes bounds a Tuple in the log. Together with the other rows of its statement it fits into a message of PostgreSQL, which has at most 1 GiB.
+const MaxTupleBytes = 1000 << 20
+
 // Value is one encoded column value: a big-endian int32 length and that many bytes. Length -1
 // is NULL and length -2 is an unchanged TOAST value. Except for the latter, this is how COPY
 // BINARY and binary arrays encode a field, so the store copies values without converting them.

@@ -21,7 +21,7 @@ type oversizedEntryState struct {
 
 // recordOversizedEntry ends the readers and the prepared work, whose locks would block the resolution.
 func (s *supervisor) recordOversizedEntry(oversized *schema.OversizedEntryError, err error) {
-	s.logger.Warn("a value is too large for an index of the store; resuming without that index or table", "error", err)
+	s.logger.Warn("a row is too large for an index or a table of the store; resuming without that index or table", "error", err)
 	s.withdraw(admin.ReplicaStarting, err.Error())
 	s.handover.Close()
 	s.oversized = oversizedEntryState{unresolved: oversized, isWritePending: true}

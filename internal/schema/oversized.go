@@ -13,7 +13,7 @@ import (
 	"slipstream/internal/change"
 )
 
-// OversizedEntryError says that a row of a table is too large for one of the store's indexes. That is no divergence:
+// OversizedEntryError says that a row of a table is too large for one of the store's indexes, or for its table. That is no divergence:
 // the primary has compressed the value by another method, or does not have the index.
 type OversizedEntryError struct {
 	Table change.TableID
@@ -29,9 +29,26 @@ func IsOversizedEntry(err error) bool {
 	return ok && serverError.Code == "54000" && strings.HasPrefix(serverError.Message, "index row ")
 }
 
+// IsOversizedRow reports whether err is a server's rejection of a row or a value for its size.
+func IsOversizedRow(err error) bool {
+	serverError, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && !IsOversizedEntry(err) && (serverError.Code == "54000" || strings.HasPrefix(serverError.Message, "invalid memory alloc request size"))
+}
+
+// EncodeCopyRequest returns the Payload of a change.OpSchema that makes replicas copy a table, because the log lacks one of its changes.
+func EncodeCopyRequest(table change.TableID) []byte {
+	// Transaction 1 has created no described object, so the change excludes the table's readers.
+	return fmt.Appendf(nil, `{"version":%d,"xid":"1","snapshot":"1:1:","entries":[{"mode":%q,"class":%q,"oid":%d}]}`, payloadVersion, modeEvent, classBusy, table)
+}
+
+// RefuseTable moves a table to TableUnreplicated until its next schema change, and empties it.
+func RefuseTable(ctx context.Context, store *pgx.Conn, id change.TableID, reason string) error {
+	return session{store}.refuseTable(ctx, id, reason)
+}
+
 // ClassifyWriteError returns an *OversizedEntryError if that is what the store's err means for a write to table, and else err.
 func ClassifyWriteError(table change.TableID, err error) error {
-	if serverError, _ := errors.AsType[*pgconn.PgError](err); IsOversizedEntry(err) {
+	if serverError, _ := errors.AsType[*pgconn.PgError](err); IsOversizedEntry(err) || IsOversizedRow(err) {
 		return &OversizedEntryError{table, serverError}
 	}
 	return err
@@ -39,6 +56,7 @@ func ClassifyWriteError(table change.TableID, err error) error {
 
 // ResolveOversizedEntry lets the failed write be repeated. It drops the indexes that can be the cause, and RunMaintenance builds them
 // again or records why it cannot. If only the key's index can be the cause, the table is refused until its next schema change.
+// If no index is the cause, the table is copied.
 //
 // Apply must be stopped, and readers excluded. RunMaintenance must not run before the write has been repeated.
 func ResolveOversizedEntry(ctx context.Context, store *pgx.Conn, oversized *OversizedEntryError) error {
@@ -46,6 +64,9 @@ func ResolveOversizedEntry(ctx context.Context, store *pgx.Conn, oversized *Over
 	err := pgx.BeginFunc(ctx, store, func(pgx.Tx) error {
 		if _, err := store.Exec(ctx, formatSettings("SET LOCAL ", ";")+"SET LOCAL lock_timeout = '10s'"); err != nil {
 			return err
+		}
+		if IsOversizedRow(oversized) {
+			return RequestCopy(ctx, store, oversized.Table, "a row was too large to be applied: "+oversized.cause.Message)
 		}
 		type suspect struct {
 			OID   uint32

@@ -204,7 +204,7 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, copied chan
 					task := tasks[index]
 					var err error
 					if !task.table.isChanged.Load() {
-						err = l.writeTable(ctx, store, task.table.Table, func() error { return l.copyRange(ctx, reader, store, task) })
+						err = l.copyRange(ctx, reader, store, task)
 					}
 					if errors.Is(err, scan.ErrTableChanged) {
 						task.table.isChanged.Store(true)
@@ -222,34 +222,59 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, copied chan
 	return group.Wait()
 }
 
+// copyRange refuses a table that has a value which cannot be transferred, so that the other tables can be.
 func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask) error {
+	table := task.table.Table
+	err := l.writeTable(ctx, store, table, func() error { return l.copyRangeByRow(ctx, reader, store, task) })
+	if schema.IsOversizedRow(err) {
+		err = l.writeTable(ctx, store, table, func() error { return l.copyRangeByColumn(ctx, reader, store, task) })
+	}
+	if !schema.IsOversizedRow(err) {
+		return err
+	}
+	l.config.Logger.Warn("a table has a row that is too large to be copied", "table", table.FormatName(), "error", err)
+	return cmp.Or(l.writeTable(ctx, store, table, func() error {
+		return schema.RefuseTable(ctx, store, table.ID, "a row is too large to be copied: "+err.Error())
+	}), scan.ErrTableChanged)
+}
+
+func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask) error {
 	table := task.table
 	target := table.QualifiedName()
 	if len(table.Columns) > 0 {
 		target += " (" + table.ColumnList() + ")"
 	}
+	rowCount, err := transferRows(ctx, reader, store, task, table.ColumnList(), target, table.IsBinary())
+	if err == nil {
+		l.config.Progress.addCopied(task.blocks.Bytes, rowCount)
+	}
+	return err
+}
+
+// transferRows copies selectList of the task's rows to target, which is a table of the store with an optional column list.
+func transferRows(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask, selectList, target string, isBinary bool) (rowCount int64, err error) {
+	table := task.table
 	pipeReader, pipeWriter := io.Pipe()
 	readResult := make(chan error, 1)
 	go func() {
 		buffered := bufio.NewWriterSize(pipeWriter, copyBufferBytes)
-		err := reader.CopyRange(ctx, table.Table, task.blocks, table.ColumnList(), table.IsBinary(), buffered)
+		err := reader.CopyRange(ctx, table.Table, task.blocks, selectList, isBinary, buffered)
 		if err == nil {
 			err = buffered.Flush()
 		}
 		pipeWriter.CloseWithError(err)
 		readResult <- err
 	}()
-	tag, writeErr := store.PgConn().CopyFrom(ctx, pipeReader, "COPY "+target+" FROM STDIN "+scan.FormatCopyOptions(table.IsBinary()))
+	tag, writeErr := store.PgConn().CopyFrom(ctx, pipeReader, "COPY "+target+" FROM STDIN "+scan.FormatCopyOptions(isBinary))
 	// If the store rejected the rows, the read still has to finish: a changed table explains the rejection.
 	_, _ = io.Copy(io.Discard, pipeReader)
 	if err := <-readResult; err != nil {
-		return err
+		return 0, err
 	}
 	if writeErr != nil {
-		return fmt.Errorf("write table %s to the store: %w", table.QualifiedName(), schema.ClassifyWriteError(table.ID, writeErr))
+		return 0, fmt.Errorf("write table %s to the store: %w", table.QualifiedName(), schema.ClassifyWriteError(table.ID, writeErr))
 	}
-	l.config.Progress.addCopied(task.blocks.Bytes, tag.RowsAffected())
-	return nil
+	return tag.RowsAffected(), nil
 }
 
 // finishTables builds the indexes of each copied table, and then freezes and analyzes it, so that

@@ -91,6 +91,8 @@ func (r *Reader) runAndUnlock(ctx context.Context, table *Table, read func() err
 		"SELECT coalesce((SELECT "+versionExpression+" FROM pg_class c WHERE c.oid = $1), '')", table.SourceOID); err != nil {
 		return errors.Join(readErr, fmt.Errorf("check the table's definition: %w", err))
 	}
+	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
+	defer cancel()
 	if _, err := r.conn.Exec(ctx, "ROLLBACK TO unlocked"); err != nil {
 		return errors.Join(readErr, err)
 	}

@@ -80,6 +80,8 @@ func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, erro
 	statistics := &described.Statistics
 	var blockSize int64
 	var toastOID uint32
+	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
+	defer cancel()
 	err := r.runAndUnlock(ctx, described, func() error {
 		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
 			&described.SourceOID, &described.version, &described.ColumnTypes, &described.HasBinaryFormat,

@@ -103,6 +103,7 @@ func (c *Converter) appendColumns(output []byte, columns []Column, tuple xlog.Tu
 			output = change.Tuple(output).AppendData(payload)
 		case stored == formPlain:
 			output, err = column.Type.AppendValue(output, payload)
+		case isStored && len(output) > change.MaxTupleBytes: // The row will be discarded, and further values could exhaust the memory.
 		case isStored:
 			output, err = c.appendToasted(output, column.Type, payload, stored, toast, role)
 		case index >= storedCount && (len(column.Missing) > 0 || column.MissingErr != nil):

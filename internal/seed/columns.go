@@ -1,0 +1,42 @@
+package seed
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/schema"
+	"slipstream/internal/seed/scan"
+)
+
+// copyRangeByColumn copies rows that exceed the 1 GiB which PostgreSQL allows for a message or for a row in memory.
+// Each column goes to a temporary table first, so the final insert sees only pointers to the large values.
+func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask) error {
+	table := task.table
+	// A failure outside a transaction leaves temporary tables.
+	if _, err := store.Exec(ctx, "DISCARD TEMP"); err != nil {
+		return err
+	}
+	var values []string
+	for index, column := range table.Columns {
+		staging, selectList := fmt.Sprint("pg_temp.column_", index), "ctid, "+pgx.Identifier{column}.Sanitize()
+		if _, err := store.Exec(ctx, fmt.Sprintf("CREATE TABLE %s (source_tid, value) AS SELECT %s FROM ONLY %s WITH NO DATA; CREATE INDEX ON %[1]s (source_tid)",
+			staging, selectList, table.QualifiedName())); err != nil {
+			return fmt.Errorf("create a temporary table for column %q of %s: %w", column, table.QualifiedName(), err)
+		}
+		if _, err := transferRows(ctx, reader, store, task, selectList, staging, table.HasBinaryFormat[index]); err != nil {
+			return err
+		}
+		values = append(values, "(SELECT value FROM "+staging+" WHERE source_tid = copied.source_tid)")
+	}
+	tag, err := store.Exec(ctx, fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM pg_temp.column_0 copied",
+		table.QualifiedName(), table.ColumnList(), strings.Join(values, ", ")))
+	if err != nil {
+		return fmt.Errorf("write table %s to the store: %w", table.QualifiedName(), schema.ClassifyWriteError(table.ID, err))
+	}
+	l.config.Progress.addCopied(task.blocks.Bytes, tag.RowsAffected())
+	_, err = store.Exec(ctx, "DISCARD TEMP")
+	return err
+}
