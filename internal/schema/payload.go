@@ -60,7 +60,7 @@ const (
 	classMembers class = "members" // all its indexes and links
 	classRewrite class = "rewrite" // its rows were rewritten without being logged
 	classEmpty   class = "empty"   // it had no rows when it was published
-	classBusy    class = "busy"    // open transactions may have written values in an outdated format
+	classBusy    class = "busy"    // open transactions may have written values in an outdated format, or the log lacks an oversized row
 	classAbsent  class = "absent"  // the seeding peer lacks its rows
 
 	// classRelabel is about an enum whose labels changed. It lists the tables whose writers the primary waited for.

@@ -157,7 +157,7 @@ func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus
 	case refusal != "":
 		return TableUnreplicated, refusal
 	case table.isLeaf() && touched.isBusy:
-		return TableCopying, "a type of its columns changed while it was being written"
+		return TableCopying, "a type of its columns changed while it was being written, or a row exceeded 1000 MiB"
 	case touched.isEmpty && slices.Contains(r.options.AlwaysCopiedTables, change.TableID(table.OID)):
 		return TableCopying, "one of its values was too large for an index"
 	case !table.isLeaf(), touched.isEmpty, r.isSeeding && !touched.isAbsent:

@@ -81,7 +81,7 @@ func (a *Assembler) AddChange(top, sub uint32, c *change.Change) error {
 		t.runs.push(run{xidOffset: xidOffset, firstIndex: t.endIndex()})
 	}
 	previousSize := len(t.open.encoded)
-	t.open.add(c, beginsSubtransaction)
+	t.open.add(replaceOversized(c), beginsSubtransaction)
 	a.withheldBytes += len(t.open.encoded) - previousSize
 
 	if t.open.count() >= a.limits.chunkChanges || len(t.open.encoded) >= a.limits.chunkBytes {
