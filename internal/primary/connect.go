@@ -40,6 +40,7 @@ var sessionSettings = map[string]string{
 	"lock_timeout":                        "0",
 	"idle_in_transaction_session_timeout": "0",
 	"standard_conforming_strings":         "on",
+	"quote_all_identifiers":               "off",
 	"DateStyle":                           "ISO, MDY",
 	"IntervalStyle":                       "postgres",
 	"extra_float_digits":                  "3",

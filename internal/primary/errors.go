@@ -10,17 +10,17 @@ import (
 
 // SQLSTATE codes that this package handles.
 const (
-	codeCannotConnectNow      = "57P03"
-	codeDeadlockDetected      = "40P01"
-	codeLockNotAvailable      = "55P03"
-	codeObjectInUse           = "55006"
-	codeTooManyConnections    = "53300"
-	codeUndefinedTable        = "42P01"
-	codeAdminShutdown         = "57P01"
-	codeCrashShutdown         = "57P02"
-	codeUndefinedObject       = "42704"
-	codeInvalidAuthorization  = "28000"
-	codeInsufficientPrivilege = "42501"
+	codeCannotConnectNow       = "57P03"
+	codeDeadlockDetected       = "40P01"
+	codeLockNotAvailable       = "55P03"
+	codeNotInPrerequisiteState = "55000"
+	codeObjectInUse            = "55006"
+	codeTooManyConnections     = "53300"
+	codeAdminShutdown          = "57P01"
+	codeCrashShutdown          = "57P02"
+	codeUndefinedObject        = "42704"
+	codeInvalidAuthorization   = "28000"
+	codeInsufficientPrivilege  = "42501"
 )
 
 // CodeUndefinedFile is the SQLSTATE for a WAL segment or a history file that the primary does not have.

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -12,10 +13,18 @@ import (
 type Session struct {
 	dsn  string
 	conn *pgx.Conn
+	// settings apply to each connection, in addition to those of Connect.
+	settings map[string]string
 }
 
 // NewSession returns a Session that has not connected yet.
 func NewSession(dsn string) *Session { return &Session{dsn: dsn} }
+
+// NewPeriodicSession is NewSession for statements that are repeated often and use several of Slipstream's tables. It plans each
+// of them once. Its lock waits end before deadlock_timeout, so a restore that drops those tables is not the victim of a deadlock.
+func NewPeriodicSession(dsn string) *Session {
+	return &Session{dsn: dsn, settings: map[string]string{"lock_timeout": "500ms", "plan_cache_mode": "force_generic_plan", "jit": "off"}}
+}
 
 // Run calls query with a connection and a context that expires after timeout. If an existing
 // connection turns out to be broken, Run repeats query on a new one, so query must be idempotent.
@@ -28,7 +37,12 @@ func (s *Session) Run(ctx context.Context, timeout time.Duration, query func(con
 		}
 		s.conn = nil
 	}
-	conn, err := Connect(ctx, s.dsn)
+	config, err := parseDSN(s.dsn)
+	if err != nil {
+		return err
+	}
+	maps.Copy(config.RuntimeParams, s.settings)
+	conn, err := connectConfig(ctx, config)
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 	}
 
 	var hasSchema bool
-	if err := conn.QueryRow(ctx, "SELECT to_regclass('slipstream.heartbeat') IS NOT NULL").Scan(&hasSchema); err != nil || !hasSchema {
+	if err := conn.QueryRow(ctx, "SELECT coalesce(to_regclass('slipstream.heartbeat')::oid, to_regproc('slipstream.capture_event')::oid) IS NOT NULL").Scan(&hasSchema); err != nil || !hasSchema {
 		return report, err
 	}
 	if err := runScript(ctx, conn, wrapInTransaction(schema.UninstallSQL()+"\nDROP SCHEMA IF EXISTS slipstream CASCADE;")); err != nil {

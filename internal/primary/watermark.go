@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
 )
 
 // ErrRestored means that the primary has lost flushed commits without starting a new timeline. Its
@@ -29,17 +31,14 @@ ON CONFLICT (relay) DO UPDATE SET counter = w.counter + 1 WHERE w.counter >= $3 
 RETURNING ` + watermarkScopeSQL + `, w.counter`
 
 // AdvanceWatermark increments the relay's counter and returns it once it is flushed. The error wraps
-// ErrRestored if the counter is below previous. On a primary that is not set up, it returns previous.
+// ErrRestored and change.ErrHistory if the counter is below previous.
 func AdvanceWatermark(ctx context.Context, conn *pgx.Conn, relayID string, previous Watermark) (Watermark, error) {
 	var next Watermark
 	switch err := conn.QueryRow(ctx, advanceWatermarkSQL, relayID, previous.Scope, previous.Counter).Scan(&next.Scope, &next.Counter); {
 	case err == nil:
 		return next, nil
-	case HasErrorCode(err, codeUndefinedTable):
-		return previous, nil
 	case errors.Is(err, pgx.ErrNoRows):
-		return previous, fmt.Errorf("%w (slipstream.watermark is below %d), so replicas may hold commits that it lacks: "+
-			"stop every relay and replica, empty their data directories, and start them again", ErrRestored, previous.Counter)
+		return previous, fmt.Errorf("%w: %w (slipstream.watermark is below %d)", change.ErrHistory, ErrRestored, previous.Counter)
 	default:
 		return previous, fmt.Errorf("advance the watermark of relay %s: %w", relayID, err)
 	}

@@ -24,6 +24,8 @@ type ClientConfig struct {
 	// Name, GatewayAddress and AdminURL are advertised, for fleet status and for seeding from peers.
 	Name, GatewayAddress, AdminURL string
 	Logger                         *slog.Logger
+	// LastHeartbeatPath, if set, is a file with which the subscriber's next Subscription notices a restored primary.
+	LastHeartbeatPath string
 	// OnFresh reports that every commit that preceded RequestHeartbeat(token) has a position of at
 	// most position. It covers earlier tokens too. It is called whether or not Next is, and must not block.
 	OnFresh func(token uint64, position change.Position)

@@ -23,12 +23,19 @@ type feed struct {
 	heartbeats *heartbeatTracker
 	counters   *counters
 	commits    commitIndex
+	restart    logRestart
 
 	streamingSignal notify.Signal
 	mutex           sync.Mutex
 	lineage         change.Lineage
 	isStreaming     bool
 	stopTime        time.Time // when streaming last stopped
+}
+
+// logRestart is where and why this process last replaced its log after a gap.
+type logRestart struct {
+	position change.Position
+	reason   string
 }
 
 // counters are totals over the life of the process.
@@ -84,28 +91,41 @@ func (f *feed) openCursor(ctx context.Context, hello *wire.Hello) (*changelog.Cu
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
 	lineage, _ := f.getLineage()
-	if lineage.CheckPosition(hello.History, hello.After) != nil || hello.After > f.log.GetStatus().Published.Position {
+	heartbeat := hello.LastHeartbeat
+	if lineage.CheckPosition(heartbeat.History, heartbeat.Position) != nil { // The fork of its timeline decides.
+		heartbeat = wire.Heartbeat{}
+	}
+	required := max(hello.After, heartbeat.Position)
+	if lineage.CheckPosition(hello.History, hello.After) != nil || required > f.log.GetStatus().Published.Position {
 		// Either the subscriber is wrong or this relay is out of date. A heartbeat shows which.
 		bound, err := f.heartbeats.waitForProof(ctx)
 		if err == nil {
-			err = f.log.WaitUntilPublished(ctx, min(bound, hello.After))
+			err = f.log.WaitUntilPublished(ctx, min(bound, required))
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("the relay is at %s on timeline %d and has not caught up with position %s on timeline %d",
-				f.log.GetStatus().Published.Position, lineage.Timeline, hello.After, hello.History.Timeline)
+				f.log.GetStatus().Published.Position, lineage.Timeline, required, hello.History.Timeline)
 		}
 		lineage, _ = f.getLineage()
 		if err := lineage.CheckPosition(hello.History, hello.After); err != nil {
 			return nil, nil, err
 		}
-		if hello.After > bound {
-			return nil, nil, fmt.Errorf("%w: position %s is after the primary's present position %s", change.ErrHistory, hello.After, bound)
+		if required > bound {
+			return nil, nil, fmt.Errorf("%w: position %s is after the primary's present position %s", change.ErrHistory, required, bound)
+		}
+	}
+	if heartbeat.Position != 0 {
+		if err := f.checkHeartbeat(ctx, heartbeat); err != nil {
+			return nil, nil, err
 		}
 	}
 	reply := &wire.Reply{Lineage: lineage}
 	cursor, err := f.log.ResumeCursor(hello.Bookmark)
 	if reply.IsResumed = err == nil; !reply.IsResumed {
 		if cursor, err = f.log.OpenCursor(hello.After); err != nil {
+			if hello.After < f.restart.position {
+				err = fmt.Errorf("%w; the relay started a new log after this error: %s", err, f.restart.reason)
+			}
 			return nil, nil, err
 		}
 		reply.Bookmark = cursor.GetStart()

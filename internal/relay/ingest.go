@@ -83,6 +83,7 @@ func (n *node) repairLog(ctx context.Context, cause error) error {
 	if !errors.Is(cause, changelog.ErrMissing) {
 		logger.Error("the log cannot continue: starting a new one, and replicas that no other relay covers seed again", "reason", cause)
 		n.counters.logRestarts.Add(1)
+		n.restart.reason = cause.Error()
 		notify.Sleep(ctx, retryInterval)
 	}
 	n.setPhase(admin.RelayInitializing, nil)
@@ -93,6 +94,9 @@ func (n *node) repairLog(ctx context.Context, cause error) error {
 	history, position, err := n.origin.Initialize(ctx)
 	if err != nil {
 		return fmt.Errorf("initialize the source: %w", err)
+	}
+	if n.restart.reason != "" {
+		n.restart.position = position
 	}
 	logger.Info("starting a new log", "position", position, "timeline", history.Timeline)
 	return changelog.Create(n.logDirectory, history, position)
@@ -115,7 +119,7 @@ func (n *node) runFeed(ctx context.Context, log *changelog.Log) error {
 	// Closing the log releases a source that is blocked in Append, and every session.
 	defer context.AfterFunc(ctx, log.Close)()
 	ctx = log.Context()
-	f := &feed{log: log, heartbeats: newHeartbeatTracker(), counters: &n.counters}
+	f := &feed{log: log, heartbeats: newHeartbeatTracker(), counters: &n.counters, restart: n.restart}
 	n.origin.Confirm(log.GetStatus().Durable.Position)
 	n.setFeed(f)
 	n.setPhase(admin.RelayConnecting, nil)

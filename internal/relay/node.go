@@ -78,6 +78,8 @@ type node struct {
 	server       *server
 	admin        *admin.Server
 	counters     counters
+	// restart belongs to the goroutine of ingest.
+	restart logRestart
 
 	mutex sync.Mutex
 	feed  *feed // nil while no log is open

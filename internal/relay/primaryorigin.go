@@ -45,6 +45,7 @@ type primaryOrigin struct {
 	fallbackReason string
 	// isChecked is set once preflight and set-up have run in this process.
 	isChecked bool
+	capture   *captureGuard
 
 	watermarkFileMutex sync.Mutex
 
@@ -56,7 +57,9 @@ type primaryOrigin struct {
 
 func newPrimaryOrigin(config Config, directory string) (*primaryOrigin, error) {
 	stored, err := readIdentity(directory, config.Logger)
-	return &primaryOrigin{config: config, directory: directory, identity: stored, watermark: readWatermark(directory)}, err
+	capture := &captureGuard{primaryDSN: config.PrimaryDSN, logger: config.Logger}
+	watermark := readHint[primary.Watermark](filepath.Join(directory, watermarkFileName))
+	return &primaryOrigin{config: config, directory: directory, capture: capture, identity: stored, watermark: watermark}, err
 }
 
 func (o *primaryOrigin) getIdentity() identity {
@@ -135,7 +138,7 @@ func (o *primaryOrigin) openSource() error {
 	return os.MkdirAll(config.StateDirectory, 0o700)
 }
 
-// Initialize repeats the set-up, as the primary may be a different one by now.
+// Initialize checks the set-up, as the primary may be a different one by now.
 func (o *primaryOrigin) Initialize(ctx context.Context) (change.History, change.Position, error) {
 	if o.fallbackReason != "" {
 		if err := o.changeSource(SourcePgoutput, o.fallbackReason); err != nil {
@@ -143,7 +146,7 @@ func (o *primaryOrigin) Initialize(ctx context.Context) (change.History, change.
 		}
 		o.fallbackReason = ""
 	}
-	if err := primary.Setup(ctx, o.config.PrimaryDSN); err != nil {
+	if err := errors.Join(o.capture.repair(ctx), o.forgetWatermark()); err != nil {
 		return change.History{}, 0, err
 	}
 	return o.source.Initialize(ctx)
@@ -151,7 +154,7 @@ func (o *primaryOrigin) Initialize(ctx context.Context) (change.History, change.
 
 // Run implements source.Source. With SourceAuto, WAL that cannot be decoded is a gap, after which pgoutput takes over.
 func (o *primaryOrigin) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
-	err := o.source.Run(ctx, history, after, sink)
+	err := o.capture.runSource(ctx, after, func(ctx context.Context) error { return o.source.Run(ctx, history, after, sink) })
 	if !errors.Is(err, wal.ErrUndecodable) {
 		return err
 	}
@@ -166,6 +169,9 @@ func (o *primaryOrigin) Run(ctx context.Context, history change.History, after c
 func (o *primaryOrigin) Confirm(durable change.Position) { o.source.Confirm(durable) }
 
 func (o *primaryOrigin) readLineage(ctx context.Context) (change.Lineage, error) {
+	if err := o.capture.repair(ctx); err != nil {
+		return change.Lineage{}, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, lineageTimeout)
 	defer cancel()
 	session := primary.NewSession(o.config.PrimaryDSN)
@@ -185,11 +191,11 @@ func (o *primaryOrigin) runBackground(ctx context.Context, f *feed) {
 	var polling sync.WaitGroup
 	defer polling.Wait()
 	polling.Go(func() { o.pollPrimary(ctx) })
-	session := primary.NewSession(o.config.PrimaryDSN)
+	session := primary.NewPeriodicSession(o.config.PrimaryDSN)
 	defer session.Close()
 	f.heartbeats.run(ctx, o.config.Logger, primaryPacing, func(ctx context.Context, write heartbeat) error {
 		f.counters.heartbeats.Add(1)
-		return session.Run(ctx, heartbeatTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+		return o.capture.runQuery(ctx, session, heartbeatTimeout, func(ctx context.Context, conn *pgx.Conn) error {
 			return primary.WriteHeartbeat(ctx, conn, o.getIdentity().ID, write.nonce)
 		})
 	})
@@ -204,12 +210,15 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 			o.config.Logger.Warn("cannot check or set up the primary: continuing with the earlier set-up", "error", err)
 		}
 	}
-	session := primary.NewSession(o.config.PrimaryDSN)
+	session := primary.NewPeriodicSession(o.config.PrimaryDSN)
 	defer session.Close()
 	var failures errorlog.Limiter
 	nextAuditTime := time.Now().Add(minAuditInterval)
 	for ctx.Err() == nil {
-		err := session.Run(ctx, pollTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+		err := o.capture.runQuery(ctx, session, pollTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+			if err := o.capture.checkObjects(ctx, conn); err != nil {
+				return err
+			}
 			err := errors.Join(schema.CaptureUntriggered(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn))
 			if startTime := time.Now(); startTime.After(nextAuditTime) && !conn.IsClosed() {
 				err = errors.Join(err, schema.AuditCatalogs(ctx, conn))

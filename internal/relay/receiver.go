@@ -137,6 +137,11 @@ func (s *Subscription) enqueueRecords(frame changelog.Frame, records []change.Re
 	if len(records) > 0 && records[0].Kind == change.KindReset {
 		progress.History = records[0].History
 	}
+	for index := range records {
+		if record := &records[index]; record.Kind == change.KindHeartbeat {
+			progress.LastHeartbeat = wire.Heartbeat{History: progress.History, Position: record.Position, Nonce: record.Nonce}
+		}
+	}
 	progress.After = max(progress.After, frame.Position())
 	s.queue = append(s.queue, records...)
 	if len(records) > 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/primary"
 )
 
 // getStreamingFeed returns the feed if it may be served, and else the reason.
@@ -67,6 +68,8 @@ func (n *node) getStatus() admin.RelayStatus {
 		explain(admin.RelayDiskFull, anyErr, "Free space on the disk of the data directory. The relay continues by itself.")
 	case diskErr != nil:
 		explain(admin.RelayFailed, diskErr, "Check the disk of the data directory. The relay keeps retrying.")
+	case errors.Is(failure, primary.ErrCaptureInterrupted):
+		explain(phase, failure, "Wait, or end what the reason names. The relay continues by itself, and replicas then seed again.")
 	case failure != nil:
 		explain(phase, failure, "Remove the cause that the reason names. The relay keeps retrying.")
 	case !isStreaming && phase == admin.RelayInitializing:

@@ -66,7 +66,7 @@ func Subscribe(config ClientConfig, history change.History, after change.Positio
 	}
 	go func() {
 		defer close(s.finished)
-		err := s.run(ctx)
+		err := s.runSavingHeartbeats(ctx)
 		s.mutex.Lock()
 		s.err, s.status.Connected, s.status.LastError = err, false, err
 		s.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -39,6 +40,7 @@ func newUpstreamOrigin(config Config, adminURL string) *upstreamOrigin {
 	o.config = ClientConfig{
 		Addresses: config.Upstreams, Security: config.Security, Logger: config.Logger,
 		Name: "relay " + host + " " + config.ListenAddress, AdminURL: adminURL, OnFresh: o.forwardProof,
+		LastHeartbeatPath: filepath.Join(config.DataDirectory, LastHeartbeatFileName),
 	}
 	return o
 }

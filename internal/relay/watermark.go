@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"encoding/json"
 	"os"
 	"path/filepath"
 
@@ -11,16 +10,8 @@ import (
 	"slipstream/internal/primary"
 )
 
-// The watermark file is not synced, and a missing or torn one is ignored: an older watermark is still true.
+// The watermark file is a hint.
 const watermarkFileName = "watermark.json"
-
-func readWatermark(directory string) (watermark primary.Watermark) {
-	content, _ := os.ReadFile(filepath.Join(directory, watermarkFileName))
-	if json.Unmarshal(content, &watermark) != nil {
-		return primary.Watermark{}
-	}
-	return watermark
-}
 
 // advanceWatermark fails if the primary has lost commits on its timeline. It runs before each connection
 // of the source, and once a second to bound the loss that goes unnoticed.
@@ -38,10 +29,14 @@ func (o *primaryOrigin) advanceWatermark(ctx context.Context, conn *pgx.Conn) er
 	// Heartbeats and the status take o.mutex, and must not wait for the disk.
 	o.watermarkFileMutex.Lock()
 	defer o.watermarkFileMutex.Unlock()
-	path := filepath.Join(o.directory, watermarkFileName)
-	// A full disk is reported by the log, and must not keep the source from connecting.
-	if content, err := json.Marshal(next); err == nil && os.WriteFile(path+".new", content, 0o600) == nil {
-		_ = os.Rename(path+".new", path)
-	}
+	writeHint(filepath.Join(o.directory, watermarkFileName), next)
 	return nil
+}
+
+// forgetWatermark precedes a new log, which depends on no earlier state of the primary.
+func (o *primaryOrigin) forgetWatermark() error {
+	o.mutex.Lock()
+	o.watermark = primary.Watermark{}
+	o.mutex.Unlock()
+	return os.RemoveAll(filepath.Join(o.directory, watermarkFileName))
 }

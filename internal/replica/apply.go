@@ -50,7 +50,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	s.setUpFailureCount = 0
 
 	relayConfig := s.newRelayConfig()
-	relayConfig.OnFresh = s.publisher.ConfirmFresh
+	relayConfig.OnFresh, relayConfig.LastHeartbeatPath = s.publisher.ConfirmFresh, s.getLastHeartbeatPath()
 	subscription := relay.Subscribe(relayConfig, start.History, start.Position)
 	defer subscription.Close()
 	var cpu cpuMonitor

@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/datadir"
+	"slipstream/internal/relay"
 	"slipstream/internal/store"
 )
 
@@ -63,4 +64,8 @@ func (n *node) checkDurableMark(recovered change.Position) error {
 		return fmt.Errorf("%w: it recovered to %s, but %s was on disk", store.ErrDamaged, recovered, mark)
 	}
 	return nil
+}
+
+func (n *node) getLastHeartbeatPath() string {
+	return filepath.Join(n.directory, relay.LastHeartbeatFileName)
 }

@@ -131,7 +131,7 @@ func TestSeedDetectsRenameAfterItsSnapshot(t *testing.T) {
 func TestStatementSucceedsWhenCaptureFails(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
-	p.run("DROP FUNCTION slipstream.describe_indexes")
+	p.run(skipGuardSQL + "DROP FUNCTION slipstream.describe_indexes")
 	p.exec("ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET id = 2")
 	p.exec(InstallSQL())
 	if err := p.replay(); !errors.Is(err, ErrReseed) {
@@ -176,7 +176,7 @@ func TestCaptureReadsOnlyTouchedObjects(t *testing.T) {
 	p := startPrimary(t, `DO $$ BEGIN FOR n IN 1..200 LOOP EXECUTE format('CREATE TABLE t%s (id int PRIMARY KEY, a text)', n); END LOOP; END $$`)
 	rowsRead := pgtest.QueryValue[string](t, p.primary, `SELECT format('SELECT sum(pg_stat_get_xact_tuples_returned(o))::bigint FROM unnest(%L::oid[]) o',
 		array_agg(oid)) FROM pg_class WHERE relnamespace = 'pg_catalog'::regnamespace`)
-	const commands = `CREATE TABLE n (id int PRIMARY KEY); ALTER TABLE n ADD b int DEFAULT 1; CREATE INDEX ON n (b); ALTER TABLE n DROP b;
+	const commands = `CREATE TABLE n (id int PRIMARY KEY); ALTER TABLE n ADD b int; ALTER TABLE n ALTER b SET DEFAULT 1; CREATE INDEX ON n (b); ALTER TABLE n DROP b;
 		CREATE VIEW v AS TABLE n; CREATE FUNCTION f() RETURNS int RETURN 1; DROP FUNCTION f; DROP TABLE n CASCADE`
 	countRows := func() int {
 		p.exec("ANALYZE;" + commands) // It plans the queries.

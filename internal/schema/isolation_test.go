@@ -115,7 +115,7 @@ func TestIndexRenameAfterConcurrentReindex(t *testing.T) {
 func TestStatementSucceedsWithADisabledSnapshotTrigger(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
-	p.exec("ALTER TABLE slipstream.snapshot_request DISABLE TRIGGER ALL")
+	p.exec(skipGuardSQL + "ALTER TABLE slipstream.snapshot_request DISABLE TRIGGER ALL")
 	p.exec(beginOldSnapshot + "; ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET id = 2; COMMIT")
 	if err := p.replay(); !errors.Is(err, ErrReseed) || !strings.Contains(err.Error(), "is disabled") {
 		t.Fatalf("replay: %v, expected ErrReseed for a disabled trigger", err)

@@ -41,7 +41,7 @@ func startPrimary(t *testing.T, fixture string, initdbArguments ...string) *pair
 	p := &pair{t: t, primaryServer: pgtest.StartPrimary(t, map[string]string{"shared_buffers": "16MB", "log_min_messages": "fatal"}, initdbArguments...)}
 	p.primary = p.primaryServer.Open(t)
 	p.exec(fixture)
-	p.exec("CREATE SCHEMA slipstream; CREATE TABLE slipstream.heartbeat (relay text PRIMARY KEY, nonce uuid NOT NULL);" + InstallSQL())
+	p.exec(InstallSQL())
 	p.exec("SELECT pg_create_logical_replication_slot('test', 'pgoutput')")
 	return p
 }

@@ -7,17 +7,23 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// InstallSQL returns the idempotent script that creates the publication and the event triggers
-// on the primary. It runs in one transaction, after slipstream.heartbeat exists.
-func InstallSQL() string {
-	return "SET LOCAL check_function_bodies = off;\n" + readSQL("primary_common", "primary_lock", "primary_snapshot", "primary_commit", "deparse",
-		"extension_members", "primary_extension",
-		"primary_describe", "primary_seed", "primary_publication", "primary_type_change", "primary_inspect", "primary_trigger",
-		"primary_concurrent", "primary_start", "primary_untriggered", "primary_audit", "primary_activate")
+// primaryScripts make up InstallSQL. The event triggers fire during an upgrade, so a script precedes those that call its functions.
+var primaryScripts = []string{
+	"primary_prepare", "primary_common", "primary_lock", "primary_snapshot", "primary_commit", "deparse",
+	"extension_members", "primary_extension",
+	"primary_describe", "primary_seed", "primary_publication", "primary_type_change", "primary_inspect", "primary_trigger",
+	"primary_concurrent", "primary_guard", "primary_restore", "primary_start", "primary_untriggered", "primary_audit", "primary_activate",
 }
 
-// UninstallSQL returns the idempotent script that undoes InstallSQL.
-func UninstallSQL() string { return readSQL("primary_uninstall") }
+// InstallSQL returns the idempotent script that creates or repairs the schema slipstream, the publication and the
+// event triggers on the primary. It runs in one transaction, and leaves transaction-local settings behind.
+func InstallSQL() string {
+	return "SET LOCAL check_function_bodies = off;\nSET LOCAL search_path = pg_catalog, pg_temp;\nSET LOCAL quote_all_identifiers = off;\n" +
+		"SET LOCAL slipstream.is_own_command = on;\n" + expandInstallation(readSQL(primaryScripts...))
+}
+
+// UninstallSQL returns the idempotent script that undoes InstallSQL, except that it leaves the schema.
+func UninstallSQL() string { return expandInstallation(readSQL("primary_uninstall")) }
 
 // CaptureUntriggered records the changes that fire no event trigger: roles, passwords,
 // memberships, the database's privileges and settings, and REASSIGN OWNED. It writes nothing if

@@ -6,6 +6,9 @@ import (
 	"slipstream/internal/postgres/pgtest"
 )
 
+// skipGuardSQL lets a transaction alter the objects of set-up unnoticed, so that a later command fails to be captured.
+const skipGuardSQL = "SET LOCAL slipstream.is_own_command = on;"
+
 // A command on a cast does not lock the tables that use its type, so a relay can publish or unpublish them before it commits.
 func TestEligibilityChangeOverlapsRelayPoll(t *testing.T) {
 	t.Parallel()

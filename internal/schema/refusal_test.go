@@ -70,7 +70,7 @@ func TestIneligibleTablesAcceptWritesAndRefuseReads(t *testing.T) {
 	if !slices.Contains(listed, IneligibleTable{"unlogged.t", "it is unlogged"}) {
 		t.Errorf("ineligible tables %v lack unlogged.t", listed)
 	}
-	p.exec("DROP TABLE slipstream.heartbeat; DROP SCHEMA slipstream")
+	p.exec("DROP SCHEMA slipstream")
 }
 
 func TestUnreplicatedObjectsRefuseReads(t *testing.T) {

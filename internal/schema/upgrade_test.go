@@ -27,7 +27,8 @@ func TestReleasedCaptureIsUpgraded(t *testing.T) {
 	t.Parallel()
 	releasedSQL := readReleasedSQL(t)
 	p := startPrimary(t, "")
-	p.exec(UninstallSQL() + releasedSQL)
+	p.exec(UninstallSQL() + `CREATE TABLE slipstream.heartbeat (relay text PRIMARY KEY, nonce uuid NOT NULL);
+		CREATE TABLE slipstream.watermark (relay text PRIMARY KEY, id uuid NOT NULL DEFAULT gen_random_uuid(), counter bigint NOT NULL DEFAULT 0);` + releasedSQL)
 	p.exec("SELECT pg_drop_replication_slot('test')")
 	p.exec("SELECT pg_create_logical_replication_slot('test', 'pgoutput')")
 	p.seed(p.primary)
@@ -44,9 +45,12 @@ func TestReleasedCaptureIsUpgraded(t *testing.T) {
 	pgtest.Exec(t, renamer, "BEGIN; ALTER TYPE e RENAME VALUE 'a' TO 'b'")
 	p.exec(create + ";" + InstallSQL())
 	pgtest.Exec(t, renamer, "COMMIT")
+	if reason := pgtest.QueryValue[*string](t, p.primary, "SELECT interruption FROM ("+CaptureStateSQL()+") state"); reason != nil {
+		t.Errorf("the upgrade has interrupted capture: %s", *reason)
+	}
 	pgtest.Exec(t, user, rename+"; ALTER TYPE e RENAME VALUE 'b' TO 'c'; COMMIT")
 	p.checkInterleaving("after_upgrade", interleaving{beginOldSnapshot, create, rename})
 
 	p.exec(UninstallSQL())
-	p.exec("DROP TABLE slipstream.heartbeat; DROP SCHEMA slipstream RESTRICT")
+	p.exec("DROP SCHEMA slipstream RESTRICT")
 }

@@ -1,12 +1,10 @@
 package faults_test
 
 import (
-	"errors"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
-	"time"
 
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster/clustertest"
@@ -35,45 +33,48 @@ func TestRelayWithAnEmptyDiskWaitsForThePrimary(t *testing.T) {
 	}
 }
 
-// TestRestoredPrimaryIsRefused returns the primary to a copy of its disk, which starts no new timeline.
-func TestRestoredPrimaryIsRefused(t *testing.T) {
+// TestRestoredPrimaryMakesReplicasSeed returns the primary to a copy of its disk, which starts no new timeline.
+func TestRestoredPrimaryMakesReplicasSeed(t *testing.T) {
 	t.Parallel()
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
 		c := &failoverCluster{Cluster: clustertest.Start(t, clustertest.Options{Source: source, Fixture: failoverFixture})}
-		restartPrimary := func(command string, arguments ...string) {
+		relay, replica := c.Relays[0], c.Replicas[0]
+		restartPrimary := func(script string, directories []string) {
+			relay.Kill()
 			c.Primary.Kill()
-			if output, err := exec.Command(command, arguments...).CombinedOutput(); err != nil {
-				t.Fatalf("%s: %v: %s", command, err, output)
+			for _, directory := range directories {
+				testsupport.RunProgram(t, exec.Command("sh", "-c", script, directory))
 			}
 			testsupport.RequireNoError(t, c.Primary.Start(t.Context()))
 		}
-		dataDirectory := c.Primary.DataDirectory()
-		restartPrimary("cp", "-a", dataDirectory, dataDirectory+"_old")
-		c.insertRows(t, "lost", 10)
-		c.CompareTables(t)
-		c.Relays[0].Kill()
-		restartPrimary("sh", "-c", `rm -r "$0" && mv "$0_old" "$0"`, dataDirectory)
-		c.insertRows(t, "new", 30_000) // The primary passes the relay's position before the relay is back.
-		testsupport.RequireNoError(t, c.Relays[0].Start())
-		pgtest.WaitUntil(t, "the relay reports the restore or streams", func() bool {
-			status := c.GetRelayStatus(t, 0)
-			return strings.Contains(status.Reason, "restored") || status.State == admin.RelayStreaming
-		})
-		time.Sleep(3 * time.Second) // The default freshness demand expires, and the relay retries several times.
-		if origins, err := c.readOrigins(t.Context(), "RESET slipstream.max_staleness"); err == nil {
-			t.Fatalf("the replica serves rows of %q as fresh", origins)
+		for _, isRelayRestored := range []bool{false, true} {
+			directories := []string{c.Primary.DataDirectory()}
+			if isRelayRestored {
+				directories = append(directories, relay.DataDirectory)
+			}
+			restartPrimary(`cp -a "$0" "$0_old"`, directories)
+			testsupport.RequireNoError(t, relay.Start())
+			c.insertRows(t, "lost", 10)
+			c.CompareTables(t)
+			if isRelayRestored { // Only a file of the replica then knows of the lost commits.
+				testsupport.RequireNoError(t, replica.Stop())
+			}
+			restartPrimary(`rm -r "$0" && mv "$0_old" "$0"`, directories)
+			c.insertRows(t, "new", 30_000) // The primary passes the replica's position before the relay is back.
+			testsupport.RequireNoError(t, relay.Start())
+			if isRelayRestored {
+				testsupport.RequireNoError(t, replica.Start())
+			}
+			var origins string
+			pgtest.WaitUntil(t, "the replica serves fresh reads", func() bool {
+				var err error
+				origins, err = c.readOrigins(t.Context(), "SET slipstream.max_staleness = 0")
+				return err == nil
+			})
+			if reason := c.GetReplicaStatus(t, 0).SeedReason; origins != "new,shared" || !strings.Contains(reason, "restored to an earlier state") {
+				t.Fatalf("with isRelayRestored = %t the replica has rows of %q and last seeded because %s", isRelayRestored, origins, reason)
+			}
+			c.CompareTables(t)
 		}
-		if origins, err := c.readOrigins(t.Context(), "SET slipstream.max_staleness = 'off'"); origins != "lost,shared" {
-			t.Fatalf("the replica has rows of %q (error: %v), expected its state before the restore", origins, err)
-		}
-
-		// The remedy that the relay names.
-		for _, node := range c.Nodes() {
-			testsupport.RequireNoError(t, errors.Join(node.Stop(), os.RemoveAll(node.DataDirectory)))
-		}
-		for _, node := range c.Nodes() {
-			testsupport.RequireNoError(t, node.Start())
-		}
-		c.CompareTables(t)
 	})
 }

@@ -42,7 +42,6 @@ const (
 	// PurposeHold suspends retention while the connection lasts.
 	PurposeHold Purpose = "hold"
 	// PurposeLocate asks for the position of Hello.Snapshot. The Reply has it, or 0, and ends the connection.
-	// A relay that predates this purpose denies it.
 	PurposeLocate Purpose = "locate"
 )
 
@@ -58,10 +57,19 @@ type Hello struct {
 	History  change.History     `json:"history"`
 	After    change.Position    `json:"after"`
 	Bookmark changelog.Bookmark `json:"bookmark"`
+	// LastHeartbeat is the last one that the client has received, if any. A relay whose log lacks it refuses the client.
+	LastHeartbeat Heartbeat `json:"last_heartbeat,omitzero"`
 
 	Snapshot *change.Snapshot `json:"snapshot,omitempty"`
 	// HopCount is the number of following relays that have forwarded the request.
 	HopCount uint32 `json:"hop_count,omitempty"`
+}
+
+// Heartbeat identifies a heartbeat's commit.
+type Heartbeat struct {
+	History  change.History  `json:"history"`
+	Position change.Position `json:"position"`
+	Nonce    change.Nonce    `json:"nonce"`
 }
 
 // Reply answers a Hello.

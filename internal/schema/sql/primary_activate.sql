@@ -1,51 +1,76 @@
--- Removes other roles' privileges, then creates the publication and the event triggers.
-DO $$
+-- The last script of set-up. It removes other roles' privileges, creates the publication and the event triggers, and records the result.
+DO $activate$
 DECLARE
+    tables constant oid[] := '{/* installed tables */}'::regclass[];
+    alteration constant text := nullif(current_setting('slipstream.alteration'), '');
     statement text;
     event text;
     snapshot pg_snapshot := pg_current_snapshot();
-    search_path text := current_setting('search_path');
+    recorded jsonb;
 BEGIN
-    PERFORM set_config('search_path', 'pg_catalog, pg_temp', true);
     FOR statement IN
-        SELECT DISTINCT format('REVOKE ALL ON %s FROM %s', object, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
-        FROM (SELECT 'FUNCTION ' || oid::regprocedure, proowner, coalesce(proacl, acldefault('f', proowner))
+        SELECT DISTINCT format('REVOKE %s ON %s FROM %s CASCADE', privilege_type, object, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+        FROM (SELECT 'ROUTINE ' || oid::regprocedure, proowner, coalesce(proacl, acldefault('f', proowner))
                 FROM pg_proc WHERE pronamespace = 'slipstream'::regnamespace
-            UNION ALL SELECT 'TABLE ' || oid::regclass, relowner, relacl FROM pg_class
-                WHERE relnamespace = 'slipstream'::regnamespace AND relname IN ('schema_change', 'deferred_table', 'capture_state', 'type_change',
-                    'commit_call', 'snapshot_request', 'snapshot_cascade')
-        ) o(object, owner_oid, acl), aclexplode(acl) WHERE grantee <> owner_oid
+            UNION ALL SELECT 'TABLE ' || oid::regclass, relowner, relacl FROM pg_class WHERE oid = ANY (tables)
+            UNION ALL SELECT 'SCHEMA slipstream', nspowner, nspacl FROM pg_namespace WHERE nspname = 'slipstream'
+        ) o(object, owner_oid, acl), aclexplode(nullif(acl, '{}'))
+        -- A role that runs pg_dump keeps what it was granted since.
+        WHERE grantee <> owner_oid AND (alteration IS NOT NULL OR privilege_type NOT IN ('SELECT', 'USAGE'))
+        -- A publication FOR ALL TABLES includes these, and PostgreSQL then rejects UPDATE and DELETE without a replica identity.
+        UNION ALL SELECT format('ALTER TABLE %s REPLICA IDENTITY FULL', oid::regclass) FROM pg_class
+            WHERE oid IN ('slipstream.installation'::regclass, 'slipstream.capture_gap'::regclass) AND relreplident <> 'f'
+        UNION ALL SELECT format('CREATE TRIGGER discard_restored_row BEFORE INSERT ON slipstream.%I FOR EACH ROW
+                WHEN (current_setting(''search_path'') = '''') EXECUTE FUNCTION slipstream.discard_restored_row()', name)
+            FROM unnest('{heartbeat,watermark,capture_state,installation,capture_gap}'::text[]) name
+            WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass('slipstream.' || name) AND tgname = 'discard_restored_row')
     LOOP
         EXECUTE statement;
     END LOOP;
+    PERFORM slipstream.enable_triggers();
 
     INSERT INTO slipstream.capture_state (ownership_hash, oldest_xid)
     SELECT slipstream.hash_ownership(), pg_snapshot_xmin(snapshot) WHERE NOT EXISTS (SELECT FROM slipstream.capture_state);
 
-    IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'slipstream') THEN
-        CREATE PUBLICATION slipstream FOR TABLE slipstream.heartbeat, slipstream.schema_change;
-        -- The slot is created later and waits for running writers, so this needs no lock that blocks them.
+    IF alteration IS NOT NULL THEN
+        PERFORM slipstream.restore_publication('{slipstream.heartbeat,slipstream.schema_change}');
+        -- A new slot and close_gap both wait for running writers, so this needs no lock that blocks them.
         FOR statement IN
-            SELECT 'ALTER PUBLICATION slipstream ADD TABLE ' || string_agg('ONLY ' || table_oid::regclass, ', ')
-            FROM (SELECT table_oid, row_number() OVER () FROM slipstream.check_eligibility(slipstream.filter_relations(
-                ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384), 'r')) WHERE refusal IS NULL) t(table_oid, n) GROUP BY n / 1000
+            SELECT format('ALTER PUBLICATION slipstream %s TABLE %s', action, string_agg('ONLY ' || table_oid::regclass, ', '))
+            FROM (SELECT table_oid, CASE WHEN refusal IS NULL THEN 'ADD' ELSE 'DROP' END, row_number() OVER ()
+                FROM slipstream.check_eligibility(slipstream.filter_relations(ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384), 'r'))
+                WHERE (refusal IS NULL) <> slipstream.is_published(table_oid)) t(table_oid, action, n) GROUP BY action, n / 1000
         LOOP
             PERFORM slipstream.execute_without_triggers(statement);
         END LOOP;
+        DELETE FROM slipstream.capture_gap;
+        -- Without a slot no log can continue, as at the first set-up.
+        INSERT INTO slipstream.capture_gap (reason, is_repaired) SELECT alteration, true
+        WHERE EXISTS (SELECT FROM pg_replication_slots WHERE starts_with(slot_name, 'slipstream_') AND coalesce(database = current_database(), true));
+    ELSE
+        PERFORM slipstream.defer_mispublished_tables();
     END IF;
-    -- Tables that changed while the triggers were absent or disabled.
-    INSERT INTO slipstream.deferred_table
-    SELECT table_oid FROM slipstream.check_eligibility(slipstream.filter_relations(ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384), 'r'))
-    WHERE (refusal IS NULL) <> slipstream.is_published(table_oid);
 
+    -- Release d656498 created this trigger for fewer commands.
+    IF EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '0_slipstream_ddl_command_start' AND 'CREATE SCHEMA' <> ALL (evttags)) THEN
+        DROP EVENT TRIGGER "0_slipstream_ddl_command_start";
+    END IF;
     -- Triggers fire in the order of their names. These must precede a user's trigger that writes rows.
     FOREACH event IN ARRAY '{ddl_command_start,ddl_command_end,sql_drop,table_rewrite}'::text[] LOOP
         IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '0_slipstream_' || event) THEN
-            EXECUTE format('CREATE EVENT TRIGGER %I ON %s %s', '0_slipstream_' || event, event, CASE event
-                WHEN 'ddl_command_start' THEN 'WHEN TAG IN (''ALTER TABLE'', ''DROP INDEX'') EXECUTE FUNCTION slipstream.prepare_command()'
+            EXECUTE format('CREATE EVENT TRIGGER %I ON %s %s', '0_slipstream_' || event, event, CASE event WHEN 'ddl_command_start'
+                THEN 'WHEN TAG IN (''ALTER TABLE'', ''DROP INDEX'', ''ALTER PUBLICATION'', ''CREATE SCHEMA'') EXECUTE FUNCTION slipstream.prepare_command()'
                 ELSE 'EXECUTE FUNCTION slipstream.capture_event()' END);
+            EXECUTE format('ALTER EVENT TRIGGER %I ENABLE ALWAYS', '0_slipstream_' || event);
         END IF;
-        EXECUTE format('ALTER EVENT TRIGGER %I ENABLE ALWAYS', '0_slipstream_' || event);
     END LOOP;
-    PERFORM set_config('search_path', search_path, true);
-END $$;
+
+    -- Another session can have altered an event trigger or the publication since primary_prepare.sql, so those keep their recorded versions.
+    DELETE FROM slipstream.installation RETURNING definitions INTO recorded;
+    INSERT INTO slipstream.installation
+    SELECT coalesce(sum(version_hash) FILTER (WHERE definition = present_definition), 0), jsonb_object_agg(name, definition)
+    FROM (SELECT name, /* version hash */, string_agg(definition, ',' ORDER BY catalog, oid),
+            bool_or(catalog IN ('pg_event_trigger'::regclass, 'pg_publication'::regclass) AND NOT slipstream.is_own(row_xmin))
+        FROM (/* installed objects */) o GROUP BY name) o(name, version_hash, present_definition, keeps_version),
+        coalesce(CASE WHEN keeps_version THEN recorded ->> name END, present_definition) definition;
+END $activate$;

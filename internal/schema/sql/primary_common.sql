@@ -5,6 +5,9 @@
 -- pg_write_all_data from forging a schema change.
 CREATE OR REPLACE FUNCTION slipstream.require_capture_role() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN true; END';
 
+CREATE TABLE IF NOT EXISTS slipstream.heartbeat (relay text PRIMARY KEY, nonce uuid NOT NULL);
+CREATE TABLE IF NOT EXISTS slipstream.watermark (relay text PRIMARY KEY, id uuid NOT NULL DEFAULT gen_random_uuid(), counter bigint NOT NULL DEFAULT 0);
+
 CREATE TABLE IF NOT EXISTS slipstream.schema_change (
     id bigint PRIMARY KEY CHECK (slipstream.require_capture_role()),
     definition text

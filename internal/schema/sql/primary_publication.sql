@@ -30,6 +30,7 @@ CREATE OR REPLACE FUNCTION slipstream.execute_without_triggers(statement text) R
 DECLARE
     replication_role text := current_setting('session_replication_role');
     is_role_changed boolean := false;
+    was_own_command text := coalesce(current_setting('slipstream.is_own_command', true), '');
 BEGIN
     -- The user's event triggers must not see the statement. The setting discards cached plans,
     -- so it is changed only if there are such triggers.
@@ -41,7 +42,9 @@ BEGIN
             NULL; -- A managed service can reserve the setting. The triggers then fire.
         END;
     END IF;
+    PERFORM set_config('slipstream.is_own_command', 'on', true); -- See primary_guard.sql.
     EXECUTE statement;
+    PERFORM set_config('slipstream.is_own_command', was_own_command, true);
     IF is_role_changed THEN
         PERFORM set_config('session_replication_role', replication_role, true);
     END IF;

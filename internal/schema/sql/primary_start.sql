@@ -64,6 +64,10 @@ CREATE OR REPLACE FUNCTION slipstream.prepare_command() RETURNS event_trigger LA
 BEGIN
     IF tg_tag OPERATOR(pg_catalog.=) 'DROP INDEX' THEN
         PERFORM slipstream.prepare_index_drop(pg_catalog.current_setting('search_path'));
+    ELSIF tg_tag OPERATOR(pg_catalog.=) 'ALTER PUBLICATION' THEN
+        PERFORM slipstream.unpublish_added_tables();
+    ELSIF tg_tag OPERATOR(pg_catalog.=) 'CREATE SCHEMA' THEN
+        PERFORM slipstream.uninstall_for_restore(pg_catalog.current_setting('search_path'));
     ELSE
         PERFORM slipstream.unpublish_altered_tables(pg_catalog.current_setting('search_path'));
         PERFORM slipstream.prepare_detach();

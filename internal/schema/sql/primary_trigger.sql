@@ -48,6 +48,13 @@ DECLARE
     excluded_tables oid[];
     inspected record;
 BEGIN
+    IF current_setting('slipstream.is_own_command', true) IS DISTINCT FROM 'on' THEN
+        BEGIN
+            PERFORM slipstream.guard_installation(tg_event, tg_tag);
+        EXCEPTION WHEN OTHERS THEN
+            PERFORM slipstream.handle_capture_failure(tg_event, tg_tag, pg_current_snapshot(), '{}', format('%s: %s (SQLSTATE %s)', tg_tag, sqlerrm, sqlstate));
+        END;
+    END IF;
     IF tg_tag ~ 'PUBLICATION|SUBSCRIPTION|TRIGGER|STATISTICS|REFRESH|DEFAULT PRIVILEGES' THEN
         RETURN;
     END IF;

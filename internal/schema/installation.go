@@ -1,0 +1,46 @@
+package schema
+
+import (
+	"regexp"
+	"strings"
+	"sync"
+)
+
+// versionHashSQL aggregates the rows of sql/installed_objects.sql into a number that any new row version changes.
+const versionHashSQL = "sum(hashint8extended(oid::bigint, row_xmin::text::bigint))"
+
+var createTablePattern = regexp.MustCompile(`(?m)^CREATE (?:UNLOGGED )?TABLE IF NOT EXISTS (slipstream\.\w+)`)
+
+// listInstalledTables returns the comma-separated names of the tables that InstallSQL creates.
+var listInstalledTables = sync.OnceValue(func() string {
+	var names []string
+	for _, match := range createTablePattern.FindAllStringSubmatch(readSQL(primaryScripts...), -1) {
+		names = append(names, match[1])
+	}
+	return strings.Join(names, ", ")
+})
+
+// expandInstallation expands the placeholders that stand for what InstallSQL creates. Each text can contain the later placeholders.
+func expandInstallation(script string) string {
+	for _, placeholder := range [][2]string{
+		{"/* uninstall */", readSQLFile("primary_uninstall")},
+		{"/* find alteration */", readSQLFile("find_alteration")},
+		{"/* installed objects */", readSQLFile("installed_objects")},
+		{"/* installed tables */", listInstalledTables()},
+		{"/* version hash */", versionHashSQL},
+	} {
+		script = strings.ReplaceAll(script, placeholder[0], placeholder[1])
+	}
+	return script
+}
+
+// CaptureStateSQL returns a query on the primary with one row. Its column interruption says why a commit in the query's snapshot
+// may not have been captured, and is NULL otherwise. is_modified says that one of set-up's objects has changed, if only harmlessly.
+// The query fails if a table that it reads is missing. It needs the search_path pg_catalog.
+func CaptureStateSQL() string {
+	return expandInstallation(`
+		SELECT is_modified, coalesce((SELECT min(reason) FROM slipstream.capture_gap WHERE end_position IS NULL),
+			CASE WHEN is_modified THEN (SELECT min(description) FROM (/* find alteration */) a) END) AS interruption
+		FROM (SELECT ARRAY(SELECT version_hash FROM slipstream.installation) <> ARRAY(SELECT /* version hash */ FROM (/* installed objects */) o)
+			OFFSET 0) m(is_modified)`)
+}

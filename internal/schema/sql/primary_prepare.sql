@@ -1,0 +1,69 @@
+-- The first script of set-up. It finds out whether capture has been intact since the last set-up, and passes the reason why not to
+-- primary_activate.sql in a setting. It then drops what the other scripts would not restore, so it can call none of their functions.
+DO $prepare$
+DECLARE
+    schema_owner name;
+    alteration text;
+    -- NULL stands for all objects.
+    altered_names text[];
+    statement text;
+BEGIN
+    -- The owner of the schema could forge heartbeats and replace the event triggers' functions.
+    SELECT r.rolname INTO schema_owner FROM pg_namespace n JOIN pg_roles r ON r.oid = n.nspowner
+    WHERE n.nspname = 'slipstream' AND r.rolname <> current_user AND NOT r.rolsuper;
+    IF FOUND AND NOT EXISTS (SELECT FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
+            WHERE starts_with(evtname, '0_slipstream_') AND pronamespace = to_regnamespace('slipstream')) THEN
+        RAISE EXCEPTION 'schema slipstream exists and belongs to role %, which is neither % nor a superuser', schema_owner, current_user
+            USING ERRCODE = 'duplicate_schema', HINT = 'Rename or drop that schema.';
+    ELSIF FOUND THEN -- Only a superuser can create an event trigger, so set-up has created the schema.
+        ALTER SCHEMA slipstream OWNER TO CURRENT_USER;
+    END IF;
+
+    BEGIN
+        SELECT coalesce((SELECT min(reason) FROM slipstream.capture_gap WHERE NOT is_repaired), min(description)), coalesce(array_agg(name), '{}')
+        INTO alteration, altered_names FROM (/* find alteration */) a;
+    EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR data_exception THEN
+        -- Release d656498 recorded nothing, but each of its set-ups wrote the event triggers and their functions in one transaction.
+        IF EXISTS (SELECT FROM pg_proc WHERE proname = 'report_gap' AND pronamespace = to_regnamespace('slipstream'))
+            OR (SELECT count(*) FROM pg_event_trigger e JOIN pg_proc p ON p.oid = evtfoid
+                WHERE starts_with(evtname, '0_slipstream_') AND e.xmin = p.xmin) <> 4
+            OR (SELECT count(*) FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid JOIN pg_class c ON c.oid = prrelid
+                WHERE pubname = 'slipstream' AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND relnamespace = to_regnamespace('slipstream')) <> 2
+        THEN
+            alteration := sqlerrm;
+        END IF;
+    END;
+    PERFORM set_config('slipstream.alteration', coalesce(alteration, ''), true);
+    IF to_regnamespace('slipstream') IS NULL THEN
+        CREATE SCHEMA slipstream;
+    ELSIF NOT has_schema_privilege('slipstream', 'USAGE') OR NOT has_schema_privilege('slipstream', 'CREATE') THEN
+        GRANT ALL ON SCHEMA slipstream TO CURRENT_USER;
+    END IF;
+    IF alteration IS NULL THEN
+        RETURN;
+    END IF;
+
+    FOR statement IN
+        SELECT format('DROP EVENT TRIGGER %I', evtname) FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
+            WHERE starts_with(evtname, '0_slipstream_') OR pronamespace = to_regnamespace('slipstream')
+        -- The tables' constraints and triggers depend on functions and on each other.
+        UNION ALL SELECT 'DROP TABLE IF EXISTS /* installed tables */ CASCADE'
+            WHERE altered_names IS NULL OR EXISTS (SELECT FROM unnest(altered_names) name WHERE name ~ '^(table|function) ')
+        UNION ALL SELECT format('DROP ROUTINE IF EXISTS %s CASCADE', oid::regprocedure) FROM pg_proc
+            WHERE pronamespace = to_regnamespace('slipstream') AND (altered_names IS NULL OR 'function ' || oid::regprocedure = ANY (altered_names))
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+
+    -- A new publication locks every table, so the present one is kept unless it has a schema, a partitioned table, a row filter or a column list.
+    IF EXISTS (SELECT FROM pg_publication WHERE pubname = 'slipstream' AND NOT puballtables) AND NOT EXISTS (
+        SELECT FROM pg_publication p JOIN pg_depend ON refclassid = p.tableoid AND refobjid = p.oid
+        LEFT JOIN pg_publication_rel r ON classid = r.tableoid AND objid = r.oid LEFT JOIN pg_class c ON c.oid = prrelid
+        WHERE pubname = 'slipstream' AND (relkind IS DISTINCT FROM 'r' OR jsonb_strip_nulls(to_jsonb(r)) ?| '{prqual,prattrs}'
+            OR relnamespace = to_regnamespace('slipstream') AND relname NOT IN ('heartbeat', 'schema_change')))
+    THEN
+        ALTER PUBLICATION slipstream OWNER TO CURRENT_USER;
+    ELSE
+        DROP PUBLICATION IF EXISTS slipstream;
+    END IF;
+END $prepare$;

@@ -1,0 +1,34 @@
+-- A dump of the primary contains Slipstream's objects and their rows. These functions keep its restore from failing on the ones
+-- that exist already. Every script of pg_dump and pg_restore sets an empty search_path, and no session of Slipstream has one.
+
+-- A restored table is published as soon as it has its key, and the dump's ALTER PUBLICATION would then fail on a duplicate.
+-- As in unpublish_altered_tables, a false match costs replicas a copy of the table.
+CREATE OR REPLACE FUNCTION slipstream.unpublish_added_tables() RETURNS void
+LANGUAGE plpgsql /* fixed settings */ SET client_min_messages = error AS $$
+BEGIN
+    IF current_setting('slipstream.is_own_command', true) = 'on' THEN
+        RETURN;
+    END IF;
+    PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY(SELECT slipstream.defer_table(table_oid) FROM unnest(slipstream.filter_relations(ARRAY(
+        SELECT to_regclass(parts[1])::oid FROM regexp_matches(current_query(),
+            'ALTER PUBLICATION "?slipstream"? ADD TABLE ONLY ((?:"[^"]*"|[^\s";])+)', 'g') parts), 'r')) table_oid))
+    FROM pg_publication WHERE pubname = 'slipstream' AND pg_has_role(session_user, pubowner, 'MEMBER');
+EXCEPTION WHEN OTHERS THEN
+    RAISE LOG 'slipstream could not prepare for ALTER PUBLICATION: %', sqlerrm;
+END $$;
+
+-- A restore without --clean creates all of Slipstream's objects again, the schema first. A relay repairs them when it has ended.
+CREATE OR REPLACE FUNCTION slipstream.uninstall_for_restore(user_search_path text) RETURNS void
+LANGUAGE plpgsql /* fixed settings */ SET client_min_messages = error AS $function$
+BEGIN
+    IF user_search_path = '' AND current_query() ~ '(?n)^CREATE SCHEMA "?slipstream"?;'
+            AND pg_has_role(session_user, (SELECT nspowner FROM pg_namespace WHERE nspname = 'slipstream'), 'MEMBER') THEN
+        /* uninstall */
+        DROP SCHEMA slipstream;
+    END IF;
+EXCEPTION WHEN OTHERS THEN
+    RAISE LOG 'slipstream could not prepare for CREATE SCHEMA: %', sqlerrm;
+END $function$;
+
+-- A restore with --data-only would add a second copy of each row of Slipstream's tables. primary_activate.sql creates the triggers.
+CREATE OR REPLACE FUNCTION slipstream.discard_restored_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
