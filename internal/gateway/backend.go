@@ -31,15 +31,15 @@ type request struct {
 	mode        responseMode
 	// importingLease is set on the requests that import its snapshot.
 	importingLease *snapshot.Lease
-	// expectedVisibility is set on a snapshot check.
-	expectedVisibility string
+	// precedesDemandCheck is set on a query, and on its snapshot check, if checkEffects completes its result.
+	precedesDemandCheck bool
 	// positionOffset is the number of characters before the statement in the client's query string.
 	positionOffset int
 	// A Parse or Close changes session.statements when it is queued. If it fails or is skipped,
 	// statementName gets previousStatement back.
-	changesStatement  bool
-	statementName     string
-	previousStatement *preparedStatement
+	changesStatement                 bool
+	statementName                    string
+	previousStatement, nextStatement *preparedStatement
 }
 
 // isAnsweredBy reports whether a backend message of type responseType completes the request.

@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	// retentionTime bounds both how long a block can start further transactions of the client,
-	// and so how far now() can lag inside a view, and how long an idle session keeps it.
+	// retentionTime bounds how long a block can start further transactions of the client, and how long an idle session keeps it.
 	retentionTime = 25 * time.Millisecond
 	// backToBackTime is the idle time below which a session retains its block even if snapshots change faster.
 	backToBackTime      = 2 * time.Millisecond
@@ -40,8 +39,15 @@ type block struct {
 	// isShared is set if the snapshot comes from another session's transaction.
 	isShared bool
 	// isRetained is set while the block outlives the client's transaction, to save the next one an import.
-	isRetained     bool
-	hasNamedPortal bool
+	isRetained bool
+	blockUsage
+}
+
+// blockUsage is what the requests in a block imply.
+type blockUsage struct {
+	// traits is the union of the traits of its queries, and latestTraits holds those of the latest one.
+	traits, latestTraits traits
+	hasNamedPortal       bool
 	// isUnverified is set if a query was analyzed or run since verifyBlock.
 	isUnverified bool
 	// hasUncheckedEffects is set if a statement since verifyBlock may have changed settings unseen.
@@ -81,8 +87,7 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 		s.beginRead(demand)
 	case !current.isRetained:
 		s.checkLaterDemand(current)
-	case !next.HasEffects && !next.NeedsNewTransaction && time.Since(current.startedAt) < retentionTime &&
-		current.getInterruption() == nil && current.lease.Renew(demand):
+	case s.canReuseBlock(current, next) && current.lease.Renew(demand):
 		current.isRetained = false
 		s.server.metrics.reusedSnapshots.Inc()
 	default:
@@ -91,8 +96,38 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 	if s.hasError {
 		return false
 	}
-	s.block.Load().isUnverified = true
-	return true
+	current := s.block.Load()
+	current.isUnverified, current.latestTraits = true, s.findTraits(next)
+	current.traits |= current.latestTraits
+	s.prepareForTraits(next, current.latestTraits)
+	return !s.hasError
+}
+
+// canReuseBlock reports whether a transaction that starts with query could not tell a retained block from a new one.
+func (s *session) canReuseBlock(retained *block, query *statement.Statement) bool {
+	if !s.mayReuseBlock || s.transaction.isExplicit || query.HasEffects || query.ReadsSystemRelation ||
+		time.Since(retained.startedAt) >= retentionTime || retained.getInterruption() != nil {
+		return false
+	}
+	index := s.server.definitions.getIndex(s.server.config.Publisher.CatalogRevision())
+	return index != nil && index.getTraits(query.Words) == 0
+}
+
+// checkEffects runs the query that was queued last, which may change settings, and completes its result
+// only if its snapshot meets the demand that it leaves. Otherwise the query runs again if it can.
+func (s *session) checkEffects() {
+	defer s.releaseCompletion()
+	if !s.verifyBlock() || !s.transaction.changedSettings {
+		return
+	}
+	if s.attempt.state == attemptRepeatable && s.block.Load().lease.CheckDemand(s.getDemand(snapshot.AnyStaleness)) != nil {
+		if !s.repeatAttempt(s.getDemand(s.server.DefaultMaxStaleness())) || !s.finishVerification() {
+			return
+		}
+	}
+	if demand := s.getDemand(snapshot.AnyStaleness); s.confirmMinPosition(&demand) {
+		s.checkLaterDemand(s.block.Load())
+	}
 }
 
 // confirmMinPosition waits until demand.MinPosition is known to be on the store's timeline, once for
@@ -156,7 +191,10 @@ func (s *session) beginRead(demand snapshot.Demand) {
 			return
 		}
 	}
-	s.openReadingBlock(next, next.lease.SnapshotID())
+	prologue := s.transaction.prologue
+	if s.openReadingBlock(next, next.lease.SnapshotID()); !s.hasError {
+		s.attempt.begin(&s.backend, prologue)
+	}
 }
 
 // runWait calls wait with a context that a cancel request, an interruption or a termination ends.
@@ -267,8 +305,17 @@ func (s *session) verifyBlock() bool {
 		sql += ", (" + heldCursorsSQL + ")"
 	}
 	s.backend.queueCommand(command{sql: sql}, responseCollect)
-	if !s.drain() {
-		current.isUnverified = true
+	return s.finishVerification()
+}
+
+// finishVerification runs the queued requests, the last of which is verifyBlock's.
+func (s *session) finishVerification() bool {
+	isAnswered := s.drain()
+	current := s.block.Load()
+	if !isAnswered {
+		if current != nil {
+			current.isUnverified = true
+		}
 		return false
 	}
 	values := s.backend.takeValues(3 + len(settingNames) + 1)
@@ -293,7 +340,7 @@ func (s *session) verifyBlock() bool {
 // canRetainBlock reports whether the client could not tell the block from a new one.
 func (s *session) canRetainBlock(current *block) bool {
 	t := &s.transaction
-	return current.lease != nil && !current.isShared && !current.hasNamedPortal &&
+	return current.lease != nil && !current.isShared && !current.hasNamedPortal && current.traits == 0 && !t.isExplicit &&
 		!t.needsCommit && !t.hasSavepoint && !t.isFailed && current.getInterruption() == nil
 }
 
@@ -341,6 +388,7 @@ func (s *session) releaseBlock() { s.replaceBlock(nil) }
 
 // replaceBlock waits for a cancel request in flight, so that it cannot hit the next block.
 func (s *session) replaceBlock(next *block) {
+	s.attempt.state = attemptFinal
 	if next != nil {
 		next.startedAt = time.Now()
 	}

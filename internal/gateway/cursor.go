@@ -23,7 +23,7 @@ func (s *session) materializeCursor(declaration *statement.Statement) {
 	b := &s.backend
 	b.queueCommand(command{sql: "MOVE ALL IN " + declaration.HeldCursor}, responseDiscard)
 	b.queueCommand(command{sql: "MOVE ABSOLUTE 0 IN " + declaration.HeldCursor}, responseDiscard)
-	s.queueSnapshotCheck(s.block.Load())
+	s.queueSnapshotCheck()
 	b.queueCommand(command{sql: heldCursorsSQL + " AND pg_catalog.texteq(statement, " + quoteLiteral(declaration.Text) + ")"}, responseCollect)
 	if s.drain() {
 		s.materializedCursors = append(s.materializedCursors, b.takeValues(1)[0])

@@ -32,7 +32,8 @@ const testTimeout = 2 * time.Minute
 const storeSQL = `
 	CREATE SCHEMA slipstream;
 	GRANT USAGE ON SCHEMA slipstream TO PUBLIC;
-	CREATE TABLE slipstream.progress AS SELECT '0/0'::pg_lsn AS position;
+	CREATE TABLE slipstream.progress AS SELECT '0/0'::pg_lsn AS position, 42::numeric AS system_id, 3::bigint AS timeline;
+	GRANT SELECT ON slipstream.progress TO PUBLIC;
 	CREATE FUNCTION slipstream.position() RETURNS pg_lsn LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT position FROM slipstream.progress';
 	CREATE ROLE reader LOGIN PASSWORD 'SCRAM-SHA-256$2:c2FsdA==$SnxhxXDCQbuqMnEpX3/EsZ7dsd6jgzGoNPK2vbRMZZU=:qjRX9Ss6SGg2FykjagSKvuG5G9ZLdPlVDr/iFQlxt7A=';
 	GRANT CREATE ON SCHEMA public TO reader;
@@ -73,7 +74,8 @@ func startReplica(t testing.TB, configure ...func(*Config)) *testReplica {
 				r.publisher.ConfirmFresh(token, change.Position(r.position.Load()))
 			}
 		},
-		Logger: logger,
+		CatalogVersionQuery: "SELECT position FROM slipstream.progress",
+		Logger:              logger,
 	})
 	config := Config{ListenAddress: "127.0.0.1:0", Publisher: r.publisher, Logger: logger, Store: func() (StoreAddress, error) {
 		if err := r.storeError.Load(); err != nil {

@@ -2,9 +2,13 @@ package gateway
 
 import _ "embed"
 
-//go:embed install.sql
-var installSQL string
+var (
+	//go:embed install.sql
+	installSQL string
+	//go:embed standby_functions.sql
+	standbyFunctionsSQL string
+)
 
 // InstallSQL returns the statements that prepare the store's database for the gateway's clients.
 // They are idempotent, need the superuser, and should follow the creation of slipstream.position().
-func InstallSQL() string { return installSQL }
+func InstallSQL() string { return installSQL + standbyFunctionsSQL }

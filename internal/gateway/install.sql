@@ -27,3 +27,21 @@ BEGIN
     END LOOP;
 END
 $install$;
+
+-- Makes the backend send the gateway every plan that the rest of the transaction runs, and keeps them out of the store's log.
+CREATE OR REPLACE FUNCTION slipstream.trace_plans() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+    DISCARD PLANS;
+    SET LOCAL log_min_messages = fatal;
+    SET LOCAL client_min_messages = log;
+    SET LOCAL debug_pretty_print = off;
+    SET LOCAL debug_print_plan = on;
+END $$;
+
+-- The planner reduces a call with a constant name to the built-in function or to a constant.
+CREATE OR REPLACE FUNCTION slipstream.current_setting(text, boolean) RETURNS text
+LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'show_config_by_name_missing_ok';
+CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text, boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
+RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on' ELSE slipstream.current_setting($1, $2) END;
+CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
+RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on' ELSE slipstream.current_setting($1, false) END;

@@ -67,6 +67,7 @@ func (s *session) handleQuery(fields *fieldReader) {
 		next := scanner.Next()
 		positionOffset += utf8.RuneCountInString(sql[byteOffset:next.Offset])
 		byteOffset = next.Offset
+		s.mayReuseBlock = !scanner.HasNext()
 		if s.admitStatement(&next) && s.check(checkAssignments(next.Assignments)) {
 			s.executeStatement(&next, next.Assignments, command{sql: next.Text}, func() { s.queueSimpleQuery(next.Text, positionOffset) })
 		}
@@ -133,7 +134,7 @@ func (s *session) prepareAnalysis(prepared *preparedStatement) bool {
 		return s.ensureBlock()
 	}
 	if s.isBindNext() {
-		return s.prepareRead(&prepared.Statement)
+		return s.prepareStatement(&prepared.Statement)
 	}
 	if !s.ensureBlock() {
 		return false
@@ -151,8 +152,32 @@ func (s *session) isBindNext() bool {
 	return len(unread) > 0 && unread[0] == 'B'
 }
 
+// isSingleExecution reports whether message and those in unread are a complete group with one Bind,
+// whose arguments do not depend on the transaction's start time.
+func isSingleExecution(message, unread []byte) bool {
+	bindCount := 0
+	for message[0] != 'S' {
+		if message[0] == 'B' {
+			var buffer [16]statement.Word
+			if bindCount++; builtinTraits.getTraits(statement.AppendWords(buffer[:0], message))&dependsOnTransaction != 0 {
+				return false
+			}
+		}
+		if message[0] == 'Q' || len(unread) < headerSize {
+			return false
+		}
+		size := getMessageSize(unread)
+		if size < headerSize || size > len(unread) {
+			return false
+		}
+		message, unread = unread[:size], unread[size:]
+	}
+	return bindCount == 1
+}
+
 func (s *session) changeStatement(change *request, name string, prepared *preparedStatement) {
 	change.changesStatement, change.statementName, change.previousStatement = true, name, s.statements.entries[name]
+	change.nextStatement = prepared
 	s.setStatement(name, prepared)
 }
 

@@ -19,7 +19,7 @@ type preparedStatement struct {
 }
 
 func (p *preparedStatement) getSize() int {
-	return entrySize + len(p.Text) + len(p.Name) + len(p.CopyTable) + len(p.parameterTypes) + measureAssignments(p.Assignments)
+	return entrySize + len(p.Text) + 4*len(p.Words) + len(p.Name) + len(p.CopyTable) + len(p.parameterTypes) + measureAssignments(p.Assignments)
 }
 
 // portal is what the gateway remembers of a client's Bind.
@@ -42,7 +42,9 @@ func measureAssignments(assignments []statement.Assignment) (size int) {
 }
 
 // unknownStatement stands for statements and portals that PREPARE and DECLARE created.
-var unknownStatement = &preparedStatement{Statement: statement.Statement{Kind: statement.Query, HasEffects: true}}
+var unknownStatement = &preparedStatement{Statement: statement.Statement{
+	Kind: statement.Query, HasEffects: true, Words: statement.AppendWords(nil, "EXECUTE"),
+}}
 
 func (s *session) findStatement(name []byte) *preparedStatement {
 	if prepared, ok := s.statements.entries[string(name)]; ok {

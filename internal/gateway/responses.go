@@ -25,6 +25,7 @@ func (s *session) drain() bool {
 		return !s.hasError
 	}
 	s.isExecuting.Store(true)
+	s.attempt.record(b)
 	if !b.requests[len(b.requests)-1].isSyncPoint() {
 		b.queue('S', responseDiscard)
 	}
@@ -33,6 +34,9 @@ func (s *session) drain() bool {
 			// After a failed write the read below returns the backend's last error, or fails too.
 			_, _ = b.conn.Write(b.output)
 			b.output = recycleBuffer(b.output)
+		}
+		if a := &s.attempt; a.state == attemptSent && answered == a.requestIndex && !s.hasError {
+			a.state, a.clientOutputIndex = attemptRepeatable, len(s.clientOutput)
 		}
 		answered = s.relayResponse(answered)
 	}
@@ -70,6 +74,10 @@ func (s *session) relayResponse(index int) int {
 		s.relayError(pending, prefix, size)
 		return s.skipFailedRequests(index)
 	case 'N':
+		if s.isTracedPlan(body) {
+			s.checkTracedPlan(size)
+			return index
+		}
 		s.transferResponse(size, pending.mode != responseDiscard)
 		s.flushClient()
 		return index
@@ -91,7 +99,7 @@ func (s *session) relayResponse(index int) int {
 				b.values = append(b.values, string(fields.readValue()))
 			}
 		}
-		if isForwarded && b.isCompletionBeforeCheck(index, responseType) {
+		if isForwarded && s.isCompletionBeforeCheck(index, responseType) {
 			s.withheldCompletion, isForwarded = append(s.withheldCompletion[:0], prefix...), false
 		}
 		if isForwarded && (responseType == 'D' || responseType == 'd') {
@@ -154,21 +162,27 @@ func (s *session) fillBackendBuffer() bool {
 	return s.fatalError == nil
 }
 
-// transferResponse consumes size bytes from the backend in constant memory.
+// transferResponse forwards or discards size bytes from the backend.
 func (s *session) transferResponse(size int, isForwarded bool) {
+	if !isForwarded {
+		s.consumeResponse(size, func([]byte) {})
+	} else if !s.consumeResponse(size, func(piece []byte) { s.clientOutput = append(s.clientOutput, piece...) }) {
+		s.isClientOutputClosed = true // in the middle of a message
+	}
+}
+
+// consumeResponse passes size bytes from the backend to consume, in constant memory. It returns false after a fatal error.
+func (s *session) consumeResponse(size int, consume func(piece []byte)) bool {
 	reader := &s.backend.reader
 	for {
 		piece := reader.unread()[:min(size, len(reader.unread()))]
-		if isForwarded {
-			s.clientOutput = append(s.clientOutput, piece...)
-		}
+		consume(piece)
 		reader.start += len(piece)
 		if size -= len(piece); size == 0 {
-			return
+			return true
 		}
 		if !s.fillBackendBuffer() {
-			s.isClientOutputClosed = s.isClientOutputClosed || isForwarded // in the middle of a message
-			return
+			return false
 		}
 	}
 }

@@ -102,6 +102,7 @@ type Server struct {
 	// mockSaltKey derives the salts shown for roles that do not exist.
 	mockSaltKey string
 	catalog     *catalog
+	definitions *definitionCache
 	metrics     metrics
 	// failures limits the warnings that every connection could repeat.
 	failures errorlog.Limiter
@@ -146,6 +147,7 @@ func Listen(config Config) (*Server, error) {
 		logins:        semaphore.NewWeighted(int64(config.MaxConnections)),
 		sessions:      make(map[uint32]*session),
 	}
+	s.definitions = &definitionCache{catalog: s.catalog}
 	if !config.DisableCPUPinning {
 		s.loops = transport.NewLoopPool()
 	}

@@ -51,12 +51,15 @@ type session struct {
 	statements          registry[*preparedStatement]
 	portals             registry[portal]
 	transaction         transaction
+	attempt             readAttempt
 	settings            sessionSettings
 	dialect             statement.Dialect
 	materializedCursors []string
+	// preparedWords holds the words of the statements that may have run PREPARE.
+	preparedWords []statement.Word
 	// checksSnapshot is set on stores that need queueSnapshotCheck.
 	checksSnapshot bool
-	// withheldCompletion is the last message of a query's result, until its snapshot check has passed.
+	// withheldCompletion is the last message of a query's result, until its checks have passed.
 	withheldCompletion []byte
 
 	// hasError is set from a group's first error to its end.
@@ -66,6 +69,8 @@ type session struct {
 
 	// isInGroup is set from a group's first message to its end.
 	isInGroup bool
+	// mayReuseBlock is set if the group is known to execute one statement, with no argument such as 'now'.
+	mayReuseBlock bool
 	// idleTime is the time between the previous group and the current one.
 	idleTime time.Duration
 	// previousSnapshotID is the snapshot of the latest transaction that could have retained its block.
@@ -116,6 +121,7 @@ func (s *session) relayMessages() (shouldMove bool) {
 		if !s.isInGroup {
 			s.isInGroup, s.idleTime = true, time.Since(s.answeredAt)
 			s.isCanceled.Store(false)
+			s.mayReuseBlock = s.block.Load() != nil && isSingleExecution(message, s.clientReader.unread())
 		}
 		if len(s.backend.output)+len(message) > maxQueuedBytes {
 			s.drain()
@@ -279,6 +285,9 @@ func (s *session) warn(warning *sqlError) {
 }
 
 func (s *session) flushClient() {
+	if s.attempt.state == attemptRepeatable {
+		s.attempt.state = attemptFinal
+	}
 	if len(s.clientOutput) > 0 && !s.isClientOutputClosed {
 		if _, err := s.client.Write(s.clientOutput); err != nil {
 			s.isClientOutputClosed = true

@@ -91,5 +91,8 @@ func (s *session) getDemand(defaultMaxStaleness time.Duration) snapshot.Demand {
 		!settings.loginStatesStaleness && !settings.sessionStatesStaleness && !s.transaction.statesStaleness {
 		demand.MaxStaleness = defaultMaxStaleness
 	}
+	if clauseDemand := s.transaction.clauseDemand; clauseDemand != nil {
+		demand.Raise(*clauseDemand)
+	}
 	return demand
 }

@@ -18,42 +18,36 @@ const showSettings = "SHOW slipstream.max_staleness; SHOW slipstream.min_lsn; SH
 func TestDemandFollowsTheScopeOfSettings(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
-	r.exec("CREATE FUNCTION demand(is_local boolean) RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('slipstream.min_lsn', 'F/0', is_local); END $$")
+	r.exec("CREATE FUNCTION demand(is_local boolean) RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('slipstream.max_staleness', '0', is_local); END $$")
 	r.publish()
 	const set, setLocal = "SET slipstream.min_lsn = 'F/0'", "SET LOCAL slipstream.min_lsn = 'F/0'"
 	for script, isRefused := range map[string]bool{
 		set: true,
-		`SET SESSION "Slipstream".MIN_LSN TO $$F/0$$`:                    true,
-		`SET slipstream.min_lsn = E'\x46/0'`:                             true,
-		set + "; RESET slipstream.min_lsn":                               false,
-		set + "; SET slipstream.min_lsn TO DEFAULT":                      false,
-		set + "; RESET ALL":                                              false,
-		set + "; DISCARD ALL":                                            false,
-		set + "; BEGIN; RESET ALL; ROLLBACK":                             true,
-		set + "; BEGIN; SET LOCAL slipstream.min_lsn = ''":               false,
-		set + "; SELECT set_config('slipstream.min_lsn', NULL, false)":   false,
-		"BEGIN; " + set + "; COMMIT":                                     true,
-		"BEGIN; " + set + "; ROLLBACK":                                   false,
-		"BEGIN; " + set + "; bad; COMMIT":                                false,
-		"BEGIN; " + setLocal:                                             true,
-		"BEGIN; " + setLocal + "; COMMIT":                                false,
-		"BEGIN; " + setLocal + "; COMMIT AND CHAIN":                      false,
-		"BEGIN; SELECT 1; " + setLocal:                                   true,
-		"BEGIN; SELECT 1; " + set + "; COMMIT":                           true,
-		"BEGIN; SAVEPOINT a; " + setLocal + "; RELEASE a":                true,
-		"BEGIN; SAVEPOINT a; " + setLocal + "; ROLLBACK TO a":            false,
-		"BEGIN; " + setLocal + "; SAVEPOINT a; bad; ROLLBACK TO a":       true,
-		"BEGIN; SAVEPOINT a; " + setLocal + "; SELECT 1; ROLLBACK TO a":  false,
-		"BEGIN; SELECT 1; SAVEPOINT a; " + set + "; ROLLBACK TO a":       false,
-		"SELECT set_config('slipstream.min_lsn', 'F/0', false)":          true,
-		"SELECT set_config('slipstream.min_lsn', 'F/0', true)":           false,
-		"SELECT set_config('slipstream.' || 'min_lsn', 'F/0', false), 1": true,
-		"BEGIN; SELECT set_config('slipstream.min_lsn', 'F/0', true)":    true,
-		"SELECT demand(false)":                                           true,
-		"SELECT demand(true)":                                            false,
-		"BEGIN; SELECT demand(true)":                                     true,
-		"BEGIN; SELECT demand(true); COMMIT":                             false,
-		"BEGIN; SELECT demand(false); ROLLBACK":                          false,
+		`SET SESSION "Slipstream".MIN_LSN TO $$F/0$$`:                   true,
+		`SET slipstream.min_lsn = E'\x46/0'`:                            true,
+		set + "; RESET slipstream.min_lsn":                              false,
+		set + "; SET slipstream.min_lsn TO DEFAULT":                     false,
+		set + "; RESET ALL":                                             false,
+		set + "; DISCARD ALL":                                           false,
+		set + "; BEGIN; RESET ALL; ROLLBACK":                            true,
+		set + "; BEGIN; SET LOCAL slipstream.min_lsn = ''":              false,
+		set + "; SELECT set_config('slipstream.min_lsn', NULL, false)":  false,
+		"BEGIN; " + set + "; COMMIT":                                    true,
+		"BEGIN; " + set + "; ROLLBACK":                                  false,
+		"BEGIN; " + set + "; bad; COMMIT":                               false,
+		"BEGIN; " + setLocal:                                            true,
+		"BEGIN; " + setLocal + "; COMMIT":                               false,
+		"BEGIN; " + setLocal + "; COMMIT AND CHAIN":                     false,
+		"BEGIN; SELECT 1; " + setLocal:                                  true,
+		"BEGIN; SELECT 1; " + set + "; COMMIT":                          true,
+		"BEGIN; SAVEPOINT a; " + setLocal + "; RELEASE a":               true,
+		"BEGIN; SAVEPOINT a; " + setLocal + "; ROLLBACK TO a":           false,
+		"BEGIN; " + setLocal + "; SAVEPOINT a; bad; ROLLBACK TO a":      true,
+		"BEGIN; SAVEPOINT a; " + setLocal + "; SELECT 1; ROLLBACK TO a": false,
+		"BEGIN; SELECT 1; SAVEPOINT a; " + set + "; ROLLBACK TO a":      false,
+		"SELECT set_config('slipstream.min_lsn', 'F/0', false)":         true,
+		"SELECT set_config('slipstream.min_lsn', 'F/0', true)":          false,
+		"BEGIN; SELECT set_config('slipstream.min_lsn', 'F/0', true)":   true,
 	} {
 		for _, isExtended := range []bool{false, true} {
 			client := r.connect("options='-c slipstream.wait_timeout=0'")
@@ -73,7 +67,23 @@ func TestDemandFollowsTheScopeOfSettings(t *testing.T) {
 			_ = client.conn.Close(context.Background())
 		}
 	}
-	r.connect().expectPipeline([]string{"SELECT demand(true)", readCounter}, " !72000 I")
+
+	// A query must itself meet the demand that it sets, so heartbeats stop only after these.
+	for script, expected := range map[string]string{
+		"SELECT set_config('slipstream.' || 'max_staleness', '0', false), 1": "!72000 I",
+		"SELECT demand(false)":                  "!72000 I",
+		"SELECT demand(true)":                   "1 I",
+		"BEGIN; SELECT demand(false); COMMIT":   "!72000 I",
+		"BEGIN; SELECT demand(true); COMMIT":    "1 I",
+		"BEGIN; SELECT demand(false); ROLLBACK": "1 I",
+	} {
+		r.isPartitioned.Store(false)
+		client := r.connect("options='-c slipstream.wait_timeout=1min'")
+		client.expect(script, " I", "0 1 I")
+		r.isPartitioned.Store(true)
+		client.expect("SET slipstream.wait_timeout = 0; "+readCounter, expected)
+	}
+	r.connect().expectPipeline([]string{"SELECT demand(true)", readCounter}, "!72000 I")
 }
 
 func TestDemandBeforeTheFirstQueryChoosesTheSnapshot(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/snapshot"
 )
 
 // maxPrologueSize bounds the statements that precede a transaction's first query.
@@ -28,6 +29,8 @@ type transaction struct {
 	needsCommit bool
 	// changedSettings is set if it may have changed a setting of the gateway.
 	changedSettings bool
+	// clauseDemand is what the SET clauses of the functions that it may call demand, or nil.
+	clauseDemand *snapshot.Demand
 	// statesStaleness is set once it has assigned slipstream.max_staleness.
 	statesStaleness bool
 	// commitStatesStaleness is the value of sessionStatesStaleness after a commit, or nil.
@@ -70,7 +73,7 @@ func (s *session) prepareStatement(next *statement.Statement) bool {
 }
 
 // executeStatement runs an admitted statement. queue sends a forwarded one to the store, and replay
-// runs it again. A Query stays queued; any other statement has finished on return, so the
+// runs it again. A Query without effects stays queued; any other statement has finished on return, so the
 // session's state never depends on a request that may still fail.
 func (s *session) executeStatement(next *statement.Statement, assignments []statement.Assignment, replay command, queue func()) {
 	t := &s.transaction
@@ -90,20 +93,29 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 		s.backend.queueCommand(command{sql: "SELECT FROM ONLY " + next.CopyTable + " LIMIT 1"}, responseDiscard)
 	}
 	queue()
-	if next.Kind == statement.Query {
-		s.queueSnapshotCheck(current)
+	isQuery := next.Kind == statement.Query
+	hasEffects := isQuery && (next.HasEffects || current.latestTraits&changesSettings != 0)
+	if isQuery {
+		queryIndex := len(s.backend.requests) - 1
+		s.queueSnapshotCheck()
+		for index := queryIndex; index < len(s.backend.requests); index++ {
+			s.backend.requests[index].precedesDemandCheck = hasEffects
+		}
 	}
-	if s.noteAssignments(assignments) || next.HasEffects {
+	if s.noteAssignments(assignments) || hasEffects {
 		current.hasUncheckedEffects = true
 	}
-	if next.Kind != statement.Query || next.HasEffects {
+	if !isQuery || hasEffects {
 		s.backend.forgetBoundaries()
 	}
-	t.needsCommit = t.needsCommit || next.HasEffects || next.Kind == statement.Setting
+	t.needsCommit = t.needsCommit || hasEffects || next.Kind == statement.Setting
 	if next.HeldCursor != "" {
 		s.materializeCursor(next)
 	}
-	if next.Kind == statement.Query || !s.drain() {
+	if hasEffects {
+		s.checkEffects()
+	}
+	if isQuery || !s.drain() {
 		return
 	}
 	switch {
@@ -119,6 +131,7 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 func (s *session) forgetNamedStatements() {
 	unnamed := s.statements.entries[""]
 	s.statements.removeAll()
+	s.preparedWords = nil
 	s.setStatement("", unnamed)
 }
 

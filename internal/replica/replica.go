@@ -122,7 +122,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.closeStore(ctx)
-	n.publisher = snapshot.NewPublisher(snapshot.Config{Connect: n.connectExporter, RequestHeartbeat: n.requestHeartbeat, Logger: n.logger})
+	n.publisher = snapshot.NewPublisher(snapshot.Config{Connect: n.connectExporter, CatalogVersionQuery: gateway.CatalogVersionQuery, RequestHeartbeat: n.requestHeartbeat, Logger: n.logger})
 	n.withdraw(admin.ReplicaStarting, "the store is starting")
 
 	registry := prometheus.NewRegistry()

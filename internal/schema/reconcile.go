@@ -31,7 +31,7 @@ func Apply(ctx context.Context, store *pgx.Conn, payload []byte, options Options
 	}
 	if err := r.reconcile(ctx); describeFailure(err) != "" {
 		return fmt.Errorf("%w: %w", ErrReseed, err)
-	} else if err != nil || len(r.tables) == 0 {
+	} else if err != nil || len(r.tables)+len(r.changed)+len(r.dropped) == 0 {
 		return err
 	}
 	return r.exec(ctx, "UPDATE slipstream.catalog_version SET version = version + 1")

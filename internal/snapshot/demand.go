@@ -22,6 +22,11 @@ type Demand struct {
 	WaitTimeout       time.Duration
 }
 
+// Raise makes d require the freshness of other too.
+func (d *Demand) Raise(other Demand) {
+	d.MaxStaleness, d.MinPosition = min(d.MaxStaleness, other.MaxStaleness), max(d.MinPosition, other.MinPosition)
+}
+
 func (d Demand) isMetBy(position change.Position, freshAsOf, arrivedAt, now Instant) bool {
 	if position < d.MinPosition {
 		return false

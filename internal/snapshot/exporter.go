@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,7 +48,9 @@ type exportedSnapshot struct {
 	id string
 	// visibility is the text of pg_current_snapshot() under this snapshot.
 	visibility string
-	exporter   *exporter
+	// catalogVersion is the result of Config.CatalogVersionQuery.
+	catalogVersion string
+	exporter       *exporter
 }
 
 // exporter is one open transaction that has exported snapshots.
@@ -76,9 +79,10 @@ func (e *exporter) canEnd(now time.Time) bool {
 
 // exporterPool rotates exporters over a few connections. Its mutex is never held during I/O.
 type exporterPool struct {
-	connect    func(context.Context) (*pgconn.PgConn, error)
-	logger     *slog.Logger
-	background sync.WaitGroup
+	connect             func(context.Context) (*pgconn.PgConn, error)
+	catalogVersionQuery string
+	logger              *slog.Logger
+	background          sync.WaitGroup
 
 	mutex      sync.Mutex
 	generation uint64      // incremented by closeAll
@@ -160,7 +164,7 @@ func (p *exporterPool) runExport(ctx context.Context, selected *exporter) (expor
 		return nil, err
 	}
 	row := results[len(results)-1].Rows[0]
-	return &exportedSnapshot{id: string(row[0]), visibility: string(row[1]), exporter: selected}, nil
+	return &exportedSnapshot{id: string(row[0]), visibility: string(row[1]), catalogVersion: string(row[2]), exporter: selected}, nil
 }
 
 // markNewest retires every other exporter. No new lease may refer to their snapshots.
@@ -230,7 +234,7 @@ func (p *exporterPool) openConnection(ctx context.Context) (*pgconn.PgConn, erro
 		return nil, fmt.Errorf("connect to the store: %w", err)
 	}
 	_, beginErr := conn.Prepare(ctx, beginStatement, beginSQL, nil)
-	_, exportErr := conn.Prepare(ctx, exportStatement, exportSQL, nil)
+	_, exportErr := conn.Prepare(ctx, exportStatement, exportSQL+", ("+cmp.Or(p.catalogVersionQuery, "SELECT 0")+")", nil)
 	return conn, errors.Join(beginErr, exportErr, conn.Exec(ctx, disableTimeoutsSQL).Close())
 }
 

@@ -38,6 +38,14 @@ func Now() Instant {
 // Sub returns the time from earlier to i.
 func (i Instant) Sub(earlier Instant) time.Duration { return time.Duration(i - earlier) }
 
+// toTime returns the wall-clock time of i, or the zero time for zero.
+func (i Instant) toTime() time.Time {
+	if i == 0 {
+		return time.Time{}
+	}
+	return time.Now().Add(i.Sub(Now()))
+}
+
 // confirmation states that every commit before requestedAt is at or before position.
 type confirmation struct {
 	requestedAt Instant

@@ -103,6 +103,22 @@ func (l *Lease) SnapshotID() string { return l.snapshot.id }
 // Visibility returns the text of pg_current_snapshot() in a transaction that reads the snapshot.
 func (l *Lease) Visibility() string { return l.snapshot.visibility }
 
+// Progress compares a snapshot with what is known of the primary. A zero time is unknown.
+type Progress struct {
+	// The snapshot is at Position, and holds every commit before FreshAsOf.
+	Position  change.Position
+	FreshAsOf time.Time
+	// Every commit before ConfirmedAt is at or before ConfirmedPosition.
+	ConfirmedPosition change.Position
+	ConfirmedAt       time.Time
+}
+
+// Progress describes the leased snapshot and the latest heartbeat.
+func (l *Lease) Progress() Progress {
+	confirmed := l.publisher.state.Load().confirmed
+	return Progress{l.position, Instant(l.freshAsOf.Load()).toTime(), confirmed.position, confirmed.requestedAt.toTime()}
+}
+
 // FinishImport reports that the store has executed or skipped the import.
 func (l *Lease) FinishImport() {
 	if l.isImporting {

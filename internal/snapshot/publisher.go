@@ -41,6 +41,8 @@ const (
 type Config struct {
 	// Connect opens a superuser connection to the store's replicated database.
 	Connect func(context.Context) (*pgconn.PgConn, error)
+	// CatalogVersionQuery is optional, and selects one value that changes with the store's definitions.
+	CatalogVersionQuery string
 	// RequestHeartbeat asks the relay for a heartbeat. It must not block. isUrgent means that a reader waits for it.
 	RequestHeartbeat func(token uint64, isUrgent bool)
 	Logger           *slog.Logger
@@ -84,6 +86,7 @@ type Publisher struct {
 	exporters        *exporterPool
 	heartbeatDemands chan struct{}
 	state            atomic.Pointer[state] // written under mutex
+	catalogRevision  atomic.Uint64
 
 	mutex           sync.Mutex
 	withdrawalCount uint64
@@ -99,7 +102,7 @@ func NewPublisher(config Config) *Publisher {
 	}
 	p := &Publisher{
 		config:           config,
-		exporters:        &exporterPool{connect: config.Connect, logger: config.Logger},
+		exporters:        &exporterPool{connect: config.Connect, catalogVersionQuery: config.CatalogVersionQuery, logger: config.Logger},
 		heartbeatDemands: make(chan struct{}, 1),
 		leases:           make(map[*Lease]struct{}),
 	}
@@ -136,6 +139,9 @@ func (p *Publisher) Publish(ctx context.Context, position change.Position) error
 	previous := p.state.Load()
 	if p.withdrawalCount != withdrawalCount {
 		return errors.New("snapshots were withdrawn during the export: " + previous.reason)
+	}
+	if previous.snapshot == nil || previous.snapshot.catalogVersion != exported.catalogVersion {
+		p.catalogRevision.Add(1)
 	}
 	next := state{snapshot: exported, position: position, freshAsOf: previous.freshAsOf, confirmed: previous.confirmed}
 	if previous.snapshot == nil || position < previous.position {
@@ -210,6 +216,9 @@ func (p *Publisher) Withdraw(reason string) {
 	p.revokeLeases(reason)
 	p.exporters.closeAll()
 }
+
+// CatalogRevision increases before a snapshot is published whose definitions may differ from the previous one's.
+func (p *Publisher) CatalogRevision() uint64 { return p.catalogRevision.Load() }
 
 // Status returns the position and staleness of the newest snapshot.
 func (p *Publisher) Status() Status {

@@ -25,10 +25,6 @@ var effectFreeNames = makeSet(`
 	jsonb_build_array json_object_agg jsonb_object_agg jsonb_array_elements jsonb_array_length jsonb_typeof
 	to_tsvector to_tsquery plainto_tsquery websearch_to_tsquery ts_rank now transaction_timestamp age`)
 
-// transactionTimeNames return the start time of the transaction.
-var transactionTimeNames = makeSet(`
-	now transaction_timestamp age current_timestamp current_time current_date localtime localtimestamp`)
-
 func makeSet(words string) map[string]bool {
 	set := make(map[string]bool)
 	for word := range strings.FieldsSeq(words) {
@@ -74,9 +70,8 @@ func (s *Scanner) inspectName(statement *Statement, qualifier, name token) {
 	for _, character := range []byte(strings.Trim(name.text[:min(len(name.text), len(buffer))], `"`)) {
 		lowered = append(lowered, lowerByte(character))
 	}
-	// The statistics views are also read once per transaction.
-	if transactionTimeNames[string(lowered)] || strings.HasPrefix(string(lowered), "pg_") {
-		statement.NeedsNewTransaction = true
+	if strings.HasPrefix(string(lowered), "pg_") {
+		statement.ReadsSystemRelation = true
 	}
 	// ts_stat runs a query, and a function of one argument can be called as a field, without parentheses.
 	isCall := s.current.isSymbol('(') || string(lowered) == "ts_stat"

@@ -54,8 +54,10 @@ type Statement struct {
 	// HasEffects is set for a Query that may change the session: any but a SELECT or COPY that
 	// calls only well-known built-in functions.
 	HasEffects bool
-	// NeedsNewTransaction is set for a Query that reads values fixed per transaction, such as now().
-	NeedsNewTransaction bool
+	// ReadsSystemRelation is set for a Query that may read a statistics view, which is fixed per transaction.
+	ReadsSystemRelation bool
+	// Words holds the words of a Query.
+	Words []Word
 	// CopyTable is the table of COPY ... TO, as written.
 	CopyTable string
 	// HeldCursor is the name, as written, of a WITH HOLD cursor whose declaration was rewritten.
@@ -115,6 +117,9 @@ func (s *Scanner) Next() Statement {
 	statement.Offset = offset
 	if !statement.IsRewritten {
 		statement.Text = s.input[offset:s.current.offset]
+	}
+	if statement.Kind == Query {
+		statement.Words = CompactWords(AppendWords(make([]Word, 0, 16), statement.Text))
 	}
 	return statement
 }

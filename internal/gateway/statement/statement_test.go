@@ -92,15 +92,14 @@ func TestQueryProperties(t *testing.T) {
 	for sql, expected := range map[string][2]bool{
 		"SELECT a, COUNT(*), pg_catalog.sum(b) FROM s.t WHERE a IN (1) GROUP BY a": {false, false},
 		"SELECT slipstream.position(), 'f()'":                                      {false, false},
-		"SELECT a FROM t WHERE b < CURRENT_TIMESTAMP":                              {false, true},
 		"SELECT * FROM pg_stat_activity":                                           {false, true},
 		"SELECT f /* comment */ (1)":                                               {true, false},
 		"SELECT custom.count(1)":                                                   {true, false},
 		`COPY (SELECT "F"()) TO STDOUT`:                                            {true, false},
 	} {
 		statement := classify(sql)
-		if actual := [2]bool{statement.HasEffects, statement.NeedsNewTransaction}; actual != expected {
-			t.Errorf("%q: got HasEffects and NeedsNewTransaction %v, expected %v", sql, actual, expected)
+		if actual := [2]bool{statement.HasEffects, statement.ReadsSystemRelation}; actual != expected {
+			t.Errorf("%q: got HasEffects and ReadsSystemRelation %v, expected %v", sql, actual, expected)
 		}
 	}
 }

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"bytes"
+	"strconv"
+
+	"slipstream/internal/change"
+)
+
+// maxPlanTokenSize is longer than every token that planScanner looks for.
+const maxPlanTokenSize = 16
+
+var errTransactionColumn = &sqlError{codeObjectNotInPrerequisiteState,
+	"cannot read the system columns xmin, xmax, cmin and cmax on a replica: the primary's transaction IDs are not replicated",
+	"Read them on the primary."}
+
+var errLargeObjects = newError(codeObjectNotInPrerequisiteState, "large objects are not replicated")
+
+// queuePlanTracing makes the store report the block's plans. Nothing else tells a system column from
+// an alias or a variable of the same name, in functions too, and no privilege or setting can hide one.
+func (s *session) queuePlanTracing() {
+	s.backend.queueCommand(command{sql: "SELECT slipstream.trace_plans()"}, responseDiscard)
+}
+
+// isTracedPlan reports whether a notice, of which body may be a prefix, results from queuePlanTracing.
+func (s *session) isTracedPlan(body []byte) bool {
+	if current := s.block.Load(); current == nil || current.traits&readsUnreplicatedData == 0 {
+		return false
+	}
+	severity, _ := findErrorField(body, 'V')
+	return string(severity) == "LOG"
+}
+
+// checkTracedPlan consumes a notice of size bytes, and fails the group if planScanner refuses its plan.
+func (s *session) checkTracedPlan(size int) {
+	var scanner planScanner
+	s.consumeResponse(size, scanner.scan)
+	// pg_dump lists the large objects of every database.
+	if scanner.refusal != errLargeObjects || s.login.parameters["application_name"] != "pg_dump" {
+		s.check(scanner.refusal)
+	}
+}
+
+// planScanner finds ":relid OID ... :selectedCols (b MEMBER ...)" in the text of a plan, in constant memory.
+type planScanner struct {
+	token          []byte
+	field          string
+	isUserRelation bool
+	// refusal is set if the plan reads a transaction ID of a user table's row, or a catalog of large objects.
+	refusal *sqlError
+}
+
+func (p *planScanner) scan(piece []byte) {
+	for _, character := range piece {
+		if character == ' ' || character == '\n' {
+			p.finishToken()
+		} else if len(p.token) < maxPlanTokenSize {
+			p.token = append(p.token, character)
+		}
+	}
+}
+
+func (p *planScanner) finishToken() {
+	// A member is an attribute number plus 7.
+	const cmaxMember, xminMember = 2, 5
+	const largeObjectOID, largeObjectMetadataOID = 2613, 2995
+	token := p.token
+	p.token = p.token[:0]
+	if bytes.HasPrefix(token, []byte(":")) {
+		p.field = string(token)
+	}
+	if p.field != ":relid" && p.field != ":selectedCols" {
+		return
+	}
+	switch number, err := strconv.ParseUint(string(bytes.TrimRight(token, ")")), 10, 32); {
+	case err != nil:
+	case p.field == ":relid" && (number == largeObjectOID || number == largeObjectMetadataOID):
+		p.refusal = errLargeObjects
+	case p.field == ":relid":
+		p.isUserRelation = number >= change.FirstUserOID
+	case p.isUserRelation && number >= cmaxMember && number <= xminMember:
+		p.refusal = errTransactionColumn
+	}
+}

@@ -1,0 +1,115 @@
+-- Replaces the built-in functions that would give clients the store's answer where a standby gives the primary's.
+--
+-- The server calls a built-in function by its OID without reading pg_proc, so a new body would have no effect. The original
+-- is renamed, and a new function takes its name and its callers. The replica's own superuser sessions still get the original.
+
+CREATE OR REPLACE FUNCTION slipstream.get_replica_state(field_name text) RETURNS text
+LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    replica_state jsonb := nullif(current_setting('slipstream_gateway.replica_state', true), '');
+BEGIN
+    IF replica_state IS NULL THEN
+        RAISE feature_not_supported USING MESSAGE = 'a replica cannot report its replication state to a function call whose name is computed';
+    END IF;
+    RETURN replica_state ->> field_name;
+END $$;
+
+CREATE FUNCTION pg_temp.make_node_tree(text) RETURNS pg_node_tree LANGUAGE internal STRICT AS 'byteasend';
+
+DO $install$
+DECLARE
+    -- pg_proc has no rows in this range of OIDs, in which a function counts as built in.
+    first_oid CONSTANT int := 11000;
+    replaced record;
+    original pg_proc;
+    tree_column record;
+    created_oid oid;
+    replacement_oid oid;
+    return_format text;
+    original_oids oid[];
+    rebound_tree text := '%2$I::text';
+    needs_rebinding boolean := false;
+BEGIN
+    FOR replaced IN
+        SELECT name, query, NULL AS code, NULL AS message FROM (VALUES
+            ('pg_is_wal_replay_paused', 'SELECT false'),
+            ('pg_get_wal_replay_pause_state', $$SELECT 'not paused'$$),
+            ('pg_last_xact_replay_timestamp', $$SELECT slipstream.get_replica_state('fresh_as_of')::timestamptz$$),
+            ('pg_last_wal_receive_lsn', $$SELECT slipstream.get_replica_state('received_lsn')::pg_lsn$$),
+            ('pg_stat_get_wal_receiver', $$
+                SELECT slipstream.get_replica_state('process_id')::int, details.*
+                FROM (SELECT WHERE slipstream.get_replica_state('is_receiving')::boolean) receiver LEFT JOIN (
+                    SELECT 'streaming'::text, NULL::pg_lsn, NULL::int, lsn, lsn,
+                        (SELECT timeline::int FROM slipstream.progress ORDER BY position DESC LIMIT 1),
+                        received_at, received_at, lsn, received_at, NULL::text, NULL::text, NULL::int, NULL::text
+                    FROM pg_last_wal_receive_lsn() lsn, CAST(slipstream.get_replica_state('received_at') AS timestamptz) received_at
+                    WHERE pg_has_role('pg_read_all_stats', 'USAGE')) details ON true$$),
+            ('pg_control_system', $$
+                SELECT c.pg_control_version, c.catalog_version_no,
+                    (SELECT (system_id - CASE WHEN system_id >= 2::numeric ^ 63 THEN 2::numeric ^ 64 ELSE 0 END)::bigint
+                     FROM slipstream.progress ORDER BY position DESC LIMIT 1), c.pg_control_last_modified
+                FROM slipstream_builtin_pg_control_system() c$$)
+        ) answered(name, query)
+        UNION ALL
+        SELECT unnest(names::text[]), NULL, code, message FROM (VALUES
+            ('{pg_current_wal_lsn, pg_current_wal_insert_lsn, pg_current_wal_flush_lsn, pg_walfile_name, pg_walfile_name_offset,
+               brin_summarize_new_values, brin_summarize_range, brin_desummarize_range, gin_clean_pending_list}',
+                '55000', 'recovery is in progress'),
+            ('{pg_current_xact_id, txid_current}', '25006', 'cannot execute pg_current_xact_id() during recovery'),
+            ('{pg_current_snapshot, txid_current_snapshot, pg_xact_status, txid_status, pg_get_multixact_members}',
+                '55000', 'the primary''s transaction IDs are not replicated'),
+            ('{pg_xact_commit_timestamp, pg_xact_commit_timestamp_origin, pg_last_committed_xact}',
+                '55000', 'the primary''s commit timestamps are not replicated'),
+            ('{pg_prepared_xact}', '55000', 'the primary''s prepared transactions are not replicated before their commit'),
+            ('{pg_control_checkpoint, pg_control_recovery}', '55000', 'the primary''s checkpoints are not replicated'),
+            ('{has_largeobject_privilege}', '55000', 'large objects are not replicated'),
+            ('{pg_sequence_last_value}', '55000', 'sequence values are not replicated')
+        ) refused(names, code, message)
+    LOOP
+        FOR original IN SELECT * FROM pg_proc WHERE oid < first_oid AND proname IN (replaced.name::name, ('slipstream_builtin_' || replaced.name)::name) LOOP
+            IF original.proname = replaced.name THEN
+                EXECUTE format('ALTER FUNCTION %s RENAME TO %I', original.oid::regprocedure, 'slipstream_builtin_' || replaced.name);
+            END IF;
+            return_format := CASE
+                WHEN original.proretset THEN 'RETURN QUERY %s'
+                WHEN original.prorettype = 'void'::regtype THEN 'PERFORM (%s)'
+                WHEN original.prorettype = 'record'::regtype THEN
+                    '%s INTO ' || (SELECT string_agg(quote_ident(name), ', ') FROM unnest(original.proargnames[original.pronargs + 1:]) name)
+                ELSE 'RETURN (%s)' END;
+            -- The planner omits an unused column of a view only if it is not volatile, as pg_sequences needs.
+            EXECUTE format('CREATE OR REPLACE FUNCTION pg_catalog.%I(%s) RETURNS %s LANGUAGE plpgsql %s STRICT PARALLEL RESTRICTED
+                    SET search_path = pg_catalog, pg_temp AS %L',
+                replaced.name, pg_get_function_arguments(original.oid), pg_get_function_result(original.oid),
+                CASE WHEN original.provolatile <> 'v' OR replaced.name = 'pg_sequence_last_value' THEN 'STABLE' END,
+                format($$BEGIN IF current_setting('is_superuser') = 'on' THEN %s; ELSE %s; END IF; END$$,
+                    format(return_format, format('SELECT * FROM %I(%s)', 'slipstream_builtin_' || replaced.name,
+                        (SELECT string_agg('$' || number, ', ') FROM generate_series(1, original.pronargs) number))),
+                    CASE WHEN replaced.query IS NULL THEN format('RAISE SQLSTATE %L USING MESSAGE = %L', replaced.code, replaced.message)
+                        ELSE format(return_format, replaced.query) END));
+            SELECT oid, oid INTO STRICT created_oid, replacement_oid FROM pg_proc
+            WHERE proname = replaced.name::name AND proargtypes = original.proargtypes AND pronamespace = original.pronamespace;
+            IF original.proname = replaced.name THEN
+                SELECT greatest(max(oid)::int + 1, first_oid) INTO replacement_oid FROM pg_proc WHERE oid < first_oid + 1000;
+                UPDATE pg_proc SET oid = replacement_oid, proacl = original.proacl WHERE oid = created_oid;
+                DELETE FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = created_oid;
+                -- PostgreSQL 14 marks built-in objects with a row.
+                INSERT INTO pg_depend SELECT 0, 0, 0, refclassid, replacement_oid, 0, deptype FROM pg_depend
+                WHERE refclassid = 'pg_proc'::regclass AND refobjid = original.oid AND deptype = 'p';
+                needs_rebinding := true;
+            END IF;
+            original_oids := original_oids || original.oid;
+            rebound_tree := format('replace(%s, %L, %L)', rebound_tree, ':funcid ' || original.oid || ' ', ':funcid ' || replacement_oid || ' ');
+        END LOOP;
+    END LOOP;
+
+    FOR tree_column IN
+        SELECT attrelid::regclass AS catalog, attname FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+        WHERE needs_rebinding AND attrelid < first_oid AND relkind = 'r' AND atttypid = 'pg_node_tree'::regtype
+    LOOP
+        EXECUTE format('UPDATE %1$s SET %2$I = pg_temp.make_node_tree(' || rebound_tree || ') WHERE %2$I::text ~ %3$L',
+            tree_column.catalog, tree_column.attname, ':funcid (' || array_to_string(original_oids, '|') || ') ');
+    END LOOP;
+END
+$install$;
+
+DROP FUNCTION pg_temp.make_node_tree(text);
