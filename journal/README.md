@@ -40,6 +40,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Comparing a replica with the primary at one position](verify.md) |
 | Reads | [Exporting up to 200 snapshots a second](snapshot-exporters.md) |
 | | [Keeping client SQL on the published snapshot](gateway-transactions.md) |
+| | [A standby's answers for times, transaction IDs and lag](standby-answers.md) |
 | | [`min_lsn` after a failover](min-lsn-after-failover.md) |
 | | [The gateway's cost per query](gateway-speed.md) |
 | Testing | [The benchmark's workload and lag measurement](benchmark-workload.md) |

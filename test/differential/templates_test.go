@@ -103,6 +103,7 @@ var grammar = map[string][]string{
 		"SELECT tableoid::regclass, count(*) FROM {table} GROUP BY 1", "SET LOCAL enable_seqscan = off; SELECT * FROM {table} WHERE {predicate}",
 		"SET LOCAL ROLE {role}; SELECT * FROM {relation}", "SET LOCAL {setting}; SELECT * FROM {relation}",
 		"{from_type}SELECT {value}::{same_type}", "SELECT enum_range(NULL::{enum})", "SELECT {function}('Alice')",
+		"SELECT pg_is_wal_replay_paused(), current_setting('in_hot_standby'), (pg_control_system()).system_identifier, count(*) AS xmin FROM {relation}",
 		"SELECT has_table_privilege($n${relation}$n$, 'SELECT'), has_any_column_privilege($n${same}$n$, 'SELECT'), row_security_active($n${same}$n$), obj_description($n${same}$n$::regclass, 'pg_class')",
 		"SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = $n${relation}$n$::regclass AND attnum > 0 AND NOT attisdropped",
 		"SELECT rolname FROM pg_roles WHERE rolname LIKE 'role%' AND pg_has_role(oid, 'USAGE')",

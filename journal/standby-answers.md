@@ -1,0 +1,46 @@
+# A standby's answers for times, transaction IDs and lag
+
+**Problem.** d656498 gave the store's own answer, without an error, in four kinds of query:
+
+| Query | Primary or standby | d656498 |
+|---|---|---|
+| Distinct `now()` values of a view in 200 transactions | 200 | 4 |
+| An outbox query with `pg_current_snapshot()`; a row's `xmin` | 3 rows; 20779 | 0 rows; 792 |
+| The usual lag query, 5 s after the relay stopped | | 0 |
+| A read that sets an unreached `min_lsn` in its own `FROM` clause | | The old row |
+
+The common cause: the gateway judged a statement by its own text, and views and functions hide the rest. None of the options below was timed.
+
+## What a statement can reach
+
+| Option | Outcome |
+|---|---|
+| Never retain a block | Fixes `now()` alone, and adds an import to every point query: about 45 µs to 87 µs (`gateway-speed.md`). |
+| Replace `now()` | `CURRENT_TIMESTAMP` and `'now'` are not function calls. |
+| **Chosen:** give each word of a statement the *traits* of the definitions with that name, and of all that they reach | A false match costs only time. One mechanism decides block reuse, the check of settings, plan tracing and the replica's state. |
+
+The export of a snapshot also reads the catalog's version. After a change, reads wait for one query that lists the definitions, and only changed ones are read again.
+An explicit transaction or a pipeline never reuses a block, because a later statement could read the time.
+
+## Built-in functions
+
+A new SQL body works only where the planner inlines it, which excludes functions with `OUT` parameters. So the original is renamed, a PL/pgSQL function takes its
+name, and stored expressions are bound to it, which also upgrades old stores. It gets an OID in the built-in range, or a column default that calls it would count as user code.
+
+- *Wrong guess:* volatility does not matter in a wrapper. A volatile `pg_current_snapshot()` took a newer snapshot than the export beside it, and the snapshot check of 14 and 15 failed.
+- The log has no commit times, so `pg_last_xact_replay_timestamp()` is the time of the newest covered heartbeat. That needs no shared clock.
+- Many lag queries return 0 if the received and replayed positions are equal, as they are on a standby that is cut off. The replica then reports one byte more.
+
+## `xmin` and its relatives
+
+| Option | Outcome |
+|---|---|
+| Store the primary's value | A column in every row, which `SELECT *` would show. |
+| Delete the columns' rows from `pg_attribute` | By the source, the parser then rejects them, but `REVOKE` fails, and apply needs them for tables without a key. |
+| Refuse the word | It is a common alias for a bounding box, and IDEs read the catalogs' `xmin`. |
+| **Chosen:** for a statement with the word in reach, turn on `debug_print_plan` and read the selected columns of each plan | Exact, in functions too. Such statements are planned anew each time. A function that raises `client_min_messages` or computes the name escapes it. |
+
+## A demand inside the statement
+
+An error alone would break `SELECT set_demand($1)`, a function that only sets `max_staleness = 0`, every time. So the gateway records the requests that follow an import, and
+sends them again on a newer snapshot while the client has received nothing. A `SET` clause is undone before the gateway can read it, so it is a trait.
