@@ -43,7 +43,7 @@ const listDefinitionsSQL = "SELECT oid, xmin, owner, name::text FROM " + definit
 const describeDefinitionsSQL = `
 	SELECT oid, is_mutable, concat_ws(' ', source,
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
-		 FROM regexp_matches(tree, ':funcid (2078|11[0-9]{3}) |:relid (' || 'pg_stat_wal_receiver'::regclass::oid || ') ', 'g') m),
+		 FROM regexp_matches(tree, concat(':funcid (2078|11[0-9]{3}) |:relid (', 'pg_stat_wal_receiver'::regclass::oid, ') '), 'g') m),
 		CASE WHEN tree ~ ':varattno -[2-5] ' THEN 'xmin' END),
 		ARRAY(SELECT DISTINCT refobjid FROM pg_depend WHERE classid = catalog AND objid = definition.oid),
 		(SELECT proconfig FROM pg_proc p WHERE p.oid = definition.oid)

@@ -83,7 +83,7 @@ BEGIN
                 CASE WHEN original.provolatile <> 'v' OR replaced.name = 'pg_sequence_last_value' THEN 'STABLE' END,
                 format($$BEGIN IF current_setting('is_superuser') = 'on' THEN %s; ELSE %s; END IF; END$$,
                     format(return_format, format('SELECT * FROM %I(%s)', 'slipstream_builtin_' || replaced.name,
-                        (SELECT string_agg('$' || number, ', ') FROM generate_series(1, original.pronargs) number))),
+                        (SELECT string_agg(concat('$', number), ', ') FROM generate_series(1, original.pronargs) number))),
                     CASE WHEN replaced.query IS NULL THEN format('RAISE SQLSTATE %L USING MESSAGE = %L', replaced.code, replaced.message)
                         ELSE format(return_format, replaced.query) END));
             SELECT oid, oid INTO STRICT created_oid, replacement_oid FROM pg_proc
@@ -98,7 +98,7 @@ BEGIN
                 needs_rebinding := true;
             END IF;
             original_oids := original_oids || original.oid;
-            rebound_tree := format('replace(%s, %L, %L)', rebound_tree, ':funcid ' || original.oid || ' ', ':funcid ' || replacement_oid || ' ');
+            rebound_tree := format('replace(%s, %L, %L)', rebound_tree, concat(':funcid ', original.oid, ' '), concat(':funcid ', replacement_oid, ' '));
         END LOOP;
     END LOOP;
 
