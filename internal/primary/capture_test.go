@@ -28,6 +28,8 @@ SELECT string_agg(line, E'\n' ORDER BY line) FROM (
     UNION ALL SELECT rulename FROM c JOIN pg_rewrite ON ev_class = c.oid
     UNION ALL SELECT 'state' FROM slipstream.capture_state) l(line)`
 
+const trigger = `EVENT TRIGGER "0_slipstream_ddl_command_end"`
+
 // alteration is a change of the objects of set-up. reason is a part of the expected interruption, or empty if it is harmless.
 type alteration struct{ sql, reason string }
 
@@ -74,7 +76,6 @@ func TestAlteredObjectsStopHeartbeatsUntilTheyAreRepaired(t *testing.T) {
 	server := pgtest.StartPrimary(t, nil)
 	admin := server.Open(t)
 	pgtest.Exec(t, admin, "CREATE ROLE alice; CREATE TABLE t (id int PRIMARY KEY, a int); CREATE TABLE keyless (a int)")
-	const trigger = `EVENT TRIGGER "0_slipstream_ddl_command_end"`
 	alterations := []alteration{
 		{"VACUUM FULL slipstream.heartbeat, slipstream.installation, slipstream.capture_state, pg_proc, pg_event_trigger, pg_publication", ""},
 		{"VACUUM (FREEZE, ANALYZE)", ""},
@@ -149,4 +150,23 @@ func TestGapLastsUntilItsWritersHaveEnded(t *testing.T) {
 	expectBlocker("the prepared transaction 'p'")
 	pgtest.Exec(t, earlier, "COMMIT PREPARED 'p'")
 	expectBlocker("")
+}
+
+// Privileges bind only a role that is no superuser, as on a managed service.
+func TestRevokedPrivilegesAreRestored(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartPrimary(t, nil)
+	admin, dsn := server.Open(t), server.TCPDSN()+"&user=relay"
+	pgtest.Exec(t, admin, "CREATE ROLE relay LOGIN SUPERUSER; GRANT CREATE ON DATABASE postgres TO relay")
+	testsupport.RequireNoError(t, Setup(t.Context(), dsn))
+	pgtest.Exec(t, admin, "ALTER ROLE relay NOSUPERUSER")
+	checkAlterations(t, admin, dsn, []alteration{
+		{"REVOKE ALL ON slipstream.heartbeat FROM relay", "permission denied"},
+		{"REVOKE INSERT ON slipstream.schema_change FROM relay; GRANT INSERT ON slipstream.schema_change TO relay", "table slipstream.schema_change was altered"},
+		{"REVOKE ALL ON ALL TABLES IN SCHEMA slipstream FROM relay", "permission denied"},
+		{"REVOKE ALL ON FUNCTION slipstream.emit_payload FROM relay", "function slipstream.emit_payload"},
+		// The event trigger would make these commands fail.
+		{"ALTER " + trigger + " DISABLE; REVOKE ALL ON ALL FUNCTIONS IN SCHEMA slipstream FROM relay; ALTER TABLE IF EXISTS t ADD a int", "event trigger"},
+		{"ALTER " + trigger + " DISABLE; REVOKE ALL ON SCHEMA slipstream FROM relay; ALTER TABLE IF EXISTS t ADD a int", "schema slipstream"},
+	})
 }

@@ -41,10 +41,19 @@ var sessionSettings = map[string]string{
 	"idle_in_transaction_session_timeout": "0",
 	"standard_conforming_strings":         "on",
 	"quote_all_identifiers":               "off",
+	"idle_session_timeout":                "0",
+	"exit_on_error":                       "off",
+	"array_nulls":                         "on",
+	"transform_null_equals":               "off",
+	"bytea_output":                        "hex",
+	"plpgsql.extra_errors":                "none",
 	"DateStyle":                           "ISO, MDY",
 	"IntervalStyle":                       "postgres",
 	"extra_float_digits":                  "3",
 }
+
+// disableTransactionTimeoutSQL is not in sessionSettings, because versions before 17 lack the setting.
+const disableTransactionTimeoutSQL = "SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'"
 
 // Connect opens an ordinary connection to the host of dsn that is not in recovery. The session
 // has search_path pg_catalog, no timeouts, and the database's encoding as its client encoding.
@@ -61,9 +70,10 @@ func connectConfig(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, erro
 	config = config.Copy()
 	var statements string
 	for name, value := range sessionSettings {
+		statements += fmt.Sprintf("SET %s = '%s';", name, cmp.Or(config.RuntimeParams[name], value))
 		delete(config.RuntimeParams, name)
-		statements += fmt.Sprintf("SET %s = '%s';", name, value)
 	}
+	statements += disableTransactionTimeoutSQL
 	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		return cmp.Or(conn.Exec(ctx, statements).Close(), validateSession(ctx, conn))
 	}
@@ -108,6 +118,9 @@ func (t Transport) ConnectReplication(ctx context.Context, dsn string, logical b
 	ctx, cancel := context.WithTimeout(ctx, config.ConnectTimeout)
 	defer cancel()
 	err = checkSynchronousStandby(ctx, conn)
+	if err == nil && logical {
+		err = conn.Exec(ctx, disableTransactionTimeoutSQL).Close()
+	}
 	if err == nil && logical {
 		databaseOID, err = readDatabaseOID(ctx, conn)
 	}

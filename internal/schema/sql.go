@@ -25,6 +25,9 @@ var fixedSettings = [][2]string{
 	{"transform_null_equals", "off"},
 	{"check_function_bodies", "off"},
 	{"jit", "off"},
+	// Capture handles errors of its own, and these would make them fatal or add some.
+	{"exit_on_error", "off"},
+	{"plpgsql.extra_errors", "'none'"},
 }
 
 // formatSettings returns the fixed settings as "<prefix>name = value<suffix>" each.

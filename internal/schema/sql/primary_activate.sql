@@ -4,7 +4,6 @@ DECLARE
     tables constant oid[] := '{/* installed tables */}'::regclass[];
     alteration constant text := nullif(current_setting('slipstream.alteration'), '');
     statement text;
-    event text;
     snapshot pg_snapshot := pg_current_snapshot();
     recorded jsonb;
 BEGIN
@@ -17,6 +16,8 @@ BEGIN
         ) o(object, owner_oid, acl), aclexplode(nullif(acl, '{}'))
         -- A role that runs pg_dump keeps what it was granted since.
         WHERE grantee <> owner_oid AND (alteration IS NOT NULL OR privilege_type NOT IN ('SELECT', 'USAGE'))
+        UNION ALL SELECT format('GRANT ALL ON FUNCTION %s TO %s', oid::regprocedure, proowner::regrole) FROM pg_proc
+            WHERE pronamespace = 'slipstream'::regnamespace AND NOT has_function_privilege(proowner, oid, 'EXECUTE')
         -- A publication FOR ALL TABLES includes these, and PostgreSQL then rejects UPDATE and DELETE without a replica identity.
         UNION ALL SELECT format('ALTER TABLE %s REPLICA IDENTITY FULL', oid::regclass) FROM pg_class
             WHERE oid IN ('slipstream.installation'::regclass, 'slipstream.capture_gap'::regclass) AND relreplident <> 'f'
@@ -51,18 +52,21 @@ BEGIN
         PERFORM slipstream.defer_mispublished_tables();
     END IF;
 
-    -- Release d656498 created this trigger for fewer commands.
-    IF EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '0_slipstream_ddl_command_start' AND 'CREATE SCHEMA' <> ALL (evttags)) THEN
-        DROP EVENT TRIGGER "0_slipstream_ddl_command_start";
-    END IF;
     -- Triggers fire in the order of their names. These must precede a user's trigger that writes rows.
-    FOREACH event IN ARRAY '{ddl_command_start,ddl_command_end,sql_drop,table_rewrite}'::text[] LOOP
-        IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '0_slipstream_' || event) THEN
-            EXECUTE format('CREATE EVENT TRIGGER %I ON %s %s', '0_slipstream_' || event, event, CASE event WHEN 'ddl_command_start'
-                THEN 'WHEN TAG IN (''ALTER TABLE'', ''DROP INDEX'', ''ALTER PUBLICATION'', ''CREATE SCHEMA'') EXECUTE FUNCTION slipstream.prepare_command()'
-                ELSE 'EXECUTE FUNCTION slipstream.capture_event()' END);
-            EXECUTE format('ALTER EVENT TRIGGER %I ENABLE ALWAYS', '0_slipstream_' || event);
-        END IF;
+    FOR statement IN
+        SELECT concat(CASE WHEN e.oid IS NOT NULL AND NOT is_right THEN format('DROP EVENT TRIGGER %I;', evtname) END,
+            CASE WHEN event IS NOT NULL AND NOT is_right THEN format('CREATE EVENT TRIGGER %I ON %s %s EXECUTE FUNCTION %s();', name, event,
+                (SELECT 'WHEN TAG IN (' || string_agg(quote_literal(tag), ', ') || ')' FROM unnest(tags) tag), handler) END,
+            CASE WHEN event IS NOT NULL THEN format('ALTER EVENT TRIGGER %I ENABLE ALWAYS', name) END)
+        FROM (SELECT '0_slipstream_' || event, * FROM (
+            VALUES ('ddl_command_start', 'slipstream.prepare_command'::regproc, '{ALTER TABLE,DROP INDEX,ALTER PUBLICATION,CREATE SCHEMA}'::text[])
+            UNION ALL SELECT unnest('{ddl_command_end,sql_drop,table_rewrite}'::text[]), 'slipstream.capture_event', NULL) t(event)
+        ) expected(name, event, handler, tags)
+        FULL JOIN (SELECT * FROM pg_event_trigger WHERE starts_with(evtname, '0_slipstream_')) e ON evtname::text = name,
+        LATERAL (SELECT (evtevent::text, evtfoid, evttags) IS NOT DISTINCT FROM (event, handler::oid, tags)) r(is_right)
+        WHERE NOT is_right OR alteration IS NOT NULL
+    LOOP
+        EXECUTE statement;
     END LOOP;
 
     -- Another session can have altered an event trigger or the publication since primary_prepare.sql, so those keep their recorded versions.

@@ -44,13 +44,14 @@ BEGIN
     END IF;
 
     FOR statement IN
-        SELECT format('DROP EVENT TRIGGER %I', evtname) FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
-            WHERE starts_with(evtname, '0_slipstream_') OR pronamespace = to_regnamespace('slipstream')
+        SELECT format(CASE WHEN starts_with(evtname, '0_slipstream_') THEN 'ALTER EVENT TRIGGER %I DISABLE' ELSE 'DROP EVENT TRIGGER %I' END, evtname)
+            FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid WHERE starts_with(evtname, '0_slipstream_') OR pronamespace = to_regnamespace('slipstream')
         -- The tables' constraints and triggers depend on functions and on each other.
         UNION ALL SELECT 'DROP TABLE IF EXISTS /* installed tables */ CASCADE'
             WHERE altered_names IS NULL OR EXISTS (SELECT FROM unnest(altered_names) name WHERE name ~ '^(table|function) ')
         UNION ALL SELECT format('DROP ROUTINE IF EXISTS %s CASCADE', oid::regprocedure) FROM pg_proc
             WHERE pronamespace = to_regnamespace('slipstream') AND (altered_names IS NULL OR 'function ' || oid::regprocedure = ANY (altered_names))
+              AND NOT (prorettype = 'event_trigger'::regtype AND pg_get_userbyid(proowner) = current_user) -- Replacing it keeps its triggers.
     LOOP
         EXECUTE statement;
     END LOOP;

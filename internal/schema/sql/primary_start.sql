@@ -72,4 +72,6 @@ BEGIN
         PERFORM slipstream.unpublish_altered_tables(pg_catalog.current_setting('search_path'));
         PERFORM slipstream.prepare_detach();
     END IF;
+EXCEPTION WHEN undefined_function OR insufficient_privilege OR invalid_schema_name THEN -- A relay repairs the function.
+    RAISE LOG 'slipstream could not prepare for %: %', tg_tag, sqlerrm;
 END $$;
