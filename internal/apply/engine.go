@@ -8,28 +8,23 @@ import (
 	"sync/atomic"
 	"time"
 
-	"slipstream/internal/apply/rowset"
+	"slipstream/internal/apply/batch"
+	"slipstream/internal/apply/commit"
+	"slipstream/internal/apply/stream"
 	"slipstream/internal/change"
 	"slipstream/internal/processors"
 	"slipstream/internal/queue"
 	"slipstream/internal/watchdog"
 )
 
-// DefaultMaxWorkers is the default size of the worker pool.
-const DefaultMaxWorkers = 64
-
-// DefaultSegmentChanges is the recommended Config.SegmentChanges. Four workers apply that many changes in about a second.
-const DefaultSegmentChanges = 500_000
-
-// MaxLanes is the largest number of sessions that apply one batch.
-const MaxLanes = 8
-
+// The defaults of Config.
 const (
-	defaultQueueBytes    = 32 << 20
-	defaultBatchInterval = 5 * time.Millisecond
-	maxWorkersPerReplay  = 16
-	// replayStartTime is the time after its first record within which the log sends the first chunks of the open streams.
-	replayStartTime = time.Second
+	DefaultMaxWorkers      = 256
+	DefaultParallelChanges = 65_536
+
+	maxDefaultWorkersPerTransaction = 16
+	defaultQueueBytes               = 32 << 20
+	defaultBatchInterval            = 5 * time.Millisecond
 )
 
 // Config describes one run of an Engine. Zero limits mean the defaults.
@@ -37,14 +32,19 @@ type Config struct {
 	Store     Store
 	Log       Log
 	Publisher Publisher
-	// Start is the store's committed state.
-	Start Decision
+	// Start has the history and the position of the store's latest decision.
+	Start commit.Decision
+	// SetUpStore is commit.Recovery.BeforePending. The Engine's watchdog does not observe it.
+	SetUpStore func(context.Context) error
 	// MaxWorkers limits the workers of all open streams together.
 	MaxWorkers int
-	// WorkersPerTransaction limits the workers of one stream. By default, one that was open at the start or outpaces them gets more.
+	// A stream has one worker at first, and WorkersPerTransaction at the latest when it has ParallelChanges.
 	WorkersPerTransaction int
-	// SegmentChanges, if positive, is the number of a stream's changes after which its workers prepare a segment.
-	// Otherwise they do so only at its commit and before the watchdog ends Run.
+	ParallelChanges       uint64
+	// SegmentChanges, if positive, is the number of a stream's changes after which its workers prepare a segment. Otherwise
+	// they do so only at its commit and before the watchdog ends Run. It bounds the work that a crash of the store discards, and
+	// is off because a transaction that writes a prepared row again is applied again from its start. Turn it on if no
+	// large transaction writes a row twice (journal/stream-segments.md).
 	SegmentChanges uint64
 	// QueueBytes limits the memory for chunks. The rest spills to files in SpillDirectory.
 	QueueBytes     int64
@@ -57,11 +57,18 @@ type Config struct {
 	GetCPUPressure func() float64
 	// GetFlushDuration, if set, returns how long the store needs at present to make a commit durable.
 	GetFlushDuration func() time.Duration
-	// KeepForeignSessions stops the monitor from terminating other sessions that block committed
-	// work, and postpones segments until a stream is complete. It is for an Engine that shares its store with one that has priority.
+	// KeepForeignSessions stops the monitor from terminating other sessions that block committed work, and postpones segments until
+	// a stream is complete. It is for an Engine that shares its store with one that has priority, and can end a session but not a segment.
 	KeepForeignSessions bool
 	Counters            *Counters
 	Logger              *slog.Logger
+}
+
+// CountMaxSessions returns a bound of the sessions of an Engine with these fields of Config, on any machine.
+// It also bounds its prepared transactions.
+func CountMaxSessions(maxWorkers, workersPerTransaction int) int {
+	finishingCount := stream.MaxResumeFactor * cmp.Or(workersPerTransaction, maxDefaultWorkersPerTransaction)
+	return cmp.Or(maxWorkers, DefaultMaxWorkers) + finishingCount + batch.MaxSessions + 1
 }
 
 // Counters accumulate over the Engines that share them.
@@ -70,95 +77,74 @@ type Counters struct {
 	Watchdog                                                  watchdog.Counters
 }
 
-// Engine is the leader, its workers, the monitor and the watchdog. It runs once.
+// Engine is the dispatcher, the leader, the tasks of the streams, the monitor and the watchdog. It runs once.
 type Engine struct {
-	config         Config
-	queues         *queue.Pool
-	batchLimits    batchLimits
-	deferralLimits deferralLimits
+	config     Config
+	queues     *queue.Pool
+	leaderTask watchdog.TaskID
+	goroutines sync.WaitGroup
+	// startGoroutine runs a function with the context of Run, which its error ends.
+	startGoroutine func(func(context.Context) error)
+	done           chan struct{}
 	// spareSession holds one session, or nil until its first use.
 	spareSession chan Session
-	// workersPerReplay is for a stream with needsMoreWorkers. Its commit, and so every later one,
-	// may have to wait while it is applied from the beginning.
-	workersPerReplay int
-	paceCheckIndex   uint64
-	leaderTask       watchdog.TaskID
-	goroutines       sync.WaitGroup
-	fail             context.CancelCauseFunc
-	done             chan struct{}
 
 	// Only the leader uses these.
 	history change.History
-	batch   batch
-	// firstRecordTime is when the leader took its first record from the log.
-	firstRecordTime time.Time
-	// lanes are opened on first use. Each keeps its role, and so its backend's caches.
-	lanes        [MaxLanes]Session
-	builders     [MaxLanes]rowset.Builder
-	dependencies rowset.Dependencies
-	// twoPhaseDuration is a moving average of the commits on several sessions.
-	twoPhaseDuration time.Duration
+	batch   batchWriter
+	// batchSessions are opened on first use. Each keeps its role, and so its backend's caches.
+	batchSessions [batch.MaxSessions]Session
 
 	mutex sync.Mutex
-	// leaderWake signals the leader; readerWake signals that the inbox has room.
-	leaderWake, readerWake sync.Cond
-	stopped                bool
-	inbox                  []change.Record
-	inboxBytes             int
-	requests               []*request
-	// committed <= received: the positions of the latest commit in the store, and taken from the log.
-	committed, received change.Position
-	catalog             rowset.Catalog
-	streams             map[change.StreamID]*stream
-	unassigned          []*stream // waiting for workers, oldest first
-	workerCount         int
-	// segmentCount includes the segments that are being prepared or rolled back.
-	segmentCount int
-	idleSessions []Session
-	leaderWait   leaderWait
-	lockWaits    []LockWait // the monitor's latest observation
-	// areWorkersHeld is set during the checkpoint before a restart, which would have to redo their steps and then discard them.
-	areWorkersHeld bool
-	// The watchdog sets needsWorkerLockWaits, and the monitor answers with workerLockWaits.
-	needsWorkerLockWaits bool
-	workerLockWaits      []LockWait
-
-	// beforeWorkerWait, if a test sets it, runs between a worker's test of its predicate and its wait.
-	beforeWorkerWait func()
+	// dispatcherWake signals that the inbox has room, and interruptDone that a runningTask is no longer being interrupted.
+	leaderWake, dispatcherWake, interruptDone sync.Cond
+	stopped                                   bool
+	inbox                                     inbox
+	requests                                  []*request
+	// Only the leader changes shared.Catalog and shared.Committed, so it reads them without the mutex.
+	shared         stream.Shared
+	streams        []*stream.Stream // oldest first
+	tasks          map[*runningTask]struct{}
+	workerSessions map[*stream.Worker]Session
+	idleSessions   []Session
+	unit           unit
+	leaderWait     leaderWait
+	lockObservations
 }
 
 // New returns an Engine that has not started.
 func New(config Config) *Engine {
 	processorCount := processors.GetCount()
-	config.MaxWorkers = cmp.Or(config.MaxWorkers, DefaultMaxWorkers)
-	workersPerReplay := cmp.Or(config.WorkersPerTransaction, min(max(processorCount, 2), maxWorkersPerReplay))
-	config.WorkersPerTransaction = cmp.Or(config.WorkersPerTransaction, min(max(processorCount, 2), 4))
 	config.QueueBytes = cmp.Or(config.QueueBytes, defaultQueueBytes)
 	config.BatchInterval = cmp.Or(config.BatchInterval, defaultBatchInterval)
 	config.Counters = cmp.Or(config.Counters, &Counters{})
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	engine := &Engine{
-		config:           config,
-		queues:           queue.NewPool(config.SpillDirectory, config.QueueBytes, &config.Counters.SpilledBytes),
-		batchLimits:      newBatchLimits(processorCount),
-		deferralLimits:   deferralLimits{1 + int(cmp.Or(config.SegmentChanges, DefaultSegmentChanges)/reopenDivisor), maxDeferredBytes, maxTransactionKeyEntries},
-		spareSession:     make(chan Session, 1),
-		workersPerReplay: workersPerReplay,
-		paceCheckIndex:   defaultPaceCheckIndex,
-		leaderTask:       watchdog.NewTaskID(),
-		done:             make(chan struct{}),
-		history:          config.Start.History,
-		committed:        config.Start.Position,
-		received:         config.Start.Position,
-		streams:          map[change.StreamID]*stream{},
+	limits := stream.Limits{
+		MaxWorkers:       cmp.Or(config.MaxWorkers, DefaultMaxWorkers),
+		WorkersPerStream: cmp.Or(config.WorkersPerTransaction, min(max(processorCount, 2), maxDefaultWorkersPerTransaction)),
+		ParallelChanges:  cmp.Or(config.ParallelChanges, DefaultParallelChanges),
+		SegmentChanges:   config.SegmentChanges, PostponesSegments: config.KeepForeignSessions,
 	}
-	engine.leaderWake.L, engine.readerWake.L = &engine.mutex, &engine.mutex
+	engine := &Engine{
+		config:         config,
+		queues:         queue.NewPool(config.SpillDirectory, config.QueueBytes, &config.Counters.SpilledBytes),
+		leaderTask:     watchdog.NewTaskID(),
+		done:           make(chan struct{}),
+		spareSession:   make(chan Session, 1),
+		history:        config.Start.History,
+		batch:          batchWriter{limits: batch.NewLimits(processorCount)},
+		inbox:          inbox{received: config.Start.Position},
+		shared:         stream.Shared{Limits: limits, Committed: config.Start.Position, SpeculativeRollbacks: &config.Counters.SpeculativeRollbacks, Logger: config.Logger},
+		tasks:          map[*runningTask]struct{}{},
+		workerSessions: map[*stream.Worker]Session{},
+	}
+	engine.leaderWake.L, engine.dispatcherWake.L, engine.interruptDone.L = &engine.mutex, &engine.mutex, &engine.mutex
 	engine.spareSession <- nil
 	return engine
 }
 
-// Run publishes the store's state and applies the log until ctx ends or an error occurs. It
-// closes its sessions without waiting for the store, so the store needs recovery afterwards.
+// Run recovers the store, publishes its state and applies the log until ctx ends or an error occurs.
+// It closes its sessions without waiting for the store. None of them may still run in the store when another Engine starts.
 func (e *Engine) Run(ctx context.Context) error {
 	next, err := e.RunWithHandover(ctx, nil)
 	next.Close()
@@ -167,42 +153,44 @@ func (e *Engine) Run(ctx context.Context) error {
 
 func (e *Engine) runUntilError(ctx context.Context, previous *Handover) error {
 	defer close(e.done)
-	ctx, e.fail = context.WithCancelCause(ctx)
+	ctx, fail := context.WithCancelCause(ctx)
+	e.startGoroutine = func(run func(context.Context) error) {
+		e.goroutines.Go(func() {
+			if err := run(ctx); err != nil {
+				fail(err)
+			}
+		})
+	}
 	e.goroutines.Go(func() {
 		<-ctx.Done()
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		e.stopped = true
-		e.leaderWake.Broadcast()
-		e.readerWake.Broadcast()
-		e.wakeAllWorkers()
+		e.runLocked(func() {
+			e.stopped = true
+			e.leaderWake.Broadcast()
+			e.dispatcherWake.Broadcast()
+		})
 	})
-	for _, run := range []func(context.Context) error{e.readLog, e.runMonitor, e.runWatchdog} {
-		e.goroutines.Go(func() { e.fail(run(ctx)) })
-	}
-	e.fail(e.leaderTask.Run(ctx, func(ctx context.Context) error { return e.runLeader(ctx, previous) }))
+	e.startGoroutine(e.runMonitor)
+	e.startGoroutine(e.runWatchdog)
+	e.startGoroutine(e.logDelays)
+	fail(e.leaderTask.Run(ctx, func(ctx context.Context) error {
+		if err := e.recoverStore(ctx, previous); err != nil {
+			return err
+		}
+		return e.runLeader(ctx)
+	}))
 	e.goroutines.Wait()
 	return context.Cause(ctx)
 }
 
-// acquireSession returns an idle session for a worker, or opens one.
-func (e *Engine) acquireSession(ctx context.Context) (Session, error) {
-	e.mutex.Lock()
-	if last := len(e.idleSessions) - 1; last >= 0 {
-		session := e.idleSessions[last]
-		e.idleSessions = e.idleSessions[:last]
-		e.mutex.Unlock()
-		return session, nil
-	}
-	e.mutex.Unlock()
-	return e.config.Store.Connect(ctx)
-}
-
-// releaseSessions keeps sessions without a transaction for reuse. The first is reused first.
-func (e *Engine) releaseSessions(sessions ...Session) {
+func (e *Engine) runLocked(run func()) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for index := range sessions {
-		e.idleSessions = append(e.idleSessions, sessions[len(sessions)-1-index])
-	}
+	run()
+}
+
+// runUnlocked releases the mutex for the duration of run.
+func (e *Engine) runUnlocked(run func()) {
+	e.mutex.Unlock()
+	defer e.mutex.Lock()
+	run()
 }

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"slipstream/internal/apply/batch"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/change/changetest"
@@ -24,24 +25,37 @@ import (
 
 var errFinished = errors.New("the last commit is published")
 
-// checkingPublisher fails unless each published state is the primary's at that position.
+// checkingPublisher fails unless each published state is the primary's at that position,
+// and a barrier has preceded each redefinition of a table.
 type checkingPublisher struct {
-	store     *modelStore
-	primary   *modelPrimary
-	stopAt    change.Position
-	published atomic.Uint64
+	store      *modelStore
+	primary    *modelPrimary
+	stopAt     change.Position
+	published  atomic.Uint64
+	hasBarrier bool
 }
 
-func (p *checkingPublisher) BeginBarrier(context.Context) error { return nil }
+func (p *checkingPublisher) BeginBarrier(context.Context) error {
+	p.hasBarrier = true
+	return nil
+}
 
 func (p *checkingPublisher) Publish(_ context.Context, position change.Position) error {
 	expected, isCommit := p.primary.states.Load(position)
 	if actual := p.store.copyCommitted(); !isCommit || !maps.Equal(actual, expected.(modelState)) {
 		return fmt.Errorf("state at %s is %v; expected %v", position, actual, expected)
 	}
-	if previous := p.published.Swap(uint64(position)); previous > uint64(position) {
-		return fmt.Errorf("position %s follows %s", position, change.Position(previous))
+	previous := change.Position(p.published.Swap(uint64(position)))
+	if previous > position {
+		return fmt.Errorf("position %s follows %s", position, previous)
 	}
+	previousState, _ := p.primary.states.Load(previous)
+	for id := change.TableID(1); id <= modelTableCount; id++ {
+		if key := formatVersionKey(id); previousState.(modelState)[key] != expected.(modelState)[key] && !p.hasBarrier {
+			return fmt.Errorf("table %d was redefined before %s without a barrier", id, position)
+		}
+	}
+	p.hasBarrier = false
 	if position == p.stopAt && position != 0 {
 		return errFinished
 	}
@@ -65,11 +79,14 @@ func getCountFromEnvironment(t *testing.T, name string, defaultCount int) int {
 func TestSeededInterleavings(t *testing.T) {
 	t.Parallel()
 	counters := &Counters{}
-	for seed := range uint64(getCountFromEnvironment(t, "SLIPSTREAM_TEST_SEEDS", 150)) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { runSeededInterleaving(t, seed, counters) })
-		})
-	}
+	t.Run("seeds", func(t *testing.T) {
+		for seed := range uint64(getCountFromEnvironment(t, "SLIPSTREAM_TEST_SEEDS", 150)) {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) { runSeededInterleaving(t, seed, counters) })
+			})
+		}
+	})
 	if counters.SpeculativeRollbacks.Load() == 0 || counters.SpilledBytes.Load() == 0 || counters.Watchdog.Resolutions.Load() != 0 {
 		t.Errorf("speculative rollbacks: %d, spilled bytes: %d, watchdog resolutions: %d; expected some, some and none",
 			counters.SpeculativeRollbacks.Load(), counters.SpilledBytes.Load(), counters.Watchdog.Resolutions.Load())
@@ -91,7 +108,7 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *Counters) {
 		if random.IntN(10) == 0 {
 			handover.Close()
 		}
-		start := store.recover(handover.ListSegments())
+		start := store.endSessions()
 		store.crashAfter = int(seed%2) * (1 + random.IntN(400>>(seed/2%3)))
 		records := listRecordsAfter(primary.records, start.Position)
 		if seed%3 != 0 {
@@ -99,22 +116,19 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *Counters) {
 		}
 		engine := New(Config{
 			Store: store, Log: &pacedLog{random, records}, Publisher: publisher, Start: start,
-			MaxWorkers: 1 + random.IntN(12), WorkersPerTransaction: 1 + random.IntN(4),
+			MaxWorkers: 1 + random.IntN(12), WorkersPerTransaction: 1 + random.IntN(6), ParallelChanges: 1 << random.IntN(7),
 			SegmentChanges: random.Uint64N(2) << random.IntN(5), KeepForeignSessions: random.IntN(8) == 0,
 			QueueBytes: 1 << random.IntN(14), SpillDirectory: t.TempDir(), Counters: counters, Logger: slog.New(slog.DiscardHandler),
 		})
-		engine.batchLimits = batchLimits{
-			changesPerSlice: 1 + random.IntN(4), maxSlices: 1 + random.IntN(4), minPartitionedChanges: 1 + random.IntN(30), partitionCount: 2 + random.IntN(MaxLanes-1),
-			insertsPerLane: 1 + random.IntN(2), maxInsertLanes: random.IntN(5), minSharedInserts: 1 + random.IntN(3),
+		engine.batch.limits = batch.Limits{
+			ChangesPerSlice: 1 + random.IntN(4), MaxSlices: 1 + random.IntN(4), MinPartitionedChanges: 1 + random.IntN(30), PartitionCount: 2 + random.IntN(batch.MaxSessions-1),
+			InsertsPerSession: 1 + random.IntN(2), MaxInsertSessions: random.IntN(5), MinSharedInserts: 1 + random.IntN(3),
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		engine.workersPerReplay = 1 + random.IntN(8)
-		engine.paceCheckIndex = random.Uint64N(40)
-		engine.deferralLimits = deferralLimits{changeCount: 1 << random.IntN(7), byteCount: 1 << random.IntN(14), keyEntryCount: 1 << random.IntN(12)}
 		if period := time.Millisecond << random.IntN(10); seed%5 != 0 {
 			go func() {
 				for notify.Sleep(ctx, period) {
-					engine.requestSegments()
+					watchdogSubject{engine}.SaveWork()
 				}
 			}()
 		}
@@ -147,7 +161,7 @@ func newScenario(t *testing.T, config Config) *scenario {
 	s := &scenario{t: t, primary: newModelPrimary(1, 1), store: newModelStore(1, 0), log: make(changetest.ChannelLog), result: make(chan error, 1)}
 	s.publisher = &checkingPublisher{store: s.store, primary: s.primary}
 	config.Store, config.Log, config.Publisher, config.SpillDirectory = s.store, s.log, s.publisher, t.TempDir()
-	config.Logger = slog.New(slog.DiscardHandler)
+	config.Logger, config.ParallelChanges = cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), cmp.Or(config.ParallelChanges, 1)
 	s.engine = New(config)
 	return s
 }
@@ -305,8 +319,8 @@ func TestCommittedStreamNeedsNoFreeWorker(t *testing.T) {
 			last = s.primary.beginStream()
 			s.writeRows(last.addInsert, key, key+1)
 			s.primary.emitChunk(last)
+			s.deliverAndExpectPublished(time.Millisecond)
 		}
-		s.deliverAndExpectPublished(time.Second)
 		s.primary.commit(last)
 		s.deliverAndExpectPublished(time.Second)
 		if s.store.peakTransactions != 65 {
@@ -349,29 +363,6 @@ func TestWorkerMayWaitForAnotherStreamsLock(t *testing.T) {
 		}
 		if lockWaits, _ := s.store.ListLockWaits(t.Context()); len(lockWaits) != 1 {
 			t.Errorf("lock waits = %v; expected one", lockWaits)
-		}
-	})
-}
-
-func TestStreamsThatWereOpenAtTheStartGetMoreWorkers(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		s := newScenario(t, Config{MaxWorkers: 24, WorkersPerTransaction: 2})
-		s.engine.workersPerReplay = 8
-		s.start()
-		for index, delay := range []time.Duration{0, 0, 0, time.Minute} {
-			time.Sleep(delay)
-			large := s.primary.beginStream()
-			s.writeRows(large.addInsert, index, index+1)
-			s.primary.emitChunk(large)
-			s.deliverAndExpectPublished(100 * time.Millisecond)
-		}
-		var workerCounts []int
-		for _, open := range s.engine.GetStatus().Streams {
-			workerCounts = append(workerCounts, open.WorkerCount)
-		}
-		if expected := []int{8, 4, 2, 2}; !slices.Equal(workerCounts, expected) {
-			t.Errorf("worker counts = %v; expected %v", workerCounts, expected)
 		}
 	})
 }

@@ -4,18 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"slipstream/internal/apply/batch"
+	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
+	"slipstream/internal/apply/stream"
 	"slipstream/internal/change"
+	"slipstream/internal/crashpoint"
 	"slipstream/internal/notify"
-	"slipstream/internal/rangeset"
-)
-
-const (
-	// maxInboxBytes bounds the records that were read ahead, and so the size of a batch.
-	maxInboxBytes       = 16 << 20
-	recordOverheadBytes = 128
+	"slipstream/internal/watchdog"
 )
 
 // ErrStopped is returned for a request to an Engine whose Run has ended.
@@ -27,76 +26,42 @@ type request struct {
 	result chan error
 }
 
-// readLog fills the inbox while the leader is busy, so that each batch takes all that is pending.
-func (e *Engine) readLog(ctx context.Context) error {
-	for ctx.Err() == nil {
-		records, err := e.config.Log.Next(ctx)
-		if err != nil {
-			return err
-		}
-		size := len(records) * recordOverheadBytes
-		for index := range records {
-			size += len(records[index].Changes)
-		}
-		e.mutex.Lock()
-		e.inbox, e.inboxBytes = append(e.inbox, records...), e.inboxBytes+size
-		e.leaderWake.Signal()
-		for e.inboxBytes >= maxInboxBytes && !e.stopped {
-			e.readerWake.Wait()
-		}
-		e.mutex.Unlock()
-	}
-	return ctx.Err()
-}
-
-func (e *Engine) runLeader(ctx context.Context, previous *Handover) error {
-	if err := e.adoptStreams(ctx, previous); err != nil {
-		return err
-	}
-	for _, start := range []func(context.Context) error{e.loadCatalog, e.completeDecision, e.publishSnapshot} {
-		if err := start(ctx); err != nil {
-			return err
-		}
-	}
-	var records []change.Record
+func (e *Engine) runLeader(ctx context.Context) error {
+	e.runLocked(func() {
+		reader := e.newDispatcher()
+		// It is a task of its own, because its work is no progress of the leader.
+		e.startGoroutine(func(ctx context.Context) error { return watchdog.NewTaskID().Run(ctx, reader.readLog) })
+	})
+	var commits []queuedCommit
 	var requests []*request
 	var pacer notify.Pacer
 	for {
-		clear(records)
+		clear(commits)
 		e.mutex.Lock()
-		for len(e.inbox) == 0 && len(e.requests) == 0 && !e.stopped {
+		for len(e.inbox.commits) == 0 && len(e.requests) == 0 && !e.stopped {
 			e.leaderWake.Wait()
 		}
-		isBehind := e.inboxBytes >= maxInboxBytes
-		records, e.inbox, e.inboxBytes = e.inbox, records[:0], 0
+		isBehind := e.isInboxFull()
+		commits, e.inbox.commits, e.inbox.byteCount = e.inbox.commits, commits[:0], 0
 		requests, e.requests = e.requests, nil
-		e.readerWake.Signal()
+		e.dispatcherWake.Signal()
 		e.mutex.Unlock()
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 
-		pacer.RecordEvent(time.Duration(float64(e.config.BatchInterval) * e.getEconomyFactor()))
-		for index := range records {
-			if err := e.handleRecord(ctx, &records[index]); err != nil {
+		pacer.RecordEvent(time.Duration(float64(e.config.BatchInterval) * e.getBatchScaleFactor()))
+		for index := range commits {
+			if err := e.addCommit(ctx, &commits[index]); err != nil {
 				return err
 			}
 		}
 		if err := e.flushBatch(ctx); err != nil {
 			return err
 		}
-		if err := e.queues.MakeRoom(); err != nil {
-			return err
-		}
-		if err := e.dropExpiredCandidates(ctx); err != nil {
-			return err
-		}
 		for _, pending := range requests {
-			pending.result <- pending.run(e.committed)
-			if err := e.loadCatalog(ctx); err != nil {
-				return err
-			}
-			if err := e.publishSnapshot(ctx); err != nil {
+			pending.result <- pending.run(e.shared.Committed)
+			if err := e.reloadAndPublish(ctx); err != nil {
 				return err
 			}
 		}
@@ -106,33 +71,94 @@ func (e *Engine) runLeader(ctx context.Context, previous *Handover) error {
 	}
 }
 
-func (e *Engine) handleRecord(ctx context.Context, record *change.Record) error {
-	if e.firstRecordTime.IsZero() {
-		e.firstRecordTime = time.Now()
+// addCommit adds a transaction to the open batch, or applies it after that batch.
+func (e *Engine) addCommit(ctx context.Context, next *queuedCommit) (err error) {
+	// Later transactions cannot join one that changes the catalog: a new enum label, for one, is usable only after its commit.
+	isAlone := next.stream != nil || next.summary.ChangesCatalog
+	if isAlone || next.history != e.history {
+		if err := e.flushBatch(ctx); err != nil {
+			return err
+		}
 	}
-	if record.IsCommit() && record.Position <= max(e.batch.position, e.committed) {
-		return fmt.Errorf("the log has a commit at %s after one at %s", record.Position, max(e.batch.position, e.committed))
+	switch e.history = next.history; {
+	case !isAlone:
+		e.batch.AddCommit(next.Commit, next.summary)
+	case next.stream != nil:
+		err = e.commitStream(ctx, next.stream, next.Position)
+	default:
+		e.beginUnit(unit{position: next.Position, commits: []batch.Commit{next.Commit}, changeCount: next.summary.ChangeCount})
+		work := stream.Result{Pending: func(yield func([]byte, error) bool) { yield(next.Changes, nil) }, ChangeCount: uint64(next.summary.ChangeCount)}
+		err = e.commitTransaction(ctx, next.Position, work, func() {})
 	}
-	switch record.Kind {
-	case change.KindCommit, change.KindHeartbeat:
-		return e.addCommit(ctx, record)
-	case change.KindChunk:
-		return e.addChunk(ctx, record)
-	case change.KindReset:
-		return e.resetStreams(ctx, record.History)
+	if err != nil {
+		return fmt.Errorf("apply the commit at %s: %w", next.Position, err)
 	}
-	open := e.streams[record.Stream]
-	switch {
-	case (open == nil || open.isCandidate()) && record.Kind == change.KindStreamCommit:
-		return fmt.Errorf("the log commits stream %d at %s, but has no chunk of it", record.Stream, record.Position)
-	case open == nil:
-		return nil
-	case record.Kind == change.KindRollback:
-		return e.rollBackRanges(ctx, open, open.resolveRollback(rangeset.NewRange(record.FirstIndex, record.EndIndex))...)
-	case record.Kind == change.KindStreamAbort:
-		return e.abortStream(ctx, open)
+	return nil
+}
+
+func (e *Engine) commitStream(ctx context.Context, sealed *stream.Stream, position change.Position) error {
+	e.beginUnit(unit{position: position, stream: sealed})
+	e.changeStream(sealed, sealed.Finish)
+	work, err := e.waitForWorkers(ctx, sealed)
+	if err != nil {
+		return err
 	}
-	return e.commitStream(ctx, open, record.Position)
+	// After an error the stream remains for the Handover.
+	return e.commitTransaction(ctx, position, work, func() {
+		sealed.EndDecision()
+		e.releaseWorkerSession(work.Decider)
+		e.removeStream(sealed)
+		e.dispatcherWake.Signal()
+	})
+}
+
+// commitTransaction commits and publishes one transaction of the primary. It calls onCommit in between, with the mutex.
+func (e *Engine) commitTransaction(ctx context.Context, position change.Position, work stream.Result, onCommit func()) error {
+	sessions, err := e.acquireBatchSessions(ctx, 0, min(max(len(work.PreparedIDs), 1), e.batch.limits.PartitionCount))
+	if err != nil {
+		return err
+	}
+	if work.Decider != nil {
+		e.runLocked(func() { sessions = slices.Concat([]Session{e.workerSessions[work.Decider]}, sessions) })
+	}
+	writer := e.newSerialWriter(sessions[0])
+	decision := commit.Decision{History: e.history, Position: position, PreparedIDs: work.PreparedIDs, Pending: work.Pending}
+	if err := e.callStore("commit a transaction", sessions, func() error {
+		if work.Pending != nil && len(work.PreparedIDs) == 0 {
+			// The deciding transaction has all the locks, so the pending changes can join it and need no record.
+			if err := writer.applyBlocks(ctx, work.Pending); err != nil {
+				return err
+			}
+			decision.Pending = nil
+		}
+		return commit.Commit(ctx, sessions, decision, writer.applyBlocks)
+	}); err != nil {
+		return err
+	}
+	e.runLocked(onCommit)
+	e.config.Counters.Transactions.Add(1)
+	e.config.Counters.Changes.Add(work.ChangeCount)
+	return e.finishUnit(ctx, position, writer.loadedCatalog)
+}
+
+// finishUnit publishes a committed unit. A non-nil catalog is the one that the unit leaves behind.
+func (e *Engine) finishUnit(ctx context.Context, position change.Position, catalog rowset.Catalog) error {
+	e.runLocked(func() {
+		if previous := e.shared.Catalog; catalog != nil {
+			e.shared.Catalog = catalog
+			for _, open := range e.streams {
+				open.CheckCatalog(previous)
+			}
+		}
+		e.shared.Committed, e.unit = position, unit{}
+		e.scheduleAllStreams()
+	})
+	crashpoint.Pass(crashpoint.BeforePublish)
+	return e.publishSnapshot(ctx)
+}
+
+func (e *Engine) publishSnapshot(ctx context.Context) error {
+	return e.callStore("publish a snapshot", nil, func() error { return e.config.Publisher.Publish(ctx, e.shared.Committed) })
 }
 
 // RunBetweenCommits calls run while the store is at the position that run receives, and returns
@@ -154,18 +180,17 @@ func (e *Engine) RunBetweenCommits(ctx context.Context, run func(position change
 	}
 }
 
-func (e *Engine) loadCatalog(ctx context.Context) error {
-	sessions, err := e.acquireLanes(ctx, 0, 1)
+func (e *Engine) reloadAndPublish(ctx context.Context) error {
+	sessions, err := e.acquireBatchSessions(ctx, 0, 1)
 	if err != nil {
 		return err
 	}
 	var catalog rowset.Catalog
 	if err := e.callStore("load the catalog", sessions, func() (err error) {
-		catalog, err = sessions[0].LoadCatalog(ctx, e.catalog)
+		catalog, err = sessions[0].LoadCatalog(ctx, e.shared.Catalog)
 		return err
 	}); err != nil {
 		return err
 	}
-	e.replaceCatalog(catalog)
-	return nil
+	return e.finishUnit(ctx, e.shared.Committed, catalog)
 }

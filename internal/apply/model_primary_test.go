@@ -2,13 +2,16 @@ package apply
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
+	"slipstream/internal/apply/stream"
 	"slipstream/internal/change"
 )
 
@@ -17,12 +20,14 @@ import (
 type modelPrimary struct {
 	random   *rand.Rand
 	keyCount int
-	serial   int
-	records  []change.Record
-	position change.Position
-	state    modelState
-	states   sync.Map // of modelState, by change.Position
-	open     []*modelTransaction
+	// keyChangeWeight is the number of key changes among 20 changes of existing rows.
+	keyChangeWeight int
+	serial          int
+	records         []change.Record
+	position        change.Position
+	state           modelState
+	states          sync.Map // of modelState, by change.Position
+	open            []*modelTransaction
 	// lateRecords are aborts that the source has not sent yet.
 	lateRecords []change.Record
 }
@@ -43,7 +48,7 @@ type indexedWrite struct {
 }
 
 func newModelPrimary(seed uint64, keyCount int) *modelPrimary {
-	primary := &modelPrimary{random: rand.New(rand.NewPCG(seed, 2)), keyCount: keyCount, state: modelState{}}
+	primary := &modelPrimary{random: rand.New(rand.NewPCG(seed, 2)), keyCount: keyCount, keyChangeWeight: 1 + int(seed%7)*2, state: modelState{}}
 	primary.states.Store(change.Position(0), modelState{})
 	return primary
 }
@@ -61,7 +66,7 @@ func encodeModelKey(key string) change.Tuple {
 }
 
 func (t *modelTransaction) addChange(added change.Change, writes ...modelWrite) {
-	added.Table = modelTableID
+	added.Table = findModelTable(writes[0].key)
 	t.pending = added.AppendTo(t.pending)
 	for _, write := range writes {
 		t.writes = append(t.writes, indexedWrite{write, t.changeCount})
@@ -79,19 +84,35 @@ func (t *modelTransaction) addUpdate(key string, row modelRow) {
 
 func (p *modelPrimary) newRow() modelRow {
 	p.serial++
-	return modelRow{"value" + strconv.Itoa(p.serial), "toast" + strconv.Itoa(p.serial)}
+	return modelRow{value: "value" + strconv.Itoa(p.serial), toast: "toast" + strconv.Itoa(p.serial)}
 }
 
-// pickKey returns a key that no other transaction has locked, and its row as the transaction sees it.
-func (p *modelPrimary) pickKey(transaction *modelTransaction) (key string, row *modelRow, isFree bool) {
-	key = strconv.Itoa(p.random.IntN(p.keyCount))
+func (p *modelPrimary) pickTable() change.TableID {
+	return change.TableID(1 + p.random.IntN(modelTableCount))
+}
+
+func formatModelKey(id change.TableID, index int) string {
+	return strconv.Itoa(int(id-1)*keysPerTable + index)
+}
+
+// formatTableLock returns a key that has no row. A transaction writes it to lock the table.
+func formatTableLock(id change.TableID) string { return fmt.Sprint("lock", id) }
+
+// hasOtherWriter reports whether another open transaction has written a key that isSelected.
+func (p *modelPrimary) hasOtherWriter(transaction *modelTransaction, isSelected func(key string) bool) bool {
+	return slices.ContainsFunc(p.open, func(other *modelTransaction) bool {
+		return other != transaction && slices.ContainsFunc(other.writes, func(write indexedWrite) bool { return isSelected(write.key) })
+	})
+}
+
+// pickKey returns a key of a table, whether no other transaction has locked it, and its row as the transaction sees it.
+func (p *modelPrimary) pickKey(transaction *modelTransaction, id change.TableID) (key string, row *modelRow, isFree bool) {
+	key = formatModelKey(id, p.random.IntN(p.keyCount))
 	if committed, exists := p.state[key]; exists {
 		row = &committed
 	}
-	for _, other := range p.open {
-		if other != transaction && slices.ContainsFunc(other.writes, func(write indexedWrite) bool { return write.key == key }) {
-			return key, nil, false
-		}
+	if lock := formatTableLock(id); p.hasOtherWriter(transaction, func(written string) bool { return written == key || written == lock }) {
+		return key, nil, false
 	}
 	for _, write := range transaction.writes {
 		if write.key == key {
@@ -102,10 +123,13 @@ func (p *modelPrimary) pickKey(transaction *modelTransaction) (key string, row *
 }
 
 func (p *modelPrimary) addRandomChange(transaction *modelTransaction) {
-	key, old, isFree := p.pickKey(transaction)
+	key, old, isFree := p.pickKey(transaction, p.pickTable())
 	row, keepsToast := p.newRow(), p.random.IntN(3) == 0
 	if old != nil && keepsToast {
 		row.toast = old.toast
+	}
+	if index := slices.IndexFunc(transaction.writes, func(write indexedWrite) bool { return strings.HasPrefix(write.key, "object") }); index >= 0 && p.random.IntN(10) == 0 {
+		row.value = dependencyPrefix + transaction.writes[index].key
 	}
 	switch choice := p.random.IntN(20); {
 	case !isFree:
@@ -113,8 +137,8 @@ func (p *modelPrimary) addRandomChange(transaction *modelTransaction) {
 		transaction.addInsert(key, row)
 	case choice < 4:
 		transaction.addChange(change.Change{Op: change.OpDelete, Old: encodeModelKey(key)}, modelWrite{key: key})
-	case choice == 4:
-		if newKey, existing, isFree := p.pickKey(transaction); isFree && existing == nil {
+	case choice < 4+p.keyChangeWeight:
+		if newKey, existing, isFree := p.pickKey(transaction, findModelTable(key)); isFree && existing == nil {
 			transaction.addChange(change.Change{Op: change.OpUpdate, Old: encodeModelKey(key), New: encodeModelRow(newKey, row, keepsToast)},
 				modelWrite{key: key}, modelWrite{newKey, &row})
 		}
@@ -181,22 +205,45 @@ func (p *modelPrimary) commit(transaction *modelTransaction) {
 	}
 	p.records = append(p.records, record)
 	for _, write := range transaction.writes {
+		if id := findModelTable(write.key); id != 0 && write.row != nil {
+			write.row.version = p.state[formatVersionKey(id)].value
+		}
 		p.state.applyWrites([]modelWrite{write.modelWrite})
 	}
 	p.states.Store(p.position, maps.Clone(p.state))
 }
 
-// addCatalogChange truncates the table if no other transaction uses it, and else changes the schema.
-func (p *modelPrimary) addCatalogChange(transaction *modelTransaction) {
-	if slices.ContainsFunc(p.open, func(other *modelTransaction) bool { return other != transaction && len(other.writes) > 0 }) {
-		transaction.addChange(change.Change{Op: change.OpSchema})
-		return
-	}
+func (p *modelPrimary) addTruncation(transaction *modelTransaction, id change.TableID) {
 	var writes []modelWrite
-	for key := range p.keyCount {
-		writes = append(writes, modelWrite{key: strconv.Itoa(key)})
+	for index := range p.keyCount {
+		writes = append(writes, modelWrite{key: formatModelKey(id, index)})
 	}
-	transaction.addChange(change.Change{Op: change.OpTruncate}, writes...)
+	transaction.addChange(change.Change{Op: change.OpTruncate}, append(writes, modelWrite{key: formatTableLock(id)})...)
+}
+
+func (p *modelPrimary) addSchemaChange(transaction *modelTransaction, kind string, id change.TableID) {
+	p.serial++
+	object := fmt.Sprint("object", p.serial)
+	writes := []modelWrite{{object, &modelRow{}}}
+	if kind != createObject {
+		writes = append(writes, modelWrite{key: formatTableLock(id)})
+	}
+	if kind == redefineTable {
+		writes = append(writes, modelWrite{formatVersionKey(id), &modelRow{value: object}})
+	}
+	transaction.addChange(change.Change{Op: change.OpSchema, Payload: fmt.Appendln(nil, kind, id, object)}, writes...)
+}
+
+// addCatalogChange locks a table only if no other transaction uses it.
+func (p *modelPrimary) addCatalogChange(transaction *modelTransaction) {
+	id := p.pickTable()
+	if p.hasOtherWriter(transaction, func(key string) bool { return findModelTable(key) == id || key == formatTableLock(id) }) {
+		p.addSchemaChange(transaction, createObject, id)
+	} else if kind := []string{createObject, lockTable, redefineTable, ""}[p.random.IntN(4)]; kind != "" {
+		p.addSchemaChange(transaction, kind, id)
+	} else {
+		p.addTruncation(transaction, id)
+	}
 }
 
 func (p *modelPrimary) runRandomStep() {
@@ -222,7 +269,9 @@ func (p *modelPrimary) runRandomStep() {
 		p.retryAfterRollback(transaction, p.random.IntN(4) == 0, func() { p.addRandomChange(transaction) }, func() { p.addRandomChange(transaction) })
 	case choice < 77:
 		for range 1 + p.random.IntN(5) {
-			p.addRandomChange(transaction)
+			if p.addRandomChange(transaction); p.random.IntN(15) == 0 {
+				p.addCatalogChange(transaction)
+			}
 		}
 		p.emitChunk(transaction)
 	case choice < 83 && transaction.changeCount > 0:
@@ -232,7 +281,7 @@ func (p *modelPrimary) runRandomStep() {
 		p.rollBack(transaction, transaction.changeCount-1, p.random.IntN(2) == 0)
 	case choice < 90: // An insert that passes its unique check only after another transaction's delete.
 		deleter := &modelTransaction{}
-		if key, row, isFree := p.pickKey(deleter); isFree && row != nil {
+		if key, row, isFree := p.pickKey(deleter, p.pickTable()); isFree && row != nil {
 			transaction.addInsert(key, p.newRow())
 			p.emitChunk(transaction)
 			deleter.addChange(change.Change{Op: change.OpDelete, Old: encodeModelKey(key)}, modelWrite{key: key})
@@ -274,7 +323,7 @@ func (l *pacedLog) Next(ctx context.Context) ([]change.Record, error) {
 	}
 	time.Sleep(time.Duration(l.random.Int64N(int64(60*time.Millisecond))) >> l.random.IntN(8))
 	if l.random.IntN(1000) == 0 {
-		time.Sleep(candidateTimeout)
+		time.Sleep(stream.CandidateTimeout)
 	}
 	count := min(1+l.random.IntN(6), len(l.records))
 	records := l.records[:count]

@@ -51,7 +51,7 @@ func (r *modelRelay) addStreamRecord(t *testing.T, relayed *relayedStream, recor
 	switch record.Kind {
 	case change.KindChunk:
 		index := record.FirstIndex
-		if err := visitChanges(record.Changes, 0, nil, func(next *change.Change) error {
+		if err := change.VisitChanges(record.Changes, func(next *change.Change) error {
 			relayed.withheld = append(relayed.withheld, indexedChange{next.AppendTo(nil), index})
 			index++
 			return nil

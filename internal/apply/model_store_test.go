@@ -7,26 +7,57 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/watchdog"
 )
 
-const modelTableID = 1
+// The model has modelTableCount tables with the columns key, value and toast. Their keys are the decimal numbers
+// from (id-1)*keysPerTable on. Any other key of a modelState is an object of the catalog.
+const (
+	modelTableCount = 2
+	keysPerTable    = 100_000
+)
 
-// modelTable has the columns key, value and toast.
-var modelTable = &rowset.Table{ID: modelTableID, Name: "model", ColumnCount: 3, Key: []rowset.KeyColumn{{Hashing: rowset.HashBytes}}}
+// The payload of a schema change is its kind, a table and the key of the object that it creates.
+const (
+	// createObject does not concern the table.
+	createObject = "create"
+	// lockTable needs all locks of the table.
+	lockTable = "lock"
+	// redefineTable also needs a barrier, and changes the version with which later rows are written.
+	redefineTable = "redefine"
+)
+
+// dependencyPrefix, followed by the key of an object, is a value that can only be written where that object is visible.
+const dependencyPrefix = "needs "
+
+// findModelTable returns zero for an object of the catalog.
+func findModelTable(key string) change.TableID {
+	number, err := strconv.Atoi(key)
+	if err != nil {
+		return 0
+	}
+	return change.TableID(1 + number/keysPerTable)
+}
+
+// formatVersionKey returns the object whose value is the table's version.
+func formatVersionKey(id change.TableID) string { return fmt.Sprint("version", id) }
 
 var (
 	errCrashed     = errors.New("injected crash")
 	errInterrupted = errors.New("statement interrupted")
 )
 
-type modelRow struct{ value, toast string }
+// modelRow has the version that its table had when the row was written.
+type modelRow struct{ value, toast, version string }
 
 type modelState map[string]modelRow
 
@@ -36,7 +67,7 @@ type modelWrite struct {
 	row *modelRow
 }
 
-// modelStore has row locks, unique-key waits, a table lock for truncation, savepoints and
+// modelStore has row locks, unique-key waits, table locks for truncation and schema changes, savepoints and
 // prepared transactions. Each call takes a seeded random time, which decides the interleaving.
 type modelStore struct {
 	mutex    sync.Mutex
@@ -53,14 +84,12 @@ type modelStore struct {
 	isCatalogStable bool
 
 	committed modelState
-	decision  Decision
-	prepared  map[string][]modelWrite
-	// segments holds each segment as a session that has its writes and its locks.
-	segments                      map[SegmentID]*modelSession
-	decidedSegments, keptSegments []SegmentID
-	segmentCount, peakSegments    int
-	// deferred holds the committed records of deferred changes.
-	deferred map[SegmentID][]byte
+	// decision has no Pending. pending is that record.
+	decision commit.Decision
+	pending  [][]byte
+	// segments holds each prepared transaction as a session that has its writes and its locks.
+	segments                   map[commit.PreparedID]*modelSession
+	segmentCount, peakSegments int
 	// earlyKeys holds the keys of early inserts, with the positions of their slices.
 	earlyKeys map[change.Position][]string
 	sessions  []*modelSession
@@ -75,8 +104,8 @@ type modelStore struct {
 func newModelStore(seed uint64, maxDelay time.Duration) *modelStore {
 	store := &modelStore{
 		random: rand.New(rand.NewPCG(seed, 1)), maxDelay: maxDelay,
-		committed: modelState{}, prepared: map[string][]modelWrite{}, locks: map[string]*modelSession{},
-		earlyKeys: map[change.Position][]string{}, segments: map[SegmentID]*modelSession{}, deferred: map[SegmentID][]byte{},
+		committed: modelState{}, locks: map[string]*modelSession{},
+		earlyKeys: map[change.Position][]string{}, segments: map[commit.PreparedID]*modelSession{},
 	}
 	store.changed.L = &store.mutex
 	return store
@@ -88,7 +117,6 @@ type modelSession struct {
 	writes                  []modelWrite
 	latest                  map[string]*modelRow
 	savepoints              map[int]int
-	savedDeferred           []DeferredChanges
 	waitsFor                *modelSession
 	isFailed, isClosed      bool
 	isActive, isInterrupted bool
@@ -96,44 +124,17 @@ type modelSession struct {
 	isHung bool
 }
 
-// recover ends all sessions and resolves the prepared parts and the early inserts, as the real store does.
-func (m *modelStore) recover(segmentsToKeep []SegmentID) Decision {
+// endSessions rolls back all transactions that are not prepared, and returns the latest decision.
+func (m *modelStore) endSessions() commit.Decision {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, session := range m.sessions {
 		session.isClosed = true
 	}
-	for part := range MaxLanes * 8 {
-		m.committed.applyWrites(m.prepared[formatModelPart(m.decision, part)])
-	}
-	for position, keys := range m.earlyKeys {
-		for _, key := range keys {
-			if position > m.decision.Position {
-				delete(m.committed, key)
-				if holder := m.locks[key]; holder != nil && holder.id == PreparedHolder {
-					segmentsToKeep = nil
-				}
-			}
-		}
-	}
-	clear(m.earlyKeys)
-	clear(m.prepared)
-	clear(m.locks)
-	m.sessions, m.keptSegments = nil, nil
-	for id, holder := range m.segments {
-		if slices.Contains(m.decidedSegments, id) {
-			m.committed.applyWrites(holder.writes)
-		} else if slices.Contains(segmentsToKeep, id) {
-			m.keptSegments = append(m.keptSegments, id)
-			_ = holder.truncateWrites(len(holder.writes)) // It takes the locks again.
-			continue
-		}
-		delete(m.segments, id)
-	}
+	m.sessions = nil
+	maps.DeleteFunc(m.locks, func(_ string, holder *modelSession) bool { return holder.id != PreparedHolder })
 	return m.decision
 }
-
-func formatModelPart(decision Decision, part int) string { return fmt.Sprint(decision.Position, part) }
 
 func (s modelState) applyWrites(writes []modelWrite) {
 	for _, write := range writes {
@@ -202,7 +203,6 @@ func (m *modelStore) Terminate(_ context.Context, id SessionID) error {
 	return fmt.Errorf("session %d is the engine's own", id)
 }
 
-func (m *modelStore) ListKeptSegments() []SegmentID                 { return m.keptSegments }
 func (m *modelStore) ListProcesses() []SessionID                    { return nil }
 func (m *modelStore) MeasureActivity([]SessionID) watchdog.Activity { return watchdog.Activity{} }
 func (m *modelStore) MeasureCheckpoint() watchdog.Activity          { return watchdog.Activity{} }
@@ -292,9 +292,26 @@ func (s *modelSession) writeRow(key string, mustExist bool, update func(old *mod
 		return fmt.Errorf("%w: key %s, existence expected: %t", rowset.ErrMismatch, key, mustExist)
 	}
 	row := update(old)
+	if row != nil {
+		if object, hasDependency := strings.CutPrefix(row.value, dependencyPrefix); hasDependency && s.readRow(object) == nil {
+			return fmt.Errorf("key %s violates a constraint without %s", key, object)
+		}
+		row.version = s.readVersion(findModelTable(key))
+	}
 	s.store.writeCount++
-	s.writes, s.latest[key], s.store.locks[key] = append(s.writes, modelWrite{key, row}), row, s
+	s.addWrite(key, row)
 	return nil
+}
+
+func (s *modelSession) addWrite(key string, row *modelRow) {
+	s.writes, s.latest[key], s.store.locks[key] = append(s.writes, modelWrite{key, row}), row, s
+}
+
+func (s *modelSession) readVersion(id change.TableID) string {
+	if row := s.readRow(formatVersionKey(id)); row != nil {
+		return row.value
+	}
+	return ""
 }
 
 func (s *modelSession) applyRow(kind rowset.Kind, row rowset.Row) error {
@@ -304,9 +321,9 @@ func (s *modelSession) applyRow(kind rowset.Kind, row rowset.Row) error {
 	remove := func(old *modelRow) *modelRow { removed = old; return nil }
 	update := func(old *modelRow) *modelRow {
 		if values[2].IsUnchanged() {
-			return &modelRow{string(values[1].Data()), old.toast}
+			return &modelRow{value: string(values[1].Data()), toast: old.toast}
 		}
-		return &modelRow{string(values[1].Data()), string(values[2].Data())}
+		return &modelRow{value: string(values[1].Data()), toast: string(values[2].Data())}
 	}
 	switch kind {
 	case rowset.Delete:
@@ -336,29 +353,71 @@ func (s *modelSession) Apply(_ context.Context, operations []rowset.Operation) e
 	})
 }
 
-func (s *modelSession) Truncate(ctx context.Context, _ *rowset.Table, barrier func(context.Context) error) error {
-	return errors.Join(barrier(ctx), s.runCall(false, func() error {
-		keys := slices.Concat(slices.Collect(maps.Keys(s.store.locks)), slices.Collect(maps.Keys(s.store.committed)))
-		slices.Sort(keys)
-		for _, key := range keys {
-			if err := s.waitForLock(key); err != nil {
-				return err
-			}
-			s.writes, s.latest[key], s.store.locks[key] = append(s.writes, modelWrite{key: key}), nil, s
+// lockTable locks every key of a table that has a row or a lock, and deletes the rows if isTruncated.
+func (s *modelSession) lockTable(id change.TableID, isTruncated bool) error {
+	keys := slices.Concat(slices.Collect(maps.Keys(s.store.locks)), slices.Collect(maps.Keys(s.store.committed)))
+	slices.Sort(keys)
+	for _, key := range slices.DeleteFunc(keys, func(key string) bool { return findModelTable(key) != id }) {
+		if err := s.waitForLock(key); err != nil {
+			return err
 		}
-		return nil
-	}))
+		if isTruncated {
+			s.addWrite(key, nil)
+		} else {
+			s.addWrite(key, s.readRow(key))
+		}
+	}
+	return nil
 }
 
-func (s *modelSession) ChangeSchema(context.Context, []byte, func(context.Context) error) error {
-	return s.runCall(false, func() error { return nil })
+func (s *modelSession) Truncate(ctx context.Context, table *rowset.Table, barrier func(context.Context) error) error {
+	return errors.Join(barrier(ctx), s.runCall(false, func() error { return s.lockTable(table.ID, true) }))
 }
 
-// LoadCatalog sometimes returns a new definition, which restarts the open streams.
+func parseModelPayload(payload []byte) (kind string, id change.TableID, object string) {
+	if _, err := fmt.Sscan(string(payload), &kind, &id, &object); err != nil {
+		panic(err)
+	}
+	return kind, id, object
+}
+
+func (s *modelSession) ListRedefinedTables(_ context.Context, payload []byte) (ids []change.TableID, _ error) {
+	if kind, id, _ := parseModelPayload(payload); kind == redefineTable {
+		ids = append(ids, id)
+	}
+	return ids, s.runCall(false, func() error { return nil })
+}
+
+func (s *modelSession) ChangeSchema(ctx context.Context, payload []byte, barrier func(context.Context) error) error {
+	kind, id, object := parseModelPayload(payload)
+	if kind == redefineTable {
+		if err := barrier(ctx); err != nil {
+			return err
+		}
+	}
+	return s.runCall(false, func() error {
+		if s.readRow(object) != nil {
+			return fmt.Errorf("%s exists already", object)
+		}
+		if s.addWrite(object, &modelRow{}); kind == createObject {
+			return nil
+		}
+		if kind == redefineTable {
+			s.addWrite(formatVersionKey(id), &modelRow{value: object})
+		}
+		return s.lockTable(id, false)
+	})
+}
+
+// LoadCatalog sometimes needlessly returns a new definition, which restarts the open streams.
 func (s *modelSession) LoadCatalog(_ context.Context, previous rowset.Catalog) (catalog rowset.Catalog, err error) {
 	err = s.runCall(false, func() error {
-		if catalog = previous; previous == nil || !s.store.isCatalogStable && s.store.random.IntN(2) == 0 {
-			catalog = rowset.Catalog{modelTableID: new(*modelTable)}
+		catalog = rowset.Catalog{}
+		for id := change.TableID(1); id <= modelTableCount; id++ {
+			version := s.readVersion(id)
+			if catalog[id] = previous[id]; catalog[id] == nil || catalog[id].Definition != version || !s.store.isCatalogStable && s.store.random.IntN(3) == 0 {
+				catalog[id] = &rowset.Table{ID: id, Name: fmt.Sprint("table", id), ColumnCount: 3, Key: []rowset.KeyColumn{{Hashing: rowset.HashBytes}}, Definition: version}
+			}
 		}
 		return nil
 	})
@@ -385,7 +444,6 @@ func (s *modelSession) endTransaction() error {
 	}
 	s.store.peakTransactions = max(s.store.peakTransactions, writerCount)
 	clear(s.savepoints)
-	s.savedDeferred = nil
 	return s.truncateWrites(0)
 }
 
@@ -406,14 +464,7 @@ func (s *modelSession) RollBackToSavepoint(_ context.Context, number int) error 
 
 func (s *modelSession) RollBack(context.Context) error { return s.runCall(true, s.endTransaction) }
 
-func (s *modelSession) Prepare(_ context.Context, decision Decision, part int) error {
-	return s.runCall(false, func() error {
-		s.store.prepared[formatModelPart(decision, part)] = s.writes
-		return nil
-	})
-}
-
-func (s *modelSession) CommitInserts(_ context.Context, inserts []EarlyInsert) error {
+func (s *modelSession) CommitInserts(_ context.Context, inserts []commit.EarlyInsert) error {
 	return s.runCall(false, func() error {
 		keys := map[change.Position][]string{}
 		for _, insert := range inserts {
@@ -427,39 +478,16 @@ func (s *modelSession) CommitInserts(_ context.Context, inserts []EarlyInsert) e
 		for position, own := range keys {
 			s.store.earlyKeys[position] = append(s.store.earlyKeys[position], own...)
 		}
-		s.store.committed.applyWrites(s.writes)
-		return s.endTransaction()
+		return s.commitTransaction()
 	})
 }
 
-func (s *modelSession) Commit(_ context.Context, decision Decision, segments ...SegmentID) error {
-	return s.runCall(false, func() error {
-		s.store.committed.applyWrites(s.writes)
-		s.store.decision, s.store.decidedSegments = decision, segments
-		if len(s.store.deferred) > 0 {
-			return errors.New("a decision precedes the deferred changes of an earlier one")
-		}
-		for _, saved := range s.savedDeferred {
-			s.store.deferred[saved.Segment] = saved.Changes
-		}
-		return s.endTransaction()
-	})
-}
-
-func (s *modelSession) CommitPrepared(_ context.Context, decision Decision, part int) error {
-	return s.runCall(false, func() error {
-		s.store.committed.applyWrites(s.store.prepared[formatModelPart(decision, part)])
-		delete(s.store.prepared, formatModelPart(decision, part))
-		return s.endTransaction()
-	})
-}
-
-func (s *modelSession) PrepareSegment(context.Context) (id SegmentID, _ error) {
+func (s *modelSession) Prepare(context.Context) (id commit.PreparedID, _ error) {
 	err := s.runCall(false, func() error {
 		m, holder := s.store, &modelSession{store: s.store, id: PreparedHolder, writes: s.writes}
 		err := errors.Join(s.endTransaction(), holder.truncateWrites(len(holder.writes)))
 		m.segmentCount++
-		id = SegmentID(fmt.Sprint(m.segmentCount))
+		id = commit.PreparedID(fmt.Sprint(m.segmentCount))
 		m.segments[id] = holder
 		m.peakSegments = max(m.peakSegments, len(m.segments))
 		return err
@@ -467,10 +495,10 @@ func (s *modelSession) PrepareSegment(context.Context) (id SegmentID, _ error) {
 	return id, err
 }
 
-func (s *modelSession) endSegment(id SegmentID, isCommit bool) error {
+func (s *modelSession) endSegment(id commit.PreparedID, isCommit bool) error {
 	return s.runCall(false, func() error {
 		holder := s.store.segments[id]
-		if holder == nil || len(s.writes)+len(s.savepoints) > 0 || isCommit != slices.Contains(s.store.decidedSegments, id) {
+		if holder == nil || len(s.writes)+len(s.savepoints) > 0 || isCommit != slices.Contains(s.store.decision.PreparedIDs, id) {
 			return fmt.Errorf("cannot end segment %s (commit: %t): it is unknown, the decision differs, or the session has a transaction", id, isCommit)
 		}
 		if isCommit {
@@ -481,35 +509,81 @@ func (s *modelSession) endSegment(id SegmentID, isCommit bool) error {
 	})
 }
 
-func (s *modelSession) CommitSegment(_ context.Context, id SegmentID) error {
+func (s *modelSession) CommitPrepared(_ context.Context, id commit.PreparedID) error {
 	return s.endSegment(id, true)
 }
 
-func (s *modelSession) RollBackSegment(_ context.Context, id SegmentID) error {
+func (s *modelSession) RollBackPrepared(_ context.Context, id commit.PreparedID) error {
 	return s.endSegment(id, false)
 }
 
-func (s *modelSession) SaveDeferred(_ context.Context, deferred []DeferredChanges) error {
-	return s.runCall(false, func() error { s.savedDeferred = deferred; return nil })
+func (s *modelSession) commitTransaction() error {
+	s.store.committed.applyWrites(s.writes)
+	return s.endTransaction()
 }
 
-func (s *modelSession) CommitDeferred(_ context.Context, id SegmentID) error {
+func (s *modelSession) CommitDecision(_ context.Context, decision commit.Decision) error {
 	return s.runCall(false, func() error {
-		if s.store.deferred[id] == nil || s.store.segments[id] != nil {
-			return fmt.Errorf("segment %s has no deferred changes, or is still prepared", id)
+		m := s.store
+		if m.pending != nil || slices.ContainsFunc(m.decision.PreparedIDs, func(id commit.PreparedID) bool { return m.segments[id] != nil }) {
+			return errors.New("a decision precedes the completion of an earlier one")
 		}
-		delete(s.store.deferred, id)
-		s.store.committed.applyWrites(s.writes)
-		return s.endTransaction()
+		if decision.Pending != nil {
+			for block, err := range decision.Pending {
+				if m.pending = append(m.pending, block); err != nil {
+					return err
+				}
+			}
+		}
+		decision.Pending = nil
+		m.decision = decision
+		return s.commitTransaction()
 	})
 }
 
-func (s *modelSession) ListDeferred(context.Context) (deferred []DeferredChanges, _ error) {
+func (s *modelSession) CommitPending(context.Context) error {
+	return s.runCall(false, func() error {
+		if s.store.pending == nil {
+			return errors.New("no changes are pending")
+		}
+		s.store.pending = nil
+		return s.commitTransaction()
+	})
+}
+
+func (s *modelSession) ReadDecision(context.Context) (decision commit.Decision, _ error) {
 	err := s.runCall(false, func() error {
-		for _, id := range slices.Sorted(maps.Keys(s.store.deferred)) {
-			deferred = append(deferred, DeferredChanges{id, s.store.deferred[id]})
+		decision = s.store.decision
+		if pending := s.store.pending; pending != nil {
+			decision.Pending = func(yield func([]byte, error) bool) { yield(slices.Concat(pending...), nil) }
 		}
 		return nil
 	})
-	return deferred, err
+	return decision, err
+}
+
+func (s *modelSession) ListPrepared(context.Context) (ids []commit.PreparedID, _ error) {
+	err := s.runCall(false, func() error { ids = slices.Sorted(maps.Keys(s.store.segments)); return nil })
+	return ids, err
+}
+
+func (s *modelSession) UndoEarlyInserts(_ context.Context, decided change.Position, mayWait bool) (lockErr error) {
+	if err := s.runCall(false, func() error {
+		for position, keys := range s.store.earlyKeys {
+			for index := 0; index < len(keys) && position > decided; index++ {
+				if s.store.locks[keys[index]] != nil && !mayWait {
+					lockErr = commit.ErrLocked
+					return s.endTransaction()
+				}
+				if err := s.writeRow(keys[index], true, func(*modelRow) *modelRow { return nil }); err != nil {
+					return err
+				}
+			}
+		}
+		clear(s.store.earlyKeys)
+		return s.commitTransaction()
+	}); err != nil {
+		return err
+	}
+	return lockErr
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"slipstream/internal/apply/stream"
 	"slipstream/internal/notify"
 )
 
@@ -15,7 +16,16 @@ const (
 	foreignBlockPeriods = 10
 )
 
-// runMonitor makes committed work win every lock conflict.
+// lockObservations are the monitor's latest results. Engine.mutex guards them.
+type lockObservations struct {
+	// lockWaits were observed during the leader's present wait.
+	lockWaits []LockWait
+	// The watchdog sets needsWorkerLockWaits, and the monitor answers with workerLockWaits.
+	needsWorkerLockWaits bool
+	workerLockWaits      []LockWait
+}
+
+// runMonitor makes committed work win every lock conflict. Its period is also the clock of the streams.
 func (e *Engine) runMonitor(ctx context.Context) error {
 	var observedSequence uint64
 	var waitPeriods int
@@ -29,10 +39,15 @@ func (e *Engine) runMonitor(ctx context.Context) error {
 			waitPeriods++
 		}
 		// Without workers only a foreign session can block the leader, which is rare.
-		mustPoll := waitPeriods > 0 && (e.workerCount > 0 || waitPeriods >= foreignBlockPeriods)
+		mustPoll, epoch := waitPeriods > 0 && (e.shared.MayHoldLocks() || waitPeriods >= foreignBlockPeriods), e.shared.GetEpoch()
+		for _, delayed := range e.streams {
+			if delayed.Tick() {
+				e.scheduleStream(delayed)
+			}
+		}
 		e.mutex.Unlock()
 		if mustPoll {
-			if err := e.resolveLockWaits(ctx, observedSequence, blockPeriods); err != nil {
+			if err := e.resolveLockWaits(ctx, observedSequence, epoch, blockPeriods); err != nil {
 				return fmt.Errorf("resolve lock waits: %w", err)
 			}
 		}
@@ -65,16 +80,17 @@ func (e *Engine) reportWorkerLockWaits(ctx context.Context) error {
 			e.resolveOwnSegmentWait(wait.Waiter)
 		}
 	}
+	e.scheduleAllStreams()
 	return err
 }
 
 // resolveLockWaits acts on the holders of the locks that the leader's wait with this sequence depends on.
-func (e *Engine) resolveLockWaits(ctx context.Context, sequence uint64, blockPeriods map[SessionID]int) error {
+func (e *Engine) resolveLockWaits(ctx context.Context, sequence uint64, epoch stream.Epoch, blockPeriods map[SessionID]int) error {
 	lockWaits, err := e.config.Store.ListLockWaits(ctx)
 	if err != nil {
 		return err
 	}
-	for _, holder := range e.yieldBlockingWorkers(sequence, lockWaits) {
+	for _, holder := range e.yieldBlockingWorkers(sequence, epoch, lockWaits) {
 		if blockPeriods[holder]++; blockPeriods[holder] < foreignBlockPeriods || e.config.KeepForeignSessions {
 			continue
 		}
@@ -88,41 +104,54 @@ func (e *Engine) resolveLockWaits(ctx context.Context, sequence uint64, blockPer
 }
 
 // yieldBlockingWorkers rolls back the workers that block committed work, and returns the foreign sessions that do.
-func (e *Engine) yieldBlockingWorkers(sequence uint64, lockWaits []LockWait) (foreign []SessionID) {
+// lockWaits were observed after epoch.
+func (e *Engine) yieldBlockingWorkers(sequence uint64, epoch stream.Epoch, lockWaits []LockWait) (foreign []SessionID) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.leaderWait.sequence != sequence {
 		return nil
 	}
 	e.lockWaits = lockWaits
-	if open := e.leaderWait.stream; open != nil && !open.isCommitted {
-		return nil // The leader waits for a rollback, which an interrupt brings about.
-	}
-	committedWork := e.leaderWait.listSessions()
+	defer e.scheduleAllStreams()
+	committedWork, _ := e.listAwaitedWork()
 	for _, wait := range lockWaits {
 		if !slices.Contains(committedWork, wait.Waiter) || slices.Contains(committedWork, wait.Holder) {
 			continue
 		}
-		if wait.Holder == PreparedHolder {
-			e.resolveCommittedSegmentWait(wait.Waiter)
-		} else if holders := e.findWorkers(func(w *worker) bool { return w.session != nil && w.session.ID() == wait.Holder }); len(holders) > 0 {
-			holders[0].yieldLocks()
-		} else if !slices.Contains(foreign, wait.Holder) {
+		switch holder := e.findWorker(wait.Holder); {
+		case wait.Holder == PreparedHolder:
+			// The store does not say which prepared transaction holds a lock.
+			if !e.shared.HasDiscardedSegments(epoch) && !e.resolveOwnSegmentWait(wait.Waiter) {
+				for _, speculative := range e.streams {
+					speculative.YieldSegments()
+				}
+			}
+		case holder != nil:
+			if holder.GetStream() != e.leaderWait.stream {
+				holder.YieldLocks(epoch)
+			}
+		case slices.ContainsFunc(e.idleSessions, func(idle Session) bool { return idle.ID() == wait.Holder }): // It has rolled back since.
+		case !slices.Contains(foreign, wait.Holder):
 			foreign = append(foreign, wait.Holder)
 		}
 	}
 	return foreign
 }
 
-func (e *Engine) findWorkers(isSelected func(*worker) bool) (selected []*worker) {
-	for _, open := range e.streams {
-		for _, assigned := range open.workers {
-			if isSelected(assigned) {
-				selected = append(selected, assigned)
-			}
+// findWorker returns the worker that has a session, or nil. It requires the mutex.
+func (e *Engine) findWorker(id SessionID) *stream.Worker {
+	for worker, session := range e.workerSessions {
+		if session.ID() == id {
+			return worker
 		}
 	}
-	return selected
+	return nil
+}
+
+// resolveOwnSegmentWait reports whether the waiter is a worker with segments, which it then abandons. It requires the mutex.
+func (e *Engine) resolveOwnSegmentWait(waiter SessionID) bool {
+	worker := e.findWorker(waiter)
+	return worker != nil && worker.AbandonSegments()
 }
 
 // interruptRewindingWorkers ends statements whose effects are to be undone: they may be waiting
@@ -130,16 +159,18 @@ func (e *Engine) findWorkers(isSelected func(*worker) bool) (selected []*worker)
 func (e *Engine) interruptRewindingWorkers(ctx context.Context) (err error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	interrupted := e.findWorkers(func(w *worker) bool { return w.isInStatement && w.isRewinding() })
-	for _, target := range interrupted {
-		target.isInterrupting = true
-	}
-	for _, target := range interrupted {
-		if err == nil {
-			err = target.runUnlocked(func() error { return e.config.Store.Interrupt(ctx, target.session.ID()) })
+	var interrupted []*runningTask
+	for task := range e.tasks {
+		if task.isInterruptible && task.Worker.NeedsRewind() {
+			task.isInterrupting, interrupted = true, append(interrupted, task)
 		}
-		target.isInterrupting = false
-		target.stream.wake.Broadcast()
+	}
+	for _, task := range interrupted {
+		if err == nil {
+			e.runUnlocked(func() { err = e.config.Store.Interrupt(ctx, task.session.ID()) })
+		}
+		task.isInterrupting = false
+		e.interruptDone.Broadcast()
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"slipstream/internal/apply/stream"
 	"slipstream/internal/change"
 )
 
@@ -98,7 +99,7 @@ func TestCandidateWithoutReplayIsDropped(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s, _ := startLargeUpdate(t)
 			s.log <- []change.Record{{Kind: change.KindReset}}
-			s.deliverAndExpectPublished(2 * candidateTimeout)
+			s.deliverAndExpectPublished(2 * stream.CandidateTimeout)
 			s.commitInserts(replayRowCount, replayRowCount+1)
 			s.deliverAndExpectPublished(time.Second)
 			if count := s.countLocks(); count != replayRowCount {
@@ -112,7 +113,7 @@ func TestCandidateWithoutReplayIsDropped(t *testing.T) {
 					t.Errorf("the candidate holds %d locks after it has yielded them; expected none", count)
 				}
 			}
-			s.deliverAndExpectPublished(candidateTimeout)
+			s.deliverAndExpectPublished(stream.CandidateTimeout)
 			s.commitInserts(replayRowCount+1, replayRowCount+2)
 			s.deliverAndExpectPublished(time.Second)
 			if streams := s.engine.GetStatus().Streams; len(streams) != 0 || s.countLocks() != 0 {

@@ -3,6 +3,8 @@ package apply
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,12 +13,12 @@ import (
 	"slipstream/internal/watchdog"
 )
 
-// hangWorker suspends the session of a stream's first worker, and returns the number of its uncommitted writes
+// hangWorker suspends the session of one worker, and returns the number of its uncommitted writes
 // once the watchdog has ended the Engine. The Engine must use store.
 func (s *scenario) hangWorker(store *suspendingStore) (lostCount int) {
 	s.t.Helper()
 	s.engine.mutex.Lock()
-	hung := s.engine.findWorkers(func(*worker) bool { return true })[0].session.(*modelSession)
+	hung := slices.Collect(maps.Values(s.engine.workerSessions))[0].(*modelSession)
 	s.engine.mutex.Unlock()
 	s.store.mutex.Lock()
 	hung.isHung, lostCount = true, len(hung.writes)
@@ -30,14 +32,21 @@ func (s *scenario) hangWorker(store *suspendingStore) (lostCount int) {
 	return lostCount
 }
 
-// restartEngine recovers the store, starts an Engine with the handover, and replays the log.
+// restartEngine starts an Engine with the handover, and replays the log.
 func (s *scenario) restartEngine() {
+	s.startNextEngine()
+	s.replayLog()
+}
+
+func (s *scenario) startNextEngine() {
 	config := s.engine.config
-	config.Start = s.store.recover(s.handover.ListSegments())
+	config.Start = s.store.endSessions()
 	s.engine = New(config)
-	s.engine.workersPerReplay = 8
 	s.start()
-	s.log <- listRecordsAfter(s.primary.records, config.Start.Position)
+}
+
+func (s *scenario) replayLog() {
+	s.log <- listRecordsAfter(s.primary.records, s.engine.config.Start.Position)
 	s.sentCount = len(s.primary.records)
 }
 
@@ -119,7 +128,7 @@ func TestKeptSegmentsAreRolledBackIfNecessary(t *testing.T) {
 		},
 		"truncation": func(s *scenario, large *modelTransaction) {
 			s.primary.keyCount = replayRowCount
-			s.primary.addCatalogChange(large)
+			s.primary.addTruncation(large, 1)
 			s.primary.commit(large)
 		},
 		"abort": func(s *scenario, large *modelTransaction) {
@@ -157,12 +166,12 @@ func TestSegmentsAreLimited(t *testing.T) {
 			s.writeRows(large.addInsert, first, first+10)
 			s.primary.emitChunk(large)
 			s.deliverAndExpectPublished(time.Second)
-			s.engine.requestSegments()
+			watchdogSubject{s.engine}.SaveWork()
 			synctest.Wait()
 		}
 		s.primary.commit(large)
 		s.deliverAndExpectPublished(time.Second)
-		if expected := (SegmentsPerWorker + 1) * workerCount; s.store.peakSegments != expected {
+		if expected := 2*workerCount - 1; s.store.peakSegments != expected {
 			t.Errorf("at most %d segments existed; expected %d", s.store.peakSegments, expected)
 		}
 	})
@@ -171,17 +180,17 @@ func TestSegmentsAreLimited(t *testing.T) {
 // TestCrashAtEachCallOfASegmentedCommit crashes before or after each call of the store from a stream's last chunk to its publication.
 func TestCrashAtEachCallOfASegmentedCommit(t *testing.T) {
 	t.Parallel()
-	for callCount := 1; callCount <= 17; callCount++ {
+	for callCount := 1; callCount <= 15; callCount++ {
 		for seed := range 4 {
 			t.Run(fmt.Sprintf("calls=%d,seed=%d", callCount, seed), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					s, _, large := startSuspendableUpdate(t)
-					s.engine.requestSegments()
+					watchdogSubject{s.engine}.SaveWork()
 					synctest.Wait()
 					for range seed {
 						s.store.random.Uint64()
 					}
-					s.store.crashAfter = callCount // 4 steps, 4 further segments, the decision and 8 commits.
+					s.store.crashAfter = callCount // 4 steps, 3 further segments, the decision and 7 commits.
 					s.writeRows(large.addInsert, replayRowCount, replayRowCount+40)
 					writeCount := s.countWrites()
 					s.primary.commit(large)
@@ -209,12 +218,55 @@ func TestEngineWithoutPriorityPreparesOnlyACompleteStream(t *testing.T) {
 		s.writeRows(large.addInsert, 0, 100)
 		s.primary.emitChunk(large)
 		s.deliverAndExpectPublished(time.Second)
-		s.engine.requestSegments()
+		watchdogSubject{s.engine}.SaveWork()
 		s.deliverAndExpectPublished(time.Second)
 		if count := s.countSegments(); count != 0 {
 			t.Errorf("the open stream has %d segments; expected none", count)
 		}
 		s.primary.commit(large)
 		s.deliverAndExpectPublished(time.Second)
+	})
+}
+
+// TestKeptStreamDoesNotWaitForAPositionOfAnotherLog has the crash lose a heartbeat that precedes a chunk, and that the next log lacks.
+func TestKeptStreamDoesNotWaitForAPositionOfAnotherLog(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, store, large := startSuspendableUpdate(t)
+		durable := s.store.decision
+		s.primary.commit(&modelTransaction{})
+		heartbeat := s.primary.position
+		s.writeRows(large.addInsert, replayRowCount, replayRowCount+40)
+		s.primary.emitChunk(large)
+		s.deliverAndExpectPublished(time.Second)
+		s.hangWorker(store)
+
+		s.store.decision = durable
+		s.publisher.published.Store(uint64(durable.Position))
+		s.primary.records = slices.DeleteFunc(s.primary.records, func(record change.Record) bool { return record.Position == heartbeat })
+		s.primary.commit(large)
+		s.restartEngine()
+		s.deliverAndExpectPublished(time.Second)
+	})
+}
+
+// TestSegmentEndsBeforeASubtransaction rolls back a subtransaction in which a segment would otherwise have ended.
+func TestSegmentEndsBeforeASubtransaction(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, large := startUpdate(t, Config{WorkersPerTransaction: 2, SegmentChanges: 50})
+		if count := s.countSegments(); count != 16 {
+			t.Fatalf("the stream has %d segments; expected 16", count)
+		}
+		for first := replayRowCount; first < replayRowCount+60; first += 10 {
+			s.writeRows(large.addInsert, first, first+10)
+			s.primary.emitChunk(large)
+			s.primary.records[len(s.primary.records)-1].Savepoint = first == replayRowCount+40
+			s.deliverAndExpectPublished(time.Second)
+		}
+		s.primary.rollBack(large, replayRowCount+40, false)
+		if count := s.commitAndCountWrites(large); count != 0 {
+			t.Errorf("%d rows were written again after the rollback; expected none", count)
+		}
 	})
 }

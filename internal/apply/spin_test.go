@@ -21,10 +21,11 @@ func TestSpinModels(t *testing.T) {
 		{"commit", "DEFECT_NO_TERMINATION", "assertion violated"},
 		{"commit", "DEFECT_DECIDE_EARLY", "assertion violated"},
 		{"commit", "DEFECT_ROLL_BACK_ALL", "assertion violated"},
-		{"segments", "NO_DEFECT", "errors: 0"},
-		{"segments", "DEFECT_NO_ROLL_FORWARD", "assertion violated"},
-		{"segments", "DEFECT_REMOVE_RECORD_LATER", "assertion violated"},
-		{"segments", "DEFECT_KEEP_AFTER_GAP", "assertion violated"},
+		{"commit", "DEFECT_NO_ROLL_FORWARD", "assertion violated"},
+		{"commit", "DEFECT_REMOVE_RECORD_LATER", "assertion violated"},
+		{"commit", "DEFECT_NO_BARRIER", "assertion violated"},
+		{"commit", "DEFECT_NO_UNDO", "assertion violated"},
+		{"commit", "DEFECT_SLICE_BEFORE_INSERTS", "assertion violated"},
 	} {
 		t.Run(test.model+"/"+test.defect, func(t *testing.T) {
 			t.Parallel()

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,9 +12,9 @@ import (
 
 const stallTimeout = 30 * time.Second
 
-// TestChunkArrivesAsWorkerFindsQueueEmpty delivers a chunk, and optionally the stream's commit,
-// after the worker has tested its predicate and before it waits. Nothing follows that could wake it.
-func TestChunkArrivesAsWorkerFindsQueueEmpty(t *testing.T) {
+// TestChunkArrivesAsStepEnds delivers a chunk, and optionally the stream's commit,
+// while the only worker is ending a step. Nothing follows that could start its next one.
+func TestChunkArrivesAsStepEnds(t *testing.T) {
 	t.Parallel()
 	for _, commits := range []bool{false, true} {
 		s := newScenario(t, Config{WorkersPerTransaction: 1})
@@ -26,11 +27,14 @@ func TestChunkArrivesAsWorkerFindsQueueEmpty(t *testing.T) {
 			s.primary.commit(large)
 		}
 		applied := make(chan struct{}, 2)
-		s.store.onApply = func() { applied <- struct{}{} }
-		s.engine.beforeWorkerWait = sync.OnceFunc(func() {
+		deliver := sync.OnceFunc(func() {
 			s.log <- s.primary.records[1:]
-			time.Sleep(200 * time.Millisecond) // Time for the leader to signal, if anything let it.
+			time.Sleep(200 * time.Millisecond) // Time for the dispatcher to find the worker busy.
 		})
+		s.store.onApply = func() {
+			deliver()
+			applied <- struct{}{}
+		}
 		s.start()
 		s.log <- s.primary.records[:1]
 		for range 2 {
@@ -61,7 +65,6 @@ func TestHandoffStress(t *testing.T) {
 		}
 	}
 	s.start()
-	skipped := (&change.Change{Op: change.OpInsert, Table: modelTableID + 1}).AppendTo(nil)
 	startTime := time.Now()
 	for round := range handoffCount / workerCount {
 		index := uint64(round % chunksPerStream)
@@ -70,7 +73,11 @@ func TestHandoffStress(t *testing.T) {
 			records = append(records, change.Record{Kind: change.KindReset, History: change.History{Timeline: uint32(round)}})
 		}
 		for id := range change.StreamID(workerCount) {
-			records = append(records, change.Record{Kind: change.KindChunk, Stream: id, FirstIndex: index, EndIndex: index + 1, Changes: skipped})
+			// The changes cancel each other, so the step takes no time in the store.
+			key, transaction := strconv.Itoa(int(id)), &modelTransaction{}
+			transaction.addInsert(key, modelRow{})
+			transaction.addChange(change.Change{Op: change.OpDelete, Old: encodeModelKey(key)}, modelWrite{key: key})
+			records = append(records, change.Record{Kind: change.KindChunk, Stream: id, FirstIndex: 2 * index, EndIndex: 2*index + 2, Changes: transaction.pending})
 		}
 		pendingCount.Store(workerCount)
 		s.log <- records

@@ -18,30 +18,29 @@ func (e *Engine) runWatchdog(ctx context.Context) error {
 	})
 }
 
-// ObserveWaits includes each worker that is in a call of the store without waiting for a lock.
+// ObserveWaits includes each task that is in a call of the store without waiting for a lock.
 // A hung backend that is found now does not delay its stream's commit.
 func (e watchdogSubject) ObserveWaits() (observation watchdog.Observation) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if wait := &e.leaderWait; wait.description != "" {
-		observation.RequiredSessions = wait.listSessions()
+		sessions, tasks := e.listAwaitedWork()
+		observation.RequiredSessions = slices.Clone(sessions)
 		observation.Waits = append(observation.Waits, watchdog.Wait{
-			Task: e.leaderTask, Description: wait.description, Progress: wait.progress, AwaitedTasks: wait.listTasks(), Sessions: wait.listSessions(),
+			Task: e.leaderTask, Description: wait.description, Progress: wait.progress, AwaitedTasks: tasks, Sessions: sessions,
 		})
 	}
+	for _, session := range e.workerSessions {
+		observation.RequiredSessions = append(observation.RequiredSessions, session.ID())
+	}
 	e.needsWorkerLockWaits = false
-	for _, assigned := range e.findWorkers(func(w *worker) bool { return w.session != nil }) {
-		id := assigned.session.ID()
-		observation.RequiredSessions = append(observation.RequiredSessions, id)
-		if !assigned.isInCall() {
+	for task := range e.tasks {
+		e.needsWorkerLockWaits, task.wasObserved = e.needsWorkerLockWaits || task.wasObserved, true
+		if task.session == nil {
 			continue
 		}
-		e.needsWorkerLockWaits = e.needsWorkerLockWaits || assigned.observedCallCount == assigned.callCount
-		assigned.observedCallCount = assigned.callCount
-		if !slices.ContainsFunc(e.workerLockWaits, func(wait LockWait) bool { return wait.Waiter == id }) {
-			observation.Waits = append(observation.Waits, watchdog.Wait{
-				Task: assigned.task, Description: "apply an open stream", Progress: assigned.callCount, Sessions: []SessionID{id},
-			})
+		if id := task.session.ID(); !slices.ContainsFunc(e.workerLockWaits, func(wait LockWait) bool { return wait.Waiter == id }) {
+			observation.Waits = append(observation.Waits, watchdog.Wait{Task: task.id, Description: "apply an open stream", Sessions: []SessionID{id}})
 		}
 	}
 	e.workerLockWaits = nil
@@ -54,13 +53,21 @@ func (e watchdogSubject) RunCheckpoint(ctx context.Context) error {
 	return e.config.Store.RunCheckpoint(ctx)
 }
 
-func (e watchdogSubject) SaveWork() { e.requestSegments() }
+// SaveWork makes the workers prepare what they have applied, so that a crash of the store does not discard it.
+func (e watchdogSubject) SaveWork() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, open := range e.streams {
+		open.RequestSegments()
+	}
+	e.scheduleAllStreams()
+}
 
 func (e watchdogSubject) SetPaused(isPaused bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.areWorkersHeld != isPaused {
-		e.areWorkersHeld = isPaused
-		e.wakeAllWorkers()
+	if e.shared.IsPaused != isPaused {
+		e.shared.IsPaused = isPaused
+		e.scheduleAllStreams()
 	}
 }

@@ -65,7 +65,7 @@ type suspendingStore struct {
 
 const (
 	firstSessionID    SessionID = 0
-	workerSessionID   SessionID = 1
+	workerSessionID   SessionID = 2
 	backgroundProcess SessionID = 1000
 	noProcess         SessionID = 1001
 )
@@ -140,7 +140,7 @@ func TestWatchdogJudgesSuspendedProcess(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				s, store := newScenario(t, Config{WorkersPerTransaction: 1}), testCase.store
+				s, store := newScenario(t, Config{ParallelChanges: DefaultParallelChanges}), testCase.store
 				store.modelStore, store.startTime = s.store, time.Now()
 				if testCase.isStreamOpen && store.suspended == firstSessionID {
 					store.suspended = workerSessionID
@@ -172,7 +172,7 @@ func TestWatchdogJudgesSuspendedProcess(t *testing.T) {
 func TestWorkersWaitDuringTheCheckpointUntilTheSuspensionEnds(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		s := newScenario(t, Config{WorkersPerTransaction: 1})
+		s := newScenario(t, Config{ParallelChanges: DefaultParallelChanges})
 		s.engine.config.Store = &suspendingStore{
 			modelStore: s.store, suspended: workerSessionID, resumeDelay: 2 * time.Second, checkpointDuration: time.Hour, startTime: time.Now(),
 		}

@@ -63,6 +63,9 @@ type Change struct {
 	Payload []byte
 }
 
+// ChangesCatalog reports whether c is a schema change or a truncation, and so no row change.
+func (c *Change) ChangesCatalog() bool { return c.Op == OpSchema || c.Op == OpTruncate }
+
 // AppendTo appends the encoded change to buffer.
 func (c *Change) AppendTo(buffer []byte) []byte {
 	buffer = append(buffer, byte(c.Op))
@@ -97,4 +100,15 @@ func (c *Change) Decode(encoded []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: change %q is truncated at %d bytes", ErrMalformed, byte(c.Op), len(encoded))
 	}
 	return input.rest, nil
+}
+
+// VisitChanges calls visit for each change in encoded, until the first error. Its argument is valid only during the call.
+func VisitChanges(encoded []byte, visit func(*Change) error) (err error) {
+	var decoded Change
+	for len(encoded) > 0 && err == nil {
+		if encoded, err = decoded.Decode(encoded); err == nil {
+			err = visit(&decoded)
+		}
+	}
+	return err
 }

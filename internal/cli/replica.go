@@ -13,7 +13,7 @@ import (
 )
 
 func newReplicaCommand() *cobra.Command {
-	config := replica.Config{MaxWorkers: apply.DefaultMaxWorkers, SegmentRows: apply.DefaultSegmentChanges}
+	config := replica.Config{ParallelRows: apply.DefaultParallelChanges}
 	command := &cobra.Command{
 		Use: "replica --relay ADDR[,ADDR] --primary DSN --data-dir DIR", GroupID: nodeGroup, Args: cobra.NoArgs,
 		Short: "Run a replica: apply a relay's changes, and serve reads",
@@ -33,9 +33,10 @@ func newReplicaCommand() *cobra.Command {
 	flags.StringVar(&config.TLSCertFile, "tls-cert", "", "PEM `file` with the certificate for PostgreSQL clients")
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `file` with the private key of --tls-cert")
 	flags.StringVar(&config.ReaderPasswordFile, "reader-password-file", "", "`file` with the password of the role slipstream_reader, which can read every table")
-	flags.Var((*countValue)(&config.MaxWorkers), "max-workers", "maximum number of store connections that apply large transactions")
-	flags.Var((*countValue)(&config.WorkersPerTransaction), "workers-per-transaction", "workers that share one large transaction (default: 2 to 4, by the number of cores; up to 16 if it outpaces them or was open at a restart)")
-	flags.Var((*countValue)(&config.SegmentRows), "segment-rows", "row changes of a large transaction after which its work is saved against a crash of the store; 0 saves it only when the watchdog suspects a hang")
+	flags.Var((*countValue)(&config.MaxWorkers), "max-workers", "maximum number of store connections that apply large transactions (default 256)")
+	flags.Var((*countValue)(&config.WorkersPerTransaction), "workers-per-transaction", "workers that share one large transaction (default: 2 to 16, by the number of cores)")
+	flags.Var((*countValue)(&config.ParallelRows), "parallel-rows", "row changes after which a transaction is divided among several workers, if it has not outpaced its first one earlier")
+	flags.Var((*countValue)(&config.SegmentRows), "segment-rows", "row changes of a large transaction after which its work is saved against a crash of the store, at the cost of applying it again if it writes a row twice; 0 saves it only when the watchdog suspects a hang")
 	flags.Var((*sizeValue)(&config.QueueBytes), "queue-bytes", "memory for the changes of open transactions, beyond which they spill to disk (default 32 MiB)")
 	flags.DurationVar(&config.MaxSnapshotAge, "max-snapshot-age", gateway.DefaultMaxSnapshotAge, "age at which a client's transaction is ended")
 	flags.BoolVar(&config.DisableCPUPinning, "no-cpu-pinning", false, "never pin busy sessions and their backends to CPUs, which makes point queries slower")

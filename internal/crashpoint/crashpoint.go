@@ -17,15 +17,15 @@ type Point string
 
 // The steps of a commit, and the middle of a write to a chunk file.
 const (
-	BeforePrepare        Point = "before-prepare"
-	AfterPrepare         Point = "after-prepare"
-	AfterDecision        Point = "after-decision"
-	AfterCommitPrepared  Point = "after-commit-prepared"
-	BeforeDeferredCommit Point = "before-deferred-commit"
-	AfterEarlyInserts    Point = "after-early-inserts"
-	AfterSlice           Point = "after-slice"
-	BeforePublish        Point = "before-publish"
-	MidSpill             Point = "mid-spill"
+	BeforePrepare       Point = "before-prepare"
+	AfterPrepare        Point = "after-prepare"
+	AfterDecision       Point = "after-decision"
+	AfterCommitPrepared Point = "after-commit-prepared"
+	BeforePendingCommit Point = "before-pending-commit"
+	AfterEarlyInserts   Point = "after-early-inserts"
+	AfterSlice          Point = "after-slice"
+	BeforePublish       Point = "before-publish"
+	MidSpill            Point = "mid-spill"
 )
 
 var (

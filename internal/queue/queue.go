@@ -1,6 +1,6 @@
 // Package queue retains the chunks of open streamed transactions, in bounded memory.
 //
-// A transaction has one Queue. Each of its workers reads it in order through its own sequence
+// Each worker of a transaction reads its Queue in order through its own sequence
 // number, and reads it again after a rollback. All queues of a Pool share one memory limit;
 // above it the oldest chunks move to their transaction's chunk file, so Append never waits for
 // a reader. The package has no waits: package apply decides when a chunk is due.
@@ -31,7 +31,7 @@ import (
 const (
 	formatVersion   = 1
 	entryHeaderSize = 13
-	// reserveDivisor gives the part of the memory limit that MakeRoom frees.
+	// reserveDivisor gives the part of the memory limit that SpillToLowWatermark frees.
 	reserveDivisor = 16
 )
 
@@ -40,13 +40,15 @@ var ErrDamaged = errors.New("damaged chunk file")
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-// Pool is a memory limit shared by queues. One goroutine calls MakeRoom, and Append and Close on all of its
-// queues; any goroutine may call Read.
+// Pool is a memory limit shared by queues. All methods are safe for concurrent use.
 type Pool struct {
 	directory    string
 	memoryLimit  int64
 	spilledBytes *atomic.Uint64
-	entryBuffer  []byte
+
+	// writeMutex serializes all changes. It is held during a spill, which mutex is not.
+	writeMutex  sync.Mutex
+	entryBuffer []byte
 
 	mutex       sync.Mutex
 	memoryBytes int64
@@ -80,23 +82,27 @@ type chunk struct {
 // NewQueue returns an empty queue.
 func (p *Pool) NewQueue() *Queue { return &Queue{pool: p} }
 
-// Len returns the number of chunks. Only the goroutine that calls Append may call it.
-func (q *Queue) Len() int { return len(q.chunks) }
-
 // Append adds data, which the caller must not modify afterwards, as the next chunk.
-func (q *Queue) Append(data []byte) error {
+// The chunk is added and can be read even if a spill fails.
+func (q *Queue) Append(data []byte) (sequence int, _ error) {
 	pool := q.pool
+	pool.writeMutex.Lock()
+	defer pool.writeMutex.Unlock()
 	added := &chunk{queue: q, sequence: len(q.chunks), size: len(data), data: data}
 	pool.mutex.Lock()
 	q.chunks = append(q.chunks, added)
 	added.element = pool.resident.PushBack(added)
 	pool.memoryBytes += int64(added.size)
 	pool.mutex.Unlock()
-	return pool.spillDownTo(pool.memoryLimit)
+	return added.sequence, pool.spillDownTo(pool.memoryLimit)
 }
 
-// MakeRoom spills in advance, at a time that the caller chooses, so that the next chunks need not.
-func (p *Pool) MakeRoom() error { return p.spillDownTo(p.memoryLimit - p.memoryLimit/reserveDivisor) }
+// SpillToLowWatermark spills in advance, at a time that the caller chooses, so that the next chunks need not.
+func (p *Pool) SpillToLowWatermark() error {
+	p.writeMutex.Lock()
+	defer p.writeMutex.Unlock()
+	return p.spillDownTo(p.memoryLimit - p.memoryLimit/reserveDivisor)
+}
 
 func (p *Pool) spillDownTo(memoryBytes int64) error {
 	for p.memoryBytes > memoryBytes {
@@ -159,6 +165,8 @@ func (q *Queue) Read(sequence int) ([]byte, error) {
 
 // Close discards the chunks. No Read may be running.
 func (q *Queue) Close() {
+	q.pool.writeMutex.Lock()
+	defer q.pool.writeMutex.Unlock()
 	q.pool.mutex.Lock()
 	for _, discarded := range q.chunks {
 		q.pool.releaseMemory(discarded)

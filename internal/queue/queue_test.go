@@ -19,7 +19,7 @@ func TestChunksSurviveSpillWithinMemoryLimit(t *testing.T) {
 		var totalBytes int64
 		for _, data := range rapid.SliceOf(rapid.SliceOfN(rapid.Byte(), 0, 200)).Draw(t, "chunks") {
 			index := rapid.IntRange(0, 1).Draw(t, "queue")
-			if err := queues[index].Append(data); err != nil {
+			if _, err := queues[index].Append(data); err != nil {
 				t.Fatal(err)
 			}
 			expected[index], totalBytes = append(expected[index], data), totalBytes+int64(len(data))
@@ -44,7 +44,9 @@ func TestChunksSurviveSpillWithinMemoryLimit(t *testing.T) {
 func TestReadDetectsDamageAndWrongSequence(t *testing.T) {
 	queue := NewPool(t.TempDir(), 0, new(atomic.Uint64)).NewQueue()
 	defer queue.Close()
-	if err := errors.Join(queue.Append([]byte("first")), queue.Append([]byte("other"))); err != nil {
+	_, firstErr := queue.Append([]byte("first"))
+	_, otherErr := queue.Append([]byte("other"))
+	if err := errors.Join(firstErr, otherErr); err != nil {
 		t.Fatal(err)
 	}
 	queue.chunks[1].offset = 0

@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/apply"
+	"slipstream/internal/apply/commit"
 	"slipstream/internal/change"
 	"slipstream/internal/gateway"
 	"slipstream/internal/notify"
@@ -36,18 +37,11 @@ const (
 // runApply recovers the running store and applies the log to it until something fails.
 func (s *supervisor) runApply(ctx context.Context, database string) error {
 	group, ctx := errgroup.WithContext(ctx)
-	applyStore, start, err := s.recoverStore(ctx, database)
+	applyStore, start, err := s.openStore(ctx, database)
 	if err != nil {
 		return err
 	}
 	defer applyStore.Close()
-	if err := watchdog.GuardStep(ctx, s.newWatchdogConfig(), "set up the store", func(ctx context.Context) error { return s.setUpStore(ctx, database) }); err != nil {
-		if errors.Is(err, watchdog.ErrStalled) && !errors.Is(err, watchdog.ErrHung) {
-			s.handover.Close() // Only its prepared work holds locks at this time.
-		}
-		return setUpError{err}
-	}
-	s.setUpFailureCount = 0
 
 	relayConfig := s.newRelayConfig()
 	relayConfig.OnFresh, relayConfig.LastHeartbeatPath = s.publisher.ConfirmFresh, s.getLastHeartbeatPath()
@@ -55,44 +49,59 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	defer subscription.Close()
 	var cpu cpuMonitor
 	var flushes flushTimer
-	engine := apply.New(apply.Config{
-		Store: applyStore, Log: subscription, Publisher: s.publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
-		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction, SegmentChanges: uint64(s.config.SegmentRows),
-		QueueBytes: s.config.QueueBytes, SpillDirectory: s.getSpillDirectory(), Counters: &s.counters, Logger: s.logger,
-	})
-	s.history = start.History
-	s.subscription.Store(subscription)
-	s.engine.Store(engine)
 	defer s.subscription.Store(nil)
 	defer s.engine.Store(nil)
-	s.logger.Info("applying", "position", start.Position)
+	s.history = start.History
 
+	var engine *apply.Engine
+	startServices := func() {
+		s.subscription.Store(subscription)
+		s.engine.Store(engine)
+		s.logger.Info("applying", "position", start.Position)
+		group.Go(func() error { return cpu.run(ctx) })
+		for description, task := range map[string]func(*pgx.Conn) error{
+			"flush commits":                           func(conn *pgx.Conn) error { return s.flushCommits(ctx, conn, engine, subscription, &flushes) },
+			"inspect the store":                       func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) },
+			"check the store's files":                 func(conn *pgx.Conn) error { return s.checkFiles(ctx, conn) },
+			"adjust the fillfactors of loaded tables": func(conn *pgx.Conn) error { return applyStore.GetInsertObserver().AdjustLoadFillfactor(ctx, conn) },
+		} {
+			group.Go(func() error { return s.runHousekeeping(ctx, database, description, task) })
+		}
+		group.Go(func() error { return s.runMaintenance(ctx) })
+		group.Go(func() error { return (&tableCopier{node: s.node, engine: engine, database: database}).run(ctx) })
+	}
+	engine = apply.New(apply.Config{
+		Store: applyStore, Log: subscription, Publisher: s.publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
+		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction,
+		ParallelChanges: uint64(s.config.ParallelRows), SegmentChanges: uint64(s.config.SegmentRows),
+		QueueBytes: s.config.QueueBytes, SpillDirectory: s.getSpillDirectory(), Counters: &s.counters, Logger: s.logger,
+		SetUpStore: func(ctx context.Context) error {
+			if err := watchdog.GuardStep(ctx, s.newWatchdogConfig(), "set up the store", func(ctx context.Context) error { return s.setUpStore(ctx, database) }); err != nil {
+				return setUpError{err}
+			}
+			s.setUpFailureCount = 0
+			startServices()
+			return nil
+		},
+	})
 	group.Go(func() (err error) {
 		s.handover, err = engine.RunWithHandover(ctx, s.handover)
+		if errors.As(err, &setUpError{}) && errors.Is(err, watchdog.ErrStalled) && !errors.Is(err, watchdog.ErrHung) {
+			s.handover.Close() // Only its prepared work holds locks during the set-up.
+		}
 		return err
 	})
-	group.Go(func() error { return cpu.run(ctx) })
-	for description, task := range map[string]func(*pgx.Conn) error{
-		"flush commits":                           func(conn *pgx.Conn) error { return s.flushCommits(ctx, conn, engine, subscription, &flushes) },
-		"inspect the store":                       func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) },
-		"check the store's files":                 func(conn *pgx.Conn) error { return s.checkFiles(ctx, conn) },
-		"adjust the fillfactors of loaded tables": func(conn *pgx.Conn) error { return applyStore.GetInsertObserver().AdjustLoadFillfactor(ctx, conn) },
-	} {
-		group.Go(func() error { return s.runHousekeeping(ctx, database, description, task) })
-	}
-	group.Go(func() error { return s.runMaintenance(ctx) })
-	group.Go(func() error { return (&tableCopier{node: s.node, engine: engine, database: database}).run(ctx) })
 	return group.Wait()
 }
 
-// recoverStore ends earlier apply work. If the store does not answer, it is killed, to be started again.
-func (s *supervisor) recoverStore(ctx context.Context, database string) (*store.Store, apply.Decision, error) {
+// openStore ends the earlier apply sessions. If the store does not answer, it is killed, to be started again.
+func (s *supervisor) openStore(ctx context.Context, database string) (*store.Store, commit.Decision, error) {
 	recoveryCtx, cancel := context.WithTimeout(ctx, s.recoveryTimeout)
 	defer cancel()
-	var start apply.Decision
-	applyStore, err := store.Open(recoveryCtx, store.Config{Server: s.server, Database: database, Schema: s.config.Schema, SegmentsToKeep: s.handover.ListSegments()})
+	var start commit.Decision
+	applyStore, err := store.Open(recoveryCtx, store.Config{Server: s.server, Database: database, Schema: s.config.Schema})
 	if err == nil {
-		if start, err = applyStore.ReadDecision(recoveryCtx); err == nil {
+		if start, err = applyStore.ReadPosition(recoveryCtx); err == nil {
 			err = s.checkDurableMark(start.Position)
 		}
 		if err == nil {
@@ -114,7 +123,7 @@ type setUpError struct{ error }
 
 func (e setUpError) Unwrap() error { return e.error }
 
-// setUpStore does what has to follow recovery and precede apply.
+// setUpStore does what needs the locks of undecided work, and has to precede any further change of the store.
 func (s *supervisor) setUpStore(ctx context.Context, database string) error {
 	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.fileGuard.CheckRelations(ctx, conn) }); err != nil {
 		return err

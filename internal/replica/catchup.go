@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/apply"
+	"slipstream/internal/apply/commit"
 	"slipstream/internal/change"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
@@ -28,7 +29,7 @@ const (
 var errHandoverTimeout = errors.New("the copied tables did not reach the replica's position in time")
 
 // catchUp applies the changes of the guarded tables from start on, and hands the tables over to c.engine.
-func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, start apply.Decision) error {
+func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, start commit.Decision) error {
 	config := store.Config{Server: c.server, Database: c.database, Schema: c.config.Schema}
 	// Nothing commits after a schema change of the main engine has outdated its SQL. A statement that a rename has sent
 	// to another table ran after that rename's commit, which has increased the Revision that the guard compares.
@@ -61,11 +62,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, start
 		running.Wait()
 		cleanupCtx, cancel := context.WithTimeout(ctx, cleanupTimeout)
 		defer cancel()
-		recovered, err := store.Open(cleanupCtx, config)
-		if err == nil {
-			recovered.Close()
-		}
-		return err
+		return store.DiscardAuxiliaryWork(cleanupCtx, config)
 	})
 	defer func() { _ = stop() }() // The next copy, and the recovery of the store, repeat the cleanup.
 

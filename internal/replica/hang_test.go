@@ -73,7 +73,7 @@ func TestOpenTransactionWithSegmentRowsSurvivesACrash(t *testing.T) {
 // changes of other rows and of those in their prepared work.
 func continueAfterStoreFault(t *testing.T, replicaArguments []string, injectFault func(c *clustertest.Cluster, store *pgx.Conn)) {
 	const rowCount = 40_000
-	c := clustertest.Start(t, clustertest.Options{Source: "wal", ReplicaArguments: replicaArguments, Fixture: fmt.Sprintf(`
+	c := clustertest.Start(t, clustertest.Options{Source: "wal", ReplicaArguments: append(replicaArguments, "--parallel-rows=1", "--workers-per-transaction=4"), Fixture: fmt.Sprintf(`
 		CREATE TABLE item (id int PRIMARY KEY, version int, padding text);
 		CREATE TABLE note (id int);
 		ALTER TABLE note REPLICA IDENTITY FULL;
@@ -106,9 +106,8 @@ func continueAfterStoreFault(t *testing.T, replicaArguments []string, injectFaul
 		if after := c.GetReplicaStatus(t, 0); after.StorePID == before.StorePID || after.SeedCount != before.SeedCount {
 			t.Errorf("%s: the status went from %+v to %+v; expected a restart of the store and no seed", endSQL, before, after)
 		}
-		// Many rows may exceed the limit of deferred changes, after which workers abandon the segments that they share.
-		if count := countLogLines("after a conflict"); round < 2 && count > 0 {
-			t.Errorf("%s: %d conflicts; expected the changes to be deferred", endSQL, count)
+		if count := countLogLines("after a conflict"); round == 0 && count > 0 {
+			t.Errorf("%s: %d conflicts; expected none for other rows", endSQL, count)
 		}
 		store = c.ConnectStore(t, 0)
 		pgtest.WaitUntil(t, "no prepared transaction remains", func() bool {

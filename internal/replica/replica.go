@@ -58,8 +58,8 @@ type Config struct {
 
 	MaxWorkers, WorkersPerTransaction int
 	QueueBytes                        int64
-	// SegmentRows is apply.Config.SegmentChanges.
-	SegmentRows int
+	// ParallelRows and SegmentRows are ParallelChanges and SegmentChanges of apply.Config.
+	ParallelRows, SegmentRows int
 	// StoreSettings are PostgreSQL parameters of the store.
 	StoreSettings map[string]string
 	Schema        schema.Options

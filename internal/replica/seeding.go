@@ -7,7 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/admin"
-	"slipstream/internal/apply"
+	"slipstream/internal/apply/commit"
 	"slipstream/internal/datadir"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
@@ -67,7 +67,7 @@ func (s *supervisor) fillStore(ctx context.Context) error {
 		if err := headroom.FinishLoad(ctx, conn); err != nil {
 			return err
 		}
-		if err := store.Install(ctx, conn, apply.Decision{History: result.History, Position: result.Position}); err != nil {
+		if err := store.Install(ctx, conn, commit.Decision{History: result.History, Position: result.Position}); err != nil {
 			return err
 		}
 		// Apply starts with a full interval until the next checkpoint, and a crash does not replay the seed.

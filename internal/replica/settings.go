@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"strconv"
@@ -21,15 +20,16 @@ const (
 
 // buildStoreSettings returns the store's parameters. StoreSettings may override any but those that a promise depends on.
 func buildStoreSettings(config Config, installation postgres.Installation) (map[string]string, error) {
-	// A committed stream may exceed the worker limit, and a table copy runs a second Engine.
-	applyConnections := cmp.Or(config.MaxWorkers, apply.DefaultMaxWorkers) + config.WorkersPerTransaction + 4*apply.MaxLanes
+	// A table copy runs a second Engine.
+	applyConnections := apply.CountMaxSessions(config.MaxWorkers, config.WorkersPerTransaction) + apply.CountMaxSessions(catchUpMaxWorkers, catchUpMaxWorkers)
 	// Crash recovery fails if more transactions are prepared than the limit allows, so a lower MaxWorkers does not lower it.
-	segmentCount := apply.SegmentsPerWorker * (max(config.MaxWorkers, apply.DefaultMaxWorkers) + catchUpMaxWorkers)
+	// Release d656498 could prepare three for each worker that the configuration names.
+	preparedCount := max(applyConnections+2*config.MaxWorkers, apply.CountMaxSessions(0, 0)+apply.CountMaxSessions(catchUpMaxWorkers, catchUpMaxWorkers))
 	required := map[string]string{
 		"fsync": "on", "full_page_writes": "on", "listen_addresses": "",
 		// The supervisor has to withdraw the snapshots and recover after a crash.
 		"restart_after_crash":            "off",
-		"max_prepared_transactions":      strconv.Itoa(applyConnections + segmentCount),
+		"max_prepared_transactions":      strconv.Itoa(preparedCount),
 		"superuser_reserved_connections": strconv.Itoa(applyConnections + serviceConnections),
 		"max_connections":                strconv.Itoa(applyConnections + serviceConnections + maxClientConnections),
 	}

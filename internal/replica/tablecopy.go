@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/apply"
+	"slipstream/internal/apply/commit"
 	"slipstream/internal/change"
 	"slipstream/internal/gateway"
 	"slipstream/internal/relay"
@@ -142,7 +143,7 @@ func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []s
 	if len(guard.tables) == 0 {
 		return errCopyOutdated
 	}
-	if err := c.catchUp(ctx, guard, apply.Decision{History: source.History, Position: source.Position}); err != nil {
+	if err := c.catchUp(ctx, guard, commit.Decision{History: source.History, Position: source.Position}); err != nil {
 		return fmt.Errorf("apply the changes since the copy: %w", err)
 	}
 	c.logger.Info("copied tables", "tables", listTableNames(guard.tables), "duration", time.Since(startTime).Round(time.Millisecond))

@@ -63,12 +63,14 @@ func (c *catalog) add(o *object) {
 	c.children[key] = append(c.children[key], o)
 }
 
+// selectObjectsSQL, followed by a condition, returns rows for scanObject.
+const selectObjectsSQL = `
+SELECT class, oid, sub, parent, definition::text, store_oid, error, writer::text::bigint, creator::text::bigint FROM slipstream.object WHERE `
+
 // load returns the stored objects that match the condition and have not been dropped. It locks
 // their rows, which excludes a background index build from finishing meanwhile.
 func (c *catalog) load(ctx context.Context, condition string, arguments ...any) ([]*object, error) {
-	stored, err := queryRows(ctx, c.conn, scanObject, `
-		SELECT class, oid, sub, parent, definition::text, store_oid, error, writer::text::bigint, creator::text::bigint
-		FROM slipstream.object WHERE `+condition+` FOR UPDATE`, arguments...)
+	stored, err := queryRows(ctx, c.conn, scanObject, selectObjectsSQL+condition+" FOR UPDATE", arguments...)
 	if err != nil {
 		return nil, fmt.Errorf("read stored descriptions: %w", err)
 	}

@@ -25,7 +25,7 @@ func TestBulkLoadRebuildsItsIndexesBeforeTheyAreUsed(t *testing.T) {
 	}
 	commit := func() error {
 		decision.Position++
-		return writer.Commit(ctx, decision)
+		return writer.CommitDecision(ctx, decision)
 	}
 	expectUsableIndexes := func(when string, expected int) {
 		t.Helper()

@@ -80,6 +80,8 @@ func (c column) getHashing() rowset.Hashing {
 	case pgtype.Int2OID, pgtype.TextOID, pgtype.VarcharOID, pgtype.UUIDOID, pgtype.ByteaOID, pgtype.BoolOID, pgtype.OIDOID,
 		pgtype.DateOID, pgtype.TimeOID, pgtype.TimestampOID, pgtype.TimestamptzOID:
 		return rowset.HashBytes
+	case pgtype.NumericOID:
+		return rowset.HashNumeric
 	}
 	return rowset.HashNone
 }
@@ -87,7 +89,7 @@ func (c column) getHashing() rowset.Hashing {
 // isHashable reports whether the server can hash the column without running a user's code.
 func (c column) isHashable() bool {
 	return c.getHashing() != rowset.HashNone ||
-		slices.Contains([]uint32{pgtype.NumericOID, pgtype.Float4OID, pgtype.Float8OID, pgtype.BPCharOID, pgtype.JSONBOID, pgtype.InetOID, pgtype.IntervalOID}, c.BaseType)
+		slices.Contains([]uint32{pgtype.Float4OID, pgtype.Float8OID, pgtype.BPCharOID, pgtype.JSONBOID, pgtype.InetOID, pgtype.IntervalOID}, c.BaseType)
 }
 
 // LoadCatalog also creates what applying to the tables requires: domains for array columns, and

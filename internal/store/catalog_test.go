@@ -32,6 +32,6 @@ func TestSessionsMayCreateAnArrayDomainAtOnce(t *testing.T) {
 		f.require(err)
 		return len(waits) == 1
 	})
-	f.require(first.Commit(ctx, nextDecision))
+	f.require(first.CommitDecision(ctx, nextDecision))
 	f.require(<-result)
 }

@@ -4,19 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
-	"slipstream/internal/apply"
+	"slipstream/internal/apply/commit"
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
 )
 
 var (
-	seededDecision = apply.Decision{History: change.History{SystemID: 1<<63 + 1, DatabaseOID: 5, Timeline: 2}, Position: 0x9_0000_0000}
-	nextDecision   = apply.Decision{History: seededDecision.History, Position: 0x10_0000_0000}
+	seededDecision = commit.Decision{History: change.History{SystemID: 1<<63 + 1, DatabaseOID: 5, Timeline: 2}, Position: 0x9_0000_0000}
+	nextDecision   = commit.Decision{History: seededDecision.History, Position: 0x10_0000_0000}
 )
 
 type fixture struct {
@@ -41,12 +42,41 @@ func (f *fixture) require(err error) {
 	}
 }
 
+// openStore recovers the store, and expects no transaction to stay prepared.
 func (f *fixture) openStore() *Store {
 	f.t.Helper()
-	store, err := Open(f.t.Context(), Config{Server: f.server.Server, Database: pgtest.Database})
+	return f.openKeeping(nil, nil)
+}
+
+// openKeeping recovers the store, and expects expectedKept of keepable and nothing else to stay prepared.
+func (f *fixture) openKeeping(keepable, expectedKept []commit.PreparedID) *Store {
+	f.t.Helper()
+	ctx, closeSessions := context.WithCancel(f.t.Context())
+	defer closeSessions()
+	store, err := Open(ctx, Config{Server: f.server.Server, Database: pgtest.Database})
 	f.require(err)
 	f.t.Cleanup(store.Close)
+	writer, writerErr := store.Connect(ctx)
+	reader, readerErr := store.Connect(ctx)
+	f.require(errors.Join(writerErr, readerErr))
+	kept, err := commit.Recover(ctx, commit.Recovery{
+		Writer: writer, Reader: reader, KeepableGroups: [][]commit.PreparedID{keepable}, ApplyPending: writer.(*session).runBlocks,
+	})
+	f.require(err)
+	if preparedCount := pgtest.QueryValue[int](f.t, f.conn, "SELECT count(*) FROM pg_prepared_xacts"); !slices.Equal(kept, expectedKept) || preparedCount != len(kept) {
+		f.t.Fatalf("kept %q of %d prepared transactions; expected only %q", kept, preparedCount, expectedKept)
+	}
 	return store
+}
+
+// runBlocks is a commit.ApplyFunc for blocks that hold SQL.
+func (s *session) runBlocks(ctx context.Context, blocks commit.Blocks) error {
+	for sql, err := range blocks {
+		if err := errors.Join(err, s.runInTransaction(ctx, string(sql))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeParts opens count sessions that have each inserted one row.
@@ -70,35 +100,41 @@ func (f *fixture) crashServer() {
 // expectAtomicRecovery recovers, checks that the rows match the position, and reports whether the unit committed.
 func (f *fixture) expectAtomicRecovery(partCount int) bool {
 	f.t.Helper()
-	decision, err := f.openStore().ReadDecision(f.t.Context())
+	decision, err := f.openStore().ReadPosition(f.t.Context())
 	f.require(err)
 	rowCount := pgtest.QueryValue[int](f.t, f.conn, "SELECT count(*) FROM item")
-	if (decision != seededDecision || rowCount != 0) && (decision != nextDecision || rowCount != partCount) {
+	if decision.History != seededDecision.History ||
+		(decision.Position != seededDecision.Position || rowCount != 0) && (decision.Position != nextDecision.Position || rowCount != partCount) {
 		f.t.Errorf("recovered to %+v with %d of %d rows", decision, rowCount, partCount)
-	}
-	if count := pgtest.QueryValue[int](f.t, f.conn, "SELECT count(*) FROM pg_prepared_xacts"); count != 0 {
-		f.t.Errorf("%d prepared transactions remain", count)
 	}
 	if position := pgtest.QueryValue[string](f.t, f.conn, "SELECT slipstream.position()::text"); position != decision.Position.String() {
 		f.t.Errorf("slipstream.position() = %s; expected %s", position, decision.Position)
 	}
-	return decision == nextDecision
+	return decision.Position == nextDecision.Position
 }
 
 func TestRecoveryAfterEachStepOfCommit(t *testing.T) {
 	t.Parallel()
 	const decisionStepCount = 3
-	for stepCount := range 6 {
+	for stepCount := range 8 {
 		for _, crashesServer := range []bool{false, true} {
 			t.Run(fmt.Sprintf("steps=%d,crash=%t", stepCount, crashesServer), func(t *testing.T) {
 				f, ctx := newFixture(t), t.Context()
 				sessions := f.writeParts(ctx, 3)
-				steps := []func() error{
-					func() error { return sessions[1].Prepare(ctx, nextDecision, 0) },
-					func() error { return sessions[2].Prepare(ctx, nextDecision, 1) },
-					func() error { return sessions[0].Commit(ctx, nextDecision) },
-					func() error { return sessions[1].CommitPrepared(ctx, nextDecision, 0) },
-					func() error { return sessions[2].CommitPrepared(ctx, nextDecision, 1) },
+				decision := nextDecision
+				decision.PreparedIDs = make([]commit.PreparedID, 2)
+				// The result has 7 rows only if each block runs once, in order, after the prepared parts.
+				decision.Pending = func(yield func([]byte, error) bool) {
+					_ = yield([]byte("INSERT INTO public.item TABLE public.item"), nil) && yield([]byte("INSERT INTO public.item VALUES (3)"), nil)
+				}
+				steps := []func() (err error){
+					func() (err error) { decision.PreparedIDs[0], err = sessions[1].Prepare(ctx); return err },
+					func() (err error) { decision.PreparedIDs[1], err = sessions[2].Prepare(ctx); return err },
+					func() error { return sessions[0].CommitDecision(ctx, decision) },
+					func() error { return sessions[1].CommitPrepared(ctx, decision.PreparedIDs[0]) },
+					func() error { return sessions[2].CommitPrepared(ctx, decision.PreparedIDs[1]) },
+					func() error { return sessions[0].runBlocks(ctx, decision.Pending) },
+					func() error { return sessions[0].CommitPending(ctx) },
 				}
 				for _, step := range steps[:stepCount] {
 					f.require(step())
@@ -108,7 +144,7 @@ func TestRecoveryAfterEachStepOfCommit(t *testing.T) {
 				}
 				// A crash may lose the decision as long as no part has committed.
 				isOptional := crashesServer && stepCount == decisionStepCount
-				if isCommitted := f.expectAtomicRecovery(3); isCommitted != (stepCount >= decisionStepCount) && !isOptional {
+				if isCommitted := f.expectAtomicRecovery(7); isCommitted != (stepCount >= decisionStepCount) && !isOptional {
 					t.Errorf("committed = %t", isCommitted)
 				}
 			})
@@ -129,11 +165,15 @@ func TestRecoveryEndsCommandsInFlight(t *testing.T) {
 				ALTER TABLE item ENABLE ALWAYS TRIGGER wait`)
 			ctx, disconnect := context.WithCancel(t.Context())
 			defer disconnect()
-			sessions := f.writeParts(ctx, 2)
-			pid, run := sessions[1].ID(), func() error { return sessions[1].Prepare(context.Background(), nextDecision, 0) }
+			sessions, decision := f.writeParts(ctx, 2), nextDecision
+			pid, run := sessions[1].ID(), func() error {
+				id, err := sessions[1].Prepare(context.Background())
+				decision.PreparedIDs = []commit.PreparedID{id}
+				return err
+			}
 			if isDecision {
 				f.require(run())
-				pid, run = sessions[0].ID(), func() error { return sessions[0].Commit(ctx, nextDecision) }
+				pid, run = sessions[0].ID(), func() error { return sessions[0].CommitDecision(ctx, decision) }
 			}
 			// The prepared part holds the lock in shared mode, so the blocker is a table lock in that case.
 			blocker := f.server.Open(t)
@@ -165,7 +205,7 @@ func TestRecoveryEndsCommandsInFlight(t *testing.T) {
 
 func TestFlushMakesCommitDurable(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
-	f.require(f.writeParts(ctx, 1)[0].Commit(ctx, nextDecision))
+	f.require(f.writeParts(ctx, 1)[0].CommitDecision(ctx, nextDecision))
 	flusher, err := NewFlusher(ctx, f.conn)
 	f.require(err)
 	f.require(flusher.Flush(ctx, nextDecision.Position))

@@ -68,7 +68,7 @@ type session struct {
 	// hasCatalogPlanner is set while catalogPlannerStatement may be in effect.
 	hasCatalogPlanner bool
 	// bulkLoads holds the runs of inserts by table OID. It is nil unless the transaction has used the catalog,
-	// and such a transaction ends only with Commit or with the session.
+	// and such a transaction has no savepoint and is not prepared.
 	bulkLoads map[uint32]bulkLoad
 }
 
@@ -245,6 +245,13 @@ func (s *session) ChangeSchema(ctx context.Context, payload []byte, barrier func
 	return schema.Apply(ctx, s.conn, payload, s.store.config.Schema, barrier)
 }
 
+func (s *session) ListRedefinedTables(ctx context.Context, payload []byte) ([]change.TableID, error) {
+	if s.store.isAuxiliary() {
+		return nil, nil
+	}
+	return schema.ListRedefinedTables(ctx, s.conn, payload)
+}
+
 func (s *session) SetSavepoint(ctx context.Context, number int) error {
 	return s.runInTransaction(ctx, fmt.Sprintf("SAVEPOINT chunk_%d", number))
 }
@@ -253,36 +260,9 @@ func (s *session) RollBackToSavepoint(ctx context.Context, number int) error {
 	return s.runCommand(ctx, fmt.Sprintf("ROLLBACK TO chunk_%d", number))
 }
 
-func (s *session) RollBack(ctx context.Context) error { return s.runCommand(ctx, "ROLLBACK") }
-
-func (s *session) formatPart(decision apply.Decision, part int) string {
-	return fmt.Sprint(formatPartPrefix(s.store.name, s.store.incarnation, decision.Position), part)
-}
-
-// Prepare and CommitPrepared flush the WAL, whatever synchronous_commit is. So the decision, which
-// lies between them in the WAL, is never lost while a part has committed.
-func (s *session) Prepare(ctx context.Context, decision apply.Decision, part int) error {
-	return s.prepareTransaction(ctx, s.formatPart(decision, part))
-}
-
-func (s *session) prepareTransaction(ctx context.Context, name string) error {
-	if s.conn.PgConn().TxStatus() == 'E' {
-		// PREPARE TRANSACTION would roll back and report success.
-		return fmt.Errorf("cannot prepare %s: the transaction has failed", name)
-	}
-	return s.runInTransaction(ctx, "PREPARE TRANSACTION "+quoteLiteral(name))
-}
-
-func (s *session) Commit(ctx context.Context, decision apply.Decision, segments ...apply.SegmentID) error {
-	if err := s.finishBulkLoads(ctx); err != nil {
-		return err
-	}
-	s.addBegin()
-	if !s.store.isAuxiliary() {
-		values := formatProgress(decision, formatIncarnation(s.store.incarnation, segments))
-		s.pipeline.addStatement(progressStatement, 1, func(index int) { s.pipeline.buffer = append(s.pipeline.buffer, values[index]...) })
-	}
-	return s.commitTransaction()
+func (s *session) RollBack(ctx context.Context) error {
+	s.bulkLoads = nil
+	return s.runCommand(ctx, "ROLLBACK")
 }
 
 // commitTransaction runs the queued statements and commits, in one round trip unless Config.BeforeCommit is set.
@@ -297,8 +277,4 @@ func (s *session) commitTransaction() error {
 	}
 	s.pipeline.addStatement(commitStatement, anyRowCount, nil)
 	return s.pipeline.runStatements()
-}
-
-func (s *session) CommitPrepared(ctx context.Context, decision apply.Decision, part int) error {
-	return s.runCommand(ctx, "COMMIT PREPARED "+quoteLiteral(s.formatPart(decision, part)))
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/apply"
+	"slipstream/internal/apply/commit"
 	"slipstream/internal/change"
 	"slipstream/internal/postgres"
 	"slipstream/internal/schema"
@@ -40,10 +41,8 @@ type Config struct {
 	// copy. It writes only these tables, whatever their state, ignores schema changes and
 	// records no position, so its work is void after a failure.
 	AuxiliaryTables []change.TableID
-	// SegmentsToKeep are left prepared by recovery, unless they are decided or block it.
-	SegmentsToKeep []apply.SegmentID
 	// BeforeCommit, if set, runs after a transaction's last write. Its error prevents the commit,
-	// and so that of the prepared parts and segments which the transaction decides.
+	// and so that of the prepared transactions which the transaction decides.
 	BeforeCommit func() error
 }
 
@@ -54,17 +53,16 @@ type Store struct {
 	// name is the application_name of the sessions, and the prefix of their prepared transactions.
 	name string
 	// incarnation keeps this Store's prepared transactions apart from those of earlier ones.
-	incarnation  string
-	control      *pgx.Conn
-	addresses    addressCache
-	inserts      *fillfactor.InsertObserver
-	keptSegments []apply.SegmentID
-	segmentCount atomic.Uint64
+	incarnation   string
+	control       *pgx.Conn
+	addresses     addressCache
+	inserts       *fillfactor.InsertObserver
+	preparedCount atomic.Uint64
 }
 
 var _ apply.Store = (*Store)(nil)
 
-// Open ends the work of earlier incarnations and returns a Store without uncommitted work, except for the kept segments.
+// Open ends the sessions of earlier incarnations. Their prepared and pending work remains for commit.Recover.
 func Open(ctx context.Context, config Config) (*Store, error) {
 	store := &Store{Inspector: inspector.New(config.Server), config: config, name: applicationName, incarnation: rand.Text(), inserts: fillfactor.NewInsertObserver()}
 	if store.isAuxiliary() {
@@ -74,11 +72,34 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	if store.control, err = ConnectSuperuser(ctx, config.Server, config.Database, map[string]string{"application_name": store.name}); err != nil {
 		return nil, err
 	}
-	if err := store.recover(ctx); err != nil {
+	if err = store.terminateEarlierSessions(ctx); err == nil {
+		err = store.upgradeCommitRecords(ctx)
+	}
+	if err != nil {
 		store.Close()
-		return nil, fmt.Errorf("recover the store: %w", err)
+		return nil, fmt.Errorf("open the store: %w", err)
 	}
 	return store, nil
+}
+
+// DiscardAuxiliaryWork leaves no session or prepared transaction of the auxiliary store that config describes.
+func DiscardAuxiliaryWork(ctx context.Context, config Config) error {
+	ctx, closeSession := context.WithCancel(ctx)
+	defer closeSession()
+	store, err := Open(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	session, err := store.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	ids, err := session.ListPrepared(ctx)
+	if err != nil {
+		return err
+	}
+	return commit.RollBackPrepared(ctx, session, ids)
 }
 
 // Close closes the connection for lock monitoring. Sessions close with the context of their Connect.

@@ -1,15 +1,18 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"slipstream/internal/apply"
+	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 )
@@ -27,7 +30,7 @@ var undoStatement = &statement{
 	sql: "INSERT INTO slipstream.undo VALUES ($1, $2)", parameterTypes: []uint32{positionOID, pgtype.ByteaOID}, description: "record the keys of early inserts",
 }
 
-func (s *session) CommitInserts(_ context.Context, inserts []apply.EarlyInsert) error {
+func (s *session) CommitInserts(_ context.Context, inserts []commit.EarlyInsert) error {
 	s.beginRowWork()
 	var positions []change.Position
 	var rows []rowset.Row
@@ -56,7 +59,7 @@ func (s *session) CommitInserts(_ context.Context, inserts []apply.EarlyInsert) 
 }
 
 // addUndoRecord queues the row of slipstream.undo for those inserts that have position.
-func (s *session) addUndoRecord(inserts []apply.EarlyInsert, position change.Position) {
+func (s *session) addUndoRecord(inserts []commit.EarlyInsert, position change.Position) {
 	s.undoKeys = s.undoKeys[:0]
 	for _, insert := range inserts {
 		if insert.Position == position {
@@ -72,7 +75,7 @@ func (s *session) addUndoRecord(inserts []apply.EarlyInsert, position change.Pos
 	})
 }
 
-func appendUndoKeys(keys change.Tuple, insert apply.EarlyInsert) change.Tuple {
+func appendUndoKeys(keys change.Tuple, insert commit.EarlyInsert) change.Tuple {
 	keys = keys.AppendData(binary.BigEndian.AppendUint32(nil, uint32(insert.Table.ID)))
 	size := 0
 	for _, row := range insert.Rows {
@@ -117,26 +120,32 @@ func decodeUndoKeys(compressed []byte, catalog rowset.Catalog) (deletes []rowset
 	return deletes, nil
 }
 
-// undoEarlyInserts deletes the rows that were inserted for commits after decided.
-func (s *Store) undoEarlyInserts(ctx context.Context, decided change.Position) error {
-	rows, _ := s.control.Query(ctx, "SELECT keys FROM slipstream.undo WHERE position > $1::text::pg_lsn", decided.String()) // CollectRows returns the error.
+func (s *session) UndoEarlyInserts(ctx context.Context, decided change.Position, mayWait bool) error {
+	if s.store.isAuxiliary() {
+		return nil
+	}
+	rows, _ := s.conn.Query(ctx, "SELECT keys FROM slipstream.undo WHERE position > $1::text::pg_lsn", decided.String()) // CollectRows returns the error.
 	records, err := pgx.CollectRows(rows, pgx.RowTo[[]byte])
 	if err != nil || len(records) == 0 {
 		return err
 	}
-
-	ctx, closeSession := context.WithCancel(ctx)
-	defer closeSession()
-	opened, err := s.Connect(ctx)
-	if err != nil {
-		return err
-	}
-	if len(s.keptSegments) > 0 {
-		if err := opened.(*session).runCommand(ctx, "SET lock_timeout = '100ms'"); err != nil {
+	if !mayWait {
+		if err := s.runInTransaction(ctx, "SET LOCAL lock_timeout = '100ms'"); err != nil {
 			return err
 		}
 	}
-	catalog, err := opened.LoadCatalog(ctx, nil)
+	err = s.deleteUndoneRows(ctx, records)
+	if serverErr, isServerErr := errors.AsType[*pgconn.PgError](err); isServerErr && serverErr.Code == "55P03" { // Lock not available.
+		return cmp.Or(s.RollBack(ctx), commit.ErrLocked)
+	} else if err != nil {
+		return fmt.Errorf("delete the rows of commits after %s: %w", decided, err)
+	}
+	s.bulkLoads = nil
+	return s.runInTransaction(ctx, fmt.Sprintf("DELETE FROM slipstream.undo WHERE position > '%s'; COMMIT", decided))
+}
+
+func (s *session) deleteUndoneRows(ctx context.Context, records [][]byte) error {
+	catalog, err := s.LoadCatalog(ctx, nil)
 	if err != nil {
 		return err
 	}
@@ -145,9 +154,9 @@ func (s *Store) undoEarlyInserts(ctx context.Context, decided change.Position) e
 		if err != nil {
 			return fmt.Errorf("%w: slipstream.undo: %w", ErrDamaged, err)
 		}
-		if err := opened.Apply(ctx, deletes); err != nil {
-			return fmt.Errorf("delete the rows of commits after %s: %w", decided, err)
+		if err := s.Apply(ctx, deletes); err != nil {
+			return err
 		}
 	}
-	return opened.(*session).runInTransaction(ctx, fmt.Sprintf("DELETE FROM slipstream.undo WHERE position > '%s'; COMMIT", decided))
+	return nil
 }

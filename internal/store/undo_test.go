@@ -7,15 +7,15 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"slipstream/internal/apply"
+	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
 )
 
 // newEarlyInsert returns the rows [first, end) of a table with the columns (name text, id text) as its key.
-func newEarlyInsert(table *rowset.Table, first, end int, position change.Position) apply.EarlyInsert {
-	insert := apply.EarlyInsert{Table: table, Position: position}
+func newEarlyInsert(table *rowset.Table, first, end int, position change.Position) commit.EarlyInsert {
+	insert := commit.EarlyInsert{Table: table, Position: position}
 	for id := first; id < end; id++ {
 		key := change.Tuple{}.AppendData([]byte("name")).AppendData(fmt.Append(nil, id))
 		insert.Rows = append(insert.Rows, rowset.Row{Key: key, Values: key})
@@ -37,12 +37,12 @@ func TestRecoveryDeletesUndecidedInserts(t *testing.T) {
 			f.require(err)
 			// An undone row is inserted again in the next round. The second slice's keys need TOAST.
 			table, sliceEnds := catalog[seeded.ID], []int{expectedCount, expectedCount + 600, expectedCount + 5600}
-			f.require(writer.CommitInserts(ctx, []apply.EarlyInsert{
+			f.require(writer.CommitInserts(ctx, []commit.EarlyInsert{
 				newEarlyInsert(table, sliceEnds[0], sliceEnds[1], decision.Position+1), newEarlyInsert(table, sliceEnds[1], sliceEnds[2], decision.Position+2),
 			}))
 			for range decidedSlices {
 				decision.Position++
-				f.require(writer.Commit(ctx, decision))
+				f.require(writer.CommitDecision(ctx, decision))
 			}
 			flusher, err := NewFlusher(ctx, f.conn)
 			f.require(err)
@@ -50,11 +50,11 @@ func TestRecoveryDeletesUndecidedInserts(t *testing.T) {
 			if crashesServer {
 				f.crashServer()
 			}
-			recovered, err := f.openStore().ReadDecision(ctx)
+			recovered, err := f.openStore().ReadPosition(ctx)
 			f.require(err)
 			expectedCount = sliceEnds[decidedSlices]
 			actual := pgtest.QueryValue[string](t, f.conn, "SELECT concat_ws(' ', count(*), coalesce(max(id::int) + 1, 0), (SELECT count(*) FROM slipstream.undo)) FROM public.item")
-			if expected := fmt.Sprint(expectedCount, expectedCount, 0); recovered != decision || actual != expected {
+			if expected := fmt.Sprint(expectedCount, expectedCount, 0); recovered.Position != decision.Position || actual != expected {
 				t.Fatalf("crash=%t, %d slices decided: position %s, and rows, end and undo rows %q; expected %s and %q",
 					crashesServer, decidedSlices, recovered.Position, actual, decision.Position, expected)
 			}
@@ -73,7 +73,7 @@ func FuzzDecodeUndoKeys(f *testing.F) {
 		}
 		var encoded change.Tuple
 		for _, operation := range deletes {
-			encoded = appendUndoKeys(encoded, apply.EarlyInsert{Table: operation.Table, Rows: operation.Rows})
+			encoded = appendUndoKeys(encoded, commit.EarlyInsert{Table: operation.Table, Rows: operation.Rows})
 		}
 		if again, err := decodeUndoKeys(s2.Encode(nil, encoded), catalog); err != nil || !reflect.DeepEqual(again, deletes) {
 			t.Fatalf("round trip = %v, %v; expected %v", again, err, deletes)

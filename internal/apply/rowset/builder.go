@@ -1,7 +1,6 @@
 package rowset
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,16 +47,10 @@ type Operation struct {
 	IsRecurring bool
 }
 
-// Filter reports whether a Builder merges part, which is a change's effect on one key of the Builder's partition.
-// An update of a key, or of a keyless row, has a delete and an insert as its parts. part is valid only during the call.
-type Filter func(key KeyHash, part *change.Change) bool
-
 // Builder merges the changes of one partition. It refers to the changes' memory until Reset.
 type Builder struct {
 	catalog    Catalog
 	partition  Partition
-	filter     Filter
-	part       change.Change
 	operations []Operation
 
 	tables []*tableChanges // in order of first use
@@ -68,7 +61,7 @@ type Builder struct {
 	rowStorage   []Row
 	arena        change.Tuple // keys and tuples that are not contiguous in a change
 
-	oldValues, newValues, earlierValues []change.Value
+	oldValues, newValues, earlierValues, key []change.Value
 }
 
 type tableChanges struct {
@@ -80,13 +73,6 @@ type tableChanges struct {
 
 // Reset empties the builder, and invalidates the operations that it returned.
 func (b *Builder) Reset(catalog Catalog, partition Partition) {
-	b.ResetWithFilter(catalog, partition, nil)
-}
-
-// ResetWithFilter is Reset for a builder that merges only what filter accepts, unless that is nil.
-// A filter does not admit the changes that set Summary.NeedsWhole.
-func (b *Builder) ResetWithFilter(catalog Catalog, partition Partition, filter Filter) {
-	b.filter, b.part = filter, change.Change{}
 	for _, changes := range b.tables {
 		if len(changes.rows) > 0 { // Finish has cleared the others.
 			changes.clearRows()
@@ -98,25 +84,6 @@ func (b *Builder) ResetWithFilter(catalog Catalog, partition Partition, filter F
 	b.spare = append(b.spare, b.tables...)
 	b.catalog, b.partition, b.byID = catalog, partition, map[change.TableID]*tableChanges{}
 	b.operations, b.tables, b.rowStorage, b.arena = b.operations[:0], b.tables[:0], b.rowStorage[:0], b.arena[:0]
-}
-
-// ListTables returns the tables that the added changes name, skipped ones included.
-func (b *Builder) ListTables() []change.TableID {
-	ids := make([]change.TableID, len(b.tables))
-	for index, changes := range b.tables {
-		ids[index] = changes.id
-	}
-	return ids
-}
-
-// CountUnhashed returns the number of merged rows whose key has a column with HashNone. It must precede Finish.
-func (b *Builder) CountUnhashed() (rowCount uint64) {
-	for _, changes := range b.tables {
-		if changes.table != nil && slices.ContainsFunc(changes.table.Key, func(column KeyColumn) bool { return column.Hashing == HashNone }) {
-			rowCount += uint64(len(changes.rows))
-		}
-	}
-	return rowCount
 }
 
 func (b *Builder) findTable(id change.TableID) *tableChanges {
@@ -179,8 +146,7 @@ func (b *Builder) Add(added *change.Change) error {
 			return err
 		}
 		if hasOld && hasUnchanged(b.newValues) {
-			// An out-of-line value is never NULL, so a NULL in the old tuple is a column that was not logged.
-			newTuple = b.fillUnchanged(b.oldValues, func(old change.Value) bool { return !old.IsNull() })
+			newTuple = b.fillUnchanged(b.oldValues, isLogged)
 		}
 	}
 	switch {
@@ -189,13 +155,13 @@ func (b *Builder) Add(added *change.Change) error {
 	case added.Op == change.OpInsert:
 		return b.writeRow(changes, newTuple, false)
 	case added.Op == change.OpDelete:
-		return b.deleteRow(changes, added.Old)
-	case !hasOld || b.isKeyKept(table):
+		return b.deleteRow(changes)
+	case !hasOld || isKeyKept(table, b.oldValues, b.newValues):
 		return b.writeRow(changes, newTuple, true)
 	case hasUnchanged(b.newValues):
 		return b.moveRow(changes, newTuple)
 	}
-	return errors.Join(b.deleteRow(changes, added.Old), b.writeRow(changes, newTuple, false))
+	return errors.Join(b.deleteRow(changes), b.writeRow(changes, newTuple, false))
 }
 
 // isKeyForeign reads a new tuple only up to its last key column, and reports whether it belongs to another
@@ -205,13 +171,18 @@ func (b *Builder) isKeyForeign(changes *tableChanges, tuple change.Tuple) bool {
 	if changes.partition.isWhole || len(table.Key) == 0 {
 		return false
 	}
-	count := 0
-	for _, column := range table.Key {
-		count = max(count, column.Index+1)
+	var isValid bool
+	b.newValues, isValid = splitThroughKey(table, tuple, b.newValues)
+	return isValid && !b.containsKey(changes, b.newValues)
+}
+
+// containsKey reports whether the row with values belongs to the builder's partition.
+func (b *Builder) containsKey(changes *tableChanges, values []change.Value) bool {
+	if changes.partition.isWhole {
+		return true
 	}
-	var err error
-	b.newValues, err = tuple.SplitPrefix(b.newValues[:0], count)
-	return err == nil && len(b.newValues) == count && !changes.partition.containsKey(table, b.newValues)
+	b.key = selectKey(b.key[:0], changes.table, values)
+	return changes.partition.containsHash(partitionHasher.hashKey(changes.table, b.key))
 }
 
 func splitTuple(table *Table, tuple change.Tuple, values []change.Value) ([]change.Value, error) {
@@ -226,21 +197,10 @@ func hasUnchanged(values []change.Value) bool {
 	return slices.ContainsFunc(values, change.Value.IsUnchanged)
 }
 
-func (b *Builder) isKeyKept(table *Table) bool {
-	return !slices.ContainsFunc(table.Key, func(column KeyColumn) bool {
-		return !bytes.Equal(b.oldValues[column.Index], b.newValues[column.Index])
-	})
-}
-
 // fillUnchanged replaces the unchanged markers in newValues with the usable values of source.
 func (b *Builder) fillUnchanged(source []change.Value, isUsable func(change.Value) bool) change.Tuple {
 	start := len(b.arena)
-	for index, value := range b.newValues {
-		if value.IsUnchanged() && isUsable(source[index]) {
-			b.newValues[index] = source[index]
-		}
-		b.arena = append(b.arena, b.newValues[index]...)
-	}
+	b.arena = appendFilled(b.arena, b.newValues, source, isUsable)
 	return b.arena[start:]
 }
 
@@ -255,27 +215,10 @@ func (b *Builder) extractKey(table *Table, values []change.Value) change.Tuple {
 	return b.arena[start:]
 }
 
-// isRejected passes a part to the filter. tuple, whose values are given if the table has a key, is old for a delete and otherwise new.
-func (b *Builder) isRejected(table *Table, op change.Op, tuple change.Tuple, values []change.Value) bool {
-	if b.filter == nil {
-		return false
-	}
-	if b.part = (change.Change{Op: op, Table: table.ID, Layout: table.Layout, New: tuple}); op == change.OpDelete {
-		b.part.Old, b.part.New = tuple, nil
-	}
-	if len(table.Key) == 0 {
-		return !b.filter(hashKeylessRow(table, tuple), &b.part)
-	}
-	return !b.filter(hashKey(table, values), &b.part)
-}
-
 // writeRow merges an insert, or an update that keeps the key.
 func (b *Builder) writeRow(changes *tableChanges, tuple change.Tuple, isUpdate bool) (err error) {
-	table, op := changes.table, change.OpInsert
-	if isUpdate {
-		op = change.OpUpdate
-	}
-	if !changes.partition.containsKey(table, b.newValues) || b.isRejected(table, op, tuple, b.newValues) {
+	table := changes.table
+	if !b.containsKey(changes, b.newValues) {
 		return nil
 	}
 	row := changes.findRow(b.extractKey(table, b.newValues), isUpdate)
@@ -294,8 +237,8 @@ func (b *Builder) writeRow(changes *tableChanges, tuple change.Tuple, isUpdate b
 	return nil
 }
 
-func (b *Builder) deleteRow(changes *tableChanges, old change.Tuple) error {
-	if !changes.partition.containsKey(changes.table, b.oldValues) || b.isRejected(changes.table, change.OpDelete, old, b.oldValues) {
+func (b *Builder) deleteRow(changes *tableChanges) error {
+	if !b.containsKey(changes, b.oldValues) {
 		return nil
 	}
 	row := changes.findRow(b.extractKey(changes.table, b.oldValues), true)
@@ -317,8 +260,8 @@ func newRowError(table *Table, row *netRow) error {
 // moveRow handles a key change that keeps a value which only the store has. It cannot be merged,
 // so it follows the table's earlier changes as an operation of its own.
 func (b *Builder) moveRow(changes *tableChanges, tuple change.Tuple) error {
-	if b.partition.Count != 1 || b.filter != nil {
-		return fmt.Errorf("a key change with an unchanged value in table %s reached a filter or one of %d partitions", changes.table.Name, b.partition.Count)
+	if b.partition.Count != 1 {
+		return fmt.Errorf("a key change with an unchanged value in table %s reached one of %d partitions", changes.table.Name, b.partition.Count)
 	}
 	row := Row{Key: b.extractKey(changes.table, b.oldValues), Values: tuple}
 	b.emitOperations(changes)
@@ -327,7 +270,7 @@ func (b *Builder) moveRow(changes *tableChanges, tuple change.Tuple) error {
 }
 
 func (b *Builder) addKeyless(changes *tableChanges, added *change.Change, newTuple change.Tuple) error {
-	if added.Op != change.OpInsert && changes.partition.containsRow(added.Old) && !b.isRejected(changes.table, change.OpDelete, added.Old, nil) {
+	if added.Op != change.OpInsert && changes.partition.containsRow(changes.id, added.Old) {
 		changes.findRow(added.Old, false).Count--
 	}
 	if added.Op == change.OpDelete {
@@ -336,7 +279,7 @@ func (b *Builder) addKeyless(changes *tableChanges, added *change.Change, newTup
 	if hasUnchanged(b.newValues) {
 		return fmt.Errorf("%w: an update of the keyless table %s lacks the old value of an unchanged column", ErrMismatch, changes.table.Name)
 	}
-	if changes.partition.containsRow(newTuple) && !b.isRejected(changes.table, change.OpInsert, newTuple, nil) {
+	if changes.partition.containsRow(changes.id, newTuple) {
 		changes.findRow(newTuple, false).Count++
 	}
 	return nil

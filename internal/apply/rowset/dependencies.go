@@ -4,8 +4,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"slipstream/internal/change"
 )
 
@@ -35,7 +33,7 @@ func (d *Dependencies) Reset(sliceCount, changeCount int) {
 
 // recordKey notes that the present slice writes a key, and reports whether an earlier one does.
 func (d *Dependencies) recordKey(hash uint64) (isDependent bool) {
-	for probe := hash >> 8; ; probe++ {
+	for probe, _ := bits.Mul64(hash, uint64(len(d.slots))); ; probe++ {
 		slot := &d.slots[probe&uint64(len(d.slots)-1)]
 		if *slot == 0 {
 			*slot = hash&^sliceNumberMask | uint64(d.sliceNumber)
@@ -81,15 +79,9 @@ func (d *Dependencies) SplitSlice(operations []Operation) (independent, dependen
 
 // hashRow returns the same value for all keys that the store may consider equal.
 func (d *Dependencies) hashRow(table *Table, row *Row) uint64 {
-	hash := uint64(table.ID)
 	if len(table.Key) == 0 {
-		return xxh3.HashSeed(row.Values, hash)
+		return hashKeylessRow(table.ID, row.Values)
 	}
 	d.values, _ = row.Key.Split(d.values[:0]) // The Builder has validated the tuple.
-	for index, column := range table.Key {
-		if column.Hashing != HashNone {
-			hash = xxh3.HashSeed(d.values[index], hash)
-		}
-	}
-	return hash
+	return keyHasher{multiplier: columnMultiplier}.hashKey(table, d.values)
 }

@@ -15,7 +15,7 @@ func TestEachRowHasOnePartition(t *testing.T) {
 		id, row := tableIDs.Draw(t, "table"), rapid.SliceOf(rapid.Byte()).Draw(t, "row")
 		ownerCount := 0
 		for _, partition := range NewBatchPartitions(rapid.IntRange(1, 8).Draw(t, "count"), weights) {
-			if own := partition.selectTable(id); !own.isEmpty && own.containsRow(row) {
+			if own := partition.selectTable(id); !own.isEmpty && own.containsRow(id, row) {
 				ownerCount++
 			}
 		}
@@ -33,28 +33,4 @@ func TestPartitionsFollowTableWeights(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestSplitPartitionsDivideTheirParentsRows(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		count, row := rapid.IntRange(1, 7).Draw(t, "count"), rapid.SliceOf(rapid.Byte()).Draw(t, "row")
-		parent := NewStreamPartition(rapid.IntRange(0, count-1).Draw(t, "index"), count)
-		countRows := func(partition Partition) int {
-			if own := partition.selectTable(1); own.containsRow(row) {
-				return 1
-			}
-			return 0
-		}
-		halves := parent.Split()
-		if actual, expected := countRows(halves[0])+countRows(halves[1]), countRows(parent); actual != expected {
-			t.Fatalf("%d halves contain the row; expected %d", actual, expected)
-		}
-		for index := range count {
-			for _, half := range halves {
-				if other := NewStreamPartition(index, count); other.Contains(half) != (index == parent.Index) || half.Contains(other) {
-					t.Fatalf("Contains is wrong for %+v and %+v", other, half)
-				}
-			}
-		}
-	})
 }

@@ -9,8 +9,14 @@ type Summary struct {
 	// ChangesCatalog is set by a schema change or a truncation, which a Builder does not accept.
 	ChangesCatalog bool
 	// NeedsWhole is set by an update that may change a key while it keeps an out-of-line value.
-	// Only the connection that owns the old key can read that value, so partitioning is impossible.
+	// Only the connection that owns the old key can read that value, so a Builder needs the Whole partition.
 	NeedsWhole bool
+}
+
+// Merge extends the summary with that of further changes.
+func (s *Summary) Merge(other Summary) {
+	s.ChangeCount, s.InsertCount = s.ChangeCount+other.ChangeCount, s.InsertCount+other.InsertCount
+	s.ChangesCatalog, s.NeedsWhole = s.ChangesCatalog || other.ChangesCatalog, s.NeedsWhole || other.NeedsWhole
 }
 
 // Add extends the summary with encoded changes.
@@ -25,7 +31,7 @@ func (s *Summary) Add(encoded []byte) (err error) {
 		if decoded.Op == change.OpInsert {
 			s.InsertCount++
 		}
-		if decoded.Op == change.OpSchema || decoded.Op == change.OpTruncate {
+		if decoded.ChangesCatalog() {
 			s.ChangesCatalog = true
 		}
 		if decoded.Op != change.OpUpdate || len(decoded.Old) == 0 {

@@ -16,6 +16,8 @@ const (
 	// HashInteger ignores the low bits, so that rows with adjacent keys, which usually share heap
 	// and index pages, go to one connection.
 	HashInteger
+	// HashNumeric hashes a numeric without its display scale.
+	HashNumeric
 )
 
 // KeyColumn is one column of a table's replica identity.

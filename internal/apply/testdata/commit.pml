@@ -1,42 +1,56 @@
 /*
- * The commit of UNIT_COUNT units on three sessions, with crashes of the replica process and power
- * losses. A backend outlives its client and finishes a command that it has received. The
- * decision's commit is asynchronous; PREPARE and COMMIT PREPARED flush the WAL.
- * Checked: every published state is a prefix. Each DEFECT_* macro removes one mechanism.
+ * Package commit on three sessions. Positions 1 and 2 are the slices of a batch, each with an early insert.
+ * Position 3 is a stream with two prepared transactions and a pending schema change, which needs a barrier.
+ * The replica's process may crash, and the store may lose power. A backend outlives its client and finishes
+ * a command that it has received. Commits are asynchronous; PREPARE and the end of a prepared transaction flush the WAL.
+ * Checked: every published state is a prefix with each change once, and no older snapshot is readable
+ * beside the schema change. Each DEFECT_* macro removes one mechanism.
  */
-#define UNIT_COUNT 2
 #define MAX_CRASHES 2
+#define STREAM 3
+#define IF(condition, body) if :: condition -> body :: else fi
 
-mtype = { IDLE, PREPARE, DECIDE, FINISH };
+mtype = { IDLE, INSERT, PREPARE, DECIDE, COMMIT_PREPARED, COMMIT_PENDING };
 
+/* Arrays are indexed by session, which for an early insert is also its position. The counts are of applications. */
 typedef Database {
-	byte applied[3];  /* units that each partition has committed; applied[0] is the position */
-	byte prepared[3]  /* the unit that a part has prepared, or zero */
+	byte position, insertCount[3], partCount[3], schemaChangeCount;
+	bool hasUndoRecord[3], isPrepared[3], hasPendingRecord
 };
 Database memory, disk;
 mtype command[3] = IDLE;
-byte commandUnit[3], crashCount;
-bool hasCrashed;
+byte crashCount, index;
+bool hasCrashed, hasReaders;
 
 inline copyState(from, to) {
-	to.applied[0] = from.applied[0]; to.applied[1] = from.applied[1]; to.applied[2] = from.applied[2];
-	to.prepared[1] = from.prepared[1]; to.prepared[2] = from.prepared[2]
+	to.position = from.position; to.schemaChangeCount = from.schemaChangeCount; to.hasPendingRecord = from.hasPendingRecord;
+	for (index : 1 .. 2) {
+		to.insertCount[index] = from.insertCount[index]; to.partCount[index] = from.partCount[index];
+		to.hasUndoRecord[index] = from.hasUndoRecord[index]; to.isPrepared[index] = from.isPrepared[index]
+	}
 }
 
-inline finishPart(part) { memory.applied[part]++; memory.prepared[part] = 0; copyState(memory, disk) }
+inline endPrepared(part, isCommitted) {
+	IF(memory.isPrepared[part], memory.partCount[part] = memory.partCount[part] + isCommitted; memory.isPrepared[part] = false; copyState(memory, disk))
+}
 
-proctype backend(byte part) {
+proctype backend(byte session) {
 end:
 	do
-	:: atomic { command[part] == PREPARE -> memory.prepared[part] = commandUnit[part]; copyState(memory, disk); command[part] = IDLE }
-	:: atomic { command[part] == DECIDE -> memory.applied[0]++; command[part] = IDLE }
 	:: atomic {
-		command[part] == FINISH ->
 		if
-		:: memory.prepared[part] != 0 -> finishPart(part)
-		:: else
+		:: command[session] == INSERT -> memory.insertCount[session]++; memory.hasUndoRecord[session] = true
+		:: command[session] == PREPARE -> memory.isPrepared[session] = true; copyState(memory, disk)
+		:: command[session] == DECIDE -> memory.position++; memory.hasPendingRecord = (memory.position == STREAM)
+		:: command[session] == COMMIT_PREPARED -> endPrepared(session, true)
+		:: command[session] == COMMIT_PENDING ->
+			assert(!hasReaders && memory.partCount[1] == 1 && memory.partCount[2] == 1);
+			memory.schemaChangeCount++;
+#ifndef DEFECT_REMOVE_RECORD_LATER
+			memory.hasPendingRecord = false
+#endif
 		fi;
-		command[part] = IDLE
+		command[session] = IDLE
 	}
 	od
 }
@@ -46,24 +60,49 @@ end:
 	do
 	:: atomic { crashCount < MAX_CRASHES -> crashCount++; hasCrashed = true }
 	:: atomic {
-		crashCount < MAX_CRASHES -> crashCount++; hasCrashed = true;
+		crashCount < MAX_CRASHES -> crashCount++; hasCrashed = true; hasReaders = false;
 		command[0] = IDLE; command[1] = IDLE; command[2] = IDLE; copyState(disk, memory)
 	}
-	:: atomic { copyState(memory, disk) } /* the WAL writer */
+	:: atomic { true -> copyState(memory, disk) } /* the WAL writer */
 	od
 }
 
-inline send(part, sent) { commandUnit[part] = position + 1; command[part] = sent }
+#define ARE_IDLE (command[0] == IDLE && command[1] == IDLE && command[2] == IDLE)
 
-inline resolvePart(part) {
+inline decide() { command[0] = DECIDE; ARE_IDLE; position++ }
+
+inline publish() {
+	atomic {
+		assert(memory.position == position && memory.insertCount[1] == (position >= 1) && memory.insertCount[2] == (position >= 2));
+		assert(memory.partCount[1] == (position == STREAM) && memory.partCount[2] == (position == STREAM) && memory.schemaChangeCount == (position == STREAM));
+		hasReaders = true
+	}
+}
+
+inline commitPending() {
+#ifndef DEFECT_NO_BARRIER
+	hasReaders = false;
+#endif
+	command[0] = COMMIT_PENDING; ARE_IDLE;
+#ifdef DEFECT_REMOVE_RECORD_LATER
+	memory.hasPendingRecord = false
+#endif
+}
+
+inline recoverSession(session) {
 	atomic {
 		if
-#ifndef DEFECT_ROLL_BACK_ALL
-		:: memory.prepared[part] != 0 && memory.prepared[part] == position -> finishPart(part)
+#ifdef DEFECT_ROLL_BACK_ALL
+		:: endPrepared(session, false)
+#else
+		:: endPrepared(session, (position == STREAM))
 #endif
-		:: else -> memory.prepared[part] = 0
+		:: position < STREAM /* The next engine keeps it. */
 		fi
-	}
+	};
+#ifndef DEFECT_NO_UNDO
+	atomic { IF(memory.hasUndoRecord[session] && session > position, memory.insertCount[session]--; memory.hasUndoRecord[session] = false) }
+#endif
 }
 
 active proctype leader() {
@@ -74,25 +113,39 @@ start:
 #ifndef DEFECT_NO_TERMINATION
 		atomic { command[0] = IDLE; command[1] = IDLE; command[2] = IDLE };
 #endif
-		position = memory.applied[0];
-		resolvePart(1);
-		resolvePart(2);
-		do
-		:: assert(memory.applied[0] == position && memory.applied[1] == position && memory.applied[2] == position);
-			if
-			:: position == UNIT_COUNT -> goto done
-			:: else
-			fi;
-			send(1, PREPARE); send(2, PREPARE);
-#ifndef DEFECT_DECIDE_EARLY
-			command[1] == IDLE && command[2] == IDLE;
+		position = memory.position;
+		recoverSession(1);
+		recoverSession(2);
+#ifndef DEFECT_NO_ROLL_FORWARD
+		IF(memory.hasPendingRecord, commitPending());
 #endif
-			send(0, DECIDE);
-			command[0] == IDLE && command[1] == IDLE && command[2] == IDLE;
-			send(1, FINISH); send(2, FINISH);
-			command[1] == IDLE && command[2] == IDLE;
-			position++
-		od
+		publish();
+		if
+		:: position < 2 ->
+			IF(position == 0, command[1] = INSERT);
+			command[2] = INSERT;
+#ifndef DEFECT_SLICE_BEFORE_INSERTS
+			ARE_IDLE;
+#endif
+			IF(position == 0, decide());
+			decide();
+			publish()
+		:: else
+		fi;
+		if
+		:: position < STREAM ->
+			IF(!memory.isPrepared[1], command[1] = PREPARE);
+			IF(!memory.isPrepared[2], command[2] = PREPARE);
+#ifndef DEFECT_DECIDE_EARLY
+			ARE_IDLE;
+#endif
+			decide();
+			command[1] = COMMIT_PREPARED; command[2] = COMMIT_PREPARED; ARE_IDLE;
+			commitPending();
+			publish()
+		:: else
+		fi;
+		goto done
 	} unless { atomic { hasCrashed -> hasCrashed = false } };
 	goto start;
 done:

@@ -1,5 +1,7 @@
 /*
- * The leader, two workers of one stream, and the monitor, on one row per partition.
+ * The dispatcher with the leader, two workers of one stream, and the monitor, on one row per worker.
+ * A worker that is asleep has no task, and wakeWorkers stands for the scheduling of its stream.
+ * Each chunk may or may not run ahead of the commits before it.
  * An atomic block is a section under Engine.mutex. Checked: no deadlock, and at each commit the
  * store holds the primary's rows. Each DEFECT_* macro removes one mechanism.
  *
@@ -52,9 +54,7 @@ inline rollBack(first) {
 		for (index : first .. chunkCount - 1) { isVoided[index] = isVoided[index] || isLost[index]; isLost[index] = false };
 		for (row : 0 .. 1) { isRewinding[row] = isRewinding[row] || next[row] > first };
 		wakeWorkers()
-	};
-	flushBatch();
-	!isRewinding[0] && !isRewinding[1]
+	}
 }
 
 active proctype leader() {
@@ -74,7 +74,10 @@ active proctype leader() {
 				streamRow[row] = HASH((primaryLock[row] -> streamRow[row] : primaryRow[row]), 2);
 				primaryLock[row] = true;
 				chunkRow[chunkCount] = row;
-				precedingCommit[chunkCount] = received;
+				if
+				:: precedingCommit[chunkCount] = received
+				:: received > committed -> precedingCommit[chunkCount] = committed
+				fi;
 				chunkCount++;
 				wakeWorkers()
 			}

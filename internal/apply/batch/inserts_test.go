@@ -1,18 +1,19 @@
-package apply
+package batch
 
 import (
 	"fmt"
 	"testing"
 
+	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 )
 
 func TestDistributeInserts(t *testing.T) {
 	for _, test := range []struct {
-		rowCounts []int // of each table, in each of two slices
-		laneCount int
-		expected  string // each lane's row count by table
+		rowCounts    []int // of each table, in each of two slices
+		sessionCount int
+		expected     string // each session's row count by table
 	}{
 		{nil, 4, "[]"},
 		{[]int{20, 20, 1}, 4, "[map[0:40] map[1:40] map[2:2]]"},
@@ -21,28 +22,29 @@ func TestDistributeInserts(t *testing.T) {
 		{[]int{150}, 4, "[map[0:100] map[0:100] map[0:100]]"},
 		{[]int{500, 500}, 4, "[map[0:500] map[0:500] map[1:500] map[1:500]]"},
 	} {
-		var inserts []EarlyInsert
+		var inserts []commit.EarlyInsert
 		for id, count := range test.rowCounts {
-			insert := EarlyInsert{Table: &rowset.Table{ID: change.TableID(id)}, Rows: make([]rowset.Row, count)}
-			inserts = append(append([]EarlyInsert{insert}, inserts...), insert)
+			insert := commit.EarlyInsert{Table: &rowset.Table{ID: change.TableID(id)}, Rows: make([]rowset.Row, count)}
+			inserts = append(append([]commit.EarlyInsert{insert}, inserts...), insert)
 		}
 		var actual []map[change.TableID]int
-		for _, lane := range distributeInserts(inserts, test.laneCount, 100) {
+		for _, session := range DistributeInserts(inserts, test.sessionCount, 100) {
 			counts := map[change.TableID]int{}
-			for _, insert := range lane {
+			for _, insert := range session {
 				counts[insert.Table.ID] += len(insert.Rows)
 			}
 			actual = append(actual, counts)
 		}
 		if fmt.Sprint(actual) != test.expected {
-			t.Errorf("%v on %d lanes: %v; expected %s", test.rowCounts, test.laneCount, actual, test.expected)
+			t.Errorf("%v on %d sessions: %v; expected %s", test.rowCounts, test.sessionCount, actual, test.expected)
 		}
 	}
 }
 
 func TestInsertAfterDeleteStaysInItsSlice(t *testing.T) {
-	keyed, replaced, keyless := modelTable, new(*modelTable), &rowset.Table{}
-	remaining, inserts := extractInserts([]rowset.Operation{
+	key := make([]rowset.KeyColumn, 1)
+	keyed, replaced, keyless := &rowset.Table{Key: key}, &rowset.Table{Key: key}, &rowset.Table{}
+	remaining, inserts := ExtractInserts([]rowset.Operation{
 		{Table: replaced, Kind: rowset.Delete}, {Table: replaced, Kind: rowset.Insert},
 		{Table: keyed, Kind: rowset.Update}, {Table: keyed, Kind: rowset.Insert}, {Table: keyless, Kind: rowset.Insert},
 	}, nil, 5)

@@ -1,17 +1,16 @@
-package apply
+package stream
 
 import (
 	"bytes"
-	"context"
 	"time"
 
 	"slipstream/internal/change"
 	"slipstream/internal/rangeset"
 )
 
-// candidateTimeout is how long a candidate waits for its first replayed chunk. It starts at the
+// CandidateTimeout is how long a candidate waits for its first replayed chunk. It starts at the
 // first commit after the Reset, because a source that has restarted can be silent for long.
-const candidateTimeout = 30 * time.Second
+const CandidateTimeout = 30 * time.Second
 
 // replay is the state of a stream that was kept across a Reset, until the new log has confirmed or
 // replaced its retained changes. The stream's indexes then consist of three parts:
@@ -27,7 +26,7 @@ type replay struct {
 	// isStarted is set by the first chunk after the Reset.
 	isStarted               bool
 	matchedEnd, retainedEnd uint64
-	// retainedChunkCount is the number of chunks before retainedEnd. Workers apply no later one.
+	// retainedChunkCount is the number of chunks before retainedEnd. No later one is routed.
 	retainedChunkCount int
 
 	// unread is the rest of the chunk before nextSequence, from the change at nextIndex on.
@@ -35,73 +34,47 @@ type replay struct {
 	nextSequence int
 	nextIndex    uint64
 
-	// resetPosition is the committed position at the Reset. deadline is zero until a later commit.
+	// resetPosition is that of the last commit before the Reset. deadline is zero until a later commit.
 	resetPosition change.Position
 	deadline      time.Time
 }
 
-// isCandidate reports whether the stream was kept across a Reset and has had no chunk since.
-func (s *stream) isCandidate() bool { return s.replay != nil && !s.replay.isStarted }
+// IsCandidate reports whether the stream was kept across a Reset and has had no chunk since.
+func (s *Stream) IsCandidate() bool { return s.replay != nil && !s.replay.isStarted }
 
-// isHeldForReplay reports whether workers leave a chunk alone because it may well be void.
-func (s *stream) isHeldForReplay(sequence int) bool {
-	return s.isCandidate() || s.replay != nil && sequence >= s.replay.retainedChunkCount
+// isHeldForReplay reports whether a chunk is not routed because it may well be void.
+func (s *Stream) isHeldForReplay(sequence int) bool {
+	return s.IsCandidate() || s.replay != nil && sequence >= s.replay.retainedChunkCount
 }
 
-func (s *stream) getDivergingRange() indexRange {
+func (s *Stream) getDivergingRange() indexRange {
 	return rangeset.NewRange(s.replay.retainedEnd, s.getEndIndex())
 }
 
-// resetStreams turns the streams that have workers into candidates, and drops the others.
-func (e *Engine) resetStreams(ctx context.Context, history change.History) error {
-	if err := e.flushBatch(ctx); err != nil {
-		return err
-	}
-	isSameHistory := history == e.history
-	e.history = history
-	for _, open := range e.streams {
-		if !isSameHistory || len(open.workers) == 0 {
-			if err := e.abortStream(ctx, open); err != nil {
-				return err
-			}
-			continue
-		}
-		e.mutex.Lock()
-		open.beginReplay(e.committed)
-		e.mutex.Unlock()
-	}
-	return nil
-}
-
-// beginReplay turns the stream into a candidate. It requires the mutex.
-func (s *stream) beginReplay(committed change.Position) {
+// BeginReplay turns an open stream into a candidate. received is the position of the last commit before the Reset.
+func (s *Stream) BeginReplay(received change.Position) {
 	if s.replay != nil {
-		s.voided.Add(s.getDivergingRange()) // No worker has applied it.
+		s.voided.Add(s.getDivergingRange()) // It has not been routed.
 	}
 	s.logIndexes = indexMap{}
-	s.replay = &replay{retainedEnd: s.getEndIndex(), retainedChunkCount: len(s.chunks), resetPosition: committed}
+	s.replay = &replay{retainedEnd: s.getEndIndex(), retainedChunkCount: len(s.chunks), resetPosition: received}
 }
 
-// dropExpiredCandidates drops the candidates that the new log has not begun to replay in time:
-// their transaction has aborted, or has come again as a plain commit.
-func (e *Engine) dropExpiredCandidates(ctx context.Context) error {
-	for _, open := range e.streams {
-		switch {
-		case !open.isCandidate() || open.replay.resetPosition == e.committed:
-		case open.replay.deadline.IsZero():
-			open.replay.deadline = time.Now().Add(candidateTimeout)
-		case time.Now().After(open.replay.deadline):
-			if err := e.abortStream(ctx, open); err != nil {
-				return err
-			}
-		}
+// CheckExpiry reports whether the stream is a candidate that the new log has not begun to replay in time:
+// its transaction has aborted, or has come again as a plain commit. received is the position of the log's latest commit.
+func (s *Stream) CheckExpiry(received change.Position, now time.Time) (isExpired bool) {
+	if !s.IsCandidate() || s.replay.resetPosition == received {
+		return false
 	}
-	return nil
+	if s.replay.deadline.IsZero() {
+		s.replay.deadline = now.Add(CandidateTimeout)
+	}
+	return now.After(s.replay.deadline)
 }
 
 // matchRetained compares replayed changes with the stream's surviving unmatched changes. It returns
 // the stream's indexes of the longest equal prefix, and the replayed changes that follow it.
-func (s *stream) matchRetained(replayed []byte) (matched rangeSet, rest []byte, err error) {
+func (s *Stream) matchRetained(replayed []byte) (matched rangeSet, rest []byte, err error) {
 	r := s.replay
 	if r == nil || s.voided.CountMissing(s.getDivergingRange()) > 0 {
 		return nil, replayed, nil
@@ -109,7 +82,7 @@ func (s *stream) matchRetained(replayed []byte) (matched rangeSet, rest []byte, 
 	var decoded change.Change
 	for len(replayed) > 0 && r.nextIndex < r.retainedEnd {
 		if len(r.unread) == 0 {
-			if r.unread, err = s.queue.Read(r.nextSequence); err != nil {
+			if r.unread, err = s.storage.Changes.Read(r.nextSequence); err != nil {
 				return nil, nil, err
 			}
 			r.nextSequence++
@@ -138,7 +111,7 @@ func (s *stream) matchRetained(replayed []byte) (matched rangeSet, rest []byte, 
 // If the log rolls back its latest changes during a replay, the matched ones become unmatched and
 // not void. A statement that is retried after a rollback repeats its bytes, so the rolled-back
 // attempt may have matched the retained retry.
-func (s *stream) resolveRollback(logged indexRange) (voided []indexRange) {
+func (s *Stream) resolveRollback(logged indexRange) (voided []indexRange) {
 	ranges, r := s.logIndexes.translateRange(logged), s.replay
 	if r == nil || logged.End != s.logIndexes.logEnd {
 		return ranges
@@ -158,26 +131,20 @@ func (s *stream) resolveRollback(logged indexRange) (voided []indexRange) {
 
 // isReplayDecided reports whether no unmatched change survives, or the diverging changes that the
 // workers are kept from are as many as further matching could save.
-func (s *stream) isReplayDecided() bool {
+func (s *Stream) isReplayDecided() bool {
 	unmatched := rangeset.NewRange(s.replay.matchedEnd, s.replay.retainedEnd)
 	return s.voided.CountMissing(unmatched) == 0 || s.voided.CountMissing(s.getDivergingRange()) >= unmatched.Len()
 }
 
 // finishReplay voids the unmatched changes, which makes the stream an ordinary one.
-func (e *Engine) finishReplay(ctx context.Context, open *stream) error {
+func (s *Stream) finishReplay() {
 	// The changes that the comparison has passed since matchedEnd are void already.
-	unmatched := rangeset.NewRange(max(open.replay.matchedEnd, open.replay.nextIndex), open.replay.retainedEnd)
-	voidedCount := open.voided.CountMissing(unmatched)
+	unmatched := rangeset.NewRange(max(s.replay.matchedEnd, s.replay.nextIndex), s.replay.retainedEnd)
+	voidedCount := s.voided.CountMissing(unmatched)
 	if voidedCount > 0 {
-		if err := e.rollBackRanges(ctx, open, unmatched); err != nil {
-			return err
-		}
+		s.voidRanges(unmatched)
 	}
-	e.config.Logger.Info("resumed an open transaction after a change of log", "stream", open.id,
-		"kept_changes", open.voided.CountMissing(rangeset.NewRange(0, open.replay.retainedEnd)), "voided_changes", voidedCount)
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	open.replay = nil
-	open.wake.Broadcast()
-	return nil
+	s.shared.Logger.Info("resumed an open transaction after a change of log", "stream", s.ID,
+		"kept_changes", s.voided.CountMissing(rangeset.NewRange(0, s.replay.retainedEnd)), "voided_changes", voidedCount)
+	s.replay = nil
 }

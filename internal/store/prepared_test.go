@@ -6,26 +6,14 @@ import (
 	"testing"
 
 	"slipstream/internal/apply"
+	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/postgres/pgtest"
 )
 
-// openKeepingSegments recovers the store, and expects expectedKept of segmentsToKeep and nothing else to stay prepared.
-func (f *fixture) openKeepingSegments(segmentsToKeep, expectedKept []apply.SegmentID) *Store {
-	f.t.Helper()
-	store, err := Open(f.t.Context(), Config{Server: f.server.Server, Database: pgtest.Database, SegmentsToKeep: segmentsToKeep})
-	f.require(err)
-	f.t.Cleanup(store.Close)
-	kept, preparedCount := slices.Sorted(slices.Values(store.ListKeptSegments())), pgtest.QueryValue[int](f.t, f.conn, "SELECT count(*) FROM pg_prepared_xacts")
-	if !slices.Equal(kept, slices.Sorted(slices.Values(expectedKept))) || preparedCount != len(kept) {
-		f.t.Fatalf("kept %q of %d prepared transactions; expected only %q", kept, preparedCount, expectedKept)
-	}
-	return store
-}
-
-func (f *fixture) prepareSegments(count int) (ids []apply.SegmentID) {
+func (f *fixture) prepareSegments(count int) (ids []commit.PreparedID) {
 	for _, writer := range f.writeParts(f.t.Context(), count) {
-		id, err := writer.PrepareSegment(f.t.Context())
+		id, err := writer.Prepare(f.t.Context())
 		f.require(err)
 		ids = append(ids, id)
 	}
@@ -41,12 +29,14 @@ func TestRecoveryAfterEachStepOfSegmentedCommit(t *testing.T) {
 				f, ctx := newFixture(t), t.Context()
 				ids := f.prepareSegments(3)[:2]
 				f.crashServer()
-				committer, err := f.openKeepingSegments(ids, ids).Connect(ctx)
+				committer, err := f.openKeeping(ids, ids).Connect(ctx)
 				f.require(err)
+				decision := nextDecision
+				decision.PreparedIDs = ids
 				steps := []func() error{
-					func() error { return committer.Commit(ctx, nextDecision, ids...) },
-					func() error { return committer.CommitSegment(ctx, ids[0]) },
-					func() error { return committer.CommitSegment(ctx, ids[1]) },
+					func() error { return committer.CommitDecision(ctx, decision) },
+					func() error { return committer.CommitPrepared(ctx, ids[0]) },
+					func() error { return committer.CommitPrepared(ctx, ids[1]) },
 				}
 				for _, step := range steps[:stepCount] {
 					f.require(step())
@@ -60,9 +50,9 @@ func TestRecoveryAfterEachStepOfSegmentedCommit(t *testing.T) {
 					t.Errorf("committed = %t", isCommitted)
 				}
 				if isCommitted {
-					f.openKeepingSegments(ids, nil)
+					f.openKeeping(ids, nil)
 				} else {
-					f.openKeepingSegments(ids, ids)
+					f.openKeeping(ids, ids)
 				}
 				f.expectAtomicRecovery(2)
 			})
@@ -73,7 +63,7 @@ func TestRecoveryAfterEachStepOfSegmentedCommit(t *testing.T) {
 func TestWaitForSegmentIsListedAndEndsWithItsRollback(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	holder, waiter := f.lockRow(t)
-	id, err := holder.PrepareSegment(ctx)
+	id, err := holder.Prepare(ctx)
 	f.require(err)
 	result := make(chan error)
 	go func() { result <- waiter.runCommand(ctx, deleteLockedRowSQL) }()
@@ -82,7 +72,7 @@ func TestWaitForSegmentIsListedAndEndsWithItsRollback(t *testing.T) {
 		f.require(err)
 		return slices.Equal(waits, []apply.LockWait{{Waiter: waiter.ID(), Holder: apply.PreparedHolder}})
 	})
-	f.require(holder.RollBackSegment(ctx, id))
+	f.require(holder.RollBackPrepared(ctx, id))
 	f.require(<-result)
 }
 
@@ -97,16 +87,16 @@ func TestRecoveryRollsBackSegmentThatLocksAnUndecidedInsert(t *testing.T) {
 		catalog, err := writer.LoadCatalog(ctx, nil)
 		f.require(err)
 		insert := newEarlyInsert(catalog[seeded.ID], 0, 2, nextDecision.Position)
-		f.require(writer.CommitInserts(ctx, []apply.EarlyInsert{insert}))
+		f.require(writer.CommitInserts(ctx, []commit.EarlyInsert{insert}))
 		if isLocked {
 			f.require(writer.Apply(ctx, []rowset.Operation{{Table: insert.Table, Kind: rowset.Delete, Rows: insert.Rows[:1]}}))
 		}
-		id, err := writer.PrepareSegment(ctx)
+		id, err := writer.Prepare(ctx)
 		f.require(err)
-		if ids := []apply.SegmentID{id}; isLocked {
-			f.openKeepingSegments(ids, nil)
+		if ids := []commit.PreparedID{id}; isLocked {
+			f.openKeeping(ids, nil)
 		} else {
-			f.openKeepingSegments(ids, ids)
+			f.openKeeping(ids, ids)
 		}
 		if count := pgtest.QueryValue[int](t, f.conn, "SELECT count(*) FROM public.item"); count != 0 {
 			t.Errorf("locked: %t: %d undecided rows remain", isLocked, count)

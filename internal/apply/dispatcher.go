@@ -1,0 +1,178 @@
+package apply
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"slipstream/internal/apply/batch"
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/apply/stream"
+	"slipstream/internal/change"
+)
+
+const (
+	// maxInboxBytes bounds the small transactions that were read ahead, and so the size of a batch.
+	maxInboxBytes       = 16 << 20
+	recordOverheadBytes = 128
+	// These bound the committed streams that were read ahead, and so those of a backlog that are applied at the same time.
+	maxSealedStreams = 32
+	maxSealedBytes   = 128 << 20
+)
+
+// queuedCommit is a commit that waits for the leader: of a small transaction, or of stream if that is set.
+type queuedCommit struct {
+	batch.Commit
+	summary rowset.Summary
+	history change.History
+	stream  *stream.Stream
+}
+
+// inbox passes commits from the dispatcher to the leader.
+type inbox struct {
+	commits   []queuedCommit
+	byteCount int
+	// received is the position of the latest commit that has entered it.
+	received change.Position
+}
+
+// dispatcher reads the log. It delivers the records of streams at once, and queues the commits while the leader is busy.
+type dispatcher struct {
+	engine  *Engine
+	history change.History
+	// latest has the positions of the last commits in the log so far.
+	latest stream.Predecessors
+	// open has the streams in the phase stream.Open.
+	open map[change.StreamID]*stream.Stream
+	// commits have yet to enter the inbox.
+	commits []queuedCommit
+}
+
+// newDispatcher requires the mutex.
+func (e *Engine) newDispatcher() *dispatcher {
+	d := &dispatcher{engine: e, history: e.history, latest: stream.Predecessors{Commit: e.shared.Committed}, open: map[change.StreamID]*stream.Stream{}}
+	for _, candidate := range e.streams {
+		d.open[candidate.ID] = candidate
+	}
+	return d
+}
+
+func (d *dispatcher) readLog(ctx context.Context) error {
+	for ctx.Err() == nil {
+		records, err := d.engine.config.Log.Next(ctx)
+		for index := 0; index < len(records) && err == nil; index++ {
+			err = d.dispatchRecord(&records[index])
+		}
+		if err != nil {
+			return err
+		}
+		d.queueCommits()
+		if err := d.engine.queues.SpillToLowWatermark(); err != nil {
+			return err
+		}
+		for _, open := range d.open {
+			if open.IsCandidate() && open.CheckExpiry(d.latest.Commit, time.Now()) {
+				d.abortStream(open)
+			}
+		}
+		d.engine.waitForInboxRoom()
+	}
+	return ctx.Err()
+}
+
+func (d *dispatcher) queueCommits() {
+	e := d.engine
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for index := range d.commits {
+		e.inbox.byteCount += len(d.commits[index].Changes) + recordOverheadBytes
+	}
+	if e.inbox.commits, e.inbox.received = append(e.inbox.commits, d.commits...), d.latest.Commit; len(d.commits) > 0 {
+		e.leaderWake.Signal()
+	}
+	clear(d.commits)
+	d.commits = d.commits[:0]
+}
+
+// isInboxFull requires the mutex.
+func (e *Engine) isInboxFull() bool {
+	sealedCount, sealedBytes := e.shared.MeasureSealed()
+	return e.inbox.byteCount >= maxInboxBytes || sealedCount >= maxSealedStreams || sealedCount > 1 && sealedBytes >= maxSealedBytes
+}
+
+func (e *Engine) waitForInboxRoom() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for e.isInboxFull() && !e.stopped {
+		e.dispatcherWake.Wait()
+	}
+}
+
+func (d *dispatcher) dispatchRecord(record *change.Record) error {
+	switch record.Kind {
+	case change.KindCommit, change.KindHeartbeat, change.KindStreamCommit:
+		return d.addCommit(record)
+	case change.KindChunk:
+		return d.addChunk(record)
+	case change.KindRollback:
+		if open := d.open[record.Stream]; open != nil {
+			d.engine.changeStream(open, func() { open.RollBack(record.FirstIndex, record.EndIndex) })
+		}
+	case change.KindStreamAbort:
+		if open := d.open[record.Stream]; open != nil {
+			d.abortStream(open)
+		}
+	case change.KindReset:
+		for _, open := range d.open {
+			if record.History == d.history {
+				d.engine.changeStream(open, func() { open.BeginReplay(d.latest.Commit) })
+			} else {
+				d.abortStream(open)
+			}
+		}
+		d.history = record.History
+	}
+	return nil
+}
+
+func (d *dispatcher) addCommit(record *change.Record) error {
+	if record.Position <= d.latest.Commit {
+		return fmt.Errorf("the log has a commit at %s after one at %s", record.Position, d.latest.Commit)
+	}
+	added := queuedCommit{Commit: batch.Commit{Changes: record.Changes, Position: record.Position}, history: d.history}
+	if err := added.summary.Add(record.Changes); err != nil {
+		return err
+	}
+	if record.Kind == change.KindStreamCommit {
+		if added.stream = d.open[record.Stream]; added.stream == nil || added.stream.IsCandidate() {
+			return fmt.Errorf("the log commits stream %d at %s, but has no chunk of it", record.Stream, record.Position)
+		}
+		delete(d.open, record.Stream)
+		added.summary.ChangesCatalog = added.stream.ChangesCatalog()
+		d.engine.changeStream(added.stream, added.stream.Seal)
+	}
+	if d.latest.Commit = record.Position; added.summary.ChangesCatalog {
+		d.latest.CatalogCommit = record.Position
+	}
+	d.commits = append(d.commits, added)
+	return nil
+}
+
+func (d *dispatcher) addChunk(record *change.Record) error {
+	e, open := d.engine, d.open[record.Stream]
+	if open == nil {
+		open = stream.New(record.Stream, &e.shared, stream.Storage{Changes: e.queues.NewQueue(), Routes: e.queues.NewQueue()})
+		d.open[open.ID] = open
+		e.runLocked(func() { e.streams = append(e.streams, open) })
+	}
+	publish, err := open.StoreChunk(record, d.latest)
+	if publish != nil {
+		e.changeStream(open, publish)
+	}
+	return err
+}
+
+func (d *dispatcher) abortStream(open *stream.Stream) {
+	delete(d.open, open.ID)
+	d.engine.changeStream(open, open.Abort)
+}

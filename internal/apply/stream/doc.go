@@ -1,0 +1,47 @@
+// Package stream coordinates the work on one streamed transaction. It is a state machine without I/O, goroutines or a clock:
+// the engine reports events, takes tasks from NextTask, and returns their results to FinishTask. One lock of the
+// engine guards all streams and Shared. Only StoreChunk and the methods of a running Task use the Storage, without that lock.
+//
+// # Routing
+//
+// Each chunk is routed once. A change goes to a bucket of keys, which one worker applies in its own transaction while the
+// stream is open, or is pending, which means that the leader applies it after all workers' rows, in the original order.
+//
+//	change                                                    destination
+//	a row, while the stream has one worker                    the first bucket, to which its key stays pinned
+//	any later row                                             the bucket of its key
+//	a key change                                              a delete and an insert, each in its key's bucket
+//	a key change that keeps an out-of-line value              the old key's bucket, to which the new key is pinned
+//	the same, if another worker may have written the new key  pending, like all later changes of both keys
+//	a schema change or a truncation                           pending
+//	a row of a table that one of those has redefined          pending
+//
+// So the changes of each key stay in order, and a row passes only schema changes with which it commutes. If it
+// fails because one of them lifts a constraint, the whole stream becomes pending once it is the next to commit.
+//
+// A rollback, or a commit that changes a table's definition, discards the routes from the first
+// affected chunk on. The workers that have written such a chunk return to a savepoint before it.
+//
+// # Keeping a stream across a Reset
+//
+// After a Reset the log sends each open stream again, perhaps with other chunk boundaries, indexes
+// and rolled-back ranges. If the history is the same, a stream keeps its workers and
+// their transactions, as a candidate. A replayed change whose bytes equal those of the next retained
+// change takes over that change's index and is not applied again. The retained changes that find no
+// match are voided, at the latest when the stream is sealed. A candidate without a replayed chunk
+// cannot commit, takes no new lock, and is dropped after CandidateTimeout.
+//
+// # Keeping a stream across a crash of the store
+//
+// A worker can end its transaction with a prepare, as a segment, and continue in a new one. All but the last do so at
+// the commit, and all do when the watchdog is about to end the engine. A stream's list has only segments that the
+// commit may include: a rewind removes those that it reaches at once, together with the later ones of the same buckets.
+//
+// The next engine resumes the stream as a candidate, and splits the workers that have the most to apply again.
+// A segment has held its locks throughout, and its prepare has flushed every commit that it depends on.
+//
+// Nothing can change a row that a segment wrote. Such a change finds that row locked or, if the segment inserted it,
+// missing, so it waits or fails and never has a wrong result. In a keyless table it may take an identical row instead,
+// which is the same change of the multiset. After any failure, or a wait for a prepared transaction, a worker
+// rolls back its segments and starts again in one transaction. Only a failure without segments counts.
+package stream

@@ -1,0 +1,80 @@
+package stream
+
+import "slipstream/internal/change"
+
+const (
+	// maxRoutedChunks bounds a Route task, so that workers begin soon.
+	maxRoutedChunks = 8
+	// A step ends at maxStepBytes of the worker's own changes, or at maxStepReadBytes or maxStepChunks of the chunks that hold them.
+	maxStepBytes     = 512 << 10
+	maxStepReadBytes = 4 << 20
+	maxStepChunks    = 16
+	// bytesPerParallelChange converts Limits.ParallelChanges to a size, for streams of wide rows.
+	bytesPerParallelChange = 256
+	// backlogDivisor gives the backlog, as a part of Limits.ParallelChanges, that gets a smaller stream more workers if few are busy.
+	backlogDivisor = 4
+)
+
+// Limits configure all streams.
+type Limits struct {
+	// MaxWorkers limits the workers that have a transaction. Those of a finishing stream can exceed it.
+	MaxWorkers int
+	// A stream has one worker at first, and WorkersPerStream once it has ParallelChanges.
+	WorkersPerStream int
+	ParallelChanges  uint64
+	// SegmentChanges, if positive, is the number of a stream's changes after which four workers prepare a segment.
+	SegmentChanges uint64
+	// PostponesSegments allows no segment before all workers of a stream have finished.
+	PostponesSegments bool
+}
+
+func (s *Stream) isLarge() bool {
+	return max(s.getEndIndex(), uint64(s.byteCount)/bytesPerParallelChange) >= s.shared.ParallelChanges
+}
+
+// needsMoreWorkers weighs parallel work against a commit on one session, which needs no flush.
+func (s *Stream) needsMoreWorkers() bool {
+	if s.parallelStart != never || s.shared.WorkersPerStream == 1 {
+		return false
+	}
+	backlog := s.getEndIndex() - s.getFirstIndex(s.workers[0].next)
+	return s.isLarge() || backlog >= s.shared.ParallelChanges/backlogDivisor && 2*s.shared.stepCount <= s.shared.WorkersPerStream
+}
+
+// hasPassed reports whether the store has a commit that precedes one of the stream's chunks. It does not
+// compare positions for a finishing stream: after Resume, position may be one that only the previous log had.
+func (s *Stream) hasPassed(position change.Position) bool {
+	return s.phase == Finishing || position <= s.shared.Committed
+}
+
+// isChunkDue lets a chunk wait for the commits before it, with which it would conflict if they write the same rows.
+// While the leader waits for a stream, that would leave one stream at a time to apply. So the
+// first chunks of each, which are cheap to repeat, then run ahead until their worker has had a conflict.
+func (w *Worker) isChunkDue(sequence int) bool {
+	s := w.stream
+	if sequence >= len(s.routes) {
+		return false
+	}
+	due := &s.chunks[sequence]
+	mayRunAhead := s.shared.sealedCount > 0 && due.Start < s.shared.ParallelChanges && w.retryDelay == 0
+	return s.hasPassed(due.Commit) || mayRunAhead && s.hasPassed(due.CatalogCommit)
+}
+
+// findStepEnd returns the end of a step that begins with the chunk w.next, which is due and has changes for the worker. So has its last chunk.
+func (w *Worker) findStepEnd() (end int) {
+	s := w.stream
+	var ownBytes, readBytes, chunkCount int
+	for sequence := w.next; w.isChunkDue(sequence) && ownBytes < maxStepBytes && readBytes < maxStepReadBytes && chunkCount < maxStepChunks; sequence++ {
+		buckets := s.routes[sequence].buckets
+		ownCount := buckets.countShared(w.bucketSet)
+		if ownCount == 0 {
+			continue
+		}
+		if chunkCount > 0 && w.needsSavepoint(end, sequence) {
+			break
+		}
+		size := s.chunks[sequence].size
+		end, ownBytes, readBytes, chunkCount = sequence+1, ownBytes+size*ownCount/buckets.countShared(buckets), readBytes+size, chunkCount+1
+	}
+	return end
+}

@@ -1,0 +1,180 @@
+package stream
+
+import (
+	"cmp"
+	"slices"
+
+	"slipstream/internal/apply/commit"
+)
+
+const (
+	// segmentGrowthDivisor makes a segment at an interval at least that part of the changes before it, so that their number grows logarithmically.
+	segmentGrowthDivisor = 8
+	// workersPerInterval is the number of workers for which a stream's interval is Limits.SegmentChanges. More workers
+	// apply a longer one in the same time, and would otherwise reach the limit of segments early.
+	workersPerInterval = 4
+	// MaxResumeFactor times Limits.WorkersPerStream bounds the workers of a stream after any number of calls of Resume.
+	MaxResumeFactor = 3
+)
+
+// segment is a prepared transaction with the effects of the chunks in [first, end) on buckets.
+type segment struct {
+	id         commit.PreparedID
+	buckets    bucketRange
+	first, end int
+}
+
+// ListSegmentIDs returns the prepared transactions that a commit of the stream would include.
+func (s *Stream) ListSegmentIDs() (ids []commit.PreparedID) {
+	for _, prepared := range s.segments {
+		ids = append(ids, prepared.id)
+	}
+	return ids
+}
+
+// findSegmentsEnd returns the sequence number of the first chunk whose effects on buckets no segment holds.
+func (s *Stream) findSegmentsEnd(buckets bucketRange) (end int) {
+	for _, prepared := range s.segments {
+		if prepared.buckets.containsRange(buckets) {
+			end = max(end, prepared.end)
+		}
+	}
+	return end
+}
+
+// RequestSegments makes the workers of a large stream prepare what they have applied, so that a crash of the store does not discard it.
+func (s *Stream) RequestSegments() {
+	if s.isLarge() {
+		for _, w := range s.workers {
+			w.segmentTarget = w.writtenEnd
+		}
+	}
+}
+
+// needsSegment reports whether an idle worker that needs no rewind prepares its transaction next.
+func (w *Worker) needsSegment() bool {
+	switch s := w.stream; {
+	case !w.HasTransaction():
+		return false
+	case s.shared.PostponesSegments && (s.phase != Finishing || slices.ContainsFunc(s.workers, (*Worker).hasWorkLeft)):
+		return false
+	case s.phase == Finishing && !w.hasWorkLeft():
+		// The transaction of the last worker commits with the decision.
+		return slices.ContainsFunc(s.workers, func(other *Worker) bool {
+			return other != w && (other.hasWorkLeft() || other.HasTransaction() && other.state != preparing)
+		})
+	default:
+		isDue := w.getTransactionStart() < w.segmentTarget && w.next >= w.conflictEnd || w.conflictEnd == 0 && w.isIntervalOver()
+		return isDue && s.shared.segmentCount < s.shared.MaxWorkers
+	}
+}
+
+// isIntervalOver reports whether the worker's transaction has reached Limits.SegmentChanges. Half of
+// that suffices before a subtransaction, because a rollback into a segment repeats all of its earlier work.
+func (w *Worker) isIntervalOver() bool {
+	s := w.stream
+	if s.shared.SegmentChanges == 0 {
+		return false
+	}
+	first := s.getFirstIndex(w.getTransactionStart())
+	limit := max(s.shared.SegmentChanges*uint64(max(len(s.workers)/workersPerInterval, 1)), first/segmentGrowthDivisor)
+	if w.hasWorkLeft() && s.chunks[w.next].latestSubtransaction >= w.writtenEnd {
+		limit /= 2
+	}
+	return s.getFirstIndex(w.next)-first >= limit
+}
+
+func (w *Worker) finishPrepare(id commit.PreparedID) {
+	s := w.stream
+	s.segments = append(s.segments, segment{id, w.buckets, w.getTransactionStart(), w.writtenEnd})
+	s.shared.transactionCount--
+	w.savepoints, w.segmentTarget = savepointList{w.writtenEnd}, 0
+	w.discardSegments(w.rewindTarget) // A request may have arrived meanwhile.
+}
+
+// discardSegments takes those segments from the stream that hold effects of the chunks from sequence on
+// for the worker's buckets. Every worker that depends on one rewinds to its start.
+func (w *Worker) discardSegments(sequence int) {
+	for s := w.stream; ; {
+		index := slices.IndexFunc(s.segments, func(prepared segment) bool {
+			return prepared.end > sequence && prepared.buckets.containsRange(w.buckets)
+		})
+		if index < 0 {
+			return
+		}
+		discarded := s.segments[index]
+		s.segments, s.discarded = slices.Delete(s.segments, index, index+1), append(s.discarded, discarded.id)
+		s.shared.discardedCount++
+		for _, dependent := range s.workers {
+			if discarded.buckets.containsRange(dependent.buckets) {
+				dependent.requestRewind(discarded.first)
+			}
+		}
+	}
+}
+
+func (s *Stream) beginDiscard() *Task {
+	if s.discardTask != nil || len(s.discarded) == 0 {
+		return nil
+	}
+	s.discardTask = &Task{Kind: Discard, Stream: s, Segments: slices.Clone(s.discarded)}
+	return s.discardTask
+}
+
+func (s *Stream) finishDiscard(task *Task) {
+	count := len(task.Segments)
+	s.discardTask, s.discarded = nil, s.discarded[count:]
+	s.shared.segmentCount -= count
+	s.shared.discardedCount -= count
+	s.shared.epoch++
+	s.shared.discardEpoch = s.shared.epoch
+}
+
+// HasDiscardedSegments reports whether a lock that a prepared transaction held at some time since observed may be released without further action.
+func (s *Shared) HasDiscardedSegments(observed Epoch) bool {
+	return s.discardedCount > 0 || s.discardEpoch > observed
+}
+
+// AbandonSegments makes a worker that has segments start again in one transaction, and reports whether it had any.
+// A transaction does not see the rows that a segment inserted, and waits for those that it wrote.
+func (w *Worker) AbandonSegments() bool {
+	if w.getTransactionStart() == 0 || w.stream.phase == Deciding {
+		return false
+	}
+	if w.stream.findSegmentsEnd(w.buckets) > 0 {
+		w.stream.shared.Logger.Info("rolling back prepared work of an open transaction after a conflict", "stream", w.stream.ID)
+	}
+	w.conflictEnd = max(w.conflictEnd, w.writtenEnd)
+	w.requestRewind(0)
+	return true
+}
+
+// YieldSegments rolls back the segments of a speculative stream, because a prepared transaction blocks committed work.
+func (s *Stream) YieldSegments() {
+	for _, w := range s.workers {
+		if s.phase < Finishing && w.AbandonSegments() {
+			w.yieldedAt, w.yieldedCount = s.shared.Committed, 1 // It must not take the lock again first.
+		}
+	}
+}
+
+// Resume makes a stream a candidate of another engine. All its tasks and transactions have ended, and its segments are still prepared.
+// The workers that have the most to apply again are split.
+func (s *Stream) Resume(shared *Shared) {
+	s.shared, s.phase, s.routeTask, s.discardTask, s.discarded = shared, Open, nil, nil, nil
+	shared.segmentCount += len(s.segments)
+	s.BeginReplay(shared.Committed)
+	for index, previous := range s.workers {
+		s.workers[index] = s.newWorker(previous.buckets)
+	}
+	estimateWork := func(w *Worker) int { return (len(s.chunks) + 1 - w.next) * w.buckets.countBuckets() }
+	maxCount := min(len(s.workers)+shared.WorkersPerStream, MaxResumeFactor*shared.WorkersPerStream)
+	for len(s.workers) < maxCount && s.parallelStart != never {
+		slowest := slices.MaxFunc(s.workers, func(a, b *Worker) int { return cmp.Compare(estimateWork(a), estimateWork(b)) })
+		if slowest.buckets.countBuckets() == 1 {
+			return
+		}
+		s.workers = append(s.workers, s.newWorker(slowest.buckets.selectPart(1, 2)))
+		slowest.setBuckets(slowest.buckets.selectPart(0, 2))
+	}
+}

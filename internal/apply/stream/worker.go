@@ -1,0 +1,231 @@
+package stream
+
+import (
+	"slices"
+
+	"slipstream/internal/change"
+)
+
+// maxRetryTicks bounds the delay of a retry, which doubles from one call of Tick on.
+const maxRetryTicks = 500
+
+// workerState says which task a worker is running.
+type workerState uint8
+
+const (
+	idle workerState = iota
+	stepping
+	rewinding
+	preparing
+	// failed is final: a step of committed work has had an error.
+	failed
+)
+
+// Worker applies the changes of a range of buckets, one task at a time. It needs a session while it HasTransaction.
+type Worker struct {
+	stream    *Stream
+	state     workerState
+	buckets   bucketRange
+	bucketSet bucketSet
+
+	// The segments and the transaction hold the effects of the chunks before next, and of none from writtenEnd on.
+	// next < writtenEnd during a step and after a failed one. next > writtenEnd after chunks without a change for the worker.
+	next, writtenEnd int
+	savepoints       savepointList
+	// rewindTarget, unless it is never, asks the worker to undo every chunk from that sequence number on.
+	rewindTarget int
+	rewindEpoch  Epoch // of the latest rewind
+	// segmentTarget asks the worker for a segment if its transaction begins before that chunk.
+	segmentTarget int
+	// conflictEnd is where the worker was when it last abandoned segments. A new one that ends earlier would conflict again.
+	conflictEnd int
+
+	// A speculative step waits for retryTicks, and for a commit after yieldedAt. retryDelay is the latest delay, in ticks.
+	retryTicks, retryDelay int
+	yieldedAt              change.Position
+	yieldedCount           int // savepoints given up at yieldedAt
+	// failedAt is where the latest failed step began. A savepoint there makes retries cheap.
+	failedAt int
+}
+
+func (s *Stream) newWorker(buckets bucketRange) *Worker {
+	start := s.findSegmentsEnd(buckets)
+	w := &Worker{stream: s, next: start, writtenEnd: start, savepoints: savepointList{start}, rewindTarget: never, failedAt: never}
+	w.setBuckets(buckets)
+	return w
+}
+
+func (w *Worker) setBuckets(buckets bucketRange) {
+	w.buckets, w.bucketSet = buckets, newBucketSet(buckets)
+}
+
+// GetStream returns the stream that the worker belongs to.
+func (w *Worker) GetStream() *Stream { return w.stream }
+
+// getTransactionStart returns the end of the chunks that the worker's segments hold.
+func (w *Worker) getTransactionStart() int { return w.savepoints[0] }
+
+// HasTransaction is true from the beginning of a transaction's first step to the end of its rollback or prepare.
+func (w *Worker) HasTransaction() bool { return w.writtenEnd > w.getTransactionStart() }
+
+// NeedsRewind reports whether the worker has to undo work. The engine should then interrupt its step, which may be waiting for a lock.
+func (w *Worker) NeedsRewind() bool { return w.rewindTarget != never }
+
+func (w *Worker) hasWorkLeft() bool { return w.next < len(w.stream.chunks) || w.NeedsRewind() }
+
+func (w *Worker) requestRewind(sequence int) {
+	w.next = min(w.next, sequence)
+	if sequence < w.writtenEnd {
+		w.rewindTarget = min(w.rewindTarget, sequence)
+		w.discardSegments(sequence)
+	}
+}
+
+// advanceWithoutTask makes the transitions of an idle worker that need no I/O.
+func (w *Worker) advanceWithoutTask() {
+	if w.state != idle {
+		return
+	}
+	if w.NeedsRewind() && !w.HasTransaction() {
+		w.finishRewind(0)
+	}
+	for routes := w.stream.routes; !w.NeedsRewind() && w.next < len(routes) && routes[w.next].buckets.countShared(w.bucketSet) == 0; {
+		w.next++
+	}
+}
+
+func (w *Worker) beginTask() *Task {
+	switch {
+	case w.state != idle:
+		return nil
+	case w.NeedsRewind():
+		w.state = rewinding
+		return &Task{Kind: Rewind, Stream: w.stream, Worker: w, Savepoint: w.savepoints.findLatest(w.rewindTarget)}
+	case w.needsSegment():
+		w.state = preparing
+		w.stream.shared.segmentCount++
+		return &Task{Kind: Prepare, Stream: w.stream, Worker: w}
+	case w.findObstacle() == "":
+		return w.beginStep()
+	}
+	return nil
+}
+
+// findObstacle returns what keeps an idle worker from a step, or "".
+func (w *Worker) findObstacle() string {
+	switch s := w.stream; {
+	case s.phase == Aborted:
+		return "nothing: the transaction has aborted"
+	case s.isHeldForReplay(w.next):
+		return "log: the replay after a reset"
+	case w.next == len(s.chunks):
+		return "log: the next chunk or the commit"
+	case w.next == len(s.routes) && s.routeTask != nil:
+		return "router: the next chunk"
+	case !w.isChunkDue(w.next):
+		return "leader: an earlier commit"
+	case s.shared.IsPaused:
+		return "watchdog: a checkpoint"
+	case len(s.discarded) > 0:
+		return "store: the rollback of a segment"
+	case s.phase == Finishing:
+	case w.retryTicks > 0 || w.yieldedCount > 0 && w.yieldedAt == s.shared.Committed:
+		return "a retry delay"
+	case !w.HasTransaction() && !s.shared.HasFreeWorker():
+		return "a free worker, or its commit"
+	}
+	return ""
+}
+
+func (w *Worker) beginStep() *Task {
+	s := w.stream
+	task := &Task{Kind: Step, Stream: s, Worker: w, Catalog: s.shared.Catalog, buckets: w.buckets, first: w.next, isSpeculative: s.phase != Finishing}
+	if !w.HasTransaction() {
+		s.shared.transactionCount++
+	}
+	if w.needsSavepoint(w.writtenEnd, w.next) {
+		task.Savepoint, w.savepoints = len(w.savepoints), append(w.savepoints, w.writtenEnd)
+	}
+	task.end = w.findStepEnd()
+	task.routes = slices.Clone(s.routes[task.first:task.end])
+	w.state, w.writtenEnd = stepping, task.end
+	s.shared.stepCount++
+	return task
+}
+
+func (w *Worker) finishStep(task *Task, err error) error {
+	s := w.stream
+	s.shared.stepCount--
+	switch {
+	case w.NeedsRewind():
+		w.requestRewind(task.first)
+	case err == nil:
+		w.next = task.end
+	case w.AbandonSegments(): // They may have caused the error.
+	case task.isSpeculative:
+		s.shared.Logger.Debug("speculative apply failed and will be retried", "stream", s.ID, "chunk", task.first, "error", err)
+		if task.first != w.failedAt {
+			w.failedAt, w.retryDelay = task.first, 0
+		}
+		w.requestRewind(task.first)
+		w.delayRetry()
+	case s.changesCatalog:
+		s.shared.Logger.Warn("applying a transaction on one session, because a row failed ahead of its schema changes", "stream", s.ID, "error", err)
+		s.isSerial = true
+		s.restartFrom(0)
+	default:
+		w.state = failed
+		return err
+	}
+	return nil
+}
+
+func (w *Worker) finishRewind(savepoint int) {
+	s := w.stream
+	if savepoint > 0 {
+		w.savepoints = w.savepoints[:savepoint+1]
+	} else {
+		if w.HasTransaction() {
+			s.shared.transactionCount--
+		}
+		w.savepoints, w.segmentTarget = savepointList{s.findSegmentsEnd(w.buckets)}, 0
+	}
+	w.writtenEnd = w.savepoints[len(w.savepoints)-1]
+	w.next = min(w.writtenEnd, w.rewindTarget)
+	if w.rewindTarget >= w.writtenEnd { // Otherwise a further request has arrived meanwhile.
+		w.rewindTarget = never
+	}
+	s.shared.epoch++
+	w.rewindEpoch = s.shared.epoch
+}
+
+// delayRetry postpones the next speculative step, twice as long each time.
+func (w *Worker) delayRetry() {
+	w.stream.shared.SpeculativeRollbacks.Add(1)
+	w.retryDelay = min(max(2*w.retryDelay, 1), maxRetryTicks)
+	w.retryTicks = w.retryDelay
+}
+
+// Tick is the stream's only clock. It reports whether a retry delay has ended.
+func (s *Stream) Tick() (hasDelayEnded bool) {
+	for _, w := range s.workers {
+		hasDelayEnded = hasDelayEnded || w.retryTicks == 1
+		w.retryTicks = max(w.retryTicks-1, 0)
+	}
+	return hasDelayEnded
+}
+
+// YieldLocks rolls the worker back because it blocked committed work at some time since observed. The store
+// does not say which chunk took the lock, so each call for the same blocked commit undoes twice as much.
+func (w *Worker) YieldLocks(observed Epoch) {
+	if w.NeedsRewind() || !w.HasTransaction() || w.rewindEpoch > observed {
+		return
+	}
+	if committed := w.stream.shared.Committed; w.yieldedCount == 0 || w.yieldedAt != committed {
+		w.yieldedAt, w.yieldedCount = committed, 0
+		w.delayRetry()
+	}
+	w.yieldedCount = max(2*w.yieldedCount, 1)
+	latest := w.savepoints.findLatest(w.writtenEnd - 1)
+	w.requestRewind(w.savepoints[max(latest+1-w.yieldedCount, 0)])
+}

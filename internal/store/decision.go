@@ -1,0 +1,125 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"slipstream/internal/apply/commit"
+)
+
+// installPendingSQL creates the table of the changes that are decided and not yet applied.
+// The column changes is an S2 block of encoded changes. The options are those of slipstream.undo.
+const installPendingSQL = `
+CREATE TABLE slipstream.pending (sequence bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, changes bytea NOT NULL)
+	WITH (vacuum_truncate = off, toast.vacuum_truncate = off);
+ALTER TABLE slipstream.pending ALTER changes SET STORAGE EXTERNAL, ENABLE ROW LEVEL SECURITY`
+
+var (
+	savePendingStatement = &statement{
+		sql: "INSERT INTO slipstream.pending (changes) VALUES ($1)", parameterTypes: []uint32{pgtype.ByteaOID}, description: "record pending changes",
+	}
+	removePendingStatement = &statement{sql: "DELETE FROM slipstream.pending", description: "remove the record of pending changes"}
+)
+
+// Prepare and CommitPrepared flush the WAL, whatever synchronous_commit is.
+func (s *session) Prepare(ctx context.Context) (commit.PreparedID, error) {
+	id := fmt.Sprintf("%s:%s:%d", s.store.name, s.store.incarnation, s.store.preparedCount.Add(1))
+	if s.conn.PgConn().TxStatus() == 'E' {
+		// PREPARE TRANSACTION would roll back and report success.
+		return "", fmt.Errorf("cannot prepare %s: the transaction has failed", id)
+	}
+	return commit.PreparedID(id), s.runInTransaction(ctx, "PREPARE TRANSACTION "+quoteLiteral(id))
+}
+
+func (s *session) CommitPrepared(ctx context.Context, id commit.PreparedID) error {
+	return s.runCommand(ctx, "COMMIT PREPARED "+quoteLiteral(string(id)))
+}
+
+func (s *session) RollBackPrepared(ctx context.Context, id commit.PreparedID) error {
+	return s.runCommand(ctx, "ROLLBACK PREPARED "+quoteLiteral(string(id)))
+}
+
+// ListPrepared of the main store includes the transactions of the auxiliary one, whose name extends its own.
+func (s *session) ListPrepared(ctx context.Context) ([]commit.PreparedID, error) {
+	rows, _ := s.conn.Query(ctx, "SELECT gid FROM pg_prepared_xacts WHERE starts_with(gid, $1)", s.store.name) // CollectRows returns the error.
+	return pgx.CollectRows(rows, pgx.RowTo[commit.PreparedID])
+}
+
+func (s *session) CommitDecision(ctx context.Context, decision commit.Decision) error {
+	if err := s.finishBulkLoads(ctx); err != nil {
+		return err
+	}
+	s.addBegin()
+	if s.store.isAuxiliary() {
+		return s.commitTransaction()
+	}
+	if decision.Pending != nil {
+		if err := s.addPendingRecord(decision.Pending); err != nil {
+			return err
+		}
+	}
+	values := formatProgress(decision)
+	s.pipeline.addStatement(progressStatement, 1, func(index int) { s.pipeline.buffer = append(s.pipeline.buffer, values[index]...) })
+	return s.commitTransaction()
+}
+
+func (s *session) addPendingRecord(pending commit.Blocks) error {
+	for block, err := range pending {
+		if err == nil && len(s.pipeline.buffer) >= maxRetainedBufferBytes/2 {
+			err = s.pipeline.runStatements()
+		}
+		if err != nil {
+			return err
+		}
+		s.pipeline.addStatement(savePendingStatement, 1, func(int) { s.pipeline.buffer = appendBlock(s.pipeline.buffer, block) })
+	}
+	return nil
+}
+
+func (s *session) CommitPending(ctx context.Context) error {
+	if err := s.finishBulkLoads(ctx); err != nil {
+		return err
+	}
+	s.addBegin()
+	if !s.store.isAuxiliary() {
+		s.pipeline.addStatement(removePendingStatement, anyRowCount, nil)
+	}
+	return s.commitTransaction()
+}
+
+// ReadDecision returns the zero value for an auxiliary store, so that recovery rolls back all its prepared transactions.
+func (s *session) ReadDecision(ctx context.Context) (decision commit.Decision, err error) {
+	if s.store.isAuxiliary() {
+		return decision, nil
+	}
+	if decision, err = readProgress(ctx, s.conn); err != nil {
+		return decision, err
+	}
+	rows, _ := s.conn.Query(ctx, "SELECT sequence FROM slipstream.pending ORDER BY sequence") // CollectRows returns the error.
+	sequences, err := pgx.CollectRows(rows, pgx.RowTo[int64])
+	if len(sequences) > 0 {
+		decision.Pending = func(yield func([]byte, error) bool) {
+			for _, sequence := range sequences {
+				if !yield(s.readPendingBlock(ctx, sequence)) {
+					return
+				}
+			}
+		}
+	}
+	return decision, err
+}
+
+func (s *session) readPendingBlock(ctx context.Context, sequence int64) ([]byte, error) {
+	var block []byte
+	if err := s.conn.QueryRow(ctx, "SELECT changes FROM slipstream.pending WHERE sequence = $1", sequence).Scan(&block); err != nil {
+		return nil, err
+	}
+	changes, err := decodeBlock(block)
+	if err != nil {
+		return nil, fmt.Errorf("%w: slipstream.pending, sequence %d: %w", ErrDamaged, sequence, err)
+	}
+	return changes, nil
+}
