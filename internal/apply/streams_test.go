@@ -143,7 +143,9 @@ func TestCrashAtEachCallOfACommitWithPendingChanges(t *testing.T) {
 				s.store.crashAfter = recoveryCallCount
 				s.startNextEngine()
 				if synctest.Wait(); len(s.result) > 0 {
-					<-s.result
+					if err := <-s.result; !errors.Is(err, errCrashed) {
+						t.Fatalf("call %d of recovery: error = %v; expected %v", recoveryCallCount, err, errCrashed)
+					}
 					s.startNextEngine()
 					synctest.Wait()
 				}
