@@ -44,7 +44,9 @@ func (e *Engine) RunWithHandover(ctx context.Context, previous *Handover) (next 
 		return next, err
 	}
 	next = &Handover{history: e.history, catalog: e.shared.Catalog, queues: e.queues}
-	for _, ended := range e.streams {
+	var streams []*stream.Stream
+	e.runLocked(func() { streams, e.streams, e.unit = e.streams, nil, unit{} }) // GetStatus can still be called.
+	for _, ended := range streams {
 		if len(ended.ListSegmentIDs()) > 0 {
 			next.streams = append(next.streams, ended)
 		} else {

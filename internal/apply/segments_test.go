@@ -171,7 +171,7 @@ func TestSegmentsAreLimited(t *testing.T) {
 		}
 		s.primary.commit(large)
 		s.deliverAndExpectPublished(time.Second)
-		if expected := 2*workerCount - 1; s.store.peakSegments != expected {
+		if expected := 2 * workerCount; s.store.peakSegments != expected {
 			t.Errorf("at most %d segments existed; expected %d", s.store.peakSegments, expected)
 		}
 	})

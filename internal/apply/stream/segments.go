@@ -60,7 +60,7 @@ func (w *Worker) needsSegment() bool {
 		return false
 	case s.phase == Finishing && !w.hasWorkLeft():
 		// The transaction of the last worker commits with the decision.
-		return slices.ContainsFunc(s.workers, func(other *Worker) bool {
+		return w.getTransactionStart() < w.segmentTarget || slices.ContainsFunc(s.workers, func(other *Worker) bool {
 			return other != w && (other.hasWorkLeft() || other.HasTransaction() && other.state != preparing)
 		})
 	default:
