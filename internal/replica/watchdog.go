@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync"
 	"context"
 	"errors"
 
@@ -17,10 +18,13 @@ func (n *node) newWatchdogConfig() watchdog.Config {
 func (n *node) runGuarded(ctx context.Context, run func(context.Context) error) error {
 	config := n.newWatchdogConfig()
 	config.Recovery = checkpointRecovery{n}
-	err := watchdog.GuardProcesses(ctx, config, run)
-	if errors.Is(err, watchdog.ErrHung) {
-		n.withdraw(admin.ReplicaStarting, err.Error())
+	killStore := sync.OnceFunc(func() {
+		n.withdraw(admin.ReplicaStarting, watchdog.ErrHung.Error())
 		n.server.Kill()
+	})
+	err := watchdog.GuardProcesses(ctx, config, killStore, run)
+	if errors.Is(err, watchdog.ErrHung) {
+		killStore()
 	}
 	return err
 }

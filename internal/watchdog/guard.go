@@ -17,10 +17,10 @@ const (
 )
 
 // GuardProcesses calls run, during which no process of the store may stay suspended. run may wait for any time.
-// It replaces config.Subject.
-func GuardProcesses(ctx context.Context, config Config, run func(context.Context) error) error {
+// If one hangs, it cancels run and calls killStore, which also ends waits that have another context. It replaces config.Subject.
+func GuardProcesses(ctx context.Context, config Config, killStore func(), run func(context.Context) error) error {
 	config.Subject = &processScan{inspector: config.Inspector, suspects: map[ProcessID]int{}}
-	return guard(ctx, config, run)
+	return guard(ctx, config, killStore, run)
 }
 
 // GuardStep calls run, which waits for nothing but the store. So it has stalled if neither it nor any process of the store works.
@@ -28,16 +28,18 @@ func GuardProcesses(ctx context.Context, config Config, run func(context.Context
 func GuardStep(ctx context.Context, config Config, description string, run func(context.Context) error) error {
 	subject := step{config.Inspector, NewTaskID(), description}
 	config.Subject = subject
-	return guard(ctx, config, func(ctx context.Context) error { return subject.task.Run(ctx, run) })
+	return guard(ctx, config, func() {}, func(ctx context.Context) error { return subject.task.Run(ctx, run) })
 }
 
-// guard cancels run if the watchdog detects a stall, and then returns the watchdog's error.
-func guard(ctx context.Context, config Config, run func(context.Context) error) error {
+// guard cancels run and calls onStall if the watchdog detects a stall, and then returns the watchdog's error.
+func guard(ctx context.Context, config Config, onStall func(), run func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	result := make(chan error, 1)
 	go func() {
 		err := Run(ctx, config)
-		cancel(err)
+		if cancel(err); errors.Is(err, ErrStalled) {
+			onStall()
+		}
 		result <- err
 	}()
 	err := run(ctx)

@@ -99,11 +99,46 @@ func TestOnlyAStepHasToMakeProgress(t *testing.T) {
 			notify.Sleep(ctx, time.Minute)
 			return ctx.Err()
 		}
-		if err := GuardProcesses(t.Context(), config, sleepOneMinute); err != nil {
+		if err := GuardProcesses(t.Context(), config, func() {}, sleepOneMinute); err != nil {
 			t.Errorf("GuardProcesses() = %v; expected nil", err)
 		}
 		if err := GuardStep(t.Context(), config, "sleep", sleepOneMinute); !errors.Is(err, ErrStalled) {
 			t.Errorf("GuardStep() = %v; expected %v", err, ErrStalled)
+		}
+	})
+}
+
+// frozenStore has 500 processes, of which the last is frozen.
+type frozenStore struct{ idleStore }
+
+func (frozenStore) ListProcesses() (ids []ProcessID) {
+	for id := range ProcessID(500) {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+func (frozenStore) ReadSuspension(id ProcessID) (suspension Suspension, _ bool) {
+	if id == 499 {
+		suspension = Suspension{Process: id, Cause: "frozen"}
+	}
+	return suspension, false
+}
+
+func TestGuardKillsTheStoreForAWaitThatIgnoresItsContext(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		killed, startTime := make(chan struct{}), time.Now()
+		config := Config{Inspector: frozenStore{}, Counters: &Counters{}, Logger: slog.New(slog.DiscardHandler)}
+		err := GuardProcesses(t.Context(), config, func() { close(killed) }, func(context.Context) error {
+			select {
+			case <-killed:
+			case <-time.After(time.Minute):
+			}
+			return net.ErrClosed
+		})
+		if delay := time.Since(startTime); !errors.Is(err, ErrHung) || delay > 6*time.Second {
+			t.Errorf("error = %v after %s; expected %v within 6s", err, delay, ErrHung)
 		}
 	})
 }
