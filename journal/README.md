@@ -21,6 +21,8 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Restarting a relay late in a large transaction](relay-restart.md) |
 | | [The store's checkpoints: lag against recovery time](store-checkpoints.md) |
 | | [A hung backend of the store](hung-backend.md) |
+| | [Hangs outside apply, and stalls that are none](whole-life-watchdog.md) |
+| | [Rows above 1 GiB](oversized-rows.md) |
 | | [Segments: keeping a stream's work across a crash of the store](stream-segments.md) |
 | | [Running the store when the node runs as root](running-postgres-as-root.md) |
 | | [Detecting truncated files and zeroed pages](store-file-sizes.md) |

@@ -1,9 +1,9 @@
 package replica
 
 import (
-	"sync"
 	"context"
 	"errors"
+	"sync"
 
 	"slipstream/internal/admin"
 	"slipstream/internal/store/inspector"
