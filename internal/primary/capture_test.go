@@ -170,3 +170,16 @@ func TestRevokedPrivilegesAreRestored(t *testing.T) {
 		{"ALTER " + trigger + " DISABLE; REVOKE ALL ON SCHEMA slipstream FROM relay; ALTER TABLE IF EXISTS t ADD a int", "schema slipstream"},
 	})
 }
+
+func TestSchemaChangeThatCannotBeSentStopsHeartbeats(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartPrimary(t, nil)
+	admin, user := server.Open(t), server.Open(t)
+	testsupport.RequireNoError(t, Setup(t.Context(), server.TCPDSN()))
+	pgtest.Exec(t, admin, "BEGIN; LOCK TABLE slipstream.schema_change")
+	pgtest.Exec(t, user, "CREATE VIEW v AS SELECT 1")
+	pgtest.Exec(t, admin, "COMMIT")
+	if err := WriteHeartbeat(t.Context(), admin, "a", change.Nonce{}); !errors.Is(err, ErrCaptureInterrupted) || !strings.Contains(err.Error(), "CREATE VIEW") {
+		t.Errorf("the heartbeat's error is %v, expected an interruption that names the command", err)
+	}
+}

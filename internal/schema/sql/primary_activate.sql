@@ -16,8 +16,6 @@ BEGIN
         ) o(object, owner_oid, acl), aclexplode(nullif(acl, '{}'))
         -- A role that runs pg_dump keeps what it was granted since.
         WHERE grantee <> owner_oid AND (alteration IS NOT NULL OR privilege_type NOT IN ('SELECT', 'USAGE'))
-        UNION ALL SELECT format('GRANT ALL ON FUNCTION %s TO %s', oid::regprocedure, proowner::regrole) FROM pg_proc
-            WHERE pronamespace = 'slipstream'::regnamespace AND NOT has_function_privilege(proowner, oid, 'EXECUTE')
         -- A publication FOR ALL TABLES includes these, and PostgreSQL then rejects UPDATE and DELETE without a replica identity.
         UNION ALL SELECT format('ALTER TABLE %s REPLICA IDENTITY FULL', oid::regclass) FROM pg_class
             WHERE oid IN ('slipstream.installation'::regclass, 'slipstream.capture_gap'::regclass) AND relreplident <> 'f'

@@ -49,9 +49,10 @@ BEGIN
         -- The tables' constraints and triggers depend on functions and on each other.
         UNION ALL SELECT 'DROP TABLE IF EXISTS /* installed tables */ CASCADE'
             WHERE altered_names IS NULL OR EXISTS (SELECT FROM unnest(altered_names) name WHERE name ~ '^(table|function) ')
-        UNION ALL SELECT format('DROP ROUTINE IF EXISTS %s CASCADE', oid::regprocedure) FROM pg_proc
-            WHERE pronamespace = to_regnamespace('slipstream') AND (altered_names IS NULL OR 'function ' || oid::regprocedure = ANY (altered_names))
-              AND NOT (prorettype = 'event_trigger'::regtype AND pg_get_userbyid(proowner) = current_user) -- Replacing it keeps its triggers.
+        -- Replacing an event trigger's function restores all but its owner and privileges, and keeps the trigger.
+        UNION ALL SELECT format(CASE WHEN prorettype = 'event_trigger'::regtype AND pg_get_userbyid(proowner) = current_user
+                THEN 'GRANT ALL ON FUNCTION %s TO CURRENT_USER' ELSE 'DROP ROUTINE IF EXISTS %s CASCADE' END, oid::regprocedure)
+            FROM pg_proc WHERE pronamespace = to_regnamespace('slipstream') AND (altered_names IS NULL OR 'function ' || oid::regprocedure = ANY (altered_names))
     LOOP
         EXECUTE statement;
     END LOOP;

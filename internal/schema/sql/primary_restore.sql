@@ -5,14 +5,20 @@
 -- As in unpublish_altered_tables, a false match costs replicas a copy of the table.
 CREATE OR REPLACE FUNCTION slipstream.unpublish_added_tables() RETURNS void
 LANGUAGE plpgsql /* fixed settings */ SET client_min_messages = error AS $$
+DECLARE
+    table_oid oid;
 BEGIN
     IF current_setting('slipstream.is_own_command', true) = 'on' THEN
         RETURN;
     END IF;
-    PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY(SELECT slipstream.defer_table(table_oid) FROM unnest(slipstream.filter_relations(ARRAY(
-        SELECT to_regclass(parts[1])::oid FROM regexp_matches(current_query(),
-            'ALTER PUBLICATION "?slipstream"? ADD TABLE ONLY ((?:"[^"]*"|[^\s";])+)', 'g') parts), 'r')) table_oid))
-    FROM pg_publication WHERE pubname = 'slipstream' AND pg_has_role(session_user, pubowner, 'MEMBER');
+    FOREACH table_oid IN ARRAY slipstream.filter_relations(ARRAY(SELECT to_regclass(parts[1])::oid
+        FROM pg_publication, regexp_matches(current_query(), 'ALTER PUBLICATION "?slipstream"? ADD TABLE ONLY ((?:"[^"]*"|[^\s";])+)', 'g') parts
+        WHERE pubname = 'slipstream' AND pg_has_role(session_user, pubowner, 'MEMBER')), 'r')
+    LOOP
+        -- This is the command's own lock. It keeps a relay from publishing the table first.
+        EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', table_oid::regclass);
+        PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY[slipstream.defer_table(table_oid)]) WHERE slipstream.is_published(table_oid);
+    END LOOP;
 EXCEPTION WHEN OTHERS THEN
     RAISE LOG 'slipstream could not prepare for ALTER PUBLICATION: %', sqlerrm;
 END $$;

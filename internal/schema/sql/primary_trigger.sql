@@ -8,7 +8,11 @@ DECLARE
 BEGIN
     RAISE LOG 'slipstream could not capture %', failure;
     BEGIN
-        PERFORM slipstream.emit_payload(snapshot, '{}', failure);
+        BEGIN
+            PERFORM slipstream.emit_payload(snapshot, '{}', failure);
+        EXCEPTION WHEN OTHERS THEN
+            INSERT INTO slipstream.capture_gap (reason) VALUES ('it failed for ' || failure);
+        END;
     EXCEPTION WHEN OTHERS THEN
         RAISE LOG 'slipstream could not tell replicas to seed again: %', sqlerrm;
     END;

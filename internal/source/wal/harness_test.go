@@ -21,7 +21,6 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/primary"
 	"slipstream/internal/source"
 	"slipstream/internal/source/pgoutput"
 	"slipstream/internal/source/sourcetest"
@@ -232,9 +231,9 @@ func (f *fixture) writeHeartbeat() change.Nonce {
 	f.t.Helper()
 	var nonce change.Nonce
 	_, _ = rand.Read(nonce[:])
-	if err := primary.WriteHeartbeat(f.t.Context(), f.conn, "test", nonce); err != nil {
-		f.t.Fatal(err)
-	}
+	// primary.WriteHeartbeat would refuse the fixture, which has only a part of the set-up.
+	pgtest.Exec(f.t, f.conn, `INSERT INTO slipstream.heartbeat SELECT 'test', $1 FROM set_config('synchronous_commit', 'local', true)
+		ON CONFLICT (relay) DO UPDATE SET nonce = excluded.nonce`, [16]byte(nonce))
 	return nonce
 }
 
