@@ -14,6 +14,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | Relay | [Change log: serve from memory, index by headers, replay in turns](change-log.md) |
 | | [Relay protocol: failover without flapping, and what counts as final](relay-failover.md) |
 | | [Heartbeats on a schedule](heartbeat-schedule.md) |
+| | [A heartbeat proves that capture was intact](fail-closed.md) |
 | Apply | [Coordination between the leader and the workers](apply-coordination.md) |
 | | [Applying a batch on several connections without a flush](batch-lanes.md) |
 | | [The floor of the lag, and the CPU time per change](lag-floor.md) |

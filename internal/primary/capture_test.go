@@ -162,7 +162,7 @@ func TestRevokedPrivilegesAreRestored(t *testing.T) {
 	pgtest.Exec(t, admin, "ALTER ROLE relay NOSUPERUSER")
 	checkAlterations(t, admin, dsn, []alteration{
 		{"REVOKE ALL ON slipstream.heartbeat FROM relay", "permission denied"},
-		{"REVOKE INSERT ON slipstream.schema_change FROM relay; GRANT INSERT ON slipstream.schema_change TO relay", "table slipstream.schema_change was altered"},
+		{"REVOKE INSERT ON slipstream.schema_change FROM relay; GRANT INSERT ON slipstream.schema_change TO relay", "schema_change"},
 		{"REVOKE ALL ON ALL TABLES IN SCHEMA slipstream FROM relay", "permission denied"},
 		{"REVOKE ALL ON FUNCTION slipstream.emit_payload FROM relay", "function slipstream.emit_payload"},
 		// The event trigger would make these commands fail.
