@@ -100,6 +100,7 @@ func (n *Node) OpenStoreSocket() (dsn string, directory io.Closer, err error) {
 	if err != nil {
 		return "", nil, err
 	}
-	parameters := url.Values{"host": {fmt.Sprintf("/proc/self/fd/%d", file.Fd())}, "port": {"5432"}, "user": {store.Superuser}}
+	parameters := url.Values{"host": {fmt.Sprintf("/proc/self/fd/%d", file.Fd())}, "port": {"5432"}, "user": {store.Superuser},
+		"options": {"--default_transaction_read_only=off"}}
 	return "postgres:///" + url.PathEscape(n.cluster.reader.database) + "?" + parameters.Encode(), file, nil
 }

@@ -122,6 +122,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.closeStore(ctx)
+	if err := n.checkPreloadedLibraries(ctx); err != nil {
+		return err
+	}
 	n.publisher = snapshot.NewPublisher(snapshot.Config{Connect: n.connectExporter, CatalogVersionQuery: gateway.CatalogVersionQuery, RequestHeartbeat: n.requestHeartbeat, Logger: n.logger})
 	n.withdraw(admin.ReplicaStarting, "the store is starting")
 

@@ -27,6 +27,10 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 	preparedCount := max(applyConnections+2*config.MaxWorkers, apply.CountMaxSessions(0, 0)+apply.CountMaxSessions(catchUpMaxWorkers, catchUpMaxWorkers))
 	required := map[string]string{
 		"fsync": "on", "full_page_writes": "on", "listen_addresses": "",
+		// Only the replica's own sessions may write, and not one that an extension's function starts.
+		"default_transaction_read_only": "on",
+		// The counters reveal the tables that an extension's script writes.
+		"track_counts": "on",
 		// The supervisor has to withdraw the snapshots and recover after a crash.
 		"restart_after_crash":            "off",
 		"max_prepared_transactions":      strconv.Itoa(preparedCount),

@@ -1,12 +1,14 @@
 package schema
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -167,4 +169,40 @@ func TestExtensionMembersFollowThePrimary(t *testing.T) {
 		runAndCompare("INSERT INTO sample.parent VALUES (5, 5000); INSERT INTO sample.renamed VALUES (3, 3)")
 		runAndCompare("DROP EXTENSION sample")
 	})
+}
+
+func TestExtensionsCannotWriteToTheStore(t *testing.T) {
+	t.Parallel()
+	installation, err := postgres.Find("")
+	testsupport.RequireNoError(t, err)
+	for _, library := range []string{"pg_cron.so", "pg_partman_bgw.so"} {
+		if _, err := os.Stat(filepath.Join(installation.BinDirectory, "../lib", library)); err != nil {
+			t.Skip("this PostgreSQL lacks " + library)
+		}
+	}
+	c := clustertest.Start(t, clustertest.Options{
+		PrimarySettings: map[string]string{"shared_preload_libraries": "pg_cron", "cron.database_name": "freight"},
+		StoreSettings:   map[string]string{"shared_preload_libraries": "pg_stat_statements,pg_prewarm"},
+		Fixture: `CREATE ROLE alice LOGIN; GRANT alice TO CURRENT_USER;
+			CREATE EXTENSION pg_surgery; CREATE SCHEMA partman; CREATE EXTENSION pg_partman SCHEMA partman;
+			CREATE TABLE event (id bigint NOT NULL, PRIMARY KEY (id)) PARTITION BY RANGE (id)`})
+	c.ExecPrimary(t, `CREATE EXTENSION pg_cron; GRANT USAGE ON SCHEMA cron TO alice; SELECT cron.schedule('0 0 30 2 *', 'SELECT 1');
+		SET ROLE alice; SELECT cron.schedule('0 0 30 2 *', 'SELECT 2')`)
+	c.ExecPrimary(t, "SELECT partman.create_parent('public.event', 'id', 'native', '10'); INSERT INTO event VALUES (1), (25)")
+	waitForCopies(t, c)
+	checkRefused(t, connectReplica(t, c), "SELECT heap_force_kill('event_p0', '{\"(0,1)\"}')", "permission denied")
+	checkSameOutcomes(t, c, "alice", "TABLE cron.job")
+	checkSameOutcomes(t, c, "NONE", "TABLE cron.job", "TABLE event", "TABLE partman.part_config", "SELECT * FROM partman.show_partitions('public.event')")
+	checkUndisturbed(t, c)
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // A replica that accepts the setting does not exit.
+	defer cancel()
+	for _, library := range []string{"pg_cron", "pg_partman_bgw"} {
+		output, err := exec.CommandContext(ctx, clustertest.BuildExecutable(t), "replica", "--data-dir", t.TempDir(),
+			"--primary", c.PrimaryDSN, "--relay", c.Relays[0].ListenAddress, "--listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:0",
+			"--store-setting", "shared_preload_libraries="+library).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), "starts the background worker") {
+			t.Errorf("a replica with %s returned %v, expected a rejection of its worker:\n%s", library, err, output)
+		}
+	}
 }

@@ -1,6 +1,6 @@
 -- Describes the store's objects to a seeding peer. Stored SQL text goes stale when an object that
 -- it names is renamed, so the text of each object that exists here is deparsed again.
-CREATE FUNCTION slipstream.export_objects() RETURNS SETOF jsonb LANGUAGE sql /* fixed settings */ AS $$
+CREATE OR REPLACE FUNCTION slipstream.export_objects() RETURNS SETOF jsonb LANGUAGE sql /* fixed settings */ AS $$
     SELECT jsonb_build_object('mode', 'set', 'class', o.class, 'oid', o.oid::bigint, 'sub', o.sub, 'parent', o.parent::bigint,
         'writer', o.writer::text, 'definition', o.definition || jsonb_strip_nulls(coalesce(CASE
         WHEN o.error <> '' THEN NULL
