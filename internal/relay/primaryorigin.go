@@ -29,10 +29,6 @@ const (
 	heartbeatTimeout = 3 * time.Second
 	pollInterval     = time.Second
 	pollTimeout      = 10 * time.Second
-	// The time between two audits of the catalogs is auditCostFactor times the duration of one, within these bounds.
-	minAuditInterval = 5 * time.Second
-	maxAuditInterval = 5 * time.Minute
-	auditCostFactor  = 200
 )
 
 // primaryOrigin reads the primary through one slot.
@@ -46,6 +42,7 @@ type primaryOrigin struct {
 	// isChecked is set once preflight and set-up have run in this process.
 	isChecked bool
 	capture   *captureGuard
+	catalogs  *catalogPoller
 
 	watermarkFileMutex sync.Mutex
 
@@ -59,7 +56,7 @@ func newPrimaryOrigin(config Config, directory string) (*primaryOrigin, error) {
 	stored, err := readIdentity(directory, config.Logger)
 	capture := &captureGuard{primaryDSN: config.PrimaryDSN, logger: config.Logger}
 	watermark := readHint[primary.Watermark](filepath.Join(directory, watermarkFileName))
-	return &primaryOrigin{config: config, directory: directory, capture: capture, identity: stored, watermark: watermark}, err
+	return &primaryOrigin{config: config, directory: directory, capture: capture, catalogs: newCatalogPoller(config), identity: stored, watermark: watermark}, err
 }
 
 func (o *primaryOrigin) getIdentity() identity {
@@ -128,6 +125,7 @@ func (o *primaryOrigin) changeSource(name, reason string) error {
 func (o *primaryOrigin) openSource() error {
 	config := source.Config{
 		PrimaryDSN: o.config.PrimaryDSN, SlotName: o.identity.getSlotName(), StateDirectory: filepath.Join(o.directory, "source"), Logger: o.config.Logger,
+		CompletePayload: o.catalogs.addSecrets,
 	}
 	config.Logger.Info("using a source", "source", o.identity.Source, "reason", o.identity.SourceReason, "slot", config.SlotName)
 	if o.identity.Source == SourceWAL {
@@ -154,6 +152,7 @@ func (o *primaryOrigin) Initialize(ctx context.Context) (change.History, change.
 
 // Run implements source.Source. With SourceAuto, WAL that cannot be decoded is a gap, after which pgoutput takes over.
 func (o *primaryOrigin) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
+	defer o.catalogs.secretsSession.Close()
 	err := o.capture.runSource(ctx, after, func(ctx context.Context) error { return o.source.Run(ctx, history, after, sink) })
 	if !errors.Is(err, wal.ErrUndecodable) {
 		return err
@@ -190,12 +189,17 @@ func (o *primaryOrigin) readLineage(ctx context.Context) (change.Lineage, error)
 func (o *primaryOrigin) runBackground(ctx context.Context, f *feed) {
 	var polling sync.WaitGroup
 	defer polling.Wait()
+	o.catalogs.reset()
 	polling.Go(func() { o.pollPrimary(ctx) })
+	polling.Go(func() { o.catalogs.runAudits(ctx) })
 	session := primary.NewPeriodicSession(o.config.PrimaryDSN)
 	defer session.Close()
 	f.heartbeats.run(ctx, o.config.Logger, primaryPacing, func(ctx context.Context, write heartbeat) error {
 		f.counters.heartbeats.Add(1)
 		return o.capture.runQuery(ctx, session, heartbeatTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+			if err := o.catalogs.captureBeforeHeartbeat(ctx, conn); err != nil {
+				return err
+			}
 			return primary.WriteHeartbeat(ctx, conn, o.getIdentity().ID, write.nonce)
 		})
 	})
@@ -213,21 +217,15 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 	session := primary.NewPeriodicSession(o.config.PrimaryDSN)
 	defer session.Close()
 	var failures errorlog.Limiter
-	nextAuditTime := time.Now().Add(minAuditInterval)
 	for ctx.Err() == nil {
 		err := o.capture.runQuery(ctx, session, pollTimeout, func(ctx context.Context, conn *pgx.Conn) error {
 			if err := o.capture.checkObjects(ctx, conn); err != nil {
 				return err
 			}
-			err := errors.Join(schema.CaptureUntriggered(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn))
-			if startTime := time.Now(); startTime.After(nextAuditTime) && !conn.IsClosed() {
-				err = errors.Join(err, schema.AuditCatalogs(ctx, conn))
-				nextAuditTime = time.Now().Add(min(max(auditCostFactor*time.Since(startTime), minAuditInterval), maxAuditInterval))
-			}
-			return err
+			return errors.Join(o.catalogs.pollAccess(ctx, conn), schema.UpdateDeferredTables(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn))
 		})
 		if notify.Sleep(ctx, pollInterval) && err != nil {
-			failures.Warn(o.config.Logger, "cannot poll the primary for role changes, catalog writes and slot retention", err)
+			failures.Warn(o.config.Logger, "cannot poll the primary for role changes, deferred tables and slot retention", err)
 		}
 	}
 }

@@ -98,7 +98,7 @@ func TestCommandAndRelayPublishTheSameTable(t *testing.T) {
 	p := startPair(t, "CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (k int PRIMARY KEY, v e); INSERT INTO t VALUES (1, 'a')")
 	p.exec(deferTableSQL)
 	relay, user := p.primaryServer.Open(t), p.primaryServer.Open(t)
-	pgtest.Exec(t, relay, "BEGIN; SELECT slipstream.capture_untriggered()")
+	pgtest.Exec(t, relay, "BEGIN; SELECT slipstream.update_deferred_tables()")
 	result := startStatement(t, user, "CREATE CAST (e AS text) WITH INOUT AS IMPLICIT") // It locks no table.
 	p.waitUntilBlocked(user, result)
 	pgtest.Exec(t, relay, "COMMIT")
@@ -163,7 +163,7 @@ func TestCaptureIsInvisibleToUsers(t *testing.T) {
 	}
 
 	p.exec("CREATE TEMP TABLE scratch (id serial PRIMARY KEY); CREATE INDEX ON scratch (id); CREATE TEMP VIEW w AS TABLE scratch; DROP TABLE scratch CASCADE")
-	p.must(CaptureUntriggered(t.Context(), p.primary))
+	p.must(CaptureAccess(t.Context(), p.primary, true))
 	if count := pgtest.QueryValue[int](t, p.primary, `SELECT count(*) FROM pg_logical_slot_peek_binary_changes('test', NULL, NULL,
 			'proto_version', '1', 'publication_names', 'slipstream') WHERE get_byte(data, 0) = ascii('I')`); count != 0 {
 		t.Errorf("temporary objects and an idle poll made %d schema changes, expected none", count)

@@ -123,7 +123,7 @@ func TestCaptureJoinsNoLockQueue(t *testing.T) {
 		{"index", "", "LOCK TABLE t", "DO 'BEGIN FOR n IN 1 .. 20 LOOP ALTER INDEX by_double RENAME TO i; ALTER INDEX i RENAME TO by_double; END LOOP; END'"},
 		{"unpublish", "", "ANALYZE t", unpublishSQL},
 		{"second_table_of_a_relay", "SELECT slipstream.defer_table(oid) FROM pg_class WHERE relname IN ('other', 'guarded')",
-			"INSERT INTO guarded VALUES (1)", "SELECT slipstream.capture_untriggered()"},
+			"INSERT INTO guarded VALUES (1)", "SELECT slipstream.update_deferred_tables()"},
 	} {
 		p.exec(c.setup)
 		pgtest.Exec(t, migration, "BEGIN;"+c.command+"; ROLLBACK") // It compiles the triggers.
@@ -264,10 +264,10 @@ func TestWriterUpgradesItsLockWhileARelayPublishes(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY)")
 	relay, writer := p.primaryServer.Open(t), p.primaryServer.Open(t)
-	p.must(CaptureUntriggered(t.Context(), relay))
+	p.must(UpdateDeferredTables(t.Context(), relay))
 	p.exec(deferTableSQL)
 	pgtest.Exec(t, writer, "BEGIN; INSERT INTO t VALUES (1)")
-	result := startStatement(t, relay, "SELECT slipstream.capture_untriggered()")
+	result := startStatement(t, relay, "SELECT slipstream.update_deferred_tables()")
 	p.waitUntilBlocked(relay, result)
 	pgtest.Exec(t, writer, "TRUNCATE t; INSERT INTO t VALUES (2); COMMIT")
 	p.must(<-result)

@@ -34,6 +34,8 @@ type pair struct {
 	barrierCount int
 	// payloads are the schema changes that replay has applied.
 	payloads [][]byte
+	// pollSQL, unless it is empty, replaces the poll of this release's relay.
+	pollSQL string
 }
 
 func startPrimary(t *testing.T, fixture string, initdbArguments ...string) *pair {
@@ -197,7 +199,12 @@ func (p *pair) run(sql string) {
 
 // replay does a relay's poll and audit, and then replayLog.
 func (p *pair) replay() error {
-	p.must(CaptureUntriggered(p.t.Context(), p.primary))
+	if p.pollSQL != "" {
+		p.exec(p.pollSQL)
+		return p.replayLog()
+	}
+	p.must(CaptureAccess(p.t.Context(), p.primary, true))
+	p.must(UpdateDeferredTables(p.t.Context(), p.primary))
 	p.must(AuditCatalogs(p.t.Context(), p.primary))
 	return p.replayLog()
 }
@@ -229,8 +236,13 @@ func (p *pair) replayLog() error {
 				p.replayInsert(relations[m.RelationID], m.Tuple)
 				continue
 			}
-			p.payloads = append(p.payloads, m.Tuple.Columns[1].Data)
-			if err := Apply(ctx, p.store, m.Tuple.Columns[1].Data, p.options, func(context.Context) error {
+			payload := m.Tuple.Columns[1].Data
+			if LacksSecrets(payload) {
+				payload, err = AddSecrets(ctx, p.primary, payload)
+				p.must(err)
+			}
+			p.payloads = append(p.payloads, payload)
+			if err := Apply(ctx, p.store, payload, p.options, func(context.Context) error {
 				p.barrierCount++
 				return nil
 			}); err != nil {

@@ -12,7 +12,7 @@ var primaryScripts = []string{
 	"primary_prepare", "primary_common", "primary_lock", "primary_snapshot", "primary_commit", "deparse",
 	"extension_members", "primary_extension",
 	"primary_describe", "primary_seed", "primary_publication", "primary_type_change", "primary_inspect", "primary_trigger",
-	"primary_concurrent", "primary_guard", "primary_restore", "primary_start", "primary_untriggered", "primary_audit", "primary_activate",
+	"primary_concurrent", "primary_guard", "primary_restore", "primary_start", "primary_access", "primary_untriggered", "primary_audit", "primary_activate",
 }
 
 // InstallSQL returns the idempotent script that creates or repairs the schema slipstream, the publication and the
@@ -24,32 +24,6 @@ func InstallSQL() string {
 
 // UninstallSQL returns the idempotent script that undoes InstallSQL, except that it leaves the schema.
 func UninstallSQL() string { return expandInstallation(readSQL("primary_uninstall")) }
-
-// CaptureUntriggered records the changes that fire no event trigger: roles, passwords,
-// memberships, the database's privileges and settings, and REASSIGN OWNED. It writes nothing if
-// there are none. Several relays may call it concurrently.
-func CaptureUntriggered(ctx context.Context, primary *pgx.Conn) error {
-	if err := execReadCommitted(ctx, primary, "SELECT slipstream.capture_untriggered()"); err != nil {
-		return fmt.Errorf("capture roles and database settings: %w", err)
-	}
-	return nil
-}
-
-// AuditCatalogs sends replicas the catalog rows that were written since the last call, so that they notice
-// a write that fired no event trigger. It scans the largest catalogs. Several relays may call it concurrently.
-func AuditCatalogs(ctx context.Context, primary *pgx.Conn) error {
-	if err := execReadCommitted(ctx, primary, "SELECT slipstream.audit_catalogs()"); err != nil {
-		return fmt.Errorf("audit the catalogs: %w", err)
-	}
-	return nil
-}
-
-func execReadCommitted(ctx context.Context, primary *pgx.Conn, sql string) error {
-	return pgx.BeginTxFunc(ctx, primary, pgx.TxOptions{IsoLevel: pgx.ReadCommitted, AccessMode: pgx.ReadWrite}, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, sql)
-		return err
-	})
-}
 
 // IneligibleTable is a table of the primary that cannot be replicated.
 type IneligibleTable struct {

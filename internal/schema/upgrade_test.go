@@ -32,6 +32,7 @@ func TestReleasedCaptureIsUpgraded(t *testing.T) {
 	p.exec("SELECT pg_drop_replication_slot('test')")
 	p.exec("SELECT pg_create_logical_replication_slot('test', 'pgoutput')")
 	p.seed(p.primary)
+	p.pollSQL = "SELECT slipstream.capture_untriggered(); SELECT slipstream.audit_catalogs()"
 
 	const create, rename = "CREATE TABLE u (id int PRIMARY KEY, a int)", "ALTER TABLE u RENAME a TO b; INSERT INTO u VALUES (1, 1)"
 	p.checkInterleaving("before_upgrade", interleaving{"BEGIN", create + "; REINDEX TABLE u", rename + "; ALTER INDEX by_a RENAME TO renamed"})
@@ -44,6 +45,7 @@ func TestReleasedCaptureIsUpgraded(t *testing.T) {
 	pgtest.Exec(t, renamer, "CREATE TYPE e AS ENUM ('a'); CREATE TABLE labeled (v e PRIMARY KEY); INSERT INTO labeled VALUES ('a')")
 	pgtest.Exec(t, renamer, "BEGIN; ALTER TYPE e RENAME VALUE 'a' TO 'b'")
 	p.exec(create + ";" + InstallSQL())
+	p.pollSQL = ""
 	pgtest.Exec(t, renamer, "COMMIT")
 	if reason := pgtest.QueryValue[*string](t, p.primary, "SELECT interruption FROM ("+CaptureStateSQL()+") state"); reason != nil {
 		t.Errorf("the upgrade has interrupted capture: %s", *reason)

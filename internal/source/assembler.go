@@ -55,6 +55,8 @@ type Assembler struct {
 	sink         Sink
 	limits       assemblerLimits
 	transactions map[uint32]*transaction
+	// completePayload is nil or Config.CompletePayload.
+	completePayload func([]byte) ([]byte, error)
 	// recent caches the latest lookup in transactions.
 	recent *transaction
 	pool   []*transaction
@@ -73,6 +75,13 @@ func NewAssembler(sink Sink) *Assembler {
 // AddChange adds a copy of c to the transaction top. sub is the id of the innermost
 // subtransaction that made the change; it equals top outside subtransactions.
 func (a *Assembler) AddChange(top, sub uint32, c *change.Change) error {
+	if c.Op == change.OpSchema && a.completePayload != nil {
+		payload, err := a.completePayload(c.Payload)
+		if err != nil {
+			return err
+		}
+		c = &change.Change{Op: change.OpSchema, Payload: payload}
+	}
 	t := a.openTransaction(top)
 	t.active = true
 	xidOffset := sub - top

@@ -56,4 +56,15 @@ type Config struct {
 	// StateDirectory holds the files that the source needs to resume.
 	StateDirectory string
 	Logger         *slog.Logger
+	// CompletePayload, unless it is nil, returns the payload to log for that of a schema change in the WAL.
+	CompletePayload func(ctx context.Context, payload []byte) ([]byte, error)
+}
+
+// NewAssembler returns an Assembler that appends its records to sink, and calls CompletePayload with ctx.
+func (c Config) NewAssembler(ctx context.Context, sink Sink) *Assembler {
+	a := NewAssembler(sink)
+	if c.CompletePayload != nil {
+		a.completePayload = func(payload []byte) ([]byte, error) { return c.CompletePayload(ctx, payload) }
+	}
+	return a
 }

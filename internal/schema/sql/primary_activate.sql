@@ -28,6 +28,14 @@ BEGIN
     END LOOP;
     PERFORM slipstream.enable_triggers();
 
+    -- A user's publication can include these tables, and UPDATE and DELETE then need a replica identity.
+    FOR statement IN
+        SELECT format('ALTER TABLE %s REPLICA IDENTITY FULL', oid::regclass) FROM pg_class
+        WHERE relnamespace = 'slipstream'::regnamespace AND relname IN ('capture_state', 'deferred_table') AND relreplident <> 'f'
+    LOOP
+        PERFORM slipstream.execute_without_triggers(statement);
+    END LOOP;
+
     INSERT INTO slipstream.capture_state (ownership_hash, oldest_xid)
     SELECT slipstream.hash_ownership(), pg_snapshot_xmin(snapshot) WHERE NOT EXISTS (SELECT FROM slipstream.capture_state);
 

@@ -16,13 +16,17 @@ CREATE TABLE IF NOT EXISTS slipstream.schema_change (
 -- Tables whose publication a command has left to a relay. It has no key, so inserts never wait.
 CREATE TABLE IF NOT EXISTS slipstream.deferred_table (oid oid NOT NULL CHECK (slipstream.require_capture_role()));
 
--- What capture_untriggered last sent.
+-- What capture_access and audit_catalogs last sent.
 CREATE TABLE IF NOT EXISTS slipstream.capture_state (
     access_hash text CHECK (slipstream.require_capture_role()),
     ownership_hash numeric,
     oldest_xid xid8,
     captured_at timestamptz
 );
+
+CREATE OR REPLACE FUNCTION slipstream.hash_text(content text) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT left(encode(sha256(convert_to(content, getdatabaseencoding())), 'hex'), 32)
+$$;
 
 CREATE OR REPLACE FUNCTION slipstream.get_xid_status(short_xid xid) RETURNS text LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE

@@ -84,7 +84,7 @@ CREATE OR REPLACE FUNCTION slipstream.is_comparison_refusal(refusal text) RETURN
 $$;
 
 -- Publishes or unpublishes each table, and describes the result. A lock that the command lacks would last until the user's
--- transaction ends and could deadlock another, so such a table is left to capture_untriggered, and replicas refuse it meanwhile.
+-- transaction ends and could deadlock another, so such a table is left to update_deferred_tables, and replicas refuse it meanwhile.
 -- The exception is a table whose values a source could not decode, because this transaction can go on to write it.
 CREATE OR REPLACE FUNCTION slipstream.update_publication(oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
 DECLARE

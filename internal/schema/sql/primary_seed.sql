@@ -7,6 +7,7 @@ DECLARE
     entries jsonb[];
 BEGIN
     RETURN QUERY SELECT slipstream.describe_access();
+    RETURN QUERY SELECT slipstream.describe_secrets();
     RETURN QUERY SELECT slipstream.describe_replication(relations);
     RETURN QUERY SELECT slipstream.describe_comments(relations, NULL);
     RETURN QUERY SELECT slipstream.describe_objects(slipstream.get_class(tableoid), array_agg(oid), false)

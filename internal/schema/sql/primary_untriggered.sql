@@ -1,85 +1,105 @@
 -- Captures what fires no event trigger: roles, the database's privileges and settings, and
 -- REASSIGN OWNED. It also updates the publication of deferred tables, and unpublishes tables on request.
 
-CREATE OR REPLACE FUNCTION slipstream.describe_access() RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
-DECLARE
-    database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
-    secrets jsonb;
+DO $$
 BEGIN
-    -- The row version makes a change that was undone between two polls visible: a seed may have seen it.
-    IF has_table_privilege('pg_authid', 'SELECT') THEN
-        SELECT jsonb_object_agg(oid, jsonb_build_object('password', rolpassword, 'rowVersion', xmin::text)) INTO secrets FROM pg_authid;
+    IF NOT EXISTS (SELECT FROM pg_catalog.pg_attribute WHERE attrelid = 'slipstream.capture_state'::pg_catalog.regclass AND attname = 'access_rows_hash') THEN
+        ALTER TABLE slipstream.capture_state ADD access_rows_hash numeric;
     END IF;
-    RETURN QUERY
-    SELECT slipstream.make_entry('set', 'role', r.oid, 0, 0::oid, jsonb_build_object('name', rolname, 'login', rolcanlogin,
-        'superuser', rolsuper, 'inherit', rolinherit, 'bypassRowSecurity', rolbypassrls, 'connectionLimit', rolconnlimit,
-        'validUntil', rolvaliduntil::text, 'passwordUnreadable', secrets IS NULL,
-        'memberships', ARRAY(
-            SELECT jsonb_build_object('role', roleid::bigint, 'inherit', bool_or(coalesce((j -> 'inherit_option')::boolean, r.rolinherit)),
-                'set', bool_or(coalesce((j -> 'set_option')::boolean, true)))
-            FROM pg_auth_members m, to_jsonb(m) j WHERE member = r.oid GROUP BY roleid ORDER BY roleid),
-        -- In ascending order of precedence.
-        'settings', ARRAY(
-            SELECT setting FROM pg_db_role_setting, unnest(setconfig) WITH ORDINALITY s(setting, n)
-            WHERE setrole IN (0, r.oid) AND setdatabase IN (0, database_oid) AND r.rolcanlogin ORDER BY setrole, setdatabase, n))
-        || coalesce(secrets -> r.oid::text, '{}'))
-    FROM pg_roles r WHERE rolname !~ '^pg_' ORDER BY r.oid;
-    RETURN QUERY
-    SELECT slipstream.make_entry('set', 'database', 0::oid, 0, 0::oid, jsonb_build_object('name', datname, 'owner', datdba::bigint,
-        'privileges', slipstream.describe_privileges(datacl), 'rowVersion', xmin::text,
-        -- This session may have started before an ALTER DATABASE.
-        'defaultCompression', coalesce((SELECT lower(split_part(setting, '=', 2)) FROM pg_db_role_setting, unnest(setconfig) setting
-            WHERE setrole = 0 AND setdatabase IN (0, database_oid) AND setting LIKE 'default\_toast\_compression=%' ORDER BY setdatabase DESC LIMIT 1),
-            current_setting('default_toast_compression'))))
-    FROM pg_database WHERE oid = database_oid;
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.hash_ownership() RETURNS numeric LANGUAGE sql AS $$
-    SELECT coalesce(sum(hashint8extended(objid::bigint, refobjid::bigint)), 0) FROM pg_shdepend
-    WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND deptype = 'o'
-$$;
+-- Temporary objects are left out, because they would change it all the time.
+CREATE OR REPLACE FUNCTION slipstream.hash_ownership() RETURNS numeric LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
+BEGIN
+    RETURN (SELECT coalesce(sum(hashint8extended(objid::bigint, refobjid::bigint)), 0) FROM pg_shdepend
+        WHERE dbid = database_oid AND deptype = 'o' AND objid NOT IN (
+            SELECT d.objid FROM pg_namespace n, LATERAL (
+                SELECT objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = n.oid OFFSET 0) d
+            WHERE nspname LIKE 'pg\_temp\_%')
+          AND classid <> 'pg_largeobject'::regclass);
+END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.capture_untriggered() RETURNS void
+-- When it returns, every change that was visible at its start is in this transaction's payload or in a committed one.
+-- Without is_exhaustive it misses the changes that hash_access_rows does not reveal.
+CREATE OR REPLACE FUNCTION slipstream.capture_access(is_exhaustive boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '2s' SET max_parallel_workers_per_gather = 0 AS $$
+DECLARE
+    state slipstream.capture_state := (SELECT s FROM slipstream.capture_state s);
+    -- Sending it again keeps oldest_xid recent.
+    is_due boolean := is_exhaustive AND state.captured_at < now() - interval '10 minutes';
+    snapshot pg_snapshot;
+    rows_hash numeric;
+    ownership numeric;
+    entries jsonb[];
+    entries_hash text;
+BEGIN
+    IF state.access_rows_hash = slipstream.hash_access_rows() AND state.ownership_hash = slipstream.hash_ownership() AND NOT is_due
+            AND (NOT is_exhaustive OR state.access_hash = slipstream.hash_text(ARRAY(SELECT slipstream.describe_access())::text)) THEN
+        RETURN;
+    END IF;
+    -- The row lock serializes relays, so that payloads commit in the order of their snapshots.
+    SELECT * INTO STRICT state FROM slipstream.capture_state FOR UPDATE;
+    snapshot := pg_current_snapshot();
+    rows_hash := slipstream.hash_access_rows();
+    ownership := slipstream.hash_ownership();
+    entries := ARRAY(SELECT slipstream.describe_access());
+    entries_hash := slipstream.hash_text(entries::text);
+    UPDATE slipstream.capture_state SET access_hash = entries_hash, access_rows_hash = rows_hash,
+        ownership_hash = ownership, oldest_xid = pg_snapshot_xmin(snapshot), captured_at = now();
+    IF state.access_hash = entries_hash AND state.access_rows_hash = rows_hash AND NOT is_due THEN
+        entries := '{}';
+    ELSE
+        PERFORM slipstream.defer_mismatched_tables(); -- A new membership lets this role publish the tables of another owner.
+    END IF;
+    IF state.ownership_hash <> ownership THEN
+        entries := entries || ARRAY(SELECT slipstream.describe_access_changes('refresh', '{relation,column,function,schema,type}', age(state.oldest_xid::xid)));
+    END IF;
+    PERFORM slipstream.emit_payload(snapshot, entries);
+END $$;
+
+-- Defers the tables that are eligible but not published, and those that are published without a replica identity.
+CREATE OR REPLACE FUNCTION slipstream.defer_mismatched_tables() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    candidates oid[] := slipstream.filter_relations(ARRAY(
+        SELECT oid FROM (
+            SELECT prrelid FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'slipstream')
+            UNION ALL SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r' AND relpersistence = 'p' AND relreplident = 'f'
+            UNION ALL SELECT oid FROM pg_class JOIN pg_index ON indrelid = oid WHERE oid >= 16384 AND relkind = 'r' AND relpersistence = 'p'
+                AND indimmediate AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END
+        ) t(oid) GROUP BY oid HAVING count(*) = 1
+        EXCEPT SELECT oid FROM slipstream.deferred_table), 'r');
+BEGIN
+    IF cardinality(candidates) > 0 THEN
+        INSERT INTO slipstream.deferred_table SELECT table_oid FROM slipstream.check_eligibility(candidates)
+        WHERE (refusal IS NULL) <> slipstream.is_published_in_snapshot(table_oid);
+    END IF;
+END $$;
+
+DROP FUNCTION IF EXISTS slipstream.capture_untriggered();
+
+CREATE OR REPLACE FUNCTION slipstream.update_deferred_tables() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '100ms' AS $$
 DECLARE
-    state slipstream.capture_state;
     snapshot pg_snapshot;
-    access jsonb[];
-    ownership numeric;
     entries jsonb[] := '{}';
     deferred oid[];
     requested oid[] := slipstream.list_unpublish_requests();
     wait_method text := 'queue';
 BEGIN
-    SELECT * INTO state FROM slipstream.capture_state;
-    IF state.access_hash = encode(sha256(convert_to(ARRAY(SELECT slipstream.describe_access())::text, getdatabaseencoding())), 'hex')
-            AND state.ownership_hash = slipstream.hash_ownership() AND state.captured_at > now() - interval '10 minutes'
-            AND NOT EXISTS (SELECT FROM slipstream.deferred_table) AND cardinality(requested) = 0 THEN
+    IF cardinality(requested) = 0 AND NOT EXISTS (SELECT FROM slipstream.deferred_table) THEN
         RETURN;
     END IF;
-    -- The row lock serializes relays, so that payloads commit in the order of their snapshots.
-    SELECT * INTO state FROM slipstream.capture_state FOR UPDATE SKIP LOCKED;
-    IF NOT FOUND THEN
+    BEGIN -- This lock serializes relays, and blocks no insert.
+        LOCK TABLE slipstream.deferred_table IN SHARE UPDATE EXCLUSIVE MODE NOWAIT;
+    EXCEPTION WHEN lock_not_available THEN
         RETURN;
-    END IF;
-    snapshot := pg_current_snapshot();
-    access := ARRAY(SELECT slipstream.describe_access());
-    ownership := slipstream.hash_ownership();
-    UPDATE slipstream.capture_state SET access_hash = encode(sha256(convert_to(access::text, getdatabaseencoding())), 'hex'),
-        ownership_hash = ownership, oldest_xid = pg_snapshot_xmin(snapshot), captured_at = now();
-    IF state.ownership_hash <> ownership THEN
-        entries := ARRAY(SELECT slipstream.describe_access_changes('refresh', '{relation,column,function,schema,type}', age(state.oldest_xid::xid)));
-    END IF;
-    IF state.access_hash IS DISTINCT FROM (SELECT access_hash FROM slipstream.capture_state) THEN
-        -- A new membership lets this role publish the tables of another owner.
-        INSERT INTO slipstream.deferred_table SELECT table_oid FROM slipstream.check_eligibility(slipstream.filter_relations(ARRAY(
-            SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r'
-            EXCEPT SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = 'slipstream'), 'r'))
-        WHERE refusal IS NULL;
-    END IF;
+    END;
     -- A request waits longer than deadlock_timeout, so the transaction must hold no lock that blocks writers.
     WITH taken AS (DELETE FROM slipstream.deferred_table WHERE cardinality(requested) = 0 RETURNING oid)
     SELECT slipstream.filter_relations(array_agg(oid), 'rmf') INTO deferred FROM taken;
+    snapshot := pg_current_snapshot(); -- It includes the transactions that deferred those tables.
     FOR n IN 1 .. cardinality(deferred) LOOP
         BEGIN
             IF NOT pg_try_advisory_xact_lock(slipstream.get_request_lock_class(), deferred[n]::integer) THEN
@@ -100,5 +120,5 @@ BEGIN
         END;
     END LOOP;
     entries := entries || ARRAY(SELECT slipstream.unpublish_requested_tables(requested));
-    PERFORM slipstream.emit_payload(snapshot, access || entries);
+    PERFORM slipstream.emit_payload(snapshot, entries);
 END $$;

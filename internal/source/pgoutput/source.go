@@ -205,7 +205,7 @@ func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isSt
 	defer socket.Close()
 	context.AfterFunc(groupCtx, func() { _ = socket.Close() })
 
-	assembler := source.NewAssembler(sink)
+	assembler := s.config.NewAssembler(groupCtx, sink)
 	if s.catalog == nil || s.catalogEnd != (progress{lineage.History, after}) {
 		s.catalog = newCatalogHistory(after)
 	}

@@ -92,7 +92,7 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 		point = s.findResumePoint(from, live.lineage.History, retained.end, resumable)
 	}
 	observer := &commitObserver{Sink: sink, lastCommit: after}
-	assembler := source.NewAssembler(observer)
+	assembler := s.config.NewAssembler(ctx, observer)
 	d, err := s.prepareDecoder(ctx, from, point, after, assembler, resumable)
 	if err != nil {
 		return err

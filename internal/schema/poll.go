@@ -1,0 +1,38 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Several relays may call the functions of this file concurrently.
+
+// CaptureAccess records the changes that fire no event trigger: roles, passwords, memberships, the database's privileges
+// and settings, and REASSIGN OWNED. It writes nothing if there are none. Without isExhaustive it is cheap, and
+// finds only the changes that SQL statements have made.
+func CaptureAccess(ctx context.Context, primary *pgx.Conn, isExhaustive bool) error {
+	return callCaptureFunction(ctx, primary, "capture roles and database settings", fmt.Sprintf("capture_access(%t)", isExhaustive))
+}
+
+// UpdateDeferredTables publishes or unpublishes the tables that commands have left to a relay.
+func UpdateDeferredTables(ctx context.Context, primary *pgx.Conn) error {
+	return callCaptureFunction(ctx, primary, "update the publication", "update_deferred_tables()")
+}
+
+// AuditCatalogs sends replicas the catalog rows that were written since the last call, so that they notice
+// a write that fired no event trigger. It scans the largest catalogs.
+func AuditCatalogs(ctx context.Context, primary *pgx.Conn) error {
+	return callCaptureFunction(ctx, primary, "audit the catalogs", "audit_catalogs()")
+}
+
+// callCaptureFunction sends a whole transaction in one message, so that a paused relay holds no lock. The
+// transaction does not wait for a synchronous standby either.
+func callCaptureFunction(ctx context.Context, primary *pgx.Conn, purpose, call string) error {
+	if err := primary.PgConn().Exec(ctx,
+		"SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; SET LOCAL synchronous_commit = local; SELECT slipstream."+call).Close(); err != nil {
+		return fmt.Errorf("%s: %w", purpose, err)
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+-- Describes roles and the database, whose changes fire no event trigger.
+
+-- Every logical slot of the database can read this description.
+CREATE OR REPLACE FUNCTION slipstream.describe_access() RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
+    row_versions jsonb;
+BEGIN
+    -- The row version reveals a new password.
+    IF has_table_privilege('pg_authid', 'SELECT') THEN
+        SELECT jsonb_object_agg(oid, jsonb_build_object('rowVersion', xmin::text)) INTO row_versions FROM pg_authid;
+    END IF;
+    RETURN QUERY
+    SELECT slipstream.make_entry('set', 'role', r.oid, 0, 0::oid, jsonb_build_object('name', rolname, 'login', rolcanlogin,
+        'superuser', rolsuper, 'inherit', rolinherit, 'bypassRowSecurity', rolbypassrls, 'connectionLimit', rolconnlimit,
+        'validUntil', rolvaliduntil::text, 'passwordUnreadable', row_versions IS NULL,
+        'memberships', ARRAY(
+            SELECT jsonb_build_object('role', roleid::bigint, 'inherit', bool_or(coalesce((j -> 'inherit_option')::boolean, r.rolinherit)),
+                'set', bool_or(coalesce((j -> 'set_option')::boolean, true)))
+            FROM pg_auth_members m, to_jsonb(m) j WHERE member = r.oid GROUP BY roleid ORDER BY roleid),
+        -- In ascending order of precedence.
+        'settings', ARRAY(
+            SELECT setting FROM pg_db_role_setting, unnest(setconfig) WITH ORDINALITY s(setting, n)
+            WHERE setrole IN (0, r.oid) AND setdatabase IN (0, database_oid) AND r.rolcanlogin ORDER BY setrole, setdatabase, n))
+        || coalesce(row_versions -> r.oid::text, '{}'))
+    FROM pg_roles r WHERE rolname !~ '^pg_' ORDER BY r.oid;
+    RETURN QUERY
+    SELECT slipstream.make_entry('set', 'database', 0::oid, 0, 0::oid, jsonb_build_object('name', datname, 'owner', datdba::bigint,
+        'privileges', slipstream.describe_privileges(datacl), 'rowVersion', xmin::text,
+        -- This session may have started before an ALTER DATABASE.
+        'defaultCompression', coalesce((SELECT lower(split_part(setting, '=', 2)) FROM pg_db_role_setting, unnest(setconfig) setting
+            WHERE setrole = 0 AND setdatabase IN (0, database_oid) AND setting LIKE 'default\_toast\_compression=%' ORDER BY setdatabase DESC LIMIT 1),
+            current_setting('default_toast_compression'))))
+    FROM pg_database WHERE oid = database_oid;
+END $$;
+
+-- The fields of describe_access that must stay out of the WAL. A relay reads them when it decodes the others (secrets.go).
+CREATE OR REPLACE FUNCTION slipstream.describe_secrets() RETURNS SETOF jsonb LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ AS $$
+BEGIN
+    IF has_table_privilege('pg_authid', 'SELECT') THEN
+        RETURN QUERY SELECT slipstream.make_entry('patch', 'role', oid, 0, 0::oid, jsonb_build_object('password', rolpassword))
+        FROM pg_authid WHERE rolname !~ '^pg_' ORDER BY oid;
+    END IF;
+END $$;
+
+-- A cheap value that changes with every statement that can change the result of describe_access, even if a later one undoes it.
+CREATE OR REPLACE FUNCTION slipstream.hash_access_rows() RETURNS numeric LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    hash numeric := (SELECT sum(hashtidextended(ctid, xmin::text::bigint)) FROM (
+        SELECT ctid, xmin FROM pg_auth_members UNION ALL SELECT ctid, xmin FROM pg_db_role_setting
+        UNION ALL SELECT ctid, xmin FROM pg_database WHERE datname = current_database()) r);
+BEGIN
+    IF has_table_privilege('pg_authid', 'SELECT') THEN
+        RETURN hash + (SELECT sum(hashtidextended(ctid, xmin::text::bigint)) FROM pg_authid);
+    END IF;
+    RETURN hash + (SELECT sum(hashtextextended(r::text, 0)) FROM pg_roles r);
+END $$;
