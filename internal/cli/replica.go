@@ -32,6 +32,7 @@ func newReplicaCommand() *cobra.Command {
 	flags.DurationVar(&config.DrainDelay, "drain-delay", time.Second, "time at shutdown for which /readyz fails while clients are still admitted; set it above the load balancer's check interval")
 	flags.StringVar(&config.TLSCertFile, "tls-cert", "", "PEM `file` with the certificate for PostgreSQL clients")
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `file` with the private key of --tls-cert")
+	flags.StringVar(&config.HBAFile, "hba-file", "", "`file` in the format of pg_hba.conf that applies to this replica's clients (default: the primary's rules)")
 	flags.StringVar(&config.ReaderPasswordFile, "reader-password-file", "", "`file` with the password of the role slipstream_reader, which can read every table")
 	flags.Var((*countValue)(&config.MaxWorkers), "max-workers", "maximum number of store connections that apply large transactions (default 256)")
 	flags.Var((*countValue)(&config.WorkersPerTransaction), "workers-per-transaction", "workers that share one large transaction (default: 2 to 16, by the number of cores)")

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"os"
+	"os/signal"
 	"runtime/debug"
 	"syscall"
 	"time"
@@ -14,8 +15,10 @@ const nodeMemoryLimit = 416 << 20
 // nodeGCPercent trades memory below the limit for fewer collections.
 const nodeGCPercent = 400
 
-// configureRuntime sets the collector's targets, unless the operator has set them.
+// configureRuntime sets the collector's targets, unless the operator has set them. It also discards SIGHUP,
+// which tools send after they replace a certificate: a node reads such files for each connection.
 func configureRuntime() {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // Child processes would inherit signal.Ignore.
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(nodeMemoryLimit)
 	}

@@ -10,8 +10,13 @@ import (
 	"slipstream/internal/gateway/statement"
 )
 
-// listLoginSettings returns the names with the gateway's prefix that the client or its role sets.
+// listLoginSettings returns the stated names that have the gateway's prefix.
 func (l *login) listLoginSettings() []string {
+	return slices.DeleteFunc(l.listStatedSettings(), func(name string) bool { return !strings.HasPrefix(name, settingPrefix) })
+}
+
+// listStatedSettings returns the lower-case names of the parameters that the client or its role sets.
+func (l *login) listStatedSettings() []string {
 	names := slices.Clone(l.settingNames)
 	for name := range l.parameters {
 		names = append(names, name)
@@ -23,11 +28,11 @@ func (l *login) listLoginSettings() []string {
 		}
 		names = append(names, strings.ReplaceAll(name, "-", "_"))
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, settingPrefix) })
+	return names
 }
 
 // connectBackend logs in to the store as the client's role and completes the client's handshake.
-// The store itself checks LOGIN, CONNECT and connection limits.
+// The store itself checks LOGIN, CONNECT and the role's connection limit, and fires the login event triggers.
 func (s *session) connectBackend() bool {
 	parameters, statedNames := s.login.parameters, s.login.listLoginSettings()
 	for _, name := range statedNames {

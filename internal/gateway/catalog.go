@@ -33,25 +33,42 @@ type login struct {
 	storeStartedAt time.Time
 	// verifier is empty if no password can authenticate the role.
 	verifier string
-	// settingNames lists the gateway's settings for which the role or database has a default.
+	// settingNames lists the settings for which the role or database has a default.
 	settingNames []string
 	// parameters are the client's startup parameters, by lower-case name.
 	parameters map[string]string
 	store      StoreAddress
+	policy     loginPolicy
+	// rejectedSettings are those of the server and of the role.
+	rejectedSettings []rejectedSetting
+	// channelBinding is the tls-server-end-point data of the session's certificate, or nil.
+	channelBinding []byte
 }
 
-// findLogin returns the zero login for a role that does not exist or is a superuser of the store.
-func (c *catalog) findLogin(name string) (found login, err error) {
+const rejectedSettingsSQL = "SELECT jsonb_agg(s ORDER BY role_oid DESC, name) FROM slipstream.rejected_setting s WHERE role_oid IN (0, $1)"
+
+// readLogin leaves roleOID zero for a role that does not exist or is a superuser of the store.
+func (c *catalog) readLogin(name string, found *login) error {
 	const sql = `
 		SELECT role.oid, pg_postmaster_start_time(), coalesce(CASE WHEN rolvaliduntil IS NULL OR rolvaliduntil > now() THEN rolpassword END, ''),
 			ARRAY(SELECT lower(split_part(setting, '=', 1)) FROM pg_db_role_setting, unnest(setconfig) setting
-				WHERE setrole IN (0, role.oid) AND setdatabase IN (0, database.oid) AND starts_with(lower(setting), $2))
+				WHERE setrole IN (0, role.oid) AND setdatabase IN (0, database.oid))
 		FROM pg_authid role, pg_database database
 		WHERE rolname = $1 AND NOT rolsuper AND datname = current_database()`
-	err = c.run(func(ctx context.Context, conn *pgx.Conn) error {
-		return ignoreNoRows(conn.QueryRow(ctx, sql, name, settingPrefix).Scan(&found.roleOID, &found.storeStartedAt, &found.verifier, &found.settingNames))
+	return c.run(func(ctx context.Context, conn *pgx.Conn) error {
+		if err := ignoreNoRows(conn.QueryRow(ctx, sql, name).Scan(&found.roleOID, &found.storeStartedAt, &found.verifier, &found.settingNames)); err != nil {
+			return err
+		}
+		return conn.QueryRow(ctx, "SELECT slipstream.get_login_policy($1), ("+rejectedSettingsSQL+")", found.roleOID).Scan(&found.policy, &found.rejectedSettings)
 	})
-	return found, err
+}
+
+// listRejectedServerSettings returns the settings of the primary's server that the store cannot take.
+func (c *catalog) listRejectedServerSettings() (rejected []rejectedSetting, err error) {
+	err = c.run(func(ctx context.Context, conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, rejectedSettingsSQL, 0).Scan(&rejected)
+	})
+	return rejected, err
 }
 
 // findRevokedRoles returns, for each of the roles that may no longer connect, the reason.

@@ -35,6 +35,8 @@ const storeSQL = `
 	CREATE TABLE slipstream.progress AS SELECT '0/0'::pg_lsn AS position, 42::numeric AS system_id, 3::bigint AS timeline;
 	GRANT SELECT ON slipstream.progress TO PUBLIC;
 	CREATE FUNCTION slipstream.position() RETURNS pg_lsn LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT position FROM slipstream.progress';
+	CREATE TABLE slipstream.rejected_setting (role_oid oid, name text, reason text);
+	CREATE FUNCTION slipstream.get_login_policy(oid) RETURNS jsonb RETURN jsonb '{}';
 	CREATE ROLE reader LOGIN PASSWORD 'SCRAM-SHA-256$2:c2FsdA==$SnxhxXDCQbuqMnEpX3/EsZ7dsd6jgzGoNPK2vbRMZZU=:qjRX9Ss6SGg2FykjagSKvuG5G9ZLdPlVDr/iFQlxt7A=';
 	GRANT CREATE ON SCHEMA public TO reader;
 	SET ROLE reader;

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -25,7 +26,7 @@ func (s *Server) checkSessions(sessions []*session) error {
 		return nil
 	}
 	longBlocks := s.endOldBlocks(sessions)
-	if err := s.endRevokedSessions(sessions); err != nil || len(longBlocks) == 0 {
+	if err := errors.Join(s.endRevokedSessions(sessions), s.endMisconfiguredSessions(sessions)); err != nil || len(longBlocks) == 0 {
 		return err
 	}
 	return s.endLockingBlocks(longBlocks)
@@ -66,6 +67,17 @@ func (s *Server) endRevokedSessions(sessions []*session) error {
 		}
 	}
 	return nil
+}
+
+// endMisconfiguredSessions terminates the sessions that cannot follow a reload of the primary's configuration.
+func (s *Server) endMisconfiguredSessions(sessions []*session) error {
+	rejected, err := s.catalog.listRejectedServerSettings()
+	for _, open := range sessions {
+		if refusal := open.login.checkSettings(rejected); refusal != nil {
+			open.terminate(refusal)
+		}
+	}
+	return err
 }
 
 // endLockingBlocks ends the blocks in which a function took a lock that a LOCK statement may not.

@@ -7,12 +7,13 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/hex"
 	"regexp"
 	"strings"
+
+	"slipstream/internal/hba"
 )
 
 // Codes of authentication requests.
@@ -37,10 +38,17 @@ var (
 	scramFinalPattern = regexp.MustCompile(`^(c=([^,]*),r=([^,]*)(?:,.*)?),p=([^,]*)$`)
 )
 
-// checkPassword authenticates the client against its role's verifier.
-func (s *session) checkPassword() bool {
+// checkPassword applies the host rules, and authenticates the client against its role's verifier.
+func (s *session) checkPassword(database string) bool {
+	method, refusal := s.selectMethod(database)
 	var isCorrect bool
-	if hash, isMD5 := strings.CutPrefix(s.login.verifier, "md5"); isMD5 {
+	if refusal != nil {
+		s.server.metrics.failedLogins.Inc()
+		s.server.config.Logger.Info("the host rules refused a client", "reason", refusal.message)
+		s.abort(refusal)
+	} else if method == hba.MethodTrust && s.login.roleOID != 0 {
+		isCorrect = true
+	} else if hash, isMD5 := strings.CutPrefix(s.login.verifier, "md5"); isMD5 && method != hba.MethodSCRAM {
 		isCorrect = s.exchangeMD5(hash)
 	} else {
 		isCorrect = s.exchangeSCRAM()
@@ -87,8 +95,7 @@ func (s *session) getSCRAMVerifier() scramVerifier {
 }
 
 func (s *session) exchangeSCRAM() bool {
-	_, isEncrypted := s.client.(*tls.Conn)
-	offersBinding := isEncrypted && s.server.channelBinding != nil
+	offersBinding := s.login.channelBinding != nil
 	mechanisms := scramMechanism + terminator
 	if offersBinding {
 		mechanisms = scramPlusMechanism + terminator + mechanisms
@@ -103,7 +110,7 @@ func (s *session) exchangeSCRAM() bool {
 	bindingData, bindingFlag, clientFirst, nonce := first[1], first[2][0], first[3], first[4]+rand.Text()
 	switch {
 	case mechanism == scramPlusMechanism && bindingFlag == 'p' && offersBinding:
-		bindingData += string(s.server.channelBinding)
+		bindingData += string(s.login.channelBinding)
 	case mechanism == scramMechanism && (bindingFlag == 'n' || bindingFlag == 'y' && !offersBinding):
 	default:
 		s.abort(newError(codeInvalidAuthorization, "SCRAM mechanism or channel binding negotiation error"))

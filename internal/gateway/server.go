@@ -43,6 +43,7 @@ import (
 
 	"slipstream/internal/errorlog"
 	"slipstream/internal/gateway/transport"
+	"slipstream/internal/hba"
 	"slipstream/internal/snapshot"
 )
 
@@ -77,6 +78,8 @@ type Config struct {
 	ListenAddress string
 	// TLSCertFile and TLSKeyFile enable TLS, which clients on other hosts must then use.
 	TLSCertFile, TLSKeyFile string
+	// HBAFile has the rules that replace those of the primary's pg_hba.conf.
+	HBAFile string
 	// MaxSnapshotAge is how long one transaction may last.
 	MaxSnapshotAge time.Duration
 	MaxConnections int
@@ -95,10 +98,9 @@ type Config struct {
 type Server struct {
 	config   Config
 	listener net.Listener
-	// tlsConfig is nil without TLS.
-	tlsConfig *tls.Config
-	// channelBinding is the tls-server-end-point data of the certificate, or nil.
-	channelBinding []byte
+	// certificate is nil without TLS, and hostRules without Config.HBAFile.
+	certificate *reloadedFile[tls.Certificate]
+	hostRules   *reloadedFile[[]hba.Rule]
 	// mockSaltKey derives the salts shown for roles that do not exist.
 	mockSaltKey string
 	catalog     *catalog
@@ -113,7 +115,7 @@ type Server struct {
 	isDraining          atomic.Bool
 	largeMessages       *semaphore.Weighted
 	sockets             *semaphore.Weighted
-	logins              *semaphore.Weighted
+	loginCount          atomic.Int64
 	// goroutines covers the sessions and the backend terminations that they start.
 	goroutines sync.WaitGroup
 
@@ -144,7 +146,6 @@ func Listen(config Config) (*Server, error) {
 		metrics:       newMetrics(),
 		largeMessages: semaphore.NewWeighted(largeMessageBudget),
 		sockets:       semaphore.NewWeighted(int64(config.MaxConnections + maxHandshakes)),
-		logins:        semaphore.NewWeighted(int64(config.MaxConnections)),
 		sessions:      make(map[uint32]*session),
 	}
 	s.definitions = &definitionCache{catalog: s.catalog}
@@ -152,13 +153,8 @@ func Listen(config Config) (*Server, error) {
 		s.loops = transport.NewLoopPool()
 	}
 	s.SetDefaultMaxStaleness(DefaultMaxStaleness)
-	if config.TLSCertFile != "" || config.TLSKeyFile != "" {
-		certificate, err := tls.LoadX509KeyPair(config.TLSCertFile, config.TLSKeyFile)
-		if err != nil {
-			return nil, fmt.Errorf("load the gateway's TLS certificate %q and key %q: %w", config.TLSCertFile, config.TLSKeyFile, err)
-		}
-		s.tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"postgresql"}}
-		s.channelBinding = hashCertificate(certificate.Leaf)
+	if err := s.loadFiles(); err != nil {
+		return nil, err
 	}
 	if s.listener, err = net.Listen("tcp", net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port)); err != nil {
 		return nil, fmt.Errorf("gateway: %w", err)
@@ -167,7 +163,7 @@ func Listen(config Config) (*Server, error) {
 		_ = s.listener.Close()
 		return nil, fmt.Errorf("register the gateway's metrics: %w", err)
 	}
-	if s.tlsConfig == nil && !isLoopback(s.listener.Addr()) {
+	if s.certificate == nil && !isLoopback(s.listener.Addr()) {
 		config.Logger.Warn("the gateway accepts clients from other hosts without TLS", "address", s.Address())
 	}
 	return s, nil
@@ -259,12 +255,8 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 	if !client.authenticate(ctx) {
 		return
 	}
-	if !s.logins.TryAcquire(1) {
-		client.abort(newError(codeTooManyConnections, "sorry, too many clients already: the replica's limit is %d", s.config.MaxConnections))
-		return
-	}
-	defer s.logins.Release(1)
-	if !client.connectBackend() {
+	defer s.loginCount.Add(-1)
+	if !client.checkAdmission(s.loginCount.Add(1)) || !client.connectBackend() {
 		return
 	}
 	s.addSession(client)

@@ -22,6 +22,7 @@ const (
 	// maxHandshakeMessageSize bounds every message before authentication.
 	maxHandshakeMessageSize = 10000
 	handshakeTimeout        = 30 * time.Second
+	maxNameBytes            = 63
 )
 
 // authenticate runs the handshake up to the check of the password. The end of ctx cancels it.
@@ -32,7 +33,8 @@ func (s *session) authenticate(ctx context.Context) bool {
 	if parameters == nil {
 		return false
 	}
-	name := parameters["user"]
+	// The store would truncate a longer name, after the host rules had been applied to all of it.
+	name := parameters["user"][:min(len(parameters["user"]), maxNameBytes)]
 	database := cmp.Or(parameters["database"], name)
 	store, err := s.server.config.Store()
 	status := s.server.config.Publisher.Status()
@@ -40,7 +42,7 @@ func (s *session) authenticate(ctx context.Context) bool {
 	switch {
 	case name == "":
 		s.abort(newError(codeInvalidAuthorization, "no PostgreSQL user name specified in startup packet"))
-	case s.server.tlsConfig != nil && !isEncrypted && !isLoopback(s.socket.RemoteAddr()):
+	case s.server.certificate != nil && !isEncrypted && !isLoopback(s.socket.RemoteAddr()):
 		s.abort(newError(codeInvalidAuthorization, "the replica requires TLS for clients on other hosts"))
 	case !slices.Contains([]string{"", "false", "off", "no", "0"}, parameters["replication"]):
 		s.abort(newError(codeFeatureNotSupported, "a replica does not accept replication connections"))
@@ -49,13 +51,13 @@ func (s *session) authenticate(ctx context.Context) bool {
 	case !status.Published:
 		s.refuseConnection(status.Reason)
 	default:
-		if s.login, err = s.server.catalog.findLogin(strings.ToValidUTF8(name, "?")); err != nil {
+		if err = s.server.catalog.readLogin(strings.ToValidUTF8(name, "?"), &s.login); err != nil {
 			s.refuseConnection("its store does not answer")
 			s.server.failures.Warn(s.server.config.Logger, "could not look up a role", err)
 		}
 	}
 	s.login.name, s.login.parameters, s.login.store = name, parameters, store
-	if s.fatalError == nil && s.checkPassword() && database != store.Database {
+	if s.fatalError == nil && s.checkPassword(database) && database != store.Database {
 		s.abort(newError(codeInvalidCatalogName, "database %q does not exist: this replica serves %q", database, store.Database))
 	}
 	return s.fatalError == nil
@@ -81,13 +83,13 @@ func (s *session) readStartupParameters() map[string]string {
 			return nil
 		case (code == sslRequestCode || code == gssRequestCode) && !slices.Contains(answeredCodes, code):
 			answeredCodes = append(answeredCodes, code)
-			if code == gssRequestCode || s.server.tlsConfig == nil {
+			if code == gssRequestCode || s.server.certificate == nil {
 				s.clientOutput = append(s.clientOutput, 'N')
 				continue
 			}
 			s.clientOutput = append(s.clientOutput, 'S')
 			s.flushClient()
-			s.client = tls.Server(s.socket, s.server.tlsConfig)
+			s.startTLS()
 		case code>>16 == protocolVersion>>16:
 			return s.decodeStartupParameters(&fields, code)
 		default:

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -90,28 +89,9 @@ func (s *Server) isReady() bool {
 // prepareFiles writes the configuration and removes the lock files of the server that Stop
 // ended. Their process id may belong to a zombie or, after a reboot, to another program.
 func (s *Server) prepareFiles() error {
-	settings := map[string]string{
-		"listen_addresses": "", "port": strconv.Itoa(s.Port()), "unix_socket_directories": ChildDirectory + "/socket",
-		"timezone": "UTC", "log_timezone": "UTC", "default_text_search_config": "pg_catalog.english",
-	}
-	if s.config.Port != 0 {
-		settings["listen_addresses"] = "127.0.0.1"
-	}
-	maps.Copy(settings, s.config.Settings)
-	var configuration strings.Builder
-	escaper := strings.NewReplacer(`\`, `\\`, `'`, `''`, "\n", `\n`)
-	for _, name := range slices.Sorted(maps.Keys(settings)) {
-		fmt.Fprintf(&configuration, "%s = '%s'\n", name, escaper.Replace(settings[name]))
-	}
-	method := cmp.Or(s.config.HostAuthentication, "scram-sha-256")
-	for name, content := range map[string]string{
-		"postgresql.conf": configuration.String(),
-		"pg_hba.conf":     fmt.Sprintf("local all,replication all trust\nhost all,replication all all %s\n", method),
-	} {
-		path := filepath.Join(s.DataDirectory(), name)
-		if err := errors.Join(os.WriteFile(path, []byte(content), 0o600), s.changeOwner(path)); err != nil {
-			return err
-		}
+	hostRules := fmt.Sprintf("local all,replication all trust\nhost all,replication all all %s\n", cmp.Or(s.config.HostAuthentication, "scram-sha-256"))
+	if err := errors.Join(s.WriteConfiguration(nil), s.replaceFile("pg_hba.conf", hostRules)); err != nil {
+		return err
 	}
 	for _, path := range []string{filepath.Join(s.DataDirectory(), "postmaster.pid"), s.SocketPath() + ".lock"} {
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -46,6 +46,8 @@ type Config struct {
 
 	ListenAddress, AdminAddress string
 	TLSCertFile, TLSKeyFile     string
+	// HBAFile replaces the primary's pg_hba.conf.
+	HBAFile string
 	// ReaderPasswordFile enables the local role slipstream_reader, which reads every table.
 	ReaderPasswordFile string
 	MaxSnapshotAge     time.Duration
@@ -125,13 +127,14 @@ func Run(ctx context.Context, config Config) error {
 	if err := n.checkPreloadedLibraries(ctx); err != nil {
 		return err
 	}
+	n.followServerSettings()
 	n.publisher = snapshot.NewPublisher(snapshot.Config{Connect: n.connectExporter, CatalogVersionQuery: gateway.CatalogVersionQuery, RequestHeartbeat: n.requestHeartbeat, Logger: n.logger})
 	n.withdraw(admin.ReplicaStarting, "the store is starting")
 
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(statusCollector{n})
 	if n.gateway, err = gateway.Listen(gateway.Config{
-		ListenAddress: config.ListenAddress, TLSCertFile: config.TLSCertFile, TLSKeyFile: config.TLSKeyFile,
+		ListenAddress: config.ListenAddress, TLSCertFile: config.TLSCertFile, TLSKeyFile: config.TLSKeyFile, HBAFile: config.HBAFile,
 		MaxSnapshotAge: config.MaxSnapshotAge, MaxConnections: maxClientConnections, DisableCPUPinning: config.DisableCPUPinning,
 		Publisher: n.publisher, Store: n.getStoreAddress, ParallelWorkers: &postgres.ParallelWorkerFinder{Server: n.server},
 		Logger: n.logger, Registerer: registry,

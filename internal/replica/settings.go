@@ -66,3 +66,11 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 	maps.Copy(settings, required)
 	return settings, nil
 }
+
+// followServerSettings gives the store's readers the primary's server settings, except those in StoreSettings.
+func (n *node) followServerSettings() {
+	n.config.Schema.ConfigurationFile = n.server
+	for name := range n.config.StoreSettings {
+		n.config.Schema.OverriddenSettings = append(n.config.Schema.OverriddenSettings, strings.ToLower(name))
+	}
+}

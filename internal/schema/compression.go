@@ -1,20 +1,14 @@
 package schema
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/jackc/pgx/v5"
-
-	"slipstream/internal/notify"
 )
 
 // An index entry has a size limit that applies after compression, so a store compresses as the primary does.
 // oversized.go handles the values that a session of the primary has compressed by a method of its own.
-
-const reloadPollInterval = 5 * time.Millisecond
 
 // compressionMethods maps the values of attcompression to SQL.
 var compressionMethods = map[string]string{"": "default", "p": "pglz", "l": "lz4"}
@@ -55,12 +49,5 @@ func setDefaultCompression(ctx context.Context, s session) error {
 	if err := s.exec(ctx, "ALTER SYSTEM SET default_toast_compression = %s", quoteLiteral(methods[0])); err != nil {
 		return fmt.Errorf("set default_toast_compression to %s: %w", methods[0], err)
 	}
-	// The server reloads before it signals its sessions, so a session that starts after this loop has the value.
-	for err = s.exec(ctx, "SELECT pg_reload_conf()"); err == nil && notify.Sleep(ctx, reloadPollInterval); {
-		var method string
-		if method, err = queryValue[string](ctx, s.conn, "SHOW default_toast_compression"); method == methods[0] {
-			return nil
-		}
-	}
-	return cmp.Or(err, ctx.Err())
+	return s.reloadConfiguration(ctx)
 }

@@ -23,6 +23,7 @@ type definition struct {
 	indexDefinition
 	policyDefinition
 	roleDefinition
+	configurationDefinition
 	castDefinition
 	memberList
 

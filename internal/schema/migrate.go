@@ -29,6 +29,7 @@ var storeFunctionScripts = []string{
 	"store_functions",
 	"deparse",
 	"store_export",
+	"settings", "store_settings", "store_login", "store_privileges", "store_proxy_roles",
 	"extension_members",
 	"store_extension",
 	"store_index_build",

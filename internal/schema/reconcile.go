@@ -92,7 +92,7 @@ func (r *reconciler) excludeReaders(ctx context.Context, o *object) error {
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
 		r.reconcileRoles, r.removeForeignKeys, r.updateExtensions, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects,
-		r.checkScriptRelations, r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.dropRetiredRoles, r.save,
+		r.checkScriptRelations, r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.reconcileConfiguration, r.reconcileBuiltinPrivileges, r.dropRetiredRoles, r.save, r.reconcileProxyRoles,
 	} {
 		if err := step(ctx); err != nil {
 			return err
@@ -111,7 +111,7 @@ func (r *reconciler) listWork(ctx context.Context) ([]*object, error) {
 	for _, o := range r.changed {
 		var err error
 		switch o.Class {
-		case classRole:
+		case classRole, classBuiltinPrivileges:
 			continue
 		case classIndex, classReplication:
 			r.touchTable(o.parent)

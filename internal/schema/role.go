@@ -77,6 +77,11 @@ func (r *reconciler) addPlaceholderRoles(ctx context.Context, objects []*object)
 		for _, granted := range o.Privileges {
 			oids = append(oids, granted.Role)
 		}
+		for _, builtin := range o.BuiltinObjects {
+			for _, granted := range builtin.Privileges {
+				oids = append(oids, granted.Role)
+			}
+		}
 		for _, member := range o.Memberships {
 			oids = append(oids, member.Role)
 		}
@@ -100,6 +105,9 @@ func (r *reconciler) addPlaceholderRoles(ctx context.Context, objects []*object)
 // memberships do not conflict.
 func (r *reconciler) reconcileRoles(ctx context.Context) error {
 	if err := r.addPlaceholderRoles(ctx, r.changed); err != nil {
+		return err
+	}
+	if err := r.unlinkProxyRoles(ctx); err != nil {
 		return err
 	}
 	roles := slices.DeleteFunc(slices.Clone(r.changed), func(o *object) bool { return o.Class != classRole })
@@ -181,21 +189,9 @@ func (r *reconciler) grantMemberships(ctx context.Context, role *object) error {
 	return r.exec(ctx, "GRANT %s TO %s", superusersRole, member)
 }
 
-// setRoleSettings stores the database's settings with each role, because settings of the database
-// would reach apply's sessions too. It keeps those that any user may set and that a reader can use.
+// setRoleSettings stores the database's settings with each role, because settings of the database would reach apply's sessions too.
 func (r *reconciler) setRoleSettings(ctx context.Context, role *object) error {
-	if _, err := r.conn.Exec(ctx, "DELETE FROM pg_db_role_setting WHERE setrole = $1", role.storeOID); err != nil || len(role.Settings) == 0 {
-		return err
-	}
-	_, err := r.conn.Exec(ctx, `
-		INSERT INTO pg_db_role_setting SELECT 0, $1, array_agg(s.setting) FROM (
-			SELECT DISTINCT ON (name) name, setting
-			FROM unnest($2::text[]) WITH ORDINALITY u(setting, n), lower(split_part(setting, '=', 1)) name ORDER BY name, n DESC) s
-		LEFT JOIN pg_settings known ON lower(known.name) = s.name
-		WHERE coalesce(known.context = 'user', s.name LIKE '%.%' OR s.name = 'role')
-		  AND s.name !~ '^(default_transaction_|transaction_(isolation|read_only|deferrable))|tablespace|preload'
-		HAVING count(*) > 0`, role.storeOID, role.Settings)
-	return err
+	return r.storeRoleSettings(ctx, getStoreRoleName(role.OID, &role.definition), role.Settings)
 }
 
 // dropRetiredRoles drops the roles that the primary has dropped, unless an object still refers to them.

@@ -54,6 +54,7 @@ func readSQL(names ...string) string {
 		script.WriteString(readSQLFile(name))
 	}
 	return strings.NewReplacer("/* fixed settings */", formatSettings("\n    SET ", ""),
+		"/* result settings */", strings.Join(ResultSettings, ","),
 		"/* eligibility query */", readSQLFile("eligibility"),
 		"/* function behavior */", readSQLFile("function_behavior")).Replace(script.String())
 }

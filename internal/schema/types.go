@@ -24,6 +24,9 @@ type Options struct {
 	// AlwaysCopiedTables are copied when they become replicable, even without rows. The transaction that creates
 	// a table can then not fail with an OversizedEntryError, whose resolution needs the table to exist.
 	AlwaysCopiedTables []change.TableID
+	// ConfigurationFile receives the primary's server settings, except those whose lower-case names are in OverriddenSettings.
+	ConfigurationFile  ConfigurationFile
+	OverriddenSettings []string
 }
 
 // TableState says whether the store holds a table's rows.

@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"slipstream/internal/hba"
+)
+
+// hostLookupTimeout bounds the DNS lookups for the rules that name a host.
+const hostLookupTimeout = 10 * time.Second
+
+// loginPolicy is the result of the store's function slipstream.get_login_policy.
+type loginPolicy struct {
+	// HostRules is nil if the primary's pg_hba.conf does not apply to the role.
+	HostRules *struct {
+		Rules []hba.Rule
+		// Failure says why the rules are unknown.
+		Failure string
+	}
+	// ConnectionLimit is the database's, or nil if it has none or the role is exempt.
+	ConnectionLimit *int64
+	// Groups is hba.Client.Groups.
+	Groups []string
+}
+
+// rejectedSetting is a setting of the primary that the store cannot take.
+type rejectedSetting struct{ Name, Reason string }
+
+// selectMethod returns how the client has to authenticate, or why it may not.
+func (s *session) selectMethod(database string) (hba.Method, *sqlError) {
+	const hint = "A replica applies the primary's pg_hba.conf, unless it is started with --hba-file."
+	var rules []hba.Rule
+	isOwnFile := s.server.hostRules != nil
+	switch primary := s.login.policy.HostRules; {
+	case isOwnFile:
+		rules = s.server.hostRules.reload()
+	case primary == nil:
+		return hba.MethodMD5, nil
+	case primary.Failure != "":
+		return "", &sqlError{codeInvalidAuthorization, "the primary's pg_hba.conf is unknown, because " + primary.Failure, hint}
+	default:
+		rules = primary.Rules
+	}
+
+	client := hba.Client{Database: database, User: s.login.name, Groups: s.login.policy.Groups}
+	if address, ok := s.socket.RemoteAddr().(*net.TCPAddr); ok {
+		client.Address = address.IP
+	}
+	encryption := "no encryption"
+	if _, client.UsesTLS = s.client.(*tls.Conn); client.UsesTLS {
+		encryption = "SSL encryption"
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), hostLookupTimeout)
+	defer cancel()
+	var refusal string
+	switch rule, err := hba.FindRule(ctx, rules, client); {
+	case err != nil:
+		refusal = fmt.Sprintf("cannot evaluate pg_hba.conf (%v)", err)
+	case rule == nil:
+		refusal = "no pg_hba.conf entry"
+	case rule.Method == hba.MethodReject:
+		refusal = "pg_hba.conf rejects connection"
+	case !rule.Method.IsSupported():
+		refusal = fmt.Sprintf("a replica cannot perform the %s authentication that line %d of pg_hba.conf requires", rule.Method, rule.LineNumber)
+	case rule.NeedsCertificate:
+		refusal = fmt.Sprintf("a replica cannot verify the client certificate that line %d of pg_hba.conf requires", rule.LineNumber)
+	case rule.Method == hba.MethodTrust && !isOwnFile:
+		// The primary trusts its own machine or network. The same addresses mean other clients here.
+		return hba.MethodMD5, nil
+	default:
+		return rule.Method, nil
+	}
+	return "", &sqlError{codeInvalidAuthorization,
+		fmt.Sprintf("%s for host %q, user %q, database %q, %s", refusal, client.Address, client.User, database, encryption), hint}
+}
+
+// checkSettings returns an error if the session would have had one of the rejected settings.
+func (l *login) checkSettings(rejected []rejectedSetting) *sqlError {
+	for _, setting := range rejected {
+		if !slices.Contains(l.listStatedSettings(), setting.Name) {
+			return &sqlError{codeInvalidParameterValue, setting.Reason, fmt.Sprintf(
+				"Set %s in the connection, or restart the replica with --store-setting %[1]s=VALUE or after installing what the value needs.", setting.Name)}
+		}
+	}
+	return nil
+}
+
+// checkAdmission applies the limits to an authenticated client. sessionCount includes its session.
+func (s *session) checkAdmission(sessionCount int64) bool {
+	if limit := s.server.config.MaxConnections; sessionCount > int64(limit) {
+		s.abort(newError(codeTooManyConnections, "sorry, too many clients already: the replica's limit is %d", limit))
+	} else if limit := s.login.policy.ConnectionLimit; limit != nil && sessionCount > *limit {
+		// The store would count the sessions of apply too, and would not exempt the primary's superusers.
+		s.abort(newError(codeTooManyConnections, "too many connections for database %q", s.login.store.Database))
+	} else if refusal := s.login.checkSettings(s.login.rejectedSettings); refusal != nil {
+		s.abort(refusal)
+	}
+	return s.fatalError == nil
+}

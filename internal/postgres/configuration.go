@@ -1,0 +1,47 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// GetSettings returns the parameters with which the server starts.
+func (s *Server) GetSettings() map[string]string {
+	settings := map[string]string{
+		"listen_addresses": "", "port": strconv.Itoa(s.Port()), "unix_socket_directories": ChildDirectory + "/socket",
+		"timezone": "UTC", "log_timezone": "UTC", "default_text_search_config": "pg_catalog.english",
+	}
+	if s.config.Port != 0 {
+		settings["listen_addresses"] = "127.0.0.1"
+	}
+	maps.Copy(settings, s.config.Settings)
+	return settings
+}
+
+// WriteConfiguration replaces postgresql.conf with GetSettings, overridden by added until the next Start.
+func (s *Server) WriteConfiguration(added map[string]string) error {
+	settings := s.GetSettings()
+	maps.Copy(settings, added)
+	var configuration strings.Builder
+	escaper := strings.NewReplacer(`\`, `\\`, `'`, `''`, "\n", `\n`)
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		fmt.Fprintf(&configuration, "%s = '%s'\n", name, escaper.Replace(settings[name]))
+	}
+	return s.replaceFile("postgresql.conf", configuration.String())
+}
+
+// replaceFile is atomic, because an idle session reads the configuration long after a reload.
+// It need not be durable: Start writes the files again.
+func (s *Server) replaceFile(name, content string) error {
+	path := filepath.Join(s.DataDirectory(), name)
+	if err := errors.Join(os.WriteFile(path+".new", []byte(content), 0o600), s.changeOwner(path+".new")); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}

@@ -1,0 +1,57 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"slices"
+)
+
+// classBuiltinPrivileges has one object, which lists the built-in objects whose privileges the primary has changed.
+const classBuiltinPrivileges class = "builtinPrivileges"
+
+// builtinObject is an object that initdb creates. Its OID can differ between versions.
+type builtinObject struct {
+	Class        class
+	Schema, Name string
+	// Detail is the name of a column, or the argument types of a function.
+	Detail     string
+	Privileges []privilege
+}
+
+// reconcileBuiltinPrivileges follows the privileges on catalogs and built-in functions. A seed leaves them to
+// ApplyOptions, before which the replica has revoked what no reader may have.
+func (r *reconciler) reconcileBuiltinPrivileges(ctx context.Context) error {
+	if !r.hasBuiltinPrivilegeWork() {
+		return nil
+	}
+	described, err := r.find(ctx, objectKey{Class: classBuiltinPrivileges})
+	if described == nil {
+		return err
+	}
+	if err := r.exec(ctx, "SELECT slipstream.restore_builtin_privileges()"); err != nil {
+		return err
+	}
+	for _, builtin := range described.BuiltinObjects {
+		var roles, privileges []string
+		for _, granted := range builtin.Privileges {
+			role, err := r.getRoleName(ctx, granted.Role)
+			if err != nil {
+				return err
+			}
+			roles, privileges = append(roles, role), append(privileges, granted.Privilege)
+		}
+		if _, err := r.conn.Exec(ctx, "SELECT slipstream.set_builtin_privileges($1, $2, $3, $4, $5, $6)",
+			builtin.Class, builtin.Schema, builtin.Name, builtin.Detail, roles, privileges); err != nil {
+			return fmt.Errorf("set the privileges on %s %s.%s: %w", builtin.Class, builtin.Schema, builtin.Name, err)
+		}
+	}
+	return nil
+}
+
+func (r *reconciler) hasBuiltinPrivilegeWork() bool {
+	return !r.isSeeding && (r.isStarting() || r.hasChanged(classBuiltinPrivileges))
+}
+
+func (r *reconciler) hasChanged(changedClass class) bool {
+	return slices.ContainsFunc(r.changed, func(o *object) bool { return o.Class == changedClass })
+}

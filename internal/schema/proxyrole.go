@@ -1,0 +1,61 @@
+package schema
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// unlinkProxyRoles precedes the changes of roles. sql/store_proxy_roles.sql explains the proxies.
+func (r *reconciler) unlinkProxyRoles(ctx context.Context) error {
+	if !r.hasRoleWork() {
+		return nil
+	}
+	return r.exec(ctx, "SELECT slipstream.unlink_proxy_roles()")
+}
+
+func (r *reconciler) hasRoleWork() bool { return r.isStarting() || r.hasChanged(classRole) }
+
+// reconcileProxyRoles keeps the members of a superuser role from inheriting its access to everything. It reads the saved descriptions.
+func (r *reconciler) reconcileProxyRoles(ctx context.Context) error {
+	hasCreated, obsoleteProxies := false, []uint32{}
+	if r.hasRoleWork() {
+		if err := r.conn.QueryRow(ctx, "SELECT * FROM slipstream.link_proxy_roles()").Scan(&hasCreated, &obsoleteProxies); err != nil {
+			return err
+		}
+		if err := r.exec(ctx, "SELECT slipstream.link_superusers_to_all_roles()"); err != nil {
+			return err
+		}
+	}
+	if hasProxies, err := queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM slipstream.list_proxy_roles())"); !hasProxies {
+		return err
+	}
+	database := r.findChangedDatabase()
+	hasNewDatabaseOwner := database != nil && database.previous != nil && database.Owner != database.previous.Owner
+	var objectOIDs []uint32 // nil means all.
+	if !hasCreated && len(obsoleteProxies) == 0 && !hasNewDatabaseOwner && !r.hasBuiltinPrivilegeWork() {
+		objectOIDs = []uint32{}
+		for _, o := range r.objects {
+			if o.Class == classRelation || o.Class == classFunction {
+				objectOIDs = append(objectOIDs, o.storeOID)
+			}
+		}
+	}
+	statements, err := queryRows(ctx, r.conn, pgx.RowTo[string], "SELECT slipstream.list_proxy_policy_statements($1, $2)", objectOIDs, obsoleteProxies)
+	if err == nil && len(statements) > 0 {
+		err = r.excludeReaders(ctx, &object{})
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := r.conn.Exec(ctx, "SELECT slipstream.copy_proxy_privileges($1, $2)", objectOIDs, obsoleteProxies); err != nil {
+		return err
+	}
+	drops, err := queryRows(ctx, r.conn, pgx.RowTo[string], "SELECT 'DROP ROLE ' || unnest($1::oid[])::regrole", obsoleteProxies)
+	for _, statement := range append(statements, drops...) {
+		if err == nil {
+			err = r.exec(ctx, "%s", statement)
+		}
+	}
+	return err
+}

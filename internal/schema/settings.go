@@ -1,0 +1,147 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/notify"
+)
+
+const reloadPollInterval = 5 * time.Millisecond
+
+// ResultSettings are the built-in parameters that can change the result of a query, in lower case.
+// A reader has the values that its session would have on the primary. Older versions lack some of them.
+var ResultSettings = []string{
+	"array_nulls", "backslash_quote", "bytea_output", "datestyle", "default_text_search_config", "escape_string_warning", "extra_float_digits",
+	"gin_fuzzy_search_limit", "intervalstyle", "lc_monetary", "lc_numeric", "lc_time", "quote_all_identifiers",
+	"restrict_nonsystem_relation_kind", "row_security", "search_path", "standard_conforming_strings", "synchronize_seqscans",
+	"timezone", "timezone_abbreviations", "transform_null_equals", "xmlbinary", "xmloption",
+}
+
+// ConfigurationFile is the store's postgresql.conf. The primary's server settings go there, so that PostgreSQL
+// itself gives them their precedence and passes them to running sessions. Names are in lower case.
+type ConfigurationFile interface {
+	// GetSettings returns the settings that the file has whenever the store starts.
+	GetSettings() map[string]string
+	// WriteConfiguration replaces the file with one that has those settings, overridden by added.
+	WriteConfiguration(added map[string]string) error
+}
+
+// configurationDefinition is the part of the database's description that sql/primary_configuration.sql fills.
+// The rules of pg_hba.conf are read only by sql/store_login.sql.
+type configurationDefinition struct {
+	ServerSettings []serverSetting
+	LoginTriggers  []loginTrigger
+	// BuiltinObjects is the description of classBuiltinPrivileges.
+	BuiltinObjects []builtinObject
+}
+
+type serverSetting struct {
+	Name string
+	// Value is nil if the primary could not determine it.
+	Value *string
+}
+
+// isStarting reports whether the reconciliation is that of ApplyOptions, which precedes the first reader of a started store.
+func (r *reconciler) isStarting() bool {
+	database := r.findChangedDatabase()
+	return database != nil && database.received == nil
+}
+
+func (r *reconciler) findChangedDatabase() *object {
+	if database := r.objects[objectKey{Class: classDatabase}]; database != nil && slices.Contains(r.changed, database) {
+		return database
+	}
+	return nil
+}
+
+// reconcileConfiguration follows the settings and the login event triggers of the database. A seed leaves them to ApplyOptions.
+func (r *reconciler) reconcileConfiguration(ctx context.Context) error {
+	database := r.findChangedDatabase()
+	if database == nil {
+		return nil
+	}
+	isStarting := r.isStarting()
+	if r.isSeeding || isStarting {
+		if err := r.pinSuperuserSettings(ctx); err != nil || r.isSeeding {
+			return err
+		}
+		// The operator may have installed a locale, or overridden the setting.
+		if _, err := r.conn.Exec(ctx, `
+			SELECT slipstream.set_role_settings(store_oid, ARRAY(SELECT jsonb_array_elements_text(definition -> 'settings')), $1)
+			FROM slipstream.object WHERE class = 'role' AND store_oid IN (SELECT role_oid FROM slipstream.rejected_setting)`, r.listOverriddenSettings()); err != nil {
+			return err
+		}
+	}
+	if isStarting || !slices.Equal(database.Settings, database.previous.Settings) {
+		if err := r.storeRoleSettings(ctx, ReaderRole, database.Settings); err != nil {
+			return err
+		}
+	}
+	if isStarting || !reflect.DeepEqual(database.ServerSettings, database.previous.ServerSettings) {
+		if err := r.setServerSettings(ctx, database.ServerSettings); err != nil {
+			return fmt.Errorf("follow the primary's server settings: %w", err)
+		}
+	}
+	return r.reconcileLoginTriggers(ctx, database.LoginTriggers)
+}
+
+func (r *reconciler) listOverriddenSettings() []string {
+	return append([]string{}, r.options.OverriddenSettings...)
+}
+
+// storeRoleSettings replaces the defaults of a role of the store, if it exists.
+func (r *reconciler) storeRoleSettings(ctx context.Context, roleName string, settings []string) error {
+	_, err := r.conn.Exec(ctx, "SELECT slipstream.set_role_settings(to_regrole($1), coalesce($2::text[], '{}'), $3)",
+		quoteIdentifier(roleName), settings, r.listOverriddenSettings())
+	return err
+}
+
+func (r *reconciler) pinSuperuserSettings(ctx context.Context) error {
+	var ownSettings map[string]string
+	if r.options.ConfigurationFile != nil {
+		ownSettings = r.options.ConfigurationFile.GetSettings()
+	}
+	_, err := r.conn.Exec(ctx, "SELECT slipstream.pin_superuser_settings($1)", ownSettings)
+	return err
+}
+
+// setServerSettings is not undone by a rollback. Apply then repeats the change, or the store starts again with its own file.
+func (r *reconciler) setServerSettings(ctx context.Context, settings []serverSetting) error {
+	if r.options.ConfigurationFile == nil {
+		return nil
+	}
+	var names []string
+	var values []*string
+	for _, setting := range settings {
+		names, values = append(names, setting.Name), append(values, setting.Value)
+	}
+	accepted := map[string]string{}
+	var name, value string
+	rows, _ := r.conn.Query(ctx, "SELECT * FROM slipstream.accept_server_settings($1, $2, $3)", names, values, r.listOverriddenSettings())
+	if _, err := pgx.ForEachRow(rows, []any{&name, &value}, func() error {
+		accepted[name] = value
+		return nil
+	}); err != nil {
+		return err
+	}
+	if err := r.options.ConfigurationFile.WriteConfiguration(accepted); err != nil {
+		return err
+	}
+	return r.reloadConfiguration(ctx)
+}
+
+// reloadConfiguration returns when this session has reloaded. The server reloads first, and then signals all sessions.
+func (s session) reloadConfiguration(ctx context.Context) error {
+	previous, err := queryValue[time.Time](ctx, s.conn, "SELECT pg_conf_load_time() FROM pg_reload_conf()")
+	for loadedAt := previous; err == nil && loadedAt.Equal(previous) && notify.Sleep(ctx, reloadPollInterval); {
+		loadedAt, err = queryValue[time.Time](ctx, s.conn, "SELECT pg_conf_load_time()")
+	}
+	return cmp.Or(err, ctx.Err())
+}

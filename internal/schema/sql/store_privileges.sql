@@ -1,0 +1,60 @@
+-- Privileges that the store writes directly to its catalogs.
+
+CREATE OR REPLACE FUNCTION slipstream.make_acl_item(grantee oid, grantor oid, privileges text[]) RETURNS aclitem LANGUAGE sql STABLE AS $$
+    SELECT format('%s=%s/%s', nullif(grantee, 0)::regrole, string_agg(substr(makeaclitem(0, grantor, privilege, false)::text, 2, 1), ''), grantor::regrole)::aclitem
+    FROM unnest(privileges) privilege
+$$;
+
+-- Every access control list. The planner inlines this function, and so uses the catalogs' indexes for a caller's conditions.
+CREATE OR REPLACE FUNCTION slipstream.list_acls()
+RETURNS TABLE (class text, object_oid oid, sub integer, schema_oid oid, name name, detail text, owner_oid oid, acl aclitem[], default_acl aclitem[])
+LANGUAGE sql STABLE AS $$
+    SELECT 'database', oid, 0, 0::oid, datname, '', datdba, datacl, acldefault('d', datdba) FROM pg_database WHERE datname = current_database()
+    UNION ALL SELECT 'schema', oid, 0, oid, nspname, '', nspowner, nspacl, acldefault('n', nspowner) FROM pg_namespace
+    UNION ALL SELECT 'relation', oid, 0, relnamespace, relname, '', relowner, relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner)
+    FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S')
+    UNION ALL SELECT 'column', c.oid, attnum::integer, relnamespace, relname, attname::text COLLATE "default", relowner, attacl, NULL
+    FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+    UNION ALL SELECT 'function', oid, 0, pronamespace, proname, oidvectortypes(proargtypes), proowner, proacl, acldefault('f', proowner) FROM pg_proc
+$$;
+
+CREATE OR REPLACE FUNCTION slipstream.write_acl(class text, object_oid oid, sub integer, acl aclitem[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    CASE class
+    WHEN 'database' THEN UPDATE pg_database SET datacl = acl WHERE oid = object_oid;
+    WHEN 'schema' THEN UPDATE pg_namespace SET nspacl = acl WHERE oid = object_oid;
+    WHEN 'relation' THEN UPDATE pg_class SET relacl = acl WHERE oid = object_oid;
+    WHEN 'column' THEN UPDATE pg_attribute SET attacl = nullif(acl, '{}') WHERE attrelid = object_oid AND attnum = sub;
+    WHEN 'function' THEN UPDATE pg_proc SET proacl = acl WHERE oid = object_oid;
+    END CASE;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.restore_builtin_privileges() RETURNS void LANGUAGE sql AS $$
+    SELECT slipstream.write_acl(class, object_oid, sub, acl) FROM slipstream.original_acl;
+    DELETE FROM slipstream.original_acl
+$$;
+
+-- Gives a built-in object the primary's privileges. Other than SELECT, no role gains one that the store had withheld from it:
+-- such a function reads the replica's files or disturbs apply. If this version lacks a function's signature, all overloads get them.
+CREATE OR REPLACE FUNCTION slipstream.set_builtin_privileges(target_class text, schema_name text, target_name name, target_detail text, roles text[], privileges text[])
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    o record;
+BEGIN
+    FOR o IN SELECT * FROM (
+        SELECT *, coalesce(acl, default_acl) AS own_acl, bool_or(detail = target_detail) OVER () AS has_match FROM slipstream.list_acls()
+        WHERE class = target_class AND schema_oid = to_regnamespace(schema_name) AND name IN (target_name, ('slipstream_builtin_' || target_name)::name)) candidate
+        WHERE (detail = target_detail OR class = 'function' AND NOT has_match)
+          AND (class, object_oid, sub) NOT IN (SELECT class, object_oid, sub FROM slipstream.original_acl)
+    LOOP
+        INSERT INTO slipstream.original_acl VALUES (o.class, o.object_oid, o.sub, o.acl);
+        PERFORM slipstream.write_acl(o.class, o.object_oid, o.sub,
+            ARRAY(SELECT item FROM unnest(o.own_acl) item WHERE o.owner_oid IN (SELECT grantee FROM aclexplode(ARRAY[item]))) || ARRAY(
+            SELECT slipstream.make_acl_item(role_oid, o.owner_oid, array_agg(privilege)) FROM (
+                SELECT CASE role WHEN 'PUBLIC' THEN 0 ELSE role::regrole::oid END, privilege FROM unnest(roles, privileges) p(role, privilege)
+                UNION SELECT 'slipstream_superusers'::regrole, 'EXECUTE') granted(role_oid, privilege)
+            WHERE privilege = 'SELECT' OR EXISTS (SELECT FROM aclexplode(nullif(o.own_acl, '{}'))
+                WHERE privilege_type = privilege AND (grantee IN (0, role_oid) OR grantee = 'pg_monitor'::regrole))
+            GROUP BY role_oid ORDER BY role_oid));
+    END LOOP;
+END $$;
