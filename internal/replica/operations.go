@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,6 +75,10 @@ func selectTables(ctx context.Context, conn *pgx.Conn, names []string) (selected
 	if err != nil || len(names) == 0 {
 		return tables, err
 	}
+	isTracked := map[uint32]bool{}
+	for _, table := range tables {
+		isTracked[table.StoreOID] = true
+	}
 	var storeOIDs []uint32
 	for _, name := range names {
 		var matches []string
@@ -86,7 +91,8 @@ func selectTables(ctx context.Context, conn *pgx.Conn, names []string) (selected
 				WHERE relkind IN ('r', 'p', 'm', 'f') AND c.oid >= 16384 AND nspname <> 'slipstream'
 				  AND ARRAY[$1, lower($1), replace($1, '"', '')] && ARRAY[relname::text, nspname || '.' || relname]),
 			best AS (SELECT * FROM candidate WHERE is_literal = (SELECT bool_or(is_literal) FROM candidate))
-			SELECT ARRAY(SELECT name FROM best ORDER BY 1), ARRAY(SELECT oid FROM best UNION SELECT relid::oid FROM best, pg_partition_tree(oid))`,
+			SELECT ARRAY(SELECT name FROM best ORDER BY 1), ARRAY(SELECT oid FROM pg_class
+				WHERE relkind <> 'p' AND oid IN (SELECT oid FROM best UNION SELECT relid::oid FROM best, pg_partition_tree(oid)))`,
 			name).Scan(&matches, &oids); err != nil {
 			return nil, fmt.Errorf("look up table %q: %w", name, err)
 		}
@@ -95,6 +101,10 @@ func selectTables(ctx context.Context, conn *pgx.Conn, names []string) (selected
 			return nil, fmt.Errorf("%w: the replica has no table %q", operator.ErrInvalidRequest, name)
 		case len(matches) > 1:
 			return nil, fmt.Errorf("%w: %q can be any of %s", operator.ErrInvalidRequest, name, strings.Join(matches, ", "))
+		case len(oids) == 0:
+			return nil, fmt.Errorf("%w: table %s has no partitions", operator.ErrInvalidRequest, matches[0])
+		case slices.ContainsFunc(oids, func(oid uint32) bool { return !isTracked[oid] }):
+			return nil, fmt.Errorf("the store has a table %s, or a partition of it, that replicates no table of the primary", matches[0])
 		}
 		storeOIDs = append(storeOIDs, oids...)
 	}
@@ -149,7 +159,7 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 			if tables, err = selectTables(ctx, conn, request.Tables); err != nil {
 				return err
 			}
-			return requestCopies(ctx, conn, tables)
+			return requestCopies(ctx, conn, tables, n.config.Schema)
 		})
 	}); err != nil {
 		return response, err
@@ -163,19 +173,39 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 		if err != nil {
 			return response, fmt.Errorf("the copy was requested, but its end was not observed: %w", err)
 		}
-		if !slices.ContainsFunc(present, func(table schema.Table) bool {
-			return table.State == schema.TableCopying && slices.ContainsFunc(tables, func(requested schema.Table) bool { return requested.ID == table.ID })
-		}) {
+		if isComplete, err := checkCopies(tables, present); err != nil {
+			return response, err
+		} else if isComplete {
 			// The handover's snapshot is published before the engine serves another request.
 			return response, runBetweenCommits(engine, func(change.Position) error { return nil })
 		}
 	}
 }
 
-func requestCopies(ctx context.Context, conn *pgx.Conn, tables []schema.Table) error {
+// checkCopies reports whether all requested tables are ready. It fails for one that has been dropped or refused instead.
+func checkCopies(requested, present []schema.Table) (isComplete bool, err error) {
+	isComplete = true
+	for _, table := range requested {
+		index, exists := slices.BinarySearchFunc(present, table.ID, func(other schema.Table, id change.TableID) int { return cmp.Compare(other.ID, id) })
+		switch {
+		case !exists:
+			return false, fmt.Errorf("table %s was dropped during its copy", table.FormatName())
+		case present[index].State == schema.TableUnreplicated:
+			return false, fmt.Errorf("table %s was not copied: %s", table.FormatName(), present[index].Reason)
+		}
+		isComplete = isComplete && present[index].State == schema.TableReady
+	}
+	return isComplete, nil
+}
+
+func requestCopies(ctx context.Context, conn *pgx.Conn, tables []schema.Table, options schema.Options) error {
 	for _, table := range tables {
 		if table.State == schema.TableUnreplicated {
-			return fmt.Errorf("%w: table %s is not replicated: %s", operator.ErrInvalidRequest, table.FormatName(), table.Reason)
+			if refusal, err := schema.ReconsiderTable(ctx, conn, table.ID, options); err != nil {
+				return fmt.Errorf("check whether table %s can be copied: %w", table.FormatName(), err)
+			} else if refusal != "" {
+				return fmt.Errorf("%w: table %s is not replicated: %s", operator.ErrInvalidRequest, table.FormatName(), refusal)
+			}
 		}
 		if err := schema.RequestCopy(ctx, conn, table.ID, resyncReason); err != nil {
 			return fmt.Errorf("request a copy of table %s: %w", table.FormatName(), err)

@@ -32,6 +32,7 @@ var storeFunctionScripts = []string{
 	"settings", "store_settings", "store_login", "store_privileges", "store_proxy_roles",
 	"extension_members",
 	"store_extension",
+	"store_generated",
 	"store_index_build",
 }
 

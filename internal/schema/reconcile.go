@@ -61,7 +61,7 @@ type reconciler struct {
 
 // tableChange is what one reconciliation has learned about a relation.
 type tableChange struct {
-	isRewritten, isEmpty, isAbsent, isBusy, isRepublished, isWrittenByScript bool
+	isRewritten, isEmpty, isAbsent, isBusy, isRepublished, isWrittenByScript, hasOutdatedValues bool
 	// isAltered is set once a running copy of the table has become invalid.
 	isAltered bool
 }

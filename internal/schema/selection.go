@@ -28,6 +28,9 @@ func ApplyOptions(ctx context.Context, store *pgx.Conn, options Options) error {
 		if err := r.compareSelection(ctx); err != nil {
 			return err
 		}
+		if err := r.touchSettingDependentTables(ctx); err != nil {
+			return err
+		}
 		if err := r.repairExtensions(ctx); err != nil {
 			return err
 		}

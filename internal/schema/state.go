@@ -104,6 +104,8 @@ type tableParts struct {
 	// replication is nil for a relation that is not a leaf.
 	replication *object
 	keyIndex    *object
+	// generationRefusal is the result of findGenerationRefusal.
+	generationRefusal string
 }
 
 func (r *reconciler) loadParts(ctx context.Context, table *object) (parts tableParts, err error) {
@@ -111,6 +113,9 @@ func (r *reconciler) loadParts(ctx context.Context, table *object) (parts tableP
 		if *target, err = r.listChildren(ctx, table.OID, class); err != nil {
 			return parts, err
 		}
+	}
+	if parts.generationRefusal, err = r.findGenerationRefusal(ctx, table, parts.columns); err != nil {
+		return parts, err
 	}
 	if parts.replication, err = r.find(ctx, objectKey{Class: classReplication, OID: table.OID}); parts.replication != nil {
 		parts.keyIndex = findKeyIndex(parts.indexes, parts.replication.Key)
@@ -131,6 +136,8 @@ func (p *tableParts) findRefusal(table *object, isSelected bool) string {
 		return p.replication.Reason
 	case table.failure != "":
 		return table.failure
+	case p.generationRefusal != "":
+		return p.generationRefusal
 	}
 	if reason := findColumnFailure(p.columns); reason != "" {
 		return reason
@@ -170,6 +177,8 @@ func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus
 		return TableCopying, "it has just become replicable"
 	case touched.isWrittenByScript:
 		return TableCopying, "an extension's script wrote it"
+	case touched.hasOutdatedValues:
+		return TableCopying, "a text search object that its generated columns use was altered"
 	case touched.isRewritten:
 		return TableCopying, "the primary rewrote it without logging the new rows"
 	}
@@ -211,7 +220,7 @@ func (r *reconciler) reconcileTable(ctx context.Context, table *object) error {
 	}
 	status, touched := old, r.tables[table.OID]
 	status.State, status.Reason = r.decideStatus(table, parts.findRefusal(table, isSelected), old)
-	isRestarted := status.State != old.State || status.State == TableCopying && (touched.isAltered || touched.isRepublished || touched.isBusy) || touched.isEmpty
+	isRestarted := status.State != old.State || status.State == TableCopying && (touched.isAltered || touched.isRepublished || touched.isBusy || touched.hasOutdatedValues) || touched.isEmpty
 	if isRestarted {
 		status.Generation++
 	}

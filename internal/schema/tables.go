@@ -37,6 +37,20 @@ func RequestCopy(ctx context.Context, store *pgx.Conn, id change.TableID, reason
 	return nil
 }
 
+// ReconsiderTable moves a table that was refused for its values to TableCopying. It returns the reason if the table
+// stays unreplicated. store is inside a transaction, and transaction-local settings are left behind.
+func ReconsiderTable(ctx context.Context, store *pgx.Conn, id change.TableID, options Options) (refusal string, err error) {
+	if _, err := store.Exec(ctx, formatSettings("SET LOCAL ", ";")); err != nil {
+		return "", err
+	}
+	r := newReconciler(store, options)
+	r.touchTable(uint32(id))
+	if err := r.reconcile(ctx); err != nil {
+		return "", err
+	}
+	return queryValue[string](ctx, store, "SELECT coalesce(max(reason), '') FROM slipstream.table_state WHERE id = $1 AND state = 'unreplicated'", uint32(id))
+}
+
 // ErrOutdatedCopy is wrapped by MarkReady if the table has changed since its copy began.
 var ErrOutdatedCopy = errors.New("the copy is outdated")
 

@@ -20,6 +20,9 @@ func (r *reconciler) reconcileTextSearch(ctx context.Context, o *object) error {
 	if err := r.excludeReaders(ctx, changed); err != nil {
 		return err
 	}
+	if err := r.copyTextSearchUsers(ctx, o); err != nil {
+		return err
+	}
 	if o.Class == classDictionary {
 		return r.exec(ctx, "UPDATE pg_ts_dict SET dictinitoption = nullif(%s, '') WHERE oid = %d", quoteLiteral(o.Parameters), o.storeOID)
 	}

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/change"
@@ -47,6 +49,21 @@ type tableLoad struct {
 	*scan.Table
 	remainingRanges atomic.Int64
 	isChanged       atomic.Bool
+	// generatedSum is the result of formatGeneratedSum on the source, for the ranges that have been copied.
+	generatedSum atomic.Uint64
+}
+
+// runUnlessChanged skips step for a table whose copy has been given up, and gives it up after scan.ErrTableChanged.
+func (t *tableLoad) runUnlessChanged(step func() error) error {
+	if t.isChanged.Load() {
+		return nil
+	}
+	err := step()
+	if errors.Is(err, scan.ErrTableChanged) {
+		t.isChanged.Store(true)
+		return nil
+	}
+	return err
 }
 
 type rangeTask struct {
@@ -202,16 +219,13 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, copied chan
 			return useStore(ctx, l.config, l.database, func(store *pgx.Conn) error {
 				for index := nextIndex.Add(1) - 1; index < int64(len(tasks)); index = nextIndex.Add(1) - 1 {
 					task := tasks[index]
-					var err error
-					if !task.table.isChanged.Load() {
-						err = l.copyRange(ctx, reader, store, task)
-					}
-					if errors.Is(err, scan.ErrTableChanged) {
-						task.table.isChanged.Store(true)
-					} else if err != nil {
+					if err := task.table.runUnlessChanged(func() error { return l.copyRange(ctx, reader, store, task) }); err != nil {
 						return err
 					}
 					if task.table.remainingRanges.Add(-1) == 0 {
+						if err := task.table.runUnlessChanged(func() error { return l.checkGeneratedValues(ctx, store, task.table) }); err != nil {
+							return err
+						}
 						copied <- task.table
 					}
 				}
@@ -229,13 +243,29 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 	if schema.IsOversizedRow(err) {
 		err = l.writeTable(ctx, store, table, func() error { return l.copyRangeByColumn(ctx, reader, store, task) })
 	}
-	if !schema.IsOversizedRow(err) {
-		return err
+	switch {
+	case err == nil:
+		return addGeneratedValues(ctx, reader, task)
+	case schema.IsOversizedRow(err):
+		return l.refuseTable(ctx, store, table, "a row is too large to be copied: "+err.Error())
+	case isRejectedValue(err):
+		return l.refuseTable(ctx, store, table, "PostgreSQL cannot receive one of its values: "+err.Error())
 	}
-	l.config.Logger.Warn("a table has a row that is too large to be copied", "table", table.FormatName(), "error", err)
-	return cmp.Or(l.writeTable(ctx, store, table, func() error {
-		return schema.RefuseTable(ctx, store, table.ID, "a row is too large to be copied: "+err.Error())
-	}), scan.ErrTableChanged)
+	return err
+}
+
+// isRejectedValue reports whether a base type's receive function has rejected the output of its send function, as
+// for an empty oidvector. The error for an enum or a container can instead be caused by a concurrent ALTER TYPE.
+func isRejectedValue(err error) bool {
+	serverError, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && strings.HasPrefix(serverError.Code, "22") && strings.HasSuffix(serverError.Routine, "recv") &&
+		!slices.Contains([]string{"enum_recv", "record_recv", "array_recv"}, serverError.Routine)
+}
+
+// refuseTable makes the table unreplicated, and returns scan.ErrTableChanged to end its copy.
+func (l *loader) refuseTable(ctx context.Context, store *pgx.Conn, table *scan.Table, reason string) error {
+	l.config.Logger.Warn("a table cannot be copied", "table", table.FormatName(), "reason", reason)
+	return cmp.Or(l.writeTable(ctx, store, table, func() error { return schema.RefuseTable(ctx, store, table.ID, reason) }), scan.ErrTableChanged)
 }
 
 func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask) error {
@@ -244,7 +274,8 @@ func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, store 
 	if len(table.Columns) > 0 {
 		target += " (" + table.ColumnList() + ")"
 	}
-	rowCount, err := transferRows(ctx, reader, store, task, table.ColumnList(), target, table.IsBinary())
+	selectList, isBinary := table.FormatSelectList()
+	rowCount, err := transferRows(ctx, reader, store, task, selectList, target, isBinary)
 	if err == nil {
 		l.config.Progress.addCopied(task.blocks.Bytes, rowCount)
 	}

@@ -167,7 +167,10 @@ func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
 	values := d.addAllColumns(built, 0)
 	count := built.addColumn(bigintColumn, countValueIndex)
 	columns := d.listColumnNames("candidate.")
-	condition := fmt.Sprintf("record_image_eq(ROW(%s), ROW(%s))", strings.Join(columns, ", "), strings.Join(values, ", "))
+	condition, order := formatImageEquality(d.normalizeXML(columns), d.normalizeXML(values)), "candidate.xmax = '0' DESC, age(candidate.xmin)"
+	if exact := formatImageEquality(columns, values); exact != condition {
+		order = exact + " DESC, " + order
+	}
 	if hash := d.formatRowHash(columns); hash != "" {
 		condition = fmt.Sprintf("%s = %s AND %s", hash, d.formatRowHash(values), condition)
 	}
@@ -176,8 +179,24 @@ func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
 		DELETE FROM ONLY %s WHERE ctid = ANY (ARRAY(
 			SELECT chosen.ctid FROM %s, LATERAL (
 				SELECT candidate.ctid FROM ONLY %[1]s AS candidate WHERE %[3]s
-				ORDER BY candidate.xmax = '0' DESC, age(candidate.xmin) LIMIT %s) AS chosen))`,
-		d.name, built.formatSource(), condition, count)
+				ORDER BY %s LIMIT %s) AS chosen))`,
+		d.name, built.formatSource(), condition, order, count)
+}
+
+func formatImageEquality(left, right []string) string {
+	return fmt.Sprintf("record_image_eq(ROW(%s), ROW(%s))", strings.Join(left, ", "), strings.Join(right, ", "))
+}
+
+// normalizeXML applies the output function to those of the expressions, one per column, that have type xml. It
+// drops a declaration as pgoutput does, so a value from pgoutput matches the one from a seed or the WAL decoder.
+func (d *tableDefinition) normalizeXML(expressions []string) []string {
+	normalized := slices.Clone(expressions)
+	for index, listed := range d.columns {
+		if listed.BaseType == pgtype.XMLOID || listed.BaseType == pgtype.XMLArrayOID {
+			normalized[index] = "ROW(" + expressions[index] + ")::text"
+		}
+	}
+	return normalized
 }
 
 // maxHashedColumns keeps the row hash of a wide table within the size limit of a pg_index row.

@@ -99,7 +99,7 @@ func (c *comparison) run(ctx context.Context, table schema.Table) (result TableR
 		if c.tables[side], err = c.readers[side][0].Describe(ctx, table); err != nil {
 			return result, err
 		}
-		if len(c.tables[side].ColumnTypes) != len(table.Columns) {
+		if len(c.tables[side].ColumnTypes) != len(table.Columns) || !slices.Equal(c.tables[side].GeneratedColumns, c.tables[primarySide].GeneratedColumns) {
 			return TableResult{Outcome: OutcomeDifferent, Reason: "the columns differ"}, nil
 		}
 	}
@@ -144,10 +144,17 @@ func (c *comparison) visitRows(ctx context.Context, visit visitFunc) error {
 	}
 	var mutex sync.Mutex
 	found := map[uint64][]byte{}
+	// The log has no generated values, so those of the rows that it changes are not compared.
+	visitScanned := func(side side, row *row) {
+		if !isChanged[row.keyHash] {
+			row.hash ^= row.generatedHash
+		}
+		visit(side, row, 1)
+	}
 	// An error on one side does not cancel the other: that would close readers that later tables need.
 	var group errgroup.Group
 	group.Go(func() error {
-		return c.scanSide(ctx, replicaSide, func(row *row) { visit(replicaSide, row, 1) })
+		return c.scanSide(ctx, replicaSide, func(row *row) { visitScanned(replicaSide, row) })
 	})
 	group.Go(func() error {
 		return c.scanSide(ctx, primarySide, func(row *row) {
@@ -156,7 +163,7 @@ func (c *comparison) visitRows(ctx context.Context, visit visitFunc) error {
 				found[row.keyHash] = slices.Clone(row.columnHashes)
 				mutex.Unlock()
 			}
-			visit(primarySide, row, 1)
+			visitScanned(primarySide, row)
 		})
 	})
 	if err := group.Wait(); err != nil {
@@ -179,8 +186,12 @@ func (c *comparison) listChangedKeys() (map[uint64]bool, error) {
 		if rowChange.Op == change.OpTruncate || rowChange.Layout != c.tables[replicaSide].Layout {
 			return nil, scan.ErrTableChanged
 		}
-		if rowChange.Op != change.OpInsert {
-			row, err := hasher.hashTuple(getIdentity(rowChange), nil)
+		// An unchanged value of the new key keeps its hash from the old one.
+		for _, tuple := range []change.Tuple{rowChange.Old, rowChange.New} {
+			if len(tuple) == 0 && len(hasher.table.Columns) > 0 {
+				continue
+			}
+			row, err := hasher.hashTuple(tuple, nil)
 			if err != nil {
 				return nil, err
 			}
@@ -225,10 +236,13 @@ func (c *comparison) replayChanges(rows map[uint64][]byte, visit visitFunc) erro
 func (c *comparison) scanSide(ctx context.Context, side side, visit func(*row)) error {
 	table := c.tables[side]
 	expressions := make([]string, len(table.Columns))
-	for index, column := range table.Columns {
-		if expressions[index] = (pgx.Identifier{column}).Sanitize(); !table.HasBinaryFormat[index] {
+	for index := range expressions {
+		if expressions[index] = table.FormatValue(index); !table.HasBinaryFormat[index] {
 			expressions[index] += "::text"
 		}
+	}
+	if len(table.GeneratedColumns) > 0 {
+		expressions = append(expressions, table.FormatGeneratedHash())
 	}
 	var nextIndex atomic.Int64
 	var group errgroup.Group

@@ -72,6 +72,7 @@ func (types containerTypes) normalize(oid uint32, data []byte) {
 		// Dimension count, flags, element OID, then a length and a lower bound for each dimension.
 		if len(data) >= 12 {
 			clear(data[4:8])
+			binary.BigEndian.PutUint32(data[8:], container.parts[0]) // A scan reads xml[] as text[].
 			clearUnstableOID(data[8:])
 			types.normalizeElements(container.parts[0], data, 12+8*uint64(binary.BigEndian.Uint32(data)))
 		}

@@ -17,11 +17,17 @@ type row struct {
 	// columnHashes holds hashSize bytes for each column.
 	columnHashes  []byte
 	keyHash, hash uint64
+	// generatedHash is the result of scan.Table.FormatGeneratedHash, or zero without such columns.
+	generatedHash uint64
 	// values can hold unchanged markers, in a row from the log.
 	values []change.Value
 }
 
-const hashSize = 8
+const (
+	hashSize = 8
+	// generatedFieldSize is that of the length and the hash that end a scanned row with generated columns.
+	generatedFieldSize = 4 + hashSize
+)
 
 // rowHasher hashes the rows of one table, whichever side they are from.
 type rowHasher struct {
@@ -109,10 +115,15 @@ func (p *copyParser) Write(message []byte) (int, error) {
 	if len(data) < 2 || int16(binary.BigEndian.Uint16(data)) == -1 {
 		return len(message), nil
 	}
-	row, err := p.hasher.hashTuple(data[2:], nil)
+	tuple, generatedHash := data[2:], uint64(0)
+	if end := len(tuple) - generatedFieldSize; len(p.hasher.table.GeneratedColumns) > 0 && end >= 0 {
+		tuple, generatedHash = tuple[:end], binary.BigEndian.Uint64(tuple[len(tuple)-hashSize:])
+	}
+	row, err := p.hasher.hashTuple(tuple, nil)
 	if err != nil {
 		return 0, err
 	}
+	row.generatedHash = generatedHash
 	p.visit(row)
 	return len(message), nil
 }

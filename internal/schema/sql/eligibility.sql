@@ -50,7 +50,7 @@ LEFT JOIN LATERAL (
         SELECT attname, atttypid, false FROM pg_catalog.pg_attribute
         WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
         UNION
-        SELECT column_name, part.oid, is_nested OR t.typtype <> 'd'
+        SELECT column_name, part.oid, is_nested OR t.typtype <> 'd' AND t.oid <> 'pg_catalog.xml[]'::regtype
         FROM used JOIN pg_catalog.pg_type t ON t.oid = type_oid, LATERAL (
             SELECT t.typbasetype WHERE t.typtype = 'd'
             UNION ALL SELECT t.typelem WHERE t.typelem <> 0 AND t.typlen = -1
@@ -71,6 +71,7 @@ LEFT JOIN LATERAL (
             SELECT opcintype FROM pg_catalog.pg_opclass o WHERE o.oid >= 16384 AND opcdefault AND opcmethod IN (403, 405) AND NOT EXISTS (
                 SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_opclass'::regclass AND objid = o.oid AND deptype = 'e' OFFSET 0)))
             THEN 'which a user-defined operator class sorts or groups'
+        WHEN is_nested AND t.oid = 'pg_catalog.xml'::regtype THEN 'which a seed cannot read exactly inside another type than xml[]'
         WHEN is_nested AND (t.typsend = 0 OR t.typreceive = 0) OR t.typsend <> 0 AND t.typreceive = 0
             THEN 'which has no binary format' END) p(problem)
     -- A value that cannot be decoded comes first: see is_comparison_refusal.

@@ -37,7 +37,7 @@ func (s *Snapshot) OpenReader(ctx context.Context) (*Reader, error) {
 func (r *Reader) Close() { r.close() }
 
 // CopyRange writes the rows of a range to output in COPY's binary or text format. selectList is
-// usually table.ColumnList(). It returns an error that wraps ErrTableChanged if the output is
+// usually from table.FormatSelectList. It returns an error that wraps ErrTableChanged if the output is
 // not the snapshot's.
 func (r *Reader) CopyRange(ctx context.Context, table *Table, blocks BlockRange, selectList string, isBinary bool, output io.Writer) error {
 	condition := fmt.Sprintf("ctid >= '(%d,0)'", blocks.First)

@@ -3,10 +3,10 @@ package scan
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/schema"
 )
@@ -32,10 +32,14 @@ type Table struct {
 	ColumnTypes []uint32
 	// HasBinaryFormat is false for each of Columns whose type can only be sent as text.
 	HasBinaryFormat []bool
+	// GeneratedColumns are the quoted names of the stored generated columns.
+	GeneratedColumns []string
 	// Ranges cover the table, in physical order. There is at least one.
 	Ranges []BlockRange
 
 	version string
+	// baseTypes are ColumnTypes without their domains.
+	baseTypes []uint32
 }
 
 // BlockRange is the heap blocks [First, End) of a table. The last range has End 0 and no upper bound.
@@ -55,11 +59,16 @@ const versionExpression = `concat_ws('/', c.relfilenode, c.relnamespace, quote_i
 // describeSQL reads no table and takes no lock that outlives it. A type has a binary format if it
 // and every type that it contains has send and receive functions.
 const describeSQL = `
-SELECT c.oid, ` + versionExpression + `, columns.types, columns.has_binary_format,
+SELECT c.oid, ` + versionExpression + `, columns.types, columns.base_types, columns.has_binary_format,
+    ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' ORDER BY attnum),
     pg_stat_get_tuples_inserted(c.oid), pg_stat_get_tuples_updated(c.oid), greatest(pg_stat_get_live_tuples(c.oid), c.reltuples::int8),
     current_setting('block_size')::int8, c.reltoastrelid
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
-    SELECT array_agg(a.atttypid ORDER BY ordinal) AS types, array_agg(NOT EXISTS (
+    SELECT array_agg(a.atttypid ORDER BY ordinal) AS types, array_agg((
+        WITH RECURSIVE base(oid, depth) AS (
+            SELECT a.atttypid, 0 UNION ALL SELECT (SELECT typbasetype FROM pg_type t WHERE t.oid = base.oid), depth + 1 FROM base WHERE oid <> 0)
+        SELECT oid FROM base WHERE oid <> 0 ORDER BY depth DESC LIMIT 1
+    ) ORDER BY ordinal) AS base_types, array_agg(NOT EXISTS (
         WITH RECURSIVE contained(oid) AS (
             SELECT a.atttypid
             UNION
@@ -84,7 +93,7 @@ func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, erro
 	defer cancel()
 	err := r.runAndUnlock(ctx, described, func() error {
 		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
-			&described.SourceOID, &described.version, &described.ColumnTypes, &described.HasBinaryFormat,
+			&described.SourceOID, &described.version, &described.ColumnTypes, &described.baseTypes, &described.HasBinaryFormat, &described.GeneratedColumns,
 			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID); err != nil {
 			return err
 		}
@@ -112,8 +121,38 @@ func divideBlocks(blockCount, totalBytes int64) []BlockRange {
 	return ranges
 }
 
-// IsBinary reports whether the whole table can be copied in the binary format.
-func (t *Table) IsBinary() bool { return !slices.Contains(t.HasBinaryFormat, false) }
+// FormatValue returns the expression that reads the column at index exactly. The output and send
+// functions of xml change a value's declaration, and its cast to text does not.
+func (t *Table) FormatValue(index int) string {
+	name := pgx.Identifier{t.Columns[index]}.Sanitize()
+	switch t.baseTypes[index] {
+	case pgtype.XMLOID:
+		return name + "::text"
+	case pgtype.XMLArrayOID:
+		return name + "::text[]"
+	}
+	return name
+}
+
+// CanCopyAsBinary reports whether the store's column at index accepts the binary format of FormatValue. That of an array names its element type.
+func (t *Table) CanCopyAsBinary(index int) bool {
+	return t.HasBinaryFormat[index] && t.baseTypes[index] != pgtype.XMLArrayOID
+}
+
+// FormatSelectList returns FormatValue of all columns, and whether all can be copied in the binary format.
+func (t *Table) FormatSelectList() (selectList string, isBinary bool) {
+	values := make([]string, len(t.ColumnTypes))
+	isBinary = true
+	for index := range values {
+		values[index], isBinary = t.FormatValue(index), isBinary && t.CanCopyAsBinary(index)
+	}
+	return strings.Join(values, ", "), isBinary
+}
+
+// FormatGeneratedHash returns an expression for a bigint hash of a row's GeneratedColumns that is the same on every server.
+func (t *Table) FormatGeneratedHash() string {
+	return `hashtextextended(ROW(` + strings.Join(t.GeneratedColumns, ", ") + `)::text COLLATE "C", 0)`
+}
 
 // ColumnList returns Columns, quoted for SQL and separated by commas.
 func (t *Table) ColumnList() string {

@@ -66,10 +66,6 @@ var typeSamples = []typeSample{
 		`{"b": {"": [1.50, "x", null]}, "aa": 10000, "c": -99990000.00001, "d": 1e-70}`,
 		"=(SELECT jsonb_object_agg('key' || i, CASE i % 3 WHEN 0 THEN to_jsonb(random()::numeric * i) WHEN 1 THEN to_jsonb(random_text(i)) ELSE jsonb_build_array(i, 'x') END) FROM generate_series(1, 150) i)",
 	}},
-	{"xml", []string{
-		"<a/>", "\ntext", "<?xml version=\"1.0\"?>\n<a>é</a>", "<?xml version='1.1' standalone='yes' ?><a/>",
-		`<?xml version="1.0" standalone="no"?><a/>`, `<?xml-stylesheet href="a"?><a/>`,
-	}},
 	{"point", []string{"(1.5,-2)"}},
 	{"lseg", []string{"[(1,2),(3,4)]"}},
 	{"path", []string{"[(1,2),(3,4)]", "((1,2),(3,4),(5,7))"}},

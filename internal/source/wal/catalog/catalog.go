@@ -102,7 +102,6 @@ type Catalog struct {
 // Database holds the properties of the replicated database.
 type Database struct {
 	OID, Tablespace uint32
-	Encoding        string
 }
 
 // GetDatabaseOID returns the OID of the replicated database.

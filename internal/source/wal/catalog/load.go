@@ -46,8 +46,8 @@ func Load(ctx context.Context, conn *pgx.Conn) (*Catalog, Files, error) {
 		return nil, files, err
 	}
 	state := &State{Files: map[File]kind{}}
-	err = conn.QueryRow(ctx, "SELECT oid, dattablespace, pg_encoding_to_char(encoding) FROM pg_database WHERE datname = current_database()").
-		Scan(&state.Database.OID, &state.Database.Tablespace, &state.Database.Encoding)
+	err = conn.QueryRow(ctx, "SELECT oid, dattablespace FROM pg_database WHERE datname = current_database()").
+		Scan(&state.Database.OID, &state.Database.Tablespace)
 	if err != nil {
 		return nil, files, fmt.Errorf("read pg_database: %w", err)
 	}

@@ -269,7 +269,7 @@ func (v *view) buildType(oid uint32) (*datum.Type, error) {
 		if send == arraySendOID || send == int2vectorSendOID || send == oidvectorSendOID {
 			return v.buildContainer(datum.NewArray, storage, v.getOID(r, typeElement))
 		}
-		return datum.NewBase(storage, v.getName(r, typeName), oid, v.database.Encoding), nil
+		return datum.NewBase(storage, v.getName(r, typeName), oid), nil
 	case 'd':
 		return v.findType(v.getOID(r, typeBase))
 	case 'e':

@@ -23,6 +23,7 @@ var builtinTypes = map[uint32]*Type{
 	2950: newCopied(16), // uuid
 
 	17: verbatim, 25: verbatim, 114: verbatim, // bytea, text, json
+	142:  verbatim,                                 // xml, whose send function would change its declaration
 	1042: verbatim, 1043: verbatim, 1790: verbatim, // bpchar, varchar, refcursor
 
 	23: fixed32, 26: fixed32, 28: fixed32, 29: fixed32, // int4, oid, xid, cid
@@ -57,8 +58,6 @@ var builtinTypes = map[uint32]*Type{
 	3802: newVariable(convertJSONB),
 }
 
-const xmlOID = 142
-
 // contribTypes maps the name of a base type of PostgreSQL's contrib extensions to its conversion.
 // Only a superuser or a trusted extension can create a base type.
 var contribTypes = map[string]*Type{
@@ -68,14 +67,10 @@ var contribTypes = map[string]*Type{
 	"ltree":  newVariable(convertLtree),
 }
 
-// NewBase returns the conversion of a base type that is not an array. encoding is the name of the
-// database's encoding.
-func NewBase(storage Storage, name string, oid uint32, encoding string) *Type {
+// NewBase returns the conversion of a base type that is not an array.
+func NewBase(storage Storage, name string, oid uint32) *Type {
 	known := builtinTypes[oid]
-	switch {
-	case oid == xmlOID:
-		known = newVariable(convertXML(encoding))
-	case oid >= change.FirstUserOID:
+	if oid >= change.FirstUserOID {
 		known = contribTypes[name]
 	}
 	if known == nil || known.Length != storage.Length {

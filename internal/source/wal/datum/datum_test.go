@@ -16,14 +16,14 @@ import (
 var varlenaStorage = Storage{Length: variableLength, Alignment: 4}
 
 func listTypes() []*Type {
-	types := []*Type{NewBase(varlenaStorage, "xml", xmlOID, "LATIN1"), NewEnum(map[uint32]string{1: "one"})}
+	types := []*Type{NewEnum(map[uint32]string{1: "one"})}
 	for _, oid := range slices.Sorted(maps.Keys(builtinTypes)) {
-		types = append(types, NewBase(Storage{Length: builtinTypes[oid].Length, Alignment: 4}, "", oid, "UTF8"))
+		types = append(types, NewBase(Storage{Length: builtinTypes[oid].Length, Alignment: 4}, "", oid))
 	}
 	for _, name := range slices.Sorted(maps.Keys(contribTypes)) {
-		types = append(types, NewBase(varlenaStorage, name, change.FirstUserOID, "UTF8"))
+		types = append(types, NewBase(varlenaStorage, name, change.FirstUserOID))
 	}
-	for _, element := range []*Type{NewBase(Storage{Length: 8, Alignment: 8}, "int8", 20, "UTF8"), NewBase(varlenaStorage, "numeric", 1700, "UTF8")} {
+	for _, element := range []*Type{NewBase(Storage{Length: 8, Alignment: 8}, "int8", 20), NewBase(varlenaStorage, "numeric", 1700)} {
 		column := Column{Storage: element.Storage, Type: element}
 		types = append(types, NewArray(varlenaStorage, element), NewRange(varlenaStorage, element), NewMultirange(varlenaStorage, element),
 			NewComposite(varlenaStorage, []Column{column, {Storage: varlenaStorage, IsOmitted: true}, column}))
@@ -41,7 +41,7 @@ func newChunk(valueID, sequence byte, part string) xlog.Tuple {
 
 func TestIncompleteTOASTValueIsAnError(t *testing.T) {
 	t.Parallel()
-	columns := []Column{{Storage: varlenaStorage, Type: NewBase(varlenaStorage, "text", 25, "UTF8")}}
+	columns := []Column{{Storage: varlenaStorage, Type: NewBase(varlenaStorage, "text", 25)}}
 	row := newTuple(1, []byte{externalHeader, onDiskTag, 8, 0, 0, 0, 4, 0, 0, 0, 9, 0, 0, 0, 0, 0, 0, 0})
 	var converter Converter
 	var toast TOASTBuffer
@@ -71,9 +71,9 @@ func TestIncompleteTOASTValueIsAnError(t *testing.T) {
 func TestUnknownBaseTypesAreUnsupported(t *testing.T) {
 	t.Parallel()
 	for _, unknown := range []*Type{
-		NewBase(varlenaStorage, "geometry", change.FirstUserOID, "UTF8"),
-		NewBase(Storage{Length: 16, Alignment: 4}, "hstore", change.FirstUserOID, "UTF8"),
-		NewBase(varlenaStorage, "jsonpath", 4072, "UTF8"),
+		NewBase(varlenaStorage, "geometry", change.FirstUserOID),
+		NewBase(Storage{Length: 16, Alignment: 4}, "hstore", change.FirstUserOID),
+		NewBase(varlenaStorage, "jsonpath", 4072),
 	} {
 		_, err := unknown.AppendValue(nil, make([]byte, 16))
 		if !errors.Is(err, ErrUnsupportedType) || !errors.Is(NewRange(varlenaStorage, NewArray(varlenaStorage, unknown)).CheckSupport(), ErrUnsupportedType) {
