@@ -38,7 +38,7 @@ func TestCastsAreReplicated(t *testing.T) {
 	p.checkSameResult("SELECT concat(k::text, k::varchar, v) FROM t, v")
 	// The view's text now means the type's text form, but the primary still calls the function.
 	p.seed(p.primary)
-	p.checkRefused("TABLE v", "a cast was created or dropped after it")
+	p.checkRefused("TABLE v", "no use of function public.renamed")
 	p.run("DROP TYPE e CASCADE; DROP TABLE t CASCADE")
 	p.checkSameResult("SELECT concat(castsource::regtype, casttarget::regtype) FROM pg_cast WHERE oid >= 16384")
 }
@@ -82,11 +82,10 @@ func TestMissingFunctionsRaiseTheReason(t *testing.T) {
 	p.checkSameResult("SELECT concat(f(1), !! 1, v) FROM v")
 }
 
-// Repeating such a change would fail in the same way, so the error must ask for a seed.
-func TestUnsupportedReplacementCausesASeed(t *testing.T) {
+func TestUnsupportedReplacementBecomesAPlaceholder(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, `CREATE DOMAIN information_schema.primary_only AS int; CREATE FUNCTION g(int) RETURNS information_schema.primary_only RETURN 1;
 		CREATE FUNCTION g(numeric) RETURNS int RETURN NULL::int; CREATE FUNCTION f() RETURNS boolean RETURN true`)
-	p.runExpectingSeed("CREATE OR REPLACE FUNCTION f() RETURNS boolean RETURN g(1) IS NULL")
+	p.run("CREATE OR REPLACE FUNCTION f() RETURNS boolean RETURN g(1) IS NULL")
 	p.checkRefused("SELECT f()", "function f is not replicated")
 }

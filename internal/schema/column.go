@@ -202,7 +202,7 @@ func (a *columnAlteration) add(ctx context.Context, column *object) error {
 		return err
 	}
 	if _, exists := a.existing[column.Name]; !exists {
-		if err := a.exec(ctx, "%s ADD %s %s %s%s", a.prefix, a.noun, quoteIdentifier(column.Name), columnType, generation); err != nil {
+		if err := a.execDeparsed(ctx, "%s ADD %s %s %s%s", a.prefix, a.noun, quoteIdentifier(column.Name), columnType, generation); err != nil {
 			return err
 		}
 	}
@@ -279,7 +279,7 @@ func (a *columnAlteration) changeExpression(ctx context.Context, column *object)
 	if generation == "" {
 		return err
 	}
-	return a.exec(ctx, "ALTER TABLE ONLY %s ALTER COLUMN %s SET EXPRESSION AS (%s)", a.name, quoteIdentifier(column.Name), column.Default)
+	return a.execDeparsed(ctx, "ALTER TABLE ONLY %s ALTER COLUMN %s SET EXPRESSION AS (%s)", a.name, quoteIdentifier(column.Name), column.Default)
 }
 
 func (r *reconciler) dropColumn(ctx context.Context, relation, column *object) error {
@@ -335,10 +335,15 @@ func (r *reconciler) reconcileDefaults(ctx context.Context, table *object, name 
 			continue
 		}
 		if _, err := r.attempt(ctx, func() error {
-			if err := r.checkExpressions(ctx, column.Default, "(SELECT) AS no_columns"); err != nil {
-				return err
-			}
-			return r.exec(ctx, "%s SET DEFAULT %s", prefix, column.Default)
+			return r.runWithResolution(ctx, column.Bindings, func() error {
+				if err := r.checkExpressions(ctx, column.Default, "(SELECT) AS no_columns"); err != nil {
+					return err
+				}
+				if err := r.execDeparsed(ctx, "%s SET DEFAULT %s", prefix, column.Default); err != nil {
+					return err
+				}
+				return r.checkColumnBindings(ctx, table, column)
+			})
 		}); err != nil {
 			return err
 		}

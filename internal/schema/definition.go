@@ -34,8 +34,11 @@ type definition struct {
 	Signature string
 	// Behavior is the result of sql/function_behavior.sql.
 	Behavior string
-	// Calls are the user-defined functions that a view, a policy or a function's parsed body calls.
-	Calls []uint32
+	// Bindings are what the object's SQL text has resolved to on the primary, whose version is MajorVersion.
+	Bindings     []binding
+	MajorVersion int
+	// IsChecked is set by the store, when it receives Bindings with which it can compare its object.
+	IsChecked bool
 	// Parameters are a sequence's, range's or dictionary's options, a configuration's mapping
 	// statements, or a function's or operator's argument list and RETURNS clause.
 	Parameters       string

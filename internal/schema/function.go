@@ -1,62 +1,72 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"slices"
-
-	"github.com/jackc/pgx/v5"
+	"regexp"
+	"strings"
 )
 
-// checkCalls fails unless the store has bound o's SQL text to the user-defined functions that it
-// calls on the primary. The text can also parse with another overload, or without a cast.
-// oidQuery selects the OID of the store's object in the system catalog.
-func (r *reconciler) checkCalls(ctx context.Context, o *object, catalog, oidQuery string, arguments ...any) error {
-	actual, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], `
-		SELECT function_oid FROM (SELECT DISTINCT coalesce((
-			SELECT c.refobjid FROM pg_proc w JOIN pg_proc caller ON caller.pronamespace = w.pronamespace AND caller.proname = (w.proname || '`+callerSuffix+`')::name
-			JOIN pg_depend c ON c.classid = 'pg_proc'::regclass AND c.objid = caller.oid AND c.refclassid = 'pg_proc'::regclass
-			WHERE w.oid = d.refobjid AND w.pronamespace = 'slipstream'::regnamespace LIMIT 1), d.refobjid)
-		FROM pg_depend d WHERE classid = '`+catalog+`'::regclass AND objid = (`+oidQuery+`) AND refclassid = 'pg_proc'::regclass OFFSET 0) f(function_oid)
-		WHERE slipstream.is_user_function(function_oid) ORDER BY 1`, arguments...)
-	if err != nil {
-		return err
-	}
-	var expected []uint32
-	for _, oid := range o.Calls {
-		function, err := r.findCreated(ctx, classFunction, oid)
-		if err != nil {
-			return err
-		} else if function == nil {
-			return unsupportedError(fmt.Sprintf("it calls a function (OID %d on the primary) that is not replicated", oid))
+// newKeywordPatterns match the identifiers that a major version has turned into keywords, where the
+// text then still parses but has another meaning.
+var newKeywordPatterns = map[int]*regexp.Regexp{
+	16: regexp.MustCompile(`(?i)[^\w."'](system_user\b|json_array(?:agg)?\s*\()`),
+	17: regexp.MustCompile(`(?i)[^\w."'](json_(?:exists|query|scalar|serialize|value)\s*\()`),
+}
+
+// stringBodyMarker precedes a function's body in the result of pg_get_functiondef, if that is a string.
+const stringBodyMarker = "\nAS $"
+
+func (o *object) hasStringBody() bool { return strings.Contains(o.Create, stringBodyMarker) }
+
+// checkBodyKeywords fails if the store's version would read a name in a function's string body as a keyword.
+// Such a body has no bindings, because it is parsed when it is called.
+func (s session) checkBodyKeywords(function *object) error {
+	_, body, _ := strings.Cut(function.Create, stringBodyMarker)
+	for version := function.MajorVersion + 1; function.MajorVersion != 0 && version <= s.getMajorVersion(); version++ {
+		if pattern := newKeywordPatterns[version]; pattern != nil && pattern.MatchString(body) {
+			return unsupportedError(fmt.Sprintf("its body contains %s, which is a keyword in this replica's PostgreSQL %d; quote or qualify that name",
+				strings.TrimRight(pattern.FindStringSubmatch(body)[1], "( \t\r\n"), s.getMajorVersion()))
 		}
-		expected = append(expected, function.storeOID)
-	}
-	if slices.Sort(expected); !slices.Equal(actual, expected) {
-		return unsupportedError("its text calls other functions than on the primary, because a cast was created or dropped after it; create it again")
 	}
 	return nil
 }
 
-func (r *reconciler) checkFunctionCalls(ctx context.Context, function *object) error {
-	return r.checkCalls(ctx, function, "pg_proc", "$1::oid", function.storeOID)
-}
-
-// replaceFunction follows a new definition. A placeholder stays if the store cannot create that either.
+// replaceFunction follows a new definition. If the store cannot create that, the function raises the reason.
 func (r *reconciler) replaceFunction(ctx context.Context, function *object) error {
-	replace := func() error {
+	const locationQuery = "SELECT coalesce(max(ctid::text), '') FROM pg_proc WHERE oid = $1"
+	oldLocation, err := queryValue[string](ctx, r.conn, locationQuery, function.storeOID)
+	if err != nil {
+		return err
+	}
+	wasPlaceholder := function.failure != ""
+	failure, err := r.attempt(ctx, func() error {
 		if err := r.checkCatalogOverload(ctx, function); err != nil {
 			return err
 		}
-		if err := r.exec(ctx, "%s", function.Create); err != nil {
-			return err
-		}
-		return r.checkFunctionCalls(ctx, function)
+		return r.execAndCheck(ctx, function, function.Create, func() error {
+			if location, err := queryValue[string](ctx, r.conn, locationQuery, function.storeOID); err != nil || location == oldLocation {
+				return cmp.Or[error](err, unsupportedError("its text names another function"))
+			}
+			return cmp.Or(r.checkBodyKeywords(function), r.checkObjectBindings(ctx, function))
+		})
+	})
+	if function.setFailure(failure); failure == "" || wasPlaceholder {
+		return err
 	}
-	if function.failure == "" {
-		return replace()
+	return r.replaceFunctionByPlaceholder(ctx, function)
+}
+
+// replaceFunctionByPlaceholder finds the function by its OID, because the names in its text can be outdated.
+func (r *reconciler) replaceFunctionByPlaceholder(ctx context.Context, function *object) error {
+	if function.Kind == "a" {
+		return unsupportedError(function.failure)
 	}
-	failure, err := r.attempt(ctx, replace)
-	function.setFailure(failure)
-	return err
+	header, err := queryValue[string](ctx, r.conn, `SELECT format('%s.%I(%s)', pronamespace::regnamespace, proname, pg_get_function_arguments(oid))
+		|| coalesce(' RETURNS ' || pg_get_function_result(oid), '') FROM pg_proc WHERE oid = $1`, function.storeOID)
+	if err != nil {
+		return err
+	}
+	return r.exec(ctx, "CREATE OR REPLACE %s %s %s", choose(function.Kind == "p", "PROCEDURE", "FUNCTION"), header, formatRefusalBody(function))
 }

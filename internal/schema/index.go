@@ -120,10 +120,20 @@ func (r *reconciler) reconcileIndexes(ctx context.Context, table *object, name s
 func (r *reconciler) createIndex(ctx context.Context, table *object, tableName string, index *object, isKey, isPlanned bool) error {
 	statement := fmt.Sprintf("CREATE %sINDEX %s ON ONLY %s %s", choose(isKey, "UNIQUE ", ""), quoteIdentifier(index.Name), tableName, index.Body)
 	failure, err := choose(isPlanned, r.attemptAndRollBack, r.attempt)(ctx, func() error {
-		if err := r.checkExpressions(ctx, index.Expressions, tableName); err != nil {
-			return err
-		}
-		return r.exec(ctx, "%s", statement)
+		return r.runWithResolution(ctx, index.Bindings, func() error {
+			if err := r.checkExpressions(ctx, index.Expressions, tableName); err != nil {
+				return err
+			}
+			statement = r.resolution.formatStatement(statement)
+			if err := r.exec(ctx, "%s", statement); err != nil || index.Bindings == nil {
+				return err
+			}
+			existing, err := r.loadIndexes(ctx, table.storeOID)
+			if err != nil {
+				return err
+			}
+			return r.checkBindings(ctx, index, "pg_class", existing[index.Name].OID, 0)
+		})
 	})
 	if index.setFailure(failure); isPlanned && failure == "" {
 		id := change.TableID(table.OID)

@@ -196,7 +196,8 @@ func (m *maintainer) buildIndex(ctx context.Context, s session, index pendingInd
 		return runWithLockTimeout(ctx, s, func() error { return m.finishIndex(ctx, s, index) })
 	}
 	started := time.Now()
-	err := s.checkExpressions(ctx, index.Expressions, index.TableName)
+	// With a user's schema in the search path, apply could add an overload between this check and the build.
+	err := s.checkResolvedExpressions(ctx, resolution{}, index.Expressions, index.TableName)
 	if err == nil {
 		err = s.createIndexConcurrently(ctx, fmt.Sprint(buildingIndexPrefix, index.OID), index.TableName, index.Body)
 	}
@@ -224,10 +225,9 @@ func (m *maintainer) recordFailure(ctx context.Context, s session, index pending
 
 func (m *maintainer) finishIndex(ctx context.Context, s session, index pendingIndex) error {
 	// Apply locks this row before it renames or drops the index.
-	constraints, err := queryRows(ctx, s.conn, pgx.RowTo[string], `
-		SELECT coalesce(definition ->> 'constraint', '') FROM slipstream.object
-		WHERE class = 'index' AND oid = $1 AND definition ->> 'name' = $2 FOR UPDATE`, index.OID, index.Name)
-	if len(constraints) == 0 {
+	descriptions := newCatalog(s.conn)
+	described, err := descriptions.find(ctx, objectKey{Class: classIndex, OID: index.OID})
+	if described == nil || described.Name != index.Name {
 		return err
 	}
 	existing, err := s.loadIndexes(ctx, index.TableOID)
@@ -239,10 +239,13 @@ func (m *maintainer) finishIndex(ctx context.Context, s session, index pendingIn
 		if built.UserFunction != "" {
 			return describeUserFunction(built.UserFunction)
 		}
+		if err := descriptions.checkBindings(ctx, described, "pg_class", built.OID, 0); err != nil {
+			return err
+		}
 		if err := s.renameIndex(ctx, built.OID, index.Name); err != nil {
 			return err
 		}
-		return s.setIndexRole(ctx, built.OID, false, constraints[0])
+		return s.setIndexRole(ctx, built.OID, false, described.Constraint)
 	})
 	if failure != "" {
 		return m.recordFailure(ctx, s, index, unsupportedError(failure))

@@ -73,7 +73,7 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 		r.add(o)
 	}
 	isWritten := e.Mode == modeSet || e.Mode == modePatch
-	if !isWritten && !r.payload.includes(o.writer) {
+	if !isWritten && !r.payload.includes(o.writer) || e.IsRepeated && o.IsChecked {
 		return nil
 	}
 	before := o.definition
@@ -85,7 +85,9 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 	if !isChanged && (!isWritten || o.Class == classRole) {
 		return nil
 	}
-	o.writer, o.dirty = max(r.payload.XID, e.Writer), true
+	if o.dirty = true; !e.IsRepeated {
+		o.writer = max(r.payload.XID, e.Writer)
+	}
 	if o.received == nil {
 		o.received = fields{}
 		r.changed = append(r.changed, o)

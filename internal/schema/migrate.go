@@ -28,6 +28,7 @@ const (
 var storeFunctionScripts = []string{
 	"store_functions",
 	"deparse",
+	"bindings",
 	"store_export",
 	"settings", "store_settings", "store_login", "store_privileges", "store_proxy_roles",
 	"extension_members",

@@ -105,6 +105,8 @@ type entry struct {
 	Definition fields
 	// IsUnlocked is set if the transaction observed an index without locking its table, so the index may have been dropped since.
 	IsUnlocked bool
+	// IsRepeated is set if the entry has an unchanged definition, which a replica has requested.
+	IsRepeated bool
 	// Writer is set by a seeding peer.
 	Writer uint64 `json:",string"`
 }

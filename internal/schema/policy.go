@@ -23,27 +23,21 @@ func (r *reconciler) dropPolicy(ctx context.Context, table, policy *object) erro
 	return r.exec(ctx, "DROP POLICY IF EXISTS %s ON %s", quoteIdentifier(current.Name), name)
 }
 
-func (r *reconciler) replacePolicy(ctx context.Context, policy *object, using, check string) error {
-	table, err := r.findCreated(ctx, classRelation, policy.parent)
-	if table == nil {
-		return err
-	}
+// preparePolicyReplacement drops the store's policy, and returns the statement that creates it with the given expressions.
+func (r *reconciler) preparePolicyReplacement(ctx context.Context, table, policy *object, using, check string) (statement string, err error) {
 	if err := r.dropPolicy(ctx, table, policy); err != nil {
-		return err
+		return "", err
 	}
 	roles := make([]string, len(policy.Roles))
 	for index, role := range policy.Roles {
 		if roles[index], err = r.getRoleName(ctx, role); err != nil {
-			return err
+			return "", err
 		}
 	}
 	name, err := r.getRelationName(ctx, table.storeOID)
-	if err != nil {
-		return err
-	}
-	return r.exec(ctx, "CREATE POLICY %s ON %s AS %s FOR %s TO %s%s%s", quoteIdentifier(policy.Name), name,
+	return fmt.Sprintf("CREATE POLICY %s ON %s AS %s FOR %s TO %s%s%s", quoteIdentifier(policy.Name), name,
 		choose(policy.Permissive, "PERMISSIVE", "RESTRICTIVE"), policyCommands[policy.Kind], strings.Join(roles, ", "),
-		choose(using == "", "", " USING ("+using+")"), choose(check == "", "", " WITH CHECK ("+check+")"))
+		choose(using == "", "", " USING ("+using+")"), choose(check == "", "", " WITH CHECK ("+check+")")), err
 }
 
 func (r *reconciler) createPolicy(ctx context.Context, policy *object) error {
@@ -51,14 +45,29 @@ func (r *reconciler) createPolicy(ctx context.Context, policy *object) error {
 	if table == nil {
 		return err
 	}
-	if err := r.replacePolicy(ctx, policy, policy.Using, policy.Check); err != nil {
+	statement, err := r.preparePolicyReplacement(ctx, table, policy, policy.Using, policy.Check)
+	if err != nil {
 		return err
 	}
-	return r.checkCalls(ctx, policy, "pg_policy", "SELECT oid FROM pg_policy WHERE polrelid = $1 AND polname = $2", table.storeOID, policy.Name)
+	return r.execAndCheck(ctx, policy, statement, func() error {
+		oid, err := queryValue[uint32](ctx, r.conn, "SELECT oid FROM pg_policy WHERE polrelid = $1 AND polname = $2", table.storeOID, policy.Name)
+		if err != nil {
+			return err
+		}
+		return r.checkBindings(ctx, policy, "pg_policy", oid, 0)
+	})
 }
 
 // createPlaceholderPolicy makes the reads that the policy would filter fail with the reason.
 func (r *reconciler) createPlaceholderPolicy(ctx context.Context, policy *object) error {
+	table, err := r.findCreated(ctx, classRelation, policy.parent)
+	if table == nil {
+		return err
+	}
 	refusal := "slipstream.refuse(" + quoteLiteral(fmt.Sprintf("policy %s is not replicated: %s", quoteIdentifier(policy.Name), policy.failure)) + ")"
-	return r.replacePolicy(ctx, policy, choose(policy.Using == "", "", refusal), choose(policy.Check == "", "", refusal))
+	statement, err := r.preparePolicyReplacement(ctx, table, policy, choose(policy.Using == "", "", refusal), choose(policy.Check == "", "", refusal))
+	if err != nil {
+		return err
+	}
+	return r.exec(ctx, "%s", statement)
 }

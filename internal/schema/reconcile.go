@@ -24,6 +24,9 @@ func Apply(ctx context.Context, store *pgx.Conn, payload []byte, options Options
 	if _, err := store.Exec(ctx, formatSettings("SET LOCAL ", ";")); err != nil {
 		return err
 	}
+	if err := markChecked(parsed.Entries); err != nil {
+		return err
+	}
 	r := newReconciler(store, options)
 	r.payload, r.barrier = parsed, barrier
 	if err := r.merge(ctx, parsed.Entries); err != nil {
@@ -48,6 +51,8 @@ type reconciler struct {
 	barrier func(context.Context) error
 	// isSeeding is set if the rows of every published table are about to be copied.
 	isSeeding bool
+	// resolution applies to the expressions of the table that is being reconciled.
+	resolution resolution
 
 	changed, dropped []*object
 	// relabels are the entries of classRelabel.
@@ -176,7 +181,7 @@ func (r *reconciler) reconcileWork(ctx context.Context, work []*object) error {
 		return err
 	}
 	reconcileNext := func(o *object, isFinal bool) (isDone bool, err error) {
-		if isDone, err = r.reconcileObject(ctx, o, isFinal); err == nil && slices.Contains([]class{classExtension, classType, classRelation}, o.Class) {
+		if isDone, err = r.reconcileDeparsedObject(ctx, o, isFinal); err == nil && slices.Contains([]class{classExtension, classType, classRelation}, o.Class) {
 			overloads, err = r.createOverloadPlaceholders(ctx, overloads)
 		}
 		return isDone, err
@@ -276,10 +281,7 @@ func (r *reconciler) createObject(ctx context.Context, o *object, isFinal bool) 
 	if err != nil {
 		return err
 	}
-	if err := r.finishCreation(ctx, o); err != nil || o.Class != classFunction {
-		return err
-	}
-	return r.checkFunctionCalls(ctx, o)
+	return r.finishCreation(ctx, o)
 }
 
 func (r *reconciler) alterObject(ctx context.Context, o *object) error {

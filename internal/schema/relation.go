@@ -46,9 +46,9 @@ func (r *reconciler) createRelation(ctx context.Context, o *object, isFinal bool
 		if err := r.checkExpressions(ctx, o.Expressions, sampleRow); err != nil {
 			return prefixFailure("its partition key: ", err)
 		}
-		return r.exec(ctx, "CREATE TABLE %s (%s) PARTITION BY %s", name, strings.Join(clauses, ", "), o.PartitionKey)
+		return r.execDeparsed(ctx, "CREATE TABLE %s (%s) PARTITION BY %s", name, strings.Join(clauses, ", "), o.PartitionKey)
 	}
-	return r.exec(ctx, "CREATE TABLE %s (%s)", name, strings.Join(clauses, ", "))
+	return r.execDeparsed(ctx, "CREATE TABLE %s (%s)", name, strings.Join(clauses, ", "))
 }
 
 // finishRelation sets the properties of a new relation that its CREATE statement leaves out.
@@ -56,6 +56,9 @@ func (r *reconciler) finishRelation(ctx context.Context, o *object) error {
 	r.touchTable(o.OID)
 	if !o.isTable() {
 		return nil
+	}
+	if err := r.checkPartitionKey(ctx, o); err != nil {
+		return err
 	}
 	if err := r.setColumnCompression(ctx, o); err != nil {
 		return err
@@ -80,7 +83,23 @@ func (r *reconciler) alterRelation(ctx context.Context, o *object) error {
 	if o.Kind == kindView {
 		return r.alterView(ctx, o)
 	}
+	if o.wasUnchecked() && o.IsChecked {
+		if err := r.checkPartitionKey(ctx, o); err != nil {
+			return err
+		}
+	}
 	return r.setRowSecurity(ctx, o, o.previous)
+}
+
+func (r *reconciler) checkPartitionKey(ctx context.Context, table *object) error {
+	if table.Kind != kindPartitioned || table.Member {
+		return nil
+	}
+	// A placeholder is an ordinary table.
+	if hasKey, err := queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = $1)", table.storeOID); !hasKey {
+		return err
+	}
+	return prefixFailure("its partition key: ", r.checkObjectBindings(ctx, table))
 }
 
 // dropConvertedTable drops a table that a _RETURN rule has turned into a view, which is possible

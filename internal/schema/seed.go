@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,7 +62,7 @@ func readDescriptions(ctx context.Context, source *pgx.Conn) ([]entry, error) {
 	if renamed != "" {
 		return nil, fmt.Errorf("%w: %s was renamed", ErrConcurrentDDL, renamed)
 	}
-	return entries, err
+	return entries, cmp.Or(err, markChecked(entries))
 }
 
 // FinishSeed completes the schema after the plan's index statements have run. store is outside a

@@ -76,12 +76,12 @@ func (s session) tryExec(ctx context.Context, format string, arguments ...any) (
 	return s.attempt(ctx, func() error { return s.exec(ctx, format, arguments...) })
 }
 
-// checkExpressions fails if the expressions do not parse, or call user-defined code.
-func (s session) checkExpressions(ctx context.Context, expressions, fromClause string) error {
+// checkResolvedExpressions fails if the expressions do not parse, or call user-defined code.
+func (s session) checkResolvedExpressions(ctx context.Context, operators resolution, expressions, fromClause string) error {
 	if expressions == "" {
 		return nil
 	}
-	_, err := s.conn.Exec(ctx, "SELECT slipstream.check_expressions($1, $2)", expressions, fromClause)
+	_, err := s.conn.Exec(ctx, "SELECT slipstream.check_expressions($1, $2, $3)", operators.rewriteOperators(expressions), fromClause, operators.formatSearchPath())
 	return err
 }
 

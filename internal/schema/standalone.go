@@ -18,7 +18,13 @@ func (r *reconciler) createStandalone(ctx context.Context, o *object) error {
 	if o.received["create"] == nil || o.Create == "" {
 		return unsupportedError(cmp.Or(o.failure, "it was dropped while it was being described"))
 	}
-	return r.exec(ctx, "%s", o.Create)
+	return r.execAndCheck(ctx, o, o.Create, func() error {
+		oid, err := r.findStoreOID(ctx, o)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(r.checkBodyKeywords(o), r.checkBindings(ctx, o, systemCatalogs[o.Class].table, oid, 0))
+	})
 }
 
 func (r *reconciler) alterStandalone(ctx context.Context, o *object) error {

@@ -36,10 +36,36 @@ func (r *reconciler) replaceView(ctx context.Context, o *object, name string) er
 	if len(o.Options) > 0 {
 		target += " WITH (" + formatViewOptions(o.Options) + ")"
 	}
-	if err := r.exec(ctx, "CREATE OR REPLACE VIEW %s AS %s", target, o.Query); err != nil {
-		return err
+	return r.execAndCheck(ctx, o, "CREATE OR REPLACE VIEW "+target+" AS "+o.Query, func() error {
+		oid, err := queryValue[uint32](ctx, r.conn, "SELECT $1::text::regclass::oid", name)
+		if err != nil {
+			return err
+		}
+		return r.checkBindings(ctx, o, "pg_class", oid, 0)
+	})
+}
+
+// restoreViewColumnTypes gives the primary's type to each column that a wrong binding has given a binary-coercible
+// one, such as text for citext. CREATE OR REPLACE VIEW cannot change a type.
+func (r *reconciler) restoreViewColumnTypes(ctx context.Context, view *object) error {
+	columns, err := r.listChildren(ctx, view.OID, classColumn)
+	for _, column := range columns {
+		if column.Type.OID == 0 {
+			continue
+		}
+		if _, err := r.attempt(ctx, func() error {
+			typeName, err := r.resolveReference(ctx, column.Type)
+			if err == nil {
+				_, err = r.conn.Exec(ctx, `UPDATE pg_attribute SET atttypid = castsource FROM pg_cast
+					WHERE attrelid = $1 AND attname = $2 AND castsource = $3::text::regtype AND casttarget = atttypid AND castmethod = 'b'`,
+					view.storeOID, column.Name, typeName)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
 	}
-	return r.checkCalls(ctx, o, "pg_rewrite", "SELECT oid FROM pg_rewrite WHERE ev_class = $1::text::regclass", name)
+	return err
 }
 
 func (r *reconciler) replaceViewByPlaceholder(ctx context.Context, o *object, name string) error {
@@ -78,6 +104,11 @@ func (r *reconciler) alterView(ctx context.Context, o *object) error {
 			action += ", SET (" + formatViewOptions(o.Options) + ")"
 		}
 		return r.exec(ctx, "ALTER VIEW %s %s", name, action)
+	}
+	if o.wasUnchecked() {
+		if err := r.restoreViewColumnTypes(ctx, o); err != nil {
+			return err
+		}
 	}
 	failure, err := r.attempt(ctx, func() error { return r.replaceView(ctx, o, name) })
 	if o.setFailure(failure); failure == "" {

@@ -1,8 +1,18 @@
 -- Deparsing that the primary uses to describe objects, and a store to describe them to a peer.
+-- It quotes all identifiers, because the store's version can have more keywords.
+
+CREATE OR REPLACE FUNCTION slipstream.deparse_expression(tree pg_node_tree, table_oid oid) RETURNS text
+LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS 'BEGIN RETURN pg_get_expr(tree, table_oid); END';
+
+CREATE OR REPLACE FUNCTION slipstream.deparse_view(view_oid oid) RETURNS text
+LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS 'BEGIN RETURN pg_get_viewdef(view_oid); END';
+
+CREATE OR REPLACE FUNCTION slipstream.deparse_partition_key(table_oid oid) RETURNS text
+LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS 'BEGIN RETURN pg_get_partkeydef(table_oid); END';
 
 -- Everything after "CREATE INDEX name ON table ".
 CREATE OR REPLACE FUNCTION slipstream.get_index_body(index_oid oid, table_oid oid) RETURNS text
-LANGUAGE plpgsql STABLE STRICT AS $$
+LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS $$
 DECLARE
     statement text := pg_get_indexdef(index_oid);
     marker text := ' ' || table_oid::regclass::text || ' USING ';
@@ -14,7 +24,7 @@ END $$;
 
 -- An index's expressions and predicate as a select list, or NULL if it has neither.
 CREATE OR REPLACE FUNCTION slipstream.get_index_expressions(i pg_index) RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT nullif(concat_ws(', ', pg_get_expr(i.indexprs, i.indrelid), pg_get_expr(i.indpred, i.indrelid)), '')
+    SELECT nullif(concat_ws(', ', slipstream.deparse_expression(i.indexprs, i.indrelid), slipstream.deparse_expression(i.indpred, i.indrelid)), '')
 $$;
 
 CREATE OR REPLACE FUNCTION slipstream.get_object_name(catalog regclass, object_oid oid) RETURNS text LANGUAGE sql STABLE STRICT AS $$
@@ -23,7 +33,7 @@ $$;
 
 -- The statement that creates a function, aggregate, operator, collation or text search object.
 CREATE OR REPLACE FUNCTION slipstream.get_create_statement(class text, object_oid oid) RETURNS text
-LANGUAGE plpgsql STABLE STRICT AS $$
+LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS $$
 BEGIN
     CASE class
     WHEN 'function' THEN
@@ -72,11 +82,3 @@ CREATE OR REPLACE FUNCTION slipstream.get_mapping_statements(configuration oid) 
         FROM pg_ts_config c JOIN pg_ts_config_map ON mapcfg = c.oid JOIN ts_token_type(cfgparser) t ON t.tokid = maptokentype
         WHERE c.oid = configuration GROUP BY t.alias) m(statement)
 $$;
-
--- Whether a function is in a user's schema, and belongs to neither an extension nor a range type.
-CREATE OR REPLACE FUNCTION slipstream.is_user_function(function_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN function_oid >= 16384
-        AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = function_oid AND pronamespace::regnamespace::text IN ('pg_catalog', 'slipstream'))
-        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = function_oid AND deptype IN ('e', 'i'));
-END $$;

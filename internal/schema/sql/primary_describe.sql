@@ -35,12 +35,10 @@ CREATE OR REPLACE FUNCTION slipstream.describe_name(object_name name, schema_oid
     SELECT jsonb_build_object('name', object_name, 'schema', schema_oid::bigint, 'owner', owner_oid::bigint)
 $$;
 
--- The user-defined functions that an object's parsed SQL calls, by name or through a cast.
-CREATE OR REPLACE FUNCTION slipstream.list_calls(catalog regclass, object_oid oid) RETURNS bigint[] LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN ARRAY(SELECT DISTINCT refobjid::bigint FROM (SELECT * FROM pg_depend WHERE classid = catalog AND objid = object_oid OFFSET 0) d
-        WHERE CASE WHEN refclassid = 'pg_proc'::regclass THEN slipstream.is_user_function(refobjid) END ORDER BY 1);
-END $$;
+CREATE OR REPLACE FUNCTION slipstream.describe_bindings(catalog regclass, object_oid oid, attribute_number integer) RETURNS jsonb LANGUAGE sql STABLE AS $$
+    SELECT jsonb_build_object('bindings', slipstream.list_bindings(catalog, object_oid, attribute_number),
+        'majorVersion', current_setting('server_version_num')::integer / 10000)
+$$;
 
 -- Relations with their columns and inheritance links.
 CREATE OR REPLACE FUNCTION slipstream.describe_relations(oids oid[], own_only boolean) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
@@ -53,10 +51,11 @@ BEGIN
             'rowSecurity', relrowsecurity, 'forceRowSecurity', relforcerowsecurity)
         || CASE relkind
         WHEN 'v' THEN jsonb_build_object('options', reloptions) || coalesce((
-            SELECT jsonb_build_object('query', pg_get_viewdef(c.oid), 'calls', slipstream.list_calls('pg_rewrite', w.oid)) FROM pg_rewrite w
+            SELECT jsonb_build_object('query', slipstream.deparse_view(c.oid)) || slipstream.describe_bindings('pg_class', c.oid, 0) FROM pg_rewrite w
             WHERE ev_class = c.oid AND rulename = '_RETURN' AND (NOT own_only OR slipstream.is_own(w.xmin))), '{}')
         WHEN 'p' THEN (
-            SELECT jsonb_build_object('partitionKey', pg_get_partkeydef(c.oid), 'expressions', pg_get_expr(partexprs, c.oid),
+            SELECT slipstream.describe_bindings('pg_class', c.oid, 0) || jsonb_build_object(
+                'partitionKey', slipstream.deparse_partition_key(c.oid), 'expressions', slipstream.deparse_expression(partexprs, c.oid),
                 'hashesOIDs', partstrat = 'h' AND EXISTS (
                     SELECT FROM pg_opclass WHERE oid = ANY (partclass::oid[]) AND opcname = 'enum_ops'))
             FROM pg_partitioned_table WHERE partrelid = c.oid)
@@ -74,8 +73,10 @@ BEGIN
         -- From version 18, attnotnull is also set by a constraint that is NOT VALID.
         'notNull', attnotnull AND NOT EXISTS (
             SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated OFFSET 0),
-        'compression', attcompression, 'generated', attgenerated, 'default', pg_get_expr(d.adbin, attrelid), 'defaultOID', d.oid::bigint,
+        'compression', attcompression, 'generated', attgenerated, 'default', slipstream.deparse_expression(d.adbin, attrelid), 'defaultOID', d.oid::bigint,
         'missingValue', CASE WHEN own_only AND atthasmissing THEN attmissingval::text END,
+        'bindings', CASE WHEN attgenerated <> '' OR NOT starts_with(d.adbin::text, '{CONST ') OR atttypid >= 16384
+            THEN slipstream.list_bindings('pg_class', attrelid, attnum) END,
         'privileges', slipstream.describe_privileges(attacl)))
     FROM pg_attribute a LEFT JOIN LATERAL (
         SELECT oid, adbin FROM pg_attrdef WHERE atthasdef AND adrelid = attrelid AND adnum = attnum OFFSET 0) d ON true
@@ -124,6 +125,7 @@ BEGIN
     SELECT slipstream.make_entry(CASE WHEN slipstream.is_own(c.xmin) THEN 'set' ELSE 'observe' END, 'index', c.oid, 0, indrelid,
         jsonb_build_object('name', relname, 'body', slipstream.get_index_body(c.oid, indrelid),
             'expressions', slipstream.get_index_expressions(i),
+            'bindings', CASE WHEN indexprs IS NOT NULL OR indpred IS NOT NULL THEN slipstream.list_bindings('pg_class', c.oid, 0) END,
             'key', CASE WHEN indisunique AND indimmediate AND indexprs IS NULL AND indpred IS NULL AND NOT indisexclusion
                 THEN (indkey::int2[])[0:indnkeyatts - 1] END,
             'identity', indisreplident,
@@ -153,6 +155,7 @@ BEGIN
         FROM pg_extension WHERE oid = ANY (oids) AND extname <> 'plpgsql' AND (NOT own_only OR slipstream.is_own(xmin));
     WHEN 'type' THEN RETURN QUERY
         SELECT slipstream.make_entry('set', class, t.oid, 0, 0::oid, slipstream.describe_name(typname, typnamespace, typowner)
+            || slipstream.describe_bindings('pg_type', t.oid, 0)
             || jsonb_build_object('kind', typtype, 'member', slipstream.is_extension_member('pg_type', t.oid)) || CASE typtype
             WHEN 'd' THEN jsonb_build_object('type', slipstream.refer_to_type(typbasetype, typtypmod),
                 'collation', slipstream.refer_to_collation(typcollation))
@@ -170,9 +173,10 @@ BEGIN
     WHEN 'function' THEN RETURN QUERY
         -- An extension's function is described only to carry privileges that differ from the default, or the owner that it runs as.
         SELECT slipstream.make_entry('set', class, p.oid, 0, 0::oid, slipstream.describe_name(proname, pronamespace, proowner)
+            || slipstream.describe_bindings('pg_proc', p.oid, 0)
             || jsonb_build_object('privileges', slipstream.describe_privileges(proacl), 'member', is_member,
                 'signature', p.oid::regprocedure::text, 'create', slipstream.get_create_statement(class, p.oid),
-                'calls', slipstream.list_calls('pg_proc', p.oid), 'kind', prokind,
+                'kind', prokind,
                 'parameters', '(' || pg_get_function_arguments(p.oid) || ')' || coalesce(' RETURNS ' || pg_get_function_result(p.oid), '')))
         FROM pg_proc p, slipstream.is_extension_member('pg_proc', p.oid) is_member
         WHERE p.oid = ANY (oids) AND slipstream.is_user_object(p.oid, pronamespace) AND (NOT own_only OR slipstream.is_own(p.xmin))
@@ -188,13 +192,15 @@ BEGIN
           AND NOT EXISTS (SELECT FROM pg_type WHERE oid = ANY (ARRAY[castsource, casttarget]) AND typnamespace::regnamespace::text ~ '^pg_temp_' OFFSET 0);
     WHEN 'policy' THEN RETURN QUERY
         SELECT slipstream.make_entry('set', class, oid, 0, polrelid, jsonb_build_object('name', polname, 'kind', polcmd,
-            'permissive', polpermissive, 'roles', polroles::bigint[], 'calls', slipstream.list_calls('pg_policy', oid),
-            'using', pg_get_expr(polqual, polrelid), 'check', pg_get_expr(polwithcheck, polrelid)))
+            'permissive', polpermissive, 'roles', polroles::bigint[],
+            'using', slipstream.deparse_expression(polqual, polrelid), 'check', slipstream.deparse_expression(polwithcheck, polrelid))
+            || slipstream.describe_bindings('pg_policy', oid, 0))
         FROM pg_policy WHERE oid = ANY (oids) AND (NOT own_only OR slipstream.is_own(xmin));
     ELSE RETURN QUERY
         -- A superuser can alter the text search objects of initdb and of extensions, so those are described too.
         -- A collation in pg_catalog can have been imported from the operating system, on the store as well.
         SELECT slipstream.make_entry('set', class, o.oid, 0, 0::oid, slipstream.describe_name(o.name, o.schema_oid, o.owner_oid)
+            || slipstream.describe_bindings(catalog, o.oid, 0)
             || jsonb_build_object('create', slipstream.get_create_statement(class, o.oid),
                 'member', is_member OR class = 'collation' AND schema_oid = 11, 'parameters', CASE class
                 WHEN 'operator' THEN (SELECT format('(%s) RETURNS %s', concat_ws(', ', nullif(oprleft, 0)::regtype, oprright::regtype), oprresult::regtype)

@@ -4,12 +4,12 @@ CREATE OR REPLACE FUNCTION slipstream.export_objects() RETURNS SETOF jsonb LANGU
     SELECT jsonb_build_object('mode', 'set', 'class', o.class, 'oid', o.oid::bigint, 'sub', o.sub, 'parent', o.parent::bigint,
         'writer', o.writer::text, 'definition', o.definition || jsonb_strip_nulls(coalesce(CASE
         WHEN o.error <> '' THEN NULL
-        WHEN o.class = 'relation' AND o.definition ->> 'kind' = 'v' THEN jsonb_build_object('query', pg_get_viewdef(o.store_oid))
+        WHEN o.class = 'relation' AND o.definition ->> 'kind' = 'v' THEN jsonb_build_object('query', slipstream.deparse_view(o.store_oid))
         WHEN o.class = 'relation' THEN (
-            SELECT jsonb_build_object('partitionKey', pg_get_partkeydef(partrelid), 'expressions', pg_get_expr(partexprs, partrelid))
+            SELECT jsonb_build_object('partitionKey', slipstream.deparse_partition_key(partrelid), 'expressions', slipstream.deparse_expression(partexprs, partrelid))
             FROM pg_partitioned_table WHERE partrelid = o.store_oid)
         WHEN o.class = 'column' THEN (
-            SELECT jsonb_build_object('default', (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
+            SELECT jsonb_build_object('default', (SELECT slipstream.deparse_expression(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
                 'type', o.definition -> 'type' || jsonb_build_object('sql', format_type(atttypid, atttypmod)))
             FROM pg_attribute WHERE attrelid = p.store_oid AND attname = (o.definition ->> 'name')::name)
         WHEN o.class = 'link' THEN (
@@ -19,7 +19,7 @@ CREATE OR REPLACE FUNCTION slipstream.export_objects() RETURNS SETOF jsonb LANGU
             SELECT jsonb_build_object('body', slipstream.get_index_body(indexrelid, indrelid), 'expressions', slipstream.get_index_expressions(i))
             FROM pg_index i JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = p.store_oid AND relname = (o.definition ->> 'name')::name)
         WHEN o.class = 'policy' THEN (
-            SELECT jsonb_build_object('using', pg_get_expr(polqual, polrelid), 'check', pg_get_expr(polwithcheck, polrelid))
+            SELECT jsonb_build_object('using', slipstream.deparse_expression(polqual, polrelid), 'check', slipstream.deparse_expression(polwithcheck, polrelid))
             FROM pg_policy WHERE polrelid = p.store_oid AND polname = (o.definition ->> 'name')::name)
         WHEN o.class IN ('function', 'operator', 'collation', 'dictionary', 'configuration') THEN
             jsonb_build_object('create', slipstream.get_create_statement(o.class, o.store_oid),

@@ -95,14 +95,15 @@ BEGIN
 END $$;
 
 -- Fails if the expressions would call such a function. A view parses them without evaluating them.
-CREATE OR REPLACE FUNCTION slipstream.check_expressions(expressions text, from_clause text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.check_expressions(expressions text, from_clause text, search_path text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     probe text := 'slipstream.expression_probe_' || pg_backend_pid();
     function_name text;
     redefined_name text;
 BEGIN
     BEGIN
-        EXECUTE format('CREATE VIEW %s AS SELECT ROW(%s) IS NULL FROM %s', probe, expressions, from_clause);
+        EXECUTE format('SET LOCAL search_path = %s; CREATE VIEW %s AS SELECT ROW(%s) IS NULL FROM %s; SET LOCAL search_path = pg_catalog, pg_temp',
+            search_path, probe, expressions, from_clause);
         function_name := slipstream.find_user_function('pg_rewrite', (SELECT oid FROM pg_rewrite WHERE ev_class = probe::regclass));
         -- pg_depend omits built-in functions. One that the primary has redefined has this list of privileges.
         redefined_name := (SELECT p.oid::regprocedure::text

@@ -1,0 +1,125 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Deparsed text cannot name the operator of IS DISTINCT FROM, NULLIF, a simple CASE or JOIN USING, and names
+// only the first one of a row comparison. The parser finds these through the search path.
+
+// resolution says how the store finds the operators of deparsed text. The zero value uses the fixed search path.
+type resolution struct {
+	// operatorSchemas are the quoted schemas that follow pg_catalog in the search path.
+	operatorSchemas []string
+	// removesQualifiers has every operator found through the search path.
+	removesQualifiers bool
+}
+
+func (r resolution) formatSearchPath() string {
+	return strings.Join(slices.Concat([]string{"pg_catalog"}, r.operatorSchemas, []string{"pg_temp"}), ", ")
+}
+
+// qualifiedOperatorPattern also matches literals and quoted identifiers, so that it skips their content.
+var qualifiedOperatorPattern = regexp.MustCompile(`'[^']*'|"[^"]*"|OPERATOR\((?:(?:"[^"]*")+|\w+)\.`)
+
+func (r resolution) rewriteOperators(text string) string {
+	if !r.removesQualifiers || len(r.operatorSchemas) == 0 {
+		return text
+	}
+	return qualifiedOperatorPattern.ReplaceAllStringFunc(text, func(token string) string { return choose(token[0] == 'O', "OPERATOR(", token) })
+}
+
+// formatStatement sets the search path for this statement only: a user's function could capture a name in any other.
+func (r resolution) formatStatement(statement string) string {
+	if len(r.operatorSchemas) == 0 {
+		return statement
+	}
+	return fmt.Sprintf("SET LOCAL search_path = %s; %s\n; SET LOCAL search_path = %s",
+		r.formatSearchPath(), r.rewriteOperators(statement), resolution{}.formatSearchPath())
+}
+
+// listResolutions returns the resolutions that can reproduce the bindings, the most likely first. The second is for
+// a row comparison with operators of several schemas, and the last for a definition that was created without their schemas in its search path.
+func (c *catalog) listResolutions(ctx context.Context, bindings []binding) ([]resolution, error) {
+	operators := slices.DeleteFunc(slices.Clone(bindings), func(b binding) bool { return b.UseCount == 0 || b.Schema == catalogSchemaOID })
+	if len(operators) == 0 {
+		return []resolution{{}}, nil
+	}
+	if err := c.loadBoundObjects(ctx, operators); err != nil {
+		return nil, err
+	}
+	// The bindings of a peer's description can have outdated schemas.
+	var storeOIDs []uint32
+	var names, extensions []string
+	for _, b := range operators {
+		if described := c.objects[b.objectKey]; described != nil {
+			storeOIDs = append(storeOIDs, described.storeOID)
+		} else {
+			names, extensions = append(names, b.Name), append(extensions, b.Extension)
+		}
+	}
+	schemas, err := queryRows(ctx, c.conn, pgx.RowTo[string], `
+		SELECT DISTINCT oprnamespace::regnamespace::text FROM pg_operator o WHERE oid = ANY ($1) OR oprname = ANY ($2::name[]) AND (
+			SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+			WHERE classid = 'pg_operator'::regclass AND objid = o.oid AND deptype = 'e') = ANY ($3::name[])
+		ORDER BY 1`, storeOIDs, names, extensions)
+	return []resolution{{schemas, false}, {schemas, true}, {}}, err
+}
+
+// execDeparsed runs a statement that contains deparsed text.
+func (r *reconciler) execDeparsed(ctx context.Context, format string, arguments ...any) error {
+	return r.exec(ctx, "%s", r.resolution.formatStatement(fmt.Sprintf(format, arguments...)))
+}
+
+// checkExpressions fails if the expressions do not parse as execDeparsed would parse them, or call user-defined code.
+func (r *reconciler) checkExpressions(ctx context.Context, expressions, fromClause string) error {
+	return r.checkResolvedExpressions(ctx, r.resolution, expressions, fromClause)
+}
+
+// runWithResolution runs action with the resolution for a table's expressions. One suffices, because they cannot
+// contain a join, and their text shows each cast to the operand types of another operator.
+func (r *reconciler) runWithResolution(ctx context.Context, bindings []binding, action func() error) error {
+	resolutions, err := r.listResolutions(ctx, bindings)
+	if err != nil {
+		return err
+	}
+	r.resolution = resolution{resolutions[0].operatorSchemas, true}
+	defer func() { r.resolution = resolution{} }()
+	return action()
+}
+
+// execAndCheck runs o's statement with the first resolution after which check succeeds.
+func (r *reconciler) execAndCheck(ctx context.Context, o *object, statement string, check func() error) error {
+	resolutions, err := r.listResolutions(ctx, o.Bindings)
+	if err != nil {
+		return err
+	}
+	var firstFailure string
+	for _, candidate := range resolutions {
+		if candidate.removesQualifiers && o.hasStringBody() {
+			continue
+		}
+		run := func() error {
+			if err := r.exec(ctx, "%s", candidate.formatStatement(statement)); err != nil {
+				return err
+			}
+			return check()
+		}
+		if len(resolutions) == 1 {
+			return run()
+		}
+		failure, err := r.attempt(ctx, run)
+		if failure == "" {
+			return err
+		}
+		firstFailure = cmp.Or(firstFailure, failure)
+	}
+	return unsupportedError(firstFailure)
+}

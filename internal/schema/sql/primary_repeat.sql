@@ -1,0 +1,14 @@
+-- Emits the SQL text and the bindings of objects again, at the request of a replica (unchecked.go). It holds
+-- the locks of deparsing until it commits, so that no column is renamed in between, and it does not wait for them.
+CREATE OR REPLACE FUNCTION slipstream.repeat_descriptions(relations oid[], functions oid[], policies oid[]) RETURNS void
+LANGUAGE sql /* fixed settings */ SET lock_timeout = '1ms' AS $$
+    SELECT slipstream.lock_for_deparsing(slipstream.filter_relations(relations || ARRAY(SELECT polrelid FROM pg_policy WHERE oid = ANY (policies)), 'rp'));
+    SELECT slipstream.emit_payload(pg_current_snapshot(), ARRAY(
+        SELECT entry || jsonb_build_object('mode', 'refresh', 'isRepeated', true, 'definition', (
+            SELECT jsonb_object_agg(key, value) FROM jsonb_each(entry -> 'definition')
+            WHERE key IN ('bindings', 'query', 'create', 'parameters', 'using', 'check', 'default', 'partitionKey', 'expressions')))
+        FROM (SELECT slipstream.describe_relations(relations, false)
+            UNION ALL SELECT slipstream.describe_objects('function', functions, false)
+            UNION ALL SELECT slipstream.describe_objects('policy', policies, false)) e(entry)
+        WHERE entry -> 'definition' ->> 'bindings' IS NOT NULL));
+$$;
