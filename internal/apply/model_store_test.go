@@ -294,7 +294,7 @@ func (s *modelSession) writeRow(key string, mustExist bool, update func(old *mod
 	row := update(old)
 	if row != nil {
 		if object, hasDependency := strings.CutPrefix(row.value, dependencyPrefix); hasDependency && s.readRow(object) == nil {
-			return fmt.Errorf("key %s violates a constraint without %s", key, object)
+			return &rowset.TableError{Table: findModelTable(key), Err: fmt.Errorf("key %s violates a constraint without %s", key, object)}
 		}
 		row.version = s.readVersion(findModelTable(key))
 	}

@@ -62,10 +62,10 @@ func (e *Engine) runMonitor(ctx context.Context) error {
 }
 
 // reportWorkerLockWaits answers the watchdog, which must not wait for the store itself.
-// It also ends the waits of workers for their own segments.
+// It also ends the waits of workers for their own streams.
 func (e *Engine) reportWorkerLockWaits(ctx context.Context) error {
 	e.mutex.Lock()
-	isNeeded := e.needsWorkerLockWaits
+	isNeeded, epoch := e.needsWorkerLockWaits, e.shared.GetEpoch()
 	e.needsWorkerLockWaits = false
 	e.mutex.Unlock()
 	if !isNeeded {
@@ -76,9 +76,7 @@ func (e *Engine) reportWorkerLockWaits(ctx context.Context) error {
 	defer e.mutex.Unlock()
 	e.workerLockWaits = lockWaits
 	for _, wait := range lockWaits {
-		if wait.Holder == PreparedHolder {
-			e.resolveOwnSegmentWait(wait.Waiter)
-		}
+		e.resolveWaitWithinStream(wait, epoch)
 	}
 	e.scheduleAllStreams()
 	return err
@@ -115,13 +113,12 @@ func (e *Engine) yieldBlockingWorkers(sequence uint64, epoch stream.Epoch, lockW
 	defer e.scheduleAllStreams()
 	committedWork, _ := e.listAwaitedWork()
 	for _, wait := range lockWaits {
-		if !slices.Contains(committedWork, wait.Waiter) || slices.Contains(committedWork, wait.Holder) {
+		if !slices.Contains(committedWork, wait.Waiter) || e.resolveWaitWithinStream(wait, epoch) || slices.Contains(committedWork, wait.Holder) {
 			continue
 		}
 		switch holder := e.findWorker(wait.Holder); {
 		case wait.Holder == PreparedHolder:
-			// The store does not say which prepared transaction holds a lock.
-			if !e.shared.HasDiscardedSegments(epoch) && !e.resolveOwnSegmentWait(wait.Waiter) {
+			if !e.shared.HasDiscardedSegments(epoch) {
 				for _, speculative := range e.streams {
 					speculative.YieldSegments()
 				}
@@ -148,10 +145,18 @@ func (e *Engine) findWorker(id SessionID) *stream.Worker {
 	return nil
 }
 
-// resolveOwnSegmentWait reports whether the waiter is a worker with segments, which it then abandons. It requires the mutex.
-func (e *Engine) resolveOwnSegmentWait(waiter SessionID) bool {
-	worker := e.findWorker(waiter)
-	return worker != nil && worker.AbandonSegments()
+// resolveWaitWithinStream reports whether a worker may be waiting for its own stream, which then rolls work back.
+// The store does not say which prepared transaction holds a lock. It requires the mutex.
+func (e *Engine) resolveWaitWithinStream(wait LockWait, epoch stream.Epoch) bool {
+	waiter := e.findWorker(wait.Waiter)
+	if waiter == nil || !waiter.HasKeptLocks(epoch) {
+		return false
+	}
+	if wait.Holder == PreparedHolder {
+		return !e.shared.HasDiscardedSegments(epoch) && (waiter.AbandonSegments() || len(waiter.GetStream().ListSegmentIDs()) > 0 && waiter.GetStream().AssumeEqualKeys())
+	}
+	holder := e.findWorker(wait.Holder)
+	return holder != nil && holder.GetStream() == waiter.GetStream() && holder.HasKeptLocks(epoch) && holder.GetStream().AssumeEqualKeys()
 }
 
 // interruptRewindingWorkers ends statements whose effects are to be undone: they may be waiting

@@ -81,6 +81,12 @@ func TestUnusualChangeCostsOnlyItsOwnRows(t *testing.T) {
 			s.primary.addSchemaChange(large, redefineTable, 2)
 			s.writeRows(large.addUpdate, keysPerTable, keysPerTable+2)
 		}, 7, 2},
+		"a row that needs a schema change": {func(s *scenario, large *modelTransaction) {
+			s.primary.addSchemaChange(large, createObject, 2)
+			large.addInsert(strconv.Itoa(keysPerTable), modelRow{value: dependencyPrefix + large.writes[len(large.writes)-1].key})
+			s.primary.emitChunk(large)
+			s.deliverAndExpectPublished(time.Second)
+		}, 1, 1},
 		"rolled-back redefinition": {func(s *scenario, large *modelTransaction) {
 			s.primary.addSchemaChange(large, redefineTable, 1)
 			s.primary.emitChunk(large)
@@ -110,8 +116,10 @@ func TestUnusualChangeCostsOnlyItsOwnRows(t *testing.T) {
 				if count := s.commitAndCountWrites(large); count > test.maxWritesAtCommit {
 					t.Errorf("%d rows were written at the commit; expected at most %d", count, test.maxWritesAtCommit)
 				}
-				if actual, expected := s.countWrites(), 3*replayRowCount-firstRepeatedKey+test.writeCount; actual != expected {
-					t.Errorf("%d rows were written; expected %d, none of them twice", actual, expected)
+				// A failed step takes its own worker back to a savepoint.
+				repeatedCount := int(min(s.engine.config.Counters.SpeculativeRollbacks.Load(), 1)) * replayRowCount / 4
+				if actual, expected := s.countWrites(), 3*replayRowCount-firstRepeatedKey+test.writeCount; actual < expected || actual > expected+repeatedCount {
+					t.Errorf("%d rows were written; expected %d, and at most %d of them twice", actual, expected, repeatedCount)
 				}
 			})
 		})

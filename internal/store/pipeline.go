@@ -209,6 +209,9 @@ func (p *pipeline) readResponses() (firstErr error) {
 				if len(expectations) > 0 {
 					failed := expectations[0].statement
 					firstErr = fmt.Errorf("%s: %w", failed.description, schema.ClassifyWriteError(failed.table, firstErr))
+					if failed.table != 0 {
+						firstErr = &rowset.TableError{Table: failed.table, Err: firstErr}
+					}
 				}
 			}
 		case *pgproto3.ReadyForQuery:

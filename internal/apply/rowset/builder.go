@@ -128,7 +128,7 @@ func (b *Builder) Add(added *change.Change) error {
 		return nil
 	}
 	if added.Layout != table.Layout {
-		return fmt.Errorf("%w: table %s has the column layout %08x on the primary and %08x here", ErrMismatch, table.Name, added.Layout, table.Layout)
+		return &TableError{table.ID, fmt.Errorf("%w: table %s has the column layout %08x on the primary and %08x here", ErrMismatch, table.Name, added.Layout, table.Layout)}
 	}
 	var err error
 	hasOld := added.Op == change.OpDelete || added.Op == change.OpUpdate && (len(added.Old) > 0 || len(table.Key) == 0)

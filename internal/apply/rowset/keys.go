@@ -25,6 +25,8 @@ type keyHasher struct {
 	multiplier uint64
 	// ignoredBits is the number of low bits that HashInteger leaves out.
 	ignoredBits uint8
+	// isOptimistic treats HashNone as HashBytes, and so gives up that guarantee.
+	isOptimistic bool
 }
 
 func (h keyHasher) hashKey(table *Table, key []change.Value) uint64 {
@@ -32,7 +34,7 @@ func (h keyHasher) hashKey(table *Table, key []change.Value) uint64 {
 	for index, column := range table.Key {
 		hash *= h.multiplier
 		switch data := key[index].Data(); {
-		case column.Hashing == HashNone:
+		case column.Hashing == HashNone && !h.isOptimistic:
 		case column.Hashing == HashInteger && len(data) == 8:
 			hash += binary.BigEndian.Uint64(data) >> h.ignoredBits
 		case column.Hashing == HashInteger && len(data) == 4:
@@ -90,7 +92,7 @@ func appendFilled(tuple change.Tuple, values, source []change.Value, isUsable fu
 
 // Key has two hashes of a row's key, or of a whole keyless row.
 type Key struct {
-	// Exact differs between keys, unless they differ only in columns with HashNone.
+	// Exact differs between keys, unless they differ only in columns that the KeyReader leaves out.
 	Exact uint64
 	// Block is shared by adjacent integers.
 	Block uint64
@@ -110,11 +112,25 @@ type KeyReader struct {
 	filled                    change.Tuple
 }
 
-// NewKeyReader returns a reader whose blocks have 1<<blockBits integers.
-func NewKeyReader(blockBits uint8) *KeyReader {
+// NewKeyReader returns a reader that leaves out the columns with HashNone.
+func NewKeyReader() *KeyReader {
 	// With a random multiplier, a collision does not recur in another attempt.
-	return &KeyReader{exact: keyHasher{multiplier: rand.Uint64() | 1}, block: keyHasher{columnMultiplier, blockBits}}
+	return &KeyReader{exact: keyHasher{multiplier: rand.Uint64() | 1}, block: keyHasher{multiplier: columnMultiplier}}
 }
+
+// SetOptimistic selects whether the bytes of columns with HashNone count. All changes of one row have
+// the same bytes in its key, so only a row that replaces another one can then have an equal key with other hashes.
+func (r *KeyReader) SetOptimistic(isOptimistic bool) {
+	r.exact.isOptimistic, r.block.isOptimistic = isOptimistic, isOptimistic
+}
+
+// HasExactKeys reports whether Key.Exact tells all of a table's keys apart.
+func (r *KeyReader) HasExactKeys(table *Table) bool {
+	return r.exact.isOptimistic || !table.HasAmbiguousKeys()
+}
+
+// SetBlockBits gives the blocks of later calls 1<<blockBits integers.
+func (r *KeyReader) SetBlockBits(blockBits uint8) { r.block.ignoredBits = blockBits }
 
 // ReadKeys returns the keys of an insert, an update or a delete. If isValid is false, a Builder rejects the change.
 func (r *KeyReader) ReadKeys(table *Table, changed *change.Change) (keys ChangedKeys, isValid bool) {

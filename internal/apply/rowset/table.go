@@ -2,14 +2,18 @@
 // set-based operations, and partitions the changes among connections by key.
 package rowset
 
-import "slipstream/internal/change"
+import (
+	"slices"
+
+	"slipstream/internal/change"
+)
 
 // Hashing says how a key column takes part in partitioning.
 type Hashing uint8
 
 const (
-	// HashNone leaves the column out, because equal values can differ in their bytes (1.0 and
-	// 1.00), and two connections must never write equal keys.
+	// HashNone leaves the column out, because equal values can differ in their bytes (0 and
+	// -0), and two connections must never write equal keys.
 	HashNone Hashing = iota
 	// HashBytes hashes the whole value.
 	HashBytes
@@ -39,6 +43,21 @@ type Table struct {
 	// Definition belongs to the store that created the Table.
 	Definition any
 }
+
+// HasAmbiguousKeys reports whether the hashing of the key leaves out a column.
+func (t *Table) HasAmbiguousKeys() bool {
+	return slices.ContainsFunc(t.Key, func(column KeyColumn) bool { return column.Hashing == HashNone })
+}
+
+// TableError is the rejection of a row by a table's definition.
+type TableError struct {
+	Table change.TableID
+	Err   error
+}
+
+func (e *TableError) Error() string { return e.Err.Error() }
+
+func (e *TableError) Unwrap() error { return e.Err }
 
 // Catalog holds the tables that receive changes. Changes of other tables are skipped.
 type Catalog map[change.TableID]*Table

@@ -16,8 +16,8 @@
 //	a schema change or a truncation                           pending
 //	a row of a table that one of those has redefined          pending
 //
-// So the changes of each key stay in order, and a row passes only schema changes with which it commutes. If it
-// fails because one of them lifts a constraint, the whole stream becomes pending once it is the next to commit.
+// So the changes of each key stay in order, and a row passes only schema changes with which it commutes.
+// Two rare cases show only as a failure or a wait: see fallbacks.
 //
 // A rollback, or a commit that changes a table's definition, discards the routes from the first
 // affected chunk on. The workers that have written such a chunk return to a savepoint before it.

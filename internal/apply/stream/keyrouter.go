@@ -1,19 +1,20 @@
 package stream
 
 import (
-	"slices"
+	"math/bits"
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 )
 
-// blockBits makes a block of adjacent keys as large as a chunk. Workers that keep up with a mass update then take
+// A block of adjacent keys is about as large as a chunk. Workers that keep up with a mass update then take
 // turns. With smaller blocks they all run at once, and contend for the WAL and for the index's upper pages.
-const blockBits = 12
+const maxBlockBits, maxBlockBytes = 12, 1 << 20
 
 // keyRouter maps keys to buckets: by the hash of their block, unless they are pinned.
 type keyRouter struct {
-	reader *rowset.KeyReader
+	reader    *rowset.KeyReader
+	blockBits map[change.TableID]uint8
 	// pinned has rowset.Key.Exact as its key.
 	pinned  map[uint64]bucket
 	undoLog []pinUndo
@@ -31,7 +32,17 @@ type pinUndo struct {
 }
 
 func newKeyRouter() *keyRouter {
-	return &keyRouter{reader: rowset.NewKeyReader(blockBits), pinned: map[uint64]bucket{}}
+	return &keyRouter{reader: rowset.NewKeyReader(), blockBits: map[change.TableID]uint8{}, pinned: map[uint64]bucket{}}
+}
+
+// selectTable precedes the changes of a table in the chunk current. The first such chunk decides the size of its blocks.
+func (r *keyRouter) selectTable(id change.TableID, current chunk) {
+	blockBits, isKnown := r.blockBits[id]
+	if !isKnown {
+		blockBits = uint8(min(bits.Len64(maxBlockBytes/2*current.Len()/uint64(current.size)), maxBlockBits))
+		r.blockBits[id] = blockBits
+	}
+	r.reader.SetBlockBits(blockBits)
 }
 
 // pinChange keeps the keys of a change that precedes the division in firstBucket.
@@ -83,8 +94,7 @@ func (r *keyRouter) routeChange(table *rowset.Table, next *change.Change, sequen
 	}
 	// Only the transaction of the old key can read the kept value, so the new key joins it.
 	// That is impossible if the new key's own bucket may have written it, or another key with its hash.
-	hasSharedHashes := slices.ContainsFunc(table.Key, func(column rowset.KeyColumn) bool { return column.Hashing == rowset.HashNone })
-	if isPinned || hasSharedHashes || r.vacated.mayContain(keys.New.Exact) {
+	if isPinned || !r.reader.HasExactKeys(table) || r.vacated.mayContain(keys.New.Exact) {
 		oldBucket = pendingBucket
 		r.pinKey(keys.Old, oldBucket, sequence)
 	}

@@ -2,7 +2,6 @@ package stream
 
 import (
 	"bytes"
-	"maps"
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
@@ -16,7 +15,7 @@ type routeInput struct {
 	chunks        []chunk
 	voided        rangeSet
 	parallelStart int
-	isSerial      bool
+	fallbacks
 }
 
 // router assigns each change a destination, in the stream's order. The surviving changes of
@@ -39,7 +38,7 @@ func (r *router) rewindTo(sequence int) {
 		return
 	}
 	r.end = sequence
-	maps.DeleteFunc(r.pendingTables, func(_ change.TableID, first int) bool { return first >= sequence })
+	deleteChunksFrom(r.pendingTables, sequence)
 	if r.keys != nil {
 		r.keys.rewindTo(sequence)
 	}
@@ -49,10 +48,13 @@ func (r *router) rewindTo(sequence int) {
 func (t *Task) RouteChunks(listRedefined ListRedefinedFunc) (err error) {
 	r := t.Stream.router
 	r.rewindTo(t.first)
+	if r.keys != nil {
+		r.keys.reader.SetOptimistic(!t.hasEqualKeys)
+	}
 	t.firstChunks = map[change.TableID]int{}
 	for sequence := t.first; sequence < t.end; sequence++ {
 		r.end = sequence + 1
-		if sequence < t.parallelStart || t.isSerial {
+		if sequence < t.parallelStart {
 			r.keys = nil
 		} else if sequence == t.parallelStart {
 			if r.keys, err = t.pinWrittenKeys(); err != nil {
@@ -71,6 +73,7 @@ func (t *Task) RouteChunks(listRedefined ListRedefinedFunc) (err error) {
 // pinWrittenKeys returns a keyRouter that keeps the keys of the chunks before parallelStart in firstBucket.
 func (t *Task) pinWrittenKeys() (*keyRouter, error) {
 	keys := newKeyRouter()
+	keys.reader.SetOptimistic(!t.hasEqualKeys)
 	for sequence := range t.parallelStart {
 		if err := t.visitChunk(sequence, func(_ int, next *change.Change) error {
 			if table := t.Catalog[next.Table]; table != nil && !next.ChangesCatalog() {
@@ -101,6 +104,10 @@ func (t *Task) routeChunk(sequence int, listRedefined ListRedefinedFunc) (route,
 	r, indexes := t.Stream.router, t.chunks[sequence].indexRange
 	current := chunkRouter{router: r, task: t, sequence: sequence, listRedefined: listRedefined}
 	routed, voided := route{destinationsEntry: noEntry, pendingEntry: noEntry}, t.voided.Intersect(indexes)
+	if voided.CountMissing(indexes) == 0 {
+		routed.uniform = newDestination(skippedBucket)
+		return routed, nil
+	}
 	r.destinations = r.destinations[:0]
 	err := t.visitChunk(sequence, func(offset int, next *change.Change) (err error) {
 		target := newDestination(skippedBucket)
@@ -179,9 +186,6 @@ type tableRoute struct {
 }
 
 func (c *chunkRouter) routeChange(next *change.Change) (destination, error) {
-	if c.task.isSerial {
-		return newDestination(pendingBucket), nil
-	}
 	if next.ChangesCatalog() {
 		c.recent = nil
 		return newDestination(pendingBucket), c.routeCatalogChange(next)
@@ -198,7 +202,8 @@ func (c *chunkRouter) routeChange(next *change.Change) (destination, error) {
 }
 
 func (c *chunkRouter) routeTable(id change.TableID) tableRoute {
-	if _, isPending := c.pendingTables[id]; isPending {
+	failedChunk, hasFailed := c.task.failedTables[id]
+	if _, isPending := c.pendingTables[id]; isPending || hasFailed && c.sequence >= failedChunk {
 		return tableRoute{id: id, bucket: pendingBucket}
 	}
 	if _, isKnown := c.task.firstChunks[id]; !isKnown {
@@ -208,7 +213,9 @@ func (c *chunkRouter) routeTable(id change.TableID) tableRoute {
 	if table == nil {
 		return tableRoute{id: id, bucket: skippedBucket}
 	}
-	c.writtenTable = table
+	if c.writtenTable = table; c.keys != nil {
+		c.keys.selectTable(id, c.task.chunks[c.sequence])
+	}
 	return tableRoute{id, table, firstBucket}
 }
 

@@ -44,8 +44,7 @@ type routing struct {
 	firstChunks map[change.TableID]int
 	// parallelStart is the first chunk that is divided by key, or never.
 	parallelStart int
-	// isSerial makes every change pending.
-	isSerial bool
+	fallbacks
 	// routeTask is the running task, which alone uses router.
 	routeTask *Task
 	router    *router
@@ -55,10 +54,15 @@ func newRouting() routing {
 	return routing{firstChunks: map[change.TableID]int{}, parallelStart: never, router: newRouter()}
 }
 
+// deleteChunksFrom removes the tables whose chunk is sequence or a later one.
+func deleteChunksFrom(chunks map[change.TableID]int, sequence int) {
+	maps.DeleteFunc(chunks, func(_ change.TableID, first int) bool { return first >= sequence })
+}
+
 func (r *routing) discardRoutes(sequence int) {
 	if sequence < len(r.routes) {
 		r.routes = r.routes[:sequence]
-		maps.DeleteFunc(r.firstChunks, func(_ change.TableID, first int) bool { return first >= sequence })
+		deleteChunksFrom(r.firstChunks, sequence)
 	}
 	if r.routeTask != nil && sequence < r.routeTask.end {
 		r.routeTask.isOutdated = true
@@ -95,7 +99,7 @@ func (s *Stream) beginRouting() *Task {
 	}
 	s.routeTask = &Task{Kind: Route, Stream: s, Catalog: s.shared.Catalog, first: first, end: end, routeInput: routeInput{
 		chunks: s.chunks[:end], voided: s.voided.Intersect(rangeset.NewRange(s.getFirstIndex(first), s.getFirstIndex(end))),
-		parallelStart: s.parallelStart, isSerial: s.isSerial,
+		parallelStart: s.parallelStart, fallbacks: fallbacks{maps.Clone(s.failedTables), s.hasEqualKeys},
 	}}
 	return s.routeTask
 }

@@ -206,7 +206,9 @@ func (s *Stream) RollBack(firstIndex, endIndex uint64) {
 func (s *Stream) voidRanges(ranges ...indexRange) {
 	for _, voided := range ranges {
 		s.voided.Add(voided)
-		s.restartFrom(s.findChunk(voided.Start))
+		sequence := s.findChunk(voided.Start)
+		deleteChunksFrom(s.failedTables, sequence)
+		s.restartFrom(sequence)
 	}
 	for _, w := range s.workers {
 		w.retryTicks = 0 // The voided changes may have caused its error.

@@ -6,8 +6,8 @@ import (
 	"slipstream/internal/change"
 )
 
-// maxRetryTicks bounds the delay of a retry, which doubles from one call of Tick on.
-const maxRetryTicks = 500
+// The delay of a retry doubles from one call of Tick to maxRetryTicks. From fallbackRetryTicks on, the routing is suspected.
+const fallbackRetryTicks, maxRetryTicks = 16, 500
 
 // workerState says which task a worker is running.
 type workerState uint8
@@ -162,6 +162,8 @@ func (w *Worker) finishStep(task *Task, err error) error {
 	case err == nil:
 		w.next = task.end
 	case w.AbandonSegments(): // They may have caused the error.
+	case (!task.isSpeculative || task.first == w.failedAt && w.retryDelay >= fallbackRetryTicks) && s.fallBackAfterError(task.first, err):
+		w.requestRewind(task.first)
 	case task.isSpeculative:
 		s.shared.Logger.Debug("speculative apply failed and will be retried", "stream", s.ID, "chunk", task.first, "error", err)
 		if task.first != w.failedAt {
@@ -169,10 +171,6 @@ func (w *Worker) finishStep(task *Task, err error) error {
 		}
 		w.requestRewind(task.first)
 		w.delayRetry()
-	case s.changesCatalog:
-		s.shared.Logger.Warn("applying a transaction on one session, because a row failed ahead of its schema changes", "stream", s.ID, "error", err)
-		s.isSerial = true
-		s.restartFrom(0)
 	default:
 		w.state = failed
 		return err
@@ -215,10 +213,15 @@ func (s *Stream) Tick() (hasDelayEnded bool) {
 	return hasDelayEnded
 }
 
+// HasKeptLocks reports whether the worker holds, and will keep, every lock that its transaction has had since observed.
+func (w *Worker) HasKeptLocks(observed Epoch) bool {
+	return w.HasTransaction() && !w.NeedsRewind() && w.rewindEpoch <= observed
+}
+
 // YieldLocks rolls the worker back because it blocked committed work at some time since observed. The store
 // does not say which chunk took the lock, so each call for the same blocked commit undoes twice as much.
 func (w *Worker) YieldLocks(observed Epoch) {
-	if w.NeedsRewind() || !w.HasTransaction() || w.rewindEpoch > observed {
+	if !w.HasKeptLocks(observed) {
 		return
 	}
 	if committed := w.stream.shared.Committed; w.yieldedCount == 0 || w.yieldedAt != committed {

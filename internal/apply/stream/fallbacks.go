@@ -1,0 +1,55 @@
+package stream
+
+import (
+	"errors"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+)
+
+// fallbacks record which of the router's two assumptions have turned out wrong. Either then causes a wait or an error, but never a wrong row.
+type fallbacks struct {
+	// failedTables has the chunk from which a table's rows are pending, because one may need a schema change that lifts a constraint.
+	failedTables map[change.TableID]int
+	// hasEqualKeys is set if two workers may have written keys that are equal although their bytes differ.
+	hasEqualKeys bool
+}
+
+// fallBackAfterError reports whether another routing from the chunk sequence on may avoid a step's error, and if so restarts with it.
+func (s *Stream) fallBackAfterError(sequence int, err error) bool {
+	rejection, isRejection := errors.AsType[*rowset.TableError](err)
+	if !isRejection {
+		return false
+	}
+	if table := s.shared.Catalog[rejection.Table]; table != nil && table.HasAmbiguousKeys() && s.AssumeEqualKeys() {
+		return true
+	}
+	if first, hasFailed := s.failedTables[rejection.Table]; !s.changesCatalog || hasFailed && first <= sequence {
+		return false
+	}
+	s.shared.Logger.Info("postponing the rows of a table, because one fails ahead of its transaction's schema changes", "stream", s.ID, "error", err)
+	if s.failedTables == nil {
+		s.failedTables = map[change.TableID]int{}
+	}
+	s.failedTables[rejection.Table] = sequence
+	s.restartFrom(sequence)
+	return true
+}
+
+// AssumeEqualKeys follows a possible conflict between two of the stream's workers. It reports whether the stream
+// restarts with a routing that ignores the key columns whose equal values can differ in their bytes.
+func (s *Stream) AssumeEqualKeys() bool {
+	first := never
+	for id, sequence := range s.firstChunks {
+		if table := s.shared.Catalog[id]; table != nil && table.HasAmbiguousKeys() {
+			first = min(first, sequence)
+		}
+	}
+	if first == never || s.hasEqualKeys || s.parallelStart == never || s.phase == Deciding {
+		return false
+	}
+	s.shared.Logger.Info("applying rows again, because their transaction may replace keys by equal ones with other bytes", "stream", s.ID)
+	s.hasEqualKeys = true
+	s.restartFrom(first)
+	return true
+}
