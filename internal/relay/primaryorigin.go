@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -198,7 +199,8 @@ func (o *primaryOrigin) runBackground(ctx context.Context, f *feed) {
 		f.counters.heartbeats.Add(1)
 		return o.capture.runQuery(ctx, session, heartbeatTimeout, func(ctx context.Context, conn *pgx.Conn) error {
 			if err := o.catalogs.captureBeforeHeartbeat(ctx, conn); err != nil {
-				return err
+				state, _ := primary.ReadCaptureState(ctx, conn) // An altered object can be the cause, and must stop the source now.
+				return cmp.Or(state.Interruption, err)
 			}
 			return primary.WriteHeartbeat(ctx, conn, o.getIdentity().ID, write.nonce)
 		})

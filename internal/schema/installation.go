@@ -9,16 +9,21 @@ import (
 // versionHashSQL aggregates the rows of sql/installed_objects.sql into a number that any new row version changes.
 const versionHashSQL = "sum(hashint8extended(oid::bigint, row_xmin::text::bigint))"
 
-var createTablePattern = regexp.MustCompile(`(?m)^CREATE (?:UNLOGGED )?TABLE IF NOT EXISTS (slipstream\.\w+)`)
+var (
+	listInstalledTables    = newNameLister(`CREATE (?:UNLOGGED )?TABLE IF NOT EXISTS (slipstream\.\w+)`)
+	listInstalledFunctions = newNameLister(`CREATE OR REPLACE FUNCTION slipstream\.(\w+)`)
+)
 
-// listInstalledTables returns the comma-separated names of the tables that InstallSQL creates.
-var listInstalledTables = sync.OnceValue(func() string {
-	var names []string
-	for _, match := range createTablePattern.FindAllStringSubmatch(readSQL(primaryScripts...), -1) {
-		names = append(names, match[1])
-	}
-	return strings.Join(names, ", ")
-})
+// newNameLister returns a function that lists, with commas, what the group of pattern matches in the scripts of InstallSQL.
+func newNameLister(pattern string) func() string {
+	return sync.OnceValue(func() string {
+		var names []string
+		for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(readSQL(primaryScripts...), -1) {
+			names = append(names, match[1])
+		}
+		return strings.Join(names, ", ")
+	})
+}
 
 // expandInstallation expands the placeholders that stand for what InstallSQL creates. Each text can contain the later placeholders.
 func expandInstallation(script string) string {
@@ -27,6 +32,7 @@ func expandInstallation(script string) string {
 		{"/* find alteration */", readSQLFile("find_alteration")},
 		{"/* installed objects */", readSQLFile("installed_objects")},
 		{"/* installed tables */", listInstalledTables()},
+		{"/* installed functions */", listInstalledFunctions()},
 		{"/* version hash */", versionHashSQL},
 	} {
 		script = strings.ReplaceAll(script, placeholder[0], placeholder[1])

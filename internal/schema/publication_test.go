@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"errors"
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
@@ -50,4 +51,18 @@ func TestEligibilityChangeOverlapsRelayPoll(t *testing.T) {
 	p.run("DROP CAST (e AS name)")
 	pgtest.Exec(t, user, "COMMIT")
 	checkReplicated()
+}
+
+func TestUserObjectsInSchemaSlipstreamAreKeptAndNotReplicated(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+	p.exec("ALTER TABLE t SET SCHEMA slipstream; ALTER TABLE slipstream.t DROP CONSTRAINT t_pkey; UPDATE slipstream.t SET id = 2")
+	if err := p.replay(); !errors.Is(err, errSystemSchemaMove) {
+		t.Errorf("replay: %v, expected errSystemSchemaMove", err)
+	}
+	p.exec("CREATE FUNCTION slipstream.f() RETURNS int RETURN 1; DROP TABLE slipstream.installation")
+	p.exec(InstallSQL())
+	if sum := pgtest.QueryValue[int](t, p.primary, "SELECT id + slipstream.f() FROM slipstream.t"); sum != 3 {
+		t.Errorf("the sum is %d after a repair, expected 3", sum)
+	}
 }

@@ -171,10 +171,11 @@ BEGIN
     IF tag LIKE 'ALTER %' THEN -- A store ignores the entry unless the object has just moved there.
         entries := entries || ARRAY(SELECT slipstream.make_entry('patch', class, objid, 0, 0::oid, '{"isExcluded": true}')
             FROM pg_event_trigger_ddl_commands(), slipstream.get_class(classid) class
-            WHERE class IS NOT NULL AND (schema_name = 'information_schema' OR schema_name = 'pg_catalog' AND class = 'relation'));
+            WHERE class IS NOT NULL AND (schema_name IN ('information_schema', 'slipstream') OR schema_name = 'pg_catalog' AND class = 'relation'));
         -- No later command on such a table is examined, so it could lose its key while it is published.
         excluded_tables := ARRAY(SELECT DISTINCT objid FROM pg_event_trigger_ddl_commands() WHERE CASE
-            WHEN object_type = 'table' AND schema_name IN ('pg_catalog', 'information_schema') THEN slipstream.is_published_in_snapshot(objid) END);
+            WHEN object_type = 'table' AND schema_name IN ('pg_catalog', 'information_schema', 'slipstream')
+                AND object_identity NOT IN ('slipstream.heartbeat', 'slipstream.schema_change') THEN slipstream.is_published_in_snapshot(objid) END);
     END IF;
     IF tag IN ('CREATE OPERATOR CLASS', 'CREATE CAST') THEN
         rechecked_tables := slipstream.find_all_type_users(ARRAY(

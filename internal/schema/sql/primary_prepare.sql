@@ -53,6 +53,7 @@ BEGIN
         UNION ALL SELECT format(CASE WHEN prorettype = 'event_trigger'::regtype AND pg_get_userbyid(proowner) = current_user
                 THEN 'GRANT ALL ON FUNCTION %s TO CURRENT_USER' ELSE 'DROP ROUTINE IF EXISTS %s CASCADE' END, oid::regprocedure)
             FROM pg_proc WHERE pronamespace = to_regnamespace('slipstream') AND (altered_names IS NULL OR 'function ' || oid::regprocedure = ANY (altered_names))
+              AND proname = ANY ('{/* installed functions */}')
     LOOP
         EXECUTE statement;
     END LOOP;

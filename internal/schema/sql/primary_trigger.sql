@@ -11,7 +11,7 @@ BEGIN
         BEGIN
             PERFORM slipstream.emit_payload(snapshot, '{}', failure);
         EXCEPTION WHEN OTHERS THEN
-            INSERT INTO slipstream.capture_gap (reason) VALUES ('it failed for ' || failure);
+            PERFORM slipstream.report_gap('it failed for ' || failure);
         END;
     EXCEPTION WHEN OTHERS THEN
         RAISE LOG 'slipstream could not tell replicas to seed again: %', sqlerrm;
