@@ -73,7 +73,8 @@ func ListProblems(ctx context.Context, store *pgx.Conn) ([]string, error) {
 	problems, err := queryRows(ctx, store, pgx.RowTo[string], `
 		SELECT pg_catalog.format('%s %I: %s', CASE class WHEN 'relation' THEN 'view' WHEN 'builtin' THEN 'function' ELSE class END, definition ->> 'name', error)
 		FROM slipstream.object WHERE error <> '' AND class NOT IN ('column', 'link', 'comment')
-		  AND (class <> 'relation' OR definition ->> 'kind' = 'v') ORDER BY 1`)
+		  AND (class <> 'relation' OR definition ->> 'kind' = 'v')
+		UNION ALL SELECT slipstream.list_login_problems() ORDER BY 1`)
 	if err != nil {
 		return nil, fmt.Errorf("list the objects that are not replicated: %w", err)
 	}

@@ -30,8 +30,9 @@ BEGIN
         -- This session may have started before an ALTER DATABASE.
         'defaultCompression', coalesce((SELECT lower(split_part(setting, '=', 2)) FROM pg_db_role_setting, unnest(setconfig) setting
             WHERE setrole = 0 AND setdatabase IN (0, database_oid) AND setting LIKE 'default\_toast\_compression=%' ORDER BY setdatabase DESC LIMIT 1),
-            current_setting('default_toast_compression'))))
+            current_setting('default_toast_compression'))) || slipstream.describe_configuration())
     FROM pg_database WHERE oid = database_oid;
+    RETURN NEXT slipstream.describe_builtin_privileges('observe');
 END $$;
 
 -- The fields of describe_access that must stay out of the WAL. A relay reads them when it decodes the others (secrets.go).
@@ -48,6 +49,7 @@ CREATE OR REPLACE FUNCTION slipstream.hash_access_rows() RETURNS numeric LANGUAG
 DECLARE
     hash numeric := (SELECT sum(hashtidextended(ctid, xmin::text::bigint)) FROM (
         SELECT ctid, xmin FROM pg_auth_members UNION ALL SELECT ctid, xmin FROM pg_db_role_setting
+        UNION ALL SELECT ctid, xmin FROM slipstream.server_configuration UNION ALL SELECT ctid, xmin FROM pg_event_trigger WHERE evtevent = 'login'
         UNION ALL SELECT ctid, xmin FROM pg_database WHERE datname = current_database()) r);
 BEGIN
     IF has_table_privilege('pg_authid', 'SELECT') THEN

@@ -21,7 +21,7 @@ BEGIN
             WHERE oid IN ('slipstream.installation'::regclass, 'slipstream.capture_gap'::regclass) AND relreplident <> 'f'
         UNION ALL SELECT format('CREATE TRIGGER discard_restored_row BEFORE INSERT ON slipstream.%I FOR EACH ROW
                 WHEN (current_setting(''search_path'') = '''') EXECUTE FUNCTION slipstream.discard_restored_row()', name)
-            FROM unnest('{heartbeat,watermark,capture_state,installation,capture_gap}'::text[]) name
+            FROM unnest('{heartbeat,watermark,capture_state,installation,capture_gap,server_configuration}'::text[]) name
             WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass('slipstream.' || name) AND tgname = 'discard_restored_row')
     LOOP
         EXECUTE statement;

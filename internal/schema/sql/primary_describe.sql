@@ -251,6 +251,7 @@ LANGUAGE sql STABLE SET enable_seqscan = on AS $$
         UNION ALL SELECT 'type', xmin, oid, 0, typowner, NULL FROM pg_type WHERE 'type' = ANY (classes) AND typtype IN ('e', 'd', 'r')
     ) o(class, row_xmin, oid, sub, owner_oid, acl)
     WHERE age(row_xmin) <= maximum_age AND (oid >= 16384 OR oid = 2200) AND (mode <> 'patch' OR slipstream.is_own(row_xmin))
+    UNION ALL SELECT slipstream.capture_builtin_privileges(classes) WHERE mode = 'patch'
 $$;
 
 CREATE OR REPLACE FUNCTION slipstream.filter_relations(oids oid[], kinds text) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$

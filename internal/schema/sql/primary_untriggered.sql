@@ -35,6 +35,7 @@ DECLARE
     entries jsonb[];
     entries_hash text;
 BEGIN
+    PERFORM slipstream.refresh_server_configuration(is_exhaustive);
     IF state.access_rows_hash = slipstream.hash_access_rows() AND state.ownership_hash = slipstream.hash_ownership() AND NOT is_due
             AND (NOT is_exhaustive OR state.access_hash = slipstream.hash_text(ARRAY(SELECT slipstream.describe_access())::text)) THEN
         RETURN;

@@ -1,0 +1,144 @@
+-- Describes the server's configuration files, and the rules for logins that the catalogs hold.
+
+-- PostgreSQL shows what its files contain, and not what it has loaded. So they are read once after each reload or restart.
+CREATE TABLE IF NOT EXISTS slipstream.server_configuration (
+    id integer PRIMARY KEY CHECK (slipstream.require_capture_role()),
+    started_at timestamptz NOT NULL,
+    loaded_at timestamptz NOT NULL,
+    settings jsonb NOT NULL, -- values by lower-case name; null if a value cannot be determined
+    host_rules jsonb NOT NULL
+);
+
+-- A configuration file has no encoding, and PostgreSQL returns its bytes unchecked.
+CREATE OR REPLACE FUNCTION slipstream.is_valid_text(content text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    PERFORM convert_to(content, getdatabaseencoding());
+    RETURN true;
+EXCEPTION WHEN character_not_in_repertoire THEN
+    RETURN false;
+END $$;
+
+-- The settings of the configuration files and of the server's command line, or NULL if this role may not read them.
+-- previous stands for files that the server has rejected.
+CREATE OR REPLACE FUNCTION slipstream.read_configured_settings(previous jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    configured jsonb;
+BEGIN
+    SELECT coalesce(jsonb_object_agg(lower(name), CASE WHEN slipstream.is_valid_text(setting) THEN setting END ORDER BY seqno)
+            FILTER (WHERE applied AND slipstream.is_valid_text(name)),
+        CASE WHEN count(error) > 0 THEN previous END, '{}') INTO configured FROM pg_file_settings;
+    RETURN configured || coalesce((
+        SELECT jsonb_object_agg(lower(replace(part[1], '-', '_')), part[2] ORDER BY n)
+        FROM regexp_split_to_table(pg_read_file('postmaster.opts'), '"( "|\n)') WITH ORDINALITY a(argument, n),
+            regexp_match(argument, '^(?:-c *|--)?([\w.][\w.-]*)=(.*)$') part WHERE part IS NOT NULL), '{}');
+EXCEPTION WHEN insufficient_privilege OR undefined_file OR character_not_in_repertoire THEN
+    RETURN configured;
+END $$;
+
+-- The source of the value that RESET gives each parameter in this session.
+CREATE OR REPLACE FUNCTION slipstream.get_reset_sources(OUT sources jsonb) LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM set_config(name, NULL, true) FROM pg_settings WHERE source = 'session' AND slipstream.is_followed_server_setting(name, context, category);
+    -- The database's owner controls the search path now.
+    SELECT pg_catalog.jsonb_object_agg(name, source) INTO sources FROM pg_catalog.pg_settings;
+    RAISE SQLSTATE 'SS001';
+EXCEPTION WHEN SQLSTATE 'SS001' THEN
+    RETURN;
+END $$;
+
+-- A session shows the server's value unless its client, role or database sets the parameter, or no loaded library defines it.
+CREATE OR REPLACE FUNCTION slipstream.read_server_settings(previous jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    sources jsonb := slipstream.get_reset_sources();
+    configured jsonb := slipstream.read_configured_settings(previous);
+BEGIN
+    RETURN (SELECT jsonb_object_agg(key, CASE WHEN slipstream.is_valid_text(server_value) THEN server_value END) FROM (
+        SELECT coalesce(key, lower(name)), CASE WHEN NOT is_hidden THEN reset_val WHEN key IS NOT NULL THEN value
+            WHEN configured IS NOT NULL THEN coalesce(boot_val, 'Default') END -- timezone_abbreviations has no boot_val.
+        FROM (SELECT *, sources ->> name NOT IN ('default', 'environment variable', 'configuration file', 'command line') AS is_hidden FROM pg_settings) s
+        FULL JOIN jsonb_each_text(configured) ON key = lower(name)
+        WHERE slipstream.is_followed_server_setting(coalesce(name, key), context, category)
+          AND (slipstream.is_result_setting(name) OR CASE WHEN NOT is_hidden THEN sources ->> name <> 'default' ELSE key IS NOT NULL END)
+    ) followed(key, server_value));
+END $$;
+
+-- pg_hba_file_rules omits the quotes that make a keyword a name, so field is the text of the list in the file.
+CREATE OR REPLACE FUNCTION slipstream.describe_host_rule_tokens(tokens text[], field text) RETURNS jsonb LANGUAGE sql STABLE AS $$
+    SELECT jsonb_agg(jsonb_build_object('text', token, 'isLiteral', CASE WHEN token LIKE '/%'
+        THEN current_setting('server_version_num')::integer < 160000 ELSE coalesce(strpos(field, '"' || token || '"') > 0, false) END))
+    FROM unnest(tokens) token
+$$;
+
+-- The rules of pg_hba.conf for TCP clients, or why they are unknown. The options of a rule can hold secrets, and are left out.
+CREATE OR REPLACE FUNCTION slipstream.read_host_rules(previous jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    list_pattern CONSTANT text := '\s+((?:"[^"]*"|,\s*|[^\s"])+)';
+    rules jsonb;
+    invalid_line integer;
+BEGIN
+    WITH rule AS (SELECT r.*, coalesce(to_jsonb(r) ->> 'file_name', (SELECT setting FROM pg_settings WHERE name = 'hba_file')) AS path
+        FROM pg_hba_file_rules() WITH ORDINALITY r)
+    SELECT min(line_number) FILTER (WHERE type IS NULL), coalesce(jsonb_agg(jsonb_build_object('lineNumber', line_number, 'type', type,
+        'databases', slipstream.describe_host_rule_tokens(database, lists[1]), 'users', slipstream.describe_host_rule_tokens(user_name, lists[2]),
+        'address', address, 'netmask', netmask, 'method', auth_method,
+        'needsCertificate', EXISTS (SELECT FROM unnest(options) o WHERE o LIKE 'clientcert=%')) ORDER BY ordinality) FILTER (WHERE type <> 'local'), '[]')
+    INTO invalid_line, rules
+    FROM rule LEFT JOIN (
+        SELECT path, line_number, regexp_match(line, '^\s*\S+' || list_pattern || list_pattern) AS lists
+        FROM (SELECT DISTINCT path FROM rule) p, slipstream.read_lines(path) WITH ORDINALITY l(line, line_number) WHERE line LIKE '%"%'
+    ) quoted USING (path, line_number);
+    IF invalid_line IS NOT NULL THEN -- The server keeps its rules too.
+        RETURN CASE WHEN previous ? 'rules' THEN previous ELSE jsonb_build_object('failure', format('its line %s has an error', invalid_line)) END;
+    ELSIF NOT slipstream.is_valid_text(rules::text) THEN
+        RETURN jsonb_build_object('failure', 'a name in it is not valid in the encoding ' || getdatabaseencoding());
+    END IF;
+    RETURN jsonb_build_object('rules', rules);
+EXCEPTION WHEN insufficient_privilege OR undefined_file OR config_file_error THEN
+    RETURN jsonb_build_object('failure', 'Slipstream''s role cannot read it: ' || SQLERRM);
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.read_lines(path text) RETURNS SETOF text LANGUAGE plpgsql STRICT AS $$
+BEGIN
+    RETURN QUERY SELECT string_to_table(encode(pg_read_binary_file(path), 'escape'), E'\n');
+EXCEPTION WHEN insufficient_privilege THEN
+    RETURN;
+END $$;
+
+-- With retries_unknown it also tries between reloads to read what is unknown.
+CREATE OR REPLACE FUNCTION slipstream.refresh_server_configuration(retries_unknown boolean) RETURNS void LANGUAGE plpgsql /* fixed settings */ AS $$
+DECLARE
+    stored slipstream.server_configuration := (SELECT c FROM slipstream.server_configuration c);
+    present slipstream.server_configuration := stored;
+BEGIN
+    IF stored.started_at IS DISTINCT FROM pg_postmaster_start_time() OR stored.loaded_at < pg_conf_load_time() THEN
+        present := ROW(1, pg_postmaster_start_time(), pg_conf_load_time(),
+            slipstream.read_server_settings(stored.settings), slipstream.read_host_rules(stored.host_rules));
+    ELSIF retries_unknown THEN
+        IF stored.settings <> jsonb_strip_nulls(stored.settings) THEN
+            present.settings := slipstream.read_server_settings(stored.settings) || jsonb_strip_nulls(stored.settings);
+        END IF;
+        IF stored.host_rules ? 'failure' THEN
+            present.host_rules := slipstream.read_host_rules(NULL);
+        END IF;
+    END IF;
+    IF present IS DISTINCT FROM stored THEN
+        INSERT INTO slipstream.server_configuration AS c SELECT present.* ON CONFLICT (id) DO UPDATE
+        SET (started_at, loaded_at, settings, host_rules) = (present.started_at, present.loaded_at, present.settings, present.host_rules)
+        WHERE c.started_at <> present.started_at OR c.loaded_at <= present.loaded_at;
+    END IF;
+END $$;
+
+-- Fields of the database's description.
+CREATE OR REPLACE FUNCTION slipstream.describe_configuration() RETURNS jsonb LANGUAGE plpgsql STABLE SECURITY DEFINER /* fixed settings */ AS $$
+BEGIN
+    RETURN (SELECT jsonb_build_object('connectionLimit', datconnlimit,
+        'settings', ARRAY(SELECT setting FROM pg_db_role_setting, unnest(setconfig) WITH ORDINALITY s(setting, n)
+            WHERE setrole = 0 AND setdatabase IN (0, d.oid) ORDER BY setdatabase, n),
+        'loginTriggers', ARRAY(SELECT jsonb_build_object('name', evtname, 'function', evtfoid::bigint) FROM pg_event_trigger
+            WHERE evtevent = 'login' AND evtenabled IN ('O', 'A') ORDER BY evtname))
+        FROM pg_database d WHERE datname = current_database())
+    || coalesce((SELECT jsonb_build_object('hostRules', host_rules,
+        'serverSettings', ARRAY(SELECT jsonb_build_object('name', key, 'value', value) FROM jsonb_each(settings))) FROM slipstream.server_configuration), '{}');
+END $$;
+
+SELECT slipstream.refresh_server_configuration(true);
