@@ -23,7 +23,7 @@ Relays and replicas of the first release were run with new ones in both directio
 
 ## Figures
 
-`go test ./internal/relay -run xxx -bench Heartbeats -benchtime 5x`: an idle PostgreSQL 15 with `fsync`, the WAL decoder, one run, no steal time. The CPU time is that of all the primary's
+`go test ./internal/relay/server -run xxx -bench Heartbeats -benchtime 5x`: an idle PostgreSQL 15 with `fsync`, the WAL decoder, one run, no steal time. The CPU time is that of all the primary's
 processes. "Before" is this build with urgent requests every 100 ms, which is what replicas sent. The catalog audit, about 2 ms every 5 s, was added afterwards.
 
 | Clients | Through | Heartbeats/s before | After | Cores before | After |

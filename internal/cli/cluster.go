@@ -4,10 +4,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"slipstream/internal/cluster"
-	"slipstream/internal/relay"
+	"slipstream/internal/relay/server"
 )
 
-var sourceChoices = []string{relay.SourceAuto, relay.SourceWAL, relay.SourcePgoutput}
+var sourceChoices = []string{server.SourceAuto, server.SourceWAL, server.SourcePgoutput}
 
 const postgresBinUsage = "`directory` with PostgreSQL's server programs (default: the newest installed version)"
 

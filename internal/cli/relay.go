@@ -6,11 +6,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"slipstream/internal/changelog"
-	"slipstream/internal/relay"
+	"slipstream/internal/relay/server"
 )
 
 func newRelayCommand() *cobra.Command {
-	config := relay.Config{RetentionBytes: changelog.DefaultRetentionBytes}
+	config := server.Config{RetentionBytes: changelog.DefaultRetentionBytes}
 	command := &cobra.Command{
 		Use: "relay --primary DSN --data-dir DIR", GroupID: nodeGroup, Args: cobra.NoArgs,
 		Short: "Run a relay: read the primary's changes once, and serve them to replicas",
@@ -20,8 +20,8 @@ func newRelayCommand() *cobra.Command {
 	primary, log := addPrimaryFlags(flags), addLogFlags(flags)
 	flags.StringSliceVar(&config.Upstreams, "upstream", nil, "`addresses` of relays to follow instead of the primary")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for the change log")
-	flags.StringVar(&config.ListenAddress, "listen", relay.DefaultListenAddress, "`address` for replicas; off loopback it needs TLS and a token")
-	flags.StringVar(&config.AdminAddress, "admin-listen", relay.DefaultAdminAddress, adminListenUsage)
+	flags.StringVar(&config.ListenAddress, "listen", server.DefaultListenAddress, "`address` for replicas; off loopback it needs TLS and a token")
+	flags.StringVar(&config.AdminAddress, "admin-listen", server.DefaultAdminAddress, adminListenUsage)
 	addChoiceFlag(flags, &config.Source, "source", sourceChoices, "how to read the primary's changes")
 	flags.Var((*sizeValue)(&config.RetentionBytes), "retention-bytes", "size of the change log that is kept for replicas that fall behind")
 	flags.StringVar(&config.Security.TLSCertFile, "tls-cert", "", "PEM `file` with the certificate for subscribers")
@@ -45,7 +45,7 @@ func newRelayCommand() *cobra.Command {
 		config.Logger = log.newLogger(command)
 		configureRuntime()
 		config.Logger.Info("starting a relay", "version", getVersion(), "data_dir", config.DataDirectory)
-		return relay.Run(command.Context(), config)
+		return server.Run(command.Context(), config)
 	}
 	return command
 }

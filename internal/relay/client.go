@@ -1,3 +1,5 @@
+// Package relay is the client with which replicas and following relays read a relay's change log, and the
+// security and timing that both sides share. timing.go explains failure detection. Package server is the relay node.
 package relay
 
 import (
@@ -94,7 +96,7 @@ func (c ClientConfig) connect(ctx context.Context, address string, hello wire.He
 	}
 	conn.Conn = wire.NewConn(activityReader{transport, conn})
 
-	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, fmt.Errorf("no answer within %s", handshakeTimeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, HandshakeTimeout, fmt.Errorf("no answer within %s", HandshakeTimeout))
 	defer cancel()
 	stop := context.AfterFunc(ctx, conn.close)
 	if err = conn.WriteHello(&hello); err == nil {
@@ -108,6 +110,16 @@ func (c ClientConfig) connect(ctx context.Context, address string, hello wire.He
 		return nil, fmt.Errorf("relay %s: %w", address, err)
 	}
 	return conn, nil
+}
+
+// SendRequest returns the reply of the relay at address to hello, and disconnects.
+func (c ClientConfig) SendRequest(ctx context.Context, address string, hello wire.Hello) (*wire.Reply, error) {
+	conn, err := c.connect(ctx, address, hello)
+	if err != nil {
+		return nil, err
+	}
+	conn.close()
+	return conn.reply, nil
 }
 
 // connectToAny returns the first relay that accepts hello, or else every relay's error. Each address
@@ -149,17 +161,18 @@ func (c ClientConfig) probe(ctx context.Context, address string, hello wire.Hell
 		return false
 	}
 	defer conn.close()
-	ctx, cancel := context.WithTimeout(ctx, probeHeartbeatTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ProbeHeartbeatTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, conn.close)()
 	var state wire.State
 	for err = conn.WriteReport(wire.Report{HeartbeatRequest: 1}); err == nil && state.HeartbeatRequest == 0; {
 		_, state, err = conn.ReadUpdate()
 	}
-	return err == nil && state.Delay < suspicionDelay
+	return err == nil && state.Delay < SuspicionDelay
 }
 
-func needsSeed(err error) bool {
+// NeedsSeed reports whether err means that a log cannot be continued from the requested position.
+func NeedsSeed(err error) bool {
 	return errors.Is(err, change.ErrGap) || errors.Is(err, change.ErrHistory)
 }
 
@@ -169,12 +182,12 @@ func classifyFailures(errs []error) (gracePeriod time.Duration, seedErr error) {
 	for _, err := range errs {
 		var refusal *wire.Refusal
 		switch {
-		case needsSeed(err):
+		case NeedsSeed(err):
 			seedErr = errors.Join(seedErr, err)
 		case errors.As(err, &refusal) && refusal.Code == wire.RefusalUnavailable:
 			gracePeriod = max(gracePeriod, unavailableGracePeriod)
 		default:
-			gracePeriod = max(gracePeriod, unreachableGracePeriod)
+			gracePeriod = max(gracePeriod, UnreachableGracePeriod)
 		}
 	}
 	return gracePeriod, seedErr

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -22,9 +23,11 @@ type RetentionHold struct {
 	CompleteFrom change.Position
 	// Peers are the gateway addresses of other replicas that serve reads.
 	Peers []string
+	// Lineage has the ancestors of History.
+	Lineage change.Lineage
+	// Position is the end of the log when the hold began.
+	Position change.Position
 
-	lineage    change.Lineage
-	position   change.Position // the end of the log when the hold began
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 }
@@ -35,7 +38,7 @@ func Hold(ctx context.Context, config ClientConfig) (*RetentionHold, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	config.Logger = getLogger(config.Logger)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 	holdCtx, cancel := context.WithCancel(context.Background())
 	hold := &RetentionHold{cancel: cancel}
 	// Each relay contributes its first reply, and nil before that if its first attempt fails.
@@ -66,7 +69,7 @@ func Hold(ctx context.Context, config ClientConfig) (*RetentionHold, error) {
 
 // ListPeers returns the present RetentionHold.Peers, or none unless a relay on history answers in time.
 func (c ClientConfig) ListPeers(ctx context.Context, history change.History) []string {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
 	c.Logger = slog.New(slog.DiscardHandler) // The caller's own hold reports the unreachable relays.
 	hold, err := Hold(ctx, c)
@@ -85,7 +88,7 @@ func (h *RetentionHold) mergeReply(reply *wire.Reply) {
 	switch history := reply.Lineage.History; {
 	case h.History == change.History{} || history.Timeline > h.History.Timeline:
 		h.History, h.CompleteFrom, h.Peers = history, reply.CompleteFrom, reply.Peers
-		h.lineage, h.position = reply.Lineage, reply.Position
+		h.Lineage, h.Position = reply.Lineage, reply.Position
 	case history == h.History:
 		h.CompleteFrom = min(h.CompleteFrom, reply.CompleteFrom)
 		for _, peer := range reply.Peers {
@@ -106,7 +109,7 @@ func (h *RetentionHold) Close() {
 func keepHold(ctx context.Context, config ClientConfig, address string, replies chan<- *wire.Reply) {
 	var failures errorlog.Limiter
 	hasReplied := false
-	for attempt := 0; attempt == 0 || notify.Sleep(ctx, retryInterval); attempt++ {
+	for attempt := 0; attempt == 0 || notify.Sleep(ctx, RetryInterval); attempt++ {
 		conn, err := config.connect(ctx, address, wire.Hello{Purpose: wire.PurposeHold})
 		if err == nil {
 			if !hasReplied {
@@ -130,7 +133,7 @@ func exchangePings(ctx context.Context, conn *connection) error {
 	group.Go(func() error { return conn.sendReports(ctx, nil, func() wire.Report { return wire.Report{} }) })
 	group.Go(func() error {
 		for {
-			_ = conn.socket.SetReadDeadline(time.Now().Add(holdSilenceTimeout)) // On failure the read fails too.
+			_ = conn.socket.SetReadDeadline(time.Now().Add(HoldSilenceTimeout)) // On failure the read fails too.
 			if _, _, err := conn.ReadUpdate(); err != nil {
 				return err
 			}

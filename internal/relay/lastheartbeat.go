@@ -3,12 +3,10 @@ package relay
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
-	"slices"
 	"time"
 
-	"slipstream/internal/change"
+	"slipstream/internal/datadir"
 	"slipstream/internal/notify"
 	"slipstream/internal/relay/wire"
 )
@@ -28,7 +26,7 @@ func (s *Subscription) runSavingHeartbeats(ctx context.Context) error {
 	if path == "" {
 		return s.run(ctx)
 	}
-	saved := readHint[wire.Heartbeat](path)
+	saved := datadir.ReadHint[wire.Heartbeat](path)
 	s.mutex.Lock()
 	s.progress.LastHeartbeat = saved
 	s.mutex.Unlock()
@@ -39,39 +37,12 @@ func (s *Subscription) runSavingHeartbeats(ctx context.Context) error {
 		isRunning = notify.Sleep(runCtx, heartbeatSaveInterval)
 		if last := s.getProgress().LastHeartbeat; last != saved {
 			saved = last
-			writeHint(path, last)
+			datadir.WriteHint(path, last)
 		}
 	}
 	err := context.Cause(runCtx)
-	if needsSeed(err) {
+	if NeedsSeed(err) {
 		return errors.Join(err, os.RemoveAll(path))
-	}
-	return err
-}
-
-// checkHeartbeat returns an error that wraps change.ErrHistory if the log covers the position of heartbeat and has something else there.
-func (f *feed) checkHeartbeat(ctx context.Context, heartbeat wire.Heartbeat) error {
-	cursor, err := f.log.OpenCursor(heartbeat.Position - 1)
-	if err != nil {
-		return ignoreGap(err)
-	}
-	defer cursor.Close()
-	frames, err := cursor.Next(ctx)
-	if err != nil {
-		return ignoreGap(err)
-	}
-	records, err := frames[0].DecodeRecords(nil)
-	if err != nil || slices.ContainsFunc(records, func(record change.Record) bool {
-		return record.Position == heartbeat.Position && record.Nonce == heartbeat.Nonce
-	}) {
-		return err
-	}
-	return fmt.Errorf("%w: the primary has lost the commit at %s, so it was restored to an earlier state on the same timeline", change.ErrHistory, heartbeat.Position)
-}
-
-func ignoreGap(err error) error {
-	if errors.Is(err, change.ErrGap) {
-		return nil
 	}
 	return err
 }

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// windowBytes bounds the frames that a relay has sent and the client has not decoded. With this
+	// WindowBytes bounds the frames that a relay has sent and the client has not decoded. With this
 	// flow control the client always reads its socket, so states pass a subscriber that is not calling Next.
-	windowBytes     = 4 << 20
+	WindowBytes     = 4 << 20
 	monitorInterval = 50 * time.Millisecond
 )
 
@@ -77,7 +77,7 @@ func (r *receiver) readUpdates() error {
 			}
 			continue
 		}
-		if credit := r.decodedBytes.Load() + windowBytes; receivedBytes >= credit {
+		if credit := r.decodedBytes.Load() + WindowBytes; receivedBytes >= credit {
 			return fmt.Errorf("%w: a frame follows %d bytes, but the credit is %d", wire.ErrProtocol, receivedBytes, credit)
 		}
 		receivedBytes += uint64(len(frame))
@@ -113,7 +113,7 @@ func (r *receiver) decodeFrames(ctx context.Context) error {
 			}
 			clear(records)
 			frames[index] = nil
-			if decodedBytes := r.decodedBytes.Add(uint64(len(frame))); decodedBytes-reportedBytes >= windowBytes/8 {
+			if decodedBytes := r.decodedBytes.Add(uint64(len(frame))); decodedBytes-reportedBytes >= WindowBytes/8 {
 				reportedBytes = decodedBytes
 				notify.Wake(s.reportWakeups)
 			}
@@ -156,15 +156,15 @@ func (r *receiver) sendReports(ctx context.Context) error {
 	return r.conn.sendReports(ctx, s.reportWakeups, func() wire.Report {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		isDeferrable := r.conn.reply.AcceptsDeferrable && s.urgentRequest <= sentRequest
+		isDeferrable := s.urgentRequest <= sentRequest
 		sentRequest = s.heartbeatRequest
-		return wire.Report{CreditBytes: r.decodedBytes.Load() + windowBytes, HeartbeatRequest: sentRequest, IsDeferrable: isDeferrable, Durable: s.durable}
+		return wire.Report{CreditBytes: r.decodedBytes.Load() + WindowBytes, HeartbeatRequest: sentRequest, IsDeferrable: isDeferrable, Durable: s.durable}
 	})
 }
 
-// sendReports sends a report at once, after each wakeup and at each pingInterval.
+// sendReports sends a report at once, after each wakeup and at each PingInterval.
 func (c *connection) sendReports(ctx context.Context, wakeups <-chan struct{}, getReport func() wire.Report) error {
-	ticker := time.NewTicker(pingInterval)
+	ticker := time.NewTicker(PingInterval)
 	defer ticker.Stop()
 	for {
 		if err := c.WriteReport(getReport()); err != nil {
@@ -183,16 +183,16 @@ func (c *connection) sendReports(ctx context.Context, wakeups <-chan struct{}, g
 func (r *receiver) getSuspicion() error {
 	silence, delay := r.conn.getSilence(), time.Duration(r.relayDelay.Load())
 	switch {
-	case silence > suspicionDelay:
+	case silence > SuspicionDelay:
 		return fmt.Errorf("the relay has been silent for %s", silence.Round(time.Millisecond))
-	case delay > suspicionDelay:
+	case delay > SuspicionDelay:
 		return fmt.Errorf("the relay has been behind the primary for %s", delay.Round(time.Millisecond))
 	}
 	return nil
 }
 
 func (r *receiver) watchSilence(ctx context.Context) error {
-	for notify.Sleep(ctx, pingInterval) {
+	for notify.Sleep(ctx, PingInterval) {
 		suspicion := r.getSuspicion()
 		// After a pause of this process, the socket is read before the second check.
 		if r.conn.getSilence() > relaySilenceTimeout && notify.Sleep(ctx, switchDelay) && r.conn.getSilence() > relaySilenceTimeout {
@@ -212,7 +212,7 @@ func (r *receiver) waitUntilOutperformed(ctx context.Context, address string) er
 			continue
 		}
 		if !s.config.probe(ctx, address, s.getProgress()) {
-			notify.Sleep(ctx, retryInterval)
+			notify.Sleep(ctx, RetryInterval)
 		} else if notify.Sleep(ctx, switchDelay) {
 			if suspicion := r.getSuspicion(); suspicion != nil {
 				return suspicion

@@ -50,8 +50,8 @@ func isLoopback(address string) (bool, error) {
 	return host == "localhost" || net.ParseIP(host).IsLoopback(), nil
 }
 
-// listen binds address, with TLS if it is configured, and returns the token that clients must send.
-func (s Security) listen(address string) (net.Listener, string, error) {
+// Listen binds address, with TLS if it is configured, and returns the token that clients must send.
+func (s Security) Listen(address string) (net.Listener, string, error) {
 	isLocal, err := isLoopback(address)
 	if err != nil {
 		return nil, "", err

@@ -1,8 +1,10 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -31,6 +33,8 @@ type SubscriptionStatus struct {
 	LastError error
 	// FailoverCount counts the changes of relay.
 	FailoverCount uint64
+	// Received is the position of the last commit that has been queued for Next.
+	Received change.Position
 }
 
 // Subscription reads the change log from a set of relays. Its methods are safe for concurrent use.
@@ -58,7 +62,7 @@ type Subscription struct {
 
 // Subscribe starts reading the commits after `after`, which is a position on history.
 func Subscribe(config ClientConfig, history change.History, after change.Position) *Subscription {
-	config.Logger = getLogger(config.Logger)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 	ctx, cancel := context.WithCancelCause(context.Background())
 	s := &Subscription{
 		config: config, cancel: cancel, finished: make(chan struct{}), reportWakeups: make(chan struct{}, 1),
@@ -124,7 +128,9 @@ func (s *Subscription) ReportDurable(position change.Position) {
 func (s *Subscription) Status() SubscriptionStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.status
+	status := s.status
+	status.Received = s.progress.After
+	return status
 }
 
 // Close ends the subscription. OnFresh is not called after it returns.
@@ -163,7 +169,7 @@ func (s *Subscription) run(ctx context.Context) error {
 				s.config.Logger.Warn("left the relay", "relay", conn.address, "reason", err)
 			}
 			addresses = moveToFront(s.config.Addresses, nextAddress)
-			notify.Sleep(ctx, retryInterval-time.Since(conn.openTime))
+			notify.Sleep(ctx, RetryInterval-time.Since(conn.openTime))
 			continue
 		}
 		if ctx.Err() != nil {
@@ -184,7 +190,7 @@ func (s *Subscription) run(ctx context.Context) error {
 		}
 		s.setLastError(false, err)
 		failures.Warn(s.config.Logger, "no relay can serve", err)
-		notify.Sleep(ctx, retryInterval)
+		notify.Sleep(ctx, RetryInterval)
 	}
 	return context.Cause(ctx)
 }

@@ -85,7 +85,7 @@ type Reply struct {
 	Bookmark  changelog.Bookmark `json:"bookmark"`
 	// Peers are gateway addresses of replicas that serve reads, sent for PurposeHold.
 	Peers []string `json:"peers,omitempty"`
-	// AcceptsDeferrable allows the client to set Report.IsDeferrable. A relay that omits it rejects such a report.
+	// AcceptsDeferrable is always set. Without it, a client of release d656498 makes every heartbeat request urgent.
 	AcceptsDeferrable bool `json:"accepts_deferrable,omitempty"`
 }
 

@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"context"
@@ -14,6 +14,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/relay"
 	"slipstream/internal/testsupport"
 )
 
@@ -59,17 +60,17 @@ type heartbeatClients struct {
 }
 
 // startClients checks that each answer covers the primary's position before its request.
-func (f *heartbeatFixture) startClients(relay *node, count int, interval time.Duration, isUrgent bool) *heartbeatClients {
+func (f *heartbeatFixture) startClients(relayNode *node, count int, interval time.Duration, isUrgent bool) *heartbeatClients {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	c := &heartbeatClients{positions: []change.Position{0}, provenTokens: make([]uint64, count), stop: func() { cancel(); running.Wait() }}
 	f.t.Cleanup(c.stop)
-	feed, err := relay.getStreamingFeed()
+	feed, err := relayNode.getStreamingFeed()
 	testsupport.RequireNoError(f.t, err)
 	start := feed.log.GetStatus().Published
 	for index := range count {
-		subscription := Subscribe(ClientConfig{
-			Addresses: []string{relay.server.listener.Addr().String()}, Logger: slog.New(slog.DiscardHandler),
+		subscription := relay.Subscribe(relay.ClientConfig{
+			Addresses: []string{relayNode.server.listener.Addr().String()}, Logger: slog.New(slog.DiscardHandler),
 			OnFresh: func(token uint64, position change.Position) {
 				c.mutex.Lock()
 				defer c.mutex.Unlock()
@@ -116,8 +117,8 @@ func TestHeartbeatRateIsIndependentOfClientCount(t *testing.T) {
 	f := startHeartbeatFixture(t, nil)
 	writer := f.primary.Open(t)
 	pgtest.Exec(t, writer, "CREATE TABLE event (id serial PRIMARY KEY)")
-	for name, relay := range map[string]*node{"the primary's relay": f.root, "a follower": f.follower} {
-		clients := f.startClients(relay, 100, 50*time.Millisecond, false)
+	for name, relayNode := range map[string]*node{"the primary's relay": f.root, "a follower": f.follower} {
+		clients := f.startClients(relayNode, 100, 50*time.Millisecond, false)
 		startTime, startCount := time.Now(), f.root.counters.heartbeats.Load()
 		for range 8 {
 			position, err := change.ParsePosition(pgtest.QueryValue[string](t, writer, "INSERT INTO event DEFAULT VALUES RETURNING pg_current_wal_insert_lsn()::text"))
@@ -154,15 +155,15 @@ func TestUrgentRequestDoesNotWaitForTheSchedule(t *testing.T) {
 func TestUrgencyReachesThePrimarysRelay(t *testing.T) {
 	t.Parallel()
 	primary := newFakePrimary(1)
-	relay := startRelay(t, primary, Config{})
-	subscriber := subscribeTo(t, primary.writeCommits(1, 10), startRelay(t, primary, Config{Upstreams: []string{relay.address}}))
+	relayNode := startRelay(t, primary, Config{})
+	subscriber := subscribeTo(t, primary.writeCommits(1, 10), startRelay(t, primary, Config{Upstreams: []string{relayNode.address}}))
 	_, err := subscriber.requestProof(testsupport.NewContext(t))
 	testsupport.RequireNoError(t, err)
 	for token := subscriber.requestedToken + 1; token < 20; token += 2 {
-		urgentCount := relay.origin.urgentWriteCount.Load()
+		urgentCount := relayNode.origin.urgentWriteCount.Load()
 		subscriber.RequestHeartbeat(token, true)
 		subscriber.RequestHeartbeat(token+1, false)
-		pgtest.WaitUntil(t, "the relay starts an urgent write", func() bool { return relay.origin.urgentWriteCount.Load() > urgentCount })
+		pgtest.WaitUntil(t, "the relay starts an urgent write", func() bool { return relayNode.origin.urgentWriteCount.Load() > urgentCount })
 	}
 }
 
@@ -170,14 +171,14 @@ func TestUrgencyReachesThePrimarysRelay(t *testing.T) {
 func BenchmarkHeartbeats(b *testing.B) {
 	f := startHeartbeatFixture(b, map[string]string{"fsync": "on"})
 	for _, isUrgent := range []bool{true, false} {
-		for _, relay := range []*node{f.root, f.follower} {
+		for _, relayNode := range []*node{f.root, f.follower} {
 			for _, count := range []int{1, 100} {
-				b.Run(fmt.Sprintf("urgent=%t/follower=%t/clients=%d", isUrgent, relay == f.follower, count), func(b *testing.B) {
+				b.Run(fmt.Sprintf("urgent=%t/follower=%t/clients=%d", isUrgent, relayNode == f.follower, count), func(b *testing.B) {
 					interval := 25 * time.Millisecond
 					if isUrgent {
 						interval = 100 * time.Millisecond
 					}
-					defer f.startClients(relay, count, interval, isUrgent).stop()
+					defer f.startClients(relayNode, count, interval, isUrgent).stop()
 					startCount, startCPU := f.root.counters.heartbeats.Load(), f.measurePrimaryCPU()
 					for b.Loop() {
 						time.Sleep(time.Second)

@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"os"
@@ -16,20 +16,20 @@ import (
 func TestRelayRestoredFromAnOldDiskStartsANewLog(t *testing.T) {
 	t.Parallel()
 	primary, backup := newFakePrimary(1), t.TempDir()
-	relay := startRelay(t, primary, Config{})
+	relayNode := startRelay(t, primary, Config{})
 	old := primary.writeRandom(100)
-	relay.waitUntilDurable(old)
-	relay.stop()
-	testsupport.RequireNoError(t, os.CopyFS(backup, os.DirFS(relay.config.DataDirectory)))
-	relay.start()
+	relayNode.waitUntilDurable(old)
+	relayNode.stop()
+	testsupport.RequireNoError(t, os.CopyFS(backup, os.DirFS(relayNode.config.DataDirectory)))
+	relayNode.start()
 	end := primary.writeRandom(100)
-	relay.waitUntilDurable(end)
-	relay.stop()
+	relayNode.waitUntilDurable(end)
+	relayNode.stop()
 
-	relay.config.DataDirectory = backup
-	relay.start()
-	subscribeTo(t, old, relay).requireFinalError(change.ErrGap)
-	if status := relay.node.getStatus(); status.LogRestarts != 1 || status.CompleteFromLSN < end {
+	relayNode.config.DataDirectory = backup
+	relayNode.start()
+	subscribeTo(t, old, relayNode).requireFinalError(change.ErrGap)
+	if status := relayNode.node.getStatus(); status.LogRestarts != 1 || status.CompleteFromLSN < end {
 		t.Fatalf("status is %+v, expected one new log that starts after %s", status, end)
 	}
 }
@@ -37,41 +37,41 @@ func TestRelayRestoredFromAnOldDiskStartsANewLog(t *testing.T) {
 func TestDamagedLogIsReplacedWithoutLosingCurrentSubscribers(t *testing.T) {
 	t.Parallel()
 	primary := newFakePrimary(1)
-	relay := startRelay(t, primary, Config{})
-	relay.waitUntilDurable(primary.writeRandom(300))
-	relay.stop()
+	relayNode := startRelay(t, primary, Config{})
+	relayNode.waitUntilDurable(primary.writeRandom(300))
+	relayNode.stop()
 	current := primary.writeRandom(10)
-	segments, err := filepath.Glob(filepath.Join(relay.node.logDirectory, "*.segment"))
+	segments, err := filepath.Glob(filepath.Join(relayNode.node.logDirectory, "*.segment"))
 	testsupport.RequireNoError(t, err)
 	testsupport.RequireNoError(t, os.Truncate(segments[0], 1000))
 
-	relay.start()
-	subscribeTo(t, current, relay).checkThrough(primary, primary.writeRandom(300))
-	subscribeTo(t, logtest.StartPosition, relay).requireFinalError(change.ErrGap)
+	relayNode.start()
+	subscribeTo(t, current, relayNode).checkThrough(primary, primary.writeRandom(300))
+	subscribeTo(t, logtest.StartPosition, relayNode).requireFinalError(change.ErrGap)
 }
 
 func TestFailoverRewindsTheLogAndRefusesTheLostHistory(t *testing.T) {
 	t.Parallel()
 	primary := newFakePrimary(1)
-	relay := startRelay(t, primary, Config{})
-	follower := startRelay(t, primary, Config{Upstreams: []string{relay.address}})
+	relayNode := startRelay(t, primary, Config{})
+	follower := startRelay(t, primary, Config{Upstreams: []string{relayNode.address}})
 	// The standby's copy of the slot stays before the fork.
-	primary.update(func() { relay.origin.isConfirmLost = true })
+	primary.update(func() { relayNode.origin.isConfirmLost = true })
 	early := primary.writeCommits(10, 100)
 	fork := primary.writeCommits(10, 100)
 	lost := primary.writeCommits(10, 100)
 	var pastFork []*testSubscriber
-	for _, node := range []*testRelay{relay, follower} {
+	for _, node := range []*testRelay{relayNode, follower} {
 		subscriber := subscribeTo(t, early, node)
 		subscriber.checkThrough(primary, lost)
 		node.waitUntilDurable(lost)
 		pastFork = append(pastFork, subscriber)
 	}
-	primary.update(func() { relay.origin.confirmed = logtest.StartPosition })
+	primary.update(func() { relayNode.origin.confirmed = logtest.StartPosition })
 
 	primary.forkTimeline(fork)
 	end := primary.writeCommits(100, 50)
-	for index, node := range []*testRelay{relay, follower} {
+	for index, node := range []*testRelay{relayNode, follower} {
 		committedCount := len(pastFork[index].Committed)
 		pastFork[index].requireFinalError(change.ErrHistory)
 		for _, transaction := range pastFork[index].Committed[committedCount:] {
@@ -89,16 +89,16 @@ func TestFailoverRewindsTheLogAndRefusesTheLostHistory(t *testing.T) {
 func TestFullDiskIsAStateThatHeals(t *testing.T) {
 	t.Parallel()
 	primary := newFakePrimary(1)
-	relay := startRelay(t, primary, Config{RetentionBytes: minRetentionBytes})
+	relayNode := startRelay(t, primary, Config{RetentionBytes: minRetentionBytes})
 	// Retention replaces the manifest through this file, and every write to /dev/full gives ENOSPC.
-	link := filepath.Join(relay.node.logDirectory, "manifest.new")
+	link := filepath.Join(relayNode.node.logDirectory, "manifest.new")
 	testsupport.RequireNoError(t, os.Symlink("/dev/full", link))
 	primary.writeRandom(3000)
-	relay.waitForState(admin.RelayDiskFull)
-	if err := relay.node.checkReady(); err == nil || !strings.Contains(err.Error(), "no space left") {
+	relayNode.waitForState(admin.RelayDiskFull)
+	if err := relayNode.node.checkReady(); err == nil || !strings.Contains(err.Error(), "no space left") {
 		t.Fatalf("readiness is %v, expected the lack of space", err)
 	}
 	testsupport.RequireNoError(t, os.Remove(link))
-	relay.waitForState(admin.RelayStreaming)
-	pgtest.WaitUntil(t, "the log is trimmed", func() bool { return relay.node.getStatus().CompleteFromLSN > logtest.StartPosition })
+	relayNode.waitForState(admin.RelayStreaming)
+	pgtest.WaitUntil(t, "the log is trimmed", func() bool { return relayNode.node.getStatus().CompleteFromLSN > logtest.StartPosition })
 }

@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"context"
@@ -23,13 +23,12 @@ func (o *upstreamOrigin) forwardRequest(ctx context.Context, hello wire.Hello) (
 	if hello.HopCount++; subscription == nil || hello.HopCount > maxHopCount {
 		return nil, fmt.Errorf("no relay that reads the primary is connected within %d hops", maxHopCount)
 	}
-	conn, err := o.config.connect(ctx, subscription.Status().Address, hello)
+	reply, err := o.config.SendRequest(ctx, subscription.Status().Address, hello)
 	if err != nil {
 		// The refusal's code is about this relay, not about its client.
 		return nil, &wire.Refusal{Code: wire.RefusalUnavailable, Message: "upstream " + err.Error()}
 	}
-	conn.close()
-	return conn.reply, nil
+	return reply, nil
 }
 
 // listPeers returns the peers that the upstream relay offers for a seed, or none if it does not answer in time.

@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/changelog/logtest"
 	"slipstream/internal/notify"
+	"slipstream/internal/relay"
 	"slipstream/internal/source"
 	"slipstream/internal/testsupport"
 )
@@ -75,7 +76,7 @@ func BenchmarkFanOut(b *testing.B) {
 			var readers sync.WaitGroup
 			latencies := make([][]time.Duration, subscriberCount)
 			for index := range subscriberCount {
-				subscription := Subscribe(ClientConfig{Addresses: []string{n.server.listener.Addr().String()}, Logger: logger}, logtest.History, logtest.StartPosition)
+				subscription := relay.Subscribe(relay.ClientConfig{Addresses: []string{n.server.listener.Addr().String()}, Logger: logger}, logtest.History, logtest.StartPosition)
 				defer subscription.Close()
 				_, err := subscription.Next(ctx)
 				testsupport.RequireNoError(b, err)

@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
+	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 )
 
@@ -99,7 +100,7 @@ func (p *catalogPoller) runAudits(ctx context.Context) {
 		p.auditSignal.Broadcast()
 		interval := min(max(auditCostFactor*time.Since(startTime), minAuditInterval), maxAuditInterval)
 		if err != nil {
-			interval = retryInterval
+			interval = relay.RetryInterval
 		}
 		notify.Sleep(ctx, interval)
 	}

@@ -1,14 +1,14 @@
-package relay
+package server
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
 	"sync"
 
 	"slipstream/internal/change"
+	"slipstream/internal/relay"
 	"slipstream/internal/relay/wire"
 )
 
@@ -105,11 +105,11 @@ func (f *feed) locateSnapshot(ctx context.Context, hello *wire.Hello) (*wire.Rep
 	if hello.Snapshot == nil {
 		return nil, &wire.Refusal{Code: wire.RefusalDenied, Message: "the request has no snapshot"}
 	}
-	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, relay.AdmissionTimeout)
 	defer cancel()
 	// The heartbeat commits after everything that the snapshot sees.
 	if _, err := f.heartbeats.waitForProof(ctx); err != nil {
-		return nil, fmt.Errorf("the relay has not caught up with the snapshot within %s", admissionTimeout)
+		return nil, fmt.Errorf("the relay has not caught up with the snapshot within %s", relay.AdmissionTimeout)
 	}
 	position, err := f.commits.findPosition(hello.Snapshot)
 	if err != nil {
@@ -120,15 +120,4 @@ func (f *feed) locateSnapshot(ctx context.Context, hello *wire.Hello) (*wire.Rep
 		return nil, fmt.Errorf("the snapshot has history %+v, but the relay has %+v", hello.History, lineage.History)
 	}
 	return &wire.Reply{Lineage: lineage, Position: position}, nil
-}
-
-// LocateSnapshot returns the position whose state an ordinary snapshot of the primary shows, or 0 if it shows no
-// prefix of the commit order. It fails unless a relay that reads the primary, to which a following relay forwards the request, is current.
-func (c ClientConfig) LocateSnapshot(ctx context.Context, history change.History, snapshot *change.Snapshot) (change.Position, error) {
-	conn, errs := c.connectToAny(ctx, c.Addresses, wire.Hello{Purpose: wire.PurposeLocate, History: history, Snapshot: snapshot})
-	if conn == nil {
-		return 0, errors.Join(append(errs, ctx.Err(), c.Validate())...)
-	}
-	conn.close()
-	return conn.reply.Position, nil
 }

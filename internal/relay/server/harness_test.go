@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"cmp"
@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/changelog/logtest"
 	"slipstream/internal/notify"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/relay"
 	"slipstream/internal/source"
 	"slipstream/internal/testsupport"
 )
@@ -328,7 +329,7 @@ func (p *proxy) cutConnections() {
 
 // testSubscriber checks the records of a subscription, and collects its proofs of freshness.
 type testSubscriber struct {
-	*Subscription
+	*relay.Subscription
 	logtest.Reader
 	t     *testing.T
 	after change.Position
@@ -341,14 +342,14 @@ type testSubscriber struct {
 }
 
 func subscribeTo(t *testing.T, after change.Position, relays ...*testRelay) *testSubscriber {
-	var config ClientConfig
-	for _, relay := range relays {
-		config.Addresses = append(config.Addresses, relay.address)
+	var config relay.ClientConfig
+	for _, relayNode := range relays {
+		config.Addresses = append(config.Addresses, relayNode.address)
 	}
 	return subscribeWith(t, config, logtest.History, after)
 }
 
-func subscribeWith(t *testing.T, config ClientConfig, history change.History, after change.Position) *testSubscriber {
+func subscribeWith(t *testing.T, config relay.ClientConfig, history change.History, after change.Position) *testSubscriber {
 	s := &testSubscriber{Reader: logtest.Reader{Position: after}, t: t, after: after}
 	config.Logger = newTestLogger(t)
 	config.OnFresh = func(token uint64, position change.Position) {
@@ -357,7 +358,7 @@ func subscribeWith(t *testing.T, config ClientConfig, history change.History, af
 		s.proofMutex.Unlock()
 		s.proofSignal.Broadcast()
 	}
-	s.Subscription = Subscribe(config, history, after)
+	s.Subscription = relay.Subscribe(config, history, after)
 	t.Cleanup(s.Close)
 	return s
 }
@@ -409,10 +410,10 @@ func (s *testSubscriber) requestProof(ctx context.Context) (position change.Posi
 	return position, err
 }
 
-func (s *testSubscriber) waitUntilConnectedTo(relay *testRelay) {
+func (s *testSubscriber) waitUntilConnectedTo(relayNode *testRelay) {
 	s.t.Helper()
-	pgtest.WaitUntil(s.t, "the subscriber uses "+relay.address, func() bool {
+	pgtest.WaitUntil(s.t, "the subscriber uses "+relayNode.address, func() bool {
 		status := s.Status()
-		return status.Connected && status.Address == relay.address
+		return status.Connected && status.Address == relayNode.address
 	})
 }

@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"errors"
@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/primary"
+	"slipstream/internal/relay"
 )
 
 // getStreamingFeed returns the feed if it may be served, and else the reason.
@@ -39,7 +40,7 @@ func (n *node) checkReady() error {
 func (n *node) getStatus() admin.RelayStatus {
 	status := admin.RelayStatus{
 		Role: "relay", State: admin.RelayStreaming, ListenAddress: n.server.listener.Addr().String(),
-		LogRestarts: n.counters.logRestarts.Load(), Subscribers: n.server.listSubscribers(subscriberSilenceTimeout),
+		LogRestarts: n.counters.logRestarts.Load(), Subscribers: n.server.listSubscribers(relay.SubscriberSilenceTimeout),
 	}
 	n.origin.describe(&status)
 	n.mutex.Lock()
@@ -76,9 +77,9 @@ func (n *node) getStatus() admin.RelayStatus {
 		explain(phase, "creating the replication slot and a new log", "Wait. The relay reads the write transactions that are open on the primary, or waits for those whose start no slot retains.")
 	case !isStreaming:
 		explain(phase, "checking the log and connecting to the source", "Wait.")
-	case delay > suspicionDelay && heartbeatErr != nil:
+	case delay > relay.SuspicionDelay && heartbeatErr != nil:
 		explain(admin.RelayLagging, heartbeatErr, "Check that the relay can connect to the primary and write slipstream.heartbeat.")
-	case delay > suspicionDelay:
+	case delay > relay.SuspicionDelay:
 		explain(admin.RelayLagging, fmt.Sprintf("no heartbeat has come back for %s", delay.Round(time.Millisecond)),
 			"Check the connection to the primary and the relay's CPU and disk. With pgoutput, the walsender may be at its limit.")
 	}

@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"context"
@@ -17,6 +17,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/relay"
 	"slipstream/internal/testsupport"
 )
 
@@ -91,13 +92,13 @@ func (f *primaryFixture) waitForState(state admin.RelayState) admin.RelayStatus 
 	return f.waitForStatus("the relay is "+state, func(status admin.RelayStatus) bool { return status.State == state })
 }
 
-func (f *primaryFixture) getClientConfig() ClientConfig {
-	return ClientConfig{Addresses: []string{f.config.ListenAddress}, Name: "test", AdminURL: "http://[::]:9", Logger: f.config.Logger}
+func (f *primaryFixture) getClientConfig() relay.ClientConfig {
+	return relay.ClientConfig{Addresses: []string{f.config.ListenAddress}, Name: "test", AdminURL: "http://[::]:9", Logger: f.config.Logger}
 }
 
 // subscribe reads from the start of the log.
 func (f *primaryFixture) subscribe() *testSubscriber {
-	hold, err := Hold(testsupport.NewContext(f.t), f.getClientConfig())
+	hold, err := relay.Hold(testsupport.NewContext(f.t), f.getClientConfig())
 	testsupport.RequireNoError(f.t, err)
 	defer hold.Close()
 	return subscribeWith(f.t, f.getClientConfig(), hold.History, hold.CompleteFrom)

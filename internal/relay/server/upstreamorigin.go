@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"context"
@@ -12,21 +12,22 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/change"
+	"slipstream/internal/relay"
 	"slipstream/internal/source"
 )
 
 // upstreamOrigin follows other relays. It has no slot and never connects to the primary.
 type upstreamOrigin struct {
-	config ClientConfig
+	config relay.ClientConfig
 
 	mutex        sync.Mutex
-	subscription *Subscription // nil between two Runs
+	subscription *relay.Subscription // nil between two Runs
 	heartbeats   *heartbeatTracker
 	// proofs wait until the log has reached them, so that a relay that is catching up shows its delay.
 	proofs   []upstreamProof
 	appended change.Position
 	// hold keeps the upstream log from Initialize until this relay has caught up with it.
-	hold *RetentionHold
+	hold *relay.RetentionHold
 }
 
 type upstreamProof struct {
@@ -37,10 +38,10 @@ type upstreamProof struct {
 func newUpstreamOrigin(config Config, adminURL string) *upstreamOrigin {
 	host, _ := os.Hostname() // The name is only a label.
 	o := &upstreamOrigin{}
-	o.config = ClientConfig{
+	o.config = relay.ClientConfig{
 		Addresses: config.Upstreams, Security: config.Security, Logger: config.Logger,
 		Name: "relay " + host + " " + config.ListenAddress, AdminURL: adminURL, OnFresh: o.forwardProof,
-		LastHeartbeatPath: filepath.Join(config.DataDirectory, LastHeartbeatFileName),
+		LastHeartbeatPath: filepath.Join(config.DataDirectory, relay.LastHeartbeatFileName),
 	}
 	return o
 }
@@ -54,17 +55,17 @@ func (o *upstreamOrigin) describe(status *admin.RelayStatus) {
 	status.Source, status.SourceReason = "upstream", "follows "+strings.Join(o.config.Addresses, ", ")
 }
 
-func (o *upstreamOrigin) acquireHold(ctx context.Context) (*RetentionHold, error) {
-	timeoutCtx, cancel := context.WithTimeout(ctx, handshakeTimeout+time.Second)
+func (o *upstreamOrigin) acquireHold(ctx context.Context) (*relay.RetentionHold, error) {
+	timeoutCtx, cancel := context.WithTimeout(ctx, relay.HandshakeTimeout+time.Second)
 	defer cancel()
-	hold, err := Hold(timeoutCtx, o.config)
+	hold, err := relay.Hold(timeoutCtx, o.config)
 	if err != nil {
 		return nil, fmt.Errorf("no upstream relay among %s is streaming: %w", strings.Join(o.config.Addresses, ", "), err)
 	}
 	return hold, nil
 }
 
-func (o *upstreamOrigin) replaceHold(hold *RetentionHold) {
+func (o *upstreamOrigin) replaceHold(hold *relay.RetentionHold) {
 	o.mutex.Lock()
 	previous := o.hold
 	o.hold = hold
@@ -80,7 +81,7 @@ func (o *upstreamOrigin) readLineage(ctx context.Context) (change.Lineage, error
 		return change.Lineage{}, err
 	}
 	hold.Close()
-	return hold.lineage, nil
+	return hold.Lineage, nil
 }
 
 // Initialize starts at the beginning of the upstream log, so that this relay can serve whoever that one can.
@@ -98,7 +99,7 @@ func (o *upstreamOrigin) Initialize(ctx context.Context) (change.History, change
 
 // Run implements source.Source.
 func (o *upstreamOrigin) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
-	subscription := Subscribe(o.config, history, after)
+	subscription := relay.Subscribe(o.config, history, after)
 	o.setSubscription(subscription, after)
 	defer o.setSubscription(nil, 0)
 	defer subscription.Close()
@@ -124,22 +125,22 @@ func (o *upstreamOrigin) Run(ctx context.Context, history change.History, after 
 }
 
 // readUpstream is Next, but fails during a long outage, so that this relay stops serving too.
-func readUpstream(ctx context.Context, subscription *Subscription) ([]change.Record, error) {
+func readUpstream(ctx context.Context, subscription *relay.Subscription) ([]change.Record, error) {
 	for {
-		timeoutCtx, cancel := context.WithTimeout(ctx, outageTimeout)
+		timeoutCtx, cancel := context.WithTimeout(ctx, relay.OutageTimeout)
 		records, err := subscription.Next(timeoutCtx)
 		cancel()
 		if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
 			return records, err
 		}
 		// The subscription decides by itself when a gap or history error is final.
-		if status := subscription.Status(); !status.Connected && status.LastError != nil && !needsSeed(status.LastError) {
+		if status := subscription.Status(); !status.Connected && status.LastError != nil && !relay.NeedsSeed(status.LastError) {
 			return nil, fmt.Errorf("no upstream relay can serve: %w", status.LastError)
 		}
 	}
 }
 
-func (o *upstreamOrigin) setSubscription(subscription *Subscription, after change.Position) {
+func (o *upstreamOrigin) setSubscription(subscription *relay.Subscription, after change.Position) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.subscription, o.appended, o.proofs = subscription, after, nil
@@ -151,7 +152,7 @@ func (o *upstreamOrigin) Confirm(durable change.Position) {
 	if o.subscription != nil {
 		o.subscription.ReportDurable(durable)
 	}
-	isCaughtUp := o.hold != nil && durable > o.hold.position
+	isCaughtUp := o.hold != nil && durable > o.hold.Position
 	o.mutex.Unlock()
 	if isCaughtUp {
 		o.replaceHold(nil)

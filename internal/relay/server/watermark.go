@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/datadir"
 	"slipstream/internal/primary"
 )
 
@@ -29,7 +30,7 @@ func (o *primaryOrigin) advanceWatermark(ctx context.Context, conn *pgx.Conn) er
 	// Heartbeats and the status take o.mutex, and must not wait for the disk.
 	o.watermarkFileMutex.Lock()
 	defer o.watermarkFileMutex.Unlock()
-	writeHint(filepath.Join(o.directory, watermarkFileName), next)
+	datadir.WriteHint(filepath.Join(o.directory, watermarkFileName), next)
 	return nil
 }
 

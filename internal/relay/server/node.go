@@ -1,11 +1,9 @@
-// Package relay is the node that reads the primary once and serves its change log to many
-// replicas, and the client that replicas use.
+// Package server is the relay node, which reads the primary once and serves its change log to the clients of package relay.
 //
-//	origin ──▶ feed (changelog.Log) ──▶ session ══ wire ══▶ receiver ──▶ Subscription
+//	origin ──▶ feed (changelog.Log) ──▶ session ══ wire ══▶ relay.Subscription
 //
-// An origin is the primary (primaryorigin.go) or other relays (upstreamorigin.go). ingest.go keeps
-// the log consistent with it, and timing.go explains failure detection.
-package relay
+// An origin is the primary (primaryorigin.go) or other relays (upstreamorigin.go). ingest.go keeps the log consistent with it.
+package server
 
 import (
 	"cmp"
@@ -21,6 +19,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/changelog"
 	"slipstream/internal/datadir"
+	"slipstream/internal/relay"
 )
 
 // The values of Config.Source.
@@ -50,7 +49,7 @@ type Config struct {
 	Source string
 	// RetentionBytes bounds the log on disk. Zero means changelog.DefaultRetentionBytes.
 	RetentionBytes int64
-	Security       Security
+	Security       relay.Security
 	Logger         *slog.Logger
 }
 
@@ -65,7 +64,7 @@ func (c Config) validate() error {
 	case c.RetentionBytes != 0 && c.RetentionBytes < minRetentionBytes:
 		return fmt.Errorf("retention is %d bytes, expected at least %d", c.RetentionBytes, minRetentionBytes)
 	case len(c.Upstreams) > 0:
-		return ClientConfig{Addresses: c.Upstreams, Security: c.Security}.Validate()
+		return relay.ClientConfig{Addresses: c.Upstreams, Security: c.Security}.Validate()
 	}
 	return nil
 }
@@ -119,10 +118,10 @@ func Run(ctx context.Context, config Config) error {
 
 // newNode binds both addresses. The caller sets the origin.
 func newNode(config Config) (*node, error) {
-	config.Logger = getLogger(config.Logger)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.RetentionBytes = cmp.Or(config.RetentionBytes, changelog.DefaultRetentionBytes)
 	n := &node{config: config, logDirectory: getLogDirectory(config.DataDirectory), phase: admin.RelayStarting}
-	listener, token, err := config.Security.listen(config.ListenAddress)
+	listener, token, err := config.Security.Listen(config.ListenAddress)
 	if err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package relay
+package datadir
 
 import (
 	"encoding/json"
@@ -7,7 +7,8 @@ import (
 
 // A hint is a JSON file of which every older version is true as well. It is therefore not synced, and a missing or torn one is ignored.
 
-func readHint[T any](path string) (zero T) {
+// ReadHint returns the zero value for a missing or torn file.
+func ReadHint[T any](path string) (zero T) {
 	var value T
 	if content, _ := os.ReadFile(path); json.Unmarshal(content, &value) != nil {
 		return zero
@@ -15,8 +16,8 @@ func readHint[T any](path string) (zero T) {
 	return value
 }
 
-// writeHint ignores errors: a full disk is reported by the log or the store, and must not keep a node from connecting.
-func writeHint(path string, value any) {
+// WriteHint ignores errors: a full disk is reported by the log or the store, and must not keep a node from connecting.
+func WriteHint(path string, value any) {
 	if content, err := json.Marshal(value); err == nil && os.WriteFile(path+".new", content, 0o600) == nil {
 		_ = os.Rename(path+".new", path)
 	}

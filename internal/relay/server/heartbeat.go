@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
+	"slipstream/internal/relay"
 )
 
 const (
@@ -179,7 +180,7 @@ func (t *heartbeatTracker) run(ctx context.Context, logger *slog.Logger, pacing 
 		t.writeErr = err
 		t.mutex.Unlock()
 		if err != nil {
-			if notify.Sleep(ctx, retryInterval) {
+			if notify.Sleep(ctx, relay.RetryInterval) {
 				failures.Warn(logger, "cannot write a heartbeat", err)
 			}
 			continue

@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"context"
@@ -16,6 +16,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/changelog/logtest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/relay"
 	"slipstream/internal/testsupport"
 )
 
@@ -45,16 +46,16 @@ func TestSubscribersGetExactlyTheLaterTransactionsUnderFaults(t *testing.T) {
 					readers.Go(func() error { return subscriber.readUntil(readCtx, func() bool { return false }) })
 				}
 				time.Sleep(time.Duration(random.IntN(60)) * time.Millisecond)
-				switch relay := relays[random.IntN(len(relays))]; random.IntN(6) {
+				switch relayNode := relays[random.IntN(len(relays))]; random.IntN(6) {
 				case 0, 1:
-					relay.cutConnections()
+					relayNode.cutConnections()
 				case 2:
-					primary.update(func() { relay.origin.generation++ })
+					primary.update(func() { relayNode.origin.generation++ })
 				case 3:
-					relay.stop()
+					relayNode.stop()
 					primary.writeRandom(20)
-					time.Sleep(retryInterval)
-					relay.start()
+					time.Sleep(relay.RetryInterval)
+					relayNode.start()
 				}
 			}
 			stopReading()
@@ -76,13 +77,13 @@ func TestSubscribersGetExactlyTheLaterTransactionsUnderFaults(t *testing.T) {
 func TestReconnectionToTheSameLogKeepsOpenStreams(t *testing.T) {
 	t.Parallel()
 	primary := newFakePrimary(1)
-	relay := startRelay(t, primary, Config{})
+	relayNode := startRelay(t, primary, Config{})
 	after := primary.writeRandom(200)
-	subscriber := subscribeTo(t, after, relay)
+	subscriber := subscribeTo(t, after, relayNode)
 	for range 5 {
 		subscriber.checkThrough(primary, primary.writeRandom(200))
 		primary.writeRandom(200)
-		relay.cutConnections()
+		relayNode.cutConnections()
 	}
 	subscriber.checkThrough(primary, primary.writeRandom(200))
 	if subscriber.ResetCount != 1 {
@@ -133,7 +134,7 @@ func TestSubscriberStaysWhenEveryRelayIsBehind(t *testing.T) {
 
 	primary.update(func() { first.origin.isStalled, second.origin.isStalled = true, true })
 	pgtest.WaitUntil(t, "the relay is suspect", func() bool { return subscriber.Status().LastError != nil })
-	time.Sleep(3 * probeHeartbeatTimeout)
+	time.Sleep(3 * relay.ProbeHeartbeatTimeout)
 	if status := subscriber.Status(); status.FailoverCount != 0 || !strings.Contains(status.LastError.Error(), "behind the primary") {
 		t.Fatalf("status is %+v, expected the first relay, suspect", status)
 	}
@@ -142,15 +143,15 @@ func TestSubscriberStaysWhenEveryRelayIsBehind(t *testing.T) {
 func TestSubscriberThatDoesNotReadGetsProofsAndDelaysNoOther(t *testing.T) {
 	t.Parallel()
 	primary := newFakePrimary(1)
-	relay := startRelay(t, primary, Config{})
-	idle, active := subscribeTo(t, logtest.StartPosition, relay), subscribeTo(t, logtest.StartPosition, relay)
+	relayNode := startRelay(t, primary, Config{})
+	idle, active := subscribeTo(t, logtest.StartPosition, relayNode), subscribeTo(t, logtest.StartPosition, relayNode)
 	const commitBytes = 256 << 10
-	end := primary.writeCommits(8*windowBytes/commitBytes, commitBytes)
+	end := primary.writeCommits(8*relay.WindowBytes/commitBytes, commitBytes)
 	active.checkThrough(primary, end)
 
 	position, err := idle.requestProof(testsupport.NewContext(t))
 	testsupport.RequireNoError(t, err)
-	if queued := idle.getProgress().After; position < end || queued >= end {
+	if queued := idle.Status().Received; position < end || queued >= end {
 		t.Fatalf("proof is at %s and the queue at %s, expected them after and before %s", position, queued, end)
 	}
 	idle.checkThrough(primary, end)
@@ -160,11 +161,11 @@ func TestProofsCoverEarlierCommitsAtABoundedCost(t *testing.T) {
 	t.Parallel()
 	ctx, primary := testsupport.NewContext(t), newFakePrimary(1)
 	startTime := time.Now()
-	relay := startRelay(t, primary, Config{})
-	follower := startRelay(t, primary, Config{Upstreams: []string{relay.address}})
+	relayNode := startRelay(t, primary, Config{})
+	follower := startRelay(t, primary, Config{Upstreams: []string{relayNode.address}})
 	var group errgroup.Group
 	for index := range 40 {
-		subscriber := subscribeTo(t, logtest.StartPosition, []*testRelay{relay, follower}[index%2])
+		subscriber := subscribeTo(t, logtest.StartPosition, []*testRelay{relayNode, follower}[index%2])
 		group.Go(func() error {
 			for range 25 {
 				committed := primary.writeCommits(1, 10)
@@ -176,7 +177,7 @@ func TestProofsCoverEarlierCommitsAtABoundedCost(t *testing.T) {
 		})
 	}
 	testsupport.RequireNoError(t, group.Wait())
-	if count, limit := relay.node.counters.heartbeats.Load(), uint64(time.Since(startTime)/primaryPacing.urgent)+1; count > limit {
+	if count, limit := relayNode.node.counters.heartbeats.Load(), uint64(time.Since(startTime)/primaryPacing.urgent)+1; count > limit {
 		t.Fatalf("the relay wrote %d heartbeats, expected at most %d", count, limit)
 	}
 }
@@ -210,7 +211,7 @@ func TestGapIsFinalOnlyWhenNoOtherRelayCanServe(t *testing.T) {
 	complete.waitForState(admin.RelayConnecting)
 	subscriber := subscribeTo(t, logtest.StartPosition, late, complete)
 	pgtest.WaitUntil(t, "both relays have refused", func() bool { return subscriber.Status().LastError != nil })
-	time.Sleep(unreachableGracePeriod)
+	time.Sleep(relay.UnreachableGracePeriod)
 	primary.update(func() { complete.origin.isDown = false })
 	subscriber.checkThrough(primary, end)
 
@@ -242,48 +243,48 @@ func TestSubscriberOfARelayInALongOutageLearnsThatItMustSeed(t *testing.T) {
 func TestSubscriberAheadOfTheRelayWaitsForIt(t *testing.T) {
 	t.Parallel()
 	primary := newFakePrimary(1)
-	relay := startRelay(t, primary, Config{})
-	primary.update(func() { relay.origin.isStalled = true })
-	subscriber := subscribeTo(t, primary.writeRandom(300), relay)
+	relayNode := startRelay(t, primary, Config{})
+	primary.update(func() { relayNode.origin.isStalled = true })
+	subscriber := subscribeTo(t, primary.writeRandom(300), relayNode)
 	pgtest.WaitUntil(t, "the relay says that it is behind", func() bool {
 		return strings.Contains(fmt.Sprint(subscriber.Status().LastError), "has not caught up")
 	})
-	primary.update(func() { relay.origin.isStalled = false })
+	primary.update(func() { relayNode.origin.isStalled = false })
 	subscriber.checkThrough(primary, primary.writeRandom(300))
 }
 
 func TestPositionOutsideThePrimarysHistoryIsRefused(t *testing.T) {
 	t.Parallel()
-	relay := startRelay(t, newFakePrimary(1), Config{})
-	subscribeTo(t, 1<<40, relay).requireFinalError(change.ErrHistory)
+	relayNode := startRelay(t, newFakePrimary(1), Config{})
+	subscribeTo(t, 1<<40, relayNode).requireFinalError(change.ErrHistory)
 	otherSystem := change.History{SystemID: 8, DatabaseOID: 5, Timeline: 1}
-	subscribeWith(t, ClientConfig{Addresses: []string{relay.address}}, otherSystem, logtest.StartPosition).requireFinalError(change.ErrHistory)
+	subscribeWith(t, relay.ClientConfig{Addresses: []string{relayNode.address}}, otherSystem, logtest.StartPosition).requireFinalError(change.ErrHistory)
 }
 
 func TestHoldKeepsTheLogAndListsPeers(t *testing.T) {
 	t.Parallel()
 	ctx, primary := testsupport.NewContext(t), newFakePrimary(1)
-	relay := startRelay(t, primary, Config{RetentionBytes: minRetentionBytes})
-	config := ClientConfig{Addresses: []string{relay.address}, GatewayAddress: "127.0.0.1:1", Logger: newTestLogger(t)}
+	relayNode := startRelay(t, primary, Config{RetentionBytes: minRetentionBytes})
+	config := relay.ClientConfig{Addresses: []string{relayNode.address}, GatewayAddress: "127.0.0.1:1", Logger: newTestLogger(t)}
 	subscribeWith(t, config, logtest.History, logtest.StartPosition).ReportDurable(logtest.StartPosition)
 	config.GatewayAddress = "127.0.0.1:2"
 	subscribeWith(t, config, logtest.History, logtest.StartPosition) // It has nothing to offer yet.
 	config.GatewayAddress = "0.0.0.0:3"
 	subscribeWith(t, config, logtest.History, logtest.StartPosition).ReportDurable(logtest.StartPosition)
-	pgtest.WaitUntil(t, "two replicas have reported", func() bool { return len(relay.node.server.listPeers("")) == 2 })
+	pgtest.WaitUntil(t, "two replicas have reported", func() bool { return len(relayNode.node.server.listPeers("")) == 2 })
 
 	config.GatewayAddress = "127.0.0.1:1"
-	hold, err := Hold(ctx, config)
+	hold, err := relay.Hold(ctx, config)
 	testsupport.RequireNoError(t, err)
 	defer hold.Close()
 	if hold.History != logtest.History || hold.CompleteFrom != logtest.StartPosition || !slices.Equal(hold.Peers, []string{"127.0.0.1:3"}) {
 		t.Fatalf("hold has history %+v, start %s and peers %q", hold.History, hold.CompleteFrom, hold.Peers)
 	}
 	end := primary.writeRandom(3000)
-	relay.waitUntilDurable(end)
-	subscribeTo(t, hold.CompleteFrom, relay).checkThrough(primary, end)
+	relayNode.waitUntilDurable(end)
+	subscribeTo(t, hold.CompleteFrom, relayNode).checkThrough(primary, end)
 
 	hold.Close()
-	pgtest.WaitUntil(t, "the log is trimmed", func() bool { return relay.node.getStatus().CompleteFromLSN > hold.CompleteFrom })
-	subscribeTo(t, hold.CompleteFrom, relay).requireFinalError(change.ErrGap)
+	pgtest.WaitUntil(t, "the log is trimmed", func() bool { return relayNode.node.getStatus().CompleteFromLSN > hold.CompleteFrom })
+	subscribeTo(t, hold.CompleteFrom, relayNode).requireFinalError(change.ErrGap)
 }

@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"cmp"
@@ -18,6 +18,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
+	"slipstream/internal/relay"
 	"slipstream/internal/relay/wire"
 )
 
@@ -52,7 +53,7 @@ func (s *server) serve(ctx context.Context) {
 		socket, err := s.listener.Accept()
 		if err != nil {
 			capacity.Release(1)
-			if notify.Sleep(ctx, retryInterval) {
+			if notify.Sleep(ctx, relay.RetryInterval) {
 				s.failures.Warn(s.logger, "cannot accept a connection", err)
 			}
 			continue
@@ -71,7 +72,7 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout + admissionTimeout)) // On failure the read fails too.
+	_ = socket.SetDeadline(time.Now().Add(relay.HandshakeTimeout + relay.AdmissionTimeout)) // On failure the read fails too.
 
 	conn := wire.NewConn(transport)
 	hello, err := conn.ReadHello()

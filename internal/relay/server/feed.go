@@ -1,8 +1,10 @@
-package relay
+package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
 	"slipstream/internal/notify"
+	"slipstream/internal/relay"
 	"slipstream/internal/relay/wire"
 )
 
@@ -88,7 +91,7 @@ func (f *feed) getOutage() time.Duration {
 
 // openCursor checks that the subscriber's position is in the primary's history and in the log.
 func (f *feed) openCursor(ctx context.Context, hello *wire.Hello) (*changelog.Cursor, *wire.Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, relay.AdmissionTimeout)
 	defer cancel()
 	lineage, _ := f.getLineage()
 	heartbeat := hello.LastHeartbeat
@@ -131,4 +134,31 @@ func (f *feed) openCursor(ctx context.Context, hello *wire.Hello) (*changelog.Cu
 		reply.Bookmark = cursor.GetStart()
 	}
 	return cursor, reply, nil
+}
+
+// checkHeartbeat returns an error that wraps change.ErrHistory if the log covers the position of heartbeat and has something else there.
+func (f *feed) checkHeartbeat(ctx context.Context, heartbeat wire.Heartbeat) error {
+	cursor, err := f.log.OpenCursor(heartbeat.Position - 1)
+	if err != nil {
+		return ignoreGap(err)
+	}
+	defer cursor.Close()
+	frames, err := cursor.Next(ctx)
+	if err != nil {
+		return ignoreGap(err)
+	}
+	records, err := frames[0].DecodeRecords(nil)
+	if err != nil || slices.ContainsFunc(records, func(record change.Record) bool {
+		return record.Position == heartbeat.Position && record.Nonce == heartbeat.Nonce
+	}) {
+		return err
+	}
+	return fmt.Errorf("%w: the primary has lost the commit at %s, so it was restored to an earlier state on the same timeline", change.ErrHistory, heartbeat.Position)
+}
+
+func ignoreGap(err error) error {
+	if errors.Is(err, change.ErrGap) {
+		return nil
+	}
+	return err
 }

@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"crypto/ed25519"
@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"slipstream/internal/changelog/logtest"
+	"slipstream/internal/relay"
 	"slipstream/internal/relay/wire"
 	"slipstream/internal/testsupport"
 )
@@ -25,7 +26,7 @@ func writeTemporaryFile(t *testing.T, content []byte) string {
 }
 
 // newSecurity returns a random token and a self-signed certificate for 127.0.0.1.
-func newSecurity(t *testing.T) Security {
+func newSecurity(t *testing.T) relay.Security {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	testsupport.RequireNoError(t, err)
 	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
@@ -34,7 +35,7 @@ func newSecurity(t *testing.T) Security {
 	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
 	testsupport.RequireNoError(t, err)
 	certificateFile := writeTemporaryFile(t, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}))
-	return Security{
+	return relay.Security{
 		TLSCertFile: certificateFile, TLSCAFile: certificateFile, TokenFile: writeTemporaryFile(t, []byte(rand.Text()+"\n")),
 		TLSKeyFile: writeTemporaryFile(t, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})),
 	}
@@ -43,21 +44,21 @@ func newSecurity(t *testing.T) Security {
 func TestOnlyAClientWithTLSAndTheTokenIsServed(t *testing.T) {
 	t.Parallel()
 	primary, security, other := newFakePrimary(1), newSecurity(t), newSecurity(t)
-	relay := startRelay(t, primary, Config{Security: security})
-	config := ClientConfig{Addresses: []string{relay.address}, Security: security}
+	relayNode := startRelay(t, primary, Config{Security: security})
+	config := relay.ClientConfig{Addresses: []string{relayNode.address}, Security: security}
 	subscribeWith(t, config, logtest.History, logtest.StartPosition).checkThrough(primary, primary.writeRandom(300))
 
 	for _, test := range []struct {
-		security Security
+		security relay.Security
 		expected string
 	}{
-		{Security{TLSCAFile: security.TLSCAFile}, "token is missing or wrong"},
-		{Security{TLSCAFile: security.TLSCAFile, TokenFile: other.TokenFile}, "token is missing or wrong"},
-		{Security{TLSCAFile: other.TLSCAFile, TokenFile: security.TokenFile}, "certificate"},
-		{Security{TokenFile: security.TokenFile}, "only one side uses TLS"},
+		{relay.Security{TLSCAFile: security.TLSCAFile}, "token is missing or wrong"},
+		{relay.Security{TLSCAFile: security.TLSCAFile, TokenFile: other.TokenFile}, "token is missing or wrong"},
+		{relay.Security{TLSCAFile: other.TLSCAFile, TokenFile: security.TokenFile}, "certificate"},
+		{relay.Security{TokenFile: security.TokenFile}, "only one side uses TLS"},
 	} {
 		config.Security = test.security
-		if _, err := config.connect(testsupport.NewContext(t), relay.address, wire.Hello{Purpose: wire.PurposeHold}); !strings.Contains(fmt.Sprint(err), test.expected) {
+		if _, err := config.SendRequest(testsupport.NewContext(t), relayNode.address, wire.Hello{Purpose: wire.PurposeHold}); !strings.Contains(fmt.Sprint(err), test.expected) {
 			t.Errorf("security %+v gives %v, expected %q", test.security, err, test.expected)
 		}
 	}
@@ -86,7 +87,7 @@ func TestInvalidConfigurationIsRefused(t *testing.T) {
 			t.Errorf("error is %v, expected %q", err, test.expected)
 		}
 	}
-	if err := (ClientConfig{Addresses: []string{"relay.invalid:7400"}}).Validate(); !strings.Contains(fmt.Sprint(err), "not on loopback") {
+	if err := (relay.ClientConfig{Addresses: []string{"relay.invalid:7400"}}).Validate(); !strings.Contains(fmt.Sprint(err), "not on loopback") {
 		t.Errorf("client without a token: %v", err)
 	}
 }

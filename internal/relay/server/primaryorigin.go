@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"cmp"
@@ -56,7 +56,7 @@ type primaryOrigin struct {
 func newPrimaryOrigin(config Config, directory string) (*primaryOrigin, error) {
 	stored, err := readIdentity(directory, config.Logger)
 	capture := &captureGuard{primaryDSN: config.PrimaryDSN, logger: config.Logger}
-	watermark := readHint[primary.Watermark](filepath.Join(directory, watermarkFileName))
+	watermark := datadir.ReadHint[primary.Watermark](filepath.Join(directory, watermarkFileName))
 	return &primaryOrigin{config: config, directory: directory, capture: capture, catalogs: newCatalogPoller(config), identity: stored, watermark: watermark}, err
 }
 

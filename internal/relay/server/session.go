@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/changelog"
 	"slipstream/internal/notify"
+	"slipstream/internal/relay"
 	"slipstream/internal/relay/wire"
 )
 
@@ -66,9 +67,9 @@ func (s *session) run(ctx context.Context) error {
 }
 
 func (s *session) readReports() error {
-	timeout := subscriberSilenceTimeout
+	timeout := relay.SubscriberSilenceTimeout
 	if s.pin != nil {
-		timeout = holdSilenceTimeout
+		timeout = relay.HoldSilenceTimeout
 	}
 	for {
 		_ = s.socket.SetReadDeadline(time.Now().Add(timeout)) // On failure the read fails too.
@@ -92,15 +93,15 @@ func (s *session) readReports() error {
 	}
 }
 
-// sendStates sends a state at each pingInterval, and as soon as a request is answered or the delay is over.
+// sendStates sends a state at each PingInterval, and as soon as a request is answered or the delay is over.
 func (s *session) sendStates(ctx context.Context) error {
-	ticker := time.NewTicker(pingInterval)
+	ticker := time.NewTicker(relay.PingInterval)
 	defer ticker.Stop()
 	var sent wire.State
 	for isDue := true; ; {
 		proven := s.feed.heartbeats.proofSignal.Changed()
 		state := s.updateState()
-		if isDue || state.HeartbeatRequest != sent.HeartbeatRequest || sent.Delay > suspicionDelay {
+		if isDue || state.HeartbeatRequest != sent.HeartbeatRequest || sent.Delay > relay.SuspicionDelay {
 			if err := s.conn.WriteState(state); err != nil {
 				return err
 			}
@@ -111,8 +112,8 @@ func (s *session) sendStates(ctx context.Context) error {
 			isDue = false
 		case <-ticker.C:
 			isDue = true
-			if s.pin == nil && s.feed.getOutage() > outageTimeout {
-				return fmt.Errorf("the source has been disconnected for over %s", outageTimeout)
+			if s.pin == nil && s.feed.getOutage() > relay.OutageTimeout {
+				return fmt.Errorf("the source has been disconnected for over %s", relay.OutageTimeout)
 			}
 		case <-ctx.Done():
 			return context.Cause(ctx)

@@ -1,4 +1,4 @@
-package relay
+package server
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
+	"slipstream/internal/relay"
 	"slipstream/internal/source"
 )
 
@@ -45,7 +46,7 @@ func (n *node) ingest(ctx context.Context) error {
 		}
 		n.setPhase(admin.RelayStarting, err)
 		failures.Warn(n.config.Logger, "waiting for the primary", err)
-		notify.Sleep(ctx, retryInterval)
+		notify.Sleep(ctx, relay.RetryInterval)
 	}
 	for {
 		err := n.runLog(ctx)
@@ -77,14 +78,14 @@ func (n *node) repairLog(ctx context.Context, cause error) error {
 			n.counters.logRestarts.Add(1)
 			return changelog.Create(n.logDirectory, checkpoint.History, checkpoint.Position)
 		}
-	case !errors.Is(cause, changelog.ErrMissing) && !needsSeed(cause):
+	case !errors.Is(cause, changelog.ErrMissing) && !relay.NeedsSeed(cause):
 		return cause
 	}
 	if !errors.Is(cause, changelog.ErrMissing) {
 		logger.Error("the log cannot continue: starting a new one, and replicas that no other relay covers seed again", "reason", cause)
 		n.counters.logRestarts.Add(1)
 		n.restart.reason = cause.Error()
-		notify.Sleep(ctx, retryInterval)
+		notify.Sleep(ctx, relay.RetryInterval)
 	}
 	n.setPhase(admin.RelayInitializing, nil)
 	// The log goes first: a crash must not leave it beside a slot that it does not belong to.
@@ -136,13 +137,13 @@ func (n *node) runFeed(ctx context.Context, log *changelog.Log) error {
 	}()
 
 	var failures errorlog.Limiter
-	for retryDelay := retryInterval; ; retryDelay = min(retryDelay+retryInterval/2, time.Second) {
+	for retryDelay := relay.RetryInterval; ; retryDelay = min(retryDelay+relay.RetryInterval/2, time.Second) {
 		startTime := time.Now()
 		err := n.runSource(ctx, f)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if needsSeed(err) || errors.As(err, &forkError{}) || errors.As(err, &rewindError{}) {
+		if relay.NeedsSeed(err) || errors.As(err, &forkError{}) || errors.As(err, &rewindError{}) {
 			return err
 		}
 		n.counters.sourceFailures.Add(1)
