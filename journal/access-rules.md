@@ -24,5 +24,6 @@ A superuser's access was a membership in `slipstream_superusers`, which its memb
 | A second role owns its objects | The catalogs show another owner, and views still need the superuser. |
 | Members inherit from a proxy with copies of its grants and policies (chosen) | Extra entries in the catalogs, but only where such a member exists. |
 
-For `SET ROLE`, a superuser joins a role that is a member of all others. The first version granted that role to itself, because it counted as a descendant of a superuser;
-the test noticed only because it counts seeds. A superuser with an ordinary member does not join: `pg_has_role(..., 'MEMBER')`, which policies use, would be true of everything for that member.
+For `SET ROLE`, a superuser joins a role that is a member of all roles. The first version avoided the cycle, and so could not `SET ROLE postgres`. It also granted that role
+to itself, which the test noticed only because it counts seeds. The row is now inserted directly. A superuser with an ordinary member does not join, because that member could then assume every role.
+`pg_has_role`, which policies use, is redefined to account for superusers and proxies.

@@ -27,6 +27,9 @@ func TestMemberOfSuperuserInheritsOnlyItsPrivileges(t *testing.T) {
 		c.checkBoth(alice, "SET ROLE migrator;"+identifiers, "1|2")
 		c.checkBoth(migrator, identifiers, "1|2")
 		c.checkBoth(alice, "SELECT pg_has_role('hr', 'MEMBER'), pg_has_role('staff', 'USAGE'), pg_has_role('migrator', 'MEMBER')", "f|t|t")
+		c.checkBoth(alice, `SELECT a.rolname, b.rolname, pg_has_role(a.rolname, b.oid, 'USAGE'), pg_has_role(a.oid, (SELECT b.rolname), 'MEMBER'), pg_has_role(NULL, 'USAGE')
+			FROM pg_roles a, pg_roles b WHERE a.rolname || b.rolname !~ 'pg_|slipstream' ORDER BY 1, 2`, "administrator|administrator|t|t||...")
+		c.checkBoth(formatLogin("administrator"), "SET ROLE postgres; SELECT current_user", "postgres")
 		c.checkBoth(formatLogin("administrator"), "SELECT pg_has_role('hr', 'USAGE'); SET ROLE alice; TABLE private.note", "t|7")
 		c.checkBoth(formatLogin("administrator"), "SET ROLE alice; TABLE salary", denied)
 	}
@@ -68,7 +71,7 @@ func TestMemberOfSuperuserInheritsOnlyItsPrivileges(t *testing.T) {
 	c.waitForBoth(alice, "TABLE private.note", denied)
 	c.checkBoth("", "SELECT count(*) FROM pg_roles WHERE rolname ~ '^slipstream_role_[0-9]'; SELECT policyname, roles FROM pg_policies ORDER BY 1",
 		"0|permitted|{migrator}|restricted|{hr}")
-	c.checkBoth("", "SET ROLE hr; SELECT current_user", "hr")
+	c.checkBoth("", "SET ROLE hr; SET ROLE administrator; SELECT current_user", "administrator")
 	c.exec("GRANT administrator TO hr")
 	c.waitForBoth(alice, "SELECT pg_has_role('hr', 'administrator', 'MEMBER'), pg_has_role('hr', 'staff', 'MEMBER')", "t|f")
 	c.checkSeedCount(0)

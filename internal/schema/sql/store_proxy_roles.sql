@@ -2,24 +2,20 @@
 -- inherit. So they inherit nothing from it, and instead from its proxy: a role with copies of its privileges, policies and other memberships.
 -- Before version 16 a membership has no INHERIT option, and goes through a NOINHERIT role.
 
-CREATE OR REPLACE FUNCTION slipstream.get_proxy_name(primary_oid oid) RETURNS text LANGUAGE sql IMMUTABLE AS $$
-    SELECT 'slipstream_role_' || primary_oid::text || '_privileges'
-$$;
+CREATE OR REPLACE FUNCTION slipstream.get_proxy_name(role_oid oid) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
+RETURN 'slipstream_role_' || role_oid::text || '_privileges';
 
--- The OIDs are the primary's, and the roles the store's.
 CREATE OR REPLACE FUNCTION slipstream.list_inherited_memberships()
-RETURNS TABLE (member_oid oid, member_role regrole, is_member_superuser boolean, group_oid oid, group_role regrole, is_group_superuser boolean)
-LANGUAGE sql STABLE AS $$
-    SELECT m.oid, m.store_oid, (m.definition -> 'superuser')::boolean, granted.role, coalesce(g.store_oid, granted.role), coalesce((g.definition -> 'superuser')::boolean, false)
+RETURNS TABLE (member_role regrole, is_member_superuser boolean, group_role regrole, is_group_superuser boolean) LANGUAGE sql STABLE AS $$
+    SELECT m.store_oid, (m.definition -> 'superuser')::boolean, coalesce(g.store_oid, granted.role), coalesce((g.definition -> 'superuser')::boolean, false)
     FROM slipstream.object m CROSS JOIN jsonb_to_recordset(m.definition -> 'memberships') granted(role oid, inherit boolean)
     LEFT JOIN slipstream.object g ON g.class = 'role' AND g.oid = granted.role WHERE m.class = 'role' AND granted.inherit
 $$;
 
 -- Each proxy with the roles whose privileges it has.
 CREATE OR REPLACE FUNCTION slipstream.list_proxy_roles() RETURNS TABLE (proxy oid, original oid) LANGUAGE sql STABLE AS $$
-    SELECT p.oid, unnest(CASE o.store_oid WHEN datdba THEN ARRAY[o.store_oid, 'pg_database_owner'::regrole::oid] ELSE ARRAY[o.store_oid] END)
-    FROM pg_authid p JOIN pg_database ON datname = current_database()
-    LEFT JOIN slipstream.object o ON o.class = 'role' AND o.oid = substring(rolname FROM '^slipstream_role_(\d+)_')::oid
+    SELECT p.oid, unnest(CASE role_oid WHEN datdba THEN ARRAY[role_oid, 'pg_database_owner'::regrole::oid] ELSE ARRAY[role_oid] END)
+    FROM pg_authid p JOIN pg_database ON datname = current_database(), CAST(substring(rolname FROM '\d+') AS oid) role_oid
     WHERE rolname LIKE 'slipstream\_role\_%\_privileges'
 $$;
 
@@ -28,9 +24,9 @@ CREATE OR REPLACE FUNCTION slipstream.unlink_proxy_roles() RETURNS void LANGUAGE
 DECLARE
     statement text;
 BEGIN
+    DELETE FROM pg_auth_members WHERE roleid = 'slipstream_role_all'::regrole;
     FOR statement IN
         SELECT format('REVOKE %s FROM %s', roleid::regrole, member::regrole) FROM slipstream.list_proxy_roles() JOIN pg_auth_members ON proxy IN (roleid, member)
-        UNION SELECT format('REVOKE %s FROM %s', roleid::regrole, member::regrole) FROM pg_auth_members WHERE roleid = 'slipstream_role_all'::regrole
         UNION SELECT 'DROP ROLE ' || rolname FROM pg_authid WHERE rolname LIKE 'slipstream\_role\_%\_members'
     LOOP
         EXECUTE statement;
@@ -40,7 +36,8 @@ END $$;
 -- Creates the proxies that are needed and sets their memberships. It returns the others.
 CREATE OR REPLACE FUNCTION slipstream.link_proxy_roles(OUT has_created boolean, OUT obsolete_proxies oid[]) LANGUAGE plpgsql AS $$
 DECLARE
-    needed text[] := ARRAY(SELECT DISTINCT slipstream.get_proxy_name(group_oid) FROM slipstream.list_inherited_memberships() WHERE is_group_superuser);
+    needed text[] := ARRAY(SELECT DISTINCT slipstream.get_proxy_name(group_role) FROM slipstream.list_inherited_memberships() WHERE is_group_superuser);
+    has_options boolean := current_setting('server_version_num')::integer >= 160000;
     role_name text;
     m record;
 BEGIN
@@ -50,13 +47,13 @@ BEGIN
     has_created := FOUND;
     obsolete_proxies := ARRAY(SELECT DISTINCT proxy FROM slipstream.list_proxy_roles() WHERE proxy::regrole::text <> ALL (needed));
     FOR m IN SELECT *, is_group_superuser AND NOT is_member_superuser AS uses_proxy FROM slipstream.list_inherited_memberships(),
-        to_regrole(slipstream.get_proxy_name(member_oid)) member_proxy, to_regrole(slipstream.get_proxy_name(group_oid)) group_proxy
+        to_regrole(slipstream.get_proxy_name(member_role)) member_proxy, to_regrole(slipstream.get_proxy_name(group_role)) group_proxy
         WHERE coalesce(member_proxy, group_proxy) IS NOT NULL
     LOOP
-        IF m.group_proxy IS NOT NULL AND current_setting('server_version_num')::integer >= 160000 THEN
+        IF m.group_proxy IS NOT NULL AND has_options THEN
             EXECUTE format('GRANT %s TO %s WITH INHERIT %s', m.group_role, m.member_role, (NOT m.uses_proxy)::text);
         ELSIF m.uses_proxy THEN
-            role_name := 'slipstream_role_' || m.group_oid || '_members';
+            role_name := 'slipstream_role_' || m.group_role::oid || '_members';
             IF to_regrole(role_name) IS NULL THEN
                 EXECUTE format('CREATE ROLE %s NOINHERIT IN ROLE %s', role_name, m.group_role);
             END IF;
@@ -65,32 +62,52 @@ BEGIN
             EXECUTE format('GRANT %s TO %s', m.group_role, m.member_role);
         END IF;
         IF m.uses_proxy THEN
-            EXECUTE format('GRANT %s TO %s', m.group_proxy, m.member_role);
+            EXECUTE format('GRANT %s TO %s %s', m.group_proxy, m.member_role, CASE WHEN has_options THEN 'WITH INHERIT TRUE, SET FALSE' END);
         ELSIF m.is_member_superuser AND m.member_proxy IS NOT NULL AND pg_has_role(m.member_role, m.group_role, 'MEMBER') THEN
             EXECUTE format('GRANT %s TO %s', CASE WHEN m.is_group_superuser THEN m.group_proxy ELSE m.group_role END, m.member_proxy);
         END IF;
     END LOOP;
 END $$;
 
--- slipstream_role_all is a member of the other roles, so that a superuser can SET ROLE to them. A superuser with an ordinary member
--- does not join it, because that member would be in every role too.
+-- slipstream_role_all is a member of every role, so that a superuser that joins it can SET ROLE. GRANT would reject that cycle, but
+-- PostgreSQL's search of memberships visits each role once. A superuser with an ordinary member does not join: that member would be in every role too.
 CREATE OR REPLACE FUNCTION slipstream.link_superusers_to_all_roles() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    all_role oid := 'slipstream_role_all'::regrole;
+    missing_roles text := (SELECT string_agg(store_oid::regrole::text, ', ') FROM (SELECT store_oid FROM slipstream.object WHERE class = 'role'
+        EXCEPT SELECT roleid FROM pg_auth_members WHERE member = all_role) missing);
+BEGIN
+    IF missing_roles IS NOT NULL THEN
+        EXECUTE format('GRANT %s TO slipstream_role_all', missing_roles);
+    END IF;
+    WITH RECURSIVE superuser AS (SELECT member FROM pg_auth_members WHERE roleid = 'slipstream_superusers'::regrole),
+    descendant(superuser_oid, role_oid) AS (SELECT member, member FROM superuser
+        UNION SELECT superuser_oid, member FROM descendant JOIN pg_auth_members ON roleid = role_oid AND member <> all_role)
+    INSERT INTO pg_auth_members SELECT membership.*
+    FROM (TABLE superuser EXCEPT SELECT superuser_oid FROM descendant WHERE role_oid NOT IN (TABLE superuser)) joining,
+        jsonb_populate_record(NULL::pg_auth_members, jsonb_build_object('roleid', all_role, 'member', joining.member, 'grantor', 10,
+            'oid', pg_nextoid('pg_auth_members', 'oid', to_regclass('pg_auth_members_oid_index')),
+            'admin_option', false, 'inherit_option', true, 'set_option', true)) membership;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.has_store_role(oid, oid, text) RETURNS boolean LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'pg_has_role_id_id';
+
+CREATE OR REPLACE FUNCTION slipstream.has_role(user_oid oid, role_oid oid, privilege text) RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE
+RETURN CASE slipstream.has_store_role(user_oid, role_oid, privilege) WHEN true THEN true
+    WHEN false THEN slipstream.has_store_role(user_oid, to_regrole('slipstream_superusers'), 'USAGE')
+        OR slipstream.has_store_role(user_oid, to_regrole(slipstream.get_proxy_name(role_oid)), privilege) IS TRUE END;
+
+-- pg_has_role answers as on the primary. The planner inlines these definitions, which takes precedence over the built-in code.
+DO $$
 DECLARE
     statement text;
 BEGIN
     FOR statement IN
-        WITH RECURSIVE described AS (SELECT store_oid, definition @> '{"superuser": true}' AS is_superuser, definition @> '{"login": true}' AS can_login
-            FROM slipstream.object WHERE class = 'role' AND definition ? 'name'),
-        descendant(superuser_oid, role_oid) AS (SELECT store_oid, store_oid FROM described WHERE is_superuser AND can_login
-            UNION SELECT superuser_oid, member FROM descendant JOIN pg_auth_members ON roleid = role_oid AND member <> 'slipstream_role_all'::regrole),
-        joining AS (SELECT DISTINCT role_oid FROM descendant
-            WHERE superuser_oid NOT IN (SELECT superuser_oid FROM descendant JOIN described ON store_oid = role_oid WHERE NOT is_superuser)),
-        granted AS (SELECT roleid FROM pg_auth_members WHERE member = 'slipstream_role_all'::regrole)
-        SELECT format(template, string_agg(role_oid::regrole::text, ', ')) FROM (
-            SELECT 1, 'REVOKE %s FROM slipstream_role_all', * FROM (TABLE joining INTERSECT TABLE granted) r
-            UNION ALL SELECT 2, 'GRANT %s TO slipstream_role_all', * FROM (SELECT store_oid FROM described EXCEPT TABLE joining EXCEPT TABLE granted) g
-            UNION ALL SELECT 3, 'GRANT slipstream_role_all TO %s', * FROM joining) s(step, template, role_oid)
-        GROUP BY step, template ORDER BY step
+        SELECT format('CREATE OR REPLACE FUNCTION pg_catalog.pg_has_role(%s) RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE RETURN slipstream.has_role(%s, %s, $%s)',
+            oidvectortypes(proargtypes),
+            CASE WHEN pronargs = 2 THEN 'quote_ident(current_user)::regrole' WHEN proargtypes[0] = 'name'::regtype THEN 'quote_ident($1)::regrole' ELSE '$1' END,
+            format(CASE proargtypes[pronargs - 2] WHEN 'name'::regtype THEN 'quote_ident($%s)::regrole' ELSE '$%s' END, pronargs - 1), pronargs)
+        FROM pg_proc WHERE proname = 'pg_has_role' AND oid < 16384
     LOOP
         EXECUTE statement;
     END LOOP;
