@@ -60,8 +60,10 @@ type Config struct {
 	// KeepForeignSessions stops the monitor from terminating other sessions that block committed work, and postpones segments until
 	// a stream is complete. It is for an Engine that shares its store with one that has priority, and can end a session but not a segment.
 	KeepForeignSessions bool
-	Counters            *Counters
-	Logger              *slog.Logger
+	// InterruptReader, if set, ends the transaction of a foreign session, and reports whether that is a reader's.
+	InterruptReader func(SessionID) bool
+	Counters        *Counters
+	Logger          *slog.Logger
 }
 
 // CountMaxSessions returns a bound of the sessions of an Engine with these fields of Config, on any machine.

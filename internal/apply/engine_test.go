@@ -35,7 +35,7 @@ type checkingPublisher struct {
 	hasBarrier bool
 }
 
-func (p *checkingPublisher) BeginBarrier(context.Context) error {
+func (p *checkingPublisher) BeginBarrier(context.Context, change.BarrierScope) error {
 	p.hasBarrier = true
 	return nil
 }

@@ -370,8 +370,8 @@ func (s *modelSession) lockTable(id change.TableID, isTruncated bool) error {
 	return nil
 }
 
-func (s *modelSession) Truncate(ctx context.Context, table *rowset.Table, barrier func(context.Context) error) error {
-	return errors.Join(barrier(ctx), s.runCall(false, func() error { return s.lockTable(table.ID, true) }))
+func (s *modelSession) Truncate(ctx context.Context, table *rowset.Table, barrier change.Barrier) error {
+	return errors.Join(barrier(ctx, change.BarrierScope{}), s.runCall(false, func() error { return s.lockTable(table.ID, true) }))
 }
 
 func parseModelPayload(payload []byte) (kind string, id change.TableID, object string) {
@@ -388,10 +388,10 @@ func (s *modelSession) ListRedefinedTables(_ context.Context, payload []byte) (i
 	return ids, s.runCall(false, func() error { return nil })
 }
 
-func (s *modelSession) ChangeSchema(ctx context.Context, payload []byte, barrier func(context.Context) error) error {
+func (s *modelSession) ChangeSchema(ctx context.Context, payload []byte, barrier change.Barrier) error {
 	kind, id, object := parseModelPayload(payload)
 	if kind == redefineTable {
-		if err := barrier(ctx); err != nil {
+		if err := barrier(ctx, change.BarrierScope{}); err != nil {
 			return err
 		}
 	}

@@ -25,16 +25,23 @@ type lockObservations struct {
 	workerLockWaits      []LockWait
 }
 
+// blockPeriodCounts counts the periods in which foreign sessions have blocked the leader's present wait.
+type blockPeriodCounts struct {
+	total     int
+	bySession map[SessionID]int
+}
+
 // runMonitor makes committed work win every lock conflict. Its period is also the clock of the streams.
 func (e *Engine) runMonitor(ctx context.Context) error {
 	var observedSequence uint64
 	var waitPeriods int
-	blockPeriods := map[SessionID]int{}
+	blockPeriods := &blockPeriodCounts{bySession: map[SessionID]int{}}
 	return notify.RepeatPeriodically(ctx, monitorPeriod, func() error {
 		e.mutex.Lock()
 		if e.leaderWait.sequence != observedSequence || e.leaderWait.description == "" {
 			observedSequence, waitPeriods, e.lockWaits = e.leaderWait.sequence, 0, nil
-			clear(blockPeriods)
+			blockPeriods.total = 0
+			clear(blockPeriods.bySession)
 		} else {
 			waitPeriods++
 		}
@@ -83,16 +90,25 @@ func (e *Engine) reportWorkerLockWaits(ctx context.Context) error {
 }
 
 // resolveLockWaits acts on the holders of the locks that the leader's wait with this sequence depends on.
-func (e *Engine) resolveLockWaits(ctx context.Context, sequence uint64, epoch stream.Epoch, blockPeriods map[SessionID]int) error {
+func (e *Engine) resolveLockWaits(ctx context.Context, sequence uint64, epoch stream.Epoch, blockPeriods *blockPeriodCounts) error {
 	lockWaits, err := e.config.Store.ListLockWaits(ctx)
 	if err != nil {
 		return err
 	}
-	for _, holder := range e.yieldBlockingWorkers(sequence, epoch, lockWaits) {
-		if blockPeriods[holder]++; blockPeriods[holder] < foreignBlockPeriods || e.config.KeepForeignSessions {
+	holders := e.yieldBlockingWorkers(sequence, epoch, lockWaits)
+	if len(holders) == 0 || e.config.KeepForeignSessions {
+		return nil
+	}
+	blockPeriods.total++
+	for _, holder := range holders {
+		// Readers share one grace time, however many tables the commit locks.
+		if interrupt := e.config.InterruptReader; interrupt != nil && blockPeriods.total >= foreignBlockPeriods && interrupt(holder) {
 			continue
 		}
-		delete(blockPeriods, holder)
+		if blockPeriods.bySession[holder]++; blockPeriods.bySession[holder] < foreignBlockPeriods {
+			continue
+		}
+		delete(blockPeriods.bySession, holder)
 		e.config.Logger.Warn("terminating a store session that blocks apply", "session", holder)
 		if err := e.config.Store.Terminate(ctx, holder); err != nil {
 			return err

@@ -19,8 +19,8 @@ type Log interface {
 type Publisher interface {
 	// Publish exposes the store's present state, which is the primary's at position.
 	Publish(ctx context.Context, position change.Position) error
-	// BeginBarrier keeps readers out until the next Publish.
-	BeginBarrier(ctx context.Context) error
+	// BeginBarrier is a change.Barrier.
+	BeginBarrier(ctx context.Context, scope change.BarrierScope) error
 }
 
 // SessionID identifies a connection to the store, whoever opened it.
@@ -60,8 +60,8 @@ type Session interface {
 	// Apply runs the operations in order. It fails if a row is missing or a key is duplicated.
 	Apply(ctx context.Context, operations []rowset.Operation) error
 	// Truncate and ChangeSchema call barrier before they do what older snapshots must not see.
-	Truncate(ctx context.Context, table *rowset.Table, barrier func(context.Context) error) error
-	ChangeSchema(ctx context.Context, payload []byte, barrier func(context.Context) error) error
+	Truncate(ctx context.Context, table *rowset.Table, barrier change.Barrier) error
+	ChangeSchema(ctx context.Context, payload []byte, barrier change.Barrier) error
 	// ListRedefinedTables returns the tables for which a row change has another effect before a schema change than
 	// after it. It may omit one for which the row change would merely fail. The session has no transaction, and takes no lock.
 	ListRedefinedTables(ctx context.Context, payload []byte) ([]change.TableID, error)

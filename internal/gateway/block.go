@@ -34,17 +34,21 @@ type block struct {
 	// lease and startedAt are set before the block is stored in session.block.
 	lease        *snapshot.Lease
 	startedAt    time.Time
-	interruption atomic.Pointer[sqlError]
+	interruption atomic.Pointer[interruption]
 
 	// isShared is set if the snapshot comes from another session's transaction.
 	isShared bool
 	// isRetained is set while the block outlives the client's transaction, to save the next one an import.
 	isRetained bool
 	blockUsage
+	// changedWords holds the words of the names that have changed since the snapshot.
+	changedWords    map[statement.Word]bool
+	areNamesChecked bool
 }
 
 // blockUsage is what the requests in a block imply.
 type blockUsage struct {
+	nameUsage
 	// traits is the union of the traits of its queries, and latestTraits holds those of the latest one.
 	traits, latestTraits traits
 	hasNamedPortal       bool
@@ -98,7 +102,11 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 	}
 	current := s.block.Load()
 	current.isUnverified, current.latestTraits = true, s.findTraits(next)
+	if s.hasError {
+		return false
+	}
 	current.traits |= current.latestTraits
+	s.noteQueryWords(next)
 	s.prepareForTraits(next, current.latestTraits)
 	return !s.hasError
 }
@@ -121,7 +129,7 @@ func (s *session) checkEffects() {
 		return
 	}
 	if s.attempt.state == attemptRepeatable && s.block.Load().lease.CheckDemand(s.getDemand(snapshot.AnyStaleness)) != nil {
-		if !s.repeatAttempt(s.getDemand(s.server.DefaultMaxStaleness())) || !s.finishVerification() {
+		if !s.repeatAttempt(s.getDemand(s.server.DefaultMaxStaleness()), nil) || !s.finishVerification() {
 			return
 		}
 	}

@@ -89,7 +89,7 @@ func TestTLSWithChannelBinding(t *testing.T) {
 	// Waking an idle session uses a read deadline, which must not damage the TLS stream.
 	client := r.connect(keywords)
 	client.expect("BEGIN; "+readCounter, "1 T")
-	if err := r.publisher.BeginBarrier(context.Background()); err != nil {
+	if err := r.publisher.BeginBarrier(context.Background(), globalScope); err != nil {
 		t.Fatal(err)
 	}
 	r.publish()

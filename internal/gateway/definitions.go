@@ -166,7 +166,7 @@ func parseClauseDemand(clauses []string) snapshot.Demand {
 
 // buildTraitIndex gives each name the traits of everything that its definitions can reach.
 func buildTraitIndex(bodies map[definitionVersion]definitionBody) *traitIndex {
-	index := &traitIndex{byWord: maps.Clone(builtinTraits.byWord)}
+	index := &traitIndex{byWord: maps.Clone(builtinTraits.byWord), graph: buildDefinitionGraph(bodies)}
 	byOwner := map[uint32]traits{}
 	var global traits
 	for isChanged := true; isChanged; {
@@ -181,8 +181,8 @@ func buildTraitIndex(bodies map[definitionVersion]definitionBody) *traitIndex {
 			}
 			isChanged = isChanged || found != byOwner[version.OwnerOID]
 			byOwner[version.OwnerOID] = found
-			if words := statement.AppendWords(nil, version.Name); len(words) > 0 {
-				index.byWord[words[0]] |= found
+			if word := getNameWord(version.Name); word != implicitWord {
+				index.byWord[word] |= found
 			} else {
 				global |= found
 			}

@@ -284,3 +284,5 @@ func makeExtendedQuery(sql string, arguments ...string) []pgproto3.FrontendMessa
 	}
 	return []pgproto3.FrontendMessage{&pgproto3.Parse{Query: sql}, bind, &pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Execute{}}
 }
+
+var globalScope = change.BarrierScope{IsGlobal: true}

@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"errors"
 	"io"
 	"net"
 	"time"
+
+	"slipstream/internal/snapshot"
 )
 
 const (
@@ -14,20 +17,34 @@ const (
 	cancelTimeout    = 250 * time.Millisecond
 )
 
+// interruption is why a block has to end.
+type interruption struct {
+	cause    *sqlError
+	conflict conflict
+}
+
 // Interrupt ends the block: no further result of it reaches the client, which receives cause.
 // It is safe on any goroutine and does not block.
 func (b *block) Interrupt(cause error) {
-	if b.interruption.CompareAndSwap(nil, convertError(cause)) {
+	resolvable := conflictNone
+	if revoked, ok := errors.AsType[*snapshot.RevokedError](cause); ok && revoked.FollowsBarrier {
+		resolvable = conflictSchemaChange
+	}
+	b.interrupt(convertError(cause), resolvable)
+}
+
+func (b *block) interrupt(cause *sqlError, resolvable conflict) {
+	if b.interruption.CompareAndSwap(nil, &interruption{cause, resolvable}) {
 		go b.enforceInterruption()
 	}
 }
 
 // getInterruption accepts a nil block.
 func (b *block) getInterruption() *sqlError {
-	if b == nil {
+	if b == nil || b.interruption.Load() == nil {
 		return nil
 	}
-	return b.interruption.Load()
+	return b.interruption.Load().cause
 }
 
 // enforceInterruption ends whichever wait the session is in, until the block is gone.

@@ -303,7 +303,7 @@ func TestBarrierEndsOlderReaders(t *testing.T) {
 		return pgtest.QueryValue[bool](t, r.admin, "SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'ClientWrite'")
 	})
 
-	if err := r.publisher.BeginBarrier(context.Background()); err != nil {
+	if err := r.publisher.BeginBarrier(context.Background(), globalScope); err != nil {
 		t.Fatal(err)
 	}
 	unstarted.send(&pgproto3.Query{String: readCounter})
@@ -360,7 +360,7 @@ func TestReadersNeverSeeHalfOfAChange(t *testing.T) {
 	}
 	for value := 2; value < 300; value++ {
 		if value%5 == 0 {
-			if err := r.publisher.BeginBarrier(context.Background()); err != nil {
+			if err := r.publisher.BeginBarrier(context.Background(), globalScope); err != nil {
 				t.Error(err)
 			}
 			r.exec("TRUNCATE counter; INSERT INTO counter VALUES (0)")
@@ -416,7 +416,7 @@ func TestClientsShareAnExportedSnapshot(t *testing.T) {
 	exporter.expect("COMMIT", "I")
 	r.connect().expect(importSQL, "!22023 E")
 	importer.expect(readCounter, "1 T")
-	if err := r.publisher.BeginBarrier(context.Background()); err != nil {
+	if err := r.publisher.BeginBarrier(context.Background(), globalScope); err != nil {
 		t.Fatal(err)
 	}
 	importer.expect(readCounter, "!40001 E")

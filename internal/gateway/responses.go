@@ -19,11 +19,16 @@ const (
 //
 // It may add a Sync that the client did not send. The client cannot tell, because its portals
 // live in a transaction block and the gateway itself skips messages after an error.
+// It may also replace the current block, through resolveConflict.
 func (s *session) drain() bool {
-	b := &s.backend
-	if len(b.requests) == 0 || s.fatalError != nil {
-		return !s.hasError
+	for hasRequests := len(s.backend.requests) > 0; hasRequests && s.fatalError == nil; hasRequests = s.resolveConflict() {
+		s.exchangeRequests()
 	}
+	return !s.hasError
+}
+
+func (s *session) exchangeRequests() {
+	b := &s.backend
 	s.isExecuting.Store(true)
 	s.attempt.record(b)
 	if !b.requests[len(b.requests)-1].isSyncPoint() {
@@ -48,7 +53,6 @@ func (s *session) drain() bool {
 	if s.hasError {
 		b.values = nil // The store also answers the requests that follow an error of the gateway's own.
 	}
-	return !s.hasError
 }
 
 func recycleBuffer(buffer []byte) []byte {
@@ -121,7 +125,7 @@ func (s *session) shouldForward(pending *request, responseType byte) bool {
 		return false
 	}
 	if isResult := pending.messageType == 'E' || pending.messageType == 'Q'; isResult {
-		s.check(s.block.Load().getInterruption())
+		s.checkInterruption()
 	}
 	return !s.hasError
 }
@@ -221,10 +225,11 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 		s.transferResponse(size, false) // A late cancel request; rollbackBlock tries again.
 		return
 	}
-	if s.check(s.block.Load().getInterruption()) && pending.importingLease != nil && string(code) != codeQueryCanceled {
+	if s.checkInterruption() && pending.importingLease != nil && string(code) != codeQueryCanceled {
 		message, _ := findErrorField(body, 'M')
 		s.fail(&sqlError{codeSerializationFailure, fmt.Sprintf("could not import the published snapshot: %s", message), "Retry the transaction."})
 	}
+	s.noteGuardError(code, body)
 	positionText, positionIndex := findErrorField(body, 'P')
 	if position, err := strconv.Atoi(string(positionText)); err == nil && pending.positionOffset > 0 && size == len(prefix) && !s.hasError {
 		s.clientOutput = appendMessage(s.clientOutput, 'E', string(body[:positionIndex]),

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"context"
 	"slices"
 
+	"slipstream/internal/gateway/statement"
 	"slipstream/internal/snapshot"
 )
 
@@ -22,6 +24,7 @@ const (
 // readAttempt records the first requests on a transaction's snapshot, so that they can run again on a newer one.
 type readAttempt struct {
 	state    attemptState
+	conflict conflict
 	prologue []command
 	// requestIndex and outputIndex locate the attempt in the backend's queue.
 	requestIndex, outputIndex int
@@ -45,7 +48,7 @@ func (a *readAttempt) record(b *backend) {
 		a.requestIndex, a.outputIndex = 0, 0
 	default:
 		clear(a.requests)
-		a.state = attemptSent
+		a.state, a.conflict = attemptSent, conflictNone
 		a.requests, a.output = append(a.requests[:0], b.requests[a.requestIndex:]...), append(a.output[:0], b.output[a.outputIndex:]...)
 	}
 }
@@ -68,7 +71,8 @@ func canRepeatRequests(requests []request) bool {
 }
 
 // repeatAttempt discards the responses to a repeatable attempt, and queues it again on a snapshot that meets demand.
-func (s *session) repeatAttempt(demand snapshot.Demand) bool {
+// wait is optional, and runs in between while the session has no block.
+func (s *session) repeatAttempt(demand snapshot.Demand, wait func(context.Context) error) bool {
 	a, b, previous := &s.attempt, &s.backend, s.block.Load()
 	a.state, s.hasError, b.values = attemptFinal, false, nil
 	s.clientOutput, s.withheldCompletion = s.clientOutput[:a.clientOutputIndex], s.withheldCompletion[:0]
@@ -83,6 +87,11 @@ func (s *session) repeatAttempt(demand snapshot.Demand) bool {
 	}
 	s.rollbackBlock()
 	s.transaction.prologue = a.prologue
+	if wait != nil && !s.hasError {
+		if err := s.runWait(wait); err != nil {
+			s.fail(convertError(err))
+		}
+	}
 	if s.hasError || !s.confirmMinPosition(&demand) {
 		return false
 	}
@@ -91,6 +100,11 @@ func (s *session) repeatAttempt(demand snapshot.Demand) bool {
 	}
 	current := s.block.Load()
 	current.blockUsage = previous.blockUsage
+	// The recorded requests lack what the new definitions may need.
+	current.traits |= s.findTraits(&statement.Statement{Words: current.latestWords})
+	if current.traits&^previous.traits&^dependsOnTransaction != 0 || s.hasError {
+		return s.check(errChangedDefinition)
+	}
 	b.requests, b.output = append(b.requests, a.requests...), append(b.output, a.output...)
 	for _, repeated := range a.requests {
 		if repeated.changesStatement {

@@ -176,7 +176,7 @@ func TestMinLSNNeedsAHeartbeatAfterItsAssignment(t *testing.T) {
 	waiting := r.connect(options, "slipstream.wait_timeout=1h")
 	waiting.expect("BEGIN; "+readCounter+"; "+setMinLSN, "1 T")
 	waiting.send(&pgproto3.Query{String: readCounter})
-	if err := r.publisher.BeginBarrier(t.Context()); err != nil {
+	if err := r.publisher.BeginBarrier(t.Context(), globalScope); err != nil {
 		t.Fatal(err)
 	}
 	waiting.expectResponse("a waiting read during a barrier", "!40001 E")

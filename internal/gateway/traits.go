@@ -20,6 +20,8 @@ const (
 	readsUnreplicatedData
 	// readsReplicaState is set if it may call a function that needs queueReplicaState.
 	readsReplicaState
+	// readsDefinitions is set if it may deparse a definition, which reads the newest catalog.
+	readsDefinitions
 	preparesStatement
 	executesStatement
 	// firstClauseDemand and each higher bit stand for one element of traitIndex.clauseDemands.
@@ -39,6 +41,7 @@ type traitIndex struct {
 	global traits
 	// clauseDemands holds the distinct demands in the SET clauses of functions.
 	clauseDemands []snapshot.Demand
+	graph         definitionGraph
 }
 
 var builtinTraits = makeTraitIndex(map[traits]string{
@@ -48,8 +51,10 @@ var builtinTraits = makeTraitIndex(map[traits]string{
 	changesSettings:       "set_config",
 	readsUnreplicatedData: "xmin xmax cmin cmax pg_largeobject pg_largeobject_metadata",
 	readsReplicaState:     "pg_last_xact_replay_timestamp pg_last_wal_receive_lsn pg_stat_get_wal_receiver pg_stat_wal_receiver",
-	preparesStatement:     "prepare",
-	executesStatement:     "execute",
+	readsDefinitions: `pg_get_viewdef pg_get_ruledef pg_get_functiondef pg_get_function_sqlbody pg_get_function_arguments pg_get_expr
+		pg_get_indexdef pg_get_constraintdef pg_get_partkeydef pg_get_partition_constraintdef`,
+	preparesStatement: "prepare",
+	executesStatement: "execute",
 })
 
 func makeTraitIndex(wordLists map[traits]string) *traitIndex {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"strings"
+	"time"
 
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/snapshot"
@@ -19,6 +20,9 @@ type transaction struct {
 	hasStatement bool
 	// interruption is the error of a block that was ended between statements, until it is sent.
 	interruption *sqlError
+
+	// firstConflictAt is when its first attempt failed in a conflict, or zero.
+	firstConflictAt time.Time
 
 	// prologue holds the settings and savepoints made before the first query. An import must come
 	// first in the store's transaction, so they are made again after it.
@@ -260,7 +264,9 @@ func (s *session) endTransaction(commit bool) {
 		}
 	case current == nil || current.isRetained || s.hasError:
 	case s.canRetainBlock(current) && s.predictBlockReuse(current.lease.SnapshotID()):
-		current.isRetained = s.drain()
+		if s.drain() {
+			s.block.Load().isRetained = true // The block is another one after a conflict.
+		}
 	default:
 		s.backend.queueBoundary(boundaryRollback)
 	}

@@ -73,6 +73,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	engine = apply.New(apply.Config{
 		Store: applyStore, Log: subscription, Publisher: s.publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
 		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction,
+		InterruptReader: func(id apply.SessionID) bool { return s.gateway.InterruptReader(uint32(id)) },
 		ParallelChanges: uint64(s.config.ParallelRows), SegmentChanges: uint64(s.config.SegmentRows),
 		QueueBytes: s.config.QueueBytes, SpillDirectory: s.getSpillDirectory(), Counters: &s.counters, Logger: s.logger,
 		SetUpStore: func(ctx context.Context) error {

@@ -78,4 +78,4 @@ func (l *limitedLog) Publish(_ context.Context, position change.Position) error 
 }
 
 // BeginBarrier does nothing: no reader can use the tables.
-func (l *limitedLog) BeginBarrier(context.Context) error { return nil }
+func (l *limitedLog) BeginBarrier(context.Context, change.BarrierScope) error { return nil }

@@ -12,6 +12,9 @@ var dropOrder = []class{classExtension, classSchema, classRelation, classPolicy,
 
 // dropObjects cascades, because the primary has dropped all dependent objects in the same command.
 func (r *reconciler) dropObjects(ctx context.Context) error {
+	if err := r.excludeReadersOfDroppedObjects(ctx); err != nil {
+		return err
+	}
 	depths := map[*object]int{}
 	for _, o := range r.dropped {
 		if o.Class == classColumn {
@@ -63,15 +66,6 @@ func (r *reconciler) dropObject(ctx context.Context, o *object) error {
 	}
 	if isMember, err := r.isExtensionMember(ctx, o); err != nil || isMember {
 		return err
-	}
-	if err := r.excludeReaders(ctx, o); err != nil {
-		return err
-	}
-	if o.Class == classRelation && o.creator == r.payload.XID {
-		// Dropping even a new partition locks its parent.
-		if err := r.excludeReaders(ctx, &object{}); err != nil {
-			return err
-		}
 	}
 	switch err := r.exec(ctx, "DROP %s CASCADE", identity); {
 	case err == nil && o.Class == classCast:

@@ -177,7 +177,7 @@ func (r *reconciler) dropIndex(ctx context.Context, table, index *object) error 
 			return err
 		}
 	}
-	if r.barrier == nil || table.creator == r.payload.XID {
+	if r.areReadersExcluded(table) {
 		return r.dropStoreIndex(ctx, actual.OID)
 	}
 	return r.renameIndex(ctx, actual.OID, fmt.Sprint(retiredIndexPrefix, actual.OID))

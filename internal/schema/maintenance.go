@@ -34,7 +34,7 @@ func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Con
 		defer close(guardsDone)
 		var foreignKeySchedule searchSchedule
 		repeatTask(ctx, connect, logger, func(ctx context.Context, s session) error {
-			return errors.Join(setDefaultCompression(ctx, s), removeGuards(ctx, s), addForeignKeys(ctx, s, &foreignKeySchedule))
+			return errors.Join(setDefaultCompression(ctx, s), removeGuards(ctx, s), removeChangeGuards(ctx, s), addForeignKeys(ctx, s, &foreignKeySchedule))
 		})
 	}()
 	repeatTask(ctx, connect, logger, m.maintainIndexes)
@@ -72,7 +72,7 @@ func repeatTask(ctx context.Context, connect func(context.Context) (*pgx.Conn, e
 func removeGuards(ctx context.Context, s session) error {
 	const removable = `
 		SELECT store_oid FROM pg_statistic_ext JOIN slipstream.table_state t ON store_oid = stxrelid
-		WHERE stxnamespace = 'pg_catalog'::regnamespace AND state = 'ready'
+		WHERE stxnamespace = 'pg_catalog'::regnamespace AND starts_with(stxname, 'slipstream_guard_') AND state = 'ready'
 		  AND age(t.xmin) > (SELECT max(age(backend_xmin)) FROM pg_stat_activity)`
 	oids, err := queryRows(ctx, s.conn, pgx.RowTo[uint32], removable)
 	for _, oid := range oids {

@@ -27,6 +27,7 @@ const (
 // storeFunctionScripts hold CREATE OR REPLACE FUNCTION statements. They run after the migrations, whenever their text has changed.
 var storeFunctionScripts = []string{
 	"store_functions",
+	"store_change_guard",
 	"deparse",
 	"bindings",
 	"store_export",

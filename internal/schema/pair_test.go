@@ -29,9 +29,10 @@ type pair struct {
 	primary       *pgx.Conn
 	store         *pgx.Conn
 	// reader is the primary's superuser on the store.
-	reader       *pgx.Conn
-	options      Options
-	barrierCount int
+	reader  *pgx.Conn
+	options Options
+	// barrierScope is the union of the barriers, or nil without one.
+	barrierScope *change.BarrierScope
 	// payloads are the schema changes that replay has applied.
 	payloads [][]byte
 	// pollSQL, unless it is empty, replaces the poll of this release's relay.
@@ -242,8 +243,11 @@ func (p *pair) replayLog() error {
 				p.must(err)
 			}
 			p.payloads = append(p.payloads, payload)
-			if err := Apply(ctx, p.store, payload, p.options, func(context.Context) error {
-				p.barrierCount++
+			if err := Apply(ctx, p.store, payload, p.options, func(_ context.Context, scope change.BarrierScope) error {
+				if earlier := p.barrierScope; earlier != nil {
+					scope = change.BarrierScope{IsGlobal: earlier.IsGlobal || scope.IsGlobal, Names: append(earlier.Names, scope.Names...)}
+				}
+				p.barrierScope = &scope
 				return nil
 			}); err != nil {
 				pgtest.Exec(p.t, p.store, "ROLLBACK")

@@ -13,10 +13,10 @@ import (
 )
 
 // Apply reconciles the store to one schema change. It runs inside the apply transaction, as the
-// store's superuser, and leaves transaction-local settings behind. It calls barrier before anything
+// store's superuser, and leaves transaction-local settings behind. It calls barrier for anything
 // that is unsafe for readers on older snapshots. An error that the change's content causes wraps
 // ErrReseed.
-func Apply(ctx context.Context, store *pgx.Conn, payload []byte, options Options, barrier func(context.Context) error) error {
+func Apply(ctx context.Context, store *pgx.Conn, payload []byte, options Options, barrier change.Barrier) error {
 	parsed, err := parsePayload(payload)
 	if err != nil {
 		return err
@@ -47,8 +47,7 @@ type reconciler struct {
 	conn    *pgx.Conn
 	options Options
 	payload *payload
-	// barrier is nil while there are no readers, and after it has been called.
-	barrier func(context.Context) error
+	readerExclusion
 	// isSeeding is set if the rows of every published table are about to be copied.
 	isSeeding bool
 	// resolution applies to the expressions of the table that is being reconciled.
@@ -84,20 +83,11 @@ func (r *reconciler) touchTable(oid uint32) *tableChange {
 	return r.tables[oid]
 }
 
-// excludeReaders ends the readers on older snapshots before o changes, unless none can know it.
-func (r *reconciler) excludeReaders(ctx context.Context, o *object) error {
-	if r.barrier == nil || o.creator == r.payload.XID {
-		return nil
-	}
-	barrier := r.barrier
-	r.barrier = nil
-	return barrier(ctx)
-}
-
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
 		r.reconcileRoles, r.removeForeignKeys, r.updateExtensions, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects,
 		r.checkScriptRelations, r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.reconcileConfiguration, r.reconcileBuiltinPrivileges, r.dropRetiredRoles, r.save, r.reconcileProxyRoles,
+		r.finishExclusion,
 	} {
 		if err := step(ctx); err != nil {
 			return err

@@ -135,8 +135,8 @@ func TestGuardFollowsEachSnapshot(t *testing.T) {
 	p.checkMatch()
 	checkError(t, beforeRequest, "SELECT * FROM t", "40001")
 	checkError(t, duringCopy, "SELECT * FROM t", "being copied")
-	if p.barrierCount != 0 {
-		t.Errorf("%d barriers, expected none", p.barrierCount)
+	if p.barrierScope != nil {
+		t.Errorf("a barrier with scope %v, expected none", p.barrierScope)
 	}
 
 	for _, conn := range []*pgx.Conn{beforeCreation, beforeRequest, duringCopy} {
@@ -153,27 +153,43 @@ func TestBarrierPrecedesUnsafeChanges(t *testing.T) {
 	p := startPair(t, `CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (id int PRIMARY KEY, a int); CREATE VIEW v AS SELECT 1 AS n;
 		CREATE TABLE p (k int PRIMARY KEY) PARTITION BY LIST (k); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1)`)
 	for _, step := range []struct {
-		sql          string
-		needsBarrier bool
+		sql string
+		// excluded is "*" for a global barrier, or else the guarded tables and the changed names.
+		excluded string
 	}{
-		{"CREATE TABLE n (id int); ALTER TABLE n ADD PRIMARY KEY (id); CREATE VIEW nv AS TABLE n", false},
-		{"CREATE TABLE p2 PARTITION OF p FOR VALUES IN (2)", false},
-		{"CREATE INDEX i ON t (a); GRANT SELECT ON t TO PUBLIC; ALTER TYPE e ADD VALUE 'b'; CREATE ROLE r; COMMENT ON TABLE t IS 'x'", false},
-		{"DROP INDEX i; ALTER TABLE t SET (fillfactor = 50), ADD CHECK (a > 0)", false},
-		{"ALTER TYPE e RENAME VALUE 'a' TO 'c'", true},
-		{"ALTER TABLE t RENAME TO u", true},
-		{"ALTER TABLE u ADD b int", true},
-		{"ALTER TABLE u ALTER b TYPE text", true},
-		{"ALTER TABLE u ENABLE ROW LEVEL SECURITY", true},
-		{"CREATE OR REPLACE VIEW v AS SELECT 2 AS n", true},
-		{"ALTER TABLE p DETACH PARTITION p1", true},
-		{"ALTER TABLE p ATTACH PARTITION p1 FOR VALUES IN (1)", true},
-		{"DROP TABLE p2", true},
-		{"ALTER TABLE u DROP CONSTRAINT t_pkey", true},
+		{"CREATE TABLE n (id int); ALTER TABLE n ADD PRIMARY KEY (id); CREATE VIEW nv AS TABLE n", ""},
+		{"CREATE TABLE p2 PARTITION OF p FOR VALUES IN (2)", ""},
+		{"CREATE INDEX i ON t (a); GRANT SELECT ON t TO PUBLIC; ALTER TYPE e ADD VALUE 'b'; CREATE ROLE r; COMMENT ON TABLE t IS 'x'", ""},
+		{"DROP INDEX i; ALTER TABLE t SET (fillfactor = 50), ADD CHECK (a > 0)", ""},
+		{"ALTER TYPE e RENAME VALUE 'a' TO 'c'", "*"},
+		{"ALTER TABLE t RENAME TO u", "u"},
+		{"ALTER TABLE u ADD b int", "u"},
+		{"ALTER TABLE u ALTER b TYPE text", "u"},
+		{"ALTER TABLE u ENABLE ROW LEVEL SECURITY", "u"},
+		{"CREATE OR REPLACE VIEW v AS SELECT 2 AS n", "v"},
+		{"ALTER TABLE p DETACH PARTITION p1", "p p1"},
+		{"ALTER TABLE p ATTACH PARTITION p1 FOR VALUES IN (1)", "p1"},
+		{"DROP TABLE p2", "p"},
+		{"ALTER TABLE u DROP CONSTRAINT t_pkey", "u"},
+		{"CREATE SCHEMA s; CREATE TABLE s.p3 PARTITION OF p FOR VALUES IN (3); CREATE FUNCTION s.f() RETURNS int RETURN 1", ""},
+		{"ALTER FUNCTION s.f RENAME TO g", "f g"},
+		{"ALTER TABLE p ADD c int", "p p1 p3"},
+		{"DROP SCHEMA s CASCADE", "g p s"},
+		{"CREATE TABLE holder (id int PRIMARY KEY, held n); ALTER TABLE n ADD c int", "*"},
 	} {
-		p.barrierCount = 0
-		if p.run(step.sql); (p.barrierCount > 0) != step.needsBarrier {
-			t.Errorf("%s: %d barriers, expected a barrier: %t", step.sql, p.barrierCount, step.needsBarrier)
+		p.barrierScope = nil
+		lastGuardOID := pgtest.QueryValue[uint32](t, p.store, "SELECT coalesce(max(oid), 0) FROM pg_statistic_ext")
+		p.run(step.sql)
+		excluded := pgtest.QueryValue[[]string](t, p.store, `SELECT ARRAY(SELECT relname::text FROM pg_statistic_ext s JOIN pg_class c ON c.oid = stxrelid
+			WHERE s.oid > $1 AND starts_with(stxname, 'slipstream_change_'))`, lastGuardOID)
+		if scope := p.barrierScope; scope != nil && scope.IsGlobal {
+			excluded = []string{"*"}
+		} else if scope != nil {
+			excluded = append(excluded, scope.Names...)
+		}
+		slices.Sort(excluded)
+		if actual := strings.Join(slices.Compact(excluded), " "); actual != step.excluded || (p.barrierScope != nil) != (actual != "") {
+			t.Errorf("%s: excluded the readers of %q with scope %v, expected %q", step.sql, actual, p.barrierScope, step.excluded)
 		}
 	}
 }

@@ -50,6 +50,7 @@ type exportedSnapshot struct {
 	visibility string
 	// catalogVersion is the result of Config.CatalogVersionQuery.
 	catalogVersion string
+	lastBarrier    *barrierRecord
 	exporter       *exporter
 }
 

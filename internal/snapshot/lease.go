@@ -8,11 +8,12 @@ import (
 	"slipstream/internal/change"
 )
 
-// minBarrierWait is how long a read waits for the end of a barrier even when its WaitTimeout is shorter.
-const minBarrierWait = 5 * time.Second
-
 // RevokedError means that a leased snapshot may no longer be read.
-type RevokedError struct{ Reason string }
+type RevokedError struct {
+	Reason string
+	// FollowsBarrier is set if the schema change had begun before the lease, so the reader may wait for it and start again.
+	FollowsBarrier bool
+}
 
 func (e *RevokedError) Error() string { return e.Reason }
 
@@ -30,6 +31,9 @@ type Lease struct {
 	snapshot    *exportedSnapshot
 	position    change.Position
 	isImporting bool // the lease keeps the snapshot's exporter open
+	// followsBarrier is set if the snapshot was outdated when the lease was granted.
+	followsBarrier bool
+	takenBarrier   *barrierRecord
 
 	freshAsOf            atomic.Int64 // an Instant
 	arrivedAt, grantedAt Instant
@@ -64,7 +68,7 @@ func (p *Publisher) Acquire(ctx context.Context, demand Demand, reader Reader) (
 		}
 		timeout := demand.WaitTimeout
 		if current.hasBarrier {
-			timeout = max(timeout, minBarrierWait)
+			timeout = max(timeout, MinBarrierWait)
 		}
 		remaining := timeout - now.Sub(arrivedAt)
 		if remaining <= 0 {
@@ -89,7 +93,7 @@ func (p *Publisher) grantLease(demand Demand, reader Reader, arrivedAt, now Inst
 	}
 	lease := &Lease{
 		publisher: p, reader: reader, snapshot: current.snapshot, position: current.position, isImporting: true,
-		arrivedAt: arrivedAt, grantedAt: now,
+		arrivedAt: arrivedAt, grantedAt: now, takenBarrier: current.snapshot.lastBarrier, followsBarrier: current.snapshot.lastBarrier != p.lastBarrier,
 	}
 	lease.freshAsOf.Store(int64(current.freshAsOf))
 	current.snapshot.exporter.importCount.Add(1)
@@ -133,7 +137,7 @@ func (l *Lease) Renew(demand Demand) bool {
 	// It needs no mutex: the lease stays registered, so a later barrier or withdrawal finds it.
 	now := Now()
 	current := l.publisher.state.Load()
-	if current.snapshot != l.snapshot || current.hasBarrier || !demand.isMetBy(l.position, current.freshAsOf, now, now) {
+	if current.snapshot != l.snapshot || l.IsOutdated() || !demand.isMetBy(l.position, current.freshAsOf, now, now) {
 		return false
 	}
 	l.freshAsOf.Store(int64(current.freshAsOf))
@@ -159,7 +163,7 @@ func (l *Lease) Share(demand Demand, reader Reader) (*Lease, error) {
 	if _, isHeld := p.leases[l]; !isHeld || l.isRevoked || p.state.Load().hasBarrier {
 		return nil, &RevokedError{Reason: "the transaction that exported the snapshot has ended or is being ended"}
 	}
-	shared := &Lease{publisher: p, reader: reader, snapshot: l.snapshot, position: l.position, arrivedAt: now, grantedAt: now}
+	shared := &Lease{publisher: p, reader: reader, snapshot: l.snapshot, position: l.position, arrivedAt: now, grantedAt: now, takenBarrier: l.snapshot.lastBarrier}
 	shared.freshAsOf.Store(l.freshAsOf.Load())
 	if err := shared.CheckDemand(demand); err != nil {
 		return nil, err

@@ -9,7 +9,7 @@
 //
 // Invariants:
 //
-//  1. Leases are granted only on the newest snapshot, and only while there is no barrier and no
+//  1. Leases are granted only on the newest snapshot, and only while there is no global barrier and no
 //     withdrawal. Both are tested under the mutex that registers the lease, so BeginBarrier and
 //     Withdraw see every lease that could read an older snapshot.
 //  2. A state is immutable. Each change replaces it and closes its channel. A waiter tests a state
@@ -31,11 +31,7 @@ import (
 	"slipstream/internal/change"
 )
 
-const (
-	// barrierGraceTime is how long BeginBarrier lets older readers finish by themselves.
-	barrierGraceTime = 200 * time.Millisecond
-	initialReason    = "the replica is starting"
-)
+const initialReason = "the replica is starting"
 
 // Config configures a Publisher.
 type Config struct {
@@ -65,7 +61,7 @@ type state struct {
 	freshAsOf Instant // zero while unknown
 	// confirmed is the latest confirmation. Its position may not be published yet.
 	confirmed  confirmation
-	hasBarrier bool
+	hasBarrier bool // a global one
 	reason     string
 	replaced   chan struct{}
 }
@@ -91,6 +87,7 @@ type Publisher struct {
 	mutex           sync.Mutex
 	withdrawalCount uint64
 	confirmations   confirmationQueue
+	lastBarrier     *barrierRecord
 	leases          map[*Lease]struct{}
 	leasesReleased  chan struct{} // non-nil while a barrier waits; closed when leases becomes empty
 }
@@ -105,6 +102,7 @@ func NewPublisher(config Config) *Publisher {
 		exporters:        &exporterPool{connect: config.Connect, catalogVersionQuery: config.CatalogVersionQuery, logger: config.Logger},
 		heartbeatDemands: make(chan struct{}, 1),
 		leases:           make(map[*Lease]struct{}),
+		lastBarrier:      &barrierRecord{},
 	}
 	p.state.Store(&state{reason: initialReason, replaced: make(chan struct{})})
 	return p
@@ -143,6 +141,7 @@ func (p *Publisher) Publish(ctx context.Context, position change.Position) error
 	if previous.snapshot == nil || previous.snapshot.catalogVersion != exported.catalogVersion {
 		p.catalogRevision.Add(1)
 	}
+	exported.lastBarrier = p.lastBarrier
 	next := state{snapshot: exported, position: position, freshAsOf: previous.freshAsOf, confirmed: previous.confirmed}
 	if previous.snapshot == nil || position < previous.position {
 		// Earlier confirmations may refer to another history of the primary.
@@ -172,40 +171,6 @@ func (p *Publisher) ConfirmFresh(token uint64, position change.Position) {
 	p.replaceState(next)
 }
 
-// BeginBarrier holds new leases until the next Publish, interrupts the readers that outlast a
-// short grace time, and returns when no lease is left. It is idempotent.
-func (p *Publisher) BeginBarrier(ctx context.Context) error {
-	p.mutex.Lock()
-	if next := *p.state.Load(); !next.hasBarrier {
-		next.hasBarrier = true
-		p.replaceState(next)
-	}
-	if len(p.leases) == 0 {
-		p.mutex.Unlock()
-		return nil
-	}
-	if p.leasesReleased == nil {
-		p.leasesReleased = make(chan struct{})
-	}
-	released := p.leasesReleased
-	p.mutex.Unlock()
-
-	graceTimer := time.NewTimer(barrierGraceTime)
-	defer graceTimer.Stop()
-	for {
-		select {
-		case <-released:
-			return nil
-		case <-graceTimer.C:
-			p.mutex.Lock()
-			p.revokeLeases("the replica has to apply a schema change or TRUNCATE")
-			p.mutex.Unlock()
-		case <-ctx.Done():
-			return fmt.Errorf("wait for readers of older snapshots: %w", ctx.Err())
-		}
-	}
-}
-
 // Withdraw refuses all reads with reason until the next Publish, interrupts running readers,
 // closes the exporters and forgets freshness. It does not wait for the store.
 func (p *Publisher) Withdraw(reason string) {
@@ -213,7 +178,7 @@ func (p *Publisher) Withdraw(reason string) {
 	defer p.mutex.Unlock()
 	p.withdrawalCount++
 	p.replaceState(state{reason: reason})
-	p.revokeLeases(reason)
+	p.revokeLeases(func(*Lease) *RevokedError { return &RevokedError{Reason: reason} })
 	p.exporters.closeAll()
 }
 
@@ -237,11 +202,11 @@ func (p *Publisher) replaceState(next state) {
 }
 
 // revokeLeases requires mutex.
-func (p *Publisher) revokeLeases(reason string) {
+func (p *Publisher) revokeLeases(describeCause func(*Lease) *RevokedError) {
 	for lease := range p.leases {
 		if !lease.isRevoked {
 			lease.isRevoked = true
-			lease.reader.Interrupt(&RevokedError{Reason: reason})
+			lease.reader.Interrupt(describeCause(lease))
 		}
 	}
 }

@@ -232,7 +232,7 @@ func TestBarrierWaitsForEveryLease(t *testing.T) {
 		t.Fatal(err)
 	}
 	finished := make(chan error)
-	go func() { finished <- f.BeginBarrier(t.Context()) }()
+	go func() { finished <- f.BeginBarrier(t.Context(), globalScope) }()
 	for _, cause := range []error{<-reader, <-sharingReader} {
 		if _, isRevoked := errors.AsType[*RevokedError](cause); !isRevoked {
 			t.Errorf("got the cause %v, expected a revocation", cause)
@@ -248,7 +248,7 @@ func TestBarrierWaitsForEveryLease(t *testing.T) {
 	case <-time.After(100 * time.Millisecond):
 	}
 	shared.Release()
-	if err := errors.Join(<-finished, f.BeginBarrier(t.Context())); err != nil {
+	if err := errors.Join(<-finished, f.BeginBarrier(t.Context(), globalScope)); err != nil {
 		t.Fatal(err)
 	}
 	f.commit(2)
@@ -272,3 +272,5 @@ func TestConfirmationQueueIsBounded(t *testing.T) {
 		t.Errorf("got %d, expected %d", freshAsOf, count)
 	}
 }
+
+var globalScope = change.BarrierScope{IsGlobal: true}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
 )
 
@@ -36,7 +37,7 @@ func TestBulkLoadRebuildsItsIndexesBeforeTheyAreUsed(t *testing.T) {
 	}
 	reload := func(expectedIndexCount int) {
 		t.Helper()
-		f.require(writer.Truncate(ctx, table, func(context.Context) error { return nil }))
+		f.require(writer.Truncate(ctx, table, func(context.Context, change.BarrierScope) error { return nil }))
 		f.require(applyRows(rowset.Insert, 0, rowCount/2))
 		f.require(applyRows(rowset.Insert, rowCount/2, rowCount))
 		expectUsableIndexes("during a load", expectedIndexCount)
@@ -54,7 +55,7 @@ func TestBulkLoadRebuildsItsIndexesBeforeTheyAreUsed(t *testing.T) {
 	}
 
 	// A heap-only update before the load must not keep the planner from using the rebuilt indexes.
-	f.require(writer.Truncate(ctx, table, func(context.Context) error { return nil }))
+	f.require(writer.Truncate(ctx, table, func(context.Context, change.BarrierScope) error { return nil }))
 	pgtest.Exec(t, writer.conn, "INSERT INTO public.item VALUES ('', ''); UPDATE public.item SET id = id")
 	f.require(applyRows(rowset.Insert, 0, rowCount))
 	expectUsableIndexes("during a load after an update", 0)

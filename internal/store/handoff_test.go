@@ -121,7 +121,7 @@ func (d *handoffDriver) appendRecords(records []change.Record, writer int) []cha
 	})
 }
 
-func (d *handoffDriver) BeginBarrier(context.Context) error { return nil }
+func (d *handoffDriver) BeginBarrier(context.Context, change.BarrierScope) error { return nil }
 
 // Publish checks that every row of the committed stream has that stream's version.
 func (d *handoffDriver) Publish(ctx context.Context, position change.Position) error {

@@ -217,7 +217,7 @@ func (s *session) beginCatalogWork(ctx context.Context) error {
 	return s.pipeline.runStatements()
 }
 
-func (s *session) Truncate(ctx context.Context, table *rowset.Table, barrier func(context.Context) error) error {
+func (s *session) Truncate(ctx context.Context, table *rowset.Table, barrier change.Barrier) error {
 	if err := s.beginCatalogWork(ctx); err != nil {
 		return err
 	}
@@ -229,13 +229,13 @@ func (s *session) Truncate(ctx context.Context, table *rowset.Table, barrier fun
 	if size <= maxDeletedTableBytes {
 		return s.runCommand(ctx, "DELETE FROM ONLY "+table.Name)
 	}
-	if err := barrier(ctx); err != nil {
+	if err := barrier(ctx, change.BarrierScope{}); err != nil {
 		return err
 	}
-	return s.runCommand(ctx, "TRUNCATE ONLY "+table.Name)
+	return s.runCommand(ctx, fmt.Sprintf("TRUNCATE ONLY %s; SELECT slipstream.guard_change(%d)", table.Name, definition.storeOID))
 }
 
-func (s *session) ChangeSchema(ctx context.Context, payload []byte, barrier func(context.Context) error) error {
+func (s *session) ChangeSchema(ctx context.Context, payload []byte, barrier change.Barrier) error {
 	if s.store.isAuxiliary() {
 		return nil
 	}

@@ -21,11 +21,12 @@ BEGIN
         RAISE object_not_in_prerequisite_state USING
             MESSAGE = format('%s is not replicated: an extension''s script created it, and the primary does not have it in that form', table_oid::regclass);
     ELSIF NOT FOUND OR t.generation < minimum_generation THEN
-        RAISE serialization_failure USING HINT = 'Retry the transaction.',
+        RAISE serialization_failure USING HINT = 'Retry the transaction.', CONSTRAINT = 'slipstream_guard',
             MESSAGE = format('%s was created or replaced after this transaction''s snapshot', table_oid::regclass);
     ELSIF t.state <> 'ready' THEN
         RAISE object_not_in_prerequisite_state USING MESSAGE = format('%s is %s: %s', table_oid::regclass,
-            CASE t.state WHEN 'copying' THEN 'being copied to this replica' ELSE 'not replicated' END, t.reason);
+            CASE t.state WHEN 'copying' THEN 'being copied to this replica' ELSE 'not replicated' END, t.reason),
+            CONSTRAINT = CASE t.state WHEN 'copying' THEN 'slipstream_guard' ELSE '' END;
     END IF;
     RETURN true;
 END $$;

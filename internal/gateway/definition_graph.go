@@ -1,0 +1,60 @@
+package gateway
+
+import "slipstream/internal/gateway/statement"
+
+// implicitWord stands for the name of a definition that a statement can use without a word.
+const implicitWord statement.Word = 0
+
+// getNameWord returns a word that every statement with name has.
+func getNameWord(name string) statement.Word {
+	if words := statement.AppendWords(nil, name); len(words) > 0 {
+		return words[0]
+	}
+	return implicitWord
+}
+
+// definitionGraph holds the store's definitions by their name's word and by their owner's OID.
+type definitionGraph struct {
+	byWord  map[statement.Word][]*definitionNode
+	byOwner map[uint32][]*definitionNode
+}
+
+type definitionNode struct {
+	nameWord statement.Word
+	definitionBody
+}
+
+func buildDefinitionGraph(bodies map[definitionVersion]definitionBody) definitionGraph {
+	graph := definitionGraph{map[statement.Word][]*definitionNode{}, map[uint32][]*definitionNode{}}
+	for version, body := range bodies {
+		node := &definitionNode{getNameWord(version.Name), body}
+		graph.byWord[node.nameWord] = append(graph.byWord[node.nameWord], node)
+		graph.byOwner[version.OwnerOID] = append(graph.byOwner[version.OwnerOID], node)
+	}
+	return graph
+}
+
+// canReach reports whether a statement with words can use a name whose word is in targets.
+func (g definitionGraph) canReach(words []statement.Word, targets map[statement.Word]bool) bool {
+	pending := []*definitionNode{{definitionBody: definitionBody{words: append([]statement.Word{implicitWord}, words...)}}}
+	isVisited := map[*definitionNode]bool{}
+	for len(pending) > 0 && len(targets) > 0 {
+		node := pending[len(pending)-1]
+		if pending = pending[:len(pending)-1]; isVisited[node] {
+			continue
+		}
+		if isVisited[node] = true; targets[node.nameWord] {
+			return true
+		}
+		for _, word := range node.words {
+			if targets[word] {
+				return true
+			}
+			pending = append(pending, g.byWord[word]...)
+		}
+		for _, oid := range node.referencedOIDs {
+			pending = append(pending, g.byOwner[oid]...)
+		}
+	}
+	return false
+}

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"slipstream/internal/change"
+	"slipstream/internal/postgres/pgtest"
+)
+
+func TestLockHolderStartsAgainOnlyIfItFollowedTheBarrier(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	earlier, later := r.connect(), r.connect("options='-c slipstream.wait_timeout=1min'")
+	const sleepUnlessChanged = "SELECT value FROM counter, pg_sleep(600 * (2 - value))"
+	earlier.send(&pgproto3.Query{String: sleepUnlessChanged})
+	r.waitUntilRunning(earlier)
+	if err := r.publisher.BeginBarrier(t.Context(), change.BarrierScope{}); err != nil {
+		t.Fatal(err)
+	}
+	later.expect("BEGIN; SET LOCAL work_mem = '3MB'", "T")
+	later.send(&pgproto3.Parse{Name: "named", Query: sleepUnlessChanged}, &pgproto3.Bind{PreparedStatement: "named"}, &pgproto3.Execute{}, &pgproto3.Sync{})
+	r.waitUntilRunning(later)
+
+	if !r.server.InterruptReader(earlier.conn.PID()) || !r.server.InterruptReader(later.conn.PID()) || r.server.InterruptReader(r.admin.PgConn().PID()) {
+		t.Error("InterruptReader must report true for exactly the clients' backends")
+	}
+	r.exec("TRUNCATE counter; INSERT INTO counter VALUES (2)")
+	r.publish()
+	earlier.expectResponse("query from before the barrier", "!40001 I", "!40001 closed")
+	if actual, expected := later.receive(true), "ParseComplete BindComplete 2 [SELECT 1] T"; actual != expected {
+		t.Errorf("query from after the barrier: got %q, expected %q", actual, expected)
+	}
+	later.expect("SHOW work_mem; COMMIT", "3MB I")
+}
+
+func TestReadOfATableThatIsBeingCopiedWaits(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.exec(`CREATE FUNCTION read_copied() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+		IF (TABLE counter) = 1 THEN RAISE object_not_in_prerequisite_state USING CONSTRAINT = '` + guardConstraint + `'; END IF;
+		RETURN (TABLE counter); END $$`)
+	r.publish()
+	client := r.connect()
+	client.expect("SET slipstream.wait_timeout = '50ms'", "I")
+	client.expect("SELECT read_copied()", "!55000 I")
+	client.expect("SET slipstream.wait_timeout = '1min'", "I")
+	client.expect("SELECT; SELECT read_copied()", "!55000 I")
+
+	for _, expected := range []string{"!57014 I", "2 I"} {
+		importCount := readCounterMetric(t, r.server.metrics.importedSnapshots)
+		client.send(&pgproto3.Query{String: "SELECT read_copied()"})
+		pgtest.WaitUntil(t, "the read has started again", func() bool {
+			r.publish()
+			return readCounterMetric(t, r.server.metrics.importedSnapshots) > importCount+1
+		})
+		if expected == "2 I" {
+			r.exec("UPDATE counter SET value = 2")
+			r.publish()
+		} else if err := client.conn.CancelRequest(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		client.expectResponse("waiting read", expected)
+	}
+}

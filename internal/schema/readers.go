@@ -1,0 +1,127 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+)
+
+// A snapshot fixes the rows that a transaction reads, but not the definitions. This file keeps
+// transactions on older snapshots away from the objects that a reconciliation changes.
+
+// readerExclusion is what one reconciliation hides from older snapshots.
+type readerExclusion struct {
+	// barrier is nil while there are no readers, and after a global barrier.
+	barrier change.Barrier
+	// guardedTables holds OIDs of the store.
+	guardedTables map[uint32]bool
+	changedNames  []string
+}
+
+// excludeReaders precedes a change of o that the readers on older snapshots must not see.
+func (r *reconciler) excludeReaders(ctx context.Context, o *object) error {
+	switch {
+	case r.barrier == nil || o.creator == r.payload.XID:
+		return nil
+	case o.Class == classRelation && o.isTable():
+		return r.excludeTableReaders(ctx, o.storeOID)
+	case o.Class == classRelation && o.Kind != kindComposite, o.Class == classFunction,
+		o.isDropped && slices.Contains([]class{classRelation, classType, classSchema}, o.Class):
+		if r.changedNames = append(r.changedNames, o.Name); o.previous != nil {
+			r.changedNames = append(r.changedNames, o.previous.Name)
+		}
+		return r.barrier(ctx, change.BarrierScope{})
+	default:
+		return r.excludeAllReaders(ctx)
+	}
+}
+
+func (r *reconciler) excludeTableReaders(ctx context.Context, storeOID uint32) error {
+	if r.guardedTables == nil {
+		r.guardedTables = map[uint32]bool{}
+	}
+	r.guardedTables[storeOID] = true
+	return r.barrier(ctx, change.BarrierScope{})
+}
+
+func (r *reconciler) excludeAllReaders(ctx context.Context) error {
+	barrier := r.barrier
+	r.barrier = nil
+	return barrier(ctx, change.BarrierScope{IsGlobal: true})
+}
+
+// areReadersExcluded reports whether a further change of table costs its readers nothing.
+func (r *reconciler) areReadersExcluded(table *object) bool {
+	return r.barrier == nil || table.creator == r.payload.XID || r.guardedTables[table.storeOID]
+}
+
+// excludeReadersOfDroppedObjects precedes the first drop, which can cascade to the others.
+func (r *reconciler) excludeReadersOfDroppedObjects(ctx context.Context) error {
+	var relationOIDs []uint32
+	for _, o := range r.dropped {
+		if _, isStandalone := systemCatalogs[o.Class]; !isStandalone || o.storeOID == 0 {
+			continue
+		}
+		if err := r.excludeReaders(ctx, o); err != nil {
+			return err
+		}
+		if o.Class == classRelation {
+			relationOIDs = append(relationOIDs, o.storeOID)
+		}
+	}
+	if r.barrier == nil || len(relationOIDs) == 0 {
+		return nil
+	}
+	parentOIDs, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT DISTINCT inhparent FROM pg_inherits WHERE inhrelid = ANY ($1)", relationOIDs)
+	for _, oid := range parentOIDs {
+		err = errors.Join(err, r.excludeTableReaders(ctx, oid))
+	}
+	return err
+}
+
+// finishExclusion comes last, so that readers can finish while the reconciliation waits for their locks.
+func (r *reconciler) finishExclusion(ctx context.Context) error {
+	if r.barrier == nil {
+		return nil
+	}
+	if len(r.guardedTables) > 0 {
+		// The values of a column change with the table whose row type they have.
+		isColumnType, err := queryValue[bool](ctx, r.conn, `
+			WITH guarded AS MATERIALIZED (SELECT reltype, slipstream.guard_change(oid) FROM pg_class WHERE oid = ANY ($1))
+			SELECT coalesce(bool_or(EXISTS (SELECT FROM pg_type t JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = ANY (ARRAY[t.oid, typarray])
+				WHERE t.oid = reltype AND classid IN ('pg_class'::regclass, 'pg_type'::regclass) AND deptype = 'n' OFFSET 0)), false) FROM guarded`,
+			slices.Collect(maps.Keys(r.guardedTables)))
+		if err != nil {
+			return err
+		} else if isColumnType {
+			return r.excludeAllReaders(ctx)
+		}
+	}
+	if len(r.changedNames) == 0 {
+		return nil
+	}
+	return r.barrier(ctx, change.BarrierScope{Names: r.changedNames})
+}
+
+// removeChangeGuards drops the change guards that every snapshot passes.
+func removeChangeGuards(ctx context.Context, s session) error {
+	const removable = `
+		SELECT stxrelid FROM pg_statistic_ext WHERE stxnamespace = 'pg_catalog'::regnamespace AND starts_with(stxname, 'slipstream_change_')
+			AND age(xmin) > (SELECT max(age(backend_xmin)) FROM pg_stat_activity)`
+	oids, err := queryRows(ctx, s.conn, pgx.RowTo[uint32], removable)
+	for _, oid := range oids {
+		err = errors.Join(err, runWithLockTimeout(ctx, s, func() error {
+			// The lock keeps apply from replacing the guard between the test and the drop.
+			return s.exec(ctx, `DO $$ BEGIN
+				EXECUTE coalesce((SELECT format('LOCK ONLY %%s IN SHARE UPDATE EXCLUSIVE MODE', oid::regclass) FROM pg_class WHERE oid = %[1]d), '');
+				IF EXISTS (%[2]s AND stxrelid = %[1]d) THEN DROP STATISTICS pg_catalog.slipstream_change_%[1]d; END IF;
+			END $$`, oid, removable)
+		}))
+	}
+	return err
+}

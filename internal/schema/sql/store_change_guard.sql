@@ -1,0 +1,20 @@
+-- A change guard keeps snapshots that precede a change of a table from planning a scan of it. It works like the guard of slipstream.check_guard.
+
+CREATE OR REPLACE FUNCTION slipstream.get_store_snapshot() RETURNS pg_snapshot LANGUAGE internal STABLE PARALLEL SAFE AS 'pg_current_snapshot';
+
+CREATE OR REPLACE FUNCTION slipstream.check_change_guard(table_oid oid, writer xid8) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF session_user <> 'slipstream_store' AND NOT pg_visible_in_snapshot(writer, slipstream.get_store_snapshot()) THEN
+        RAISE serialization_failure USING HINT = 'Retry the transaction.', CONSTRAINT = 'slipstream_guard',
+            MESSAGE = format('%s was changed after this transaction''s snapshot', table_oid::regclass);
+    END IF;
+    RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.guard_change(table_oid oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('DROP STATISTICS IF EXISTS pg_catalog.slipstream_change_%1$s;
+        CREATE STATISTICS pg_catalog.slipstream_change_%1$s ON (slipstream.check_change_guard(%1$L, %2$L)) FROM %3$s;
+        ALTER STATISTICS pg_catalog.slipstream_change_%1$s SET STATISTICS 0', table_oid, pg_current_xact_id(), table_oid::regclass);
+END $$;

@@ -1,0 +1,95 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"slipstream/internal/change"
+)
+
+const (
+	// barrierGraceTime is how long a global barrier lets older readers finish by themselves.
+	barrierGraceTime = 200 * time.Millisecond
+	// MinBarrierWait is how long a read waits for the end of a barrier even when its WaitTimeout is shorter.
+	MinBarrierWait = 5 * time.Second
+	barrierReason  = "the replica has to apply a schema change or TRUNCATE"
+)
+
+// barrierRecord is an element of the list of all barriers. Each snapshot refers to the last one that it includes.
+type barrierRecord struct {
+	names []string
+	next  atomic.Pointer[barrierRecord]
+}
+
+// BeginBarrier is a change.Barrier. Leases learn of it through TakeChangedNames.
+//
+// A global barrier also holds new leases until the next Publish, interrupts the readers that outlast a
+// short grace time, and returns when no lease is left.
+func (p *Publisher) BeginBarrier(ctx context.Context, scope change.BarrierScope) error {
+	released := p.recordBarrier(scope)
+	if released == nil {
+		return nil
+	}
+	graceTimer := time.NewTimer(barrierGraceTime)
+	defer graceTimer.Stop()
+	for {
+		select {
+		case <-released:
+			return nil
+		case <-graceTimer.C:
+			p.mutex.Lock()
+			p.revokeLeases((*Lease).DescribeConflict)
+			p.mutex.Unlock()
+		case <-ctx.Done():
+			return fmt.Errorf("wait for readers of older snapshots: %w", ctx.Err())
+		}
+	}
+}
+
+// recordBarrier returns the channel that the barrier has to wait for, or nil.
+func (p *Publisher) recordBarrier(scope change.BarrierScope) <-chan struct{} {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	added := &barrierRecord{names: scope.Names}
+	p.lastBarrier.next.Store(added)
+	p.lastBarrier = added
+	if !scope.IsGlobal {
+		return nil
+	}
+	if next := *p.state.Load(); !next.hasBarrier {
+		next.hasBarrier = true
+		p.replaceState(next)
+	}
+	if len(p.leases) > 0 && p.leasesReleased == nil {
+		p.leasesReleased = make(chan struct{})
+	}
+	return p.leasesReleased
+}
+
+// IsOutdated reports whether a barrier has begun since the snapshot.
+func (l *Lease) IsOutdated() bool { return l.snapshot.lastBarrier.next.Load() != nil }
+
+// TakeChangedNames returns the names in the scopes of the barriers since the snapshot or the previous call.
+func (l *Lease) TakeChangedNames() (names []string) {
+	for next := l.takenBarrier.next.Load(); next != nil; next = next.next.Load() {
+		names, l.takenBarrier = append(names, next.names...), next
+	}
+	return names
+}
+
+// DescribeConflict returns the error for a reader that is in the way of a barrier. It is safe on any goroutine.
+func (l *Lease) DescribeConflict() *RevokedError {
+	return &RevokedError{Reason: barrierReason, FollowsBarrier: l.followsBarrier}
+}
+
+// WaitUntilSuperseded waits until the snapshot is no longer the newest, timeout has passed or ctx ends.
+func (l *Lease) WaitUntilSuperseded(ctx context.Context, timeout time.Duration) {
+	for deadline := time.Now().Add(timeout); ; {
+		current, remaining := l.publisher.state.Load(), time.Until(deadline)
+		if current.snapshot != l.snapshot || remaining <= 0 || current.waitForReplacement(ctx, remaining) != nil {
+			return
+		}
+	}
+}
