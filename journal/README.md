@@ -44,6 +44,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | Reads | [Exporting up to 200 snapshots a second](snapshot-exporters.md) |
 | | [Keeping client SQL on the published snapshot](gateway-transactions.md) |
 | | [A standby's answers for times, transaction IDs and lag](standby-answers.md) |
+| | [Ending only the readers that a schema change affects](scoped-barriers.md) |
 | | [`min_lsn` after a failover](min-lsn-after-failover.md) |
 | | [The gateway's cost per query](gateway-speed.md) |
 | Testing | [The benchmark's workload and lag measurement](benchmark-workload.md) |
