@@ -5,7 +5,9 @@ CREATE OR REPLACE FUNCTION slipstream.get_store_snapshot() RETURNS pg_snapshot L
 CREATE OR REPLACE FUNCTION slipstream.check_change_guard(table_oid oid, writer xid8) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF session_user <> 'slipstream_store' AND NOT pg_visible_in_snapshot(writer, slipstream.get_store_snapshot()) THEN
+    IF pg_visible_in_snapshot(writer, slipstream.get_store_snapshot()) THEN
+        RETURN true;
+    ELSIF NOT EXISTS (SELECT FROM pg_authid WHERE rolname = session_user AND rolsuper) THEN
         RAISE serialization_failure USING HINT = 'Retry the transaction.', CONSTRAINT = 'slipstream_guard',
             MESSAGE = format('%s was changed after this transaction''s snapshot', table_oid::regclass);
     END IF;
