@@ -85,7 +85,10 @@ var grammar = map[string][]string{
 		"ALTER TABLE {table} FORCE ROW LEVEL SECURITY", "ALTER TABLE {table} DISABLE ROW LEVEL SECURITY", "{from_table}ALTER POLICY {policy} ON {same} USING ({policy_predicate})",
 		"GRANT {group} TO {role}", "GRANT {group} TO {role} WITH INHERIT FALSE", "REVOKE {group} FROM {role}", "ALTER ROLE {role} {attribute}",
 		"ALTER ROLE {role} SET {setting}", "ALTER ROLE {role} IN DATABASE freight SET {setting}", "ALTER DATABASE freight SET {setting}", "ALTER ROLE {role} RESET ALL",
+		"REVOKE {builtin_privilege} FROM PUBLIC", "GRANT {builtin_privilege} TO {grantee}",
 	},
+	"builtin_privilege": {"SELECT ON pg_am", "SELECT (amname) ON pg_am", "EXECUTE ON FUNCTION initcap(text)"},
+
 	"grantee":   {"{role}", "PUBLIC"},
 	"group":     {"{role}", "{role}", "{role}", "pg_read_all_data", "postgres"},
 	"attribute": {"BYPASSRLS", "NOBYPASSRLS", "NOINHERIT", "INHERIT", "SUPERUSER", "NOSUPERUSER", "NOSUPERUSER", "NOLOGIN", "LOGIN", "LOGIN"},
@@ -106,7 +109,7 @@ var grammar = map[string][]string{
 		"SELECT pg_is_wal_replay_paused(), current_setting('in_hot_standby'), (pg_control_system()).system_identifier, count(*) AS xmin FROM {relation}",
 		"SELECT has_table_privilege($n${relation}$n$, 'SELECT'), has_any_column_privilege($n${same}$n$, 'SELECT'), row_security_active($n${same}$n$), obj_description($n${same}$n$::regclass, 'pg_class')",
 		"SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = $n${relation}$n$::regclass AND attnum > 0 AND NOT attisdropped",
-		"SELECT rolname FROM pg_roles WHERE rolname LIKE 'role%' AND pg_has_role(oid, 'USAGE')",
+		"SELECT rolname FROM pg_roles WHERE rolname LIKE 'role%' AND pg_has_role(oid, 'USAGE')", "SELECT initcap(amname) FROM pg_am",
 		`SELECT to_timestamp(86000)::date, '01/02/2027'::date, '2027-01-01 00:00 IST'::timestamptz, interval '1 day 2 hours', 1 / 3::float8, to_tsvector('Häuser houses'), ` +
 			`xmlelement(NAME a, 'ab'::bytea), NULL = NULL, ('{NULL}'::text[])[1], quote_ident('a'), 'a\\b', current_setting('app.tenant', true), current_schemas(false)`,
 	},
