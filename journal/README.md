@@ -46,6 +46,8 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [A standby's answers for times, transaction IDs and lag](standby-answers.md) |
 | | [Ending only the readers that a schema change affects](scoped-barriers.md) |
 | | [`min_lsn` after a failover](min-lsn-after-failover.md) |
+| | [The primary's server settings](server-settings.md) |
+| | [Host rules, and members of a superuser](access-rules.md) |
 | | [The gateway's cost per query](gateway-speed.md) |
 | Testing | [The benchmark's workload and lag measurement](benchmark-workload.md) |
 | | [Fault testing](fault-testing.md) |

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -22,8 +23,10 @@ type loginPolicy struct {
 		// Failure says why the rules are unknown.
 		Failure string
 	}
-	// ConnectionLimit is the database's, or nil if it has none or the role is exempt.
+	// ConnectionLimit is the database's, or nil if it has none.
 	ConnectionLimit *int64
+	// IsSuperuser is set if the role is one on the primary.
+	IsSuperuser bool
 	// Groups is hba.Client.Groups.
 	Groups []string
 }
@@ -94,11 +97,22 @@ func (l *login) checkSettings(rejected []rejectedSetting) *sqlError {
 func (s *session) checkAdmission(sessionCount int64) bool {
 	if limit := s.server.config.MaxConnections; sessionCount > int64(limit) {
 		s.abort(newError(codeTooManyConnections, "sorry, too many clients already: the replica's limit is %d", limit))
-	} else if limit := s.login.policy.ConnectionLimit; limit != nil && sessionCount > *limit {
+	} else if limit := s.login.policy.ConnectionLimit; limit != nil && sessionCount > *limit && !s.login.policy.IsSuperuser {
 		// The store would count the sessions of apply too, and would not exempt the primary's superusers.
 		s.abort(newError(codeTooManyConnections, "too many connections for database %q", s.login.store.Database))
 	} else if refusal := s.login.checkSettings(s.login.rejectedSettings); refusal != nil {
 		s.abort(refusal)
 	}
 	return s.fatalError == nil
+}
+
+// explainRoleError returns the reason if the store's error denies a superuser of the primary a change of its role, and else nil.
+func (l *login) explainRoleError(errorBody []byte) *sqlError {
+	message, _ := findErrorField(errorBody, 'M')
+	if !l.policy.IsSuperuser || !bytes.HasPrefix(message, []byte("permission denied to set role")) &&
+		!bytes.HasPrefix(message, []byte("permission denied to set session authorization")) {
+		return nil
+	}
+	return &sqlError{codeObjectNotInPrerequisiteState, fmt.Sprintf("%s: %q is no superuser on a replica", message, l.name),
+		"It can use SET ROLE for the primary's roles, unless it has a member that is no superuser."}
 }

@@ -230,6 +230,7 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 		s.fail(&sqlError{codeSerializationFailure, fmt.Sprintf("could not import the published snapshot: %s", message), "Retry the transaction."})
 	}
 	s.noteGuardError(code, body)
+	s.check(s.login.explainRoleError(body))
 	positionText, positionIndex := findErrorField(body, 'P')
 	if position, err := strconv.Atoi(string(positionText)); err == nil && pending.positionOffset > 0 && size == len(prefix) && !s.hasError {
 		s.clientOutput = appendMessage(s.clientOutput, 'E', string(body[:positionIndex]),

@@ -26,6 +26,8 @@ func TestMemberOfSuperuserInheritsOnlyItsPrivileges(t *testing.T) {
 		c.checkBoth(alice, "TABLE private.note; TABLE total", "7|300")
 		c.checkBoth(alice, "SET ROLE migrator;"+identifiers, "1|2")
 		c.checkBoth(migrator, identifiers, "1|2")
+		c.checkBoth(alice, "SET ROLE hr", denied)
+		c.checkReplica(migrator, "SET ROLE hr", `55000 permission denied to set role "hr": "migrator" is no superuser on a replica`)
 		c.checkBoth(alice, "SELECT pg_has_role('hr', 'MEMBER'), pg_has_role('staff', 'USAGE'), pg_has_role('migrator', 'MEMBER')", "f|t|t")
 		c.checkBoth(alice, `SELECT a.rolname, b.rolname, pg_has_role(a.rolname, b.oid, 'USAGE'), pg_has_role(a.oid, (SELECT b.rolname), 'MEMBER'), pg_has_role(NULL, 'USAGE')
 			FROM pg_roles a, pg_roles b WHERE a.rolname || b.rolname !~ 'pg_|slipstream' ORDER BY 1, 2`, "administrator|administrator|t|t||...")

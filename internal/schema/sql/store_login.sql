@@ -10,7 +10,7 @@ BEGIN
             UNION ALL SELECT roleid FROM pg_auth_members WHERE member = m.oid AND member < 16384
             UNION ALL SELECT 'pg_database_owner'::regrole::oid FROM slipstream.object WHERE class = 'database' AND (definition ->> 'owner')::oid = m.oid) granted(oid))
         SELECT jsonb_build_object('hostRules', CASE WHEN role_oid IS DISTINCT FROM to_regrole('slipstream_reader') THEN d.definition -> 'hostRules' END,
-            'connectionLimit', CASE WHEN NOT EXISTS (SELECT FROM login_role WHERE definition -> 'superuser' = 'true') THEN nullif(d.definition -> 'connectionLimit', '-1') END,
+            'connectionLimit', nullif(d.definition -> 'connectionLimit', '-1'), 'isSuperuser', (SELECT definition -> 'superuser' FROM login_role),
             'groups', ARRAY(SELECT coalesce(o.definition ->> 'name', m.oid::regrole::text)
                 FROM membership m LEFT JOIN slipstream.object o ON o.class = 'role' AND o.oid = m.oid WHERE o.definition ? 'name' OR m.oid < 16384))
         FROM slipstream.object d WHERE d.class = 'database');
