@@ -3,11 +3,13 @@ package replica
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/admin"
 	"slipstream/internal/notify"
+	"slipstream/internal/primary"
 	"slipstream/internal/schema"
 )
 
@@ -41,7 +43,7 @@ func (s *supervisor) resolveOversizedEntry(ctx context.Context, database string)
 	return err
 }
 
-// runMaintenance runs schema.RunMaintenance. A heartbeat that was requested after the withdrawal follows the pending write.
+// runMaintenance runs the schema's background work. A heartbeat that was requested after the withdrawal follows the pending write.
 func (s *supervisor) runMaintenance(ctx context.Context) error {
 	for s.oversized.isWritePending && !s.publisher.Status().StalenessKnown {
 		if !notify.Sleep(ctx, flushPeriod) {
@@ -49,5 +51,13 @@ func (s *supervisor) runMaintenance(ctx context.Context) error {
 		}
 	}
 	s.oversized.isWritePending = false
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	requests.Go(func() {
+		connectPrimary := func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, s.config.PrimaryDSN) }
+		schema.RequestUncheckedDefinitions(ctx, s.connectDatabase, connectPrimary, s.logger)
+	})
 	return schema.RunMaintenance(ctx, s.connectDatabase, s.config.Schema, s.logger)
 }
