@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -50,8 +51,19 @@ const (
 			EXECUTE FUNCTION information_schema.set_full_identity()`
 )
 
+// Outcomes of a relation. Each follows its kind, "table" or "view".
+const (
+	outcomeMatched = "s that match"
+	outcomeRefused = "s refused with a documented reason"
+	// minimumMatchedPercent applies to the relations of each kind that the primary can read.
+	minimumMatchedPercent = 85
+)
+
+// documentedRefusalPattern matches the reasons of docs/schema-changes.md that the scripts cause.
+var documentedRefusalPattern = regexp.MustCompile(`REASONS`)
+
 // TestRegressionScripts runs PostgreSQL's own regression scripts on the primary. After the seed and after
-// each schedule group, every table and view of the replica must match the primary or refuse with a reason.
+// each schedule group, every table and view of the replica must match the primary or refuse with a documented reason, and most must match.
 func TestRegressionScripts(t *testing.T) {
 	if *regressDirectory == "" {
 		t.Skip("needs -regress-dir")
@@ -89,6 +101,13 @@ func TestRegressionScripts(t *testing.T) {
 	}
 	for _, outcome := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%s: %d", outcome, counts[outcome])
+	}
+	for _, kind := range []string{"table", "view"} {
+		matchedCount, refusedCount := counts[kind+outcomeMatched], counts[kind+outcomeRefused]
+		// Most of the scripts' tables have no key.
+		if kind == "table" && matchedCount == 0 || *regressFull && 100*matchedCount < minimumMatchedPercent*(matchedCount+refusedCount) {
+			t.Errorf("%d %ss match and %d are refused, expected at least %d%% to match", matchedCount, kind, refusedCount, minimumMatchedPercent)
+		}
 	}
 }
 
@@ -156,9 +175,9 @@ func compareRelations(t *testing.T, c *clustertest.Cluster, outcomes map[string]
 		})
 		switch {
 		case err == nil && actual == expected:
-			outcomes[relation.Name] = relation.Kind + "s that match"
-		case pgtest.GetSQLState(err) == "55000":
-			outcomes[relation.Name] = relation.Kind + "s refused with a reason"
+			outcomes[relation.Name] = relation.Kind + outcomeMatched
+		case pgtest.GetSQLState(err) == "55000" && documentedRefusalPattern.MatchString(err.Error()):
+			outcomes[relation.Name] = relation.Kind + outcomeRefused
 		default:
 			outcomes[relation.Name] = relation.Kind + "s that are wrong"
 			t.Errorf("%s %s: checksum %v and error %v, expected %v", relation.Kind, relation.Name, actual, err, expected)
