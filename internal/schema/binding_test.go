@@ -214,6 +214,32 @@ func TestObjectsWithoutBindingsAreCreatedAgain(t *testing.T) {
 	}
 }
 
+func TestSchemaSwapDuringDeparsingIsRefusedUntilTheObjectIsDescribedAgain(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE SCHEMA live; CREATE SCHEMA staging; CREATE TABLE t (id int PRIMARY KEY);
+		CREATE FUNCTION live.get_rate() RETURNS int RETURN 1; CREATE FUNCTION staging.get_rate() RETURNS int RETURN 2;
+		CREATE FUNCTION get_difference() RETURNS bigint RETURN live.get_rate() - staging.get_rate() + (SELECT count(*) FROM t)`)
+	// The trigger takes its snapshot before the swap commits, and deparses afterwards.
+	migration := p.primaryServer.Open(t)
+	p.exec("BEGIN; LOCK t; ALTER SCHEMA live RENAME TO swap; ALTER SCHEMA staging RENAME TO live; ALTER SCHEMA swap RENAME TO staging")
+	result := startStatement(t, migration, "ALTER FUNCTION get_difference COST 5")
+	p.waitUntilBlocked(migration, result)
+	p.exec("COMMIT")
+	p.must(<-result)
+	p.must(p.replayLog())
+	p.checkRefused("SELECT get_difference()", "was renamed while it was being described")
+	p.must(p.repeatUncheckedDefinitions())
+	p.checkSameResult("SELECT get_difference()::text")
+}
+
+func TestRepeatableSampleIsRefused(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE VIEW seeded AS SELECT id FROM t TABLESAMPLE BERNOULLI (50) REPEATABLE (1);
+		CREATE VIEW unseeded AS SELECT ') REPEATABLE (' AS label FROM t TABLESAMPLE SYSTEM (100)`)
+	p.checkRefused("TABLE seeded", "selects rows by their pages")
+	p.checkSameResult("TABLE unseeded")
+}
+
 func FuzzRewriteOperatorsKeepsQuotedText(f *testing.F) {
 	f.Add(`OPERATOR(public.=)`, `a'"OPERATOR("b".`)
 	f.Fuzz(func(t *testing.T, literal, identifier string) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // This file covers what a superuser of the primary can do to the objects that the store has by
@@ -71,6 +72,9 @@ func checkSystemSchemaMove(o *object) error {
 // If they differ, readers lose the privilege to call it. A new body would not do: the server calls most
 // built-in functions without reading pg_proc. It returns false if the store does not have the function yet.
 func (r *reconciler) reconcileBuiltin(ctx context.Context, function *object) (isFound bool, err error) {
+	if function.Kind == kindView {
+		return true, r.reconcileSystemView(ctx, function)
+	}
 	const firstUnstableOID = 10000
 	var oid uint32
 	var isDifferent bool
@@ -94,6 +98,26 @@ func (r *reconciler) reconcileBuiltin(ctx context.Context, function *object) (is
 	}
 	function.setFailure("the primary has redefined this built-in or extension function, so calling it is denied")
 	return true, r.exec(ctx, "SELECT slipstream.deny_function(%d)", oid)
+}
+
+// reconcileSystemView makes a system view raise an error if the primary has replaced its query by
+// another than the store's. The store's superuser keeps the original, on which apply depends.
+func (r *reconciler) reconcileSystemView(ctx context.Context, view *object) error {
+	var query string
+	var options []string
+	if err := r.conn.QueryRow(ctx, `SELECT coalesce(slipstream.deparse_view(view_oid), ''), (SELECT reloptions FROM pg_class WHERE oid = view_oid)
+		FROM to_regclass($1) view_oid`, view.Signature).Scan(&query, &options); err != nil || query == "" || query == view.Behavior {
+		return err
+	}
+	if !r.isSeeding { // Only a seed can tell whether the primary has restored the original.
+		return fmt.Errorf("%w: the primary has redefined %s", ErrReseed, view.Signature)
+	}
+	view.setFailure("the primary has redefined this system view")
+	// Appending to the reason keeps the planner from evaluating the call in the superuser's sessions.
+	return r.exec(ctx, `CREATE OR REPLACE VIEW %s %s AS SELECT * FROM (%s) original
+		WHERE (SELECT CASE session_user WHEN 'slipstream_store' THEN true ELSE slipstream.refuse(%s || left(session_user, 0)) END)`,
+		view.Signature, choose(len(options) == 0, "", "WITH ("+formatViewOptions(options)+")"), strings.TrimSuffix(query, ";"),
+		quoteLiteral(fmt.Sprintf("view %s is not replicated: %s", view.Signature, view.failure)))
 }
 
 // isRedefined reports whether o is an extension's function whose calls are denied.

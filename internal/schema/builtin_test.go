@@ -96,3 +96,21 @@ func TestAlteredBuiltinTextSearch(t *testing.T) {
 	p.checkRefused("SELECT to_tsvector('english', 'cats')", "does not exist")
 	p.checkRefused("TABLE t", "does not exist")
 }
+
+func TestOtherRedefinitionsOfBuiltinObjectsAreRefused(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE EXTENSION pg_trgm; CREATE OR REPLACE FUNCTION show_trgm(text) RETURNS text[] RETURN '{}'::text[]")
+	p.run(`CREATE FUNCTION pg_catalog.concat(int, "any") RETURNS text LANGUAGE internal AS 'text_concat'`)
+	p.exec("SET allow_system_table_mods = on")
+	p.run("DO $$ BEGIN EXECUTE 'CREATE OR REPLACE VIEW pg_catalog.pg_rules AS ' || pg_get_viewdef('pg_rules'); END $$")
+	p.runExpectingSeed(`CREATE OR REPLACE VIEW information_schema.information_schema_catalog_name AS SELECT 'other'::information_schema.sql_identifier AS catalog_name;
+		CREATE OR REPLACE VIEW pg_catalog.pg_group AS SELECT rolname AS groname, oid AS grosysid, '{}'::oid[] AS grolist FROM pg_roles WHERE false`)
+	p.checkOnEverySeed(func() {
+		p.checkRefused("SELECT show_trgm('a')", "permission denied for function")
+		p.checkRefused("SELECT concat(1, 2)", "function is not replicated")
+		p.checkRefused("TABLE information_schema.information_schema_catalog_name", "the primary has redefined this system view")
+		p.checkRefused("SELECT FROM pg_group WHERE groname = 'missing'", "the primary has redefined this system view")
+		p.checkSameResult("SELECT concat('a', 1, count(*)) FROM pg_rules WHERE schemaname = 'public'")
+		p.queryLines(p.store, "SELECT groname::text FROM pg_group")
+	})
+}

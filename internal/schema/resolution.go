@@ -26,8 +26,16 @@ func (r resolution) formatSearchPath() string {
 	return strings.Join(slices.Concat([]string{"pg_catalog"}, r.operatorSchemas, []string{"pg_temp"}), ", ")
 }
 
-// qualifiedOperatorPattern also matches literals and quoted identifiers, so that it skips their content.
-var qualifiedOperatorPattern = regexp.MustCompile(`'[^']*'|"[^"]*"|OPERATOR\((?:(?:"[^"]*")+|\w+)\.`)
+const (
+	// quotedTextAlternatives make a pattern also match literals and quoted identifiers, so that it skips their content.
+	quotedTextAlternatives = `'[^']*'|"[^"]*"|`
+	repeatableSampleText   = ") REPEATABLE ("
+)
+
+var (
+	qualifiedOperatorPattern = regexp.MustCompile(quotedTextAlternatives + `OPERATOR\((?:(?:"[^"]*")+|\w+)\.`)
+	repeatableSamplePattern  = regexp.MustCompile(quotedTextAlternatives + regexp.QuoteMeta(repeatableSampleText))
+)
 
 func (r resolution) rewriteOperators(text string) string {
 	if !r.removesQualifiers || len(r.operatorSchemas) == 0 {
@@ -97,6 +105,9 @@ func (r *reconciler) runWithResolution(ctx context.Context, bindings []binding, 
 
 // execAndCheck runs o's statement with the first resolution after which check succeeds.
 func (r *reconciler) execAndCheck(ctx context.Context, o *object, statement string, check func() error) error {
+	if !o.hasStringBody() && slices.Contains(repeatableSamplePattern.FindAllString(statement, -1), repeatableSampleText) {
+		return unsupportedError("TABLESAMPLE with REPEATABLE selects rows by their pages, which differ from the primary's")
+	}
 	resolutions, err := r.listResolutions(ctx, o.Bindings)
 	if err != nil {
 		return err
