@@ -7,6 +7,11 @@
 // keeps the latest description of each object in slipstream.object, and one reconciler turns the
 // difference between two descriptions into DDL. Statement text is never replayed.
 //
+// # Bindings
+//
+// SQL text does not fix a definition's meaning. So a description also lists the objects that the text has resolved
+// to, the store parses it with their names and operator schemas, and it refuses an object whose own list differs.
+//
 // # Concurrent DDL
 //
 // A description corresponds to one catalog row, and a trigger describes only rows that its own

@@ -16,7 +16,10 @@ import (
 const (
 	// repeatBatchSize bounds the locks that one request holds on the primary, and the time for which it occupies apply.
 	repeatBatchSize = 20
-	repeatTimeout   = 10 * time.Second
+	// repeatTimeout is the time for a request, and then for its descriptions to arrive.
+	repeatTimeout = 10 * time.Second
+	// repeatRetryDelay follows a failed request, as while a table is locked or no relay has been upgraded.
+	repeatRetryDelay = time.Second
 )
 
 // markChecked sets isChecked in the primary's entries that have reliable bindings.
@@ -41,44 +44,61 @@ func (o *object) wasUnchecked() bool { return o.previous != nil && !o.previous.I
 // those that release d656498 created, and those whose schema was renamed during deparsing. The descriptions arrive
 // through the change log, and Apply creates the objects again. It returns when ctx ends.
 func RequestUncheckedDefinitions(ctx context.Context, connectStore, connectPrimary func(context.Context) (*pgx.Conn, error), logger *slog.Logger) {
-	requestedAt := map[objectKey]time.Time{}
-	repeatTask(ctx, connectStore, logger, func(ctx context.Context, s session) error {
-		unchecked, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[objectKey], `
-			SELECT DISTINCT CASE class WHEN 'column' THEN 'relation' ELSE class END, oid, 0 FROM slipstream.object
-			WHERE slipstream.is_unchecked(class, definition) ORDER BY oid`)
-		if len(unchecked) == 0 {
-			clear(requestedAt)
-		}
-		due := slices.DeleteFunc(unchecked, func(key objectKey) bool { return time.Since(requestedAt[key]) < searchInterval })
-		if len(due) == 0 {
-			return err
-		}
-		if err := requestDescriptions(ctx, connectPrimary, due); err != nil && ctx.Err() == nil {
-			logger.Warn("the primary could not describe objects again, so they are not compared with it yet", "object_count", len(due), "error", err)
-		}
-		for _, key := range due {
-			requestedAt[key] = time.Now()
-		}
-		return nil
-	})
+	requester := &descriptionRequester{connectPrimary: connectPrimary, logger: logger, dueTimes: map[objectKey]time.Time{}}
+	repeatTask(ctx, connectStore, logger, requester.requestDueObjects)
 }
 
-func requestDescriptions(ctx context.Context, connectPrimary func(context.Context) (*pgx.Conn, error), keys []objectKey) error {
-	primary, err := connectPrimary(ctx)
+type descriptionRequester struct {
+	connectPrimary func(context.Context) (*pgx.Conn, error)
+	logger         *slog.Logger
+	// dueTimes holds the earliest time of the next request for each object.
+	dueTimes    map[objectKey]time.Time
+	loggedError string
+}
+
+func (d *descriptionRequester) requestDueObjects(ctx context.Context, s session) error {
+	unchecked, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[objectKey], `
+		SELECT DISTINCT CASE class WHEN 'column' THEN 'relation' ELSE class END, oid, 0 FROM slipstream.object
+		WHERE slipstream.is_unchecked(class, definition) ORDER BY oid`)
+	if len(unchecked) == 0 {
+		clear(d.dueTimes)
+	}
+	due := slices.DeleteFunc(unchecked, func(key objectKey) bool { return time.Now().Before(d.dueTimes[key]) })
+	if len(due) == 0 {
+		return err
+	}
+	d.postpone(due, repeatRetryDelay)
+	if err := d.requestDescriptions(ctx, due); err != nil && ctx.Err() == nil && err.Error() != d.loggedError {
+		d.loggedError = err.Error()
+		d.logger.Warn("the primary could not describe objects again, so they are not compared with it yet", "object_count", len(due), "error", err)
+	}
+	return nil
+}
+
+func (d *descriptionRequester) postpone(keys []objectKey, delay time.Duration) {
+	for _, key := range keys {
+		d.dueTimes[key] = time.Now().Add(delay)
+	}
+}
+
+// requestDescriptions continues after a failed batch, and returns the first error.
+func (d *descriptionRequester) requestDescriptions(ctx context.Context, keys []objectKey) error {
+	primary, err := d.connectPrimary(ctx)
 	if err != nil {
 		return err
 	}
 	defer primary.Close(ctx)
 	for batch := range slices.Chunk(keys, repeatBatchSize) {
-		oids := map[class][]string{}
+		oids := map[class][]uint32{}
 		for _, key := range batch {
-			oids[key.Class] = append(oids[key.Class], fmt.Sprint(key.OID))
+			oids[key.Class] = append(oids[key.Class], key.OID)
 		}
 		batchCtx, cancel := context.WithTimeout(ctx, repeatTimeout)
-		_, batchError := primary.Exec(batchCtx, fmt.Sprintf("SELECT slipstream.repeat_descriptions('{%s}', '{%s}', '{%s}')",
-			strings.Join(oids[classRelation], ","), strings.Join(oids[classFunction], ","), strings.Join(oids[classPolicy], ",")))
+		_, batchError := primary.Exec(batchCtx, "SELECT slipstream.repeat_descriptions($1, $2, $3)", oids[classRelation], oids[classFunction], oids[classPolicy])
 		cancel()
-		err = cmp.Or(err, batchError)
+		if err = cmp.Or(err, batchError); batchError == nil {
+			d.postpone(batch, repeatTimeout)
+		}
 	}
 	return err
 }
