@@ -3,15 +3,13 @@ package schema
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"strings"
 )
 
 // tryPlaceholder leaves o without a store object if its placeholder cannot be created either.
 func (r *reconciler) tryPlaceholder(ctx context.Context, o *object) error {
-	failure, err := r.attempt(ctx, func() error { return r.createPlaceholder(ctx, o, formatRefusalBody(o)) })
-	if failure != "" && (o.Class == classFunction || o.Class == classOperator) {
-		failure, err = r.attempt(ctx, func() error { return r.createPlaceholder(ctx, o, formatInternalRefusalBody(o)) })
-	}
+	failure, err := r.attempt(ctx, func() error { return r.createPlaceholder(ctx, o) })
 	if failure != "" {
 		o.setStoreOID(0)
 	}
@@ -19,14 +17,14 @@ func (r *reconciler) tryPlaceholder(ctx context.Context, o *object) error {
 }
 
 // createPlaceholder creates an object that raises o.failure, where the absence of o could go unnoticed.
-func (r *reconciler) createPlaceholder(ctx context.Context, o *object, functionBody string) error {
+func (r *reconciler) createPlaceholder(ctx context.Context, o *object) error {
 	switch o.Class {
 	case classRelation:
 		return r.createPlaceholderRelation(ctx, o)
 	case classFunction:
-		return r.createPlaceholderFunction(ctx, o, functionBody)
+		return r.createPlaceholderFunction(ctx, o)
 	case classOperator:
-		return r.createPlaceholderOperator(ctx, o, functionBody)
+		return r.createPlaceholderOperator(ctx, o)
 	case classCast:
 		return r.createPlaceholderCast(ctx, o)
 	}
@@ -39,15 +37,16 @@ func formatRefusal(o *object) string {
 		quoteLiteral(fmt.Sprintf("%s %s is not replicated: %s", o.Class, o.Name, o.failure))
 }
 
+// pseudoTypePattern matches the types that a PL/pgSQL function cannot take or return.
+var pseudoTypePattern = regexp.MustCompile(`[( ]("any"|cstring|internal)($|[,)])`)
+
 // formatRefusalBody returns the end of a CREATE FUNCTION statement whose function raises o.failure.
 func formatRefusalBody(o *object) string {
+	if pseudoTypePattern.MatchString(o.Parameters) {
+		// A call fails on the setting, whose value is checked only then and appears in the error. internal_in always fails too.
+		return "LANGUAGE internal AS 'internal_in' SET default_tablespace = " + quoteLiteral(string(o.Class)+" is not replicated: see slipstream status")
+	}
 	return "LANGUAGE plpgsql AS " + quoteLiteral("BEGIN "+formatRefusal(o)+"; END")
-}
-
-// formatInternalRefusalBody is formatRefusalBody for a function with a type that PL/pgSQL rejects, such as "any" or cstring.
-// A call fails on the setting, whose value is checked only then and appears in the error. internal_in always fails too.
-func formatInternalRefusalBody(o *object) string {
-	return "LANGUAGE internal AS 'internal_in' SET default_tablespace = " + quoteLiteral(fmt.Sprintf("%s is not replicated: see slipstream status", o.Class))
 }
 
 // getRefusalFunctionName names the function behind the placeholder of an aggregate or operator.
@@ -56,15 +55,15 @@ func getRefusalFunctionName(o *object) string {
 }
 
 // createPlaceholderFunction keeps calls from resolving to another overload.
-func (r *reconciler) createPlaceholderFunction(ctx context.Context, function *object, body string) error {
+func (r *reconciler) createPlaceholderFunction(ctx context.Context, function *object) error {
 	name, err := r.getQualifiedName(ctx, function)
 	if err != nil {
 		return err
 	}
 	if function.Kind == "a" {
-		err = r.createPlaceholderAggregate(ctx, function, name, body)
+		err = r.createPlaceholderAggregate(ctx, function, name)
 	} else {
-		err = r.exec(ctx, "CREATE %s %s%s %s", choose(function.Kind == "p", "PROCEDURE", "FUNCTION"), name, function.Parameters, body)
+		err = r.exec(ctx, "CREATE %s %s%s %s", choose(function.Kind == "p", "PROCEDURE", "FUNCTION"), name, function.Parameters, formatRefusalBody(function))
 	}
 	if err != nil {
 		return err
@@ -73,23 +72,23 @@ func (r *reconciler) createPlaceholderFunction(ctx context.Context, function *ob
 }
 
 // createPlaceholderAggregate uses one function for the transition and the result, so it also fails without input rows.
-func (r *reconciler) createPlaceholderAggregate(ctx context.Context, aggregate *object, name, body string) error {
+func (r *reconciler) createPlaceholderAggregate(ctx context.Context, aggregate *object, name string) error {
 	arguments, result, _ := strings.Cut(strings.TrimPrefix(aggregate.Parameters, "("), ") RETURNS ")
 	allArguments := strings.Trim(strings.Replace(arguments, "ORDER BY", ",", 1), " ,")
 	return r.exec(ctx, `CREATE FUNCTION %[1]s(%[2]s%[3]s) RETURNS %[2]s %[4]s;
 		CREATE AGGREGATE %[5]s(%[6]s) (STYPE = %[2]s, SFUNC = %[1]s, FINALFUNC = %[1]s, FINALFUNC_EXTRA)`,
-		getRefusalFunctionName(aggregate), result, choose(arguments == "", "", ", "+allArguments), body,
+		getRefusalFunctionName(aggregate), result, choose(arguments == "", "", ", "+allArguments), formatRefusalBody(aggregate),
 		name, choose(arguments == "", "*", allArguments))
 }
 
 // createPlaceholderOperator keeps expressions from resolving to another overload.
-func (r *reconciler) createPlaceholderOperator(ctx context.Context, operator *object, body string) error {
+func (r *reconciler) createPlaceholderOperator(ctx context.Context, operator *object) error {
 	schema, err := r.getSchemaName(ctx, operator.Schema)
 	if err != nil {
 		return err
 	}
 	function := getRefusalFunctionName(operator)
-	if err := r.exec(ctx, "CREATE FUNCTION %s%s %s", function, operator.Parameters, body); err != nil {
+	if err := r.exec(ctx, "CREATE FUNCTION %s%s %s", function, operator.Parameters, formatRefusalBody(operator)); err != nil {
 		return err
 	}
 	operands, err := queryValue[string](ctx, r.conn, `

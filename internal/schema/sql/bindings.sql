@@ -104,7 +104,8 @@ BEGIN
             SELECT refclassid, refobjid, refobjsubid, 0
             FROM (VALUES (object_catalog::oid, own_oid, own_attribute_number), (part_catalog, part_oid, 0)) o(catalog, oid, sub), LATERAL (
                 SELECT * FROM pg_depend WHERE classid = o.catalog AND objid = o.oid AND objsubid = o.sub OFFSET 0) d
-            WHERE deptype = 'n' AND (refobjid >= 16384 OR refobjid = 2200)
+            -- In version 14, a generated column has automatic dependencies in place of its expression's.
+            WHERE (deptype = 'n' OR deptype = 'a' AND sub <> 0) AND (refobjid >= 16384 OR refobjid = 2200)
         ) referenced(catalog, referenced_oid, attribute_number, use_count), LATERAL (SELECT CASE
             WHEN catalog = 'pg_proc'::regclass AND referenced_oid >= 16384 THEN slipstream.unwrap_cast_function(referenced_oid) ELSE referenced_oid END) u(object_oid)
         -- Before version 16, a view refers to itself.

@@ -233,6 +233,13 @@ BEGIN
     WHERE p.oid = ANY (oids) AND (p.oid < 16384 OR extversion IS NOT NULL) AND CASE WHEN own_only THEN slipstream.is_own(p.xmin)
         WHEN p.oid < 16384 THEN p.xmin::text::bigint > coalesce(initdb_xid, 2)
         ELSE NOT is_from_script END;
+
+    -- Likewise system views. A command reports the view or its rule, and a seed needs all.
+    RETURN QUERY
+    SELECT slipstream.make_entry('set', 'builtin', ev_class, 1, 0::oid, jsonb_build_object('kind', 'v', 'name', ev_class::regclass::text,
+        'signature', slipstream.get_object_name('pg_class', ev_class), 'behavior', slipstream.deparse_view(ev_class)))
+    FROM pg_rewrite WHERE ev_class < 16384 AND rulename = '_RETURN' AND CASE WHEN NOT own_only THEN xmin::text::bigint > initdb_xid
+        WHEN ARRAY[oid, ev_class] && oids THEN slipstream.is_own(xmin) END;
 END $$;
 
 -- Owners and privileges of the objects whose rows are at most maximum_age transactions old.

@@ -161,7 +161,7 @@ BEGIN
             FROM unnest(catalogs, oids) o(catalog, oid), slipstream.get_class(catalog) class WHERE class <> 'relation' GROUP BY class)
         SELECT slipstream.describe_objects(class, t.oids, true) FROM touched t WHERE tag LIKE 'CREATE %'
         UNION ALL SELECT slipstream.capture_altered_objects(class, t.oids) FROM touched t WHERE tag NOT LIKE 'CREATE %');
-    IF tag ~ ' (FUNCTION|PROCEDURE|ROUTINE)$' THEN
+    IF tag ~ ' (FUNCTION|PROCEDURE|ROUTINE|RULE)$' OR tag = 'CREATE VIEW' AND 16384::oid > ANY (oids) THEN
         entries := entries || ARRAY(SELECT slipstream.describe_rewritten_builtins(oids, true));
     END IF;
     IF tag ~ '^ALTER EXTENSION$| (FUNCTION|PROCEDURE|ROUTINE|AGGREGATE)$' THEN
