@@ -53,8 +53,7 @@ func (r *reconciler) checkOverlappedRename(ctx context.Context, label *object) e
 	}
 	for _, o := range r.changed {
 		isPartOfUser := slices.Contains(users.relations, o.parent)
-		text := strings.Join([]string{o.Query, o.Default, o.Create, o.Body, o.Using, o.Check, o.PartitionKey}, " ")
-		if o.Bound != "" && isPartOfUser || slices.ContainsFunc(users.typeNames, func(name string) bool { return strings.Contains(text, "'::"+name) }) {
+		if o.Bound != "" && isPartOfUser || r.hasConstant(o, users) {
 			return fmt.Errorf("%w: %s %q may name an enum value by the label that it had before a concurrent rename to %q",
 				ErrReseed, o.objectKey, o.Name, label.Name)
 		}
@@ -64,6 +63,19 @@ func (r *reconciler) checkOverlappedRename(ctx context.Context, label *object) e
 		}
 	}
 	return nil
+}
+
+// hasConstant reports whether o's SQL text has a constant of one of the types, by its present name or by that in o's bindings.
+func (r *reconciler) hasConstant(o *object, users enumUsers) bool {
+	names := slices.Clone(users.typeNames)
+	for _, b := range o.Bindings {
+		if described := r.objects[b.objectKey]; b.IsType && described != nil && slices.Contains(users.storeOIDs, described.storeOID) {
+			names = append(names, b.SchemaName+"."+b.Name)
+		}
+	}
+	removeQuotes := strings.NewReplacer(`"`, "").Replace
+	text := removeQuotes(strings.Join([]string{o.Query, o.Default, o.Create, o.Body, o.Using, o.Check, o.PartitionKey}, " "))
+	return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(text, "'::"+removeQuotes(name)) })
 }
 
 func (r *reconciler) markTablesBusy(relations []uint32) {
@@ -78,6 +90,8 @@ type enumUsers struct {
 	relations []uint32
 	// typeNames include the enum's own.
 	typeNames []string
+	// storeOIDs are those of the same types, or of their relations.
+	storeOIDs []uint32
 }
 
 func (r *reconciler) findEnumUsers(ctx context.Context, enumOID uint32) (users enumUsers, err error) {
@@ -85,7 +99,6 @@ func (r *reconciler) findEnumUsers(ctx context.Context, enumOID uint32) (users e
 	if enum == nil {
 		return users, err
 	}
-	var storeOIDs []uint32
 	if err := r.conn.QueryRow(ctx, `
 		WITH RECURSIVE containing(oid) AS (
 			SELECT $1::oid
@@ -93,16 +106,16 @@ func (r *reconciler) findEnumUsers(ctx context.Context, enumOID uint32) (users e
 			SELECT CASE classid WHEN 'pg_type'::regclass THEN objid ELSE (SELECT reltype FROM pg_class WHERE oid = objid) END
 			FROM containing c JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = c.oid
 			WHERE classid = 'pg_type'::regclass OR classid = 'pg_class'::regclass AND objsubid > 0)
-		SELECT array_agg(typrelid) FILTER (WHERE typrelid <> 0), array_agg(format_type(oid, NULL)) FROM containing JOIN pg_type USING (oid)`,
-		enum.storeOID).Scan(&storeOIDs, &users.typeNames); err != nil {
+		SELECT array_agg(coalesce(nullif(typrelid, 0), oid)), array_agg(format_type(oid, NULL)) FROM containing JOIN pg_type USING (oid)`,
+		enum.storeOID).Scan(&users.storeOIDs, &users.typeNames); err != nil {
 		return users, err
 	}
 	if users.relations, err = queryRows(ctx, r.conn, pgx.RowTo[uint32],
-		"SELECT oid FROM slipstream.object WHERE class = 'relation' AND store_oid = ANY ($1)", storeOIDs); err != nil {
+		"SELECT oid FROM slipstream.object WHERE class = 'relation' AND store_oid = ANY ($1)", users.storeOIDs); err != nil {
 		return users, err
 	}
 	for _, o := range r.changed { // New relations have not been saved yet.
-		if o.Class == classRelation && o.previous == nil && slices.Contains(storeOIDs, o.storeOID) {
+		if o.Class == classRelation && o.previous == nil && slices.Contains(users.storeOIDs, o.storeOID) {
 			users.relations = append(users.relations, o.OID)
 		}
 	}
