@@ -140,6 +140,8 @@ type RelayStatus struct {
 	Holds int `json:"holds"`
 	// LogRestarts counts the logs that this process has replaced after a gap, damage or a change of history.
 	LogRestarts uint64 `json:"log_restarts"`
+	// UndescribedCommits counts the commits in which the WAL source has seen a catalog change that fired no event trigger.
+	UndescribedCommits int `json:"undescribed_commits"`
 
 	Slot string `json:"slot_name,omitempty"`
 	// SlotRetainedBytes is the WAL that the slot retains, and SlotLimitBytes is max_slot_wal_keep_size.

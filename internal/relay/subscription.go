@@ -35,6 +35,8 @@ type SubscriptionStatus struct {
 	FailoverCount uint64
 	// Received is the position of the last commit that has been queued for Next.
 	Received change.Position
+	// MarksRoleChanges is that of the relay's wire.Reply.
+	MarksRoleChanges bool
 }
 
 // Subscription reads the change log from a set of relays. Its methods are safe for concurrent use.
@@ -211,6 +213,7 @@ func (s *Subscription) acceptConnection(conn *connection) {
 		s.status.FailoverCount++
 	}
 	s.status.Connected, s.status.Address, s.status.LastError = true, conn.address, nil
+	s.status.MarksRoleChanges = conn.reply.MarksRoleChanges
 	history := conn.reply.Lineage.History
 	if !conn.reply.IsResumed {
 		// The relay has checked that both the subscriber's position and its own log are in this history.

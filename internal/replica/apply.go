@@ -100,7 +100,9 @@ func (s *supervisor) openStore(ctx context.Context, database string) (*store.Sto
 	recoveryCtx, cancel := context.WithTimeout(ctx, s.recoveryTimeout)
 	defer cancel()
 	var start commit.Decision
-	applyStore, err := store.Open(recoveryCtx, store.Config{Server: s.server, Database: database, Schema: s.config.Schema})
+	options := s.config.Schema
+	options.Snapshots = s.publisher
+	applyStore, err := store.Open(recoveryCtx, store.Config{Server: s.server, Database: database, Schema: options})
 	if err == nil {
 		if start, err = applyStore.ReadPosition(recoveryCtx); err == nil {
 			err = s.checkDurableMark(start.Position)
@@ -132,6 +134,9 @@ func (s *supervisor) setUpStore(ctx context.Context, database string) error {
 	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.MigrateStore(ctx, conn) }); errors.Is(err, schema.ErrNewerStore) {
 		return fmt.Errorf("%w: %w", errConfiguration, err)
 	} else if err != nil {
+		return err
+	}
+	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.RestoreSuspension(ctx, conn, s.publisher) }); err != nil {
 		return err
 	}
 	if err := s.resolveOversizedEntry(ctx, database); err != nil {

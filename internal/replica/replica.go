@@ -128,7 +128,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n.followServerSettings()
-	n.publisher = snapshot.NewPublisher(snapshot.Config{Connect: n.connectExporter, CatalogVersionQuery: gateway.CatalogVersionQuery, RequestHeartbeat: n.requestHeartbeat, Logger: n.logger})
+	n.publisher = snapshot.NewPublisher(snapshot.Config{
+		Connect: n.connectExporter, CatalogVersionQuery: gateway.CatalogVersionQuery, RequestHeartbeat: n.requestHeartbeat, AreRolesPolled: n.areRolesPolled, Logger: n.logger,
+	})
 	n.withdraw(admin.ReplicaStarting, "the store is starting")
 
 	registry := prometheus.NewRegistry()
@@ -216,6 +218,11 @@ func (n *node) requestHeartbeat(token uint64, isUrgent bool) {
 	if subscription := n.subscription.Load(); subscription != nil {
 		subscription.RequestHeartbeat(token, isUrgent)
 	}
+}
+
+func (n *node) areRolesPolled() bool {
+	subscription := n.subscription.Load()
+	return subscription == nil || !subscription.Status().MarksRoleChanges
 }
 
 func (n *node) getStoreAddress() (gateway.StoreAddress, error) {

@@ -112,7 +112,9 @@ func (n *node) getStatus() admin.ReplicaStatus {
 	default:
 		status.State, status.NextAction = admin.ReplicaStale, "wait; if staleness keeps growing, check the relay's status and this machine's CPU and disk"
 		status.Reason = fmt.Sprintf("no heartbeat of the last %s has been applied", gateway.DefaultMaxStaleness)
-		if applied.Activity != "" {
+		if published.IsSuspended {
+			status.Reason += "; " + published.Reason
+		} else if applied.Activity != "" {
 			status.Reason += "; " + applied.Activity
 		}
 	}

@@ -1,31 +1,68 @@
 package schema
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 )
 
-// auditedFields are those of an audit's entry that no definition has.
-type auditedFields struct {
-	// Source is a function's body.
-	Source string
-	// Labels are the OIDs of all labels of an enum.
-	Labels []uint32
-	// ColumnNumbers are the attribute numbers of all columns of a relation, in ascending order.
-	ColumnNumbers []int64
+// auditedRow is the definition of an entry in which sql/primary_audit.sql describes a recently written catalog row.
+type auditedRow struct {
+	// Compared must be contained in the stored description. A difference needs a seed and no repair, because
+	// the rows since the write may have been converted by the outdated definition.
+	Compared fields
+	// Copied replace the stored fields: the owner, the privileges and a column's storage.
+	Copied fields
+	// IsRequired is set if the store must have the object, provided that it has its parent.
+	IsRequired bool
+	// IsVersionRequired is set if the description of a row of this age has the field "version".
+	IsVersionRequired bool
 }
 
-// checkAudit compares the catalog rows that sql/primary_audit.sql has read with the stored descriptions. A difference
-// needs a seed and no repair, because the rows since the write may have been converted by the outdated definition.
-// An audit with isDeparsed has the names that the text of an altered function or policy uses.
-func (r *reconciler) checkAudit(ctx context.Context, audit *entry) error {
-	var entries []entry
-	if err := decodeJSON(audit.Definition["entries"], &entries); err != nil {
+// columnStorage reveals an ALTER COLUMN TYPE that has converted the values and kept the type. That command writes an equal
+// pg_attribute row, gives the table a new file and rebuilds its indexes. VACUUM FULL, CLUSTER and TRUNCATE write that row only to change it.
+type columnStorage struct {
+	Xmin, File  uint32
+	OtherFields string
+	// IsRebuilt is set by an audit if the writer of the row has also written those of the table's indexes.
+	IsRebuilt bool
+}
+
+func newUndescribedError(key objectKey, name, verb string) error {
+	return fmt.Errorf("%w: %s %q was %s on the primary without an event trigger, as by a direct write to a catalog or under event_triggers = off",
+		ErrReseed, key, name, verb)
+}
+
+// checkAudit takes an entry of classAudit.
+func (r *reconciler) checkAudit(ctx context.Context, e *entry) error {
+	var audit struct {
+		// With IsDeparsed, Entries have the names that the text of an altered function or policy uses.
+		Entries    []entry
+		IsDeparsed bool
+	}
+	if err := decodeJSON(e.Definition.encode(), &audit); err != nil {
 		return err
 	}
+	state, err := readAuditState(ctx, r.conn)
+	if err != nil || state.isSeededAfter(r.payload) {
+		return err
+	}
+	if err := r.loadDescribed(ctx, audit.Entries); err != nil {
+		return err
+	}
+	for index := range audit.Entries {
+		if err := r.checkRow(ctx, state, &audit.Entries[index], audit.IsDeparsed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadDescribed loads the entries' objects with one query for each class.
+func (r *reconciler) loadDescribed(ctx context.Context, entries []entry) error {
 	oidsByClass := map[class][]uint32{}
 	for _, e := range entries {
 		oidsByClass[e.Class] = append(oidsByClass[e.Class], e.OID)
@@ -35,50 +72,150 @@ func (r *reconciler) checkAudit(ctx context.Context, audit *entry) error {
 			return err
 		}
 	}
-	for _, e := range entries {
-		o := r.objects[e.key()]
-		if o == nil || !r.payload.includes(o.writer) {
+	return nil
+}
+
+func (r *reconciler) checkRow(ctx context.Context, state *auditState, e *entry, isDeparsed bool) error {
+	var row auditedRow
+	if err := decodeJSON(e.Definition.encode(), &row); err != nil {
+		return err
+	}
+	if row.Compared == nil { // The entries of an event trigger have only fields to compare.
+		row.Compared = e.Definition
+	}
+	o := r.objects[e.key()]
+	if o == nil && row.IsRequired && !state.mayBeDroppedSince(r.payload, e.OID) {
+		return r.checkUnknownRow(ctx, e, row.Compared)
+	} else if o == nil || !r.isAuditable(o) {
+		return nil
+	}
+	switch isSame, err := r.matchesAudit(ctx, o, &row); {
+	case err != nil:
+		return err
+	case !isSame && isDeparsed:
+		return fmt.Errorf("%w: %s %q was altered while another transaction altered a function or policy that reads it", ErrReseed, o.objectKey, o.Name)
+	case !isSame:
+		return newUndescribedError(o.objectKey, o.Name, "changed")
+	}
+	if storage := row.Copied["storage"]; storage != nil {
+		if err := r.checkStorage(o, storage); err != nil {
+			return err
+		}
+	}
+	if row.Copied == nil {
+		return nil
+	}
+	return r.mergeEntry(ctx, &entry{Mode: modeRefresh, Class: e.Class, OID: e.OID, Sub: e.Sub, Definition: row.Copied})
+}
+
+// isAuditable reports whether the audit has seen what o describes. A table that replicas refuse may or may not be published.
+func (r *reconciler) isAuditable(o *object) bool {
+	return r.payload.includes(o.writer) && o.Reason == ""
+}
+
+// checkUnknownRow returns ErrReseed unless the row is a dropped column, or belongs to an object that the store lacks or an extension has created.
+func (r *reconciler) checkUnknownRow(ctx context.Context, e *entry, compared fields) error {
+	observed, err := compared.decode()
+	if err != nil || e.Class == classColumn && observed.Type.ID == 0 {
+		return err
+	}
+	parents := []uint32{e.Parent, choose(e.Class == classLink, e.OID, 0)}
+	for _, oid := range slices.DeleteFunc(parents, func(oid uint32) bool { return oid == 0 }) {
+		if parent, err := r.find(ctx, objectKey{Class: choose(e.Class == classLabel, classType, classRelation), OID: oid}); parent == nil || parent.Member {
+			return err
+		}
+	}
+	return newUndescribedError(e.key(), observed.Name, "created")
+}
+
+func (r *reconciler) matchesAudit(ctx context.Context, o *object, row *auditedRow) (bool, error) {
+	// These are not stored. Source, a function's body, serves the descriptions that have no version.
+	var derived struct {
+		Source        string
+		ColumnNumbers []int64
+	}
+	encoded := row.Compared.encode()
+	if err := decodeJSON(encoded, &derived); err != nil {
+		return false, err
+	}
+	if row.IsVersionRequired && o.fields["version"] == nil || !o.Member && !strings.Contains(o.Create, derived.Source) || !containsFields(o.fields, row.Compared) {
+		return false, nil
+	}
+	if derived.ColumnNumbers == nil {
+		return true, nil
+	}
+	columns, err := r.listChildren(ctx, o.OID, classColumn)
+	return slices.EqualFunc(columns, derived.ColumnNumbers, func(column *object, number int64) bool { return column.Sub == number }), err
+}
+
+// containsFields compares the fields that both have, at any depth.
+func containsFields(stored, observed fields) bool {
+	for name := range observed {
+		if stored[name] == nil || bytes.Equal(stored[name], observed[name]) {
 			continue
 		}
-		if isSame, err := r.matchesAudit(ctx, o, e.Definition); err != nil {
-			return err
-		} else if !isSame && audit.Definition["isDeparsed"] != nil {
-			return fmt.Errorf("%w: %s %q was altered while another transaction altered a function or policy that reads it", ErrReseed, o.objectKey, o.Name)
-		} else if !isSame {
-			return fmt.Errorf("%w: %s %q was changed on the primary without an event trigger, as by a direct write to a catalog", ErrReseed, o.objectKey, o.Name)
+		// PostgreSQL has formatted both, so only objects can match with another text.
+		var storedObject, observedObject fields
+		if decodeJSON(stored[name], &storedObject) != nil || decodeJSON(observed[name], &observedObject) != nil || !containsFields(storedObject, observedObject) {
+			return false
 		}
+	}
+	return true
+}
+
+// checkStorage has the column's table copied if its values were converted.
+func (r *reconciler) checkStorage(column *object, encoded json.RawMessage) error {
+	var stored, observed columnStorage
+	if err := json.Unmarshal(encoded, &observed); err != nil {
+		return err
+	}
+	if previous := column.fields["storage"]; previous != nil {
+		if err := json.Unmarshal(previous, &stored); err != nil {
+			return err
+		}
+	}
+	if observed.Xmin == stored.Xmin {
+		return nil
+	}
+	column.dirty = true
+	// GRANT describes no storage.
+	if observed.IsRebuilt && observed.File != stored.File && observed.OtherFields == stored.OtherFields && observed.Xmin != uint32(column.writer) {
+		r.touchTable(column.OID).isRewritten = true
 	}
 	return nil
 }
 
-func (r *reconciler) matchesAudit(ctx context.Context, o *object, observed fields) (bool, error) {
-	merged := maps.Clone(o.fields)
-	maps.Copy(merged, observed)
-	d, err := merged.decode()
+// checkInventory takes an entry of classInventory, and drops the objects that it does not list.
+func (r *reconciler) checkInventory(ctx context.Context, e *entry) error {
+	var inventory struct {
+		ListedClass class
+		Keys        []int64
+	}
+	if err := decodeJSON(e.Definition.encode(), &inventory); err != nil {
+		return err
+	}
+	if state, err := readAuditState(ctx, r.conn); err != nil || state.isSeededAfter(r.payload) {
+		return err
+	}
+	unlisted, err := r.load(ctx, `class = $1 AND (oid, sub) IN (
+		SELECT oid, sub FROM slipstream.object WHERE class = $1 AND oid >= 16384
+		EXCEPT SELECT (key & 4294967295)::oid, key >> 32 & 4294967295 FROM unnest($2::bigint[]) key)`, inventory.ListedClass, inventory.Keys)
 	if err != nil {
-		return false, err
+		return err
 	}
-	var audited auditedFields
-	if err := decodeJSON(observed.encode(), &audited); err != nil {
-		return false, err
-	}
-	isSame := d.Name == o.Name && d.Schema == o.Schema && d.Sequence == o.Sequence && d.hasSameType(&o.columnDefinition) &&
-		d.RowSecurity == o.RowSecurity && d.ForceRowSecurity == o.ForceRowSecurity && (o.Member || strings.Contains(o.Create, audited.Source))
-	if isSame && audited.ColumnNumbers != nil {
-		columns, err := r.listChildren(ctx, o.OID, classColumn)
-		return slices.EqualFunc(columns, audited.ColumnNumbers, func(column *object, number int64) bool { return column.Sub == number }), err
-	}
-	if !isSame || audited.Labels == nil {
-		return isSame, nil
-	}
-	labels, err := r.listChildren(ctx, o.OID, classLabel)
-	listedCount := 0
-	for _, label := range labels {
-		if _, isListed := slices.BinarySearch(audited.Labels, label.OID); isListed {
-			listedCount++
-		} else if r.payload.includes(label.writer) {
-			return false, err
+	for _, o := range unlisted {
+		switch {
+		case !r.isAuditable(o):
+		case o.Class == classLabel || o.Class == classReplication:
+			parent, err := r.find(ctx, objectKey{Class: choose(o.Class == classLabel, classType, classRelation), OID: o.parent})
+			if err != nil {
+				return err
+			} else if parent != nil {
+				return newUndescribedError(parent.objectKey, parent.Name, choose(o.Class == classLabel, "changed", "unpublished"))
+			}
+		default:
+			r.markDropped(o)
 		}
 	}
-	return listedCount == len(audited.Labels), err
+	return nil
 }

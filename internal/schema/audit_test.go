@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -56,4 +58,90 @@ func TestAuditIgnoresDDLAfterItsSnapshot(t *testing.T) {
 	other.exec("COMMIT")
 	p.run("SELECT")
 	p.checkMatch()
+}
+
+// execWithoutTriggers does what SET event_triggers = off does from version 17 on.
+func (p *pair) execWithoutTriggers(sql string) {
+	p.t.Helper()
+	alterTriggers := func(action string) (statements string) {
+		for _, event := range []string{"ddl_command_start", "ddl_command_end", "sql_drop", "table_rewrite"} {
+			statements += `ALTER EVENT TRIGGER "0_slipstream_` + event + `" ` + action + ";"
+		}
+		return statements
+	}
+	p.exec(alterTriggers("DISABLE") + sql + ";" + alterTriggers("ENABLE ALWAYS"))
+}
+
+const undescribedFixture = auditFixture + `; CREATE ROLE alice; CREATE VIEW cheap AS SELECT id FROM item WHERE price < 5; CREATE POLICY own ON item USING (id = 1);
+	CREATE TABLE event (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE event_1 PARTITION OF event FOR VALUES IN (1); INSERT INTO event VALUES (1);
+	CREATE TABLE event_2 (id int PRIMARY KEY); INSERT INTO event_2 VALUES (2); GRANT SELECT (note), INSERT ON item TO alice;
+	CREATE TABLE counter (id int PRIMARY KEY, amount int NOT NULL); INSERT INTO counter VALUES (1, 5)`
+
+func TestAuditFindsDDLWithoutTriggers(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, undescribedFixture)
+	p.run("SELECT")
+	// Each audit sends only the new rows, so one store can reject them all.
+	for _, sql := range []string{
+		"CREATE TABLE added (id int PRIMARY KEY)", "ALTER TABLE event ATTACH PARTITION event_2 FOR VALUES IN (2)",
+		"ALTER TABLE event DETACH PARTITION event_1; ALTER TABLE event ATTACH PARTITION event_1 FOR VALUES IN (1, 3)",
+		"CREATE OR REPLACE VIEW cheap AS SELECT id FROM item WHERE price < 6", "ALTER VIEW cheap SET (security_barrier)",
+		"ALTER POLICY own ON item USING (false)", "UPDATE pg_policy SET polroles = ARRAY['alice'::regrole::oid]", "CREATE POLICY added ON item AS RESTRICTIVE USING (false)",
+		"ALTER FUNCTION get_rate SECURITY DEFINER", "CREATE FUNCTION length(int) RETURNS int RETURN 0", "CREATE SCHEMA added", "CREATE DOMAIN added.d AS int",
+		"ALTER TYPE mood ADD VALUE 'calm'", "CREATE CAST (mood AS int) WITH INOUT", "CREATE OPERATOR ## (LEFTARG = int, RIGHTARG = int, FUNCTION = int4pl)",
+		"CREATE EXTENSION citext", "ALTER TABLE item ADD added int DEFAULT 1", "ALTER TABLE item DROP c", "ALTER TABLE counter ALTER amount DROP NOT NULL",
+		"ALTER TABLE counter DROP CONSTRAINT counter_pkey, ADD PRIMARY KEY (amount)", "ALTER TABLE item ENABLE ROW LEVEL SECURITY",
+		"CREATE OR REPLACE FUNCTION pg_catalog.reverse(text) RETURNS text RETURN 'redefined'", "ALTER TEXT SEARCH CONFIGURATION simple DROP MAPPING FOR uint",
+	} {
+		p.execWithoutTriggers(sql)
+		if err := p.replay(); !errors.Is(err, ErrReseed) {
+			t.Errorf("replay of %s: error %v, expected ErrReseed", sql, err)
+		}
+		if !strings.Contains(sql, "MAPPING") { // Every audit compares the mappings.
+			p.run("SELECT")
+		}
+	}
+}
+
+func TestAuditRepairsWithoutASeed(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, undescribedFixture)
+	p.run("SELECT")
+	for _, sql := range []string{
+		"REVOKE ALL ON item FROM alice", "GRANT USAGE ON SCHEMA app TO alice; REVOKE ALL ON FUNCTION get_rate FROM PUBLIC",
+		"ALTER TABLE item OWNER TO alice; ALTER TYPE mood OWNER TO alice", "DROP POLICY own ON item", "ALTER TABLE event DETACH PARTITION event_1",
+		"DROP VIEW cheap; DROP FUNCTION get_rate; DROP SCHEMA app", "DROP TABLE item; DROP TYPE mood, code",
+		"ALTER TABLE counter ALTER amount TYPE int USING amount * 100",
+	} {
+		p.execWithoutTriggers(sql)
+		p.run("SELECT")
+		if copied, expected := p.copyTables(), choose(strings.Contains(sql, "USING"), []string{"counter"}, nil); !slices.Equal(copied, expected) {
+			t.Errorf("%s caused copies of %q, expected %q", sql, copied, expected)
+		}
+		p.checkMatch()
+	}
+	p.execWithoutTriggers("ALTER TABLE counter DROP CONSTRAINT counter_pkey")
+	p.run("SELECT")
+	p.run("SELECT")
+	p.exec("UPDATE counter SET amount = 1")
+	p.checkRefused("TABLE counter", "no primary key")
+}
+
+func TestAuditIgnoresDropsAndSeedsAfterItsSnapshot(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, auditFixture)
+	other := *p
+	other.primary = p.primaryServer.Open(t)
+	for _, seeds := range []bool{false, true} {
+		p.exec("DROP TABLE IF EXISTS late; CREATE TABLE early (id int PRIMARY KEY); ALTER TABLE item ADD early int; GRANT SELECT ON item TO PUBLIC")
+		other.exec("BEGIN; SELECT slipstream.audit_catalogs()")
+		p.exec("DROP TABLE early; ALTER TABLE item DROP early; CREATE TABLE late (id int PRIMARY KEY); REVOKE SELECT ON item FROM PUBLIC")
+		p.must(p.replayLog())
+		if seeds {
+			p.seed(p.primary)
+		}
+		other.exec("COMMIT")
+		p.must(p.replayLog())
+		p.checkMatch()
+	}
 }

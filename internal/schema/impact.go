@@ -1,6 +1,10 @@
 package schema
 
-import "slipstream/internal/change"
+import (
+	"slices"
+
+	"slipstream/internal/change"
+)
 
 // Impact says which row changes pgoutput could decode wrongly with the catalog from before a schema change.
 type Impact struct {
@@ -31,7 +35,7 @@ func FindImpact(encoded []byte) Impact {
 }
 
 func (i *Impact) addEntry(e *entry) {
-	if e.Class == classRole || e.Class == classDatabase || e.Class == classAudit {
+	if slices.Contains([]class{classRole, classDatabase, classAudit, classInventory, classCaptured}, e.Class) {
 		return
 	}
 	i.ChangesCatalog = true

@@ -22,6 +22,9 @@ func (r *reconciler) merge(ctx context.Context, entries []entry) error {
 		}
 	}
 	r.adoptReplacedIndexes()
+	if err := r.recordDrops(ctx); err != nil {
+		return err
+	}
 	return r.retireMissingRoles(ctx, entries)
 }
 
@@ -32,6 +35,12 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 		return nil
 	case e.Class == classAudit:
 		return r.checkAudit(ctx, e)
+	case e.Class == classInventory:
+		return r.checkInventory(ctx, e)
+	case e.Class == classSeed:
+		return r.recordSeedSnapshot(ctx, e)
+	case e.Class == classUndescribed, e.Class == classCaptured:
+		return r.recordUndescribedCommit(ctx, e)
 	case e.Mode == modeEvent:
 		table := r.touchTable(e.OID)
 		table.isRewritten = table.isRewritten || e.Class == classRewrite

@@ -38,7 +38,7 @@ func IsOversizedRow(err error) bool {
 // EncodeCopyRequest returns the Payload of a change.OpSchema that makes replicas copy a table, because the log lacks one of its changes.
 func EncodeCopyRequest(table change.TableID) []byte {
 	// Transaction 1 has created no described object, so the change excludes the table's readers.
-	return fmt.Appendf(nil, `{"version":%d,"xid":"1","snapshot":"1:1:","entries":[{"mode":%q,"class":%q,"oid":%d}]}`, payloadVersion, modeEvent, classBusy, table)
+	return encodeEvents(encodeEvent(classBusy, uint32(table), nil))
 }
 
 // RefuseTable moves a table to TableUnreplicated until its next schema change, and empties it.

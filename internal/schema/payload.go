@@ -67,6 +67,13 @@ const (
 	classRelabel class = "relabel"
 	// classAudit holds entries that are only compared with the stored descriptions.
 	classAudit class = "audit"
+	// classInventory lists the keys of all objects of one class.
+	classInventory class = "inventory"
+	// classSeed has the snapshot of a seed.
+	classSeed class = "seed"
+	// classUndescribed and classCaptured are explained in undescribed.go.
+	classUndescribed class = "undescribed"
+	classCaptured    class = "captured"
 )
 
 // mode says how an entry changes the stored description.
@@ -130,6 +137,15 @@ func (f fields) encode() []byte {
 func (f fields) decode() (definition, error) {
 	var d definition
 	return d, decodeJSON(f.encode(), &d)
+}
+
+func encodeEvent(class class, oid uint32, definition fields) string {
+	return fmt.Sprintf(`{"mode":%q,"class":%q,"oid":%d,"definition":%s}`, modeEvent, class, oid, definition.encode())
+}
+
+// encodeEvents returns a payload that a source adds to a transaction. events are results of encodeEvent.
+func encodeEvents(events ...string) []byte {
+	return fmt.Appendf(nil, `{"version":%d,"xid":"1","snapshot":"1:1:","entries":[%s]}`, payloadVersion, strings.Join(events, ","))
 }
 
 func parsePayload(encoded []byte) (*payload, error) {
@@ -224,5 +240,7 @@ func parseSnapshot(text string) (snapshot, error) {
 
 // includes reports whether the payload's transaction could see the committed transaction xid.
 func (p *payload) includes(xid uint64) bool {
-	return xid == p.XID || xid < p.snapshot.xmax && !slices.Contains(p.snapshot.running, xid)
+	return xid == p.XID || p.snapshot.includes(xid)
 }
+
+func (s snapshot) includes(xid uint64) bool { return xid < s.xmax && !slices.Contains(s.running, xid) }

@@ -3,6 +3,7 @@ package schema
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -24,7 +25,13 @@ func UpdateDeferredTables(ctx context.Context, primary *pgx.Conn) error {
 // AuditCatalogs sends replicas the catalog rows that were written since the last call, so that they notice
 // a write that fired no event trigger. It scans the largest catalogs.
 func AuditCatalogs(ctx context.Context, primary *pgx.Conn) error {
-	return callCaptureFunction(ctx, primary, "audit the catalogs", "audit_catalogs()")
+	return callCaptureFunction(ctx, primary, "audit the catalogs", "audit_catalogs(false)")
+}
+
+// CaptureCommits captures what undescribed commits have changed in scope, and tells replicas so. xids are in commit order.
+func CaptureCommits(ctx context.Context, primary *pgx.Conn, scope Scope, xids []uint32) error {
+	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(xids), "[]"), " ", ",")
+	return callCaptureFunction(ctx, primary, "capture a catalog change that fired no event trigger", fmt.Sprintf("capture_commits('%s', '{%s}')", scope, list))
 }
 
 // callCaptureFunction sends a whole transaction in one message, so that a paused relay holds no lock. The

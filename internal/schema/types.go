@@ -27,6 +27,8 @@ type Options struct {
 	// ConfigurationFile receives the primary's server settings, except those whose lower-case names are in OverriddenSettings.
 	ConfigurationFile  ConfigurationFile
 	OverriddenSettings []string
+	// Snapshots, unless it is nil, is told when the store lacks the changes of an undescribed commit.
+	Snapshots SnapshotControl
 }
 
 // TableState says whether the store holds a table's rows.

@@ -12,7 +12,12 @@ const minConfirmationWait = 250 * time.Millisecond
 
 // IsHistoryConfirmed reports whether ConfirmHistory would return nil at once.
 func (p *Publisher) IsHistoryConfirmed(statedAt Instant) bool {
-	return p.state.Load().confirmed.requestedAt >= statedAt
+	return p.isConfirmed(p.state.Load(), statedAt)
+}
+
+func (p *Publisher) isConfirmed(current *state, statedAt Instant) bool {
+	return current.confirmed.requestedAt >= statedAt &&
+		(current.freshAsOf >= statedAt || p.config.AreRolesPolled == nil || !p.config.AreRolesPolled())
 }
 
 // ConfirmHistory waits for the answer to a heartbeat that was requested after a reader stated
@@ -21,6 +26,7 @@ func (p *Publisher) IsHistoryConfirmed(statedAt Instant) bool {
 // A position does not name its timeline. After a failover that lost commits, the new primary assigns
 // positions that the store has passed in the lost history. A relay answers heartbeats only for a
 // subscriber that is on the primary's history, so the answer makes the two positions comparable.
+// If roles are polled, it also waits for that heartbeat's snapshot, which has the role changes before MinPosition.
 func (p *Publisher) ConfirmHistory(ctx context.Context, demand Demand, statedAt Instant) error {
 	arrivedAt := Now()
 	p.demandHeartbeat()
@@ -29,7 +35,7 @@ func (p *Publisher) ConfirmHistory(ctx context.Context, demand Demand, statedAt 
 		if current.snapshot == nil {
 			return &RefusedError{CauseWithdrawn, current.reason}
 		}
-		if current.confirmed.requestedAt >= statedAt {
+		if p.isConfirmed(current, statedAt) {
 			return nil
 		}
 		timeout, isReached := demand.WaitTimeout, current.position >= demand.MinPosition

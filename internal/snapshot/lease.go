@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -73,7 +74,7 @@ func (p *Publisher) Acquire(ctx context.Context, demand Demand, reader Reader) (
 		remaining := timeout - now.Sub(arrivedAt)
 		if remaining <= 0 {
 			if current.hasBarrier {
-				return nil, &RefusedError{CauseBarrier, "the replica is applying a schema change or TRUNCATE"}
+				return nil, &RefusedError{CauseBarrier, cmp.Or(current.reason, "the replica is applying a schema change or TRUNCATE")}
 			}
 			return nil, demand.explainRefusal(current.position, current.freshAsOf, now)
 		}

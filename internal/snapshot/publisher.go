@@ -41,7 +41,9 @@ type Config struct {
 	CatalogVersionQuery string
 	// RequestHeartbeat asks the relay for a heartbeat. It must not block. isUrgent means that a reader waits for it.
 	RequestHeartbeat func(token uint64, isUrgent bool)
-	Logger           *slog.Logger
+	// AreRolesPolled is optional, and reports whether role changes can arrive after their commit, up to the next heartbeat.
+	AreRolesPolled func() bool
+	Logger         *slog.Logger
 }
 
 // Status describes the newest published snapshot.
@@ -51,7 +53,8 @@ type Status struct {
 	Staleness      time.Duration
 	StalenessKnown bool
 	// Reason says why no snapshot is published.
-	Reason string
+	Reason      string
+	IsSuspended bool
 }
 
 // state is what readers can see of the publisher at one moment.
@@ -88,6 +91,7 @@ type Publisher struct {
 	withdrawalCount uint64
 	confirmations   confirmationQueue
 	lastBarrier     *barrierRecord
+	suspension      suspension
 	leases          map[*Lease]struct{}
 	leasesReleased  chan struct{} // non-nil while a barrier waits; closed when leases becomes empty
 }
@@ -124,8 +128,11 @@ func (p *Publisher) Run(ctx context.Context) error {
 // not overlap.
 func (p *Publisher) Publish(ctx context.Context, position change.Position) error {
 	p.mutex.Lock()
-	withdrawalCount := p.withdrawalCount
+	withdrawalCount, isSuspended := p.withdrawalCount, p.suspension.advanceTo(position)
 	p.mutex.Unlock()
+	if isSuspended {
+		return nil
+	}
 
 	exported, err := p.exporters.exportSnapshot(ctx)
 	if err != nil {
@@ -161,6 +168,7 @@ func (p *Publisher) ConfirmFresh(token uint64, position change.Position) {
 	defer p.mutex.Unlock()
 	next := *p.state.Load()
 	received := confirmation{requestedAt: Instant(token), position: position}
+	p.suspension.addConfirmation(received)
 	if next.snapshot == nil || token > uint64(Now()) || !p.confirmations.add(received) {
 		return
 	}
@@ -188,7 +196,7 @@ func (p *Publisher) CatalogRevision() uint64 { return p.catalogRevision.Load() }
 // Status returns the position and staleness of the newest snapshot.
 func (p *Publisher) Status() Status {
 	current := p.state.Load()
-	status := Status{Published: current.snapshot != nil, Position: current.position, Reason: current.reason}
+	status := Status{Published: current.snapshot != nil, Position: current.position, Reason: current.reason, IsSuspended: current.reason == suspensionReason}
 	if current.freshAsOf != 0 {
 		status.Staleness, status.StalenessKnown = Now().Sub(current.freshAsOf), true
 	}

@@ -8,6 +8,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
+	"slipstream/internal/schema"
 )
 
 // Sink receives the records of a Source.
@@ -58,6 +59,9 @@ type Config struct {
 	Logger         *slog.Logger
 	// CompletePayload, unless it is nil, returns the payload to log for that of a schema change in the WAL.
 	CompletePayload func(ctx context.Context, payload []byte) ([]byte, error)
+	// ReportUndescribed, unless it is nil, makes the WAL source mark each commit that has changed
+	// a catalog without a description. It is called before that commit is appended, and must not block.
+	ReportUndescribed func(scope schema.Scope, xid uint32)
 }
 
 // NewAssembler returns an Assembler that appends its records to sink, and calls CompletePayload with ctx.

@@ -19,8 +19,10 @@ const (
 	// The time between two audits of the catalogs is auditCostFactor times the duration of one, within these bounds.
 	minAuditInterval = time.Second
 	maxAuditInterval = time.Minute
-	auditCostFactor  = 100
-	auditTimeout     = 5 * time.Minute
+	auditCostFactor  = 50
+	// maxAwaitedCommits bounds the transactions whose visibility one capture waits for.
+	maxAwaitedCommits = 1024
+	auditTimeout      = 5 * time.Minute
 )
 
 // catalogPoller captures the catalog changes that fire no event trigger, and allows a heartbeat only once they are captured.
@@ -31,22 +33,75 @@ type catalogPoller struct {
 	// isAccessCurrent is set while the latest exhaustive capture of roles and settings has succeeded.
 	isAccessCurrent atomic.Bool
 
-	auditSignal notify.Signal
-	mutex       sync.Mutex
-	hasAudited  bool
-	auditErr    error
+	auditWakeups chan struct{}
+	auditSignal  notify.Signal
+
+	mutex      sync.Mutex
+	heartbeats *heartbeatTracker
+	uncaptured map[schema.Scope]*commitQueue
+	hasAudited bool
+	auditErr   error
+}
+
+// commitQueue holds the undescribed commits of one scope.
+type commitQueue struct {
+	// xids are the latest of those that have not been captured.
+	xids                         []uint32
+	reportedCount, capturedCount int
 }
 
 func newCatalogPoller(config Config) *catalogPoller {
-	return &catalogPoller{config: config, secretsSession: primary.NewSession(config.PrimaryDSN)}
+	return &catalogPoller{
+		config: config, secretsSession: primary.NewSession(config.PrimaryDSN), auditWakeups: make(chan struct{}, 1),
+		uncaptured: map[schema.Scope]*commitQueue{schema.ScopeAccess: {}, schema.ScopeObjects: {}},
+	}
 }
 
-// reset makes the next heartbeat wait for a new capture and a new audit.
-func (p *catalogPoller) reset() {
+// startFeed makes the first of heartbeats wait for a new capture and a new audit, which cover the commits that an earlier process has decoded.
+func (p *catalogPoller) startFeed(heartbeats *heartbeatTracker) {
 	p.isAccessCurrent.Store(false)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.hasAudited, p.auditErr = false, nil
+	p.heartbeats, p.hasAudited, p.auditErr = heartbeats, false, nil
+}
+
+// addCommit is source.Config.ReportUndescribed.
+func (p *catalogPoller) addCommit(scope schema.Scope, xid uint32) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	queue := p.uncaptured[scope]
+	queue.xids = append(queue.xids[max(len(queue.xids)+1-maxAwaitedCommits, 0):], xid)
+	queue.reportedCount++
+	if scope == schema.ScopeObjects {
+		notify.Wake(p.auditWakeups)
+	} else if p.heartbeats != nil {
+		p.heartbeats.request(true)
+	}
+}
+
+// countCommits returns the number of calls of addCommit.
+func (p *catalogPoller) countCommits() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.uncaptured[schema.ScopeAccess].reportedCount + p.uncaptured[schema.ScopeObjects].reportedCount
+}
+
+// captureCommits captures the undescribed commits of scope, or calls poll if there are none. One goroutine calls it for each scope.
+func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scope schema.Scope, poll func() error) error {
+	queue := p.uncaptured[scope]
+	p.mutex.Lock()
+	xids, reportedCount := queue.xids, queue.reportedCount
+	p.mutex.Unlock()
+	if len(xids) == 0 {
+		return poll()
+	}
+	if err := schema.CaptureCommits(ctx, conn, scope, xids); err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	queue.xids, queue.capturedCount = queue.xids[max(len(queue.xids)-(queue.reportedCount-reportedCount), 0):], reportedCount
+	return nil
 }
 
 // addSecrets is source.Config.CompletePayload.
@@ -69,39 +124,56 @@ func (p *catalogPoller) pollAccess(ctx context.Context, conn *pgx.Conn) error {
 
 // captureBeforeHeartbeat returns nil if a heartbeat may be written.
 func (p *catalogPoller) captureBeforeHeartbeat(ctx context.Context, conn *pgx.Conn) error {
-	var err error
-	if p.isAccessCurrent.Load() {
-		err = schema.CaptureAccess(ctx, conn, false)
-	} else {
-		err = p.pollAccess(ctx, conn)
+	if !p.isAccessCurrent.Load() {
+		if err := p.pollAccess(ctx, conn); err != nil {
+			return err
+		}
 	}
-	if err != nil {
+	if err := p.captureCommits(ctx, conn, schema.ScopeAccess, func() error { return schema.CaptureAccess(ctx, conn, false) }); err != nil {
 		return err
 	}
-	if waitErr := p.auditSignal.WaitUntil(ctx, &p.mutex, func() bool {
-		err = p.auditErr
-		return p.hasAudited
-	}); waitErr != nil {
-		return fmt.Errorf("wait for the audit of the catalogs: %w", waitErr)
-	}
-	return err
+	return p.waitForAudit(ctx)
 }
 
-// runAudits audits the catalogs until ctx ends.
-func (p *catalogPoller) runAudits(ctx context.Context) {
+// waitForAudit returns the result of an audit that covers the commits that have been reported so far, or an earlier failure.
+func (p *catalogPoller) waitForAudit(ctx context.Context) (auditErr error) {
+	queue := p.uncaptured[schema.ScopeObjects]
+	p.mutex.Lock()
+	reportedCount := queue.reportedCount
+	p.mutex.Unlock()
+	if err := p.auditSignal.WaitUntil(ctx, &p.mutex, func() bool {
+		auditErr = p.auditErr
+		return auditErr != nil || p.hasAudited && queue.capturedCount >= reportedCount
+	}); err != nil {
+		return fmt.Errorf("wait for the audit of the catalogs: %w", err)
+	}
+	return auditErr
+}
+
+// runAudits audits the catalogs periodically and after each undescribed commit, until ctx ends.
+func (p *catalogPoller) runAudits(ctx context.Context, guard *captureGuard) {
 	session := primary.NewPeriodicSession(p.config.PrimaryDSN)
 	defer session.Close()
 	for ctx.Err() == nil {
 		startTime := time.Now()
-		err := session.Run(ctx, auditTimeout, schema.AuditCatalogs)
+		err := guard.runQuery(ctx, session, auditTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+			return p.captureCommits(ctx, conn, schema.ScopeObjects, func() error { return schema.AuditCatalogs(ctx, conn) })
+		})
 		p.mutex.Lock()
+		// The first audit of a connection also plans its queries.
+		interval := minAuditInterval
+		if err != nil {
+			interval = relay.RetryInterval
+		} else if p.hasAudited {
+			interval = min(max(auditCostFactor*time.Since(startTime), minAuditInterval), maxAuditInterval)
+		}
 		p.hasAudited, p.auditErr = true, err
 		p.mutex.Unlock()
 		p.auditSignal.Broadcast()
-		interval := min(max(auditCostFactor*time.Since(startTime), minAuditInterval), maxAuditInterval)
-		if err != nil {
-			interval = relay.RetryInterval
+		select {
+		case <-p.auditWakeups:
+		case <-time.After(interval):
+		case <-ctx.Done():
 		}
-		notify.Sleep(ctx, interval)
 	}
 }

@@ -22,11 +22,12 @@ import (
 // Frames are served only while the source is streaming. At such a time the whole log has been
 // checked against the lineage of the primary that the source is connected to.
 type feed struct {
-	log        *changelog.Log
-	heartbeats *heartbeatTracker
-	counters   *counters
-	commits    commitIndex
-	restart    logRestart
+	log              *changelog.Log
+	heartbeats       *heartbeatTracker
+	counters         *counters
+	commits          commitIndex
+	marksRoleChanges bool
+	restart          logRestart
 
 	streamingSignal notify.Signal
 	mutex           sync.Mutex
@@ -122,7 +123,7 @@ func (f *feed) openCursor(ctx context.Context, hello *wire.Hello) (*changelog.Cu
 			return nil, nil, err
 		}
 	}
-	reply := &wire.Reply{Lineage: lineage}
+	reply := &wire.Reply{Lineage: lineage, MarksRoleChanges: f.marksRoleChanges}
 	cursor, err := f.log.ResumeCursor(hello.Bookmark)
 	if reply.IsResumed = err == nil; !reply.IsResumed {
 		if cursor, err = f.log.OpenCursor(hello.After); err != nil {

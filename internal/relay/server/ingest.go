@@ -120,7 +120,9 @@ func (n *node) runFeed(ctx context.Context, log *changelog.Log) error {
 	// Closing the log releases a source that is blocked in Append, and every session.
 	defer context.AfterFunc(ctx, log.Close)()
 	ctx = log.Context()
-	f := &feed{log: log, heartbeats: newHeartbeatTracker(), counters: &n.counters, restart: n.restart}
+	var described admin.RelayStatus
+	n.origin.describe(&described)
+	f := &feed{log: log, heartbeats: newHeartbeatTracker(), counters: &n.counters, restart: n.restart, marksRoleChanges: described.Source == SourceWAL}
 	n.origin.Confirm(log.GetStatus().Durable.Position)
 	n.setFeed(f)
 	n.setPhase(admin.RelayConnecting, nil)

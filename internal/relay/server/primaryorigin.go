@@ -71,6 +71,7 @@ func (o *primaryOrigin) describe(status *admin.RelayStatus) {
 	defer o.mutex.Unlock()
 	status.Source, status.SourceReason, status.Slot = o.identity.Source, o.identity.SourceReason, o.identity.getSlotName()
 	status.SlotRetainedBytes, status.SlotLimitBytes = o.slotRetainedBytes, o.slotLimitBytes
+	status.UndescribedCommits = o.catalogs.countCommits()
 }
 
 // prepare needs the primary only to choose a source. A restart therefore works during an outage.
@@ -126,7 +127,7 @@ func (o *primaryOrigin) changeSource(name, reason string) error {
 func (o *primaryOrigin) openSource() error {
 	config := source.Config{
 		PrimaryDSN: o.config.PrimaryDSN, SlotName: o.identity.getSlotName(), StateDirectory: filepath.Join(o.directory, "source"), Logger: o.config.Logger,
-		CompletePayload: o.catalogs.addSecrets,
+		CompletePayload: o.catalogs.addSecrets, ReportUndescribed: o.catalogs.addCommit,
 	}
 	config.Logger.Info("using a source", "source", o.identity.Source, "reason", o.identity.SourceReason, "slot", config.SlotName)
 	if o.identity.Source == SourceWAL {
@@ -190,9 +191,9 @@ func (o *primaryOrigin) readLineage(ctx context.Context) (change.Lineage, error)
 func (o *primaryOrigin) runBackground(ctx context.Context, f *feed) {
 	var polling sync.WaitGroup
 	defer polling.Wait()
-	o.catalogs.reset()
+	o.catalogs.startFeed(f.heartbeats)
 	polling.Go(func() { o.pollPrimary(ctx) })
-	polling.Go(func() { o.catalogs.runAudits(ctx) })
+	polling.Go(func() { o.catalogs.runAudits(ctx, o.capture) })
 	session := primary.NewPeriodicSession(o.config.PrimaryDSN)
 	defer session.Close()
 	f.heartbeats.run(ctx, o.config.Logger, primaryPacing, func(ctx context.Context, write heartbeat) error {

@@ -87,6 +87,8 @@ type Reply struct {
 	Peers []string `json:"peers,omitempty"`
 	// AcceptsDeferrable is always set. Without it, a client of release d656498 makes every heartbeat request urgent.
 	AcceptsDeferrable bool `json:"accepts_deferrable,omitempty"`
+	// MarksRoleChanges is set if the relay's own source marks the commits that change roles. Otherwise only a heartbeat proves that those have arrived.
+	MarksRoleChanges bool `json:"marks_role_changes,omitempty"`
 }
 
 // RefusalCode classifies a Refusal by what the client does next.

@@ -18,7 +18,7 @@ BEGIN
         WHERE grantee <> owner_oid AND (alteration IS NOT NULL OR privilege_type NOT IN ('SELECT', 'USAGE'))
         -- A publication FOR ALL TABLES includes these, and PostgreSQL then rejects UPDATE and DELETE without a replica identity.
         UNION ALL SELECT format('ALTER TABLE %s REPLICA IDENTITY FULL', oid::regclass) FROM pg_class
-            WHERE oid IN ('slipstream.installation'::regclass, 'slipstream.capture_gap'::regclass) AND relreplident <> 'f'
+            WHERE relnamespace = 'slipstream'::regnamespace AND relname IN ('installation', 'capture_gap', 'capture_state', 'deferred_table') AND relreplident <> 'f'
         UNION ALL SELECT format('CREATE TRIGGER discard_restored_row BEFORE INSERT ON slipstream.%I FOR EACH ROW
                 WHEN (current_setting(''search_path'') = '''') EXECUTE FUNCTION slipstream.discard_restored_row()', name)
             FROM unnest('{heartbeat,watermark,capture_state,installation,capture_gap,server_configuration}'::text[]) name
@@ -27,14 +27,6 @@ BEGIN
         EXECUTE statement;
     END LOOP;
     PERFORM slipstream.enable_triggers();
-
-    -- A user's publication can include these tables, and UPDATE and DELETE then need a replica identity.
-    FOR statement IN
-        SELECT format('ALTER TABLE %s REPLICA IDENTITY FULL', oid::regclass) FROM pg_class
-        WHERE relnamespace = 'slipstream'::regnamespace AND relname IN ('capture_state', 'deferred_table') AND relreplident <> 'f'
-    LOOP
-        PERFORM slipstream.execute_without_triggers(statement);
-    END LOOP;
 
     INSERT INTO slipstream.capture_state (ownership_hash, oldest_xid)
     SELECT slipstream.hash_ownership(), pg_snapshot_xmin(snapshot) WHERE NOT EXISTS (SELECT FROM slipstream.capture_state);

@@ -1,69 +1,190 @@
--- A direct write to a catalog, such as UPDATE pg_enum, fires no event trigger. An audit describes the catalog rows
--- that were written since the previous one, and each replica compares them with what it was told (audit.go).
+-- A direct write to a catalog fires no event trigger, and neither does DDL under event_triggers = off or in single-user mode. An audit
+-- describes the catalog rows that were written since the previous one, and each replica compares them with what it was told (audit.go).
 
 DO $$
 BEGIN
-    IF NOT EXISTS (SELECT FROM pg_catalog.pg_attribute WHERE attrelid = 'slipstream.capture_state'::pg_catalog.regclass AND attname = 'audited_xid') THEN
-        ALTER TABLE slipstream.capture_state ADD audited_xid xid8 DEFAULT pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot()),
-            ADD audited_rows_hash bytea, ADD audited_labels_hash bytea;
+    IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'slipstream.capture_state'::regclass AND attname = 'audited_hashes') THEN
+        ALTER TABLE slipstream.capture_state ADD IF NOT EXISTS audited_xid xid8 DEFAULT pg_snapshot_xmin(pg_current_snapshot()),
+            ADD audited_hashes jsonb NOT NULL DEFAULT '{}';
     END IF;
 END $$;
 
--- Only fields that an event trigger reports whenever DDL changes them. Deparsed text also changes when another object is renamed.
-CREATE OR REPLACE FUNCTION slipstream.describe_recent_rows(maximum_age integer) RETURNS SETOF jsonb LANGUAGE sql AS $$
-    SELECT slipstream.make_entry('observe', class, oid, sub, 0::oid, jsonb_strip_nulls(definition)) FROM (
-        SELECT 'schema', xmin, oid, 0, oid, jsonb_build_object('name', nspname) FROM pg_namespace
-        UNION ALL SELECT 'relation', xmin, oid, 0, relnamespace, jsonb_build_object('name', relname, 'schema', relnamespace::bigint,
-                'rowSecurity', relrowsecurity, 'forceRowSecurity', relforcerowsecurity)
+DROP FUNCTION IF EXISTS slipstream.describe_labels(), slipstream.audit_catalogs();
+
+-- Whether an object is described on its own, and not as a part or a prerequisite of another.
+CREATE OR REPLACE FUNCTION slipstream.is_independent(catalog regclass, object_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN NOT EXISTS (SELECT FROM pg_depend WHERE classid = catalog AND objid = object_oid AND objsubid = 0 AND deptype IN ('e', 'i'))
+       AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_extension'::regclass AND refclassid = catalog AND refobjid = object_oid);
+END $$;
+
+-- See auditedRow in audit.go. It compares only the fields that an event trigger reports whenever DDL changes them.
+CREATE OR REPLACE FUNCTION slipstream.describe_recent_rows(maximum_age integer) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    -- The descriptions of release d656498 have no version.
+    upgrade_age integer := (SELECT age(xmin) FROM pg_attribute WHERE attrelid = 'slipstream.capture_state'::regclass AND attname = 'audited_hashes');
+BEGIN
+    RETURN QUERY
+    SELECT slipstream.make_entry('observe', class, oid, sub, parent, jsonb_build_object('compared', compared, 'copied', copied, 'xmin', row_xmin::text,
+        'isRequired', CASE WHEN oid < 16384 THEN false WHEN parent <> 0 THEN true ELSE slipstream.is_independent(catalog, oid) END,
+        'isVersionRequired', catalog IN ('pg_policy'::regclass, 'pg_rewrite'::regclass) AND age(row_xmin) < upgrade_age))
+    FROM (
+        SELECT 'schema', tableoid, xmin, oid, 0::bigint, 0::oid, oid, jsonb_build_object('name', nspname),
+                jsonb_build_object('owner', nspowner::bigint, 'privileges', slipstream.describe_privileges(nspacl))
+            FROM pg_namespace
+        UNION ALL SELECT 'relation', tableoid, xmin, oid, 0::bigint, 0::oid, relnamespace,
+                jsonb_build_object('name', relname, 'schema', relnamespace::bigint, 'kind', relkind, 'rowSecurity', relrowsecurity,
+                    'forceRowSecurity', relforcerowsecurity, 'options', CASE relkind WHEN 'v' THEN reloptions END),
+                jsonb_build_object('owner', relowner::bigint, 'privileges', slipstream.describe_privileges(relacl))
             FROM pg_class WHERE relkind NOT IN ('i', 'I', 't')
-        UNION ALL SELECT 'column', xmin, attrelid, attnum, (SELECT relnamespace FROM pg_class WHERE oid = attrelid AND relkind NOT IN ('i', 'I', 't')),
-                jsonb_build_object('name', attname, 'type', jsonb_build_object('id', atttypid::bigint, 'modifier', atttypmod),
-                    'collation', jsonb_build_object('id', attcollation::bigint))
-            FROM pg_attribute WHERE attnum > 0 AND NOT attisdropped
-        UNION ALL SELECT 'type', xmin, oid, 0, typnamespace, jsonb_build_object('name', typname, 'schema', typnamespace::bigint,
-                'type', CASE typtype WHEN 'd' THEN jsonb_build_object('id', typbasetype::bigint, 'modifier', typtypmod) END)
+        UNION ALL SELECT 'relation', tableoid, xmin, ev_class, 0::bigint, ev_class, (SELECT relnamespace FROM pg_class WHERE oid = ev_class AND relkind = 'v'),
+                jsonb_build_object('version', slipstream.hash_text(ev_action)), NULL::jsonb
+            FROM pg_rewrite WHERE rulename = '_RETURN'
+        UNION ALL SELECT 'column', tableoid, xmin, attrelid, attnum::bigint, attrelid,
+                (SELECT relnamespace FROM pg_class WHERE oid = attrelid AND relkind NOT IN ('i', 'I', 't')),
+                jsonb_strip_nulls(jsonb_build_object('name', attname, 'type', jsonb_build_object('id', atttypid::bigint, 'modifier', atttypmod),
+                    'collation', CASE WHEN attcollation <> 0 THEN jsonb_build_object('id', attcollation::bigint) END,
+                    'notNull', nullif(attnotnull, true), 'generated', attgenerated,
+                    'defaultOID', (SELECT oid::bigint FROM pg_attrdef WHERE attgenerated <> '' AND adrelid = attrelid AND adnum = attnum))),
+                jsonb_build_object('privileges', slipstream.describe_privileges(attacl),
+                    'storage', slipstream.describe_storage(attrelid, xmin, atthasmissing, attinhcount, attacl) || jsonb_build_object('isRebuilt', coalesce(
+                        (SELECT bool_or((SELECT xmin FROM pg_class WHERE oid = indexrelid) = a.xmin) FROM pg_index WHERE indrelid = attrelid),
+                        (SELECT xmin = a.xmin FROM pg_class WHERE oid = attrelid))))
+            FROM pg_attribute a WHERE attnum > 0
+        UNION ALL SELECT 'link', tableoid, xmin, inhrelid, inhparent::bigint, inhparent,
+                (SELECT relnamespace FROM pg_class WHERE oid = inhrelid AND relkind NOT IN ('i', 'I')),
+                jsonb_build_object('version', slipstream.hash_bound(inhrelid)), NULL::jsonb
+            FROM pg_inherits WHERE NOT inhdetachpending
+        UNION ALL SELECT 'policy', tableoid, xmin, oid, 0::bigint, polrelid, (SELECT relnamespace FROM pg_class WHERE oid = polrelid),
+                jsonb_build_object('version', slipstream.hash_text(pg_policy::text)), NULL::jsonb
+            FROM pg_policy
+        UNION ALL SELECT 'replication', tableoid, xmin, prrelid, 0::bigint, prrelid, (SELECT relnamespace FROM pg_class WHERE oid = prrelid),
+                jsonb_build_object('version', oid::text), NULL::jsonb
+            FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'slipstream')
+        UNION ALL SELECT 'replication', i.tableoid, i.xmin, indrelid, 0::bigint, indrelid, relnamespace,
+                jsonb_build_object('key', (indkey::int2[])[0:indnkeyatts - 1]), NULL::jsonb
+            FROM pg_index i JOIN pg_class c ON c.oid = indrelid
+            WHERE relkind = 'r' AND indisvalid AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END
+        UNION ALL SELECT 'type', tableoid, xmin, oid, 0::bigint, 0::oid, typnamespace, jsonb_strip_nulls(jsonb_build_object('name', typname,
+                    'schema', typnamespace::bigint, 'type', CASE typtype WHEN 'd' THEN jsonb_build_object('id', typbasetype::bigint, 'modifier', typtypmod) END)),
+                jsonb_build_object('owner', typowner::bigint)
             FROM pg_type WHERE typtype IN ('e', 'd', 'r')
+        UNION ALL SELECT 'label', tableoid, xmin, oid, 0::bigint, enumtypid, (SELECT typnamespace FROM pg_type WHERE oid = enumtypid),
+                jsonb_build_object('name', enumlabel, 'sequence', enumsortorder), NULL::jsonb
+            FROM pg_enum
         -- OIDs 12 and 13 are the languages internal and C.
-        UNION ALL SELECT 'function', xmin, oid, 0, pronamespace, jsonb_build_object('name', proname, 'schema', pronamespace::bigint,
-                'source', CASE WHEN prolang NOT IN (12, 13) THEN prosrc END)
+        UNION ALL SELECT 'function', tableoid, xmin, oid, 0::bigint, 0::oid, pronamespace, jsonb_build_object('name', proname, 'schema', pronamespace::bigint)
+                    || CASE WHEN slipstream.is_extension_member('pg_proc', oid) THEN '{}' ELSE jsonb_build_object('version', slipstream.hash_function(pg_proc),
+                        'source', CASE WHEN prolang NOT IN (12, 13) THEN prosrc END) END,
+                jsonb_build_object('owner', proowner::bigint, 'privileges', slipstream.describe_privileges(proacl))
             FROM pg_proc
-    ) o(class, row_xmin, oid, sub, schema_oid, definition)
-    WHERE age(row_xmin) BETWEEN -134217728 AND maximum_age AND oid >= 16384
-      AND CASE WHEN age(row_xmin) <= maximum_age THEN slipstream.is_user_schema(schema_oid) END
-    ORDER BY class, oid, sub
+        UNION ALL SELECT 'extension', tableoid, xmin, oid, 0::bigint, 0::oid, extnamespace,
+                jsonb_build_object('schema', extnamespace::bigint, 'extensionVersion', extversion), NULL::jsonb
+            FROM pg_extension WHERE extname <> 'plpgsql'
+        UNION ALL SELECT 'cast', tableoid, xmin, oid, 0::bigint, 0::oid,
+                coalesce((SELECT min(typnamespace) FROM pg_type WHERE oid IN (castsource, casttarget) AND typnamespace::regnamespace::text ~ '^pg_temp_'), 11),
+                jsonb_build_object('kind', castmethod, 'context', castcontext, 'function', castfunc::bigint), NULL::jsonb
+            FROM pg_cast
+        UNION ALL SELECT slipstream.get_class(catalog), catalog, row_xmin, oid, 0::bigint, 0::oid, nullif(schema_oid, 11),
+                jsonb_build_object('name', name, 'schema', schema_oid::bigint) || other_fields, NULL::jsonb
+            FROM (SELECT tableoid, xmin, oid, oprname, oprnamespace, '{}'::jsonb FROM pg_operator WHERE oprcode <> 0
+                UNION ALL SELECT tableoid, xmin, oid, collname, collnamespace, '{}'::jsonb FROM pg_collation
+                UNION ALL SELECT tableoid, xmin, oid, dictname, dictnamespace, jsonb_build_object('parameters', dictinitoption) FROM pg_ts_dict
+                UNION ALL SELECT tableoid, xmin, oid, cfgname, cfgnamespace, '{}'::jsonb FROM pg_ts_config) o(catalog, row_xmin, oid, name, schema_oid, other_fields)
+    ) o(class, catalog, row_xmin, oid, sub, parent, schema_oid, compared, copied)
+    WHERE age(row_xmin) BETWEEN -134217728 AND maximum_age AND (oid >= 16384 OR oid = 2200) AND CASE WHEN age(row_xmin) > maximum_age THEN false
+        WHEN class IN ('function', 'type', 'label', 'extension', 'cast') THEN slipstream.is_user_object(oid, schema_oid)
+        ELSE slipstream.is_user_schema(schema_oid) END;
+
+    -- A deleted mapping leaves no recent row, so this describes them all.
+    RETURN QUERY
+    SELECT slipstream.make_entry('observe', 'configuration', oid, 0, 0::oid,
+        jsonb_build_object('compared', jsonb_build_object('version', slipstream.hash_mappings(oid))))
+    FROM pg_ts_config;
+END $$;
+
+-- At least the objects that a store can have, for it to find the deleted ones. A key has the entry's sub in its upper half.
+CREATE OR REPLACE FUNCTION slipstream.list_object_keys() RETURNS TABLE (class text, key bigint) LANGUAGE sql STABLE AS $$
+    SELECT * FROM (
+        SELECT 'relation', oid::bigint FROM pg_class WHERE relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't'
+        UNION ALL SELECT 'link', inhrelid::bigint + (inhparent::bigint << 32) FROM pg_inherits JOIN pg_class ON oid = inhrelid
+            WHERE relkind NOT IN ('i', 'I') AND relpersistence <> 't' AND NOT inhdetachpending
+        UNION ALL SELECT 'replication', prrelid::bigint FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'slipstream')
+        UNION ALL SELECT 'function', oid::bigint FROM pg_proc WHERE pronamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_temp_')
+        UNION ALL SELECT 'schema', oid::bigint FROM pg_namespace WHERE nspname !~ '^pg_(toast_)?temp_'
+        UNION ALL SELECT 'type', oid::bigint FROM pg_type WHERE typtype IN ('e', 'd', 'r')
+        UNION ALL SELECT 'label', oid::bigint FROM pg_enum
+        UNION ALL SELECT 'policy', oid::bigint FROM pg_policy
+        UNION ALL SELECT 'extension', oid::bigint FROM pg_extension
+        UNION ALL SELECT 'cast', oid::bigint FROM pg_cast
+        UNION ALL SELECT 'operator', oid::bigint FROM pg_operator
+        UNION ALL SELECT 'collation', oid::bigint FROM pg_collation
+        UNION ALL SELECT 'dictionary', oid::bigint FROM pg_ts_dict
+        UNION ALL SELECT 'configuration', oid::bigint FROM pg_ts_config) o(class, key)
+    WHERE key NOT BETWEEN 0 AND 16383
 $$;
 
--- A deleted label leaves no recent row, so this describes them all.
-CREATE OR REPLACE FUNCTION slipstream.describe_labels() RETURNS SETOF jsonb LANGUAGE sql AS $$
-    SELECT entry FROM (
-        SELECT oid, slipstream.make_entry('observe', 'label', oid, 0, enumtypid, jsonb_build_object('name', enumlabel, 'sequence', enumsortorder)) FROM pg_enum
-        UNION ALL SELECT oid, slipstream.make_entry('observe', 'type', oid, 0, 0::oid,
-                jsonb_build_object('labels', ARRAY(SELECT oid::bigint FROM pg_enum WHERE enumtypid = t.oid ORDER BY 1)))
-            FROM pg_type t WHERE typtype = 'e') e(oid, entry) ORDER BY oid
-$$;
-
-CREATE OR REPLACE FUNCTION slipstream.audit_catalogs() RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '100ms' SET max_parallel_workers_per_gather = 0 AS $$
+-- Without is_exhaustive it sends only the lists of keys that have changed.
+CREATE OR REPLACE FUNCTION slipstream.audit_catalogs(is_exhaustive boolean DEFAULT false) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '700ms' SET max_parallel_workers_per_gather = 0 AS $$
 DECLARE
     snapshot pg_snapshot := pg_current_snapshot();
     state slipstream.capture_state := (SELECT s FROM slipstream.capture_state s);
     maximum_age integer := age(state.audited_xid::xid);
     recent_rows jsonb[] := ARRAY(SELECT slipstream.describe_recent_rows(maximum_age));
-    labels jsonb[] := ARRAY(SELECT slipstream.describe_labels());
-    rows_hash bytea := sha256(convert_to(recent_rows::text, getdatabaseencoding()));
-    labels_hash bytea := sha256(convert_to(labels::text, getdatabaseencoding()));
+    builtins jsonb[] := ARRAY(SELECT entry || '{"mode": "observe"}' FROM slipstream.describe_rewritten_builtins(
+        ARRAY(SELECT oid FROM pg_proc WHERE oid < 16384 AND age(xmin) BETWEEN -134217728 AND maximum_age), false) entry);
+    hashes jsonb;
+    lists jsonb[];
 BEGIN
-    IF cardinality(recent_rows) = 0 AND labels_hash = state.audited_labels_hash AND maximum_age BETWEEN 0 AND 10000000 THEN
-        RETURN;
+    IF EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
+            WHERE pubname = 'slipstream' AND CASE WHEN age(r.xmin) <= maximum_age THEN jsonb_strip_nulls(to_jsonb(r)) ?| '{prqual,prattrs}' END) THEN
+        PERFORM slipstream.report_gap('publication slipstream has a row filter or a column list');
     END IF;
-    PERFORM FROM slipstream.capture_state FOR UPDATE SKIP LOCKED;
-    IF NOT FOUND THEN
-        RETURN;
-    END IF;
-    UPDATE slipstream.capture_state SET audited_xid = pg_snapshot_xmin(snapshot), audited_rows_hash = rows_hash, audited_labels_hash = labels_hash;
+    PERFORM slipstream.defer_mismatched_tables();
+    SELECT jsonb_object_agg(class, hash),
+        array_agg(slipstream.make_entry('event', 'inventory', 0::oid, 0, 0::oid, jsonb_build_object('listedClass', class, 'keys', coalesce(keys, '{}'))) ORDER BY n)
+            FILTER (WHERE is_exhaustive OR to_jsonb(hash) IS DISTINCT FROM state.audited_hashes -> class)
+    INTO hashes, lists
+    -- The statistics reveal an object that was created and dropped since the last audit. Temporary objects
+    -- move those of pg_class and pg_proc all the time. Labels and replication entries follow their parents.
+    FROM unnest('{relation,link,function,schema,type,policy,extension,cast,operator,collation,dictionary,configuration,label,replication}'::text[],
+            '{pg_publication_rel,pg_inherits,NULL,pg_namespace,pg_enum,pg_policy,pg_extension,pg_cast,pg_operator,pg_collation,pg_ts_dict,pg_ts_config,
+                pg_enum,pg_publication_rel}'::regclass[]) WITH ORDINALITY c(class, counted_catalog, n)
+        LEFT JOIN (SELECT class, array_agg(key), sum(hashint8extended(key, key)) FROM slipstream.list_object_keys() GROUP BY class) l(class, keys, keys_hash) USING (class),
+        LATERAL (SELECT coalesce(keys_hash, 0) + coalesce(pg_stat_get_tuples_deleted(counted_catalog), 0)
+            + CASE class WHEN 'relation' THEN pg_stat_get_tuples_deleted('pg_rewrite'::regclass) ELSE 0 END) h(hash);
     -- The same rows stay recent while an older transaction is open.
+    hashes := hashes || (SELECT jsonb_build_object('rows', sum(jsonb_hash_extended(entry, 0))) FROM unnest(recent_rows || builtins) entry);
+    IF hashes -> 'rows' = state.audited_hashes -> 'rows' THEN
+        recent_rows := '{}';
+    END IF;
+    IF hashes = state.audited_hashes AND NOT is_exhaustive AND maximum_age BETWEEN 0 AND 10000000 THEN
+        RETURN;
+    END IF;
+    UPDATE slipstream.capture_state SET audited_xid = pg_snapshot_xmin(snapshot), audited_hashes = hashes;
     PERFORM slipstream.emit_payload(snapshot, ARRAY[slipstream.make_entry('event', 'audit', 0::oid, 0, 0::oid, jsonb_build_object('entries', jsonb_agg(entry)))])
-    FROM unnest(CASE WHEN rows_hash IS DISTINCT FROM state.audited_rows_hash THEN recent_rows END
-        || CASE WHEN labels_hash IS DISTINCT FROM state.audited_labels_hash THEN labels END) WITH ORDINALITY e(entry, n)
-    GROUP BY n / 10000;
+    FROM unnest(recent_rows) WITH ORDINALITY e(entry, n) GROUP BY n / 10000;
+    PERFORM slipstream.emit_payload(snapshot, lists || builtins);
+END $$;
+
+-- Captures what the transactions xids have changed in a scope of undescribed.go, and tells replicas so.
+CREATE OR REPLACE FUNCTION slipstream.capture_commits(scope text, xids xid[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ AS $$
+DECLARE
+    deadline timestamptz := clock_timestamp() + interval '2 s';
+BEGIN
+    -- A commit record is in the WAL before its transaction is visible.
+    WHILE EXISTS (SELECT FROM unnest(xids) x WHERE slipstream.get_xid_status(x) = 'in progress') LOOP
+        IF clock_timestamp() > deadline THEN
+            RAISE 'one of the transactions % has changed a catalog, and its commit still waits for a synchronous standby', xids;
+        END IF;
+        PERFORM pg_sleep(0.001);
+    END LOOP;
+    IF scope = 'access' THEN
+        PERFORM slipstream.capture_access(false);
+    ELSE
+        PERFORM slipstream.audit_catalogs(true);
+    END IF;
+    PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY[
+        slipstream.make_entry('event', 'captured', xids[cardinality(xids)]::text::oid, 0, 0::oid, jsonb_build_object('scope', scope))]);
 END $$;

@@ -51,7 +51,8 @@ BEGIN
             'rowSecurity', relrowsecurity, 'forceRowSecurity', relforcerowsecurity)
         || CASE relkind
         WHEN 'v' THEN jsonb_build_object('options', reloptions) || coalesce((
-            SELECT jsonb_build_object('query', slipstream.deparse_view(c.oid)) || slipstream.describe_bindings('pg_class', c.oid, 0) FROM pg_rewrite w
+            SELECT jsonb_build_object('query', slipstream.deparse_view(c.oid), 'version', slipstream.hash_text(ev_action))
+                || slipstream.describe_bindings('pg_class', c.oid, 0) FROM pg_rewrite w
             WHERE ev_class = c.oid AND rulename = '_RETURN' AND (NOT own_only OR slipstream.is_own(w.xmin))), '{}')
         WHEN 'p' THEN (
             SELECT slipstream.describe_bindings('pg_class', c.oid, 0) || jsonb_build_object(
@@ -77,6 +78,7 @@ BEGIN
         'missingValue', CASE WHEN own_only AND atthasmissing THEN attmissingval::text END,
         'bindings', CASE WHEN attgenerated <> '' OR NOT starts_with(d.adbin::text, '{CONST ') OR atttypid >= 16384
             THEN slipstream.list_bindings('pg_class', attrelid, attnum) END,
+        'storage', slipstream.describe_storage(attrelid, a.xmin, atthasmissing, attinhcount, attacl),
         'privileges', slipstream.describe_privileges(attacl)))
     FROM pg_attribute a LEFT JOIN LATERAL (
         SELECT oid, adbin FROM pg_attrdef WHERE atthasdef AND adrelid = attrelid AND adnum = attnum OFFSET 0) d ON true
@@ -84,6 +86,7 @@ BEGIN
 
     RETURN QUERY
     SELECT slipstream.make_entry('set', 'link', inhrelid, inhparent::bigint, inhparent, jsonb_build_object('sequence', inhseqno,
+        'version', slipstream.hash_bound(inhrelid),
         'bound', (SELECT pg_get_expr(relpartbound, c.oid) FROM pg_class c WHERE c.oid = inhrelid)))
     FROM pg_inherits h WHERE inhrelid = ANY (oids) AND NOT inhdetachpending AND (NOT own_only OR slipstream.is_own(h.xmin));
 END $$;
@@ -176,7 +179,7 @@ BEGIN
             || slipstream.describe_bindings('pg_proc', p.oid, 0)
             || jsonb_build_object('privileges', slipstream.describe_privileges(proacl), 'member', is_member,
                 'signature', p.oid::regprocedure::text, 'create', slipstream.get_create_statement(class, p.oid),
-                'kind', prokind,
+                'kind', prokind, 'version', slipstream.hash_function(p),
                 'parameters', '(' || pg_get_function_arguments(p.oid) || ')' || coalesce(' RETURNS ' || pg_get_function_result(p.oid), '')))
         FROM pg_proc p, slipstream.is_extension_member('pg_proc', p.oid) is_member
         WHERE p.oid = ANY (oids) AND slipstream.is_user_object(p.oid, pronamespace) AND (NOT own_only OR slipstream.is_own(p.xmin))
@@ -192,7 +195,7 @@ BEGIN
           AND NOT EXISTS (SELECT FROM pg_type WHERE oid = ANY (ARRAY[castsource, casttarget]) AND typnamespace::regnamespace::text ~ '^pg_temp_' OFFSET 0);
     WHEN 'policy' THEN RETURN QUERY
         SELECT slipstream.make_entry('set', class, oid, 0, polrelid, jsonb_build_object('name', polname, 'kind', polcmd,
-            'permissive', polpermissive, 'roles', polroles::bigint[],
+            'permissive', polpermissive, 'roles', polroles::bigint[], 'version', slipstream.hash_text(pg_policy::text),
             'using', slipstream.deparse_expression(polqual, polrelid), 'check', slipstream.deparse_expression(polwithcheck, polrelid))
             || slipstream.describe_bindings('pg_policy', oid, 0))
         FROM pg_policy WHERE oid = ANY (oids) AND (NOT own_only OR slipstream.is_own(xmin));
@@ -202,6 +205,7 @@ BEGIN
         SELECT slipstream.make_entry('set', class, o.oid, 0, 0::oid, slipstream.describe_name(o.name, o.schema_oid, o.owner_oid)
             || slipstream.describe_bindings(catalog, o.oid, 0)
             || jsonb_build_object('create', slipstream.get_create_statement(class, o.oid),
+                'version', CASE class WHEN 'configuration' THEN slipstream.hash_mappings(o.oid) END,
                 'member', is_member OR class = 'collation' AND schema_oid = 11, 'parameters', CASE class
                 WHEN 'operator' THEN (SELECT format('(%s) RETURNS %s', concat_ws(', ', nullif(oprleft, 0)::regtype, oprright::regtype), oprresult::regtype)
                     FROM pg_operator WHERE oid = o.oid)

@@ -59,6 +59,8 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.make_replication_entry(mode text, table_oid oid, published boolean, refusal text, key_columns int2[])
 RETURNS jsonb LANGUAGE sql STABLE AS $$
     SELECT slipstream.make_entry(mode, 'replication', table_oid, 0, table_oid, jsonb_build_object('key', key_columns,
+        'version', (SELECT max(oid)::text FROM pg_publication_rel
+            WHERE prrelid = table_oid AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'slipstream')),
         'reason', CASE WHEN NOT published THEN coalesce(refusal, 'it is waiting to be published') END))
 $$;
 

@@ -6,6 +6,7 @@ DECLARE
     batch oid[];
     entries jsonb[];
 BEGIN
+    RETURN NEXT slipstream.make_entry('event', 'seed', 0::oid, 0, 0::oid, jsonb_build_object('snapshot', pg_current_snapshot()::text));
     RETURN QUERY SELECT slipstream.describe_access();
     RETURN QUERY SELECT slipstream.describe_secrets();
     RETURN QUERY SELECT slipstream.describe_replication(relations);

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"slipstream/internal/change"
-	"slipstream/internal/source/wal/catalog"
 	"slipstream/internal/source/wal/xlog"
 )
 
@@ -54,25 +53,24 @@ func (b *bootstrap) dropDeferred(top, xid uint32) {
 	}
 }
 
-func (b *bootstrap) replayDeferred(replayed *catalog.Catalog, top uint32) error {
+func (d *decoder) replayDeferred(t *transaction) error {
 	var heap xlog.Heap
-	for _, record := range b.deferred[top] {
-		err := heap.Parse(record)
-		if err == nil {
-			err = replayed.ReplayHeap(top, record, &heap)
-		}
-		if err != nil {
+	for _, record := range d.bootstrap.deferred[t.xid] {
+		if err := heap.Parse(record); err != nil {
 			return newUndecodableError(record.Start, err)
 		}
+		if err := d.replayHeap(t, record, &heap); err != nil {
+			return err
+		}
 	}
-	delete(b.deferred, top)
+	delete(d.bootstrap.deferred, t.xid)
 	return nil
 }
 
-// finish replays the records of the transactions that are still open.
-func (b *bootstrap) finish(replayed *catalog.Catalog) error {
-	for top := range b.deferred {
-		if err := b.replayDeferred(replayed, top); err != nil {
+// replayAllDeferred replays the records of the transactions that are still open.
+func (d *decoder) replayAllDeferred() error {
+	for top := range d.bootstrap.deferred {
+		if err := d.replayDeferred(d.transactions[top]); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"slipstream/internal/change"
+	"slipstream/internal/schema"
 	"slipstream/internal/source/wal/catalog"
 	"slipstream/internal/source/wal/xlog"
 )
@@ -39,6 +40,7 @@ type savedTransaction struct {
 	Subtransactions           []xidGroup
 	IsPrepared, HasRows       bool
 	IsReplayed, PredatesSetup bool
+	Undescribed               schema.UndescribedWrites
 }
 
 // getStart returns the position from which resuming reads the WAL.

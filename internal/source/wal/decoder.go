@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"slipstream/internal/change"
+	"slipstream/internal/schema"
 	"slipstream/internal/source"
 	"slipstream/internal/source/wal/catalog"
 	"slipstream/internal/source/wal/datum"
@@ -34,6 +35,7 @@ type transaction struct {
 	predatesSetup bool
 	// hasCatalogChange is maintained only during the bootstrap.
 	hasCatalogChange bool
+	undescribed      schema.UndescribedWrites
 
 	toast datum.TOASTBuffer
 	// speculative is an INSERT ... ON CONFLICT row that awaits confirmation, if its Op is set.
@@ -70,6 +72,7 @@ type decoder struct {
 	pool      []*transaction
 	// delayingCount is the number of transactions with delaysCheckpoint.
 	delayingCount int
+	monitor       catalogMonitor
 
 	// The remaining fields are reused by each record.
 	heap       xlog.Heap
@@ -89,10 +92,12 @@ func newDecoder(from *checkpoint, assembler *source.Assembler, after change.Posi
 		format: from.Format, database: replayed.GetDatabaseOID(),
 		catalog: replayed, assembler: assembler, position: from.Position, after: after, resumed: resumed, latestHorizon: from.Horizon,
 		transactions: map[uint32]*transaction{}, subtransactions: subtransactionIndex{groups: map[uint32]*member{}},
+		monitor: catalogMonitor{ignoredTuples: map[tupleAddress]bool{}},
 	}
 	for _, saved := range from.Transactions {
 		t := d.openTransaction(saved.XID)
 		t.isPrepared, t.hasRows, t.skipsRows, t.predatesSetup = saved.IsPrepared, saved.HasRows, saved.HasRows, saved.PredatesSetup
+		t.undescribed = maps.Clone(saved.Undescribed)
 		for _, group := range saved.Subtransactions {
 			d.subtransactions.add(t, group)
 		}
@@ -208,9 +213,12 @@ func (d *decoder) commit(t *transaction, record *xlog.Record) error {
 		return t.failure
 	}
 	if d.bootstrap != nil {
-		if err := d.bootstrap.replayDeferred(d.catalog, t.xid); err != nil {
+		if err := d.replayDeferred(t); err != nil {
 			return err
 		}
+	}
+	if err := d.markUndescribedCommit(t, record.End); err != nil {
+		return err
 	}
 	d.catalog.Commit(t.xid)
 	err := d.assembler.Commit(t.xid, record.End)
@@ -230,6 +238,7 @@ func (d *decoder) abort(t *transaction, xid uint32) error {
 		d.closeTransaction(t)
 		return d.assembler.Abort(top)
 	}
+	t.dropWrites(xid)
 	t.speculative.Op = 0
 	t.toast.Reset()
 	if !xlog.Precedes(t.failedXID, xid) {
@@ -294,6 +303,7 @@ func (d *decoder) copyState() *checkpoint {
 	for xid, t := range d.transactions {
 		state.Transactions = append(state.Transactions, savedTransaction{
 			XID: xid, Subtransactions: t.listSubtransactions(), IsPrepared: t.isPrepared, HasRows: t.hasRows, PredatesSetup: t.predatesSetup,
+			Undescribed: maps.Clone(t.undescribed),
 		})
 	}
 	return state

@@ -169,7 +169,7 @@ func (s *physicalSource) finishBootstrap(ctx context.Context, d *decoder) (first
 			if records, err = d.decode(records, catchUp.end); err != nil || d.position < catchUp.end {
 				return err
 			}
-			if err := catchUp.finish(d.catalog); err != nil {
+			if err := d.replayAllDeferred(); err != nil {
 				return err
 			}
 			first, d.bootstrap = d.beginCheckpoint(), nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"slipstream/internal/change"
+	"slipstream/internal/schema"
 	"slipstream/internal/source/wal/catalog"
 	"slipstream/internal/source/wal/datum"
 	"slipstream/internal/source/wal/xlog"
@@ -15,10 +16,14 @@ func (d *decoder) decodeHeap(record *xlog.Record) error {
 	if err := heap.Parse(record); err != nil {
 		return newUndecodableError(record.Start, err)
 	}
-	if heap.Operation == xlog.HeapOther || heap.Locator.Database != d.database {
+	if heap.Operation == xlog.HeapOther || heap.Locator.Database != d.database && heap.Locator.Database != 0 {
 		return nil
 	}
 	if d.bootstrap != nil && d.bootstrap.isVisible(record.XID, d.findTransaction(record.XID)) {
+		return nil
+	}
+	if heap.Locator.Database == 0 {
+		d.monitorSharedCatalog(record)
 		return nil
 	}
 	if !heap.IsLogical {
@@ -75,14 +80,19 @@ func (t *transaction) checkError(record *xlog.Record, err error) bool {
 
 func (d *decoder) replayCatalog(record *xlog.Record) error {
 	if !d.catalog.IsReplayed(d.heap.Locator) {
+		d.monitorUnreplayedFile(record)
 		return nil
 	}
-	top := d.openTransaction(record.XID).xid
+	t := d.openTransaction(record.XID)
 	if d.bootstrap != nil {
-		d.bootstrap.deferRecord(top, record)
+		d.bootstrap.deferRecord(t.xid, record)
 		return nil
 	}
-	if err := d.catalog.ReplayHeap(top, record, &d.heap); err != nil {
+	return d.replayHeap(t, record, &d.heap)
+}
+
+func (d *decoder) replayHeap(t *transaction, record *xlog.Record, heap *xlog.Heap) error {
+	if err := d.catalog.ReplayHeap(t.xid, record, heap, func(write schema.CatalogWrite) { t.addWrite(write, record.XID) }); err != nil {
 		return newUndecodableError(record.Start, err)
 	}
 	return nil
@@ -105,10 +115,16 @@ func (d *decoder) decodeTruncate(t *transaction, record *xlog.Record) error {
 func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
 	heap := &d.heap
 	table, err := d.catalog.FindTableByFile(t.xid, heap.Locator)
-	if !t.checkError(record, err) || table.Role == catalog.RoleUnpublished {
+	switch {
+	case !t.checkError(record, err) || table.Role == catalog.RoleUnpublished:
 		return nil
-	}
-	if heap.IsSpeculative {
+	case table.Role == catalog.RoleRewrite:
+		t.addWrite(schema.CatalogWrite{Catalog: schema.RewrittenTables, OID: uint32(table.ID)}, record.XID)
+		return nil
+	case table.Role == catalog.RoleInstallation:
+		clear(t.undescribed)
+		return nil
+	case heap.IsSpeculative:
 		t.checkError(record, d.convertRow(&t.speculative, t, table, heap.New[0].Tuple))
 		return nil
 	}
@@ -165,6 +181,7 @@ func (d *decoder) emitRow(t *transaction, record *xlog.Record, table *catalog.Ta
 	case table.Role == catalog.RoleSchemaChange && row.Op == change.OpInsert:
 		definition, err := d.findValue(table, row.New, "definition")
 		if t.checkError(record, err) && !definition.IsNull() {
+			t.undescribed.RemoveDescribed(definition.Data())
 			return d.assembler.AddChange(t.xid, record.XID, &change.Change{Op: change.OpSchema, Payload: definition.Data()})
 		}
 	}

@@ -59,6 +59,7 @@ const (
 	attributeGenerated
 	typeOID
 	typeName
+	typeNamespace
 	typeLength
 	typeAlignment
 	typeKind
@@ -106,6 +107,7 @@ var fieldColumns = [fieldCount]struct {
 	attributeGenerated: {pgAttribute, "attgenerated", 1},
 	typeOID:            {pgType, "oid", 4},
 	typeName:           {pgType, "typname", nameSize},
+	typeNamespace:      {pgType, "typnamespace", 4},
 	typeLength:         {pgType, "typlen", 2},
 	typeAlignment:      {pgType, "typalign", 1},
 	typeKind:           {pgType, "typtype", 1},

@@ -5,13 +5,22 @@ import (
 	"fmt"
 	"slices"
 
+	"slipstream/internal/schema"
 	"slipstream/internal/source/wal/datum"
 	"slipstream/internal/source/wal/xlog"
 )
 
 // ReplayHeap applies a heap record of the transaction top. heap is its parsed form, and
-// IsReplayed(heap.Locator) must be true.
-func (c *Catalog) ReplayHeap(top uint32, record *xlog.Record, heap *xlog.Heap) error {
+// IsReplayed(heap.Locator) must be true. It calls report with each write that needs a description.
+func (c *Catalog) ReplayHeap(top uint32, record *xlog.Record, heap *xlog.Heap, report func(schema.CatalogWrite)) error {
+	if err := heap.RestoreTuples(record); err != nil {
+		return err
+	}
+	examine := func(old, updated *row) {
+		if write, isSignificant := c.getUncachedView(top).findWrite(old, updated); isSignificant {
+			report(write)
+		}
+	}
 	file := c.getFile(heap.Locator)
 	stored, writer := c.files[file], Writer{top, record.XID}
 	var old *row
@@ -26,27 +35,19 @@ func (c *Catalog) ReplayHeap(top uint32, record *xlog.Record, heap *xlog.Heap) e
 		old.Deleter = writer
 		c.addWrite(top, write{old, record.XID, true})
 	}
+	if heap.Operation == xlog.HeapDelete {
+		examine(old, nil)
+	}
 
-	var page *xlog.Page
 	for _, added := range heap.New {
-		tuple := added.Tuple
-		if len(tuple) == 0 {
-			var err error
-			if page == nil {
-				if page, err = record.Blocks[0].RestoreImage(); err != nil {
-					return err
-				}
-			}
-			found, _ := page.FindTuple(added.TID.OffsetNumber)
-			tuple = found.Tuple
-		}
-		r, err := c.buildRow(stored.kind, tuple, old, heap.PrefixSize, heap.SuffixSize)
+		r, err := c.buildRow(stored.kind, added.Tuple, old, heap.PrefixSize, heap.SuffixSize)
 		if err != nil {
 			return fmt.Errorf("row %v of %s: %w", added.TID, systemTables[stored.kind].name, err)
 		}
 		r.InsertXID, r.Inserter, r.Addresses = record.XID, writer, []Address{{file, added.TID}}
 		c.addRow(r)
 		c.addWrite(top, write{r, record.XID, false})
+		examine(old, r)
 		if r.Kind == pgClass && old == nil {
 			c.addRewrittenFile(r)
 		}

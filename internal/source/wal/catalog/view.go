@@ -30,9 +30,13 @@ const (
 	RoleReplicated
 	RoleHeartbeat
 	RoleSchemaChange
+	// RoleRewrite is that of the transient table into which ALTER TABLE converts the rows of the published table ID.
+	RoleRewrite
+	// RoleInstallation is that of the table which set-up writes after it has changed its own objects.
+	RoleInstallation
 )
 
-// Table describes a relation at one point of a transaction. Only ID and Role are set for RoleUnpublished.
+// Table describes a relation at one point of a transaction. Only ID and Role are set unless it is published.
 type Table struct {
 	ID   change.TableID
 	Role Role
@@ -69,16 +73,24 @@ func (c *Catalog) FindTableByFile(top uint32, locator xlog.Locator) (*Table, err
 	if table := v.tables[key]; table != nil {
 		return table, nil
 	}
-	file := c.getFile(locator)
+	class := v.findClassByFile(c.getFile(locator))
+	if class == nil {
+		return nil, fmt.Errorf("no relation has file number %d in tablespace %d", locator.Number, locator.Tablespace)
+	}
+	table, err := v.buildTable(class)
+	v.tables[key] = table
+	return table, err
+}
+
+// findClassByFile returns a row of pg_class, or nil.
+func (v *view) findClassByFile(file File) *row {
 	for class := range v.findRows(classFile, file.Number) {
 		// A temporary relation can have the file number of a permanent one.
-		if c.getOID(class, classTablespace) == file.Tablespace && c.getChar(class, classPersistence) == 'p' {
-			table, err := v.buildTable(class)
-			v.tables[key] = table
-			return table, err
+		if v.getOID(class, classTablespace) == file.Tablespace && v.getChar(class, classPersistence) == 'p' {
+			return class
 		}
 	}
-	return nil, fmt.Errorf("no relation has file number %d in tablespace %d", locator.Number, locator.Tablespace)
+	return nil
 }
 
 // IsUserFile reports whether the transaction top sees locator as the file of a relation that initdb did not create.
@@ -181,6 +193,12 @@ func (v *view) buildTable(class *row) (*Table, error) {
 		return v.describeTable(class)
 	case !v.hasPublication():
 		return nil, ErrNoPublication
+	case v.hasRow(classOID, v.getOID(class, classRewrite), v.isPublished):
+		return &Table{ID: change.TableID(v.getOID(class, classRewrite)), Role: RoleRewrite}, nil
+	case v.getName(class, className) == "installation" && v.hasRow(namespaceOID, v.getOID(class, classNamespace), func(namespace *row) bool {
+		return v.getName(namespace, namespaceName) == primary.SchemaName
+	}):
+		return &Table{ID: change.TableID(v.getOID(class, classOID)), Role: RoleInstallation}, nil
 	}
 	return &Table{ID: change.TableID(v.getOID(class, classOID))}, nil
 }

@@ -154,6 +154,22 @@ func (h *Heap) Parse(record *Record) error {
 	return nil
 }
 
+// RestoreTuples sets those of h.New that only the image in record has.
+func (h *Heap) RestoreTuples(record *Record) error {
+	if len(h.New) == 0 || len(h.New[0].Tuple) > 0 {
+		return nil
+	}
+	page, err := record.Blocks[0].RestoreImage()
+	if err != nil {
+		return err
+	}
+	for index := range h.New {
+		found, _ := page.FindTuple(h.New[index].TID.OffsetNumber)
+		h.New[index].Tuple = found.Tuple
+	}
+	return nil
+}
+
 func (h *Heap) setInsertFlags(flags uint8) {
 	h.Operation = HeapInsert
 	h.IsLogical, h.IsSpeculative, h.IsTOASTChunk = flags&insertLogical != 0, flags&insertSpeculative != 0, flags&insertIntoTOAST != 0

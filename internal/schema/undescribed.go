@@ -1,0 +1,146 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// A commit is undescribed if it has changed a catalog and no event trigger has reported that. The WAL source adds a payload of
+// classUndescribed to it, and the relay then calls CaptureCommits. From that payload to the one of classCaptured, the store is in no
+// state of the primary.
+
+// Scope is a group of catalogs that are captured together.
+type Scope string
+
+// The scopes.
+const (
+	// ScopeAccess has the catalogs of roles and databases.
+	ScopeAccess Scope = "access"
+	// ScopeObjects has the catalogs that AuditCatalogs reads.
+	ScopeObjects Scope = "objects"
+)
+
+// Values of CatalogWrite.Catalog that name no catalog.
+const (
+	// SharedCatalogs stands for those of ScopeAccess.
+	SharedCatalogs = "shared"
+	// RewrittenTables has the published tables whose rows were converted into a new file.
+	RewrittenTables = "rewritten tables"
+	// TemporaryRelations and Indexes stand for their rows of pg_class, which explain writes to other catalogs.
+	TemporaryRelations = "temporary relations"
+	Indexes            = "indexes"
+)
+
+// CatalogWrite identifies a written catalog row. OID and Sub are those of its description, or 0 if they are unknown.
+type CatalogWrite struct {
+	Catalog string
+	OID     uint32
+	Sub     int64
+}
+
+// describedCatalogs has the catalogs whose writes an entry of each class describes.
+var describedCatalogs = map[class][]string{
+	classSchema: {"pg_namespace"}, classExtension: {"pg_extension"}, classCollation: {"pg_collation"}, classDictionary: {"pg_ts_dict"},
+	classConfiguration: {"pg_ts_config", "pg_ts_config_map"},
+	classType:          {"pg_type", "pg_proc", "pg_cast"}, // A range type has constructors and a cast.
+	classLabel:         {"pg_enum"}, classFunction: {"pg_proc"}, classBuiltin: {"pg_proc"}, classOperator: {"pg_operator"}, classCast: {"pg_cast"},
+	classRelation: {"pg_class", "pg_rewrite", "pg_inherits", "pg_publication_rel"},
+	classMembers:  {"pg_rewrite", "pg_inherits", RewrittenTables}, // The entry of classRewrite precedes the rows.
+	classColumn:   {"pg_attribute"}, classLink: {"pg_inherits"}, classPolicy: {"pg_policy"}, classReplication: {"pg_publication_rel"},
+}
+
+var auditedCatalogs = slices.Concat(slices.Collect(maps.Values(describedCatalogs))...)
+
+// IsAuditedCatalog reports whether a write to the catalog needs a description.
+func IsAuditedCatalog(name string) bool { return slices.Contains(auditedCatalogs, name) }
+
+// UndescribedWrites holds the writes of one transaction that no later payload has described, each with the subtransaction that made it first.
+type UndescribedWrites map[CatalogWrite]uint32
+
+// RemoveDescribed removes the writes that the Payload of a change.OpSchema describes.
+func (w UndescribedWrites) RemoveDescribed(encoded []byte) {
+	if len(w) == 0 {
+		return
+	}
+	p, err := parsePayload(encoded)
+	// After a failure replicas seed. An extension's script is described as a whole.
+	if err != nil || slices.ContainsFunc(p.Entries, func(e entry) bool { return e.Class == classExtension }) {
+		maps.DeleteFunc(w, func(write CatalogWrite, _ uint32) bool { return write.Catalog != SharedCatalogs })
+		return
+	}
+	for _, e := range p.Entries {
+		for _, catalog := range describedCatalogs[e.Class] {
+			delete(w, CatalogWrite{Catalog: catalog})
+			delete(w, CatalogWrite{catalog, e.OID, e.Sub})
+		}
+	}
+}
+
+// EncodeCommit returns the scopes that the transaction xid has changed without a description. Unless there
+// are none, it also returns the Payload of the change.OpSchema that tells replicas so.
+func (w UndescribedWrites) EncodeCommit(xid uint32) (scopes []Scope, encoded []byte) {
+	_, hasTemporaryRelation := w[CatalogWrite{Catalog: TemporaryRelations}]
+	_, hasIndex := w[CatalogWrite{Catalog: Indexes}]
+	var entries []string
+	for write := range w {
+		switch {
+		case write.Catalog == TemporaryRelations, write.Catalog == Indexes, hasIndex && write.Catalog == "pg_inherits",
+			hasTemporaryRelation && slices.Contains([]string{"pg_inherits", "pg_rewrite", "pg_policy"}, write.Catalog):
+			continue
+		case write.Catalog == RewrittenTables:
+			entries = append(entries, encodeEvent(classRewrite, write.OID, nil))
+		}
+		if scope := choose(write.Catalog == SharedCatalogs, ScopeAccess, ScopeObjects); !slices.Contains(scopes, scope) {
+			scopes = append(scopes, scope)
+			entries = append(entries, encodeEvent(classUndescribed, xid, fields{"scope": fmt.Appendf(nil, "%q", scope)}))
+		}
+	}
+	if len(scopes) == 0 {
+		return nil, nil
+	}
+	slices.Sort(entries) // Every relay logs the same bytes.
+	return scopes, encodeEvents(entries...)
+}
+
+// SnapshotControl keeps readers from seeing the store while it lacks the changes of an undescribed commit.
+type SnapshotControl interface {
+	Suspend()
+	Resume()
+}
+
+// recordUndescribedCommit takes an entry of classUndescribed or classCaptured, whose OID is the transaction's ID.
+func (r *reconciler) recordUndescribedCommit(ctx context.Context, e *entry) error {
+	var commit struct{ Scope Scope }
+	if err := decodeJSON(e.Definition.encode(), &commit); err != nil || r.options.Snapshots == nil {
+		return err
+	}
+	return r.updateAuditState(ctx, func(state *auditState) {
+		if e.Class == classUndescribed {
+			state.UncapturedXIDs[commit.Scope] = e.OID
+			r.options.Snapshots.Suspend()
+		} else if state.UncapturedXIDs[commit.Scope] == e.OID {
+			delete(state.UncapturedXIDs, commit.Scope)
+		}
+		if len(state.UncapturedXIDs) == 0 {
+			r.options.Snapshots.Resume()
+		}
+	})
+}
+
+// RestoreSuspension suspends or resumes snapshots, as the last schema change that the store has committed did.
+func RestoreSuspension(ctx context.Context, store *pgx.Conn, snapshots SnapshotControl) error {
+	state, err := readAuditState(ctx, store)
+	if err != nil {
+		return err
+	}
+	if len(state.UncapturedXIDs) > 0 {
+		snapshots.Suspend()
+	} else {
+		snapshots.Resume()
+	}
+	return nil
+}

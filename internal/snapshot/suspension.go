@@ -1,0 +1,46 @@
+package snapshot
+
+import "slipstream/internal/change"
+
+const suspensionReason = "the replica waits for a relay to capture a role change or another catalog change that fired no event trigger"
+
+// suspension is the state from Suspend to the next snapshot. The zero value means that there is none.
+type suspension struct {
+	startedAt Instant
+	// endPosition, unless it is 0, is that of a heartbeat that was requested after startedAt.
+	endPosition change.Position
+}
+
+// Suspend holds new leases and makes Publish do nothing, because the store lacks a part of a commit that a relay has yet to
+// capture. That lasts until Resume. It also ends at a heartbeat that is requested later, because a relay captures everything before it writes one.
+func (p *Publisher) Suspend() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.suspension = suspension{startedAt: Now()}
+	// The newest snapshot would see the old rows with the privileges that arrive meanwhile.
+	next := *p.state.Load()
+	next.hasBarrier, next.reason = true, suspensionReason
+	p.replaceState(next)
+	p.demandHeartbeat()
+}
+
+// Resume makes the next Publish effective.
+func (p *Publisher) Resume() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.suspension = suspension{}
+}
+
+func (s *suspension) addConfirmation(received confirmation) {
+	if s.startedAt != 0 && s.endPosition == 0 && received.requestedAt > s.startedAt && received.requestedAt <= Now() {
+		s.endPosition = received.position
+	}
+}
+
+// advanceTo reports whether the suspension lasts beyond position.
+func (s *suspension) advanceTo(position change.Position) bool {
+	if s.endPosition != 0 && s.endPosition <= position {
+		*s = suspension{}
+	}
+	return s.startedAt != 0
+}

@@ -1,0 +1,119 @@
+package wal
+
+import (
+	"encoding/binary"
+	"maps"
+
+	"slipstream/internal/change"
+	"slipstream/internal/schema"
+	"slipstream/internal/source/wal/xlog"
+)
+
+// The decoder tracks the catalog writes of each transaction, and the descriptions that follow them. A write that it takes for
+// undescribed by mistake costs an audit, and one that it misses is left to the periodic audit (journal/catalog-audit.md).
+
+// The files that initdb gives the shared catalogs. VACUUM FULL assigns numbers from change.FirstUserOID on.
+const (
+	authIDFile           = 1260
+	authMembersFile      = 1261
+	databaseFile         = 1262
+	roleSettingFile      = 2964
+	sharedDependencySize = 25 // the size of the column data of pg_shdepend, which no row of the four others has
+
+	toastColumnCount        = 3
+	functionNamespaceOffset = 68
+)
+
+type tupleAddress struct {
+	fileNumber uint32
+	tid        xlog.TID
+}
+
+// catalogMonitor is the state that the decoder needs only to avoid needless audits, and so does not save.
+type catalogMonitor struct {
+	// report is nil or source.Config.ReportUndescribed.
+	report func(scope schema.Scope, xid uint32)
+	// dependencyFile is that of pg_shdepend, which every temporary table writes, if it has been rewritten.
+	dependencyFile uint32
+	// ignoredTuples are temporary functions, and chunks of the TOAST tables that FindSystemCatalog takes for pg_proc.
+	ignoredTuples map[tupleAddress]bool
+}
+
+func (t *transaction) addWrite(write schema.CatalogWrite, xid uint32) {
+	if t.undescribed == nil {
+		t.undescribed = schema.UndescribedWrites{}
+	}
+	if _, isKnown := t.undescribed[write]; !isKnown {
+		t.undescribed[write] = xid
+	}
+}
+
+// dropWrites forgets the writes of the subtransaction xid and of its descendants.
+func (t *transaction) dropWrites(xid uint32) {
+	maps.DeleteFunc(t.undescribed, func(_ schema.CatalogWrite, writer uint32) bool { return !xlog.Precedes(writer, xid) })
+}
+
+// monitorSharedCatalog examines d.heap, which changes a shared catalog.
+func (d *decoder) monitorSharedCatalog(record *xlog.Record) {
+	switch file := d.heap.Locator.Number; {
+	case file == authIDFile, file == authMembersFile, file == roleSettingFile, file == databaseFile && d.heap.Operation == xlog.HeapUpdate:
+	case file < change.FirstUserOID, file == d.monitor.dependencyFile:
+		return
+	default:
+		if _, data := d.findWholeTuple(record); len(data) == sharedDependencySize && d.heap.Operation == xlog.HeapInsert {
+			d.monitor.dependencyFile = file
+			return
+		}
+	}
+	d.openTransaction(record.XID).addWrite(schema.CatalogWrite{Catalog: schema.SharedCatalogs}, record.XID)
+}
+
+// monitorUnreplayedFile examines d.heap, which is not logical and changes no catalog that is replayed.
+func (d *decoder) monitorUnreplayedFile(record *xlog.Record) {
+	t := d.openTransaction(record.XID)
+	name := d.catalog.FindSystemCatalog(t.xid, d.heap.Locator)
+	if name != "" && schema.IsAuditedCatalog(name) && (name != "pg_proc" || !d.isIgnoredFunctionWrite(t, record)) {
+		t.addWrite(schema.CatalogWrite{Catalog: name}, record.XID)
+	}
+}
+
+func (d *decoder) isIgnoredFunctionWrite(t *transaction, record *xlog.Record) bool {
+	heap, monitor := &d.heap, &d.monitor
+	isIgnored := heap.Operation != xlog.HeapInsert && monitor.ignoredTuples[tupleAddress{heap.Locator.Number, heap.OldTID}]
+	if columnCount, data := d.findWholeTuple(record); columnCount == toastColumnCount {
+		isIgnored = true
+	} else if len(data) >= functionNamespaceOffset+4 {
+		isIgnored = d.catalog.IsTemporarySchema(t.xid, binary.LittleEndian.Uint32(data[functionNamespaceOffset:]))
+	}
+	for _, added := range heap.New {
+		if address := (tupleAddress{heap.Locator.Number, added.TID}); isIgnored {
+			monitor.ignoredTuples[address] = true
+		} else {
+			delete(monitor.ignoredTuples, address)
+		}
+	}
+	return isIgnored
+}
+
+// findWholeTuple splits the first tuple that d.heap writes. The results are zero unless the record has all of it.
+func (d *decoder) findWholeTuple(record *xlog.Record) (columnCount int, data []byte) {
+	if len(d.heap.New) > 0 && d.heap.PrefixSize+d.heap.SuffixSize == 0 && d.heap.RestoreTuples(record) == nil {
+		columnCount, _, data, _ = d.heap.New[0].Tuple.Split()
+	}
+	return columnCount, data
+}
+
+// markUndescribedCommit adds a change to t, which commits at position, if it has changed a catalog without a description.
+func (d *decoder) markUndescribedCommit(t *transaction, position change.Position) error {
+	if len(t.undescribed) == 0 || d.monitor.report == nil || position <= d.after {
+		return nil
+	}
+	scopes, payload := t.undescribed.EncodeCommit(t.xid)
+	if len(scopes) == 0 {
+		return nil
+	}
+	for _, scope := range scopes {
+		d.monitor.report(scope, t.xid)
+	}
+	return d.assembler.AddChange(t.xid, t.xid, &change.Change{Op: change.OpSchema, Payload: payload})
+}
