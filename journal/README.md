@@ -36,6 +36,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [The last deadlocks of schema capture](capture-deadlocks.md) |
 | | [Index entries that fit only on the primary](oversized-index-entries.md) |
 | | [Direct writes to the primary's catalogs](catalog-audit.md) |
+| | [Role changes in commit order](role-capture.md) |
 | | [Showing foreign keys](foreign-keys.md) |
 | Copies | [Seeding and table copies](seeding.md) |
 | | [A table's snapshot without a slot](copy-snapshot.md) |

@@ -25,7 +25,8 @@
 //
 // # Writes without an event trigger
 //
-// Relays periodically send the recently written catalog rows. A store that has another description seeds again.
+// Relays send the recently written catalog rows and the keys of all objects, periodically and after each commit that the WAL
+// source has marked (undescribed.go). A store follows owners, privileges and drops, and seeds again after any other difference.
 //
 // # Failure
 //

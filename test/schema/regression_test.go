@@ -87,7 +87,8 @@ func TestRegressionScripts(t *testing.T) {
 		c.ExecPrimary(t, "SELECT slipstream.audit_catalogs()")
 		compareRelations(t, c, outcomes)
 		status := c.GetReplicaStatus(t, 0)
-		t.Logf("group %d (%d scripts from %s): %d seeds; %s", *regressFirst+index, len(scripts), scripts[0], status.SeedCount, status.SeedReason)
+		t.Logf("group %d (%d scripts from %s): %d undescribed commits, %d seeds; %s",
+			*regressFirst+index, len(scripts), scripts[0], c.GetRelayStatus(t, 0).UndescribedCommits, status.SeedCount, status.SeedReason)
 		// alter_table moves a table into pg_catalog, out of it, and back.
 		if slices.Contains(scripts, "alter_table") && strings.Contains(status.SeedReason, "a system schema") {
 			seedCount = min(status.SeedCount, seedCount+3)

@@ -1,0 +1,31 @@
+# Role changes in commit order
+
+## Problem
+
+Roles fire no event trigger, and a relay polled them every second. A role read the row that committed together with its revocation in 8 of 10 attempts, despite `max_staleness = 0`.
+A failed poll was only logged: a `FOR ALL TABLES` publication made its `UPDATE` of a keyless table fail, and dropped users kept reading. Its payload also gave every logical slot the password verifiers.
+
+## Commit order
+
+| Option | Verdict |
+|---|---|
+| Decode the shared catalogs' rows from the WAL | Exact and without a pause, but a second implementation of the descriptions. An update omits unchanged bytes, which no query returns, and verifiers and settings can be in TOAST. Not built. |
+| At the commit, the relay reads the present roles and adds them to it | Wrong when the relay lags: after a revocation and a later grant, it would show the rows between them with the grant. |
+| The relay holds back the log until its poll arrives | It would have to merge an unbounded range of commits and streams into one. |
+| The decoder marks the commit, and replicas apply on but publish nothing until the capture arrives | Chosen. |
+
+- The capture names the marked transaction, so a replica that catches up resumes at the same position as the others. A relay can die before it writes that, so a heartbeat that was requested after the mark also ends the suspension.
+- The mark commits with the transaction in the store, so a restart does not publish that state.
+- New reads wait instead of using the last snapshot. PostgreSQL checks privileges against the latest catalog, so that snapshot would show deleted rows to a role that was granted access after their deletion.
+- A commit record is in the WAL before its transaction is visible, for as long as a synchronous standby takes. The capture waits for it.
+- The cost: role changes that follow each other faster than one capture hold reads until they pause. Decoding the rows would remove that.
+
+On pgoutput nothing marks a commit. Each heartbeat is preceded by a comparison of the row versions of the role catalogs and of a hash of the owners in `pg_shdepend`. That hash leaves out
+temporary objects, which would otherwise cause a payload for each heartbeat. A `min_lsn` read already waited for a heartbeat's answer, and there also waits for its snapshot.
+
+A capture is one message, because a relay that was paused between its statement and its `COMMIT` would now stop the other relay's heartbeats.
+
+## Verifiers
+
+Encrypting them needs a key that survives a failover and that no logical slot, dump or other role can read. No ordinary table or catalog offers that. So the payload has only the row versions of
+`pg_authid`, and each relay reads the verifiers when it decodes one. A lagging relay sends a password early, which is the one that the primary accepts by then.
