@@ -28,6 +28,7 @@ func (r *reconciler) reconcileBuiltinPrivileges(ctx context.Context) error {
 	if described == nil {
 		return err
 	}
+	described.setFailure("") // A replica of release d656498 records one for this class.
 	if err := r.exec(ctx, "SELECT slipstream.restore_builtin_privileges()"); err != nil {
 		return err
 	}
