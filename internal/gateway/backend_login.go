@@ -49,6 +49,7 @@ func (s *session) connectBackend() bool {
 	}
 	s.settings.loginStatesStaleness = slices.Contains(statedNames, maxStalenessSetting)
 	parameters["database"], parameters["default_transaction_read_only"] = s.login.store.Database, "on"
+	parameters[clientInfoSetting] = string(s.encodeClientInfo())
 	delete(parameters, "replication")
 
 	b := &s.backend

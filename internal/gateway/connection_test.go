@@ -88,6 +88,7 @@ func TestTLSWithChannelBinding(t *testing.T) {
 
 	// Waking an idle session uses a read deadline, which must not damage the TLS stream.
 	client := r.connect(keywords)
+	client.expect("SELECT ssl, version FROM pg_stat_ssl WHERE pid = pg_backend_pid()", "t TLSv1.3 I")
 	client.expect("BEGIN; "+readCounter, "1 T")
 	if err := r.publisher.BeginBarrier(context.Background(), globalScope); err != nil {
 		t.Fatal(err)

@@ -111,11 +111,12 @@ type Server struct {
 	// loops is nil if Config.DisableCPUPinning is set.
 	loops *transport.LoopPool
 
-	defaultMaxStaleness atomic.Int64
-	isDraining          atomic.Bool
-	largeMessages       *semaphore.Weighted
-	sockets             *semaphore.Weighted
-	loginCount          atomic.Int64
+	defaultMaxStaleness    atomic.Int64
+	staleClientFileRemoval sync.Once
+	isDraining             atomic.Bool
+	largeMessages          *semaphore.Weighted
+	sockets                *semaphore.Weighted
+	loginCount             atomic.Int64
 	// goroutines covers the sessions and the backend terminations that they start.
 	goroutines sync.WaitGroup
 
@@ -261,6 +262,8 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 	}
 	s.addSession(client)
 	defer s.removeSession(client)
+	client.writeClientFile()
+	defer client.removeClientFile()
 	client.flushClient()
 	client.run()
 }

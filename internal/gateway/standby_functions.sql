@@ -14,6 +14,27 @@ BEGIN
     RETURN replica_state ->> field_name;
 END $$;
 
+-- What client_info.go has recorded about a session, or NULL. As in pg_stat_activity, another role's session needs a privilege.
+CREATE OR REPLACE FUNCTION slipstream.get_client_info(process_id int) RETURNS jsonb
+LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT coalesce(nullif(pg_read_file(concat(current_setting('unix_socket_directories'), '/client.', process_id), 0, 1024, true), ''),
+        CASE process_id WHEN pg_backend_pid() THEN current_setting('slipstream_gateway.client_info', true) END)::jsonb
+    FROM slipstream_builtin_pg_stat_get_activity(process_id) a JOIN pg_authid r ON r.oid = a.usesysid
+    WHERE NOT rolsuper AND (pg_has_role(session_user, r.oid, 'MEMBER') OR pg_has_role(session_user, 'pg_read_all_stats', 'MEMBER')));
+END $$;
+
+-- Returns process_id. The store does not know which of its roles are superusers of the primary.
+CREATE OR REPLACE FUNCTION slipstream.check_signal_target(process_id int) RETURNS int LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    superusers oid := to_regrole('slipstream_superusers');
+BEGIN
+    IF NOT pg_has_role(superusers, 'USAGE') AND EXISTS (SELECT FROM pg_stat_get_activity(process_id) WHERE pg_has_role(usesysid, superusers, 'USAGE')) THEN
+        RAISE insufficient_privilege USING MESSAGE = 'permission denied to signal the session of a superuser';
+    END IF;
+    RETURN process_id;
+END $$;
+
 CREATE FUNCTION pg_temp.make_node_tree(text) RETURNS pg_node_tree LANGUAGE internal STRICT AS 'byteasend';
 
 DO $install$
@@ -44,6 +65,20 @@ BEGIN
                         received_at, received_at, lsn, received_at, NULL::text, NULL::text, NULL::int, NULL::text
                     FROM pg_last_wal_receive_lsn() lsn, CAST(slipstream.get_replica_state('received_at') AS timestamptz) received_at
                     WHERE pg_has_role('pg_read_all_stats', 'USAGE')) details ON true$$),
+            ('pg_cancel_backend', 'SELECT slipstream_builtin_pg_cancel_backend(slipstream.check_signal_target($1))'),
+            ('pg_terminate_backend', 'SELECT slipstream_builtin_pg_terminate_backend(slipstream.check_signal_target($1), $2)'),
+            ('inet_client_addr', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'client_addr')::inet$$),
+            ('inet_client_port', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'client_port')::int$$),
+            ('inet_server_addr', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'server_addr')::inet$$),
+            ('inet_server_port', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'server_port')::int$$),
+            -- The port is -1 for a Unix socket, and NULL for a session that the caller may not see.
+            ('pg_stat_get_activity', (
+                SELECT format('SELECT %s FROM slipstream_builtin_pg_stat_get_activity($1) a,
+                        LATERAL (SELECT CASE a.client_port WHEN -1 THEN slipstream.get_client_info(a.pid) END OFFSET 0) client(info)',
+                    string_agg(format(CASE WHEN name IN ('client_addr', 'client_port', 'ssl', 'sslversion', 'sslcipher')
+                        THEN 'coalesce((info ->> %1$L)::%2$s, a.%1$I)' ELSE 'a.%I' END, name, type_oid::regtype), ', ' ORDER BY number))
+                FROM pg_proc, unnest(proargnames, proallargtypes) WITH ORDINALITY argument(name, type_oid, number)
+                WHERE oid = 'pg_catalog.pg_stat_get_activity(int)'::regprocedure AND number > pronargs)),
             ('pg_control_system', $$
                 SELECT c.pg_control_version, c.catalog_version_no,
                     (SELECT (system_id - CASE WHEN system_id >= 2::numeric ^ 63 THEN 2::numeric ^ 64 ELSE 0 END)::bigint
@@ -77,10 +112,13 @@ BEGIN
                     '%s INTO ' || (SELECT string_agg(quote_ident(name), ', ') FROM unnest(original.proargnames[original.pronargs + 1:]) name)
                 ELSE 'RETURN (%s)' END;
             -- The planner omits an unused column of a view only if it is not volatile, as pg_sequences needs.
-            EXECUTE format('CREATE OR REPLACE FUNCTION pg_catalog.%I(%s) RETURNS %s LANGUAGE plpgsql %s STRICT PARALLEL RESTRICTED
+            EXECUTE format('CREATE OR REPLACE FUNCTION pg_catalog.%I(%s) RETURNS %s LANGUAGE plpgsql %s %s PARALLEL RESTRICTED
                     SET search_path = pg_catalog, pg_temp AS %L',
-                replaced.name, pg_get_function_arguments(original.oid), pg_get_function_result(original.oid),
+                replaced.name,
+                -- PL/pgSQL allows no input and output of the same name.
+                replace(pg_get_function_arguments(original.oid), 'pid integer, OUT datid', 'integer, OUT datid'), pg_get_function_result(original.oid),
                 CASE WHEN original.provolatile <> 'v' OR replaced.name = 'pg_sequence_last_value' THEN 'STABLE' END,
+                CASE WHEN original.proisstrict THEN 'STRICT' END,
                 format($$BEGIN IF current_setting('is_superuser') = 'on' THEN %s; ELSE %s; END IF; END$$,
                     format(return_format, format('SELECT * FROM %I(%s)', 'slipstream_builtin_' || replaced.name,
                         (SELECT string_agg(concat('$', number), ', ') FROM generate_series(1, original.pronargs) number))),

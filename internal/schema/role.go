@@ -22,7 +22,7 @@ const (
 
 // readOnlyBuiltinRoles are the built-in roles whose membership is replicated. The others would let
 // a client run programs, touch files, or disturb apply.
-var readOnlyBuiltinRoles = []string{"pg_read_all_data", "pg_read_all_settings", "pg_read_all_stats", "pg_stat_scan_tables", "pg_monitor"}
+var readOnlyBuiltinRoles = []string{"pg_read_all_data", "pg_read_all_settings", "pg_read_all_stats", "pg_stat_scan_tables", "pg_monitor", "pg_signal_backend"}
 
 func isBuiltinRole(oid uint32) bool { return oid != bootstrapRoleOID && oid < change.FirstUserOID }
 

@@ -84,7 +84,7 @@ func TestLoginEventTriggersFire(t *testing.T) {
 	// The function would also refuse the store's superuser.
 	c.exec(`CREATE FUNCTION check_login() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
 		BEGIN
-			PERFORM set_config('app.tenant', id, false) FROM public.tenant WHERE role_name = session_user;
+			PERFORM set_config('app.tenant', id, false) FROM public.tenant WHERE role_name = session_user AND inet_client_addr() = '127.0.0.1';
 			IF NOT FOUND THEN RAISE 'login refused'; END IF;
 		END $$;
 		CREATE EVENT TRIGGER "Check login" ON login EXECUTE FUNCTION check_login(); ALTER EVENT TRIGGER "Check login" ENABLE ALWAYS`)

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// The store sees only a Unix socket, so slipstream.get_client_info reads each session's addresses from a file beside that
+// socket. A table would not do: a transaction's snapshot can be older than a session.
+const (
+	clientFilePrefix = "client."
+	// clientInfoSetting stands in for the file while login triggers run, before the backend's process ID is known.
+	clientInfoSetting = "slipstream_gateway.client_info"
+)
+
+// clientInfo has the names of the columns of pg_stat_get_activity, where they exist.
+type clientInfo struct {
+	ClientAddress net.IP `json:"client_addr"`
+	ClientPort    int    `json:"client_port"`
+	ServerAddress net.IP `json:"server_addr"`
+	ServerPort    int    `json:"server_port"`
+	UsesTLS       bool   `json:"ssl"`
+	TLSVersion    string `json:"sslversion,omitempty"`
+	TLSCipher     string `json:"sslcipher,omitempty"`
+}
+
+func (s *session) encodeClientInfo() []byte {
+	var info clientInfo
+	if address, ok := s.socket.RemoteAddr().(*net.TCPAddr); ok {
+		info.ClientAddress, info.ClientPort = address.IP, address.Port
+	}
+	if address, ok := s.socket.LocalAddr().(*net.TCPAddr); ok {
+		info.ServerAddress, info.ServerPort = address.IP, address.Port
+	}
+	if encrypted, ok := s.client.(*tls.Conn); ok {
+		state := encrypted.ConnectionState()
+		info.UsesTLS, info.TLSCipher = true, tls.CipherSuiteName(state.CipherSuite)
+		info.TLSVersion = strings.Replace(tls.VersionName(state.Version), " ", "v", 1)
+	}
+	encoded, _ := json.Marshal(info)
+	return encoded
+}
+
+func (s *session) getClientFilePath() string {
+	return filepath.Join(filepath.Dir(s.backend.socketPath), fmt.Sprint(clientFilePrefix, s.backend.processID))
+}
+
+// writeClientFile only logs a failure, so that a full disk does not prevent logins.
+func (s *session) writeClientFile() {
+	s.server.staleClientFileRemoval.Do(func() {
+		stalePaths, _ := filepath.Glob(filepath.Join(filepath.Dir(s.backend.socketPath), clientFilePrefix+"*"))
+		for _, path := range stalePaths {
+			_ = os.Remove(path)
+		}
+	})
+	// The store can run as another user. Only that user can enter the directory.
+	const mode = 0o644
+	err := os.WriteFile(s.getClientFilePath(), s.encodeClientInfo(), mode)
+	if err == nil {
+		err = os.Chmod(s.getClientFilePath(), mode)
+	}
+	if err != nil {
+		s.server.failures.Warn(s.server.config.Logger, "could not record a client's address for pg_stat_activity", err)
+	}
+}
+
+// removeClientFile spares the file of a later session with the same process ID.
+func (s *session) removeClientFile() {
+	if s.server.findSession(s.backend.processID) == s {
+		_ = os.Remove(s.getClientFilePath())
+	}
+}
