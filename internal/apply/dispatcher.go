@@ -18,6 +18,8 @@ const (
 	// These bound the committed streams that were read ahead, and so those of a backlog that are applied at the same time.
 	maxSealedStreams = 32
 	maxSealedBytes   = 128 << 20
+	// mediumDivisor gives the size of a medium transaction as a part of stream.Limits.ParallelChanges.
+	mediumDivisor = 64
 )
 
 // queuedCommit is a commit that waits for the leader: of a small transaction, or of stream if that is set.
@@ -42,6 +44,8 @@ type dispatcher struct {
 	history change.History
 	// latest has the positions of the last commits in the log so far.
 	latest stream.Predecessors
+	// latestStreamCommit is the position of the last KindStreamCommit.
+	latestStreamCommit change.Position
 	// open has the streams in the phase stream.Open.
 	open map[change.StreamID]*stream.Stream
 	// commits have yet to enter the inbox.
@@ -113,7 +117,10 @@ func (d *dispatcher) dispatchRecord(record *change.Record) error {
 	case change.KindCommit, change.KindHeartbeat, change.KindStreamCommit:
 		return d.addCommit(record)
 	case change.KindChunk:
-		return d.addChunk(record)
+		if d.open[record.Stream] == nil {
+			d.open[record.Stream] = d.addStream(record.Stream)
+		}
+		return d.storeChunk(d.open[record.Stream], record)
 	case change.KindRollback:
 		if open := d.open[record.Stream]; open != nil {
 			d.engine.changeStream(open, func() { open.RollBack(record.FirstIndex, record.EndIndex) })
@@ -149,7 +156,15 @@ func (d *dispatcher) addCommit(record *change.Record) error {
 		}
 		delete(d.open, record.Stream)
 		added.summary.ChangesCatalog = added.stream.ChangesCatalog()
-		d.engine.changeStream(added.stream, added.stream.Seal)
+		d.latestStreamCommit = record.Position
+	} else if d.needsOwnWorker(added.summary) {
+		added.stream, added.Changes = d.addStream(0), nil
+		if err := d.storeChunk(added.stream, &change.Record{Changes: record.Changes, EndIndex: uint64(added.summary.ChangeCount)}); err != nil {
+			return err
+		}
+	}
+	if added.stream != nil {
+		d.engine.changeStream(added.stream, func() { added.stream.Seal(record.Position) })
 	}
 	if d.latest.Commit = record.Position; added.summary.ChangesCatalog {
 		d.latest.CatalogCommit = record.Position
@@ -158,16 +173,24 @@ func (d *dispatcher) addCommit(record *change.Record) error {
 	return nil
 }
 
-func (d *dispatcher) addChunk(record *change.Record) error {
-	e, open := d.engine, d.open[record.Stream]
-	if open == nil {
-		open = stream.New(record.Stream, &e.shared, stream.Storage{Changes: e.queues.NewQueue(), Routes: e.queues.NewQueue()})
-		d.open[open.ID] = open
-		e.runLocked(func() { e.streams = append(e.streams, open) })
-	}
+// needsOwnWorker reports whether a plain commit is applied as a stream. The commits of queued streams cut
+// the batches between them short, so the leader would apply medium transactions one or two at a time.
+func (d *dispatcher) needsOwnWorker(summary rowset.Summary) bool {
+	isMedium := uint64(summary.ChangeCount) > max(d.engine.shared.ParallelChanges/mediumDivisor, 1)
+	return isMedium && !summary.ChangesCatalog && d.latestStreamCommit > d.engine.GetCommitted()
+}
+
+func (d *dispatcher) addStream(id change.StreamID) *stream.Stream {
+	e := d.engine
+	added := stream.New(id, &e.shared, stream.Storage{Changes: e.queues.NewQueue(), Routes: e.queues.NewQueue()})
+	e.runLocked(func() { e.streams = append(e.streams, added) })
+	return added
+}
+
+func (d *dispatcher) storeChunk(open *stream.Stream, record *change.Record) error {
 	publish, err := open.StoreChunk(record, d.latest)
 	if publish != nil {
-		e.changeStream(open, publish)
+		d.engine.changeStream(open, publish)
 	}
 	return err
 }

@@ -123,6 +123,7 @@ func New(config Config) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	limits := stream.Limits{
 		MaxWorkers:       cmp.Or(config.MaxWorkers, DefaultMaxWorkers),
+		MaxSteps:         max(config.WorkersPerTransaction, min(2*processorCount, 2*maxDefaultWorkersPerTransaction)),
 		WorkersPerStream: cmp.Or(config.WorkersPerTransaction, min(max(processorCount, 2), maxDefaultWorkersPerTransaction)),
 		ParallelChanges:  cmp.Or(config.ParallelChanges, DefaultParallelChanges),
 		SegmentChanges:   config.SegmentChanges, PostponesSegments: config.KeepForeignSessions,

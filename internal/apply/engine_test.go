@@ -125,6 +125,7 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *Counters) {
 			InsertsPerSession: 1 + random.IntN(2), MaxInsertSessions: random.IntN(5), MinSharedInserts: 1 + random.IntN(3),
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		engine.shared.MaxSteps = 1 + random.IntN(8)
 		if period := time.Millisecond << random.IntN(10); seed%5 != 0 {
 			go func() {
 				for notify.Sleep(ctx, period) {

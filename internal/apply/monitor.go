@@ -47,11 +47,7 @@ func (e *Engine) runMonitor(ctx context.Context) error {
 		}
 		// Without workers only a foreign session can block the leader, which is rare.
 		mustPoll, epoch := waitPeriods > 0 && (e.shared.MayHoldLocks() || waitPeriods >= foreignBlockPeriods), e.shared.GetEpoch()
-		for _, delayed := range e.streams {
-			if delayed.Tick() {
-				e.scheduleStream(delayed)
-			}
-		}
+		e.tickStreams()
 		e.mutex.Unlock()
 		if mustPoll {
 			if err := e.resolveLockWaits(ctx, observedSequence, epoch, blockPeriods); err != nil {
@@ -66,6 +62,17 @@ func (e *Engine) runMonitor(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// tickStreams requires the mutex.
+func (e *Engine) tickStreams() {
+	capacity, hasDelayEnded := e.shared.GetCapacity(), false
+	for _, ticked := range e.streams {
+		hasDelayEnded = ticked.Tick() || hasDelayEnded
+	}
+	if hasDelayEnded || e.shared.GetCapacity().Exceeds(capacity) {
+		e.scheduleAllStreams()
+	}
 }
 
 // reportWorkerLockWaits answers the watchdog, which must not wait for the store itself.
@@ -129,6 +136,11 @@ func (e *Engine) yieldBlockingWorkers(sequence uint64, epoch stream.Epoch, lockW
 	defer e.scheduleAllStreams()
 	committedWork, _ := e.listAwaitedWork()
 	for _, wait := range lockWaits {
+		// A stream that is waiting for its turn to commit need not wait for that turn to get its lock.
+		if waiter, holder := e.findWorker(wait.Waiter), e.findWorker(wait.Holder); waiter != nil && holder != nil &&
+			waiter.HasKeptLocks(epoch) && waiter.GetStream().CommitsBefore(holder.GetStream()) {
+			holder.YieldLocks(epoch)
+		}
 		if !slices.Contains(committedWork, wait.Waiter) || e.resolveWaitWithinStream(wait, epoch) || slices.Contains(committedWork, wait.Holder) {
 			continue
 		}

@@ -93,6 +93,9 @@ func (e *Engine) describeUnit() string {
 	if u.stream != nil {
 		status := u.stream.GetStatus()
 		subject, reason, table = fmt.Sprintf("transaction %d with %d changes", status.ID, status.ReceivedChanges), "the store is committing it", status.Table
+		if status.ID == 0 {
+			subject = fmt.Sprintf("a transaction with %d changes", status.ReceivedChanges)
+		}
 		if remaining := status.ReceivedChanges - status.AppliedChanges; remaining > 0 {
 			reason = fmt.Sprintf("%d workers have up to %d changes left", status.WorkerCount, remaining)
 		}

@@ -170,12 +170,14 @@ func TestMediumStreamsOverlapAndNeedNoPrepare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const streamCount = 20
 		s := newScenario(t, Config{WorkersPerTransaction: 8, ParallelChanges: 100})
-		s.store.isFrozen = true
+		s.store.isFrozen, s.engine.shared.MaxSteps = true, streamCount
 		s.start()
 		for index := range streamCount {
 			medium := s.primary.beginStream()
 			s.writeRows(medium.addInsert, 10*index, 10*index+10)
-			s.primary.emitChunk(medium)
+			if index%2 == 0 { // The others are plain commits.
+				s.primary.emitChunk(medium)
+			}
 			s.primary.commit(medium)
 		}
 		s.sendRecords()

@@ -31,10 +31,8 @@ type runningTask struct {
 func (e *Engine) changeStream(changed *stream.Stream, update func()) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	hadFreeWorker := e.shared.HasFreeWorker()
-	previousSealedCount, _ := e.shared.MeasureSealed()
-	update()
-	if sealedCount, _ := e.shared.MeasureSealed(); !hadFreeWorker && e.shared.HasFreeWorker() || previousSealedCount == 0 && sealedCount > 0 {
+	capacity := e.shared.GetCapacity()
+	if update(); e.shared.GetCapacity().Exceeds(capacity) {
 		e.scheduleAllStreams()
 	} else {
 		e.scheduleStream(changed)
@@ -43,7 +41,7 @@ func (e *Engine) changeStream(changed *stream.Stream, update func()) {
 
 // scheduleAllStreams requires the mutex.
 func (e *Engine) scheduleAllStreams() {
-	for _, scheduled := range e.streams {
+	for _, scheduled := range slices.SortedStableFunc(slices.Values(e.streams), stream.CompareUrgency) {
 		e.scheduleStream(scheduled)
 	}
 }
@@ -72,9 +70,9 @@ func (e *Engine) scheduleStream(scheduled *stream.Stream) {
 	}
 }
 
-// removeStream requires the mutex. It replaces e.streams, so that an iteration can continue.
+// removeStream requires the mutex.
 func (e *Engine) removeStream(removed *stream.Stream) {
-	e.streams = slices.DeleteFunc(slices.Clone(e.streams), func(other *stream.Stream) bool { return other == removed })
+	e.streams = slices.DeleteFunc(e.streams, func(other *stream.Stream) bool { return other == removed })
 	e.goroutines.Go(removed.Close)
 }
 

@@ -57,11 +57,17 @@ type pipeline struct {
 	expectations []expectation
 }
 
+// bufferPool has the buffers of the pipelines that have no queued message.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
 func newPipeline(conn *pgconn.PgConn) *pipeline {
 	return &pipeline{conn: conn, names: map[*statement]string{}}
 }
 
 func (p *pipeline) beginMessage(messageType byte) {
+	if p.buffer == nil {
+		p.buffer = *bufferPool.Get().(*[]byte)
+	}
 	p.messageStart = len(p.buffer) + 1
 	p.buffer = append(p.buffer, messageType, 0, 0, 0, 0)
 }
@@ -178,10 +184,10 @@ func (p *pipeline) runStatements() error {
 	err := p.readResponses()
 	writer.Wait()
 	clear(p.expectations)
-	p.buffer, p.expectations, p.unconfirmed = p.buffer[:0], p.expectations[:0], p.unconfirmed[:0]
-	if cap(p.buffer) > maxRetainedBufferBytes {
-		p.buffer = nil
+	if cap(p.buffer) <= maxRetainedBufferBytes {
+		bufferPool.Put(new(p.buffer[:0]))
 	}
+	p.buffer, p.expectations, p.unconfirmed = nil, p.expectations[:0], p.unconfirmed[:0]
 	return err
 }
 

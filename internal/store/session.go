@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -58,12 +59,14 @@ func newPlannerStatement(settings map[string]string) *statement {
 	return &statement{description: "configure the planner", sql: "SELECT " + strings.Join(calls, ", ")}
 }
 
+// valuesPool keeps the memory of hundreds of idle sessions small.
+var valuesPool = sync.Pool{New: func() any { return new([]change.Value) }}
+
 // session implements apply.Session.
 type session struct {
 	store    *Store
 	conn     *pgx.Conn
 	pipeline *pipeline
-	values   []change.Value
 	undoKeys change.Tuple
 	// hasCatalogPlanner is set while catalogPlannerStatement may be in effect.
 	hasCatalogPlanner bool
@@ -165,7 +168,9 @@ func (s *session) addInsert(operation *rowset.Operation) {
 func (s *session) addArrayStatement(operation *rowset.Operation, lookup lookupMethod, addresses []uint64) *expectation {
 	definition, rows := operation.Table.Definition.(*tableDefinition), operation.Rows
 	// values holds each row's key columns and then its columns. The builder has validated the tuples.
-	values, rowCount := s.values[:0], 0
+	pooled := valuesPool.Get().(*[]change.Value)
+	defer valuesPool.Put(pooled)
+	values, rowCount := (*pooled)[:0], 0
 	for _, row := range rows {
 		values, _ = row.Key.Split(values)
 		if operation.Kind != rowset.Delete || len(definition.key) == 0 {
@@ -174,7 +179,7 @@ func (s *session) addArrayStatement(operation *rowset.Operation, lookup lookupMe
 		rowCount += max(row.Count, 1)
 	}
 	defer clear(values)
-	s.values = values
+	*pooled = values
 	if lookup == byAddress {
 		rowCount = anyRowCount
 	}

@@ -1,6 +1,10 @@
 package stream
 
-import "slipstream/internal/change"
+import (
+	"cmp"
+
+	"slipstream/internal/change"
+)
 
 const (
 	// maxRoutedChunks bounds a Route task, so that workers begin soon.
@@ -9,6 +13,10 @@ const (
 	maxStepBytes     = 512 << 10
 	maxStepReadBytes = 4 << 20
 	maxStepChunks    = 16
+	// After maxStepTicks a step may be waiting for a lock, and no longer counts against Limits.MaxSteps.
+	maxStepTicks = 50
+	// runAheadRetryTicks is the retry delay after three conflicts.
+	runAheadRetryTicks = 4
 	// bytesPerParallelChange converts Limits.ParallelChanges to a size, for streams of wide rows.
 	bytesPerParallelChange = 256
 	// backlogDivisor gives the backlog, as a part of Limits.ParallelChanges, that gets a smaller stream more workers if few are busy.
@@ -19,6 +27,8 @@ const (
 type Limits struct {
 	// MaxWorkers limits the workers that have a transaction. Those of a finishing stream can exceed it.
 	MaxWorkers int
+	// MaxSteps limits the speculative steps that run at once, and so their memory. The same exception applies.
+	MaxSteps int
 	// A stream has one worker at first, and WorkersPerStream once it has ParallelChanges.
 	WorkersPerStream int
 	ParallelChanges  uint64
@@ -26,6 +36,11 @@ type Limits struct {
 	SegmentChanges uint64
 	// PostponesSegments allows no segment before all workers of a stream have finished.
 	PostponesSegments bool
+}
+
+// CompareUrgency orders streams by their claim to free capacity: the sealed ones in commit order, and then the open ones in turn.
+func CompareUrgency(a, b *Stream) int {
+	return cmp.Or(cmp.Compare(a.position-1, b.position-1), cmp.Compare(a.latestStep, b.latestStep)) // Position zero wraps around.
 }
 
 func (s *Stream) isLarge() bool {
@@ -49,14 +64,14 @@ func (s *Stream) hasPassed(position change.Position) bool {
 
 // isChunkDue lets a chunk wait for the commits before it, with which it would conflict if they write the same rows.
 // While the leader waits for a stream, that would leave one stream at a time to apply. So the
-// first chunks of each, which are cheap to repeat, then run ahead until their worker has had a conflict.
+// first chunks of each, which are cheap to repeat, then run ahead until their worker has had several conflicts.
 func (w *Worker) isChunkDue(sequence int) bool {
 	s := w.stream
 	if sequence >= len(s.routes) {
 		return false
 	}
 	due := &s.chunks[sequence]
-	mayRunAhead := s.shared.sealedCount > 0 && due.Start < s.shared.ParallelChanges && w.retryDelay == 0
+	mayRunAhead := s.shared.GetCapacity().allowsRunningAhead && due.Start < s.shared.ParallelChanges && w.retryDelay < runAheadRetryTicks
 	return s.hasPassed(due.Commit) || mayRunAhead && s.hasPassed(due.CatalogCommit)
 }
 

@@ -24,8 +24,9 @@ type Shared struct {
 	SpeculativeRollbacks *atomic.Uint64
 	Logger               *slog.Logger
 
-	// These count the workers that have a transaction, and those in a step.
+	// These count the workers that have a transaction, and those in a step that began within the last maxStepTicks.
 	transactionCount, stepCount int
+	begunStepCount              uint64
 	// segmentCount includes the segments that are being prepared, and the discardedCount that wait for their rollback.
 	segmentCount, discardedCount int
 	sealedCount                  int
@@ -39,8 +40,18 @@ type Epoch uint64
 // GetEpoch returns the present epoch.
 func (s *Shared) GetEpoch() Epoch { return s.epoch }
 
-// HasFreeWorker reports whether another worker of an open stream may begin a transaction.
-func (s *Shared) HasFreeWorker() bool { return s.transactionCount < s.MaxWorkers }
+// Capacity is the part of Shared that the streams change, and that decides whether a speculative step may begin.
+type Capacity struct{ hasFreeWorker, hasFreeStep, allowsRunningAhead bool }
+
+// GetCapacity returns the present capacity.
+func (s *Shared) GetCapacity() Capacity {
+	return Capacity{s.transactionCount < s.MaxWorkers, s.stepCount < s.MaxSteps, s.sealedCount > 0}
+}
+
+// Exceeds reports whether a step of any stream may have become possible since previous.
+func (c Capacity) Exceeds(previous Capacity) bool {
+	return c.hasFreeWorker && !previous.hasFreeWorker || c.hasFreeStep && !previous.hasFreeStep || c.allowsRunningAhead && !previous.allowsRunningAhead
+}
 
 // MayHoldLocks reports whether any stream has a transaction or a segment.
 func (s *Shared) MayHoldLocks() bool { return s.transactionCount+s.segmentCount > 0 }
@@ -81,10 +92,13 @@ const (
 
 // Stream is one streamed transaction.
 type Stream struct {
+	// ID is zero for a transaction that the log has as one record.
 	ID      change.StreamID
 	shared  *Shared
 	storage Storage
 	phase   Phase
+	// position is that of the commit, once the stream is sealed.
+	position change.Position
 
 	chunks         []chunk // by sequence number
 	byteCount      int64
@@ -97,6 +111,8 @@ type Stream struct {
 
 	routing
 	workers []*Worker
+	// latestStep was Shared.begunStepCount when the stream last began a step.
+	latestStep uint64
 	// segments hold, for each bucket, the effects of a prefix of the chunks.
 	// One that must be undone moves to discarded at once, and stays there until it is rolled back.
 	segments    []segment
@@ -230,13 +246,18 @@ func (s *Stream) Abort() {
 }
 
 // Seal notes that the log has committed the stream, which is open and no candidate.
-func (s *Stream) Seal() {
+func (s *Stream) Seal(position change.Position) {
 	if s.replay != nil {
 		s.finishReplay()
 	}
-	s.phase = Sealed
+	s.phase, s.position = Sealed, position
 	s.shared.sealedCount++
 	s.shared.sealedBytes += s.byteCount
+}
+
+// CommitsBefore reports whether the log has committed s, but not other before it.
+func (s *Stream) CommitsBefore(other *Stream) bool {
+	return s.position != 0 && (other.position == 0 || s.position < other.position)
 }
 
 // Finish notes that every commit before that of the sealed stream is in the store.

@@ -27,6 +27,8 @@ type Worker struct {
 	state     workerState
 	buckets   bucketRange
 	bucketSet bucketSet
+	// stepTicks is positive while the worker counts in Shared.stepCount.
+	stepTicks int
 
 	// The segments and the transaction hold the effects of the chunks before next, and of none from writtenEnd on.
 	// next < writtenEnd during a step and after a failed one. next > writtenEnd after chunks without a change for the worker.
@@ -131,8 +133,10 @@ func (w *Worker) findObstacle() string {
 	case s.phase == Finishing:
 	case w.retryTicks > 0 || w.yieldedCount > 0 && w.yieldedAt == s.shared.Committed:
 		return "a retry delay"
-	case !w.HasTransaction() && !s.shared.HasFreeWorker():
+	case !w.HasTransaction() && !s.shared.GetCapacity().hasFreeWorker:
 		return "a free worker, or its commit"
+	case !s.shared.GetCapacity().hasFreeStep:
+		return "the end of another step, or its commit"
 	}
 	return ""
 }
@@ -148,14 +152,23 @@ func (w *Worker) beginStep() *Task {
 	}
 	task.end = w.findStepEnd()
 	task.routes = slices.Clone(s.routes[task.first:task.end])
-	w.state, w.writtenEnd = stepping, task.end
+	w.state, w.writtenEnd, w.stepTicks = stepping, task.end, maxStepTicks
 	s.shared.stepCount++
+	s.shared.begunStepCount++
+	s.latestStep = s.shared.begunStepCount
 	return task
+}
+
+func (w *Worker) reduceStepTicks(count int) {
+	if w.stepTicks > 0 && w.stepTicks <= count {
+		w.stream.shared.stepCount--
+	}
+	w.stepTicks = max(w.stepTicks-count, 0)
 }
 
 func (w *Worker) finishStep(task *Task, err error) error {
 	s := w.stream
-	s.shared.stepCount--
+	w.reduceStepTicks(maxStepTicks)
 	switch {
 	case w.NeedsRewind():
 		w.requestRewind(task.first)
@@ -209,6 +222,7 @@ func (s *Stream) Tick() (hasDelayEnded bool) {
 	for _, w := range s.workers {
 		hasDelayEnded = hasDelayEnded || w.retryTicks == 1
 		w.retryTicks = max(w.retryTicks-1, 0)
+		w.reduceStepTicks(1)
 	}
 	return hasDelayEnded
 }
