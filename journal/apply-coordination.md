@@ -1,5 +1,7 @@
 # Coordination between the leader and the workers
 
+[Stream apply](stream-apply.md) later replaced the queue's cursors by routing, the single worker for key changes, and rule 2. d656498 is the last release with this design.
+
 ## Problem
 PostgreSQL's parallel apply has three known failures at scale (a missed wakeup, locks kept after a savepoint
 rollback, a spill file that is read only at commit), and log order is not always a valid order of row access.

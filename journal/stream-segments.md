@@ -11,7 +11,7 @@ A prepared transaction survives a crash. But nothing can change its rows until i
 | Option | Without a fault | After a hang | Outcome |
 |---|---|---|---|
 | Prepare when the watchdog suspects a hang | No cost | Loses the hung worker's part, or everything if it blocks the others | Always on |
-| Prepare at intervals | A transaction that writes a prepared row again is applied again | Loses at most one interval, also in a crash | `--segment-rows`: at first off, now the default together with the next option |
+| Prepare at intervals | A transaction that writes a prepared row again is applied again | Loses at most one interval, also in a crash | `--segment-rows`: off, then the default together with the next option, and [off again](#deferral-removed) |
 | Defer changes to prepared rows until after the commit | Needs a set of key hashes and a durable record of those changes. | The same | [Built later](#intervals-by-default) |
 | Intervals only for tables whose previous large transaction wrote no row twice | A scan of the keys. A one-off migration of such a table is still applied again. | The same, except for the first such transaction | Not built |
 | Write a two-phase state file for the lost transaction before the restart | No cost | Loses almost nothing | Rejected: it forges a private format of each PostgreSQL version |
@@ -144,3 +144,20 @@ A `numeric` key has no hash, because equal values can differ in their bytes. So 
 A plain update of 740,000 or 850,000 rows then lagged 3.7 and 3.6 s. Every test and timing had used hashable keys.
 Without segments at intervals it lagged 0.12 and 0.14 s (one run each), so a stream with many such changes now gets none.
 My first rule counted a single such row, and a test of deferred changes failed on that: a mass update would have lost its segments to one row of a price list. A hang near its commit can still repeat all of it.
+
+## Deferral removed
+
+Deferral and reopening, 460 lines, were removed when [stream apply was rebuilt](stream-apply.md). Release d656498 has them, and 610d41d is the last commit that does.
+
+A row that a transaction has written is either changeable or prepared. After N prepared rows, a second pass must wait for the commit or roll them back, and the commit can come at the worst moment.
+If the primary writes r rows a second and the replica R, reopening leaves up to rN/4R rows for the commit: 625,000 at 5M rows with r = R/2, and four times that at 20M. No tuning brings that under a second.
+
+| Other way to have both | Why not |
+|---|---|
+| Intervals only while the primary is slow | A slow first pass can precede a fast second one, and all 460 lines stay. |
+| Intervals only for tables whose last job had one pass | The first job with two passes then stalls every replica for the whole transaction. |
+| Commit at intervals, and hide those transactions from snapshots | It forges snapshot files, and moves the cost to every rollback. |
+| Write a two-phase state file after the crash | A hint bit of an abort can reach the disk before its WAL record, so rows could be lost silently. |
+
+So intervals are off. A hang is rare and affects one replica, while a second pass is ordinary and delays all. Two changes reduce what a hang costs: a large stream has 16 workers and not 4,
+so the hung one holds a sixteenth, and its buckets are then divided among 8. A hang that blocks every worker, or a crash without warning, repeats the whole stream.

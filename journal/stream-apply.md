@@ -1,0 +1,51 @@
+# Stream apply: no transaction loses its parallel work
+
+## Problem
+
+In d656498 one property of a large transaction discarded everything that its workers had applied, and it started again, mostly on one session after its commit.
+Maximum lag in seconds, with 5M rows, 3,000 small transactions a second and PostgreSQL 18.6, one run each:
+
+| Job | d656498 | Physical standby | Cause |
+|---|---|---|---|
+| An update after `TRUNCATE` of 100 rows; after `DISABLE TRIGGER`; before `DROP TABLE` | 21.1; 20.0; 30.0 | 0.1 to 0.2 | Any catalog change left the stream no worker |
+| One key change beside an out-of-line value, after 3M rows | 17 to 19 | | The stream restarted on one worker |
+| An update of every row, and then of every tenth | 1.7 to 3.1 | 0.2 | [Deferral and reopening](stream-segments.md#intervals-by-default) |
+| 200 sessions with 20,000 rows each; 64 with 50,000 | 10.8; 4.1 | 0.6; 1.6 | 64 workers covered 16 streams |
+| 5,000 to 10,000 rows a transaction, at 285,000 rows/s | 21.1 and growing | 0.3 | One commit at a time, each with two flushes |
+
+Apply also had eight ways to commit, recovery in three files, and a worker with eight booleans that four goroutines wrote.
+
+## Options
+
+Only the chosen ones were built, except where a figure is given.
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| When DDL runs | In a worker's transaction; in the deciding one; after the decision | After it, from a durable record. Any other transaction waits for the prepared ones' locks, and which locks a reconciliation takes is not known in advance. Without prepared transactions it joins the deciding one and needs no record. |
+| Which rows may pass a DDL | Those with an unchanged layout hash; those of tables that it does not name; a comparison with the stored descriptions | The comparison. The hash misses `time(0)` to `time(2)`, after which an early write rounds silently, and a column that is dropped and added again. By name, `DISABLE TRIGGER` or `SET DEFAULT` would make the whole table wait. |
+| A row that needs a lifted constraint | Predict it; let it fail | It fails, and its table's later rows become pending. The first version made the whole transaction pending. |
+| Splitting a chunk | A copy for each worker; two bytes of routing for each change | Routing. The replay comparison and rollbacks need the original order, and a change of the catalog must route again. A worker skips a chunk without one of its buckets. |
+| More workers for a growing stream | Start all with 4; restart on 16; pin the keys written so far | Pinning. The first chunks are read again for their keys only at that moment, so a medium transaction hashes no key, and commits without a flush. |
+| A key change that keeps an out-of-line value | Hand the value over; make both keys pending; pin the new key | Pinning, and pending only if the new key may have been vacated by another worker, which a Bloom filter tells. A hand-over is a wait between workers, and pending alone is unbounded for a mass key change. |
+| Keys whose equal values differ in their bytes (`citext`, `interval`, `float8`, `char(n)`, and every type that is not listed) | One worker; a hash for each type; hash the bytes until a conflict | The last. A row keeps its bytes, so only a replacement by an equal key can conflict, and that shows as a wait or a unique violation. |
+| Consecutive commits | One decision for several streams; apply later streams meanwhile | The latter. A shared decision needs `PREPARE` for all but one. The leader used to stop reading at each commit, so a backlog was applied one stream at a time and never ended. |
+| Workers | A goroutine and a condition variable each; tasks from a state machine | Tasks. With 256 workers, each batch would wake them all. |
+| Batch partitions | Names derived from the position; listed IDs | Listed IDs, as for streams. The last writer still commits with the decision, so there is no further flush. |
+
+## Failures and wrong guesses
+
+- **Applying later streams meanwhile did not fix the steady batches** (28.8 s). A relay sends up to 8,192 changes as a plain commit, so most of those transactions were no streams, and the streams between them
+  cut each batch to one or two commits. A plain commit of over 1,024 changes is now applied as a stream while a stream's commit is queued.
+- **A worker for each of 200 streams gave 5.7 s.** The process had 542 MiB against the collector's limit of 416, and used three times its usual CPU time. Steps are now limited to 32 at a time, and sessions share their buffers.
+  Both were changed together.
+- **The last worker of a commit did not prepare when the watchdog suspected a hang**, because it was to commit with the decision. The model test that counts repeated rows found it.
+- **The leader no longer waits for a rollback**, so the monitor could act on a lock wait that had ended, and roll a worker back by a third of its work. Observations now carry an epoch.
+
+Those two lags are from a machine with a load average of 50 to 90 on 32 cores, and show only the defects.
+
+## Cases that stay slow
+
+- Rows of a table after the transaction has redefined it, unless they have a target of their own.
+- A permutation of many keys with out-of-line values. Those rows are pending, one statement each.
+- A transaction that replaces keys by equal ones with other bytes, such as `SET email = lower(email)` on a `citext` key. It restarts at that table's first change, with one worker for the table.
+  If such a replacement meets a pending key, the conflict shows only after the decision, and the replica seeds again.
