@@ -27,9 +27,10 @@ func newVerifyCommand() *cobra.Command {
 		run: postTables[operator.VerifyResponse](operator.VerifyPath),
 	}.newCommand(&cobra.Command{
 		Use:   "verify [TABLE...] {--admin-url URL | --data-dir DIR}",
-		Short: "Compare replicas with the primary, and name the tables and keys that differ",
-		Long: `Compares each replica's rows with the primary's at one position, while both keep running. It reads the
-tables on the primary once for each replica. The exit status is 1 unless every replicated table is equal.`,
+		Short: "Compare replicas with the primary, and name the keys and definitions that differ",
+		Long: `Compares each replica's rows, definitions, access rules and settings with the primary's at one position, while both
+keep running. It reads the tables on the primary once for each replica. The exit status is 1 if anything that readers can
+use differs or could not be compared, or if a named table is not replicated.`,
 	})
 }
 
@@ -59,7 +60,22 @@ func printVerification(output io.Writer, response operator.VerifyResponse) bool 
 	if counts[verify.OutcomeDifferent] > 0 {
 		fmt.Fprintln(output, "  next action: run 'slipstream resync TABLE' with this replica's --admin-url")
 	}
-	return counts[verify.OutcomeEqual] == comparedCount
+	areTablesEqual := counts[verify.OutcomeEqual] == comparedCount && (!response.IsPartial || comparedCount == len(response.Tables))
+	return printDefinitionDifferences(output, response) && areTablesEqual
+}
+
+func printDefinitionDifferences(output io.Writer, response operator.VerifyResponse) bool {
+	if response.DefinitionError != "" {
+		fmt.Fprintf(output, "  the definitions are unverified: %s\n", response.DefinitionError)
+		return false
+	}
+	for _, difference := range response.DefinitionDifferences {
+		fmt.Fprintf(output, "  %s differs in its %s: %q on the primary, %q on the replica\n", difference.Object, difference.Property, difference.Primary, difference.Replica)
+	}
+	if len(response.DefinitionDifferences) > 0 {
+		fmt.Fprintln(output, "  next action: stop this replica, empty its data directory and start it again")
+	}
+	return len(response.DefinitionDifferences) == 0
 }
 
 func newResyncCommand() *cobra.Command {

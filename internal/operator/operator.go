@@ -30,9 +30,7 @@ type TablesRequest struct {
 }
 
 // VerifyResponse is the answer of VerifyPath.
-type VerifyResponse struct {
-	Tables []verify.TableResult `json:"tables"`
-}
+type VerifyResponse = verify.Result
 
 // ResyncResponse is the answer of ResyncPath, which comes when the copies are complete.
 type ResyncResponse struct {

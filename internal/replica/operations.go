@@ -125,9 +125,9 @@ func (n *node) verifyTables(ctx context.Context, request operator.TablesRequest)
 	if err != nil {
 		return response, err
 	}
-	response.Tables, err = verify.Run(ctx, verify.Config{
+	return verify.Run(ctx, verify.Config{
 		LocateSnapshot: n.newAuxiliaryRelayConfig("verify").LocateSnapshot,
-		PrimaryDSN:     n.config.PrimaryDSN, Tables: tables,
+		PrimaryDSN:     n.config.PrimaryDSN, Tables: tables, IsPartial: len(request.Tables) > 0, OverriddenSettings: n.config.Schema.OverriddenSettings,
 		Subscribe: func(history change.History, after change.Position) verify.Subscription {
 			return relay.Subscribe(n.newAuxiliaryRelayConfig("verify"), history, after)
 		},
@@ -140,7 +140,6 @@ func (n *node) verifyTables(ctx context.Context, request operator.TablesRequest)
 			})
 		},
 	})
-	return response, err
 }
 
 // resyncTables returns when the tables can be read again. The copy continues if ctx ends before that.

@@ -1,4 +1,4 @@
-// Package verify compares a replica's tables with the primary's at one position, online.
+// Package verify compares a replica's rows, definitions, access rules and settings with the primary's at one position, online.
 //
 // A snapshot of the primary has a known position only if a replication slot made it, and a replica
 // commits in batches, so it may never stop at that position. Verification therefore takes the
@@ -17,17 +17,22 @@ import (
 	"io"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
+	"slipstream/internal/notify"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed/scan"
 )
 
-// maxAttempts bounds the snapshots that are taken for a table that schema changes keep invalidating.
-const maxAttempts = 5
+const (
+	// maxAttempts bounds the snapshots that are taken for a table that schema changes keep invalidating.
+	maxAttempts          = 5
+	definitionRetryDelay = time.Second
+)
 
 // Config is the input of Run.
 type Config struct {
@@ -40,6 +45,30 @@ type Config struct {
 	Subscribe func(history change.History, after change.Position) Subscription
 	// Tables are the tables to compare.
 	Tables []schema.Table
+	// IsPartial limits the comparison of definitions to those of Tables.
+	IsPartial bool
+	// OverriddenSettings are the lower-case names of the settings that the replica does not take from the primary.
+	OverriddenSettings []string
+}
+
+// Result is the outcome of Run.
+type Result struct {
+	Tables []TableResult `json:"tables"`
+	// IsPartial is set if the tables were named. Then one that is not replicated is a failure too.
+	IsPartial             bool                   `json:"is_partial,omitempty"`
+	DefinitionDifferences []DefinitionDifference `json:"definition_differences,omitempty"`
+	// DefinitionError says why the definitions could not be compared.
+	DefinitionError string `json:"definition_error,omitempty"`
+}
+
+// verification is the state of Run between its attempts.
+type verification struct {
+	Result
+	config  Config
+	pending map[change.TableID]*TableResult
+	// suspects are the differences of the previous comparison of definitions. Deparsing ignores the snapshot, and a
+	// reload has no position, so a difference counts only when two comparisons in a row have found it.
+	suspects []DefinitionDifference
 }
 
 // Subscription is a relay's subscription.
@@ -92,25 +121,54 @@ type Difference struct {
 	Kind DifferenceKind `json:"kind"`
 }
 
-// Run compares config.Tables, and returns one result for each.
-func Run(ctx context.Context, config Config) ([]TableResult, error) {
-	results := make([]TableResult, len(config.Tables))
-	pending := map[change.TableID]*TableResult{}
+// Run compares the definitions and config.Tables. The result has one entry for each of those.
+func Run(ctx context.Context, config Config) (Result, error) {
+	v := &verification{config: config, pending: map[change.TableID]*TableResult{}, Result: Result{
+		Tables: make([]TableResult, len(config.Tables)), IsPartial: config.IsPartial, DefinitionError: "they changed during every attempt",
+	}}
 	for index, table := range config.Tables {
-		results[index] = TableResult{Name: table.FormatName(), Outcome: OutcomeUnverified}
-		pending[table.ID] = &results[index]
+		v.Tables[index] = TableResult{Name: table.FormatName(), Outcome: OutcomeUnverified}
+		v.pending[table.ID] = &v.Tables[index]
 	}
-	for attempt := 0; attempt < maxAttempts && len(pending) > 0; attempt++ {
-		err := comparePending(ctx, config, pending)
+	for attempt := 0; attempt < maxAttempts && (len(v.pending) > 0 || v.DefinitionError != ""); attempt++ {
+		if attempt > 0 && len(v.pending) == 0 && !notify.Sleep(ctx, definitionRetryDelay) {
+			return Result{}, ctx.Err()
+		}
+		err := v.comparePending(ctx)
 		if isCausedByOtherWork(err) {
-			for _, result := range pending {
+			for _, result := range v.pending {
 				result.Reason = err.Error()
 			}
+			if v.DefinitionError != "" {
+				v.DefinitionError = err.Error()
+			}
 		} else if err != nil {
-			return nil, err
+			return Result{}, err
 		}
 	}
-	return results, nil
+	return v.Result, nil
+}
+
+// comparePendingDefinitions clears DefinitionError once it has a verdict.
+func (v *verification) comparePendingDefinitions(ctx context.Context, primary, store *scan.Snapshot) error {
+	if v.DefinitionError == "" {
+		return nil
+	}
+	differences, err := compareDefinitions(ctx, v.config, primary, store)
+	if errors.Is(err, errCatalogChanged) {
+		v.DefinitionError = err.Error()
+		return nil
+	} else if err != nil {
+		return err
+	}
+	v.DefinitionDifferences = slices.DeleteFunc(slices.Clone(differences), func(difference DefinitionDifference) bool {
+		_, isConfirmed := slices.BinarySearchFunc(v.suspects, difference, compareDifferences)
+		return !isConfirmed
+	})
+	if v.suspects = differences; len(differences) == 0 || len(v.DefinitionDifferences) > 0 {
+		v.DefinitionError = ""
+	}
+	return nil
 }
 
 // isCausedByOtherWork reports whether an attempt failed because of a commit that happened to coincide with it.
@@ -124,7 +182,8 @@ func isCausedByOtherWork(err error) bool {
 }
 
 // comparePending compares the pending tables at one position, and removes those that have a verdict.
-func comparePending(ctx context.Context, config Config, pending map[change.TableID]*TableResult) error {
+func (v *verification) comparePending(ctx context.Context) error {
+	config, pending := v.config, v.pending
 	primary, err := scan.OpenPrimary(ctx, config.PrimaryDSN, config.LocateSnapshot, func(string) {})
 	if err != nil {
 		return fmt.Errorf("take a snapshot of the primary: %w", err)
@@ -154,6 +213,9 @@ func comparePending(ctx context.Context, config Config, pending map[change.Table
 	verdicts := map[change.TableID]TableResult{}
 	if err := primary.RunMonitored(ctx, func(ctx context.Context) error {
 		return store.RunMonitored(ctx, func(ctx context.Context) error {
+			if err := v.comparePendingDefinitions(ctx, primary, store); err != nil {
+				return err
+			}
 			comparer, err := newComparer(ctx, primary, store)
 			if err != nil {
 				return err

@@ -86,3 +86,48 @@ func TestVerifyNamesDifferencesAndResyncRepairsThem(t *testing.T) {
 		}
 	})
 }
+
+func TestVerifyComparesDefinitionsAccessRulesAndSettings(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{PrimarySettings: map[string]string{"timezone": "Asia/Tokyo"}, Fixture: `
+		CREATE ROLE alice LOGIN; CREATE ROLE staff; CREATE ROLE deputy IN ROLE postgres; ALTER ROLE alice SET datestyle = 'German';
+		CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE keyless (id int); CREATE TABLE intact (id int PRIMARY KEY);
+		CREATE TABLE item (id int PRIMARY KEY, name varchar(9), doubled int GENERATED ALWAYS AS (id * 2) STORED); INSERT INTO item VALUES (1, 'a');
+		ALTER TABLE item ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON item USING (id = 1);
+		CREATE VIEW named AS SELECT id FROM item WHERE name IN ('a', 'b'); CREATE VIEW constant AS SELECT 1 AS n;
+		CREATE FUNCTION get_one() RETURNS int IMMUTABLE RETURN 1;
+		CREATE TABLE refused (id int PRIMARY KEY, n int GENERATED ALWAYS AS (get_one()) STORED); CREATE TABLE lost (id int PRIMARY KEY)`})
+	arguments := []string{"verify", "--admin-url", c.Replicas[0].AdminURL()}
+	expectOutput(t, arguments, 0, "3 of 3 tables are equal")
+	expectOutput(t, append(arguments, "keyless"), 1, "public.keyless is not replicated")
+
+	store := connectStore(t, c, 0)
+	pgtest.Exec(t, store, "ALTER SYSTEM SET timezone = 'UTC'")
+	pgtest.Exec(t, store, `SET search_path = public;
+		GRANT staff TO alice; ALTER ROLE alice RESET datestyle; GRANT SELECT ON item TO alice; ALTER POLICY own ON item USING (true);
+		ALTER TYPE mood ADD VALUE 'glad'; CREATE OR REPLACE VIEW constant AS SELECT 2 AS n; ALTER FUNCTION get_one SECURITY DEFINER;
+		UPDATE pg_attribute SET attgenerated = '' WHERE attname = 'doubled'; UPDATE item SET doubled = 3;
+		UPDATE pg_attribute SET attgenerated = 's' WHERE attname = 'doubled';
+		DELETE FROM slipstream.table_state WHERE store_oid = 'lost'::regclass;
+		UPDATE slipstream.object SET store_oid = 0, error = 'failed' WHERE class = 'relation' AND store_oid = 'lost'::regclass`)
+	result := runJSON[verifyReport](t, 1, arguments...).Replicas[0].Result
+	var actual []string
+	for _, difference := range result.DefinitionDifferences {
+		actual = append(actual, difference.Object+": "+difference.Property)
+	}
+	for _, table := range result.Tables {
+		for _, difference := range table.Differences {
+			actual = append(actual, table.Name+": "+difference.Key)
+		}
+	}
+	expected := []string{"function public.get_one(): security definer", "policy own of relation public.item: text", "relation public.constant: text",
+		"relation public.item: privileges", "relation public.lost: state", "role alice: memberships", "role alice: settings",
+		"setting timezone: value", "type public.mood: labels", "public.item: (id)=(1)"}
+	if !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the differences are\n%q\nexpected\n%q", actual, expected)
+	}
+	expectOutput(t, append(arguments, "intact"), 0, "1 of 1 tables are equal")
+	for _, command := range []string{"verify", "resync"} {
+		expectOutput(t, []string{command, "lost", "--admin-url", c.Replicas[0].AdminURL()}, 1, "replicates no table of the primary")
+	}
+}

@@ -1,0 +1,70 @@
+-- The properties that must be equal on the primary and on the store, read from the system catalogs of either. This does not use the
+-- descriptions by which the store follows the primary, so it also finds what those miss. $1 are the names of the primary's superusers.
+WITH namespace AS (SELECT * FROM pg_namespace WHERE nspname !~ '^(pg_|(slipstream|information_schema)$)'),
+-- The store has roles of its own.
+role(oid, name) AS (SELECT oid, rolname::text FROM pg_roles WHERE rolname !~ '^slipstream_(role_|(store|reader|superusers)$)' UNION ALL SELECT 0, 'PUBLIC'),
+dependent AS MATERIALIZED (SELECT classid, objid FROM pg_depend WHERE deptype IN ('e', 'i') AND classid IN ('pg_proc'::regclass, 'pg_cast'::regclass)),
+relation AS (SELECT c.*, format('relation %I.%I', nspname, relname) AS label FROM pg_class c JOIN namespace n ON n.oid = relnamespace
+    WHERE relkind NOT IN ('i', 'I')),
+database AS (SELECT * FROM pg_database WHERE datname = current_database()),
+object(class, oid, table_oid, label, owner_oid, acl, properties) AS (
+    SELECT 'database', 0::oid, 0::oid, 'the database' COLLATE "C", datdba, coalesce(datacl, acldefault('d', datdba)), '{}'::jsonb FROM database
+    UNION ALL
+    SELECT 'schema', oid, 0, format('schema %I', nspname), nspowner, coalesce(nspacl, acldefault('n', nspowner)), '{}' FROM namespace
+    UNION ALL
+    SELECT 'extension', oid, 0, format('extension %I', extname), NULL, NULL, jsonb_build_object('version', extversion, 'schema', extnamespace::regnamespace)
+    FROM pg_extension WHERE extname <> 'plpgsql'
+    UNION ALL
+    SELECT 'relation', oid, oid, label, relowner, coalesce(relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner)),
+        jsonb_build_object('kind', translate(relkind::text, 'mf', 'rr'), 'row security', relrowsecurity, 'forced row security', relforcerowsecurity,
+            'options', CASE relkind WHEN 'v' THEN ARRAY(SELECT unnest(reloptions) ORDER BY 1) END,
+            'partition bound', pg_get_expr(relpartbound, 0),
+            'parents', ARRAY(SELECT inhparent::regclass::text COLLATE "C" FROM pg_inherits WHERE inhrelid = oid ORDER BY 1),
+            'columns', (SELECT string_agg(concat_ws(' ', quote_ident(attname), format_type(atttypid, atttypmod),
+                    'COLLATE ' || nullif(nullif(attcollation, 0), 100)::regcollation::text), ', ' ORDER BY attnum)
+                FROM pg_attribute WHERE attrelid = oid AND attnum > 0 AND NOT attisdropped))
+    FROM relation
+    UNION ALL
+    SELECT 'relation', oid, oid, format('column %I of %s', attname, label), NULL, attacl, '{}'
+    FROM relation JOIN pg_attribute ON attrelid = oid WHERE attnum > 0 AND NOT attisdropped AND cardinality(attacl) > 0
+    UNION ALL
+    SELECT 'policy', p.oid, polrelid, format('policy %I of %s', polname, label), NULL, NULL, jsonb_build_object('command', polcmd, 'permissive', polpermissive,
+        'roles', ARRAY(SELECT name FROM role WHERE oid = ANY (polroles) ORDER BY 1))
+    FROM pg_policy p JOIN relation c ON c.oid = polrelid WHERE polname !~ '^slipstream_role_'
+    UNION ALL
+    SELECT 'function', p.oid, 0, 'function ' || p.oid::regprocedure::text, proowner, coalesce(proacl, acldefault('f', proowner)),
+        jsonb_build_object('source', prosrc, 'parsed', prosqlbody IS NOT NULL, 'result', prorettype::regtype, 'security definer', prosecdef,
+            'strict', proisstrict, 'volatility', provolatile, 'settings', proconfig)
+    FROM pg_proc p JOIN namespace n ON n.oid = pronamespace WHERE (p.tableoid, p.oid) NOT IN (TABLE dependent)
+    UNION ALL
+    SELECT 'operator', o.oid, 0, 'operator ' || o.oid::regoperator::text, NULL, NULL, jsonb_build_object('function', oprcode::oid::regprocedure)
+    FROM pg_operator o JOIN namespace n ON n.oid = oprnamespace
+    WHERE oprcode::oid <> 0 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = o.tableoid AND objid = o.oid AND deptype = 'e')
+    UNION ALL
+    SELECT 'cast', oid, 0, format('cast from %s to %s', castsource::regtype, casttarget::regtype), NULL, NULL, jsonb_build_object('context', castcontext)
+    FROM pg_cast WHERE oid >= 16384 AND (tableoid, oid) NOT IN (TABLE dependent)
+    UNION ALL
+    SELECT 'type', t.oid, 0, format('type %I.%I', nspname, typname), NULL, NULL, jsonb_build_object(
+        'base type', format_type(nullif(typbasetype, 0), typtypmod), 'labels', ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder))
+    FROM pg_type t JOIN namespace n ON n.oid = typnamespace WHERE typtype IN ('e', 'd', 'r')
+    UNION ALL
+    SELECT 'configuration', c.oid, 0, format('text search configuration %I.%I', nspname, cfgname), NULL, NULL, jsonb_build_object('mappings', ARRAY(
+        SELECT concat(maptokentype, ' ', mapdict::regdictionary) FROM pg_ts_config_map WHERE mapcfg = c.oid ORDER BY maptokentype, mapseqno))
+    FROM pg_ts_config c JOIN namespace n ON n.oid = cfgnamespace
+    UNION ALL
+    -- The store represents a superuser, and a membership in one, by other means.
+    SELECT 'role', oid, 0, format('role %I', name), NULL, NULL, jsonb_build_object('login', rolcanlogin, 'valid until', rolvaliduntil,
+        'inherit', rolinherit OR rolsuper, 'bypass row security', rolbypassrls OR rolsuper, 'connection limit', CASE WHEN rolsuper THEN -1 ELSE rolconnlimit END,
+        'memberships', ARRAY(SELECT DISTINCT g.name FROM pg_auth_members JOIN role g ON g.oid = roleid
+            WHERE member = r.oid AND g.name <> ALL ($1) AND (g.name !~ '^pg_' OR g.name = 'pg_read_all_data') ORDER BY 1),
+        'settings', (SELECT jsonb_object_agg(key, substr(setting, length(key) + 2) ORDER BY setrole, setdatabase)
+            FROM pg_db_role_setting, unnest(setconfig) setting, lower(split_part(setting, '=', 1)) key
+            WHERE rolcanlogin AND slipstream.is_result_setting(key) AND setrole IN (0, r.oid) AND setdatabase IN (0, (SELECT oid FROM database))
+              -- The store has server settings in this row.
+              AND ((setrole, setdatabase) <> (0, 0) OR to_regclass('slipstream.object') IS NULL)))
+    FROM pg_roles r JOIN role USING (oid) WHERE name !~ '^pg_')
+SELECT class, oid, table_oid, label, key, coalesce(value, '')
+FROM object, jsonb_each_text(properties || jsonb_build_object('owner', (SELECT name FROM role WHERE role.oid = owner_oid),
+    -- MAINTAIN exists from version 17.
+    'privileges', (SELECT string_agg(DISTINCT privilege_type || ' to ' || name, ', ' ORDER BY privilege_type || ' to ' || name)
+        FROM aclexplode(nullif(acl, '{}')) JOIN role ON role.oid = grantee WHERE privilege_type <> 'MAINTAIN')))
