@@ -54,6 +54,8 @@ type definition struct {
 	Reason string
 	// Key has the attribute numbers of a table's key, or of an index that can be one.
 	Key []int64
+	// IsValidated is convalidated of a domain's constraint, whose expression is Check.
+	IsValidated bool
 	// Text is a comment.
 	Text string
 	// ForeignKeys is the list that sql/store_foreign_keys.sql reads.

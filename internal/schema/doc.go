@@ -37,8 +37,9 @@
 //
 // Apply runs as a superuser. Every expression that a write can evaluate (index, generated column,
 // partition key, default) is first parsed without being evaluated, and is rejected if it binds to
-// a function that is neither built in nor an extension's. The store has no CHECK constraints,
-// domain constraints, triggers or rules. Views, functions and policies belong to their own
+// a function that is neither built in nor an extension's. The store has no CHECK constraints of tables,
+// and no enabled triggers or rules. Domain constraints are skipped in the superuser's sessions.
+// Views, functions and policies belong to their own
 // unprivileged owners, and only readers evaluate them. A cast applies to every session, so its
 // function is called through a wrapper that skips it in the superuser's sessions.
 package schema

@@ -40,6 +40,10 @@ func (r *reconciler) dropObjects(ctx context.Context) error {
 }
 
 func (r *reconciler) dropObject(ctx context.Context, o *object) error {
+	if o.Class == classCheck {
+		_, err := r.dropCheck(ctx, o)
+		return err
+	}
 	if _, isStandalone := systemCatalogs[o.Class]; !isStandalone {
 		table, err := r.findCreated(ctx, classRelation, o.parent)
 		if table == nil {

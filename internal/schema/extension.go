@@ -57,6 +57,9 @@ func (r *reconciler) updateExtension(ctx context.Context, extension *object) err
 			return err
 		}
 	}
+	if err := r.repairMembers(ctx, extension); err != nil {
+		return err
+	}
 	if err := r.releaseMembers(ctx, extension); err != nil {
 		return err
 	}
@@ -116,7 +119,7 @@ func (r *reconciler) listDifferingMembers(ctx context.Context, extension *object
 // finishExtensions follows the scripts of a change, and precedes the objects that can use their results.
 func (r *reconciler) finishExtensions(ctx context.Context) error {
 	extensions := r.listChangedExtensions()
-	if len(extensions) == 0 {
+	if len(extensions) == 0 && !r.scripts.hasRun {
 		return nil
 	}
 	for _, extension := range extensions {
@@ -214,42 +217,4 @@ func (r *reconciler) isExtensionMember(ctx context.Context, o *object) (bool, er
 		SELECT EXISTS (SELECT FROM pg_depend WHERE deptype = 'e' AND (classid = $1::text::regclass AND objid = $2
 			OR classid = 'pg_type'::regclass AND objid = (SELECT reltype FROM pg_class WHERE oid = $2)))`,
 		systemCatalogs[o.Class].table, o.storeOID)
-}
-
-// repairExtensions schedules what release d656498 left undone: it failed to adopt some tables of extensions,
-// kept the constraints and triggers of the others, and left the store's superuser the owner of members.
-func (r *reconciler) repairExtensions(ctx context.Context) error {
-	// A table's owner is also that of its sequences.
-	objects, err := r.load(ctx, `class = 'extension' OR class IN ('schema', 'relation', 'function') AND definition -> 'member' = 'true'
-		ORDER BY definition ->> 'kind' = 'S'`)
-	if err != nil {
-		return err
-	}
-	for _, o := range objects {
-		switch {
-		case o.Class == classExtension && o.storeOID != 0, o.Class == classRelation && o.isTable() && o.storeOID == 0:
-			r.changed = append(r.changed, o)
-			policies, err := r.listChildren(ctx, o.OID, classPolicy)
-			if r.changed = append(r.changed, policies...); err != nil {
-				return err
-			}
-		case o.storeOID != 0:
-			if _, err := r.attempt(ctx, func() error { return r.repairMember(ctx, o) }); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (r *reconciler) repairMember(ctx context.Context, o *object) error {
-	hasOwner, err := queryValue[bool](ctx, r.conn, `SELECT EXISTS (SELECT FROM pg_shdepend JOIN pg_database d ON d.oid = dbid
-		WHERE datname = current_database() AND classid = $1::text::regclass AND objid = $2 AND deptype = 'o')`, systemCatalogs[o.Class].table, o.storeOID)
-	if err != nil || hasOwner {
-		return err
-	}
-	if err := r.setOwner(ctx, o); err != nil || o.Class != classRelation || !o.isTable() {
-		return err
-	}
-	return r.exec(ctx, "SELECT slipstream.remove_enforcement(%[1]d, '{}', ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = %[1]d))", o.storeOID)
 }

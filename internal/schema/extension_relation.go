@@ -66,14 +66,19 @@ func (r *reconciler) runExtensionScript(ctx context.Context, run func() error) e
 		touched := r.touchTable(table.OID)
 		touched.isAltered = true
 		touched.isWrittenByScript = touched.isWrittenByScript || before[table.storeOID] != after[table.storeOID]
-		if _, err := r.conn.Exec(ctx, `SELECT slipstream.remove_enforcement($1, $2, ARRAY(
-			SELECT definition ->> 'name' FROM slipstream.object WHERE parent = $3 AND class = 'policy'
-			UNION ALL SELECT polname FROM pg_policy WHERE polrelid = $1 AND starts_with(polname, 'slipstream_')))`,
-			table.storeOID, newlyLocked, table.OID); err != nil {
+		if err := r.removeEnforcement(ctx, table, newlyLocked); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// removeEnforcement removes the table's constraints, triggers, rules and undescribed policies, and those of the indexes that are its own.
+func (r *reconciler) removeEnforcement(ctx context.Context, table *object, indexOIDs []uint32) error {
+	_, err := r.conn.Exec(ctx, `SELECT slipstream.remove_enforcement($1, $2, ARRAY(
+		SELECT definition ->> 'name' FROM slipstream.object WHERE parent = $3 AND class = 'policy'
+		UNION ALL SELECT polname FROM pg_policy WHERE polrelid = $1 AND starts_with(polname, 'slipstream_role_')))`, table.storeOID, indexOIDs, table.OID)
+	return err
 }
 
 // checkAlteredRelations fails if a script has altered an existing relation in another way than on the primary.

@@ -44,6 +44,7 @@ const (
 	classConfiguration class = "configuration"
 	classType          class = "type"
 	classLabel         class = "label" // of an enum
+	classCheck         class = "check" // of a domain
 	classFunction      class = "function"
 	classBuiltin       class = "builtin" // a built-in or extension function that the primary may have redefined
 	classOperator      class = "operator"

@@ -86,7 +86,8 @@ func (r *reconciler) touchTable(oid uint32) *tableChange {
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
 		r.reconcileRoles, r.removeForeignKeys, r.updateExtensions, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects,
-		r.checkScriptRelations, r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.reconcileConfiguration, r.reconcileBuiltinPrivileges, r.dropRetiredRoles, r.save, r.reconcileProxyRoles,
+		r.reconcileDomainNullability, r.checkScriptRelations,
+		r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.reconcileConfiguration, r.reconcileBuiltinPrivileges, r.dropRetiredRoles, r.save, r.reconcileProxyRoles,
 		r.finishExclusion,
 	} {
 		if err := step(ctx); err != nil {
@@ -98,7 +99,7 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 
 // creationOrder lets most objects follow their dependencies. reconcileObjects retries the rest.
 var creationOrder = []class{classDatabase, classSchema, classExtension, classCollation, classDictionary, classConfiguration,
-	classType, classFunction, classBuiltin, classCast, classOperator, classRelation, classLink, classPolicy, classComment}
+	classType, classFunction, classBuiltin, classCast, classOperator, classRelation, classLink, classCheck, classPolicy, classComment}
 
 // listWork returns the changed objects in creationOrder. A changed column or label stands for its parent.
 func (r *reconciler) listWork(ctx context.Context) ([]*object, error) {
@@ -237,8 +238,11 @@ func (r *reconciler) reconcileObject(ctx context.Context, o *object, isFinal boo
 	if isRefused, err := r.refuseBuiltinTextSearch(ctx, o); err != nil || isRefused || !isFinal {
 		return isRefused, err
 	}
-	if o.Class == classPolicy {
+	switch o.Class {
+	case classPolicy:
 		return true, r.createPlaceholderPolicy(ctx, o)
+	case classCheck:
+		return true, r.createPlaceholderCheck(ctx, o)
 	}
 	return true, r.tryPlaceholder(ctx, o)
 }
@@ -251,6 +255,8 @@ func (r *reconciler) createObject(ctx context.Context, o *object, isFinal bool) 
 		return r.createLink(ctx, o)
 	case classPolicy:
 		return r.createPolicy(ctx, o)
+	case classCheck:
+		return r.createCheck(ctx, o)
 	case classCast:
 		return r.createCast(ctx, o)
 	case classComment:

@@ -31,7 +31,7 @@ func ApplyOptions(ctx context.Context, store *pgx.Conn, options Options) error {
 		if err := r.touchSettingDependentTables(ctx); err != nil {
 			return err
 		}
-		if err := r.repairExtensions(ctx); err != nil {
+		if err := r.retryFailedAdoptions(ctx); err != nil {
 			return err
 		}
 		return r.reconcile(ctx)

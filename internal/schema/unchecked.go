@@ -58,7 +58,10 @@ type descriptionRequester struct {
 func (d *descriptionRequester) requestDueObjects(ctx context.Context, s session) error {
 	unchecked, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[objectKey], `
 		SELECT DISTINCT CASE class WHEN 'column' THEN 'relation' ELSE class END, oid, 0 FROM slipstream.object
-		WHERE slipstream.is_unchecked(class, definition) ORDER BY oid`)
+		WHERE slipstream.is_unchecked(class, definition)
+		UNION SELECT class, oid, 0 FROM slipstream.object
+		WHERE class = 'extension' AND NOT definition ? 'memberDigests' OR class = 'type' AND definition ->> 'kind' = 'd' AND NOT definition ? 'notNull'
+		ORDER BY oid`)
 	if len(unchecked) == 0 {
 		clear(d.dueTimes)
 	}
@@ -93,7 +96,8 @@ func (d *descriptionRequester) requestDescriptions(ctx context.Context, keys []o
 			oids[key.Class] = append(oids[key.Class], key.OID)
 		}
 		batchCtx, cancel := context.WithTimeout(ctx, repeatTimeout)
-		_, batchError := primary.Exec(batchCtx, "SELECT slipstream.repeat_descriptions($1, $2, $3)", oids[classRelation], oids[classFunction], oids[classPolicy])
+		_, batchError := primary.Exec(batchCtx, "SELECT slipstream.repeat_descriptions($1, $2, $3), slipstream.complete_descriptions($4, $5)",
+			oids[classRelation], oids[classFunction], oids[classPolicy], oids[classType], oids[classExtension])
 		cancel()
 		if err = cmp.Or(err, batchError); batchError == nil {
 			d.postpone(batch, repeatTimeout)

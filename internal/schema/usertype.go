@@ -43,8 +43,7 @@ func (r *reconciler) formatType(ctx context.Context, d *columnDefinition) (strin
 	return typeName + " COLLATE " + collation, err
 }
 
-// createType creates an enum, a range or a domain. A domain gets no constraints, and a range no
-// subtype_diff function: apply would evaluate them.
+// createType creates an enum, a range or a domain. A range gets no subtype_diff function, which apply would call.
 func (r *reconciler) createType(ctx context.Context, o *object) error {
 	name, err := r.getQualifiedName(ctx, o)
 	if err != nil {
@@ -82,10 +81,10 @@ func (r *reconciler) createType(ctx context.Context, o *object) error {
 	return r.exec(ctx, "CREATE TYPE %s AS RANGE (SUBTYPE = %s, %s)", name, subtype, o.Parameters)
 }
 
-// adoptType gives an extension's enum the primary's labels.
+// adoptType gives an extension's enum the primary's labels, and prepares its domain for the primary's constraints.
 func (r *reconciler) adoptType(ctx context.Context, o *object) error {
 	if o.Kind != "e" {
-		return nil
+		return r.dropScriptChecks(ctx, o)
 	}
 	labels, err := r.listLabels(ctx, o)
 	if err != nil {

@@ -45,6 +45,8 @@ object(class, oid, table_oid, label, owner_oid, acl, properties) AS (
     FROM pg_cast WHERE oid >= 16384 AND (tableoid, oid) NOT IN (TABLE dependent)
     UNION ALL
     SELECT 'type', t.oid, 0, format('type %I.%I', nspname, typname), NULL, NULL, jsonb_build_object(
+        'not null', typnotnull OR EXISTS (SELECT FROM pg_constraint WHERE contypid = t.oid AND conname = ' not null'),
+        'constraints', ARRAY(SELECT conname FROM pg_constraint WHERE contypid = t.oid AND contype = 'c' AND conname <> ' not null' ORDER BY 1),
         'base type', format_type(nullif(typbasetype, 0), typtypmod), 'labels', ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder))
     FROM pg_type t JOIN namespace n ON n.oid = typnamespace WHERE typtype IN ('e', 'd', 'r')
     UNION ALL

@@ -86,6 +86,8 @@ BEGIN
         SELECT concat(prosqlbody, proargdefaults) INTO tree FROM pg_proc WHERE oid = own_oid;
     ELSIF object_catalog = 'pg_policy'::regclass THEN
         SELECT concat(polqual, polwithcheck) INTO tree FROM pg_policy WHERE oid = own_oid;
+    ELSIF object_catalog = 'pg_constraint'::regclass THEN
+        SELECT conbin INTO tree FROM pg_constraint WHERE oid = own_oid;
     ELSIF own_attribute_number <> 0 THEN
         SELECT adbin, adrelid, tableoid, oid INTO tree, table_oid, part_catalog, part_oid FROM pg_attrdef WHERE adrelid = own_oid AND adnum = own_attribute_number;
     ELSIF object_catalog = 'pg_class'::regclass THEN

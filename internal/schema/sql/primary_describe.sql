@@ -161,7 +161,7 @@ BEGIN
             || slipstream.describe_bindings('pg_type', t.oid, 0)
             || jsonb_build_object('kind', typtype, 'member', slipstream.is_extension_member('pg_type', t.oid)) || CASE typtype
             WHEN 'd' THEN jsonb_build_object('type', slipstream.refer_to_type(typbasetype, typtypmod),
-                'collation', slipstream.refer_to_collation(typcollation))
+                'collation', slipstream.refer_to_collation(typcollation), 'notNull', typnotnull)
             WHEN 'r' THEN (SELECT jsonb_build_object('type', slipstream.refer_to_type(rngsubtype, -1),
                 'collation', slipstream.refer_to_collation(rngcollation), 'parameters', concat_ws(', ',
                     (SELECT format('SUBTYPE_OPCLASS = %s.%I', opcnamespace::regnamespace, opcname) FROM pg_opclass WHERE oid = rngsubopc),
@@ -172,7 +172,10 @@ BEGIN
           AND (NOT own_only OR slipstream.is_own(t.xmin))
         UNION ALL
         SELECT slipstream.make_entry('set', 'label', oid, 0, enumtypid, jsonb_build_object('name', enumlabel, 'sequence', enumsortorder))
-        FROM pg_enum WHERE enumtypid = ANY (oids) AND (NOT own_only OR slipstream.is_own(xmin));
+        FROM pg_enum WHERE enumtypid = ANY (oids) AND (NOT own_only OR slipstream.is_own(xmin))
+        UNION ALL
+        SELECT slipstream.describe_domain_checks(ARRAY(SELECT oid FROM pg_constraint WHERE contypid = ANY (oids)), own_only);
+    WHEN 'check' THEN RETURN QUERY SELECT slipstream.describe_domain_checks(oids, own_only);
     WHEN 'function' THEN RETURN QUERY
         -- An extension's function is described only to carry privileges that differ from the default, or the owner that it runs as.
         SELECT slipstream.make_entry('set', class, p.oid, 0, 0::oid, slipstream.describe_name(proname, pronamespace, proowner)

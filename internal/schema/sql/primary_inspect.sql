@@ -98,7 +98,7 @@ BEGIN
             WHEN object_type = 'index' THEN 'index' ELSE slipstream.get_class(classid) END, objid, objsubid, 0::oid,
             jsonb_build_object('name', object_name, 'schema', to_regnamespace(quote_ident(schema_name))::oid::bigint))
         FROM pg_event_trigger_dropped_objects()
-        WHERE NOT is_temporary AND slipstream.get_class(classid) IS NOT NULL AND schema_name IS DISTINCT FROM 'pg_toast');
+        WHERE NOT is_temporary AND slipstream.get_class(classid) IS NOT NULL AND object_type <> 'table constraint' AND schema_name IS DISTINCT FROM 'pg_toast');
     IF tag = 'ALTER TABLE' AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE in_extension) THEN
         -- A store runs the script later, and needs the table as it was.
         entries := ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' <> 'column');

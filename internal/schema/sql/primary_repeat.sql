@@ -12,3 +12,16 @@ LANGUAGE sql /* fixed settings */ SET lock_timeout = '1ms' AS $$
             UNION ALL SELECT slipstream.describe_objects('policy', policies, false)) e(entry)
         WHERE entry -> 'definition' ->> 'bindings' IS NOT NULL));
 $$;
+
+-- Emits what release d656498 did not describe: the constraints of domains, and the members and policies of extensions.
+CREATE OR REPLACE FUNCTION slipstream.complete_descriptions(domains oid[], extensions oid[]) RETURNS void
+LANGUAGE sql /* fixed settings */ SET lock_timeout = '1ms' AS $$
+    WITH member AS (SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND refobjid = ANY (extensions) AND deptype = 'e')
+    SELECT slipstream.emit_payload(pg_current_snapshot(), ARRAY(
+        SELECT entry || jsonb_build_object('mode', CASE WHEN entry ->> 'class' = 'type' AND (entry ->> 'oid')::oid = ANY (domains) THEN 'refresh' ELSE 'observe' END)
+        FROM (SELECT slipstream.describe_objects('type', domains || ARRAY(
+                SELECT oid FROM member JOIN pg_type t ON (t.tableoid, t.oid) = (classid, objid) WHERE typtype = 'd'), false)
+            UNION ALL SELECT slipstream.describe_objects('policy', ARRAY(
+                SELECT oid FROM member JOIN pg_policy ON classid = 'pg_class'::regclass AND polrelid = objid), false)) e(entry)
+        UNION ALL SELECT slipstream.refresh_extension_members(ARRAY[tableoid], ARRAY[oid]) FROM pg_extension WHERE oid = ANY (extensions)));
+$$;

@@ -18,6 +18,8 @@ CREATE OR REPLACE FUNCTION slipstream.export_objects() RETURNS SETOF jsonb LANGU
         WHEN o.class = 'index' THEN (
             SELECT jsonb_build_object('body', slipstream.get_index_body(indexrelid, indrelid), 'expressions', slipstream.get_index_expressions(i))
             FROM pg_index i JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = p.store_oid AND relname = (o.definition ->> 'name')::name)
+        WHEN o.class = 'check' THEN jsonb_build_object('check',
+            substring(slipstream.get_create_statement('function', to_regproc('slipstream.check_' || o.oid::text)) FROM '\nRETURN (.*)$'))
         WHEN o.class = 'policy' THEN (
             SELECT jsonb_build_object('using', slipstream.deparse_expression(polqual, polrelid), 'check', slipstream.deparse_expression(polwithcheck, polrelid))
             FROM pg_policy WHERE polrelid = p.store_oid AND polname = (o.definition ->> 'name')::name)

@@ -119,3 +119,9 @@ BEGIN
         END IF;
     END;
 END $$;
+
+-- Raises the error of a domain's NOT NULL constraint. See domain.go.
+CREATE OR REPLACE FUNCTION slipstream.reject_null(domain_oid oid) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE not_null_violation USING MESSAGE = pg_catalog.format('domain %s does not allow null values', pg_catalog.format_type(domain_oid, NULL));
+END $$;

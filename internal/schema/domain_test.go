@@ -1,0 +1,39 @@
+package schema
+
+import "testing"
+
+func TestDomainConstraintsHoldForReadersOnly(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE EXTENSION citext; CREATE EXTENSION earthdistance CASCADE;
+		CREATE FUNCTION get_limit() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+			BEGIN IF session_user = 'slipstream_store' THEN RAISE 'apply has run user code'; END IF; RETURN 10; END $$;
+		CREATE FUNCTION try_cast(value text, type regtype) RETURNS text LANGUAGE plpgsql AS $$
+			DECLARE name text; BEGIN EXECUTE format('SELECT %L::%s', value, type); RETURN 'valid';
+			EXCEPTION WHEN OTHERS THEN GET STACKED DIAGNOSTICS name = CONSTRAINT_NAME; RETURN sqlstate || name; END $$;
+		CREATE DOMAIN email AS citext CHECK (VALUE ~ '^[a-z]+@') CHECK (VALUE IS DISTINCT FROM 'root@a');
+		CREATE DOMAIN small AS int NOT NULL CONSTRAINT below_limit CHECK (VALUE < get_limit());
+		CREATE DOMAIN tiny AS small CHECK (VALUE < 3);
+		CREATE TABLE t (id small PRIMARY KEY, address email, sizes tiny[], other small);
+		INSERT INTO t VALUES (1, 'Ann@a', '{1}', (SELECT 1::small WHERE false))`)
+	const castsSQL = `SELECT concat(value, ' ', type, ' ', try_cast(value, type))
+		FROM unnest('{1,5,11,ANN@a,ROOT@a,NULL}'::text[]) value, unnest('{email,small,tiny,earth}'::regtype[]) type`
+	for _, migration := range []string{
+		"INSERT INTO t VALUES (5, 'b@a', '{2}', (SELECT 1::small WHERE false))",
+		"ALTER DOMAIN small ADD CONSTRAINT even CHECK (VALUE % 2 = 0) NOT VALID; ALTER DOMAIN email SET NOT NULL",
+		"ALTER DOMAIN small RENAME CONSTRAINT below_limit TO bounded; ALTER FUNCTION get_limit RENAME TO get_bound",
+		"", // A seed from the store copies rows that violate the constraints.
+		"ALTER DOMAIN small DROP CONSTRAINT even; ALTER DOMAIN small DROP NOT NULL; ALTER DOMAIN earth DROP CONSTRAINT on_surface",
+		"DROP FUNCTION get_bound CASCADE",
+	} {
+		if migration == "" {
+			p.seed(p.reader)
+		} else {
+			p.run(migration)
+		}
+		p.checkSameResult(castsSQL)
+		p.checkMatch()
+		p.checkProblemCount(0)
+	}
+	p.run("DROP TABLE t; DROP DOMAIN email, small CASCADE; DROP EXTENSION earthdistance")
+	p.checkSameResult(`SELECT proname::text FROM pg_proc WHERE proname ~ '^check_\d'`)
+}
