@@ -48,6 +48,11 @@ func (r *reconciler) runExtensionScript(ctx context.Context, run func() error) e
 		return err
 	}
 	r.scripts.hasRun = true
+	// A script can run SET and ALTER DATABASE SET. The store keeps the database's settings with each role.
+	if err := r.exec(ctx, `RESET search_path; %s
+		DELETE FROM pg_db_role_setting WHERE setrole = 0 AND setdatabase <> 0`, formatSettings("SET LOCAL ", ";")); err != nil {
+		return err
+	}
 	after, err := r.readWriteCounters(ctx)
 	if err != nil {
 		return err

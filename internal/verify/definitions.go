@@ -173,8 +173,8 @@ func (c *catalog) addDeparsedText(ctx context.Context, conn *pgx.Conn) error {
 	return nil
 }
 
-// removeRefusedObjects removes from both catalogs what readers cannot use, and the settings that the operator has overridden or
-// that the primary's version lacks. It marks a relation that the store has by name only, so that it gets no rows and no changes.
+// removeRefusedObjects removes from both catalogs what readers cannot use, extensions' functions (which the store compares itself), and the settings that
+// the operator has overridden or that the primary's version lacks. It marks each relation of the store that follows none of the primary.
 func removeRefusedObjects(ctx context.Context, storeConn *pgx.Conn, overriddenSettings []string, primary, store *catalog) error {
 	hasPlaceholder := map[objectAddress]bool{}
 	var address objectAddress
@@ -194,7 +194,7 @@ func removeRefusedObjects(ctx context.Context, storeConn *pgx.Conn, overriddenSe
 	}
 	for label, o := range primary.objects {
 		exists, isRefused := hasPlaceholder[o.objectAddress]
-		if isRefused && (exists || store.objects[label] == nil) || slices.Contains(exemptSettings, strings.TrimPrefix(label, "setting ")) {
+		if isRefused && (exists || store.objects[label] == nil) || o.class == "member" || slices.Contains(exemptSettings, strings.TrimPrefix(label, "setting ")) {
 			delete(primary.objects, label)
 			delete(store.objects, label)
 		}
@@ -202,7 +202,7 @@ func removeRefusedObjects(ctx context.Context, storeConn *pgx.Conn, overriddenSe
 	for label, o := range store.objects {
 		if _, isTracked := slices.BinarySearch(trackedOIDs, o.oid); o.class == "relation" && !isTracked {
 			o.properties["state"] = "readable, but not replicated"
-		} else if o.class == "setting" && primary.objects[label] == nil {
+		} else if (o.class == "setting" || o.class == "member") && primary.objects[label] == nil {
 			delete(store.objects, label)
 		}
 	}

@@ -37,6 +37,9 @@ object(class, oid, table_oid, label, owner_oid, acl, properties) AS (
             'strict', proisstrict, 'volatility', provolatile, 'settings', proconfig)
     FROM pg_proc p JOIN namespace n ON n.oid = pronamespace WHERE (p.tableoid, p.oid) NOT IN (TABLE dependent)
     UNION ALL
+    -- A store that lacks an extension has some of its functions as ordinary ones.
+    SELECT 'member', objid, 0, 'function ' || objid::regprocedure::text, NULL, NULL, '{}' FROM dependent WHERE classid = 'pg_proc'::regclass
+    UNION ALL
     SELECT 'operator', o.oid, 0, 'operator ' || o.oid::regoperator::text, NULL, NULL, jsonb_build_object('function', oprcode::oid::regprocedure)
     FROM pg_operator o JOIN namespace n ON n.oid = oprnamespace
     WHERE oprcode::oid <> 0 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = o.tableoid AND objid = o.oid AND deptype = 'e')

@@ -104,7 +104,7 @@ func TestVerifyComparesDefinitionsAccessRulesAndSettings(t *testing.T) {
 	store := connectStore(t, c, 0)
 	pgtest.Exec(t, store, "ALTER SYSTEM SET timezone = 'UTC'")
 	pgtest.Exec(t, store, `SET search_path = public;
-		GRANT staff TO alice; ALTER ROLE alice RESET datestyle; GRANT SELECT ON item TO alice; ALTER POLICY own ON item USING (true);
+		GRANT staff TO alice; ALTER ROLE alice RESET ALL; GRANT SELECT ON item TO alice; ALTER POLICY own ON item USING (true);
 		ALTER TYPE mood ADD VALUE 'glad'; CREATE OR REPLACE VIEW constant AS SELECT 2 AS n; ALTER FUNCTION get_one SECURITY DEFINER;
 		UPDATE pg_attribute SET attgenerated = '' WHERE attname = 'doubled'; UPDATE item SET doubled = 3;
 		UPDATE pg_attribute SET attgenerated = 's' WHERE attname = 'doubled';
