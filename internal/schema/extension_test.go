@@ -1,6 +1,10 @@
 package schema
 
-import "testing"
+import (
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+)
 
 func TestPrivilegesOfExtensionMembers(t *testing.T) {
 	t.Parallel()
@@ -14,4 +18,21 @@ func TestPrivilegesOfExtensionMembers(t *testing.T) {
 	}
 	p.run("DROP EXTENSION pg_buffercache, pg_trgm")
 	p.checkMatch()
+}
+
+func TestIncompleteDescriptionsOfTheReleaseAreCompleted(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE EXTENSION pg_buffercache; CREATE TABLE job (id int PRIMARY KEY); ALTER EXTENSION pg_buffercache ADD TABLE job;
+		CREATE POLICY own ON job USING (id = 1); CREATE DOMAIN positive AS int NOT NULL CHECK (VALUE > 0)`)
+	// This is the state in which release d656498 leaves these objects.
+	pgtest.Exec(t, p.store, `DROP POLICY own ON public.job; CREATE POLICY dropped ON public.job USING (true); ALTER TABLE public.job OWNER TO CURRENT_USER;
+		ALTER DOMAIN public.positive DROP CONSTRAINT " not null";
+		DO $$ BEGIN EXECUTE (SELECT format('DROP FUNCTION slipstream.check_%s CASCADE', oid) FROM slipstream.object WHERE class = 'check'); END $$;
+		DELETE FROM slipstream.object WHERE class IN ('check', 'policy');
+		UPDATE slipstream.object SET definition = definition - '{memberDigests,memberOIDs,notNull,isChecked}'::text[] WHERE class <> 'column'`)
+	p.must(ApplyOptions(t.Context(), p.store, p.options))
+	p.must(p.repeatUncheckedDefinitions())
+	p.checkSameResult("SELECT concat(policyname, qual, tableowner) FROM pg_policies JOIN pg_tables USING (tablename)")
+	p.checkRefused("SELECT 0::positive", "positive_check")
+	p.checkRefused("SELECT NULL::positive", "does not allow null values")
 }

@@ -33,13 +33,13 @@ func (r *reconciler) touchSettingDependentTables(ctx context.Context) error {
 	return err
 }
 
-// copyTextSearchUsers schedules a copy of each table whose generated columns use the dictionary or configuration o.
+// copyTextSearchUsers schedules a copy of each non-empty table whose generated columns use the dictionary or configuration o.
 func (r *reconciler) copyTextSearchUsers(ctx context.Context, o *object) error {
 	// pg_depend omits the objects of initdb.
 	ids, err := r.listTablesByExpression(ctx, `EXISTS (SELECT FROM (
 			SELECT format('%L::regdictionary', $1::oid::regdictionary) UNION SELECT format('%L::regconfig', $1::oid::regconfig)
 			UNION SELECT format('%L::regconfig', mapcfg::regconfig) FROM pg_ts_config_map WHERE mapdict = $1) c(constant)
-		WHERE strpos(pg_get_expr(adbin, adrelid), constant) > 0)`, o.storeOID)
+		WHERE strpos(pg_get_expr(adbin, adrelid), constant) > 0) AND (state = 'copying' OR pg_relation_size(adrelid) > 0)`, o.storeOID)
 	for _, id := range ids {
 		r.touchTable(id).hasOutdatedValues = true
 	}
@@ -48,6 +48,6 @@ func (r *reconciler) copyTextSearchUsers(ctx context.Context, o *object) error {
 
 // listTablesByExpression returns the replicated tables that have a stored generated column whose pg_attrdef row matches condition.
 func (r *reconciler) listTablesByExpression(ctx context.Context, condition string, arguments ...any) ([]uint32, error) {
-	return queryRows(ctx, r.conn, pgx.RowTo[uint32], `SELECT id FROM (SELECT id, adrelid, adbin FROM `+storedExpressionsSQL+`
+	return queryRows(ctx, r.conn, pgx.RowTo[uint32], `SELECT id FROM (SELECT id, state, adrelid, adbin FROM `+storedExpressionsSQL+`
 		JOIN slipstream.table_state ON store_oid = adrelid AND state <> 'unreplicated' OFFSET 0) e WHERE `+condition, arguments...)
 }
