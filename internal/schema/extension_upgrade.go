@@ -4,10 +4,10 @@ import "context"
 
 // This file completes the extensions of a store that release d656498 has seeded.
 
-// retryFailedAdoptions schedules the tables that a script has created and that are readable without being replicated.
+// retryFailedAdoptions schedules the tables and composite types that a script has created and that follow no description.
 func (r *reconciler) retryFailedAdoptions(ctx context.Context) error {
 	objects, err := r.load(ctx, `class = 'extension' AND store_oid <> 0 AND NOT definition ? 'memberDigests'
-		OR class = 'relation' AND error <> '' AND store_oid = 0 AND definition @> '{"member": true, "kind": "r"}'`)
+		OR class = 'relation' AND error <> '' AND store_oid = 0 AND (definition @> '{"member": true, "kind": "r"}' OR definition @> '{"kind": "c"}')`)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"os/exec"
 	"sync"
 	"testing"
 
@@ -73,6 +74,9 @@ func (e *episode) run() {
 		if round == roundCount-3 {
 			e.addReplica()
 		}
+	}
+	if output, err := exec.CommandContext(e.Context(), clustertest.BuildExecutable(e.T), "verify", "--admin-url", e.cluster.Relays[0].AdminURL()).CombinedOutput(); err != nil {
+		e.Errorf("verify: %v\n%s", err, output)
 	}
 }
 

@@ -46,7 +46,7 @@ BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('set', 'relation', c.oid, 0, 0::oid, slipstream.describe_name(relname, relnamespace, relowner)
         || jsonb_build_object('kind', relkind, 'privileges', slipstream.describe_privileges(relacl),
-            'member', slipstream.is_extension_member('pg_class', c.oid),
+            'member', CASE relkind WHEN 'c' THEN slipstream.is_extension_member('pg_type', reltype) ELSE slipstream.is_extension_member('pg_class', c.oid) END,
             'isPreexisting', own_only AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1 AND NOT slipstream.is_own(xmin) OFFSET 0),
             'rowSecurity', relrowsecurity, 'forceRowSecurity', relforcerowsecurity)
         || CASE relkind
