@@ -56,6 +56,9 @@ func TestOperatorsThatTextCannotNameAreThoseOfThePrimary(t *testing.T) {
 		CREATE TABLE tags (id int PRIMARY KEY, v hstore, label citext); INSERT INTO tags VALUES (1, 'a=>1', 'a'), (2, 'a=>2', 'A');
 		CREATE VIEW tag_pairs AS SELECT a.id, nullif(v, 'a=>1'), label IS DISTINCT FROM 'a' AS is_other FROM tags a JOIN tags b USING (v, label)`)
 	p.run(formatOperatorObjects("node", "ltree", [3]string{"a.b", "a.b", "c"}))
+	p.run("ALTER TABLE tags ADD rank int; CREATE INDEX ON tags (rank) WHERE v IS DISTINCT FROM 'a=>1'")
+	p.run("ALTER TABLE tags ALTER rank TYPE bigint") // It parses the index's text again.
+	p.copyTables()
 	// pg_restore creates views without the extension in its search path, so their implicit comparisons are those of text.
 	p.run(`SET search_path = '';
 		CREATE VIEW public.restored AS SELECT count(*) FROM public.label a JOIN public.label b USING (v) WHERE v OPERATOR(public.=) 'secret';

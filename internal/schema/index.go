@@ -184,7 +184,8 @@ func (r *reconciler) dropIndex(ctx context.Context, table, index *object) error 
 }
 
 // dropLocalIndexes drops the indexes that ALTER COLUMN TYPE must not rebuild, on the table and its
-// descendants: partitioned ones on the column, and those that the primary lacks. They are created again later.
+// descendants: those on the column that are partitioned or can need a search path, and those that the primary lacks.
+// They are created again later.
 func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object, columnName string) error {
 	existing, err := r.loadIndexes(ctx, table.storeOID)
 	if err != nil {
@@ -201,7 +202,11 @@ func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object, column
 		return err
 	}
 	for _, index := range indexes {
-		if index.previous != nil && (table.Kind != kindPartitioned || !slices.Contains(affected, existing[index.previous.Name].OID)) {
+		if index.previous == nil {
+			continue
+		}
+		canBeRebuilt := table.Kind != kindPartitioned && !slices.ContainsFunc(index.previous.Bindings, binding.canNeedSearchPath)
+		if canBeRebuilt || !slices.Contains(affected, existing[index.previous.Name].OID) {
 			delete(existing, index.previous.Name)
 		}
 	}

@@ -53,10 +53,13 @@ func (r resolution) formatStatement(statement string) string {
 		r.formatSearchPath(), r.rewriteOperators(statement), resolution{}.formatSearchPath())
 }
 
+// canNeedSearchPath reports whether b is a called operator that the fixed search path does not find.
+func (b binding) canNeedSearchPath() bool { return b.UseCount > 0 && b.Schema != catalogSchemaOID }
+
 // listResolutions returns the resolutions that can reproduce the bindings, the most likely first. The second is for
 // a row comparison with operators of several schemas, and the last for a definition that was created without their schemas in its search path.
 func (c *catalog) listResolutions(ctx context.Context, bindings []binding) ([]resolution, error) {
-	operators := slices.DeleteFunc(slices.Clone(bindings), func(b binding) bool { return b.UseCount == 0 || b.Schema == catalogSchemaOID })
+	operators := slices.DeleteFunc(slices.Clone(bindings), func(b binding) bool { return !b.canNeedSearchPath() })
 	if len(operators) == 0 {
 		return []resolution{{}}, nil
 	}

@@ -35,6 +35,9 @@ func describeFailure(err error) string {
 	return serverError.Message
 }
 
+// IsDefinitionFailure reports whether the store has rejected a statement for a reason that another attempt would have too.
+func IsDefinitionFailure(err error) bool { return describeFailure(err) != "" }
+
 // session runs statements on the store.
 type session struct{ conn *pgx.Conn }
 

@@ -75,6 +75,6 @@ type SeedPlan struct {
 	// Tables lists every table. The seed copies those whose State is TableReady.
 	Tables []Table
 	// IndexStatements are run on the store, in any order, after the table's rows are copied.
-	// FinishSeed deals with an index that IsOversizedEntry has left missing.
+	// FinishSeed deals with an index whose error satisfies IsDefinitionFailure.
 	IndexStatements map[change.TableID][]string
 }

@@ -343,7 +343,7 @@ func (l *loader) finishTable(ctx context.Context, pool *storePool, table *tableL
 	indexes, indexCtx := errgroup.WithContext(ctx)
 	for _, statement := range l.indexStatements[table.ID] {
 		indexes.Go(func() error {
-			if err := runStep(indexCtx, statement); !schema.IsOversizedEntry(err) {
+			if err := runStep(indexCtx, statement); !schema.IsDefinitionFailure(err) {
 				return err
 			}
 			return nil
