@@ -21,8 +21,7 @@ type binding struct {
 	Extension  string
 	// UseCount is the number of expressions that call an operator.
 	UseCount int
-	// IsType is set for a type. Types are not compared, because a cast's text does not fix which of them its nodes
-	// record. Their names are qualified, and a cast that differs calls another function.
+	// IsType is set for a type, also if it is a relation's.
 	IsType bool
 	// IsRenamed is set if the schema was renamed during deparsing, so that the text can have either name.
 	IsRenamed bool
@@ -40,6 +39,10 @@ func (b binding) String() string {
 	}
 	return name
 }
+
+// isCompared is false for the bindings that only record a name. A cast's text does not fix which types its nodes record,
+// and a cast that differs calls another function. A schema is the object's own, which a view can leave without new bindings.
+func (b binding) isCompared() bool { return !b.IsType && b.Class != classSchema }
 
 // bindingIdentity is equal for a binding of the primary and for the store's counterpart. An object that the store
 // has created is identified by its OID. The others, of initdb and of extensions, are identified by their names.
@@ -101,7 +104,7 @@ func (c *catalog) checkBindings(ctx context.Context, o *object, systemCatalog st
 	}
 	actual := map[bindingIdentity]binding{}
 	for _, b := range storeBindings {
-		if !b.IsType {
+		if b.isCompared() {
 			actual[b.identify(choose(isCreated[b.getOwnerKey()], b.OID, 0))] = b
 		}
 	}
@@ -126,7 +129,7 @@ func (c *catalog) identifyPrimaryBindings(ctx context.Context, bindings []bindin
 	for _, b := range bindings {
 		if b.IsRenamed {
 			return nil, nil, unsupportedError("schema " + b.SchemaName + " was renamed while it was being described")
-		} else if b.IsType {
+		} else if !b.isCompared() {
 			continue
 		}
 		var storeOID uint32

@@ -63,7 +63,8 @@ func TestOperatorsThatTextCannotNameAreThoseOfThePrimary(t *testing.T) {
 	p.run(`SET search_path = '';
 		CREATE VIEW public.restored AS SELECT count(*) FROM public.label a JOIN public.label b USING (v) WHERE v OPERATOR(public.=) 'secret';
 		RESET search_path`)
-	p.run(`ALTER SCHEMA "Type ""s" RENAME TO renamed; ALTER EXTENSION hstore SET SCHEMA public; ALTER TABLE tags RENAME id TO tag_id`)
+	p.run(`ALTER SCHEMA "Type ""s" RENAME TO renamed; ALTER EXTENSION hstore SET SCHEMA public; ALTER TABLE tags RENAME id TO tag_id;
+		ALTER VIEW tag_pairs SET SCHEMA renamed`)
 	p.checkOnEverySeed(func() {
 		p.checkMatch()
 		p.checkRoleResult("alice", "SELECT id::text FROM label", "3", "4")
