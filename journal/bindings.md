@@ -34,6 +34,8 @@ answer for 8 s when it started before the relay had installed its functions. It 
 ## Wrong guesses
 
 - The test of concurrent swaps hung on PostgreSQL 15.20, whose `ALTER SCHEMA RENAME` waits for the creator of a dependent object. 18.6 does not wait.
+- Comparing a view's own schema refused a view that had moved, after a seed from a peer. The differential test found that, and the regression scripts did not.
+- Quoting broke the search for enum constants in deparsed text, which detects a concurrent rename of a label.
 - The scripts of 18.7 crashed an 18.6 primary in `REINDEX CONCURRENTLY`. Use the scripts of the exact minor version.
 
 ## Background indexes
