@@ -33,6 +33,8 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Casts, and objects whose absence changes a query](schema-casts.md) |
 | | [Objects in `pg_catalog`, and edited built-in objects](schema-system-objects.md) |
 | | [A definition's text does not fix its meaning](bindings.md) |
+| | [What a store takes from an extension](extensions.md) |
+| | [Generated columns, xml, domain constraints, and what verify compares](values-and-verify.md) |
 | | [Commands that event triggers see too late](schema-concurrent-commands.md) |
 | | [Concurrent DDL: old snapshots and deadlocks](concurrent-ddl.md) |
 | | [The last deadlocks of schema capture](capture-deadlocks.md) |

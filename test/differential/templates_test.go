@@ -63,6 +63,8 @@ var grammar = map[string][]string{
 		"ALTER TYPE {enum} ADD VALUE 'label {count}' BEFORE 'Closed'", "ALTER TYPE {enum} RENAME VALUE 'open' TO 'label {count}'",
 		"ALTER TYPE {composite} ADD ATTRIBUTE {name} {type} CASCADE", "ALTER TYPE {own_type} RENAME TO {name}", "ALTER TYPE {own_type} SET SCHEMA {schema}",
 		"ALTER DOMAIN {domain} ADD CHECK (length(VALUE::text) < 4) NOT VALID", "ALTER DOMAIN {domain} SET NOT NULL", "ALTER EXTENSION {extension} SET SCHEMA {schema}",
+		"ALTER DOMAIN {domain} ADD CHECK ({function}(VALUE::text) <> 'BOB') NOT VALID", "ALTER DOMAIN {domain} DROP NOT NULL",
+		"ALTER EXTENSION {extension} ADD TABLE {table}", "ALTER EXTENSION {extension} ADD VIEW {view}",
 		"REFRESH MATERIALIZED VIEW {matview}", "REFRESH MATERIALIZED VIEW CONCURRENTLY {matview}",
 		"ALTER INDEX {index} RENAME TO {name}", "REINDEX TABLE {table}", "VACUUM FULL {table}", "ANALYZE {table}", "COMMENT ON TABLE {table} IS 'it''s {count}'", "{drop}", "{drop}",
 	},
