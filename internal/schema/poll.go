@@ -17,6 +17,11 @@ func CaptureAccess(ctx context.Context, primary *pgx.Conn, isExhaustive bool) er
 	return callCaptureFunction(ctx, primary, "capture roles and database settings", fmt.Sprintf("capture_access(%t)", isExhaustive))
 }
 
+// CaptureRolesAndSettings is CaptureAccess without isExhaustive and without REASSIGN OWNED, so its cost does not grow with the schema.
+func CaptureRolesAndSettings(ctx context.Context, primary *pgx.Conn) error {
+	return callCaptureFunction(ctx, primary, "capture roles and database settings", "capture_access(false, false)")
+}
+
 // UpdateDeferredTables publishes or unpublishes the tables that commands have left to a relay.
 func UpdateDeferredTables(ctx context.Context, primary *pgx.Conn) error {
 	return callCaptureFunction(ctx, primary, "update the publication", "update_deferred_tables()")

@@ -161,6 +161,7 @@ func TestRevocationsKeepCommitOrder(t *testing.T) {
 		}
 		if source == "wal" {
 			checkNoSnapshotLeaks(t, c)
+			checkRoleChangeSurvivesRestart(t, c)
 		}
 		checkUndisturbed(t, c)
 	})
@@ -201,6 +202,23 @@ func checkNoSnapshotLeaks(t *testing.T, c *clustertest.Cluster) {
 		c.WaitUntilCaughtUp(t)
 		pgtest.Exec(t, primary, "DELETE FROM salary WHERE id = 1000")
 		c.WaitUntilCaughtUp(t)
+	}
+}
+
+func checkRoleChangeSurvivesRestart(t *testing.T, c *clustertest.Cluster) {
+	writer, observer := c.ConnectPrimary(t), c.ConnectPrimary(t)
+	pgtest.Exec(t, writer, "BEGIN; ALTER ROLE alice NOLOGIN")
+	position := pgtest.QueryValue[string](t, writer, "SELECT pg_current_wal_insert_lsn()::text")
+	pgtest.Exec(t, observer, "CHECKPOINT") // The slot advances only to a list of running transactions.
+	pgtest.WaitUntil(t, "the decoder's checkpoint follows the write", func() bool {
+		return pgtest.QueryValue[bool](t, observer, "SELECT min(restart_lsn) >= $1::pg_lsn FROM pg_replication_slots", position)
+	})
+	testsupport.RequireNoError(t, c.Relays[0].Restart())
+	c.AwaitReady(t)
+	pgtest.Exec(t, writer, "COMMIT")
+	c.WaitUntilCaughtUp(t)
+	if count := c.GetRelayStatus(t, 0).UndescribedCommits; count != 1 {
+		t.Errorf("the restarted relay has found %d undescribed commits, expected 1", count)
 	}
 }
 
@@ -278,7 +296,7 @@ func TestHarmlessCatalogWritesSuspendNothing(t *testing.T) {
 		"ALTER TABLE staging ADD FOREIGN KEY (id) REFERENCES t", "ALTER TABLE p DETACH PARTITION p1", "ALTER TABLE p ATTACH PARTITION p1 FOR VALUES IN (1)",
 		"ALTER TABLE p DETACH PARTITION p2 CONCURRENTLY", "ALTER TABLE staging ALTER id TYPE bigint", "ALTER TABLE t OWNER TO bob", "ALTER SEQUENCE t_id_seq RESTART 50",
 		"CREATE EXTENSION citext", "CREATE TYPE r AS RANGE (SUBTYPE = int)", "CREATE TYPE e AS ENUM ('a'); CREATE VIEW v AS SELECT 'a'::e; CREATE POLICY y ON t USING (true)",
-		"DROP TYPE r, e CASCADE; DROP TABLE p; DROP POLICY y ON t; DROP EXTENSION citext",
+		"REVOKE ALL ON TYPE e FROM PUBLIC", "DROP TYPE r, e CASCADE; DROP TABLE p; DROP POLICY y ON t; DROP EXTENSION citext",
 	} {
 		pgtest.Exec(t, primary, sql)
 		pgtest.Exec(t, primary, "SELECT slipstream.audit_catalogs()")

@@ -122,14 +122,19 @@ func (p *catalogPoller) pollAccess(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
-// captureBeforeHeartbeat returns nil if a heartbeat may be written.
-func (p *catalogPoller) captureBeforeHeartbeat(ctx context.Context, conn *pgx.Conn) error {
+// captureBeforeHeartbeat returns nil if a heartbeat may be written. If the source marks undescribed commits, an audit follows REASSIGN OWNED.
+func (p *catalogPoller) captureBeforeHeartbeat(ctx context.Context, conn *pgx.Conn, marksCommits bool) error {
 	if !p.isAccessCurrent.Load() {
 		if err := p.pollAccess(ctx, conn); err != nil {
 			return err
 		}
 	}
-	if err := p.captureCommits(ctx, conn, schema.ScopeAccess, func() error { return schema.CaptureAccess(ctx, conn, false) }); err != nil {
+	if err := p.captureCommits(ctx, conn, schema.ScopeAccess, func() error {
+		if marksCommits {
+			return schema.CaptureRolesAndSettings(ctx, conn)
+		}
+		return schema.CaptureAccess(ctx, conn, false)
+	}); err != nil {
 		return err
 	}
 	return p.waitForAudit(ctx)

@@ -199,7 +199,7 @@ func (o *primaryOrigin) runBackground(ctx context.Context, f *feed) {
 	f.heartbeats.run(ctx, o.config.Logger, primaryPacing, func(ctx context.Context, write heartbeat) error {
 		f.counters.heartbeats.Add(1)
 		return o.capture.runQuery(ctx, session, heartbeatTimeout, func(ctx context.Context, conn *pgx.Conn) error {
-			if err := o.catalogs.captureBeforeHeartbeat(ctx, conn); err != nil {
+			if err := o.catalogs.captureBeforeHeartbeat(ctx, conn, f.marksRoleChanges); err != nil {
 				state, _ := primary.ReadCaptureState(ctx, conn) // An altered object can be the cause, and must stop the source now.
 				return cmp.Or(state.Interruption, err)
 			}

@@ -22,8 +22,8 @@ BEGIN
 END $$;
 
 -- When it returns, every change that was visible at its start is in this transaction's payload or in a committed one.
--- Without is_exhaustive it misses the changes that hash_access_rows does not reveal.
-CREATE OR REPLACE FUNCTION slipstream.capture_access(is_exhaustive boolean) RETURNS void
+-- Without is_exhaustive it misses the changes that hash_access_rows does not reveal, and without checks_owners REASSIGN OWNED.
+CREATE OR REPLACE FUNCTION slipstream.capture_access(is_exhaustive boolean, checks_owners boolean DEFAULT true) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '2s' SET max_parallel_workers_per_gather = 0 AS $$
 DECLARE
     state slipstream.capture_state := (SELECT s FROM slipstream.capture_state s);
@@ -36,7 +36,7 @@ DECLARE
     entries_hash text;
 BEGIN
     PERFORM slipstream.refresh_server_configuration(is_exhaustive);
-    IF state.access_rows_hash = slipstream.hash_access_rows() AND state.ownership_hash = slipstream.hash_ownership() AND NOT is_due
+    IF state.access_rows_hash = slipstream.hash_access_rows() AND (NOT checks_owners OR state.ownership_hash = slipstream.hash_ownership()) AND NOT is_due
             AND (NOT is_exhaustive OR state.access_hash = slipstream.hash_text(ARRAY(SELECT slipstream.describe_access())::text)) THEN
         RETURN;
     END IF;

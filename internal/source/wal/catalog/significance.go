@@ -41,7 +41,8 @@ func (c *Catalog) isSignificantUpdate(old, updated *row) bool {
 			hasOtherChange = true
 		}
 	}
-	return !hasOtherChange && (!old.IsComplete || !updated.IsComplete || !bytes.Equal(old.Data[offset:], updated.Data[offset:]))
+	// The privileges on a type do not concern reads.
+	return !hasOtherChange && old.Kind != pgType && (!old.IsComplete || !updated.IsComplete || !bytes.Equal(old.Data[offset:], updated.Data[offset:]))
 }
 
 // findWrite returns what replacing old by updated means to replicas, if anything. One of the two can be nil.
