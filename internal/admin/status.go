@@ -142,14 +142,26 @@ type RelayStatus struct {
 	LogRestarts uint64 `json:"log_restarts"`
 	// UndescribedCommits counts the commits in which the WAL source has seen a catalog change that fired no event trigger.
 	UndescribedCommits int `json:"undescribed_commits"`
+	// LogRestartReason is the gap or the change of history that caused the last one.
+	LogRestartReason string `json:"log_restart_reason,omitempty"`
 
 	Slot string `json:"slot_name,omitempty"`
 	// SlotRetainedBytes is the WAL that the slot retains, and SlotLimitBytes is max_slot_wal_keep_size.
 	SlotRetainedBytes int64 `json:"slot_retained_bytes"`
 	SlotLimitBytes    int64 `json:"slot_limit_bytes"`
+	// Standbys are the hosts of the primary DSN other than the primary.
+	Standbys []StandbyStatus `json:"standbys,omitempty"`
 
 	ListenAddress string             `json:"listen_address"`
 	Subscribers   []SubscriberStatus `json:"subscribers"`
+}
+
+// StandbyStatus describes a relay's slot on a physical standby.
+type StandbyStatus struct {
+	Address string `json:"address"`
+	// Ready is set if the slot lets the relay continue after a switchover. Otherwise Reason is.
+	Ready  bool   `json:"ready"`
+	Reason string `json:"reason,omitempty"`
 }
 
 // SubscriberStatus describes a replica or a relay that follows a relay.

@@ -76,6 +76,14 @@ func printTeardownReport(output io.Writer, report primary.TeardownReport) {
 	for _, slot := range report.DroppedSlots {
 		fmt.Fprintf(output, "Dropped replication slot %s.\n", slot)
 	}
+	for _, standby := range report.Standbys {
+		for _, slot := range standby.DroppedSlots {
+			fmt.Fprintf(output, "Dropped replication slot %s on standby %s.\n", slot, standby.Address)
+		}
+		if standby.Error != "" {
+			fmt.Fprintf(output, "warning: slots may remain on host %s; run teardown again when it is available: %s\n", standby.Address, standby.Error)
+		}
+	}
 	if report.DroppedSchema {
 		fmt.Fprintln(output, "Dropped the event triggers, the publication and the schema slipstream.")
 	} else if len(report.DroppedSlots) == 0 {

@@ -109,7 +109,7 @@ func printFleet(output io.Writer, fleet *fleet) {
 	_ = table.Flush()
 
 	for _, relay := range fleet.Relays {
-		printNotes(output, "relay "+formatNodeName(relay.AdminURL), listReasonNotes(relay.Reason, relay.NextAction))
+		printNotes(output, "relay "+formatNodeName(relay.AdminURL), listRelayNotes(relay.RelayStatus))
 	}
 	for _, replica := range fleet.Replicas {
 		printNotes(output, "replica "+formatNodeName(replica.AdminURL), listReplicaNotes(replica.ReplicaStatus))
@@ -125,6 +125,21 @@ func listReasonNotes(reason, nextAction string) (notes []string) {
 	}
 	if nextAction != "" {
 		notes = append(notes, "next action: "+nextAction)
+	}
+	return notes
+}
+
+func listRelayNotes(status admin.RelayStatus) []string {
+	notes := listReasonNotes(status.Reason, status.NextAction)
+	if status.LogRestartReason != "" {
+		notes = append(notes, "reason for its last new log: "+status.LogRestartReason)
+	}
+	for _, standby := range status.Standbys {
+		if standby.Ready {
+			notes = append(notes, fmt.Sprintf("standby %s has its slot", standby.Address))
+		} else {
+			notes = append(notes, fmt.Sprintf("standby %s is not ready for a switchover: %s", standby.Address, standby.Reason))
+		}
 	}
 	return notes
 }

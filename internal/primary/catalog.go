@@ -70,6 +70,15 @@ var catalogChecks = []struct {
 		SELECT format('extension %I (version %s) is installed in the database', extname, extversion),
 		       'Install its files for the PostgreSQL of every replica.'
 		FROM pg_extension WHERE extname <> 'plpgsql' ORDER BY extname`},
+	// A replica rejects a library that starts a background worker. The listed ones are known to.
+	{SeverityWarning, `
+		SELECT format('the primary preloads %s for extensions of the database, whose functions can fail on a store that does not', names),
+		       format('Start each replica with --store-setting shared_preload_libraries=%s', names)
+		FROM (SELECT string_agg(library, ',' ORDER BY position) FROM pg_settings, string_to_table(setting, ',') WITH ORDINALITY l(path, position),
+		          regexp_replace(btrim(path, E' \t"'), '^.*/|\.so$', '', 'g') library
+		      WHERE name = 'shared_preload_libraries' AND library NOT IN ('pg_cron', 'pglogical', 'pg_net', 'pg_squeeze', 'timescaledb')
+		        AND (library IN (SELECT extname FROM pg_extension) OR library IN (SELECT regexp_replace(probin, '^.*/|\.so$', '', 'g') FROM pg_proc))) l(names)
+		WHERE names IS NOT NULL`},
 	// The column for the provider's locale has a different name in each version.
 	{SeverityWarning, `
 		SELECT format('the database uses the locale %s, whose sort order depends on a system library', name),

@@ -66,6 +66,14 @@ func Connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
 }
 
 func connectConfig(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, error) {
+	conn, err := connectToPrimary(ctx, config, connectHost)
+	if err != nil {
+		return nil, fmt.Errorf("connect to the primary: %w", err)
+	}
+	return conn, nil
+}
+
+func connectHost(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, error) {
 	// A startup parameter would hide the server's own value, which slipstream.read_server_settings reads.
 	config = config.Copy()
 	var statements string
@@ -74,14 +82,11 @@ func connectConfig(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, erro
 		delete(config.RuntimeParams, name)
 	}
 	statements += disableTransactionTimeoutSQL
+	validate := config.ValidateConnect
 	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		return cmp.Or(conn.Exec(ctx, statements).Close(), validateSession(ctx, conn))
+		return cmp.Or(conn.Exec(ctx, statements).Close(), validate(ctx, conn))
 	}
-	conn, err := pgx.ConnectConfig(ctx, config)
-	if err != nil {
-		return nil, fmt.Errorf("connect to the primary: %w", err)
-	}
-	return conn, nil
+	return pgx.ConnectConfig(ctx, config)
 }
 
 // ConnectReplication opens a logical or a physical replication connection to the host of dsn that
@@ -110,7 +115,9 @@ func (t Transport) ConnectReplication(ctx context.Context, dsn string, logical b
 	}
 	config.RuntimeParams["application_name"] = ReplicationApplicationName
 	config.RuntimeParams["wal_sender_timeout"] = fmt.Sprint(WALSenderTimeout.Milliseconds())
-	conn, err := pgconn.ConnectConfig(ctx, &config.Config)
+	conn, err := connectToPrimary(ctx, config, func(ctx context.Context, config *pgx.ConnConfig) (*pgconn.PgConn, error) {
+		return pgconn.ConnectConfig(ctx, &config.Config)
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open a replication connection to the primary: %w", err)
 	}
@@ -165,12 +172,16 @@ func parseDSN(dsn string) (*pgx.ConnConfig, error) {
 // quotesInput reports whether the message of err may contain a part of the DSN.
 func quotesInput(err error) bool { return strings.ContainsAny(err.Error(), "\"`") }
 
-// validateSession rejects a standby, so that the next host of the DSN is tried, and turns off
-// encoding conversion: values travel in the database's encoding.
+// validateSession rejects a standby, so that the next host of the DSN is tried.
 func validateSession(ctx context.Context, conn *pgconn.PgConn) error {
 	if conn.ParameterStatus("in_hot_standby") == "on" {
 		return errors.New("server is a standby (in_hot_standby=on)")
 	}
+	return disableEncodingConversion(ctx, conn)
+}
+
+// disableEncodingConversion makes values travel in the database's encoding.
+func disableEncodingConversion(ctx context.Context, conn *pgconn.PgConn) error {
 	encoding := conn.ParameterStatus("server_encoding")
 	// A physical replication connection reports SQL_ASCII and cannot run SET.
 	if conn.ParameterStatus("client_encoding") == encoding || encoding == "SQL_ASCII" {

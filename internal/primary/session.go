@@ -11,19 +11,35 @@ import (
 // Session is an ordinary connection to the primary that is opened on demand and replaced when it
 // breaks. It is not safe for concurrent use.
 type Session struct {
-	dsn  string
-	conn *pgx.Conn
-	// settings apply to each connection, in addition to those of Connect.
-	settings map[string]string
+	connect func(context.Context) (*pgx.Conn, error)
+	conn    *pgx.Conn
 }
 
 // NewSession returns a Session that has not connected yet.
-func NewSession(dsn string) *Session { return &Session{dsn: dsn} }
+func NewSession(dsn string) *Session { return newSession(dsn, nil) }
+
+// newSession applies settings to each connection, in addition to those of Connect.
+func newSession(dsn string, settings map[string]string) *Session {
+	return &Session{connect: func(ctx context.Context) (*pgx.Conn, error) {
+		config, err := parseDSN(dsn)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(config.RuntimeParams, settings)
+		return connectConfig(ctx, config)
+	}}
+}
+
+// newHostSession returns a Session on one host, which may be a standby.
+func newHostSession(h host) *Session {
+	h.config.ValidateConnect = disableEncodingConversion
+	return &Session{connect: func(ctx context.Context) (*pgx.Conn, error) { return connectHost(ctx, h.config) }}
+}
 
 // NewPeriodicSession is NewSession for statements that are repeated often and use several of Slipstream's tables. It plans each
 // of them once. Its lock waits end before deadlock_timeout, so a restore that drops those tables is not the victim of a deadlock.
 func NewPeriodicSession(dsn string) *Session {
-	return &Session{dsn: dsn, settings: map[string]string{"lock_timeout": "500ms", "plan_cache_mode": "force_generic_plan", "jit": "off"}}
+	return newSession(dsn, map[string]string{"lock_timeout": "500ms", "plan_cache_mode": "force_generic_plan", "jit": "off"})
 }
 
 // Run calls query with a connection and a context that expires after timeout. If an existing
@@ -37,12 +53,7 @@ func (s *Session) Run(ctx context.Context, timeout time.Duration, query func(con
 		}
 		s.conn = nil
 	}
-	config, err := parseDSN(s.dsn)
-	if err != nil {
-		return err
-	}
-	maps.Copy(config.RuntimeParams, s.settings)
-	conn, err := connectConfig(ctx, config)
+	conn, err := s.connect(ctx)
 	if err != nil {
 		return err
 	}

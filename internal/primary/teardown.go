@@ -18,6 +18,16 @@ type TeardownReport struct {
 	// ActiveSlots are the dropped slots that were in use. Their nodes are still running and must
 	// be stopped, or they prepare the primary again.
 	ActiveSlots []string `json:"active_slots"`
+	// Standbys are the other hosts of the DSN.
+	Standbys []StandbyTeardown `json:"standbys,omitempty"`
+}
+
+// StandbyTeardown says what Teardown removed from a standby.
+type StandbyTeardown struct {
+	Address      string   `json:"address"`
+	DroppedSlots []string `json:"dropped_slots"`
+	// Error, unless it is empty, is why slots may remain there.
+	Error string `json:"error,omitempty"`
 }
 
 type slotEntry struct {
@@ -26,7 +36,7 @@ type slotEntry struct {
 	Physical bool
 }
 
-// Teardown removes everything that Slipstream created for the database of dsn: replication slots,
+// Teardown removes everything that Slipstream created for the database of dsn: replication slots, also on its standbys,
 // event triggers, the publication and the schema slipstream. It needs no relay and is idempotent.
 func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 	report := TeardownReport{DroppedSlots: []string{}, ActiveSlots: []string{}}
@@ -51,6 +61,10 @@ func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 		}
 	}
 
+	if report.Standbys, err = dropStandbySlots(ctx, conn, dsn); err != nil {
+		return report, err
+	}
+
 	var hasSchema bool
 	if err := conn.QueryRow(ctx, "SELECT coalesce(to_regclass('slipstream.heartbeat')::oid, to_regproc('slipstream.capture_event')::oid) IS NOT NULL").Scan(&hasSchema); err != nil || !hasSchema {
 		return report, err
@@ -60,6 +74,35 @@ func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 	}
 	report.DroppedSchema = true
 	return report, nil
+}
+
+// dropStandbySlots drops the relays' slots that the primary lacks from each standby of dsn. PostgreSQL drops those that it synchronizes.
+func dropStandbySlots(ctx context.Context, conn *pgx.Conn, dsn string) (results []StandbyTeardown, err error) {
+	standbys, err := inspectStandbys(ctx, conn, dsn)
+	if err != nil || len(standbys) == 0 {
+		return nil, err
+	}
+	var primary serverSlots
+	if err := primary.read(ctx, conn); err != nil {
+		return nil, err
+	}
+	for _, standby := range standbys {
+		result, session := StandbyTeardown{Address: standby.address, DroppedSlots: []string{}}, newHostSession(standby.host)
+		for _, slot := range standby.Slots {
+			if standby.err != nil || slot.IsSynchronized || primary.findOriginal(slot) != nil {
+				continue
+			}
+			standby.err = session.Run(ctx, dropSlotTimeout, func(ctx context.Context, conn *pgx.Conn) error { return DropSlot(ctx, conn, slot.Name) })
+			if standby.err == nil {
+				result.DroppedSlots = append(result.DroppedSlots, slot.Name)
+			}
+		}
+		if session.Close(); standby.err != nil {
+			result.Error = standby.err.Error()
+		}
+		results = append(results, result)
+	}
+	return results, nil
 }
 
 // listOwnSlots returns Slipstream's slots for the connection's database. A physical slot has no

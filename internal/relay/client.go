@@ -10,11 +10,11 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"slipstream/internal/change"
+	"slipstream/internal/notify"
 	"slipstream/internal/relay/wire"
 )
 
@@ -125,32 +125,11 @@ func (c ClientConfig) SendRequest(ctx context.Context, address string, hello wir
 // connectToAny returns the first relay that accepts hello, or else every relay's error. Each address
 // is tried when the one before it has failed or has had its head start.
 func (c ClientConfig) connectToAny(ctx context.Context, addresses []string, hello wire.Hello) (*connection, []error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var winner atomic.Pointer[connection]
-	var attempts sync.WaitGroup
-	errs := make([]error, len(addresses))
-	for index, address := range addresses {
-		finished := make(chan struct{})
-		attempts.Go(func() {
-			defer close(finished)
-			conn, err := c.connect(ctx, address, hello)
-			if errs[index] = err; err != nil {
-				return
-			}
-			if !winner.CompareAndSwap(nil, conn) {
-				conn.close()
-			}
-			cancel()
-		})
-		select {
-		case <-finished:
-		case <-ctx.Done():
-		case <-time.After(dialStagger):
-		}
-	}
-	attempts.Wait()
-	return winner.Load(), errs
+	conn, _, errs := notify.RunStaggered(ctx, len(addresses), dialStagger,
+		func(ctx context.Context, index int) (*connection, error) {
+			return c.connect(ctx, addresses[index], hello)
+		}, (*connection).close)
+	return conn, errs
 }
 
 // probe reports whether the relay at address accepts hello and is current with the primary.

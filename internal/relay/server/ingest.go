@@ -84,7 +84,7 @@ func (n *node) repairLog(ctx context.Context, cause error) error {
 	if !errors.Is(cause, changelog.ErrMissing) {
 		logger.Error("the log cannot continue: starting a new one, and replicas that no other relay covers seed again", "reason", cause)
 		n.counters.logRestarts.Add(1)
-		n.restart.reason = cause.Error()
+		n.setRestart(logRestart{reason: cause.Error()})
 		notify.Sleep(ctx, relay.RetryInterval)
 	}
 	n.setPhase(admin.RelayInitializing, nil)
@@ -97,7 +97,7 @@ func (n *node) repairLog(ctx context.Context, cause error) error {
 		return fmt.Errorf("initialize the source: %w", err)
 	}
 	if n.restart.reason != "" {
-		n.restart.position = position
+		n.setRestart(logRestart{position, n.restart.reason})
 	}
 	logger.Info("starting a new log", "position", position, "timeline", history.Timeline)
 	return changelog.Create(n.logDirectory, history, position)
@@ -197,6 +197,12 @@ func (n *node) setFeed(f *feed) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.feed = f
+}
+
+func (n *node) setRestart(restart logRestart) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.restart = restart
 }
 
 func (n *node) setPhase(phase admin.RelayState, failure error) {

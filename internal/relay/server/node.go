@@ -77,14 +77,14 @@ type node struct {
 	server       *server
 	admin        *admin.Server
 	counters     counters
-	// restart belongs to the goroutine of ingest.
-	restart logRestart
 
 	mutex sync.Mutex
 	feed  *feed // nil while no log is open
 	// phase and failure explain why no feed is streaming.
 	phase   admin.RelayState
 	failure error
+	// restart is written only by the goroutine of ingest.
+	restart logRestart
 }
 
 // Run runs a relay until ctx ends, and then returns nil. It returns an error for a bad

@@ -44,6 +44,7 @@ type primaryOrigin struct {
 	isChecked bool
 	capture   *captureGuard
 	catalogs  *catalogPoller
+	standbys  standbyMonitor
 
 	watermarkFileMutex sync.Mutex
 
@@ -72,6 +73,7 @@ func (o *primaryOrigin) describe(status *admin.RelayStatus) {
 	status.Source, status.SourceReason, status.Slot = o.identity.Source, o.identity.SourceReason, o.identity.getSlotName()
 	status.SlotRetainedBytes, status.SlotLimitBytes = o.slotRetainedBytes, o.slotLimitBytes
 	status.UndescribedCommits = o.catalogs.countCommits()
+	status.Standbys = o.standbys.listStandbys()
 }
 
 // prepare needs the primary only to choose a source. A restart therefore works during an outage.
@@ -192,6 +194,7 @@ func (o *primaryOrigin) runBackground(ctx context.Context, f *feed) {
 	var polling sync.WaitGroup
 	defer polling.Wait()
 	o.catalogs.startFeed(f.heartbeats)
+	polling.Go(func() { o.standbys.run(ctx, o.config, o.getIdentity().getSlotName()) })
 	polling.Go(func() { o.pollPrimary(ctx) })
 	polling.Go(func() { o.catalogs.runAudits(ctx, o.capture) })
 	session := primary.NewPeriodicSession(o.config.PrimaryDSN)

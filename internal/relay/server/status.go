@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -45,6 +46,7 @@ func (n *node) getStatus() admin.RelayStatus {
 	n.origin.describe(&status)
 	n.mutex.Lock()
 	f, phase, failure := n.feed, n.phase, n.failure
+	status.LogRestartReason = n.restart.reason
 	n.mutex.Unlock()
 
 	var diskErr, heartbeatErr error
@@ -124,5 +126,8 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addGauge("subscribers", "Connected replicas and relays.", func(s admin.RelayStatus) float64 { return float64(len(s.Subscribers)) })
 	addGauge("slot_retained_bytes", "WAL that the relay's slot retains on the primary.", func(s admin.RelayStatus) float64 { return float64(s.SlotRetainedBytes) })
 	addGauge("slot_limit_bytes", "The primary's max_slot_wal_keep_size, or 0 if it is unlimited or unknown.", func(s admin.RelayStatus) float64 { return float64(s.SlotLimitBytes) })
+	addGauge("unready_standbys", "Standbys of the primary DSN whose promotion could make replicas seed again.", func(s admin.RelayStatus) float64 {
+		return float64(len(slices.DeleteFunc(s.Standbys, func(standby admin.StandbyStatus) bool { return standby.Ready })))
+	})
 	return registry
 }

@@ -2,7 +2,6 @@ package pgoutput
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -32,14 +31,8 @@ func (s *logicalSource) adoptSlot(ctx context.Context, replication *pgconn.PgCon
 		name, primary.PublicationName); err != nil {
 		return 0, primary.DropSlot(ctx, conn, name)
 	}
-	var lacksFailover bool
-	if err := conn.QueryRow(ctx, "SELECT (to_jsonb(s) ->> 'failover')::bool IS FALSE FROM pg_replication_slots s WHERE slot_name = $1", name).Scan(&lacksFailover); err != nil {
-		return 0, fmt.Errorf("read replication slot %s: %w", name, err)
-	}
-	if lacksFailover {
-		if err := replication.Exec(ctx, fmt.Sprintf(`ALTER_REPLICATION_SLOT "%s" (FAILOVER true)`, name)).Close(); err != nil {
-			return 0, fmt.Errorf("enable failover for replication slot %s: %w", name, err)
-		}
+	if err := enableFailover(ctx, replication, conn, name); err != nil {
+		return 0, err
 	}
 	var err error
 	s.adoptedAt, _, err = primary.MarkWAL(ctx, conn)

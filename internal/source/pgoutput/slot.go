@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	pluginName = "pgoutput"
+	pluginName        = "pgoutput"
+	missingSlotReason = "it does not exist"
 	// failoverMajorVersion is the first version that synchronizes slots to standbys.
 	failoverMajorVersion = 17
 
@@ -74,7 +75,7 @@ func readSlotState(ctx context.Context, conn *pgconn.PgConn, name string) (slotS
 		return slotState{}, fmt.Errorf("read replication slot %s: %w", name, err)
 	}
 	if len(rows) == 0 {
-		return slotState{invalidation: "it does not exist"}, nil
+		return slotState{invalidation: missingSlotReason}, nil
 	}
 	confirmed, err := change.ParsePosition(string(rows[0][2]))
 	return slotState{invalidation: string(rows[0][0]), activePID: string(rows[0][1]), confirmed: confirmed}, err

@@ -267,6 +267,9 @@ func (s *logicalSource) prepare(ctx context.Context, conn *pgconn.PgConn, after 
 	if after > server.flushPosition {
 		return server, 0, fmt.Errorf("%w: the log ends at %s, but the primary's WAL ends at %s", change.ErrHistory, after, server.flushPosition)
 	}
+	if err := s.promoteStandbySlot(ctx, conn, after); err != nil {
+		return server, 0, err
+	}
 	confirmed, err := checkSlot(ctx, conn, s.config.SlotName, after)
 	if err != nil {
 		return server, 0, err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"slipstream/internal/change"
 	"slipstream/internal/schema"
@@ -49,13 +48,6 @@ func (c *checkpoint) getStart() change.Position { return cmp.Or(c.ReplayFrom, c.
 // getRetainedPosition returns the position from which the slot keeps the WAL.
 func (c *checkpoint) getRetainedPosition() change.Position {
 	return min(c.getStart(), cmp.Or(c.Horizon, c.Position))
-}
-
-func (c *checkpoint) getHeader() string {
-	if slices.ContainsFunc(c.Transactions, func(t savedTransaction) bool { return t.IsReplayed || t.PredatesSetup }) {
-		return replayStateHeader
-	}
-	return stateHeader
 }
 
 func (c *checkpoint) validate() error {

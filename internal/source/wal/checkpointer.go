@@ -8,6 +8,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
 	"slipstream/internal/source"
+	"slipstream/internal/source/wal/xlog"
 )
 
 // saveCostRatio limits the saving of each kind of state to about 2% of one core when the catalog is large.
@@ -25,8 +26,7 @@ type saver[State savedState] struct {
 
 // run calls save with each state, until it fails or ctx ends. save returns the time that it worked for.
 func (s *saver[State]) run(ctx context.Context, interval time.Duration, save func(State) (time.Duration, error)) error {
-	for delay := interval; notify.Sleep(ctx, delay); {
-		s.isDue.Store(true)
+	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case state := <-s.taken:
@@ -34,7 +34,8 @@ func (s *saver[State]) run(ctx context.Context, interval time.Duration, save fun
 			if err != nil {
 				return err
 			}
-			delay = min(max(interval, saveCostRatio*cost), 15*interval)
+			notify.Sleep(ctx, min(max(interval, saveCostRatio*cost), 15*interval))
+			s.isDue.Store(true)
 		}
 	}
 	return ctx.Err()
@@ -53,6 +54,9 @@ func (s *saver[State]) save(state State, position change.Position) (time.Duratio
 //
 // A checkpoint is begun, then settled, then saved once the relay has confirmed its CompleteFrom.
 // Only then does the slot advance to it. Resume points are taken while a checkpoint is slow to settle.
+//
+// While a long transaction is open, the slot stays at the last checkpoint that was begun before it. So one is begun exactly
+// where a connection reaches the log's end and where a distant checkpoint settles, before the next long transaction can start.
 type checkpointer struct {
 	source  *physicalSource
 	history change.History
@@ -72,6 +76,8 @@ func newCheckpointer(s *physicalSource, history change.History, from *checkpoint
 	c := &checkpointer{source: s, history: history, sink: sink}
 	c.checkpoints.path, c.checkpoints.taken = s.checkpointPath, make(chan *checkpoint, 1)
 	c.resumePoints.path, c.resumePoints.taken = s.resumePointPath, make(chan *resumePoint, 1)
+	c.checkpoints.isDue.Store(true)
+	c.resumePoints.isDue.Store(true)
 	c.checkpoints.savedPosition.Store(uint64(from.Position))
 	c.retainedPosition.Store(uint64(max(slotPosition, from.getRetainedPosition())))
 	return c
@@ -82,20 +88,46 @@ func (c *checkpointer) isDistant(from *checkpoint, position change.Position) boo
 	return c.sink != nil && position-from.Position > c.source.resumeDistance
 }
 
-// advance is called between records.
-func (c *checkpointer) advance(d *decoder, lastCommit change.Position) error {
-	if c.pending == nil && d.position >= d.after && uint64(d.position) > c.checkpoints.savedPosition.Load() &&
-		c.checkpoints.isDue.CompareAndSwap(true, false) {
+// decodeRecords passes records to d, and takes the checkpoints and the resume point that are due.
+func (c *checkpointer) decodeRecords(d *decoder, records []xlog.Record, observer *commitObserver) error {
+	c.advanceCheckpoint(d, observer.lastCommit)
+	for index := range records {
+		wasDelayed := d.delayingCount > 0 || d.position < d.after
+		if err := d.decodeRecord(&records[index]); err != nil {
+			return err
+		}
+		if d.position = records[index].End; wasDelayed && d.delayingCount == 0 && d.position >= d.after {
+			c.advanceCheckpoint(d, observer.lastCommit)
+		}
+	}
+	c.advanceCheckpoint(d, observer.lastCommit)
+	return c.advanceResumePoint(d)
+}
+
+func (c *checkpointer) advanceCheckpoint(d *decoder, lastCommit change.Position) {
+	if c.pending == nil {
+		if d.position < d.after || uint64(d.position) <= c.checkpoints.savedPosition.Load() || !c.checkpoints.isDue.Load() {
+			return
+		}
 		c.pending = d.beginCheckpoint()
 	}
-	if c.pending != nil && c.isDistant(c.pending, d.position) {
-		c.needsResumePoint = true
+	next := c.pending
+	if next.SettledAt == 0 {
+		c.needsResumePoint = c.needsResumePoint || c.isDistant(next, d.position)
+		if d.delayingCount > 0 {
+			return
+		}
+		next.History, next.SettledAt, next.CompleteFrom = c.history, d.position, lastCommit
 	}
-	if c.pending != nil && d.delayingCount == 0 {
-		c.pending.History, c.pending.SettledAt, c.pending.CompleteFrom = c.history, d.position, lastCommit
-		c.checkpoints.taken <- c.pending
-		c.pending = nil
+	if c.checkpoints.isDue.CompareAndSwap(true, false) {
+		if c.pending = nil; c.isDistant(next, next.SettledAt) {
+			c.pending = d.beginCheckpoint()
+		}
+		c.checkpoints.taken <- next
 	}
+}
+
+func (c *checkpointer) advanceResumePoint(d *decoder) error {
 	if !c.needsResumePoint || !c.resumePoints.isDue.Load() {
 		return nil
 	}

@@ -25,7 +25,7 @@ type transaction struct {
 	isPrepared      bool
 	// hasRows is set by its first row in the database.
 	hasRows bool
-	// skipsRows is set if decoding began after its first row. Its rows are then never needed.
+	// skipsRows is set if its first row has not been decoded. Its rows are then never needed.
 	skipsRows bool
 	// delaysCheckpoint is set if it had rows before the pending checkpoint.
 	delaysCheckpoint bool
@@ -54,7 +54,7 @@ type decoder struct {
 	assembler *source.Assembler
 	// position is the end of the latest record.
 	position change.Position
-	// Rows before after are decoded only for the transactions in resumed, which are open at after.
+	// Rows before after are decoded only for the transactions in resumed, which are open at after. An abort removes its entry.
 	after   change.Position
 	resumed map[uint32]bool
 	// bootstrap is set until a catalog that was read with a snapshot has caught up with position.
@@ -235,6 +235,7 @@ func (d *decoder) abort(t *transaction, xid uint32) error {
 		d.bootstrap.dropDeferred(top, xid)
 	}
 	if xid == top {
+		delete(d.resumed, top)
 		d.closeTransaction(t)
 		return d.assembler.Abort(top)
 	}
@@ -295,6 +296,15 @@ func (d *decoder) findTransactionsWithRows() map[uint32]bool {
 		}
 	}
 	return found
+}
+
+func (d *decoder) hasResumedTransaction() bool {
+	for xid := range d.resumed {
+		if d.transactions[xid] != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // copyState returns the catalog and the open transactions at d.position.

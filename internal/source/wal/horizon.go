@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,9 +18,11 @@ import (
 // searchDelay is the time for which open transactions may end before the retained WAL is searched for their start.
 const searchDelay = 500 * time.Millisecond
 
-// oldestXIDSQL returns the oldest running transaction id that can write to this database, or else a later one.
+// oldestXIDSQL returns the oldest running transaction id that can write to this database, or else a later one,
+// and whether a transaction of this database is prepared.
 const oldestXIDSQL = `
-SELECT coalesce(min(running::text::int8), (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8))
+SELECT coalesce(min(running::text::int8), (SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8)),
+    EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database())
 FROM pg_snapshot_xip(pg_current_snapshot()) running
 WHERE NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_xid = running::xid AND datname <> current_database())
   AND NOT EXISTS (SELECT FROM pg_prepared_xacts WHERE transaction = running::xid AND database <> current_database())`
@@ -28,6 +31,9 @@ WHERE NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_xid = running::xid 
 type horizon struct {
 	position change.Position
 	xlog.RunningTransactions
+	// isRestart marks the end of a shutdown or of a recovery, which precedes every open transaction unless one is prepared.
+	// The record does not list the running transactions, so NextXID and OldestXID are only lower bounds.
+	isRestart bool
 }
 
 // waitForHorizon returns the latest horizon that precedes every open transaction: present, or one in
@@ -37,7 +43,8 @@ func (s *physicalSource) waitForHorizon(ctx context.Context, conn *pgx.Conn, for
 	searchTime, hasSearched := time.Now().Add(searchDelay), retained >= present.position
 	for delay := pollInterval; ; delay = min(delay+pollInterval, 20*pollInterval) {
 		var oldest int64
-		if err := conn.QueryRow(ctx, oldestXIDSQL).Scan(&oldest); err != nil {
+		var hasPrepared bool
+		if err := conn.QueryRow(ctx, oldestXIDSQL).Scan(&oldest, &hasPrepared); err != nil {
 			return horizon{}, fmt.Errorf("find the oldest open transaction: %w", err)
 		}
 		if !hasSearched && xlog.Precedes(uint32(oldest), present.NextXID) && time.Now().After(searchTime) {
@@ -48,6 +55,12 @@ func (s *physicalSource) waitForHorizon(ctx context.Context, conn *pgx.Conn, for
 			horizons, hasSearched = append(found, present), true
 		}
 		for _, candidate := range slices.Backward(horizons) {
+			if candidate.isRestart {
+				if hasPrepared {
+					continue
+				}
+				candidate.NextXID = uint32(oldest)
+			}
 			if !xlog.Precedes(uint32(oldest), candidate.NextXID) {
 				return candidate, nil
 			}
@@ -66,6 +79,7 @@ func (s *physicalSource) searchHorizons(ctx context.Context, format xlog.Format,
 		return nil, err
 	}
 	defer replication.close()
+	var nextXID uint32 // of the latest record that has one
 	if err = replication.start(ctx, format, start); err == nil {
 		err = replication.run(ctx, func(records []xlog.Record, _ bool) error {
 			for index := range records {
@@ -73,9 +87,16 @@ func (s *physicalSource) searchHorizons(ctx context.Context, format xlog.Format,
 				if record.Start >= end {
 					return errStreamDone
 				}
-				if running, isFound := record.FindRunningTransactions(); isFound && record.Start >= earliest {
-					if found = append(found, horizon{record.Start, running}); xlog.Precedes(oldestXID, running.NextXID) {
+				if running, isFound := record.FindRunningTransactions(); isFound {
+					if nextXID = running.NextXID; record.Start < earliest {
+						continue
+					}
+					if found = append(found, horizon{position: record.Start, RunningTransactions: running}); xlog.Precedes(oldestXID, nextXID) {
 						return errStreamDone
+					}
+				} else if record.IsRestart() {
+					if nextXID = cmp.Or(record.GetShutdownNextXID(), nextXID); nextXID != 0 && record.End >= earliest {
+						found = append(found, horizon{record.End, xlog.RunningTransactions{NextXID: nextXID, OldestXID: nextXID}, true})
 					}
 				}
 			}

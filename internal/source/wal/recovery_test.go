@@ -122,14 +122,14 @@ func TestGapsAndForeignHistories(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	damaged := slices.Clone(current)
 	damaged[len(damaged)/2] ^= 1
-	for _, content := range [][]byte{oldCheckpoint, damaged, current[:len(current)-1], bytes.Replace(current, []byte(" 1\n"), []byte(" 3\n"), 1)} {
+	for _, content := range [][]byte{oldCheckpoint, damaged, current[:len(current)-1], bytes.Replace(current, []byte(" 2\n"), []byte(" 3\n"), 1)} {
 		testsupport.RequireNoError(t, os.WriteFile(path, content, 0o600))
 		f.expectRunError(history, position, change.ErrGap)
 	}
 	testsupport.RequireNoError(t, os.Remove(path))
 	f.expectRunError(history, position, change.ErrGap)
 
-	testsupport.RequireNoError(t, os.WriteFile(path, current, 0o600))
+	testsupport.RequireNoError(t, os.WriteFile(path, bytes.Replace(current, []byte(stateHeader), []byte(version1Header), 1), 0o600))
 	f.decoder.begin()
 	f.expectIDs(1)
 	f.decoder.stop()

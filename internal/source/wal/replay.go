@@ -20,12 +20,9 @@ var errEarlyChange = errors.New("an open transaction has changed a system catalo
 // startReplay makes d begin at from.ReplayFrom, if it has to deliver a transaction that from marks as replayed.
 func (d *decoder) startReplay(from *checkpoint) {
 	for _, saved := range from.Transactions {
-		if saved.IsReplayed && (d.after == from.Position || d.resumed[saved.XID]) {
-			if d.resumed == nil {
-				d.resumed = map[uint32]bool{}
-			}
+		if saved.IsReplayed && d.resumed[saved.XID] {
 			t := d.transactions[saved.XID]
-			t.isReplayed, t.skipsRows, d.resumed[t.xid] = true, false, true
+			t.isReplayed, t.skipsRows = true, false
 			d.position, d.replayEnd = from.ReplayFrom, from.Position
 		}
 	}

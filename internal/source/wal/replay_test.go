@@ -2,8 +2,6 @@ package wal
 
 import (
 	"errors"
-	"os"
-	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -76,9 +74,8 @@ func TestInitializeReplaysOpenTransactions(t *testing.T) {
 	f.catchUp()
 	f.replaceDecoder()
 
-	saved, err := os.ReadFile(f.getSource().checkpointPath)
-	if err != nil || !strings.HasPrefix(string(saved), replayStateHeader) {
-		t.Fatalf("the checkpoint begins with %.30q (%v), expected %q", saved, err, replayStateHeader)
+	if saved, err := loadCheckpoint(f.getSource().checkpointPath); err != nil || saved.ReplayFrom == 0 {
+		t.Fatalf("the checkpoint replays no transaction (%v)", err)
 	}
 	pgtest.Exec(t, small, "COMMIT")
 	f.expectIDs(1)

@@ -69,19 +69,26 @@ func (p *resumePoint) restoreDecoder(assembler *source.Assembler) (*decoder, err
 }
 
 // findResumePoint returns the saved resume point if it is later than from and can be used, and else nil.
-// history is the primary's, and flushed is the end of its WAL.
-func (s *physicalSource) findResumePoint(from *checkpoint, history change.History, flushed change.Position, sink source.ResumableSink) *resumePoint {
+// after is the end of the log, and flushed is that of the primary's WAL.
+func (s *physicalSource) findResumePoint(from *checkpoint, lineage change.Lineage, after, flushed change.Position, sink source.ResumableSink) *resumePoint {
 	point := &resumePoint{}
 	err := loadState(s.resumePointPath, point)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil:
-	// The log must not be cut to before the position from which the checkpoint can take over.
-	case point.Decoder.Position <= from.Position || point.Mark.Position < from.CompleteFrom:
+	case point.Decoder.Position <= from.Position:
 		return nil
-	case point.Decoder.History != history || point.Decoder.Position > flushed:
-		err = fmt.Errorf("position %s on timeline %d is not on the primary's timeline", point.Decoder.Position, point.Decoder.History.Timeline)
+	case lineage.CheckPosition(point.Decoder.History, point.Decoder.Position) != nil || point.Decoder.Position > flushed:
+		err = fmt.Errorf("position %s on timeline %d is not in the primary's history", point.Decoder.Position, point.Decoder.History.Timeline)
+	case point.Decoder.History != lineage.History:
+		if point.Mark.Position <= after {
+			return point
+		}
+		err = fmt.Errorf("it follows the commit at %s, but the log ends at %s", point.Mark.Position, after)
+	// The log must not be cut to before the position from which the checkpoint can take over.
+	case point.Mark.Position < from.CompleteFrom:
+		return nil
 	default:
 		if err = sink.CheckMark(point.Mark); err == nil {
 			return point
@@ -97,5 +104,3 @@ func (p *resumePoint) validate() error {
 	}
 	return p.Decoder.validate()
 }
-
-func (p *resumePoint) getHeader() string { return p.Decoder.getHeader() }

@@ -34,7 +34,10 @@ func (d *decoder) decodeHeap(record *xlog.Record) error {
 	}
 	t := d.openTransaction(record.XID)
 	t.hasRows = true
-	if t.skipsRows || t.failure != nil || record.End <= d.after && !d.resumed[t.xid] {
+	if record.End <= d.after && !d.resumed[t.xid] {
+		t.skipsRows = true
+	}
+	if t.skipsRows || t.failure != nil {
 		return nil
 	}
 	switch {

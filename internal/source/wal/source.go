@@ -15,10 +15,10 @@ import (
 	"log/slog"
 	"math"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/change"
@@ -89,11 +89,18 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 	resumable, _ := sink.(source.ResumableSink)
 	var point *resumePoint
 	if resumable != nil {
-		point = s.findResumePoint(from, live.lineage.History, retained.end, resumable)
+		point = s.findResumePoint(from, live.lineage, after, retained.end, resumable)
 	}
+	// A new timeline needs a Reset, so the log cannot be continued at the point's mark.
+	isContinued := point != nil && point.Decoder.History == live.lineage.History
 	observer := &commitObserver{Sink: sink, lastCommit: after}
 	assembler := s.config.NewAssembler(ctx, observer)
-	d, err := s.prepareDecoder(ctx, from, point, after, assembler, resumable)
+	var d *decoder
+	if isContinued {
+		d, err = s.continueDecoder(ctx, point, after, assembler, resumable)
+	} else {
+		d, err = s.restartDecoder(ctx, from, point, after, assembler)
+	}
 	if err != nil {
 		return err
 	}
@@ -103,7 +110,7 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 	if err := live.start(ctx, from.Format, d.position); err != nil {
 		return err
 	}
-	if point == nil {
+	if !isContinued {
 		err = assembler.Reset(live.lineage.History)
 	} else {
 		s.config.Logger.Info("the WAL decoder continues at its resume point", "position", d.position, "checkpoint", from.Position)
@@ -121,10 +128,7 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 		// The commits before a failure are valid.
 		defer func() { _ = sink.Flush() }()
 		return live.run(ctx, func(records []xlog.Record, isDrained bool) error {
-			if _, err := d.decode(records, endOfWAL); err != nil {
-				return err
-			}
-			if err := checkpoints.advance(d, observer.lastCommit); err != nil || !isDrained {
+			if err := checkpoints.decodeRecords(d, records, observer); err != nil || !isDrained {
 				return err
 			}
 			return assembler.Flush()
@@ -133,20 +137,30 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 	return group.Wait()
 }
 
-// prepareDecoder returns a decoder that continues at point, or at from if point is nil.
-func (s *physicalSource) prepareDecoder(ctx context.Context, from *checkpoint, point *resumePoint, after change.Position,
-	assembler *source.Assembler, sink source.ResumableSink,
-) (*decoder, error) {
+// restartDecoder returns a decoder that streams the open transactions from their start. It begins at point, which
+// may be nil, if it needs none of the transactions that have rows before that. Otherwise it begins at from.
+func (s *physicalSource) restartDecoder(ctx context.Context, from *checkpoint, point *resumePoint, after change.Position, assembler *source.Assembler) (*decoder, error) {
 	if point != nil {
-		from = point.Decoder
+		resumed, err := s.findOpenTransactions(ctx, point.Decoder, after)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(point.Decoder.Transactions, func(t savedTransaction) bool { return t.HasRows && resumed[t.XID] }) {
+			return newDecoder(point.Decoder, assembler, after, resumed)
+		}
 	}
-	// With a resume point this pass only checks that the log's end is in the primary's WAL.
 	resumed, err := s.findOpenTransactions(ctx, from, after)
 	if err != nil {
 		return nil, err
 	}
-	if point == nil {
-		return newDecoder(from, assembler, after, resumed)
+	return newDecoder(from, assembler, after, resumed)
+}
+
+// continueDecoder returns a decoder that appends to the log at the mark of point.
+func (s *physicalSource) continueDecoder(ctx context.Context, point *resumePoint, after change.Position, assembler *source.Assembler, sink source.ResumableSink) (*decoder, error) {
+	// This pass only checks that the log's end is in the primary's WAL.
+	if _, err := s.findOpenTransactions(ctx, point.Decoder, after); err != nil {
+		return nil, err
 	}
 	d, err := point.restoreDecoder(assembler)
 	if err != nil {
@@ -175,78 +189,93 @@ type retainedWAL struct{ start, end change.Position }
 
 // findCheckpoint returns the saved checkpoint if it and the slot can deliver every commit after after.
 func (s *physicalSource) findCheckpoint(ctx context.Context, lineage change.Lineage, after change.Position) (*checkpoint, retainedWAL, error) {
-	var flushedText string
-	var restartText *string
 	session := primary.NewSession(s.config.PrimaryDSN)
 	defer session.Close()
-	err := session.Run(ctx, queryTimeout, func(ctx context.Context, conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, `SELECT pg_current_wal_flush_lsn()::text, (
-			SELECT restart_lsn::text FROM pg_replication_slots WHERE slot_name = $1 AND slot_type = 'physical' AND wal_status <> 'lost')`,
-			s.config.SlotName).Scan(&flushedText, &restartText)
-	})
-	if err != nil {
-		return nil, retainedWAL{}, fmt.Errorf("read replication slot %s: %w", s.config.SlotName, err)
-	}
-	flushed, err := change.ParsePosition(flushedText)
+	slot, err := s.readSlot(ctx, session)
 	if err != nil {
 		return nil, retainedWAL{}, err
 	}
-	if after > flushed {
-		return nil, retainedWAL{}, fmt.Errorf("%w: the log ends at %s, but the primary's WAL ends at %s", change.ErrHistory, after, flushed)
-	}
-	if restartText == nil {
-		return nil, retainedWAL{}, fmt.Errorf("%w: physical replication slot %s is missing or invalidated", change.ErrGap, s.config.SlotName)
-	}
-	restart, err := change.ParsePosition(*restartText)
-	if err != nil {
-		return nil, retainedWAL{}, err
+	if after > slot.end {
+		return nil, retainedWAL{}, fmt.Errorf("%w: the log ends at %s, but the primary's WAL ends at %s", change.ErrHistory, after, slot.end)
 	}
 	from, err := loadCheckpoint(s.checkpointPath)
 	switch {
 	case err != nil:
-		return nil, retainedWAL{}, err
 	case from.CompleteFrom > after:
-		return nil, retainedWAL{}, fmt.Errorf("%w: the log ends at %s, but the WAL decoder's checkpoint is complete only from %s", change.ErrGap, after, from.CompleteFrom)
-	case restart > from.getStart():
-		return nil, retainedWAL{}, fmt.Errorf("%w: replication slot %s retains the WAL from %s, but decoding resumes at %s; the relay's disk may be an old copy",
-			change.ErrGap, s.config.SlotName, restart, from.getStart())
-	case from.SettledAt > flushed || lineage.CheckPosition(from.History, from.SettledAt) != nil:
-		return nil, retainedWAL{}, fmt.Errorf("%w: the WAL decoder's checkpoint at %s on timeline %d is not in the primary's history",
-			change.ErrGap, from.SettledAt, from.History.Timeline)
+		err = fmt.Errorf("%w: the log ends at %s, but the WAL decoder's checkpoint is complete only from %s", change.ErrGap, after, from.CompleteFrom)
+	case from.SettledAt > slot.end || lineage.CheckPosition(from.History, from.SettledAt) != nil:
+		err = fmt.Errorf("%w: the WAL decoder's checkpoint at %s on timeline %d is not in the primary's history", change.ErrGap, from.SettledAt, from.History.Timeline)
+	case from.getStart() < getLastFork(lineage) && !slot.isLost:
+		// A promoted standby has the WAL since its last restartpoint, whatever its slots retain. If that
+		// does not suffice, the stream fails with a gap. Otherwise its first status update moves the slot back.
+		if slot.start == 0 {
+			slot.start, err = from.getStart(), session.Run(ctx, queryTimeout, s.replaceSlot)
+		}
+		slot.start = min(slot.start, from.getStart())
+	case slot.isLost:
+		err = fmt.Errorf("%w: replication slot %s is unusable: its WAL was removed; see max_slot_wal_keep_size", change.ErrGap, s.config.SlotName)
+	case slot.start == 0:
+		err = fmt.Errorf("%w: replication slot %s is unusable: it does not exist", change.ErrGap, s.config.SlotName)
+	case slot.start > from.getStart():
+		err = fmt.Errorf("%w: replication slot %s retains the WAL from %s, but decoding resumes at %s; the relay's disk may be an old copy",
+			change.ErrGap, s.config.SlotName, slot.start, from.getStart())
 	}
-	return from, retainedWAL{restart, flushed}, nil
+	return from, slot.retainedWAL, err
 }
 
-// findOpenTransactions reads the WAL from the checkpoint to after, and returns the transactions
-// that are open there. Without this pass, a large transaction that has been delivered would be
-// streamed again before its commit shows that it is not needed.
-func (s *physicalSource) findOpenTransactions(ctx context.Context, from *checkpoint, after change.Position) (map[uint32]bool, error) {
-	if after <= from.Position {
-		return nil, nil
+// getLastFork returns the position at which the primary's timeline begins, or 0.
+func getLastFork(lineage change.Lineage) change.Position {
+	if len(lineage.Forks) == 0 {
+		return 0
 	}
+	return lineage.Forks[len(lineage.Forks)-1].Position
+}
+
+// findOpenTransactions reads the WAL from the checkpoint to after, and returns the transactions that are open there,
+// except those that a later promotion has aborted. Without this pass, a large transaction would be streamed
+// again before its end shows that it is not needed.
+func (s *physicalSource) findOpenTransactions(ctx context.Context, from *checkpoint, after change.Position) (map[uint32]bool, error) {
 	d, err := newDecoder(from, source.NewAssembler(discardSink{}), endOfWAL, nil)
 	if err != nil {
 		return nil, fmt.Errorf("%w: the WAL decoder's checkpoint %s is unusable: %w", change.ErrGap, s.checkpointPath, err)
+	}
+	if open := d.findTransactionsWithRows(); after <= from.Position && len(open) == 0 {
+		return open, nil
 	}
 	reread, err := s.connect(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer reread.close()
+	fork, end := getLastFork(reread.lineage), max(after, from.Position)
+	if end == from.Position && end > fork {
+		return d.findTransactionsWithRows(), nil
+	}
 	if err := reread.start(ctx, from.Format, from.Position); err != nil {
 		return nil, err
 	}
-	err = reread.run(ctx, func(records []xlog.Record, _ bool) error {
-		if _, err := d.decode(records, after); err != nil || d.position < after {
+	err = reread.run(ctx, func(records []xlog.Record, _ bool) (err error) {
+		if d.resumed == nil {
+			if records, err = d.decode(records, end); err != nil || d.position < end {
+				return err
+			} else if d.position > end {
+				return ErrUndecodable
+			}
+			d.resumed = d.findTransactionsWithRows()
+		}
+		// The first record of a timeline aborts every transaction that is not prepared.
+		if _, err := d.decode(records, fork+1); err != nil || d.position <= fork && d.hasResumedTransaction() {
 			return err
 		}
 		return errStreamDone
 	})
-	// This WAL has been decoded before, so a primary that was restored from a backup has replaced it.
-	if errors.Is(err, ErrUndecodable) || err == nil && d.position != after {
-		return nil, fmt.Errorf("%w: no record of the primary's WAL ends at %s, where the log ends", change.ErrHistory, after)
+	if !errors.Is(err, ErrUndecodable) {
+		return d.resumed, err
+	} else if d.resumed != nil { // The commits before that record are delivered first.
+		return d.resumed, nil
 	}
-	return d.findTransactionsWithRows(), err
+	// This WAL has been decoded before, so a primary that was restored from a backup has replaced it.
+	return nil, fmt.Errorf("%w: no record of the primary's WAL ends at %s, where the log ends", change.ErrHistory, after)
 }
 
 // discardSink is the sink of a decoder that skips every row.

@@ -16,10 +16,10 @@ import (
 const (
 	// stateHeader names the file format and its version. A checksummed zstd frame with the gob
 	// encoding of a savedState follows it.
-	stateHeader = "slipstream WAL checkpoint 1\n"
-	// replayStateHeader marks a state that a reader of version 1 would misinterpret.
-	replayStateHeader = "slipstream WAL checkpoint 2\n"
-	maxStateSize      = 1 << 30
+	stateHeader = "slipstream WAL checkpoint 2\n"
+	// version1Header precedes the same encoding. Release d656498 writes it unless a transaction predates the decoder.
+	version1Header = "slipstream WAL checkpoint 1\n"
+	maxStateSize   = 1 << 30
 )
 
 var errStateDamaged = errors.New("the file is unusable")
@@ -27,11 +27,10 @@ var errStateDamaged = errors.New("the file is unusable")
 // savedState is a pointer to a checkpoint or to a resume point.
 type savedState interface {
 	validate() error
-	getHeader() string
 }
 
 func saveState(path string, state savedState) error {
-	encoded := bytes.NewBufferString(state.getHeader())
+	encoded := bytes.NewBufferString(stateHeader)
 	compressor, err := zstd.NewWriter(encoded, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<17))
 	if err != nil {
 		return err
@@ -60,10 +59,10 @@ func loadState(path string, state savedState) error {
 func parseState(encoded []byte, state savedState) error {
 	compressed, found := bytes.CutPrefix(encoded, []byte(stateHeader))
 	if !found {
-		compressed, found = bytes.CutPrefix(encoded, []byte(replayStateHeader))
+		compressed, found = bytes.CutPrefix(encoded, []byte(version1Header))
 	}
 	if !found {
-		return fmt.Errorf("it begins with neither %q nor %q", stateHeader, replayStateHeader)
+		return fmt.Errorf("it begins with neither %q nor %q", stateHeader, version1Header)
 	}
 	decompressor, err := zstd.NewReader(bytes.NewReader(compressed), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(1<<23))
 	if err != nil {

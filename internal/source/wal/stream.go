@@ -289,6 +289,7 @@ func (s *stream) requestTimeline() error {
 // sendStatuses keeps the connection alive, also while the consumer blocks. A write error does not
 // end the stream, because the receiver then fails with the more informative one.
 func (s *stream) sendStatuses(ctx context.Context) {
+	s.feedback.RequestReply() // After a promotion the slot may have to move back.
 	_ = s.feedback.Run(ctx, min(statusInterval, s.timeout/4), func() (received, flushed change.Position) {
 		if s.slot != "" {
 			flushed = change.Position(s.retained.Load())

@@ -20,6 +20,15 @@ func (r *Record) IsRestart() bool {
 	return r.Manager == ManagerXLOG && (r.Info == infoShutdownCheckpoint || r.Info == infoEndOfRecovery)
 }
 
+// GetShutdownNextXID returns the next transaction id of a shutdown checkpoint, and 0 for any other record.
+func (r *Record) GetShutdownNextXID() uint32 {
+	const offset = 24
+	if r.Manager != ManagerXLOG || r.Info != infoShutdownCheckpoint || len(r.Main) < offset+8 {
+		return 0
+	}
+	return uint32(native.Uint64(r.Main[offset:]))
+}
+
 // IsPageImages reports whether the record writes whole pages, as VACUUM FULL and CLUSTER do.
 func (r *Record) IsPageImages() bool { return r.Manager == ManagerXLOG && r.Info == infoPageImages }
 

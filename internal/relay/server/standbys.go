@@ -1,0 +1,61 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/primary"
+)
+
+// standbyMonitor keeps the relay's slot on the standbys, and the outcome for the status.
+type standbyMonitor struct {
+	mutex   sync.Mutex
+	reports map[string]primary.HostReport
+}
+
+// run returns when ctx ends. It logs each standby that becomes ready for its promotion, or ceases to be.
+func (m *standbyMonitor) run(ctx context.Context, config Config, slotName string) {
+	hasFailed := func(report primary.HostReport) bool {
+		return report.Err != nil && !errors.Is(report.Err, primary.ErrSlotPending)
+	}
+	// The source has connected with the DSN, so it is valid.
+	_ = primary.SynchronizeSlots(ctx, config.PrimaryDSN, slotName, func(report primary.HostReport) {
+		switch previous, found := m.swapReport(report); {
+		case report.IsPrimary:
+		case hasFailed(report) && !hasFailed(previous):
+			config.Logger.Warn("cannot keep a slot on a standby", "address", report.Address, "error", report.Err)
+		case report.Err == nil && (!found || previous.Err != nil):
+			config.Logger.Info("keeping a slot on a standby", "address", report.Address)
+		}
+	})
+}
+
+func (m *standbyMonitor) swapReport(report primary.HostReport) (previous primary.HostReport, found bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.reports == nil {
+		m.reports = map[string]primary.HostReport{}
+	}
+	previous, found = m.reports[report.Address]
+	m.reports[report.Address] = report
+	return previous, found
+}
+
+func (m *standbyMonitor) listStandbys() (standbys []admin.StandbyStatus) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, address := range slices.Sorted(maps.Keys(m.reports)) {
+		switch report := m.reports[address]; {
+		case report.IsPrimary:
+		case report.Err == nil:
+			standbys = append(standbys, admin.StandbyStatus{Address: address, Ready: true})
+		default:
+			standbys = append(standbys, admin.StandbyStatus{Address: address, Reason: report.Err.Error()})
+		}
+	}
+	return standbys
+}
