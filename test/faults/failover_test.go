@@ -11,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/cluster/clustertest"
-	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
 )
@@ -31,27 +30,12 @@ type failoverCluster struct {
 
 func startFailoverCluster(t *testing.T, source string) *failoverCluster {
 	// Without vacuum, the catalog rows that a copied slot needs still exist on the standby.
-	settings := map[string]string{
-		"wal_level": "logical", "max_slot_wal_keep_size": "4GB", "wal_keep_size": "1GB", "autovacuum": "off",
-		"shared_buffers": "64MB", "fsync": "off", "max_prepared_transactions": "100", "max_connections": "200",
-	}
+	settings := map[string]string{"wal_keep_size": "1GB", "autovacuum": "off"}
 	primary := pgtest.StartPrimary(t, settings)
-	standby, err := postgres.Open(postgres.Config{
-		Installation: primary.Installation(), Directory: t.TempDir(), Port: pgtest.FindFreePort(t), HostAuthentication: "trust", Settings: settings,
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		standby.Kill()
-		_ = standby.Close()
-	})
-	testsupport.RequireNoError(t, standby.InitializeStandby(t.Context(), primary.TCPDSN(), "", "--no-sync"))
-	testsupport.RequireNoError(t, standby.Start(t.Context()))
-	dsn := fmt.Sprintf("postgres://postgres@127.0.0.1:%d,127.0.0.1:%d/%s?sslmode=disable&target_session_attrs=read-write",
-		primary.Port(), standby.Port(), pgtest.Database)
+	standby := primary.StartStandby(t, settings)
+	dsn := pgtest.FormatDSN(primary.Port(), standby.Port()) + "&target_session_attrs=read-write"
 	cluster := clustertest.Start(t, clustertest.Options{Source: source, PrimaryDSN: dsn, Fixture: failoverFixture})
-	return &failoverCluster{Cluster: cluster, primary: primary, standby: &pgtest.Server{Server: standby}}
+	return &failoverCluster{Cluster: cluster, primary: primary, standby: standby}
 }
 
 // insertRows commits new rows on whichever server is writable.
@@ -81,9 +65,7 @@ func (c *failoverCluster) copySlots(t *testing.T) {
 
 func (c *failoverCluster) promoteStandby(t *testing.T) {
 	testsupport.RequireNoError(t, c.standby.Start(t.Context()))
-	if !pgtest.QueryValue[bool](t, c.standby.Open(t), "SELECT pg_promote()") {
-		t.Fatal("pg_promote() timed out")
-	}
+	c.standby.Promote(t)
 }
 
 func TestFailoverWithSurvivingSlotNeedsNoSeed(t *testing.T) {
@@ -171,6 +153,9 @@ func TestFailoverNeverServesLostHistory(t *testing.T) {
 				c.primary.Kill()
 				killedAt := time.Now()
 				c.promoteStandby(t)
+				if !test.slotSurvives {
+					c.ExecPrimary(t, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+				}
 				c.insertRows(t, "new", test.newRowCount)
 				minLSN := pgtest.QueryValue[string](t, c.standby.Open(t), "SELECT pg_current_wal_insert_lsn()::text")
 				testsupport.RequireNoError(t, c.Relays[0].Start())

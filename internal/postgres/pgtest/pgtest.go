@@ -30,6 +30,11 @@ type Server struct {
 // socket and on a free loopback port. The settings override the defaults.
 func Start(t testing.TB, settings map[string]string, initdbArguments ...string) *Server {
 	t.Helper()
+	return startServer(t, settings, initdbArguments, func(server *postgres.Server) error { return server.Initialize(t.Context()) })
+}
+
+func startServer(t testing.TB, settings map[string]string, initdbArguments []string, initialize func(*postgres.Server) error) *Server {
+	t.Helper()
 	installation, err := postgres.Find("")
 	if err != nil {
 		t.Fatal(err)
@@ -54,7 +59,7 @@ func Start(t testing.TB, settings map[string]string, initdbArguments ...string) 
 			t.Logf("end of the PostgreSQL log:\n%s", log[max(0, len(log)-3000):])
 		}
 	})
-	if err := server.Initialize(t.Context()); err != nil {
+	if err := initialize(server); err != nil {
 		t.Fatal(err)
 	}
 	_ = listener.Close()
@@ -67,9 +72,13 @@ func Start(t testing.TB, settings map[string]string, initdbArguments ...string) 
 // StartPrimary starts a server with the settings that a relay requires.
 func StartPrimary(t testing.TB, settings map[string]string, initdbArguments ...string) *Server {
 	t.Helper()
+	return Start(t, getPrimarySettings(settings), initdbArguments...)
+}
+
+func getPrimarySettings(settings map[string]string) map[string]string {
 	merged := map[string]string{"wal_level": "logical", "max_slot_wal_keep_size": "4GB"}
 	maps.Copy(merged, settings)
-	return Start(t, merged, initdbArguments...)
+	return merged
 }
 
 // FindFreePort returns an unused loopback port below the range of ephemeral ports, so that no
@@ -95,7 +104,7 @@ func listenOnFreePort(t testing.TB) net.Listener {
 
 // TCPDSN returns a connection URL for the superuser on the loopback port.
 func (s *Server) TCPDSN() string {
-	return fmt.Sprintf("postgres://postgres@127.0.0.1:%d/%s?sslmode=disable", s.Port(), Database)
+	return FormatDSN(s.Port())
 }
 
 // Open returns a superuser connection that is closed when the test ends.

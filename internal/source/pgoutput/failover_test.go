@@ -2,7 +2,6 @@ package pgoutput
 
 import (
 	"fmt"
-	"os"
 	"testing"
 
 	"slipstream/internal/change"
@@ -15,12 +14,7 @@ func (h *harness) startStandby() *pgtest.Server {
 	if h.server.Installation().MajorVersion >= failoverMajorVersion {
 		settings["sync_replication_slots"] = "on"
 	}
-	standby := pgtest.StartPrimary(h.T, settings)
-	standby.Kill()
-	h.requireNoError(os.RemoveAll(standby.DataDirectory()))
-	h.requireNoError(standby.InitializeStandby(h.Context(), h.server.TCPDSN(), "", "--no-sync", "--create-slot", "--slot=standby"))
-	h.requireNoError(standby.Start(h.Context()))
-	return standby
+	return h.server.StartStandby(h.T, settings, "--create-slot", "--slot=standby")
 }
 
 func TestFailover(t *testing.T) {

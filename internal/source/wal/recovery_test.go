@@ -202,10 +202,7 @@ func TestTimelineSwitches(t *testing.T) {
 	for id := range 2 {
 		pgtest.Exec(t, f.server.Open(t), "BEGIN; INSERT INTO items SELECT generate_series(10, 20000)")
 		f.exec(fmt.Sprintf("INSERT INTO items VALUES (%d)", id))
-		f.server.Kill()
-		testsupport.RequireNoError(t, os.WriteFile(filepath.Join(f.server.DataDirectory(), "standby.signal"), nil, 0o644))
-		f.startServer()
-		f.exec("SELECT pg_promote()")
+		f.crashAndPromote()
 	}
 	f.exec("INSERT INTO items VALUES (2)")
 	f.decoder.begin()

@@ -59,19 +59,8 @@ func TestRestartContinuesAnOpenStreamOrFallsBackToTheCheckpoint(t *testing.T) {
 	f := newFixture(t, nil)
 	f.exec(itemsSQL)
 	f.startReference()
-	f.decoder = newFollower(t, f.newSource())
-	f.getSource().resumeDistance = 0
-	f.decoder.begin()
+	f.startDecoderWithResumePoints()
 	recorder, large := f.decoder.recorder, f.server.Open(t)
-	waitForResumePoint := func() {
-		f.catchUp()
-		position := f.decoder.getPosition()
-		f.decoder.waitUntil("a resume point is saved", func() bool {
-			f.writeHeartbeat()
-			var point resumePoint
-			return loadState(f.getSource().resumePointPath, &point) == nil && point.Decoder.Position >= position
-		})
-	}
 	expectCounts := func(resetCount int, resumeCount int64) {
 		t.Helper()
 		f.catchUp()
@@ -81,11 +70,11 @@ func TestRestartContinuesAnOpenStreamOrFallsBackToTheCheckpoint(t *testing.T) {
 	}
 
 	pgtest.Exec(t, large, "BEGIN; INSERT INTO items VALUES (0); SAVEPOINT a; INSERT INTO items SELECT generate_series(100, 20099)")
-	waitForResumePoint()
+	f.waitForResumePoint()
 	f.decoder.restart()
 	expectCounts(1, 1)
 	pgtest.Exec(t, large, "ROLLBACK TO a; INSERT INTO items SELECT generate_series(100, 10099)")
-	waitForResumePoint()
+	f.waitForResumePoint()
 	f.decoder.restart()
 	expectCounts(1, 2)
 
@@ -93,7 +82,7 @@ func TestRestartContinuesAnOpenStreamOrFallsBackToTheCheckpoint(t *testing.T) {
 	testsupport.RequireNoError(t, os.Truncate(f.getSource().resumePointPath, 100))
 	f.decoder.begin()
 	expectCounts(2, 2)
-	waitForResumePoint()
+	f.waitForResumePoint()
 	f.decoder.restart()
 	expectCounts(2, 3)
 	pgtest.Exec(t, large, "COMMIT")
