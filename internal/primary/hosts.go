@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -57,8 +58,19 @@ func connectToPrimary[Conn interface{ Close(context.Context) error }](
 		index := slices.Index(addresses, last.(string))
 		hosts = slices.Concat(hosts[index:], hosts[:index])
 	}
-	conn, index, errs := notify.RunStaggered(ctx, len(hosts), connectStagger,
-		func(ctx context.Context, index int) (Conn, error) { return connect(ctx, hosts[index].config) }, func(conn Conn) { Close(conn) })
+	var pendingCount atomic.Int64
+	pendingCount.Store(int64(len(hosts)))
+	conn, index, errs := notify.RunStaggered(ctx, len(hosts), connectStagger, func(ctx context.Context, index int) (Conn, error) {
+		conn, firstErr := connect(ctx, hosts[index].config)
+		pendingCount.Add(-1)
+		// This host can become the primary while another one has not answered.
+		for firstErr != nil && pendingCount.Load() > 0 && notify.Sleep(ctx, connectStagger) {
+			if conn, err := connect(ctx, hosts[index].config); err == nil {
+				return conn, nil
+			}
+		}
+		return conn, firstErr
+	}, func(conn Conn) { Close(conn) })
 	if index < 0 {
 		return conn, errors.Join(errs...)
 	}
