@@ -223,7 +223,7 @@ Four runs of the small load ran side by side on 3104031, with `chaos --faults 15
 
 ### A rebill right after a restart of the primary
 
-Still open. In run 8009 a kill of the primary aborted a rebill, and crash recovery ended 67 s later. Two seconds after that a relay lost its slot, and then the primary was restarted. A rebill of 94 s began as it came back.
+[Fixed later](switchover.md#a-long-transaction-right-after-a-restart). In run 8009 a kill of the primary aborted a rebill, and crash recovery ended 67 s later. Two seconds after that a relay lost its slot, and then the primary was restarted. A rebill of 94 s began as it came back.
 
 - **P3.** That relay copied the other's slot, logged `cannot replay the open transactions`, with the restart as the reason, and waited for the rebill. Its horizon must follow the restart and precede the rebill, and it had none.
   A shutdown checkpoint without prepared transactions might serve as one. That was not tried.

@@ -10,17 +10,19 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
 )
 
 const (
-	// Advancing a logical slot decodes the WAL of the open transactions again. So the time between
-	// two rounds is syncCostFactor times the duration of that, within these bounds.
-	minSyncInterval = time.Second
-	maxSyncInterval = 30 * time.Second
-	syncCostFactor  = 10
+	syncInterval = time.Second
+	// Advancing a logical slot writes to the standby's log, and decodes the WAL of the open transactions again.
+	// So the next round follows after syncCostFactor times its duration, within these bounds.
+	minLogicalSyncInterval = 5 * time.Second
+	maxLogicalSyncInterval = 30 * time.Second
+	syncCostFactor         = 10
 
 	syncQueryTimeout = 10 * time.Second
 	// logicalSlotTimeout bounds the creation of a logical slot, which waits for the open write transactions, and its advance.
@@ -56,8 +58,8 @@ func SynchronizeSlots(ctx context.Context, dsn, slotName string, report func(Hos
 	defer primary.session.Close()
 	var group sync.WaitGroup
 	for _, h := range hosts {
-		s := &slotSynchronizer{slotName: slotName, primary: primary, standby: newHostSession(h)}
-		group.Go(func() { s.run(ctx, h.address, report) })
+		s := &slotSynchronizer{slotName: slotName, host: h, report: report, primary: primary, standby: newHostSession(h)}
+		group.Go(func() { s.run(ctx) })
 	}
 	group.Wait()
 	return nil
@@ -78,6 +80,8 @@ func (s *sharedSession) run(ctx context.Context, query func(context.Context, *pg
 // slotSynchronizer maintains the slots of one host while that is a standby.
 type slotSynchronizer struct {
 	slotName string
+	host     host
+	report   func(HostReport)
 	primary  *sharedSession
 	standby  *Session
 	// wasPrimary is set from when the host was seen as the primary until its stale slots are dropped.
@@ -92,7 +96,7 @@ type slotPosition struct {
 	position change.Position
 }
 
-func (s *slotSynchronizer) run(ctx context.Context, address string, report func(HostReport)) {
+func (s *slotSynchronizer) run(ctx context.Context) {
 	defer s.standby.Close()
 	successTime := time.Now()
 	for interval := time.Duration(0); notify.Sleep(ctx, interval); {
@@ -103,10 +107,12 @@ func (s *slotSynchronizer) run(ctx context.Context, address string, report func(
 		} else if result.Err = err; time.Since(successTime) > temporarySlotTimeout {
 			s.standby.Close()
 		}
-		if result.Address = address; ctx.Err() == nil {
-			report(result)
+		if result.Address = s.host.address; ctx.Err() == nil {
+			s.report(result)
 		}
-		interval = min(max(syncCostFactor*s.advanceDuration, minSyncInterval), maxSyncInterval)
+		if interval = syncInterval; s.advanceDuration > 0 {
+			interval = min(max(syncCostFactor*s.advanceDuration, minLogicalSyncInterval), maxLogicalSyncInterval)
+		}
 	}
 }
 
@@ -118,7 +124,7 @@ func (s *slotSynchronizer) runRound(ctx context.Context) (HostReport, error) {
 	}
 	if !standby.IsStandby {
 		s.wasPrimary = true
-		return HostReport{IsPrimary: true}, s.releaseTemporarySlot(&standby)
+		return HostReport{IsPrimary: true}, s.dropStandbySlot(ctx, &standby)
 	}
 	if err := s.primary.run(ctx, primary.read); err != nil {
 		return HostReport{}, err
@@ -132,6 +138,7 @@ func (s *slotSynchronizer) runRound(ctx context.Context) (HostReport, error) {
 	}
 	existing := standby.findValidSlot(own.Name)
 	if existing == nil || existing.Database != own.Database {
+		s.report(HostReport{Address: s.host.address, Err: ErrSlotPending})
 		return HostReport{Err: ErrSlotPending}, s.createSlot(ctx, own)
 	}
 	if existing.Position > own.Position {
@@ -143,16 +150,19 @@ func (s *slotSynchronizer) runRound(ctx context.Context) (HostReport, error) {
 // ErrSlotPending is the HostReport.Err until the primary's slot has reached the position at which the standby's was created.
 var ErrSlotPending = errors.New("the relay's slot on it is new, and covers neither the open transactions nor the last seconds yet")
 
-// releaseTemporarySlot keeps the temporary slot of a promoted host until the source uses its own slot there.
-func (s *slotSynchronizer) releaseTemporarySlot(promoted *serverSlots) error {
-	if slot := promoted.findValidSlot(s.slotName + StandbySlotSuffix); slot == nil || !slot.IsTemporary {
+// dropStandbySlot keeps the relay's slot with the suffix on a promoted host only until the source streams from its own slot there.
+func (s *slotSynchronizer) dropStandbySlot(ctx context.Context, promoted *serverSlots) error {
+	name := s.slotName + StandbySlotSuffix
+	if promoted.findValidSlot(name) == nil {
 		return nil
 	}
-	if slot := promoted.findValidSlot(s.slotName); slot == nil || !slot.IsInUse {
-		return fmt.Errorf("replication slot %s is not in use", s.slotName)
-	}
-	s.standby.Close()
-	return nil
+	return s.standby.Run(ctx, syncQueryTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+		tag, err := conn.Exec(ctx, "SELECT FROM pg_replication_slots JOIN pg_stat_replication ON pid = active_pid WHERE slot_name = $1", s.slotName)
+		if err != nil || tag.RowsAffected() == 0 {
+			return cmp.Or(err, fmt.Errorf("replication slot %s is not in use", s.slotName))
+		}
+		return DropSlot(ctx, conn, name)
+	})
 }
 
 // chooseOwnSlot returns the slot that the relay needs on the standby, with the position of the original, or why it can have none.
@@ -166,13 +176,17 @@ func (s *slotSynchronizer) chooseOwnSlot(standby, primary *serverSlots) (relaySl
 	}
 	isLogical := original.Database != ""
 	own := relaySlot{Name: s.slotName, Database: original.Database, Position: original.Position, IsTemporary: !standby.IsBounded}
-	if copied := standby.findValidSlot(s.slotName); isLogical && copied != nil && copied.IsSynchronized && !copied.IsTemporary && standby.SynchronizesSlots {
+	existing := standby.findValidSlot(s.slotName)
+	hasLogicalSlot := isLogical && existing != nil && existing.Database == own.Database && !existing.IsTemporary
+	if hasLogicalSlot && existing.IsSynchronized && standby.SynchronizesSlots {
 		return own, nil
 	}
 	if err := standby.checkStandby(isLogical); err != nil {
 		return relaySlot{}, err
 	}
-	if isLogical || own.IsTemporary {
+	// The slot that a former primary still has is ready sooner than a new one.
+	isReused := hasLogicalSlot && !existing.IsSynchronized && !standby.SynchronizesSlots
+	if (isLogical || own.IsTemporary) && !isReused {
 		own.Name += StandbySlotSuffix
 	}
 	return own, nil
@@ -224,18 +238,38 @@ func (s *slotSynchronizer) changeSlot(ctx context.Context, timeout time.Duration
 	})
 }
 
-func (s *slotSynchronizer) createSlot(ctx context.Context, slot relaySlot) error {
-	call, timeout := "pg_create_physical_replication_slot($1, true, $2)", syncQueryTimeout
+func (s *slotSynchronizer) createSlot(ctx context.Context, slot relaySlot) (err error) {
 	if slot.Database != "" {
-		call, timeout = "pg_create_logical_replication_slot($1, 'pgoutput', $2)", logicalSlotTimeout
-		defer s.startLoggingSnapshots(ctx)()
+		err = s.createLogicalSlot(ctx, slot.Name)
+	} else {
+		err = s.standby.Run(ctx, syncQueryTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+			_, err := conn.Exec(ctx, "SELECT pg_create_physical_replication_slot($1, true, $2) WHERE pg_is_in_recovery()", slot.Name, slot.IsTemporary)
+			return err
+		})
 	}
-	return s.standby.Run(ctx, timeout, func(ctx context.Context, conn *pgx.Conn) error {
-		if _, err := conn.Exec(ctx, "SELECT "+call+" WHERE pg_is_in_recovery()", slot.Name, slot.IsTemporary); err != nil {
-			return fmt.Errorf("create replication slot %s: %w", slot.Name, err)
-		}
+	if err != nil {
+		return fmt.Errorf("create replication slot %s: %w", slot.Name, err)
+	}
+	return nil
+}
+
+// createLogicalSlot uses a replication connection. The SQL function would wait for replay with a snapshot that can block replay.
+func (s *slotSynchronizer) createLogicalSlot(ctx context.Context, name string) error {
+	defer s.startLoggingSnapshots(ctx)()
+	ctx, cancel := context.WithTimeout(ctx, logicalSlotTimeout)
+	defer cancel()
+	config := s.host.config.Config.Copy()
+	config.ValidateConnect = nil
+	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "database", ReplicationApplicationName
+	conn, err := pgconn.ConnectConfig(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer Close(conn)
+	if conn.ParameterStatus("in_hot_standby") != "on" {
 		return nil
-	})
+	}
+	return conn.Exec(ctx, "CREATE_REPLICATION_SLOT "+pgx.Identifier{name}.Sanitize()+" LOGICAL pgoutput (SNAPSHOT 'nothing')").Close()
 }
 
 // startLoggingSnapshots makes the primary log its running transactions, for which the creation of a logical slot on a standby waits.
@@ -243,7 +277,7 @@ func (s *slotSynchronizer) startLoggingSnapshots(ctx context.Context) (stop func
 	loopCtx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
-		for delay := minSyncInterval / 10; notify.Sleep(loopCtx, delay); delay = min(2*delay, maxSyncInterval) {
+		for delay := syncInterval / 10; notify.Sleep(loopCtx, delay); delay = min(2*delay, maxLogicalSyncInterval) {
 			// Without the privilege for this, the primary logs them within 15 s.
 			_ = s.primary.run(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 				_, err := conn.Exec(ctx, "SELECT pg_log_standby_snapshot()")

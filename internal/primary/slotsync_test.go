@@ -102,26 +102,37 @@ func TestPhysicalSlotsOnStandbys(t *testing.T) {
 }
 
 // The logical slot of a former primary would hold back vacuum, and stop PostgreSQL from synchronizing any slot.
-func TestLogicalSlotOfAFormerPrimaryIsReplaced(t *testing.T) {
+func TestLogicalSlotOfAFormerPrimaryIsAdvancedOrDropped(t *testing.T) {
 	t.Parallel()
-	server, settings := pgtest.StartPrimary(t, nil), map[string]string{"hot_standby_feedback": "on"}
-	standby := server.StartStandby(t, settings)
-	const createSQL = "SELECT pg_create_logical_replication_slot($1, 'pgoutput')"
+	settings := map[string]string{"hot_standby_feedback": "on", "autovacuum": "off"}
+	server := pgtest.StartPrimary(t, settings)
+	standby, version := server.StartStandby(t, settings), server.Installation().MajorVersion
+	const createSQL = "SELECT lsn::text FROM pg_create_logical_replication_slot($1, 'pgoutput')"
 	pgtest.Exec(t, server.Open(t), createSQL, ownSlot)
 	waitForReport, _ := startSynchronizing(t, pgtest.FormatDSN(server.Port(), standby.Port()))
 	waitForReport(server.Port(), "<nil>")
-	expected := []string{ownSlot + StandbySlotSuffix}
-	if server.Installation().MajorVersion < logicalStandbyMajorVersion {
+	if version < logicalStandbyMajorVersion {
 		waitForReport(standby.Port(), "from PostgreSQL 16")
-		expected = nil
 	} else {
-		waitForReport(standby.Port(), ErrSlotPending.Error())
+		waitForSlots(t, standby.Open(t), ownSlot+StandbySlotSuffix)
 	}
 	server.Stop()
 	standby.Promote(t)
-	pgtest.Exec(t, standby.Open(t), createSQL, ownSlot)
+	position := pgtest.QueryValue[string](t, standby.Open(t), createSQL, ownSlot)
 	server.StartAsStandbyOf(t, standby)
-	waitForSlots(t, server.Open(t), expected...)
+	conn := server.Open(t)
+	if version < logicalStandbyMajorVersion {
+		waitForSlots(t, conn)
+		return
+	}
+	pgtest.WaitUntil(t, "the former primary's slot has reached "+position, func() bool {
+		return pgtest.QueryValue[bool](t, conn, "SELECT confirmed_flush_lsn >= $1::text::pg_lsn FROM pg_replication_slots WHERE slot_name = $2", position, ownSlot)
+	})
+	if version > logicalStandbyMajorVersion {
+		pgtest.Exec(t, conn, "ALTER SYSTEM SET sync_replication_slots = on")
+		pgtest.Exec(t, conn, "SELECT pg_reload_conf()")
+		waitForSlots(t, conn, ownSlot+StandbySlotSuffix)
+	}
 }
 
 func TestPreflightNamesTheLibrariesToPreload(t *testing.T) {
