@@ -20,6 +20,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [The floor of the lag, and the CPU time per change](lag-floor.md) |
 | | [Keeping open streams across a change of log](relay-failover-streams.md) |
 | | [Restarting a relay late in a large transaction](relay-restart.md) |
+| | [Switchovers without a seed, and a long transaction after a restart](switchover.md) |
 | | [The store's checkpoints: lag against recovery time](store-checkpoints.md) |
 | | [A hung backend of the store](hung-backend.md) |
 | | [Hangs outside apply, and stalls that are none](whole-life-watchdog.md) |
