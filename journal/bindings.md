@@ -31,6 +31,14 @@ Not compared, because parsing deparsed text moves them: built-in cast functions,
 Stores of d656498 have no bindings, and nothing local shows what the primary resolved. So a replica asks the primary to describe those objects again, through the log. The first version retried after 10 s, and so served the old
 answer for 8 s when it started before the relay had installed its functions. It now retries after 1 s.
 
+## False refusals
+
+| PostgreSQL's regression scripts, one run each | Result |
+|---|---|
+| 18.6, before and after the comparison was added | Both times 580 tables and 43 views match, and 67 tables and 1 view are refused |
+| 18.6, with the temporary tables and views of 12 scripts made permanent, and every comparison logged | 3,054 comparisons, no difference |
+| The same with a 15.20 primary and an 18.6 store | 2,695 comparisons, no difference |
+
 ## Wrong guesses
 
 - The test of concurrent swaps hung on PostgreSQL 15.20, whose `ALTER SCHEMA RENAME` waits for the creator of a dependent object. 18.6 does not wait.
