@@ -79,6 +79,9 @@ BEGIN
                         THEN 'coalesce((info ->> %1$L)::%2$s, a.%1$I)' ELSE 'a.%I' END, name, type_oid::regtype), ', ' ORDER BY number))
                 FROM pg_proc, unnest(proargnames, proallargtypes) WITH ORDINALITY argument(name, type_oid, number)
                 WHERE oid = 'pg_catalog.pg_stat_get_activity(int)'::regprocedure AND number > pronargs)),
+            -- pg_dump 18 reads all sequences in one query, and then fails on the NULL of each one that it has to dump.
+            ('pg_get_sequence_data', $$SELECT NULL::bigint, slipstream.refuse(reason)
+                FROM unnest('{sequence values are not replicated}'::text[]) reason WHERE current_setting('application_name') <> 'pg_dump'$$),
             ('pg_control_system', $$
                 SELECT c.pg_control_version, c.catalog_version_no,
                     (SELECT (system_id - CASE WHEN system_id >= 2::numeric ^ 63 THEN 2::numeric ^ 64 ELSE 0 END)::bigint

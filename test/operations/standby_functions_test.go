@@ -61,6 +61,11 @@ func TestBuiltinFunctionsGiveAStandbysAnswerOrTheReason(t *testing.T) {
 			t.Errorf("%s: got %q, expected %q", sql, actual, expected)
 		}
 	}
+	if pgtest.QueryValue[bool](t, replica, "SELECT to_regproc('pg_get_sequence_data') IS NOT NULL") {
+		if _, err := replica.Exec(t.Context(), "SELECT last_value FROM pg_get_sequence_data('outbox_id_seq')"); err == nil || !strings.Contains(err.Error(), "sequence values") {
+			t.Errorf("pg_get_sequence_data: got %v, expected a refusal", err)
+		}
+	}
 	for _, condition := range []string{
 		"NOT pg_is_wal_replay_paused() AND pg_get_wal_replay_pause_state() = 'not paused'",
 		"value = 'on' AND current_setting('in_hot_standby', true) = 'on' FROM standby_setting",
