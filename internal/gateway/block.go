@@ -210,9 +210,8 @@ func (s *session) runWait(wait func(context.Context) error) (err error) {
 	s.flushClient()
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
-	s.poller.Lock(&s.mutex)
-	s.cancelWait = cancel
-	s.mutex.Unlock()
+	s.setCancelWait(cancel)
+	defer s.setCancelWait(nil)
 	if cause := s.termination.Load(); cause != nil {
 		return cause
 	}
@@ -223,6 +222,12 @@ func (s *session) runWait(wait func(context.Context) error) (err error) {
 	defer func() { s.server.metrics.waitSeconds.Observe(time.Since(startedAt).Seconds()) }()
 	s.poller.RunBlocking(func() { err = wait(ctx) })
 	return err
+}
+
+func (s *session) setCancelWait(cancel context.CancelCauseFunc) {
+	s.poller.Lock(&s.mutex)
+	s.cancelWait = cancel
+	s.mutex.Unlock()
 }
 
 // openReadingBlock queues the import, so that it shares one write with the client's query.

@@ -16,6 +16,8 @@
 //  4. The store receives one statement at a time, and only kinds on an allowlist.
 //  5. No result of an interrupted block reaches the client. Its lease is released within
 //     interruptTimeout, by terminating the session if necessary.
+//  6. A transaction moves to a newer snapshot only while the client has received nothing from the
+//     older one. See readAttempt.
 //
 // A session waits for its client, its backend or a snapshot. Another goroutine ends these waits
 // with a read deadline, a cancel request and a context respectively, and a blocked write with a
