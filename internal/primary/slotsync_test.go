@@ -128,6 +128,11 @@ func TestLogicalSlotOfAFormerPrimaryIsAdvancedOrDropped(t *testing.T) {
 	pgtest.WaitUntil(t, "the former primary's slot has reached "+position, func() bool {
 		return pgtest.QueryValue[bool](t, conn, "SELECT confirmed_flush_lsn >= $1::text::pg_lsn FROM pg_replication_slots WHERE slot_name = $2", position, ownSlot)
 	})
+	pgtest.Exec(t, conn, "ALTER SYSTEM SET hot_standby_feedback = off")
+	pgtest.Exec(t, conn, "SELECT pg_reload_conf()")
+	pgtest.WaitUntil(t, "preflight warns of hot_standby_feedback", func() bool {
+		return strings.Contains(fmt.Sprint(runPreflight(t, pgtest.FormatDSN(server.Port(), standby.Port())).Problems), "hot_standby_feedback is off")
+	})
 	if version > logicalStandbyMajorVersion {
 		pgtest.Exec(t, conn, "ALTER SYSTEM SET sync_replication_slots = on")
 		pgtest.Exec(t, conn, "SELECT pg_reload_conf()")

@@ -19,6 +19,8 @@ SELECT r.application_name, coalesce(host(r.client_addr), 'a local socket'), coal
 FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid) LEFT JOIN pg_replication_slots s ON s.active_pid = r.pid
 WHERE a.datid IS NULL AND r.replay_lsn IS NOT NULL AND r.application_name <> '` + ReplicationApplicationName + `' ORDER BY 1, 2`
 
+const hasLogicalSlotSQL = "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE starts_with(slot_name, $1) AND database = current_database() AND NOT temporary)"
+
 const readWALReceiverSQL = `
 SELECT coalesce(host(inet_server_addr()), ''), coalesce(min(slot_name), ''), coalesce(min(conninfo), '') FROM pg_stat_wal_receiver`
 
@@ -44,8 +46,12 @@ func checkStandbys(ctx context.Context, conn *pgx.Conn, report *Report) error {
 	if err != nil {
 		return err
 	}
+	var usesPgoutput bool
+	if err := conn.QueryRow(ctx, hasLogicalSlotSQL, SlotPrefix).Scan(&usesPgoutput); err != nil {
+		return err
+	}
 	for _, standby := range standbys {
-		reportStandbySettings(standby, report)
+		reportStandbySettings(standby, usesPgoutput, report)
 	}
 	for _, sender := range findUnlistedSenders(senders, standbys) {
 		report.addProblem(SeverityWarning, "If it can become the primary, list it in the DSN of every relay and replica, as in host=db1,db2.",
@@ -87,7 +93,7 @@ func inspectStandbys(ctx context.Context, conn *pgx.Conn, dsn string) ([]listedH
 	return slices.DeleteFunc(listed, func(l listedHost) bool { return l.err == nil && !l.IsStandby }), nil
 }
 
-func reportStandbySettings(standby listedHost, report *Report) {
+func reportStandbySettings(standby listedHost, usesPgoutput bool, report *Report) {
 	warn := func(fix, problem string) {
 		report.addProblem(SeverityWarning, fix, "host %s of the DSN: %s", standby.address, problem)
 	}
@@ -102,8 +108,8 @@ func reportStandbySettings(standby listedHost, report *Report) {
 		warn("Set max_slot_wal_keep_size there as on the primary.",
 			"its max_slot_wal_keep_size is -1 (unlimited), so a relay keeps a slot on it only while it runs, and none with the pgoutput source")
 	}
-	if !standby.HasFeedback && standby.MajorVersion >= logicalStandbyMajorVersion {
-		warn("If a relay uses pgoutput: ALTER SYSTEM SET hot_standby_feedback = on; SELECT pg_reload_conf(); there. The WAL decoder does not need it.",
+	if usesPgoutput && !standby.HasFeedback && standby.MajorVersion >= logicalStandbyMajorVersion {
+		warn("ALTER SYSTEM SET hot_standby_feedback = on; SELECT pg_reload_conf(); there.",
 			"its hot_standby_feedback is off, so a vacuum of the catalogs invalidates the slots that the pgoutput source keeps on it")
 	}
 }

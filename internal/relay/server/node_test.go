@@ -194,6 +194,11 @@ func TestLostSlotOrEmptyDiskIsAGapAndLeavesOneSlot(t *testing.T) {
 			subscriber = f.subscribe()
 			f.exec(fmt.Sprintf("INSERT INTO items VALUES (%d)", firstID))
 			f.checkItems(subscriber, firstID)
+			if index == 0 {
+				f.waitForStatus("the status names the lost slot", func(status admin.RelayStatus) bool {
+					return strings.Contains(status.LogRestartReason, "replication slot "+status.Slot+" is unusable")
+				})
+			}
 			if count := pgtest.QueryValue[int](t, conn, "SELECT count(*) FROM pg_replication_slots WHERE NOT temporary"); count != 1 {
 				t.Fatalf("the primary has %d slots, expected 1", count)
 			}
