@@ -25,5 +25,5 @@ For workers, a list of forbidden libraries would miss the next one, and `default
 ## Wrong guesses
 
 - The earlier test of an update passed although the store's script failed: the script's `DROP COLUMN` had arrived before it, and the failure was only recorded.
-- `RESET` of a table's key broke a script's view that groups by it. Keys are now created before the last attempt at views.
+- Dropping a table's key broke a script's view that groups by it. Keys are now created before the last attempt at views.
 - A composite type is a member through `pg_type`, not `pg_class`. An upgrade from d656498 with dblink showed it: the type was quarantined and a function denied.

@@ -97,6 +97,7 @@ func TestRegressionScripts(t *testing.T) {
 			t.Fatalf("%d seeds and %d watchdog resolutions, expected %d and 0", status.SeedCount, status.WatchdogResolutions, seedCount)
 		}
 	}
+	checkCommand(t, c, true, "tables are equal", "verify")
 	counts := map[string]int{}
 	for _, outcome := range outcomes {
 		counts[outcome]++
