@@ -28,6 +28,9 @@ Marking the values, so that only the cast fails, would show the mark in `XMLSERI
 Such an expression is in a volatile function with a `SET` clause. Others stay inline, so that a dump of a replica needs no function of Slipstream. A real `NOT NULL` would stop apply,
 because the primary can store a null from an outer join in such a column.
 
+A seed creates a domain over a composite type in a later pass, and its constraint was skipped because it had no domain yet. `verify` found this in a differential episode.
+The policies of a table with such a column had been lost in the same way.
+
 ## verify
 
 It reads the system catalogs of both servers with one query, and not the descriptions, so that it finds what those miss. Deparsed text changes when it is parsed again (`IN` on `varchar`),

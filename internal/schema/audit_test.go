@@ -25,6 +25,7 @@ func TestDirectCatalogWriteCausesASeed(t *testing.T) {
 		"UPDATE pg_attribute SET attname = 'remark' WHERE attrelid = 'item'::regclass AND attname = 'note'",
 		"UPDATE pg_class SET relnamespace = 'app'::regnamespace WHERE oid = 'item'::regclass",
 		"UPDATE pg_proc SET prosrc = 'SELECT 21' WHERE proname = 'get_rate'",
+		"ALTER DOMAIN code ADD CONSTRAINT filled CHECK (VALUE <> ''); UPDATE pg_constraint SET conname = 'renamed' WHERE conname = 'filled'",
 	} {
 		p.runExpectingSeed(sql)
 		p.run("SELECT")

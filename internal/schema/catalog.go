@@ -125,6 +125,16 @@ func (c *catalog) findCreated(ctx context.Context, class class, oid uint32) (*ob
 	return o, nil
 }
 
+// findCreatedParent is findCreated for the parent of an object that is being created. It fails
+// if the parent is described and does not exist yet, so that the creation is tried again.
+func (c *catalog) findCreatedParent(ctx context.Context, class class, oid uint32) (*object, error) {
+	o, err := c.find(ctx, objectKey{Class: class, OID: oid})
+	if o != nil && o.storeOID == 0 {
+		return nil, unsupportedError(fmt.Sprintf("%s %q is not replicated", class, o.Name))
+	}
+	return o, err
+}
+
 // listChildren returns the objects of a class that belong to parent, in the order of their keys.
 func (c *catalog) listChildren(ctx context.Context, parent uint32, class class) ([]*object, error) {
 	key := childrenKey{parent, class}

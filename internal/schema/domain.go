@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 )
@@ -41,7 +42,7 @@ func (r *reconciler) replaceCheck(ctx context.Context, domain storeDomain, name,
 func (r *reconciler) createCheck(ctx context.Context, check *object) error {
 	domain, err := r.dropCheck(ctx, check)
 	if err != nil || domain.name == "" {
-		return err
+		return cmp.Or[error](err, unsupportedError("its domain is not replicated"))
 	}
 	// No value has the probe's type, so nothing evaluates its constraints. A SET clause prevents inlining.
 	function := getCheckFunctionName(check)

@@ -13,10 +13,12 @@ func TestDomainConstraintsHoldForReadersOnly(t *testing.T) {
 		CREATE DOMAIN email AS citext CHECK (VALUE ~ '^[a-z]+@') CHECK (VALUE IS DISTINCT FROM 'root@a');
 		CREATE DOMAIN small AS int NOT NULL CONSTRAINT below_limit CHECK (VALUE < get_limit());
 		CREATE DOMAIN tiny AS small CHECK (VALUE < 3);
+		CREATE TYPE pair AS (a int, b int); CREATE DOMAIN ordered AS pair CHECK ((VALUE).a < (VALUE).b); -- A seed creates it in a later pass.
+		CREATE TABLE late (id int PRIMARY KEY, bounds ordered); CREATE POLICY own ON late USING (id = 1); COMMENT ON TABLE late IS 'late';
 		CREATE TABLE t (id small PRIMARY KEY, address email, sizes tiny[], other small);
 		INSERT INTO t VALUES (1, 'Ann@a', '{1}', (SELECT 1::small WHERE false))`)
 	const castsSQL = `SELECT concat(value, ' ', type, ' ', try_cast(value, type))
-		FROM unnest('{1,5,11,ANN@a,ROOT@a,NULL}'::text[]) value, unnest('{email,small,tiny,earth}'::regtype[]) type`
+		FROM unnest('{1,5,11,ANN@a,ROOT@a,NULL,"(2,1)"}'::text[]) value, unnest('{email,small,tiny,earth,ordered}'::regtype[]) type`
 	for _, migration := range []string{
 		"INSERT INTO t VALUES (5, 'b@a', '{2}', (SELECT 1::small WHERE false))",
 		"ALTER DOMAIN small ADD CONSTRAINT even CHECK (VALUE % 2 = 0) NOT VALID; ALTER DOMAIN email SET NOT NULL",
@@ -24,6 +26,8 @@ func TestDomainConstraintsHoldForReadersOnly(t *testing.T) {
 		"", // A seed from the store copies rows that violate the constraints.
 		"ALTER DOMAIN small DROP CONSTRAINT even; ALTER DOMAIN small DROP NOT NULL; ALTER DOMAIN earth DROP CONSTRAINT on_surface",
 		"DROP FUNCTION get_bound CASCADE",
+		"DROP DOMAIN tiny CASCADE; CREATE DOMAIN tiny AS int CHECK (VALUE < 2)",
+		"CREATE SCHEMA moved; ALTER EXTENSION citext SET SCHEMA moved", "",
 	} {
 		if migration == "" {
 			p.seed(p.reader)
@@ -34,6 +38,6 @@ func TestDomainConstraintsHoldForReadersOnly(t *testing.T) {
 		p.checkMatch()
 		p.checkProblemCount(0)
 	}
-	p.run("DROP TABLE t; DROP DOMAIN email, small CASCADE; DROP EXTENSION earthdistance")
+	p.run("DROP TABLE t; DROP TABLE late; DROP DOMAIN email, small, tiny, ordered CASCADE; DROP EXTENSION earthdistance")
 	p.checkSameResult(`SELECT proname::text FROM pg_proc WHERE proname ~ '^check_\d'`)
 }

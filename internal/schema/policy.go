@@ -41,7 +41,7 @@ func (r *reconciler) preparePolicyReplacement(ctx context.Context, table, policy
 }
 
 func (r *reconciler) createPolicy(ctx context.Context, policy *object) error {
-	table, err := r.findCreated(ctx, classRelation, policy.parent)
+	table, err := r.findCreatedParent(ctx, classRelation, policy.parent)
 	if table == nil {
 		return err
 	}

@@ -127,7 +127,7 @@ func (r *reconciler) setRowSecurity(ctx context.Context, o *object, previous *de
 }
 
 func (r *reconciler) setComment(ctx context.Context, comment *object) error {
-	relation, err := r.findCreated(ctx, classRelation, comment.OID)
+	relation, err := r.findCreatedParent(ctx, classRelation, comment.OID)
 	if relation == nil {
 		return err
 	}

@@ -79,7 +79,8 @@ func (g *generator) generateValue(typeName string) (string, bool) {
 	if len(values) == 0 || g.random.IntN(8) == 0 {
 		return "", false
 	}
-	return values[g.random.IntN(len(values))], true
+	value := values[g.random.IntN(len(values))]
+	return value, !g.omitsXMLDeclarations || !strings.HasPrefix(value, "<?xml ")
 }
 
 func (g *generator) generateLiteral(typeName string) string {

@@ -58,6 +58,9 @@ BEGIN
         UNION ALL SELECT 'policy', tableoid, xmin, oid, 0::bigint, polrelid, (SELECT relnamespace FROM pg_class WHERE oid = polrelid),
                 jsonb_build_object('version', slipstream.hash_text(pg_policy::text)), NULL::jsonb
             FROM pg_policy
+        UNION ALL SELECT 'check', tableoid, xmin, oid, 0::bigint, contypid, (SELECT typnamespace FROM pg_type WHERE oid = contypid),
+                jsonb_build_object('name', conname), NULL::jsonb
+            FROM pg_constraint WHERE contypid <> 0 AND contype = 'c' AND age(xmin) < upgrade_age
         UNION ALL SELECT 'replication', tableoid, xmin, prrelid, 0::bigint, prrelid, (SELECT relnamespace FROM pg_class WHERE oid = prrelid),
                 jsonb_build_object('version', oid::text), NULL::jsonb
             FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'slipstream')
@@ -115,6 +118,7 @@ CREATE OR REPLACE FUNCTION slipstream.list_object_keys() RETURNS TABLE (class te
         UNION ALL SELECT 'type', oid::bigint FROM pg_type WHERE typtype IN ('e', 'd', 'r')
         UNION ALL SELECT 'label', oid::bigint FROM pg_enum
         UNION ALL SELECT 'policy', oid::bigint FROM pg_policy
+        UNION ALL SELECT 'check', oid::bigint FROM pg_constraint WHERE contypid <> 0
         UNION ALL SELECT 'extension', oid::bigint FROM pg_extension
         UNION ALL SELECT 'cast', oid::bigint FROM pg_cast
         UNION ALL SELECT 'operator', oid::bigint FROM pg_operator
@@ -148,9 +152,9 @@ BEGIN
     INTO hashes, lists
     -- The statistics reveal an object that was created and dropped since the last audit. Temporary objects
     -- move those of pg_class and pg_proc all the time. Labels and replication entries follow their parents.
-    FROM unnest('{relation,link,function,schema,type,policy,extension,cast,operator,collation,dictionary,configuration,label,replication}'::text[],
+    FROM unnest('{relation,link,function,schema,type,policy,extension,cast,operator,collation,dictionary,configuration,label,replication,check}'::text[],
             '{pg_publication_rel,pg_inherits,NULL,pg_namespace,pg_enum,pg_policy,pg_extension,pg_cast,pg_operator,pg_collation,pg_ts_dict,pg_ts_config,
-                pg_enum,pg_publication_rel}'::regclass[]) WITH ORDINALITY c(class, counted_catalog, n)
+                pg_enum,pg_publication_rel,NULL}'::regclass[]) WITH ORDINALITY c(class, counted_catalog, n)
         LEFT JOIN (SELECT class, array_agg(key), sum(hashint8extended(key, key)) FROM slipstream.list_object_keys() GROUP BY class) l(class, keys, keys_hash) USING (class),
         LATERAL (SELECT coalesce(keys_hash, 0) + coalesce(pg_stat_get_tuples_deleted(counted_catalog), 0)
             + CASE class WHEN 'relation' THEN pg_stat_get_tuples_deleted('pg_rewrite'::regclass) ELSE 0 END) h(hash);

@@ -18,6 +18,9 @@ CREATE OR REPLACE FUNCTION slipstream.export_objects() RETURNS SETOF jsonb LANGU
         WHEN o.class = 'index' THEN (
             SELECT jsonb_build_object('body', slipstream.get_index_body(indexrelid, indrelid), 'expressions', slipstream.get_index_expressions(i))
             FROM pg_index i JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = p.store_oid AND relname = (o.definition ->> 'name')::name)
+        WHEN o.class = 'type' THEN (
+            SELECT jsonb_build_object('type', o.definition -> 'type' || jsonb_build_object('sql', format_type(coalesce(rngsubtype, typbasetype), typtypmod)))
+            FROM pg_type t LEFT JOIN pg_range ON rngtypid = t.oid WHERE t.oid = o.store_oid)
         WHEN o.class = 'check' THEN jsonb_build_object('check',
             substring(slipstream.get_create_statement('function', to_regproc('slipstream.check_' || o.oid::text)) FROM '\nRETURN (.*)$'))
         WHEN o.class = 'policy' THEN (
@@ -25,6 +28,7 @@ CREATE OR REPLACE FUNCTION slipstream.export_objects() RETURNS SETOF jsonb LANGU
             FROM pg_policy WHERE polrelid = p.store_oid AND polname = (o.definition ->> 'name')::name)
         WHEN o.class IN ('function', 'operator', 'collation', 'dictionary', 'configuration') THEN
             jsonb_build_object('create', slipstream.get_create_statement(o.class, o.store_oid),
+                'signature', CASE o.class WHEN 'function' THEN o.store_oid::regprocedure::text END,
                 'parameters', CASE o.class WHEN 'configuration' THEN slipstream.get_mapping_statements(o.store_oid) END)
         END, '{}')))
     FROM slipstream.object o LEFT JOIN slipstream.object p ON p.class = 'relation' AND p.oid = o.parent
