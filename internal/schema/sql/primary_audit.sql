@@ -130,7 +130,7 @@ $$;
 
 -- Without is_exhaustive it sends only the lists of keys that have changed.
 CREATE OR REPLACE FUNCTION slipstream.audit_catalogs(is_exhaustive boolean DEFAULT false) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '700ms' SET max_parallel_workers_per_gather = 0 AS $$
+LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '100ms' SET max_parallel_workers_per_gather = 0 AS $$
 DECLARE
     snapshot pg_snapshot := pg_current_snapshot();
     state slipstream.capture_state := (SELECT s FROM slipstream.capture_state s);

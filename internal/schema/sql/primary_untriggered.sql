@@ -24,7 +24,7 @@ END $$;
 -- When it returns, every change that was visible at its start is in this transaction's payload or in a committed one.
 -- Without is_exhaustive it misses the changes that hash_access_rows does not reveal, and without checks_owners REASSIGN OWNED.
 CREATE OR REPLACE FUNCTION slipstream.capture_access(is_exhaustive boolean, checks_owners boolean DEFAULT true) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '2s' SET max_parallel_workers_per_gather = 0 AS $$
+LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '500ms' SET max_parallel_workers_per_gather = 0 AS $$
 DECLARE
     state slipstream.capture_state := (SELECT s FROM slipstream.capture_state s);
     -- Sending it again keeps oldest_xid recent.
