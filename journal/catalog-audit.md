@@ -39,6 +39,9 @@ The store remembers its last 256 drops and its seed's snapshot, because either c
 `ALTER COLUMN TYPE ... USING` with the same type leaves the catalogs equal to those after `CLUSTER`. The decoder sees its rows go into a transient table. The audit sees that one transaction
 has written an equal `pg_attribute` row and the indexes' rows. A new `xmin` with a new file is not enough: `VACUUM FULL` clears missing values, and `DETACH PARTITION` changes `attinhcount`.
 
+**Wrong guess:** that only a superuser can bypass event triggers. PostgreSQL 18's regression scripts caused two seeds through `EXPLAIN ANALYZE CREATE TABLE AS`, which fires none.
+The audit now carries the whole description of such a table.
+
 Temporary functions are tracked by their addresses in `pg_proc`, because some ORMs create one for each statement. The cost of an audit in a large schema has not been timed.
 
 ## Not done

@@ -18,6 +18,8 @@ type auditedRow struct {
 	Copied fields
 	// IsRequired is set if the store must have the object, provided that it has its parent.
 	IsRequired bool
+	// Creation, unless it is empty, has the entries that create the object.
+	Creation []entry
 	// IsVersionRequired is set if the description of a row of this age has the field "version".
 	IsVersionRequired bool
 }
@@ -85,7 +87,7 @@ func (r *reconciler) checkRow(ctx context.Context, state *auditState, e *entry, 
 	}
 	o := r.objects[e.key()]
 	if o == nil && row.IsRequired && !state.mayBeDroppedSince(r.payload, e.OID) {
-		return r.checkUnknownRow(ctx, e, row.Compared)
+		return r.checkUnknownRow(ctx, e, &row)
 	} else if o == nil || !r.isAuditable(o) {
 		return nil
 	}
@@ -113,9 +115,13 @@ func (r *reconciler) isAuditable(o *object) bool {
 	return r.payload.includes(o.writer) && o.Reason == ""
 }
 
-// checkUnknownRow returns ErrReseed unless the row is a dropped column, or belongs to an object that the store lacks or an extension has created.
-func (r *reconciler) checkUnknownRow(ctx context.Context, e *entry, compared fields) error {
-	observed, err := compared.decode()
+// checkUnknownRow returns ErrReseed unless the row has its Creation, is a dropped column,
+// or belongs to an object that the store lacks or an extension has created.
+func (r *reconciler) checkUnknownRow(ctx context.Context, e *entry, row *auditedRow) error {
+	if len(row.Creation) > 0 {
+		return r.merge(ctx, row.Creation)
+	}
+	observed, err := row.Compared.decode()
 	if err != nil || e.Class == classColumn && observed.Type.ID == 0 {
 		return err
 	}

@@ -121,6 +121,12 @@ func TestAuditRepairsWithoutASeed(t *testing.T) {
 		}
 		p.checkMatch()
 	}
+	p.run("EXPLAIN ANALYZE CREATE TABLE explained AS SELECT 1 AS id; EXPLAIN ANALYZE CREATE MATERIALIZED VIEW m AS SELECT 1")
+	p.checkRefused("TABLE explained", "no primary key")
+	p.checkRefused("TABLE m", "materialized")
+	p.run("ALTER TABLE explained ADD PRIMARY KEY (id); DROP MATERIALIZED VIEW m")
+	p.copyTables()
+	p.checkMatch()
 	p.execWithoutTriggers("ALTER TABLE counter DROP CONSTRAINT counter_pkey")
 	p.run("SELECT")
 	p.run("SELECT")

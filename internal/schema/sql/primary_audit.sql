@@ -18,6 +18,17 @@ BEGIN
        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_extension'::regclass AND refclassid = catalog AND refobjid = object_oid);
 END $$;
 
+-- The entries of a table that has only columns, or NULL. Any user can create one without an event trigger, by
+-- EXPLAIN ANALYZE CREATE TABLE AS. It is not replicated, and describing it needs no lock.
+CREATE OR REPLACE FUNCTION slipstream.describe_bare_table(table_oid oid) RETURNS jsonb[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_class WHERE oid = table_oid AND relkind IN ('r', 'm') AND relreplident = 'd' AND NOT relhasindex)
+            OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = table_oid) OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = table_oid) THEN
+        RETURN NULL;
+    END IF;
+    RETURN ARRAY(SELECT slipstream.describe_relations(ARRAY[table_oid], false) UNION ALL SELECT slipstream.describe_replication(ARRAY[table_oid]));
+END $$;
+
 -- See auditedRow in audit.go. It compares only the fields that an event trigger reports whenever DDL changes them.
 CREATE OR REPLACE FUNCTION slipstream.describe_recent_rows(maximum_age integer) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -27,6 +38,7 @@ BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('observe', class, oid, sub, parent, jsonb_build_object('compared', compared, 'copied', copied, 'xmin', row_xmin::text,
         'isRequired', CASE WHEN oid < 16384 THEN false WHEN parent <> 0 THEN true ELSE slipstream.is_independent(catalog, oid) END,
+        'creation', CASE WHEN catalog = 'pg_class'::regclass THEN slipstream.describe_bare_table(oid) END,
         'isVersionRequired', catalog IN ('pg_policy'::regclass, 'pg_rewrite'::regclass) AND age(row_xmin) < upgrade_age))
     FROM (
         SELECT 'schema', tableoid, xmin, oid, 0::bigint, 0::oid, oid, jsonb_build_object('name', nspname),
