@@ -17,9 +17,12 @@ import (
 )
 
 // BuildExecutable returns the path of the slipstream program, built from the module under test.
-// It has the race detector if the test does.
+// It has the race detector if the test does. SLIPSTREAM_TEST_EXECUTABLE names another, for a machine without the module.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
+	if path := os.Getenv("SLIPSTREAM_TEST_EXECUTABLE"); path != "" {
+		return path
+	}
 	if !isRaceEnabled {
 		return BuildStaticExecutable(t)
 	}
