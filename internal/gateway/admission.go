@@ -29,6 +29,9 @@ type loginPolicy struct {
 	IsSuperuser bool
 	// Groups is hba.Client.Groups.
 	Groups []string
+	// HasLoginTriggers is set if the store has the function slipstream.fire_login_triggers.
+	HasLoginTriggers bool
+	Warnings         []string
 }
 
 // rejectedSetting is a setting of the primary that the store cannot take.

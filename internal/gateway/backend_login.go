@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/snapshot"
 )
 
 // listLoginSettings returns the stated names that have the gateway's prefix.
@@ -31,8 +32,8 @@ func (l *login) listStatedSettings() []string {
 	return names
 }
 
-// connectBackend logs in to the store as the client's role and completes the client's handshake.
-// The store itself checks LOGIN, CONNECT and the role's connection limit, and fires the login event triggers.
+// connectBackend logs in to the store as the client's role.
+// The store itself checks LOGIN, CONNECT and the role's connection limit.
 func (s *session) connectBackend() bool {
 	parameters, statedNames := s.login.parameters, s.login.listLoginSettings()
 	for _, name := range statedNames {
@@ -49,7 +50,6 @@ func (s *session) connectBackend() bool {
 	}
 	s.settings.loginStatesStaleness = slices.Contains(statedNames, maxStalenessSetting)
 	parameters["database"], parameters["default_transaction_read_only"] = s.login.store.Database, "on"
-	parameters[clientInfoSetting] = string(s.encodeClientInfo())
 	delete(parameters, "replication")
 
 	b := &s.backend
@@ -80,11 +80,37 @@ func (s *session) connectBackend() bool {
 	_, _ = rand.Read(cancelKey)
 	s.cancelKey = string(cancelKey)
 	s.clientOutput = appendMessage(s.clientOutput, 'K', encodeUint32(b.processID), s.cancelKey)
-	s.clientOutput = appendMessage(s.clientOutput, 'Z', "I")
 	s.clientReader = newMessageReader(s.client, clientBufferSize)
 	_ = conn.SetDeadline(time.Time{})
 	_ = s.socket.SetDeadline(time.Time{})
 	return true
+}
+
+// finishLogin completes the client's handshake.
+func (s *session) finishLogin() bool {
+	for _, warning := range s.login.policy.Warnings {
+		s.warn(&sqlError{codeWarning, warning, "Install the primary's version of glibc or ICU on the replica's machine, and seed the replica again."})
+	}
+	if s.login.policy.HasLoginTriggers && !s.fireLoginTriggers() {
+		return false
+	}
+	s.clientOutput = appendMessage(s.clientOutput, 'Z', "I")
+	s.flushClient()
+	return true
+}
+
+// fireLoginTriggers accepts any published snapshot, because a client must be able to log in to a stale replica.
+func (s *session) fireLoginTriggers() bool {
+	const sql = "SELECT slipstream.fire_login_triggers() WHERE slipstream.current_setting('event_triggers', false)::boolean"
+	s.beginRead(snapshot.Demand{MaxStaleness: snapshot.AnyStaleness, WaitTimeout: s.settings.demand.WaitTimeout})
+	if !s.hasError && s.prepareQuery(&statement.Statement{Words: statement.AppendWords(nil, sql)}) {
+		s.backend.queueCommand(command{sql: sql}, responseCollect)
+		s.drain()
+		s.backend.takeValues(0)
+	}
+	s.transaction.needsCommit = true
+	s.endTransaction(true)
+	return !s.hasError
 }
 
 func (s *session) relayStartupResponses() bool {

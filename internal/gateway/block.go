@@ -36,6 +36,8 @@ type block struct {
 	startedAt    time.Time
 	interruption atomic.Pointer[interruption]
 
+	// isImportable is set on a staging block that has taken no snapshot, and so can become the reading block.
+	isImportable bool
 	// isShared is set if the snapshot comes from another session's transaction.
 	isShared bool
 	// isRetained is set while the block outlives the client's transaction, to save the next one an import.
@@ -64,7 +66,7 @@ func (b *block) hasTransactionSnapshot() bool { return b != nil && b.lease != ni
 // ensureBlock opens a staging block unless the client's transaction has a block.
 func (s *session) ensureBlock() bool {
 	if current := s.block.Load(); current != nil {
-		if !current.isRetained {
+		if !current.isRetained && !current.isImportable {
 			return !s.hasError
 		}
 		s.backend.queueBoundary(boundaryRollback)
@@ -72,6 +74,23 @@ func (s *session) ensureBlock() bool {
 	s.backend.queueBoundaryCommand(beginStagingSQL)
 	s.replaceBlock(&block{session: s})
 	return s.replayPrologue()
+}
+
+// ensureImportableBlock is ensureBlock for requests that take no snapshot. In an explicit transaction it prefers
+// a block that the first query can continue, so that now() is the time of BEGIN.
+func (s *session) ensureImportableBlock() bool {
+	switch current := s.block.Load(); {
+	case current != nil && !current.isRetained:
+	case !s.transaction.isExplicit || len(s.transaction.prologue) > 0:
+		return s.ensureBlock()
+	default: // No import follows at once, so a prepared boundary would not be safe.
+		if current != nil {
+			s.backend.queueBoundaryCommand(boundaries[boundaryRollback].sql)
+		}
+		s.backend.queueBoundaryCommand(boundaries[boundaryBegin].sql)
+		s.replaceBlock(&block{session: s, isImportable: true})
+	}
+	return !s.hasError
 }
 
 // prepareRead makes the current block one whose snapshot meets the session's demand.
@@ -97,9 +116,11 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 	default:
 		s.beginRead(demand)
 	}
-	if s.hasError {
-		return false
-	}
+	return !s.hasError && s.prepareQuery(next)
+}
+
+// prepareQuery records a query in the current reading block, and queues what it needs.
+func (s *session) prepareQuery(next *statement.Statement) bool {
 	current := s.block.Load()
 	current.isUnverified, current.latestTraits = true, s.findTraits(next)
 	if s.hasError {
@@ -146,7 +167,7 @@ func (s *session) confirmMinPosition(demand *snapshot.Demand) bool {
 		return true
 	}
 	if !s.block.Load().hasTransactionSnapshot() {
-		s.rollbackBlock() // As in beginRead.
+		s.releaseLocks()
 	}
 	if !s.drain() {
 		return false
@@ -187,8 +208,7 @@ func (s *session) beginRead(demand snapshot.Demand) {
 	}
 	next := &block{session: s}
 	if next.lease = s.server.config.Publisher.TryAcquire(demand, next); next.lease == nil {
-		// A barrier may be waiting for the current block's lease, or a schema change for its locks.
-		if s.rollbackBlock(); s.hasError {
+		if s.releaseLocks(); s.hasError {
 			return
 		}
 		if err := s.runWait(func(ctx context.Context) (err error) {
@@ -202,6 +222,13 @@ func (s *session) beginRead(demand snapshot.Demand) {
 	prologue := s.transaction.prologue
 	if s.openReadingBlock(next, next.lease.SnapshotID()); !s.hasError {
 		s.attempt.begin(&s.backend, prologue)
+	}
+}
+
+// releaseLocks precedes a wait for a snapshot: a barrier may be waiting for the current block's lease, or a schema change for its locks.
+func (s *session) releaseLocks() {
+	if current := s.block.Load(); current == nil || !current.isImportable {
+		s.rollbackBlock()
 	}
 }
 
@@ -232,10 +259,11 @@ func (s *session) setCancelWait(cancel context.CancelCauseFunc) {
 
 // openReadingBlock queues the import, so that it shares one write with the client's query.
 func (s *session) openReadingBlock(next *block, snapshotID string) {
-	b := &s.backend
-	switch current := s.block.Load(); {
+	b, current := &s.backend, s.block.Load()
+	switch {
 	case current == nil:
 		b.queueBoundary(boundaryBegin)
+	case current.isImportable:
 	case current.lease != nil:
 		b.queueBoundary(boundaryRestart)
 	default:
@@ -248,7 +276,7 @@ func (s *session) openReadingBlock(next *block, snapshotID string) {
 	}
 	s.replaceBlock(next)
 	s.server.metrics.importedSnapshots.Inc()
-	if s.replayPrologue() {
+	if current != nil && current.isImportable || s.replayPrologue() {
 		s.transaction.prologue = nil
 	}
 }

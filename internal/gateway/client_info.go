@@ -12,11 +12,7 @@ import (
 
 // The store sees only a Unix socket, so slipstream.get_client_info reads each session's addresses from a file beside that
 // socket. A table would not do: a transaction's snapshot can be older than a session.
-const (
-	clientFilePrefix = "client."
-	// clientInfoSetting stands in for the file while login triggers run, before the backend's process ID is known.
-	clientInfoSetting = "slipstream_gateway.client_info"
-)
+const clientFilePrefix = "client."
 
 // clientInfo has the names of the columns of pg_stat_get_activity, where they exist.
 type clientInfo struct {

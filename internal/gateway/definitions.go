@@ -39,12 +39,13 @@ const definitionsSQL = `(
 
 const listDefinitionsSQL = "SELECT oid, xmin, owner, name::text FROM " + definitionsSQL + " ORDER BY oid"
 
-// pg_depend omits built-in objects. Those with traits are set_config, the functions of standby_functions.sql, and one view.
+// pg_depend omits built-in objects. Those with traits are set_config, the functions of standby_functions.sql, the catalogs of large objects, and one view.
 const describeDefinitionsSQL = `
 	SELECT oid, is_mutable, concat_ws(' ', source,
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
-		 FROM regexp_matches(tree, concat(':funcid (2078|11[0-9]{3}) |:relid (', 'pg_stat_wal_receiver'::regclass::oid, ') '), 'g') m),
-		CASE WHEN tree ~ ':varattno -[2-5] ' THEN 'xmin' END),
+		 FROM regexp_matches(tree, concat(':funcid (2078|11[0-9]{3}) |:relid (2613|2995|', 'pg_stat_wal_receiver'::regclass::oid, ') '), 'g') m),
+		CASE WHEN tree ~ ':varattno -[2-5] ' THEN 'xmin' END,
+		CASE WHEN tree ~ ':vartype 28 ' AND tree ~ ':relid (1[0-5]|[1-9])[0-9]{3} ' THEN 'relfrozenxid' END),
 		ARRAY(SELECT DISTINCT refobjid FROM pg_depend WHERE classid = catalog AND objid = definition.oid),
 		(SELECT proconfig FROM pg_proc p WHERE p.oid = definition.oid)
 	FROM ` + definitionsSQL + " WHERE oid = ANY ($1)"

@@ -11,4 +11,4 @@ var (
 
 // InstallSQL returns the statements that prepare the store's database for the gateway's clients.
 // They are idempotent, need the superuser, and should follow the creation of slipstream.position().
-func InstallSQL() string { return installSQL + standbyFunctionsSQL }
+func InstallSQL() string { return standbyFunctionsSQL + installSQL }

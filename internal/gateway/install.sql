@@ -15,11 +15,13 @@ BEGIN
     END IF;
 
     -- A read-only transaction may call these, but they write WAL or can fill the lock table that
-    -- apply needs. The initial privileges follow, or pg_dump would dump the revocations.
+    -- apply needs. The originals of replaced functions would bypass their rules, except those that
+    -- a client's session has to call. The initial privileges follow, or pg_dump would dump the revocations.
     FOR revoked IN
         SELECT oid FROM pg_catalog.pg_proc
         WHERE pronamespace = 'pg_catalog'::regnamespace AND proacl IS NULL
-            AND proname ~ '^(pg_(try_)?advisory_(xact_)?lock(_shared)?|pg_logical_emit_message|pg_notify)$'
+            AND proname ~ '^(pg_(try_)?advisory_(xact_)?lock(_shared)?|pg_logical_emit_message|pg_notify|slipstream_builtin_.*)$'
+            AND proname !~ '^slipstream_builtin_pg_(current_snapshot|stat_get_activity|control_system)$'
     LOOP
         EXECUTE pg_catalog.format('REVOKE EXECUTE ON FUNCTION %s FROM PUBLIC', revoked);
         INSERT INTO pg_catalog.pg_init_privs
@@ -34,6 +36,7 @@ BEGIN
     DISCARD PLANS;
     SET LOCAL log_min_messages = fatal;
     SET LOCAL client_min_messages = log;
+    RAISE LOG ' :primaryHasLargeObjects % :end ', slipstream.has_large_objects()::int;
     SET LOCAL debug_pretty_print = off;
     SET LOCAL debug_print_plan = on;
 END $$;
@@ -45,3 +48,13 @@ CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text, boolean) RETURNS tex
 RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on' ELSE slipstream.current_setting($1, $2) END;
 CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
 RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on' ELSE slipstream.current_setting($1, false) END;
+
+CREATE OR REPLACE FUNCTION slipstream.refuse_age() RETURNS int LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+    RAISE object_not_in_prerequisite_state USING
+        MESSAGE = 'the primary''s transaction IDs are not replicated, so a replica knows only the age of those in its system catalogs';
+END $$;
+CREATE OR REPLACE FUNCTION slipstream.get_store_age(xid) RETURNS int LANGUAGE internal STABLE STRICT PARALLEL RESTRICTED AS 'xid_age';
+CREATE OR REPLACE FUNCTION pg_catalog.age(xid) RETURNS int LANGUAGE sql STABLE PARALLEL RESTRICTED COST 1
+RETURN CASE WHEN 'on' IN (slipstream.current_setting('is_superuser', false), slipstream.current_setting('slipstream_gateway.reads_store_xids', true))
+    THEN slipstream.get_store_age($1) ELSE slipstream.refuse_age() END;

@@ -130,10 +130,7 @@ func (s *session) prepareAnalysis(prepared *preparedStatement) bool {
 	if !prepared.Kind.IsForwarded() {
 		return true
 	}
-	if prepared.Kind != statement.Query {
-		return s.ensureBlock()
-	}
-	if s.isBindNext() {
+	if prepared.Kind != statement.Query || s.isBindNext() {
 		return s.prepareStatement(&prepared.Statement)
 	}
 	if !s.ensureBlock() {

@@ -8,13 +8,16 @@ import (
 )
 
 // maxPlanTokenSize is longer than every token that planScanner looks for.
-const maxPlanTokenSize = 16
+const maxPlanTokenSize = 32
 
 var errTransactionColumn = &sqlError{codeObjectNotInPrerequisiteState,
 	"cannot read the system columns xmin, xmax, cmin and cmax on a replica: the primary's transaction IDs are not replicated",
 	"Read them on the primary."}
 
-var errLargeObjects = newError(codeObjectNotInPrerequisiteState, "large objects are not replicated")
+var errLargeObjects = &sqlError{codeObjectNotInPrerequisiteState, "large objects are not replicated", "Read them on the primary, or give pg_dump --no-blobs."}
+
+var errRepeatableSample = &sqlError{codeObjectNotInPrerequisiteState,
+	"TABLESAMPLE with REPEATABLE selects rows by their pages, which differ from the primary's", "Omit REPEATABLE, or select rows by a hash of their key."}
 
 // queuePlanTracing makes the store report the block's plans. Nothing else tells a system column from
 // an alias or a variable of the same name, in functions too, and no privilege or setting can hide one.
@@ -33,12 +36,10 @@ func (s *session) isTracedPlan(body []byte) bool {
 
 // checkTracedPlan consumes a notice of size bytes, and fails the group if planScanner refuses its plan.
 func (s *session) checkTracedPlan(size int) {
-	var scanner planScanner
+	scanner := planScanner{primaryHasLargeObjects: s.primaryHasLargeObjects}
 	s.consumeResponse(size, scanner.scan)
-	// pg_dump lists the large objects of every database.
-	if scanner.refusal != errLargeObjects || s.login.parameters["application_name"] != "pg_dump" {
-		s.check(scanner.refusal)
-	}
+	s.primaryHasLargeObjects = scanner.primaryHasLargeObjects
+	s.check(scanner.refusal)
 }
 
 // planScanner finds ":relid OID ... :selectedCols (b MEMBER ...)" in the text of a plan, in constant memory.
@@ -46,7 +47,9 @@ type planScanner struct {
 	token          []byte
 	field          string
 	isUserRelation bool
-	// refusal is set if the plan reads a transaction ID of a user table's row, or a catalog of large objects.
+	// primaryHasLargeObjects is from the notice of slipstream.trace_plans, which precedes the plans.
+	primaryHasLargeObjects bool
+	// refusal is set if the plan reads a transaction ID of a user table's row, a catalog that lacks large objects, or a repeatable sample.
 	refusal *sqlError
 }
 
@@ -69,12 +72,17 @@ func (p *planScanner) finishToken() {
 	if bytes.HasPrefix(token, []byte(":")) {
 		p.field = string(token)
 	}
-	if p.field != ":relid" && p.field != ":selectedCols" {
+	if p.field == ":repeatable" && bytes.HasPrefix(token, []byte("{")) {
+		p.refusal = errRepeatableSample
+	}
+	if p.field != ":relid" && p.field != ":selectedCols" && p.field != ":primaryHasLargeObjects" {
 		return
 	}
 	switch number, err := strconv.ParseUint(string(bytes.TrimRight(token, ")")), 10, 32); {
 	case err != nil:
-	case p.field == ":relid" && (number == largeObjectOID || number == largeObjectMetadataOID):
+	case p.field == ":primaryHasLargeObjects":
+		p.primaryHasLargeObjects = number != 0
+	case p.field == ":relid" && p.primaryHasLargeObjects && (number == largeObjectOID || number == largeObjectMetadataOID):
 		p.refusal = errLargeObjects
 	case p.field == ":relid":
 		p.isUserRelation = number >= change.FirstUserOID

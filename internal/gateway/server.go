@@ -266,8 +266,9 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 	defer s.removeSession(client)
 	client.writeClientFile()
 	defer client.removeClientFile()
-	client.flushClient()
-	client.run()
+	if client.finishLogin() {
+		client.run()
+	}
 }
 
 // adoptClient closes conn if it fails.

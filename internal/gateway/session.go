@@ -59,6 +59,8 @@ type session struct {
 	preparedWords []statement.Word
 	// checksSnapshot is set on stores that need queueSnapshotCheck.
 	checksSnapshot bool
+	// primaryHasLargeObjects is the latest value of that field of planScanner.
+	primaryHasLargeObjects bool
 	// withheldCompletion is the last message of a query's result, until its checks have passed.
 	withheldCompletion []byte
 
@@ -224,6 +226,9 @@ func (s *session) finishGroup() {
 	if s.transaction.isExplicit {
 		if current != nil && current.hasUncheckedEffects && !s.hasError {
 			s.verifyBlock()
+		}
+		if !s.hasError && !s.transaction.isFailed && len(s.transaction.prologue) == 0 {
+			s.ensureImportableBlock()
 		}
 		if !s.drain() {
 			s.failTransaction()

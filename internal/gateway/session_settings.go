@@ -68,7 +68,7 @@ func (s *session) readSettings() bool {
 	if s.settings.isCurrent {
 		return true
 	}
-	if len(s.transaction.prologue) > 0 && !s.ensureBlock() {
+	if len(s.transaction.prologue) > 0 && !s.ensureImportableBlock() {
 		return false
 	}
 	values, ok := s.showSettings()

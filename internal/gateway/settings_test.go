@@ -84,6 +84,7 @@ func TestDemandFollowsTheScopeOfSettings(t *testing.T) {
 		client.expect("SET slipstream.wait_timeout = 0; "+readCounter, expected)
 	}
 	r.connect().expectPipeline([]string{"SELECT demand(true)", readCounter}, "!72000 I")
+	r.connect().expect("BEGIN; SELECT demand(true); "+readCounter, "!72000 E")
 }
 
 func TestDemandBeforeTheFirstQueryChoosesTheSnapshot(t *testing.T) {

@@ -18,22 +18,31 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.get_client_info(process_id int) RETURNS jsonb
 LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN (SELECT coalesce(nullif(pg_read_file(concat(current_setting('unix_socket_directories'), '/client.', process_id), 0, 1024, true), ''),
-        CASE process_id WHEN pg_backend_pid() THEN current_setting('slipstream_gateway.client_info', true) END)::jsonb
+    RETURN (SELECT nullif(pg_read_file(concat(current_setting('unix_socket_directories'), '/client.', process_id), 0, 1024, true), '')::jsonb
     FROM slipstream_builtin_pg_stat_get_activity(process_id) a JOIN pg_authid r ON r.oid = a.usesysid
     WHERE NOT rolsuper AND (pg_has_role(session_user, r.oid, 'MEMBER') OR pg_has_role(session_user, 'pg_read_all_stats', 'MEMBER')));
 END $$;
 
 -- Returns process_id. The store does not know which of its roles are superusers of the primary.
-CREATE OR REPLACE FUNCTION slipstream.check_signal_target(process_id int) RETURNS int LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION slipstream.check_signal_target(process_id int, signaling_function text) RETURNS int
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     superusers oid := to_regrole('slipstream_superusers');
 BEGIN
+    IF NOT has_function_privilege(signaling_function, 'EXECUTE') THEN
+        RAISE insufficient_privilege USING MESSAGE = concat('permission denied for function ', signaling_function);
+    ELSIF NOT EXISTS (SELECT FROM pg_stat_get_activity(process_id)) THEN
+        PERFORM pg_stat_clear_snapshot(); -- The transaction's list of sessions can be older than the target.
+    END IF;
     IF NOT pg_has_role(superusers, 'USAGE') AND EXISTS (SELECT FROM pg_stat_get_activity(process_id) WHERE pg_has_role(usesysid, superusers, 'USAGE')) THEN
         RAISE insufficient_privilege USING MESSAGE = 'permission denied to signal the session of a superuser';
     END IF;
     RETURN process_id;
 END $$;
+CREATE OR REPLACE FUNCTION slipstream.check_cancel_target(state int, process_id int) RETURNS int
+RETURN slipstream.check_signal_target(process_id, 'pg_cancel_backend(int)');
+CREATE OR REPLACE FUNCTION slipstream.check_terminate_target(state int, process_id int) RETURNS int
+RETURN slipstream.check_signal_target(process_id, 'pg_terminate_backend(int, bigint)');
 
 CREATE FUNCTION pg_temp.make_node_tree(text) RETURNS pg_node_tree LANGUAGE internal STRICT AS 'byteasend';
 
@@ -65,8 +74,8 @@ BEGIN
                         received_at, received_at, lsn, received_at, NULL::text, NULL::text, NULL::int, NULL::text
                     FROM pg_last_wal_receive_lsn() lsn, CAST(slipstream.get_replica_state('received_at') AS timestamptz) received_at
                     WHERE pg_has_role('pg_read_all_stats', 'USAGE')) details ON true$$),
-            ('pg_cancel_backend', 'SELECT slipstream_builtin_pg_cancel_backend(slipstream.check_signal_target($1))'),
-            ('pg_terminate_backend', 'SELECT slipstream_builtin_pg_terminate_backend(slipstream.check_signal_target($1), $2)'),
+            ('pg_cancel_backend', 'SELECT slipstream.cancel_backend($1)'),
+            ('pg_terminate_backend', 'SELECT slipstream.terminate_backend($2) WITHIN GROUP (ORDER BY $1)'),
             ('inet_client_addr', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'client_addr')::inet$$),
             ('inet_client_port', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'client_port')::int$$),
             ('inet_server_addr', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'server_addr')::inet$$),
@@ -154,3 +163,9 @@ END
 $install$;
 
 DROP FUNCTION pg_temp.make_node_tree(text);
+
+-- Clients may not call the originals. An aggregate runs its functions as the caller, but needs only its owner's privilege on them.
+CREATE OR REPLACE AGGREGATE slipstream.cancel_backend(int)
+    (SFUNC = slipstream.check_cancel_target, STYPE = int, FINALFUNC = pg_catalog.slipstream_builtin_pg_cancel_backend);
+CREATE OR REPLACE AGGREGATE slipstream.terminate_backend(bigint ORDER BY int)
+    (SFUNC = slipstream.check_terminate_target, STYPE = int, FINALFUNC = pg_catalog.slipstream_builtin_pg_terminate_backend);

@@ -16,10 +16,12 @@ const (
 	// dependsOnTransaction is set if it may read a value that is fixed per transaction, such as now().
 	dependsOnTransaction traits = 1 << iota
 	changesSettings
-	// readsUnreplicatedData is set if it may read a system column or catalog that planScanner refuses.
+	// readsUnreplicatedData is set if it may read a system column, a catalog or a sample that planScanner refuses.
 	readsUnreplicatedData
 	// readsReplicaState is set if it may call a function that needs queueReplicaState.
 	readsReplicaState
+	// readsStoreXIDs is set if it may read a transaction ID from a system catalog. Otherwise age(xid) gets one of the primary.
+	readsStoreXIDs
 	// readsDefinitions is set if it may deparse a definition, which reads the newest catalog.
 	readsDefinitions
 	preparesStatement
@@ -49,7 +51,8 @@ var builtinTraits = makeTraitIndex(map[traits]string{
 	dependsOnTransaction: `now today tomorrow yesterday transaction_timestamp age current_timestamp current_time current_date
 		localtime localtimestamp timestamp timestamptz time timetz date tsrange tstzrange daterange tsmultirange tstzmultirange datemultirange`,
 	changesSettings:       "set_config",
-	readsUnreplicatedData: "xmin xmax cmin cmax pg_largeobject pg_largeobject_metadata",
+	readsUnreplicatedData: "xmin xmax cmin cmax pg_largeobject pg_largeobject_metadata repeatable",
+	readsStoreXIDs:        "xmin xmax relfrozenxid datfrozenxid relminmxid datminmxid backend_xid backend_xmin catalog_xmin transactionid",
 	readsReplicaState:     "pg_last_xact_replay_timestamp pg_last_wal_receive_lsn pg_stat_get_wal_receiver pg_stat_wal_receiver",
 	readsDefinitions: `pg_get_viewdef pg_get_ruledef pg_get_functiondef pg_get_function_sqlbody pg_get_function_arguments pg_get_expr
 		pg_get_indexdef pg_get_constraintdef pg_get_partkeydef pg_get_partition_constraintdef`,
@@ -121,6 +124,9 @@ func (s *session) findTraits(query *statement.Statement) traits {
 func (s *session) prepareForTraits(query *statement.Statement, found traits) {
 	if found&readsReplicaState != 0 {
 		s.queueReplicaState()
+	}
+	if found&readsStoreXIDs != 0 {
+		s.backend.queueCommand(command{sql: "SET LOCAL slipstream_gateway.reads_store_xids = on"}, responseDiscard)
 	}
 	if found&readsUnreplicatedData != 0 {
 		s.queuePlanTracing()

@@ -65,6 +65,22 @@ func TestEachTransactionHasItsOwnStartTime(t *testing.T) {
 	expectDistinctResults("operator", &pgproto3.Query{String: "SELECT ### 1"})
 }
 
+func TestTransactionStartsAtItsBegin(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	client := r.connect()
+	for _, steps := range [][]string{{"BEGIN"}, {"BEGIN; SET LOCAL slipstream.max_staleness = 0", "SET LOCAL slipstream.wait_timeout = '1min'"}, {"BEGIN; COMMIT AND CHAIN"}} {
+		client.expect(readCounter, "1 I")
+		client.expect(steps[0], "T")
+		afterBegin := pgtest.QueryValue[string](t, r.admin, "SELECT clock_timestamp()::text")
+		for _, sql := range steps[1:] {
+			client.expectPipeline([]string{sql}, "T")
+		}
+		r.publish()
+		client.expect(fmt.Sprintf("SELECT now() < '%s', slipstream.position() = '0/%X'; COMMIT", afterBegin, r.position.Load()), "t t I")
+	}
+}
+
 func TestSettingThatAViewChangesHasItsUsualScope(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)

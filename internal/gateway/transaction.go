@@ -73,6 +73,9 @@ func (s *session) prepareStatement(next *statement.Statement) bool {
 	if next.Kind == statement.Query {
 		return s.prepareRead(next)
 	}
+	if next.TakesNoSnapshot {
+		return s.ensureImportableBlock()
+	}
 	return s.ensureBlock()
 }
 

@@ -2,11 +2,16 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 )
+
+// slipstream.refresh_server_configuration raises codeReconnect to ask a session with canReconnectSetting for a new connection.
+const canReconnectSetting, codeReconnect = "slipstream.can_reconnect", "SS002"
 
 // Session is an ordinary connection to the primary that is opened on demand and replaced when it
 // breaks. It is not safe for concurrent use.
@@ -39,7 +44,7 @@ func newHostSession(h host) *Session {
 // NewPeriodicSession is NewSession for statements that are repeated often and use several of Slipstream's tables. It plans each
 // of them once. Its lock waits end before deadlock_timeout, so a restore that drops those tables is not the victim of a deadlock.
 func NewPeriodicSession(dsn string) *Session {
-	return newSession(dsn, map[string]string{"lock_timeout": "500ms", "plan_cache_mode": "force_generic_plan", "jit": "off"})
+	return newSession(dsn, map[string]string{"lock_timeout": "500ms", "plan_cache_mode": "force_generic_plan", "jit": "off", canReconnectSetting: "on"})
 }
 
 // Run calls query with a connection and a context that expires after timeout. If an existing
@@ -48,7 +53,13 @@ func (s *Session) Run(ctx context.Context, timeout time.Duration, query func(con
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if s.conn != nil {
-		if err := query(ctx, s.conn); !s.conn.IsClosed() {
+		err := query(ctx, s.conn)
+		if serverError, ok := errors.AsType[*pgconn.PgError](err); ok && serverError.Code == codeReconnect {
+			if err = s.reconnect(ctx); err == nil {
+				err = query(ctx, s.conn)
+			}
+		}
+		if !s.conn.IsClosed() {
 			return err
 		}
 		s.conn = nil
@@ -59,6 +70,17 @@ func (s *Session) Run(ctx context.Context, timeout time.Duration, query func(con
 	}
 	s.conn = conn
 	return query(ctx, conn)
+}
+
+// reconnect keeps the present connection if the primary accepts no new one.
+func (s *Session) reconnect(ctx context.Context) error {
+	conn, err := s.connect(ctx)
+	if err != nil {
+		return s.conn.PgConn().Exec(ctx, "SET "+canReconnectSetting+" = off").Close()
+	}
+	s.Close()
+	s.conn = conn
+	return nil
 }
 
 // Close closes the connection, if there is one.

@@ -13,17 +13,17 @@ import (
 	"slipstream/internal/schema"
 )
 
-// oversizedEntryState carries a schema.OversizedEntryError from one run of apply to the next.
+// oversizedEntryState carries a schema.RejectedRowError from one run of apply to the next.
 type oversizedEntryState struct {
 	// unresolved is set until the store has been changed so that the failed write can succeed.
-	unresolved *schema.OversizedEntryError
+	unresolved *schema.RejectedRowError
 	// isWritePending is set until apply has passed that write. An index that was built earlier would fail it again.
 	isWritePending bool
 }
 
 // recordOversizedEntry ends the readers and the prepared work, whose locks would block the resolution.
-func (s *supervisor) recordOversizedEntry(oversized *schema.OversizedEntryError, err error) {
-	s.logger.Warn("a row is too large for an index or a table of the store; resuming without that index or table", "error", err)
+func (s *supervisor) recordOversizedEntry(oversized *schema.RejectedRowError, err error) {
+	s.logger.Warn("an index or a table of the store has rejected a row; resuming without that index or table", "error", err)
 	s.withdraw(admin.ReplicaStarting, err.Error())
 	s.handover.Close()
 	s.oversized = oversizedEntryState{unresolved: oversized, isWritePending: true}
@@ -36,7 +36,7 @@ func (s *supervisor) resolveOversizedEntry(ctx context.Context, database string)
 	if s.oversized.unresolved == nil {
 		return nil
 	}
-	err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.ResolveOversizedEntry(ctx, conn, s.oversized.unresolved) })
+	err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.ResolveRejectedRow(ctx, conn, s.oversized.unresolved) })
 	if err == nil {
 		s.oversized.unresolved = nil
 	}

@@ -95,7 +95,7 @@ type retryBackoff struct{ delay time.Duration }
 // backoff: resolving it can take two more attempts, and their delays count against the 10 s bound.
 // So does an oversized index entry, because the next attempt removes its cause.
 func (b *retryBackoff) nextDelay(err error, attemptDuration time.Duration) time.Duration {
-	if attemptDuration > 5*maxRetryDelay || errors.Is(err, watchdog.ErrStalled) || schema.IsOversizedEntry(err) {
+	if attemptDuration > 5*maxRetryDelay || errors.Is(err, watchdog.ErrStalled) || schema.IsRejectedEntry(err) {
 		b.delay = 0
 	}
 	delay := b.delay
@@ -126,7 +126,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 }
 
 func (s *supervisor) handleFailure(err error) {
-	oversized, isOversized := errors.AsType[*schema.OversizedEntryError](err)
+	oversized, isOversized := errors.AsType[*schema.RejectedRowError](err)
 	switch {
 	case store.IsDiskFull(err) || s.isDiskFull():
 		s.logger.Error("the disk is full; retrying", "error", err)

@@ -95,7 +95,7 @@ func (c *tableCopier) run(ctx context.Context) error {
 			c.setTableCopyState(false, nil)
 			continue
 		}
-		if errors.Is(err, watchdog.ErrHung) || schema.IsOversizedEntry(err) {
+		if errors.Is(err, watchdog.ErrHung) || schema.IsRejectedEntry(err) {
 			return err
 		}
 		c.logger.Warn("a table copy will be repeated", "reason", err)

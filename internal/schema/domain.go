@@ -102,6 +102,25 @@ func (r *reconciler) dropCheck(ctx context.Context, check *object) (storeDomain,
 	return domain, r.exec(ctx, "DROP FUNCTION IF EXISTS %s CASCADE", getCheckFunctionName(check))
 }
 
+// dropReplacedChecks drops the constraints that the primary has created again under another OID, which it does not report.
+func (r *reconciler) dropReplacedChecks(ctx context.Context) error {
+	for _, check := range r.changed {
+		if check.Class != classCheck || check.previous != nil {
+			continue
+		}
+		siblings, err := r.listChildren(ctx, check.parent, classCheck)
+		if err != nil {
+			return err
+		}
+		for _, sibling := range siblings {
+			if sibling != check && sibling.Name == check.Name {
+				r.markDropped(sibling)
+			}
+		}
+	}
+	return nil
+}
+
 // reconcileDomainNullability follows the NOT NULL constraints of the changed domains.
 func (r *reconciler) reconcileDomainNullability(ctx context.Context) error {
 	for _, o := range r.changed {

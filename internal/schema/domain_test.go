@@ -27,7 +27,10 @@ func TestDomainConstraintsHoldForReadersOnly(t *testing.T) {
 		"ALTER DOMAIN small DROP CONSTRAINT even; ALTER DOMAIN small DROP NOT NULL; ALTER DOMAIN earth DROP CONSTRAINT on_surface",
 		"DROP FUNCTION get_bound CASCADE",
 		"DROP DOMAIN tiny CASCADE; CREATE DOMAIN tiny AS int CHECK (VALUE < 2)",
-		"CREATE SCHEMA moved; ALTER EXTENSION citext SET SCHEMA moved", "",
+		"CREATE TYPE span AS (low float8, high float8); CREATE DOMAIN rising AS span CHECK ((VALUE).low < (VALUE).high)",
+		"ALTER TYPE span ALTER ATTRIBUTE low TYPE bigint",
+		"CREATE SCHEMA ranges; CREATE TYPE ranges.names AS RANGE (SUBTYPE = citext); ALTER SCHEMA ranges RENAME TO renamed",
+		"CREATE SCHEMA moved; ALTER EXTENSION citext SET SCHEMA moved", "ALTER SCHEMA moved RENAME TO moved_again", "",
 	} {
 		if migration == "" {
 			p.seed(p.reader)
@@ -38,6 +41,6 @@ func TestDomainConstraintsHoldForReadersOnly(t *testing.T) {
 		p.checkMatch()
 		p.checkProblemCount(0)
 	}
-	p.run("DROP TABLE t; DROP TABLE late; DROP DOMAIN email, small, tiny, ordered CASCADE; DROP EXTENSION earthdistance")
+	p.run("DROP TABLE t; DROP TABLE late; DROP DOMAIN email, small, tiny, ordered, rising CASCADE; DROP EXTENSION earthdistance")
 	p.checkSameResult(`SELECT proname::text FROM pg_proc WHERE proname ~ '^check_\d'`)
 }

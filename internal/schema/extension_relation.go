@@ -112,6 +112,9 @@ func (r *reconciler) hasDescribedColumns(ctx context.Context, relation *object, 
 		SELECT attname::text, format_type(atttypid, atttypmod), coalesce(nullif(attcollation, 0)::regcollation::text, '')
 		FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum`, storeOID)
 	return slices.EqualFunc(columns, actual, func(described *object, column typedColumn) bool {
+		if described.received == nil { // The names in its description can be outdated.
+			return column.Name == described.Name
+		}
 		return column == typedColumn{described.Name, described.Type.SQL, described.Collation.SQL}
 	}), err
 }

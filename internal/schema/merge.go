@@ -22,6 +22,9 @@ func (r *reconciler) merge(ctx context.Context, entries []entry) error {
 		}
 	}
 	r.adoptReplacedIndexes()
+	if err := r.dropReplacedChecks(ctx); err != nil {
+		return err
+	}
 	if err := r.recordDrops(ctx); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -13,26 +14,39 @@ import (
 	"slipstream/internal/change"
 )
 
-// OversizedEntryError says that a row of a table is too large for one of the store's indexes, or for its table. That is no divergence:
-// the primary has compressed the value by another method, or does not have the index.
-type OversizedEntryError struct {
+// RejectedRowError says that a row of a table does not fit one of the store's indexes, or the table. That is no divergence: the primary has
+// compressed the value by another method, has another collation library, or has filled the index in another order or not at all.
+type RejectedRowError struct {
 	Table change.TableID
 	cause *pgconn.PgError
 }
 
-func (e *OversizedEntryError) Error() string { return e.cause.Error() }
-func (e *OversizedEntryError) Unwrap() error { return e.cause }
+func (e *RejectedRowError) Error() string { return e.cause.Error() }
+func (e *RejectedRowError) Unwrap() error { return e.cause }
 
-// IsOversizedEntry reports whether err is the store's rejection of an index entry for its size.
-func IsOversizedEntry(err error) bool {
+// IsRejectedEntry reports whether err is the store's rejection of an index entry: for its size, or by a failure of an index method.
+func IsRejectedEntry(err error) bool {
 	serverError, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && serverError.Code == "54000" && strings.HasPrefix(serverError.Message, "index row ")
+	return ok && (serverError.Code == "54000" && strings.HasPrefix(serverError.Message, "index row ") || isIndexMethodFailure(serverError))
+}
+
+// indexMethodFilePattern matches the source files of the index methods that no key uses, and of their operator classes.
+var indexMethodFilePattern = regexp.MustCompile(`^(spg|gist|gin|brin|hash(ovfl|page))|_(spgist|gist|gin)\.c$`)
+
+func isIndexMethodFailure(err *pgconn.PgError) bool {
+	return indexMethodFilePattern.MatchString(err.File) && describeFailure(err) != "" && !strings.HasPrefix(err.Message, "index row ")
+}
+
+// IsPartitionViolation reports whether the store assigns a row to another partition than the one that it was written to.
+func IsPartitionViolation(err error) bool {
+	serverError, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && serverError.Routine == "ExecPartitionCheckEmitError"
 }
 
 // IsOversizedRow reports whether err is a server's rejection of a row or a value for its size.
 func IsOversizedRow(err error) bool {
 	serverError, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && !IsOversizedEntry(err) && (serverError.Code == "54000" || strings.HasPrefix(serverError.Message, "invalid memory alloc request size"))
+	return ok && !IsRejectedEntry(err) && (serverError.Code == "54000" || strings.HasPrefix(serverError.Message, "invalid memory alloc request size"))
 }
 
 // EncodeCopyRequest returns the Payload of a change.OpSchema that makes replicas copy a table, because the log lacks one of its changes.
@@ -46,28 +60,32 @@ func RefuseTable(ctx context.Context, store *pgx.Conn, id change.TableID, reason
 	return session{store}.refuseTable(ctx, id, reason)
 }
 
-// ClassifyWriteError returns an *OversizedEntryError if that is what the store's err means for a write to table, and else err.
+// ClassifyWriteError returns a *RejectedRowError if that is what the store's err means for a write to table, and else err.
 func ClassifyWriteError(table change.TableID, err error) error {
-	if serverError, _ := errors.AsType[*pgconn.PgError](err); IsOversizedEntry(err) || IsOversizedRow(err) {
-		return &OversizedEntryError{table, serverError}
+	if serverError, _ := errors.AsType[*pgconn.PgError](err); IsRejectedEntry(err) || IsOversizedRow(err) || IsPartitionViolation(err) {
+		return &RejectedRowError{table, serverError}
 	}
 	return err
 }
 
-// ResolveOversizedEntry lets the failed write be repeated. It drops the indexes that can be the cause, and RunMaintenance builds them
+// ResolveRejectedRow lets the failed write be repeated. It drops the indexes that can be the cause, and RunMaintenance builds them
 // again or records why it cannot. If only the key's index can be the cause, the table is refused until its next schema change.
 // If no index is the cause, the table is copied.
 //
 // Apply must be stopped, and readers excluded. RunMaintenance must not run before the write has been repeated.
-func ResolveOversizedEntry(ctx context.Context, store *pgx.Conn, oversized *OversizedEntryError) error {
+func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *RejectedRowError) error {
 	s := session{store}
 	err := pgx.BeginFunc(ctx, store, func(pgx.Tx) error {
 		if _, err := store.Exec(ctx, formatSettings("SET LOCAL ", ";")+"SET LOCAL lock_timeout = '10s'"); err != nil {
 			return err
 		}
-		if IsOversizedRow(oversized) {
-			return RequestCopy(ctx, store, oversized.Table, "a row was too large to be applied: "+oversized.cause.Message)
+		requestCopy := func() error {
+			return RequestCopy(ctx, store, rejected.Table, "a row could not be applied: "+rejected.cause.Message)
 		}
+		if !IsRejectedEntry(rejected) {
+			return requestCopy()
+		}
+		isMethodFailure := isIndexMethodFailure(rejected.cause)
 		type suspect struct {
 			OID   uint32
 			Name  string
@@ -75,17 +93,20 @@ func ResolveOversizedEntry(ctx context.Context, store *pgx.Conn, oversized *Over
 		}
 		suspects, err := queryRows(ctx, store, pgx.RowToStructByPos[suspect], `
 			SELECT c.oid, relname::text, indisunique FROM slipstream.table_state JOIN pg_index ON indrelid = store_oid JOIN pg_class c ON c.oid = indexrelid
-			WHERE id = $1 AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attlen = -1)`, uint32(oversized.Table))
+			WHERE id = $1 AND CASE WHEN $2 THEN relam <> (SELECT oid FROM pg_am WHERE amname = 'btree')
+				ELSE EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attlen = -1) END`, uint32(rejected.Table), isMethodFailure)
 		if err != nil {
 			return err
 		}
 		// The error for an entry above 8 KiB names no index.
 		suspects = slices.DeleteFunc(suspects, func(index suspect) bool {
-			_, name, isNamed := strings.Cut(oversized.cause.Message, " for index ")
+			_, name, isNamed := strings.Cut(rejected.cause.Message, " for index ")
 			return index.IsKey || isNamed && name != `"`+index.Name+`"`
 		})
-		if len(suspects) == 0 {
-			return s.refuseTable(ctx, oversized.Table, "a value is too large for its key index with the store's compression: "+oversized.cause.Message)
+		if len(suspects) == 0 && isMethodFailure {
+			return requestCopy() // The failed transaction has created the index.
+		} else if len(suspects) == 0 {
+			return s.refuseTable(ctx, rejected.Table, "a value is too large for its key index with the store's compression: "+rejected.cause.Message)
 		}
 		for _, index := range suspects {
 			if err := s.setIndexRole(ctx, index.OID, false, ""); err != nil {
@@ -95,10 +116,10 @@ func ResolveOversizedEntry(ctx context.Context, store *pgx.Conn, oversized *Over
 				return err
 			}
 		}
-		return s.deleteForeignKeys(ctx, []uint32{uint32(oversized.Table)}) // One can name a dropped index.
+		return s.deleteForeignKeys(ctx, []uint32{uint32(rejected.Table)}) // One can name a dropped index.
 	})
 	if err != nil {
-		return fmt.Errorf("resolve an oversized index entry of table %d: %w", oversized.Table, err)
+		return fmt.Errorf("resolve a rejected row of table %d: %w", rejected.Table, err)
 	}
 	return nil
 }

@@ -88,7 +88,7 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 		r.reconcileRoles, r.removeForeignKeys, r.updateExtensions, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects,
 		r.reconcileDomainNullability, r.checkScriptRelations,
 		r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.reconcileConfiguration, r.reconcileBuiltinPrivileges, r.dropRetiredRoles, r.save, r.reconcileProxyRoles,
-		r.finishExclusion,
+		r.reconcileLoginTriggers, r.finishExclusion,
 	} {
 		if err := step(ctx); err != nil {
 			return err

@@ -23,10 +23,9 @@ var ineligibleTables = map[string]struct{ sql, reason string }{
 	"lost_key_column":  {`CREATE DOMAIN d AS int; CREATE TABLE t (a int, k d PRIMARY KEY); DROP DOMAIN d CASCADE`, "no primary key"},
 	"lost_index": {`CREATE TABLE t (a int NOT NULL); CREATE UNIQUE INDEX i ON t (a); ALTER TABLE t REPLICA IDENTITY USING INDEX i; DROP INDEX i`,
 		"index is missing"},
-	"nothing":        {`CREATE TABLE t (a int PRIMARY KEY); ALTER TABLE t REPLICA IDENTITY NOTHING`, "NOTHING"},
-	"generated_full": {`CREATE TABLE t (a int, g int GENERATED ALWAYS AS (a) STORED); ALTER TABLE t REPLICA IDENTITY FULL`, "generated columns"},
-	"generated_key":  {`CREATE TABLE t (a int, g int GENERATED ALWAYS AS (a) STORED PRIMARY KEY)`, "generated column"},
-	"aclitem_array":  {`CREATE TABLE t (a int PRIMARY KEY, b aclitem[])`, "no binary format"},
+	"nothing":       {`CREATE TABLE t (a int PRIMARY KEY); ALTER TABLE t REPLICA IDENTITY NOTHING`, "NOTHING"},
+	"generated_key": {`CREATE TABLE t (a int, g int GENERATED ALWAYS AS (a) STORED PRIMARY KEY)`, "generated column"},
+	"aclitem_array": {`CREATE TABLE t (a int PRIMARY KEY, b aclitem[])`, "no binary format"},
 	"nested_regclass": {`CREATE TYPE c AS (n int); CREATE DOMAIN d AS c[]; CREATE TABLE t (a int PRIMARY KEY, b d); ALTER TYPE c ADD ATTRIBUTE r regclass`,
 		"OIDs of the primary"},
 	"base_type": {`CREATE TYPE b; CREATE FUNCTION b_in(cstring) RETURNS b STRICT LANGUAGE internal AS 'int4in';

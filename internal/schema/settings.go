@@ -34,10 +34,9 @@ type ConfigurationFile interface {
 }
 
 // configurationDefinition is the part of the database's description that sql/primary_configuration.sql fills.
-// The rules of pg_hba.conf are read only by sql/store_login.sql.
+// Its other fields are read only by sql/store_login.sql.
 type configurationDefinition struct {
 	ServerSettings []serverSetting
-	LoginTriggers  []loginTrigger
 	// BuiltinObjects is the description of classBuiltinPrivileges.
 	BuiltinObjects []builtinObject
 }
@@ -61,7 +60,7 @@ func (r *reconciler) findChangedDatabase() *object {
 	return nil
 }
 
-// reconcileConfiguration follows the settings and the login event triggers of the database. A seed leaves them to ApplyOptions.
+// reconcileConfiguration follows the settings of the database. A seed leaves them to ApplyOptions.
 func (r *reconciler) reconcileConfiguration(ctx context.Context) error {
 	database := r.findChangedDatabase()
 	if database == nil {
@@ -89,7 +88,7 @@ func (r *reconciler) reconcileConfiguration(ctx context.Context) error {
 			return fmt.Errorf("follow the primary's server settings: %w", err)
 		}
 	}
-	return r.reconcileLoginTriggers(ctx, database.LoginTriggers)
+	return nil
 }
 
 func (r *reconciler) listOverriddenSettings() []string {

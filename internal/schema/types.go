@@ -22,7 +22,7 @@ type Options struct {
 	// ReplicaIndexes are CREATE INDEX statements for indexes that exist on this replica only.
 	ReplicaIndexes []string
 	// AlwaysCopiedTables are copied when they become replicable, even without rows. The transaction that creates
-	// a table can then not fail with an OversizedEntryError, whose resolution needs the table to exist.
+	// a table can then not fail with a RejectedRowError, whose resolution needs the table to exist.
 	AlwaysCopiedTables []change.TableID
 	// ConfigurationFile receives the primary's server settings, except those whose lower-case names are in OverriddenSettings.
 	ConfigurationFile  ConfigurationFile

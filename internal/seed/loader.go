@@ -248,6 +248,8 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 		return addGeneratedValues(ctx, reader, task)
 	case schema.IsOversizedRow(err):
 		return l.refuseTable(ctx, store, table, "a row is too large to be copied: "+err.Error())
+	case schema.IsPartitionViolation(err):
+		return l.refuseTable(ctx, store, table, "this replica assigns a row to another partition, as it can with another version of glibc or ICU: "+err.Error())
 	case isRejectedValue(err):
 		return l.refuseTable(ctx, store, table, "PostgreSQL cannot receive one of its values: "+err.Error())
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
 )
 
 // These value indexes mark the parameters that carry no column: rowset.Row.Count, the row's index
@@ -167,7 +168,7 @@ func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
 	values := d.addAllColumns(built, 0)
 	count := built.addColumn(bigintColumn, countValueIndex)
 	columns := d.listColumnNames("candidate.")
-	condition, order := formatImageEquality(d.normalizeXML(columns), d.normalizeXML(values)), "candidate.xmax = '0' DESC, age(candidate.xmin)"
+	condition, order := formatImageEquality(d.normalizeValues(columns), d.normalizeValues(values)), "candidate.xmax = '0' DESC, age(candidate.xmin)"
 	if exact := formatImageEquality(columns, values); exact != condition {
 		order = exact + " DESC, " + order
 	}
@@ -187,13 +188,15 @@ func formatImageEquality(left, right []string) string {
 	return fmt.Sprintf("record_image_eq(ROW(%s), ROW(%s))", strings.Join(left, ", "), strings.Join(right, ", "))
 }
 
-// normalizeXML applies the output function to those of the expressions, one per column, that have type xml. It
-// drops a declaration as pgoutput does, so a value from pgoutput matches the one from a seed or the WAL decoder.
-func (d *tableDefinition) normalizeXML(expressions []string) []string {
+// normalizeValues converts those of the expressions, one per column, whose images can differ for one value of the primary.
+// The output function of xml drops a declaration as pgoutput does. A stored composite lacks the attributes that were added since.
+func (d *tableDefinition) normalizeValues(expressions []string) []string {
 	normalized := slices.Clone(expressions)
 	for index, listed := range d.columns {
 		if listed.BaseType == pgtype.XMLOID || listed.BaseType == pgtype.XMLArrayOID {
 			normalized[index] = "ROW(" + expressions[index] + ")::text"
+		} else if listed.BaseType >= change.FirstUserOID && listed.IsBinary {
+			normalized[index] = "record_send(ROW(" + expressions[index] + "))"
 		}
 	}
 	return normalized

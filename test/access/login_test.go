@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema"
 	"slipstream/internal/testsupport"
 )
@@ -93,6 +94,16 @@ func TestLoginEventTriggersFire(t *testing.T) {
 	c.restartReplica()
 	c.checkBoth(alice, "SELECT 1", "P0001 login refused")
 	c.checkBoth(bob, "SHOW app.tenant", "7")
+
+	// Without a relay no snapshot follows, so this row stands for a part of a transaction that is being applied.
+	c.Relays[0].Kill()
+	c.waitForReplica(formatLogin("bob"), "SET slipstream.max_staleness = '1s'; SET slipstream.wait_timeout = 0; SELECT 1", "72000...")
+	store := c.ConnectStore(t, 0)
+	pgtest.Exec(t, store, "INSERT INTO public.tenant VALUES ('alice', '8')")
+	c.checkReplica(alice, "SHOW app.tenant", "P0001 login refused")
+	pgtest.Exec(t, store, "DELETE FROM public.tenant WHERE role_name = 'alice'")
+	testsupport.RequireNoError(t, c.Relays[0].Restart())
+
 	c.exec(`ALTER EVENT TRIGGER "Check login" DISABLE`)
 	c.waitForBoth(alice, "SELECT 1", "1")
 	c.exec(`ALTER EVENT TRIGGER "Check login" ENABLE`)

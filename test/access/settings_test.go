@@ -1,10 +1,13 @@
 package access
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/schema"
@@ -104,4 +107,29 @@ func TestSettingThatTheStoreCannotTakeIsAnError(t *testing.T) {
 	c.reload("ALTER ROLE bob RESET ALL")
 	c.checkBoth(bob, "SELECT 1::money", "$1.00")
 	c.checkSeedCount(1)
+}
+
+func TestOtherCollationVersionIsReported(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{})
+	if c.query(c.PrimaryDSN, "SELECT count(*) FROM pg_collation WHERE collprovider = 'i'") == "0" {
+		t.Skip("this build of PostgreSQL lacks ICU")
+	}
+	c.exec(`CREATE COLLATION other (PROVIDER = icu, LOCALE = 'und', VERSION = '1.2'); CREATE COLLATION same (PROVIDER = icu, LOCALE = 'und');
+		CREATE COLLATION unused (PROVIDER = icu, LOCALE = 'und', VERSION = '1.2'); CREATE TABLE word (a text COLLATE other PRIMARY KEY, b text COLLATE same)`)
+	const expected = "1 [collation public.other has version 1.2 on the primary and..."
+	c.waitForResult("status", expected, func() string {
+		problems := c.GetReplicaStatus(t, 0).SchemaProblems
+		return fmt.Sprint(len(problems), problems)
+	})
+	config, err := pgconn.ParseConfig(c.replicaDSN)
+	testsupport.RequireNoError(t, err)
+	var warnings []string
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { warnings = append(warnings, notice.Message) }
+	conn, err := pgconn.ConnectConfig(t.Context(), config)
+	testsupport.RequireNoError(t, err)
+	defer conn.Close(t.Context())
+	if actual := fmt.Sprint(len(warnings), warnings); !matchResult(actual, expected) {
+		t.Errorf("the warnings at login are %s, expected %s", actual, expected)
+	}
 }

@@ -49,6 +49,17 @@ func TestSessionsCanBeFoundAndSignaledAsOnThePrimary(t *testing.T) {
 		superuser := clustertest.Connect(t, dsn).PgConn()
 		check("signal a superuser", c.query(dsn+formatLogin("on_call"), fmt.Sprintf("SELECT pg_terminate_backend(%d)", superuser.PID())), "42501...")
 	}
+	onCall := clustertest.Connect(t, c.replicaDSN+formatLogin("on_call")).PgConn()
+	for _, call := range []string{"pg_terminate_backend(%d)", "slipstream_builtin_pg_terminate_backend(%d)", "slipstream_builtin_pg_cancel_backend(%d)",
+		"slipstream.cancel_backend(%d)", "slipstream.terminate_backend(0) WITHIN GROUP (ORDER BY %d)"} {
+		c.querySession(onCall, "ROLLBACK; BEGIN; SELECT FROM pg_stat_activity") // This transaction's list of sessions lacks the next one.
+		superuser := clustertest.Connect(t, c.replicaDSN).PgConn()
+		if actual := c.querySession(onCall, fmt.Sprintf("SELECT "+call, superuser.PID())); !matchResult(actual, "42501...") {
+			t.Errorf("%s on a superuser's session: got %q, expected 42501", call, actual)
+		}
+	}
+	c.checkReplica("", `SELECT substr(proname, 20) FROM pg_proc WHERE proname ~ '^slipstream_builtin_' AND has_function_privilege(oid, 'EXECUTE') ORDER BY 1`,
+		"pg_control_system|pg_current_snapshot|pg_stat_get_activity")
 	c.checkReplica("", "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'slipstream_store' LIMIT 1", "42501...")
 	c.checkReplica(formatLogin("other"), "SELECT count(slipstream.get_client_info(pid)) FROM pg_stat_activity WHERE usename <> 'other'", "0")
 	c.checkSeedCount(0)

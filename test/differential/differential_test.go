@@ -75,6 +75,11 @@ func (e *episode) run() {
 			e.addReplica()
 		}
 	}
+	for index := range e.cluster.Replicas {
+		if problems := e.cluster.GetReplicaStatus(e.T, index).SchemaProblems; len(problems) > 0 {
+			e.Logf("replica %d lacks objects: %q", index, problems)
+		}
+	}
 	if output, err := exec.CommandContext(e.Context(), clustertest.BuildExecutable(e.T), "verify", "--admin-url", e.cluster.Relays[0].AdminURL()).CombinedOutput(); err != nil {
 		e.Errorf("verify: %v\n%s", err, output)
 	}

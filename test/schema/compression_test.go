@@ -84,12 +84,25 @@ func TestOversizedIndexEntryCostsOnlyItsIndexOrTable(t *testing.T) {
 	checkUndisturbed(t, c)
 }
 
-func TestOversizedEntryOfAReplicaIndex(t *testing.T) {
+func TestRowThatOnlyTheStoreRejectsCausesNoSeed(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{
-		Fixture: "CREATE TABLE t (id int PRIMARY KEY, a text)", ReplicaArguments: []string{"--replica-index", "CREATE INDEX by_a ON t (a)"},
+		Fixture: `CREATE TABLE t (id int PRIMARY KEY, a text); CREATE TABLE site (id int PRIMARY KEY, location point); CREATE INDEX kept ON site (id DESC);
+			CREATE TABLE word (k text PRIMARY KEY) PARTITION BY RANGE (k); CREATE TABLE early_word PARTITION OF word FOR VALUES FROM ('a') TO ('n')`,
+		ReplicaArguments: []string{"--replica-index", "CREATE INDEX by_a ON t (a)", "--replica-index", "CREATE INDEX by_location ON site USING spgist (location)"},
 	})
+	reader := connectReplica(t, c)
+	waitForReplica(t, reader, "SELECT count(*) = 3 FROM pg_indexes WHERE tablename = 'site'")
+	// A narrower bound stands for a collation library with another order.
+	pgtest.Exec(t, c.ConnectStore(t, 0), "ALTER TABLE public.word DETACH PARTITION public.early_word; ALTER TABLE public.word ATTACH PARTITION public.early_word FOR VALUES FROM ('a') TO ('b')")
+	c.ExecPrimary(t, "INSERT INTO site SELECT n, point(CASE n WHEN 900 THEN 'NaN' ELSE n::float8 END, n) FROM generate_series(1, 1000) n")
 	c.ExecPrimary(t, "INSERT INTO t VALUES (1, "+largeValue+")")
-	c.CompareTables(t)
+	c.ExecPrimary(t, "INSERT INTO word VALUES ('c')")
+	pgtest.WaitUntil(t, "the partition is refused", func() bool {
+		_, err := reader.Exec(t.Context(), "TABLE word")
+		return err != nil && strings.Contains(err.Error(), "assigns a row to another partition")
+	})
+	c.CompareTables(t, "public.word", "public.early_word")
+	waitForReplica(t, reader, "SELECT count(*) = 2 FROM pg_indexes WHERE tablename = 'site'")
 	checkUndisturbed(t, c)
 }

@@ -72,3 +72,24 @@ func TestGeneratedColumnsHoldThePrimarysValues(t *testing.T) {
 	checkSameOutcomes(t, c, "NONE", "TABLE article")
 	checkUndisturbed(t, c)
 }
+
+func TestKeylessTablesWithCompositeAndGeneratedColumns(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: `
+			CREATE TYPE fullname AS (first text, last text); CREATE TABLE person (name fullname, aliases fullname[], age int);
+			ALTER TABLE person REPLICA IDENTITY FULL; INSERT INTO person VALUES ('(a,b)', NULL, 1), (NULL, '{"(c,d)"}', 2);
+			CREATE TABLE computed (a int, doubled int GENERATED ALWAYS AS (a * 2) STORED, b int);
+			ALTER TABLE computed REPLICA IDENTITY FULL; INSERT INTO computed (a, b) VALUES (1, 1), (1, 1), (2, 2)`})
+		c.ExecPrimary(t, "ALTER TYPE fullname ADD ATTRIBUTE suffix text, DROP ATTRIBUTE first")
+		c.ExecPrimary(t, `UPDATE person SET name.suffix = 'Jr' WHERE age = 1; DELETE FROM person WHERE age = 2;
+			UPDATE computed SET a = 5 WHERE a = 1; DELETE FROM computed WHERE a = 2; INSERT INTO computed (a, b) VALUES (3, 4)`)
+		checkSameOutcomes(t, c, "NONE", "TABLE person")
+		if c.Installation.MajorVersion < 18 {
+			checkSameOutcomes(t, c, "NONE", "TABLE computed")
+		} else {
+			checkRefused(t, connectReplica(t, c), "TABLE computed", "generated columns under REPLICA IDENTITY FULL")
+		}
+		checkUndisturbed(t, c)
+	})
+}

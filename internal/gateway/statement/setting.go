@@ -87,7 +87,7 @@ func (s *Scanner) classifyShow() Statement {
 	if value, isFixed := fixedSettings[name]; isFixed && s.current.endsStatement() {
 		return Statement{Kind: Session, Text: "SELECT '" + value + "'::pg_catalog.text AS " + name, IsRewritten: true}
 	}
-	return Statement{Kind: Session}
+	return Statement{Kind: Session, TakesNoSnapshot: true}
 }
 
 func (s *Scanner) classifyAssignment(assignment Assignment, tag string) Statement {
@@ -97,7 +97,7 @@ func (s *Scanner) classifyAssignment(assignment Assignment, tag string) Statemen
 	case IsTransactionMode(assignment.Name.Value):
 		return Statement{Kind: SetTransactionMode, Tag: tag, Serializable: LowerASCII(assignment.Value.Value) == "serializable"}
 	default:
-		return Statement{Kind: Setting, Assignments: []Assignment{assignment}}
+		return Statement{Kind: Setting, TakesNoSnapshot: true, Assignments: []Assignment{assignment}}
 	}
 }
 

@@ -56,6 +56,8 @@ type Statement struct {
 	HasEffects bool
 	// ReadsSystemRelation is set for a Query that may read a statistics view, which is fixed per transaction.
 	ReadsSystemRelation bool
+	// TakesNoSnapshot is set for SET, RESET and SHOW, which can precede the import of a snapshot.
+	TakesNoSnapshot bool
 	// Words holds the words of a Query.
 	Words []Word
 	// CopyTable is the table of COPY ... TO, as written.

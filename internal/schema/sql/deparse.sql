@@ -82,3 +82,10 @@ CREATE OR REPLACE FUNCTION slipstream.get_mapping_statements(configuration oid) 
         FROM pg_ts_config c JOIN pg_ts_config_map ON mapcfg = c.oid JOIN ts_token_type(cfgparser) t ON t.tokid = maptokentype
         WHERE c.oid = configuration GROUP BY t.alias) m(statement)
 $$;
+
+-- The parameters of CREATE TYPE AS RANGE other than the subtype and the collation, or NULL for another type.
+CREATE OR REPLACE FUNCTION slipstream.get_range_parameters(type_oid oid) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT concat_ws(', ', (SELECT format('SUBTYPE_OPCLASS = %s.%I', opcnamespace::regnamespace, opcname) FROM pg_opclass WHERE oid = rngsubopc),
+        'MULTIRANGE_TYPE_NAME = ' || rngmultitypid::regtype::text, 'CANONICAL = ' || nullif(rngcanonical::text, '-'))
+    FROM pg_range WHERE rngtypid = type_oid
+$$;

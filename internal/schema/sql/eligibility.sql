@@ -9,7 +9,8 @@ SELECT c.oid, CASE
         SELECT FROM pg_catalog.pg_publication_rel WHERE prrelid = c.oid AND prpubid = publisher.publication_oid OFFSET 0)
         THEN format('Slipstream''s role %I on the primary is not a member of its owner %s', publisher.role_name, c.relowner::regrole)
     WHEN bad_column.reason IS NOT NULL THEN bad_column.reason
-    WHEN c.relreplident = 'f' AND EXISTS (
+    -- From version 18 on, publishing such a table makes its UPDATE and DELETE fail.
+    WHEN c.relreplident = 'f' AND pg_catalog.current_setting('server_version_num')::integer >= 180000 AND EXISTS (
         SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped OFFSET 0)
         THEN 'it has generated columns under REPLICA IDENTITY FULL'
     WHEN c.relreplident = 'f' THEN NULL

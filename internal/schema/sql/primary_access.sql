@@ -47,7 +47,7 @@ END $$;
 -- A cheap value that changes with every statement that can change the result of describe_access, even if a later one undoes it.
 CREATE OR REPLACE FUNCTION slipstream.hash_access_rows() RETURNS numeric LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    hash numeric := (SELECT sum(hashtidextended(ctid, xmin::text::bigint)) FROM (
+    hash numeric := slipstream.has_large_objects()::integer + (SELECT sum(hashtidextended(ctid, xmin::text::bigint)) FROM (
         SELECT ctid, xmin FROM pg_auth_members UNION ALL SELECT ctid, xmin FROM pg_db_role_setting
         UNION ALL SELECT ctid, xmin FROM slipstream.server_configuration UNION ALL SELECT ctid, xmin FROM pg_event_trigger WHERE evtevent = 'login'
         UNION ALL SELECT ctid, xmin FROM pg_database WHERE datname = current_database()) r);

@@ -105,12 +105,16 @@ EXCEPTION WHEN insufficient_privilege THEN
 END $$;
 
 -- With retries_unknown it also tries between reloads to read what is unknown.
+-- An idle session reloads only at its next statement, and so can load later edits. A new one inherits the server's values and load time.
 CREATE OR REPLACE FUNCTION slipstream.refresh_server_configuration(retries_unknown boolean) RETURNS void LANGUAGE plpgsql /* fixed settings */ AS $$
 DECLARE
     stored slipstream.server_configuration := (SELECT c FROM slipstream.server_configuration c);
     present slipstream.server_configuration := stored;
 BEGIN
     IF stored.started_at IS DISTINCT FROM pg_postmaster_start_time() OR stored.loaded_at < pg_conf_load_time() THEN
+        IF current_setting('slipstream.can_reconnect', true) = 'on' AND pg_conf_load_time() > (SELECT backend_start FROM pg_stat_get_activity(pg_backend_pid())) THEN
+            RAISE SQLSTATE 'SS002' USING MESSAGE = 'slipstream replaces this session after a reload of the configuration';
+        END IF;
         present := ROW(1, pg_postmaster_start_time(), pg_conf_load_time(),
             slipstream.read_server_settings(stored.settings), slipstream.read_host_rules(stored.host_rules));
     ELSIF retries_unknown THEN
@@ -128,12 +132,19 @@ BEGIN
     END IF;
 END $$;
 
+-- The order selects the index, which skips deleted rows.
+CREATE OR REPLACE FUNCTION slipstream.has_large_objects() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT oid FROM pg_largeobject_metadata ORDER BY oid LIMIT 1) IS NOT NULL;
+END $$;
+
 -- Fields of the database's description.
 CREATE OR REPLACE FUNCTION slipstream.describe_configuration() RETURNS jsonb LANGUAGE plpgsql STABLE SECURITY DEFINER /* fixed settings */ AS $$
 BEGIN
     RETURN (SELECT jsonb_build_object('connectionLimit', datconnlimit,
         'settings', ARRAY(SELECT setting FROM pg_db_role_setting, unnest(setconfig) WITH ORDINALITY s(setting, n)
             WHERE setrole = 0 AND setdatabase IN (0, d.oid) ORDER BY setdatabase, n),
+        'hasLargeObjects', slipstream.has_large_objects(), 'collationVersions', slipstream.list_collation_versions(),
         'loginTriggers', ARRAY(SELECT jsonb_build_object('name', evtname, 'function', evtfoid::bigint) FROM pg_event_trigger
             WHERE evtevent = 'login' AND evtenabled IN ('O', 'A') ORDER BY evtname))
         FROM pg_database d WHERE datname = current_database())

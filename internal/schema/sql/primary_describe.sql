@@ -163,9 +163,7 @@ BEGIN
             WHEN 'd' THEN jsonb_build_object('type', slipstream.refer_to_type(typbasetype, typtypmod),
                 'collation', slipstream.refer_to_collation(typcollation), 'notNull', typnotnull)
             WHEN 'r' THEN (SELECT jsonb_build_object('type', slipstream.refer_to_type(rngsubtype, -1),
-                'collation', slipstream.refer_to_collation(rngcollation), 'parameters', concat_ws(', ',
-                    (SELECT format('SUBTYPE_OPCLASS = %s.%I', opcnamespace::regnamespace, opcname) FROM pg_opclass WHERE oid = rngsubopc),
-                    'MULTIRANGE_TYPE_NAME = ' || rngmultitypid::regtype::text, 'CANONICAL = ' || nullif(rngcanonical::text, '-')))
+                'collation', slipstream.refer_to_collation(rngcollation), 'parameters', slipstream.get_range_parameters(t.oid))
                 FROM pg_range WHERE rngtypid = t.oid)
             ELSE '{}' END)
         FROM pg_type t WHERE t.oid = ANY (oids) AND typtype IN ('e', 'd', 'r') AND slipstream.is_user_object(t.oid, typnamespace)

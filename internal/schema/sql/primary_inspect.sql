@@ -228,7 +228,10 @@ BEGIN
     IF cardinality(relations) > 0 THEN
         PERFORM slipstream.lock_for_deparsing(slipstream.filter_relations(relations, 'rp'));
         entries := ARRAY(SELECT slipstream.describe_relations(relations, true)
-            UNION ALL SELECT slipstream.describe_indexes(slipstream.filter_relations(relations, 'rpf')));
+            UNION ALL SELECT slipstream.describe_indexes(slipstream.filter_relations(relations, 'rpf'))
+            -- A new type of a column replaces the domain constraints that use it.
+            UNION ALL SELECT slipstream.describe_domain_checks(ARRAY(SELECT objid FROM pg_depend
+                WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY (relations) AND classid::bigint = 'pg_constraint'::regclass::bigint), true));
         tables := slipstream.filter_relations(relations || type_users, 'rmf');
     END IF;
 END $$;

@@ -22,3 +22,13 @@ CREATE OR REPLACE FUNCTION slipstream.is_followed_server_setting(name text, cont
             'statement_timeout', 'lock_timeout', 'transaction_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout',
             'client_encoding', 'client_min_messages', 'event_triggers'))
 $$;
+
+-- The library versions of the database's collation and of the others that definitions use, by name.
+CREATE OR REPLACE FUNCTION slipstream.list_collation_versions() RETURNS jsonb LANGUAGE plpgsql STABLE /* fixed settings */ AS $$
+BEGIN
+    RETURN (WITH RECURSIVE used(oid) AS (SELECT 0::oid UNION ALL
+            SELECT (SELECT min(refobjid) FROM pg_depend WHERE refclassid = 'pg_collation'::regclass AND refobjid > used.oid) FROM used WHERE oid IS NOT NULL)
+        SELECT jsonb_strip_nulls(jsonb_object_agg(name, version)) FROM (
+            SELECT oid::regcollation::text, collversion FROM used JOIN pg_collation USING (oid)
+            UNION ALL SELECT '"default"', to_jsonb(d) ->> 'datcollversion' FROM pg_database d WHERE datname = current_database()) c(name, version));
+END $$;

@@ -12,6 +12,10 @@ CREATE OR REPLACE FUNCTION slipstream.export_objects() RETURNS SETOF jsonb LANGU
             SELECT jsonb_build_object('default', (SELECT slipstream.deparse_expression(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
                 'type', o.definition -> 'type' || jsonb_build_object('sql', format_type(atttypid, atttypmod)))
             FROM pg_attribute WHERE attrelid = p.store_oid AND attname = (o.definition ->> 'name')::name)
+        WHEN o.class = 'type' THEN (
+            SELECT jsonb_build_object('parameters', slipstream.get_range_parameters(oid),
+                'type', o.definition -> 'type' || jsonb_build_object('sql', format_type(coalesce(rngsubtype, typbasetype), typtypmod)))
+            FROM pg_type LEFT JOIN pg_range ON rngtypid = oid WHERE oid = o.store_oid AND typtype <> 'e')
         WHEN o.class = 'link' THEN (
             SELECT jsonb_build_object('bound', pg_get_expr(c.relpartbound, c.oid))
             FROM slipstream.object child JOIN pg_class c ON c.oid = child.store_oid WHERE child.class = 'relation' AND child.oid = o.oid)
@@ -28,6 +32,7 @@ CREATE OR REPLACE FUNCTION slipstream.export_objects() RETURNS SETOF jsonb LANGU
             FROM pg_policy WHERE polrelid = p.store_oid AND polname = (o.definition ->> 'name')::name)
         WHEN o.class IN ('function', 'operator', 'collation', 'dictionary', 'configuration') THEN
             jsonb_build_object('create', slipstream.get_create_statement(o.class, o.store_oid),
+                'signature', CASE o.class WHEN 'function' THEN o.store_oid::regprocedure::text END,
                 'signature', CASE o.class WHEN 'function' THEN o.store_oid::regprocedure::text END,
                 'parameters', CASE o.class WHEN 'configuration' THEN slipstream.get_mapping_statements(o.store_oid) END)
         END, '{}')))

@@ -148,3 +148,16 @@ CREATE OR REPLACE FUNCTION slipstream.list_proxy_policy_statements(relations oid
     FROM policy, LATERAL (SELECT ARRAY(SELECT unnest(polroles) EXCEPT SELECT proxy FROM proxy_role UNION SELECT proxy FROM proxy_role WHERE original = ANY (polroles))) r(roles)
     WHERE NOT is_added AND NOT (roles @> polroles AND roles <@ polroles)
 $$;
+
+CREATE OR REPLACE FUNCTION slipstream.has_store_row_security(oid) RETURNS boolean LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'row_security_active';
+
+CREATE OR REPLACE FUNCTION slipstream.find_exempt_proxy(table_oid oid) RETURNS oid LANGUAGE sql STABLE PARALLEL SAFE SECURITY DEFINER
+RETURN (SELECT to_regrole(slipstream.get_proxy_name(relowner)) FROM pg_class WHERE oid = table_oid AND NOT relforcerowsecurity);
+
+CREATE OR REPLACE FUNCTION slipstream.has_row_security(table_oid oid) RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE
+RETURN slipstream.has_store_row_security(table_oid)
+    AND slipstream.has_store_role(quote_ident(current_user)::regrole, slipstream.find_exempt_proxy(table_oid), 'USAGE') IS NOT TRUE;
+
+-- These are inlined as pg_has_role is.
+CREATE OR REPLACE FUNCTION pg_catalog.row_security_active(oid) RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE RETURN slipstream.has_row_security($1);
+CREATE OR REPLACE FUNCTION pg_catalog.row_security_active(text) RETURNS boolean LANGUAGE sql STABLE PARALLEL SAFE RETURN slipstream.has_row_security($1::regclass);
