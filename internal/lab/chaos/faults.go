@@ -70,7 +70,7 @@ var faultKinds = slices.Concat([]faultKind{
 }, listCrashPointFaults())
 
 func listCrashPointFaults() (kinds []faultKind) {
-	for _, point := range []string{"before-prepare", "after-prepare", "after-decision", "after-commit-prepared", "before-publish", "mid-spill", "after-slice", "after-early-inserts"} {
+	for _, point := range []string{"before-prepare", "after-prepare", "after-decision", "after-commit-prepared", "before-pending-commit", "before-publish", "mid-spill", "after-slice", "after-early-inserts"} {
 		kinds = append(kinds, faultKind{
 			name: "crash-" + point, role: cluster.RoleReplica, needsFreight: point == "after-slice" || point == "after-early-inserts",
 			inject: func(i *injection) error { return crashAt(i, point) },

@@ -24,6 +24,7 @@ const (
 	bookingCountInterval  = time.Second
 	// rebillsPerAbort is the length of a cycle of rebills whose last one rolls back.
 	rebillsPerAbort = 4
+	rebillsPerMixed = 3
 	// checksumTimeout bounds the time in which a node catches up after the load and computes its checksums.
 	checksumTimeout = 10 * time.Minute
 )
@@ -95,7 +96,7 @@ func (f *freight) runBookings(ctx context.Context, dsn string) {
 func (f *freight) runRebills(ctx context.Context, dsn string) {
 	for number := 1; notify.Sleep(ctx, f.options.RebillPause); number++ {
 		write := checker.FreightWrite{Kind: checker.Rebill, Start: f.recorder.now()}
-		rebill := workload.Rebill{Count: 1, Savepoint: true, Contention: true, Abort: number%rebillsPerAbort == 0, UpdatedRows: new(atomic.Int64)}
+		rebill := workload.Rebill{Count: 1, Savepoint: true, Contention: true, Mixed: number%rebillsPerMixed == 0, Abort: number%rebillsPerAbort == 0, UpdatedRows: new(atomic.Int64)}
 		if rebill.Abort {
 			write.Kind = checker.AbortedRebill
 		}

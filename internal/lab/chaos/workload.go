@@ -11,14 +11,15 @@ import (
 
 // Sizes of the workload's tables. Transactions of more than about 8,000 changes are streamed.
 const (
-	accountRowCount  = 200
-	ledgerRowCount   = 24_000
-	documentRowCount = 8
-	claimKeyCount    = 24
-	bookingKeyCount  = 200
-	keylessKeyCount  = 20
-	batchRowCount    = 9_000
-	scratchRowCount  = 500
+	accountRowCount   = 200
+	ledgerRowCount    = 24_000
+	documentRowCount  = 8
+	claimKeyCount     = 24
+	bookingKeyCount   = 200
+	keylessKeyCount   = 20
+	batchRowCount     = 9_000
+	migrationRowCount = 23_000
+	scratchRowCount   = 500
 	// privateRangeSize separates the id ranges that belong to one writer each.
 	privateRangeSize = 1_000_000
 )
@@ -127,7 +128,7 @@ var writerProfiles = []writerProfile{
 	{"small", 4, 10 * time.Millisecond, false, generateSmall},
 	{"contended", 3, 30 * time.Millisecond, true, generateContended},
 	{"large", 3, 1500 * time.Millisecond, true, generateLarge},
-	{"schema", 1, 4 * time.Second, false, generateSchemaChange},
+	{"schema", 1, 4 * time.Second, false, generateMigration},
 }
 
 func generateInitialRows(g *generator) {
@@ -222,6 +223,19 @@ func generateLarge(g *generator) {
 		}
 	}
 	g.abort = g.drawBool(0.15)
+}
+
+// generateMigration puts half of the schema changes amid enough row changes for several workers, and writes those rows twice.
+func generateMigration(g *generator) {
+	if g.drawBool(0.5) {
+		generateSchemaChange(g)
+		return
+	}
+	first, last := g.firstPrivateID, g.firstPrivateID+migrationRowCount-1
+	g.addChange(checker.Delete, checker.Batch, first, last)
+	g.addChange(checker.Insert, checker.Batch, first, last)
+	generateSchemaChange(g)
+	g.addChange(checker.Update, checker.Batch, first, last)
 }
 
 // generateSchemaChange mixes DDL and TRUNCATE with row changes of the same table.

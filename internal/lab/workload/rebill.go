@@ -19,6 +19,8 @@ type Rebill struct {
 	Savepoint bool
 	// Contention also writes customers: the contended ones halfway and inside the savepoint, and the most popular ones just before the end.
 	Contention bool
+	// Mixed adds schema changes at the start and at the end, and writes a tenth of the shipments again without changing them.
+	Mixed bool
 	// Abort rolls the whole transaction back.
 	Abort bool
 	// UpdatedRows is increased after each region.
@@ -60,6 +62,9 @@ func (w *Workload) runRebillStatements(ctx context.Context, conn *pgx.Conn, rebi
 
 	firstRegion, endRegion := rebill.getPart(RegionCount)
 	execute("BEGIN; SET LOCAL enable_seqscan = off; SET LOCAL jit = off")
+	if rebill.Mixed {
+		execute(fmt.Sprintf("CREATE TABLE freight.staging_%d (LIKE freight.tariff INCLUDING ALL); INSERT INTO freight.staging_%[1]d TABLE freight.tariff", rebill.Index))
+	}
 	for region := firstRegion; region < endRegion; region++ {
 		first, end := w.getRegionRange(region)
 		if region == (firstRegion+endRegion)/2 {
@@ -73,6 +78,12 @@ func (w *Workload) runRebillStatements(ctx context.Context, conn *pgx.Conn, rebi
 		}
 		rebill.UpdatedRows.Add(execute(`UPDATE freight.shipment SET tariff_version = tariff_version + 1, amount_cents = amount_cents + weight_kg
 			WHERE number >= $1 AND number < $2`, first, end))
+	}
+	if rebill.Mixed {
+		first, _ := w.getRegionRange(firstRegion)
+		_, end := w.getRegionRange(endRegion - 1)
+		execute("UPDATE freight.shipment SET amount_cents = amount_cents WHERE number >= $1 AND number < $2 AND number % 10 = 0", first, end)
+		execute(fmt.Sprintf("DROP TABLE freight.staging_%d", rebill.Index))
 	}
 	execute("UPDATE freight.tariff SET version = version + 1 WHERE region >= $1 AND region < $2", firstRegion, endRegion)
 	creditCustomers(w.customerIDs[:hotCustomerCount])
