@@ -83,6 +83,7 @@ func addScaleFlags(flags *pflag.FlagSet, o *bench.Options) {
 	flags.Int64Var(&o.Dataset.ShipmentCount, "rows", o.Dataset.ShipmentCount, "number of shipments, all of which a round of rebills updates")
 	flags.DurationVar(&o.Duration, "duration", o.Duration, "minimum measured time")
 	flags.StringVar(&o.Source, "source", o.Source, "the relays' source: auto, wal or pgoutput")
+	flags.StringVar((*string)(&o.StoreMedium), "store-medium", string(o.StoreMedium), "where the stores keep their files: disk, memory, or auto for memory if there are at least three and they fit")
 	flags.StringVar(&o.PostgresBinDirectory, "pg-bin", "", "directory of the PostgreSQL programs (default: the newest installed)")
 	flags.StringVar(&o.Executable, "slipstream", "", "the slipstream program (default: beside this one, or on PATH)")
 	flags.StringVar(&o.Directory, "data-dir", "", "empty directory for the nodes' data, which is kept (default: a temporary one, which is removed)")
@@ -116,7 +117,7 @@ func addBenchFlags(flags *pflag.FlagSet, o *bench.Options) {
 	flags.DurationVar(&o.QueryInterval, "query-interval", o.QueryInterval, "time between one client's point or range queries")
 	flags.DurationVar(&o.DashboardInterval, "dashboard-interval", o.DashboardInterval, "time between one dashboard's queries")
 	flags.BoolVar(&o.LongReader, "long-reader", o.LongReader, "hold one snapshot on the first replica of each system throughout")
-	flags.StringVar(&o.Kill, "kill", o.Kill, "SIGKILL a node at 80% of the rebill and restart it after 1 s: replica or relay")
+	flags.StringVar(&o.Kill, "kill", o.Kill, "SIGKILL a node at 80% of the rebill and restart it after 1 s: replica, relay, store, or memory for a replica with its files in memory")
 
 	flags.DurationVar(&o.WarmUp, "warm-up", o.WarmUp, "load before the measured time")
 	flags.DurationVar(&o.Margin, "margin", o.Margin, "measured time before and after each round of rebills")

@@ -34,6 +34,8 @@ type ReplicaStatus struct {
 	Database       string `json:"database,omitempty"`
 	StorePID       int    `json:"store_pid,omitempty"`
 
+	StoreMedium MediumStatus `json:"store_medium"`
+
 	ReceivedLSN change.Position `json:"received_lsn"`
 	VisibleLSN  change.Position `json:"visible_lsn"`
 	// DurableLSN survives a crash or a power loss. It is 0/0 until the store has recovered.

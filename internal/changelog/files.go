@@ -140,13 +140,4 @@ func listSegmentFiles(directory string) ([]segmentFile, error) {
 }
 
 // Remove deletes the log in directory, if there is one. A crash leaves the whole log or none.
-func Remove(directory string) error {
-	if err := os.Remove(filepath.Join(directory, manifestName)); err == nil {
-		if err := datadir.SyncDirectory(directory); err != nil {
-			return err
-		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return os.RemoveAll(directory)
-}
+func Remove(directory string) error { return datadir.RemoveWithMarker(directory, manifestName) }

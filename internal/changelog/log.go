@@ -1,4 +1,5 @@
-// Package changelog is the relay's segmented, checksummed and compressed log of change records.
+// Package changelog is the segmented, checksummed and compressed log of change records that a relay serves,
+// and of which a replica with its store in memory keeps a copy (copy.go).
 //
 // A record passes four stages, and each stage has its own end point:
 //
@@ -25,6 +26,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"slipstream/internal/change"
 	"slipstream/internal/datadir"
@@ -58,6 +60,10 @@ type Options struct {
 
 	// syncFile replaces (*os.File).Sync for segments, to inject slow and failing disks.
 	syncFile func(*os.File) error
+	// OpenCopy sets these.
+	syncInterval        time.Duration
+	segmentBytes        int64
+	evictsDurableFrames bool
 }
 
 // Log is a change log. One goroutine appends, and any number read through cursors.
@@ -84,8 +90,10 @@ type Log struct {
 	tailBytes    int
 	durable      Point
 	pins         map[*Pin]struct{}
-	rawBytes     uint64
-	diskErr      error
+	// obsoleteBefore is the position below which no cursor needs a commit.
+	obsoleteBefore change.Position
+	rawBytes       uint64
+	diskErr        error
 }
 
 // Create replaces any log in directory with an empty one that is complete from position.
@@ -120,6 +128,8 @@ func Open(directory string, options Options) (*Log, error) {
 	if options.syncFile == nil {
 		options.syncFile = (*os.File).Sync
 	}
+	options.syncInterval = cmp.Or(options.syncInterval, syncInterval)
+	options.segmentBytes = cmp.Or(options.segmentBytes, min(maxSegmentBytes, options.RetentionBytes/8))
 	recovered, err := recoverLog(directory, math.MaxUint64)
 	if err != nil {
 		return nil, err
@@ -201,10 +211,7 @@ func (l *Log) publishBatches() {
 		if sealed == nil {
 			return
 		}
-		err := l.waitUntil(l.ctx, &l.durableSignal, func() bool {
-			return l.index.end.Offset-l.durable.Offset < Offset(l.options.TailBytes)
-		})
-		if err != nil {
+		if l.waitUntil(l.ctx, &l.durableSignal, l.hasTailRoom) != nil {
 			return
 		}
 		l.publishFrame(sealed.frame, sealed.history, sealed.position)
@@ -212,10 +219,14 @@ func (l *Log) publishBatches() {
 	}
 }
 
+// hasTailRoom requires the mutex.
+func (l *Log) hasTailRoom() bool {
+	return l.index.end.Offset-l.durable.Offset < Offset(l.options.TailBytes)
+}
+
 func (l *Log) publishFrame(frame Frame, history change.History, position change.Position) {
-	segmentBytes := Offset(min(maxSegmentBytes, l.options.RetentionBytes/8))
 	l.mutex.Lock()
-	if l.index.end.Offset-l.index.segments[len(l.index.segments)-1].Offset >= segmentBytes {
+	if l.index.end.Offset-l.index.segments[len(l.index.segments)-1].Offset >= Offset(l.options.segmentBytes) {
 		l.index.startSegment()
 	}
 	frame.completeHeader(l.index.end.Offset, position)
@@ -234,7 +245,7 @@ func (l *Log) publishFrame(frame Frame, history change.History, position change.
 
 // evictFrames drops durable frames from a tail that is over its bound. The caller holds the mutex.
 func (l *Log) evictFrames() {
-	for l.tailBytes > l.options.TailBytes && l.tail[0].End() <= l.durable.Offset {
+	for len(l.tail) > 0 && (l.tailBytes > l.options.TailBytes || l.options.evictsDurableFrames) && l.tail[0].End() <= l.durable.Offset {
 		l.tailBytes -= len(l.tail[0])
 		l.tail[0] = nil
 		l.tail = l.tail[1:]

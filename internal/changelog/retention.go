@@ -70,12 +70,12 @@ func (w *writer) applyRetention() error {
 	return nil
 }
 
-// advanceStart trims the oldest durable segments that exceed the retention. The caller holds the mutex.
+// advanceStart trims the oldest durable segments that exceed the retention or are obsolete. The caller holds the mutex.
 func (l *Log) advanceStart() {
 	segments := l.index.segments
 	count := 0
 	for len(l.pins) == 0 && count+1 < len(segments) && segments[count+1].Offset < l.durable.Offset &&
-		l.durable.Offset-segments[count].Offset > Offset(l.options.RetentionBytes) {
+		(l.durable.Offset-segments[count].Offset > Offset(l.options.RetentionBytes) || segments[count+1].Position < l.obsoleteBefore) {
 		l.earlierFiles = append(l.earlierFiles, segmentFile{base: segments[count].Offset, end: segments[count+1].Offset})
 		count++
 	}

@@ -61,7 +61,7 @@ func (w *writer) run() {
 		select {
 		case <-l.flushRequests:
 		case <-l.ctx.Done():
-		case <-time.After(syncInterval):
+		case <-time.After(l.options.syncInterval):
 			select {
 			case <-published:
 			case <-l.flushRequests:

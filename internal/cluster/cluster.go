@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/datadir"
+	"slipstream/internal/medium"
 	"slipstream/internal/postgres"
 )
 
@@ -54,6 +55,8 @@ type Options struct {
 	Source string
 	// PrimarySettings and StoreSettings override the server parameters derived from the machine's size.
 	PrimarySettings, StoreSettings map[string]string
+	// StoreMedium is that of every replica. By default the cluster chooses it after PreparePrimary.
+	StoreMedium medium.Kind
 	// InitdbArguments are passed to initdb for the cluster's own primary.
 	InitdbArguments []string
 	// PreparePrimary runs when the primary accepts connections, before any node starts.
@@ -73,6 +76,9 @@ type Cluster struct {
 	PrimaryDSN string
 	Relays     []*Node
 	Replicas   []*Node
+	// StoreMedium is medium.Disk or medium.Memory.
+	StoreMedium       medium.Kind
+	StoreMediumReason string
 
 	options        Options
 	control        *datadir.Directory
@@ -143,6 +149,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return fmt.Errorf("prepare the primary: %w", err)
 		}
 	}
+	if err := c.chooseStoreMedium(ctx); err != nil {
+		return err
+	}
 	for range c.options.RelayCount {
 		if _, err := c.AddRelay(); err != nil {
 			return err
@@ -163,7 +172,7 @@ func (c *Cluster) AddRelay() (*Node, error) {
 
 // AddReplica starts another replica. It lists every relay, starting at a different one than the previous replica.
 func (c *Cluster) AddReplica() (*Node, error) {
-	config := NodeConfig{Role: RoleReplica, StoreSettings: postgres.DeriveMemorySettings(max(c.options.ReplicaCount, len(c.Replicas)+1))}
+	config := NodeConfig{Role: RoleReplica, StoreMedium: c.StoreMedium, StoreSettings: postgres.DeriveMemorySettings(max(c.options.ReplicaCount, len(c.Replicas)+1))}
 	maps.Copy(config.StoreSettings, c.options.StoreSettings)
 	for offset := range c.Relays {
 		config.RelayAddresses = append(config.RelayAddresses, c.Relays[(len(c.Replicas)+offset)%len(c.Relays)].ListenAddress)
@@ -209,14 +218,14 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 // Stop shuts down the replicas, the relays and the primary, in that order, and unlocks the directory.
 // It returns an error for each node that does not exit cleanly.
 func (c *Cluster) Stop() error {
-	return errors.Join(c.removeManifest(), visitConcurrently(c.Replicas, (*Node).Stop), visitConcurrently(c.Relays, (*Node).Stop), c.release())
+	return errors.Join(c.removeManifest(), visitConcurrently(c.Replicas, (*Node).stopReplica), visitConcurrently(c.Relays, (*Node).Stop), c.release())
 }
 
 // Kill ends every process at once and unlocks the directory. It is the fast way to end a cluster whose data is discarded.
 func (c *Cluster) Kill() error {
 	err := visitConcurrently(c.Nodes(), func(node *Node) error {
 		node.killWithChildren()
-		return node.KillStore()
+		return node.RemoveMemoryFiles()
 	})
 	if c.Primary != nil {
 		c.Primary.Kill()

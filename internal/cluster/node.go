@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 
+	"slipstream/internal/medium"
 	"slipstream/internal/store"
 )
 
@@ -37,6 +38,7 @@ type NodeConfig struct {
 	RelayAddresses []string
 	Source         string
 	StoreSettings  map[string]string
+	StoreMedium    medium.Kind
 	// Arguments are appended to the command line, and Environment ("NAME=value") to this process's environment.
 	Arguments, Environment []string
 }
@@ -65,6 +67,9 @@ func (n *Node) Command() []string {
 	case n.Role == RoleReplica:
 		command = append(command, "--relay", relayList, "--primary-file", n.getPrimaryFilePath(),
 			"--pg-bin", n.cluster.Installation.BinDirectory, "--reader-password-file", n.cluster.getControlPath(readerPasswordFile))
+		if n.StoreMedium == medium.Memory {
+			command = append(command, "--store-medium", string(n.StoreMedium))
+		}
 		for _, name := range slices.Sorted(maps.Keys(n.StoreSettings)) {
 			command = append(command, "--store-setting", name+"="+n.StoreSettings[name])
 		}

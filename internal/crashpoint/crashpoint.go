@@ -28,6 +28,15 @@ const (
 	MidSpill            Point = "mid-spill"
 )
 
+// The steps of a store in memory: writing its base image, restoring that, and replacing its data directory.
+const (
+	MidImage          Point = "mid-image"
+	BeforeImageCommit Point = "before-image-commit"
+	AfterImageCommit  Point = "after-image-commit"
+	AfterRestore      Point = "after-restore"
+	MidMove           Point = "mid-move"
+)
+
 var (
 	armedPoint      Point
 	remainingPasses atomic.Int64

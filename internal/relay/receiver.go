@@ -146,6 +146,9 @@ func (s *Subscription) enqueueRecords(frame changelog.Frame, records []change.Re
 	s.queue = append(s.queue, records...)
 	if len(records) > 0 {
 		s.queuedBytes += frame.RawSize() + len(records)*recordOverheadBytes
+		if s.keepsFrames {
+			s.frames = append(s.frames, frame)
+		}
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"slipstream/internal/change"
+	"slipstream/internal/changelog"
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/relay/wire"
@@ -50,8 +51,11 @@ type Subscription struct {
 
 	mutex sync.Mutex
 	// progress is the Hello that continues exactly after the last queued record.
-	progress    wire.Hello
-	queue       []change.Record
+	progress wire.Hello
+	queue    []change.Record
+	// frames hold the records of queue if keepsFrames is set.
+	frames      []changelog.Frame
+	keepsFrames bool
 	queuedBytes int
 	err         error
 	status      SubscriptionStatus
@@ -64,11 +68,20 @@ type Subscription struct {
 
 // Subscribe starts reading the commits after `after`, which is a position on history.
 func Subscribe(config ClientConfig, history change.History, after change.Position) *Subscription {
+	return startSubscription(config, history, after, false)
+}
+
+// SubscribeWithFrames is Subscribe for a subscriber that also stores the frames of NextWithFrames.
+func SubscribeWithFrames(config ClientConfig, history change.History, after change.Position) *Subscription {
+	return startSubscription(config, history, after, true)
+}
+
+func startSubscription(config ClientConfig, history change.History, after change.Position, keepsFrames bool) *Subscription {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	ctx, cancel := context.WithCancelCause(context.Background())
 	s := &Subscription{
 		config: config, cancel: cancel, finished: make(chan struct{}), reportWakeups: make(chan struct{}, 1),
-		progress: wire.Hello{Purpose: wire.PurposeSubscribe, History: history, After: after},
+		progress: wire.Hello{Purpose: wire.PurposeSubscribe, History: history, After: after}, keepsFrames: keepsFrames,
 	}
 	go func() {
 		defer close(s.finished)
@@ -90,19 +103,25 @@ func Subscribe(config ClientConfig, history change.History, after change.Positio
 //
 // The error is that of ctx, or ErrSubscriptionClosed, or wraps change.ErrGap or change.ErrHistory
 // when no relay can continue and the replica has to seed again.
-func (s *Subscription) Next(ctx context.Context) (records []change.Record, err error) {
+func (s *Subscription) Next(ctx context.Context) ([]change.Record, error) {
+	records, _, err := s.NextWithFrames(ctx)
+	return records, err
+}
+
+// NextWithFrames is Next. After SubscribeWithFrames it also returns the records' frames, for changelog.Log.AppendFrames.
+func (s *Subscription) NextWithFrames(ctx context.Context) (records []change.Record, frames []changelog.Frame, err error) {
 	if s.queueSignal.WaitUntil(ctx, &s.mutex, func() bool {
 		if len(s.queue) == 0 {
 			err = s.err
 			return err != nil
 		}
-		records, s.queue, s.queuedBytes = s.queue, nil, 0
+		records, frames, s.queue, s.frames, s.queuedBytes = s.queue, s.frames, nil, nil, 0
 		return true
 	}) != nil {
-		return nil, ctx.Err()
+		return nil, nil, ctx.Err()
 	}
 	s.queueSignal.Broadcast()
-	return records, err
+	return records, frames, err
 }
 
 // RequestHeartbeat asks for a call of OnFresh with token or a later one. Tokens must increase.
@@ -219,6 +238,9 @@ func (s *Subscription) acceptConnection(conn *connection) {
 		// The relay has checked that both the subscriber's position and its own log are in this history.
 		s.progress.Bookmark, s.progress.History = conn.reply.Bookmark, history
 		s.queue = append(s.queue, change.Record{Kind: change.KindReset, History: history})
+		if s.keepsFrames {
+			s.frames = append(s.frames, changelog.EncodeReset(history))
+		}
 	}
 	after := s.progress.After
 	s.mutex.Unlock()

@@ -45,8 +45,12 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 
 	relayConfig := s.newRelayConfig()
 	relayConfig.OnFresh, relayConfig.LastHeartbeatPath = s.publisher.ConfirmFresh, s.getLastHeartbeatPath()
-	subscription := relay.Subscribe(relayConfig, start.History, start.Position)
-	defer subscription.Close()
+	log, err := s.medium.Subscribe(relayConfig, start.History, start.Position)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	subscription, publisher := log.Subscription, &replayPublisher{s.publisher, start.Position, s.medium.GetReplayEnd()}
 	var cpu cpuMonitor
 	var flushes flushTimer
 	defer s.subscription.Store(nil)
@@ -61,6 +65,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 		group.Go(func() error { return cpu.run(ctx) })
 		for description, task := range map[string]func(*pgx.Conn) error{
 			"flush commits":                           func(conn *pgx.Conn) error { return s.flushCommits(ctx, conn, engine, subscription, &flushes) },
+			"write base images":                       func(conn *pgx.Conn) error { return s.medium.WriteImages(ctx, conn, &s.counters.Changes) },
 			"inspect the store":                       func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) },
 			"check the store's files":                 func(conn *pgx.Conn) error { return s.checkFiles(ctx, conn) },
 			"adjust the fillfactors of loaded tables": func(conn *pgx.Conn) error { return applyStore.GetInsertObserver().AdjustLoadFillfactor(ctx, conn) },
@@ -71,7 +76,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 		group.Go(func() error { return (&tableCopier{node: s.node, engine: engine, database: database}).run(ctx) })
 	}
 	engine = apply.New(apply.Config{
-		Store: applyStore, Log: subscription, Publisher: s.publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
+		Store: applyStore, Log: log, Publisher: publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
 		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction,
 		InterruptReader: func(id apply.SessionID) bool { return s.gateway.InterruptReader(uint32(id)) },
 		ParallelChanges: uint64(s.config.ParallelRows), SegmentChanges: uint64(s.config.SegmentRows),
@@ -105,7 +110,7 @@ func (s *supervisor) openStore(ctx context.Context, database string) (*store.Sto
 	applyStore, err := store.Open(recoveryCtx, store.Config{Server: s.server, Database: database, Schema: options})
 	if err == nil {
 		if start, err = applyStore.ReadPosition(recoveryCtx); err == nil {
-			err = s.checkDurableMark(start.Position)
+			err = s.checkDurableMark(max(start.Position, s.medium.GetReplayEnd()))
 		}
 		if err == nil {
 			s.recoveryTimeout = minRecoveryTimeout
@@ -183,12 +188,16 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 		if err := flushes.timeFlush(func() error { return flusher.Flush(ctx, committed) }); err != nil {
 			return err
 		}
-		if err := writeDurableMark(markFile, committed); err != nil {
+		durable, err := s.medium.RecordFlush(committed)
+		if durable = max(durable, s.getDurablePosition()); err != nil || durable == 0 {
 			return err
 		}
-		s.reportedPosition = committed
-		s.durablePosition.Store(uint64(committed))
-		subscription.ReportDurable(committed)
+		if err := writeDurableMark(markFile, durable); err != nil {
+			return err
+		}
+		s.reportedPosition = durable
+		s.durablePosition.Store(uint64(durable))
+		subscription.ReportDurable(durable)
 		if isFresh(s.publisher.Status(), gateway.DefaultMaxStaleness) {
 			s.releaseHold()
 		}

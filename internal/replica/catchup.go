@@ -85,6 +85,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, start
 			if err := stop(); err != nil {
 				return err
 			}
+			defer c.medium.RequireImage()
 			return markReady(ctx, guard)
 		})
 		if !errors.Is(err, errHandoverTimeout) {

@@ -175,8 +175,10 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 		if isComplete, err := checkCopies(tables, present); err != nil {
 			return response, err
 		} else if isComplete {
-			// The handover's snapshot is published before the engine serves another request.
-			return response, runBetweenCommits(engine, func(change.Position) error { return nil })
+			// The handover's snapshot is published before the engine serves another request. An older image would bring back the old rows.
+			if err := runBetweenCommits(engine, func(change.Position) error { return nil }); err != nil || !n.medium.IsImageRequired() {
+				return response, err
+			}
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"slipstream/internal/apply"
 	"slipstream/internal/datadir"
 	"slipstream/internal/gateway"
+	"slipstream/internal/medium"
 	"slipstream/internal/postgres"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
@@ -64,6 +65,7 @@ type Config struct {
 	ParallelRows, SegmentRows int
 	// StoreSettings are PostgreSQL parameters of the store.
 	StoreSettings map[string]string
+	Medium        medium.Config
 	Schema        schema.Options
 	Logger        *slog.Logger
 }
@@ -76,6 +78,7 @@ type node struct {
 	readerPassword string
 	serverConfig   postgres.Config
 	server         *postgres.Server
+	medium         *medium.Medium
 	// fileGuard is used by the supervisor only, and replaced by each seed.
 	fileGuard *fileguard.Guard
 	publisher *snapshot.Publisher
@@ -196,9 +199,14 @@ func (n *node) openStore() (err error) {
 		Installation: installation, Directory: filepath.Join(n.directory, "store"), Superuser: store.Superuser,
 		Settings: settings, InitdbArguments: append(postgres.SelectWALSegmentSize(storeWALSegmentMebibytes, n.config.StoreSettings), "--data-checksums"),
 	}
-	n.server, err = postgres.Open(n.serverConfig)
+	if n.server, err = postgres.Open(n.serverConfig); err != nil {
+		return err
+	}
 	n.fileGuard = fileguard.New(n.server, n.getSizeRecordPath())
-	return err
+	if n.medium, err = medium.Open(n.config.Medium, filepath.Join(n.directory, "memory"), n.server, n.logger); err != nil {
+		return errors.Join(err, n.server.Close())
+	}
+	return nil
 }
 
 // findInstallation keeps the installation that created the store unless another is configured:

@@ -79,6 +79,9 @@ func (s *supervisor) fillStore(ctx context.Context) error {
 	if err := s.server.Sync(ctx); err != nil {
 		return err
 	}
+	if err := s.medium.SaveSeed(ctx, result.Database, result.History, result.Position); err != nil {
+		return err
+	}
 	return datadir.WriteJSON(s.getSeedStatePath(), seedState{Database: result.Database, BinDirectory: s.server.Installation().BinDirectory})
 }
 

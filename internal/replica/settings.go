@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"slipstream/internal/apply"
+	"slipstream/internal/medium"
 	"slipstream/internal/postgres"
 )
 
@@ -36,6 +37,10 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		"max_prepared_transactions":      strconv.Itoa(preparedCount),
 		"superuser_reserved_connections": strconv.Itoa(applyConnections + serviceConnections),
 		"max_connections":                strconv.Itoa(applyConnections + serviceConnections + maxClientConnections),
+	}
+	if config.Medium.Kind == medium.Memory {
+		// A base image is an online backup.
+		maps.Copy(required, map[string]string{"wal_level": "replica", "max_replication_slots": "10", "max_slot_wal_keep_size": "-1"})
 	}
 	settings := postgres.DeriveMemorySettings(1)
 	maps.Copy(settings, map[string]string{

@@ -35,7 +35,12 @@ func (n *node) getSizeRecordPath() string { return filepath.Join(n.directory, "s
 
 // discardSeed makes sure that no later start takes the store for seeded.
 func (n *node) discardSeed() error {
-	for _, path := range []string{n.getSeedStatePath(), n.getDurableMarkPath(), n.getSizeRecordPath()} {
+	return n.removeStateFiles(n.getSeedStatePath(), n.getDurableMarkPath(), n.getSizeRecordPath())
+}
+
+// removeStateFiles durably deletes files of the data directory.
+func (n *node) removeStateFiles(paths ...string) error {
+	for _, path := range paths {
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

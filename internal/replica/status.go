@@ -59,7 +59,7 @@ func (n *node) getStatus() admin.ReplicaStatus {
 		Role: "replica", GatewayAddress: n.gateway.Address(), VisibleLSN: published.Position, DurableLSN: n.getDurablePosition(),
 		AppliedTransactions: n.counters.Transactions.Load(), AppliedRows: n.counters.Changes.Load(), SpilledBytes: n.counters.SpilledBytes.Load(),
 		SpeculativeRollbacks: n.counters.SpeculativeRollbacks.Load(), WatchdogResolutions: n.counters.Watchdog.Resolutions.Load(),
-		Streams: []admin.StreamStatus{}, WaitGraph: []string{},
+		Streams: []admin.StreamStatus{}, WaitGraph: []string{}, StoreMedium: n.medium.GetStatus(),
 	}
 	n.mutex.Lock()
 	status.State, status.Reason, status.Database = n.phase, n.phaseReason, n.database
@@ -106,6 +106,9 @@ func (n *node) getStatus() admin.ReplicaStatus {
 	case isFresh(published, gateway.DefaultMaxStaleness):
 		status.State, status.Reason, status.NextAction = admin.ReplicaServing, "", ""
 	case status.State == admin.ReplicaDiskFull && n.isDiskFull():
+	case applied.Committed < n.medium.GetReplayEnd():
+		status.State, status.NextAction = admin.ReplicaStarting, "wait"
+		status.Reason = fmt.Sprintf("the store has replayed the replica's own change log through %s of %s", applied.Committed, n.medium.GetReplayEnd())
 	case !connection.Connected:
 		status.State, status.NextAction = admin.ReplicaStale, "check the relays and the network"
 		status.Reason = fmt.Sprintf("not connected to a relay: %v", connection.LastError)

@@ -7,12 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"slipstream/internal/admin"
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
+	"slipstream/internal/datadir"
 	"slipstream/internal/postgres"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
@@ -62,6 +62,7 @@ func (n *node) supervise(ctx context.Context) error {
 	s := &supervisor{node: n, recoveryTimeout: minRecoveryTimeout}
 	defer s.releaseHold()
 	defer func() { s.handover.Close() }()
+	defer n.writeFinalImage(ctx)
 	defer n.recordFinalSizes(ctx)
 	var backoff retryBackoff
 	for attemptsWithoutProgress := 0; ; {
@@ -117,7 +118,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("%w: read %s: %w", store.ErrDamaged, s.getSeedStatePath(), err)
 	}
-	if !s.isStoreRunning() {
+	if !s.isStoreRunning() || s.medium.IsMisplaced() {
 		if err := s.startStore(ctx); err != nil {
 			return err
 		}
@@ -128,6 +129,11 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 func (s *supervisor) handleFailure(err error) {
 	oversized, isOversized := errors.AsType[*schema.RejectedRowError](err)
 	switch {
+	case !s.isDiskFull() && s.medium.HandleFailure(err):
+		s.logger.Warn("the store starts again with other files", "reason", err)
+		if s.seedCause == nil {
+			s.withdraw(admin.ReplicaStarting, err.Error())
+		}
 	case store.IsDiskFull(err) || s.isDiskFull():
 		s.logger.Error("the disk is full; retrying", "error", err)
 		s.setPhase(admin.ReplicaDiskFull, err.Error())
@@ -159,8 +165,7 @@ func (s *supervisor) countPermanentFailure(err error) bool {
 }
 
 func (n *node) isDiskFull() bool {
-	var status syscall.Statfs_t
-	return syscall.Statfs(n.server.DataDirectory(), &status) == nil && status.Bavail*uint64(status.Bsize) < minFreeBytes
+	return datadir.MeasureFreeSpace(n.serverConfig.Directory) < minFreeBytes
 }
 
 func (n *node) isStoreRunning() bool {
@@ -172,7 +177,7 @@ func (n *node) isStoreRunning() bool {
 	}
 }
 
-// runWhileStoreRuns cancels run and withdraws the snapshots if the store's server exits.
+// runWhileStoreRuns cancels run and withdraws the snapshots if the store's server exits. It also cancels run if the store has to move.
 func (n *node) runWhileStoreRuns(ctx context.Context, run func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -184,7 +189,7 @@ func (n *node) runWhileStoreRuns(ctx context.Context, run func(context.Context) 
 		case <-ctx.Done():
 		}
 	}()
-	err := run(ctx)
+	err := n.medium.Monitor(ctx, n.isRestartCostly, run)
 	if !n.isStoreRunning() {
 		n.withdraw(admin.ReplicaStarting, errStoreExited.Error())
 		if errors.Is(err, context.Canceled) {
@@ -197,11 +202,17 @@ func (n *node) runWhileStoreRuns(ctx context.Context, run func(context.Context) 
 // startStore starts a seeded store. It attributes a failure to the data only if an empty store starts.
 func (n *node) startStore(ctx context.Context) error {
 	n.withdraw(admin.ReplicaStarting, "the store is starting")
+	n.server.Shutdown(ctx) // The server of a killed replica may still be shutting down.
+	if err := n.medium.PlaceFiles(ctx, func() error {
+		n.withdraw(admin.ReplicaStarting, "the store is being restored from its base image")
+		return n.removeStateFiles(n.getSizeRecordPath())
+	}); err != nil {
+		return err
+	}
 	version, err := n.server.ReadDataVersion()
 	if expected := n.server.Installation().MajorVersion; err != nil || version != expected {
 		return fmt.Errorf("%w: its data directory is not of PostgreSQL %d", errUnseeded, expected)
 	}
-	n.server.Shutdown(ctx) // The server of a killed replica may still be shutting down.
 	if err := n.fileGuard.InspectFiles(ctx); err != nil {
 		return err
 	}
@@ -233,7 +244,10 @@ func (n *node) probeEmptyStore(ctx context.Context) error {
 // startEmptyStore initializes and starts a server. If that fails twice, the settings or the installation are at fault.
 func (n *node) startEmptyStore(ctx context.Context, server *postgres.Server) (err error) {
 	for range 2 {
-		if err = server.Initialize(ctx); err == nil {
+		if err = server.Initialize(ctx); err == nil && server == n.server {
+			err = n.medium.PlaceEmptyStore(ctx)
+		}
+		if err == nil {
 			err = server.Start(ctx)
 		}
 		if err == nil || ctx.Err() != nil || store.IsDiskFull(err) || n.isDiskFull() {

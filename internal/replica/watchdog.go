@@ -35,7 +35,9 @@ func (n *node) closeStore(ctx context.Context) {
 		n.server.Shutdown(ctx)
 		return nil
 	})
-	_ = n.server.Close()
+	if err := errors.Join(n.server.Close(), n.medium.Close()); err != nil {
+		n.logger.Warn("could not close the store", "error", err)
+	}
 }
 
 // checkpointRecovery is the watchdog.Recovery for a hang that does not block apply, which continues until the restart.

@@ -95,7 +95,7 @@ func (r *run) startDeployment(ctx context.Context) (err error) {
 
 	r.cluster, err = cluster.Start(ctx, cluster.Options{
 		Directory: options.Directory, Executable: options.Executable, PostgresBinDirectory: options.PostgresBinDirectory,
-		RelayCount: options.RelayCount, ReplicaCount: options.ReplicaCount, Source: options.Source,
+		RelayCount: options.RelayCount, ReplicaCount: options.ReplicaCount, Source: options.Source, StoreMedium: options.StoreMedium,
 		PrimarySettings: primarySettings, StoreSettings: r.getStoreSettings(),
 		PreparePrimary: func(ctx context.Context, dsn string) error {
 			r.logger.Info("loading the primary", "shipments", options.Dataset.ShipmentCount, "directory", options.Directory)
@@ -122,7 +122,7 @@ func (r *run) startDeployment(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	r.writerDSN = r.cluster.Primary.DSN(cluster.Database)
+	r.writerDSN, r.result.StoreMedium = r.cluster.Primary.DSN(cluster.Database), r.cluster.DescribeStoreMedium()
 	for _, node := range r.cluster.Replicas {
 		r.addReplicaTarget(node)
 	}

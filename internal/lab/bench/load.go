@@ -41,6 +41,8 @@ type loadRun struct {
 	isMeasuring, isRebilling atomic.Bool
 	// statuses holds the latest status of each target that has one.
 	statuses []atomic.Pointer[admin.ReplicaStatus]
+	// initialImageCounts has each target's base images before the load.
+	initialImageCounts []uint64
 
 	// These are set by the goroutines of measureLoad and read after they have ended.
 	measured     interval
@@ -121,6 +123,7 @@ func (l *loadRun) startObservers() (stop func()) {
 		l.probes = append(l.probes, probe)
 		l.statuses[index].Store(&admin.ReplicaStatus{})
 		l.refreshStatus(ctx, index)
+		l.initialImageCounts = append(l.initialImageCounts, l.statuses[index].Load().StoreMedium.ImageCount)
 		group.Go(func() { probe.run(ctx, target.dsn, l.options.ProbeInterval) })
 		if job := l.options.Job; job != nil && job.GetProbe() != "" {
 			availability := &availabilityProbe{}
@@ -264,7 +267,7 @@ func (r *run) runRebills(ctx context.Context, updatedRows *atomic.Int64) error {
 	return group.Wait()
 }
 
-// killNode kills the first replica, or the relay that it follows, and restarts it.
+// killNode kills the first replica, its store, or the relay that it follows, and restarts it.
 func (l *loadRun) killNode(ctx context.Context) error {
 	if l.options.Kill == "" {
 		return nil
@@ -286,7 +289,15 @@ func (l *loadRun) killNode(ctx context.Context) error {
 	}
 	l.logger.Info("killing a node", "node", node.Name)
 	l.load.Kill = &KillResult{Node: node.Name, Seconds: l.toSeconds(l.getOffset())}
-	node.Kill()
+	if l.options.Kill == KillStore {
+		l.load.Kill.Node = "the store of " + node.Name
+		return node.KillStore()
+	}
+	if node.Kill(); l.options.Kill == KillMemory {
+		if err := node.RemoveMemoryFiles(); err != nil {
+			return err
+		}
+	}
 	notify.Sleep(ctx, restartDelay)
 	return node.Start()
 }

@@ -9,6 +9,7 @@ import (
 
 	"slipstream/internal/lab/job"
 	"slipstream/internal/lab/workload"
+	"slipstream/internal/medium"
 )
 
 // The systems whose replicas a run can measure.
@@ -23,7 +24,12 @@ const (
 const (
 	KillReplica = "replica"
 	KillRelay   = "relay"
+	KillStore   = "store"
+	// KillMemory kills a replica and its store, and deletes their files in memory.
+	KillMemory = "memory"
 )
+
+var killKinds = []string{KillReplica, KillRelay, KillStore, KillMemory}
 
 // While a rebill is open the primary cannot prune any row version, and each update of a popular customer
 // visits all of them. With highSkew the primary itself then cannot hold 40,000 bookings/s
@@ -53,6 +59,7 @@ type Options struct {
 	ReplicaCount     int               `json:"replicas"`
 	RelayCount       int               `json:"relays"`
 	Source           string            `json:"source"`
+	StoreMedium      medium.Kind       `json:"store_medium"`
 	Peers            []string          `json:"peers"`
 	PeerReplicaCount int               `json:"peer_replicas"`
 	PrimarySettings  map[string]string `json:"primary_settings,omitempty"`
@@ -167,7 +174,7 @@ func NewOptions(scenarioName string) (Options, error) {
 		return Options{}, err
 	}
 	options := Options{
-		Scenario: scenario.Name, ReplicaCount: 3, RelayCount: 1, Source: "auto", PeerReplicaCount: 1,
+		Scenario: scenario.Name, ReplicaCount: 3, RelayCount: 1, Source: "auto", StoreMedium: medium.Auto, PeerReplicaCount: 1,
 		Dataset:     workload.Dataset{ShipmentCount: 5_000_000, CustomerCount: 100_000},
 		BookingRate: 40_000, ZipfExponent: moderateSkew, BacklogCount: 3_000_000,
 		RebillCount: 1, RoundCount: 1, RebillSavepoint: true, RebillContention: true,
@@ -200,7 +207,7 @@ func (o Options) validate() error {
 	require(o.RebillCount >= 0 && o.RebillCount <= workload.RegionCount, "--rebills is %d, but must be from 0 to %d", o.RebillCount, workload.RegionCount)
 	require(o.AbortCount >= 0 && o.AbortCount <= o.RebillCount, "--aborted-rebills is %d, but must be from 0 to --rebills (%d)", o.AbortCount, o.RebillCount)
 	require(min(o.Duration, o.ProbeInterval, o.QueryInterval, o.DashboardInterval, o.CatchUpTimeout) > 0, "--duration, --catch-up-timeout and every interval must be positive")
-	require(o.Kill == "" || o.Kill == KillReplica || o.Kill == KillRelay, "--kill is %q: expected %s or %s", o.Kill, KillReplica, KillRelay)
+	require(o.Kill == "" || slices.Contains(killKinds, o.Kill), "--kill is %q: expected one of %s", o.Kill, strings.Join(killKinds, ", "))
 	require(o.Job == nil || !slices.Contains(o.Peers, SystemLogical), "the peer %s does not replicate the tables of a job", SystemLogical)
 	require(o.Job == nil || o.RebillCount == 0, "a job runs in place of the rebills: use the scenario %s, or --rebills 0", JobScenario)
 	require(o.Kill == "" || (o.RebillCount > 0 && o.ReplicaCount > 0), "--kill needs a rebill and a replica")

@@ -83,6 +83,9 @@ func (r *Result) WriteReport(output io.Writer) {
 	fmt.Fprintf(output, "Scenario %s, seed %d: PostgreSQL %s, %d CPUs, %.0f GiB, source %s, %d shipments; set-up took %.0f s.\n",
 		r.Options.Scenario, r.Options.Seed, r.Machine.PostgresVersion, r.Machine.CPUCount, float64(r.Machine.MemoryBytes)/(1<<30),
 		cmp.Or(r.Source, "none"), r.Options.Dataset.ShipmentCount, r.SetUpSeconds)
+	if r.StoreMedium != "" {
+		fmt.Fprintln(output, r.StoreMedium)
+	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if r.Load != nil {
 		r.Load.writePrimary(output, r.Options)

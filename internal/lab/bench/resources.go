@@ -3,20 +3,18 @@ package bench
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/procfs"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/datadir"
 	"slipstream/internal/lab/workload"
 	"slipstream/internal/notify"
 )
@@ -131,7 +129,7 @@ func (m *resourceMonitor) sample(ctx context.Context, phase samplePhase) {
 			recordServer(target.name, target.server.PID())
 		}
 	}
-	m.peakDiskBytes = max(m.peakDiskBytes, measureDirectory(m.cluster.Directory))
+	m.peakDiskBytes = max(m.peakDiskBytes, datadir.MeasureSize(m.cluster.Directory))
 }
 
 func (m *resourceMonitor) recordOwnProcess(name string, kind ProcessKind, pid int) {
@@ -259,16 +257,4 @@ func readMachineCounters() (counters usageCounters) {
 		}
 	}
 	return counters
-}
-
-// measureDirectory returns the disk space of the files under path.
-func measureDirectory(path string) (byteCount int64) {
-	_ = filepath.WalkDir(path, func(path string, _ fs.DirEntry, _ error) error {
-		var status syscall.Stat_t
-		if syscall.Lstat(path, &status) == nil {
-			byteCount += status.Blocks * 512
-		}
-		return nil
-	})
-	return byteCount
 }

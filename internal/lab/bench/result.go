@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"slipstream/internal/admin"
 )
 
 // resultFormatVersion is increased when a field of Result changes its meaning or is removed.
@@ -15,6 +17,8 @@ type Result struct {
 	StartTime     time.Time `json:"start_time"`
 	Options       Options   `json:"options"`
 	Machine       Machine   `json:"machine"`
+	// StoreMedium is a sentence about the medium on which the run has started its stores.
+	StoreMedium string `json:"store_medium,omitempty"`
 	// Source is the one that the first relay picked.
 	Source       string      `json:"source,omitempty"`
 	SetUpSeconds float64     `json:"set_up_seconds"`
@@ -127,6 +131,8 @@ type ReplicaResult struct {
 	SpeculativeRollbacks uint64 `json:"speculative_rollbacks"`
 	WatchdogResolutions  uint64 `json:"watchdog_resolutions"`
 	SeedCount            uint64 `json:"seeds"`
+	// StoreMedium is the status at the end of the load. Its ImageCount omits the images before the load.
+	StoreMedium admin.MediumStatus `json:"store_medium,omitzero"`
 }
 
 // Resources is the use of the machine during the measured time.

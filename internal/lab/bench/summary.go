@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"slipstream/internal/medium"
 )
 
 // maxTimelinePoints bounds a system's lag timeline. Each point is the maximum of its markers, so no peak is lost.
@@ -40,6 +42,8 @@ func (l *loadRun) summarize(finishOffset time.Duration) {
 			Name: target.name, CaughtUp: probe.finish(len(l.commitTimes), finishOffset), SpilledBytes: status.SpilledBytes,
 			SpeculativeRollbacks: status.SpeculativeRollbacks, WatchdogResolutions: status.WatchdogResolutions, SeedCount: status.SeedCount,
 		}
+		replica.StoreMedium = status.StoreMedium
+		replica.StoreMedium.ImageCount -= min(status.StoreMedium.ImageCount, l.initialImageCounts[index]) // A restart resets the count.
 		lags := probe.lags[firstIndex:endIndex]
 		replica.Lag = summarizeDurations(lags)
 		for _, refusal := range probe.refusals {
@@ -122,6 +126,7 @@ func (l *loadRun) addLoadFigures() {
 		l.addFigure("longest_refusal_s", longestRefusal)
 		l.addFigure("failed_reads", float64(system.countFailedReads()))
 		l.addFigure("watchdog_resolutions", float64(watchdogResolutions))
+		l.addMediumFigures(system.Replicas)
 	}
 	if load.Kill != nil {
 		l.addFigure("recovery_s", load.Kill.RecoverySeconds)
@@ -143,5 +148,21 @@ func (l *loadRun) addLoadFigures() {
 	}
 	if peakBytes > 0 {
 		l.addFigure("go_peak_mib", float64(peakBytes)/(1<<20))
+	}
+}
+
+// addMediumFigures describes the stores that are in memory at the end of the load.
+func (l *loadRun) addMediumFigures(replicas []ReplicaResult) {
+	var imageCounts []uint64
+	var fileBytes, imageBytes int64
+	for _, replica := range replicas {
+		if status := replica.StoreMedium; status.Kind == string(medium.Memory) {
+			imageCounts, fileBytes, imageBytes = append(imageCounts, status.ImageCount), max(fileBytes, status.FileBytes), max(imageBytes, status.ImageBytes)
+		}
+	}
+	if l.addFigure("memory_stores", float64(len(imageCounts))); len(imageCounts) > 0 {
+		l.addFigure("min_new_images", float64(slices.Min(imageCounts)))
+		l.addFigure("store_files_mib", float64(fileBytes>>20))
+		l.addFigure("image_mib", float64(imageBytes>>20))
 	}
 }

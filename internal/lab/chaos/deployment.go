@@ -14,6 +14,7 @@ import (
 
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/medium"
 )
 
 const startTimeout = 10 * time.Minute
@@ -66,7 +67,7 @@ func startDeployment(ctx context.Context, options Options, recording *recording)
 	var linkError, err error
 	d.Cluster, err = cluster.Start(ctx, cluster.Options{
 		Directory: directory, Executable: options.Executable, BasePort: options.BasePort, PostgresBinDirectory: options.PostgresBinDirectory,
-		RelayCount: options.RelayCount, ReplicaCount: options.ReplicaCount, Source: options.Source,
+		RelayCount: options.RelayCount, ReplicaCount: options.ReplicaCount, Source: options.Source, StoreMedium: medium.Disk,
 		PrimarySettings: primarySettings, StoreSettings: storeSettings,
 		PreparePrimary: func(ctx context.Context, dsn string) error { return recording.preparePrimary(ctx, dsn, false) },
 		ConfigureNode:  d.newNodeConfigurer(&linkError),

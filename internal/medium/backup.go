@@ -1,0 +1,155 @@
+package medium
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+	"slipstream/internal/datadir"
+	"slipstream/internal/medium/image"
+	"slipstream/internal/processors"
+	"slipstream/internal/store"
+)
+
+const (
+	// maxImageWorkers compress while the replica waits for them, and backgroundImageWorkers beside apply.
+	maxImageWorkers        = 8
+	backgroundImageWorkers = 2
+
+	controlFilePath = "global/pg_control"
+	walDirectory    = "pg_wal"
+)
+
+var (
+	// The server empties or does not need these at a start. addWAL adds the segments that recovery reads.
+	omittedDirectories  = []string{walDirectory, "pg_replslot", "pg_dynshmem", "pg_notify", "pg_serial", "pg_snapshots", "pg_stat_tmp", "pg_subtrans"}
+	omittedFilePrefixes = []string{"postmaster.", "backup_label", "pg_internal.init", "pg_control"}
+)
+
+// SaveSeed writes the first image of a store in memory that has been seeded at position.
+func (m *Medium) SaveSeed(ctx context.Context, database string, history change.History, position change.Position) error {
+	if _, err := m.prepareLog(history, position); err != nil || m.files == nil {
+		return err
+	}
+	return m.writeImage(ctx, database, maxImageWorkers)
+}
+
+// writeImage replaces the image with an online backup of the store. Apply continues meanwhile.
+func (m *Medium) writeImage(ctx context.Context, database string, workerCount int) error {
+	startTime := time.Now()
+	writer, err := image.NewWriter(ctx, m.getImagePath(), min(processors.GetCount(), workerCount))
+	if err != nil {
+		return err
+	}
+	// The end of the session ends the backup and drops its slot.
+	err = store.UseDatabase(ctx, m.server, database, func(conn *pgx.Conn) error { return m.runBackup(ctx, conn, writer) })
+	if err = errors.Join(err, writer.Close()); err != nil {
+		return fmt.Errorf("write the base image: %w", err)
+	}
+	fileBytes, storedBytes := m.manifest.GetSizes()
+	m.logger.Info("wrote a base image", "position", m.manifest.Position, "file_bytes", fileBytes, "image_bytes", storedBytes,
+		"written_bytes", writer.GetWrittenBytes(), "duration", time.Since(startTime).Round(time.Millisecond))
+	m.log.TrimThrough(m.manifest.Position)
+	return errors.Join(m.removeOtherLogs(), datadir.RemoveWithMarker(m.getPreviousPath(), markerName))
+}
+
+func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Writer) error {
+	startFunction, stopFunction := "pg_backup_start('slipstream', true)", "pg_backup_stop(false)"
+	if m.server.Installation().MajorVersion < 15 {
+		startFunction, stopFunction = "pg_start_backup('slipstream', true, false)", "pg_stop_backup(false, false)"
+	}
+	// The slot keeps checkpoints from recycling the backup's WAL.
+	if _, err := conn.Exec(ctx, "SELECT pg_create_physical_replication_slot('slipstream_image_' || pg_backend_pid(), true, true)"); err != nil {
+		return err
+	}
+	var firstSegment, lastSegment, label string
+	if err := conn.QueryRow(ctx, "SELECT pg_walfile_name("+startFunction+")").Scan(&firstSegment); err != nil {
+		return err
+	}
+	if err := addDataFiles(ctx, writer, m.files.path); err != nil {
+		return err
+	}
+	// Recovery replays the WAL to the end of the backup, so the image has whatever has committed by now.
+	var position change.Position
+	var requests uint64
+	m.runLocked(func() { position, requests = m.flushed, m.imageRequests })
+	if err := conn.QueryRow(ctx, "SELECT pg_walfile_name(lsn - 1), labelfile FROM "+stopFunction).Scan(&lastSegment, &label); err != nil {
+		return err
+	}
+	if err := writer.AddFile("backup_label", strings.NewReader(label), int64(len(label))); err != nil {
+		return err
+	}
+	if err := addWAL(ctx, writer, m.files.path, firstSegment, lastSegment); err != nil {
+		return err
+	}
+	// A file that is missing counts as dropped, which is true only if the session has kept its slot and nobody else has deleted files.
+	if err := conn.Ping(ctx); err != nil {
+		return err
+	} else if !m.files.hasStore() {
+		return fmt.Errorf("%s has been deleted", m.files.path)
+	}
+	// With this, a restore reaches the end of the log and so the image's position.
+	if err := m.log.Sync(ctx); err != nil {
+		return err
+	}
+	manifest, err := writer.Commit(position, m.logName)
+	if err == nil {
+		m.runLocked(func() {
+			m.manifest, m.savedPosition, m.savedRequests, m.imageCount = manifest, position, requests, m.imageCount+1
+		})
+	}
+	return err
+}
+
+func addDataFiles(ctx context.Context, writer *image.Writer, directory string) error {
+	if err := visitFiles(ctx, directory, func(path string, file *os.File) error {
+		switch {
+		case file == nil:
+			if writer.AddDirectory(path); slices.Contains(omittedDirectories, path) {
+				return fs.SkipDir
+			}
+		case !slices.ContainsFunc(omittedFilePrefixes, func(prefix string) bool { return strings.HasPrefix(filepath.Base(path), prefix) }):
+			return addFile(writer, path, file)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	// A read that overlaps a write can return parts of both versions, and no WAL record repairs this file.
+	for previous := []byte(nil); ; {
+		content, err := os.ReadFile(filepath.Join(directory, controlFilePath))
+		if err != nil {
+			return err
+		} else if bytes.Equal(content, previous) {
+			return writer.AddFile(controlFilePath, bytes.NewReader(content), int64(len(content)))
+		}
+		previous = content
+	}
+}
+
+func addWAL(ctx context.Context, writer *image.Writer, directory, firstSegment, lastSegment string) error {
+	return visitFiles(ctx, filepath.Join(directory, walDirectory), func(name string, file *os.File) error {
+		if file == nil || len(name) != len(firstSegment) || name < firstSegment || name > lastSegment {
+			return nil
+		}
+		return addFile(writer, filepath.Join(walDirectory, name), file)
+	})
+}
+
+func addFile(writer *image.Writer, path string, file *os.File) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return writer.AddFile(path, file, info.Size())
+}

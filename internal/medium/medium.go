@@ -1,0 +1,155 @@
+// Package medium keeps a store's files on disk or in memory, and makes those in memory durable.
+//
+// In memory, the store's data directory is a symbolic link to a directory on a tmpfs. Its files outlive a crash of any
+// process, but not a power loss. So the disk holds a base image, which is an online backup of the store, and the change
+// log since then. The invariants:
+//
+//  1. If an image exists, it and the log that it names hold every commit that was reported as durable.
+//  2. Otherwise a data directory on disk does: the store's own, or the one that it had before it moved to memory.
+//  3. A frame is in the log before apply sees it. So only a crash leaves the store ahead of the log. It then gets a new
+//     log, and the durable position waits for an image that names it.
+//  4. A store that is behind its log replays it, and is not published until it has reached the end.
+//
+// A restored store is a store whose disk is old. So whatever apply did apart from the log is safe to lose: it is done again.
+package medium
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/change"
+	"slipstream/internal/changelog"
+	"slipstream/internal/medium/image"
+	"slipstream/internal/postgres"
+)
+
+// Kind says where a store's files are.
+type Kind string
+
+// The kinds of medium. Auto and the zero value are Disk, except for Choose.
+const (
+	Auto   Kind = "auto"
+	Disk   Kind = "disk"
+	Memory Kind = "memory"
+)
+
+// KindNames lists the kinds, the default first.
+var KindNames = []string{string(Auto), string(Disk), string(Memory)}
+
+// DefaultMemoryDirectory is the default of Config.MemoryDirectory.
+const DefaultMemoryDirectory = "/dev/shm"
+
+// Config describes a medium. Zero values mean the defaults.
+type Config struct {
+	Kind Kind
+	// MemoryDirectory is on a tmpfs. Each store has a subdirectory in it.
+	MemoryDirectory string
+	// LimitBytes is the size of the files by which the store has moved to disk.
+	LimitBytes int64
+	// ReclaimCommand, if set, is a program that calls ReclaimAfterExit with the path that is appended to it.
+	ReclaimCommand []string
+}
+
+// Medium is the medium of one store. PlaceFiles, PlaceEmptyStore, HandleFailure, SaveSeed, Subscribe and Close must not
+// overlap with any other call but GetStatus and IsImageRequired.
+type Medium struct {
+	config Config
+	// directory holds the image and the log.
+	directory string
+	server    *postgres.Server
+	owner     owner
+	logger    *slog.Logger
+	// isDamaged is set until damaged files are replaced by the image's. wasDamaged stays set: if that recurs, the image has the damage too.
+	isDamaged, wasDamaged bool
+	schedule              imageSchedule
+
+	mutex sync.Mutex
+	// files is nil unless the store is in memory.
+	files     *memoryDirectory
+	fileBytes int64
+	// diskReason, once set, keeps the store on disk although config.Kind is Memory.
+	diskReason string
+	// manifest is nil without an image, and log without an open log.
+	manifest *image.Manifest
+	log      *changelog.Log
+	logName  string
+	// replayEnd is the end of the image's log when it was loaded. No earlier process has reported more as durable.
+	replayEnd change.Position
+	// flushed is a position that the store has committed and flushed.
+	flushed change.Position
+	// The image lacks something that the log cannot restore while savedRequests < imageRequests. The durable position
+	// then stays at or below savedPosition, which is that of the last image that this process has written.
+	imageRequests, savedRequests uint64
+	savedPosition                change.Position
+	imageCount, restoreCount     uint64
+	imageErr                     error
+}
+
+// Open returns the medium of server, which keeps its own files in directory. It moves nothing yet.
+func Open(config Config, directory string, server *postgres.Server, logger *slog.Logger) (*Medium, error) {
+	config = config.applyDefaults()
+	if config.Kind == Memory {
+		if err := checkTmpfs(config.MemoryDirectory); err != nil {
+			return nil, fmt.Errorf("the store cannot be in memory (set --store-memory-dir): %w", err)
+		}
+	}
+	m := &Medium{config: config, directory: directory, server: server, logger: logger, imageRequests: 1}
+	m.schedule.reset()
+	var pathErr, ownerErr error
+	m.config.MemoryDirectory, pathErr = filepath.Abs(config.MemoryDirectory)
+	if m.owner, ownerErr = findOwner(filepath.Dir(server.DataDirectory())); pathErr != nil || ownerErr != nil {
+		return nil, errors.Join(pathErr, ownerErr)
+	}
+	if target, err := os.Readlink(server.DataDirectory()); err == nil {
+		if m.files, err = m.owner.openDirectory(target, config.ReclaimCommand); err != nil {
+			logger.Info("the store's files are no longer in memory", "reason", err)
+			if err := os.Remove(server.DataDirectory()); err != nil {
+				return nil, err
+			}
+		}
+	}
+	m.owner.reclaimDirectories(m.config.MemoryDirectory)
+	return m, nil
+}
+
+func (m *Medium) runLocked(run func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	run()
+}
+
+func (m *Medium) getImagePath() string { return filepath.Join(m.directory, "image") }
+
+// Close closes the log and deletes the files in memory. The store must have stopped.
+func (m *Medium) Close() error {
+	m.closeLog()
+	return m.removeFiles()
+}
+
+// GetStatus returns the medium's part of the replica's status.
+func (m *Medium) GetStatus() admin.MediumStatus {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	status := admin.MediumStatus{Kind: string(Disk), Reason: m.diskReason, ImageCount: m.imageCount, RestoreCount: m.restoreCount}
+	if m.files != nil || m.belongsInMemory() {
+		status.Kind, status.FileBytes, status.LimitBytes = string(Memory), m.fileBytes, m.config.LimitBytes
+	}
+	if m.manifest != nil {
+		status.ImageLSN = m.manifest.Position
+		_, status.ImageBytes = m.manifest.GetSizes()
+	}
+	err := m.imageErr
+	if m.log != nil {
+		logStatus := m.log.GetStatus()
+		status.LogBytes, err = logStatus.DiskBytes, errors.Join(logStatus.DiskErr, err)
+	}
+	if err != nil {
+		status.Error = err.Error()
+	}
+	return status
+}

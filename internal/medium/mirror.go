@@ -1,0 +1,119 @@
+package medium
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	mirrorChunkBytes = 256 << 10
+	// mirrorSyncBytes bounds the unsynced writes to one file, behind which the flushes of other programs would wait.
+	mirrorSyncBytes = 16 << 20
+	// temporaryFilesPath is where the server's queries spill. No copy needs it.
+	temporaryFilesPath = "base/pgsql_tmp"
+)
+
+// visitFiles calls visit for each directory and each open regular file of a data directory, with its relative path.
+// file is nil for a directory, whose content fs.SkipDir omits. The server may be running and removing files.
+func visitFiles(ctx context.Context, directory string, visit func(path string, file *os.File) error) error {
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return fs.WalkDir(root.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case errors.Is(err, fs.ErrNotExist) && path != ".":
+			return nil
+		case err != nil:
+			return err
+		case path == temporaryFilesPath && entry.IsDir():
+			return fs.SkipDir
+		case path == temporaryFilesPath:
+			return nil
+		case entry.IsDir():
+			return visit(path, nil)
+		case !entry.Type().IsRegular():
+			return fmt.Errorf("%s in %s is not a regular file", path, directory)
+		}
+		file, err := root.Open(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		defer file.Close()
+		return visit(path, file)
+	})
+}
+
+// mirrorDirectory makes destination equal to source. It writes only what differs, so a call while
+// the server runs shortens the one after it has stopped.
+func mirrorDirectory(ctx context.Context, source, destination string) error {
+	isPresent := map[string]bool{}
+	buffer := make([]byte, 2*mirrorChunkBytes)
+	if err := visitFiles(ctx, source, func(path string, file *os.File) error {
+		path = filepath.Join(destination, path)
+		if isPresent[path] = true; file == nil {
+			return os.MkdirAll(path, 0o700)
+		}
+		copied, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+		if err != nil {
+			return err
+		}
+		return errors.Join(mirrorFile(ctx, file, copied, buffer), copied.Close())
+	}); err != nil {
+		return err
+	}
+	return filepath.WalkDir(destination, func(path string, _ fs.DirEntry, err error) error {
+		if !isPresent[path] {
+			return os.RemoveAll(path)
+		}
+		return err
+	})
+}
+
+func mirrorFile(ctx context.Context, source, destination *os.File, buffer []byte) error {
+	expected, actual := buffer[:mirrorChunkBytes], buffer[mirrorChunkBytes:]
+	for offset, unsyncedBytes := int64(0), 0; ctx.Err() == nil; {
+		count, err := source.ReadAt(expected, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		// A chunk that cannot be read is written.
+		if actualCount, _ := destination.ReadAt(actual[:count], offset); !bytes.Equal(actual[:actualCount], expected[:count]) {
+			if _, err := destination.WriteAt(expected[:count], offset); err != nil {
+				return err
+			}
+			unsyncedBytes += count
+		}
+		if offset += int64(count); count < mirrorChunkBytes {
+			return destination.Truncate(offset)
+		}
+		if unsyncedBytes >= mirrorSyncBytes {
+			if unsyncedBytes, err = 0, destination.Sync(); err != nil {
+				return err
+			}
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// syncFileSystem makes the files under directory durable, in one call however many they are.
+func syncFileSystem(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(file.Fd()))), file.Close())
+}

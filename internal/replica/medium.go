@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"context"
+
+	"slipstream/internal/apply"
+	"slipstream/internal/change"
+)
+
+// replayPublisher publishes nothing before the store has replayed the replica's own log through replayEnd.
+type replayPublisher struct {
+	apply.Publisher
+	position, replayEnd change.Position
+}
+
+func (p *replayPublisher) Publish(ctx context.Context, position change.Position) error {
+	if p.position = position; position < p.replayEnd {
+		return nil
+	}
+	return p.Publisher.Publish(ctx, position)
+}
+
+// BeginBarrier does nothing during the replay, so that readers are refused and do not wait.
+func (p *replayPublisher) BeginBarrier(ctx context.Context, scope change.BarrierScope) error {
+	if p.position < p.replayEnd {
+		return nil
+	}
+	return p.Publisher.BeginBarrier(ctx, scope)
+}
+
+// isRestartCostly reports whether a restart of the store would discard a seed, a table copy or the work on a large transaction.
+func (n *node) isRestartCostly() bool {
+	status := n.getStatus()
+	var changeCount uint64
+	for _, open := range status.Streams {
+		changeCount += open.AppliedChanges
+	}
+	return status.Seed != nil || status.TableCopy != nil || changeCount >= apply.DefaultParallelChanges
+}
+
+// writeFinalImage runs after ctx has ended and apply has stopped.
+func (n *node) writeFinalImage(ctx context.Context) {
+	if address, err := n.getStoreAddress(); err == nil {
+		if err := n.runGuarded(context.WithoutCancel(ctx), func(ctx context.Context) error { return n.medium.WriteFinalImage(ctx, address.Database) }); err != nil {
+			n.logger.Warn("the next start restores the previous base image", "error", err)
+		}
+	}
+}
