@@ -83,7 +83,7 @@ in the TOML file that --config names (data-dir = "..."). Flags take precedence, 
 	root.SetFlagErrorFunc(explainFlagError)
 	root.AddGroup(&cobra.Group{ID: nodeGroup, Title: "Nodes:"}, &cobra.Group{ID: operatorGroup, Title: "Operator commands:"})
 	root.AddCommand(newRelayCommand(), newReplicaCommand(), newClusterCommand(), newPreflightCommand(), newTeardownCommand(), newStatusCommand(),
-		newVerifyCommand(), newResyncCommand(), newStalenessCommand(), newReclaimCommand())
+		newVerifyCommand(), newResyncCommand(), newStalenessCommand(), newReclaimCommand(), newImageCommand())
 	return root
 }
 

@@ -98,11 +98,11 @@ func printFleet(output io.Writer, fleet *fleet) {
 		fmt.Fprintln(table)
 	}
 	if len(fleet.Replicas) > 0 {
-		fmt.Fprintln(table, "REPLICA\tSTATE\tGATEWAY\tLAG\tVISIBLE\tDURABLE\tSTREAMS\tSPILLED\tWATCHDOG")
+		fmt.Fprintln(table, "REPLICA\tSTATE\tGATEWAY\tLAG\tVISIBLE\tDURABLE\tSTREAMS\tSPILLED\tWATCHDOG\tMEDIUM")
 		for _, replica := range fleet.Replicas {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\t%d\n", formatNodeName(replica.AdminURL), replica.State, replica.GatewayAddress,
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\t%d\t%s\n", formatNodeName(replica.AdminURL), replica.State, replica.GatewayAddress,
 				formatSeconds(replica.StalenessSeconds, time.Millisecond), replica.VisibleLSN, replica.DurableLSN, len(replica.Streams),
-				formatBytes(int64(replica.SpilledBytes)), replica.WatchdogResolutions)
+				formatBytes(int64(replica.SpilledBytes)), replica.WatchdogResolutions, formatMedium(replica.StoreMedium))
 		}
 		fmt.Fprintln(table)
 	}
@@ -149,6 +149,7 @@ func listReplicaNotes(status admin.ReplicaStatus) []string {
 	if status.DefaultStalenessOverride != "" {
 		notes = append(notes, fmt.Sprintf("the default of slipstream.max_staleness is %s; 'slipstream default-staleness reset' ends this", status.DefaultStalenessOverride))
 	}
+	notes = append(notes, listMediumNotes(status.StoreMedium)...)
 	if status.Seed != nil {
 		notes = append(notes, "seeding "+formatProgress(status.Seed))
 	}

@@ -25,6 +25,7 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 		for _, node := range c.Nodes() {
 			fmt.Fprintf(output, "  %-10s  %s  admin %s  pid %d\n", node.Name, node.ListenAddress, node.AdminURL(), node.PID())
 		}
+		fmt.Fprintln(output, c.DescribeStoreMedium())
 		c.reportExits(ctx)
 	}
 	if ctx.Err() != nil {

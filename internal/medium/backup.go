@@ -47,7 +47,7 @@ func (m *Medium) SaveSeed(ctx context.Context, database string, history change.H
 // writeImage replaces the image with an online backup of the store. Apply continues meanwhile.
 func (m *Medium) writeImage(ctx context.Context, database string, workerCount int) error {
 	startTime := time.Now()
-	writer, err := image.NewWriter(ctx, m.getImagePath(), min(processors.GetCount(), workerCount))
+	writer, err := image.NewWriter(m.files.path, m.getImagePath(), min(processors.GetCount(), workerCount))
 	if err != nil {
 		return err
 	}
@@ -79,6 +79,10 @@ func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Wr
 	if err := addDataFiles(ctx, writer, m.files.path); err != nil {
 		return err
 	}
+	runJob := func(job *image.Job) error { return runImageJob(ctx, job) }
+	if err := writer.StoreFiles(runJob); err != nil {
+		return err
+	}
 	// Recovery replays the WAL to the end of the backup, so the image has whatever has committed by now.
 	var position change.Position
 	var requests uint64
@@ -86,10 +90,11 @@ func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Wr
 	if err := conn.QueryRow(ctx, "SELECT pg_walfile_name(lsn - 1), labelfile FROM "+stopFunction).Scan(&lastSegment, &label); err != nil {
 		return err
 	}
-	if err := writer.AddFile("backup_label", strings.NewReader(label), int64(len(label))); err != nil {
+	writer.AddContent("backup_label", []byte(label))
+	if err := addWAL(ctx, writer, m.files.path, firstSegment, lastSegment); err != nil {
 		return err
 	}
-	if err := addWAL(ctx, writer, m.files.path, firstSegment, lastSegment); err != nil {
+	if err := writer.StoreFiles(runJob); err != nil {
 		return err
 	}
 	// A file that is missing counts as dropped, which is true only if the session has kept its slot and nobody else has deleted files.
@@ -131,7 +136,8 @@ func addDataFiles(ctx context.Context, writer *image.Writer, directory string) e
 		if err != nil {
 			return err
 		} else if bytes.Equal(content, previous) {
-			return writer.AddFile(controlFilePath, bytes.NewReader(content), int64(len(content)))
+			writer.AddContent(controlFilePath, content)
+			return nil
 		}
 		previous = content
 	}
@@ -139,7 +145,8 @@ func addDataFiles(ctx context.Context, writer *image.Writer, directory string) e
 
 func addWAL(ctx context.Context, writer *image.Writer, directory, firstSegment, lastSegment string) error {
 	return visitFiles(ctx, filepath.Join(directory, walDirectory), func(name string, file *os.File) error {
-		if file == nil || len(name) != len(firstSegment) || name < firstSegment || name > lastSegment {
+		isNeeded := len(name) == len(firstSegment) && firstSegment <= name && name <= lastSegment || strings.HasSuffix(name, ".history")
+		if file == nil || !isNeeded {
 			return nil
 		}
 		return addFile(writer, filepath.Join(walDirectory, name), file)
@@ -148,8 +155,8 @@ func addWAL(ctx context.Context, writer *image.Writer, directory, firstSegment, 
 
 func addFile(writer *image.Writer, path string, file *os.File) error {
 	info, err := file.Stat()
-	if err != nil {
-		return err
+	if err == nil {
+		writer.AddFile(path, info.Size())
 	}
-	return writer.AddFile(path, file, info.Size())
+	return err
 }

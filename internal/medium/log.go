@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
+
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
 	"slipstream/internal/datadir"
@@ -159,7 +161,7 @@ func (s *Subscription) readReplay(ctx context.Context) (records []change.Record,
 	records, s.records = s.records, nil
 	after := s.position
 	for index := 0; index < len(frames) && err == nil; index++ {
-		records, err = frames[index].DecodeRecords(records)
+		records, err = slices.Clone(frames[index]).DecodeRecords(records) // The cursor reuses its memory.
 		s.position = max(s.position, frames[index].Position())
 	}
 	if err != nil {
@@ -198,8 +200,12 @@ func (m *Medium) GetReplayEnd() change.Position {
 
 // RecordFlush returns the position that survives a power loss now that the store has flushed its commits through flushed.
 // It returns zero while that would be less than an earlier process may have reported.
-func (m *Medium) RecordFlush(flushed change.Position) (durable change.Position, err error) {
+func (m *Medium) RecordFlush(ctx context.Context, conn *pgx.Conn, flushed change.Position) (durable change.Position, err error) {
 	if m.files == nil && m.log != nil && flushed >= m.replayEnd {
+		// The WAL from memory has no page images, so the files on disk must not depend on it.
+		if _, err := conn.Exec(ctx, "CHECKPOINT"); err != nil {
+			return 0, err
+		}
 		if err := m.discardImage(); err != nil {
 			return 0, err
 		}

@@ -51,8 +51,6 @@ type Config struct {
 	MemoryDirectory string
 	// LimitBytes is the size of the files by which the store has moved to disk.
 	LimitBytes int64
-	// ReclaimCommand, if set, is a program that calls ReclaimAfterExit with the path that is appended to it.
-	ReclaimCommand []string
 }
 
 // Medium is the medium of one store. PlaceFiles, PlaceEmptyStore, HandleFailure, SaveSeed, Subscribe and Close must not
@@ -99,21 +97,23 @@ func Open(config Config, directory string, server *postgres.Server, logger *slog
 		}
 	}
 	m := &Medium{config: config, directory: directory, server: server, logger: logger, imageRequests: 1}
-	m.schedule.reset()
+	m.schedule.start()
 	var pathErr, ownerErr error
 	m.config.MemoryDirectory, pathErr = filepath.Abs(config.MemoryDirectory)
 	if m.owner, ownerErr = findOwner(filepath.Dir(server.DataDirectory())); pathErr != nil || ownerErr != nil {
 		return nil, errors.Join(pathErr, ownerErr)
 	}
-	if target, err := os.Readlink(server.DataDirectory()); err == nil {
-		if m.files, err = m.owner.openDirectory(target, config.ReclaimCommand); err != nil {
+	target, _ := os.Readlink(server.DataDirectory()) // It is empty for a store on disk.
+	if hasDirectoryPrefix(target) {
+		var err error
+		if m.files, err = m.owner.openDirectory(target); err != nil {
 			logger.Info("the store's files are no longer in memory", "reason", err)
 			if err := os.Remove(server.DataDirectory()); err != nil {
 				return nil, err
 			}
 		}
 	}
-	m.owner.reclaimDirectories(m.config.MemoryDirectory)
+	m.owner.reclaimDirectories(m.config.MemoryDirectory, target)
 	return m, nil
 }
 

@@ -82,24 +82,21 @@ func (m *Medium) checkCapacity(limit threshold) error {
 }
 
 // prepareMove copies the files of a store that is past moveThreshold to disk while it runs, and then returns errMisplaced.
-// The stores of one tmpfs take turns, because each move frees memory for the others.
+// The stores of one tmpfs move one at a time, because each move frees memory for the others.
 func (m *Medium) prepareMove(ctx context.Context, isBusy func() bool) error {
 	isShort := func() bool { return m.describeShortage(moveThreshold) != "" }
 	if !isShort() {
 		return nil
 	}
-	m.owner.reclaimDirectories(m.config.MemoryDirectory)
-	turn, err := os.Open(m.config.MemoryDirectory)
-	if err == nil {
-		defer turn.Close()
-		waitWhile(ctx, func() bool { return syscall.Flock(int(turn.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil })
-	}
+	m.owner.reclaimDirectories(m.config.MemoryDirectory, m.files.path)
+	defer m.acquireMachineLock(ctx, moveDelay)()
 	if !isShort() {
 		return nil
 	}
 	m.logger.Warn("copying the store to disk", "reason", m.describeShortage(moveThreshold))
-	if err = mirrorDirectory(ctx, m.files.path, m.getStagingPath()); err == nil {
-		waitWhile(ctx, isBusy)
+	err := mirrorDirectory(ctx, m.files.path, m.getStagingPath())
+	if err == nil {
+		waitWhile(ctx, moveDelay, isBusy)
 		err = mirrorDirectory(ctx, m.files.path, m.getStagingPath())
 	}
 	if ctx.Err() != nil {
@@ -117,8 +114,19 @@ func (m *Medium) prepareMove(ctx context.Context, isBusy func() bool) error {
 	return nil
 }
 
-// waitWhile returns when condition is false, ctx has ended or moveDelay has passed.
-func waitWhile(ctx context.Context, condition func() bool) {
-	for deadline := time.Now().Add(moveDelay); condition() && time.Now().Before(deadline) && notify.Sleep(ctx, monitorPeriod); {
+// waitWhile returns when condition is false, ctx has ended or timeout has passed.
+func waitWhile(ctx context.Context, timeout time.Duration, condition func() bool) {
+	for deadline := time.Now().Add(timeout); condition() && time.Now().Before(deadline) && notify.Sleep(ctx, monitorPeriod); {
 	}
+}
+
+// acquireMachineLock keeps the replicas that share a tmpfs from copying their stores at the same time.
+// That only spreads their load, so it returns without the lock after timeout or an error.
+func (m *Medium) acquireMachineLock(ctx context.Context, timeout time.Duration) (release func()) {
+	lock, err := os.Open(m.config.MemoryDirectory)
+	if err != nil {
+		return func() {}
+	}
+	waitWhile(ctx, timeout, func() bool { return syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil })
+	return func() { _ = lock.Close() }
 }

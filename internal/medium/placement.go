@@ -17,6 +17,13 @@ import (
 	"slipstream/internal/store"
 )
 
+// settingsFileName overrides the server's settings while its files are in memory. Page images would
+// cost a store 0.2 cores at the full load (journal/store-in-memory.md), so verifyPages replaces them.
+const (
+	settingsFileName = "postgresql.auto.conf"
+	memorySettings   = "full_page_writes = off\n"
+)
+
 // getStagingPath returns the directory in which a data directory on disk is assembled.
 func (m *Medium) getStagingPath() string { return filepath.Join(m.getStorePath(), "staging") }
 
@@ -37,10 +44,10 @@ func (m *Medium) isOnDisk() bool {
 
 // IsMisplaced reports whether the store has to stop for PlaceFiles.
 func (m *Medium) IsMisplaced() bool {
-	return m.files != nil && (!m.belongsInMemory() || m.areFilesLost())
+	return m.files != nil && !m.belongsInMemory() || m.areFilesLost()
 }
 
-func (m *Medium) areFilesLost() bool { return m.files != nil && (m.isDamaged || !m.files.hasStore()) }
+func (m *Medium) areFilesLost() bool { return m.isDamaged || m.files != nil && !m.files.hasStore() }
 
 func (m *Medium) keepOnDisk(reason string) {
 	m.logger.Warn("the store does not fit in memory and is kept on disk", "reason", reason)
@@ -49,12 +56,11 @@ func (m *Medium) keepOnDisk(reason string) {
 
 // HandleFailure reports whether PlaceFiles resolves err, with which the store or its seed has failed.
 func (m *Medium) HandleFailure(err error) bool {
-	if m.files == nil {
-		return false
-	}
-	if store.IsDamaged(err) && !m.wasDamaged && m.manifest != nil && m.files.hasStore() {
+	if store.IsDamaged(err) && !m.wasDamaged && m.manifest != nil && !m.areFilesLost() && !errors.Is(err, image.ErrCorrupt) {
 		m.isDamaged, m.wasDamaged = true, true
 		return true
+	} else if m.files == nil {
+		return false
 	}
 	// The failed statement has released its space, so the tmpfs need not be full any more.
 	if free := measureCapacity(m.config).freeTmpfsBytes; m.belongsInMemory() && store.IsDiskFull(err) && free < min(m.config.LimitBytes, datadir.MeasureFreeSpace(m.getStorePath())) {
@@ -67,10 +73,8 @@ func (m *Medium) HandleFailure(err error) bool {
 // PlaceFiles puts the files of the stopped store on their medium. If they are lost, it calls beforeRestore
 // and restores the image. The error wraps store.ErrDamaged if the store has to be seeded.
 func (m *Medium) PlaceFiles(ctx context.Context, beforeRestore func() error) error {
-	if m.areFilesLost() {
-		if err := m.removeFiles(); err != nil {
-			return err
-		}
+	if err := m.removeLostFiles(ctx); err != nil {
+		return err
 	}
 	if m.files == nil && !m.isOnDisk() {
 		if err := beforeRestore(); err != nil {
@@ -104,9 +108,27 @@ func (m *Medium) PlaceFiles(ctx context.Context, beforeRestore func() error) err
 	return os.RemoveAll(m.getStagingPath())
 }
 
+// removeLostFiles leaves no data directory unless the present one is usable.
+func (m *Medium) removeLostFiles(ctx context.Context) (err error) {
+	if m.files != nil && !m.areFilesLost() {
+		if err := verifyPages(ctx, m.files.path); !errors.Is(err, store.ErrDamaged) {
+			return err
+		} else {
+			m.logger.Warn("the store's files in memory are replaced", "reason", err)
+		}
+	} else if !m.areFilesLost() {
+		return nil
+	}
+	if m.isOnDisk() {
+		err = errors.Join(os.RemoveAll(m.getStagingPath()), os.Rename(m.server.DataDirectory(), m.getStagingPath()))
+	}
+	m.isDamaged = false
+	return errors.Join(err, m.removeFiles())
+}
+
 // PlaceEmptyStore is PlaceFiles for a new data directory. It deletes all that is left of the previous one.
 func (m *Medium) PlaceEmptyStore(ctx context.Context) error {
-	m.runLocked(func() { m.replayEnd, m.wasDamaged = 0, false })
+	m.runLocked(func() { m.replayEnd, m.isDamaged, m.wasDamaged = 0, false, false })
 	if err := errors.Join(m.removeFiles(), m.discardImage(), m.removeDiskCopies()); err != nil || !m.belongsInMemory() {
 		return err
 	}
@@ -163,7 +185,7 @@ func (m *Medium) createInMemory(ctx context.Context, fileBytes int64, fill func(
 		m.keepOnDisk(shortage)
 		return nil
 	}
-	files, err := m.owner.createDirectory(m.config.MemoryDirectory, m.config.ReclaimCommand)
+	files, err := m.owner.createDirectory(m.config.MemoryDirectory)
 	if err == nil {
 		if err = fill(files.path); err != nil {
 			err = errors.Join(err, files.remove())
@@ -187,7 +209,7 @@ func (m *Medium) createInMemory(ctx context.Context, fileBytes int64, fill func(
 func (m *Medium) linkDirectory(directory string) error {
 	const temporaryName = "temporary"
 	temporaryPath := filepath.Join(m.getStorePath(), temporaryName)
-	if err := errors.Join(os.MkdirAll(temporaryPath, 0o700), m.owner.assignFiles(temporaryPath),
+	if err := errors.Join(os.MkdirAll(temporaryPath, 0o700), m.owner.assignFiles(temporaryPath), os.WriteFile(filepath.Join(directory, settingsFileName), []byte(memorySettings), 0o600),
 		os.Symlink(filepath.Join(postgres.ChildDirectory, temporaryName), filepath.Join(directory, temporaryFilesPath)), m.owner.assignFiles(directory)); err != nil {
 		return err
 	}
@@ -210,7 +232,7 @@ func (m *Medium) createOnDisk(fill func(staging string) error) error {
 	staging := m.getStagingPath()
 	err := fill(staging)
 	if err == nil {
-		err = errors.Join(m.owner.assignFiles(staging), syncFileSystem(staging))
+		err = errors.Join(os.WriteFile(filepath.Join(staging, settingsFileName), nil, 0o600), m.owner.assignFiles(staging), syncFileSystem(staging))
 	}
 	if err != nil {
 		// After a failed sync, a comparison could find pages in the cache that the disk does not have.
@@ -240,7 +262,7 @@ func (m *Medium) removeFiles() error {
 	if files == nil {
 		return nil
 	}
-	m.runLocked(func() { m.files, m.fileBytes, m.isDamaged = nil, 0, false })
+	m.runLocked(func() { m.files, m.fileBytes = nil, 0 })
 	if err := files.remove(); err != nil || m.isOnDisk() {
 		return err
 	}

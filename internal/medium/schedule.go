@@ -15,8 +15,8 @@ import (
 
 const (
 	// An image is due when a replay would keep replayProcessors busy for up to maxReplayTime.
-	maxReplayTime    = 20 * time.Second
-	replayProcessors = 3
+	maxReplayTime    = 25 * time.Second
+	replayProcessors = 4
 	// changeReplayTime is the CPU time of a typical change (journal/store-in-memory.md).
 	changeReplayTime = 5 * time.Microsecond
 	// minFinalReplayTime is the replay that is worth an image at a clean stop, and finalImageTimeout bounds that image.
@@ -26,6 +26,8 @@ const (
 	imagePollPeriod  = 100 * time.Millisecond
 	workSamplePeriod = 2 * time.Second
 	imageRetryDelay  = 2 * time.Second
+	// imageLockTimeout bounds the time for which a due image waits for those of other replicas.
+	imageLockTimeout = 20 * time.Second
 )
 
 // imageSchedule estimates the CPU time that a replay of the log would take.
@@ -36,7 +38,7 @@ type imageSchedule struct {
 	sessionSeconds map[int]float64
 	// The changes since the last image cover a transaction that was mostly applied before it, but is replayed as a whole.
 	changeCount, savedChangeCount uint64
-	// jitter is the share by which the next image is early, so that the replicas of one machine do not write theirs at once.
+	// jitter is the share by which the first image is early, so that the replicas of one machine do not write theirs at once.
 	jitter float64
 }
 
@@ -48,8 +50,10 @@ func (s *imageSchedule) isDue() bool {
 	return s.getReplayTime().Seconds() >= (1-s.jitter)*maxReplayTime.Seconds()*float64(min(processors.GetCount(), replayProcessors))
 }
 
+func (s *imageSchedule) start() { s.jitter = 0.35 + 0.55*rand.Float64() }
+
 func (s *imageSchedule) reset() {
-	s.sessionTime, s.savedChangeCount, s.jitter = 0, s.changeCount, rand.Float64()/3
+	s.sessionTime, s.savedChangeCount, s.jitter = 0, s.changeCount, 0
 }
 
 func (s *imageSchedule) sampleWork(ctx context.Context, conn *pgx.Conn, changeCount uint64) error {
@@ -103,9 +107,13 @@ func (m *Medium) WriteImages(ctx context.Context, conn *pgx.Conn, changeCount *a
 		if isReplaying || !m.IsImageRequired() && !m.schedule.isDue() {
 			return nil
 		}
+		releaseLock := func() {}
+		if !m.IsImageRequired() {
+			releaseLock = m.acquireMachineLock(ctx, imageLockTimeout)
+		}
 		startTime := time.Now()
 		err := m.writeImage(ctx, conn.Config().Database, backgroundImageWorkers)
-		if ctx.Err() != nil {
+		if releaseLock(); ctx.Err() != nil {
 			return ctx.Err()
 		}
 		// Images take at most half of the time.

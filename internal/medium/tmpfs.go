@@ -96,7 +96,7 @@ func lockDirectory(path string) (*memoryDirectory, error) {
 }
 
 // createDirectory returns an empty directory that only this process's user can read.
-func (o owner) createDirectory(parent string, reclaimCommand []string) (*memoryDirectory, error) {
+func (o owner) createDirectory(parent string) (*memoryDirectory, error) {
 	path, err := os.MkdirTemp(parent, o.prefix)
 	if err != nil {
 		return nil, err
@@ -105,7 +105,7 @@ func (o owner) createDirectory(parent string, reclaimCommand []string) (*memoryD
 	if err != nil {
 		return nil, errors.Join(err, os.Remove(path))
 	}
-	if err := d.startReclaimer(reclaimCommand); err != nil {
+	if err := d.startReclaimer(); err != nil {
 		return nil, errors.Join(err, d.remove())
 	}
 	return d, nil
@@ -121,7 +121,7 @@ func waitForLock(path string) (d *memoryDirectory, err error) {
 }
 
 // openDirectory takes over the files of an earlier process. After a reboot, any user can have created a directory at path.
-func (o owner) openDirectory(path string, reclaimCommand []string) (*memoryDirectory, error) {
+func (o owner) openDirectory(path string) (*memoryDirectory, error) {
 	if !strings.HasPrefix(filepath.Base(path), o.prefix) {
 		return nil, fmt.Errorf("%s belongs to another data directory", path)
 	}
@@ -134,7 +134,7 @@ func (o owner) openDirectory(path string, reclaimCommand []string) (*memoryDirec
 	case !d.hasStore():
 		err = fmt.Errorf("%s has no %s", path, markerName)
 	default:
-		err = d.startReclaimer(reclaimCommand)
+		err = d.startReclaimer()
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.lock.Close())
@@ -158,13 +158,11 @@ func (d *memoryDirectory) updateModificationTime() error {
 	return os.Chtimes(d.path, time.Time{}, time.Now())
 }
 
-func (d *memoryDirectory) startReclaimer(command []string) error {
-	if err := d.updateModificationTime(); err != nil || len(command) == 0 {
+func (d *memoryDirectory) startReclaimer() error {
+	if err := d.updateModificationTime(); err != nil {
 		return err
 	}
-	reclaimer := exec.Command(command[0], command[1:]...)
-	reclaimer.Args, reclaimer.Dir, reclaimer.Env = append(reclaimer.Args, d.path), "/", []string{"GOMAXPROCS=1"}
-	reclaimer.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	reclaimer := newSubcommand(context.Background(), ReclaimCommand, d.path)
 	// The command keeps the pipe open until Wait, or the exit of this process.
 	_, err := reclaimer.StdinPipe()
 	if err == nil {
@@ -186,15 +184,22 @@ func (d *memoryDirectory) remove() error {
 	return errors.Join(err, d.lock.Close())
 }
 
-// reclaimDirectories deletes the abandoned directories in parent, and all unlocked ones of this store.
+// reclaimDirectories deletes the abandoned directories in parent, and all unlocked ones of this store. It skips usedPath.
 // Another attempt follows an error, so none is reported.
-func (o owner) reclaimDirectories(parent string) {
+func (o owner) reclaimDirectories(parent, usedPath string) {
 	entries, _ := os.ReadDir(parent)
 	for _, entry := range entries {
-		d, err := lockDirectory(filepath.Join(parent, entry.Name()))
+		lock, isOwn := lockDirectory, strings.HasPrefix(entry.Name(), o.prefix)
+		if isOwn {
+			lock = waitForLock
+		}
+		if entry.Name() == filepath.Base(usedPath) {
+			continue
+		}
+		d, err := lock(filepath.Join(parent, entry.Name()))
 		switch {
 		case err != nil:
-		case o.isOwnerOf(d) && (strings.HasPrefix(entry.Name(), o.prefix) || time.Since(d.info.ModTime()) > ReclaimDelay):
+		case o.isOwnerOf(d) && (isOwn || time.Since(d.info.ModTime()) > ReclaimDelay):
 			_ = d.remove()
 		default:
 			_ = d.lock.Close()
@@ -215,10 +220,7 @@ func RemoveFiles(storeDirectory string) error {
 	} else if err != nil {
 		return err
 	}
-	defer storeOwner.reclaimDirectories(filepath.Dir(target))
-	if d, err := storeOwner.openDirectory(target, nil); err == nil {
-		return d.remove()
-	}
+	storeOwner.reclaimDirectories(filepath.Dir(target), "")
 	return nil
 }
 

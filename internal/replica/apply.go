@@ -188,7 +188,7 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 		if err := flushes.timeFlush(func() error { return flusher.Flush(ctx, committed) }); err != nil {
 			return err
 		}
-		durable, err := s.medium.RecordFlush(committed)
+		durable, err := s.medium.RecordFlush(ctx, conn, committed)
 		if durable = max(durable, s.getDurablePosition()); err != nil || durable == 0 {
 			return err
 		}

@@ -67,7 +67,7 @@ func TestGrowingStoreMovesToDisk(t *testing.T) {
 	c := startCluster(t, "auto", "--store-memory-limit", fmt.Sprint(limitBytes))
 	c.requireState(medium.Memory, 1)
 	path := c.getMemoryPath()
-	c.ExecPrimary(t, "CREATE TABLE filler (content text)")
+	c.ExecPrimary(t, "CREATE TABLE filler (content text, id serial PRIMARY KEY)")
 	c.waitForStatus("a store near its limit", func(status admin.ReplicaStatus) bool {
 		c.ExecPrimary(t, "INSERT INTO filler SELECT repeat('x', 1900) FROM generate_series(1, 2000)")
 		c.WaitUntilCaughtUp(t)

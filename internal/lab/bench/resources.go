@@ -184,7 +184,7 @@ func (m *resourceMonitor) sampleMetrics(ctx context.Context) {
 	}
 }
 
-// measureProcess returns a process's own CPU time and its peak resident size.
+// measureProcess returns the CPU time of a process and its exited children, and its peak resident size.
 func measureProcess(pid int) (cpuSeconds float64, peakBytes uint64, err error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
@@ -195,7 +195,7 @@ func measureProcess(pid int) (cpuSeconds float64, peakBytes uint64, err error) {
 		return 0, 0, err
 	}
 	status, err := process.NewStatus()
-	return stat.CPUTime(), status.VmHWM, err
+	return stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond, status.VmHWM, err
 }
 
 type processTable struct {

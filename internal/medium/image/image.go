@@ -12,8 +12,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -43,6 +45,8 @@ type Manifest struct {
 	LogName     string          `json:"log"`
 	Directories []string        `json:"directories"`
 	Blocks      []*block        `json:"blocks"`
+	// Contents has the files that are in no block, by path.
+	Contents map[string][]byte `json:"contents"`
 }
 
 // block is the concatenation of its extents.
@@ -77,9 +81,14 @@ func formatBlockName(content []byte) string { return fmt.Sprintf("%x", xxh3.Hash
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-// encodeFile appends a Zstandard frame of content and the frame's CRC-32C to the empty buffer.
-func encodeFile(encoder *zstd.Encoder, buffer, content []byte) []byte {
-	frame := encoder.EncodeAll(content, buffer)
+func newEncoder() (*zstd.Encoder, error) {
+	return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true),
+		zstd.WithWindowSize(256<<10), zstd.WithEncoderConcurrency(1))
+}
+
+// encodeFile returns a Zstandard frame of content, followed by the frame's CRC-32C.
+func encodeFile(encoder *zstd.Encoder, content []byte) []byte {
+	frame := encoder.EncodeAll(content, make([]byte, 0, len(content)/3))
 	return binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame, checksumTable))
 }
 
@@ -128,7 +137,7 @@ func parseManifest(content []byte) (*Manifest, error) {
 	if manifest.Version != formatVersion {
 		return nil, fmt.Errorf("its format version is %d, but this build reads version %d", manifest.Version, formatVersion)
 	}
-	paths := append([]string{manifest.LogName}, manifest.Directories...)
+	paths := slices.AppendSeq(append([]string{manifest.LogName}, manifest.Directories...), maps.Keys(manifest.Contents))
 	for _, listed := range manifest.Blocks {
 		if listed == nil {
 			return nil, errors.New("a block is null")
@@ -152,6 +161,11 @@ func parseManifest(content []byte) (*Manifest, error) {
 func (m *Manifest) Restore(ctx context.Context, directory, destination string, workerCount int) error {
 	for _, path := range m.Directories {
 		if err := os.MkdirAll(filepath.Join(destination, path), 0o700); err != nil {
+			return err
+		}
+	}
+	for path, content := range m.Contents {
+		if err := os.WriteFile(filepath.Join(destination, path), content, 0o600); err != nil {
 			return err
 		}
 	}

@@ -1,19 +1,11 @@
 package image
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
-
-	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
 	"slipstream/internal/change"
 	"slipstream/internal/crashpoint"
@@ -23,39 +15,19 @@ import (
 // minSeparateBytes is the size from which a file shares no block with others, so that their changes do not rewrite it.
 const minSeparateBytes = 1 << 20
 
-var bufferPool = sync.Pool{New: func() any { return new([maxBlockBytes]byte) }}
-
 // Writer writes one image. It is not safe for concurrent use, and a directory has one Writer at a time.
 type Writer struct {
-	directory string
-	encoder   *zstd.Encoder
-	workers   *errgroup.Group
-	ctx       context.Context
-	// writes keeps two blocks with equal content from writing one file at the same time.
-	writes       singleflight.Group
-	writtenBytes atomic.Int64
-
-	manifest Manifest
-	// open is the block that is being filled, or nil. Its content is the first openSize bytes of buffer.
-	open     *block
-	openSize int
-	buffer   *[maxBlockBytes]byte
+	// job has the blocks that are not stored yet. The last one has room for spareBytes more.
+	job          Job
+	spareBytes   int64
+	manifest     Manifest
+	writtenBytes int64
 }
 
-// NewWriter starts an image that replaces the one in directory at Commit. The caller must call Close.
-func NewWriter(ctx context.Context, directory string, workerCount int) (*Writer, error) {
-	if err := errors.Join(os.MkdirAll(directory, 0o700), datadir.SyncDirectory(filepath.Dir(directory))); err != nil {
-		return nil, err
-	}
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true),
-		zstd.WithWindowSize(256<<10), zstd.WithEncoderConcurrency(workerCount))
-	if err != nil {
-		return nil, err
-	}
-	w := &Writer{directory: directory, encoder: encoder, manifest: Manifest{Version: formatVersion}}
-	w.workers, w.ctx = errgroup.WithContext(ctx)
-	w.workers.SetLimit(workerCount)
-	return w, nil
+// NewWriter starts an image of files in source, which replaces the one in directory at Commit. The caller must call Close.
+func NewWriter(source, directory string, workerCount int) (*Writer, error) {
+	w := &Writer{job: Job{Source: source, Directory: directory, WorkerCount: workerCount}, manifest: Manifest{Version: formatVersion, Contents: map[string][]byte{}}}
+	return w, errors.Join(os.MkdirAll(directory, 0o700), datadir.SyncDirectory(filepath.Dir(directory)))
 }
 
 // AddDirectory adds a directory by its relative path.
@@ -63,86 +35,55 @@ func (w *Writer) AddDirectory(path string) {
 	w.manifest.Directories = append(w.manifest.Directories, path)
 }
 
-// AddFile adds a file with the first size bytes of content, or with fewer if content ends earlier.
-func (w *Writer) AddFile(path string, content io.Reader, size int64) error {
-	isSeparate := size >= minSeparateBytes
-	if isSeparate || int64(w.openSize)+size > maxBlockBytes {
-		w.sealBlock()
+// AddContent adds a small file that need not be in the source.
+func (w *Writer) AddContent(path string, content []byte) { w.manifest.Contents[path] = content }
+
+// AddFile adds the first size bytes of a file in the source. The next StoreFiles reads them.
+func (w *Writer) AddFile(path string, size int64) {
+	for offset := int64(0); offset == 0 || offset < size; offset += maxBlockBytes {
+		if size >= minSeparateBytes || size >= w.spareBytes {
+			w.job.Blocks, w.spareBytes = append(w.job.Blocks, &block{}), maxBlockBytes
+		}
+		last := w.job.Blocks[len(w.job.Blocks)-1]
+		last.Extents, w.spareBytes = append(last.Extents, extent{path, offset, int(min(size-offset, maxBlockBytes))}), w.spareBytes-size
 	}
-	for offset := int64(0); w.ctx.Err() == nil; {
-		if w.open == nil {
-			w.open, w.buffer = &block{}, bufferPool.Get().(*[maxBlockBytes]byte)
-		}
-		count, err := io.ReadFull(content, w.buffer[w.openSize:][:min(size-offset, maxBlockBytes)])
-		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
-			return err
-		}
-		w.open.Extents, w.openSize = append(w.open.Extents, extent{path, offset, count}), w.openSize+count
-		if isSeparate {
-			w.sealBlock()
-		}
-		if offset += int64(count); offset == size || err != nil {
-			return nil
-		}
+	if size >= minSeparateBytes {
+		w.spareBytes = 0
 	}
-	return context.Cause(w.ctx)
 }
 
-func (w *Writer) sealBlock() {
-	if w.open == nil {
-		return
-	}
-	sealed, buffer, content := w.open, w.buffer, w.buffer[:w.openSize]
-	w.manifest.Blocks, w.open, w.buffer, w.openSize = append(w.manifest.Blocks, sealed), nil, nil, 0
-	w.workers.Go(func() error {
-		defer bufferPool.Put(buffer)
-		sealed.Name = formatBlockName(content)
-		storedBytes, err, _ := w.writes.Do(sealed.Name, func() (any, error) { return w.storeBlock(sealed.Name, content) })
-		sealed.StoredBytes = int64(storedBytes.(int))
+// StoreFiles stores the added files with runJob, which has the effect of Job.Run.
+func (w *Writer) StoreFiles(runJob func(*Job) error) error {
+	if err := runJob(&w.job); err != nil {
 		return err
-	})
-}
-
-// storeBlock returns the size of the block's file. It keeps an existing one unless that is damaged.
-func (w *Writer) storeBlock(name string, content []byte) (int, error) {
-	path := filepath.Join(w.directory, name)
-	if stored, err := os.ReadFile(path); err == nil && hasValidChecksum(stored) {
-		return len(stored), nil
 	}
-	buffer := bufferPool.Get().(*[maxBlockBytes]byte)
-	defer bufferPool.Put(buffer)
-	stored := encodeFile(w.encoder, buffer[:0], content)
-	w.writtenBytes.Add(int64(len(stored)))
-	defer crashpoint.Pass(crashpoint.MidImage)
-	return len(stored), datadir.WriteFile(path, stored)
+	w.manifest.Blocks, w.writtenBytes = append(w.manifest.Blocks, w.job.Blocks...), w.writtenBytes+w.job.WrittenBytes
+	w.job.Blocks, w.spareBytes = nil, 0
+	crashpoint.Pass(crashpoint.MidImage)
+	return nil
 }
 
-// Commit makes the image durable, with the given fields of its manifest.
+// Commit makes the stored files the directory's image, with the given fields of its manifest.
 func (w *Writer) Commit(position change.Position, logName string) (*Manifest, error) {
-	w.sealBlock()
+	w.manifest.Position, w.manifest.LogName = position, logName
+	content, marshalErr := json.Marshal(w.manifest)
+	encoder, encoderErr := newEncoder()
 	// A killed process can have left a block whose name is not synced.
-	if err := errors.Join(w.workers.Wait(), datadir.SyncDirectory(w.directory)); err != nil {
-		return nil, err
-	}
-	manifest := w.manifest
-	manifest.Position, manifest.LogName = position, logName
-	content, err := json.Marshal(manifest)
-	if err != nil {
+	if err := errors.Join(marshalErr, encoderErr, datadir.SyncDirectory(w.job.Directory)); err != nil {
 		return nil, err
 	}
 	crashpoint.Pass(crashpoint.BeforeImageCommit)
 	defer crashpoint.Pass(crashpoint.AfterImageCommit)
-	return &manifest, datadir.WriteFile(filepath.Join(w.directory, manifestName), encodeFile(w.encoder, nil, content))
+	return &w.manifest, datadir.WriteFile(filepath.Join(w.job.Directory, manifestName), encodeFile(encoder, content))
 }
 
 // GetWrittenBytes returns the size of the blocks that the directory did not have yet.
-func (w *Writer) GetWrittenBytes() int64 { return w.writtenBytes.Load() }
+func (w *Writer) GetWrittenBytes() int64 { return w.writtenBytes }
 
 // Close deletes the blocks that the directory's manifest does not list: the replaced ones after Commit, and otherwise the new ones.
 func (w *Writer) Close() error {
-	_ = w.workers.Wait() // AddFile or Commit has returned the error.
 	isListed := map[string]bool{manifestName: true}
-	if manifest, err := ReadManifest(w.directory); err == nil {
+	if manifest, err := ReadManifest(w.job.Directory); err == nil {
 		for _, listed := range manifest.Blocks {
 			isListed[listed.Name] = true
 		}
@@ -150,8 +91,8 @@ func (w *Writer) Close() error {
 		return err
 	}
 	// After a failed Commit, a power loss could otherwise bring back the previous manifest.
-	if err := datadir.SyncDirectory(w.directory); err != nil {
+	if err := datadir.SyncDirectory(w.job.Directory); err != nil {
 		return err
 	}
-	return datadir.RemoveEntries(w.directory, func(name string) bool { return !isListed[name] })
+	return datadir.RemoveEntries(w.job.Directory, func(name string) bool { return !isListed[name] })
 }

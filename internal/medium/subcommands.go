@@ -1,0 +1,64 @@
+package medium
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"slipstream/internal/medium/image"
+	"slipstream/internal/subprocess"
+)
+
+// The running program must have these subcommands.
+const (
+	// ReclaimCommand calls ReclaimAfterExit with its standard input and its argument.
+	ReclaimCommand = "reclaim-store"
+	// ImageCommand calls ServeImageJob with its standard input and output.
+	ImageCommand = "write-image"
+)
+
+// newSubcommand runs this program, also after an upgrade has replaced its file, in a session of its own.
+func newSubcommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, "/proc/self/exe", arguments...)
+	command.Args[0], command.Dir, command.Env = os.Args[0], "/", []string{"GORACE=" + os.Getenv("GORACE")}
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	return command
+}
+
+// runImageJob is job.Run in a child process. Linux shares the CPUs among sessions, so compression
+// in this process would use up the share of apply and the gateway (journal/store-in-memory.md).
+func runImageJob(ctx context.Context, job *image.Job) error {
+	input, err := json.Marshal(job)
+	if err != nil {
+		return err
+	}
+	var output, errorOutput bytes.Buffer
+	command := newSubcommand(ctx, ImageCommand)
+	command.Stdin, command.Stdout, command.Stderr, command.SysProcAttr.Pdeathsig = bytes.NewReader(input), &output, &errorOutput, syscall.SIGKILL
+	result := make(chan error, 1)
+	if err = subprocess.Start(command, func(err error) { result <- err }); err == nil {
+		err = <-result
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %s", err, bytes.TrimSpace(errorOutput.Bytes()))
+	}
+	*job = image.Job{}
+	return json.Unmarshal(output.Bytes(), job)
+}
+
+// ServeImageJob reads an image.Job from input, runs it, and writes it to output.
+func ServeImageJob(ctx context.Context, input io.Reader, output io.Writer) error {
+	var job image.Job
+	if err := json.NewDecoder(input).Decode(&job); err != nil {
+		return fmt.Errorf("read the job: %w", err)
+	}
+	if err := job.Run(ctx); err != nil {
+		return err
+	}
+	return json.NewEncoder(output).Encode(job)
+}
