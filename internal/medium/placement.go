@@ -110,14 +110,15 @@ func (m *Medium) PlaceFiles(ctx context.Context, beforeRestore func() error) err
 
 // removeLostFiles leaves no data directory unless the present one is usable.
 func (m *Medium) removeLostFiles(ctx context.Context) (err error) {
-	if m.files != nil && !m.areFilesLost() {
-		if err := verifyPages(ctx, m.files.path); !errors.Is(err, store.ErrDamaged) {
-			return err
-		} else {
-			m.logger.Warn("the store's files in memory are replaced", "reason", err)
+	if !m.areFilesLost() {
+		if m.files == nil {
+			return nil
 		}
-	} else if !m.areFilesLost() {
-		return nil
+		err := verifyPages(ctx, m.files.path)
+		if !errors.Is(err, store.ErrDamaged) {
+			return err
+		}
+		m.logger.Warn("the store's files in memory are replaced", "reason", err)
 	}
 	if m.isOnDisk() {
 		err = errors.Join(os.RemoveAll(m.getStagingPath()), os.Rename(m.server.DataDirectory(), m.getStagingPath()))

@@ -125,4 +125,11 @@ func TestDamageEndsInRightAnswers(t *testing.T) {
 		c.waitForStatus("a restore", func(status admin.ReplicaStatus) bool { return status.StoreMedium.RestoreCount > uint64(index) })
 		c.requireState(medium.Memory, 1)
 	}
+
+	t.Log("a kill of the store tears a page")
+	c.requireLocalRecovery(func() {
+		c.replica.Kill()
+		c.requireNoError(c.replica.KillStore())
+		invertByte("store/data/" + tablePath)
+	})
 }

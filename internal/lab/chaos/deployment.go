@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -67,7 +68,7 @@ func startDeployment(ctx context.Context, options Options, recording *recording)
 	var linkError, err error
 	d.Cluster, err = cluster.Start(ctx, cluster.Options{
 		Directory: directory, Executable: options.Executable, BasePort: options.BasePort, PostgresBinDirectory: options.PostgresBinDirectory,
-		RelayCount: options.RelayCount, ReplicaCount: options.ReplicaCount, Source: options.Source, StoreMedium: medium.Disk,
+		RelayCount: options.RelayCount, ReplicaCount: options.ReplicaCount, Source: options.Source, StoreMedium: cmp.Or(options.StoreMedium, medium.Disk),
 		PrimarySettings: primarySettings, StoreSettings: storeSettings,
 		PreparePrimary: func(ctx context.Context, dsn string) error { return recording.preparePrimary(ctx, dsn, false) },
 		ConfigureNode:  d.newNodeConfigurer(&linkError),

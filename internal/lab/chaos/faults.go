@@ -15,6 +15,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/medium"
 	"slipstream/internal/notify"
 	"slipstream/internal/subprocess"
 )
@@ -34,6 +35,7 @@ type faultKind struct {
 	losesData   bool
 	stallsApply bool
 	needsTmpfs  bool
+	needsMemory bool
 	// needsFreight marks the kinds that only large batches reach.
 	needsFreight bool
 	// interruptsRecovery marks the kinds that can hit a node in any state, and so serve as follow-ups.
@@ -67,13 +69,13 @@ var faultKinds = slices.Concat([]faultKind{
 	{name: "primary-restart", role: rolePrimary, inject: restartPrimary},
 	{name: "primary-pause", role: rolePrimary, inject: pausePrimary},
 	{name: "primary-partition", role: rolePrimary, inject: partitionNode},
-}, listCrashPointFaults())
+}, listCrashPointFaults(), listMemoryFaults())
 
 func listCrashPointFaults() (kinds []faultKind) {
 	for _, point := range []string{"before-prepare", "after-prepare", "after-decision", "after-commit-prepared", "before-pending-commit", "before-publish", "mid-spill", "after-slice", "after-early-inserts"} {
 		kinds = append(kinds, faultKind{
 			name: "crash-" + point, role: cluster.RoleReplica, needsFreight: point == "after-slice" || point == "after-early-inserts",
-			inject: func(i *injection) error { return crashAt(i, point) },
+			inject: func(i *injection) error { return crashAt(i, point, 1+i.random.IntN(3), i.node.KillStore) },
 		})
 	}
 	return kinds
@@ -164,7 +166,7 @@ func partitionNode(i *injection) error {
 }
 
 func emptyDisk(i *injection) error {
-	err := i.kill(true)
+	err := i.killWithMemory()
 	i.deployment.saveStoreLog(i.node)
 	return errors.Join(err, emptyDirectory(i.node.DataDirectory), i.node.Start())
 }
@@ -182,18 +184,22 @@ func restoreOldDisk(i *injection) error {
 		}
 		notify.Sleep(i.ctx, i.duration+2*time.Second)
 	}
-	err := i.kill(true)
+	err := i.killWithMemory()
 	i.deployment.saveStoreLog(i.node)
 	return errors.Join(err, copyDirectory(saved, i.node.DataDirectory), i.node.Start())
 }
 
 func damageDisk(i *injection) (err error) {
 	damages, isClean := relayDamages, i.drawBool()
-	if i.node.Role == cluster.RoleReplica {
+	if i.node.StoreMedium == medium.Memory {
+		damages = memoryDamages
+	} else if i.node.Role == cluster.RoleReplica {
 		damages = replicaDamages
 	}
 	if isClean {
 		err = i.stop()
+	} else if i.node.StoreMedium == medium.Memory && i.drawBool() {
+		err = i.killWithMemory()
 	} else {
 		err = i.kill(true)
 	}
@@ -276,10 +282,11 @@ func hangBackend(i *injection) error {
 	return nil
 }
 
-// crashAt restarts a replica so that it kills itself at a step of the commit, and then starts it normally.
-func crashAt(i *injection, point string) error {
+// crashAt restarts a replica so that it kills itself when it passes point for the count-th time.
+// It then calls killStore half of the time, and starts the replica normally.
+func crashAt(i *injection, point string, count int, killStore func() error) error {
 	environment := i.node.Environment
-	i.fault.Detail = fmt.Sprintf("%s:%d", point, 1+i.random.IntN(3))
+	i.fault.Detail = fmt.Sprintf("%s:%d", point, count)
 	i.node.Environment = append(slices.Clone(environment), "SLIPSTREAM_CRASH_POINT="+i.fault.Detail)
 	err := errors.Join(i.kill(false), i.node.Start())
 	i.node.Environment = environment
@@ -294,7 +301,7 @@ func crashAt(i *injection, point string) error {
 	}
 	i.node.Kill()
 	if i.drawBool() {
-		err = errors.Join(err, i.node.KillStore())
+		err = errors.Join(err, killStore())
 	}
 	return errors.Join(err, i.node.Start())
 }

@@ -18,6 +18,7 @@ import (
 
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/medium"
 	"slipstream/internal/notify"
 )
 
@@ -53,6 +54,8 @@ type Options struct {
 	WarmUp time.Duration
 	// Tmpfs puts each relay and replica on a tmpfs, which full-disk faults need.
 	Tmpfs bool
+	// StoreMedium defaults to medium.Disk. medium.Memory adds kinds of faults.
+	StoreMedium medium.Kind
 	// PrimarySettings and StoreSettings override server parameters.
 	PrimarySettings, StoreSettings map[string]string
 }

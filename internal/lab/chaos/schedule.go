@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/medium"
 )
 
 const (
@@ -47,12 +48,13 @@ func selectFaultKinds(options Options) ([]*faultKind, error) {
 		count := len(selected)
 		for index := range faultKinds {
 			kind := &faultKinds[index]
-			if matches, _ := path.Match(pattern, kind.name); matches && (options.Tmpfs || !kind.needsTmpfs) && (options.Freight != nil || !kind.needsFreight) {
+			isPossible := (options.Tmpfs || !kind.needsTmpfs) && (options.Freight != nil || !kind.needsFreight) && (options.StoreMedium == medium.Memory || !kind.needsMemory)
+			if matches, _ := path.Match(pattern, kind.name); matches && isPossible {
 				selected = append(selected, kind)
 			}
 		}
 		if len(selected) == count {
-			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v; full disks need --tmpfs, and crash-after-slice and crash-after-early-inserts need --full-load", pattern, ListFaultKinds())
+			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v; full disks need --tmpfs, the kinds from replica-lost-memory on need --store-medium memory, and crash-after-slice and crash-after-early-inserts need --full-load", pattern, ListFaultKinds())
 		}
 	}
 	return selected, nil

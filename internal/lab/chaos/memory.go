@@ -1,0 +1,53 @@
+package chaos
+
+import (
+	"errors"
+	"regexp"
+
+	"slipstream/internal/cluster"
+	"slipstream/internal/crashpoint"
+)
+
+var (
+	imagePattern  = regexp.MustCompile(`^memory/image/`)
+	ownLogPattern = regexp.MustCompile(`^memory/log-`)
+
+	// memoryDamages replace replicaDamages for a store in memory.
+	memoryDamages = []damage{
+		{"overwritten", imagePattern, false, overwriteOneRange},
+		{"overwritten", imagePattern, true, overwriteOneRange},
+		{"truncated", imagePattern, false, truncateFile},
+		{"removed", imagePattern, false, removeFile},
+		{"overwritten", ownLogPattern, false, overwriteOneRange},
+		{"truncated", ownLogPattern, false, truncateFile},
+		{"removed", ownLogPattern, false, removeFile},
+	}
+)
+
+// listMemoryFaults returns the kinds for stores in memory. None of them may lose a durable position or cause a seed.
+func listMemoryFaults() []faultKind {
+	kinds := []faultKind{{name: "replica-lost-memory", role: cluster.RoleReplica, inject: loseMemory, needsMemory: true, interruptsRecovery: true}}
+	for _, point := range []crashpoint.Point{crashpoint.MidImage, crashpoint.BeforeImageCommit, crashpoint.AfterImageCommit, crashpoint.AfterRestore, crashpoint.MidMove} {
+		kinds = append(kinds, faultKind{name: "crash-" + string(point), role: cluster.RoleReplica, needsMemory: true, inject: func(i *injection) (err error) {
+			// A replica that finds its files writes an image, and any other restores one.
+			if point == crashpoint.AfterRestore || point == crashpoint.MidMove {
+				err = i.killWithMemory()
+			}
+			return errors.Join(err, crashAt(i, string(point), 1, i.node.RemoveMemoryFiles))
+		}})
+	}
+	return kinds
+}
+
+// killWithMemory ends the node and its store, and deletes the store's files if they are in memory.
+func (i *injection) killWithMemory() error {
+	return errors.Join(i.kill(false), i.node.RemoveMemoryFiles())
+}
+
+// loseMemory restarts a replica as a power loss does. Half of the time it then cannot reach some or all other nodes.
+func loseMemory(i *injection) error {
+	if err := errors.Join(i.killWithMemory(), i.node.Start()); err != nil || i.drawBool() {
+		return err
+	}
+	return partitionNode(i)
+}
