@@ -68,7 +68,7 @@ SELECT json_build_object(
 			'Policies', ARRAY(SELECT quote_ident(polname) FROM pg_policy WHERE polrelid = c.oid ORDER BY polname),
 			'Columns', (SELECT json_agg(json_build_object('Name', quote_ident(attname), 'Type', type_name, 'IsFirst', attnum = 1, 'IsGenerated', attgenerated <> '') ORDER BY attnum)
 				FROM attribute WHERE attrelid = c.oid)) ORDER BY name)
-		FROM class c WHERE relkind IN ('r', 'p', 'v', 'm')))`
+		FROM class c WHERE relkind IN ('r', 'p', 'v', 'm', 'c')))`
 
 func loadCatalog(t *testing.T, conn *pgx.Conn) catalog {
 	t.Helper()

@@ -11,7 +11,7 @@ import (
 var placeholderPattern = regexp.MustCompile(`\{[a-z_]+\}`)
 
 // relationKinds maps the placeholders that select a relation to the values of pg_class.relkind.
-var relationKinds = map[string]string{"relation": "rpvm", "table": "rp", "partitioned": "p", "partition": "r", "view": "v"}
+var relationKinds = map[string]string{"relation": "rpvm", "table": "rp", "partitioned": "p", "partition": "r", "view": "v", "row_type": "c"}
 
 // ambiguousNames are keywords of some PostgreSQL version, names of built-in objects, and names that need quotes. They recur across schemas.
 var ambiguousNames = []string{`"system_user"`, `"json"`, `"user"`, `"order"`, `"lower"`, `"Mixed Case"`, `"quote""and'both"`, `"percent%s"`, `"größe"`, "item", "item", "item"}
