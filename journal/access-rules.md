@@ -10,7 +10,19 @@ A role that the primary rejected could log in to a replica. The primary parses i
 - Honouring `trust` was rejected: initdb's `host all all 127.0.0.1/32 trust` would admit every user of the replica's machine, and every client of a proxy on it.
 - Letting the store parse `--hba-file` was rejected: an error could not be reported before the first seed ends, and an invalid line would keep the store from starting. The parser is 160 lines and fuzzed.
 
-A login trigger's function can only be called as an event trigger, so the store has real ones. They fire before the gateway can import a snapshot.
+## Login triggers
+
+| Option | Result |
+|---|---|
+| Real event triggers in the store | The first version. They fire before the gateway can import a snapshot, and so saw parts of a transaction. |
+| A first trigger that fails unless its snapshot is a published one | Not built. Under load the store is nearly always between two. |
+| A copy of the function that takes `tg_event` and `tg_tag` as arguments | Chosen. The gateway runs it as any query. It works only for PL/pgSQL. |
+
+## The originals of replaced functions
+
+A replacement runs as its caller, so the caller could also run the renamed original, and signal a superuser's session. `SECURITY DEFINER` would lose the role that PostgreSQL's own check needs, and
+`session_user` would break the usual `SECURITY DEFINER` helpers that cancel queries. An aggregate runs its functions as the caller with its owner's `EXECUTE` privilege, so the check is its transition function and the original its final one.
+The check had a second gap: a transaction's list of sessions is fixed at its first use, and lacked newer targets.
 
 ## Members of a superuser
 

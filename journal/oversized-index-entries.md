@@ -19,3 +19,6 @@ Two loops had to be closed:
 With the supervisor's backoff, the eight errors of `TestOversizedIndexEntryCostsOnlyItsIndexOrTable` took 10 s, so the error resets it.
 
 Not covered: a session of the relay that started before `ALTER DATABASE ... RESET default_toast_compression` reports the old default until it reconnects.
+
+The same path serves two other errors that are no divergence. A failure inside an index method is recognized by the source file that the error names, because its SQLSTATE is `XX000`.
+A violated partition constraint, which another collation library can cause, makes the replica copy the table, and the copy refuses it if it fails too.

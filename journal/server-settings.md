@@ -13,6 +13,9 @@ A primary with `TimeZone = Europe/Berlin` in its file gave a daily sum of 101, a
 The files are read only when `pg_conf_load_time()` has advanced, and the result is kept in a table. So an edit without a reload has no effect, a seed reads the value in its
 snapshot, and a poll reads one row. What remains: at the first set-up, or after a reload that no relay saw, an unloaded edit counts.
 
+*Wrong guess:* that `pg_conf_load_time()` is the server's. It is the session's, and an idle session reloads at its next statement. The relay's slower poll thus counted as a second reload and took later edits,
+which failed a test in 1 run of 6. A new session inherits the server's time and values, so a relay reconnects after a reload, unless the primary refuses that.
+
 `pg_settings.source` describes the present value, not `reset_val`. The function resets the parameters in a subtransaction to learn it. The database's owner controls
 `search_path` for that moment, so the one statement in it is fully qualified.
 

@@ -44,3 +44,12 @@ name, and stored expressions are bound to it, which also upgrades old stores. It
 
 An error alone would break `SELECT set_demand($1)`, a function that only sets `max_staleness = 0`, every time. So the gateway records the requests that follow an import, and
 sends them again on a newer snapshot while the client has received nothing. A `SET` clause is undone before the gateway can read it, so it is a trait.
+
+## `now()`, `age(xid)` and large objects
+
+SQL cannot set a transaction's start time, so the store's transaction begins at the client's `BEGIN` and imports its snapshot at the first query. That costs a `BEGIN` that is sent alone one round trip to the store.
+An import must precede every other snapshot and savepoint, so after a `Parse` or a `set_config` the store's transaction still starts again.
+
+`age(xid)` cannot know where its argument comes from, and monitoring needs it for `datfrozenxid`. Tracing the plans of every statement with the word `age` would slow ordinary queries. It is refused unless the statement can reach a catalog's transaction IDs.
+
+`pg_dump` was exempt from the refusal to list large objects, and so omitted them. The primary now reports whether it has any, and an empty list is right if it has none.
