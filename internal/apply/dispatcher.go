@@ -157,7 +157,7 @@ func (d *dispatcher) addCommit(record *change.Record) error {
 		delete(d.open, record.Stream)
 		added.summary.ChangesCatalog = added.stream.ChangesCatalog()
 		d.latestStreamCommit = record.Position
-	} else if d.needsOwnWorker(added.summary) {
+	} else if d.needsOwnWorker(added.summary) || added.summary.ChangesCatalog && d.engine.endsLoad(record.Changes) {
 		added.stream, added.Changes = d.addStream(0), nil
 		if err := d.storeChunk(added.stream, &change.Record{Changes: record.Changes, EndIndex: uint64(added.summary.ChangeCount)}); err != nil {
 			return err

@@ -23,6 +23,7 @@ const (
 	DefaultParallelChanges = 65_536
 
 	maxDefaultWorkersPerTransaction = 16
+	maxPendingChanges               = 32_768
 	defaultQueueBytes               = 32 << 20
 	defaultBatchInterval            = 5 * time.Millisecond
 )
@@ -60,6 +61,9 @@ type Config struct {
 	// KeepForeignSessions stops the monitor from terminating other sessions that block committed work, and postpones segments until
 	// a stream is complete. It is for an Engine that shares its store with one that has priority, and can end a session but not a segment.
 	KeepForeignSessions bool
+	// OnBacklog, if set, lets a commit leave tables behind, instead of making all others wait for their rows. It must not block.
+	// Apply skips such tables until their catch-up has made them ready, through RunBetweenCommits.
+	OnBacklog func(Backlog)
 	// InterruptReader, if set, ends the transaction of a foreign session, and reports whether that is a reader's.
 	InterruptReader func(SessionID) bool
 	Counters        *Counters
@@ -127,6 +131,9 @@ func New(config Config) *Engine {
 		WorkersPerStream: cmp.Or(config.WorkersPerTransaction, min(max(processorCount, 2), maxDefaultWorkersPerTransaction)),
 		ParallelChanges:  cmp.Or(config.ParallelChanges, DefaultParallelChanges),
 		SegmentChanges:   config.SegmentChanges, PostponesSegments: config.KeepForeignSessions,
+	}
+	if config.OnBacklog != nil {
+		limits.MaxPendingChanges = maxPendingChanges
 	}
 	engine := &Engine{
 		config:         config,

@@ -42,16 +42,15 @@ func (p *checkingPublisher) BeginBarrier(context.Context, change.BarrierScope) e
 
 func (p *checkingPublisher) Publish(_ context.Context, position change.Position) error {
 	expected, isCommit := p.primary.states.Load(position)
-	if actual := p.store.copyCommitted(); !isCommit || !maps.Equal(actual, expected.(modelState)) {
+	if actual := p.store.copyCommitted(); !isCommit || !maps.Equal(selectReadable(actual, actual), selectReadable(expected.(modelState), actual)) {
 		return fmt.Errorf("state at %s is %v; expected %v", position, actual, expected)
 	}
 	previous := change.Position(p.published.Swap(uint64(position)))
 	if previous > position {
 		return fmt.Errorf("position %s follows %s", position, previous)
 	}
-	previousState, _ := p.primary.states.Load(previous)
 	for id := change.TableID(1); id <= modelTableCount; id++ {
-		if key := formatVersionKey(id); previousState.(modelState)[key] != expected.(modelState)[key] && !p.hasBarrier {
+		if key := formatVersionKey(id); p.primary.getState(previous)[key] != expected.(modelState)[key] && !p.hasBarrier {
 			return fmt.Errorf("table %d was redefined before %s without a barrier", id, position)
 		}
 	}
@@ -78,7 +77,7 @@ func getCountFromEnvironment(t *testing.T, name string, defaultCount int) int {
 // relay failovers, requests for segments, and crashes with handovers.
 func TestSeededInterleavings(t *testing.T) {
 	t.Parallel()
-	counters := &Counters{}
+	counters := &modelCounters{}
 	t.Run("seeds", func(t *testing.T) {
 		for seed := range uint64(getCountFromEnvironment(t, "SLIPSTREAM_TEST_SEEDS", 150)) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -91,9 +90,17 @@ func TestSeededInterleavings(t *testing.T) {
 		t.Errorf("speculative rollbacks: %d, spilled bytes: %d, watchdog resolutions: %d; expected some, some and none",
 			counters.SpeculativeRollbacks.Load(), counters.SpilledBytes.Load(), counters.Watchdog.Resolutions.Load())
 	}
+	if counters.installedRows.Load() == 0 || counters.backlogs.Load() == 0 {
+		t.Errorf("installed rows of shadow tables: %d, backlogs: %d; expected some of both", counters.installedRows.Load(), counters.backlogs.Load())
+	}
 }
 
-func runSeededInterleaving(t *testing.T, seed uint64, counters *Counters) {
+type modelCounters struct {
+	Counters
+	installedRows, backlogs atomic.Int64
+}
+
+func runSeededInterleaving(t *testing.T, seed uint64, counters *modelCounters) {
 	random := rand.New(rand.NewPCG(seed, 3))
 	primary := newModelPrimary(seed, 4<<random.IntN(6))
 	for range 300 {
@@ -118,8 +125,15 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *Counters) {
 			Store: store, Log: &pacedLog{random, records}, Publisher: publisher, Start: start,
 			MaxWorkers: 1 + random.IntN(12), WorkersPerTransaction: 1 + random.IntN(6), ParallelChanges: 1 << random.IntN(7),
 			SegmentChanges: random.Uint64N(2) << random.IntN(5), KeepForeignSessions: random.IntN(8) == 0,
-			QueueBytes: 1 << random.IntN(14), SpillDirectory: t.TempDir(), Counters: counters, Logger: slog.New(slog.DiscardHandler),
+			QueueBytes: 1 << random.IntN(14), SpillDirectory: t.TempDir(), Counters: &counters.Counters, Logger: slog.New(slog.DiscardHandler),
+			OnBacklog: func(backlog Backlog) {
+				counters.backlogs.Add(1)
+				if err := store.checkBacklog(backlog, primary.getState(backlog.Position)); err != nil {
+					t.Error(err)
+				}
+			},
 		})
+		engine.shared.MaxPendingChanges = 1 << random.IntN(7) / 2
 		engine.batch.limits = batch.Limits{
 			ChangesPerSlice: 1 + random.IntN(4), MaxSlices: 1 + random.IntN(4), MinPartitionedChanges: 1 + random.IntN(30), PartitionCount: 2 + random.IntN(batch.MaxSessions-1),
 			InsertsPerSession: 1 + random.IntN(2), MaxInsertSessions: random.IntN(5), MinSharedInserts: 1 + random.IntN(3),
@@ -133,10 +147,18 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *Counters) {
 				}
 			}()
 		}
+		go func() {
+			for notify.Sleep(ctx, 200*time.Millisecond) {
+				if store.hasSkippedTable() {
+					_ = engine.RunBetweenCommits(ctx, func(position change.Position) error { store.copyTables(primary.getState(position)); return nil })
+				}
+			}
+		}()
 		var err error
 		handover, err = engine.RunWithHandover(ctx, handover)
 		cancel()
 		if errors.Is(err, errFinished) {
+			counters.installedRows.Add(int64(store.installedRowCount))
 			return
 		} else if !errors.Is(err, errCrashed) {
 			t.Fatalf("%v\nstall graph: %q", err, counters.Watchdog.StallGraph.Load())

@@ -88,7 +88,7 @@ func (e *Engine) addCommit(ctx context.Context, next *queuedCommit) (err error) 
 	default:
 		e.beginUnit(unit{position: next.Position, commits: []batch.Commit{next.Commit}, changeCount: next.summary.ChangeCount})
 		work := stream.Result{Pending: func(yield func([]byte, error) bool) { yield(next.Changes, nil) }, ChangeCount: uint64(next.summary.ChangeCount)}
-		err = e.commitTransaction(ctx, next.Position, work, func() {})
+		err = e.commitTransaction(ctx, next.Position, work, func(rowset.Catalog) {})
 	}
 	if err != nil {
 		return fmt.Errorf("apply the commit at %s: %w", next.Position, err)
@@ -104,16 +104,21 @@ func (e *Engine) commitStream(ctx context.Context, sealed *stream.Stream, positi
 		return err
 	}
 	// After an error the stream remains for the Handover.
-	return e.commitTransaction(ctx, position, work, func() {
+	return e.commitTransaction(ctx, position, work, func(catalog rowset.Catalog) {
 		sealed.EndDecision()
 		e.releaseWorkerSession(work.Decider)
 		e.removeStream(sealed)
 		e.dispatcherWake.Signal()
+		if slices.ContainsFunc(work.CatchUpTables, func(id change.TableID) bool { return catalog[id] == nil }) {
+			e.config.OnBacklog(Backlog{History: e.history, Position: position, Changes: work.Postponed, Close: sealed.Close})
+		} else {
+			e.goroutines.Go(sealed.Close)
+		}
 	})
 }
 
-// commitTransaction commits and publishes one transaction of the primary. It calls onCommit in between, with the mutex.
-func (e *Engine) commitTransaction(ctx context.Context, position change.Position, work stream.Result, onCommit func()) error {
+// commitTransaction commits and publishes one transaction of the primary. It calls onCommit in between, with the mutex and the resulting catalog.
+func (e *Engine) commitTransaction(ctx context.Context, position change.Position, work stream.Result, onCommit func(rowset.Catalog)) error {
 	sessions, err := e.acquireBatchSessions(ctx, 0, min(max(len(work.PreparedIDs), 1), e.batch.limits.PartitionCount))
 	if err != nil {
 		return err
@@ -135,7 +140,7 @@ func (e *Engine) commitTransaction(ctx context.Context, position change.Position
 	}); err != nil {
 		return err
 	}
-	e.runLocked(onCommit)
+	e.runLocked(func() { onCommit(writer.catalog) })
 	e.config.Counters.Transactions.Add(1)
 	e.config.Counters.Changes.Add(work.ChangeCount)
 	return e.finishUnit(ctx, position, writer.loadedCatalog)

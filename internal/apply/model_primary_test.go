@@ -82,6 +82,11 @@ func (t *modelTransaction) addUpdate(key string, row modelRow) {
 	t.addChange(change.Change{Op: change.OpUpdate, New: encodeModelRow(key, row, false)}, modelWrite{key, &row})
 }
 
+func (p *modelPrimary) getState(position change.Position) modelState {
+	state, _ := p.states.Load(position)
+	return state.(modelState)
+}
+
 func (p *modelPrimary) newRow() modelRow {
 	p.serial++
 	return modelRow{value: "value" + strconv.Itoa(p.serial), toast: "toast" + strconv.Itoa(p.serial)}
@@ -213,12 +218,16 @@ func (p *modelPrimary) commit(transaction *modelTransaction) {
 	p.states.Store(p.position, maps.Clone(p.state))
 }
 
-func (p *modelPrimary) addTruncation(transaction *modelTransaction, id change.TableID) {
-	var writes []modelWrite
+// listDeletions returns the writes that empty a table.
+func (p *modelPrimary) listDeletions(id change.TableID) (writes []modelWrite) {
 	for index := range p.keyCount {
 		writes = append(writes, modelWrite{key: formatModelKey(id, index)})
 	}
-	transaction.addChange(change.Change{Op: change.OpTruncate}, append(writes, modelWrite{key: formatTableLock(id)})...)
+	return writes
+}
+
+func (p *modelPrimary) addTruncation(transaction *modelTransaction, id change.TableID) {
+	transaction.addChange(change.Change{Op: change.OpTruncate}, append(p.listDeletions(id), modelWrite{key: formatTableLock(id)})...)
 }
 
 func (p *modelPrimary) addSchemaChange(transaction *modelTransaction, kind string, id change.TableID) {
@@ -227,6 +236,9 @@ func (p *modelPrimary) addSchemaChange(transaction *modelTransaction, kind strin
 	writes := []modelWrite{{object, &modelRow{}}}
 	if kind != createObject {
 		writes = append(writes, modelWrite{key: formatTableLock(id)})
+	}
+	if kind == beginLoad {
+		writes = append(writes, p.listDeletions(id)...)
 	}
 	if kind == redefineTable {
 		writes = append(writes, modelWrite{formatVersionKey(id), &modelRow{value: object}})
@@ -239,7 +251,9 @@ func (p *modelPrimary) addCatalogChange(transaction *modelTransaction) {
 	id := p.pickTable()
 	if p.hasOtherWriter(transaction, func(key string) bool { return findModelTable(key) == id || key == formatTableLock(id) }) {
 		p.addSchemaChange(transaction, createObject, id)
-	} else if kind := []string{createObject, lockTable, redefineTable, ""}[p.random.IntN(4)]; kind != "" {
+	} else if kind := []string{createObject, lockTable, redefineTable, beginLoad, ""}[p.random.IntN(5)]; kind == beginLoad {
+		p.addLoad(transaction, id)
+	} else if kind != "" {
 		p.addSchemaChange(transaction, kind, id)
 	} else {
 		p.addTruncation(transaction, id)

@@ -34,6 +34,9 @@ const (
 	lockTable = "lock"
 	// redefineTable also needs a barrier, and changes the version with which later rows are written.
 	redefineTable = "redefine"
+	// beginLoad empties the table, and makes apply skip it.
+	beginLoad               = "load"
+	endLoad, endKeylessLoad = "end", "end_keyless"
 )
 
 // dependencyPrefix, followed by the key of an object, is a value that can only be written where that object is visible.
@@ -53,6 +56,7 @@ func formatVersionKey(id change.TableID) string { return fmt.Sprint("version", i
 
 var (
 	errCrashed     = errors.New("injected crash")
+	errConstraint  = errors.New("violates a constraint")
 	errInterrupted = errors.New("statement interrupted")
 )
 
@@ -97,8 +101,10 @@ type modelStore struct {
 	// peakTransactions is the largest number of sessions that had written at one time.
 	peakTransactions int
 	// writeCount is the number of row writes, including those that were rolled back.
-	writeCount      int
-	checkpointCount atomic.Int64
+	writeCount        int
+	checkpointCount   atomic.Int64
+	shadows           []string
+	installedRowCount int
 }
 
 func newModelStore(seed uint64, maxDelay time.Duration) *modelStore {
@@ -294,7 +300,7 @@ func (s *modelSession) writeRow(key string, mustExist bool, update func(old *mod
 	row := update(old)
 	if row != nil {
 		if object, hasDependency := strings.CutPrefix(row.value, dependencyPrefix); hasDependency && s.readRow(object) == nil {
-			return &rowset.TableError{Table: findModelTable(key), Err: fmt.Errorf("key %s violates a constraint without %s", key, object)}
+			return fmt.Errorf("key %s %w without %s", key, errConstraint, object)
 		}
 		row.version = s.readVersion(findModelTable(key))
 	}
@@ -314,8 +320,12 @@ func (s *modelSession) readVersion(id change.TableID) string {
 	return ""
 }
 
-func (s *modelSession) applyRow(kind rowset.Kind, row rowset.Row) error {
-	key := string(change.Value(row.Key).Data())
+func (s *modelSession) applyRow(table *rowset.Table, kind rowset.Kind, row rowset.Row) error {
+	var prefix string
+	if strings.HasPrefix(table.Name, hiddenPrefix) {
+		prefix = table.Name
+	}
+	key := prefix + string(change.Value(row.Key).Data())
 	values, _ := row.Values.Split(nil)
 	var removed *modelRow
 	remove := func(old *modelRow) *modelRow { removed = old; return nil }
@@ -332,7 +342,7 @@ func (s *modelSession) applyRow(kind rowset.Kind, row rowset.Row) error {
 		if err := s.writeRow(key, true, remove); err != nil {
 			return err
 		}
-		return s.writeRow(string(values[0].Data()), false, func(*modelRow) *modelRow { return update(removed) })
+		return s.writeRow(prefix+string(values[0].Data()), false, func(*modelRow) *modelRow { return update(removed) })
 	}
 	return s.writeRow(key, kind == rowset.Update, update)
 }
@@ -341,7 +351,9 @@ func (s *modelSession) Apply(_ context.Context, operations []rowset.Operation) e
 	return s.runCall(false, func() error {
 		for _, operation := range operations {
 			for _, row := range operation.Rows {
-				if err := s.applyRow(operation.Kind, row); err != nil {
+				if err := s.applyRow(operation.Table, operation.Kind, row); errors.Is(err, errConstraint) {
+					return &rowset.TableError{Table: operation.Table.ID, Err: err}
+				} else if err != nil {
 					return err
 				}
 			}
@@ -381,13 +393,6 @@ func parseModelPayload(payload []byte) (kind string, id change.TableID, object s
 	return kind, id, object
 }
 
-func (s *modelSession) ListRedefinedTables(_ context.Context, payload []byte) (ids []change.TableID, _ error) {
-	if kind, id, _ := parseModelPayload(payload); kind == redefineTable {
-		ids = append(ids, id)
-	}
-	return ids, s.runCall(false, func() error { return nil })
-}
-
 func (s *modelSession) ChangeSchema(ctx context.Context, payload []byte, barrier change.Barrier) error {
 	kind, id, object := parseModelPayload(payload)
 	if kind == redefineTable {
@@ -405,7 +410,10 @@ func (s *modelSession) ChangeSchema(ctx context.Context, payload []byte, barrier
 		if kind == redefineTable {
 			s.addWrite(formatVersionKey(id), &modelRow{value: object})
 		}
-		return s.lockTable(id, false)
+		if kind == beginLoad {
+			s.addWrite(formatReasonKey(id), &modelRow{value: unloggedRows})
+		}
+		return s.lockTable(id, kind == beginLoad)
 	})
 }
 
@@ -414,9 +422,12 @@ func (s *modelSession) LoadCatalog(_ context.Context, previous rowset.Catalog) (
 	err = s.runCall(false, func() error {
 		catalog = rowset.Catalog{}
 		for id := change.TableID(1); id <= modelTableCount; id++ {
+			if s.readRow(formatReasonKey(id)) != nil {
+				continue
+			}
 			version := s.readVersion(id)
 			if catalog[id] = previous[id]; catalog[id] == nil || catalog[id].Definition != version || !s.store.isCatalogStable && s.store.random.IntN(3) == 0 {
-				catalog[id] = &rowset.Table{ID: id, Name: fmt.Sprint("table", id), ColumnCount: 3, Key: []rowset.KeyColumn{{Hashing: rowset.HashBytes}}, Definition: version}
+				catalog[id] = newModelTable(id, fmt.Sprint("table", id), version)
 			}
 		}
 		return nil
@@ -469,7 +480,7 @@ func (s *modelSession) CommitInserts(_ context.Context, inserts []commit.EarlyIn
 		keys := map[change.Position][]string{}
 		for _, insert := range inserts {
 			for _, row := range insert.Rows {
-				if err := s.applyRow(rowset.Insert, row); err != nil {
+				if err := s.applyRow(insert.Table, rowset.Insert, row); err != nil {
 					return err
 				}
 				keys[insert.Position] = append(keys[insert.Position], string(change.Value(row.Key).Data()))

@@ -83,9 +83,13 @@ func (e *Engine) recoverStore(ctx context.Context, previous *Handover) error {
 	}
 	var kept []commit.PreparedID
 	var catalog rowset.Catalog
+	var shadows []string
 	if err := e.callStore(description, sessions, func() (err error) {
 		if kept, err = commit.Recover(ctx, recovery); err == nil {
 			catalog, err = sessions[0].LoadCatalog(ctx, previous.catalog)
+		}
+		if err == nil {
+			shadows, err = sessions[0].ListShadows(ctx)
 		}
 		return err
 	}); err != nil {
@@ -97,12 +101,15 @@ func (e *Engine) recoverStore(ctx context.Context, previous *Handover) error {
 			isKept := slices.Contains(kept, ended.ListSegmentIDs()[0])
 			if isKept {
 				e.adoptStream(ended, previous.catalog)
+				names := ended.ListShadowNames()
+				shadows = slices.DeleteFunc(shadows, func(name string) bool { return slices.Contains(names, name) })
 			}
 			return isKept
 		})
 		e.scheduleAllStreams()
 	})
 	previous.Close()
+	e.dropShadows(shadows)
 	return e.publishSnapshot(ctx)
 }
 

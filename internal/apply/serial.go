@@ -10,6 +10,7 @@ import (
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
+	"slipstream/internal/crashpoint"
 )
 
 // serialFlushBytes bounds the row changes that a serialWriter merges before it writes them.
@@ -69,7 +70,7 @@ func (w *serialWriter) applyChange(ctx context.Context, next *change.Change) err
 	if next.Op == change.OpSchema {
 		w.isCatalogStale = true
 		w.table.Store(nil)
-		return w.session.ChangeSchema(ctx, next.Payload, barrier)
+		return w.changeSchema(ctx, next.Payload, barrier)
 	}
 	if err := w.reloadCatalog(ctx); err != nil {
 		return err
@@ -83,6 +84,17 @@ func (w *serialWriter) applyChange(ctx context.Context, next *change.Change) err
 	}
 	w.mergedBytes += len(next.Old) + len(next.New) + recordOverheadBytes
 	return w.builder.Add(next)
+}
+
+func (w *serialWriter) changeSchema(ctx context.Context, payload []byte, barrier change.Barrier) error {
+	action, err := change.ParseTableAction(payload)
+	if err != nil {
+		return err
+	} else if action == nil {
+		return w.session.ChangeSchema(ctx, payload, barrier)
+	}
+	defer crashpoint.Pass(crashpoint.AfterTableAction)
+	return w.session.ApplyTableAction(ctx, *action, barrier)
 }
 
 // startWrite hands the merged rows to the session, once it has written the previous ones.

@@ -5,6 +5,7 @@ import (
 
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
+	"slipstream/internal/apply/stream"
 	"slipstream/internal/change"
 	"slipstream/internal/watchdog"
 )
@@ -47,6 +48,10 @@ type Store interface {
 	Terminate(ctx context.Context, id SessionID) error
 	// RunCheckpoint shortens the store's next crash recovery. It may block until ctx ends.
 	RunCheckpoint(ctx context.Context) error
+	// DropShadows drops those of the shadow tables that exist. It may block until ctx ends.
+	DropShadows(ctx context.Context, names []string) error
+	// IsLoadEnd reports whether a schema change has the effect change.LoadEnded.
+	IsLoadEnd(payload []byte) bool
 }
 
 // Session is one connection with at most one transaction, which the first write begins.
@@ -59,12 +64,15 @@ type Session interface {
 
 	// Apply runs the operations in order. It fails if a row is missing or a key is duplicated.
 	Apply(ctx context.Context, operations []rowset.Operation) error
-	// Truncate and ChangeSchema call barrier before they do what older snapshots must not see.
+	// Truncate, ChangeSchema and ApplyTableAction call barrier before they do what older snapshots must not see.
 	Truncate(ctx context.Context, table *rowset.Table, barrier change.Barrier) error
 	ChangeSchema(ctx context.Context, payload []byte, barrier change.Barrier) error
-	// ListRedefinedTables returns the tables for which a row change has another effect before a schema change than
-	// after it. It may omit one for which the row change would merely fail. The session has no transaction, and takes no lock.
-	ListRedefinedTables(ctx context.Context, payload []byte) ([]change.TableID, error)
+	ApplyTableAction(ctx context.Context, action change.TableAction, barrier change.Barrier) error
+	// PreviewSchemaChange and CreateShadow are those of stream.Planner.
+	PreviewSchemaChange(ctx context.Context, earlier stream.Preview, payload []byte) (stream.Preview, []change.TableEffect, error)
+	CreateShadow(ctx context.Context, request stream.ShadowRequest) (*rowset.Table, error)
+	// ListShadows returns the names of all shadow tables.
+	ListShadows(ctx context.Context) ([]string, error)
 	// LoadCatalog returns the tables as this session sees them. It keeps the entries of
 	// previous whose definition is unchanged.
 	LoadCatalog(ctx context.Context, previous rowset.Catalog) (rowset.Catalog, error)

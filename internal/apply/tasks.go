@@ -9,7 +9,6 @@ import (
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/apply/stream"
-	"slipstream/internal/change"
 	"slipstream/internal/crashpoint"
 	"slipstream/internal/watchdog"
 )
@@ -65,6 +64,7 @@ func (e *Engine) scheduleStream(scheduled *stream.Stream) {
 	}
 	if scheduled.GetPhase() == stream.Aborted {
 		e.removeStream(scheduled)
+		e.goroutines.Go(scheduled.Close)
 	} else {
 		e.leaderWake.Signal()
 	}
@@ -73,7 +73,7 @@ func (e *Engine) scheduleStream(scheduled *stream.Stream) {
 // removeStream requires the mutex.
 func (e *Engine) removeStream(removed *stream.Stream) {
 	e.streams = slices.DeleteFunc(e.streams, func(other *stream.Stream) bool { return other == removed })
-	e.goroutines.Go(removed.Close)
+	e.dropShadows(removed.ListShadowNames())
 }
 
 // runTask leaves the task unfinished if it fails, other than by a statement of a step. The Engine then ends.
@@ -86,13 +86,7 @@ func (e *Engine) runTask(ctx context.Context, task *runningTask) (err error) {
 	var stepErr error
 	switch task.Kind {
 	case stream.Route:
-		err = task.RouteChunks(func(payload []byte) (tables []change.TableID, err error) {
-			err = e.useSpareSession(ctx, task, func(session Session) (err error) {
-				tables, err = session.ListRedefinedTables(ctx, payload)
-				return err
-			})
-			return tables, err
-		})
+		err = task.RouteChunks(e.newPlanner(ctx, task))
 	case stream.Discard:
 		err = e.useSpareSession(ctx, task, func(session Session) error { return commit.RollBackPrepared(ctx, session, task.Segments) })
 	case stream.Step:
@@ -137,6 +131,9 @@ func (e *Engine) applyStep(ctx context.Context, task *runningTask) (err error) {
 	defer builderPool.Put(builder)
 	builder.Reset(task.Catalog, rowset.Whole)
 	defer builder.Reset(nil, rowset.Whole)
+	for _, shadow := range task.Shadows {
+		builder.DefineTable(shadow.Table)
+	}
 	if err := task.VisitChanges(builder.Add); err != nil {
 		return err
 	}

@@ -57,6 +57,8 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	defer s.engine.Store(nil)
 	s.history = start.History
 
+	copier := &tableCopier{node: s.node, database: database}
+	defer copier.backlogs.discardBacklogs()
 	var engine *apply.Engine
 	startServices := func() {
 		s.subscription.Store(subscription)
@@ -73,11 +75,12 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 			group.Go(func() error { return s.runHousekeeping(ctx, database, description, task) })
 		}
 		group.Go(func() error { return s.runMaintenance(ctx) })
-		group.Go(func() error { return (&tableCopier{node: s.node, engine: engine, database: database}).run(ctx) })
+		copier.engine = engine
+		group.Go(func() error { return copier.run(ctx) })
 	}
 	engine = apply.New(apply.Config{
 		Store: applyStore, Log: log, Publisher: publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
-		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction,
+		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction, OnBacklog: copier.acceptBacklog,
 		InterruptReader: func(id apply.SessionID) bool { return s.gateway.InterruptReader(uint32(id)) },
 		ParallelChanges: uint64(s.config.ParallelRows), SegmentChanges: uint64(s.config.SegmentRows),
 		QueueBytes: s.config.QueueBytes, SpillDirectory: s.getSpillDirectory(), Counters: &s.counters, Logger: s.logger,

@@ -11,6 +11,7 @@ import (
 	"slipstream/internal/apply"
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/change"
+	"slipstream/internal/crashpoint"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/store"
@@ -28,8 +29,8 @@ const (
 
 var errHandoverTimeout = errors.New("the copied tables did not reach the replica's position in time")
 
-// catchUp applies the changes of the guarded tables from start on, and hands the tables over to c.engine.
-func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, start commit.Decision) error {
+// catchUp applies the backlog of the guarded tables and their later changes, and hands the tables over to c.engine.
+func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, backlog apply.Backlog) error {
 	config := store.Config{Server: c.server, Database: c.database, Schema: c.config.Schema}
 	// Nothing commits after a schema change of the main engine has outdated its SQL. A statement that a rename has sent
 	// to another table ran after that rename's commit, which has increased the Revision that the guard compares.
@@ -43,9 +44,11 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, start
 		return err
 	}
 	defer auxiliary.Close()
-	subscription := relay.Subscribe(c.newAuxiliaryRelayConfig("table copy"), start.History, start.Position)
+	subscription := relay.Subscribe(c.newAuxiliaryRelayConfig("table copy"), backlog.History, backlog.Position)
 	defer subscription.Close()
-	log := newLimitedLog(subscription, start.Position)
+	source, startPosition, stopReading := prependBacklog(backlog, subscription)
+	defer stopReading()
+	log, start := newLimitedLog(source, startPosition), commit.Decision{History: backlog.History, Position: startPosition}
 
 	engineCtx, stopEngine := context.WithCancelCause(ctx)
 	var running sync.WaitGroup
@@ -86,6 +89,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, start
 				return err
 			}
 			defer c.medium.RequireImage()
+			crashpoint.Pass(crashpoint.BeforeTableReady)
 			return markReady(ctx, guard)
 		})
 		if !errors.Is(err, errHandoverTimeout) {

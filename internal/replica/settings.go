@@ -30,6 +30,8 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		"fsync": "on", "full_page_writes": "on", "listen_addresses": "",
 		// Only the replica's own sessions may write, and not one that an extension's function starts.
 		"default_transaction_read_only": "on",
+		// With minimal, the transaction that installs a shadow table would not log its later writes to it.
+		"wal_level": "replica",
 		// The counters reveal the tables that an extension's script writes.
 		"track_counts": "on",
 		// The supervisor has to withdraw the snapshots and recover after a crash.
@@ -40,11 +42,11 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 	}
 	if config.Medium.Kind == medium.Memory {
 		// A base image is an online backup.
-		maps.Copy(required, map[string]string{"wal_level": "replica", "max_replication_slots": "10", "max_slot_wal_keep_size": "-1"})
+		maps.Copy(required, map[string]string{"max_replication_slots": "10", "max_slot_wal_keep_size": "-1"})
 	}
 	settings := postgres.DeriveMemorySettings(1)
 	maps.Copy(settings, map[string]string{
-		"wal_level": "minimal", "max_wal_senders": "0", "wal_init_zero": "off",
+		"max_wal_senders": "0", "wal_init_zero": "off",
 		// The first scan after a mass update logs an image of every page. Apply stalls if that fills the buffers.
 		"wal_buffers": fmt.Sprintf("%dMB", min(max(postgres.GetMemoryBytes()>>20/128, 64), 256)),
 		// A checkpoint starts after about 500 MB of WAL and ends soon, so that the crash recovery after a hang

@@ -10,7 +10,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/apply"
-	"slipstream/internal/apply/commit"
 	"slipstream/internal/change"
 	"slipstream/internal/gateway"
 	"slipstream/internal/relay"
@@ -45,10 +44,13 @@ var errCopyOutdated = errors.New("a schema change has made the copy invalid")
 //  3. A second engine applies their changes after P, never passing the first (catchup.go).
 //  4. Between two commits of the first engine, the second reaches the same position, and the
 //     tables become ready if their generation is still the same.
+//
+// A table for which a commit has postponed rows begins with step 3 (backlog.go).
 type tableCopier struct {
 	*node
 	engine   *apply.Engine
 	database string
+	backlogs backlogQueue
 }
 
 // requestTableCopy makes the copier look for work.
@@ -75,21 +77,11 @@ func (c *tableCopier) run(ctx context.Context) error {
 			return ctx.Err()
 		case <-c.tableCopyRequests:
 		}
-		c.waitUntilFresh(ctx)
-		err := c.useDatabase(ctx, c.database, func(conn *pgx.Conn) error {
-			tables, err := schema.LoadTables(ctx, conn)
-			if tables = slices.DeleteFunc(tables, func(table schema.Table) bool { return table.State != schema.TableCopying }); len(tables) == 0 {
-				return err
-			}
-			if failureCount > 1 {
-				// One table that cannot be copied must not hold back the others. Each is tried with both sources.
-				tables = tables[failureCount/2%len(tables):][:1]
-			}
-			c.setTableCopyState(true, failure)
-			defer c.requestTableCopy()
-			// A peer that fails in mid-copy must not prevent the copy for good.
-			return c.copyTables(ctx, conn, tables, failureCount%2 == 1)
-		})
+		err := c.applyBacklogs(ctx)
+		if err == nil {
+			c.waitUntilFresh(ctx)
+			err = c.useDatabase(ctx, c.database, func(conn *pgx.Conn) error { return c.attemptCopy(ctx, conn, failureCount, failure) })
+		}
 		if failure = err; err == nil || ctx.Err() != nil {
 			failureCount = 0
 			c.setTableCopyState(false, nil)
@@ -109,6 +101,28 @@ func (c *tableCopier) run(ctx context.Context) error {
 		case <-time.After(delay):
 		}
 	}
+}
+
+// attemptCopy follows failureCount consecutive failures, the last of which is failure.
+func (c *tableCopier) attemptCopy(ctx context.Context, conn *pgx.Conn, failureCount int, failure error) error {
+	tables, err := schema.LoadTables(ctx, conn)
+	if tables = slices.DeleteFunc(tables, func(table schema.Table) bool { return table.State != schema.TableCopying }); len(tables) == 0 {
+		return err
+	}
+	defer c.requestTableCopy()
+	if slices.ContainsFunc(tables, schema.Table.IsCatchingUp) {
+		// The engine hands a backlog over only after its commit.
+		if err := runBetweenCommits(c.engine, func(change.Position) error { return nil }); err != nil || !c.backlogs.isEmpty() {
+			return err
+		}
+	}
+	if failureCount > 1 {
+		// One table that cannot be copied must not hold back the others. Each is tried with both sources.
+		tables = tables[failureCount/2%len(tables):][:1]
+	}
+	c.setTableCopyState(true, failure)
+	// A peer that fails in mid-copy must not prevent the copy for good.
+	return c.copyTables(ctx, conn, tables, failureCount%2 == 1)
 }
 
 func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []schema.Table, prefersPrimary bool) error {
@@ -143,7 +157,7 @@ func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []s
 	if len(guard.tables) == 0 {
 		return errCopyOutdated
 	}
-	if err := c.catchUp(ctx, guard, commit.Decision{History: source.History, Position: source.Position}); err != nil {
+	if err := c.catchUp(ctx, guard, apply.Backlog{History: source.History, Position: source.Position}); err != nil {
 		return fmt.Errorf("apply the changes since the copy: %w", err)
 	}
 	c.logger.Info("copied tables", "tables", listTableNames(guard.tables), "duration", time.Since(startTime).Round(time.Millisecond))

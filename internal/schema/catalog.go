@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -48,6 +47,8 @@ type catalog struct {
 	conn *pgx.Conn
 	// isComplete is set if objects holds every row.
 	isComplete bool
+	// isReadOnly keeps load from locking rows.
+	isReadOnly bool
 	objects    map[objectKey]*object
 	children   map[childrenKey][]*object
 	loaded     map[childrenKey]bool
@@ -70,7 +71,7 @@ SELECT class, oid, sub, parent, definition::text, store_oid, error, writer::text
 // load returns the stored objects that match the condition and have not been dropped. It locks
 // their rows, which excludes a background index build from finishing meanwhile.
 func (c *catalog) load(ctx context.Context, condition string, arguments ...any) ([]*object, error) {
-	stored, err := queryRows(ctx, c.conn, scanObject, selectObjectsSQL+condition+" FOR UPDATE", arguments...)
+	stored, err := queryRows(ctx, c.conn, scanObject, selectObjectsSQL+condition+choose(c.isReadOnly, "", " FOR UPDATE"), arguments...)
 	if err != nil {
 		return nil, fmt.Errorf("read stored descriptions: %w", err)
 	}
@@ -145,7 +146,7 @@ func (c *catalog) listChildren(ctx context.Context, parent uint32, class class) 
 		c.loaded[key] = true
 	}
 	children := slices.DeleteFunc(slices.Clone(c.children[key]), func(o *object) bool { return o.isDropped })
-	slices.SortFunc(children, func(a, b *object) int { return cmp.Or(cmp.Compare(a.OID, b.OID), cmp.Compare(a.Sub, b.Sub)) })
+	slices.SortFunc(children, func(a, b *object) int { return compareKeys(a.objectKey, b.objectKey) })
 	return children, nil
 }
 

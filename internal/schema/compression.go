@@ -27,11 +27,15 @@ func (r *reconciler) setColumnCompression(ctx context.Context, table *object) er
 		SELECT attrelid::regclass::text, name, method FROM unnest($2::text[], $3::text[]) c(name, method)
 		JOIN pg_attribute ON attrelid = $1 AND attname = name::name WHERE attcompression::text <> method`, table.storeOID, names, methods)
 	for _, column := range differing {
-		if _, err := r.tryExec(ctx, "ALTER TABLE ONLY %s ALTER COLUMN %s SET COMPRESSION %s",
-			column.Table, quoteIdentifier(column.Name), quoteIdentifier(compressionMethods[column.Method])); err != nil {
+		if err := r.trySetCompression(ctx, column.Table, column.Name, column.Method); err != nil {
 			return err
 		}
 	}
+	return err
+}
+
+func (s session) trySetCompression(ctx context.Context, tableName, columnName, method string) error {
+	_, err := s.tryExec(ctx, "ALTER TABLE ONLY %s ALTER COLUMN %s SET COMPRESSION %s", tableName, quoteIdentifier(columnName), quoteIdentifier(compressionMethods[method]))
 	return err
 }
 

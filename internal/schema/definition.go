@@ -56,6 +56,8 @@ type definition struct {
 	Key []int64
 	// IsValidated is convalidated of a domain's constraint, whose expression is Check.
 	IsValidated bool
+	// LoadColumns belong to an entry of classLoad.
+	LoadColumns []LoadColumn
 	// Text is a comment.
 	Text string
 	// ForeignKeys is the list that sql/store_foreign_keys.sql reads.

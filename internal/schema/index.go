@@ -162,6 +162,17 @@ func (s session) dropStoreIndex(ctx context.Context, oid uint32) error {
 	return s.exec(ctx, "DROP INDEX %s", name)
 }
 
+// discardIndex drops an index that the primary still has, and leaves it to RunMaintenance.
+func (s session) discardIndex(ctx context.Context, table change.TableID, oid uint32) error {
+	if err := s.setIndexRole(ctx, oid, false, ""); err != nil {
+		return err
+	}
+	if err := s.dropStoreIndex(ctx, oid); err != nil {
+		return err
+	}
+	return s.deleteForeignKeys(ctx, []uint32{uint32(table)}) // One can name the index.
+}
+
 // dropIndex leaves the index to RunMaintenance if dropping it now would have to end readers.
 func (r *reconciler) dropIndex(ctx context.Context, table, index *object) error {
 	existing, err := r.loadIndexes(ctx, table.storeOID)

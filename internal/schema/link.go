@@ -3,6 +3,7 @@ package schema
 import (
 	"cmp"
 	"context"
+	"fmt"
 )
 
 // createLink attaches a partition, or adds an inheritance parent. If it fails, the parent refuses reads.
@@ -33,11 +34,13 @@ func (r *reconciler) createLink(ctx context.Context, link *object) error {
 	if err != nil {
 		return err
 	}
-	if link.Bound != "" {
-		return r.execOn(ctx, "ALTER", parent, "ATTACH PARTITION "+childName+" "+link.Bound)
-	}
 	parentName, err := r.getRelationName(ctx, parent.storeOID)
 	if err != nil {
+		return err
+	}
+	if link.Bound != "" {
+		statement := fmt.Sprintf("ALTER TABLE %s ATTACH PARTITION %s %s", parentName, childName, link.Bound)
+		_, err := r.conn.Exec(ctx, "SELECT slipstream.attach_without_scan($1, $2, $3)", statement, parent.storeOID, child.storeOID)
 		return err
 	}
 	// A child can have dropped NOT NULL after it began to inherit.

@@ -143,9 +143,14 @@ const pendingIndexesSQL = `
 		SELECT FROM pg_class c JOIN pg_index ON indexrelid = c.oid WHERE c.relname = (i.definition ->> 'name')::name AND indrelid = t.store_oid)`
 
 func (m *maintainer) maintainIndexes(ctx context.Context, s session) error {
-	version, isDue, err := m.schedule.checkDue(ctx, s)
-	if !isDue {
+	if err := analyzeInstalledTables(ctx, s); err != nil {
 		return err
+	}
+	version, isDue, err := m.schedule.checkDue(ctx, s)
+	if err != nil {
+		return err
+	} else if !isDue {
+		return vacuumInstalledTables(ctx, s)
 	}
 	if err := m.dropObsoleteIndexes(ctx, s); err != nil {
 		return err

@@ -44,9 +44,11 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 		return r.recordSeedSnapshot(ctx, e)
 	case e.Class == classUndescribed, e.Class == classCaptured:
 		return r.recordUndescribedCommit(ctx, e)
+	case e.Class == classLoaded:
+		return nil
 	case e.Mode == modeEvent:
 		table := r.touchTable(e.OID)
-		table.isRewritten = table.isRewritten || e.Class == classRewrite
+		table.isRewritten = table.isRewritten || e.Class == classRewrite || e.Class == classLoad
 		table.isEmpty = table.isEmpty || e.Class == classEmpty
 		table.isBusy = table.isBusy || e.Class == classBusy
 		table.isAbsent = table.isAbsent || e.Class == classAbsent

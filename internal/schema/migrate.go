@@ -36,6 +36,7 @@ var storeFunctionScripts = []string{
 	"store_extension",
 	"store_generated",
 	"store_index_build",
+	"store_shadow",
 }
 
 // MigrateStore creates the store's schema slipstream, or upgrades it to this build, in one transaction.

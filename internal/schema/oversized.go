@@ -109,14 +109,11 @@ func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *Rejected
 			return s.refuseTable(ctx, rejected.Table, "a value is too large for its key index with the store's compression: "+rejected.cause.Message)
 		}
 		for _, index := range suspects {
-			if err := s.setIndexRole(ctx, index.OID, false, ""); err != nil {
-				return err
-			}
-			if err := s.dropStoreIndex(ctx, index.OID); err != nil {
+			if err := s.discardIndex(ctx, rejected.Table, index.OID); err != nil {
 				return err
 			}
 		}
-		return s.deleteForeignKeys(ctx, []uint32{uint32(rejected.Table)}) // One can name a dropped index.
+		return nil
 	})
 	if err != nil {
 		return fmt.Errorf("resolve a rejected row of table %d: %w", rejected.Table, err)

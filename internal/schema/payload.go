@@ -1,7 +1,7 @@
 package schema
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -64,6 +64,9 @@ const (
 	classBusy    class = "busy"    // open transactions may have written values in an outdated format, or the log lacks an oversized row
 	classAbsent  class = "absent"  // the seeding peer lacks its rows
 
+	// classLoad and classLoaded are explained in load.go.
+	classLoad   class = "load"
+	classLoaded class = "loaded"
 	// classRelabel is about an enum whose labels changed. It lists the tables whose writers the primary waited for.
 	classRelabel class = "relabel"
 	// classAudit holds entries that are only compared with the stored descriptions.
@@ -101,6 +104,11 @@ func (k objectKey) String() string {
 		return fmt.Sprintf("%s %d.%d", k.Class, k.OID, k.Sub)
 	}
 	return fmt.Sprintf("%s %d", k.Class, k.OID)
+}
+
+// compareKeys orders the objects of one class.
+func compareKeys(a, b objectKey) int {
+	return cmp.Or(cmp.Compare(a.OID, b.OID), cmp.Compare(a.Sub, b.Sub))
 }
 
 // entry describes one object. Its fields replace the stored fields of the same names.
@@ -175,15 +183,19 @@ func decodeJSON(encoded []byte, target any) error {
 	if utf8.Valid(encoded) {
 		return json.Unmarshal(encoded, target)
 	}
-	var widened bytes.Buffer
-	for _, b := range encoded {
-		widened.WriteRune(rune(b))
-	}
-	if err := json.Unmarshal(widened.Bytes(), target); err != nil {
+	if err := json.Unmarshal([]byte(widenText(string(encoded))), target); err != nil {
 		return err
 	}
 	narrowStrings(reflect.ValueOf(target))
 	return nil
+}
+
+func widenText(text string) string {
+	var widened strings.Builder
+	for _, b := range []byte(text) {
+		widened.WriteRune(rune(b))
+	}
+	return widened.String()
 }
 
 func narrowText(widened string) []byte {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -172,15 +173,17 @@ func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus
 	case r.isSeeding:
 		return TableCopying, "the peer that seeded this replica lacked its rows"
 	case old.State == "":
-		return TableCopying, "it was created with rows that were not logged"
+		return TableCopying, unloggedRowsReason
 	case old.State == TableUnreplicated, touched.isRepublished:
-		return TableCopying, "it has just become replicable"
+		return TableCopying, republishedReason
 	case touched.isWrittenByScript:
 		return TableCopying, "an extension's script wrote it"
 	case touched.hasOutdatedValues:
 		return TableCopying, "a text search object that its generated columns use was altered"
 	case touched.isRewritten:
-		return TableCopying, "the primary rewrote it without logging the new rows"
+		return TableCopying, rewrittenReason
+	case touched.isAltered && strings.HasPrefix(old.Reason, catchUpReasonPrefix):
+		return TableCopying, omittedRowsReason
 	}
 	return old.State, old.Reason
 }
@@ -239,28 +242,36 @@ func (r *reconciler) reconcileTable(ctx context.Context, table *object) error {
 	return err
 }
 
-func (r *reconciler) saveTable(ctx context.Context, table *object, parts *tableParts, isSelected bool, status tableStatus) error {
-	names, keyNames := []string{}, []string{}
+// describeRows returns the names of the columns that a table's row changes have, those of the key with these numbers, and the layout.
+func describeRows(columns []*object, key []int64) (names, keyNames []string, _ change.Layout) {
+	names, keyNames = []string{}, []string{}
 	var typeOIDs []uint32
 	namesByNumber := map[int64]string{}
-	for _, column := range parts.columns {
-		if column.Generated == "" {
+	for _, column := range columns {
+		if column.Generated == "" && !column.isDropped {
 			names, typeOIDs = append(names, column.Name), append(typeOIDs, column.Type.ID)
 			namesByNumber[column.Sub] = column.Name
 		}
 	}
-	if parts.keyIndex != nil {
-		for _, number := range parts.keyIndex.Key {
-			if !slices.Contains(keyNames, namesByNumber[number]) {
-				keyNames = append(keyNames, namesByNumber[number])
-			}
+	for _, number := range key {
+		if !slices.Contains(keyNames, namesByNumber[number]) {
+			keyNames = append(keyNames, namesByNumber[number])
 		}
 	}
+	return names, keyNames, change.HashLayout(names, typeOIDs)
+}
+
+func (r *reconciler) saveTable(ctx context.Context, table *object, parts *tableParts, isSelected bool, status tableStatus) error {
+	var key []int64
+	if parts.keyIndex != nil {
+		key = parts.keyIndex.Key
+	}
+	names, keyNames, layout := describeRows(parts.columns, key)
 	_, err := r.conn.Exec(ctx, `
 		INSERT INTO slipstream.table_state AS t VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, 0)
 		ON CONFLICT (id) DO UPDATE SET (is_selected, state, reason, generation, layout, columns, key_columns, revision)
 			= ($4, $5, $6, $7, $8, $9, $10, t.revision + $11::boolean::int)`,
 		table.OID, table.storeOID, table.isLeaf(), isSelected, status.State, status.Reason, status.Generation,
-		int64(change.HashLayout(names, typeOIDs)), names, keyNames, r.tables[table.OID].isAltered)
+		int64(layout), names, keyNames, r.tables[table.OID].isAltered)
 	return err
 }

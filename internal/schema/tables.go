@@ -12,11 +12,15 @@ import (
 
 // LoadTables returns the store's tables. It sees the calling transaction's own changes.
 func LoadTables(ctx context.Context, store *pgx.Conn) ([]Table, error) {
+	return loadSelectedTables(ctx, store, "true")
+}
+
+func loadSelectedTables(ctx context.Context, store *pgx.Conn, condition string) ([]Table, error) {
 	tables, err := queryRows(ctx, store, pgx.RowToStructByPos[Table], `
 		SELECT id::bigint, store_oid, nspname::text, relname::text, layout, columns, key_columns, state, reason, generation,
 		       revision + (SELECT type_revision FROM slipstream.catalog_version)
 		FROM slipstream.table_state JOIN pg_catalog.pg_class c ON c.oid = store_oid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-		WHERE is_leaf ORDER BY id`)
+		WHERE is_leaf AND `+condition+" ORDER BY id")
 	if err != nil {
 		return nil, fmt.Errorf("load the store's tables: %w", err)
 	}

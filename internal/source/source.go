@@ -62,6 +62,8 @@ type Config struct {
 	// ReportUndescribed, unless it is nil, makes the WAL source mark each commit that has changed
 	// a catalog without a description. It is called before that commit is appended, and must not block.
 	ReportUndescribed func(scope schema.Scope, xid uint32)
+	// LogsLoads makes the WAL source add the rows of rewrites and of new tables without a key, which pgoutput omits.
+	LogsLoads bool
 }
 
 // NewAssembler returns an Assembler that appends its records to sink, and calls CompletePayload with ctx.

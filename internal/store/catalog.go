@@ -24,6 +24,7 @@ type tableDefinition struct {
 	revision int64
 	columns  []column
 	key      []int // indexes into columns
+	isShadow bool
 	// copyStatement is nil if a column travels as text.
 	copyStatement *statement
 
@@ -96,7 +97,7 @@ func (c column) isHashable() bool {
 // an index on each keyless table.
 func (s *session) LoadCatalog(ctx context.Context, previous rowset.Catalog) (rowset.Catalog, error) {
 	wasInTransaction := s.isInTransaction()
-	if err := s.beginCatalogWork(ctx); err != nil {
+	if err := s.beginCatalogWork(); err != nil {
 		return nil, err
 	}
 	tables, err := schema.LoadTables(ctx, s.conn)
@@ -117,25 +118,29 @@ func (s *session) LoadCatalog(ctx context.Context, previous rowset.Catalog) (row
 		}
 		return catalog[table.ID] != nil
 	})
-	columns, err := s.loadColumns(ctx, tables)
-	if err != nil {
-		return nil, fmt.Errorf("list the store's columns: %w", err)
-	}
-	for _, table := range tables {
-		definition, err := newTableDefinition(table, columns[table.StoreOID])
-		if err != nil {
-			return nil, err
-		}
-		if err := s.updateRowIndex(ctx, table, definition); err != nil {
-			return nil, err
-		}
-		catalog[table.ID] = definition.newTable(table.ID)
-	}
-	if !wasInTransaction {
-		s.bulkLoads = nil
+	if err = s.defineTables(ctx, tables, true, catalog); err == nil && !wasInTransaction {
 		err = s.runCommand(ctx, "COMMIT")
 	}
 	return catalog, err
+}
+
+// defineTables adds tables to catalog. Without needsLookups they receive only inserts.
+func (s *session) defineTables(ctx context.Context, tables []schema.Table, needsLookups bool, catalog rowset.Catalog) error {
+	columns, err := s.loadColumns(ctx, tables)
+	if err != nil {
+		return fmt.Errorf("list the store's columns: %w", err)
+	}
+	for _, table := range tables {
+		definition, err := newTableDefinition(table, columns[table.StoreOID])
+		if err == nil && needsLookups {
+			err = s.updateRowIndex(ctx, table, definition)
+		}
+		if err != nil {
+			return err
+		}
+		catalog[table.ID] = definition.newTable(table.ID)
+	}
+	return nil
 }
 
 func (s *session) loadColumns(ctx context.Context, tables []schema.Table) (map[uint32][]column, error) {

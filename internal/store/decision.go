@@ -48,10 +48,7 @@ func (s *session) ListPrepared(ctx context.Context) ([]commit.PreparedID, error)
 	return pgx.CollectRows(rows, pgx.RowTo[commit.PreparedID])
 }
 
-func (s *session) CommitDecision(ctx context.Context, decision commit.Decision) error {
-	if err := s.finishBulkLoads(ctx); err != nil {
-		return err
-	}
+func (s *session) CommitDecision(_ context.Context, decision commit.Decision) error {
 	s.addBegin()
 	if s.store.isAuxiliary() {
 		return s.commitTransaction()
@@ -79,10 +76,7 @@ func (s *session) addPendingRecord(pending commit.Blocks) error {
 	return nil
 }
 
-func (s *session) CommitPending(ctx context.Context) error {
-	if err := s.finishBulkLoads(ctx); err != nil {
-		return err
-	}
+func (s *session) CommitPending(context.Context) error {
 	s.addBegin()
 	if !s.store.isAuxiliary() {
 		s.pipeline.addStatement(removePendingStatement, anyRowCount, nil)

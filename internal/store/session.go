@@ -70,9 +70,6 @@ type session struct {
 	undoKeys change.Tuple
 	// hasCatalogPlanner is set while catalogPlannerStatement may be in effect.
 	hasCatalogPlanner bool
-	// bulkLoads holds the runs of inserts by table OID. It is nil unless the transaction has used the catalog,
-	// and such a transaction has no savepoint and is not prepared.
-	bulkLoads map[uint32]bulkLoad
 }
 
 func (s *session) ID() apply.SessionID { return apply.SessionID(s.conn.PgConn().PID()) }
@@ -105,11 +102,6 @@ func (s *session) runInTransaction(ctx context.Context, sql string) error {
 func (s *session) Apply(ctx context.Context, operations []rowset.Operation) error {
 	if len(operations) == 0 {
 		return nil
-	}
-	if s.bulkLoads != nil {
-		if err := s.trackBulkLoads(ctx, operations); err != nil {
-			return err
-		}
 	}
 	// Rows that an update by address misses are updated last. Only around a Move does the order matter.
 	isOrdered := slices.ContainsFunc(operations, func(operation rowset.Operation) bool { return operation.Kind == rowset.Move })
@@ -150,7 +142,9 @@ func (s *session) beginRowWork() {
 
 func (s *session) addInsert(operation *rowset.Operation) {
 	definition, rowCount := operation.Table.Definition.(*tableDefinition), len(operation.Rows)
-	s.store.inserts.RecordInsert(definition.storeOID, operation)
+	if !definition.isShadow {
+		s.store.inserts.RecordInsert(definition.storeOID, operation)
+	}
 	if definition.copyStatement == nil || rowCount < minCopyRows && len(definition.columns) > 0 {
 		s.addArrayStatement(operation, byKey, nil)
 		return
@@ -211,11 +205,7 @@ func appendBigint(buffer []byte, value int) []byte {
 }
 
 // beginCatalogWork opens a transaction, if necessary, with the ordinary planner.
-func (s *session) beginCatalogWork(ctx context.Context) error {
-	if err := s.finishBulkLoads(ctx); err != nil {
-		return err
-	}
-	s.bulkLoads = map[uint32]bulkLoad{}
+func (s *session) beginCatalogWork() error {
 	s.addBegin()
 	s.pipeline.addStatement(catalogPlannerStatement, anyRowCount, nil)
 	s.hasCatalogPlanner = true
@@ -223,7 +213,7 @@ func (s *session) beginCatalogWork(ctx context.Context) error {
 }
 
 func (s *session) Truncate(ctx context.Context, table *rowset.Table, barrier change.Barrier) error {
-	if err := s.beginCatalogWork(ctx); err != nil {
+	if err := s.beginCatalogWork(); err != nil {
 		return err
 	}
 	definition := table.Definition.(*tableDefinition)
@@ -244,17 +234,10 @@ func (s *session) ChangeSchema(ctx context.Context, payload []byte, barrier chan
 	if s.store.isAuxiliary() {
 		return nil
 	}
-	if err := s.beginCatalogWork(ctx); err != nil {
+	if err := s.beginCatalogWork(); err != nil {
 		return err
 	}
 	return schema.Apply(ctx, s.conn, payload, s.store.config.Schema, barrier)
-}
-
-func (s *session) ListRedefinedTables(ctx context.Context, payload []byte) ([]change.TableID, error) {
-	if s.store.isAuxiliary() {
-		return nil, nil
-	}
-	return schema.ListRedefinedTables(ctx, s.conn, payload)
 }
 
 func (s *session) SetSavepoint(ctx context.Context, number int) error {
@@ -266,7 +249,6 @@ func (s *session) RollBackToSavepoint(ctx context.Context, number int) error {
 }
 
 func (s *session) RollBack(ctx context.Context) error {
-	s.bulkLoads = nil
 	return s.runCommand(ctx, "ROLLBACK")
 }
 

@@ -140,7 +140,6 @@ func (s *session) UndoEarlyInserts(ctx context.Context, decided change.Position,
 	} else if err != nil {
 		return fmt.Errorf("delete the rows of commits after %s: %w", decided, err)
 	}
-	s.bulkLoads = nil
 	return s.runInTransaction(ctx, fmt.Sprintf("DELETE FROM slipstream.undo WHERE position > '%s'; COMMIT", decided))
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -85,12 +84,7 @@ func TestRestarts(t *testing.T) {
 			s.compareTables()
 			s.requireNoError(replica.Stop())
 			s.exec(insertItems(101, 3000) + updateItems(1, 100, "decided later"))
-			environment := replica.Environment
-			replica.Environment = append(slices.Clone(environment), "SLIPSTREAM_CRASH_POINT="+string(crashpoint.AfterEarlyInserts))
-			s.requireNoError(replica.Start())
-			pgtest.WaitUntil(s.T, "the replica has reached its crash point", func() bool { return !replica.IsRunning() })
-			replica.Environment = environment
-			s.restartNode(replica)
+			s.crashReplica(crashpoint.AfterEarlyInserts, func() {})
 		}},
 		{"relay_is_restored_from_an_old_disk", "", func(s *scenario) {
 			relay, replica := s.cluster.Relays[0], s.cluster.Replicas[0]

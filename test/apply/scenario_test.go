@@ -16,6 +16,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/crashpoint"
 	"slipstream/internal/lab/checksum"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
@@ -48,7 +49,8 @@ type scenario struct {
 	// conn is the primary's connection for statements in autocommit mode.
 	conn *pgx.Conn
 	// seedCount is how many seeds the replica's present process is expected to have started.
-	seedCount uint64
+	seedCount     uint64
+	mayCopyTables bool
 	// otherTables are the tables that belong to other cases or are not replicated.
 	otherTables []string
 }
@@ -78,7 +80,7 @@ func runCases(t *testing.T, options clustertest.Options, cases []testCase) {
 				test.run(s)
 				s.compareTables()
 				after := s.getStatus()
-				if after.SeedCount != s.seedCount || s.countTableCopies() != copyCount {
+				if after.SeedCount != s.seedCount || s.countTableCopies() != copyCount && !s.mayCopyTables {
 					t.Errorf("the replica has seeded %d times (%s), expected %d, and copied tables %d times",
 						after.SeedCount, after.SeedReason, s.seedCount, s.countTableCopies()-copyCount)
 				}
@@ -145,10 +147,12 @@ func (s *scenario) compareTables() {
 
 func (s *scenario) getStatus() admin.ReplicaStatus { return s.cluster.GetReplicaStatus(s.T, 0) }
 
-func (s *scenario) countTableCopies() int {
+func (s *scenario) countTableCopies() int { return s.countLogLines("copying tables") }
+
+func (s *scenario) countLogLines(text string) int {
 	log, err := os.ReadFile(s.cluster.Replicas[0].LogPath())
 	s.requireNoError(err)
-	return bytes.Count(log, []byte("copying tables"))
+	return bytes.Count(log, []byte(text))
 }
 
 // waitForStreams waits until the replica has exactly count open streams and has applied all that
@@ -193,6 +197,19 @@ func (s *scenario) restartNode(node *cluster.Node) {
 		s.seedCount = 0
 	}
 	s.cluster.AwaitReady(s.T)
+}
+
+// crashReplica starts the stopped replica, calls write, and starts the replica again once it has reached point.
+func (s *scenario) crashReplica(point crashpoint.Point, write func()) {
+	s.Helper()
+	replica := s.cluster.Replicas[0]
+	environment := replica.Environment
+	replica.Environment = append(slices.Clone(environment), "SLIPSTREAM_CRASH_POINT="+string(point))
+	s.requireNoError(replica.Start())
+	replica.Environment = environment
+	write()
+	pgtest.WaitUntil(s.T, "the replica has reached the crash point "+string(point), func() bool { return !replica.IsRunning() })
+	s.restartNode(replica)
 }
 
 func insertItems(first, last int) string {

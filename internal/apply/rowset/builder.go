@@ -109,6 +109,9 @@ func (b *Builder) findOrAddTable(id change.TableID) *tableChanges {
 	return changes
 }
 
+// DefineTable adds a table to those of the catalog, until Reset.
+func (b *Builder) DefineTable(table *Table) { b.findTable(table.ID).table = table }
+
 // AddEncoded calls Add for each change of a sequence.
 func (b *Builder) AddEncoded(encoded []byte) (err error) {
 	var decoded change.Change
@@ -254,7 +257,7 @@ func newRowError(table *Table, row *netRow) error {
 	if row.existsAfter {
 		problem = "already exists"
 	}
-	return fmt.Errorf("%w: the row of table %s with the encoded key %.64x %s", ErrMismatch, table.Name, []byte(row.Key), problem)
+	return &TableError{table.ID, fmt.Errorf("%w: the row of table %s with the encoded key %.64x %s", ErrMismatch, table.Name, []byte(row.Key), problem)}
 }
 
 // moveRow handles a key change that keeps a value which only the store has. It cannot be merged,

@@ -2,17 +2,20 @@ package stream
 
 import (
 	"errors"
+	"slices"
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 )
 
-// fallbacks record which of the router's two assumptions have turned out wrong. Either then causes a wait or an error, but never a wrong row.
+// fallbacks record which of the router's assumptions have turned out wrong. Either then causes a wait or an error, but never a wrong row.
 type fallbacks struct {
 	// failedTables has the chunk from which a table's rows are pending, because one may need a schema change that lifts a constraint.
 	failedTables map[change.TableID]int
 	// hasEqualKeys is set if two workers may have written keys that are equal although their bytes differ.
 	hasEqualKeys bool
+	// shadowEnd is the chunk from which shadow tables take no rows, or never.
+	shadowEnd int
 }
 
 // fallBackAfterError reports whether another routing from the chunk sequence on may avoid a step's error, and if so restarts with it.
@@ -24,14 +27,18 @@ func (s *Stream) fallBackAfterError(sequence int, err error) bool {
 	if table := s.shared.Catalog[rejection.Table]; table != nil && table.HasAmbiguousKeys() && s.AssumeEqualKeys() {
 		return true
 	}
-	if first, hasFailed := s.failedTables[rejection.Table]; !s.changesCatalog || hasFailed && first <= sequence {
+	id := rejection.Table
+	if index := slices.IndexFunc(s.shadows, func(shadow Shadow) bool { return shadow.ID == id }); index >= 0 {
+		id = s.shadows[index].original
+	}
+	if first, hasFailed := s.failedTables[id]; !s.changesCatalog || hasFailed && first <= sequence {
 		return false
 	}
 	s.shared.Logger.Info("postponing the rows of a table, because one fails ahead of its transaction's schema changes", "stream", s.ID, "error", err)
 	if s.failedTables == nil {
 		s.failedTables = map[change.TableID]int{}
 	}
-	s.failedTables[rejection.Table] = sequence
+	s.failedTables[id] = sequence
 	s.restartFrom(sequence)
 	return true
 }
@@ -50,6 +57,24 @@ func (s *Stream) AssumeEqualKeys() bool {
 	}
 	s.shared.Logger.Info("applying rows again, because their transaction may replace keys by equal ones with other bytes", "stream", s.ID)
 	s.hasEqualKeys = true
+	s.restartFrom(first)
+	return true
+}
+
+// limitShadowWork runs with each tick of a finishing stream. The rows that its shadow tables would not receive soon become
+// pending, so that other tables do not wait for them. The limit halves with every shadowHalvingTicks.
+func (s *Stream) limitShadowWork() (hasRestarted bool) {
+	s.finishingTicks++
+	begunEnd := slices.MaxFunc(s.workers, func(a, b *Worker) int { return a.writtenEnd - b.writtenEnd }).writtenEnd
+	limit := maxShadowBacklogFactor * s.shared.MaxPendingChanges >> (s.finishingTicks / shadowHalvingTicks)
+	if s.shadowEnd != never || s.getEndIndex()-s.getFirstIndex(begunEnd) <= max(limit, s.shared.MaxPendingChanges) {
+		return false
+	}
+	s.shadowEnd = begunEnd
+	first := begunEnd
+	for first < len(s.routes) && len(s.routes[first].redirections) == 0 {
+		first++
+	}
 	s.restartFrom(first)
 	return true
 }

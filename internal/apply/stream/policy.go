@@ -15,6 +15,8 @@ const (
 	maxStepChunks    = 16
 	// After maxStepTicks a step may be waiting for a lock, and no longer counts against Limits.MaxSteps.
 	maxStepTicks = 50
+	// A commit waits at first for maxShadowBacklogFactor times Limits.MaxPendingChanges rows of shadow tables, and for half as many after each shadowHalvingTicks.
+	maxShadowBacklogFactor, shadowHalvingTicks = 32, 12
 	// runAheadRetryTicks is the retry delay after three conflicts.
 	runAheadRetryTicks = 4
 	// bytesPerParallelChange converts Limits.ParallelChanges to a size, for streams of wide rows.
@@ -32,6 +34,8 @@ type Limits struct {
 	// A stream has one worker at first, and WorkersPerStream once it has ParallelChanges.
 	WorkersPerStream int
 	ParallelChanges  uint64
+	// MaxPendingChanges bounds the pending rows that a commit applies. If it is zero, no table can catch up, and so none has a shadow table.
+	MaxPendingChanges uint64
 	// SegmentChanges, if positive, is the number of a stream's changes after which four workers prepare a segment.
 	SegmentChanges uint64
 	// PostponesSegments allows no segment before all workers of a stream have finished.

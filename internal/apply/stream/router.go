@@ -2,17 +2,17 @@ package stream
 
 import (
 	"bytes"
+	"slices"
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 )
 
-// ListRedefinedFunc returns the tables whose later row changes do not commute with the schema change in payload.
-type ListRedefinedFunc func(payload []byte) ([]change.TableID, error)
-
 // routeInput is the part of a stream's state that a Route task reads.
 type routeInput struct {
-	chunks        []chunk
+	chunks []chunk
+	// earlierRoutes are those of the chunks before the task's.
+	earlierRoutes []route
 	voided        rangeSet
 	parallelStart int
 	fallbacks
@@ -23,14 +23,36 @@ type routeInput struct {
 type router struct {
 	// end follows the last chunk that has influenced the state.
 	end int
-	// pendingTables has, for each table that the stream has truncated or redefined, the chunk of the first such change.
-	pendingTables map[change.TableID]int
+	// tables has the states of each table that is not unaltered, and previews those of the catalog, oldest first.
+	tables   map[change.TableID][]tableState
+	previews []chunkPreview
+	// shadows has every shadow table that the stream has created, in the order of their IDs. A rewind keeps them.
+	shadows []Shadow
 	// keys is nil before the chunks are divided by key.
 	keys         *keyRouter
 	destinations []byte
+	pending      pendingWriter
 }
 
-func newRouter() *router { return &router{pendingTables: map[change.TableID]int{}} }
+type chunkPreview struct {
+	sequence int
+	preview  Preview
+}
+
+// Shadow is a table that receives the rows of another one until the commit.
+type Shadow struct {
+	*rowset.Table
+	original change.TableID
+}
+
+func (r *router) getPreview() Preview {
+	if len(r.previews) == 0 {
+		return nil
+	}
+	return r.previews[len(r.previews)-1].preview
+}
+
+func newRouter() *router { return &router{tables: map[change.TableID][]tableState{}} }
 
 // rewindTo forgets the chunks from sequence on.
 func (r *router) rewindTo(sequence int) {
@@ -38,14 +60,19 @@ func (r *router) rewindTo(sequence int) {
 		return
 	}
 	r.end = sequence
-	deleteChunksFrom(r.pendingTables, sequence)
+	r.previews = slices.DeleteFunc(r.previews, func(later chunkPreview) bool { return later.sequence >= sequence })
+	for id, history := range r.tables {
+		if r.tables[id] = slices.DeleteFunc(history, func(later tableState) bool { return later.sequence >= sequence }); len(r.tables[id]) == 0 {
+			delete(r.tables, id)
+		}
+	}
 	if r.keys != nil {
 		r.keys.rewindTo(sequence)
 	}
 }
 
 // RouteChunks does the work of a Route task.
-func (t *Task) RouteChunks(listRedefined ListRedefinedFunc) (err error) {
+func (t *Task) RouteChunks(planner Planner) (err error) {
 	r := t.Stream.router
 	r.rewindTo(t.first)
 	if r.keys != nil {
@@ -61,7 +88,7 @@ func (t *Task) RouteChunks(listRedefined ListRedefinedFunc) (err error) {
 				return err
 			}
 		}
-		routed, err := t.routeChunk(sequence, listRedefined)
+		routed, err := t.routeChunk(sequence, planner)
 		if err != nil {
 			return err
 		}
@@ -74,9 +101,9 @@ func (t *Task) RouteChunks(listRedefined ListRedefinedFunc) (err error) {
 func (t *Task) pinWrittenKeys() (*keyRouter, error) {
 	keys := newKeyRouter()
 	keys.reader.SetOptimistic(!t.hasEqualKeys)
-	for sequence := range t.parallelStart {
-		if err := t.visitChunk(sequence, func(_ int, next *change.Change) error {
-			if table := t.Catalog[next.Table]; table != nil && !next.ChangesCatalog() {
+	for sequence, routed := range slices.Concat(t.earlierRoutes, t.routes) {
+		if err := t.visitBuckets(sequence, routed, allBuckets, func(next *change.Change) error {
+			if table := t.findTable(next.Table); table != nil {
 				keys.pinChange(table, next)
 			}
 			return nil
@@ -100,48 +127,36 @@ func (t *Task) visitChunk(sequence int, visit func(offset int, next *change.Chan
 	})
 }
 
-func (t *Task) routeChunk(sequence int, listRedefined ListRedefinedFunc) (route, error) {
+func (t *Task) routeChunk(sequence int, planner Planner) (route, error) {
 	r, indexes := t.Stream.router, t.chunks[sequence].indexRange
-	current := chunkRouter{router: r, task: t, sequence: sequence, listRedefined: listRedefined}
-	routed, voided := route{destinationsEntry: noEntry, pendingEntry: noEntry}, t.voided.Intersect(indexes)
+	c := chunkRouter{router: r, task: t, sequence: sequence, planner: planner, routed: route{destinationsEntry: noEntry, uniform: newDestination(skippedBucket)}}
+	routed, voided := &c.routed, t.voided.Intersect(indexes)
 	if voided.CountMissing(indexes) == 0 {
-		routed.uniform = newDestination(skippedBucket)
-		return routed, nil
+		return *routed, nil
 	}
 	r.destinations = r.destinations[:0]
+	r.pending.reset()
 	err := t.visitChunk(sequence, func(offset int, next *change.Change) (err error) {
 		target := newDestination(skippedBucket)
-		if len(voided) == 0 || !voided.Contains(indexes.Start+uint64(offset)) {
-			target, err = current.routeChange(next)
+		if c.offset = offset; len(voided) == 0 || !voided.Contains(indexes.Start+uint64(offset)) {
+			target, err = c.routeChange(next)
 		}
 		routed.buckets.addBucket(target.old)
 		routed.buckets.addBucket(target.new)
 		routed.uniform, r.destinations = target, append(r.destinations, byte(target.old), byte(target.new))
 		return err
 	})
-	if routed.table = current.writtenTable; err != nil {
-		return routed, err
+	if err != nil {
+		return *routed, err
 	}
-	if isUniform := bytes.HasPrefix(r.destinations, r.destinations[2:]); !isUniform {
-		if routed.destinationsEntry, err = t.Stream.storage.Routes.Append(bytes.Clone(r.destinations)); err != nil {
-			return routed, err
-		}
+	isUniform := bytes.HasPrefix(r.destinations, r.destinations[2:])
+	if routed.pending, err = r.pending.storeBlocks(t.Stream.storage.Routes, sequence, isUniform && routed.uniform == newDestination(pendingBucket)); err == nil && !isUniform {
+		routed.destinationsEntry, err = t.Stream.storage.Routes.Append(bytes.Clone(r.destinations))
 	}
-	if routed.isAllPending() || bytes.IndexByte(r.destinations, byte(pendingBucket)) < 0 {
-		return routed, nil
-	}
-	var pending []byte
-	if err := t.visitBuckets(sequence, routed, bucketRange{pendingBucket, pendingBucket + 1}, func(next *change.Change) error {
-		pending = next.AppendTo(pending)
-		return nil
-	}); err != nil {
-		return routed, err
-	}
-	routed.pendingEntry, err = t.Stream.storage.Routes.Append(pending)
-	return routed, err
+	return *routed, err
 }
 
-// visitBuckets calls visit for those changes of a chunk, or halves of them, that go to buckets.
+// visitBuckets calls visit for those changes of a chunk, or halves of them, that go to buckets. A change for a shadow table has that table's ID.
 func (t *Task) visitBuckets(sequence int, routed route, buckets bucketRange, visit func(*change.Change) error) (err error) {
 	var destinations []byte
 	if routed.destinationsEntry != noEntry {
@@ -154,14 +169,14 @@ func (t *Task) visitBuckets(sequence int, routed route, buckets bucketRange, vis
 		if destinations != nil {
 			target = destination{bucket(destinations[2*offset]), bucket(destinations[2*offset+1])}
 		}
-		switch hasOld, hasNew := buckets.hasBucket(target.old), buckets.hasBucket(target.new); {
-		case hasOld && hasNew:
-		case hasOld:
-			*next, _ = rowset.SplitUpdate(next)
-		case hasNew:
-			_, *next = rowset.SplitUpdate(next)
-		default:
+		if !target.selectPart(buckets, next) {
 			return nil
+		}
+		for _, redirected := range slices.Backward(routed.redirections) {
+			if redirected.original == next.Table && redirected.offset <= offset {
+				next.Table = redirected.shadow
+				break
+			}
 		}
 		return visit(next)
 	})
@@ -170,65 +185,41 @@ func (t *Task) visitBuckets(sequence int, routed route, buckets bucketRange, vis
 // chunkRouter routes the changes of one chunk.
 type chunkRouter struct {
 	*router
-	task          *Task
-	sequence      int
-	listRedefined ListRedefinedFunc
-	// recent caches the table of the previous row change.
-	recent       *tableRoute
-	writtenTable *rowset.Table
+	task             *Task
+	planner          Planner
+	sequence, offset int
+	routed           route
+	// recent caches the table of the previous row change, unless its id is zero.
+	recent tableRoute
 }
 
-// tableRoute is the treatment of one table's rows. Workers write them if table is set, and otherwise they go to bucket.
-type tableRoute struct {
-	id     change.TableID
-	table  *rowset.Table
-	bucket bucket
-}
-
-func (c *chunkRouter) routeChange(next *change.Change) (destination, error) {
+func (c *chunkRouter) routeChange(next *change.Change) (target destination, err error) {
 	if next.ChangesCatalog() {
-		c.recent = nil
-		return newDestination(pendingBucket), c.routeCatalogChange(next)
+		c.recent, err = tableRoute{}, c.routeCatalogChange(next)
+		c.pending.addCatalogChange(next.AppendTo(nil))
+		return newDestination(pendingBucket), err
 	}
-	if c.recent == nil {
-		c.recent = new(c.routeTable(next.Table))
-	} else if c.recent.id != next.Table {
-		*c.recent = c.routeTable(next.Table)
-	}
-	if c.recent.table == nil || c.keys == nil {
-		return newDestination(c.recent.bucket), nil
-	}
-	return c.keys.routeChange(c.recent.table, next, c.sequence), nil
-}
-
-func (c *chunkRouter) routeTable(id change.TableID) tableRoute {
-	failedChunk, hasFailed := c.task.failedTables[id]
-	if _, isPending := c.pendingTables[id]; isPending || hasFailed && c.sequence >= failedChunk {
-		return tableRoute{id: id, bucket: pendingBucket}
-	}
-	if _, isKnown := c.task.firstChunks[id]; !isKnown {
-		c.task.firstChunks[id] = c.sequence
-	}
-	table := c.task.Catalog[id]
-	if table == nil {
-		return tableRoute{id: id, bucket: skippedBucket}
-	}
-	if c.writtenTable = table; c.keys != nil {
-		c.keys.selectTable(id, c.task.chunks[c.sequence])
-	}
-	return tableRoute{id, table, firstBucket}
-}
-
-// routeCatalogChange makes the later rows of the tables that a truncation or a schema change concerns pending, as it is itself.
-func (c *chunkRouter) routeCatalogChange(next *change.Change) (err error) {
-	ids := []change.TableID{next.Table}
-	if next.Op == change.OpSchema {
-		ids, err = c.listRedefined(next.Payload)
-	}
-	for _, id := range ids {
-		if _, isPending := c.pendingTables[id]; !isPending {
-			c.pendingTables[id] = c.sequence
+	if c.recent.id != next.Table || c.recent.takesOnlyInserts && next.Op != change.OpInsert {
+		if c.recent, err = c.routeTable(next); err != nil {
+			return target, err
 		}
 	}
-	return err
+	if target = newDestination(c.recent.bucket); c.recent.table != nil && c.keys != nil {
+		target = c.keys.routeChange(c.recent.table, next, c.sequence)
+	}
+	if target.selectPart(bucketRange{pendingBucket, pendingBucket + 1}, next) {
+		c.pending.addRow(c.recent.pendingKey, next)
+	}
+	return target, nil
+}
+
+// selectPart reduces a change with this destination to the part that goes to buckets, and reports whether there is one.
+func (d destination) selectPart(buckets bucketRange, routed *change.Change) bool {
+	hasOld, hasNew := buckets.hasBucket(d.old), buckets.hasBucket(d.new)
+	if hasOld && !hasNew {
+		*routed, _ = rowset.SplitUpdate(routed)
+	} else if hasNew && !hasOld {
+		_, *routed = rowset.SplitUpdate(routed)
+	}
+	return hasOld || hasNew
 }

@@ -3,9 +3,7 @@ package stream
 import (
 	"maps"
 	"math"
-	"slices"
 
-	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/rangeset"
@@ -24,17 +22,17 @@ type route struct {
 	// destinationsEntry has two bytes for each change. If it is noEntry, all changes have the destination uniform.
 	destinationsEntry int
 	uniform           destination
-	// pendingEntry has the encoded changes of pendingBucket, unless there is none or that is the uniform destination.
-	pendingEntry int
+	pending           []pendingBlock
+	redirections      []redirection
 	// table is one of the tables that workers write, for the status.
 	table *rowset.Table
 }
 
-func (r route) isAllPending() bool {
-	return r.destinationsEntry == noEntry && r.uniform == newDestination(pendingBucket)
+// redirection sends the rows of a table to a shadow table, from the change with offset on.
+type redirection struct {
+	offset           int
+	original, shadow change.TableID
 }
-
-func (r route) hasPending() bool { return r.pendingEntry != noEntry || r.isAllPending() }
 
 // routing is the part of a stream's state that concerns its routes.
 type routing struct {
@@ -48,10 +46,12 @@ type routing struct {
 	// routeTask is the running task, which alone uses router.
 	routeTask *Task
 	router    *router
+	// shadows is router.shadows after the latest task.
+	shadows []Shadow
 }
 
 func newRouting() routing {
-	return routing{firstChunks: map[change.TableID]int{}, parallelStart: never, router: newRouter()}
+	return routing{firstChunks: map[change.TableID]int{}, parallelStart: never, fallbacks: fallbacks{shadowEnd: never}, router: newRouter()}
 }
 
 // deleteChunksFrom removes the tables whose chunk is sequence or a later one.
@@ -98,14 +98,17 @@ func (s *Stream) beginRouting() *Task {
 		return nil
 	}
 	s.routeTask = &Task{Kind: Route, Stream: s, Catalog: s.shared.Catalog, first: first, end: end, routeInput: routeInput{
-		chunks: s.chunks[:end], voided: s.voided.Intersect(rangeset.NewRange(s.getFirstIndex(first), s.getFirstIndex(end))),
-		parallelStart: s.parallelStart, fallbacks: fallbacks{maps.Clone(s.failedTables), s.hasEqualKeys},
+		chunks: s.chunks[:end], earlierRoutes: s.routes, voided: s.voided.Intersect(rangeset.NewRange(s.getFirstIndex(first), s.getFirstIndex(end))),
+		parallelStart: s.parallelStart, fallbacks: fallbacks{maps.Clone(s.failedTables), s.hasEqualKeys, s.shadowEnd},
 	}}
+	if s.shared.MaxPendingChanges == 0 {
+		s.routeTask.shadowEnd = 0
+	}
 	return s.routeTask
 }
 
 func (s *Stream) finishRouting(task *Task) {
-	s.routeTask = nil
+	s.routeTask, s.shadows = nil, s.router.shadows
 	for id := range task.firstChunks {
 		task.isOutdated = task.isOutdated || task.Catalog[id] != s.shared.Catalog[id]
 	}
@@ -134,17 +137,10 @@ func (s *Stream) addWorkers() {
 	}
 }
 
-func (s *Stream) listPending() commit.Blocks {
-	routes, storage := s.routes, s.storage
-	if !slices.ContainsFunc(routes, route.hasPending) {
-		return nil
+// ListShadowNames returns every shadow table that the stream has created.
+func (s *Stream) ListShadowNames() (names []string) {
+	for _, shadow := range s.shadows {
+		names = append(names, shadow.Name)
 	}
-	return func(yield func([]byte, error) bool) {
-		for sequence, routed := range routes {
-			if routed.isAllPending() && !yield(storage.Changes.Read(sequence)) ||
-				routed.pendingEntry != noEntry && !yield(storage.Routes.Read(routed.pendingEntry)) {
-				return
-			}
-		}
-	}
+	return names
 }

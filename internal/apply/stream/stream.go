@@ -98,7 +98,8 @@ type Stream struct {
 	storage Storage
 	phase   Phase
 	// position is that of the commit, once the stream is sealed.
-	position change.Position
+	position       change.Position
+	finishingTicks int
 
 	chunks         []chunk // by sequence number
 	byteCount      int64
@@ -275,14 +276,18 @@ type Result struct {
 	Decider     *Worker
 	PreparedIDs []commit.PreparedID
 	// Pending is nil, or has the changes that must follow those of the workers. Its iteration needs no lock.
-	Pending     commit.Blocks
-	ChangeCount uint64
+	Pending commit.Blocks
+	// CatchUpTables are those that Pending can leave behind. Postponed is nil, or has the rows that they then lack.
+	CatchUpTables []change.TableID
+	Postponed     commit.Blocks
+	ChangeCount   uint64
 }
 
 // BeginDecision takes the work of a finishing stream that IsDone.
 func (s *Stream) BeginDecision() Result {
 	s.phase = Deciding
-	result := Result{PreparedIDs: s.ListSegmentIDs(), Pending: s.listPending(), ChangeCount: s.getEndIndex()}
+	result := Result{PreparedIDs: s.ListSegmentIDs(), ChangeCount: s.getEndIndex()}
+	result.Pending, result.Postponed, result.CatchUpTables = s.planPending().listBlocks()
 	if index := slices.IndexFunc(s.workers, (*Worker).HasTransaction); index >= 0 {
 		result.Decider = s.workers[index]
 	}

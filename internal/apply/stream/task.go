@@ -29,6 +29,7 @@ type Task struct {
 	Stream    *Stream
 	Worker    *Worker
 	Catalog   rowset.Catalog
+	Shadows   []Shadow
 	Savepoint int
 	Segments  []commit.PreparedID
 

@@ -143,7 +143,7 @@ func (w *Worker) findObstacle() string {
 
 func (w *Worker) beginStep() *Task {
 	s := w.stream
-	task := &Task{Kind: Step, Stream: s, Worker: w, Catalog: s.shared.Catalog, buckets: w.buckets, first: w.next, isSpeculative: s.phase != Finishing}
+	task := &Task{Kind: Step, Stream: s, Worker: w, Catalog: s.shared.Catalog, Shadows: s.shadows, buckets: w.buckets, first: w.next, isSpeculative: s.phase != Finishing}
 	if !w.HasTransaction() {
 		s.shared.transactionCount++
 	}
@@ -217,14 +217,15 @@ func (w *Worker) delayRetry() {
 	w.retryTicks = w.retryDelay
 }
 
-// Tick is the stream's only clock. It reports whether a retry delay has ended.
-func (s *Stream) Tick() (hasDelayEnded bool) {
+// Tick is the stream's only clock. It reports whether a task may have become possible.
+func (s *Stream) Tick() bool {
+	hasDelayEnded := false
 	for _, w := range s.workers {
 		hasDelayEnded = hasDelayEnded || w.retryTicks == 1
 		w.retryTicks = max(w.retryTicks-1, 0)
 		w.reduceStepTicks(1)
 	}
-	return hasDelayEnded
+	return s.phase == Finishing && s.changesCatalog && s.limitShadowWork() || hasDelayEnded
 }
 
 // HasKeptLocks reports whether the worker holds, and will keep, every lock that its transaction has had since observed.

@@ -36,6 +36,7 @@ type transaction struct {
 	// hasCatalogChange is maintained only during the bootstrap.
 	hasCatalogChange bool
 	undescribed      schema.UndescribedWrites
+	loads            []load
 
 	toast datum.TOASTBuffer
 	// speculative is an INSERT ... ON CONFLICT row that awaits confirmation, if its Op is set.
@@ -73,6 +74,7 @@ type decoder struct {
 	// delayingCount is the number of transactions with delaysCheckpoint.
 	delayingCount int
 	monitor       catalogMonitor
+	logsLoads     bool
 
 	// The remaining fields are reused by each record.
 	heap       xlog.Heap
@@ -240,6 +242,7 @@ func (d *decoder) abort(t *transaction, xid uint32) error {
 		return d.assembler.Abort(top)
 	}
 	t.dropWrites(xid)
+	t.dropLoadsOf(xid)
 	t.speculative.Op = 0
 	t.toast.Reset()
 	if !xlog.Precedes(t.failedXID, xid) {

@@ -33,6 +33,7 @@ type rowState struct {
 	SkipsRows   bool
 	TOAST       datum.TOASTBuffer
 	Speculative change.Change
+	Loads       []load
 }
 
 // takeResumePoint returns nil while a transaction has a row that could not be decoded.
@@ -42,7 +43,7 @@ func (d *decoder) takeResumePoint(history change.History, sink source.ResumableS
 		if t.failure != nil {
 			return nil, nil
 		}
-		state := rowState{XID: t.xid, SkipsRows: t.skipsRows, TOAST: t.toast.Clone()}
+		state := rowState{XID: t.xid, SkipsRows: t.skipsRows, TOAST: t.toast.Clone(), Loads: slices.Clone(t.loads)}
 		if t.speculative.Op != 0 {
 			state.Speculative = t.speculative
 			state.Speculative.Old, state.Speculative.New = slices.Clone(t.speculative.Old), slices.Clone(t.speculative.New)
@@ -63,7 +64,7 @@ func (p *resumePoint) restoreDecoder(assembler *source.Assembler) (*decoder, err
 	}
 	for _, state := range p.Rows {
 		t := d.openTransaction(state.XID)
-		t.skipsRows, t.toast, t.speculative = state.SkipsRows, state.TOAST, state.Speculative
+		t.skipsRows, t.toast, t.speculative, t.loads = state.SkipsRows, state.TOAST, state.Speculative, state.Loads
 	}
 	return d, assembler.RestoreSnapshot(p.Assembler)
 }

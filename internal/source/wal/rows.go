@@ -103,6 +103,7 @@ func (d *decoder) replayHeap(t *transaction, record *xlog.Record, heap *xlog.Hea
 
 func (d *decoder) decodeTruncate(t *transaction, record *xlog.Record) error {
 	for _, oid := range d.heap.Truncated {
+		t.dropLoad(change.TableID(oid))
 		table, err := d.catalog.FindTableByOID(t.xid, oid)
 		if !t.checkError(record, err) || table.Role != catalog.RoleReplicated {
 			continue
@@ -119,11 +120,16 @@ func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
 	heap := &d.heap
 	table, err := d.catalog.FindTableByFile(t.xid, heap.Locator)
 	switch {
-	case !t.checkError(record, err) || table.Role == catalog.RoleUnpublished:
+	case !t.checkError(record, err):
 		return nil
 	case table.Role == catalog.RoleRewrite:
 		t.addWrite(schema.CatalogWrite{Catalog: schema.RewrittenTables, OID: uint32(table.ID)}, record.XID)
-		return nil
+		fallthrough
+	case table.Role == catalog.RoleUnpublished:
+		if table.LoadTarget == nil || !d.logsLoads {
+			return nil
+		}
+		return d.decodeLoadRows(t, record, table.LoadTarget)
 	case table.Role == catalog.RoleInstallation:
 		clear(t.undescribed)
 		return nil
@@ -185,7 +191,10 @@ func (d *decoder) emitRow(t *transaction, record *xlog.Record, table *catalog.Ta
 		definition, err := d.findValue(table, row.New, "definition")
 		if t.checkError(record, err) && !definition.IsNull() {
 			t.undescribed.RemoveDescribed(definition.Data())
-			return d.assembler.AddChange(t.xid, record.XID, &change.Change{Op: change.OpSchema, Payload: definition.Data()})
+			if err := d.addPayload(t, record, definition.Data()); err != nil {
+				return err
+			}
+			return d.endLoads(t, record, definition.Data())
 		}
 	}
 	return nil

@@ -104,7 +104,7 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 	if err != nil {
 		return err
 	}
-	d.monitor.report = s.config.ReportUndescribed
+	d.monitor.report, d.logsLoads = s.config.ReportUndescribed, s.config.LogsLoads
 	checkpoints := newCheckpointer(s, live.lineage.History, from, retained.start, resumable)
 	live.slot, live.retained = s.config.SlotName, &checkpoints.retainedPosition
 	if err := live.start(ctx, from.Format, d.position); err != nil {

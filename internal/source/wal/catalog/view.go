@@ -44,6 +44,8 @@ type Table struct {
 	Name    string
 	Layout  change.Layout
 	Columns []datum.Column
+	// LoadTarget is set by FindTableByFile, whatever the role.
+	LoadTarget *LoadTarget
 }
 
 // view derives and caches the tables and types that one transaction sees.
@@ -78,7 +80,9 @@ func (c *Catalog) FindTableByFile(top uint32, locator xlog.Locator) (*Table, err
 		return nil, fmt.Errorf("no relation has file number %d in tablespace %d", locator.Number, locator.Tablespace)
 	}
 	table, err := v.buildTable(class)
-	v.tables[key] = table
+	if v.tables[key] = table; err == nil {
+		table.LoadTarget = v.findLoadTarget(class)
+	}
 	return table, err
 }
 
@@ -218,15 +222,19 @@ func (v *view) describeTable(class *row) (*Table, error) {
 	if table.Columns, err = v.buildColumns(uint32(table.ID), true); err != nil {
 		return nil, fmt.Errorf("table %s: %w", table.Name, err)
 	}
+	table.Layout = hashLayout(table.Columns)
+	return table, nil
+}
+
+func hashLayout(columns []datum.Column) change.Layout {
 	var names []string
 	var typeOIDs []uint32
-	for _, column := range table.Columns {
+	for _, column := range columns {
 		if !column.IsOmitted {
 			names, typeOIDs = append(names, column.Name), append(typeOIDs, column.TypeOID)
 		}
 	}
-	table.Layout = change.HashLayout(names, typeOIDs)
-	return table, nil
+	return change.HashLayout(names, typeOIDs)
 }
 
 func (v *view) buildColumns(relation uint32, omitsGenerated bool) ([]datum.Column, error) {

@@ -9,7 +9,7 @@ import (
 	"slipstream/internal/postgres/pgtest"
 )
 
-func TestListRedefinedTables(t *testing.T) {
+func TestPreviewFindsRedefinedTables(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, `
 		CREATE TYPE color AS ENUM ('red', 'green');
@@ -44,10 +44,14 @@ func TestListRedefinedTables(t *testing.T) {
 		p.payloads = nil
 		p.run(test.sql)
 		var ids []change.TableID
+		var preview *Preview
 		for _, payload := range p.payloads {
-			listed, err := ListRedefinedTables(t.Context(), earlier, payload)
+			var effects []change.TableEffect
+			preview, effects, err = preview.Extend(t.Context(), earlier, payload)
 			p.must(err)
-			ids = append(ids, listed...)
+			for _, effect := range effects {
+				ids = append(ids, effect.Table)
+			}
 		}
 		pgtest.Exec(t, earlier, "ROLLBACK")
 		var names []string

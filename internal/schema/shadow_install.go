@@ -1,0 +1,190 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+)
+
+// RowIndexPrefix starts the name of the index through which apply finds the rows of a keyless table.
+const RowIndexPrefix = "slipstream_row_"
+
+// Reasons for TableCopying. A load has the rows that the first three lack.
+const (
+	unloggedRowsReason  = "it was created with rows that were not logged"
+	republishedReason   = "it has just become replicable"
+	rewrittenReason     = "the primary rewrote it without logging the new rows"
+	omittedRowsReason   = "a transaction wrote many of its rows between two changes of its definition"
+	catchUpReasonPrefix = "it is catching up with the large transaction at "
+)
+
+// FormatCatchUpReason returns the Reason of a table that lacks only what a change.TableAction with this CatchUpFrom has omitted, and later commits.
+func FormatCatchUpReason(position change.Position) string {
+	return catchUpReasonPrefix + position.String()
+}
+
+// IsCatchingUp reports whether the table's Reason is a result of FormatCatchUpReason.
+func (t Table) IsCatchingUp() bool { return strings.HasPrefix(t.Reason, catchUpReasonPrefix) }
+
+// ApplyTableAction runs inside the apply transaction, like Apply. It calls prepareTable before it gives a table the files of its shadow table.
+// Whatever it cannot do leaves the table to be copied.
+func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableAction, options Options, barrier change.Barrier, prepareTable func(Table) error) error {
+	i := shadowInstaller{session: session{store}, action: action, barrier: barrier, prepareTable: prepareTable}
+	if err := i.exec(ctx, "%s SELECT FROM slipstream.table_state WHERE id = %d FOR UPDATE", formatSettings("SET LOCAL ", ";"), action.Table); err != nil {
+		return err
+	}
+	tables, err := loadSelectedTables(ctx, store, fmt.Sprint("id = ", action.Table))
+	if len(tables) == 0 {
+		return err
+	}
+	if i.table = tables[0]; i.table.State != TableReady {
+		if isComplete, err := i.completesTable(ctx); !isComplete || slices.Contains(options.AlwaysCopiedTables, action.Table) {
+			return err
+		}
+	}
+	if action.ReplacesRows {
+		failure, err := i.attempt(ctx, func() error { return i.replaceRows(ctx) })
+		if err != nil {
+			return fmt.Errorf("install the shadow table of %s: %w", i.table.FormatName(), err)
+		} else if failure != "" {
+			return RequestCopy(ctx, store, action.Table, "its rows could not be applied before their commit: "+failure)
+		}
+		// In the subtransaction that has created the table's earlier files, TRUNCATE would empty the new ones irreversibly.
+		if err := i.exec(ctx, "SAVEPOINT installed"); err != nil {
+			return err
+		}
+	}
+	if !action.LacksRows && !i.lacksIndexEntries {
+		return nil
+	}
+	return RequestCopy(ctx, store, action.Table, choose(action.CatchUpFrom != 0, FormatCatchUpReason(action.CatchUpFrom), omittedRowsReason))
+}
+
+type shadowInstaller struct {
+	session
+	action       change.TableAction
+	table        Table
+	barrier      change.Barrier
+	prepareTable func(Table) error
+	// lacksIndexEntries is set if the index that apply needs is left to FillLookupIndex.
+	lacksIndexEntries bool
+}
+
+// completesTable reports whether the action has all that a table which is not ready lacks.
+func (i *shadowInstaller) completesTable(ctx context.Context) (bool, error) {
+	reason := i.table.Reason
+	isUnlogged := i.action.IsLoad && slices.Contains([]string{unloggedRowsReason, republishedReason, rewrittenReason}, reason)
+	if !i.action.ReplacesRows || i.table.State != TableCopying || !isUnlogged && reason != omittedRowsReason {
+		return false, nil
+	}
+	// The reason can have replaced that of a concurrent rename, after which the rows have outdated labels.
+	return queryValue[bool](ctx, i.conn, `SELECT NOT EXISTS (
+		SELECT FROM slipstream.object label JOIN slipstream.object enum ON enum.class = 'type' AND enum.oid = label.parent
+		WHERE label.class = 'label' AND label.writer <> label.creator AND enum.store_oid IN (SELECT oid FROM slipstream.list_contained_types($1)))`, i.table.StoreOID)
+}
+
+func (i *shadowInstaller) replaceRows(ctx context.Context) error {
+	if i.table.State != TableReady {
+		if err := i.endCopy(ctx); err != nil {
+			return err
+		}
+	}
+	if i.action.Shadow == "" {
+		return nil
+	}
+	var shadowOID uint32
+	var size int64
+	var hasSameColumns bool
+	if err := i.conn.QueryRow(ctx, "SELECT oid::oid, pg_table_size(oid), slipstream.has_same_columns($2, oid) FROM CAST($1::text AS regclass) oid",
+		i.action.Shadow, i.table.StoreOID).Scan(&shadowOID, &size, &hasSameColumns); err != nil {
+		return err
+	}
+	switch {
+	case !hasSameColumns:
+		return unsupportedError("its columns differ from those of its shadow table")
+	case size <= inlineIndexBytes: // Readers on older snapshots survive this.
+		return i.exec(ctx, "SELECT slipstream.insert_shadow_rows(%d, %d)", i.table.StoreOID, shadowOID)
+	}
+	return i.exchangeFiles(ctx, shadowOID)
+}
+
+// endCopy makes a table ready and empty, and a running copy of it invalid.
+func (i *shadowInstaller) endCopy(ctx context.Context) error {
+	if err := RequestCopy(ctx, i.conn, i.table.ID, ""); err != nil {
+		return err
+	}
+	if err := i.exec(ctx, "TRUNCATE ONLY %s; UPDATE slipstream.catalog_version SET version = version + 1", i.table.QualifiedName()); err != nil {
+		return err
+	}
+	return MarkReady(ctx, i.conn, i.table.ID, i.table.Generation+1)
+}
+
+// exchangeFiles drops the indexes that the shadow table lacks, and RunMaintenance builds them again.
+func (i *shadowInstaller) exchangeFiles(ctx context.Context, shadowOID uint32) error {
+	if err := i.barrier(ctx, change.BarrierScope{}); err != nil {
+		return err
+	}
+	if err := i.exec(ctx, "LOCK ONLY %s, %s", i.table.QualifiedName(), i.action.Shadow); err != nil {
+		return err
+	}
+	if err := i.prepareTable(i.table); err != nil {
+		return err
+	}
+	type emptyIndex struct {
+		OID      uint32
+		IsLookup bool
+	}
+	emptyIndexes, err := queryRows(ctx, i.conn, pgx.RowToStructByPos[emptyIndex],
+		"SELECT oid, slipstream.is_lookup_index(oid) FROM slipstream.install_shadow_files($1, $2) oid", i.table.StoreOID, shadowOID)
+	if err != nil {
+		return err
+	}
+	for _, index := range emptyIndexes {
+		if i.lacksIndexEntries = i.lacksIndexEntries || index.IsLookup; !index.IsLookup {
+			if err := i.discardIndex(ctx, i.table.ID, index.OID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// FillLookupIndex builds the index through which apply finds the rows of a table that IsCatchingUp, if that index is empty.
+func FillLookupIndex(ctx context.Context, store *pgx.Conn, table Table) error {
+	return session{store}.exec(ctx, "SELECT slipstream.fill_lookup_index(%d)", table.StoreOID)
+}
+
+// The store's statistics attribute a shadow table's rows to that table, so autovacuum does not process them.
+
+// analyzeInstalledTables precedes any index build, because the planner needs the statistics at once.
+func analyzeInstalledTables(ctx context.Context, s session) error {
+	return processInstalledTables(ctx, s, false, "ANALYZE", "UPDATE slipstream.installed_table SET is_analyzed = true")
+}
+
+func vacuumInstalledTables(ctx context.Context, s session) error {
+	return processInstalledTables(ctx, s, true, "VACUUM (TRUNCATE false)", "DELETE FROM slipstream.installed_table")
+}
+
+func processInstalledTables(ctx context.Context, s session, isAnalyzed bool, command, recordSQL string) error {
+	type installedTable struct {
+		ID   int64
+		Name *string // nil for a dropped table
+	}
+	tables, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[installedTable], `
+		SELECT i.id, t.store_oid::regclass::text FROM slipstream.installed_table i LEFT JOIN slipstream.table_state t USING (store_oid)
+		WHERE is_analyzed = $1 AND state IS DISTINCT FROM 'copying'`, isAnalyzed)
+	for _, table := range tables {
+		if err == nil && table.Name != nil {
+			err = s.exec(ctx, "%s %s", command, *table.Name)
+		}
+		if err == nil {
+			err = s.exec(ctx, "%s WHERE id = %d", recordSQL, table.ID)
+		}
+	}
+	return err
+}

@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"slipstream/internal/change"
+	"slipstream/internal/primary"
+	"slipstream/internal/schema"
+	"slipstream/internal/source/wal/datum"
+)
+
+// LoadTarget describes the rows of a file that a transaction has created for a table of a user. They include generated columns.
+type LoadTarget struct {
+	Table
+	// Description is not empty.
+	Description []schema.LoadColumn
+}
+
+// findLoadTarget returns nil unless the view's transaction has created the relation's file, and all values in it can be converted.
+func (v *view) findLoadTarget(class *row) *LoadTarget {
+	isOldFile := slices.ContainsFunc(v.index[indexKey{classFile, v.getOID(class, classFile)}], func(version *row) bool { return version.Inserter.Top == 0 })
+	// A rewrite fills a transient table.
+	oid := cmp.Or(v.getOID(class, classRewrite), v.getOID(class, classOID))
+	if isOldFile || !v.hasRow(classOID, oid, v.isUserTable) {
+		return nil
+	}
+	columns, err := v.buildColumns(v.getOID(class, classOID), false)
+	if err != nil || datum.CheckColumns(columns) != nil {
+		return nil
+	}
+	target := &LoadTarget{Table: Table{ID: change.TableID(oid), Columns: columns, Layout: hashLayout(columns)}}
+	for index, column := range columns {
+		if column.IsOmitted {
+			continue
+		}
+		described := schema.LoadColumn{Number: int64(index + 1), Name: column.Name, TypeID: column.TypeOID}
+		for columnType := range v.findRows(typeOID, column.TypeOID) {
+			for namespace := range v.findRows(namespaceOID, v.getOID(columnType, typeNamespace)) {
+				described.TypeSchema, described.TypeName = v.getName(namespace, namespaceName), v.getName(columnType, typeName)
+			}
+		}
+		target.Description = append(target.Description, described)
+	}
+	if len(target.Description) == 0 {
+		return nil
+	}
+	return target
+}
+
+func (v *view) isUserTable(class *row) bool {
+	return v.getChar(class, classKind) == 'r' && !v.hasRow(namespaceOID, v.getOID(class, classNamespace), func(namespace *row) bool {
+		return v.getName(namespace, namespaceName) == primary.SchemaName
+	})
+}
