@@ -41,7 +41,7 @@ func (m *Medium) Monitor(ctx context.Context, isBusy func() bool, run func(conte
 	err := run(ctx)
 	cancel()
 	if monitorErr := group.Wait(); err != nil && errors.Is(monitorErr, errMisplaced) {
-		return monitorErr
+		return fmt.Errorf("%w (%w)", monitorErr, err)
 	}
 	return err
 }

@@ -92,11 +92,9 @@ func (m *Medium) PlaceFiles(ctx context.Context, beforeRestore func() error) err
 	}
 	switch {
 	case m.files != nil && !m.belongsInMemory():
-		startTime := time.Now()
-		if err := m.createOnDisk(func(staging string) error { return mirrorDirectory(ctx, m.files.path, staging) }); err != nil {
-			return fmt.Errorf("move the store to disk: %w", err)
+		if err := m.moveToDisk(ctx); err != nil {
+			return err
 		}
-		m.logger.Info("moved the store to disk", "duration", time.Since(startTime).Round(time.Millisecond))
 	case m.files == nil && m.belongsInMemory():
 		if err := m.moveToMemory(ctx); err != nil {
 			return err
@@ -138,6 +136,19 @@ func (m *Medium) PlaceEmptyStore(ctx context.Context) error {
 
 func (m *Medium) removeDiskCopies() error {
 	return errors.Join(os.RemoveAll(m.getStagingPath()), datadir.RemoveWithMarker(m.getPreviousPath(), markerName))
+}
+
+func (m *Medium) moveToDisk(ctx context.Context) error {
+	startTime := time.Now()
+	err := m.createOnDisk(func(staging string) error { return mirrorDirectory(ctx, m.files.path, staging) })
+	if err == nil {
+		m.logger.Info("moved the store to disk", "duration", time.Since(startTime).Round(time.Millisecond))
+		return nil
+	}
+	if m.describeShortage(stopThreshold) == "" {
+		m.runLocked(func() { m.diskReason = "" }) // The next attempt serves from memory again.
+	}
+	return fmt.Errorf("move the store to disk: %w", err)
 }
 
 func (m *Medium) moveToMemory(ctx context.Context) error {

@@ -3,8 +3,10 @@ package replica
 import (
 	"context"
 
+	"slipstream/internal/admin"
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
+	"slipstream/internal/relay"
 )
 
 // replayPublisher publishes nothing before the store has replayed the replica's own log through replayEnd.
@@ -45,4 +47,18 @@ func (n *node) writeFinalImage(ctx context.Context) {
 			n.logger.Warn("the next start restores the previous base image", "error", err)
 		}
 	}
+}
+
+// handleMediumFailure reports whether the next attempt resolves err by moving or restoring the store's files.
+func (s *supervisor) handleMediumFailure(err error) bool {
+	_, stateErr := s.readSeedState()
+	needsSeed := s.seedCause == nil && (stateErr != nil || relay.NeedsSeed(err))
+	return !needsSeed && !s.isDiskFull() && s.medium.HandleFailure(err)
+}
+
+// prepareRestore discards what describes the files that the base image is about to replace.
+func (s *supervisor) prepareRestore() error {
+	s.withdraw(admin.ReplicaStarting, "the store is being restored from its base image")
+	s.handover.Close()
+	return s.removeStateFiles(s.getSizeRecordPath())
 }

@@ -119,7 +119,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 		return fmt.Errorf("%w: read %s: %w", store.ErrDamaged, s.getSeedStatePath(), err)
 	}
 	if !s.isStoreRunning() || s.medium.IsMisplaced() {
-		if err := s.startStore(ctx); err != nil {
+		if err := s.startStore(ctx, s.prepareRestore); err != nil {
 			return err
 		}
 	}
@@ -129,7 +129,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 func (s *supervisor) handleFailure(err error) {
 	oversized, isOversized := errors.AsType[*schema.RejectedRowError](err)
 	switch {
-	case !s.isDiskFull() && s.medium.HandleFailure(err):
+	case s.handleMediumFailure(err):
 		s.logger.Warn("the store starts again with other files", "reason", err)
 		if s.seedCause == nil {
 			s.withdraw(admin.ReplicaStarting, err.Error())
@@ -200,13 +200,10 @@ func (n *node) runWhileStoreRuns(ctx context.Context, run func(context.Context) 
 }
 
 // startStore starts a seeded store. It attributes a failure to the data only if an empty store starts.
-func (n *node) startStore(ctx context.Context) error {
+func (n *node) startStore(ctx context.Context, beforeRestore func() error) error {
 	n.withdraw(admin.ReplicaStarting, "the store is starting")
 	n.server.Shutdown(ctx) // The server of a killed replica may still be shutting down.
-	if err := n.medium.PlaceFiles(ctx, func() error {
-		n.withdraw(admin.ReplicaStarting, "the store is being restored from its base image")
-		return n.removeStateFiles(n.getSizeRecordPath())
-	}); err != nil {
+	if err := n.medium.PlaceFiles(ctx, beforeRestore); err != nil {
 		return err
 	}
 	version, err := n.server.ReadDataVersion()

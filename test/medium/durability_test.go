@@ -45,6 +45,13 @@ func TestLostFilesAreRestoredWithoutAnotherNode(t *testing.T) {
 		c.requireNoError(err)
 		c.requireLocalRecovery(c.loseMemory)
 
+		t.Log("a query spills to disk")
+		reader := c.ConnectStore(t, 0)
+		_, err = reader.Exec(t.Context(), "SET work_mem = 64; DECLARE spilled CURSOR WITH HOLD FOR SELECT generate_series(1, 100000)")
+		if c.requireNoError(err); len(c.listFiles("store/temporary/*")) == 0 {
+			t.Fatal("the cursor has no temporary file in the replica's data directory")
+		}
+
 		t.Log("a clean stop leaves nothing in memory")
 		path := c.getMemoryPath()
 		if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o700 {
