@@ -64,7 +64,12 @@ func pauseCopy(t *testing.T, c *clustertest.Cluster) *pgx.Conn {
 	return pauseCopyAfter(t, c, rewriteAccountSQL)
 }
 
-const rewriteAccountSQL = "ALTER TABLE account ALTER note TYPE text USING md5(random()::text)"
+// formatUnpublished returns SQL after which replicas have to copy table, on either source.
+func formatUnpublished(table, sql string) string {
+	return fmt.Sprintf("ALTER TABLE %s REPLICA IDENTITY NOTHING; %s; ALTER TABLE %[1]s REPLICA IDENTITY DEFAULT;", table, sql)
+}
+
+var rewriteAccountSQL = formatUnpublished("account", "UPDATE account SET note = md5(random()::text)")
 
 // pauseCopyAfter is pauseCopy with SQL that requires a copy of table account, and perhaps of others.
 func pauseCopyAfter(t *testing.T, c *clustertest.Cluster, sql string) *pgx.Conn {
@@ -173,7 +178,7 @@ func pauseCatchUp(t *testing.T, c *clustertest.Cluster) *pgx.Conn {
 func TestTableCopyNeverWritesATableThatHasBecomeReady(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture + "INSERT INTO entry (amount) VALUES (1)"})
-	blocker := pauseCopyAfter(t, c, rewriteAccountSQL+"; ALTER TABLE entry ALTER amount TYPE bigint; TRUNCATE entry")
+	blocker := pauseCopyAfter(t, c, rewriteAccountSQL+formatUnpublished("entry", "SELECT")+"TRUNCATE entry")
 	c.ExecPrimary(t, "ALTER TABLE entry REPLICA IDENTITY NOTHING")
 	c.ExecPrimary(t, "ALTER TABLE entry REPLICA IDENTITY DEFAULT")
 	c.ExecPrimary(t, "INSERT INTO entry (amount) VALUES (2)")
@@ -208,7 +213,7 @@ func TestLaggingReplicaReleasesTheSnapshotOfACopy(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture})
 	writer, observer := blockPrimaryScans(t, c), c.ConnectPrimary(t)
-	c.ExecPrimary(t, "ALTER TABLE account ADD token uuid DEFAULT gen_random_uuid()")
+	c.ExecPrimary(t, rewriteAccountSQL)
 	pgtest.WaitUntil(t, "the copy waits for admission", func() bool {
 		return pgtest.QueryValue[bool](t, observer, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE starts_with(query, 'SELECT pg_try_advisory_lock'))")
 	})
@@ -246,7 +251,7 @@ func TestTableIsCopiedFromPeerUnlessAnOperatorAsks(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: accountFixture, ReplicaCount: 2})
 	testsupport.RequireNoError(t, c.Replicas[0].Stop())
-	c.ExecPrimary(t, "ALTER TABLE account ADD token uuid DEFAULT gen_random_uuid()")
+	c.ExecPrimary(t, formatUnpublished("account", "ALTER TABLE account ADD token uuid; UPDATE account SET token = gen_random_uuid()"))
 	c.CompareTables(t)
 
 	writer := blockPrimaryScans(t, c)
