@@ -31,7 +31,7 @@ func listMemoryFaults() []faultKind {
 		kinds = append(kinds, faultKind{name: "crash-" + string(point), role: cluster.RoleReplica, needsMemory: true, inject: func(i *injection) (err error) {
 			// A replica that finds its files writes an image, and any other restores one.
 			if point == crashpoint.AfterRestore || point == crashpoint.MidMove {
-				err = i.killWithMemory()
+				err = errors.Join(i.killWithMemory(), i.node.Start()) // crashAt expects a running node.
 			}
 			return errors.Join(err, crashAt(i, string(point), 1, i.node.RemoveMemoryFiles))
 		}})
