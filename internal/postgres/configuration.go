@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 )
 
 // GetSettings returns the parameters with which the server starts.
@@ -26,8 +27,35 @@ func (s *Server) GetSettings() map[string]string {
 
 // WriteConfiguration replaces postgresql.conf with GetSettings, overridden by added until the next Start.
 func (s *Server) WriteConfiguration(added map[string]string) error {
+	s.settingsMutex.Lock()
+	defer s.settingsMutex.Unlock()
+	s.addedSettings = added
+	return s.writeSettings()
+}
+
+// OverrideSettings replaces the earlier overrides, also for later starts, and makes a server that accepts connections reload them.
+func (s *Server) OverrideSettings(overrides map[string]string) error {
+	s.settingsMutex.Lock()
+	defer s.settingsMutex.Unlock()
+	if maps.Equal(overrides, s.overrides) {
+		return nil
+	}
+	previous := s.overrides
+	if s.overrides = overrides; !s.isReady() {
+		return nil
+	}
+	if err := s.writeSettings(); err != nil {
+		s.overrides = previous
+		return err
+	}
+	s.signalPostmaster(syscall.SIGHUP)
+	return nil
+}
+
+func (s *Server) writeSettings() error {
 	settings := s.GetSettings()
-	maps.Copy(settings, added)
+	maps.Copy(settings, s.addedSettings)
+	maps.Copy(settings, s.overrides)
 	var configuration strings.Builder
 	escaper := strings.NewReplacer(`\`, `\\`, `'`, `''`, "\n", `\n`)
 	for _, name := range slices.Sorted(maps.Keys(settings)) {

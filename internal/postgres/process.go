@@ -32,9 +32,12 @@ const (
 // an earlier parent left on the directory. The server shuts down when this process exits.
 func (s *Server) Start(ctx context.Context) error {
 	s.Shutdown(ctx)
-	_, lockFileErr := os.Stat(filepath.Join(s.DataDirectory(), "postmaster.pid"))
-	wasKilled := lockFileErr == nil
-	if err := s.prepareFiles(); err != nil {
+	wasKilled := s.hasFile("postmaster.pid")
+	needsPromotion, err := s.prepareRecovery(ctx)
+	if err == nil {
+		err = s.prepareFiles()
+	}
+	if err != nil {
 		return fmt.Errorf("prepare %s: %w", s.DataDirectory(), err)
 	}
 	logFlags := os.O_WRONLY | os.O_CREATE | os.O_APPEND
@@ -66,6 +69,12 @@ func (s *Server) Start(ctx context.Context) error {
 		go s.prefaultSharedMemory(prefaultCtx)
 	}
 	for !s.isReady() {
+		if needsPromotion {
+			if err := s.requestPromotion(); err != nil {
+				s.Kill()
+				return fmt.Errorf("end the recovery of %s: %w", s.DataDirectory(), err)
+			}
+		}
 		select {
 		case <-exited:
 			log, _ := os.ReadFile(s.LogPath())
@@ -83,7 +92,7 @@ func (s *Server) Start(ctx context.Context) error {
 func (s *Server) isReady() bool {
 	content, _ := os.ReadFile(filepath.Join(s.DataDirectory(), "postmaster.pid"))
 	fields := strings.Fields(string(content))
-	return len(fields) > 0 && (fields[len(fields)-1] == "ready" || fields[len(fields)-1] == "standby")
+	return len(fields) > 0 && (fields[len(fields)-1] == "ready" || fields[len(fields)-1] == "standby" && !s.config.RecoversByPromotion)
 }
 
 // prepareFiles writes the configuration and removes the lock files of the server that Stop

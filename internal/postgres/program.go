@@ -3,6 +3,9 @@ package postgres
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
+	"os/exec"
 	"syscall"
 )
 
@@ -27,6 +30,15 @@ func (s *Server) RunProgram(ctx context.Context, program string, arguments ...st
 		signalProcesses([]int{-pid}, syscall.SIGKILL)
 		return nil, context.Cause(ctx)
 	}
+}
+
+// ReadProgramOutput is RunProgram, but accepts any exit status: pg_waldump reports the end of the WAL as a failure.
+func (s *Server) ReadProgramOutput(ctx context.Context, program string, arguments ...string) (string, error) {
+	output, err := s.RunProgram(ctx, program, arguments...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); err != nil && (!ok || !exit.Exited()) {
+		return "", fmt.Errorf("run %s: %w", program, err)
+	}
+	return string(output), nil
 }
 
 // listProgramProcesses returns the programs of RunProgram and their descendants.

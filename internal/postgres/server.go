@@ -44,6 +44,9 @@ type Config struct {
 	Settings map[string]string
 	// InitdbArguments follow, and so override, the defaults: encoding UTF8 and locale C.
 	InitdbArguments []string
+	// RecoversByPromotion ends a crash recovery without waiting for a checkpoint, on a new timeline.
+	// It needs wal_level = replica and hot_standby = off.
+	RecoversByPromotion bool
 }
 
 // Server is a PostgreSQL data directory and, between Start and its exit, the server on it.
@@ -55,6 +58,10 @@ type Server struct {
 	clusterName string
 	// programs has the process ids of RunProgram as its keys.
 	programs sync.Map
+
+	// settingsMutex guards postgresql.conf, and the arguments of WriteConfiguration and OverrideSettings.
+	settingsMutex            sync.Mutex
+	addedSettings, overrides map[string]string
 
 	mutex   sync.Mutex
 	process *os.Process

@@ -33,6 +33,8 @@ const (
 	saveLeadPeriods = 4
 	// checkpointPeriods without progress: start a checkpoint, because a hung backend can only be removed by a crash.
 	checkpointPeriods = 12
+	// maxHungPeriods replaces hungPeriods while a checkpoint advances. It may still block, and the whole redo must fit after it.
+	maxHungPeriods = 16
 	// stallPeriods without progress: return ErrStalled.
 	stallPeriods = 40
 )
@@ -160,7 +162,7 @@ func (w *watchdog) checkProgress(ctx context.Context) error {
 	}
 	isDelayUseful := w.Recovery != nil && w.prepareRecovery(ctx, suspendedPeriods, idlePeriods)
 	switch {
-	case suspendedPeriods >= stallPeriods, suspendedPeriods >= hungPeriods && !isDelayUseful:
+	case suspendedPeriods >= maxHungPeriods, suspendedPeriods >= hungPeriods && !isDelayUseful:
 		w.recordResolution("restarting the store", w.Subject.DescribeWaits())
 		return fmt.Errorf("%w: process %d has been %s for %s", ErrHung, hung.Process, hung.Cause, time.Duration(suspendedPeriods)*period)
 	case idlePeriods >= stallPeriods:

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
-	"regexp"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -66,19 +65,16 @@ func listRelations(ctx context.Context, conn *pgx.Conn) (map[string]relation, er
 	return relations, nil
 }
 
-var controlFilePattern = regexp.MustCompile(`Database cluster state: +(.+)\n(?s:.*)REDO location: +(\S+)\n.*REDO WAL file: +(\S+)`)
-
 func (g *Guard) readControlFile(ctx context.Context) (redo walLocation, isShutDown bool, err error) {
-	output, err := g.runProgram(ctx, "pg_controldata", postgres.ChildDirectory+"/data")
+	data, err := g.server.ReadControlData(ctx)
 	if err != nil {
 		return redo, false, err
 	}
-	match := controlFilePattern.FindStringSubmatch(output)
-	if match == nil || redo.LSN.Scan(match[2]) != nil {
-		return redo, false, fmt.Errorf("%w: pg_controldata reports no checkpoint: %.200s", store.ErrDamaged, output)
+	if redo.LSN.Scan(data["Latest checkpoint's REDO location"]) != nil {
+		return redo, false, fmt.Errorf("%w: pg_controldata reports no checkpoint: %.200s", store.ErrDamaged, fmt.Sprint(data))
 	}
-	redo.Segment = match[3]
-	return redo, match[1] == "shut down", nil
+	redo.Segment = data["Latest checkpoint's REDO WAL file"]
+	return redo, data.IsShutDown(), nil
 }
 
 // InspectFiles compares the files of the stopped server with the record, and stores the result for CheckRelations.

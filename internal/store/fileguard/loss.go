@@ -7,10 +7,10 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
@@ -99,21 +99,32 @@ func (g *Guard) dumpStorageRecords(ctx context.Context, start pglogrepl.LSN) (st
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	var lastSegment string
+	// Each crash recovery starts a timeline, and pg_waldump reads only one.
+	segmentsByTimeline := map[string][]string{}
 	var segmentBytes uint32
 	for _, entry := range entries {
 		// A segment that has been recycled since the listing has no Info.
-		if info, err := entry.Info(); err == nil && walSegmentPattern.MatchString(entry.Name()) {
-			lastSegment, segmentBytes = max(lastSegment, entry.Name()), max(segmentBytes, uint32(info.Size()))
+		if info, err := entry.Info(); err == nil && info.Size() > 0 && walSegmentPattern.MatchString(entry.Name()) {
+			timeline := entry.Name()[:8]
+			segmentsByTimeline[timeline], segmentBytes = append(segmentsByTimeline[timeline], entry.Name()), max(segmentBytes, uint32(info.Size()))
 		}
 	}
-	if segmentBytes == 0 {
-		return "", nil
+	var records strings.Builder
+	for timeline, segments := range segmentsByTimeline {
+		arguments := []string{"--rmgr=Storage", "--path=" + postgres.ChildDirectory + "/data/pg_wal"}
+		startSegment, lastSegment := fmt.Sprintf("%s%08X%08X", timeline, uint32(start>>32), uint32(start)/segmentBytes), segments[len(segments)-1]
+		if startSegment > lastSegment {
+			continue
+		} else if startSegment >= segments[0] {
+			arguments = append(arguments, "--start="+start.String())
+		}
+		output, err := g.server.ReadProgramOutput(ctx, "pg_waldump", append(arguments, max(startSegment, segments[0]), lastSegment)...)
+		if err != nil {
+			return "", err
+		}
+		records.WriteString(output)
 	}
-	const timeline = 1 // The store never leaves its first.
-	firstSegment := fmt.Sprintf("%08X%08X%08X", timeline, uint32(start>>32), uint32(start)/segmentBytes)
-	lastSegment = max(lastSegment, firstSegment)
-	return g.runProgram(ctx, "pg_waldump", "--rmgr=Storage", "--start="+start.String(), "--path="+postgres.ChildDirectory+"/data/pg_wal", firstSegment, lastSegment)
+	return records.String(), nil
 }
 
 func (g *Guard) isRecycled(location walLocation) bool {
@@ -136,13 +147,4 @@ func (g *Guard) reportLosses(losses map[string]pageLoss, relations map[string]re
 		}
 	}
 	return nil
-}
-
-// runProgram accepts any exit status: pg_waldump reports the end of the WAL as a failure.
-func (g *Guard) runProgram(ctx context.Context, program string, arguments ...string) (string, error) {
-	output, err := g.server.RunProgram(ctx, program, arguments...)
-	if exit, ok := errors.AsType[*exec.ExitError](err); err != nil && (!ok || !exit.Exited()) {
-		return "", fmt.Errorf("run %s: %w", program, err)
-	}
-	return string(output), nil
 }

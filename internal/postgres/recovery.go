@@ -1,0 +1,76 @@
+package postgres
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+// Ordinary crash recovery accepts connections only after a checkpoint has written every page that redo changed.
+// A standby that is promoted replays the same WAL, and then runs that checkpoint in the background.
+const (
+	standbySignalFile = "standby.signal"
+	promoteSignalFile = "promote"
+)
+
+// ControlData has the values that pg_controldata prints, by their labels.
+type ControlData map[string]string
+
+// IsShutDown reports whether the server can start without recovery.
+func (d ControlData) IsShutDown() bool { return d["Database cluster state"] == "shut down" }
+
+// ReadControlData returns no error, and none of the usual labels, if the control file is unreadable.
+func (s *Server) ReadControlData(ctx context.Context) (ControlData, error) {
+	output, err := s.ReadProgramOutput(ctx, "pg_controldata", ChildDirectory+"/data")
+	data := ControlData{}
+	for line := range strings.Lines(output) {
+		label, value, _ := strings.Cut(line, ":")
+		data[label] = strings.TrimSpace(value)
+	}
+	return data, err
+}
+
+// prepareRecovery reports whether the server will start as a standby, and so needs requestPromotion.
+func (s *Server) prepareRecovery(ctx context.Context) (needsPromotion bool, err error) {
+	if !s.config.RecoversByPromotion {
+		return false, nil
+	}
+	data, err := s.ReadControlData(ctx)
+	if err != nil {
+		return false, err
+	}
+	// A standby would wait for the missing WAL of an incomplete backup, where crash recovery fails.
+	if !s.hasFile(standbySignalFile) && (data.IsShutDown() || data["wal_level setting"] != "replica" || s.hasFile("backup_label")) {
+		return false, nil
+	}
+	return true, s.replaceFile(standbySignalFile, "")
+}
+
+// requestPromotion takes effect at the end of the WAL. The postmaster ignores it before it has a startup process.
+func (s *Server) requestPromotion() error {
+	if !s.hasFile("postmaster.pid") {
+		return nil // The signal would end a postmaster that has no handlers yet.
+	}
+	if !s.hasFile(promoteSignalFile) {
+		if err := s.replaceFile(promoteSignalFile, ""); err != nil {
+			return err
+		}
+	}
+	s.signalPostmaster(syscall.SIGUSR1)
+	return nil
+}
+
+func (s *Server) signalPostmaster(signal syscall.Signal) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.process != nil {
+		_ = s.process.Signal(signal) // Fails if it has exited.
+	}
+}
+
+func (s *Server) hasFile(name string) bool {
+	_, err := os.Stat(filepath.Join(s.DataDirectory(), name))
+	return err == nil
+}

@@ -1,0 +1,78 @@
+// Package checkpoint starts the store's checkpoints by the estimated duration of its crash recovery.
+//
+// PostgreSQL starts them by the size of the WAL. But page images are large and quick to replay, and every checkpoint
+// causes new ones, so a size that bounds the redo of row records makes random updates checkpoint without a pause.
+package checkpoint
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/notify"
+	"slipstream/internal/postgres"
+)
+
+const (
+	period     = 200 * time.Millisecond
+	maxTimeout = 15 * time.Minute
+	// minWALMebibytes is the least max_wal_size with which the server starts: two of the store's segments.
+	minWALMebibytes = 128
+	// retainedWALMebibytes is min_wal_size.
+	retainedWALMebibytes = 704
+	maxWALMebibytes      = 8 << 10
+)
+
+// DeriveSettings returns the server's parameters between two checkpoints, for a file system that has freeBytes.
+func DeriveSettings(freeBytes int64) map[string]string {
+	return map[string]string{
+		"max_wal_size":                 fmt.Sprintf("%dMB", min(max(freeBytes>>20/4, retainedWALMebibytes), maxWALMebibytes)),
+		"min_wal_size":                 fmt.Sprintf("%dMB", retainedWALMebibytes),
+		"checkpoint_completion_target": fmt.Sprint(completionTarget),
+		"checkpoint_timeout":           fmt.Sprintf("%ds", maxTimeout/time.Second),
+		"checkpoint_warning":           "0",
+	}
+}
+
+// IsScheduledByUser reports whether userSettings say when checkpoints start, so that Schedule must not run.
+func IsScheduledByUser(userSettings map[string]string) bool {
+	for name := range userSettings {
+		if strings.EqualFold(name, "max_wal_size") || strings.EqualFold(name, "checkpoint_timeout") {
+			return true
+		}
+	}
+	return false
+}
+
+// Schedule starts and paces the checkpoints of server, to which conn is connected, until ctx ends.
+// In each period it passes the estimated duration of redo to reportRedoTime.
+func Schedule(ctx context.Context, server *postgres.Server, conn *pgx.Conn, reportRedoTime func(time.Duration)) error {
+	sampler := walSampler{directory: filepath.Join(server.DataDirectory(), "pg_wal")}
+	var bufferCount, walBufferBytes int64
+	if err := conn.QueryRow(ctx, `
+		SELECT pg_size_bytes(current_setting('wal_segment_size')), pg_size_bytes(current_setting('wal_buffers')),
+			pg_size_bytes(current_setting('shared_buffers')) / current_setting('block_size')::int`).Scan(&sampler.segmentBytes, &walBufferBytes, &bufferCount); err != nil {
+		return fmt.Errorf("read the store's WAL settings: %w", err)
+	}
+	var chooser policy
+	return notify.RepeatPeriodically(ctx, period, func() (err error) {
+		var observed observation
+		var insertLSN, writeLSN int64
+		if err := conn.QueryRow(ctx, `
+			SELECT redo_lsn - '0/0', checkpoint_time, pg_current_wal_flush_lsn() - '0/0', pg_current_wal_lsn() - '0/0', pg_current_wal_insert_lsn() - '0/0'
+			FROM pg_control_checkpoint()`).Scan(&observed.redoLSN, &observed.redoStartTime, &observed.flushLSN, &writeLSN, &insertLSN); err != nil {
+			return fmt.Errorf("read the store's WAL positions: %w", err)
+		}
+		if observed.walContents, err = sampler.estimateContents(observed.redoLSN, writeLSN); err != nil {
+			return err
+		}
+		observed.time, observed.redoTime = time.Now(), observed.estimateRedoTime(bufferCount)
+		observed.isWALBacklogged = insertLSN-observed.flushLSN > walBufferBytes/4
+		reportRedoTime(observed.redoTime)
+		return server.OverrideSettings(chooser.chooseSettings(observed))
+	})
+}
