@@ -26,7 +26,7 @@ func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, sto
 			staging, selectList, table.QualifiedName())); err != nil {
 			return fmt.Errorf("create a temporary table for column %q of %s: %w", column, table.QualifiedName(), err)
 		}
-		if _, err := transferRows(ctx, reader, store, task, "ctid, "+table.FormatValue(index), staging, table.CanCopyAsBinary(index)); err != nil {
+		if _, err := transferRows(ctx, reader, newRowCopier(store), task, "ctid, "+table.FormatValue(index), staging, table.CanCopyAsBinary(index)); err != nil {
 			return err
 		}
 		values = append(values, "(SELECT value FROM "+staging+" WHERE source_tid = copied.source_tid)")

@@ -1,7 +1,6 @@
 package seed
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -23,17 +22,16 @@ import (
 )
 
 const (
-	maxCopyWorkers  = 8
-	maxStepWorkers  = 4
-	copyBufferBytes = 256 << 10
+	maxCopyWorkers = 8
+	maxStepWorkers = 4
 	// stepWorkDivisor is how many times faster than a table's copy an index build or a vacuum is
 	// assumed to be, for the estimate of the remaining time.
 	stepWorkDivisor = 2
 )
 
 // loader copies tables from a snapshot into empty tables of the store. Copy workers take block
-// ranges in physical order. As soon as a table's last range is in, its indexes are built and it is
-// vacuumed, while other tables are still being copied.
+// ranges in physical order. As soon as a table's last range is in, its indexes are built,
+// while other tables are still being copied.
 type loader struct {
 	config          Config
 	database        string
@@ -51,6 +49,10 @@ type tableLoad struct {
 	isChanged       atomic.Bool
 	// generatedSum is the result of formatGeneratedSum on the source, for the ranges that have been copied.
 	generatedSum atomic.Uint64
+	// frozen is nil if each range commits by itself.
+	frozen *frozenWriter
+	// needsRetry is set once frozen has rolled back for a row that needs copyRange's special treatment.
+	needsRetry atomic.Bool
 }
 
 // runUnlessChanged skips step for a table whose copy has been given up, and gives it up after scan.ErrTableChanged.
@@ -85,8 +87,10 @@ func (l *loader) load(ctx context.Context, tables []schema.Table) (changed []sch
 			if loads, err = l.prepareTables(ctx, tables); err != nil {
 				return err
 			}
-			if err := l.copyRanges(ctx, loads, copied); err != nil {
-				return err
+			for remaining := loads; len(remaining) > 0; remaining = resetAbortedLoads(remaining) {
+				if err := l.copyRanges(ctx, remaining, copied); err != nil {
+					return err
+				}
 			}
 			l.config.Progress.setPhase(phaseIndexing)
 			return l.snapshot.CheckTypes(ctx)
@@ -104,13 +108,17 @@ func (l *loader) load(ctx context.Context, tables []schema.Table) (changed []sch
 	return changed, nil
 }
 
+func (l *loader) connectStore(ctx context.Context) (*pgx.Conn, error) {
+	return connectStore(ctx, l.config, l.database)
+}
+
 func (l *loader) prepareTables(ctx context.Context, tables []schema.Table) ([]*tableLoad, error) {
 	reader, err := l.snapshot.OpenReader(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	store, err := connectStore(ctx, l.config, l.database)
+	store, err := l.connectStore(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +143,9 @@ func (l *loader) prepareTables(ctx context.Context, tables []schema.Table) ([]*t
 		} else if err != nil {
 			return nil, err
 		}
-		load.remainingRanges.Store(int64(len(load.Ranges)))
+		if !l.isLive && load.Statistics.TotalBytes >= minFrozenBytes {
+			load.frozen = &frozenWriter{connect: l.connectStore, tableName: load.QualifiedName()}
+		}
 		loads = append(loads, load)
 		totalBytes += load.Statistics.TotalBytes
 		totalWork += load.Statistics.TotalBytes + int64(len(l.indexStatements[table.ID])+1)*load.getStepWork()
@@ -203,6 +213,10 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, copied chan
 	slices.SortStableFunc(loads, func(a, b *tableLoad) int { return cmp.Compare(b.Statistics.TotalBytes, a.Statistics.TotalBytes) })
 	for _, load := range loads {
 		totalBytes += load.Statistics.TotalBytes
+		load.remainingRanges.Store(int64(len(load.Ranges)))
+		if load.frozen != nil {
+			defer load.frozen.close()
+		}
 		for _, blocks := range load.Ranges {
 			tasks = append(tasks, rangeTask{load, blocks})
 		}
@@ -223,10 +237,9 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, copied chan
 						return err
 					}
 					if task.table.remainingRanges.Add(-1) == 0 {
-						if err := task.table.runUnlessChanged(func() error { return l.checkGeneratedValues(ctx, store, task.table) }); err != nil {
+						if err := l.finishCopy(ctx, store, task.table, copied); err != nil {
 							return err
 						}
-						copied <- task.table
 					}
 				}
 				return nil
@@ -236,10 +249,47 @@ func (l *loader) copyRanges(ctx context.Context, loads []*tableLoad, copied chan
 	return group.Wait()
 }
 
+// finishCopy follows the last range of a table.
+func (l *loader) finishCopy(ctx context.Context, store *pgx.Conn, table *tableLoad, copied chan<- *tableLoad) error {
+	if table.needsRetry.Load() {
+		table.frozen.close()
+		return nil
+	}
+	if table.frozen != nil {
+		err := table.runUnlessChanged(func() error { return table.frozen.commit(ctx) })
+		if table.frozen.close(); err != nil {
+			return fmt.Errorf("commit the rows of table %s: %w", table.QualifiedName(), err)
+		}
+	}
+	if err := table.runUnlessChanged(func() error { return l.checkGeneratedValues(ctx, store, table) }); err != nil {
+		return err
+	}
+	copied <- table
+	return nil
+}
+
+// resetAbortedLoads returns the loads that have to start again, without a frozenWriter.
+func resetAbortedLoads(loads []*tableLoad) (aborted []*tableLoad) {
+	for _, load := range loads {
+		if load.needsRetry.Swap(false) {
+			load.frozen, aborted = nil, append(aborted, load)
+			load.generatedSum.Store(0)
+		}
+	}
+	return aborted
+}
+
 // copyRange refuses a table that has a value which cannot be transferred, so that the other tables can be.
 func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask) error {
 	table := task.table.Table
+	if table.Statistics.HeapBytes == 0 || task.table.needsRetry.Load() {
+		return nil
+	}
 	err := l.writeTable(ctx, store, table, func() error { return l.copyRangeByRow(ctx, reader, store, task) })
+	if task.table.frozen != nil && (schema.IsOversizedRow(err) || isRejectedValue(err) || errors.Is(err, errLoadAborted)) {
+		task.table.needsRetry.Store(true)
+		return nil
+	}
 	if schema.IsOversizedRow(err) {
 		err = l.writeTable(ctx, store, table, func() error { return l.copyRangeByColumn(ctx, reader, store, task) })
 	}
@@ -277,30 +327,43 @@ func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, store 
 		target += " (" + table.ColumnList() + ")"
 	}
 	selectList, isBinary := table.FormatSelectList()
-	rowCount, err := transferRows(ctx, reader, store, task, selectList, target, isBinary)
+	copyRows := newRowCopier(store)
+	if table.frozen != nil {
+		copyRows = table.frozen.copyRows
+	}
+	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, target, isBinary)
 	if err == nil {
 		l.config.Progress.addCopied(task.blocks.Bytes, rowCount)
 	}
 	return err
 }
 
-// transferRows copies selectList of the task's rows to target, which is a table of the store with an optional column list.
-func transferRows(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask, selectList, target string, isBinary bool) (rowCount int64, err error) {
+// rowCopier writes the data of a COPY to target, which is a table of the store with an optional column list.
+type rowCopier func(ctx context.Context, input io.Reader, target string, isBinary bool) (pgconn.CommandTag, error)
+
+func newRowCopier(store *pgx.Conn) rowCopier {
+	return func(ctx context.Context, input io.Reader, target string, isBinary bool) (pgconn.CommandTag, error) {
+		return store.PgConn().CopyFrom(ctx, input, formatCopyFrom(target, isBinary))
+	}
+}
+
+func formatCopyFrom(target string, isBinary bool, otherOptions ...string) string {
+	return "COPY " + target + " FROM STDIN " + scan.FormatCopyOptions(isBinary, otherOptions...)
+}
+
+// transferRows copies selectList of the task's rows to target.
+func transferRows(ctx context.Context, reader *scan.Reader, copyRows rowCopier, task rangeTask, selectList, target string, isBinary bool) (rowCount int64, err error) {
 	table := task.table
-	pipeReader, pipeWriter := io.Pipe()
+	pipe := newBufferedPipe()
 	readResult := make(chan error, 1)
 	go func() {
-		buffered := bufio.NewWriterSize(pipeWriter, copyBufferBytes)
-		err := reader.CopyRange(ctx, table.Table, task.blocks, selectList, isBinary, buffered)
-		if err == nil {
-			err = buffered.Flush()
-		}
-		pipeWriter.CloseWithError(err)
+		err := reader.CopyRange(ctx, table.Table, task.blocks, selectList, isBinary, pipe)
+		pipe.closeWrite(err)
 		readResult <- err
 	}()
-	tag, writeErr := store.PgConn().CopyFrom(ctx, pipeReader, "COPY "+target+" FROM STDIN "+scan.FormatCopyOptions(isBinary))
+	tag, writeErr := copyRows(ctx, pipe, target, isBinary)
 	// If the store rejected the rows, the read still has to finish: a changed table explains the rejection.
-	_, _ = io.Copy(io.Discard, pipeReader)
+	_, _ = io.Copy(io.Discard, pipe)
 	if err := <-readResult; err != nil {
 		return 0, err
 	}
@@ -308,55 +371,4 @@ func transferRows(ctx context.Context, reader *scan.Reader, store *pgx.Conn, tas
 		return 0, fmt.Errorf("write table %s to the store: %w", table.QualifiedName(), schema.ClassifyWriteError(table.ID, writeErr))
 	}
 	return tag.RowsAffected(), nil
-}
-
-// finishTables builds the indexes of each copied table, and then freezes and analyzes it, so that
-// the first readers set no hint bits and index-only scans work at once.
-func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) error {
-	pool := newStorePool(min(maxStepWorkers, processors.GetCount()), func(ctx context.Context) (*pgx.Conn, error) {
-		return connectStore(ctx, l.config, l.database)
-	})
-	defer pool.close()
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxStepWorkers)
-	for {
-		select {
-		case table, isOpen := <-copied:
-			if !isOpen {
-				return group.Wait()
-			}
-			group.Go(func() error { return l.finishTable(ctx, pool, table) })
-		case <-ctx.Done():
-			return cmp.Or(group.Wait(), ctx.Err())
-		}
-	}
-}
-
-func (l *loader) finishTable(ctx context.Context, pool *storePool, table *tableLoad) error {
-	if table.isChanged.Load() && !l.isLive {
-		if err := pool.execute(ctx, "TRUNCATE ONLY "+table.QualifiedName()); err != nil {
-			return err
-		}
-	}
-	runStep := func(ctx context.Context, statement string) error {
-		defer l.config.Progress.addWork(table.getStepWork())
-		return pool.execute(ctx, statement)
-	}
-	indexes, indexCtx := errgroup.WithContext(ctx)
-	for _, statement := range l.indexStatements[table.ID] {
-		indexes.Go(func() error {
-			if err := runStep(indexCtx, statement); !schema.IsDefinitionFailure(err) {
-				return err
-			}
-			return nil
-		})
-	}
-	if err := indexes.Wait(); err != nil {
-		return err
-	}
-	if table.Statistics.TotalBytes == 0 || table.isChanged.Load() {
-		// Statistics of an empty table would make the planner scan it sequentially after it has grown.
-		return nil
-	}
-	return runStep(ctx, "VACUUM (FREEZE, ANALYZE) "+table.QualifiedName())
 }

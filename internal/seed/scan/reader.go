@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -68,11 +69,12 @@ func (r *Reader) CopyRange(ctx context.Context, table *Table, blocks BlockRange,
 }
 
 // FormatCopyOptions returns the option list of a COPY statement.
-func FormatCopyOptions(isBinary bool) string {
+func FormatCopyOptions(isBinary bool, otherOptions ...string) string {
+	format := "FORMAT text"
 	if isBinary {
-		return "(FORMAT binary)"
+		format = "FORMAT binary"
 	}
-	return "(FORMAT text)"
+	return "(" + strings.Join(append([]string{format}, otherOptions...), ", ") + ")"
 }
 
 // runAndUnlock runs read, checks that the table's present definition is still the snapshot's, and

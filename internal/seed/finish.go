@@ -1,0 +1,78 @@
+package seed
+
+import (
+	"cmp"
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"slipstream/internal/schema"
+)
+
+// flushWALSQL commits a WAL record synchronously. No row becomes all-visible before its commit is on disk.
+const flushWALSQL = "SET LOCAL synchronous_commit = on; SELECT pg_logical_emit_message(true, 'slipstream', '')"
+
+// finishTables builds the indexes of each copied table. It then freezes and analyzes the tables, so that the first readers set no
+// hint bits and index-only scans work at once. That comes last, because any older transaction would keep rows from being frozen.
+func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) error {
+	// Concurrent index builds share one scan of their table, so even a machine with fewer cores runs them together.
+	pool := newStorePool(maxStepWorkers, l.connectStore)
+	defer pool.close()
+	tables, err := l.indexTables(ctx, pool, copied)
+	if err == nil {
+		err = pool.execute(ctx, flushWALSQL)
+	}
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxStepWorkers)
+	for _, table := range tables {
+		// Statistics of an empty table would make the planner scan it sequentially after it has grown.
+		if table.Statistics.TotalBytes > 0 && !table.isChanged.Load() {
+			group.Go(func() error { return l.runStep(ctx, pool, table, "VACUUM (FREEZE, ANALYZE) "+table.QualifiedName()) })
+		}
+	}
+	return group.Wait()
+}
+
+// indexTables returns the tables that it has received.
+func (l *loader) indexTables(ctx context.Context, pool *storePool, copied <-chan *tableLoad) (tables []*tableLoad, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxStepWorkers)
+	for {
+		select {
+		case table, isOpen := <-copied:
+			if !isOpen {
+				return tables, group.Wait()
+			}
+			tables = append(tables, table)
+			group.Go(func() error { return l.indexTable(ctx, pool, table) })
+		case <-ctx.Done():
+			return nil, cmp.Or(group.Wait(), ctx.Err())
+		}
+	}
+}
+
+func (l *loader) indexTable(ctx context.Context, pool *storePool, table *tableLoad) error {
+	if table.isChanged.Load() && !l.isLive {
+		if err := pool.execute(ctx, "TRUNCATE ONLY "+table.QualifiedName()); err != nil {
+			return err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, statement := range l.indexStatements[table.ID] {
+		group.Go(func() error {
+			if err := l.runStep(ctx, pool, table, statement); !schema.IsDefinitionFailure(err) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (l *loader) runStep(ctx context.Context, pool *storePool, table *tableLoad, statement string) error {
+	defer l.config.Progress.addWork(table.getStepWork())
+	return pool.execute(ctx, statement)
+}
