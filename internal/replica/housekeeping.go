@@ -10,6 +10,7 @@ import (
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/store"
+	"slipstream/internal/store/checkpoint"
 )
 
 const housekeepingRetryDelay = 200 * time.Millisecond
@@ -32,4 +33,11 @@ func (n *node) runHousekeeping(ctx context.Context, database, description string
 		}
 		failures.Warn(n.logger, "a housekeeping task failed and starts again", err)
 	}
+}
+
+func (n *node) scheduleCheckpoints(ctx context.Context, conn *pgx.Conn) error {
+	if checkpoint.IsScheduledByUser(n.config.StoreSettings) {
+		return nil
+	}
+	return checkpoint.Schedule(ctx, n.server, conn, func(redoTime time.Duration) { n.estimatedRedoTime.Store(int64(redoTime)) })
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -20,6 +21,8 @@ func newStatusMetric[T int | uint64 | float64](name, help string, valueType prom
 }
 
 var stateDescription = prometheus.NewDesc("slipstream_replica_state", "1 for the replica's present state.", []string{"state"}, nil)
+
+var redoTimeDescription = prometheus.NewDesc("slipstream_replica_estimated_redo_seconds", "Estimated time to replay the store's WAL after a crash.", nil, nil)
 
 var statusMetrics = []statusMetric{
 	newStatusMetric("staleness_seconds", "Proven upper bound on the age of the published snapshot; +Inf if unknown.", prometheus.GaugeValue,
@@ -60,6 +63,7 @@ type statusCollector struct {
 
 func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- stateDescription
+	descriptions <- redoTimeDescription
 	for _, metric := range statusMetrics {
 		descriptions <- metric.description
 	}
@@ -68,6 +72,7 @@ func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
 func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	status := c.node.getStatus()
 	metrics <- prometheus.MustNewConstMetric(stateDescription, prometheus.GaugeValue, 1, string(status.State))
+	metrics <- prometheus.MustNewConstMetric(redoTimeDescription, prometheus.GaugeValue, time.Duration(c.node.estimatedRedoTime.Load()).Seconds())
 	for _, metric := range statusMetrics {
 		metrics <- prometheus.MustNewConstMetric(metric.description, metric.valueType, metric.getValue(&status))
 	}

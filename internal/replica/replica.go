@@ -89,6 +89,8 @@ type node struct {
 	seedProgress seed.Progress
 	// durablePosition is zero until the store has recovered, and while it seeds.
 	durablePosition atomic.Uint64
+	// estimatedRedoTime is a time.Duration.
+	estimatedRedoTime atomic.Int64
 	// engine and subscription are nil between two runs of apply.
 	engine       atomic.Pointer[apply.Engine]
 	subscription atomic.Pointer[relay.Subscription]
@@ -196,7 +198,7 @@ func (n *node) openStore() (err error) {
 		return err
 	}
 	n.serverConfig = postgres.Config{
-		Installation: installation, Directory: filepath.Join(n.directory, "store"), Superuser: store.Superuser,
+		Installation: installation, Directory: filepath.Join(n.directory, "store"), Superuser: store.Superuser, RecoversByPromotion: true,
 		Settings: settings, InitdbArguments: append(postgres.SelectWALSegmentSize(storeWALSegmentMebibytes, n.config.StoreSettings), "--data-checksums"),
 	}
 	if n.server, err = postgres.Open(n.serverConfig); err != nil {

@@ -30,13 +30,26 @@ func (s *supervisor) seedStore(ctx context.Context) error {
 		return err
 	}
 	s.fileGuard = fileguard.New(s.server, s.getSizeRecordPath())
+	if err := s.server.OverrideSettings(seed.ListServerSettings()); err != nil {
+		return err
+	}
 	if err := s.startEmptyStore(ctx, s.server); err != nil {
 		return err
 	}
-	return s.runWhileStoreRuns(ctx, s.fillStore)
+	var result seed.Result
+	if err := s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.fillStore(ctx, &result) }); err != nil {
+		return err
+	}
+	if err := s.server.OverrideSettings(nil); err != nil {
+		return err
+	}
+	if err := s.server.Start(ctx); err != nil {
+		return err
+	}
+	return s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.saveSeed(ctx, result) })
 }
 
-func (s *supervisor) fillStore(ctx context.Context) error {
+func (s *supervisor) fillStore(ctx context.Context, result *seed.Result) error {
 	s.setPhase(admin.ReplicaSeeding, fmt.Sprintf("%v; waiting for a relay at %v", s.seedCause, s.config.RelayAddresses))
 	hold, err := relay.Hold(ctx, s.newRelayConfig())
 	if err != nil {
@@ -55,27 +68,27 @@ func (s *supervisor) fillStore(ctx context.Context) error {
 	config.PrepareTable = func(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics seed.TableStatistics) error {
 		return headroom.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics), statistics.HeapBytes)
 	}
-	result, err := seed.Run(ctx, config)
-	if err != nil {
+	if *result, err = seed.Run(ctx, config); err != nil {
 		return err
 	}
 	if result.History.SystemID != hold.History.SystemID || result.History.DatabaseOID != hold.History.DatabaseOID {
 		return fmt.Errorf("--primary names system %d, database OID %d, but the relay follows system %d, database OID %d",
 			result.History.SystemID, result.History.DatabaseOID, hold.History.SystemID, hold.History.DatabaseOID)
 	}
-	if err := s.useDatabase(ctx, result.Database, func(conn *pgx.Conn) error {
+	return s.useDatabase(ctx, result.Database, func(conn *pgx.Conn) error {
 		if err := headroom.FinishLoad(ctx, conn); err != nil {
 			return err
 		}
 		if err := store.Install(ctx, conn, commit.Decision{History: result.History, Position: result.Position}); err != nil {
 			return err
 		}
-		// Apply starts with a full interval until the next checkpoint, and a crash does not replay the seed.
+		// Unlike the checkpoint of the shutdown that follows, this one has no timeout.
 		_, err := conn.Exec(ctx, "CHECKPOINT")
 		return err
-	}); err != nil {
-		return err
-	}
+	})
+}
+
+func (s *supervisor) saveSeed(ctx context.Context, result seed.Result) error {
 	if err := s.server.Sync(ctx); err != nil {
 		return err
 	}

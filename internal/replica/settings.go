@@ -9,6 +9,7 @@ import (
 	"slipstream/internal/apply"
 	"slipstream/internal/medium"
 	"slipstream/internal/postgres"
+	"slipstream/internal/store/checkpoint"
 )
 
 const (
@@ -36,6 +37,7 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		"track_counts": "on",
 		// The supervisor has to withdraw the snapshots and recover after a crash.
 		"restart_after_crash":            "off",
+		"hot_standby":                    "off",
 		"max_prepared_transactions":      strconv.Itoa(preparedCount),
 		"superuser_reserved_connections": strconv.Itoa(applyConnections + serviceConnections),
 		"max_connections":                strconv.Itoa(applyConnections + serviceConnections + maxClientConnections),
@@ -49,9 +51,8 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		"max_wal_senders": "0", "wal_init_zero": "off",
 		// The first scan after a mass update logs an image of every page. Apply stalls if that fills the buffers.
 		"wal_buffers": fmt.Sprintf("%dMB", min(max(postgres.GetMemoryBytes()>>20/128, 64), 256)),
-		// A checkpoint starts after about 500 MB of WAL and ends soon, so that the crash recovery after a hang
-		// fits into the 10 s in which a stall must be resolved (journal/store-checkpoints.md).
-		"max_wal_size": "704MB", "min_wal_size": "704MB", "checkpoint_completion_target": "0.3", "checkpoint_timeout": "15min",
+		// A vacuum freezes each page that it writes, so that no later one has to write it again.
+		"vacuum_freeze_min_age": "0",
 		// The file guard reads the WAL of the last seconds, also after a checkpoint, to recognize truncations by VACUUM.
 		"wal_keep_size":             "512MB",
 		"max_locks_per_transaction": "256",
@@ -59,6 +60,7 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		// Clients' errors and statements do not belong in the store's log.
 		"log_min_messages": "log", "log_min_error_statement": "panic", "log_checkpoints": "off",
 	})
+	maps.Copy(settings, checkpoint.DeriveSettings(24<<30))
 	installation.EnableWALCompression(settings)
 	if installation.MajorVersion >= 18 {
 		settings["vacuum_truncate"] = "off" // See fillfactor.DisableTruncation.
