@@ -3,6 +3,7 @@ package seed
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 
@@ -15,7 +16,7 @@ import (
 // minFrozenBytes is the size from which a table's WAL costs more than a connection and a sync of its file.
 const minFrozenBytes = 2 << 20
 
-// errLoadAborted means that an earlier range has aborted the transaction of a frozenWriter.
+// errLoadAborted means that an error of the store has aborted the transaction of a frozenWriter.
 var errLoadAborted = errors.New("the table's load was rolled back")
 
 // ListServerSettings returns the store's parameters with which Run writes each page only once.
@@ -51,8 +52,9 @@ func (w *frozenWriter) copyRows(ctx context.Context, input io.Reader, target str
 	}
 	if err != nil {
 		w.close()
+		return tag, fmt.Errorf("%w: %w", errLoadAborted, err)
 	}
-	return tag, err
+	return tag, nil
 }
 
 // commit requires that no call of copyRows is running, as does close.

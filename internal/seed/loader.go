@@ -286,7 +286,7 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 		return nil
 	}
 	err := l.writeTable(ctx, store, table, func() error { return l.copyRangeByRow(ctx, reader, store, task) })
-	if task.table.frozen != nil && (schema.IsOversizedRow(err) || isRejectedValue(err) || errors.Is(err, errLoadAborted)) {
+	if task.table.frozen != nil && (schema.IsOversizedRow(err) || errors.Is(err, errLoadAborted)) {
 		task.table.needsRetry.Store(true)
 		return nil
 	}
