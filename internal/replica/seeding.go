@@ -66,7 +66,7 @@ func (s *supervisor) fillStore(ctx context.Context, result *seed.Result) error {
 	}
 	headroom := fillfactor.NewHeadroom()
 	config.PrepareTable = func(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics seed.TableStatistics) error {
-		return headroom.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics), statistics.HeapBytes)
+		return headroom.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics))
 	}
 	if *result, err = seed.Run(ctx, config); err != nil {
 		return err
@@ -109,7 +109,7 @@ func (n *node) newSeedConfig() seed.Config {
 }
 
 func getUpdateStatistics(statistics seed.TableStatistics) fillfactor.UpdateStatistics {
-	return fillfactor.UpdateStatistics{UpdatedRows: statistics.UpdatedRows, LiveRows: statistics.LiveRows}
+	return fillfactor.UpdateStatistics{UpdatedRows: statistics.UpdatedRows, LiveRows: statistics.LiveRows, HeapBytes: statistics.HeapBytes}
 }
 
 // releaseHold lets the relay drop the log that the latest seed depended on.
