@@ -71,6 +71,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 			"inspect the store":                       func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) },
 			"check the store's files":                 func(conn *pgx.Conn) error { return s.checkFiles(ctx, conn) },
 			"schedule checkpoints":                    func(conn *pgx.Conn) error { return s.scheduleCheckpoints(ctx, conn) },
+			"schedule vacuums":                        func(conn *pgx.Conn) error { return s.scheduleVacuums(ctx, conn, database) },
 			"adjust the fillfactors of loaded tables": func(conn *pgx.Conn) error { return applyStore.GetInsertObserver().AdjustLoadFillfactor(ctx, conn) },
 		} {
 			group.Go(func() error { return s.runHousekeeping(ctx, database, description, task) })

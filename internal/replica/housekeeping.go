@@ -11,6 +11,7 @@ import (
 	"slipstream/internal/notify"
 	"slipstream/internal/store"
 	"slipstream/internal/store/checkpoint"
+	"slipstream/internal/store/vacuum"
 )
 
 const housekeepingRetryDelay = 200 * time.Millisecond
@@ -40,4 +41,8 @@ func (n *node) scheduleCheckpoints(ctx context.Context, conn *pgx.Conn) error {
 		return nil
 	}
 	return checkpoint.Schedule(ctx, n.server, conn, func(redoTime time.Duration) { n.estimatedRedoTime.Store(int64(redoTime)) })
+}
+
+func (n *node) scheduleVacuums(ctx context.Context, conn *pgx.Conn, database string) error {
+	return vacuum.Schedule(ctx, conn, func(ctx context.Context, use func(*pgx.Conn) error) error { return n.useDatabase(ctx, database, use) })
 }
