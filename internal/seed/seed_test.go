@@ -43,12 +43,12 @@ func newFixture(t *testing.T, sql string, settings map[string]string, initdbArgu
 	var err error
 	if f.store, err = postgres.Open(postgres.Config{
 		Installation: f.primary.Installation(), Directory: t.TempDir(), Superuser: store.Superuser,
-		Settings: map[string]string{"shared_buffers": "64MB", "fsync": "off"},
+		Settings: map[string]string{"shared_buffers": "64MB", "fsync": "off"}, InitdbArguments: []string{"--data-checksums"},
 	}); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { f.store.Kill(); _ = f.store.Close() })
-	if err := errors.Join(f.store.Initialize(t.Context()), f.store.Start(t.Context())); err != nil {
+	if err := errors.Join(f.store.Initialize(t.Context()), f.store.OverrideSettings(ListServerSettings()), f.store.Start(t.Context())); err != nil {
 		t.Fatal(err)
 	}
 	f.config = Config{
@@ -121,6 +121,14 @@ func TestCopiesEveryKindOfTable(t *testing.T) {
 	if !pgtest.QueryValue[bool](t, storeConn, `SELECT relallvisible > 0 AND reltuples > 0 AND (SELECT count(*) = 2 FROM pg_index WHERE indrelid = c.oid)
 		FROM pg_class c WHERE oid = 'public.large'::regclass`) {
 		t.Error("table large lacks its visibility map, its statistics or an index")
+	}
+	if names := pgtest.QueryValue[[]string](t, storeConn, `SELECT array_agg(relname::text) FROM pg_class
+		WHERE relkind = 'r' AND relnamespace = 'public'::regnamespace AND relallvisible < relpages * 0.95`); len(names) > 0 {
+		t.Errorf("tables %v are not all-visible", names)
+	}
+	// Its WAL would have at least 50 MB.
+	if walBytes := pgtest.QueryValue[int64](t, storeConn, "SELECT pg_current_wal_insert_lsn() - '0/0'"); walBytes > 50_000_000 {
+		t.Errorf("the store's WAL ends at byte %d; expected none for table large", walBytes)
 	}
 }
 

@@ -27,7 +27,7 @@ type Server struct {
 }
 
 // Start starts a server with small memory settings that trusts every connection, on a Unix
-// socket and on a free loopback port. The settings override the defaults.
+// socket and on a free loopback port. The settings override the defaults. With hot_standby = off it recovers as a store does.
 func Start(t testing.TB, settings map[string]string, initdbArguments ...string) *Server {
 	t.Helper()
 	return startServer(t, settings, initdbArguments, func(server *postgres.Server) error { return server.Initialize(t.Context()) })
@@ -45,7 +45,7 @@ func startServer(t testing.TB, settings map[string]string, initdbArguments []str
 	config := postgres.Config{
 		Installation: installation, Directory: t.TempDir(), Port: listener.Addr().(*net.TCPAddr).Port, HostAuthentication: "trust",
 		Settings:        map[string]string{"shared_buffers": "64MB", "fsync": "off", "max_prepared_transactions": "100", "max_connections": "200"},
-		InitdbArguments: initdbArguments,
+		InitdbArguments: initdbArguments, RecoversByPromotion: settings["hot_standby"] == "off",
 	}
 	maps.Copy(config.Settings, settings)
 	server, err := postgres.Open(config)

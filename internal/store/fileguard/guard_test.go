@@ -44,7 +44,7 @@ func (f *guardFixture) exec(statements ...string) {
 }
 
 func startGuardedServer(t *testing.T) *pgtest.Server {
-	return pgtest.Start(t, map[string]string{"wal_level": "minimal", "max_wal_senders": "0", "autovacuum": "off"})
+	return pgtest.Start(t, map[string]string{"hot_standby": "off", "autovacuum": "off"})
 }
 
 func newGuardFixture(t *testing.T, server *pgtest.Server) *guardFixture {

@@ -136,7 +136,10 @@ func AdaptTables(ctx context.Context, conn *pgx.Conn) error {
 		return fmt.Errorf("read the update statistics: %w", err)
 	}
 	for _, table := range tables {
-		fillfactor := table.chooseFillfactor(table.MaxSparseBytes * rewrittenGrowthFactor)
+		if table.Fillfactor <= rewrittenFillfactor {
+			table.MaxSparseBytes *= rewrittenGrowthFactor
+		}
+		fillfactor := table.chooseFillfactor(table.MaxSparseBytes)
 		// A crash resets UpdatedRows, so only growth ends hotFillfactor. A table above maxHotBytes could not regain it.
 		isStillHot := table.Fillfactor == hotFillfactor && table.LiveRows <= maxHotRows
 		if fillfactor == table.Fillfactor || fillfactor == defaultFillfactor || isStillHot {

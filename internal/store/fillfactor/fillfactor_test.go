@@ -82,22 +82,23 @@ func TestHotTableStaysHotAfterItsStatisticsAreReset(t *testing.T) {
 
 func TestHeadroomIsLimitedAndEndsWithTheLoad(t *testing.T) {
 	f := newFixture(t)
-	pgtest.Exec(t, f.conn, "CREATE TABLE first (); CREATE TABLE second (); CREATE TABLE updated ()")
+	pgtest.Exec(t, f.conn, "CREATE TABLE first (); CREATE TABLE second (); CREATE TABLE updated (); CREATE TABLE uncached ()")
 	heapBytes := pgtest.QueryValue[int64](t, f.conn, "SELECT pg_size_bytes(current_setting('shared_buffers')) / 3")
 	headroom := NewHeadroom()
 	prepareTable := func(name string, statistics UpdateStatistics) {
-		f.require(headroom.PrepareTable(t.Context(), f.conn, schema.Table{Schema: "public", Name: name, KeyColumns: []string{"id"}}, statistics, heapBytes))
+		f.require(headroom.PrepareTable(t.Context(), f.conn, schema.Table{Schema: "public", Name: name, KeyColumns: []string{"id"}}, statistics))
 	}
 	assertOptions := func(expected string) {
 		t.Helper()
-		if actual := f.getStorageOptions(t, "first") + f.getStorageOptions(t, "second") + f.getStorageOptions(t, "updated"); actual != expected {
+		if actual := f.getStorageOptions(t, "first") + f.getStorageOptions(t, "second") + f.getStorageOptions(t, "updated") + f.getStorageOptions(t, "uncached"); actual != expected {
 			t.Errorf("storage options = %s; expected %s", actual, expected)
 		}
 	}
-	prepareTable("first", UpdateStatistics{})
-	prepareTable("second", UpdateStatistics{})
-	prepareTable("updated", UpdateStatistics{UpdatedRows: 1e6, LiveRows: 1e6})
-	assertOptions("{fillfactor=49}none{fillfactor=49}")
+	prepareTable("first", UpdateStatistics{HeapBytes: heapBytes})
+	prepareTable("second", UpdateStatistics{HeapBytes: heapBytes})
+	prepareTable("updated", UpdateStatistics{UpdatedRows: 1e6, LiveRows: 1e6, HeapBytes: heapBytes})
+	prepareTable("uncached", UpdateStatistics{UpdatedRows: 1e9, LiveRows: 1e9, HeapBytes: 1 << 40})
+	assertOptions("{fillfactor=49}{fillfactor=93}{fillfactor=49}{fillfactor=93}")
 	f.require(headroom.FinishLoad(t.Context(), f.conn))
-	assertOptions("nonenone{fillfactor=49}")
+	assertOptions("nonenone{fillfactor=49}{fillfactor=93}")
 }
