@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"slipstream/internal/apply"
+	"slipstream/internal/datadir"
 	"slipstream/internal/medium"
 	"slipstream/internal/postgres"
 	"slipstream/internal/store/checkpoint"
@@ -36,13 +37,16 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		// The counters reveal the tables that an extension's script writes.
 		"track_counts": "on",
 		// The supervisor has to withdraw the snapshots and recover after a crash.
-		"restart_after_crash":            "off",
+		"restart_after_crash": "off",
+		// A crashed store recovers as a standby, which must not accept connections before its promotion.
 		"hot_standby":                    "off",
 		"max_prepared_transactions":      strconv.Itoa(preparedCount),
 		"superuser_reserved_connections": strconv.Itoa(applyConnections + serviceConnections),
 		"max_connections":                strconv.Itoa(applyConnections + serviceConnections + maxClientConnections),
 	}
+	freeDiskBytes := datadir.MeasureFreeSpace(config.DataDirectory)
 	if config.Medium.Kind == medium.Memory {
+		freeDiskBytes = 0 // The WAL is in memory too, and gets the least room.
 		// A base image is an online backup.
 		maps.Copy(required, map[string]string{"max_replication_slots": "10", "max_slot_wal_keep_size": "-1"})
 	}
@@ -60,7 +64,7 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		// Clients' errors and statements do not belong in the store's log.
 		"log_min_messages": "log", "log_min_error_statement": "panic", "log_checkpoints": "off",
 	})
-	maps.Copy(settings, checkpoint.DeriveSettings(24<<30))
+	maps.Copy(settings, checkpoint.DeriveSettings(freeDiskBytes))
 	installation.EnableWALCompression(settings)
 	if installation.MajorVersion >= 18 {
 		settings["vacuum_truncate"] = "off" // See fillfactor.DisableTruncation.
