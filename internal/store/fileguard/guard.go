@@ -30,6 +30,8 @@ type Guard struct {
 	isChecked bool
 	// redoLSN belongs to the latest completed checkpoint that RecordSizes has seen.
 	redoLSN pglogrepl.LSN
+	// recoveryStart is where the redo of the server's latest start began.
+	recoveryStart walLocation
 	// scrubQueue holds the paths that the current pass of ScrubPages has yet to finish, and
 	// scrubPage the index of the next page in the first of them.
 	scrubQueue []string
@@ -87,6 +89,7 @@ func (g *Guard) InspectFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	g.recoveryStart = redo
 	losses := map[string]pageLoss{}
 	for path, file := range g.record.Files {
 		if file.applyCheckpoint(redo.LSN); !isShutDown {

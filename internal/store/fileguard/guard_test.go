@@ -253,7 +253,7 @@ func (f *guardFixture) writeVersion1Record() {
 // Each writer truncates and regrows its table far more often than the guard measures it.
 func TestFileGuardAcceptsConcurrentMaintenance(t *testing.T) {
 	t.Parallel()
-	server := pgtest.Start(t, map[string]string{"wal_level": "minimal", "max_wal_senders": "0", "wal_keep_size": "512MB", "shared_buffers": "2MB"})
+	server := pgtest.Start(t, map[string]string{"hot_standby": "off", "wal_keep_size": "512MB", "shared_buffers": "2MB"})
 	f := newGuardFixture(t, server)
 	for range 2 {
 		ctx, cancel := context.WithTimeout(t.Context(), *guardStressDuration/2)

@@ -47,7 +47,12 @@ func (g *Guard) checkLosses(ctx context.Context, conn *pgx.Conn, losses map[stri
 		return err
 	}
 	maps.DeleteFunc(losses, func(path string, _ pageLoss) bool { return relations[path].Path == "" })
-	if err := g.excludeTruncations(ctx, losses, g.record.WALStart); err != nil {
+	// Redo repeats truncations, and the pages that it restores afterwards are zero on disk until the next checkpoint.
+	start := g.record.WALStart
+	if g.redoLSN == g.recoveryStart.LSN && !g.isRecycled(g.recoveryStart) {
+		start = g.recoveryStart
+	}
+	if err := g.excludeTruncations(ctx, losses, start); err != nil {
 		return err
 	}
 	return g.reportLosses(losses, relations)
