@@ -12,8 +12,8 @@ import (
 // flushWALSQL commits a WAL record synchronously. No row becomes all-visible before its commit is on disk.
 const flushWALSQL = "SET LOCAL synchronous_commit = on; SELECT pg_logical_emit_message(true, 'slipstream', '')"
 
-// finishTables builds the indexes of each copied table. It then freezes and analyzes the tables, so that the first readers set no
-// hint bits and index-only scans work at once. That comes last, because any older transaction would keep rows from being frozen.
+// finishTables indexes and analyzes each copied table. It then freezes the tables, so that the first readers set no
+// hint bits and index-only scans work at once. That comes last, because an older snapshot or a later commit can keep rows from being frozen.
 func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) error {
 	// Concurrent index builds share one scan of their table, so even a machine with fewer cores runs them together.
 	pool := newStorePool(maxStepWorkers, l.connectStore)
@@ -28,9 +28,8 @@ func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) err
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxStepWorkers)
 	for _, table := range tables {
-		// Statistics of an empty table would make the planner scan it sequentially after it has grown.
-		if table.Statistics.TotalBytes > 0 && !table.isChanged.Load() {
-			group.Go(func() error { return l.runStep(ctx, pool, table, "VACUUM (FREEZE, ANALYZE) "+table.QualifiedName()) })
+		if table.hasRows() {
+			group.Go(func() error { return l.runStep(ctx, pool, table, "VACUUM (FREEZE) "+table.QualifiedName()) })
 		}
 	}
 	return group.Wait()
@@ -60,17 +59,23 @@ func (l *loader) indexTable(ctx context.Context, pool *storePool, table *tableLo
 			return err
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, indexCtx := errgroup.WithContext(ctx)
 	for _, statement := range l.indexStatements[table.ID] {
 		group.Go(func() error {
-			if err := l.runStep(ctx, pool, table, statement); !schema.IsDefinitionFailure(err) {
+			if err := l.runStep(indexCtx, pool, table, statement); !schema.IsDefinitionFailure(err) {
 				return err
 			}
 			return nil
 		})
 	}
-	return group.Wait()
+	// Statistics of an empty table would make the planner scan it sequentially after it has grown.
+	if err := group.Wait(); err != nil || !table.hasRows() {
+		return err
+	}
+	return pool.execute(ctx, "ANALYZE "+table.QualifiedName())
 }
+
+func (t *tableLoad) hasRows() bool { return t.Statistics.TotalBytes > 0 && !t.isChanged.Load() }
 
 func (l *loader) runStep(ctx context.Context, pool *storePool, table *tableLoad, statement string) error {
 	defer l.config.Progress.addWork(table.getStepWork())

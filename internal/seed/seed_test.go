@@ -122,7 +122,7 @@ func TestCopiesEveryKindOfTable(t *testing.T) {
 		FROM pg_class c WHERE oid = 'public.large'::regclass`) {
 		t.Error("table large lacks its visibility map, its statistics or an index")
 	}
-	if names := pgtest.QueryValue[[]string](t, storeConn, `SELECT array_agg(relname::text) FROM pg_class
+	if names := pgtest.QueryValue[[]string](t, storeConn, `SELECT array_agg((relname, relallvisible, relpages)::text) FROM pg_class
 		WHERE relkind = 'r' AND relnamespace = 'public'::regnamespace AND relallvisible < relpages * 0.95`); len(names) > 0 {
 		t.Errorf("tables %v are not all-visible", names)
 	}
