@@ -54,6 +54,9 @@ func newChaosCommand() *cobra.Command {
 	flags.DurationVar(&options.MaxDuration, "max-duration", 0, "time under load after which no further round of faults begins (default no limit)")
 	flags.DurationVar(&options.WarmUp, "warm-up", 10*time.Second, "time under load before the first fault")
 	flags.IntVar(&options.RelayCount, "relays", 2, "number of relays")
+	flags.IntVar(&options.FollowingRelayCount, "following-relays", 0, "how many of the relays follow the others; every second replica lists only those")
+	flags.BoolVar(&options.HasStandby, "standby", false, "give the primary a physical standby, which adds switchovers and failovers")
+	flags.StringVar(&options.PreviousExecutable, "upgrade-from", "", "the slipstream program of the previous release, which the nodes run until they are upgraded under load")
 	flags.IntVar(&options.ReplicaCount, "replicas", 4, "number of replicas")
 	flags.StringVar(&options.Source, "source", "auto", "the relays' source: auto, wal or pgoutput")
 	flags.IntVar(&options.BasePort, "base-port", 0, "first of consecutive loopback ports (default free ports)")
@@ -124,6 +127,8 @@ func addChaosLoadFlags(command *cobra.Command, options *chaos.Options) {
 	flags.StringVar(&options.OutputDirectory, "output-dir", "", "directory for the history, the report and the logs (default results/chaos-TIME)")
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", chaos.DefaultRecoveryTimeout,
 		"raise to continue after a late recovery, which remains a violation")
+	flags.Int64Var(&options.JobRowCount, "job-rows", chaos.DefaultJobRowCount, "rows of each bulk job with DDL; 0 omits the jobs")
+	flags.DurationVar(&options.JobPause, "job-pause", 2*time.Second, "time between two bulk jobs")
 	flags.BoolVar(&options.OmitRewrites, "omit-rewrites", false, "omit the DDL after which replicas copy a table again")
 	flags.BoolVar(&options.Overloaded, "overloaded", false, "the load exceeds the deployment's capacity: do not wait for recoveries, and report delays without judging them")
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,19 @@ type commitOrder struct {
 	position          atomic.Uint64
 	lastTransactionID atomic.Int64
 	lastError         atomic.Pointer[error]
+
+	// connectionMutex is held for the life of each connection, and guards timeline.
+	connectionMutex sync.Mutex
+	timeline        int
+}
+
+// beginTimeline records a promotion, after the last commit that the stopped primary sent.
+func (c *commitOrder) beginTimeline(promotion checker.Promotion) {
+	c.connectionMutex.Lock()
+	defer c.connectionMutex.Unlock()
+	c.timeline++
+	c.position.Store(uint64(promotion.Fork))
+	c.recorder.record(checker.Event{Promotion: &promotion})
 }
 
 func (c *commitOrder) run(ctx context.Context) {
@@ -47,6 +61,8 @@ func (c *commitOrder) run(ctx context.Context) {
 }
 
 func (c *commitOrder) follow(ctx context.Context) error {
+	c.connectionMutex.Lock()
+	defer c.connectionMutex.Unlock()
 	config, err := pgconn.ParseConfig(c.dsn)
 	if err != nil {
 		return err
@@ -115,7 +131,7 @@ func (c *commitOrder) handleMessage(data []byte, transactionID *int64) error {
 	case *pglogrepl.CommitMessage:
 		if position := uint64(message.TransactionEndLSN); position > c.position.Load() {
 			if *transactionID != 0 {
-				c.recorder.record(checker.Event{Commit: &checker.Commit{TransactionID: *transactionID, Position: checker.LSN(position)}})
+				c.recorder.record(checker.Event{Commit: &checker.Commit{TransactionID: *transactionID, Position: checker.LSN(position), Timeline: c.timeline}})
 				c.lastTransactionID.Store(*transactionID)
 			}
 			c.position.Store(position)

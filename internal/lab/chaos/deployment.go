@@ -32,6 +32,7 @@ type deployment struct {
 	options   Options
 	recording *recording
 	links     []link
+	standby   *standby
 	// mountPoints lists the data directories that are file systems of their own.
 	mountPoints []string
 }
@@ -43,6 +44,9 @@ func buildServerSettings(options Options) (primary, store map[string]string) {
 		store = map[string]string{"shared_buffers": "64MB", "wal_buffers": "4MB", "maintenance_work_mem": "64MB", "max_wal_size": "128MB", "min_wal_size": "32MB"}
 		maps.Copy(primary, store)
 		primary["max_slot_wal_keep_size"] = "2GB"
+	}
+	if options.HasStandby {
+		primary["hot_standby_feedback"] = "on"
 	}
 	maps.Copy(primary, options.PrimarySettings)
 	maps.Copy(store, options.StoreSettings)
@@ -65,15 +69,25 @@ func startDeployment(ctx context.Context, options Options, recording *recording)
 	primarySettings, storeSettings := buildServerSettings(options)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
+	executable, storeMedium := options.Executable, cmp.Or(options.StoreMedium, medium.Disk)
+	if options.PreviousExecutable != "" {
+		executable, storeMedium = options.getExecutableLink(), medium.Disk
+		if err := replaceSymlink(options.PreviousExecutable, executable); err != nil {
+			return nil, errors.Join(err, d.close())
+		}
+	}
 	var linkError, err error
 	d.Cluster, err = cluster.Start(ctx, cluster.Options{
-		Directory: directory, Executable: options.Executable, BasePort: options.BasePort, PostgresBinDirectory: options.PostgresBinDirectory,
-		RelayCount: options.RelayCount, ReplicaCount: options.ReplicaCount, Source: options.Source, StoreMedium: cmp.Or(options.StoreMedium, medium.Disk),
+		Directory: directory, Executable: executable, BasePort: options.BasePort, PostgresBinDirectory: options.PostgresBinDirectory,
+		RelayCount: options.RelayCount, ReplicaCount: options.ReplicaCount, Source: options.Source, StoreMedium: storeMedium,
 		PrimarySettings: primarySettings, StoreSettings: storeSettings,
 		PreparePrimary: func(ctx context.Context, dsn string) error { return recording.preparePrimary(ctx, dsn, false) },
 		ConfigureNode:  d.newNodeConfigurer(&linkError),
 	})
-	if err = errors.Join(err, linkError); err == nil {
+	if err = errors.Join(err, linkError); err == nil && options.HasStandby {
+		err = d.addStandby(ctx)
+	}
+	if err == nil {
 		err = d.WaitUntilReady(ctx)
 	}
 	if err != nil {
@@ -84,7 +98,7 @@ func startDeployment(ctx context.Context, options Options, recording *recording)
 
 // newNodeConfigurer returns a function that routes a node's connections through new proxies.
 func (d *deployment) newNodeConfigurer(failure *error) func(*cluster.NodeConfig) {
-	relayNames := map[string]string{}
+	relayNames, relayAddresses := map[string]string{}, map[string]string{}
 	addLink := func(from, to, target string) string {
 		proxy, err := startProxy(target)
 		if err != nil {
@@ -102,13 +116,22 @@ func (d *deployment) newNodeConfigurer(failure *error) func(*cluster.NodeConfig)
 			return
 		}
 		dsn.Host = addLink(config.Name, checker.PrimaryNode, dsn.Host)
+		if d.options.HasStandby {
+			dsn.Host += "," + addLink(config.Name, checker.PrimaryNode, "") // addStandby sets the target.
+		}
 		config.PrimaryDSN = dsn.String()
+		if relays, isListed := d.options.listUpstreams()[config.Name]; isListed {
+			config.RelayAddresses = nil
+			for offset := range relays {
+				config.RelayAddresses = append(config.RelayAddresses, relayAddresses[relays[(config.Index/2+offset)%len(relays)]])
+			}
+		}
 		for index, address := range config.RelayAddresses {
 			config.RelayAddresses[index] = addLink(config.Name, relayNames[address], address)
 			d.recording.relayNames[config.RelayAddresses[index]] = relayNames[address]
 		}
 		if config.Role == cluster.RoleRelay {
-			relayNames[config.ListenAddress] = config.Name
+			relayNames[config.ListenAddress], relayAddresses[config.Name] = config.Name, config.ListenAddress
 		}
 		switch {
 		case d.options.Freight != nil:
@@ -160,8 +183,11 @@ func (d *deployment) saveDiagnostics() {
 
 // close ends every process and removes the data directories. The logs stay.
 func (d *deployment) close() (err error) {
+	if d.standby != nil {
+		err = d.standby.close(d.getDiagnosticPath("standby.log"))
+	}
 	if d.Cluster != nil {
-		err = d.Kill()
+		err = errors.Join(err, d.Kill())
 		err = errors.Join(err, os.Rename(d.Primary.LogPath(), d.getDiagnosticPath("primary.log")))
 		for _, node := range d.Replicas {
 			d.saveStoreLog(node)

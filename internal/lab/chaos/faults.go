@@ -17,7 +17,6 @@ import (
 	"slipstream/internal/lab/checker"
 	"slipstream/internal/medium"
 	"slipstream/internal/notify"
-	"slipstream/internal/subprocess"
 )
 
 const (
@@ -29,13 +28,14 @@ const (
 
 // faultKind is one kind of fault. inject returns when the fault has healed.
 type faultKind struct {
-	name        string
-	role        cluster.Role
-	inject      func(*injection) error
-	losesData   bool
-	stallsApply bool
-	needsTmpfs  bool
-	needsMemory bool
+	name         string
+	role         cluster.Role
+	inject       func(*injection) error
+	losesData    bool
+	stallsApply  bool
+	needsTmpfs   bool
+	needsMemory  bool
+	needsStandby bool
 	// needsFreight marks the kinds that only large batches reach.
 	needsFreight bool
 	// interruptsRecovery marks the kinds that can hit a node in any state, and so serve as follow-ups.
@@ -56,6 +56,8 @@ var faultKinds = slices.Concat([]faultKind{
 	{name: "backend-kill", role: cluster.RoleReplica, inject: killBackend, interruptsRecovery: true},
 	{name: "backend-pause", role: cluster.RoleReplica, inject: pauseBackend, stallsApply: true},
 	{name: "backend-hang", role: cluster.RoleReplica, inject: hangBackend, stallsApply: true},
+	{name: "backend-hang-at-commit", role: cluster.RoleReplica, inject: hangAtCommit, stallsApply: true, needsFreight: true},
+	{name: "recovery-hang", role: cluster.RoleReplica, inject: hangInRecovery, stallsApply: true},
 	{name: "relay-kill", role: cluster.RoleRelay, inject: killNode, interruptsRecovery: true},
 	{name: "relay-restart", role: cluster.RoleRelay, inject: restartNode, interruptsRecovery: true},
 	{name: "relay-pause", role: cluster.RoleRelay, inject: pauseNode, interruptsRecovery: true},
@@ -69,10 +71,15 @@ var faultKinds = slices.Concat([]faultKind{
 	{name: "primary-restart", role: rolePrimary, inject: restartPrimary},
 	{name: "primary-pause", role: rolePrimary, inject: pausePrimary},
 	{name: "primary-partition", role: rolePrimary, inject: partitionNode},
+	{name: "primary-switchover", role: rolePrimary, inject: switchOver, needsStandby: true},
+	{name: "primary-failover", role: rolePrimary, inject: failOver, needsStandby: true, losesData: true},
 }, listCrashPointFaults(), listMemoryFaults())
 
 func listCrashPointFaults() (kinds []faultKind) {
-	for _, point := range []string{"before-prepare", "after-prepare", "after-decision", "after-commit-prepared", "before-pending-commit", "before-publish", "mid-spill", "after-slice", "after-early-inserts"} {
+	for _, point := range []string{
+		"before-prepare", "after-prepare", "after-decision", "after-commit-prepared", "before-pending-commit", "before-publish", "mid-spill", "after-slice", "after-early-inserts",
+		"after-shadow-creation", "after-table-action", "before-shadow-drop", "before-table-ready",
+	} {
 		kinds = append(kinds, faultKind{
 			name: "crash-" + point, role: cluster.RoleReplica, needsFreight: point == "after-slice" || point == "after-early-inserts",
 			inject: func(i *injection) error { return crashAt(i, point, 1+i.random.IntN(3), i.node.KillStore) },
@@ -90,6 +97,18 @@ type injection struct {
 	random     *rand.Rand
 	// fault is recorded when inject returns, with the changes that inject made to it.
 	fault checker.Fault
+}
+
+// recordFault ends the fault, unless it has ended or did not take place.
+func (i *injection) recordFault() {
+	fault := i.fault
+	if i.fault.Kind = ""; fault.Kind == "" {
+		return
+	}
+	fault.End = i.deployment.recording.now()
+	i.deployment.recording.record(checker.Event{Fault: &fault})
+	i.deployment.options.Logger.Info("fault healed", "kind", fault.Kind, "node", fault.Node,
+		"start", fault.Start.Round(time.Millisecond).Seconds(), "duration", (fault.End - fault.Start).Round(time.Millisecond), "detail", fault.Detail)
 }
 
 func (i *injection) waitForDuration() { notify.Sleep(i.ctx, i.duration) }
@@ -230,27 +249,6 @@ func pauseStore(i *injection) error {
 	return nil
 }
 
-// chooseBackend picks one of the replica's own store backends. It prefers one that is at work.
-func (i *injection) chooseBackend() []int {
-	var candidates []int
-	titles := map[int]string{}
-	for attempt := 0; attempt <= 200 && len(candidates) == 0; attempt++ {
-		for _, pid := range listStoreProcesses(i.node) {
-			titles[pid] = readProcessTitle(pid)
-			if strings.Contains(titles[pid], ": slipstream_store ") && (attempt == 200 || !strings.HasSuffix(titles[pid], " idle")) {
-				candidates = append(candidates, pid)
-			}
-		}
-	}
-	if len(candidates) == 0 {
-		i.fault.Kind = "" // The store is down because of another fault.
-		return nil
-	}
-	pid := candidates[i.random.IntN(len(candidates))]
-	i.fault.Detail, i.fault.Start = fmt.Sprintf("process %d, %s", pid, titles[pid]), i.deployment.recording.now()
-	return []int{pid}
-}
-
 func killBackend(i *injection) error {
 	signal := []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGINT}[i.random.IntN(3)]
 	signalProcesses(i.chooseBackend(), signal)
@@ -270,21 +268,14 @@ func pauseBackend(i *injection) error {
 	return nil
 }
 
-// hangBackend holds a backend in a ptrace stop. Like a hung disk, and unlike SIGSTOP, that yields only to SIGKILL.
-func hangBackend(i *injection) error {
-	for _, pid := range i.chooseBackend() {
-		ctx, cancel := context.WithTimeout(i.ctx, backendPauseDuration)
-		if subprocess.HoldInPtraceStop(ctx, pid, func() {}) != nil {
-			i.fault.Kind = ""
-		}
-		cancel()
-	}
-	return nil
+// crashAt is runUntilCrash, followed by a normal start.
+func crashAt(i *injection, point string, count int, killStore func() error) error {
+	return errors.Join(i.runUntilCrash(point, count, killStore), i.node.Start())
 }
 
-// crashAt restarts a replica so that it kills itself when it passes point for the count-th time.
-// It then calls killStore half of the time, and starts the replica normally.
-func crashAt(i *injection, point string, count int, killStore func() error) error {
+// runUntilCrash restarts a replica so that it kills itself when it passes point for the count-th time.
+// It then calls killStore half of the time.
+func (i *injection) runUntilCrash(point string, count int, killStore func() error) error {
 	environment := i.node.Environment
 	i.fault.Detail = fmt.Sprintf("%s:%d", point, count)
 	i.node.Environment = append(slices.Clone(environment), "SLIPSTREAM_CRASH_POINT="+i.fault.Detail)
@@ -303,12 +294,16 @@ func crashAt(i *injection, point string, count int, killStore func() error) erro
 	if i.drawBool() {
 		err = errors.Join(err, killStore())
 	}
-	return errors.Join(err, i.node.Start())
+	return err
 }
 
 // dropSlot drops the slot that the relay is using, as an operator or max_slot_wal_keep_size would.
 func dropSlot(i *injection) error {
-	primary := session{dsn: i.deployment.PrimaryDSN}
+	if len(i.node.RelayAddresses) > 0 {
+		i.fault.Kind = "" // A following relay has no slot.
+		return nil
+	}
+	primary := session{dsn: i.deployment.recording.primaryDSN}
 	defer primary.close()
 	ctx, cancel := context.WithTimeout(i.ctx, DefaultRecoveryTimeout)
 	defer cancel()

@@ -55,6 +55,8 @@ type freight struct {
 	// acceptsStale makes every client accept any prefix, so that a replica that lags still gives answers to check.
 	acceptsStale bool
 	clientCount  atomic.Uint64
+	// rebill is the latest one.
+	rebill atomic.Pointer[workload.Rebill]
 }
 
 // runBookings writes bookings until ctx ends, and starts again after a failure.
@@ -100,6 +102,7 @@ func (f *freight) runRebills(ctx context.Context, dsn string) {
 		if rebill.Abort {
 			write.Kind = checker.AbortedRebill
 		}
+		f.rebill.Store(&rebill)
 		err := f.workload.RunRebill(ctx, dsn, rebill)
 		write.End, write.Count, write.Failure = f.recorder.now(), rebill.UpdatedRows.Load(), describeFailure(err)
 		if ctx.Err() != nil {
@@ -107,6 +110,26 @@ func (f *freight) runRebills(ctx context.Context, dsn string) {
 		}
 		f.recorder.record(checker.Event{FreightWrite: &write})
 	}
+}
+
+// waitUntilNearCommit waits until a rebill will commit in about distance, if its last region takes as long as the one before.
+func (f *freight) waitUntilNearCommit(ctx context.Context, distance time.Duration) error {
+	var times []time.Time
+	for _, remainingRegionCount := range []int64{3, 2, 1} {
+		err := notify.RetryUntilSuccess(ctx, time.Millisecond, func() error {
+			rowCount, rebill := f.options.Dataset.ShipmentCount, f.rebill.Load()
+			if rebill == nil || rebill.Abort || ((rowCount-rebill.UpdatedRows.Load())*workload.RegionCount+rowCount/2)/rowCount != remainingRegionCount {
+				return errors.New("no rebill has neared its commit")
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		times = append(times, time.Now())
+	}
+	notify.Sleep(ctx, times[2].Sub(times[1])-distance)
+	return nil
 }
 
 // freightQuery runs one read, and adds what the checker needs of its answer to read.

@@ -2,10 +2,12 @@ package chaos
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 
 	"slipstream/internal/cluster"
 	"slipstream/internal/crashpoint"
+	"slipstream/internal/medium"
 )
 
 var (
@@ -26,7 +28,10 @@ var (
 
 // listMemoryFaults returns the kinds for stores in memory. None of them may lose a durable position or cause a seed.
 func listMemoryFaults() []faultKind {
-	kinds := []faultKind{{name: "replica-lost-memory", role: cluster.RoleReplica, inject: loseMemory, needsMemory: true, interruptsRecovery: true}}
+	kinds := []faultKind{
+		{name: "replica-lost-memory", role: cluster.RoleReplica, inject: loseMemory, needsMemory: true, interruptsRecovery: true},
+		{name: "replica-other-medium", role: cluster.RoleReplica, inject: changeMedium, needsMemory: true},
+	}
 	for _, point := range []crashpoint.Point{crashpoint.MidImage, crashpoint.BeforeImageCommit, crashpoint.AfterImageCommit, crashpoint.AfterRestore, crashpoint.MidMove} {
 		kinds = append(kinds, faultKind{name: "crash-" + string(point), role: cluster.RoleReplica, needsMemory: true, inject: func(i *injection) (err error) {
 			// A replica that finds its files writes an image, and any other restores one.
@@ -37,6 +42,20 @@ func listMemoryFaults() []faultKind {
 		}})
 	}
 	return kinds
+}
+
+// changeMedium restarts a replica on disk and then in memory again, possibly while its files are moving.
+func changeMedium(i *injection) (err error) {
+	for _, kind := range []medium.Kind{medium.Disk, medium.Memory} {
+		ending := i.random.IntN(3)
+		i.fault.Detail += fmt.Sprintf("to %s after %s; ", kind, []string{"a stop", "a kill", "a loss of memory"}[ending])
+		err = errors.Join(err, []func() error{i.stop, func() error { return i.kill(true) }, i.killWithMemory}[ending]())
+		i.node.StoreMedium = kind
+		if err = errors.Join(err, i.node.Start()); kind == medium.Disk {
+			i.waitForDuration()
+		}
+	}
+	return err
 }
 
 // killWithMemory ends the node and its store, and deletes the store's files if they are in memory.

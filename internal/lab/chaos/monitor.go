@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/lab/checker"
 	"slipstream/internal/lab/workload"
+	"slipstream/internal/medium"
 	"slipstream/internal/notify"
 )
 
@@ -76,6 +77,7 @@ func (m *monitor) readStatus(ctx context.Context, sample *checker.Sample) error 
 	if sample.Seeding = status.State == admin.ReplicaSeeding || status.SeedCount > previous.SeedCount; sample.Seeding {
 		sample.Reason = cmp.Or(status.SeedReason, status.Reason)
 	}
+	sample.Restoring = status.State == admin.ReplicaStarting && status.StoreMedium.Kind == string(medium.Memory)
 	sample.Visible, sample.Durable = checker.LSN(status.VisibleLSN), checker.LSN(status.DurableLSN)
 	sample.WatchdogResolutions, sample.SpilledBytes = int64(status.WatchdogResolutions), int64(status.SpilledBytes)
 	return nil

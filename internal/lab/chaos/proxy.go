@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,7 +18,7 @@ const (
 // proxy is one network link: a loopback TCP proxy that can be turned into a black hole.
 type proxy struct {
 	listener net.Listener
-	target   string
+	target   atomic.Pointer[string]
 	ctx      context.Context
 	cancel   context.CancelFunc
 	group    sync.WaitGroup
@@ -36,7 +37,8 @@ func startProxy(target string) (*proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &proxy{listener: listener, target: target, healed: make(chan struct{}), connections: map[net.Conn]struct{}{}}
+	p := &proxy{listener: listener, healed: make(chan struct{}), connections: map[net.Conn]struct{}{}}
+	p.target.Store(&target)
 	close(p.healed)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.group.Go(func() {
@@ -102,7 +104,7 @@ func (p *proxy) waitUntilHealed() int {
 func (p *proxy) serve(client net.Conn) {
 	defer client.Close()
 	p.waitUntilHealed()
-	server, err := (&net.Dialer{}).DialContext(p.ctx, "tcp", p.target)
+	server, err := (&net.Dialer{}).DialContext(p.ctx, "tcp", *p.target.Load())
 	if err != nil {
 		return
 	}

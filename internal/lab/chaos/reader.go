@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,7 +27,9 @@ const (
 // paused and send their next read during the pause, which is when a stale answer would pass for fresh.
 var readerMeanPauses = []time.Duration{40 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second, 5 * time.Second}
 
-var stalenessDemands = []time.Duration{0, 0, 100 * time.Millisecond, 300 * time.Millisecond, time.Second, 2 * time.Second}
+var jobReaderMeanPauses = []time.Duration{50 * time.Millisecond, 500 * time.Millisecond}
+
+var stalenessDemands = []time.Duration{0, 0, time.Nanosecond, 100 * time.Millisecond, 300 * time.Millisecond, time.Second, 2 * time.Second}
 
 // smallTables are cheap to read, so frequent reads of them catch short-lived states.
 var smallTables = []checker.Table{checker.Account, checker.Booking, checker.Claim, checker.Document, checker.Keyless}
@@ -50,6 +53,18 @@ type reader struct {
 	session
 	node     string
 	recorder *recorder
+	// jobRowCount is set for a reader of the jobs' tables.
+	jobRowCount int64
+}
+
+// drawJobTables returns some relations of the jobs, in a random order. The share of complete scans falls with their cost.
+func (r *reader) drawJobTables(random *rand.Rand) []checker.Table {
+	tables := slices.Concat([]checker.Table{checker.Account}, checker.SmallJobTables)
+	if random.Int64N(2+r.jobRowCount/DefaultJobRowCount) == 0 {
+		tables = append(tables, checker.Line, checker.Archive)
+	}
+	random.Shuffle(len(tables), func(a, b int) { tables[a], tables[b] = tables[b], tables[a] })
+	return tables[:min(len(tables), 1+random.IntN(2*len(tables)))]
 }
 
 func (r *reader) run(ctx context.Context, random *rand.Rand, meanPause time.Duration, log *writeLog) {
@@ -62,6 +77,9 @@ func (r *reader) run(ctx context.Context, random *rand.Rand, meanPause time.Dura
 		}
 		if random.IntN(5) == 0 {
 			request.tables = checker.Tables
+		}
+		if r.jobRowCount > 0 {
+			request.tables = r.drawJobTables(random)
 		}
 		if random.IntN(5) == 0 {
 			request.after = log.latest.Load()
@@ -80,6 +98,9 @@ func (r *reader) read(parent context.Context, request readRequest) checker.Read 
 	ctx, cancel := context.WithTimeout(parent, readTimeout)
 	defer cancel()
 	read := checker.Read{Node: r.node, Start: r.recorder.now(), MaxStaleness: request.maxStaleness, Digests: map[checker.Table]checker.Digest{}}
+	read.HasDDLTables = slices.ContainsFunc(request.tables, func(table checker.Table) bool {
+		return table == checker.Scratch || slices.Contains(checker.JobTables, table)
+	})
 	if request.after != nil {
 		read.MinLSN, read.AfterTransaction = request.after.minLSN, request.after.transactionID
 	}
@@ -140,7 +161,12 @@ func queryDigests(ctx context.Context, conn *pgx.Conn, positionSQL string, table
 	destinations := []any{&position}
 	var subqueries []string
 	for index, table := range tables {
-		subqueries = append(subqueries, fmt.Sprintf("(SELECT count(*), coalesce(sum(%s), 0)::bigint FROM %s WHERE id >= 0) t%d", checker.RowHashSQL, table, index))
+		name, isSample := strings.CutSuffix(string(table), checker.SampleSuffix)
+		condition := "id >= 0"
+		if isSample {
+			condition = fmt.Sprintf("id = ANY (ARRAY(SELECT generate_series(0, max(id), %d) FROM %s))", checker.SampleStep, name)
+		}
+		subqueries = append(subqueries, fmt.Sprintf("(SELECT count(*), coalesce(sum(%s), 0)::bigint FROM %s WHERE %s) t%d", checker.RowHashSQL, name, condition, index))
 		destinations = append(destinations, &digests[index].RowCount, &digests[index].HashSum)
 	}
 	sql := fmt.Sprintf("SELECT (%s)::text, * FROM %s", positionSQL, strings.Join(subqueries, ", "))

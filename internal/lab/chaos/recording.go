@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,7 +37,7 @@ type recording struct {
 func formatNodeName(role cluster.Role, index int) string { return fmt.Sprintf("%s-%d", role, index) }
 
 func createRecording(historyPath string, options Options) (*recording, error) {
-	run := checker.Run{Seed: options.Seed, Source: options.Source, Overloaded: options.Overloaded}
+	run := checker.Run{Seed: options.Seed, Source: options.Source, Overloaded: options.Overloaded, JobRowCount: options.JobRowCount, Upstreams: options.listUpstreams()}
 	if load := options.Freight; load != nil {
 		run.Freight = &checker.FreightLoad{BookingRate: load.BookingRate, ShipmentCount: load.Dataset.ShipmentCount, ClientCount: load.ClientCount}
 	}
@@ -57,18 +58,22 @@ func createRecording(historyPath string, options Options) (*recording, error) {
 	return r, nil
 }
 
+func (r *recording) setPrimaryDSN(dsn string) {
+	r.primaryDSN, r.commitOrder.dsn, r.commitOrder.recorder = dsn, dsn, r.recorder
+}
+
 // preparePrimary creates the workload's tables, the oracle's slot and the initial rows.
 // It fails if one of the tables exists, so it never touches data that it did not create.
 // isReplicated says whether replicas follow the primary already.
 func (r *recording) preparePrimary(ctx context.Context, dsn string, isReplicated bool) error {
-	r.primaryDSN, r.commitOrder.dsn, r.commitOrder.recorder = dsn, dsn, r.recorder
+	r.setPrimaryDSN(dsn)
 	writer := r.newWriter(0)
 	defer writer.close()
 	conn, err := writer.connect(ctx)
 	if err != nil {
 		return err
 	}
-	if _, err := conn.Exec(ctx, buildSchemaSQL()+"CREATE PUBLICATION "+oracleSlotName); err != nil {
+	if _, err := conn.Exec(ctx, buildSchemaSQL()+jobSchemaSQL+"CREATE PUBLICATION "+oracleSlotName); err != nil {
 		return fmt.Errorf("create the workload's tables: %w", err)
 	}
 	if r.freight != nil {
@@ -99,13 +104,18 @@ func (r *recording) start(ctx context.Context, manifest cluster.Manifest) error 
 	for index, entry := range manifest.Replicas {
 		r.probes = append(r.probes, &reader{session: session{dsn: entry.DSN}, node: formatNodeName(cluster.RoleReplica, index), recorder: r.recorder})
 	}
-	if err := r.waitUntilApplied(ctx, 0); err != nil {
+	if err := r.waitUntilApplied(ctx, 0, checker.JobTables); err != nil {
 		return err
 	}
 
 	r.observers.Go(func() { samplePrimary(observerContext, r.primaryDSN, r.recorder) })
 	streamIndex := 0 // Each writer and reader has its own stream of random numbers.
-	for _, profile := range writerProfiles {
+	profiles, meanPauses := writerProfiles, readerMeanPauses
+	if r.options.JobRowCount > 0 {
+		profiles, meanPauses = append(slices.Clone(profiles), definitionProfile), slices.Concat(meanPauses, jobReaderMeanPauses)
+		r.writers.Go(func() { r.runJobs(writerContext) })
+	}
+	for _, profile := range profiles {
 		for range profile.count {
 			streamIndex++
 			writer := r.newWriter(streamIndex)
@@ -115,10 +125,13 @@ func (r *recording) start(ctx context.Context, manifest cluster.Manifest) error 
 	for index, probe := range r.probes {
 		replica := &monitor{node: probe.node, adminURL: manifest.Replicas[index].AdminURL, isReplica: true, recorder: r.recorder, relayNames: r.relayNames}
 		r.observers.Go(func() { replica.run(observerContext) })
-		for _, meanPause := range readerMeanPauses {
+		for readerIndex, meanPause := range meanPauses {
 			streamIndex++
 			random := rand.New(rand.NewPCG(r.options.Seed, uint64(streamIndex)))
 			reader := &reader{session: session{dsn: probe.dsn}, node: probe.node, recorder: r.recorder}
+			if readerIndex >= len(readerMeanPauses) {
+				reader.jobRowCount = r.options.JobRowCount
+			}
 			r.observers.Go(func() {
 				reader.run(observerContext, random, time.Duration(float64(meanPause)/r.options.Load), &r.writeLog)
 			})
@@ -153,6 +166,9 @@ func (r *recording) finish(ctx context.Context) error {
 	if r.freight != nil && err == nil {
 		err = r.freight.recordChecksums(ctx, r.getDSNByNode())
 	}
+	if r.options.JobRowCount > 0 && err == nil {
+		err = r.waitUntilApplied(ctx, 0, checker.JobTables)
+	}
 	r.stopObservers()
 	r.observers.Wait()
 	for _, probe := range r.probes {
@@ -178,7 +194,11 @@ func (r *recording) recordFinalState(ctx context.Context, writer *writer) error 
 		return fmt.Errorf("write the final transaction: %w", err)
 	}
 	read := checker.Read{Node: checker.PrimaryNode, Start: r.now(), Digests: map[checker.Table]checker.Digest{}}
-	if err := queryDigests(ctx, writer.conn, primaryPositionSQL, checker.Tables, &read); err != nil {
+	tables := checker.Tables
+	if r.options.JobRowCount > 0 {
+		tables = slices.Concat(tables, checker.JobTables)
+	}
+	if err := queryDigests(ctx, writer.conn, primaryPositionSQL, tables, &read); err != nil {
 		return fmt.Errorf("read the primary's final state: %w", err)
 	}
 	read.End = r.now()

@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/cluster"
 	"slipstream/internal/lab/checker"
+	"slipstream/internal/medium"
 	"slipstream/internal/postgres/pgtest"
 )
 
@@ -19,7 +20,7 @@ func TestOracleMatchesPrimaryAcrossCrashes(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.StartPrimary(t, map[string]string{"deadlock_timeout": "200ms"})
 	directory := t.TempDir()
-	recording, err := createRecording(filepath.Join(directory, historyFileName), Options{Seed: 1, Load: 4, Freight: newSmallFreightOptions()})
+	recording, err := createRecording(filepath.Join(directory, historyFileName), Options{Seed: 1, Load: 4, JobRowCount: 6000, Freight: newSmallFreightOptions()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -57,6 +58,9 @@ func TestOracleMatchesPrimaryAcrossCrashes(t *testing.T) {
 	if len(report.Violations) > 0 || report.Transactions[checker.Committed] < 1000 || report.Transactions[checker.Aborted] == 0 {
 		t.Errorf("transactions = %v, violations = %+v; expected commits, aborts and no violation", report.Transactions, report.Violations)
 	}
+	if len(report.Jobs) < len(jobs)/2 {
+		t.Errorf("committed jobs = %v, expected at least half of the %d kinds", report.Jobs, len(jobs))
+	}
 	if freight := report.Freight; freight.BookingRate == 0 || freight.Rebills[checker.Rebill] == 0 {
 		t.Errorf("freight = %+v, expected bookings and rebills", freight)
 	}
@@ -64,7 +68,7 @@ func TestOracleMatchesPrimaryAcrossCrashes(t *testing.T) {
 
 func TestScheduleIsSeededAndCoversEveryKind(t *testing.T) {
 	t.Parallel()
-	options := Options{Seed: 7, RelayCount: 2, ReplicaCount: 4, FaultCount: 200, MaxFaultDuration: time.Second, Tmpfs: true, Freight: &FreightOptions{}}
+	options := Options{Seed: 7, RelayCount: 2, ReplicaCount: 4, FaultCount: 200, MaxFaultDuration: time.Second, Tmpfs: true, HasStandby: true, StoreMedium: medium.Memory, Freight: &FreightOptions{}}
 	first, err := buildSchedule(options)
 	if err != nil {
 		t.Fatal(err)

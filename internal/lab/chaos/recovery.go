@@ -24,7 +24,7 @@ func (r *recording) waitUntilRecovered(ctx context.Context) error {
 		notify.Sleep(ctx, r.options.MaxFaultDuration)
 		return context.Cause(ctx)
 	}
-	return r.waitUntilApplied(ctx, r.now())
+	return r.waitUntilApplied(ctx, r.now(), checker.SmallJobTables)
 }
 
 // retryUntilSuccess calls attempt until it returns nil or ctx ends, and then returns its last error.
@@ -33,8 +33,8 @@ func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 }
 
 // waitUntilApplied waits until every node has a write that began at or after since, and each replica
-// answers a fresh read of all tables. This only paces the run: the checker judges the recorded reads.
-func (r *recording) waitUntilApplied(ctx context.Context, since checker.Time) error {
+// answers a fresh read of all tables, and one of jobTables. This only paces the run: the checker judges the recorded reads.
+func (r *recording) waitUntilApplied(ctx context.Context, since checker.Time, jobTables []checker.Table) error {
 	ctx, cancel := context.WithTimeout(ctx, r.options.getRecoveryTimeout())
 	defer cancel()
 	var demanded *write
@@ -47,13 +47,20 @@ func (r *recording) waitUntilApplied(ctx context.Context, since checker.Time) er
 	if err != nil {
 		return err
 	}
+	tableSets := [][]checker.Table{checker.Tables}
+	if r.options.JobRowCount > 0 {
+		tableSets = append(tableSets, jobTables)
+	}
 	var group errgroup.Group
 	for _, probe := range r.probes {
-		request := readRequest{tables: checker.Tables, maxStaleness: checker.LagBound, waitTimeout: probeTimeout, after: demanded}
 		group.Go(func() error {
+			unread := tableSets
 			return retryUntilSuccess(ctx, func() error {
-				if read := probe.read(ctx, request); read.Failure != nil {
-					return fmt.Errorf("%s: %s", probe.node, read.Failure.Message)
+				for ; len(unread) > 0; unread = unread[1:] {
+					request := readRequest{tables: unread[0], maxStaleness: checker.LagBound, waitTimeout: probeTimeout, after: demanded}
+					if read := probe.read(ctx, request); read.Failure != nil {
+						return fmt.Errorf("%s: %s", probe.node, read.Failure.Message)
+					}
 				}
 				if r.freight != nil {
 					return r.freight.probe(ctx, probe.node, probe.dsn)

@@ -33,6 +33,9 @@ type Options struct {
 	Load float64
 	// Freight, if set, adds the benchmark's workload. The nodes of Run then have their default settings.
 	Freight *FreightOptions
+	// JobRowCount, unless zero, is the size of the bulk jobs with DDL, and JobPause the time between two of them.
+	JobRowCount int64
+	JobPause    time.Duration
 	// Overloaded declares that the deployment cannot sustain the load. Faults do not wait for recoveries, and delays are not judged.
 	Overloaded bool
 	// OmitRewrites leaves out the DDL after which replicas copy a table again.
@@ -45,6 +48,12 @@ type Options struct {
 	Executable, PostgresBinDirectory, Source string
 	RelayCount, ReplicaCount, BasePort       int
 	FaultCount                               int
+	// FollowingRelayCount of the relays follow the others. Every second replica then lists only those.
+	FollowingRelayCount int
+	// HasStandby gives the primary a physical standby, which switchovers and failovers need.
+	HasStandby bool
+	// PreviousExecutable, if set, is the previous release. The nodes start with it, and are upgraded before the first round.
+	PreviousExecutable string
 	// Kinds are glob patterns of fault kinds. The default is all kinds.
 	Kinds            []string
 	MaxFaultDuration time.Duration
@@ -64,9 +73,34 @@ func (o Options) getRecoveryTimeout() time.Duration {
 	return max(o.RecoveryTimeout, DefaultRecoveryTimeout)
 }
 
+// listUpstreams returns checker.Run.Upstreams.
+func (o Options) listUpstreams() map[string][]string {
+	if o.FollowingRelayCount == 0 {
+		return nil
+	}
+	var relays []string
+	for index := range o.RelayCount {
+		relays = append(relays, formatNodeName(cluster.RoleRelay, index))
+	}
+	directCount, upstreams := o.RelayCount-o.FollowingRelayCount, map[string][]string{}
+	for _, relay := range relays[directCount:] {
+		upstreams[relay] = relays[:directCount]
+	}
+	for index := range o.ReplicaCount {
+		upstreams[formatNodeName(cluster.RoleReplica, index)] = [][]string{relays[:directCount], relays[directCount:]}[index%2]
+	}
+	return upstreams
+}
+
 func (o Options) startRecording() (*recording, error) {
 	if o.Load <= 0 || o.RelayCount < 1 || o.ReplicaCount < 1 {
 		return nil, fmt.Errorf("load (%g), relay count (%d) and replica count (%d) must be positive", o.Load, o.RelayCount, o.ReplicaCount)
+	}
+	if o.FollowingRelayCount < 0 || o.FollowingRelayCount >= o.RelayCount {
+		return nil, fmt.Errorf("the count of following relays is %d, expected 0 to %d", o.FollowingRelayCount, o.RelayCount-1)
+	}
+	if o.JobRowCount != 0 && o.JobRowCount < minJobRowCount {
+		return nil, fmt.Errorf("the row count of jobs is %d, expected 0 or at least %d", o.JobRowCount, minJobRowCount)
 	}
 	if o.Freight != nil {
 		if err := o.Freight.validate(); err != nil {
@@ -114,6 +148,11 @@ func (d *deployment) runRounds(ctx context.Context, rounds []round) error {
 	if err := d.waitUntilRecovered(ctx); err != nil {
 		return fmt.Errorf("before the first fault: %w", err)
 	}
+	if d.options.PreviousExecutable != "" {
+		if err := d.upgradeNodes(ctx); err != nil {
+			return err
+		}
+	}
 	for number, faults := range rounds {
 		if d.options.MaxDuration > 0 && time.Since(startTime) > d.options.MaxDuration {
 			break
@@ -147,12 +186,7 @@ func (d *deployment) injectFault(ctx context.Context, planned plannedFault) erro
 		injection.node = d.findNode(planned.node)
 	}
 	err := planned.kind.inject(injection)
-	if fault := &injection.fault; fault.Kind != "" {
-		fault.End = d.recording.now()
-		d.recording.record(checker.Event{Fault: fault})
-		d.options.Logger.Info("fault healed", "kind", fault.Kind, "node", fault.Node,
-			"start", fault.Start.Round(time.Millisecond).Seconds(), "duration", (fault.End - fault.Start).Round(time.Millisecond), "detail", fault.Detail)
-	}
+	injection.recordFault()
 	if err != nil {
 		return fmt.Errorf("inject %s on %s: %w", planned.kind.name, planned.node, err)
 	}

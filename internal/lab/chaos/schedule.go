@@ -48,13 +48,14 @@ func selectFaultKinds(options Options) ([]*faultKind, error) {
 		count := len(selected)
 		for index := range faultKinds {
 			kind := &faultKinds[index]
-			isPossible := (options.Tmpfs || !kind.needsTmpfs) && (options.Freight != nil || !kind.needsFreight) && (options.StoreMedium == medium.Memory || !kind.needsMemory)
+			isPossible := (options.Tmpfs || !kind.needsTmpfs) && (options.Freight != nil || !kind.needsFreight) && (options.StoreMedium == medium.Memory || !kind.needsMemory) &&
+				(options.HasStandby || !kind.needsStandby)
 			if matches, _ := path.Match(pattern, kind.name); matches && isPossible {
 				selected = append(selected, kind)
 			}
 		}
 		if len(selected) == count {
-			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v; full disks need --tmpfs, the kinds from replica-lost-memory on need --store-medium memory, and crash-after-slice and crash-after-early-inserts need --full-load", pattern, ListFaultKinds())
+			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v; full disks need --tmpfs, the kinds from replica-lost-memory on need --store-medium memory, promotions need --standby, and backend-hang-at-commit, crash-after-slice and crash-after-early-inserts need --full-load", pattern, ListFaultKinds())
 		}
 	}
 	return selected, nil

@@ -39,7 +39,7 @@ func buildSchemaSQL() string {
 // step is a statement to send, or a pause inside the transaction.
 type step struct {
 	operation checker.Operation
-	// sql is the statement of a checker.SchemaChange.
+	// sql, if set, replaces the usual statement of the operation.
 	sql   string
 	pause time.Duration
 	// recoverTo is the savepoint to return to after a unique violation; 0 aborts the transaction.
@@ -63,6 +63,7 @@ type generator struct {
 	firstPrivateID int64
 	savepointCount int64
 	omitsRewrites  bool
+	jobRowCount    int64
 }
 
 func (g *generator) generate(profile writerProfile) script {
@@ -122,13 +123,18 @@ type writerProfile struct {
 	meanPause   time.Duration // between transactions, at load 1
 	mayConflict bool
 	generate    func(*generator)
+	isJob       bool
+	// causesCopy marks a job after which replicas can have to copy a table.
+	causesCopy bool
+	// setupSQL runs in a transaction of its own before a job.
+	setupSQL string
 }
 
 var writerProfiles = []writerProfile{
-	{"small", 4, 10 * time.Millisecond, false, generateSmall},
-	{"contended", 3, 30 * time.Millisecond, true, generateContended},
-	{"large", 3, 1500 * time.Millisecond, true, generateLarge},
-	{"schema", 1, 4 * time.Second, false, generateMigration},
+	{kind: "small", count: 4, meanPause: 10 * time.Millisecond, generate: generateSmall},
+	{kind: "contended", count: 3, meanPause: 30 * time.Millisecond, mayConflict: true, generate: generateContended},
+	{kind: "large", count: 3, meanPause: 1500 * time.Millisecond, mayConflict: true, generate: generateLarge},
+	{kind: "schema", count: 1, meanPause: 4 * time.Second, generate: generateMigration},
 }
 
 func generateInitialRows(g *generator) {
@@ -137,6 +143,11 @@ func generateInitialRows(g *generator) {
 	g.addChange(checker.Insert, checker.Document, 0, documentRowCount-1)
 	g.addChange(checker.SetPayload, checker.Document, 0, documentRowCount-1)
 	g.addChange(checker.Insert, checker.Scratch, 0, scratchRowCount-1)
+	if g.jobRowCount > 0 {
+		g.reloadLines(g.jobRowCount)
+		g.defineConstant(checker.ViewConstant)
+		g.defineConstant(checker.FunctionConstant)
+	}
 }
 
 // generateSmall never waits for a large transaction, so commits continue at all times and lag is measurable.

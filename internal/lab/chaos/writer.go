@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,7 +48,7 @@ func (r *recording) newWriter(index int) *writer {
 		session: session{dsn: r.primaryDSN}, index: index, log: &r.writeLog, recorder: r.recorder,
 		generator: generator{
 			random: rand.New(rand.NewPCG(r.options.Seed, uint64(index))), firstPrivateID: int64(index) * privateRangeSize,
-			omitsRewrites: r.options.OmitRewrites,
+			omitsRewrites: r.options.OmitRewrites, jobRowCount: r.options.JobRowCount,
 		},
 	}
 }
@@ -66,7 +67,11 @@ func (w *writer) isDisconnected() bool { return w.conn == nil || w.conn.IsClosed
 
 // write runs and records the profile's next transaction.
 func (w *writer) write(ctx context.Context, profile writerProfile) error {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	timeout := writeTimeout
+	if profile.isJob {
+		timeout = jobTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	script := w.generator.generate(profile)
 	conn, err := w.connect(ctx)
@@ -78,7 +83,7 @@ func (w *writer) write(ctx context.Context, profile writerProfile) error {
 		return err
 	}
 	transaction := checker.Transaction{
-		ID: w.log.lastTransactionID.Add(1), Kind: script.kind, Start: w.recorder.now(),
+		ID: w.log.lastTransactionID.Add(1), Kind: script.kind, IsJob: profile.isJob, Start: w.recorder.now(),
 		Outcome: checker.Aborted, Asynchronous: script.asynchronous, MayConflict: script.mayConflict,
 	}
 	err = w.sendSteps(ctx, conn, script, &transaction)
@@ -112,7 +117,7 @@ func (w *writer) sendSteps(ctx context.Context, conn *pgx.Conn, script script, t
 		return err
 	}
 	send := func(operation checker.Operation, sql string) error {
-		tag, err := conn.Exec(ctx, formatStatement(operation, sql))
+		tag, err := conn.Exec(ctx, cmp.Or(sql, formatStatement(operation)))
 		if err == nil {
 			operation.RowCount = tag.RowsAffected()
 			transaction.Operations = append(transaction.Operations, operation)
@@ -135,10 +140,14 @@ func (w *writer) sendSteps(ctx context.Context, conn *pgx.Conn, script script, t
 	return nil
 }
 
+func formatNewValue(argument int64) string {
+	return fmt.Sprintf("(value * %d + %d) %% %d", checker.UpdateFactor, argument, checker.Modulus)
+}
+
 // formatStatement returns the SQL of operation. Its inputs are numbers and this package's own constants.
-func formatStatement(operation checker.Operation, schemaChangeSQL string) string {
+func formatStatement(operation checker.Operation) string {
 	condition := fmt.Sprintf("id BETWEEN %d AND %d", operation.First, operation.Last)
-	newValue := fmt.Sprintf("(value * %d + %d) %% %d", checker.UpdateFactor, operation.Argument, checker.Modulus)
+	newValue := formatNewValue(operation.Argument)
 	switch table := operation.Table; operation.Kind {
 	case checker.Insert:
 		return fmt.Sprintf("INSERT INTO %s (id, value) SELECT generate_series(%d, %d), %d", table, operation.First, operation.Last, operation.Argument)
@@ -159,7 +168,7 @@ func formatStatement(operation checker.Operation, schemaChangeSQL string) string
 	case checker.RollbackTo:
 		return fmt.Sprintf("ROLLBACK TO s%d", operation.Argument)
 	default:
-		return schemaChangeSQL
+		return ""
 	}
 }
 

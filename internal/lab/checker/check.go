@@ -16,6 +16,8 @@ const (
 	Liveness      Promise = "P3"
 	Freshness     Promise = "P4"
 	PrimarySafety Promise = "P5"
+	// ReadErrors is the promise that a read fails only for a documented reason.
+	ReadErrors Promise = "errors"
 )
 
 // Violation is evidence that a promise was broken.
@@ -41,8 +43,8 @@ func (l *violationList) addDelay(promise Promise, node string, at Time, format s
 
 // Check checks history against every promise. It returns an error if the history is incomplete or
 // inconsistent in itself, so that neither a pass nor a violation would mean anything.
-func Check(history *History) (*Report, error) {
-	oracle, err := buildOracle(history)
+func Check(recorded *History) (*Report, error) {
+	history, oracle, lostViolations, err := separateLostHistories(recorded)
 	if err == nil {
 		err = validateHistory(history, oracle)
 	}
@@ -52,13 +54,16 @@ func Check(history *History) (*Report, error) {
 	episodes := buildEpisodes(history, oracle, keepEveryFault)
 	report := buildReport(history, oracle, episodes)
 	report.Violations = slices.Concat(
+		lostViolations,
 		checkPrefix(history, oracle),
+		checkReadErrors(history, episodes),
 		checkDurability(history, episodes),
-		checkLiveness(history, oracle, episodes),
+		checkLiveness(history, oracle, episodes, report),
 		checkFreshness(history, oracle),
 		checkPrimarySafety(history, episodes),
 		checkSlots(history, episodes, report),
 		checkFreight(history),
+		checkJobTables(history, episodes, report),
 	)
 	slices.SortStableFunc(report.Violations, func(a, b Violation) int { return int(a.Time - b.Time) })
 	if history.Run.Overloaded {
@@ -83,7 +88,7 @@ func validateHistory(history *History, oracle *oracle) error {
 		}
 	}
 	for _, node := range history.Run.Replicas {
-		if !slices.ContainsFunc(history.Reads, func(read Read) bool { return read.Node == node && len(read.Digests) == len(Tables) }) {
+		if !slices.ContainsFunc(history.Reads, func(read Read) bool { return read.Node == node && read.hasDigests(Tables) }) {
 			return fmt.Errorf("%s answered no read of all tables", node)
 		}
 	}

@@ -45,7 +45,7 @@ func buildHistory(t *testing.T) *History {
 			digests[table] = state[table].digest
 		}
 		history.Transactions = append(history.Transactions, Transaction{ID: id, Start: now, End: now + 1, Operations: operations, Outcome: Committed})
-		history.Commits = append(history.Commits, Commit{id, position})
+		history.Commits = append(history.Commits, Commit{TransactionID: id, Position: position})
 		now += seconds(0.5)
 		history.Reads = append(history.Reads, Read{Node: replica, Start: now, End: now + 1, MaxStaleness: time.Second, Position: position, Digests: digests})
 		for _, node := range []string{relay, replica} {
@@ -75,6 +75,35 @@ func (h *History) freezeReplica(first, last int) {
 		h.serveOldState(second, first, 0)
 		h.replicaSampleAt(second).Visible, h.replicaSampleAt(second).Durable = positionAt(first), positionAt(first)
 	}
+}
+
+func (h *History) freezeRelay(first, last int) {
+	for second := first; second <= last; second++ {
+		h.relaySampleAt(second).Durable = positionAt(first)
+	}
+}
+
+// replayCommits sets the replica back by 20 s in second 50, from where it advances steadily until second 70.
+func (h *History) replayCommits() {
+	for second := 70; second >= 50; second-- {
+		h.serveOldState(second, second-20, 0)
+		h.replicaSampleAt(second).Visible = positionAt(second - 20)
+	}
+}
+
+func (h *History) restoreReplica() {
+	h.addFault(Fault{Node: replica}, 10, 11)
+	h.freezeReplica(10, 40)
+	for second := 11; second <= 40; second++ {
+		h.replicaSampleAt(second).Restoring = true
+	}
+}
+
+// failRead makes the read in second fail, and returns it.
+func (h *History) failRead(second int, sqlState string) *Read {
+	read := h.readAt(second)
+	read.Position, read.Digests, read.Failure = 0, nil, &Failure{SQLState: sqlState}
+	return read
 }
 
 func (h *History) restartReplica(second int) {
@@ -108,6 +137,18 @@ func (h *History) hangBackendDuringRelayFault() {
 func (h *History) addFault(fault Fault, start, end float64) {
 	fault.Start, fault.End = seconds(start), seconds(end)
 	h.Faults = append(h.Faults, fault)
+}
+
+// addJobReads makes the replica's reads cover the empty tables of the jobs, except from second first to last.
+func (h *History) addJobReads(first, last int) {
+	h.Run.JobRowCount = 1
+	for second := 1; second <= lastSecond; second++ {
+		for _, table := range SmallJobTables {
+			if second < first || second > last {
+				h.readAt(second).Digests[table] = Digest{}
+			}
+		}
+	}
 }
 
 // computeDigests returns the state that results from the transactions of the given seconds.
@@ -203,6 +244,32 @@ func TestCheck(t *testing.T) {
 			h.addSecondRelay(30)
 			h.hangBackendDuringRelayFault()
 		}},
+		{"stall of 11 s after a crash", Liveness, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica}, 10, 20)
+			h.freezeReplica(10, 30)
+		}},
+		{"stall of 9 s after a crash", accepted, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica}, 10, 20)
+			h.freezeReplica(10, 28)
+		}},
+		{"commits applied again for 20 s after a crash", accepted, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica}, 49.6, 49.7)
+			h.replayCommits()
+		}},
+		{"commits applied again for 20 s after a hang", Liveness, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, StallsApply: true}, 49.6, 49.7)
+			h.replayCommits()
+		}},
+		{"stall of 11 s after the relay has recovered", Liveness, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: relay}, 10, 20)
+			h.freezeRelay(10, 30)
+			h.freezeReplica(10, 41)
+		}},
+		{"restore of 30 s", accepted, func(_ *testing.T, h *History) { h.restoreReplica() }},
+		{"hang of 11 s during a restore", Liveness, func(_ *testing.T, h *History) {
+			h.restoreReplica()
+			h.addFault(Fault{Node: replica, StallsApply: true}, 15, 26)
+		}},
 		{"stall during a fault of the replica's relay", accepted, func(_ *testing.T, h *History) {
 			h.addSecondRelay(1)
 			h.hangBackendDuringRelayFault()
@@ -225,10 +292,12 @@ func TestCheck(t *testing.T) {
 		}},
 		{"recovery in 58 s", accepted, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: relay}, 10, 20)
+			h.freezeRelay(10, 75)
 			h.freezeReplica(10, 77)
 		}},
 		{"recovery in 62 s", Liveness, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: relay}, 10, 20)
+			h.freezeRelay(10, 75)
 			h.freezeReplica(10, 81)
 		}},
 		{"later fault does not excuse an overdue recovery", Liveness, func(_ *testing.T, h *History) {
@@ -260,6 +329,38 @@ func TestCheck(t *testing.T) {
 		{"read lacks its own write", Freshness, func(_ *testing.T, h *History) {
 			h.serveOldState(10, 9, 0)
 			h.readAt(10).MinLSN, h.readAt(10).AfterTransaction = positionAt(10), 10
+		}},
+
+		{"read with a demand of 0 lacks the last commit", Freshness, func(_ *testing.T, h *History) { h.serveOldState(10, 9, time.Nanosecond) }},
+
+		{"missing table during a fault", Prefix, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica}, 10, 12)
+			h.failRead(11, "42P01").HasDDLTables = true
+		}},
+		{"missing table in a damaged store", accepted, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica, LosesData: true}, 10, 12)
+			h.failRead(30, "42P01")
+			h.replicaSampleAt(31).Seeding = true
+		}},
+		{"DDL ends a reader of its table", accepted, func(_ *testing.T, h *History) { h.failRead(11, "40001").HasDDLTables = true }},
+		{"DDL ends a reader of other tables", ReadErrors, func(_ *testing.T, h *History) { h.failRead(11, "40001") }},
+		{"reader deadlocks with DDL", ReadErrors, func(_ *testing.T, h *History) { h.failRead(11, "40P01").HasDDLTables = true }},
+		{"connection lost without a fault", ReadErrors, func(_ *testing.T, h *History) { h.failRead(11, "") }},
+		{"job's table unreadable for 50 s", accepted, func(_ *testing.T, h *History) { h.addJobReads(20, 70) }},
+		{"job's table unreadable for 70 s", Liveness, func(_ *testing.T, h *History) { h.addJobReads(20, 90) }},
+		{"job's table unreadable for 70 s after a fault", Liveness, func(_ *testing.T, h *History) {
+			h.addFault(Fault{Node: replica}, 20, 21)
+			h.addJobReads(20, 91)
+		}},
+		{"loaded table is empty", Prefix, func(_ *testing.T, h *History) {
+			h.Transactions[9].Operations = append(h.Transactions[9].Operations, Operation{Kind: Insert, Table: Line, Last: SampleStep, RowCount: SampleStep + 1})
+			h.readAt(10).Digests[LineSample] = Digest{}
+		}},
+		{"view has its earlier definition", Prefix, func(_ *testing.T, h *History) {
+			for index := range int64(2) {
+				h.Transactions[index].Operations = append(h.Transactions[index].Operations, Operation{Kind: Define, Table: ViewConstant, Argument: index})
+			}
+			h.readAt(2).Digests[ViewConstant] = Digest{RowCount: 1}
 		}},
 
 		{"failed write", PrimarySafety, func(_ *testing.T, h *History) {
@@ -380,7 +481,7 @@ func TestModelDiscardsRolledBackOperations(t *testing.T) {
 
 func FuzzReadHistory(f *testing.F) {
 	var valid bytes.Buffer
-	for _, event := range []Event{{Run: &Run{FormatVersion: FormatVersion}}, {Commit: &Commit{1, 2}}, {LoadEnd: 1}} {
+	for _, event := range []Event{{Run: &Run{FormatVersion: FormatVersion}}, {Commit: &Commit{TransactionID: 1, Position: 2}}, {LoadEnd: 1}} {
 		if err := json.NewEncoder(&valid).Encode(event); err != nil {
 			f.Fatal(err)
 		}

@@ -11,13 +11,19 @@ import (
 //   - the replica seeds again only after a fault destroyed data. A replica repairs a commit that it
 //     skipped or applied twice by seeding, which would otherwise hide the defect from checkPrefix.
 //
-// The first two rules start over when the replica's own disk is replaced or damaged.
+// The first two rules start over when the replica's own disk is replaced or damaged, or the primary loses commits.
 func checkDurability(history *History, episodes map[string][]episode) []Violation {
 	var violations violationList
 	for _, node := range history.Run.Replicas {
 		samples := filter(history.listSamples(node), func(sample Sample) bool { return sample.Reachable })
 		diskFaults := filter(history.Faults, func(fault Fault) bool { return fault.Node == node && fault.LosesData })
-		violations = append(violations, checkDurablePositions(node, samples, history.listReads(node), diskFaults)...)
+		losses := slices.Clone(diskFaults)
+		for _, episode := range episodes[node] {
+			if episode.losesCommits() {
+				losses = append(losses, Fault{Start: episode.start, End: episode.recovered})
+			}
+		}
+		violations = append(violations, checkDurablePositions(node, samples, history.listReads(node), losses)...)
 		violations = append(violations, checkSeeds(node, samples, episodes, history.Run.Relays, diskFaults)...)
 	}
 	return violations

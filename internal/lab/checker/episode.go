@@ -18,6 +18,14 @@ func (e *episode) losesData() bool {
 	return slices.ContainsFunc(e.faults, func(fault Fault) bool { return fault.LosesData })
 }
 
+func (e *episode) losesCommits() bool {
+	return slices.ContainsFunc(e.faults, func(fault Fault) bool { return fault.LosesCommits })
+}
+
+func (e *episode) isOnlyHangs() bool {
+	return !slices.ContainsFunc(e.faults, func(fault Fault) bool { return !fault.StallsApply })
+}
+
 func acceptEveryEpisode(*episode) bool { return true }
 
 // getLastHealed returns the fault whose end started the recovery.
@@ -51,16 +59,16 @@ func overlapsEpisode(episodes map[string][]episode, nodes []string, start, end T
 // A replica has recovered when a read of all tables succeeds that includes a write begun after the fault
 // healed and lags by less than LagBound. A relay has recovered when it reports such a position as durable.
 // Under the freight workload a replica must also have counted the bookings at such a position, which reads every table that changes.
-// Only the faults that satisfy keep count.
+// With jobs it must have read their tables too. Only the faults that satisfy keep count.
 func buildEpisodes(history *History, oracle *oracle, keep func(fault Fault, node string) bool) map[string][]episode {
 	episodes := map[string][]episode{}
 	for _, node := range slices.Concat(history.Run.Relays, history.Run.Replicas) {
-		var proofs, freightProofs []progress
+		var proofs, freightProofs, jobProofs []progress
 		isReplica := slices.Contains(history.Run.Replicas, node)
 		if isReplica {
-			freightProofs = history.listBookingCounts(node)
+			freightProofs, jobProofs = history.listBookingCounts(node), history.listJobReads(node)
 			for _, read := range history.listReads(node) {
-				if read.Failure == nil && len(read.Digests) == len(Tables) && oracle.getLag(read.Position, read.Start) < LagBound {
+				if read.Failure == nil && read.hasDigests(Tables) && oracle.getLag(read.Position, read.Start) < LagBound {
 					proofs = append(proofs, progress{read.End, read.Position})
 				}
 			}
@@ -91,6 +99,9 @@ func buildEpisodes(history *History, oracle *oracle, keep func(fault Fault, node
 			if isReplica && history.Run.Freight != nil {
 				current.recovered = max(current.recovered, findRecovery(freightProofs, oracle, current.healed))
 			}
+			if isReplica && history.Run.JobRowCount > 0 {
+				current.recovered = max(current.recovered, findRecovery(jobProofs, oracle, current.healed))
+			}
 		}
 		episodes[node] = list
 	}
@@ -118,7 +129,7 @@ func buildDirectEpisodes(history *History, oracle *oracle, episodes map[string][
 		samples := connectedSamples[node]
 		first := sort.Search(len(samples), func(index int) bool { return samples[index].End > fault.Start }) - 1
 		return first < 0 || slices.ContainsFunc(samples[first:], func(sample Sample) bool {
-			return sample.Start <= end && (sample.Relay == "" || sample.Relay == fault.Node)
+			return sample.Start <= end && (sample.Relay == "" || history.affects(fault, sample.Relay))
 		})
 	})
 }

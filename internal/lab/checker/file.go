@@ -22,6 +22,7 @@ type Event struct {
 	PrimarySample *PrimarySample `json:"primary_sample,omitempty"`
 	Fault         *Fault         `json:"fault,omitempty"`
 	Exit          *Exit          `json:"exit,omitempty"`
+	Promotion     *Promotion     `json:"promotion,omitempty"`
 	LoadEnd       Time           `json:"load_end,omitempty"`
 
 	FreightWrite     *FreightWrite     `json:"freight_write,omitempty"`
@@ -56,6 +57,8 @@ func ReadHistory(reader io.Reader) (*History, error) {
 			history.Faults = append(history.Faults, *event.Fault)
 		case event.Exit != nil:
 			history.Exits = append(history.Exits, *event.Exit)
+		case event.Promotion != nil:
+			history.Promotions = append(history.Promotions, *event.Promotion)
 		case event.FreightWrite != nil:
 			history.FreightWrites = append(history.FreightWrites, *event.FreightWrite)
 		case event.FreightRead != nil:

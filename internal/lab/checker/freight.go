@@ -85,16 +85,6 @@ func (h *History) listBookingCounts(node string) []progress {
 	return counts
 }
 
-// findOpenRebill returns the rebill that was open at a time, or nil.
-func (h *History) findOpenRebill(at Time) *FreightWrite {
-	for index := range h.FreightWrites {
-		if write := &h.FreightWrites[index]; write.Kind != Bookings && write.Start <= at && at <= write.End {
-			return write
-		}
-	}
-	return nil
-}
-
 // validateFreight rejects a history in which the announced freight workload did not run.
 func validateFreight(history *History) error {
 	if history.Run.Freight == nil {

@@ -40,6 +40,10 @@ type Run struct {
 	Relays        []string     `json:"relays"`
 	Replicas      []string     `json:"replicas"`
 	Freight       *FreightLoad `json:"freight,omitempty"`
+	// Upstreams lists the relays of each following relay, and of each replica that does not list every relay.
+	Upstreams map[string][]string `json:"upstreams,omitempty"`
+	// JobRowCount is the size of the bulk jobs, or 0 if none ran.
+	JobRowCount int64 `json:"job_rows,omitempty"`
 	// Overloaded declares that the load exceeded what the deployment sustains, so that delays are reported but not judged.
 	Overloaded bool `json:"overloaded,omitempty"`
 }
@@ -70,6 +74,8 @@ type Transaction struct {
 	Outcome    Outcome     `json:"outcome"`
 	// Asynchronous transactions ran with synchronous_commit=off; a crash of the primary may lose them.
 	Asynchronous bool `json:"asynchronous,omitempty"`
+	// IsJob marks a part of a bulk job, which Kind names.
+	IsJob bool `json:"is_job,omitempty"`
 	// MayConflict transactions contend for rows, so unique violations and deadlocks are their own doing.
 	MayConflict bool     `json:"may_conflict,omitempty"`
 	Failure     *Failure `json:"failure,omitempty"`
@@ -79,6 +85,8 @@ type Transaction struct {
 type Commit struct {
 	TransactionID int64 `json:"transaction_id"`
 	Position      LSN   `json:"position"`
+	// Timeline is the number of earlier promotions.
+	Timeline int `json:"timeline,omitempty"`
 }
 
 // Read is one read-only transaction. Start precedes its first query.
@@ -86,7 +94,9 @@ type Read struct {
 	Node  string `json:"node"`
 	Start Time   `json:"start"`
 	End   Time   `json:"end"`
-	// MaxStaleness is the demanded slipstream.max_staleness; 0 means off.
+	// HasDDLTables is set if the read asked for a relation whose definition the workload changes.
+	HasDDLTables bool `json:"has_ddl_tables,omitempty"`
+	// MaxStaleness is the demanded slipstream.max_staleness; 0 means off, and 1 ns a demand of 0.
 	MaxStaleness time.Duration `json:"max_staleness,omitempty"`
 	// MinLSN is the demanded slipstream.min_lsn, taken after AfterTransaction was acknowledged.
 	MinLSN           LSN   `json:"min_lsn,omitempty"`
@@ -95,6 +105,13 @@ type Read struct {
 	Position LSN              `json:"position,omitempty"`
 	Digests  map[Table]Digest `json:"digests,omitempty"`
 	Failure  *Failure         `json:"failure,omitempty"`
+}
+
+func (r Read) hasDigests(tables []Table) bool {
+	return !slices.ContainsFunc(tables, func(table Table) bool {
+		_, wasRead := r.Digests[table]
+		return !wasRead
+	})
 }
 
 // Sample is one response, or failure to respond, of a node's status endpoint.
@@ -110,6 +127,8 @@ type Sample struct {
 	// Healthy means that the node reports itself connected and streaming.
 	Healthy bool `json:"healthy,omitempty"`
 	Seeding bool `json:"seeding,omitempty"`
+	// Restoring means that a store in memory is starting, which can include the replay of its log.
+	Restoring bool `json:"restoring,omitempty"`
 	// Upstream is the address of a replica's relay, and Relay that relay's node name, if it is known.
 	Upstream string `json:"upstream,omitempty"`
 	Relay    string `json:"relay,omitempty"`
@@ -151,6 +170,10 @@ type Fault struct {
 	LosesData bool `json:"loses_data,omitempty"`
 	// StallsApply marks faults that the replica must overcome within StallBound, before they are healed.
 	StallsApply bool `json:"stalls_apply,omitempty"`
+	// LosesCommits marks a promotion of a standby that may lack commits. It implies LosesData.
+	LosesCommits bool `json:"loses_commits,omitempty"`
+	// IsUpgrade marks a restart that replaces the previous release.
+	IsUpgrade bool `json:"is_upgrade,omitempty"`
 }
 
 // Exit is the exit of a node's process that no fault caused.
@@ -170,6 +193,7 @@ type History struct {
 	PrimarySamples []PrimarySample
 	Faults         []Fault
 	Exits          []Exit
+	Promotions     []Promotion
 
 	FreightWrites    []FreightWrite
 	FreightReads     []FreightRead
@@ -182,7 +206,15 @@ type History struct {
 // affects reports whether fault can delay node: it hit that node, or a node upstream of it.
 func (h *History) affects(fault Fault, node string) bool {
 	return fault.Node == node || fault.Node == PrimaryNode ||
-		slices.Contains(h.Run.Relays, fault.Node) && slices.Contains(h.Run.Replicas, node)
+		slices.ContainsFunc(h.listUpstreams(node), func(relay string) bool { return h.affects(fault, relay) })
+}
+
+// listUpstreams returns the relays that node can follow.
+func (h *History) listUpstreams(node string) []string {
+	if relays, isListed := h.Run.Upstreams[node]; isListed || !slices.Contains(h.Run.Replicas, node) {
+		return relays
+	}
+	return h.Run.Relays
 }
 
 // listFaultsAffecting returns the faults that can delay node, ordered by start.

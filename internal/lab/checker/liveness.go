@@ -17,11 +17,11 @@ const (
 // checkLiveness checks P3:
 //   - every relay and replica recovers within RecoveryBound after its faults heal;
 //   - a replica's visible position never stands still for StallBound while commits are pending,
-//     unless a fault other than a stall of apply is in force or being recovered from;
+//     also during a recovery, except in the periods of listExcusedPeriods;
 //   - the watchdog fires only during a fault, and no process exits by itself.
 //
 // A fault of a relay that the replica does not use permits neither a stall nor the watchdog.
-func checkLiveness(history *History, oracle *oracle, episodes map[string][]episode) []Violation {
+func checkLiveness(history *History, oracle *oracle, episodes map[string][]episode, report *Report) []Violation {
 	var violations violationList
 	for _, node := range slices.Concat(history.Run.Relays, history.Run.Replicas) {
 		for _, episode := range episodes[node] {
@@ -39,6 +39,7 @@ func checkLiveness(history *History, oracle *oracle, episodes map[string][]episo
 	episodes = buildDirectEpisodes(history, oracle, episodes)
 	for _, node := range history.Run.Replicas {
 		for _, stall := range listStalls(history, oracle, node, episodes[node]) {
+			report.LongestStall = max(report.LongestStall, stall.end-stall.start)
 			if stall.end-stall.start > StallBound {
 				violations.addDelay(Liveness, node, stall.start, "the visible position stood at %s for %s, expected at most %s; states: %s",
 					stall.position, stall.end-stall.start, StallBound, describeStates(history.listSamples(node), stall.start, stall.end))
@@ -75,52 +76,6 @@ func describeStates(samples []Sample, start, end Time) string {
 		states[index] += " " + formatSeconds(durations[state])
 	}
 	return strings.Join(states, ", ")
-}
-
-// stall is a period in which a replica had pending commits, no fault that permits a stall, and made no progress.
-type stall struct {
-	start, end Time
-	position   LSN
-}
-
-func listStalls(history *History, oracle *oracle, node string, episodes []episode) []stall {
-	var observations []progress
-	for _, sample := range history.listSamples(node) {
-		observations = append(observations, progress{sample.End, sample.Visible})
-	}
-	for _, read := range history.listReads(node) {
-		observations = append(observations, progress{read.End, read.Position})
-	}
-	slices.SortStableFunc(observations, func(a, b progress) int { return int(a.time - b.time) })
-
-	var stalls []stall
-	var last progress
-	addStall := func(end Time) {
-		if last.position == 0 {
-			return
-		}
-		start := max(last.time, oracle.earliestAcknowledgment[oracle.countCommits(last.position)])
-		for _, episode := range episodes {
-			permitsStall := slices.ContainsFunc(episode.faults, func(fault Fault) bool { return !fault.StallsApply })
-			if permitsStall && episode.start < end && start < episode.recovered {
-				if start < episode.start {
-					stalls = append(stalls, stall{start, episode.start, last.position})
-				}
-				start = episode.recovered
-			}
-		}
-		if start < end {
-			stalls = append(stalls, stall{start, end, last.position})
-		}
-	}
-	for _, observation := range observations {
-		if observation.position > last.position {
-			addStall(observation.time)
-			last = observation
-		}
-	}
-	addStall(history.LoadEnd)
-	return stalls
 }
 
 // listWatchdogResolutions returns, for each increment of the counter, the sample that shows it.

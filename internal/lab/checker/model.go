@@ -6,6 +6,8 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 )
 
 // Table names a workload table. Every table has the columns (id bigint, value bigint, payload text).
@@ -23,8 +25,32 @@ const (
 	Scratch  Table = "scratch"
 )
 
-// Tables lists every workload table.
-var Tables = []Table{Account, Booking, Claim, Document, Keyless, Ledger, Batch, Scratch}
+// The relations of the bulk jobs.
+const (
+	Line    Table = "line"
+	Staging Table = "staging"
+	// Archive is partitioned.
+	Archive Table = "archive"
+	// ViewConstant and FunctionConstant are views of one row, whose value is part of the view's or of a function's definition.
+	ViewConstant     Table = "view_constant"
+	FunctionConstant Table = "function_constant"
+	// LineSample and ArchiveSample are the rows whose id is a multiple of SampleStep. They are cheap to read at any size.
+	LineSample    = Line + SampleSuffix
+	ArchiveSample = Archive + SampleSuffix
+
+	SampleSuffix = ":sample"
+	SampleStep   = 4999
+)
+
+var (
+	// Tables lists the tables of every run, and JobTables the further relations of a run with jobs.
+	Tables    = []Table{Account, Booking, Claim, Document, Keyless, Ledger, Batch, Scratch}
+	JobTables = slices.Concat(SmallJobTables, []Table{Line, Archive})
+	// SmallJobTables covers every relation of the jobs at a low cost.
+	SmallJobTables = []Table{LineSample, ArchiveSample, Staging, ViewConstant, FunctionConstant}
+
+	allTables = slices.Concat(Tables, JobTables)
+)
 
 // OperationKind says what a statement does to the rows with First <= id <= Last.
 type OperationKind string
@@ -38,6 +64,8 @@ const (
 	Move         OperationKind = "move"        // id = id + Argument
 	Delete       OperationKind = "delete"
 	Truncate     OperationKind = "truncate"
+	Discard      OperationKind = "discard"     // Delete by DDL, which reports no row count
+	Define       OperationKind = "define"      // the only row has the id 0 and value = Argument
 	Savepoint    OperationKind = "savepoint"   // Argument is the savepoint's number
 	RollbackTo   OperationKind = "rollback_to" // Argument is the savepoint's number
 	SchemaChange OperationKind = "schema_change"
@@ -91,22 +119,28 @@ func hashRow(id int64, r row) int64 {
 }
 
 type modelTable struct {
-	rows   map[int64]row
-	digest Digest
+	rows                 map[int64]row
+	digest, sampleDigest Digest
+}
+
+func (t *modelTable) addToDigests(id int64, r row, copies int64) {
+	hashSum := copies * hashRow(id, r)
+	t.digest = Digest{t.digest.RowCount + copies, t.digest.HashSum + hashSum}
+	if id%SampleStep == 0 {
+		t.sampleDigest = Digest{t.sampleDigest.RowCount + copies, t.sampleDigest.HashSum + hashSum}
+	}
 }
 
 func (t *modelTable) put(id int64, r row) {
 	t.rows[id] = r
-	t.digest.RowCount += r.copies
-	t.digest.HashSum += r.copies * hashRow(id, r)
+	t.addToDigests(id, r, r.copies)
 }
 
 func (t *modelTable) remove(id int64) (row, bool) {
 	r, exists := t.rows[id]
 	if exists {
 		delete(t.rows, id)
-		t.digest.RowCount -= r.copies
-		t.digest.HashSum -= r.copies * hashRow(id, r)
+		t.addToDigests(id, r, -r.copies)
 	}
 	return r, exists
 }
@@ -117,10 +151,17 @@ type model map[Table]*modelTable
 
 func newModel() model {
 	m := model{}
-	for _, table := range Tables {
+	for _, table := range allTables {
 		m[table] = &modelTable{rows: map[int64]row{}}
 	}
 	return m
+}
+
+func (m model) getDigest(table Table) Digest {
+	if name, isSample := strings.CutSuffix(string(table), SampleSuffix); isSample {
+		return m[Table(name)].sampleDigest
+	}
+	return m[table].digest
 }
 
 // applyTransaction applies the operations that no savepoint rollback undid.
@@ -150,7 +191,7 @@ func (m model) applyTransaction(operations []Operation) error {
 }
 
 func (m model) applyOperation(operation Operation) error {
-	table := m[operation.Table]
+	table, hasRowCount := m[operation.Table], operation.Kind != Rewrite && operation.Kind != Discard
 	switch {
 	case table == nil:
 		return fmt.Errorf("unknown table %q", operation.Table)
@@ -159,7 +200,11 @@ func (m model) applyOperation(operation Operation) error {
 	case operation.Kind == Truncate:
 		*table = modelTable{rows: map[int64]row{}}
 		return nil
-	case operation.Kind != Rewrite && operation.RowCount == 0:
+	case operation.Kind == Define:
+		table.remove(0)
+		table.put(0, row{value: operation.Argument, copies: 1})
+		return nil
+	case hasRowCount && operation.RowCount == 0:
 		// The statement locked nothing, so a matching row may have appeared before the commit.
 		return nil
 	}
@@ -191,12 +236,12 @@ func (m model) applyOperation(operation Operation) error {
 				return fmt.Errorf("id %d exists already", id+operation.Argument)
 			}
 			table.put(id+operation.Argument, r)
-		case Delete:
+		case Delete, Discard:
 		default:
 			return fmt.Errorf("unknown operation kind %q", operation.Kind)
 		}
 	}
-	if operation.Kind != Rewrite && rowCount != operation.RowCount {
+	if hasRowCount && rowCount != operation.RowCount {
 		return fmt.Errorf("the model changed %d rows", rowCount)
 	}
 	return nil

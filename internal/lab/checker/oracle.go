@@ -34,8 +34,8 @@ func buildOracle(history *History) (*oracle, error) {
 	o := &oracle{commits: commits, positions: map[int64]LSN{}, digests: map[Table][]Digest{}, latestStart: []Time{-1}}
 	state := newModel()
 	appendDigests := func() {
-		for _, table := range Tables {
-			o.digests[table] = append(o.digests[table], state[table].digest)
+		for _, table := range allTables {
+			o.digests[table] = append(o.digests[table], state.getDigest(table))
 		}
 	}
 	appendDigests()

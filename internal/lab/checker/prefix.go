@@ -29,7 +29,7 @@ func checkPrefix(history *History, oracle *oracle) []Violation {
 // findMismatch describes the first table of read that differs from the oracle, or returns "".
 func findMismatch(read Read, oracle *oracle) string {
 	commitCount := oracle.countCommits(read.Position)
-	for _, table := range Tables {
+	for _, table := range allTables {
 		actual, wasRead := read.Digests[table]
 		if expected := oracle.digests[table][commitCount]; wasRead && actual != expected {
 			return fmt.Sprintf("table %s at position %s is %+v, expected %+v; %s",

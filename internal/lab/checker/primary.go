@@ -60,11 +60,26 @@ func checkPrimarySafety(history *History, episodes map[string][]episode) []Viola
 	return violations
 }
 
+// listLongTransactions returns the periods of the rebills and the jobs.
+func (h *History) listLongTransactions() (periods []period) {
+	for _, write := range h.FreightWrites {
+		if write.Kind != Bookings {
+			periods = append(periods, period{write.Start, write.End})
+		}
+	}
+	for _, transaction := range h.Transactions {
+		if transaction.IsJob {
+			periods = append(periods, period{transaction.Start, transaction.End})
+		}
+	}
+	return periods
+}
+
 // checkSlots checks the part of P5 on slots: none holds back vacuum of user tables, and each advances
 // whatever happens to replicas, readers and other relays. It counts the judged samples in report.
 func checkSlots(history *History, episodes map[string][]episode, report *Report) []Violation {
 	var violations violationList
-	samples := history.PrimarySamples
+	samples, longTransactions := history.PrimarySamples, history.listLongTransactions()
 	owners := map[string][]string{}
 	for _, sample := range history.Samples {
 		if sample.Slot != "" && !slices.Contains(owners[sample.Slot], sample.Node) {
@@ -80,13 +95,13 @@ func checkSlots(history *History, episodes map[string][]episode, report *Report)
 		return samples[count-1], true
 	}
 	for _, sample := range samples {
-		// Every slot has to retain an open transaction's WAL, and only a rebill is open for longer than releaseBound.
+		// Every slot has to retain an open transaction's WAL, and only a rebill or a job is open for long.
+		// One that is younger than releaseBound needs restartSlack too, until the slot has had the time to release it.
 		retainedAge := releaseBound
-		if rebill := history.findOpenRebill(sample.Time - releaseBound); rebill != nil {
-			retainedAge = sample.Time - rebill.Start + restartSlack
-		} else if rebill := history.findOpenRebill(sample.Time - recoveredReleaseBound); rebill != nil {
-			// A younger rebill needs restartSlack too, until the slot has had the time to release it.
-			retainedAge = max(releaseBound, sample.Time-rebill.Start+restartSlack)
+		for _, open := range longTransactions {
+			if open.contains(sample.Time-releaseBound) || open.contains(sample.Time-recoveredReleaseBound) {
+				retainedAge = max(retainedAge, sample.Time-open.start+restartSlack)
+			}
 		}
 		for _, slot := range sample.Slots {
 			relays := owners[slot.Name]

@@ -9,7 +9,10 @@ import (
 	"time"
 )
 
-const maxPrintedViolationsPerNode = 3
+const (
+	maxPrintedViolationsPerNode = 3
+	hangAftermath               = 5 * time.Second
+)
 
 // FaultSummary holds the worst times of one kind of fault.
 type FaultSummary struct {
@@ -45,15 +48,26 @@ type Report struct {
 	// Delays are the missed bounds of an overloaded run.
 	Delays  []Violation     `json:"delays,omitempty"`
 	Freight *FreightSummary `json:"freight,omitempty"`
+	// LongestStall is the longest one to which StallBound applied.
+	LongestStall time.Duration `json:"longest_stall"`
+	// HangStalls has the longest stall of each stall of apply that overlapped no other fault, in ascending order.
+	HangStalls []time.Duration `json:"hang_stalls,omitempty"`
+	// Jobs counts the committed transactions of each kind of job.
+	Jobs map[string]int `json:"jobs,omitempty"`
+	// LongestJobOutage is the longest time without a fault in which a replica answered no read of the jobs' tables.
+	LongestJobOutage time.Duration `json:"longest_job_outage,omitempty"`
 }
 
 func buildReport(history *History, oracle *oracle, episodes map[string][]episode) *Report {
 	report := &Report{
 		Run: history.Run, Duration: history.LoadEnd, FaultCount: len(history.Faults), Freight: summarizeFreight(history, episodes),
-		Transactions: map[Outcome]int{}, FailedReads: map[string]int{}, Faults: map[string]*FaultSummary{},
+		Transactions: map[Outcome]int{}, FailedReads: map[string]int{}, Faults: map[string]*FaultSummary{}, Jobs: map[string]int{},
 	}
 	for _, transaction := range history.Transactions {
 		report.Transactions[transaction.Outcome]++
+		if transaction.IsJob && transaction.Outcome == Committed {
+			report.Jobs[transaction.Kind]++
+		}
 	}
 	for _, read := range history.Reads {
 		if len(read.Digests) > 0 {
@@ -80,16 +94,19 @@ func buildReport(history *History, oracle *oracle, episodes map[string][]episode
 		if slices.Contains(history.Run.Replicas, node) {
 			stalls = listStalls(history, oracle, node, nil)
 		}
-		for _, episode := range nodeEpisodes {
+		nextStart := never
+		for _, episode := range slices.Backward(nodeEpisodes) {
 			if episode.recovered != never {
-				report.addEpisode(episode, samples, stalls)
+				report.addEpisode(episode, nextStart, samples, stalls)
 			}
+			nextStart = episode.start
 		}
 	}
+	slices.Sort(report.HangStalls)
 	return report
 }
 
-func (r *Report) addEpisode(episode episode, samples []Sample, stalls []stall) {
+func (r *Report) addEpisode(episode episode, nextStart Time, samples []Sample, stalls []stall) {
 	summary := r.Faults[episode.getLastHealed().Kind]
 	if len(episode.faults) > 1 {
 		summary.OverlappedRecovery = max(summary.OverlappedRecovery, episode.recovered-episode.healed)
@@ -97,10 +114,19 @@ func (r *Report) addEpisode(episode episode, samples []Sample, stalls []stall) {
 	}
 	summary.Recovery = max(summary.Recovery, episode.recovered-episode.healed)
 	summary.Detection = max(summary.Detection, measureDetection(episode, samples))
+	// The work that a hang has lost can stall a commit that follows the recovery.
+	end, isHang := episode.recovered, episode.faults[0].StallsApply
+	if isHang {
+		end += hangAftermath
+	}
+	var longest time.Duration
 	for _, stall := range stalls {
-		if stall.start < episode.recovered && episode.start < stall.end {
-			summary.Stall = max(summary.Stall, stall.end-stall.start)
+		if stall.start < end && episode.start < stall.end && stall.end < nextStart {
+			longest = max(longest, stall.end-stall.start)
 		}
+	}
+	if summary.Stall = max(summary.Stall, longest); isHang {
+		r.HangStalls = append(r.HangStalls, longest.Round(100*time.Millisecond))
 	}
 }
 
@@ -130,6 +156,10 @@ func (r *Report) Print(output io.Writer) {
 	if r.Freight != nil {
 		r.Freight.print(output, *r.Run.Freight)
 	}
+	if r.Run.JobRowCount > 0 {
+		fmt.Fprintf(output, "commits of jobs of %d rows: %v; their tables' longest outage without a fault: %s\n", r.Run.JobRowCount, r.Jobs, formatSeconds(r.LongestJobOutage))
+	}
+	fmt.Fprintf(output, "longest judged stall: %s; stalls of single hangs: %v\n", formatSeconds(r.LongestStall), r.HangStalls)
 	fmt.Fprintf(output, "retained WAL: judged in %d of %d samples of slots\n", r.JudgedSlotSamples, r.SlotSamples)
 	fmt.Fprintf(output, "faults: %d; seeds: %d; watchdog_resolutions: %d; highest spilled_bytes: %d\n\n",
 		r.FaultCount, r.Seeds, r.WatchdogResolutions, r.MaxSpilledBytes)

@@ -1,0 +1,216 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/admin"
+	"slipstream/internal/cluster"
+	"slipstream/internal/lab/checker"
+	"slipstream/internal/notify"
+	"slipstream/internal/postgres"
+)
+
+const (
+	standbySlotName = "chaos_standby"
+	// maxLossDuration is the longest time for which a primary commits without its standby before a failover.
+	maxLossDuration     = 2 * time.Second
+	standbyReadyTimeout = 3 * time.Minute
+	// firstStandbyDecodingVersion is the first major version with logical slots on standbys.
+	firstStandbyDecodingVersion = 16
+)
+
+// standby is the primary's physical standby. The two servers exchange their roles at each promotion.
+type standby struct {
+	server *postgres.Server
+	// socketDirectory has a link to the socket of the server that takes the workload's writes.
+	socketDirectory *os.File
+}
+
+func formatAddress(server *postgres.Server) string { return fmt.Sprintf("127.0.0.1:%d", server.Port()) }
+
+// useServer calls use with a new connection to server.
+func useServer(ctx context.Context, server *postgres.Server, use func(*pgx.Conn) error) error {
+	client := session{dsn: server.DSN(cluster.Database)}
+	defer client.close()
+	conn, err := client.connect(ctx)
+	if err != nil {
+		return err
+	}
+	return use(conn)
+}
+
+func execute(ctx context.Context, server *postgres.Server, statements ...string) error {
+	return useServer(ctx, server, func(conn *pgx.Conn) error {
+		for _, statement := range statements {
+			if _, err := conn.Exec(ctx, statement); err != nil {
+				return fmt.Errorf("%s: %w", statement, err)
+			}
+		}
+		return nil
+	})
+}
+
+// addStandby starts the standby, and makes the workload reach the primary through a symbolic link.
+func (d *deployment) addStandby(ctx context.Context) (err error) {
+	config := postgres.Config{Installation: d.Installation, Directory: filepath.Join(d.Directory, "standby"), Settings: d.Primary.GetSettings()}
+	delete(config.Settings, "port")
+	if config.Port, err = d.AllocatePort(); err != nil {
+		return err
+	}
+	server, err := postgres.Open(config)
+	if err != nil {
+		return err
+	}
+	d.standby = &standby{server: server}
+	if d.standby.socketDirectory, err = os.Open(d.Directory); err != nil {
+		return err
+	}
+	for _, link := range d.links {
+		if *link.target.Load() == "" {
+			link.target.Store(new(formatAddress(server)))
+		}
+	}
+	d.recording.setPrimaryDSN(fmt.Sprintf("postgres:///%s?host=/proc/self/fd/%d&port=5432&user=postgres", cluster.Database, d.standby.socketDirectory.Fd()))
+	return errors.Join(d.admitWriters(), d.startStandby(ctx, true))
+}
+
+func (d *deployment) admitWriters() error {
+	return replaceSymlink(d.Primary.SocketPath(), filepath.Join(d.Directory, ".s.PGSQL.5432"))
+}
+
+// startStandby makes the stopped second server follow the primary, from a new base backup if needsBackup.
+func (d *deployment) startStandby(ctx context.Context, needsBackup bool) error {
+	server := d.standby.server
+	dsn, err := url.Parse(d.PrimaryDSN + "&application_name=" + applicationName)
+	if err != nil {
+		return errors.New("the primary's DSN is not a URL")
+	}
+	dsn.Host = formatAddress(d.Primary)
+	if err := execute(ctx, d.Primary, "SELECT pg_create_physical_replication_slot('"+standbySlotName+"', true)"); err != nil {
+		return err
+	}
+	if needsBackup {
+		if err := errors.Join(os.RemoveAll(server.DataDirectory()), server.InitializeStandby(ctx, dsn.String(), "", "--no-sync")); err != nil {
+			return err
+		}
+	}
+	settings := fmt.Sprintf("primary_conninfo = '%s'\nprimary_slot_name = %s\n", dsn, standbySlotName)
+	for name, content := range map[string]string{"standby.signal": "", "postgresql.auto.conf": settings} {
+		err = errors.Join(err, os.WriteFile(filepath.Join(server.DataDirectory(), name), []byte(content), 0o644))
+	}
+	return errors.Join(err, server.Start(ctx),
+		execute(ctx, server, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, 'chaos_')"))
+}
+
+// waitUntilStandbyIsReady waits until each relay that reads the primary has its slot on the standby, as an operator would.
+func (d *deployment) waitUntilStandbyIsReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, standbyReadyTimeout)
+	defer cancel()
+	return retryUntilSuccess(ctx, func() error {
+		for _, relay := range d.Relays[:d.options.RelayCount-d.options.FollowingRelayCount] {
+			status, err := admin.GetStatus[admin.RelayStatus](ctx, relay.AdminURL())
+			if !slices.ContainsFunc(status.Standbys, func(standby admin.StandbyStatus) bool { return standby.Ready }) {
+				return errors.Join(err, fmt.Errorf("%s has no ready standby: %+v", relay.Name, status.Standbys))
+			}
+		}
+		return nil
+	})
+}
+
+// switchOver follows the documented procedure. A fast shutdown sends all WAL to the standby and to the oracle's slot.
+func switchOver(i *injection) error {
+	d := i.deployment
+	if d.options.Source != "wal" && d.Installation.MajorVersion < firstStandbyDecodingVersion {
+		i.fault.LosesData = true
+	} else if err := d.waitUntilStandbyIsReady(i.ctx); err != nil {
+		i.fault.Kind = ""
+		return err
+	}
+	i.fault.Start = d.recording.now()
+	err := execute(i.ctx, d.Primary, "CHECKPOINT")
+	d.Primary.Stop()
+	return errors.Join(err, i.promoteStandby(0))
+}
+
+// failOver lets the primary commit without its standby, half of the time, and then makes it vanish.
+func failOver(i *injection) (err error) {
+	d := i.deployment
+	if i.fault.LosesCommits = true; i.drawBool() {
+		i.fault.Detail = "the standby lags"
+		if err := execute(i.ctx, d.standby.server, "ALTER SYSTEM SET primary_conninfo = ''", "SELECT pg_reload_conf()"); err != nil {
+			return err
+		}
+		notify.Sleep(i.ctx, min(i.duration, maxLossDuration))
+	}
+	// For the nodes the primary ends here. It runs until the oracle has every commit that they or the standby can have.
+	links := slices.DeleteFunc(slices.Clone(d.links), func(link link) bool { return *link.target.Load() != formatAddress(d.Primary) })
+	for _, link := range links {
+		link.cut()
+	}
+	lostEnd, err := d.completeCommitOrder(i.ctx)
+	d.Primary.Kill()
+	for _, link := range links {
+		link.heal(true)
+	}
+	return errors.Join(err, i.promoteStandby(lostEnd))
+}
+
+// completeCommitOrder disconnects the standby, and waits until the oracle has passed the primary's present position, which it returns.
+func (d *deployment) completeCommitOrder(ctx context.Context) (position checker.LSN, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, standbyReadyTimeout)
+	defer cancel()
+	err := errors.Join(
+		execute(ctx, d.standby.server, "ALTER SYSTEM SET primary_conninfo = ''", "SELECT pg_reload_conf()",
+			"DO 'BEGIN WHILE EXISTS (SELECT FROM pg_stat_wal_receiver) LOOP PERFORM pg_sleep(0.01); END LOOP; END'"),
+		useServer(ctx, d.Primary, func(conn *pgx.Conn) (err error) {
+			position, err = queryLSN(ctx, conn, primaryPositionSQL)
+			return err
+		}))
+	return position, errors.Join(err, retryUntilSuccess(ctx, func() error {
+		if checker.LSN(d.recording.commitOrder.position.Load()) < position {
+			return fmt.Errorf("slot %s has not reached %s", oracleSlotName, position)
+		}
+		return nil
+	}))
+}
+
+// promoteStandby replaces the stopped primary, ends the fault, and makes the old primary the standby.
+// Writers reach the new primary only after it has the oracle's slot. lostEnd is 0 if the standby lacks nothing.
+func (i *injection) promoteStandby(lostEnd checker.LSN) error {
+	d := i.deployment
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(i.ctx), startTimeout)
+	defer cancel()
+	d.Primary, d.standby.server = d.standby.server, d.Primary
+	promotion := checker.Promotion{Start: i.fault.Start, LostEnd: lostEnd}
+	err := errors.Join(
+		execute(ctx, d.Primary, "SELECT pg_promote(true, 600)", "SELECT pg_create_logical_replication_slot('"+oracleSlotName+"', 'pgoutput')"),
+		useServer(ctx, d.Primary, func(conn *pgx.Conn) (err error) {
+			promotion.Fork, err = queryLSN(ctx, conn, "pg_last_wal_replay_lsn()")
+			return err
+		}))
+	if err != nil {
+		return err
+	}
+	promotion.End = d.recording.now()
+	d.recording.commitOrder.beginTimeline(promotion)
+	if err := d.admitWriters(); err != nil {
+		return err
+	}
+	i.recordFault()
+	return d.startStandby(ctx, lostEnd != 0)
+}
+
+func (s *standby) close(logPath string) error {
+	s.server.Kill()
+	_ = os.Rename(s.server.LogPath(), logPath) // Absent if it never started.
+	return errors.Join(s.server.Close(), s.socketDirectory.Close())
+}

@@ -1,0 +1,50 @@
+package checker
+
+import (
+	"slices"
+	"strings"
+)
+
+// checkReadErrors checks the reasons for which reads failed:
+//   - P1: no relation, column or function is ever missing, as no committed state lacks one;
+//   - without a fault, a read fails only because the replica is stale, or because of DDL on a relation that it reads.
+func checkReadErrors(history *History, episodes map[string][]episode) []Violation {
+	var violations violationList
+	for _, node := range history.Run.Replicas {
+		damages, faults := listDamagePeriods(history, node), history.listFaultsAffecting(node)
+		// The previous release ends every reader at any DDL.
+		var upgradeEnd Time
+		for _, episode := range episodes[node] {
+			if slices.ContainsFunc(episode.faults, func(fault Fault) bool { return fault.IsUpgrade }) {
+				upgradeEnd = episode.recovered
+			}
+		}
+		for _, read := range history.listReads(node) {
+			if read.Failure == nil || slices.ContainsFunc(damages, func(damage period) bool { return damage.contains(read.End) }) {
+				continue
+			}
+			code := read.Failure.SQLState
+			// A session learns of the loss of its connection only at its next read.
+			isLostConnection := (code == "" || strings.HasPrefix(code, "57P")) && overlapsAny(faults, 0, read.End)
+			switch {
+			case slices.Contains([]string{"42P01", "42703", "42883"}, code):
+				violations.add(Prefix, node, read.End, "a read found no such object: %s", read.Failure.Message)
+			case code == "72000" || (code == "40001" || code == "55000") && read.HasDDLTables || isLostConnection:
+			case read.Start > upgradeEnd && !overlapsEpisode(episodes, []string{node}, read.Start, read.End, acceptEveryEpisode):
+				violations.add(ReadErrors, node, read.End, "a read failed without a fault or DDL on its tables: %s", read.Failure.Message)
+			}
+		}
+	}
+	return violations
+}
+
+// listDamagePeriods returns the periods from each fault of a replica's disk until it had noticed the damage, which its next seed shows.
+func listDamagePeriods(history *History, node string) (periods []period) {
+	seeds := listSeeds(history.listSamples(node))
+	for _, fault := range history.Faults {
+		if index := slices.IndexFunc(seeds, func(seed Sample) bool { return seed.End > fault.Start }); index >= 0 && fault.Node == node && fault.LosesData {
+			periods = append(periods, period{fault.Start, seeds[index].End + StallBound})
+		}
+	}
+	return periods
+}
