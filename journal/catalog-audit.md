@@ -42,6 +42,9 @@ has written an equal `pg_attribute` row and the indexes' rows. A new `xmin` with
 **Wrong guess:** that only a superuser can bypass event triggers. PostgreSQL 18's regression scripts caused two seeds through `EXPLAIN ANALYZE CREATE TABLE AS`, which fires none.
 The audit now carries the whole description of such a table.
 
+Keys, domain constraints and the privileges of built-in objects were at first left to the periodic audit. Suspecting their catalogs gave two false matches: the `CHECK` that `DETACH CONCURRENTLY` adds,
+and the equal `pg_class` row that `VACUUM FULL` writes for a mapped catalog.
+
 Temporary functions are tracked by their addresses in `pg_proc`, because some ORMs create one for each statement. The cost of an audit in a large schema has not been timed.
 
 ## Not done

@@ -44,6 +44,8 @@ func TestForeignKeysAreShownAndInert(t *testing.T) {
 		"ALTER TABLE customer ALTER id TYPE bigint; ALTER TABLE customer RENAME code TO label; ALTER TABLE invoice RENAME TO bill",
 		"ALTER TABLE line VALIDATE CONSTRAINT line_parent_id_fkey; ALTER TABLE line RENAME CONSTRAINT line_parent_id_fkey TO nesting",
 		"CREATE SCHEMA archive; ALTER TABLE line SET SCHEMA archive; TRUNCATE customer CASCADE",
+		"ALTER TABLE bill SET SCHEMA archive; CREATE TABLE invoice (id int PRIMARY KEY, parent_id int REFERENCES invoice)",
+		"DROP TABLE invoice; ALTER TABLE archive.bill SET SCHEMA public",
 		"ALTER TABLE bill DETACH PARTITION invoice_1; CREATE INDEX ON invoice_1 (region)",
 		"ALTER TABLE bill ATTACH PARTITION invoice_1 FOR VALUES FROM (10) TO (20)",
 		"ALTER TABLE archive.line DROP CONSTRAINT nesting; ALTER TABLE customer DROP label CASCADE",

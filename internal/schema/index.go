@@ -25,7 +25,7 @@ type storeIndex struct {
 	Name       string
 	IsUnique   bool
 	Constraint string
-	// IsUpToDate is false if the constraint's name is outdated or a partitioned index is still live.
+	// IsUpToDate is false if the constraint's name is outdated or a partitioned index is still live or has not moved with its table.
 	IsUpToDate   bool
 	UserFunction string
 }
@@ -33,7 +33,7 @@ type storeIndex struct {
 func (s session) loadIndexes(ctx context.Context, tableOID uint32) (map[string]storeIndex, error) {
 	indexes, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[storeIndex], `
 		SELECT c.oid, relname::text, indisunique, coalesce(contype::text, ''),
-		       coalesce(conname = relname, true) AND NOT (relkind = 'I' AND indislive),
+		       coalesce(conname = relname, true) AND NOT (relkind = 'I' AND (indislive OR relnamespace <> (SELECT relnamespace FROM pg_class WHERE oid = $1))),
 		       coalesce(slipstream.find_user_function('pg_class', c.oid), '')
 		FROM pg_index JOIN pg_class c ON c.oid = indexrelid
 		LEFT JOIN pg_constraint ON conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')

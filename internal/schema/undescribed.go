@@ -30,6 +30,8 @@ const (
 	SharedCatalogs = "shared"
 	// RewrittenTables has the published tables whose rows were converted into a new file.
 	RewrittenTables = "rewritten tables"
+	// BuiltinPrivileges stands for the rows of built-in relations, columns and schemas.
+	BuiltinPrivileges = "built-in privileges"
 	// TemporaryRelations and Indexes stand for their rows of pg_class, which explain writes to other catalogs.
 	TemporaryRelations = "temporary relations"
 	Indexes            = "indexes"
@@ -48,9 +50,10 @@ var describedCatalogs = map[class][]string{
 	classConfiguration: {"pg_ts_config", "pg_ts_config_map"},
 	classType:          {"pg_type", "pg_proc", "pg_cast"}, // A range type has constructors and a cast.
 	classLabel:         {"pg_enum"}, classFunction: {"pg_proc"}, classBuiltin: {"pg_proc"}, classOperator: {"pg_operator"}, classCast: {"pg_cast"},
-	classRelation: {"pg_class", "pg_rewrite", "pg_inherits", "pg_publication_rel"},
-	classMembers:  {"pg_rewrite", "pg_inherits", RewrittenTables}, // The entry of classRewrite precedes the rows.
+	classRelation: {"pg_class", "pg_rewrite", "pg_inherits", "pg_publication_rel", "pg_constraint"},
+	classMembers:  {"pg_rewrite", "pg_inherits", "pg_constraint", RewrittenTables}, // The entry of classRewrite precedes the rows.
 	classColumn:   {"pg_attribute"}, classLink: {"pg_inherits"}, classPolicy: {"pg_policy"}, classReplication: {"pg_publication_rel"},
+	classCheck: {"pg_constraint"}, classIndex: {"pg_constraint"}, classBuiltinPrivileges: {BuiltinPrivileges, "pg_proc"},
 }
 
 var auditedCatalogs = slices.Concat(slices.Collect(maps.Values(describedCatalogs))...)
@@ -88,8 +91,8 @@ func (w UndescribedWrites) EncodeCommit(xid uint32) (scopes []Scope, encoded []b
 	var entries []string
 	for write := range w {
 		switch {
-		case write.Catalog == TemporaryRelations, write.Catalog == Indexes, hasIndex && write.Catalog == "pg_inherits",
-			hasTemporaryRelation && slices.Contains([]string{"pg_inherits", "pg_rewrite", "pg_policy"}, write.Catalog):
+		case write.Catalog == TemporaryRelations, write.Catalog == Indexes, hasIndex && (write.Catalog == "pg_inherits" || write.Catalog == BuiltinPrivileges),
+			hasTemporaryRelation && slices.Contains([]string{"pg_inherits", "pg_rewrite", "pg_policy", "pg_constraint"}, write.Catalog):
 			continue
 		case write.Catalog == RewrittenTables:
 			entries = append(entries, encodeEvent(classRewrite, write.OID, nil))

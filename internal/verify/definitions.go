@@ -48,7 +48,7 @@ const (
 )
 
 // unstableSyntax matches what can change when deparsed text is parsed and deparsed again: casts, aliases, parentheses and spaces.
-var unstableSyntax = regexp.MustCompile(`::("[^"]*"|[\w.]| (varying|precision|with(out)? time zone)|\(\d+(,-?\d+)?\)|\[\])+| AS ("[^"]*"|\w+)|[()\s]`)
+var unstableSyntax = regexp.MustCompile(`::("[^"]*"|[\w.]| (varying|precision|with(out)? time zone)|\(\d+(,-?\d+)?\)|\[\])+| AS ("[^"]*"|\w+)|\) ("[^"]*"|\w+)\([^()]*\)|[()\s]`)
 
 // errCatalogChanged means that DDL coincided with the reading of a catalog.
 var errCatalogChanged = errors.New("an object was locked or dropped while its definition was read")

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"os/exec"
+	"strings"
 	"sync"
 	"testing"
 
@@ -76,8 +77,10 @@ func (e *episode) run() {
 		}
 	}
 	for index := range e.cluster.Replicas {
-		if problems := e.cluster.GetReplicaStatus(e.T, index).SchemaProblems; len(problems) > 0 {
-			e.Logf("replica %d lacks objects: %q", index, problems)
+		for _, problem := range e.cluster.GetReplicaStatus(e.T, index).SchemaProblems {
+			if !strings.HasSuffix(problem, "apply runs no user-defined code") {
+				e.Errorf("replica %d lacks %s", index, problem)
+			}
 		}
 	}
 	if output, err := exec.CommandContext(e.Context(), clustertest.BuildExecutable(e.T), "verify", "--admin-url", e.cluster.Relays[0].AdminURL()).CombinedOutput(); err != nil {

@@ -132,7 +132,7 @@ var grammar = map[string][]string{
 	// No predicate or expression depends on the order of rows or on the plan.
 	"predicate": {
 		"{column} = {value}", "{column} <> {value}", "{column} < {value}", "{column} IS NOT NULL", "{column} IS DISTINCT FROM {value}", "{column} IN ({value}, {value})",
-		"NULLIF({column}, {value}) IS NULL", "CASE {column} WHEN {value} THEN true ELSE false END", "({column}, 1) >= ({value}, 1)", "{column} LIKE 'a%'",
+		"NULLIF({column}, {value}) IS NULL", "CASE {column} WHEN {value} THEN true ELSE false END", "({column}, 1) >= ({value}, 1)", `{column} LIKE 'a%' COLLATE "C"`,
 		"{key}::text < '3'", "({predicate} OR {predicate})", "NOT ({predicate})",
 	},
 	"expression": {"{column}", "({predicate})", "({predicate})", "{column}::text", "coalesce({column}, {value})", "greatest({column}, {value})", "to_jsonb({column})", "{function}({column}::text)", "ARRAY[{column}]"},
@@ -146,7 +146,7 @@ var grammar = map[string][]string{
 		"SELECT has_table_privilege($n${relation}$n$, 'SELECT'), has_any_column_privilege($n${same}$n$, 'SELECT'), row_security_active($n${same}$n$), obj_description($n${same}$n$::regclass, 'pg_class')",
 		"SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = $n${relation}$n$::regclass AND attnum > 0 AND NOT attisdropped",
 		"SELECT policyname, permissive, cmd FROM pg_policies WHERE policyname !~ '^slipstream_'", "DECLARE rows CURSOR FOR TABLE {relation}; FETCH ALL rows",
-		"SELECT table_schema, table_name, column_name, udt_name FROM information_schema.columns WHERE format('%I.%I', table_schema, table_name) = $n${relation}$n$",
+		"SELECT table_schema, table_name, column_name, udt_name FROM information_schema.columns WHERE format('%I.%I', table_schema, table_name) IN ($n${table}$n$, $n${view}$n$)",
 		"SELECT rolname FROM pg_roles WHERE rolname LIKE 'role%' AND pg_has_role(oid, 'USAGE')", "SELECT initcap(amname) FROM pg_am",
 		`SELECT to_timestamp(86000)::date, '01/02/2027'::date, '2027-01-01 00:00 IST'::timestamptz, interval '1 day 2 hours', 1 / 3::float8, to_tsvector('Häuser houses'), ` +
 			`xmlelement(NAME a, 'ab'::bytea), NULL = NULL, ('{NULL}'::text[])[1], quote_ident('a'), 'a\\b', current_setting('app.tenant', true), current_schemas(false)`,

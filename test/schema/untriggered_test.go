@@ -226,7 +226,7 @@ func TestUndescribedChangesGiveNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
 		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: payrollFixture + `
-			ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO alice; CREATE TYPE mood AS ENUM ('sad');
+			ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO alice; CREATE TYPE mood AS ENUM ('sad'); CREATE DOMAIN size AS int CHECK (VALUE > 0);
 			CREATE TABLE price (id int PRIMARY KEY, amount int); INSERT INTO price VALUES (1, 5), (2, 7);
 			ALTER TABLE price ENABLE ROW LEVEL SECURITY; CREATE POLICY first ON price USING (id = 1); CREATE POLICY second ON price USING (id = 2);
 			CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE event_0 PARTITION OF event FOR VALUES FROM (0) TO (10)`})
@@ -234,11 +234,15 @@ func TestUndescribedChangesGiveNoWrongAnswer(t *testing.T) {
 		steps := [][2]string{
 			{"UPDATE pg_class SET relacl = NULL WHERE relname = 'salary'", "SELECT count(*) FROM salary"},
 			{"DELETE FROM pg_depend WHERE objid = (SELECT oid FROM pg_policy WHERE polname = 'second'); DELETE FROM pg_policy WHERE polname = 'second'", "SELECT sum(amount) FROM price"},
+			{"UPDATE pg_class SET relacl = relacl[1:1] WHERE relname = 'pg_am'", "SELECT count(*) FROM pg_am"},
+			{"UPDATE pg_proc SET proacl = '{postgres=X/postgres}' WHERE proname = 'initcap'", "SELECT initcap('a')"},
 			{"UPDATE pg_enum SET enumlabel = 'blue'; CREATE TABLE described (id int PRIMARY KEY)", "SELECT enum_range(NULL::mood)"},
 		}
 		if pgtest.QueryValue[bool](t, primary, "SELECT current_setting('event_triggers', true) IS NOT NULL") {
 			steps = append(steps, [][2]string{
 				{"SET LOCAL event_triggers = off; ALTER TABLE price ALTER amount TYPE int USING amount * 100", "SELECT sum(amount) FROM price"},
+				{"SET LOCAL event_triggers = off; ALTER DOMAIN size DROP CONSTRAINT size_check", "SELECT pg_input_is_valid('0', 'size')"},
+				{"UPDATE pg_type SET typnotnull = true WHERE typname = 'size'", "SELECT NULL::size"},
 				{`SET LOCAL event_triggers = off; CREATE TABLE event_1 PARTITION OF event FOR VALUES FROM (10) TO (20);
 					INSERT INTO event SELECT generate_series(0, 19)`, "SELECT count(*) FROM event"},
 				{"SET LOCAL event_triggers = off; ALTER PUBLICATION slipstream DROP TABLE event_0; DELETE FROM event WHERE id < 3", "SELECT count(*) FROM event"},
@@ -296,6 +300,8 @@ func TestHarmlessCatalogWritesSuspendNothing(t *testing.T) {
 		"ALTER TABLE staging ADD FOREIGN KEY (id) REFERENCES t", "ALTER TABLE p DETACH PARTITION p1", "ALTER TABLE p ATTACH PARTITION p1 FOR VALUES IN (1)",
 		"ALTER TABLE p DETACH PARTITION p2 CONCURRENTLY", "ALTER TABLE staging ALTER id TYPE bigint", "ALTER TABLE t OWNER TO bob", "ALTER SEQUENCE t_id_seq RESTART 50",
 		"CREATE EXTENSION citext", "CREATE TYPE r AS RANGE (SUBTYPE = int)", "CREATE TYPE e AS ENUM ('a'); CREATE VIEW v AS SELECT 'a'::e; CREATE POLICY y ON t USING (true)",
+		"CREATE DOMAIN d AS int NOT NULL CHECK (VALUE > 0)", "ALTER DOMAIN d DROP NOT NULL", "ALTER DOMAIN d DROP CONSTRAINT d_check", "ALTER TABLE t DROP CONSTRAINT t_id_check",
+		"REVOKE SELECT ON pg_am FROM PUBLIC; REVOKE ALL ON FUNCTION initcap FROM PUBLIC", "ALTER TABLE u REPLICA IDENTITY FULL",
 		"REVOKE ALL ON TYPE e FROM PUBLIC", "DROP TYPE r, e CASCADE; DROP TABLE p; DROP POLICY y ON t; DROP EXTENSION citext",
 	} {
 		pgtest.Exec(t, primary, sql)

@@ -81,7 +81,8 @@ BEGIN
             FROM pg_index i JOIN pg_class c ON c.oid = indrelid
             WHERE relkind = 'r' AND indisvalid AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END
         UNION ALL SELECT 'type', tableoid, xmin, oid, 0::bigint, 0::oid, typnamespace, jsonb_strip_nulls(jsonb_build_object('name', typname,
-                    'schema', typnamespace::bigint, 'type', CASE typtype WHEN 'd' THEN jsonb_build_object('id', typbasetype::bigint, 'modifier', typtypmod) END)),
+                    'schema', typnamespace::bigint, 'notNull', CASE typtype WHEN 'd' THEN typnotnull END,
+                    'type', CASE typtype WHEN 'd' THEN jsonb_build_object('id', typbasetype::bigint, 'modifier', typtypmod) END)),
                 jsonb_build_object('owner', typowner::bigint)
             FROM pg_type WHERE typtype IN ('e', 'd', 'r')
         UNION ALL SELECT 'label', tableoid, xmin, oid, 0::bigint, enumtypid, (SELECT typnamespace FROM pg_type WHERE oid = enumtypid),
@@ -200,6 +201,7 @@ BEGIN
         PERFORM slipstream.capture_access(false);
     ELSE
         PERFORM slipstream.audit_catalogs(true);
+        PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY[slipstream.describe_builtin_privileges('observe')]);
     END IF;
     PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY[
         slipstream.make_entry('event', 'captured', xids[cardinality(xids)]::text::oid, 0, 0::oid, jsonb_build_object('scope', scope))]);

@@ -65,6 +65,8 @@ BEGIN
     -- An index of a partitioned table is for display only. If it were live, every partition would get a copy.
     UPDATE pg_index SET indisunique = is_unique, indisprimary = constraint_type = 'p', indislive = c.relkind = 'i', indisvalid = true
     WHERE indexrelid = index_oid;
+    UPDATE pg_class moved SET relnamespace = t.relnamespace FROM pg_class t -- SET SCHEMA moves only live indexes.
+    WHERE moved.oid = index_oid AND t.oid = i.indrelid AND moved.relnamespace <> t.relnamespace;
     -- Rewriting the table's row invalidates its cached index list and the plans that use it.
     UPDATE pg_class SET relhasindex = true WHERE oid = i.indrelid;
     IF existing.oid IS NOT NULL AND constraint_type <> '' THEN

@@ -72,6 +72,9 @@ func (d *decoder) monitorSharedCatalog(record *xlog.Record) {
 func (d *decoder) monitorUnreplayedFile(record *xlog.Record) {
 	t := d.openTransaction(record.XID)
 	name := d.catalog.FindSystemCatalog(t.xid, d.heap.Locator)
+	if name == "pg_constraint" && d.isIgnoredConstraintWrite(record) {
+		return
+	}
 	if name != "" && schema.IsAuditedCatalog(name) && (name != "pg_proc" || !d.isIgnoredFunctionWrite(t, record)) {
 		t.addWrite(schema.CatalogWrite{Catalog: name}, record.XID)
 	}
@@ -93,6 +96,20 @@ func (d *decoder) isIgnoredFunctionWrite(t *transaction, record *xlog.Record) bo
 		}
 	}
 	return isIgnored
+}
+
+// isIgnoredConstraintWrite reports whether d.heap is known to add or remove neither a primary key nor a domain's constraint.
+func (d *decoder) isIgnoredConstraintWrite(record *xlog.Record) bool {
+	const typeOffset = 72
+	relationOffset := 76
+	if d.format.MajorVersion >= 18 { // It has conenforced.
+		relationOffset = 80
+	}
+	if d.heap.Operation != xlog.HeapInsert {
+		return d.heap.Operation == xlog.HeapUpdate
+	}
+	_, data := d.findWholeTuple(record)
+	return len(data) >= relationOffset+4 && data[typeOffset] != 'p' && binary.LittleEndian.Uint32(data[relationOffset:]) != 0
 }
 
 // findWholeTuple splits the first tuple that d.heap writes. The results are zero unless the record has all of it.

@@ -14,9 +14,9 @@ import (
 var (
 	// describedColumns are the fixed-size columns of pg_class, pg_attribute, pg_type, pg_enum and pg_namespace that an audit compares.
 	describedColumns = []string{
-		"relname", "relnamespace", "relowner", "relkind", "relrowsecurity", "relforcerowsecurity",
+		"relname", "relnamespace", "relowner", "relkind", "relrowsecurity", "relforcerowsecurity", "relreplident",
 		"attname", "atttypid", "atttypmod", "attcollation", "attnotnull", "attgenerated",
-		"typname", "typnamespace", "typowner", "typbasetype", "typtypmod", "enumlabel", "enumsortorder", "nspname", "nspowner",
+		"typname", "typnamespace", "typowner", "typbasetype", "typtypmod", "typnotnull", "enumlabel", "enumsortorder", "nspname", "nspowner",
 	}
 	// inPlaceColumns are also updated in place, which is not replayed, so they can differ after any update.
 	inPlaceColumns = []string{"relpages", "reltuples", "relallvisible", "relallfrozen", "relhasindex", "relfrozenxid", "relminmxid"}
@@ -52,11 +52,16 @@ func (v *view) findWrite(old, updated *row) (write schema.CatalogWrite, isSignif
 		r = old
 	}
 	write = schema.CatalogWrite{Catalog: systemTables[r.Kind].name, OID: v.getOID(r, systemTables[r.Kind].keys[0])}
+	const publicSchemaOID = 2200
+	if write.OID < change.FirstUserOID && write.OID != publicSchemaOID && slices.Contains([]kind{pgClass, pgAttribute, pgNamespace}, r.Kind) {
+		return schema.CatalogWrite{Catalog: schema.BuiltinPrivileges}, old != nil && updated != nil && v.isSignificantUpdate(old, updated)
+	}
 	switch r.Kind {
 	case pgClass:
 		if v.getChar(r, classPersistence) == 't' {
 			return schema.CatalogWrite{Catalog: schema.TemporaryRelations}, true
-		} else if relationKind := v.getChar(r, classKind); relationKind == 'i' || relationKind == 'I' {
+		} else if relationKind := v.getChar(r, classKind); relationKind == 'i' || relationKind == 'I' ||
+			v.getOID(r, classRewrite) != 0 && v.getOID(r, classRewrite) < change.FirstUserOID { // A catalog's rewrite need not write its indexes' rows.
 			return schema.CatalogWrite{Catalog: schema.Indexes}, true
 		}
 		// REFRESH writes an equal row.
