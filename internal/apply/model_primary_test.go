@@ -257,6 +257,11 @@ func (p *modelPrimary) addCatalogChange(transaction *modelTransaction) {
 		p.addSchemaChange(transaction, kind, id)
 	} else {
 		p.addTruncation(transaction, id)
+		for range p.random.IntN(2) * min(4*p.keyCount, 40) {
+			if p.addRandomChange(transaction); transaction.id != 0 && p.random.IntN(5) == 0 {
+				p.emitChunk(transaction)
+			}
+		}
 	}
 }
 

@@ -171,6 +171,7 @@ func TestPostponedRows(t *testing.T) {
 		catchesUp("backfill", manyItems, "UPDATE items SET body = 'early' WHERE id % 2 = 0;"+backfill+"ALTER TABLE items ALTER size SET NOT NULL", "UPDATE items SET size = size + 1 WHERE id % 5 = 0"),
 		catchesUp("composite_column", "CREATE TYPE pair AS (a int, b int)", "CREATE TABLE pairs (id int PRIMARY KEY, value pair); INSERT INTO pairs SELECT id, (id, 1)::pair FROM generate_series(1, 40000) id",
 			"DELETE FROM pairs WHERE id % 5 = 0"),
+		catchesUp("exchanged_keys", "", "TRUNCATE items;"+loadItems+"UPDATE items SET id = -id WHERE id % 1000 = 0; UPDATE items SET id = 21000 + id WHERE id < 0", "DELETE FROM items WHERE id = 1000"),
 		// The store attaches the table while it still has the rows outside the bound.
 		catchesUp("attach", manyItems+"CREATE TABLE parts (id int PRIMARY KEY, name text) PARTITION BY RANGE (id)",
 			"ALTER TABLE items RENAME body TO name; DELETE FROM items WHERE id > 5; ALTER TABLE parts ATTACH PARTITION items FOR VALUES FROM (0) TO (9)", "INSERT INTO parts VALUES (8)"),

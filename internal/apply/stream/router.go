@@ -208,7 +208,7 @@ func (c *chunkRouter) routeChange(next *change.Change) (target destination, err 
 		target = c.keys.routeChange(c.recent.table, next, c.sequence)
 	}
 	if target.selectPart(bucketRange{pendingBucket, pendingBucket + 1}, next) {
-		c.pending.addRow(c.recent.pendingKey, next)
+		c.addPendingRow(next)
 	}
 	return target, nil
 }

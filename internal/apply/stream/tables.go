@@ -63,7 +63,7 @@ type tableState struct {
 	shadow *rowset.Table
 	// isLoad is set from change.LoadBegun on, and isLoading until change.LoadEnded.
 	isLoad, isLoading bool
-	// overflows is set if the shadow table takes no further rows although it cannot be installed yet, and hasOverflow once there is such a row.
+	// An overflow is the pending rows of a shadowed table, which the commit always omits. overflows is set if every further row joins it.
 	overflows, hasOverflow bool
 }
 
@@ -177,7 +177,7 @@ func (c *chunkRouter) routeTable(next *change.Change) (tableRoute, error) {
 		}
 	}
 	state := c.getTable(id)
-	routed := tableRoute{pendingKey{id, state.rowRun, state.overflows}, nil, pendingBucket, state.isLoading && !state.overflows}
+	routed := tableRoute{pendingKey{id, state.rowRun, state.mode == shadowed}, nil, pendingBucket, state.isLoading && !state.overflows}
 	switch {
 	case state.mode == redefined || state.overflows || hasFailed:
 		return routed, nil
@@ -200,6 +200,14 @@ func (c *chunkRouter) routeTable(next *change.Change) (tableRoute, error) {
 	return routed, nil
 }
 
+// addPendingRow takes a row of the recent table. The key router can make one pending while a shadow table takes the others.
+func (c *chunkRouter) addPendingRow(row *change.Change) {
+	if c.recent.isOverflow && !c.getTable(row.Table).hasOverflow {
+		c.editTable(row.Table).hasOverflow = true
+	}
+	c.pending.addRow(c.recent.pendingKey, row)
+}
+
 // updateShadow precedes a row change of an emptied or shadowed table.
 func (c *chunkRouter) updateShadow(next *change.Change, isAllowed bool) error {
 	state := c.editTable(next.Table)
@@ -214,8 +222,8 @@ func (c *chunkRouter) updateShadow(next *change.Change, isAllowed bool) error {
 		}
 	}
 	switch isUsable := isAllowed && state.shadow != nil && state.shadow.Layout == next.Layout; {
-	case state.overflows || state.isLoading && (!isUsable || next.Op != change.OpInsert):
-		state.overflows, state.hasOverflow = true, true
+	case state.overflows || state.hasOverflow && !isUsable || state.isLoading && (!isUsable || next.Op != change.OpInsert):
+		state.overflows = true
 	case !isUsable:
 		c.beginRun(next.Table, redefined)
 	}
