@@ -250,15 +250,13 @@ func (n *node) recordFinalSizes(ctx context.Context) {
 
 // listUnavailableTables updates the status, and starts a copy if a table needs one.
 func (n *node) listUnavailableTables(ctx context.Context, conn *pgx.Conn) error {
-	tables, err := schema.LoadTables(ctx, conn)
+	tables, err := schema.LoadUnavailableTables(ctx, conn)
 	if err != nil {
 		return err
 	}
 	var unavailable []admin.TableStatus
 	for _, table := range tables {
-		if table.State != schema.TableReady {
-			unavailable = append(unavailable, admin.TableStatus{Name: table.FormatName(), State: string(table.State), Reason: table.Reason})
-		}
+		unavailable = append(unavailable, admin.TableStatus{Name: table.FormatName(), State: string(table.State), Reason: table.Reason})
 		if table.State == schema.TableCopying {
 			n.requestTableCopy()
 		}

@@ -79,7 +79,7 @@ func (c *tableCopier) applyBacklogs(ctx context.Context) error {
 
 func (c *tableCopier) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog apply.Backlog) error {
 	startTime := time.Now()
-	tables, err := schema.LoadTables(ctx, conn)
+	tables, err := schema.LoadUnavailableTables(ctx, conn)
 	if tables = slices.DeleteFunc(tables, func(table schema.Table) bool { return table.Reason != schema.FormatCatchUpReason(backlog.Position) }); len(tables) == 0 {
 		return err
 	}

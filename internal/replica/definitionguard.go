@@ -2,12 +2,14 @@ package replica
 
 import (
 	"context"
+	"maps"
 	"reflect"
 	"slices"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/change"
 	"slipstream/internal/schema"
 )
 
@@ -32,10 +34,12 @@ func newDefinitionGuard(ctx context.Context, conn *pgx.Conn, noted []schema.Tabl
 }
 
 func (g *definitionGuard) listUnchangedTables(ctx context.Context) ([]schema.Table, error) {
-	present, err := schema.LoadTables(ctx, g.conn)
-	return slices.DeleteFunc(present, func(table schema.Table) bool {
-		return !slices.ContainsFunc(g.tables, func(noted schema.Table) bool { return noted.ID == table.ID && reflect.DeepEqual(noted, table) })
-	}), err
+	noted := make(map[change.TableID]schema.Table, len(g.tables))
+	for _, table := range g.tables {
+		noted[table.ID] = table
+	}
+	present, err := schema.LoadTablesByID(ctx, g.conn, slices.Collect(maps.Keys(noted)))
+	return slices.DeleteFunc(present, func(table schema.Table) bool { return !reflect.DeepEqual(noted[table.ID], table) }), err
 }
 
 // check returns errCopyOutdated if a definition has changed.

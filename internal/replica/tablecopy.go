@@ -105,7 +105,7 @@ func (c *tableCopier) run(ctx context.Context) error {
 
 // attemptCopy follows failureCount consecutive failures, the last of which is failure.
 func (c *tableCopier) attemptCopy(ctx context.Context, conn *pgx.Conn, failureCount int, failure error) error {
-	tables, err := schema.LoadTables(ctx, conn)
+	tables, err := schema.LoadUnavailableTables(ctx, conn)
 	if tables = slices.DeleteFunc(tables, func(table schema.Table) bool { return table.State != schema.TableCopying }); len(tables) == 0 {
 		return err
 	}

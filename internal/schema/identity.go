@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
 )
 
 // systemCatalog says where the store keeps the objects of a class.
@@ -157,15 +161,26 @@ func (r *reconciler) renameObject(ctx context.Context, o *object) error {
 	return r.execOn(ctx, "ALTER", o, "RENAME TO "+quoteIdentifier(o.Name))
 }
 
-// recordTypeRename increases every table's Revision if renaming o changes how a column's type,
-// collation or equality operator is written.
+// reviseDependentTablesSQL increases the revision of the tables that depend on the object $2 of the catalog $1, or on the row type of a
+// relation. An index does not depend on the operators of its class, so those affect all tables.
+const reviseDependentTablesSQL = `
+WITH RECURSIVE dependent(catalog, oid) AS (
+	SELECT CASE WHEN reltype IS NULL THEN catalog ELSE 'pg_type' END::oid, coalesce(reltype, $2)
+	FROM CAST($1::text AS regclass) catalog LEFT JOIN pg_class ON catalog = tableoid AND oid = $2
+	UNION SELECT classid, objid FROM dependent, LATERAL (SELECT * FROM pg_depend WHERE refclassid = catalog AND refobjid = oid OFFSET 0) d)
+UPDATE slipstream.table_state SET revision = revision + 1 WHERE store_oid = ANY (ARRAY(
+	SELECT coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = oid), oid) FROM dependent WHERE catalog = 'pg_class'::regclass
+	UNION ALL SELECT store_oid FROM slipstream.table_state WHERE EXISTS (SELECT FROM dependent WHERE catalog = 'pg_amop'::regclass)))
+RETURNING id`
+
+// recordTypeRename increases the Revision of each table for which renaming o changes how its own name, or a column's type,
+// collation or equality operator, is written.
 func (r *reconciler) recordTypeRename(ctx context.Context, o *object) error {
 	if o.Name == o.previous.Name && o.Schema == o.previous.Schema ||
 		!slices.Contains([]class{classSchema, classExtension, classCollation, classType, classRelation}, o.Class) {
 		return nil
 	}
-	_, err := r.conn.Exec(ctx, `UPDATE slipstream.catalog_version SET type_revision = type_revision + 1 WHERE NOT $1 OR EXISTS (
-		SELECT FROM pg_class c JOIN pg_type t ON t.oid = reltype JOIN pg_depend ON refobjid IN (t.oid, typarray)
-		WHERE c.oid = $2 AND refclassid = 'pg_type'::regclass AND deptype = 'n')`, o.Class == classRelation, o.storeOID)
+	ids, err := queryRows(ctx, r.conn, pgx.RowTo[change.TableID], reviseDependentTablesSQL, systemCatalogs[o.Class].table, o.storeOID)
+	r.revisedTables = append(r.revisedTables, ids...)
 	return err
 }

@@ -243,7 +243,7 @@ func (p *pair) replayLog() error {
 				p.must(err)
 			}
 			p.payloads = append(p.payloads, payload)
-			if err := Apply(ctx, p.store, payload, p.options, func(_ context.Context, scope change.BarrierScope) error {
+			if _, err := Apply(ctx, p.store, payload, p.options, func(_ context.Context, scope change.BarrierScope) error {
 				if earlier := p.barrierScope; earlier != nil {
 					scope = change.BarrierScope{IsGlobal: earlier.IsGlobal || scope.IsGlobal, Names: append(earlier.Names, scope.Names...)}
 				}

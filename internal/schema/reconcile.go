@@ -15,21 +15,26 @@ import (
 // Apply reconciles the store to one schema change. It runs inside the apply transaction, as the
 // store's superuser, and leaves transaction-local settings behind. It calls barrier for anything
 // that is unsafe for readers on older snapshots. An error that the change's content causes wraps
-// ErrReseed.
-func Apply(ctx context.Context, store *pgx.Conn, payload []byte, options Options, barrier change.Barrier) error {
+// ErrReseed. The result includes every table whose result of LoadTables has changed.
+func Apply(ctx context.Context, store *pgx.Conn, payload []byte, options Options, barrier change.Barrier) ([]change.TableID, error) {
 	parsed, err := parsePayload(payload)
 	if err != nil {
-		return err
-	}
-	if _, err := store.Exec(ctx, formatSettings("SET LOCAL ", ";")); err != nil {
-		return err
-	}
-	if err := markChecked(parsed.Entries); err != nil {
-		return err
+		return nil, err
 	}
 	r := newReconciler(store, options)
 	r.payload, r.barrier = parsed, barrier
-	if err := r.merge(ctx, parsed.Entries); err != nil {
+	err = r.applyPayload(ctx)
+	return r.listChangedTables(), err
+}
+
+func (r *reconciler) applyPayload(ctx context.Context) error {
+	if _, err := r.conn.Exec(ctx, formatSettings("SET LOCAL ", ";")); err != nil {
+		return err
+	}
+	if err := markChecked(r.payload.Entries); err != nil {
+		return err
+	}
+	if err := r.merge(ctx, r.payload.Entries); err != nil {
 		return err
 	}
 	if err := r.reconcile(ctx); describeFailure(err) != "" {
@@ -38,6 +43,19 @@ func Apply(ctx context.Context, store *pgx.Conn, payload []byte, options Options
 		return err
 	}
 	return r.exec(ctx, "UPDATE slipstream.catalog_version SET version = version + 1")
+}
+
+func (r *reconciler) listChangedTables() []change.TableID {
+	ids := r.revisedTables
+	for oid := range r.tables {
+		ids = append(ids, change.TableID(oid))
+	}
+	for _, o := range r.dropped {
+		if o.Class == classRelation {
+			ids = append(ids, change.TableID(o.OID))
+		}
+	}
+	return ids
 }
 
 // reconciler makes the store match the descriptions that have changed.
@@ -57,6 +75,8 @@ type reconciler struct {
 	// relabels are the entries of classRelabel.
 	relabels []*entry
 	tables   map[uint32]*tableChange
+	// revisedTables are the results of recordTypeRename.
+	revisedTables []change.TableID
 	// isSelectionStale is set if a name that the table patterns could match has changed.
 	isSelectionStale bool
 	indexStatements  map[change.TableID][]string

@@ -38,7 +38,7 @@ func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableA
 	if err := i.exec(ctx, "%s SELECT FROM slipstream.table_state WHERE id = %d FOR UPDATE", formatSettings("SET LOCAL ", ";"), action.Table); err != nil {
 		return err
 	}
-	tables, err := loadSelectedTables(ctx, store, fmt.Sprint("id = ", action.Table))
+	tables, err := LoadTablesByID(ctx, store, []change.TableID{action.Table})
 	if len(tables) == 0 {
 		return err
 	}

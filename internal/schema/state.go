@@ -52,7 +52,7 @@ func (r *reconciler) prepareChange(ctx context.Context, o *object) error {
 
 // restartCopies follows a change of a type's value format, which a running copy may have read.
 func (r *reconciler) restartCopies(ctx context.Context) error {
-	ids, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT id FROM slipstream.table_state WHERE state = 'copying'")
+	ids, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT id FROM slipstream.table_state WHERE is_leaf AND state = 'copying'")
 	for _, id := range ids {
 		r.touchTable(id).isAltered = true
 	}

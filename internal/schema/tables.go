@@ -15,12 +15,23 @@ func LoadTables(ctx context.Context, store *pgx.Conn) ([]Table, error) {
 	return loadSelectedTables(ctx, store, "true")
 }
 
-func loadSelectedTables(ctx context.Context, store *pgx.Conn, condition string) ([]Table, error) {
+// LoadTablesByID returns those of the tables that the store has.
+func LoadTablesByID(ctx context.Context, store *pgx.Conn, ids []change.TableID) ([]Table, error) {
+	return loadSelectedTables(ctx, store, "id = ANY ($1)", ids)
+}
+
+// LoadUnavailableTables returns the tables whose State is not TableReady.
+func LoadUnavailableTables(ctx context.Context, store *pgx.Conn) ([]Table, error) {
+	return loadSelectedTables(ctx, store, "state <> 'ready'")
+}
+
+func loadSelectedTables(ctx context.Context, store *pgx.Conn, condition string, arguments ...any) ([]Table, error) {
 	tables, err := queryRows(ctx, store, pgx.RowToStructByPos[Table], `
-		SELECT id::bigint, store_oid, nspname::text, relname::text, layout, columns, key_columns, state, reason, generation,
-		       revision + (SELECT type_revision FROM slipstream.catalog_version)
-		FROM slipstream.table_state JOIN pg_catalog.pg_class c ON c.oid = store_oid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-		WHERE is_leaf AND `+condition+" ORDER BY id")
+		SELECT id::bigint, store_oid, nspname::text, relname::text, layout, columns, key_columns, state, reason, generation, revision
+		FROM slipstream.table_state,
+			LATERAL (SELECT relname, relnamespace FROM pg_catalog.pg_class WHERE oid = store_oid OFFSET 0) c,
+			LATERAL (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = relnamespace OFFSET 0) n
+		WHERE is_leaf AND `+condition+" ORDER BY 1", arguments...)
 	if err != nil {
 		return nil, fmt.Errorf("load the store's tables: %w", err)
 	}

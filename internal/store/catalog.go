@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -100,19 +101,15 @@ func (s *session) LoadCatalog(ctx context.Context, previous rowset.Catalog) (row
 	if err := s.beginCatalogWork(); err != nil {
 		return nil, err
 	}
-	tables, err := schema.LoadTables(ctx, s.conn)
+	catalog, tables, err := s.listCandidateTables(ctx, previous, wasInTransaction)
 	if err != nil {
-		return nil, fmt.Errorf("list the store's tables: %w", err)
+		return nil, err
 	}
+	s.changedTables = nil
 	tables = slices.DeleteFunc(tables, func(table schema.Table) bool {
-		if s.store.isAuxiliary() {
-			return !slices.Contains(s.store.config.AuxiliaryTables, table.ID)
+		if table.State != schema.TableReady && !s.store.isAuxiliary() {
+			return true
 		}
-		return table.State != schema.TableReady
-	})
-	// Only changed tables are read again, which keeps a schema change cheap among many tables.
-	catalog := rowset.Catalog{}
-	tables = slices.DeleteFunc(tables, func(table schema.Table) bool {
 		if kept := previous[table.ID]; kept != nil && kept.Definition.(*tableDefinition).isCurrent(table) {
 			catalog[table.ID] = kept
 		}
@@ -124,8 +121,31 @@ func (s *session) LoadCatalog(ctx context.Context, previous rowset.Catalog) (row
 	return catalog, err
 }
 
+// listCandidateTables returns the part of previous that is known to be current, and the other tables. Inside a transaction,
+// only the session's own changes can have outdated previous: the engine reloads the catalog after any other one.
+func (s *session) listCandidateTables(ctx context.Context, previous rowset.Catalog, isInTransaction bool) (current rowset.Catalog, tables []schema.Table, err error) {
+	switch current = (rowset.Catalog{}); {
+	case s.store.isAuxiliary():
+		tables, err = schema.LoadTablesByID(ctx, s.conn, s.store.config.AuxiliaryTables)
+	case !isInTransaction || len(previous) == 0:
+		tables, err = schema.LoadTables(ctx, s.conn)
+	case len(s.changedTables) == 0:
+		current = previous
+	default:
+		current = maps.Clone(previous)
+		for _, id := range s.changedTables {
+			delete(current, id)
+		}
+		tables, err = schema.LoadTablesByID(ctx, s.conn, s.changedTables)
+	}
+	return current, tables, err
+}
+
 // defineTables adds tables to catalog. Without needsLookups they receive only inserts.
 func (s *session) defineTables(ctx context.Context, tables []schema.Table, needsLookups bool, catalog rowset.Catalog) error {
+	if len(tables) == 0 {
+		return nil
+	}
 	columns, err := s.loadColumns(ctx, tables)
 	if err != nil {
 		return fmt.Errorf("list the store's columns: %w", err)

@@ -70,6 +70,8 @@ type session struct {
 	undoKeys change.Tuple
 	// hasCatalogPlanner is set while catalogPlannerStatement may be in effect.
 	hasCatalogPlanner bool
+	// changedTables are those whose definitions the session may have changed since its last LoadCatalog.
+	changedTables []change.TableID
 }
 
 func (s *session) ID() apply.SessionID { return apply.SessionID(s.conn.PgConn().PID()) }
@@ -237,7 +239,9 @@ func (s *session) ChangeSchema(ctx context.Context, payload []byte, barrier chan
 	if err := s.beginCatalogWork(); err != nil {
 		return err
 	}
-	return schema.Apply(ctx, s.conn, payload, s.store.config.Schema, barrier)
+	ids, err := schema.Apply(ctx, s.conn, payload, s.store.config.Schema, barrier)
+	s.changedTables = append(s.changedTables, ids...)
+	return err
 }
 
 func (s *session) SetSavepoint(ctx context.Context, number int) error {

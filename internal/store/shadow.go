@@ -57,6 +57,7 @@ func (s *session) ApplyTableAction(ctx context.Context, action change.TableActio
 	if err := s.beginCatalogWork(); err != nil {
 		return err
 	}
+	s.changedTables = append(s.changedTables, action.Table)
 	return schema.ApplyTableAction(ctx, s.conn, action, s.store.config.Schema, barrier, func(table schema.Table) error {
 		return s.defineTables(ctx, []schema.Table{table}, true, rowset.Catalog{})
 	})
