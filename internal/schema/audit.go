@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -38,18 +39,30 @@ func newUndescribedError(key objectKey, name, verb string) error {
 		ErrReseed, key, name, verb)
 }
 
+// removeMatchingEntriesSQL returns the audit $1 without the entries whose fields all equal the stored ones. That is true
+// of nearly all, and the store finds it out faster than checkRow.
+const removeMatchingEntriesSQL = `
+SELECT jsonb_build_object('isDeparsed', audit -> 'isDeparsed', 'entries', ARRAY(
+	SELECT e FROM jsonb_array_elements(audit -> 'entries') e WHERE NOT coalesce((
+		SELECT bool_and(CASE jsonb_typeof(value) WHEN 'object' THEN stored @> (value - '{isRebuilt,file}'::text[]) ELSE stored = value END)
+		FROM slipstream.object, jsonb_each(e #> '{definition,compared}' || coalesce(nullif(e #> '{definition,copied}', 'null'), '{}')),
+			LATERAL (SELECT coalesce(definition -> key, 'null')) s(stored)
+		WHERE class = e ->> 'class' AND oid = (e -> 'oid')::bigint::oid AND sub = (e -> 'sub')::bigint), false)))::text
+FROM CAST($1::text AS jsonb) audit`
+
 // checkAudit takes an entry of classAudit.
 func (r *reconciler) checkAudit(ctx context.Context, e *entry) error {
+	state, err := readAuditState(ctx, r.conn)
+	if err != nil || state.isSeededAfter(r.payload) {
+		return err
+	}
 	var audit struct {
 		// With IsDeparsed, Entries have the names that the text of an altered function or policy uses.
 		Entries    []entry
 		IsDeparsed bool
 	}
-	if err := decodeJSON(e.Definition.encode(), &audit); err != nil {
-		return err
-	}
-	state, err := readAuditState(ctx, r.conn)
-	if err != nil || state.isSeededAfter(r.payload) {
+	encoded, err := queryValue[[]byte](ctx, r.conn, removeMatchingEntriesSQL, string(e.Definition.encode()))
+	if err = cmp.Or(err, decodeJSON(encoded, &audit)); err != nil {
 		return err
 	}
 	if err := r.loadDescribed(ctx, audit.Entries); err != nil {
@@ -57,20 +70,6 @@ func (r *reconciler) checkAudit(ctx context.Context, e *entry) error {
 	}
 	for index := range audit.Entries {
 		if err := r.checkRow(ctx, state, &audit.Entries[index], audit.IsDeparsed); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// loadDescribed loads the entries' objects with one query for each class.
-func (r *reconciler) loadDescribed(ctx context.Context, entries []entry) error {
-	oidsByClass := map[class][]uint32{}
-	for _, e := range entries {
-		oidsByClass[e.Class] = append(oidsByClass[e.Class], e.OID)
-	}
-	for class, oids := range oidsByClass {
-		if _, err := r.load(ctx, "class = $1 AND oid = ANY ($2)", class, oids); err != nil {
 			return err
 		}
 	}

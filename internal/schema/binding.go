@@ -68,23 +68,11 @@ func (b binding) getOwnerKey() objectKey {
 
 // loadBoundObjects reads the descriptions of the bindings' objects and schemas with one query.
 func (c *catalog) loadBoundObjects(ctx context.Context, bindings []binding) error {
-	var classes []class
-	var oids []uint32
-	var subs []int64
-	isListed := map[objectKey]bool{}
+	var keys []objectKey
 	for _, b := range bindings {
-		for _, key := range []objectKey{b.objectKey, b.getOwnerKey(), {Class: classSchema, OID: b.Schema}} {
-			if c.objects[key] == nil && !isListed[key] {
-				classes, oids, subs, isListed[key] = append(classes, key.Class), append(oids, key.OID), append(subs, key.Sub), true
-			}
-		}
+		keys = append(keys, b.objectKey, b.getOwnerKey(), objectKey{Class: classSchema, OID: b.Schema})
 	}
-	if c.isComplete || len(oids) == 0 {
-		return nil
-	}
-	_, err := c.load(ctx, `ctid = ANY (ARRAY(SELECT (SELECT ctid FROM slipstream.object WHERE (class, oid, sub) = (k.class, k.oid, k.sub))
-		FROM unnest($1::text[], $2::oid[], $3::bigint[]) k(class, oid, sub)))`, classes, oids, subs)
-	return err
+	return c.loadKeys(ctx, keys...)
 }
 
 // checkBindings fails unless the store has resolved o's SQL text to the counterparts of o.Bindings.

@@ -1,13 +1,16 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"slipstream/internal/processors"
 )
 
 // object is a row of slipstream.object.
@@ -52,10 +55,12 @@ type catalog struct {
 	objects    map[objectKey]*object
 	children   map[childrenKey][]*object
 	loaded     map[childrenKey]bool
+	// searched has the keys that need no further query, whether or not they exist.
+	searched map[objectKey]bool
 }
 
 func newCatalog(conn *pgx.Conn) *catalog {
-	return &catalog{conn: conn, objects: map[objectKey]*object{}, children: map[childrenKey][]*object{}, loaded: map[childrenKey]bool{}}
+	return &catalog{conn: conn, objects: map[objectKey]*object{}, children: map[childrenKey][]*object{}, loaded: map[childrenKey]bool{}, searched: map[objectKey]bool{}}
 }
 
 func (c *catalog) add(o *object) {
@@ -64,52 +69,86 @@ func (c *catalog) add(o *object) {
 	c.children[key] = append(c.children[key], o)
 }
 
-// selectObjectsSQL, followed by a condition, returns rows for scanObject.
-const selectObjectsSQL = `
-SELECT class, oid, sub, parent, definition::text, store_oid, error, writer::text::bigint, creator::text::bigint FROM slipstream.object WHERE `
+// storedRow is a row of slipstream.object whose definition has not been decoded.
+type storedRow struct {
+	objectKey
+	Parent          uint32
+	Definition      []byte
+	StoreOID        uint32
+	Failure         string
+	Writer, Creator uint64
+}
 
 // load returns the stored objects that match the condition and have not been dropped. It locks
 // their rows, which excludes a background index build from finishing meanwhile.
 func (c *catalog) load(ctx context.Context, condition string, arguments ...any) ([]*object, error) {
-	stored, err := queryRows(ctx, c.conn, scanObject, selectObjectsSQL+condition+choose(c.isReadOnly, "", " FOR UPDATE"), arguments...)
-	if err != nil {
+	rows, err := queryRows(ctx, c.conn, pgx.RowToStructByPos[storedRow], `
+		SELECT class, oid, sub, parent, definition::text, store_oid, error, writer::text::bigint, creator::text::bigint
+		FROM slipstream.object WHERE `+condition+choose(c.isReadOnly, "", " FOR UPDATE"), arguments...)
+	objects := make([]*object, len(rows))
+	if err = cmp.Or(err, runInParallel(len(rows), func(index int) (err error) {
+		if objects[index] = c.objects[rows[index].objectKey]; objects[index] == nil {
+			objects[index], err = rows[index].decode()
+		}
+		return err
+	})); err != nil {
 		return nil, fmt.Errorf("read stored descriptions: %w", err)
 	}
-	var objects []*object
-	for _, o := range stored {
+	for _, o := range objects {
 		if c.objects[o.objectKey] == nil {
 			c.add(o)
 		}
-		if cached := c.objects[o.objectKey]; !cached.isDropped {
-			objects = append(objects, cached)
-		}
 	}
-	return objects, nil
+	return slices.DeleteFunc(objects, func(o *object) bool { return o.isDropped }), nil
 }
 
-func scanObject(row pgx.CollectableRow) (*object, error) {
-	var o object
-	var encoded []byte
-	err := row.Scan(&o.Class, &o.OID, &o.Sub, &o.parent, &encoded, &o.storeOID, &o.failure, &o.writer, &o.creator)
-	if err != nil {
-		return nil, err
+func (row *storedRow) decode() (o *object, err error) {
+	o = &object{objectKey: row.objectKey, parent: row.Parent, storeOID: row.StoreOID, failure: row.Failure, writer: row.Writer, creator: row.Creator}
+	if err = cmp.Or(decodeJSON(row.Definition, &o.fields), decodeJSON(row.Definition, &o.definition)); err == nil {
+		o.previous = new(o.definition)
 	}
-	if err := decodeJSON(encoded, &o.fields); err != nil {
-		return nil, err
+	return o, err
+}
+
+// runInParallel calls run with each index below count, on several processors if there are many.
+func runInParallel(count int, run func(index int) error) error {
+	const chunkSize = 256
+	runChunk := func(start int) (err error) {
+		for index := start; index < min(start+chunkSize, count) && err == nil; index++ {
+			err = run(index)
+		}
+		return err
 	}
-	if o.definition, err = o.fields.decode(); err != nil {
-		return nil, err
+	var group errgroup.Group
+	group.SetLimit(processors.GetCount())
+	for start := chunkSize; start < count; start += chunkSize {
+		group.Go(func() error { return runChunk(start) })
 	}
-	o.previous = new(o.definition)
-	return &o, nil
+	return cmp.Or(runChunk(0), group.Wait())
+}
+
+// loadKeys reads the descriptions with one query, after which find needs none for them.
+func (c *catalog) loadKeys(ctx context.Context, keys ...objectKey) error {
+	var classes []string
+	var oids []uint32
+	var subs []int64
+	for _, key := range keys {
+		if !c.isComplete && c.objects[key] == nil && !c.searched[key] {
+			classes, oids, subs, c.searched[key] = append(classes, string(key.Class)), append(oids, key.OID), append(subs, key.Sub), true
+		}
+	}
+	if len(oids) == 0 {
+		return nil
+	}
+	_, err := c.load(ctx, `ctid = ANY (ARRAY(SELECT (SELECT ctid FROM slipstream.object WHERE (class, oid, sub) = (k.class, k.oid, k.sub))
+		FROM unnest($1::text[], $2::oid[], $3::bigint[]) k(class, oid, sub)))`, classes, oids, subs)
+	return err
 }
 
 // find returns the object, or nil if it is unknown or dropped.
 func (c *catalog) find(ctx context.Context, key objectKey) (*object, error) {
-	if c.objects[key] == nil && !c.isComplete {
-		if _, err := c.load(ctx, "class = $1 AND oid = $2 AND sub = $3", key.Class, key.OID, key.Sub); err != nil {
-			return nil, err
-		}
+	if err := c.loadKeys(ctx, key); err != nil {
+		return nil, err
 	}
 	if o := c.objects[key]; o != nil && !o.isDropped {
 		return o, nil
@@ -140,38 +179,54 @@ func (c *catalog) findCreatedParent(ctx context.Context, class class, oid uint32
 func (c *catalog) listChildren(ctx context.Context, parent uint32, class class) ([]*object, error) {
 	key := childrenKey{parent, class}
 	if !c.isComplete && !c.loaded[key] {
-		if _, err := c.load(ctx, "parent = $1 AND class = $2", parent, class); err != nil {
+		classes := []string{string(class)}
+		if class == classColumn || class == classIndex { // Most changes of a table need both.
+			classes = []string{string(classColumn), string(classIndex)}
+		}
+		if _, err := c.load(ctx, "parent = $1 AND class = ANY ($2)", parent, classes); err != nil {
 			return nil, err
 		}
-		c.loaded[key] = true
+		c.markChildrenLoaded(parent, classes)
 	}
 	children := slices.DeleteFunc(slices.Clone(c.children[key]), func(o *object) bool { return o.isDropped })
 	slices.SortFunc(children, func(a, b *object) int { return compareKeys(a.objectKey, b.objectKey) })
 	return children, nil
 }
 
+func (c *catalog) markChildrenLoaded(parent uint32, classes []string) {
+	for _, name := range classes {
+		c.loaded[childrenKey{parent, class(name)}] = true
+	}
+}
+
 // save writes the changed objects.
 func (c *catalog) save(ctx context.Context) error {
 	const batchSize = 1000
-	for objects := range slices.Chunk(slices.Collect(maps.Values(c.objects)), batchSize) {
-		var batch pgx.Batch
+	unsaved := slices.DeleteFunc(slices.Collect(maps.Values(c.objects)), func(o *object) bool { return !o.dirty && !o.isDropped })
+	slices.SortFunc(unsaved, func(a, b *object) int { return cmp.Compare(a.OID, b.OID) }) // The rows of a table then share their pages.
+	for objects := range slices.Chunk(unsaved, batchSize) {
+		var classes, definitions, failures []string
+		var oids, parents, storeOIDs []uint32
+		var subs, writers, creators []int64
 		for _, o := range objects {
-			if o.isDropped {
-				batch.Queue("DELETE FROM slipstream.object WHERE class = $1 AND oid = $2 AND sub = $3", o.Class, o.OID, o.Sub)
-			} else if o.dirty {
-				batch.Queue(`
-					INSERT INTO slipstream.object VALUES ($1, $2, $3, $4, $5::text::jsonb, $6, $7, $8::text::xid8, $9::text::xid8)
-					ON CONFLICT (class, oid, sub) DO UPDATE SET definition = excluded.definition, store_oid = excluded.store_oid,
-						error = excluded.error, writer = excluded.writer`,
-					o.Class, o.OID, o.Sub, o.parent, string(o.fields.encode()), o.storeOID, o.failure,
-					strconv.FormatUint(o.writer, 10), strconv.FormatUint(o.creator, 10))
-			}
+			classes, oids, subs, parents = append(classes, string(o.Class)), append(oids, o.OID), append(subs, o.Sub), append(parents, o.parent)
+			storeOIDs, failures = append(storeOIDs, o.storeOID), append(failures, o.failure)
+			writers, creators = append(writers, int64(o.writer)), append(creators, int64(o.creator))
+			definitions = append(definitions, choose(o.isDropped, "", string(o.fields.encode())))
 		}
-		if batch.Len() > 0 {
-			if err := c.conn.SendBatch(ctx, &batch).Close(); err != nil {
-				return fmt.Errorf("store descriptions: %w", err)
-			}
+		if _, err := c.conn.Exec(ctx, saveObjectsSQL, classes, oids, subs, parents, definitions, storeOIDs, failures, writers, creators); err != nil {
+			return fmt.Errorf("store descriptions: %w", err)
 		}
 	}
 	return nil
 }
+
+// saveObjectsSQL deletes the rows whose definition is empty.
+const saveObjectsSQL = `
+WITH saved(class, oid, sub, parent, definition, store_oid, error, writer, creator) AS (
+	SELECT * FROM unnest($1::text[], $2::oid[], $3::bigint[], $4::oid[], $5::text[], $6::oid[], $7::text[], $8::bigint[], $9::bigint[])),
+deleted AS (DELETE FROM slipstream.object WHERE ctid = ANY (ARRAY(
+	SELECT (SELECT ctid FROM slipstream.object WHERE (class, oid, sub) = (s.class, s.oid, s.sub)) FROM saved s WHERE definition = '')))
+INSERT INTO slipstream.object
+SELECT class, oid, sub, parent, definition::jsonb, store_oid, error, writer::text::xid8, creator::text::xid8 FROM saved WHERE definition <> ''
+ON CONFLICT (class, oid, sub) DO UPDATE SET definition = excluded.definition, store_oid = excluded.store_oid, error = excluded.error, writer = excluded.writer`

@@ -336,17 +336,28 @@ func (r *reconciler) reconcileDefaults(ctx context.Context, table *object, name 
 		}
 		if _, err := r.attempt(ctx, func() error {
 			return r.runWithResolution(ctx, column.Bindings, func() error {
-				if err := r.checkExpressions(ctx, column.Default, "(SELECT) AS no_columns"); err != nil {
-					return err
-				}
 				if err := r.execDeparsed(ctx, "%s SET DEFAULT %s", prefix, column.Default); err != nil {
 					return err
 				}
-				return r.checkColumnBindings(ctx, table, column)
+				return r.checkDefault(ctx, table, column)
 			})
 		}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkDefault follows SET DEFAULT, which evaluates nothing.
+func (r *reconciler) checkDefault(ctx context.Context, table, column *object) error {
+	var number int
+	var userFunction string
+	if err := r.conn.QueryRow(ctx, `SELECT coalesce(max(attnum), 0), coalesce(max(slipstream.find_user_function(d.tableoid, d.oid)), '')
+		FROM pg_attribute JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum WHERE attrelid = $1 AND attname = $2`,
+		table.storeOID, column.Name).Scan(&number, &userFunction); number == 0 {
+		return err
+	} else if userFunction != "" {
+		return describeUserFunction(userFunction)
+	}
+	return r.checkBindings(ctx, column, "pg_class", table.storeOID, number)
 }

@@ -3,6 +3,8 @@ package schema
 import (
 	"context"
 	"slices"
+
+	"github.com/jackc/pgx/v5"
 )
 
 // A foreign key on the store is for display only: a row of pg_constraint without triggers and without
@@ -22,6 +24,8 @@ func (r *reconciler) removeForeignKeys(ctx context.Context) error {
 		switch {
 		case o.Class == classLink:
 			tables = append(tables, o.OID, o.parent)
+		case o.Class == classColumn && !o.isDropped && (o.previous == nil || o.Generated == "" && o.hasSameType(&o.previous.columnDefinition)):
+		case o.Class == classComment && o.previous == nil:
 		case o.Class == classColumn, o.Class == classComment && o.Sub == foreignKeysSub, o.Class == classIndex && o.isDropped:
 			tables = append(tables, o.parent)
 		case o.Class == classRelation && o.isDropped:
@@ -40,8 +44,13 @@ func (s session) deleteForeignKeys(ctx context.Context, tables []uint32) error {
 		return err
 	}
 	_, err := s.conn.Exec(ctx, `
-		WITH changed AS (SELECT ARRAY(SELECT store_oid FROM slipstream.table_state WHERE id = ANY ($1)) AS oids)
-		DELETE FROM pg_constraint k USING changed WHERE contype = 'f' AND (conrelid = ANY (oids) OR confrelid = ANY (oids))
+		WITH changed AS MATERIALIZED (SELECT ARRAY(SELECT store_oid FROM slipstream.table_state WHERE id = ANY ($1)) AS oids),
+		referencing(id) AS (SELECT unnest($1) UNION SELECT o.oid FROM unnest($1) referenced, LATERAL (
+			SELECT oid FROM slipstream.object WHERE sub = -1
+				AND jsonb_path_query_array(definition, '$.foreignKeys[*].table') @> jsonb_build_array(referenced::bigint) OFFSET 0) o)
+		DELETE FROM pg_constraint k USING changed
+		WHERE conrelid = ANY (ARRAY(SELECT store_oid FROM slipstream.table_state WHERE id = ANY (ARRAY(TABLE referencing))))
+			AND contype = 'f' AND (conrelid = ANY (oids) OR confrelid = ANY (oids))
 			AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_constraint'::regclass AND objid = k.oid)`, tables)
 	return err
 }
@@ -52,19 +61,24 @@ func addForeignKeys(ctx context.Context, s session, schedule *searchSchedule) er
 	if !isDue {
 		return err
 	}
-	missingSQL := readSQL("store_foreign_keys")
-	if isMissing, err := queryValue[bool](ctx, s.conn, "SELECT EXISTS ("+missingSQL+")"); err != nil {
-		return err
-	} else if !isMissing {
-		schedule.recordEmptySearch(version)
-		return nil
-	}
-	// The limit bounds the time for which apply can have to wait.
-	return runWithLockTimeout(ctx, s, func() error {
-		_, err := s.conn.Exec(ctx, `SELECT FROM slipstream.catalog_version FOR UPDATE;
-			INSERT INTO pg_constraint SELECT k.* FROM (
-				SELECT fields || jsonb_build_object('oid', pg_nextoid('pg_constraint', 'oid', 'pg_constraint_oid_index'))
-				FROM (`+missingSQL+` LIMIT 500) missing(fields)) numbered(fields), jsonb_populate_record(NULL::pg_constraint, fields) k`)
-		return err
+	missingSQL := "(" + readSQL("store_foreign_keys") + ") missing(table_id, fields)"
+	tables, err := schedule.runSearch(version, func() ([]uint32, error) {
+		return queryRows(ctx, s.conn, pgx.RowTo[uint32], "SELECT DISTINCT table_id FROM "+missingSQL)
 	})
+	// The size of a batch bounds the time for which apply can have to wait.
+	const batchSize = 100
+	for batch := range slices.Chunk(tables, batchSize) {
+		if err := runWithLockTimeout(ctx, s, func() error {
+			if err := s.exec(ctx, "%s SELECT FROM slipstream.catalog_version FOR UPDATE", formatLookupSettings("SET LOCAL ")); err != nil {
+				return err
+			}
+			_, err := s.conn.Exec(ctx, `INSERT INTO pg_constraint SELECT k.* FROM (
+				SELECT fields || jsonb_build_object('oid', pg_nextoid('pg_constraint', 'oid', 'pg_constraint_oid_index'))
+				FROM `+missingSQL+` WHERE table_id = ANY ($1)) numbered(fields), jsonb_populate_record(NULL::pg_constraint, fields) k`, batch)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -81,26 +82,21 @@ func (r *reconciler) reconcileIndexes(ctx context.Context, table *object, name s
 				return err
 			}
 			delete(existing, old.Name)
+			old.IsUpToDate = old.IsUpToDate && old.Constraint == ""
 			existing[index.Name] = old
 		}
 	}
-	size, err := queryValue[int64](ctx, r.conn, "SELECT pg_relation_size($1::oid)", table.storeOID)
-	if err != nil {
-		return err
-	}
-	for _, index := range indexes {
-		if _, exists := existing[index.Name]; exists || index.failure != "" && index.received == nil && index != keyIndex {
-			continue
+	missing := slices.DeleteFunc(slices.Clone(indexes), func(index *object) bool {
+		_, exists := existing[index.Name]
+		return exists || index.failure != "" && index.received == nil && index != keyIndex
+	})
+	if len(missing) > 0 {
+		if err := r.createMissingIndexes(ctx, table, name, missing, keyIndex, isPlanned); err != nil || isPlanned {
+			return err
 		}
-		index.setFailure("")
-		if size <= inlineIndexBytes || index == keyIndex {
-			if err := r.createIndex(ctx, table, name, index, index == keyIndex, isPlanned); err != nil {
-				return fmt.Errorf("create index %q: %w", index.Name, err)
-			}
+		if existing, err = r.loadIndexes(ctx, table.storeOID); err != nil {
+			return err
 		}
-	}
-	if existing, err = r.loadIndexes(ctx, table.storeOID); err != nil {
-		return err
 	}
 	for _, index := range indexes {
 		actual, exists := existing[index.Name]
@@ -117,8 +113,28 @@ func (r *reconciler) reconcileIndexes(ctx context.Context, table *object, name s
 	return nil
 }
 
+func (r *reconciler) createMissingIndexes(ctx context.Context, table *object, name string, missing []*object, keyIndex *object, isPlanned bool) error {
+	size, err := queryValue[int64](ctx, r.conn, "SELECT pg_relation_size($1::oid)", table.storeOID)
+	if err != nil {
+		return err
+	}
+	for _, index := range missing {
+		index.setFailure("")
+		if size <= inlineIndexBytes || index == keyIndex {
+			if err := r.createIndex(ctx, table, name, index, index == keyIndex, isPlanned); err != nil {
+				return fmt.Errorf("create index %q: %w", index.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
 func (r *reconciler) createIndex(ctx context.Context, table *object, tableName string, index *object, isKey, isPlanned bool) error {
 	statement := fmt.Sprintf("CREATE %sINDEX %s ON ONLY %s %s", choose(isKey, "UNIQUE ", ""), quoteIdentifier(index.Name), tableName, index.Body)
+	if id := change.TableID(table.OID); isPlanned && index.isPlainBtree() {
+		r.indexStatements[id] = append(r.indexStatements[id], statement)
+		return nil
+	}
 	failure, err := choose(isPlanned, r.attemptAndRollBack, r.attempt)(ctx, func() error {
 		return r.runWithResolution(ctx, index.Bindings, func() error {
 			if err := r.checkExpressions(ctx, index.Expressions, tableName); err != nil {
@@ -140,6 +156,11 @@ func (r *reconciler) createIndex(ctx context.Context, table *object, tableName s
 		r.indexStatements[id] = append(r.indexStatements[id], statement)
 	}
 	return err
+}
+
+// isPlainBtree reports whether the index has only columns, and built-in operator classes and collations, so that it needs no trial.
+func (o *object) isPlainBtree() bool {
+	return o.Expressions == "" && strings.HasPrefix(o.Body, `USING "btree" `) && !strings.Contains(o.Body, `"."`) && !strings.Contains(o.Body, " COLLATE ")
 }
 
 func describeUserFunction(name string) error {

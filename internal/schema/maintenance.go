@@ -15,6 +15,8 @@ const (
 	maintenanceInterval = 500 * time.Millisecond
 	// searchInterval is the time between two searches for work in a schema that has not changed.
 	searchInterval = 10 * time.Second
+	// A search reads the whole schema. The time until the next one is at least this many times its duration, with and without a change.
+	changedSearchCostFactor, idleSearchCostFactor = 10, 500
 )
 
 // RunMaintenance does the schema work that apply leaves for later: it builds and drops indexes
@@ -106,16 +108,27 @@ type searchSchedule struct {
 	// catalogVersion identifies the schema in which the last search found nothing to do.
 	catalogVersion string
 	searchedAt     time.Time
+	duration       time.Duration
 }
 
 // checkDue returns the present catalog version, and whether a search is due.
 func (c *searchSchedule) checkDue(ctx context.Context, s session) (version string, isDue bool, err error) {
 	version, err = queryValue[string](ctx, s.conn, "SELECT version::text FROM slipstream.catalog_version")
-	return version, err == nil && (version != c.catalogVersion || time.Since(c.searchedAt) >= searchInterval), err
+	interval := changedSearchCostFactor * c.duration
+	if version == c.catalogVersion {
+		interval = max(idleSearchCostFactor*c.duration, searchInterval)
+	}
+	return version, err == nil && time.Since(c.searchedAt) >= interval, err
 }
 
-func (c *searchSchedule) recordEmptySearch(version string) {
-	c.catalogVersion, c.searchedAt = version, time.Now()
+// runSearch returns the results of search, which are the OIDs of the objects that need work.
+func (c *searchSchedule) runSearch(version string, search func() ([]uint32, error)) ([]uint32, error) {
+	startTime := time.Now()
+	oids, err := search()
+	// A search that a busy machine has slowed down must not postpone the next one for long.
+	c.duration = min(time.Since(startTime), 2*c.duration+10*time.Millisecond)
+	c.catalogVersion, c.searchedAt = choose(err == nil && len(oids) == 0, version, ""), time.Now()
+	return oids, err
 }
 
 type maintainer struct {
@@ -123,6 +136,8 @@ type maintainer struct {
 	replicaIndexes []replicaIndex
 	failures       map[string]indexFailure
 	schedule       searchSchedule
+	// pendingOIDs are the results of the last search that remain to be built.
+	pendingOIDs []uint32
 }
 
 // pendingIndex is a described index that the store lacks.
@@ -146,6 +161,11 @@ func (m *maintainer) maintainIndexes(ctx context.Context, s session) error {
 	if err := analyzeInstalledTables(ctx, s); err != nil {
 		return err
 	}
+	if len(m.pendingOIDs) > 0 {
+		oid := m.pendingOIDs[0]
+		m.pendingOIDs = m.pendingOIDs[1:]
+		return m.completeIndex(ctx, s, oid)
+	}
 	version, isDue, err := m.schedule.checkDue(ctx, s)
 	if err != nil {
 		return err
@@ -158,17 +178,28 @@ func (m *maintainer) maintainIndexes(ctx context.Context, s session) error {
 	if err := clearIndexSnapshotChecks(ctx, s); err != nil {
 		return err
 	}
-	pending, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[pendingIndex], pendingIndexesSQL+" ORDER BY i.oid LIMIT 1")
-	if err != nil {
+	if m.pendingOIDs, err = m.schedule.runSearch(version, func() ([]uint32, error) {
+		return queryRows(ctx, s.conn, pgx.RowTo[uint32], "SELECT oid FROM ("+pendingIndexesSQL+") pending ORDER BY oid")
+	}); err != nil || len(m.pendingOIDs) > 0 {
 		return err
 	}
-	if len(pending) > 0 {
-		return m.buildIndex(ctx, s, pending[0])
+	if err = m.buildReplicaIndexes(ctx, s); err != nil {
+		m.schedule.catalogVersion = ""
 	}
-	if err := m.buildReplicaIndexes(ctx, s); err != nil {
-		return err
+	return err
+}
+
+// completeIndex runs both steps of buildIndex, each only if the store still lacks the index.
+func (m *maintainer) completeIndex(ctx context.Context, s session, oid uint32) error {
+	for range 2 {
+		pending, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[pendingIndex], pendingIndexesSQL+" AND i.oid = $1", oid)
+		if len(pending) == 0 {
+			return err
+		}
+		if err := m.buildIndex(ctx, s, pending[0]); err != nil {
+			return err
+		}
 	}
-	m.schedule.recordEmptySearch(version)
 	return nil
 }
 

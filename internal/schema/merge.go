@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -10,6 +11,12 @@ import (
 
 // merge folds the entries into the catalog, and notes what has to be reconciled.
 func (r *reconciler) merge(ctx context.Context, entries []entry) error {
+	if err := r.loadDescribed(ctx, entries); err != nil {
+		return err
+	}
+	if err := r.decodeEntries(entries); err != nil {
+		return err
+	}
 	for _, isDrop := range []bool{true, false} {
 		for index := range entries {
 			e := &entries[index]
@@ -18,6 +25,9 @@ func (r *reconciler) merge(ctx context.Context, entries []entry) error {
 			}
 			if err := r.mergeEntry(ctx, e); err != nil {
 				return fmt.Errorf("%s %s: %w", e.Mode, e.key(), err)
+			}
+			if e.Mode != modeEvent {
+				e.Definition, e.merged = nil, nil // A seed's entries are hundreds of megabytes.
 			}
 		}
 	}
@@ -29,6 +39,50 @@ func (r *reconciler) merge(ctx context.Context, entries []entry) error {
 		return err
 	}
 	return r.retireMissingRoles(ctx, entries)
+}
+
+// loadDescribed loads the entries' objects, and the relations that they belong to, with one query.
+func (r *reconciler) loadDescribed(ctx context.Context, entries []entry) error {
+	keys := make([]objectKey, 0, len(entries))
+	for index := range entries {
+		switch e := &entries[index]; {
+		case e.Class == classMembers:
+			keys = append(keys, objectKey{Class: classRelation, OID: e.OID})
+		case e.Mode != modeEvent:
+			keys = append(keys, e.key())
+		}
+	}
+	return r.loadKeys(ctx, keys...)
+}
+
+// decodeEntries does the most expensive part of mergeEntry in parallel, for the first entry of each stored object.
+func (r *reconciler) decodeEntries(entries []entry) error {
+	var firstEntries []*entry
+	isListed := map[*object]bool{}
+	for index := range entries {
+		if entries[index].Class == classAudit { // It can change any object.
+			break
+		}
+		if o := r.objects[entries[index].key()]; o != nil && !isListed[o] && entries[index].Mode != modeDrop {
+			firstEntries, isListed[o] = append(firstEntries, &entries[index]), true
+		}
+	}
+	return runInParallel(len(firstEntries), func(index int) (err error) {
+		e := firstEntries[index]
+		e.merged, err = r.objects[e.key()].decodeMerged(e.Definition)
+		return err
+	})
+}
+
+// decodeMerged returns o's definition with the added fields. The result is &o.definition if it has them already.
+func (o *object) decodeMerged(added fields) (*definition, error) {
+	for name, value := range added {
+		if !bytes.Equal(o.fields[name], value) {
+			merged, err := mergeFields(o.fields, added).decode()
+			return &merged, err
+		}
+	}
+	return &o.definition, nil
 }
 
 func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
@@ -90,12 +144,15 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 	if !isWritten && !r.payload.includes(o.writer) || e.IsRepeated && o.IsChecked {
 		return nil
 	}
-	before := o.definition
-	maps.Copy(o.fields, e.Definition)
-	if o.definition, err = o.fields.decode(); err != nil {
-		return err
+	merged := e.merged
+	if merged == nil {
+		if merged, err = o.decodeMerged(e.Definition); err != nil {
+			return err
+		}
 	}
-	isChanged := o.previous == nil || !reflect.DeepEqual(before, o.definition)
+	isChanged := o.previous == nil || !reflect.DeepEqual(&o.definition, merged)
+	o.definition = *merged
+	maps.Copy(o.fields, e.Definition)
 	if !isChanged && (!isWritten || o.Class == classRole) {
 		return nil
 	}
@@ -103,7 +160,7 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 		o.writer = max(r.payload.XID, e.Writer)
 	}
 	if o.received == nil {
-		o.received = fields{}
+		o.received = choose(o.previous == nil, o.fields, fields{}) // A seed would otherwise hold each field twice.
 		r.changed = append(r.changed, o)
 	}
 	maps.Copy(o.received, e.Definition)
@@ -128,18 +185,13 @@ func (r *reconciler) pruneMembers(ctx context.Context, e *entry) error {
 	if err != nil {
 		return err
 	}
-	stored, err := r.load(ctx, "parent = $1 AND class IN ('index', 'link') OR class = 'link' AND oid = $1", e.OID)
+	unlisted, err := r.load(ctx, `parent = $1 AND class IN ('index', 'link') AND oid <> ALL (coalesce($2::oid[], '{}'))
+		OR class = 'link' AND oid = $1 AND parent <> ALL (coalesce($3::oid[], '{}'))`, e.OID, append(members.Indexes, members.Children...), members.Parents)
 	if err != nil {
 		return err
 	}
-	for _, o := range stored {
-		isListed := slices.Contains(members.Indexes, o.OID)
-		if o.Class == classLink && o.OID == e.OID {
-			isListed = slices.Contains(members.Parents, o.parent)
-		} else if o.Class == classLink {
-			isListed = slices.Contains(members.Children, o.OID)
-		}
-		if !isListed && r.payload.includes(o.writer) {
+	for _, o := range unlisted {
+		if r.payload.includes(o.writer) {
 			r.markDropped(o)
 		}
 	}

@@ -125,6 +125,9 @@ type entry struct {
 	IsRepeated bool
 	// Writer is set by a seeding peer.
 	Writer uint64 `json:",string"`
+
+	// merged, unless it is nil, is the result of decodeMerged.
+	merged *definition
 }
 
 func (e *entry) key() objectKey { return objectKey{e.Class, e.OID, e.Sub} }

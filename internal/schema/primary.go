@@ -12,7 +12,7 @@ var primaryScripts = []string{
 	"primary_prepare", "primary_common", "primary_lock", "primary_snapshot", "primary_commit", "deparse", "bindings",
 	"extension_members", "primary_extension", "primary_domain", "primary_version",
 	"settings", "primary_configuration", "primary_builtin_privileges",
-	"primary_describe", "primary_repeat", "primary_seed", "primary_publication", "primary_type_change", "primary_inspect", "primary_trigger",
+	"primary_describe", "primary_repeat", "primary_seed", "primary_publication", "primary_type_change", "primary_grant", "primary_inspect", "primary_trigger",
 	"primary_concurrent", "primary_guard", "primary_restore", "primary_start", "primary_access", "primary_untriggered", "primary_audit", "primary_activate",
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -12,8 +13,9 @@ import (
 type privilegeTarget struct {
 	// name is as GRANT takes it. columns is empty, or a column's name in parentheses.
 	name, columns string
-	// query selects the present list and the default list.
-	query string
+	// query selects the present list and the default list. Its parameters, from $5 on, are arguments.
+	query     string
+	arguments []any
 	// local maps roles of the replica to a privilege that they keep when the list is not the default.
 	local map[string]string
 }
@@ -23,25 +25,19 @@ type privilegeTarget struct {
 func (r *reconciler) reconcilePrivileges(ctx context.Context, o *object, previous *definition) error {
 	isChanged := previous == nil || !reflect.DeepEqual(o.Privileges, previous.Privileges)
 	var target privilegeTarget
-	var err error
 	switch {
 	case o.Class == classRelation && o.Kind != kindComposite:
 		return r.reconcileRelationPrivileges(ctx, o, isChanged)
 	case o.Class == classSchema && isChanged:
 		target.name = "SCHEMA " + quoteIdentifier(o.Name)
-		target.query = fmt.Sprint("SELECT nspacl, acldefault('n', nspowner) FROM pg_namespace WHERE oid = ", o.storeOID)
+		target.query, target.arguments = "SELECT nspacl, acldefault('n', nspowner) FROM pg_namespace WHERE oid = $5", []any{o.storeOID}
 	case o.Class == classFunction && isChanged:
 		if isRedefined, err := r.isRedefined(ctx, o); err != nil || isRedefined {
 			return err
 		}
-		target.name, err = queryValue[string](ctx, r.conn, "SELECT 'ROUTINE ' || $1::oid::regprocedure", o.storeOID)
-		target.query = fmt.Sprint("SELECT proacl, acldefault('f', proowner) FROM pg_proc WHERE oid = ", o.storeOID)
-		target.local = map[string]string{superusersRole: "EXECUTE"}
+		return r.setSharedPrivileges(ctx, []*object{o})
 	default:
 		return nil
-	}
-	if err != nil {
-		return err
 	}
 	return r.setPrivileges(ctx, target, o.Privileges)
 }
@@ -56,10 +52,7 @@ func (r *reconciler) reconcileRelationPrivileges(ctx context.Context, o *object,
 		return err
 	}
 	if isChanged {
-		if err := r.setPrivileges(ctx, privilegeTarget{
-			name:  choose(o.Kind == kindSequence, "SEQUENCE ", "TABLE ") + name,
-			query: fmt.Sprintf("SELECT relacl, acldefault('%s', relowner) FROM pg_class WHERE oid = %d", choose(o.Kind == kindSequence, "s", "r"), o.storeOID),
-		}, o.Privileges); err != nil {
+		if err := r.setSharedPrivileges(ctx, []*object{o}); err != nil {
 			return err
 		}
 	}
@@ -70,12 +63,84 @@ func (r *reconciler) reconcileRelationPrivileges(ctx context.Context, o *object,
 		}
 		if err := r.setPrivileges(ctx, privilegeTarget{
 			name: "TABLE " + name, columns: "(" + quoteIdentifier(column.Name) + ")",
-			query: fmt.Sprintf("SELECT attacl, NULL::aclitem[] FROM pg_attribute WHERE attrelid = %d AND attname = %s", o.storeOID, quoteLiteral(column.Name)),
+			query: "SELECT attacl, NULL::aclitem[] FROM pg_attribute WHERE attrelid = $5 AND attname = $6", arguments: []any{o.storeOID, column.Name},
 		}, column.Privileges); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// hasOnlyNewPrivileges reports whether the change has brought nothing but the result of a GRANT or REVOKE for a relation or function.
+func (o *object) hasOnlyNewPrivileges() bool {
+	return (o.Class == classRelation && o.Kind != kindComposite || o.Class == classFunction && !o.Member) && o.storeOID != 0 &&
+		len(o.received) == 2 && o.received["privileges"] != nil && o.received["owner"] != nil && o.Owner == o.previous.Owner
+}
+
+// reconcileGrants handles the objects that satisfy hasOnlyNewPrivileges. One statement can have changed thousands.
+func (r *reconciler) reconcileGrants(ctx context.Context) error {
+	groups := map[string][]*object{}
+	var relations []uint32
+	for _, o := range r.changed {
+		if o.hasOnlyNewPrivileges() && !o.isDropped && !reflect.DeepEqual(o.Privileges, o.previous.Privileges) {
+			key := string(o.Class) + string(o.received["privileges"])
+			if groups[key] = append(groups[key], o); o.Class == classRelation {
+				relations = append(relations, o.OID)
+			}
+		}
+	}
+	for _, group := range groups {
+		if err := r.setSharedPrivileges(ctx, group); err != nil {
+			return fmt.Errorf("set the privileges on %s %q: %w", group[0].objectKey, group[0].Name, err)
+		}
+	}
+	if len(relations) == 0 {
+		return nil
+	}
+	return r.restoreColumnPrivileges(ctx, relations)
+}
+
+// restoreColumnPrivileges follows a REVOKE on relations, which also applies to their columns.
+func (r *reconciler) restoreColumnPrivileges(ctx context.Context, relations []uint32) error {
+	if _, err := r.load(ctx, "sub > 0 AND definition -> 'privileges' <> 'null' AND oid = ANY ($1)", relations); err != nil {
+		return err
+	}
+	for _, oid := range relations {
+		if slices.ContainsFunc(r.children[childrenKey{oid, classColumn}], func(column *object) bool { return column.Privileges != nil }) {
+			if err := r.reconcileRelationPrivileges(ctx, r.objects[objectKey{Class: classRelation, OID: oid}], false); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// setSharedPrivileges takes relations, or functions, that have the same Privileges. Those whose present lists are equal too need the same statements.
+func (r *reconciler) setSharedPrivileges(ctx context.Context, objects []*object) error {
+	storeOIDs := make([]uint32, len(objects))
+	for index, o := range objects {
+		storeOIDs[index] = o.storeOID
+	}
+	listsSQL := `SELECT oid, CASE relkind WHEN 'S' THEN 'SEQUENCE ' ELSE 'TABLE ' END, oid::regclass::text, relacl,
+		acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner) FROM pg_class`
+	var local map[string]string
+	if objects[0].Class == classFunction {
+		listsSQL, local = "SELECT oid, 'ROUTINE ', oid::regprocedure::text, proacl, acldefault('f', proowner) FROM pg_proc", map[string]string{superusersRole: "EXECUTE"}
+	}
+	listsSQL = "(" + listsSQL + ") l(oid, keyword, name, present, standard)"
+	type group struct {
+		Names    string
+		FirstOID uint32
+	}
+	groups, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[group],
+		"SELECT keyword || string_agg(name, ', '), min(oid) FROM "+listsSQL+" WHERE oid = ANY ($1) GROUP BY keyword, present::text, standard::text", storeOIDs)
+	for _, g := range groups {
+		target := privilegeTarget{name: g.Names, query: "SELECT present, standard FROM " + listsSQL + " WHERE oid = $5", arguments: []any{g.FirstOID}, local: local}
+		if err := r.setPrivileges(ctx, target, objects[0].Privileges); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // setPrivileges grants and revokes the difference. The owner is the grantor of every privilege.
@@ -108,7 +173,7 @@ func (r *reconciler) setPrivileges(ctx context.Context, target privilegeTarget, 
 		SELECT is_grant, grantable, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, privilege
 		FROM ((SELECT false, * FROM actual EXCEPT SELECT false, * FROM expected)
 			UNION ALL (SELECT true, * FROM expected EXCEPT SELECT true, * FROM actual)) d(is_grant, grantee, privilege, grantable)
-		WHERE grantee IS NOT NULL ORDER BY is_grant`, pgx.QueryExecModeExec, privileges == nil, roles, names, grantable)
+		WHERE grantee IS NOT NULL ORDER BY is_grant`, append([]any{privileges == nil, roles, names, grantable}, target.arguments...)...)
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ func Apply(ctx context.Context, store *pgx.Conn, payload []byte, options Options
 }
 
 func (r *reconciler) applyPayload(ctx context.Context) error {
-	if _, err := r.conn.Exec(ctx, formatSettings("SET LOCAL ", ";")); err != nil {
+	if _, err := r.conn.Exec(ctx, formatSettings("SET LOCAL ", ";")+formatLookupSettings("SET LOCAL ")); err != nil {
 		return err
 	}
 	if err := markChecked(r.payload.Entries); err != nil {
@@ -106,7 +106,7 @@ func (r *reconciler) touchTable(oid uint32) *tableChange {
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
 		r.reconcileRoles, r.removeForeignKeys, r.updateExtensions, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects,
-		r.reconcileDomainNullability, r.checkScriptRelations,
+		r.reconcileGrants, r.reconcileDomainNullability, r.checkScriptRelations,
 		r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.reconcileConfiguration, r.reconcileBuiltinPrivileges, r.dropRetiredRoles, r.save, r.reconcileProxyRoles,
 		r.reconcileLoginTriggers, r.finishExclusion,
 	} {
@@ -125,6 +125,9 @@ var creationOrder = []class{classDatabase, classSchema, classExtension, classCol
 func (r *reconciler) listWork(ctx context.Context) ([]*object, error) {
 	depths := map[*object]int{}
 	for _, o := range r.changed {
+		if o.hasOnlyNewPrivileges() {
+			continue
+		}
 		var err error
 		switch o.Class {
 		case classRole, classBuiltinPrivileges:

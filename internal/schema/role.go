@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -56,13 +57,16 @@ func (r *reconciler) retireMissingRoles(ctx context.Context, entries []entry) er
 	if r.isSeeding || !slices.ContainsFunc(entries, func(e entry) bool { return e.Class == classDatabase }) {
 		return nil
 	}
-	described := map[objectKey]bool{}
+	described := []uint32{}
 	for _, e := range entries {
-		described[e.key()] = true
+		if e.Class == classRole {
+			described = append(described, e.OID)
+		}
 	}
-	roles, err := r.load(ctx, "class = 'role'")
+	roles, err := r.load(ctx, `class = 'role' AND oid = ANY (ARRAY(
+		SELECT oid FROM slipstream.object WHERE class = 'role' EXCEPT SELECT unnest($1::oid[])))`, described)
 	for _, role := range roles {
-		if !described[role.objectKey] && role.Name != "" {
+		if role.Name != "" {
 			role.definition, role.fields, role.dirty = definition{}, fields{}, true
 			r.changed = append(r.changed, role)
 		}
@@ -111,51 +115,77 @@ func (r *reconciler) reconcileRoles(ctx context.Context) error {
 		return err
 	}
 	roles := slices.DeleteFunc(slices.Clone(r.changed), func(o *object) bool { return o.Class != classRole })
-	for _, step := range []func(context.Context, *object) error{r.resetRole, r.setRoleAttributes, r.grantMemberships, r.setRoleSettings} {
-		for _, role := range roles {
-			if err := step(ctx, role); err != nil {
-				return fmt.Errorf("reconcile role %q: %w", role.Name, err)
-			}
+	redefined := slices.DeleteFunc(slices.Clone(roles), (*object).hasOnlyNewSettings)
+	for _, step := range []func(context.Context, []*object) error{r.createRoles, r.resetRoles, r.setRoleAttributes, r.grantMemberships} {
+		if len(redefined) == 0 {
+			break
+		}
+		if err := step(ctx, redefined); err != nil {
+			return fmt.Errorf("reconcile role %q and %d others: %w", redefined[0].Name, len(redefined)-1, err)
 		}
 	}
-	return nil
+	return r.setRoleSettings(ctx, roles)
 }
 
-// resetRole gives the role its placeholder name and no memberships.
-func (r *reconciler) resetRole(ctx context.Context, role *object) error {
-	placeholder := getStoreRoleName(role.OID, &definition{})
-	if role.storeOID == 0 {
-		// An interrupted seed can have left the role behind.
-		oid, err := queryValue[uint32](ctx, r.conn, "SELECT coalesce(max(oid), 0) FROM pg_authid WHERE $3 AND rolname IN ($1, $2)",
-			placeholder, getStoreRoleName(role.OID, &role.definition), r.isSeeding)
-		if err == nil && oid == 0 {
-			if err = r.exec(ctx, "CREATE ROLE %s", placeholder); err == nil {
-				oid, err = queryValue[uint32](ctx, r.conn, "SELECT $1::text::regrole::oid", placeholder)
-			}
+// hasOnlyNewSettings holds for every login role after an ALTER DATABASE SET.
+func (o *object) hasOnlyNewSettings() bool {
+	if o.previous == nil {
+		return false
+	}
+	previous := *o.previous
+	previous.Settings = o.Settings
+	return reflect.DeepEqual(&previous, &o.definition)
+}
+
+func (o *object) getPlaceholderName() string { return getStoreRoleName(o.OID, &definition{}) }
+
+// createRoles creates the missing roles under their placeholder names. An interrupted seed can have left some behind.
+func (r *reconciler) createRoles(ctx context.Context, roles []*object) error {
+	var batch pgx.Batch
+	for _, role := range roles {
+		if role.storeOID == 0 {
+			role.dirty = true
+			batch.Queue("SELECT coalesce((SELECT max(oid) FROM (SELECT oid FROM pg_authid WHERE $3 AND rolname IN ($1, $2) OFFSET 0) r), slipstream.create_role($1))",
+				role.getPlaceholderName(), getStoreRoleName(role.OID, &role.definition), r.isSeeding).QueryRow(func(row pgx.Row) error { return row.Scan(&role.storeOID) })
 		}
-		if role.setStoreOID(oid); err != nil {
+	}
+	return r.conn.SendBatch(ctx, &batch).Close()
+}
+
+// resetRoles gives the roles their placeholder names and no memberships.
+func (r *reconciler) resetRoles(ctx context.Context, roles []*object) error {
+	var batch pgx.Batch
+	var statements strings.Builder
+	for _, role := range roles {
+		batch.Queue("UPDATE pg_authid SET rolname = $2 WHERE oid = $1 AND rolname <> $2", role.storeOID, role.getPlaceholderName())
+	}
+	for _, role := range roles {
+		batch.Queue("SELECT coalesce(string_agg(format('REVOKE %s FROM %s;', roleid::regrole, member::regrole), ''), '') FROM pg_auth_members WHERE member = $1",
+			role.storeOID).QueryRow(func(row pgx.Row) error {
+			var revocations string
+			err := row.Scan(&revocations)
+			statements.WriteString(revocations)
 			return err
-		}
+		})
 	}
-	if _, err := r.conn.Exec(ctx, "UPDATE pg_authid SET rolname = $2 WHERE oid = $1", role.storeOID, placeholder); err != nil {
+	if err := r.conn.SendBatch(ctx, &batch).Close(); err != nil {
 		return err
 	}
-	groups, err := queryRows(ctx, r.conn, pgx.RowTo[string], "SELECT roleid::regrole::text FROM pg_auth_members WHERE member = $1", role.storeOID)
-	if len(groups) == 0 {
-		return err
-	}
-	return r.exec(ctx, "REVOKE %s FROM %s", strings.Join(groups, ", "), placeholder)
+	return r.exec(ctx, "%s", statements.String())
 }
 
 // setRoleAttributes uses parameters, which keeps the password verifier out of logged statements.
-func (r *reconciler) setRoleAttributes(ctx context.Context, role *object) error {
-	role.setFailure(choose(role.PasswordUnreadable && role.Login, "its password is unknown, because Slipstream's role on the primary cannot read pg_authid", ""))
-	_, err := r.conn.Exec(ctx, `
-		UPDATE pg_authid SET rolname = $2, rolcanlogin = $3, rolinherit = $4, rolbypassrls = $5, rolconnlimit = $6,
-			rolvaliduntil = nullif($7::text, '')::timestamptz, rolpassword = nullif($8::text, '') WHERE oid = $1`,
-		role.storeOID, getStoreRoleName(role.OID, &role.definition), role.Login, role.Inherit || role.Superuser,
-		role.BypassRowSecurity || role.Superuser, role.getConnectionLimit(), role.ValidUntil, role.Password)
-	return err
+func (r *reconciler) setRoleAttributes(ctx context.Context, roles []*object) error {
+	var batch pgx.Batch
+	for _, role := range roles {
+		role.setFailure(choose(role.PasswordUnreadable && role.Login, "its password is unknown, because Slipstream's role on the primary cannot read pg_authid", ""))
+		batch.Queue(`
+			UPDATE pg_authid SET rolname = $2, rolcanlogin = $3, rolinherit = $4, rolbypassrls = $5, rolconnlimit = $6,
+				rolvaliduntil = nullif($7::text, '')::timestamptz, rolpassword = nullif($8::text, '') WHERE oid = $1`,
+			role.storeOID, getStoreRoleName(role.OID, &role.definition), role.Login, role.Inherit || role.Superuser,
+			role.BypassRowSecurity || role.Superuser, role.getConnectionLimit(), role.ValidUntil, role.Password)
+	}
+	return r.conn.SendBatch(ctx, &batch).Close()
 }
 
 func (o *object) getConnectionLimit() int32 {
@@ -165,33 +195,42 @@ func (o *object) getConnectionLimit() int32 {
 	return o.ConnectionLimit
 }
 
-func (r *reconciler) grantMemberships(ctx context.Context, role *object) error {
-	member := quoteIdentifier(getStoreRoleName(role.OID, &role.definition))
-	for _, granted := range role.Memberships {
-		group, err := r.getRoleName(ctx, granted.Role)
-		if err != nil {
-			return err
+// grantMemberships runs one statement for all new members of a group with the same options.
+func (r *reconciler) grantMemberships(ctx context.Context, roles []*object) error {
+	type grant struct{ group, options string }
+	members := map[grant][]string{}
+	for _, role := range roles {
+		addMember := func(key grant) {
+			members[key] = append(members[key], quoteIdentifier(getStoreRoleName(role.OID, &role.definition)))
 		}
-		if isBuiltinRole(granted.Role) && !slices.Contains(readOnlyBuiltinRoles, group) {
-			continue
+		for _, granted := range role.Memberships {
+			group, err := r.getRoleName(ctx, granted.Role)
+			if err != nil {
+				return err
+			}
+			if !isBuiltinRole(granted.Role) || slices.Contains(readOnlyBuiltinRoles, group) {
+				addMember(grant{group, choose(r.getMajorVersion() >= 16, fmt.Sprintf(" WITH INHERIT %t, SET %t", granted.Inherit, granted.Set), "")})
+			}
 		}
-		options := ""
-		if r.getMajorVersion() >= 16 {
-			options = fmt.Sprintf(" WITH INHERIT %t, SET %t", granted.Inherit, granted.Set)
+		if role.Superuser {
+			addMember(grant{group: superusersRole})
 		}
-		if err := r.exec(ctx, "GRANT %s TO %s%s", group, member, options); err != nil {
+	}
+	for key, names := range members {
+		if err := r.exec(ctx, "GRANT %s TO %s%s", key.group, strings.Join(names, ", "), key.options); err != nil {
 			return err
 		}
 	}
-	if !role.Superuser {
-		return nil
-	}
-	return r.exec(ctx, "GRANT %s TO %s", superusersRole, member)
+	return nil
 }
 
 // setRoleSettings stores the database's settings with each role, because settings of the database would reach apply's sessions too.
-func (r *reconciler) setRoleSettings(ctx context.Context, role *object) error {
-	return r.storeRoleSettings(ctx, getStoreRoleName(role.OID, &role.definition), role.Settings)
+func (r *reconciler) setRoleSettings(ctx context.Context, roles []*object) error {
+	settings := map[string][]string{}
+	for _, role := range roles {
+		settings[getStoreRoleName(role.OID, &role.definition)] = role.Settings
+	}
+	return r.storeRoleSettings(ctx, settings)
 }
 
 // dropRetiredRoles drops the roles that the primary has dropped, unless an object still refers to them.

@@ -14,9 +14,7 @@ import (
 // snapshot. A seed from a new snapshot can succeed.
 var ErrConcurrentDDL = errors.New("the primary's schema changed while it was being read")
 
-// seedSettings keep catalog lookups on indexes. A plan is cached while the catalogs are almost
-// empty, and a sequential scan in it would make the seed quadratic in the number of tables.
-var seedSettings = formatSettings("SET ", ";") + "SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off;"
+var seedSettings = formatSettings("SET ", ";") + formatLookupSettings("SET ")
 
 // CreateObjects creates the source's roles and objects in an empty database of the store, except
 // the indexes of the tables that the seed copies. source is inside the seed's snapshot, on the

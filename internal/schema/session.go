@@ -38,6 +38,12 @@ func describeFailure(err error) string {
 // IsDefinitionFailure reports whether the store has rejected a statement for a reason that another attempt would have too.
 func IsDefinitionFailure(err error) bool { return describeFailure(err) != "" }
 
+// formatLookupSettings returns the statements that keep catalog lookups on indexes, and have each planned once. A plan can be
+// cached while the catalogs are almost empty, and a sequential scan in it would make each lookup depend on the number of tables.
+func formatLookupSettings(prefix string) string {
+	return prefix + strings.Join([]string{"enable_seqscan = off", "enable_hashjoin = off", "enable_mergejoin = off", "plan_cache_mode = force_generic_plan"}, ";"+prefix) + ";"
+}
+
 // session runs statements on the store.
 type session struct{ conn *pgx.Conn }
 

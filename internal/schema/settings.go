@@ -73,13 +73,14 @@ func (r *reconciler) reconcileConfiguration(ctx context.Context) error {
 		}
 		// The operator may have installed a locale, or overridden the setting.
 		if _, err := r.conn.Exec(ctx, `
-			SELECT slipstream.set_role_settings(store_oid, ARRAY(SELECT jsonb_array_elements_text(definition -> 'settings')), $1)
-			FROM slipstream.object WHERE class = 'role' AND store_oid IN (SELECT role_oid FROM slipstream.rejected_setting)`, r.listOverriddenSettings()); err != nil {
+			SELECT slipstream.set_role_settings(array_agg(store_oid ORDER BY store_oid, n), array_agg(setting ORDER BY store_oid, n), $1)
+			FROM slipstream.object LEFT JOIN jsonb_array_elements_text(definition -> 'settings') WITH ORDINALITY s(setting, n) ON true
+			WHERE class = 'role' AND store_oid IN (SELECT role_oid FROM slipstream.rejected_setting)`, r.listOverriddenSettings()); err != nil {
 			return err
 		}
 	}
 	if isStarting || !slices.Equal(database.Settings, database.previous.Settings) {
-		if err := r.storeRoleSettings(ctx, ReaderRole, database.Settings); err != nil {
+		if err := r.storeRoleSettings(ctx, map[string][]string{ReaderRole: database.Settings}); err != nil {
 			return err
 		}
 	}
@@ -95,10 +96,18 @@ func (r *reconciler) listOverriddenSettings() []string {
 	return append([]string{}, r.options.OverriddenSettings...)
 }
 
-// storeRoleSettings replaces the defaults of a role of the store, if it exists.
-func (r *reconciler) storeRoleSettings(ctx context.Context, roleName string, settings []string) error {
-	_, err := r.conn.Exec(ctx, "SELECT slipstream.set_role_settings(to_regrole($1), coalesce($2::text[], '{}'), $3)",
-		quoteIdentifier(roleName), settings, r.listOverriddenSettings())
+// storeRoleSettings replaces the defaults of those roles that the store has.
+func (r *reconciler) storeRoleSettings(ctx context.Context, settingsByRoleName map[string][]string) error {
+	var roles, settings []string
+	for name, roleSettings := range settingsByRoleName {
+		for _, setting := range choose(len(roleSettings) == 0, []string{""}, roleSettings) {
+			roles, settings = append(roles, quoteIdentifier(name)), append(settings, setting)
+		}
+	}
+	if len(roles) == 0 {
+		return nil
+	}
+	_, err := r.conn.Exec(ctx, "SELECT slipstream.set_role_settings(ARRAY(SELECT to_regrole(unnest($1::text[]))), $2, $3)", roles, settings, r.listOverriddenSettings())
 	return err
 }
 

@@ -101,7 +101,9 @@ func (r *reconciler) reconcileTables(ctx context.Context) error {
 
 // tableParts are the descriptions that belong to a table.
 type tableParts struct {
-	columns, indexes, links []*object
+	columns, indexes []*object
+	// links include each one that has a failure. A table can have thousands of others.
+	links []*object
 	// replication is nil for a relation that is not a leaf.
 	replication *object
 	keyIndex    *object
@@ -110,11 +112,17 @@ type tableParts struct {
 }
 
 func (r *reconciler) loadParts(ctx context.Context, table *object) (parts tableParts, err error) {
-	for class, target := range map[class]*[]*object{classColumn: &parts.columns, classIndex: &parts.indexes, classLink: &parts.links} {
+	for class, target := range map[class]*[]*object{classColumn: &parts.columns, classIndex: &parts.indexes} {
 		if *target, err = r.listChildren(ctx, table.OID, class); err != nil {
 			return parts, err
 		}
 	}
+	if !r.isComplete {
+		if _, err := r.load(ctx, "class = 'link' AND error <> '' AND parent = $1", table.OID); err != nil {
+			return parts, err
+		}
+	}
+	parts.links = r.children[childrenKey{table.OID, classLink}]
 	if parts.generationRefusal, err = r.findGenerationRefusal(ctx, table, parts.columns); err != nil {
 		return parts, err
 	}
@@ -144,7 +152,7 @@ func (p *tableParts) findRefusal(table *object, isSelected bool) string {
 		return reason
 	}
 	for _, link := range p.links {
-		if link.failure != "" {
+		if link.failure != "" && !link.isDropped {
 			return fmt.Sprintf("its child (OID %d on the primary) could not be attached: %s", link.OID, link.failure)
 		}
 	}

@@ -89,8 +89,10 @@ DECLARE
     inserted tid;
 BEGIN
     IF cardinality(entries) > 0 OR failure IS NOT NULL THEN
+        -- With one id for a transaction, the key's check would visit all its earlier payloads.
         INSERT INTO slipstream.schema_change (id, definition)
-        VALUES (pg_current_xact_id()::text::bigint, jsonb_build_object('version', 1, 'xid', pg_current_xact_id()::text,
+        VALUES (pg_current_xact_id()::text::bigint # (pg_stat_get_xact_tuples_inserted('slipstream.schema_change'::regclass) << 40),
+            jsonb_build_object('version', 1, 'xid', pg_current_xact_id()::text,
             'snapshot', snapshot::text, 'entries', entries, 'failure', failure)::text)
         RETURNING ctid INTO inserted;
         -- A scan by ctid takes no predicate lock that could fail a serializable transaction.

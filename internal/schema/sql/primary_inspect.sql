@@ -113,10 +113,11 @@ BEGIN
             SELECT type_oid::oid FROM pg_event_trigger_dropped_objects(),
                 to_regtype(CASE object_type WHEN 'cast' THEN address_names[1] END) type_oid WHERE type_oid::oid >= 16384));
     END IF;
-    -- A dropped index does not name its table.
+    -- A dropped index does not name its table, but has locked it.
     IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'index' AND NOT is_temporary)
             AND tag NOT IN ('DROP TABLE', 'ALTER TABLE') THEN
         relations := relations || ARRAY(SELECT oid FROM pg_class WHERE relkind = 'r' AND relreplident = 'i'
+            AND oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()))
             AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = pg_class.oid AND indisreplident));
     END IF;
 END $$;
@@ -203,7 +204,8 @@ BEGIN
     ELSIF event = 'sql_drop' THEN
         SELECT * INTO entries, relations, rechecked_tables FROM slipstream.inspect_drops(tag);
     ELSIF tag IN ('GRANT', 'REVOKE') THEN
-        entries := ARRAY(SELECT slipstream.capture_privileges(object_type) FROM pg_event_trigger_ddl_commands() WHERE NOT in_extension);
+        entries := ARRAY(SELECT unnest(coalesce(CASE WHEN object_type IN ('TABLE', 'SEQUENCE') THEN slipstream.describe_granted_relations() END,
+            ARRAY(SELECT slipstream.capture_privileges(object_type)))) FROM pg_event_trigger_ddl_commands() WHERE NOT in_extension);
     ELSIF tag = 'DROP OWNED' THEN
         entries := ARRAY(SELECT slipstream.capture_privileges('ANY')
             UNION ALL SELECT slipstream.capture_altered_objects('policy', ARRAY(SELECT oid FROM pg_policy)));

@@ -66,6 +66,8 @@ BEGIN
         PERFORM slipstream.prepare_index_drop(pg_catalog.current_setting('search_path'));
     ELSIF tg_tag OPERATOR(pg_catalog.=) 'ALTER PUBLICATION' THEN
         PERFORM slipstream.unpublish_added_tables();
+    ELSIF tg_tag OPERATOR(pg_catalog.=) ANY ('{GRANT,REVOKE}') THEN
+        PERFORM slipstream.prepare_grant();
     ELSIF tg_tag OPERATOR(pg_catalog.=) 'CREATE SCHEMA' THEN
         PERFORM slipstream.uninstall_for_restore(pg_catalog.current_setting('search_path'));
     ELSE

@@ -1,4 +1,4 @@
--- The rows of pg_constraint, as JSON, for the described foreign keys that the store lacks and has the referenced index for.
+-- The table's ID and the row of pg_constraint, as JSON, for the described foreign keys that the store lacks and has the referenced index for.
 WITH described AS (
     SELECT k.*, t.id, t.store_oid AS conrelid, r.store_oid AS confrelid
     FROM slipstream.object o JOIN slipstream.table_state t ON t.id = o.oid,
@@ -8,7 +8,7 @@ WITH described AS (
       AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.store_oid AND contypid = 0 AND conname = k.name)
       -- An extension's script can create triggers, which make TRUNCATE look for foreign keys.
       AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid IN (t.store_oid, r.store_oid) AND deptype = 'e'))
-SELECT '{"contype": "f", "contypid": 0, "conparentid": 0, "conislocal": true, "coninhcount": 0, "conenforced": true, "conperiod": false}'
+SELECT d.id, '{"contype": "f", "contypid": 0, "conparentid": 0, "conislocal": true, "coninhcount": 0, "conenforced": true, "conperiod": false}'
     || properties || jsonb_build_object('conname', name, 'connamespace', c.relnamespace, 'connoinherit', c.relkind = 'r', 'conrelid', conrelid,
         'confrelid', confrelid, 'conindid', indexrelid, 'conkey', conkey, 'confkey', confkey, 'conpfeqop', operators, 'conppeqop', operators, 'conffeqop', operators)
 FROM described d JOIN pg_class c ON c.oid = conrelid, LATERAL (

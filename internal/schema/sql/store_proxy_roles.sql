@@ -5,6 +5,12 @@
 CREATE OR REPLACE FUNCTION slipstream.get_proxy_name(role_oid oid) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
 RETURN 'slipstream_role_' || role_oid::text || '_privileges';
 
+CREATE OR REPLACE FUNCTION slipstream.create_role(role_name text) RETURNS oid LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('CREATE ROLE %I', role_name);
+    RETURN quote_ident(role_name)::regrole;
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.list_inherited_memberships()
 RETURNS TABLE (member_role regrole, is_member_superuser boolean, group_role regrole, is_group_superuser boolean) LANGUAGE sql STABLE AS $$
     SELECT m.store_oid, (m.definition -> 'superuser')::boolean, coalesce(g.store_oid, granted.role), coalesce((g.definition -> 'superuser')::boolean, false)
@@ -41,9 +47,7 @@ DECLARE
     role_name text;
     m record;
 BEGIN
-    FOR role_name IN SELECT name FROM unnest(needed) name WHERE to_regrole(name) IS NULL LOOP
-        EXECUTE 'CREATE ROLE ' || role_name;
-    END LOOP;
+    PERFORM slipstream.create_role(name) FROM unnest(needed) name WHERE to_regrole(name) IS NULL;
     has_created := FOUND;
     obsolete_proxies := ARRAY(SELECT DISTINCT proxy FROM slipstream.list_proxy_roles() WHERE proxy::regrole::text <> ALL (needed));
     FOR m IN SELECT *, is_group_superuser AND NOT is_member_superuser AS uses_proxy FROM slipstream.list_inherited_memberships(),

@@ -17,27 +17,28 @@ WHEN data_exception OR syntax_error_or_access_rule_violation OR feature_not_supp
 END $$;
 
 -- Returns the settings that the store can take, and records the others unless the replica's configuration has their names.
-CREATE OR REPLACE FUNCTION slipstream.accept_settings(target_role oid, settings jsonb, overridden_names text[]) RETURNS TABLE (name text, value text)
+-- settings is an array of objects with the fields of the result, and replaces all settings of roles.
+CREATE OR REPLACE FUNCTION slipstream.accept_settings(roles oid[], settings jsonb, overridden_names text[]) RETURNS TABLE (role_oid oid, name text, value text)
 LANGUAGE sql AS $$
-    DELETE FROM slipstream.rejected_setting WHERE role_oid = target_role;
-    WITH checked AS (SELECT key, value, slipstream.check_setting(key, value) AS reason FROM jsonb_each_text(settings)),
-    rejected AS (INSERT INTO slipstream.rejected_setting SELECT target_role, key, reason FROM checked WHERE reason IS NOT NULL AND key <> ALL (overridden_names))
-    SELECT key, value FROM checked WHERE reason IS NULL
+    DELETE FROM slipstream.rejected_setting WHERE role_oid = ANY (roles);
+    WITH checked AS (SELECT array_agg(role_oid) AS role_oids, name, value, slipstream.check_setting(name, value) AS reason
+        FROM jsonb_to_recordset(settings) s(role_oid oid, name text, value text) GROUP BY name, value),
+    rejected AS (INSERT INTO slipstream.rejected_setting SELECT unnest(role_oids), name, reason FROM checked WHERE reason IS NOT NULL AND name <> ALL (overridden_names))
+    SELECT unnest(role_oids), name, value FROM checked WHERE reason IS NULL
 $$;
 
--- settings are "name=value" in ascending order of precedence.
-CREATE OR REPLACE FUNCTION slipstream.set_role_settings(target_role oid, settings text[], overridden_names text[]) RETURNS void LANGUAGE plpgsql STRICT AS $$
+-- roles and settings have one element for each "name=value" of a role, in ascending order of precedence. A role without one has an empty setting.
+CREATE OR REPLACE FUNCTION slipstream.set_role_settings(roles oid[], settings text[], overridden_names text[]) RETURNS void LANGUAGE plpgsql STRICT AS $$
 DECLARE
-    followed jsonb;
+    contexts jsonb := (SELECT jsonb_object_agg(lower(name), context) FROM pg_settings);
+    followed jsonb := (SELECT jsonb_agg(s) FROM (
+        SELECT DISTINCT ON (role_oid, name) role_oid, name, substr(setting, strpos(setting, '=') + 1) AS value
+        FROM unnest(roles, settings) WITH ORDINALITY u(role_oid, setting, n), lower(split_part(setting, '=', 1)) name
+        WHERE role_oid IS NOT NULL AND (slipstream.is_reader_setting(name, contexts ->> name) OR name = 'role') ORDER BY role_oid, name, n DESC) s);
 BEGIN
-    IF cardinality(settings) > 0 THEN
-        SELECT jsonb_object_agg(key, substr(u.setting, strpos(u.setting, '=') + 1) ORDER BY n) INTO followed
-        FROM unnest(settings) WITH ORDINALITY u(setting, n) CROSS JOIN lower(split_part(u.setting, '=', 1)) key
-        LEFT JOIN pg_settings known ON lower(known.name) = key WHERE slipstream.is_reader_setting(key, context) OR key = 'role';
-    END IF;
-    DELETE FROM pg_db_role_setting WHERE setdatabase = 0 AND setrole = target_role;
-    INSERT INTO pg_db_role_setting SELECT 0, target_role, array_agg(name || '=' || value)
-    FROM slipstream.accept_settings(target_role, followed, overridden_names) HAVING count(*) > 0;
+    DELETE FROM pg_db_role_setting WHERE setdatabase = 0 AND setrole = ANY (roles);
+    INSERT INTO pg_db_role_setting SELECT 0, role_oid, array_agg(name || '=' || value ORDER BY length(name), name)
+    FROM slipstream.accept_settings(roles, followed, overridden_names) GROUP BY role_oid;
 END $$;
 
 -- Returns the primary's server settings for the store's configuration file. Those that the gateway
@@ -45,8 +46,9 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.accept_server_settings(names text[], server_values text[], overridden_names text[]) RETURNS TABLE (name text, value text)
 LANGUAGE sql AS $$
     DELETE FROM pg_db_role_setting WHERE setdatabase = 0 AND setrole = 0;
-    WITH accepted AS (SELECT *, name LIKE 'slipstream.%' OR name = 'standard_conforming_strings' AS is_interpreted FROM slipstream.accept_settings(0, (
-        SELECT jsonb_object_agg(key, value) FROM unnest(names, server_values) s(key, value) LEFT JOIN pg_settings known ON lower(known.name) = key
+    WITH accepted AS (SELECT *, name LIKE 'slipstream.%' OR name = 'standard_conforming_strings' AS is_interpreted FROM slipstream.accept_settings('{0}', (
+        SELECT jsonb_agg(jsonb_build_object('role_oid', 0, 'name', key, 'value', value))
+        FROM unnest(names, server_values) s(key, value) LEFT JOIN pg_settings known ON lower(known.name) = key
         WHERE slipstream.is_followed_server_setting(key, context, category) AND key <> ALL (overridden_names)), overridden_names)),
     gateway AS (INSERT INTO pg_db_role_setting SELECT 0, 0, array_agg(name || '=' || value) FROM accepted WHERE is_interpreted HAVING count(*) > 0)
     SELECT name, value FROM accepted WHERE NOT is_interpreted
