@@ -206,7 +206,8 @@ func (p *pair) replay() error {
 	}
 	p.must(CaptureAccess(p.t.Context(), p.primary, true))
 	p.must(UpdateDeferredTables(p.t.Context(), p.primary))
-	p.must(AuditCatalogs(p.t.Context(), p.primary))
+	_, err := AuditCatalogs(p.t.Context(), p.primary)
+	p.must(err)
 	return p.replayLog()
 }
 

@@ -29,8 +29,8 @@ func UpdateDeferredTables(ctx context.Context, primary *pgx.Conn) error {
 
 // AuditCatalogs sends replicas the catalog rows that were written since the last call, so that they notice
 // a write that fired no event trigger. It scans the largest catalogs.
-func AuditCatalogs(ctx context.Context, primary *pgx.Conn) error {
-	return callCaptureFunction(ctx, primary, "audit the catalogs", "audit_catalogs(false)")
+func AuditCatalogs(ctx context.Context, primary *pgx.Conn) (hasFoundChanges bool, _ error) {
+	return runCaptureTransaction(ctx, primary, "audit the catalogs", "audit_catalogs(false)")
 }
 
 // CaptureCommits captures what undescribed commits have changed in scope, and tells replicas so. xids are in commit order.
@@ -39,12 +39,18 @@ func CaptureCommits(ctx context.Context, primary *pgx.Conn, scope Scope, xids []
 	return callCaptureFunction(ctx, primary, "capture a catalog change that fired no event trigger", fmt.Sprintf("capture_commits('%s', '{%s}')", scope, list))
 }
 
-// callCaptureFunction sends a whole transaction in one message, so that a paused relay holds no lock. The
-// transaction does not wait for a synchronous standby either.
 func callCaptureFunction(ctx context.Context, primary *pgx.Conn, purpose, call string) error {
-	if err := primary.PgConn().Exec(ctx,
-		"SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; SET LOCAL synchronous_commit = local; SELECT slipstream."+call).Close(); err != nil {
-		return fmt.Errorf("%s: %w", purpose, err)
+	_, err := runCaptureTransaction(ctx, primary, purpose, call)
+	return err
+}
+
+// runCaptureTransaction sends a whole transaction in one message, so that a paused relay holds no lock. The
+// transaction does not wait for a synchronous standby either.
+func runCaptureTransaction(ctx context.Context, primary *pgx.Conn, purpose, call string) (hasWritten bool, _ error) {
+	results, err := primary.PgConn().Exec(ctx, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; SET LOCAL synchronous_commit = local; SELECT slipstream."+
+		call+"; SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL").ReadAll()
+	if err != nil {
+		return false, fmt.Errorf("%s: %w", purpose, err)
 	}
-	return nil
+	return results[len(results)-1].CommandTag.RowsAffected() > 0, nil
 }

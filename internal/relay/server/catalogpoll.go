@@ -20,6 +20,10 @@ const (
 	minAuditInterval = time.Second
 	maxAuditInterval = time.Minute
 	auditCostFactor  = 50
+	// migrationAuditCostFactor applies after an audit that has found changes. A replica checks all rows of one audit in one commit.
+	migrationAuditCostFactor = 10
+	// maxAccessInterval bounds the time between two exhaustive captures of roles, which auditCostFactor also determines.
+	maxAccessInterval = 10 * time.Second
 	// maxAwaitedCommits bounds the transactions whose visibility one capture waits for.
 	maxAwaitedCommits = 1024
 	auditTimeout      = 5 * time.Minute
@@ -32,6 +36,9 @@ type catalogPoller struct {
 	secretsSession *primary.Session
 	// isAccessCurrent is set while the latest exhaustive capture of roles and settings has succeeded.
 	isAccessCurrent atomic.Bool
+	// accessDueTime and accessDuration belong to pollAccessIfDue.
+	accessDueTime  time.Time
+	accessDuration time.Duration
 
 	auditWakeups chan struct{}
 	auditSignal  notify.Signal
@@ -122,6 +129,18 @@ func (p *catalogPoller) pollAccess(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
+// pollAccessIfDue skips polls while thousands of roles make them expensive. One goroutine calls it.
+func (p *catalogPoller) pollAccessIfDue(ctx context.Context, conn *pgx.Conn) error {
+	startTime := time.Now()
+	if startTime.Before(p.accessDueTime) {
+		return nil
+	}
+	err := p.pollAccess(ctx, conn)
+	duration := time.Since(startTime)
+	p.accessDueTime, p.accessDuration = startTime.Add(min(auditCostFactor*min(duration, p.accessDuration), maxAccessInterval)), duration
+	return err
+}
+
 // captureBeforeHeartbeat returns nil if a heartbeat may be written. If the source marks undescribed commits, an audit follows REASSIGN OWNED.
 func (p *catalogPoller) captureBeforeHeartbeat(ctx context.Context, conn *pgx.Conn, marksCommits bool) error {
 	if !p.isAccessCurrent.Load() {
@@ -160,9 +179,12 @@ func (p *catalogPoller) runAudits(ctx context.Context, guard *captureGuard) {
 	session := primary.NewPeriodicSession(p.config.PrimaryDSN)
 	defer session.Close()
 	for ctx.Err() == nil {
-		startTime := time.Now()
+		startTime, hasFoundChanges := time.Now(), false
 		err := guard.runQuery(ctx, session, auditTimeout, func(ctx context.Context, conn *pgx.Conn) error {
-			return p.captureCommits(ctx, conn, schema.ScopeObjects, func() error { return schema.AuditCatalogs(ctx, conn) })
+			return p.captureCommits(ctx, conn, schema.ScopeObjects, func() (err error) {
+				hasFoundChanges, err = schema.AuditCatalogs(ctx, conn)
+				return err
+			})
 		})
 		p.mutex.Lock()
 		// The first audit of a connection also plans its queries.
@@ -170,7 +192,11 @@ func (p *catalogPoller) runAudits(ctx context.Context, guard *captureGuard) {
 		if err != nil {
 			interval = relay.RetryInterval
 		} else if p.hasAudited {
-			interval = min(max(auditCostFactor*time.Since(startTime), minAuditInterval), maxAuditInterval)
+			factor := time.Duration(auditCostFactor)
+			if hasFoundChanges {
+				factor = migrationAuditCostFactor
+			}
+			interval = min(max(factor*time.Since(startTime), minAuditInterval), maxAuditInterval)
 		}
 		p.hasAudited, p.auditErr = true, err
 		p.mutex.Unlock()
