@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/store"
+	"slipstream/internal/store/catalogscan"
 	"slipstream/internal/store/fillfactor"
 	"slipstream/internal/watchdog"
 )
@@ -212,14 +213,14 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 
 // inspectStore looks for damaged pages, adapts the tables' storage to their updates, and lists the tables that cannot be read.
 func (n *node) inspectStore(ctx context.Context, conn *pgx.Conn) error {
+	var schedule catalogscan.Schedule
 	return notify.RepeatPeriodically(ctx, inspectionPeriod, func() error {
 		if err := store.CheckPages(ctx, conn); err != nil {
 			return err
 		}
-		if err := fillfactor.AdaptTables(ctx, conn); err != nil {
-			return err
-		}
-		if err := fillfactor.DisableTruncation(ctx, conn); err != nil {
+		if err := schedule.RunIfDue(ctx, conn, func() error {
+			return errors.Join(fillfactor.AdaptTables(ctx, conn), fillfactor.DisableTruncation(ctx, conn))
+		}); err != nil {
 			return err
 		}
 		return n.listUnavailableTables(ctx, conn)
@@ -227,8 +228,9 @@ func (n *node) inspectStore(ctx context.Context, conn *pgx.Conn) error {
 }
 
 func (n *node) checkFiles(ctx context.Context, conn *pgx.Conn) error {
+	var schedule catalogscan.Schedule
 	return notify.RepeatPeriodically(ctx, sizeRecordPeriod, func() error {
-		if err := n.fileGuard.RecordSizes(ctx, conn); err != nil {
+		if err := schedule.RunIfDue(ctx, conn, func() error { return n.fileGuard.RecordSizes(ctx, conn) }); err != nil {
 			return err
 		}
 		return n.fileGuard.ScrubPages(ctx, conn)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"slipstream/internal/store/catalogscan"
 )
 
 const (
@@ -35,8 +37,10 @@ func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Con
 	go func() {
 		defer close(guardsDone)
 		var foreignKeySchedule searchSchedule
+		var guardSchedule catalogscan.Schedule // Each sequence has a guard.
 		repeatTask(ctx, connect, logger, func(ctx context.Context, s session) error {
-			return errors.Join(setDefaultCompression(ctx, s), removeGuards(ctx, s), removeChangeGuards(ctx, s), addForeignKeys(ctx, s, &foreignKeySchedule))
+			return errors.Join(setDefaultCompression(ctx, s), addForeignKeys(ctx, s, &foreignKeySchedule),
+				guardSchedule.RunIfDue(ctx, s.conn, func() error { return errors.Join(removeGuards(ctx, s), removeChangeGuards(ctx, s)) }))
 		})
 	}()
 	repeatTask(ctx, connect, logger, m.maintainIndexes)

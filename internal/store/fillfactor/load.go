@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/notify"
+	"slipstream/internal/store/catalogscan"
 )
 
 // A table that is loaded after the seed gets the same room for its first mass update that Headroom gives a seeded one.
@@ -64,6 +65,7 @@ func (o *InsertObserver) AdjustLoadFillfactor(ctx context.Context, conn *pgx.Con
 	if _, err := conn.Exec(ctx, "SET lock_timeout = '"+storageLockTimeout+"'"); err != nil {
 		return fmt.Errorf("set lock_timeout: %w", err)
 	}
+	var schedule catalogscan.Schedule
 	ticker := time.NewTicker(loadReviewPeriod)
 	defer ticker.Stop()
 	for {
@@ -74,7 +76,7 @@ func (o *InsertObserver) AdjustLoadFillfactor(ctx context.Context, conn *pgx.Con
 		case <-o.wakeups:
 			err = o.lowerFillfactors(ctx, conn)
 		case <-ticker.C:
-			err = o.resetFillfactors(ctx, conn)
+			err = schedule.RunIfDue(ctx, conn, func() error { return o.resetFillfactors(ctx, conn) })
 		}
 		if err = ignoreRefusal(err); err != nil {
 			return fmt.Errorf("adapt the fillfactor of loaded tables: %w", err)

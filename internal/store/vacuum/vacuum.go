@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/notify"
+	"slipstream/internal/store/catalogscan"
 )
 
 const (
@@ -72,8 +73,13 @@ func Schedule(ctx context.Context, conn *pgx.Conn, useDatabase func(context.Cont
 		})
 	}
 	group.Go(func() error {
-		return notify.RepeatPeriodically(ctx, period, func() (err error) {
-			if candidates, err = reviewTables(ctx, conn, candidates, startVacuum); err == nil && runningCount.Load() > 0 {
+		var schedule catalogscan.Schedule
+		return notify.RepeatPeriodically(ctx, period, func() error {
+			err := schedule.RunIfDue(ctx, conn, func() (err error) {
+				candidates, err = reviewTables(ctx, conn, candidates, startVacuum)
+				return err
+			})
+			if err == nil && runningCount.Load() > 0 {
 				_, err = conn.Exec(ctx, cancelBlockersSQL, applicationName)
 			}
 			return err
