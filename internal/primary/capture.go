@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/capture"
 )
 
 // ErrCaptureInterrupted means that what set-up has created was altered, so that changes may not have been captured.
@@ -28,7 +28,7 @@ type CaptureState struct {
 
 var readCaptureStateSQL = `
 SELECT interruption, is_modified OR EXISTS (SELECT FROM slipstream.capture_gap WHERE NOT is_repaired), coalesce(end_position, '0/0')::text, coalesce(reason, '')
-FROM (` + schema.CaptureStateSQL() + `) state LEFT JOIN slipstream.capture_gap ON end_position IS NOT NULL`
+FROM (` + capture.StateSQL() + `) state LEFT JOIN slipstream.capture_gap ON end_position IS NOT NULL`
 
 // ReadCaptureState compares the primary's objects with those that set-up has recorded.
 func ReadCaptureState(ctx context.Context, conn *pgx.Conn) (state CaptureState, err error) {
@@ -46,7 +46,7 @@ func ReadCaptureState(ctx context.Context, conn *pgx.Conn) (state CaptureState, 
 	return state, fmt.Errorf("check the objects of set-up: %w", err)
 }
 
-// findInterruption interprets the outcome of a statement that contains schema.CaptureStateSQL.
+// findInterruption interprets the outcome of a statement that contains capture.StateSQL.
 func findInterruption(reason *string, err error) error {
 	// A missing or altered object causes errors of these classes: unsupported feature, cardinality, data, constraint, schema, and syntax or access.
 	if serverErr, _ := errors.AsType[*pgconn.PgError](err); HasErrorCode(err, "0A", "21", "22", "23", "3F", "42", codeNotInPrerequisiteState) {

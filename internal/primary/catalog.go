@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/capture"
 )
 
 // userTablesSQL selects the logged tables that a publication could hold, as c.
@@ -116,7 +116,7 @@ func checkCatalog(ctx context.Context, conn *pgx.Conn, report *Report) error {
 }
 
 func checkTables(ctx context.Context, conn *pgx.Conn, report *Report) error {
-	tables, err := schema.ListIneligibleTables(ctx, conn)
+	tables, err := capture.ListIneligibleTables(ctx, conn)
 	for _, table := range tables {
 		fix := "Change the table, or read it from the primary."
 		switch reason := strings.ToLower(table.Reason); {

@@ -8,13 +8,13 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/capture"
 )
 
 // The walsender reads only flushed WAL, so an asynchronous commit would delay the heartbeat, and
 // waiting for a synchronous standby would add nothing.
 var writeHeartbeatSQL = `
-WITH state AS MATERIALIZED (` + schema.CaptureStateSQL() + `),
+WITH state AS MATERIALIZED (` + capture.StateSQL() + `),
 written AS (
     INSERT INTO slipstream.heartbeat (relay, nonce)
     SELECT $1, $2 FROM state, pg_catalog.set_config('synchronous_commit', 'local', true) WHERE interruption IS NULL

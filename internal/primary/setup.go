@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/notify"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/capture"
 )
 
 // Names of the objects that set-up creates and that the sources read.
@@ -36,7 +36,7 @@ SET LOCAL lock_timeout = '500ms';
 `
 
 // SetupSQL returns the script that Setup runs.
-func SetupSQL() string { return wrapInTransaction(schema.InstallSQL()) }
+func SetupSQL() string { return wrapInTransaction(capture.InstallSQL()) }
 
 // Setup creates the schema slipstream, its tables, the publication and the event triggers in one
 // transaction, or repairs them. It is idempotent, and several relays may call it at once. After a repair, call CloseGap.

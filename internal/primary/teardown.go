@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/capture"
 )
 
 // TeardownReport says what Teardown removed.
@@ -69,7 +69,7 @@ func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 	if err := conn.QueryRow(ctx, "SELECT coalesce(to_regclass('slipstream.heartbeat')::oid, to_regproc('slipstream.capture_event')::oid) IS NOT NULL").Scan(&hasSchema); err != nil || !hasSchema {
 		return report, err
 	}
-	if err := runScript(ctx, conn, wrapInTransaction(schema.UninstallSQL()+"\nDROP SCHEMA IF EXISTS slipstream CASCADE;")); err != nil {
+	if err := runScript(ctx, conn, wrapInTransaction(capture.UninstallSQL()+"\nDROP SCHEMA IF EXISTS slipstream CASCADE;")); err != nil {
 		return report, fmt.Errorf("drop the schema slipstream: %w", err)
 	}
 	report.DroppedSchema = true

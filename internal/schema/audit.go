@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// auditedRow is the definition of an entry in which sql/primary_audit.sql describes a recently written catalog row.
+// auditedRow is the definition of an entry in which capture/sql/primary_audit.sql describes a recently written catalog row.
 type auditedRow struct {
 	// Compared must be contained in the stored description. A difference needs a seed and no repair, because
 	// the rows since the write may have been converted by the outdated definition.

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/schema/capture"
 )
 
 const maxRecentDrops = 256
@@ -17,7 +19,7 @@ type auditState struct {
 	// RecentDrops are in commit order.
 	RecentDrops []recentDrop
 	// UncapturedXIDs has the latest undescribed commit of each scope, until its changes have arrived.
-	UncapturedXIDs map[Scope]uint32
+	UncapturedXIDs map[capture.Scope]uint32
 }
 
 type recentDrop struct {
@@ -31,7 +33,7 @@ func readAuditState(ctx context.Context, store *pgx.Conn) (*auditState, error) {
 		return nil, fmt.Errorf("read slipstream.audit_state: %w", err)
 	}
 	if state.UncapturedXIDs == nil {
-		state.UncapturedXIDs = map[Scope]uint32{}
+		state.UncapturedXIDs = map[capture.Scope]uint32{}
 	}
 	return &state, nil
 }

@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// binding is an object that a name in a definition has resolved to. sql/bindings.sql lists them.
+// binding is an object that a name in a definition has resolved to. script/sql/bindings.sql lists them.
 type binding struct {
 	objectKey
 	// Name is the object's, or that of a column's relation.

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/capture"
 )
 
 // statementLog has a line for each statement of a session, which starts with the time at which it ended.
@@ -133,7 +134,7 @@ func TestStatementSucceedsWhenCaptureFails(t *testing.T) {
 	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
 	p.run(skipGuardSQL + "DROP FUNCTION slipstream.describe_indexes")
 	p.exec("ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET id = 2")
-	p.exec(InstallSQL())
+	p.exec(capture.InstallSQL())
 	if err := p.replay(); !errors.Is(err, ErrReseed) {
 		t.Fatalf("replay: %v, expected ErrReseed", err)
 	}
@@ -163,7 +164,7 @@ func TestCaptureIsInvisibleToUsers(t *testing.T) {
 	}
 
 	p.exec("CREATE TEMP TABLE scratch (id serial PRIMARY KEY); CREATE INDEX ON scratch (id); CREATE TEMP VIEW w AS TABLE scratch; DROP TABLE scratch CASCADE")
-	p.must(CaptureAccess(t.Context(), p.primary, true))
+	p.must(capture.RecordAccess(t.Context(), p.primary, true))
 	if count := pgtest.QueryValue[int](t, p.primary, `SELECT count(*) FROM pg_logical_slot_peek_binary_changes('test', NULL, NULL,
 			'proto_version', '1', 'publication_names', 'slipstream') WHERE get_byte(data, 0) = ascii('I')`); count != 0 {
 		t.Errorf("temporary objects and an idle poll made %d schema changes, expected none", count)

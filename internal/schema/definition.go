@@ -2,7 +2,7 @@ package schema
 
 import "encoding/json"
 
-// definition is a decoded description. The SQL in sql/primary_describe.sql fills the fields that
+// definition is a decoded description. The SQL in capture/sql/primary_describe.sql fills the fields that
 // apply to the object's class. OIDs are the primary's. SQL text names objects as they were named
 // when it was written, so it is executed only for the change that brought it.
 type definition struct {
@@ -32,7 +32,7 @@ type definition struct {
 	// Create is the statement that creates a function, operator, collation or text search object.
 	Create    string
 	Signature string
-	// Behavior is the result of sql/function_behavior.sql.
+	// Behavior is the result of script/sql/function_behavior.sql.
 	Behavior string
 	// Bindings are what the object's SQL text has resolved to on the primary, whose version is MajorVersion.
 	Bindings     []binding
@@ -43,7 +43,7 @@ type definition struct {
 	// statements, or a function's or operator's argument list and RETURNS clause.
 	Parameters       string
 	ExtensionVersion string
-	// MemberOIDs, in ascending order, and MemberDigests (sql/extension_members.sql) list an extension's members.
+	// MemberOIDs, in ascending order, and MemberDigests (script/sql/extension_members.sql) list an extension's members.
 	MemberOIDs    []uint32
 	MemberDigests []string
 	// Expressions is the select list of all that an index or a partition key evaluates.

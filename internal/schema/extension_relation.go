@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/schema/script"
 )
 
 // scriptEffects is what extensions' scripts have done to relations during one reconciliation.
@@ -50,7 +52,7 @@ func (r *reconciler) runExtensionScript(ctx context.Context, run func() error) e
 	r.scripts.hasRun = true
 	// A script can run SET and ALTER DATABASE SET. The store keeps the database's settings with each role.
 	if err := r.exec(ctx, `RESET search_path; %s
-		DELETE FROM pg_db_role_setting WHERE setrole = 0 AND setdatabase <> 0`, formatSettings("SET LOCAL ", ";")); err != nil {
+		DELETE FROM pg_db_role_setting WHERE setrole = 0 AND setdatabase <> 0`, script.FormatSettings("SET LOCAL ", ";")); err != nil {
 		return err
 	}
 	after, err := r.readWriteCounters(ctx)

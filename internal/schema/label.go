@@ -11,7 +11,7 @@ import (
 )
 
 // Rows and SQL text name an enum value by the label that it had when they were written. A rename
-// waits for the writers of the tables that it sees (sql/primary_type_change.sql). This file covers
+// waits for the writers of the tables that it sees (capture/sql/primary_type_change.sql). This file covers
 // the DDL that it cannot see: uncommitted, or committed after its snapshot.
 
 // checkRenamedLabels has the tables copied that can receive rows with outdated labels.

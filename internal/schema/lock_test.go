@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/capture"
 )
 
 // startStatement runs sql in the background. The result arrives on the channel.
@@ -264,7 +265,7 @@ func TestWriterUpgradesItsLockWhileARelayPublishes(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY)")
 	relay, writer := p.primaryServer.Open(t), p.primaryServer.Open(t)
-	p.must(UpdateDeferredTables(t.Context(), relay))
+	p.must(capture.UpdateDeferredTables(t.Context(), relay))
 	p.exec(deferTableSQL)
 	pgtest.Exec(t, writer, "BEGIN; INSERT INTO t VALUES (1)")
 	result := startStatement(t, relay, "SELECT slipstream.update_deferred_tables()")

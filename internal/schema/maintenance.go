@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"slipstream/internal/schema/script"
 	"slipstream/internal/store/catalogscan"
 )
 
@@ -62,7 +63,7 @@ func repeatTask(ctx context.Context, connect func(context.Context) (*pgx.Conn, e
 			continue // The store's supervisor reports why it is down.
 		}
 		// Without the check, a build would go on after this process has ended.
-		_, err = conn.Exec(ctx, formatSettings("SET ", ";")+
+		_, err = conn.Exec(ctx, script.FormatSettings("SET ", ";")+
 			"SET statement_timeout = 0; SET lock_timeout = 0; SET client_connection_check_interval = '1s'")
 		for ; err == nil; wait() {
 			err = task(ctx, session{conn})

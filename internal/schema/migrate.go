@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/schema/script"
 )
 
 // ErrNewerStore is wrapped by MigrateStore if the store has a migration that this build lacks.
@@ -49,7 +51,7 @@ func MigrateStore(ctx context.Context, store *pgx.Conn) error {
 }
 
 func runMigrations(ctx context.Context, store *pgx.Conn) error {
-	if _, err := store.Exec(ctx, formatSettings("SET LOCAL ", ";")+`
+	if _, err := store.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")+`
 		CREATE SCHEMA IF NOT EXISTS slipstream;
 		CREATE TABLE IF NOT EXISTS slipstream.migration AS
 		SELECT text '`+initialMigration+`' AS name WHERE to_regclass('slipstream.object') IS NOT NULL`); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
+	"slipstream/internal/schema/script"
 )
 
 // RejectedRowError says that a row of a table does not fit one of the store's indexes, or the table. That is no divergence: the primary has
@@ -76,7 +77,7 @@ func ClassifyWriteError(table change.TableID, err error) error {
 func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *RejectedRowError) error {
 	s := session{store}
 	err := pgx.BeginFunc(ctx, store, func(pgx.Tx) error {
-		if _, err := store.Exec(ctx, formatSettings("SET LOCAL ", ";")+"SET LOCAL lock_timeout = '10s'"); err != nil {
+		if _, err := store.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")+"SET LOCAL lock_timeout = '10s'"); err != nil {
 			return err
 		}
 		requestCopy := func() error {

@@ -15,6 +15,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/capture"
 )
 
 // storeBinVariable names the binaries of the tests' stores, to test a store of a newer version.
@@ -44,7 +45,7 @@ func startPrimary(t *testing.T, fixture string, initdbArguments ...string) *pair
 	p := &pair{t: t, primaryServer: pgtest.StartPrimary(t, map[string]string{"shared_buffers": "16MB", "log_min_messages": "fatal"}, initdbArguments...)}
 	p.primary = p.primaryServer.Open(t)
 	p.exec(fixture)
-	p.exec(InstallSQL())
+	p.exec(capture.InstallSQL())
 	p.exec("SELECT pg_create_logical_replication_slot('test', 'pgoutput')")
 	return p
 }
@@ -204,9 +205,9 @@ func (p *pair) replay() error {
 		p.exec(p.pollSQL)
 		return p.replayLog()
 	}
-	p.must(CaptureAccess(p.t.Context(), p.primary, true))
-	p.must(UpdateDeferredTables(p.t.Context(), p.primary))
-	_, err := AuditCatalogs(p.t.Context(), p.primary)
+	p.must(capture.RecordAccess(p.t.Context(), p.primary, true))
+	p.must(capture.UpdateDeferredTables(p.t.Context(), p.primary))
+	_, err := capture.AuditCatalogs(p.t.Context(), p.primary)
 	p.must(err)
 	return p.replayLog()
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/capture"
 )
 
 // skipGuardSQL lets a transaction alter the objects of set-up unnoticed, so that a later command fails to be captured.
@@ -61,7 +62,7 @@ func TestUserObjectsInSchemaSlipstreamAreKeptAndNotReplicated(t *testing.T) {
 		t.Errorf("replay: %v, expected errSystemSchemaMove", err)
 	}
 	p.exec("CREATE FUNCTION slipstream.f() RETURNS int RETURN 1; DROP TABLE slipstream.installation")
-	p.exec(InstallSQL())
+	p.exec(capture.InstallSQL())
 	if sum := pgtest.QueryValue[int](t, p.primary, "SELECT id + slipstream.f() FROM slipstream.t"); sum != 3 {
 		t.Errorf("the sum is %d after a repair, expected 3", sum)
 	}

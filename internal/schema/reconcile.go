@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/schema/script"
 )
 
 // Apply reconciles the store to one schema change. It runs inside the apply transaction, as the
@@ -28,7 +29,7 @@ func Apply(ctx context.Context, store *pgx.Conn, payload []byte, options Options
 }
 
 func (r *reconciler) applyPayload(ctx context.Context) error {
-	if _, err := r.conn.Exec(ctx, formatSettings("SET LOCAL ", ";")+formatLookupSettings("SET LOCAL ")); err != nil {
+	if _, err := r.conn.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")+formatLookupSettings("SET LOCAL ")); err != nil {
 		return err
 	}
 	if err := markChecked(r.payload.Entries); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/capture"
 )
 
 // ineligibleTables each define a table t with a column a.
@@ -63,10 +64,10 @@ func TestIneligibleTablesAcceptWritesAndRefuseReads(t *testing.T) {
 	p.seed(p.primary)
 	checkRefusals()
 
-	p.exec(UninstallSQL() + UninstallSQL())
-	listed, err := ListIneligibleTables(t.Context(), p.primary)
+	p.exec(capture.UninstallSQL() + capture.UninstallSQL())
+	listed, err := capture.ListIneligibleTables(t.Context(), p.primary)
 	p.must(err)
-	if !slices.Contains(listed, IneligibleTable{"unlogged.t", "it is unlogged"}) {
+	if !slices.Contains(listed, capture.IneligibleTable{Name: "unlogged.t", Reason: "it is unlogged"}) {
 		t.Errorf("ineligible tables %v lack unlogged.t", listed)
 	}
 	p.exec("DROP SCHEMA slipstream")

@@ -8,13 +8,15 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/schema/script"
 )
 
 // ErrConcurrentDDL is wrapped by CreateObjects if an object of the primary was renamed after the
 // snapshot. A seed from a new snapshot can succeed.
 var ErrConcurrentDDL = errors.New("the primary's schema changed while it was being read")
 
-var seedSettings = formatSettings("SET ", ";") + formatLookupSettings("SET ")
+var seedSettings = script.FormatSettings("SET ", ";") + formatLookupSettings("SET ")
 
 // CreateObjects creates the source's roles and objects in an empty database of the store, except
 // the indexes of the tables that the seed copies. source is inside the seed's snapshot, on the

@@ -8,13 +8,15 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/schema/script"
 )
 
 // ApplyOptions adapts a seeded store to options that may have changed, and lets the replica's own
 // reader role connect. It runs outside a transaction, before readers are admitted.
 func ApplyOptions(ctx context.Context, store *pgx.Conn, options Options) error {
 	err := pgx.BeginFunc(ctx, store, func(pgx.Tx) error {
-		if _, err := store.Exec(ctx, formatSettings("SET LOCAL ", ";")); err != nil {
+		if _, err := store.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")); err != nil {
 			return err
 		}
 		r := newReconciler(store, options)

@@ -15,15 +15,6 @@ import (
 
 const reloadPollInterval = 5 * time.Millisecond
 
-// ResultSettings are the built-in parameters that can change the result of a query, in lower case.
-// A reader has the values that its session would have on the primary. Older versions lack some of them.
-var ResultSettings = []string{
-	"array_nulls", "backslash_quote", "bytea_output", "datestyle", "default_text_search_config", "escape_string_warning", "extra_float_digits",
-	"gin_fuzzy_search_limit", "intervalstyle", "lc_monetary", "lc_numeric", "lc_time", "quote_all_identifiers",
-	"restrict_nonsystem_relation_kind", "row_security", "search_path", "standard_conforming_strings", "synchronize_seqscans",
-	"timezone", "timezone_abbreviations", "transform_null_equals", "xmlbinary", "xmloption",
-}
-
 // ConfigurationFile is the store's postgresql.conf. The primary's server settings go there, so that PostgreSQL
 // itself gives them their precedence and passes them to running sessions. Names are in lower case.
 type ConfigurationFile interface {
@@ -33,7 +24,7 @@ type ConfigurationFile interface {
 	WriteConfiguration(added map[string]string) error
 }
 
-// configurationDefinition is the part of the database's description that sql/primary_configuration.sql fills.
+// configurationDefinition is the part of the database's description that capture/sql/primary_configuration.sql fills.
 // Its other fields are read only by sql/store_login.sql.
 type configurationDefinition struct {
 	ServerSettings []serverSetting

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/schema/script"
 )
 
 // A shadow table receives the rows of a table that an open transaction has created, emptied or rewritten. Its definition
@@ -32,7 +33,7 @@ type ShadowRequest struct {
 func CreateShadow(ctx context.Context, store *pgx.Conn, request ShadowRequest, options Options) (Table, error) {
 	b := shadowBuilder{reconciler: newReconciler(store, options), request: request, shadow: Table{Schema: shadowSchema, Name: fmt.Sprintf("shadow_%d_%s", request.Table, strings.ToLower(rand.Text()))}}
 	b.isReadOnly = true
-	if err := b.exec(ctx, "%s SET LOCAL lock_timeout = '500ms'", formatSettings("SET LOCAL ", ";")); err != nil {
+	if err := b.exec(ctx, "%s SET LOCAL lock_timeout = '500ms'", script.FormatSettings("SET LOCAL ", ";")); err != nil {
 		return Table{}, err
 	}
 	for _, step := range []func(context.Context) error{b.predictColumns, b.findTemplate, b.createTable, b.checkTypes, b.createIndexes} {

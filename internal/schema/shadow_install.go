@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/schema/script"
 )
 
 // RowIndexPrefix starts the name of the index through which apply finds the rows of a keyless table.
@@ -35,7 +36,7 @@ func (t Table) IsCatchingUp() bool { return strings.HasPrefix(t.Reason, catchUpR
 // Whatever it cannot do leaves the table to be copied.
 func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableAction, options Options, barrier change.Barrier, prepareTable func(Table) error) error {
 	i := shadowInstaller{session: session{store}, action: action, barrier: barrier, prepareTable: prepareTable}
-	if err := i.exec(ctx, "%s SELECT FROM slipstream.table_state WHERE id = %d FOR UPDATE", formatSettings("SET LOCAL ", ";"), action.Table); err != nil {
+	if err := i.exec(ctx, "%s SELECT FROM slipstream.table_state WHERE id = %d FOR UPDATE", script.FormatSettings("SET LOCAL ", ";"), action.Table); err != nil {
 		return err
 	}
 	tables, err := LoadTablesByID(ctx, store, []change.TableID{action.Table})

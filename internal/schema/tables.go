@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/schema/script"
 )
 
 // LoadTables returns the store's tables. It sees the calling transaction's own changes.
@@ -55,7 +56,7 @@ func RequestCopy(ctx context.Context, store *pgx.Conn, id change.TableID, reason
 // ReconsiderTable moves a table that was refused for its values to TableCopying. It returns the reason if the table
 // stays unreplicated. store is inside a transaction, and transaction-local settings are left behind.
 func ReconsiderTable(ctx context.Context, store *pgx.Conn, id change.TableID, options Options) (refusal string, err error) {
-	if _, err := store.Exec(ctx, formatSettings("SET LOCAL ", ";")); err != nil {
+	if _, err := store.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")); err != nil {
 		return "", err
 	}
 	r := newReconciler(store, options)

@@ -7,26 +7,17 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/schema/capture"
 )
 
 // A commit is undescribed if it has changed a catalog and no event trigger has reported that. The WAL source adds a payload of
-// classUndescribed to it, and the relay then calls CaptureCommits. From that payload to the one of classCaptured, the store is in no
+// classUndescribed to it, and the relay then calls capture.RecordCommits. From that payload to the one of classCaptured, the store is in no
 // state of the primary.
-
-// Scope is a group of catalogs that are captured together.
-type Scope string
-
-// The scopes.
-const (
-	// ScopeAccess has the catalogs of roles and databases.
-	ScopeAccess Scope = "access"
-	// ScopeObjects has the catalogs that AuditCatalogs reads.
-	ScopeObjects Scope = "objects"
-)
 
 // Values of CatalogWrite.Catalog that name no catalog.
 const (
-	// SharedCatalogs stands for those of ScopeAccess.
+	// SharedCatalogs stands for those of capture.ScopeAccess.
 	SharedCatalogs = "shared"
 	// RewrittenTables has the published tables whose rows were converted into a new file.
 	RewrittenTables = "rewritten tables"
@@ -85,7 +76,7 @@ func (w UndescribedWrites) RemoveDescribed(encoded []byte) {
 
 // EncodeCommit returns the scopes that the transaction xid has changed without a description. Unless there
 // are none, it also returns the Payload of the change.OpSchema that tells replicas so.
-func (w UndescribedWrites) EncodeCommit(xid uint32) (scopes []Scope, encoded []byte) {
+func (w UndescribedWrites) EncodeCommit(xid uint32) (scopes []capture.Scope, encoded []byte) {
 	_, hasTemporaryRelation := w[CatalogWrite{Catalog: TemporaryRelations}]
 	_, hasIndex := w[CatalogWrite{Catalog: Indexes}]
 	var entries []string
@@ -97,7 +88,7 @@ func (w UndescribedWrites) EncodeCommit(xid uint32) (scopes []Scope, encoded []b
 		case write.Catalog == RewrittenTables:
 			entries = append(entries, encodeEvent(classRewrite, write.OID, nil))
 		}
-		if scope := choose(write.Catalog == SharedCatalogs, ScopeAccess, ScopeObjects); !slices.Contains(scopes, scope) {
+		if scope := choose(write.Catalog == SharedCatalogs, capture.ScopeAccess, capture.ScopeObjects); !slices.Contains(scopes, scope) {
 			scopes = append(scopes, scope)
 			entries = append(entries, encodeEvent(classUndescribed, xid, fields{"scope": fmt.Appendf(nil, "%q", scope)}))
 		}
@@ -117,7 +108,7 @@ type SnapshotControl interface {
 
 // recordUndescribedCommit takes an entry of classUndescribed or classCaptured, whose OID is the transaction's ID.
 func (r *reconciler) recordUndescribedCommit(ctx context.Context, e *entry) error {
-	var commit struct{ Scope Scope }
+	var commit struct{ Scope capture.Scope }
 	if err := decodeJSON(e.Definition.encode(), &commit); err != nil || r.options.Snapshots == nil {
 		return err
 	}

@@ -8,10 +8,11 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/capture"
 	"slipstream/internal/testsupport"
 )
 
-// readReleasedSQL returns the InstallSQL of release d656498.
+// readReleasedSQL returns the capture.InstallSQL of release d656498.
 func readReleasedSQL(t *testing.T) string {
 	t.Helper()
 	compressed, err := os.ReadFile("testdata/install_d656498.sql.gz")
@@ -27,7 +28,7 @@ func TestReleasedCaptureIsUpgraded(t *testing.T) {
 	t.Parallel()
 	releasedSQL := readReleasedSQL(t)
 	p := startPrimary(t, "")
-	p.exec(UninstallSQL() + `CREATE TABLE slipstream.heartbeat (relay text PRIMARY KEY, nonce uuid NOT NULL);
+	p.exec(capture.UninstallSQL() + `CREATE TABLE slipstream.heartbeat (relay text PRIMARY KEY, nonce uuid NOT NULL);
 		CREATE TABLE slipstream.watermark (relay text PRIMARY KEY, id uuid NOT NULL DEFAULT gen_random_uuid(), counter bigint NOT NULL DEFAULT 0);` + releasedSQL)
 	p.exec("SELECT pg_drop_replication_slot('test')")
 	p.exec("SELECT pg_create_logical_replication_slot('test', 'pgoutput')")
@@ -44,15 +45,15 @@ func TestReleasedCaptureIsUpgraded(t *testing.T) {
 	renamer := p.primaryServer.Open(t)
 	pgtest.Exec(t, renamer, "CREATE TYPE e AS ENUM ('a'); CREATE TABLE labeled (v e PRIMARY KEY); INSERT INTO labeled VALUES ('a')")
 	pgtest.Exec(t, renamer, "BEGIN; ALTER TYPE e RENAME VALUE 'a' TO 'b'")
-	p.exec(create + ";" + InstallSQL())
+	p.exec(create + ";" + capture.InstallSQL())
 	p.pollSQL = ""
 	pgtest.Exec(t, renamer, "COMMIT")
-	if reason := pgtest.QueryValue[*string](t, p.primary, "SELECT interruption FROM ("+CaptureStateSQL()+") state"); reason != nil {
+	if reason := pgtest.QueryValue[*string](t, p.primary, "SELECT interruption FROM ("+capture.StateSQL()+") state"); reason != nil {
 		t.Errorf("the upgrade has interrupted capture: %s", *reason)
 	}
 	pgtest.Exec(t, user, rename+"; ALTER TYPE e RENAME VALUE 'b' TO 'c'; COMMIT")
 	p.checkInterleaving("after_upgrade", interleaving{beginOldSnapshot, create, rename})
 
-	p.exec(UninstallSQL())
+	p.exec(capture.UninstallSQL())
 	p.exec("DROP SCHEMA slipstream RESTRICT")
 }

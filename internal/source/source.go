@@ -8,7 +8,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/capture"
 )
 
 // Sink receives the records of a Source.
@@ -61,7 +61,7 @@ type Config struct {
 	CompletePayload func(ctx context.Context, payload []byte) ([]byte, error)
 	// ReportUndescribed, unless it is nil, makes the WAL source mark each commit that has changed
 	// a catalog without a description. It is called before that commit is appended, and must not block.
-	ReportUndescribed func(scope schema.Scope, xid uint32)
+	ReportUndescribed func(scope capture.Scope, xid uint32)
 	// LogsLoads makes the WAL source add the rows of rewrites and of new tables without a key, which pgoutput omits.
 	LogsLoads bool
 }

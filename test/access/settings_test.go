@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/script"
 	"slipstream/internal/testsupport"
 )
 
@@ -44,7 +45,7 @@ func TestServerSettingsFollowThePrimary(t *testing.T) {
 				CREATE FUNCTION get_maximum(amount int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT max(amount) FROM sale); END'`,
 		})
 		alice, bob, reader := formatLogin("alice"), formatLogin("bob"), formatLogin(schema.ReaderRole)
-		allSettings := "SELECT name, setting FROM pg_settings WHERE lower(name) = ANY ('{" + strings.Join(schema.ResultSettings, ",") + "}') ORDER BY lower(name)"
+		allSettings := "SELECT name, setting FROM pg_settings WHERE lower(name) = ANY ('{" + strings.Join(script.ResultSettings, ",") + "}') ORDER BY lower(name)"
 		c.checkBoth(alice, "SELECT sum(amount), count(*) FILTER (WHERE note @@ plainto_tsquery('Wohnungen')) FROM sale WHERE sold_at::date = '01/02/2026'", "101|1")
 		c.checkBoth(alice, "SELECT current_setting('app.tenant'), 'word' % 'words', get_maximum(0), pi(), current_setting('work_mem')", `a'b\c|f|100|3.14159265359|7MB`)
 		c.checkBoth(formatLogin("alice", "datestyle", "ISO"), "SHOW datestyle", "ISO, DMY")

@@ -21,7 +21,7 @@ import (
 const repairDelay = time.Second
 
 // captureGuard keeps a relay from streaming, and from writing on the primary, unless capture is known to work.
-// The primary records each interruption (sql/primary_guard.sql in package schema), so the guard keeps no file.
+// The primary records each interruption (sql/primary_guard.sql in package capture), so the guard keeps no file.
 type captureGuard struct {
 	primaryDSN    string
 	logger        *slog.Logger

@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/primary"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/capture"
 )
 
 const (
@@ -45,7 +46,7 @@ type catalogPoller struct {
 
 	mutex      sync.Mutex
 	heartbeats *heartbeatTracker
-	uncaptured map[schema.Scope]*commitQueue
+	uncaptured map[capture.Scope]*commitQueue
 	hasAudited bool
 	auditErr   error
 }
@@ -60,7 +61,7 @@ type commitQueue struct {
 func newCatalogPoller(config Config) *catalogPoller {
 	return &catalogPoller{
 		config: config, secretsSession: primary.NewSession(config.PrimaryDSN), auditWakeups: make(chan struct{}, 1),
-		uncaptured: map[schema.Scope]*commitQueue{schema.ScopeAccess: {}, schema.ScopeObjects: {}},
+		uncaptured: map[capture.Scope]*commitQueue{capture.ScopeAccess: {}, capture.ScopeObjects: {}},
 	}
 }
 
@@ -73,13 +74,13 @@ func (p *catalogPoller) startFeed(heartbeats *heartbeatTracker) {
 }
 
 // addCommit is source.Config.ReportUndescribed.
-func (p *catalogPoller) addCommit(scope schema.Scope, xid uint32) {
+func (p *catalogPoller) addCommit(scope capture.Scope, xid uint32) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	queue := p.uncaptured[scope]
 	queue.xids = append(queue.xids[max(len(queue.xids)+1-maxAwaitedCommits, 0):], xid)
 	queue.reportedCount++
-	if scope == schema.ScopeObjects {
+	if scope == capture.ScopeObjects {
 		notify.Wake(p.auditWakeups)
 	} else if p.heartbeats != nil {
 		p.heartbeats.request(true)
@@ -90,11 +91,11 @@ func (p *catalogPoller) addCommit(scope schema.Scope, xid uint32) {
 func (p *catalogPoller) countCommits() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.uncaptured[schema.ScopeAccess].reportedCount + p.uncaptured[schema.ScopeObjects].reportedCount
+	return p.uncaptured[capture.ScopeAccess].reportedCount + p.uncaptured[capture.ScopeObjects].reportedCount
 }
 
 // captureCommits captures the undescribed commits of scope, or calls poll if there are none. One goroutine calls it for each scope.
-func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scope schema.Scope, poll func() error) error {
+func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scope capture.Scope, poll func() error) error {
 	queue := p.uncaptured[scope]
 	p.mutex.Lock()
 	xids, reportedCount := queue.xids, queue.reportedCount
@@ -102,7 +103,7 @@ func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scop
 	if len(xids) == 0 {
 		return poll()
 	}
-	if err := schema.CaptureCommits(ctx, conn, scope, xids); err != nil {
+	if err := capture.RecordCommits(ctx, conn, scope, xids); err != nil {
 		return err
 	}
 	p.mutex.Lock()
@@ -124,7 +125,7 @@ func (p *catalogPoller) addSecrets(ctx context.Context, payload []byte) (complet
 }
 
 func (p *catalogPoller) pollAccess(ctx context.Context, conn *pgx.Conn) error {
-	err := schema.CaptureAccess(ctx, conn, true)
+	err := capture.RecordAccess(ctx, conn, true)
 	p.isAccessCurrent.Store(err == nil)
 	return err
 }
@@ -148,11 +149,11 @@ func (p *catalogPoller) captureBeforeHeartbeat(ctx context.Context, conn *pgx.Co
 			return err
 		}
 	}
-	if err := p.captureCommits(ctx, conn, schema.ScopeAccess, func() error {
+	if err := p.captureCommits(ctx, conn, capture.ScopeAccess, func() error {
 		if marksCommits {
-			return schema.CaptureRolesAndSettings(ctx, conn)
+			return capture.RecordRolesAndSettings(ctx, conn)
 		}
-		return schema.CaptureAccess(ctx, conn, false)
+		return capture.RecordAccess(ctx, conn, false)
 	}); err != nil {
 		return err
 	}
@@ -161,7 +162,7 @@ func (p *catalogPoller) captureBeforeHeartbeat(ctx context.Context, conn *pgx.Co
 
 // waitForAudit returns the result of an audit that covers the commits that have been reported so far, or an earlier failure.
 func (p *catalogPoller) waitForAudit(ctx context.Context) (auditErr error) {
-	queue := p.uncaptured[schema.ScopeObjects]
+	queue := p.uncaptured[capture.ScopeObjects]
 	p.mutex.Lock()
 	reportedCount := queue.reportedCount
 	p.mutex.Unlock()
@@ -181,8 +182,8 @@ func (p *catalogPoller) runAudits(ctx context.Context, guard *captureGuard) {
 	for ctx.Err() == nil {
 		startTime, hasFoundChanges := time.Now(), false
 		err := guard.runQuery(ctx, session, auditTimeout, func(ctx context.Context, conn *pgx.Conn) error {
-			return p.captureCommits(ctx, conn, schema.ScopeObjects, func() (err error) {
-				hasFoundChanges, err = schema.AuditCatalogs(ctx, conn)
+			return p.captureCommits(ctx, conn, capture.ScopeObjects, func() (err error) {
+				hasFoundChanges, err = capture.AuditCatalogs(ctx, conn)
 				return err
 			})
 		})

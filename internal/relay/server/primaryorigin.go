@@ -19,7 +19,7 @@ import (
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/capture"
 	"slipstream/internal/source"
 	"slipstream/internal/source/pgoutput"
 	"slipstream/internal/source/wal"
@@ -228,7 +228,7 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 			if err := o.capture.checkObjects(ctx, conn); err != nil {
 				return err
 			}
-			return errors.Join(o.catalogs.pollAccessIfDue(ctx, conn), schema.UpdateDeferredTables(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn))
+			return errors.Join(o.catalogs.pollAccessIfDue(ctx, conn), capture.UpdateDeferredTables(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn))
 		})
 		if notify.Sleep(ctx, pollInterval) && err != nil {
 			failures.Warn(o.config.Logger, "cannot poll the primary for role changes, deferred tables and slot retention", err)

@@ -6,6 +6,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/capture"
 	"slipstream/internal/source/wal/xlog"
 )
 
@@ -32,7 +33,7 @@ type tupleAddress struct {
 // catalogMonitor is the state that the decoder needs only to avoid needless audits, and so does not save.
 type catalogMonitor struct {
 	// report is nil or source.Config.ReportUndescribed.
-	report func(scope schema.Scope, xid uint32)
+	report func(scope capture.Scope, xid uint32)
 	// dependencyFile is that of pg_shdepend, which every temporary table writes, if it has been rewritten.
 	dependencyFile uint32
 	// ignoredTuples are temporary functions, and chunks of the TOAST tables that FindSystemCatalog takes for pg_proc.

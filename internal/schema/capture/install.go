@@ -1,11 +1,22 @@
-package schema
+package capture
 
 import (
 	"context"
+	"embed"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/schema/script"
 )
+
+//go:embed sql
+var sqlFiles embed.FS
+
+func readSQL(names ...string) string {
+	return strings.ReplaceAll(script.Read(sqlFiles, names...), "/* eligibility query */", script.Read(sqlFiles, "eligibility"))
+}
 
 // primaryScripts make up InstallSQL. The event triggers fire during an upgrade, so a script precedes those that call its functions.
 var primaryScripts = []string{
@@ -35,15 +46,17 @@ type IneligibleTable struct {
 
 // ListIneligibleTables returns the tables that cannot be replicated. It does not need InstallSQL.
 func ListIneligibleTables(ctx context.Context, primary *pgx.Conn) ([]IneligibleTable, error) {
-	oids, err := queryRows(ctx, primary, pgx.RowTo[uint32], `
+	rows, _ := primary.Query(ctx, `
 		SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-		WHERE c.oid >= 16384 AND relpersistence <> 't' AND nspname NOT IN ('slipstream', 'information_schema')`)
+		WHERE c.oid >= 16384 AND relpersistence <> 't' AND nspname NOT IN ('slipstream', 'information_schema')`) // CollectRows returns the error.
+	oids, err := pgx.CollectRows(rows, pgx.RowTo[uint32])
 	if err != nil {
 		return nil, fmt.Errorf("list the primary's tables: %w", err)
 	}
-	tables, err := queryRows(ctx, primary, pgx.RowToStructByPos[IneligibleTable], `
+	rows, _ = primary.Query(ctx, `
 		SELECT (pg_catalog.pg_identify_object('pg_catalog.pg_class'::regclass, oid, 0)).identity, reason
-		FROM (`+readSQL("eligibility")+`) e WHERE reason IS NOT NULL ORDER BY 1`, oids)
+		FROM (`+readSQL("eligibility")+`) e WHERE reason IS NOT NULL ORDER BY 1`, oids) // CollectRows returns the error.
+	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[IneligibleTable])
 	if err != nil {
 		return nil, fmt.Errorf("check which tables can be replicated: %w", err)
 	}

@@ -1,4 +1,4 @@
-package schema
+package capture
 
 import (
 	"context"
@@ -10,15 +10,26 @@ import (
 
 // Several relays may call the functions of this file concurrently.
 
-// CaptureAccess records the changes that fire no event trigger: roles, passwords, memberships, the database's privileges
+// Scope is a group of catalogs that are captured together.
+type Scope string
+
+// The scopes.
+const (
+	// ScopeAccess has the catalogs of roles and databases.
+	ScopeAccess Scope = "access"
+	// ScopeObjects has the catalogs that AuditCatalogs reads.
+	ScopeObjects Scope = "objects"
+)
+
+// RecordAccess records the changes that fire no event trigger: roles, passwords, memberships, the database's privileges
 // and settings, and REASSIGN OWNED. It writes nothing if there are none. Without isExhaustive it is cheap, and
 // finds only the changes that SQL statements have made.
-func CaptureAccess(ctx context.Context, primary *pgx.Conn, isExhaustive bool) error {
+func RecordAccess(ctx context.Context, primary *pgx.Conn, isExhaustive bool) error {
 	return callCaptureFunction(ctx, primary, "capture roles and database settings", fmt.Sprintf("capture_access(%t)", isExhaustive))
 }
 
-// CaptureRolesAndSettings is CaptureAccess without isExhaustive and without REASSIGN OWNED, so its cost does not grow with the schema.
-func CaptureRolesAndSettings(ctx context.Context, primary *pgx.Conn) error {
+// RecordRolesAndSettings is RecordAccess without isExhaustive and without REASSIGN OWNED, so its cost does not grow with the schema.
+func RecordRolesAndSettings(ctx context.Context, primary *pgx.Conn) error {
 	return callCaptureFunction(ctx, primary, "capture roles and database settings", "capture_access(false, false)")
 }
 
@@ -33,8 +44,8 @@ func AuditCatalogs(ctx context.Context, primary *pgx.Conn) (hasFoundChanges bool
 	return runCaptureTransaction(ctx, primary, "audit the catalogs", "audit_catalogs(false)")
 }
 
-// CaptureCommits captures what undescribed commits have changed in scope, and tells replicas so. xids are in commit order.
-func CaptureCommits(ctx context.Context, primary *pgx.Conn, scope Scope, xids []uint32) error {
+// RecordCommits captures what undescribed commits have changed in scope, and tells replicas so. xids are in commit order.
+func RecordCommits(ctx context.Context, primary *pgx.Conn, scope Scope, xids []uint32) error {
 	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(xids), "[]"), " ", ",")
 	return callCaptureFunction(ctx, primary, "capture a catalog change that fired no event trigger", fmt.Sprintf("capture_commits('%s', '{%s}')", scope, list))
 }

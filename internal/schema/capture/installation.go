@@ -1,4 +1,4 @@
-package schema
+package capture
 
 import (
 	"regexp"
@@ -28,9 +28,9 @@ func newNameLister(pattern string) func() string {
 // expandInstallation expands the placeholders that stand for what InstallSQL creates. Each text can contain the later placeholders.
 func expandInstallation(script string) string {
 	for _, placeholder := range [][2]string{
-		{"/* uninstall */", readSQLFile("primary_uninstall")},
-		{"/* find alteration */", readSQLFile("find_alteration")},
-		{"/* installed objects */", readSQLFile("installed_objects")},
+		{"/* uninstall */", readSQL("primary_uninstall")},
+		{"/* find alteration */", readSQL("find_alteration")},
+		{"/* installed objects */", readSQL("installed_objects")},
 		{"/* installed tables */", listInstalledTables()},
 		{"/* installed functions */", listInstalledFunctions()},
 		{"/* version hash */", versionHashSQL},
@@ -40,10 +40,10 @@ func expandInstallation(script string) string {
 	return script
 }
 
-// CaptureStateSQL returns a query on the primary with one row. Its column interruption says why a commit in the query's snapshot
+// StateSQL returns a query on the primary with one row. Its column interruption says why a commit in the query's snapshot
 // may not have been captured, and is NULL otherwise. is_modified says that one of set-up's objects has changed, if only harmlessly.
 // The query fails if a table that it reads is missing. It needs the search_path pg_catalog.
-func CaptureStateSQL() string {
+func StateSQL() string {
 	return expandInstallation(`
 		SELECT is_modified, coalesce((SELECT min(reason) FROM slipstream.capture_gap WHERE end_position IS NULL),
 			CASE WHEN is_modified THEN (SELECT min(description) FROM (/* find alteration */) a) END) AS interruption
