@@ -100,7 +100,7 @@ func (w *batchWriter) resetBuilders(count int) {
 // as it has written its part, except the last to finish, which commits the decision.
 func (w *batchWriter) commitPartitions(ctx context.Context, sessions []Session) error {
 	defer w.resetBuilders(len(sessions))
-	partitions, lastFirst := w.ListPartitions(len(sessions)), make([]Session, len(sessions))
+	partitions, lastFirst := w.ListPartitions(len(sessions), w.catalog), make([]Session, len(sessions))
 	decision := commit.Decision{History: w.history, Position: w.Position, PreparedIDs: make([]commit.PreparedID, len(sessions)-1)}
 	var writtenCount atomic.Int64
 	var writtenTime time.Time
@@ -157,7 +157,7 @@ func (w *batchWriter) commitSlices(ctx context.Context, sliceSessions, insertSes
 	}); err != nil {
 		return err
 	}
-	w.dependencies.Reset(len(started), w.Summary.ChangeCount)
+	w.dependencies.Reset(len(started), w.Summary)
 	var inserts []commit.EarlyInsert
 	for index, session := range sliceSessions {
 		own := &started[index]
@@ -171,7 +171,7 @@ func (w *batchWriter) commitSlices(ctx context.Context, sliceSessions, insertSes
 	}
 
 	var insertResults []<-chan error
-	for index, own := range batch.DistributeInserts(inserts, len(insertSessions), w.limits.MinSharedInserts) {
+	for index, own := range batch.DistributeInserts(inserts, len(insertSessions), w.limits.MinSharedInsertWeight) {
 		insertResults = append(insertResults, start(func() error { return insertSessions[index].CommitInserts(ctx, own) }))
 	}
 	for _, result := range insertResults {

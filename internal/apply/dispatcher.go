@@ -18,8 +18,6 @@ const (
 	// These bound the committed streams that were read ahead, and so those of a backlog that are applied at the same time.
 	maxSealedStreams = 32
 	maxSealedBytes   = 128 << 20
-	// mediumDivisor gives the size of a medium transaction as a part of stream.Limits.ParallelChanges.
-	mediumDivisor = 64
 )
 
 // queuedCommit is a commit that waits for the leader: of a small transaction, or of stream if that is set.
@@ -44,8 +42,8 @@ type dispatcher struct {
 	history change.History
 	// latest has the positions of the last commits in the log so far.
 	latest stream.Predecessors
-	// latestStreamCommit is the position of the last KindStreamCommit.
-	latestStreamCommit change.Position
+	// catalog is a recent one, for estimates.
+	catalog rowset.Catalog
 	// open has the streams in the phase stream.Open.
 	open map[change.StreamID]*stream.Stream
 	// commits have yet to enter the inbox.
@@ -54,7 +52,7 @@ type dispatcher struct {
 
 // newDispatcher requires the mutex.
 func (e *Engine) newDispatcher() *dispatcher {
-	d := &dispatcher{engine: e, history: e.history, latest: stream.Predecessors{Commit: e.shared.Committed}, open: map[change.StreamID]*stream.Stream{}}
+	d := &dispatcher{engine: e, history: e.history, catalog: e.shared.Catalog, latest: stream.Predecessors{Commit: e.shared.Committed}, open: map[change.StreamID]*stream.Stream{}}
 	for _, candidate := range e.streams {
 		d.open[candidate.ID] = candidate
 	}
@@ -71,9 +69,6 @@ func (d *dispatcher) readLog(ctx context.Context) error {
 			return err
 		}
 		d.queueCommits()
-		if err := d.engine.queues.SpillToLowWatermark(); err != nil {
-			return err
-		}
 		for _, open := range d.open {
 			if open.IsCandidate() && open.CheckExpiry(d.latest.Commit, time.Now()) {
 				d.abortStream(open)
@@ -95,7 +90,7 @@ func (d *dispatcher) queueCommits() {
 		e.leaderWake.Signal()
 	}
 	clear(d.commits)
-	d.commits = d.commits[:0]
+	d.commits, d.catalog = d.commits[:0], e.shared.Catalog
 }
 
 // isInboxFull requires the mutex.
@@ -147,23 +142,19 @@ func (d *dispatcher) addCommit(record *change.Record) error {
 		return fmt.Errorf("the log has a commit at %s after one at %s", record.Position, d.latest.Commit)
 	}
 	added := queuedCommit{Commit: batch.Commit{Changes: record.Changes, Position: record.Position}, history: d.history}
-	if err := added.summary.Add(record.Changes); err != nil {
+	if record.Kind == change.KindStreamCommit {
+		if err := d.endStream(record, &added); err != nil {
+			return err
+		}
+	}
+	if err := added.summary.Add(added.Changes, d.catalog); err != nil {
 		return err
 	}
-	if record.Kind == change.KindStreamCommit {
-		if added.stream = d.open[record.Stream]; added.stream == nil || added.stream.IsCandidate() {
-			return fmt.Errorf("the log commits stream %d at %s, but has no chunk of it", record.Stream, record.Position)
-		}
-		delete(d.open, record.Stream)
-		added.summary.ChangesCatalog = added.stream.ChangesCatalog()
-		d.latestStreamCommit = record.Position
-	} else if d.needsOwnWorker(added.summary) || added.summary.ChangesCatalog && d.engine.endsLoad(record.Changes) {
+	if added.stream == nil && added.summary.ChangesCatalog && d.engine.endsLoad(added.Changes) {
 		added.stream, added.Changes = d.addStream(0), nil
 		if err := d.storeChunk(added.stream, &change.Record{Changes: record.Changes, EndIndex: uint64(added.summary.ChangeCount)}); err != nil {
 			return err
 		}
-	}
-	if added.stream != nil {
 		d.engine.changeStream(added.stream, func() { added.stream.Seal(record.Position) })
 	}
 	if d.latest.Commit = record.Position; added.summary.ChangesCatalog {
@@ -173,11 +164,23 @@ func (d *dispatcher) addCommit(record *change.Record) error {
 	return nil
 }
 
-// needsOwnWorker reports whether a plain commit is applied as a stream. The commits of queued streams cut
-// the batches between them short, so the leader would apply medium transactions one or two at a time.
-func (d *dispatcher) needsOwnWorker(summary rowset.Summary) bool {
-	isMedium := uint64(summary.ChangeCount) > max(d.engine.shared.ParallelChanges/mediumDivisor, 1)
-	return isMedium && !summary.ChangesCatalog && d.latestStreamCommit > d.engine.GetCommitted()
+// endStream gives added either the stream that record commits, or its changes.
+func (d *dispatcher) endStream(record *change.Record, added *queuedCommit) (err error) {
+	ended := d.open[record.Stream]
+	if ended == nil || ended.IsCandidate() {
+		return fmt.Errorf("the log commits stream %d at %s, but has no chunk of it", record.Stream, record.Position)
+	}
+	d.engine.changeStream(ended, func() {
+		if !ended.TryJoinBatch() {
+			ended.Seal(record.Position)
+			added.stream, added.summary.ChangesCatalog = ended, ended.ChangesCatalog()
+		}
+	})
+	if delete(d.open, record.Stream); added.stream == nil {
+		added.Changes, err = ended.CollectChanges()
+		d.abortStream(ended)
+	}
+	return err
 }
 
 func (d *dispatcher) addStream(id change.StreamID) *stream.Stream {
@@ -188,7 +191,7 @@ func (d *dispatcher) addStream(id change.StreamID) *stream.Stream {
 }
 
 func (d *dispatcher) storeChunk(open *stream.Stream, record *change.Record) error {
-	publish, err := open.StoreChunk(record, d.latest)
+	publish, err := open.StoreChunk(record, d.latest, d.catalog)
 	if publish != nil {
 		d.engine.changeStream(open, publish)
 	}

@@ -135,8 +135,8 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *modelCounters) {
 		})
 		engine.shared.MaxPendingChanges = 1 << random.IntN(7) / 2
 		engine.batch.limits = batch.Limits{
-			ChangesPerSlice: 1 + random.IntN(4), MaxSlices: 1 + random.IntN(4), MinPartitionedChanges: 1 + random.IntN(30), PartitionCount: 2 + random.IntN(batch.MaxSessions-1),
-			InsertsPerSession: 1 + random.IntN(2), MaxInsertSessions: random.IntN(5), MinSharedInserts: 1 + random.IntN(3),
+			SliceWeight: rowset.Weight(1 + random.IntN(4)), MaxSlices: 1 + random.IntN(4), MinPartitionedWeight: rowset.Weight(1 + random.IntN(100)), MaxPartitions: 2 + random.IntN(batch.MaxSessions-1),
+			InsertSessionWeight: rowset.Weight(1 + random.IntN(2)), MaxInsertSessions: random.IntN(5), MinSharedInsertWeight: rowset.Weight(1 + random.IntN(3)),
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		engine.shared.MaxSteps = 1 + random.IntN(8)

@@ -119,7 +119,7 @@ func (e *Engine) commitStream(ctx context.Context, sealed *stream.Stream, positi
 
 // commitTransaction commits and publishes one transaction of the primary. It calls onCommit in between, with the mutex and the resulting catalog.
 func (e *Engine) commitTransaction(ctx context.Context, position change.Position, work stream.Result, onCommit func(rowset.Catalog)) error {
-	sessions, err := e.acquireBatchSessions(ctx, 0, min(max(len(work.PreparedIDs), 1), e.batch.limits.PartitionCount))
+	sessions, err := e.acquireBatchSessions(ctx, 0, min(max(len(work.PreparedIDs), 1), e.batch.limits.MaxPartitions))
 	if err != nil {
 		return err
 	}
@@ -151,6 +151,7 @@ func (e *Engine) finishUnit(ctx context.Context, position change.Position, catal
 	e.runLocked(func() {
 		if previous := e.shared.Catalog; catalog != nil {
 			e.shared.Catalog = catalog
+			catalog.InvalidateMeasurements()
 			for _, open := range e.streams {
 				open.CheckCatalog(previous)
 			}

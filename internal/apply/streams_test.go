@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 )
 
@@ -165,34 +166,90 @@ func TestCrashAtEachCallOfACommitWithPendingChanges(t *testing.T) {
 	}
 }
 
-func TestMediumStreamsOverlapAndNeedNoPrepare(t *testing.T) {
+// TestConcurrentStreamsOverlapAndNeedNoPrepare commits streams whose last change updates the same row, while the store is frozen.
+func TestConcurrentStreamsOverlapAndNeedNoPrepare(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const streamCount = 20
-		s := newScenario(t, Config{WorkersPerTransaction: 8, ParallelChanges: 100})
-		s.store.isFrozen, s.engine.shared.MaxSteps = true, streamCount
+		const streamCount, counterKey = 20, 1000
+		s := newScenario(t, Config{WorkersPerTransaction: 8, ParallelChanges: 256})
+		s.engine.shared.MaxSteps = streamCount
 		s.start()
+		s.commitInserts(counterKey, counterKey+1)
+		var streams []*modelTransaction
 		for index := range streamCount {
-			medium := s.primary.beginStream()
-			s.writeRows(medium.addInsert, 10*index, 10*index+10)
-			if index%2 == 0 { // The others are plain commits.
-				s.primary.emitChunk(medium)
-			}
+			streams = append(streams, s.primary.beginStream())
+			s.writeRows(streams[index].addInsert, 20*index, 20*index+10)
+			s.primary.emitChunk(streams[index])
+		}
+		s.deliverAndExpectPublished(time.Second)
+		s.store.isFrozen = true
+		for index, medium := range streams {
+			s.writeRows(medium.addInsert, 20*index+10, 20*index+20)
+			s.primary.emitChunk(medium)
+			s.writeRows(medium.addUpdate, counterKey, counterKey+1)
 			s.primary.commit(medium)
 		}
 		s.sendRecords()
 		synctest.Wait()
 		s.engine.runLocked(func() {
-			if count := len(s.engine.workerSessions); count != streamCount {
+			if count := len(s.engine.tasks); count != streamCount {
 				t.Errorf("%d workers are applying consecutive streams; expected %d", count, streamCount)
 			}
 		})
 		s.thawStore()
 		s.deliverAndExpectPublished(time.Second)
-		if s.store.segmentCount != 0 {
-			t.Errorf("%d transactions were prepared; expected none", s.store.segmentCount)
+		if rollbackCount := s.engine.config.Counters.SpeculativeRollbacks.Load(); s.store.segmentCount != 0 || rollbackCount != 0 {
+			t.Errorf("%d transactions were prepared and %d rolled back; expected none", s.store.segmentCount, rollbackCount)
 		}
 	})
+}
+
+func TestBacklogOfStreamsWithTheSameRowsIsMerged(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount = 30
+		s := newScenario(t, Config{ParallelChanges: 256})
+		s.store.isFrozen = true
+		s.start()
+		s.commitInserts(0, rowCount)
+		for range 10 {
+			medium := s.primary.beginStream()
+			s.writeRows(medium.addUpdate, 0, rowCount)
+			s.primary.emitChunk(medium)
+			s.primary.rollBack(medium, rowCount-5, false)
+			s.primary.commit(medium)
+		}
+		s.sendRecords()
+		synctest.Wait()
+		s.thawStore()
+		s.deliverAndExpectPublished(time.Second)
+		if count := s.countWrites(); count != rowCount {
+			t.Errorf("%d rows were written; expected %d", count, rowCount)
+		}
+	})
+}
+
+func TestSlowRowsGetSeveralSessions(t *testing.T) {
+	t.Parallel()
+	for _, isStreamed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScenario(t, Config{WorkersPerTransaction: 8, ParallelChanges: DefaultParallelChanges})
+			s.start()
+			for round, expectsPrepare := range []bool{false, true} {
+				transaction := s.primary.beginStream()
+				if s.writeRows(transaction.addInsert, 200*round, 200*round+200); isStreamed {
+					s.primary.emitChunk(transaction)
+					s.deliverAndExpectPublished(time.Second)
+				}
+				s.primary.commit(transaction)
+				s.deliverAndExpectPublished(time.Second)
+				if expectsPrepare != (s.store.segmentCount > 0) {
+					t.Errorf("isStreamed = %t, round %d: %d transactions were prepared", isStreamed, round, s.store.segmentCount)
+				}
+				rowset.RecordDuration([]rowset.Operation{{Table: s.engine.shared.Catalog[1], Rows: make([]rowset.Row, 200)}}, 300*time.Millisecond)
+			}
+		})
+	}
 }
 
 func (s *scenario) thawStore() {

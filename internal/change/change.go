@@ -68,6 +68,14 @@ func (c *Change) ChangesCatalog() bool { return c.Op == OpSchema || c.Op == OpTr
 
 // AppendTo appends the encoded change to buffer.
 func (c *Change) AppendTo(buffer []byte) []byte {
+	if buffer = c.AppendPrefix(buffer); c.ChangesCatalog() {
+		return buffer
+	}
+	return append(buffer, c.New...)
+}
+
+// AppendPrefix appends the encoded change without the bytes of New, with which it ends.
+func (c *Change) AppendPrefix(buffer []byte) []byte {
 	buffer = append(buffer, byte(c.Op))
 	if c.Op == OpSchema {
 		return appendBytes(buffer, c.Payload)
@@ -77,7 +85,7 @@ func (c *Change) AppendTo(buffer []byte) []byte {
 		return buffer
 	}
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(c.Layout))
-	return appendBytes(appendBytes(buffer, c.Old), c.New)
+	return binary.AppendUvarint(appendBytes(buffer, c.Old), uint64(len(c.New)))
 }
 
 // Decode sets c to the first change in encoded and returns the remaining bytes.

@@ -50,6 +50,8 @@ type Record struct {
 	EndIndex   uint64
 	// Changes is a sequence of encoded Change values.
 	Changes []byte
+	// Suffix continues the Changes of a chunk. Only a source sets it, to pass a large tuple to its sink without a copy.
+	Suffix  []byte
 	Nonce   Nonce
 	History History
 }
@@ -59,7 +61,7 @@ func (r *Record) IsCommit() bool {
 	return r.Kind == KindCommit || r.Kind == KindStreamCommit || r.Kind == KindHeartbeat
 }
 
-// AppendTo appends the encoded record to buffer.
+// AppendTo appends the encoded record to buffer, up to its Suffix.
 func (r *Record) AppendTo(buffer []byte) []byte {
 	buffer = append(buffer, byte(r.Kind))
 	switch r.Kind {
@@ -87,7 +89,7 @@ func (r *Record) AppendTo(buffer []byte) []byte {
 	if r.Savepoint {
 		savepoint = 1
 	}
-	return appendBytes(append(buffer, savepoint), r.Changes)
+	return append(binary.AppendUvarint(append(buffer, savepoint), uint64(len(r.Changes)+len(r.Suffix))), r.Changes...)
 }
 
 // Decode sets r to the first record in encoded and returns the remaining bytes.

@@ -81,6 +81,11 @@ func (a *appender) appendRecord(record *change.Record) error {
 	if err := a.validateRecord(record); err != nil {
 		return fmt.Errorf("invalid record %q after position %s: %w", byte(record.Kind), a.position, err)
 	}
+	if len(record.Suffix) > 0 { // The open batch must not wait for its compression.
+		if err := a.sealOpenBatches(); err != nil {
+			return err
+		}
+	}
 	if a.isEmpty() {
 		a.timer.Reset(batchInterval)
 	}
@@ -89,7 +94,7 @@ func (a *appender) appendRecord(record *change.Record) error {
 		*a.buffer = record.AppendTo(*a.buffer)
 		a.trackRecord(record)
 	case change.KindChunk:
-		a.deferred, a.deferredBytes = append(a.deferred, compressRecord(record)), a.deferredBytes+max(len(record.Changes), minBatchWeight)
+		a.deferred, a.deferredBytes = append(a.deferred, compressRecord(record)), a.deferredBytes+max(len(record.Changes)+len(record.Suffix), minBatchWeight)
 		a.trackRecord(record)
 	default:
 		if err := a.sealOpenBatches(); err != nil {
@@ -112,8 +117,8 @@ func (a *appender) validateRecord(record *change.Record) error {
 		return fmt.Errorf("the first record must be a reset")
 	case record.IsCommit() && record.Position <= a.position:
 		return fmt.Errorf("position %s does not increase", record.Position)
-	case len(record.Changes) > MaxPayloadBytes-2*maxBatchBytes:
-		return fmt.Errorf("%d bytes of changes exceed the limit of %d", len(record.Changes), MaxPayloadBytes-2*maxBatchBytes)
+	case len(record.Changes)+len(record.Suffix) > MaxPayloadBytes-2*maxBatchBytes:
+		return fmt.Errorf("%d bytes of changes exceed the limit of %d", len(record.Changes)+len(record.Suffix), MaxPayloadBytes-2*maxBatchBytes)
 	}
 	switch record.Kind {
 	case change.KindCommit, change.KindHeartbeat, change.KindReset:
@@ -228,15 +233,26 @@ func (a *appender) sealBatch(sealed *batch) error {
 func compressRecord(record *change.Record) *batch {
 	raw := acquireBuffer()
 	*raw = record.AppendTo(*raw)
-	return compressBatch(record.Kind, record.Stream, raw)
+	if len(record.Suffix) == 0 {
+		return compressBatch(record.Kind, record.Stream, raw)
+	}
+	defer releaseBuffer(raw)
+	kind, stream, rawSize, payload := record.Kind, record.Stream, len(*raw)+len(record.Suffix), compressPieces(*raw, record.Suffix)
+	return startBatch(rawSize, func() Frame { return assembleFrame(kind, stream, codecZstd, rawSize, payload...) })
 }
 
 // compressBatch takes ownership of raw, and compresses it in the background.
 func compressBatch(kind change.Kind, stream change.StreamID, raw *[]byte) *batch {
-	started := &batch{weight: min(max(int64(len(*raw)), minBatchWeight), pipelineBytes), compressed: make(chan struct{})}
+	return startBatch(len(*raw), func() Frame {
+		defer releaseBuffer(raw)
+		return encodeFrame(kind, stream, *raw)
+	})
+}
+
+func startBatch(rawSize int, buildFrame func() Frame) *batch {
+	started := &batch{weight: min(max(int64(rawSize), minBatchWeight), pipelineBytes), compressed: make(chan struct{})}
 	go func() {
-		started.frame = encodeFrame(kind, stream, *raw)
-		releaseBuffer(raw)
+		started.frame = buildFrame()
 		close(started.compressed)
 	}()
 	return started

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -69,14 +70,7 @@ func (f Frame) RawSize() int { return int(binary.BigEndian.Uint32(f[28:])) }
 
 // The constructors fail only on invalid options.
 var (
-	getCompressor = sync.OnceValue(func() *zstd.Encoder {
-		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(1<<20), zstd.WithEncoderConcurrency(min(4, processors.GetCount())))
-		if err != nil {
-			panic(err)
-		}
-		return encoder
-	})
+	getCompressor   = sync.OnceValue(func() *zstd.Encoder { return newCompressor(4) })
 	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
 		decoder, err := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(MaxPayloadBytes),
 			zstd.WithDecoderConcurrency(processors.GetCount()))
@@ -86,6 +80,15 @@ var (
 		return decoder
 	})
 )
+
+func newCompressor(maxConcurrency int) *zstd.Encoder {
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+		zstd.WithWindowSize(1<<20), zstd.WithEncoderConcurrency(min(maxConcurrency, processors.GetCount())))
+	if err != nil {
+		panic(err)
+	}
+	return encoder
+}
 
 // encodeFrame returns a frame without an offset and a position: completeHeader sets them.
 func encodeFrame(kind change.Kind, stream change.StreamID, raw []byte) Frame {
@@ -97,11 +100,17 @@ func encodeFrame(kind change.Kind, stream change.StreamID, raw []byte) Frame {
 			payload, codec = *scratch, codecZstd
 		}
 	}
-	frame := append(make(Frame, frameHeaderSize, frameHeaderSize+len(payload)), payload...)
+	return assembleFrame(kind, stream, codec, len(raw), payload)
+}
+
+// assembleFrame is encodeFrame for the parts of a stored payload.
+func assembleFrame(kind change.Kind, stream change.StreamID, codec byte, rawSize int, parts ...[]byte) Frame {
+	frame := Frame(bytes.Join(append([][]byte{make([]byte, frameHeaderSize)}, parts...), nil))
+	payload := frame[frameHeaderSize:]
 	frame[0], frame[1], frame[2] = FormatVersion, codec, byte(kind)
 	binary.BigEndian.PutUint32(frame[4:], uint32(stream))
 	binary.BigEndian.PutUint32(frame[24:], uint32(len(payload)))
-	binary.BigEndian.PutUint32(frame[28:], uint32(len(raw)))
+	binary.BigEndian.PutUint32(frame[28:], uint32(rawSize))
 	binary.BigEndian.PutUint32(frame[32:], computeChecksum(payload))
 	return frame
 }
@@ -151,8 +160,7 @@ func ParseFrame(data []byte) (Frame, error) {
 func (f Frame) DecodeRecords(records []change.Record) ([]change.Record, error) {
 	raw, err := []byte(f[frameHeaderSize:]), error(nil)
 	if f[1] == codecZstd {
-		// The decompressor's fast path needs 16 spare bytes.
-		if raw, err = getDecompressor().DecodeAll(raw, make([]byte, 0, f.RawSize()+16)); err != nil {
+		if raw, err = decompressPayload(raw, f.RawSize()); err != nil {
 			return nil, fmt.Errorf("%w: decompress the frame at offset %d: %w", ErrCorrupt, f.Offset(), err)
 		}
 	}

@@ -3,7 +3,9 @@ package cli
 import (
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"syscall"
 	"time"
 )
@@ -11,6 +13,9 @@ import (
 // nodeMemoryLimit makes the garbage collector keep a node's resident size under 512 MiB. The rest
 // is for what the Go runtime does not count, such as the program's code.
 const nodeMemoryLimit = 416 << 20
+
+// minHeapHeadroom is what the limit leaves above the live heap. Very large values exceed nodeMemoryLimit, and the collector would then never pause.
+const minHeapHeadroom = 128 << 20
 
 // nodeGCPercent trades memory below the limit for fewer collections.
 const nodeGCPercent = 400
@@ -20,11 +25,19 @@ const nodeGCPercent = 400
 func configureRuntime() {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // Child processes would inherit signal.Ignore.
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(nodeMemoryLimit)
+		adjustMemoryLimit(struct{}{})
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(nodeGCPercent)
 	}
+}
+
+// adjustMemoryLimit sets the collector's limit, now and after each collection.
+func adjustMemoryLimit(struct{}) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	debug.SetMemoryLimit(max(nodeMemoryLimit, int64(live[0].Value.Uint64())+minHeapHeadroom))
+	runtime.AddCleanup(new(*byte), adjustMemoryLimit, struct{}{})
 }
 
 // timerSlack is how late the kernel may end a replica's sleeps. The Go runtime's monitor thread

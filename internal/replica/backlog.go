@@ -139,7 +139,7 @@ func (l *backlogLog) Next(ctx context.Context) ([]change.Record, error) {
 	}
 	var summary rowset.Summary
 	if err == nil {
-		err = summary.Add(block)
+		err = summary.Add(block, nil)
 	}
 	firstIndex := l.endIndex
 	l.endIndex += uint64(summary.ChangeCount)

@@ -19,11 +19,21 @@ type assemblerLimits struct {
 	chunkChanges, chunkBytes int
 	// withheldBytes bounds the sum over all open transactions.
 	withheldBytes int
-	// idleTimeout is how long a large transaction adds no change before its tail is emitted.
-	idleTimeout time.Duration
+	// A change with a new tuple of largeTupleBytes is a chunk of its own, and is neither withheld nor copied.
+	largeTupleBytes int
+	// A batch that has been open for a whole checkInterval is closed too, if its
+	// transaction is active and has minSlowChanges, or has the part of a chunk that idleDivisor gives.
+	checkInterval  time.Duration
+	minSlowChanges uint64
+	idleDivisor    int
+	// The last chunk of a stream has at most finalChanges. Replicas apply it in commit order, and the others ahead of it.
+	finalChanges int
 }
 
-var defaultLimits = assemblerLimits{chunkChanges: 4096, chunkBytes: 1 << 20, withheldBytes: 64 << 20, idleTimeout: time.Second}
+var defaultLimits = assemblerLimits{
+	chunkChanges: 4096, chunkBytes: 1 << 20, withheldBytes: 64 << 20, largeTupleBytes: 2 << 20,
+	checkInterval: 100 * time.Millisecond, minSlowChanges: 16, idleDivisor: 8, finalChanges: 32,
+}
 
 // transaction is an open top-level transaction. Its changes, in index order, are the emitted
 // ones, then sealed, then open.
@@ -31,13 +41,13 @@ type transaction struct {
 	xid uint32
 	// emitted is the number of changes that chunks have carried. It is positive for a stream.
 	emitted uint64
-	// sealed is empty or a full batch, which is emitted when open is full too.
+	// sealed is emitted when open is closed.
 	sealed, open batch
 	runs         runStack
 	hasHeartbeat bool
 	nonce        change.Nonce
-	// active is set by each change and cleared by each idle check.
-	active bool
+	// wasChecked is set if the open batch has existed since the latest check.
+	wasChecked bool
 }
 
 func (t *transaction) withheldBytes() int { return len(t.sealed.encoded) + len(t.open.encoded) }
@@ -48,7 +58,8 @@ func (t *transaction) endIndex() uint64 { return t.emitted + uint64(t.sealed.cou
 // transaction, and Chunk, Rollback and StreamCommit or StreamAbort records for a large one.
 //
 // It withholds between one and two chunks of each transaction's newest changes. Delaying a change
-// is always safe, and a rollback within the withheld changes never reaches a replica.
+// is always safe, and a rollback within the withheld changes never reaches a replica. Chunks are also bounded
+// in time: what is slow on the primary, as a costly index makes it, is as slow on a replica, which must therefore begin early.
 //
 // An Assembler is not safe for concurrent use. After an error, only Reset may be called.
 type Assembler struct {
@@ -62,7 +73,7 @@ type Assembler struct {
 	pool   []*transaction
 	// withheldBytes is the sum of withheldBytes() over transactions.
 	withheldBytes int
-	lastIdleCheck time.Time
+	lastCheck     time.Time
 	// record is reused, because an argument of an interface method escapes to the heap.
 	record change.Record
 }
@@ -83,21 +94,25 @@ func (a *Assembler) AddChange(top, sub uint32, c *change.Change) error {
 		c = &change.Change{Op: change.OpSchema, Payload: payload}
 	}
 	t := a.openTransaction(top)
-	t.active = true
 	xidOffset := sub - top
 	beginsSubtransaction := xidOffset > t.runs.last.xidOffset
 	if xidOffset != t.runs.last.xidOffset {
 		t.runs.push(run{xidOffset: xidOffset, firstIndex: t.endIndex()})
 	}
-	previousSize := len(t.open.encoded)
-	t.open.add(replaceOversized(c), beginsSubtransaction)
-	a.withheldBytes += len(t.open.encoded) - previousSize
-
-	if t.open.count() >= a.limits.chunkChanges || len(t.open.encoded) >= a.limits.chunkBytes {
-		if err := a.emitBatch(t, &t.sealed); err != nil {
+	if c = replaceOversized(c); len(c.New) >= a.limits.largeTupleBytes {
+		if err := a.evictTail(t); err != nil {
 			return err
 		}
-		t.sealed, t.open = t.open, t.sealed
+		return a.emitChunk(t, 1, change.Record{Savepoint: beginsSubtransaction, Changes: c.AppendPrefix(nil), Suffix: c.New})
+	}
+	previousSize := len(t.open.encoded)
+	t.open.add(c, beginsSubtransaction)
+	a.withheldBytes += len(t.open.encoded) - previousSize
+
+	if a.fillsChunk(t.open.count(), len(t.open.encoded)) {
+		if err := a.closeBatch(t); err != nil {
+			return err
+		}
 	}
 	for a.withheldBytes > a.limits.withheldBytes {
 		if err := a.evictTail(a.findLargestTail()); err != nil {
@@ -171,7 +186,7 @@ func (a *Assembler) Commit(top uint32, position change.Position) error {
 	defer a.closeTransaction(t)
 	switch {
 	case t.emitted > 0:
-		if err := a.emitTail(t); err != nil {
+		if err := a.emitFinalChunks(t); err != nil {
 			return err
 		}
 		return a.emit(change.Record{Kind: change.KindStreamCommit, Stream: change.StreamID(top), Position: position})
@@ -243,22 +258,38 @@ func (a *Assembler) Reset(history change.History) error {
 	return a.emit(change.Record{Kind: change.KindReset, History: history})
 }
 
-// Flush emits the tail of each large transaction that has gone idle, so that replicas apply it
+// Flush closes the batches of slow and idle transactions, so that replicas apply them
 // before the commit, and then flushes the sink. A source calls it whenever it has no more input,
 // and at least once per second. A small transaction stays withheld, however long it is idle.
 func (a *Assembler) Flush() error {
-	if now := time.Now(); now.Sub(a.lastIdleCheck) >= a.limits.idleTimeout {
-		a.lastIdleCheck = now
+	if now := time.Now(); now.Sub(a.lastCheck) >= a.limits.checkInterval {
+		a.lastCheck = now
 		for _, t := range a.transactions {
-			if !t.active && (t.emitted > 0 || t.sealed.count() > 0) {
-				if err := a.evictTail(t); err != nil {
-					return err
-				}
+			var err error
+			switch isLarge := t.emitted > 0 || a.fillsChunk(a.limits.idleDivisor*int(t.endIndex()), a.limits.idleDivisor*t.withheldBytes()); {
+			case !t.wasChecked:
+			case t.open.count() > 0 && (isLarge || t.endIndex() >= a.limits.minSlowChanges):
+				err = a.closeBatch(t)
+			case isLarge:
+				err = a.evictTail(t)
 			}
-			t.active = false
+			if t.wasChecked = true; err != nil {
+				return err
+			}
 		}
 	}
 	return a.sink.Flush()
+}
+
+func (a *Assembler) fillsChunk(changeCount, byteCount int) bool {
+	return changeCount >= a.limits.chunkChanges || byteCount >= a.limits.chunkBytes
+}
+
+// closeBatch emits the sealed batch of t, and seals the open one.
+func (a *Assembler) closeBatch(t *transaction) error {
+	err := a.emitBatch(t, &t.sealed, 0)
+	t.sealed, t.open, t.wasChecked = t.open, t.sealed, false
+	return err
 }
 
 func (a *Assembler) openTransaction(xid uint32) *transaction {
@@ -302,34 +333,46 @@ func (a *Assembler) findLargestTail() *transaction {
 
 // evictTail emits the withheld changes of t and frees their buffers.
 func (a *Assembler) evictTail(t *transaction) error {
-	if err := a.emitTail(t); err != nil {
+	if err := a.emitBatch(t, &t.sealed, 0); err != nil {
 		return err
 	}
+	err := a.emitBatch(t, &t.open, 0)
 	t.sealed, t.open = batch{}, batch{}
-	return nil
+	return err
 }
 
-func (a *Assembler) emitTail(t *transaction) error {
-	if err := a.emitBatch(t, &t.sealed); err != nil {
-		return err
+func (a *Assembler) emitFinalChunks(t *transaction) error {
+	if t.open.count() > 0 {
+		if err := a.closeBatch(t); err != nil {
+			return err
+		}
 	}
-	return a.emitBatch(t, &t.open)
+	return a.emitBatch(t, &t.sealed, a.limits.finalChanges)
 }
 
-// emitBatch emits b, which holds the oldest withheld changes of t, as a chunk and empties it.
-func (a *Assembler) emitBatch(t *transaction, b *batch) error {
-	if b.count() == 0 {
-		return nil
+// emitBatch emits b, which holds the oldest withheld changes of t, and empties it. Its last separateCount changes are a chunk of their own.
+func (a *Assembler) emitBatch(t *transaction, b *batch, separateCount int) error {
+	count, size := max(b.count()-separateCount, 0), len(b.encoded)
+	if count < b.count() {
+		size = b.starts[count]
 	}
-	firstIndex := t.emitted
-	t.emitted += uint64(b.count())
-	err := a.emit(change.Record{
-		Kind: change.KindChunk, Stream: change.StreamID(t.xid),
-		FirstIndex: firstIndex, EndIndex: t.emitted, Savepoint: b.savepointEnd > 0, Changes: b.encoded,
-	})
+	err := a.emitChunk(t, count, change.Record{Savepoint: b.savepointEnd > 0, Changes: b.encoded[:size]})
+	if err == nil {
+		err = a.emitChunk(t, b.count()-count, change.Record{Savepoint: b.savepointEnd > count, Changes: b.encoded[size:]})
+	}
 	a.withheldBytes -= len(b.encoded)
 	b.truncate(0)
 	return err
+}
+
+// emitChunk completes and emits a record with the next count changes of t, unless count is zero.
+func (a *Assembler) emitChunk(t *transaction, count int, chunk change.Record) error {
+	if count == 0 {
+		return nil
+	}
+	chunk.Kind, chunk.Stream, chunk.FirstIndex, chunk.EndIndex = change.KindChunk, change.StreamID(t.xid), t.emitted, t.emitted+uint64(count)
+	t.emitted = chunk.EndIndex
+	return a.emit(chunk)
 }
 
 // emitRollback voids the part of [firstIndex, endIndex) that chunks have carried.
@@ -344,6 +387,6 @@ func (a *Assembler) emitRollback(t *transaction, firstIndex, endIndex uint64) er
 func (a *Assembler) emit(record change.Record) error {
 	a.record = record
 	err := a.sink.Append(&a.record)
-	a.record.Changes = nil
+	a.record.Changes, a.record.Suffix = nil, nil
 	return err
 }

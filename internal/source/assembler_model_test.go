@@ -167,9 +167,13 @@ func TestAssemblerMatchesModel(t *testing.T) {
 			nextXID: rapid.SampledFrom([]uint32{700, math.MaxUint32 - 1000, math.MaxInt32 - 1000}).Draw(t, "firstXID"),
 		}
 		m.assembler.limits = assemblerLimits{
-			chunkChanges:  rapid.IntRange(1, 12).Draw(t, "chunkChanges"),
-			chunkBytes:    rapid.IntRange(30, 600).Draw(t, "chunkBytes"),
-			withheldBytes: rapid.IntRange(100, 2000).Draw(t, "withheldBytes"),
+			chunkChanges:    rapid.IntRange(1, 12).Draw(t, "chunkChanges"),
+			chunkBytes:      rapid.IntRange(30, 600).Draw(t, "chunkBytes"),
+			withheldBytes:   rapid.IntRange(100, 2000).Draw(t, "withheldBytes"),
+			largeTupleBytes: rapid.SampledFrom([]int{1, 20, 1000, 1000}).Draw(t, "largeTupleBytes"),
+			minSlowChanges:  rapid.Uint64Range(1, 30).Draw(t, "minSlowChanges"),
+			idleDivisor:     2,
+			finalChanges:    rapid.IntRange(0, 5).Draw(t, "finalChanges"),
 		}
 		requireNoError(t, m.assembler.Reset(change.History{}))
 		for range 300 {

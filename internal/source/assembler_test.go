@@ -39,6 +39,13 @@ func addRows(t testing.TB, assembler *Assembler, top, sub uint32, count int) {
 	}
 }
 
+func addRowsSlowly(t *testing.T, assembler *Assembler, top uint32, count int) {
+	for range count {
+		addRows(t, assembler, top, top, 1)
+		requireNoError(t, assembler.Flush())
+	}
+}
+
 func TestAssemblerRecords(t *testing.T) {
 	t.Parallel()
 	const top, sub = 10, 11
@@ -68,23 +75,34 @@ func TestAssemblerRecords(t *testing.T) {
 		}, []string{"K[0,4)s", "R[1,4)", "K[4,5)", "c"}},
 		"idle tail of a large transaction is emitted": {func(t *testing.T, a *Assembler) {
 			addRows(t, a, top, top, 5)
-			requireNoError(t, errors.Join(a.Flush(), a.Flush(), a.Abort(top)))
+			requireNoError(t, errors.Join(a.Flush(), a.Flush(), a.Flush(), a.Abort(top)))
 		}, []string{"K[0,4)", "K[4,5)", "A"}},
-		"tail of an active transaction is withheld": {func(t *testing.T, a *Assembler) {
-			for range 7 {
-				addRows(t, a, top, top, 1)
-				requireNoError(t, a.Flush())
-			}
-		}, []string{"C"}},
+		"active transaction with few changes is withheld": {func(t *testing.T, a *Assembler) { addRowsSlowly(t, a, top, 3) }, []string{"C"}},
+		"slow transaction is emitted, except its newest changes": {func(t *testing.T, a *Assembler) {
+			a.limits.chunkChanges, a.limits.minSlowChanges = 100, 3
+			addRowsSlowly(t, a, top, 5)
+			requireNoError(t, a.Abort(top))
+		}, []string{"K[0,3)", "K[3,4)", "A"}},
+		"final changes are a chunk": {func(t *testing.T, a *Assembler) {
+			a.limits.finalChanges = 1
+			addRows(t, a, top, top, 8)
+		}, []string{"K[0,4)", "K[4,7)", "K[7,8)", "c"}},
+		"large tuple is a chunk": {func(t *testing.T, a *Assembler) {
+			addRows(t, a, top, top, 2)
+			a.limits.largeTupleBytes = 1
+			addRows(t, a, top, sub, 1)
+			requireNoError(t, a.AbortSubtransaction(top, sub))
+		}, []string{"K[0,2)", "K[2,3)s", "R[2,3)", "c"}},
 		"idle small transaction is withheld": {func(t *testing.T, a *Assembler) {
+			a.limits.minSlowChanges = 1
 			addRows(t, a, top, top, 3)
-			requireNoError(t, errors.Join(a.Flush(), a.Flush()))
+			requireNoError(t, errors.Join(a.Flush(), a.Flush(), a.Flush(), a.Flush()))
 		}, []string{"C"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			sink := &summarySink{}
 			assembler := NewAssembler(sink)
-			assembler.limits.chunkChanges, assembler.limits.idleTimeout = 4, 0
+			assembler.limits.chunkChanges, assembler.limits.checkInterval, assembler.limits.idleDivisor = 4, 0, 1
 			test.run(t, assembler)
 			requireNoError(t, assembler.Commit(top, 1))
 			if !slices.Equal(sink.records, test.expected) {

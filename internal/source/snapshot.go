@@ -43,7 +43,7 @@ func (a *Assembler) TakeSnapshot() []TransactionSnapshot {
 func (a *Assembler) RestoreSnapshot(snapshots []TransactionSnapshot) error {
 	for _, snapshot := range snapshots {
 		t := a.openTransaction(snapshot.XID)
-		t.emitted, t.hasHeartbeat, t.nonce, t.active = snapshot.EmittedCount, snapshot.HasHeartbeat, snapshot.Nonce, true
+		t.emitted, t.hasHeartbeat, t.nonce = snapshot.EmittedCount, snapshot.HasHeartbeat, snapshot.Nonce
 		if err := errors.Join(t.sealed.restore(snapshot.Sealed), t.open.restore(snapshot.Open)); err != nil {
 			return fmt.Errorf("restore transaction %d: %w", t.xid, err)
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"net"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -22,7 +24,11 @@ const (
 	// maxPreparedStatements bounds a session's memory in the server.
 	maxPreparedStatements  = 1024
 	maxRetainedBufferBytes = 1 << 20
-	anyRowCount            = -1
+	// A value of minReferencedBytes is written from its own memory.
+	minReferencedBytes = 32 << 10
+	// maxCopyDataBytes bounds the part of one row in a message of COPY, which the server reads as a whole.
+	maxCopyDataBytes = 256 << 10
+	anyRowCount      = -1
 )
 
 // statement is SQL with binary parameters. A pipeline prepares each *statement once.
@@ -48,14 +54,26 @@ type pipeline struct {
 	conn     *pgconn.PgConn
 	buffer   []byte
 	isBroken bool
-	// messageStart and fieldStart are the offsets of the length fields that are not yet known.
-	messageStart, fieldStart int
+	// references complete buffer, and have referencedBytes in all.
+	references      []valueReference
+	referencedBytes int
+	// messageLength is that of the unfinished message.
+	messageLength lengthField
 
 	names        map[*statement]string
 	nameCount    int
 	unconfirmed  []*statement // parsed in this round trip
 	expectations []expectation
 }
+
+// valueReference is data that belongs before an offset of pipeline.buffer.
+type valueReference struct {
+	offset int
+	data   []byte
+}
+
+// lengthField is at an offset of pipeline.buffer, and follows referencedBytes in references.
+type lengthField struct{ offset, referencedBytes int }
 
 // bufferPool has the buffers of the pipelines that have no queued message.
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -68,12 +86,41 @@ func (p *pipeline) beginMessage(messageType byte) {
 	if p.buffer == nil {
 		p.buffer = *bufferPool.Get().(*[]byte)
 	}
-	p.messageStart = len(p.buffer) + 1
-	p.buffer = append(p.buffer, messageType, 0, 0, 0, 0)
+	p.buffer = append(p.buffer, messageType)
+	p.messageLength = p.appendLengthField()
 }
 
-func (p *pipeline) endMessage() {
-	binary.BigEndian.PutUint32(p.buffer[p.messageStart:], uint32(len(p.buffer)-p.messageStart))
+func (p *pipeline) endMessage() { p.completeLengthField(p.messageLength, 0) }
+
+func (p *pipeline) appendLengthField() lengthField {
+	p.appendUint32(0)
+	return lengthField{len(p.buffer) - 4, p.referencedBytes}
+}
+
+// completeLengthField sets field to the size of everything from its own start on, less excludedBytes.
+func (p *pipeline) completeLengthField(field lengthField, excludedBytes int) {
+	binary.BigEndian.PutUint32(p.buffer[field.offset:], uint32(len(p.buffer)-field.offset+p.referencedBytes-field.referencedBytes-excludedBytes))
+}
+
+// appendValue appends to buffer, which becomes p.buffer. value must not change until the statements have run.
+func (p *pipeline) appendValue(buffer, value []byte) []byte {
+	if len(value) < minReferencedBytes {
+		return append(buffer, value...)
+	}
+	p.references, p.referencedBytes = append(p.references, valueReference{len(buffer), value}), p.referencedBytes+len(value)
+	return buffer
+}
+
+// writeMessages writes the buffer with the references.
+func (p *pipeline) writeMessages() {
+	parts, offset := make(net.Buffers, 0, 2*len(p.references)+1), 0
+	for _, reference := range p.references {
+		parts, offset = append(parts, p.buffer[offset:reference.offset], reference.data), reference.offset
+	}
+	parts = append(parts, p.buffer[offset:])
+	if _, err := parts.WriteTo(p.conn.Conn()); err != nil {
+		_ = p.conn.Conn().Close() // readResponses fails too.
+	}
 }
 
 func (p *pipeline) appendString(text string) { p.buffer = append(append(p.buffer, text...), 0) }
@@ -82,15 +129,6 @@ func (p *pipeline) appendUint16(value int) {
 }
 func (p *pipeline) appendUint32(value uint32) {
 	p.buffer = binary.BigEndian.AppendUint32(p.buffer, value)
-}
-
-func (p *pipeline) beginParameter() {
-	p.fieldStart = len(p.buffer)
-	p.appendUint32(0)
-}
-
-func (p *pipeline) endParameter() {
-	binary.BigEndian.PutUint32(p.buffer[p.fieldStart:], uint32(len(p.buffer)-p.fieldStart-4))
 }
 
 func (p *pipeline) prepareStatement(prepared *statement) string {
@@ -132,9 +170,9 @@ func (p *pipeline) addStatement(added *statement, expectedRowCount int, appendPa
 	p.appendUint16(1) // binary.
 	p.appendUint16(len(added.parameterTypes))
 	for index := range added.parameterTypes {
-		p.beginParameter()
+		length := p.appendLengthField()
 		appendParameter(index)
-		p.endParameter()
+		p.completeLengthField(length, 4)
 	}
 	p.appendUint16(1) // The same for the results.
 	p.appendUint16(1)
@@ -154,7 +192,15 @@ func (p *pipeline) addCopy(added *statement, columnCount int, rows []rowset.Row)
 	p.buffer = append(p.buffer, "PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x00\x00\x00\x00"...)
 	for _, row := range rows {
 		p.appendUint16(columnCount)
-		p.buffer = append(p.buffer, row.Values...)
+		if len(row.Values) < minReferencedBytes {
+			p.buffer = append(p.buffer, row.Values...)
+			continue
+		}
+		for part := range slices.Chunk(row.Values, maxCopyDataBytes) {
+			p.buffer = p.appendValue(p.buffer, part)
+			p.endMessage()
+			p.beginMessage('d')
+		}
 	}
 	p.appendUint16(-1)
 	p.endMessage()
@@ -171,19 +217,15 @@ func (p *pipeline) runStatements() error {
 	p.beginMessage('S')
 	p.endMessage()
 	var writer sync.WaitGroup
-	write := func() {
-		if _, err := p.conn.Conn().Write(p.buffer); err != nil {
-			_ = p.conn.Conn().Close() // readResponses fails too.
-		}
-	}
-	if len(p.buffer) <= maxInlineWriteBytes {
-		write()
+	if len(p.buffer)+p.referencedBytes <= maxInlineWriteBytes {
+		p.writeMessages()
 	} else {
-		writer.Go(write)
+		writer.Go(p.writeMessages)
 	}
 	err := p.readResponses()
 	writer.Wait()
 	clear(p.expectations)
+	p.references, p.referencedBytes = nil, 0
 	if cap(p.buffer) <= maxRetainedBufferBytes {
 		bufferPool.Put(new(p.buffer[:0]))
 	}

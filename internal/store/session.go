@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -20,6 +21,8 @@ import (
 const (
 	// minCopyRows is the row count from which COPY is faster than INSERT, whose plan is cached.
 	minCopyRows = 24
+	// From minCopyBytes on it is also faster for fewer rows, because the server copies their values less often.
+	minCopyBytes = 1 << 20
 	// COPY allocates a slot for each of its first 1,000 rows, at a cost that grows with the square of
 	// their number. So fewer than minWholeCopyRows are divided among statements of at most maxCopyPieceRows.
 	maxCopyPieceRows = 250
@@ -111,23 +114,26 @@ func (s *session) Apply(ctx context.Context, operations []rowset.Operation) erro
 	s.beginRowWork()
 	for index := range operations {
 		operation := &operations[index]
-		switch {
-		case operation.Kind == rowset.Insert:
-			s.addInsert(operation)
-		case operation.Kind == rowset.Update && operation.IsRecurring && !isOrdered:
-			addressed = append(addressed, s.addRecurringUpdate(operation)...)
-		case operation.Kind == rowset.Update && s.canScanKeys(operation):
-			s.addKeyScanUpdate(operation)
-		default:
-			s.addArrayStatement(operation, byKey, nil)
-		}
+		s.addWithCompression(operation, func() {
+			switch {
+			case operation.Kind == rowset.Insert:
+				s.addInsert(operation)
+			case operation.Kind == rowset.Update && operation.IsRecurring && !isOrdered:
+				addressed = append(addressed, s.addRecurringUpdate(operation)...)
+			case operation.Kind == rowset.Update && s.canScanKeys(operation):
+				s.addKeyScanUpdate(operation)
+			default:
+				s.addArrayStatement(operation, byKey, nil)
+			}
+		})
 	}
-	for {
+	for startTime := time.Now(); ; {
 		// An update through the index misses no row without an error, so this runs at most twice.
 		if err := s.pipeline.runStatements(); err != nil {
 			return err
 		}
 		if addressed = s.finishAddressedUpdates(addressed); len(addressed) == 0 {
+			rowset.RecordDuration(operations, time.Since(startTime))
 			return nil
 		}
 	}
@@ -147,7 +153,7 @@ func (s *session) addInsert(operation *rowset.Operation) {
 	if !definition.isShadow {
 		s.store.inserts.RecordInsert(definition.storeOID, operation)
 	}
-	if definition.copyStatement == nil || rowCount < minCopyRows && len(definition.columns) > 0 {
+	if definition.copyStatement == nil || rowCount < minCopyRows && len(definition.columns) > 0 && operation.CountBytes() < minCopyBytes {
 		s.addArrayStatement(operation, byKey, nil)
 		return
 	}
@@ -195,7 +201,7 @@ func (s *session) addArrayStatement(operation *rowset.Operation, lookup lookupMe
 			case addressValueIndex:
 				buffer = appendAddress(buffer, addresses[index])
 			default:
-				buffer = append(buffer, values[index*stride+parameter.valueIndex]...)
+				buffer = s.pipeline.appendValue(buffer, values[index*stride+parameter.valueIndex])
 			}
 		}
 		s.pipeline.buffer = buffer

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -33,21 +34,21 @@ var undoStatement = &statement{
 func (s *session) CommitInserts(_ context.Context, inserts []commit.EarlyInsert) error {
 	s.beginRowWork()
 	var positions []change.Position
-	var rows []rowset.Row
-	for index, insert := range inserts {
+	var operations []rowset.Operation
+	for _, insert := range inserts {
 		if !slices.Contains(positions, insert.Position) {
 			positions = append(positions, insert.Position)
 		}
 		// The inserts of several slices into one table share their statements.
-		if rows == nil {
-			rows = slices.Clip(insert.Rows)
+		if last := len(operations) - 1; last >= 0 && operations[last].Table == insert.Table {
+			operations[last].Rows = append(operations[last].Rows, insert.Rows...)
 		} else {
-			rows = append(rows, insert.Rows...)
+			insert.Rows = slices.Clip(insert.Rows)
+			operations = append(operations, insert.GetOperation())
 		}
-		if index+1 == len(inserts) || inserts[index+1].Table != insert.Table {
-			s.addInsert(&rowset.Operation{Table: insert.Table, Kind: rowset.Insert, Rows: rows, IsRecurring: true})
-			rows = nil
-		}
+	}
+	for index := range operations {
+		s.addWithCompression(&operations[index], func() { s.addInsert(&operations[index]) })
 	}
 	if !s.store.isAuxiliary() {
 		for _, position := range positions {
@@ -55,7 +56,12 @@ func (s *session) CommitInserts(_ context.Context, inserts []commit.EarlyInsert)
 		}
 	}
 	// An insert writes all its rows or fails, so the commit need not wait for the check of the row counts.
-	return s.commitTransaction()
+	startTime := time.Now()
+	if err := s.commitTransaction(); err != nil {
+		return err
+	}
+	rowset.RecordDuration(operations, time.Since(startTime))
+	return nil
 }
 
 // addUndoRecord queues the row of slipstream.undo for those inserts that have position.

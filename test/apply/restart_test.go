@@ -83,7 +83,10 @@ func TestRestarts(t *testing.T) {
 			replica := s.cluster.Replicas[0]
 			s.compareTables()
 			s.requireNoError(replica.Stop())
-			s.exec(insertItems(101, 3000) + updateItems(1, 100, "decided later"))
+			for first := 101; first < 4000; first += 200 { // A larger first write of a table would be partitioned.
+				s.exec(insertItems(first, first+199) + updateItems(1, 10, "decided later"))
+			}
+			s.waitUntilDurable()
 			s.crashReplica(crashpoint.AfterEarlyInserts, func() {})
 		}},
 		{"relay_is_restored_from_an_old_disk", "", func(s *scenario) {

@@ -106,3 +106,24 @@ func TestRowThatOnlyTheStoreRejectsCausesNoSeed(t *testing.T) {
 	waitForReplica(t, reader, "SELECT count(*) = 2 FROM pg_indexes WHERE tablename = 'site'")
 	checkUndisturbed(t, c)
 }
+
+func TestLargeValuesUseLZ4UnlessAnIndexHasALongValue(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{PrimaryDSN: startLZ4Primary(t), Fixture: `ALTER DATABASE postgres SET default_toast_compression = pglz;
+		CREATE TABLE documents (id int PRIMARY KEY, title text, body text); CREATE INDEX by_title ON documents (title)`})
+	waitForReplica(t, connectReplica(t, c), "SELECT to_regclass('by_title') IS NOT NULL")
+	for _, sql := range []string{
+		"INSERT INTO documents VALUES (1, 'short', repeat('large', 700000)), (2, 'short', '')",
+		"UPDATE documents SET body = repeat('updated', 500000) WHERE id = 2; INSERT INTO documents VALUES (3, 'short', repeat('small', 1000))",
+		"INSERT INTO documents VALUES (4, repeat('long', 1000), repeat('large', 700000))",
+		"INSERT INTO documents SELECT 5, 'incompressible', string_agg(md5(n::text), '') FROM generate_series(1, 100000) n",
+	} {
+		c.ExecPrimary(t, sql)
+		c.CompareTables(t)
+	}
+	const methodsSQL, expected = "SELECT string_agg(pg_column_compression(body), ' ' ORDER BY id) FROM public.documents WHERE id < 5", "lz4 lz4 pglz pglz"
+	if actual := pgtest.QueryValue[string](t, c.ConnectStore(t, 0), methodsSQL); actual != expected {
+		t.Errorf("the store's compression methods are %q; expected %q", actual, expected)
+	}
+	checkUndisturbed(t, c)
+}

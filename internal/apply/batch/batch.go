@@ -2,6 +2,7 @@
 package batch
 
 import (
+	"sort"
 	"time"
 
 	"slipstream/internal/apply/rowset"
@@ -10,15 +11,18 @@ import (
 
 const (
 	// MaxSessions is the largest number of sessions that apply one batch.
-	MaxSessions = 8
-	// MaxSlices divides the sessions: slices use those below it, and early inserts the others.
-	MaxSlices = 4
+	MaxSessions = 16
+	// MaxSlices divides the sessions: slices use those below it, and early inserts the next maxInsertSessions.
+	MaxSlices         = 4
+	maxInsertSessions = 4
 
-	// partitionSaving is about the time that partitions save over slices on MinPartitionedChanges.
+	// partitionSaving is about the time that partitions save over slices on MinPartitionedWeight.
 	partitionSaving = 20 * time.Millisecond
-	// insertWeight and updateWeight are the relative costs of changes. The latter also counts for a delete.
-	insertWeight, updateWeight = 2, 3
-	sampledCommitCount         = 1000
+	// largestCommitFactor is how many times more partitions save on the largest commit, which slices cannot divide.
+	largestCommitFactor = 8
+	// insertDiscount is the cost of an insert relative to that of another change with the same weight.
+	insertDiscount     = 2.0 / 3
+	sampledCommitCount = 1000
 )
 
 // Batch is consecutive small transactions that become visible together.
@@ -26,70 +30,99 @@ type Batch struct {
 	Commits  []Commit // only those with changes
 	Summary  rowset.Summary
 	Position change.Position // of the last commit; zero if the batch is empty
+	// largestWeight is that of one commit.
+	largestWeight rowset.Weight
 }
 
 // Commit is one small transaction.
 type Commit struct {
 	Changes  []byte
 	Position change.Position
+	// midpoint is the weight of the earlier commits of its batch, and of half of this one.
+	midpoint rowset.Weight
 }
 
 // AddCommit appends a transaction, which summary describes.
 func (b *Batch) AddCommit(added Commit, summary rowset.Summary) {
+	added.midpoint, b.largestWeight = b.Summary.Weight+summary.Weight/2, max(b.largestWeight, summary.EstimateWorstWeight())
 	b.Summary.Merge(summary)
 	if b.Position = added.Position; len(added.Changes) > 0 {
 		b.Commits = append(b.Commits, added)
 	}
 }
 
-// SelectSlice returns the commits of one of count consecutive slices, and the position at which it ends.
+// SelectSlice returns the commits of one of count consecutive slices of about equal weight, and the position at which it ends.
 func (b *Batch) SelectSlice(index, count int) ([]Commit, change.Position) {
-	commits := b.Commits[len(b.Commits)*index/count : len(b.Commits)*(index+1)/count]
+	commits := b.Commits[b.findSliceStart(index, count):b.findSliceStart(index+1, count)]
 	if index == count-1 {
 		return commits, b.Position // Commits without changes may follow the last one with changes.
 	}
 	return commits, commits[len(commits)-1].Position
 }
 
+// findSliceStart leaves each slice at least one commit.
+func (b *Batch) findSliceStart(index, count int) int {
+	if index == 0 {
+		return 0
+	}
+	boundary := b.Summary.Weight * rowset.Weight(index) / rowset.Weight(count)
+	start := sort.Search(len(b.Commits), func(number int) bool { return index < count && b.Commits[number].midpoint >= boundary })
+	return min(max(start, b.findSliceStart(index-1, count)+1), len(b.Commits)-(count-index))
+}
+
 // ListPartitions divides the batch's keys into count parts that take about equal time, judging by a sample of the commits.
-func (b *Batch) ListPartitions(count int) []rowset.Partition {
+func (b *Batch) ListPartitions(count int, catalog rowset.Catalog) []rowset.Partition {
 	if count == 1 {
 		return []rowset.Partition{rowset.Whole}
 	}
-	weights := map[change.TableID]uint64{}
-	addWeight := func(sampled *change.Change) error {
-		if sampled.Op == change.OpInsert {
-			weights[sampled.Table] += insertWeight
-		} else {
-			weights[sampled.Table] += updateWeight
+	loads, stride := map[change.TableID]rowset.TableLoad{}, 1+len(b.Commits)/sampledCommitCount
+	// The load of the latest table is kept outside the map.
+	var table *rowset.Table
+	var load rowset.TableLoad
+	selectTable := func(id change.TableID) {
+		if table != nil {
+			loads[table.ID] = load
 		}
+		table, load = catalog[id], loads[id]
+	}
+	addChange := func(sampled *change.Change) error {
+		if table == nil || table.ID != sampled.Table {
+			selectTable(sampled.Table)
+		}
+		weight := rowset.EstimateChangeWeight(table, sampled)
+		if sampled.Op == change.OpInsert {
+			weight *= insertDiscount
+		}
+		load.ChangeCount, load.Weight = load.ChangeCount+stride, load.Weight+weight
 		return nil
 	}
-	for index := 0; index < len(b.Commits); index += 1 + len(b.Commits)/sampledCommitCount {
-		_ = change.VisitChanges(b.Commits[index].Changes, addWeight) // Summary shows that they can be decoded.
+	for index := 0; index < len(b.Commits); index += stride {
+		_ = change.VisitChanges(b.Commits[index].Changes, addChange) // Summary shows that they can be decoded.
 	}
-	return rowset.NewBatchPartitions(count, weights)
+	selectTable(0)
+	return rowset.NewBatchPartitions(count, loads, b.Summary)
 }
 
 // Limits decide how a batch is divided. The measurements are in journal/batch-lanes.md and journal/lag-floor.md.
 type Limits struct {
-	// ChangesPerSlice is the number of changes, other than early inserts, for which a batch gets another slice.
-	ChangesPerSlice, MaxSlices int
-	// InsertsPerSession is the number of inserts for which a batch gets another session for early inserts.
-	InsertsPerSession, MaxInsertSessions int
-	// MinSharedInserts is the least part of one table's inserts that gets a session of its own.
-	MinSharedInserts int
-	// From MinPartitionedChanges on a batch is partitioned by key instead. That merges more changes and
+	// SliceWeight is the weight, other than of early inserts, for which a batch gets another slice or partition.
+	// InsertSessionWeight is that for which it gets another session for early inserts.
+	SliceWeight, InsertSessionWeight rowset.Weight
+	// MinSharedInsertWeight is the least part of one table's inserts that gets a session of its own.
+	MinSharedInsertWeight rowset.Weight
+	// From MinPartitionedWeight on a batch is partitioned by key instead. That merges more changes and
 	// leaves no row for a serial phase, but its two-phase commit waits for the disk twice.
-	MinPartitionedChanges, PartitionCount int
+	MinPartitionedWeight rowset.Weight
+
+	MaxSlices, MaxInsertSessions, MaxPartitions int
 }
 
 // NewLimits returns the limits for a machine.
 func NewLimits(processorCount int) Limits {
 	return Limits{
-		ChangesPerSlice: 500, MaxSlices: min(processorCount, MaxSlices),
-		InsertsPerSession: 100, MaxInsertSessions: min(processorCount/2, MaxSessions-MaxSlices), MinSharedInserts: 2000,
-		MinPartitionedChanges: 40_000, PartitionCount: min(max(processorCount, 2), MaxSessions),
+		SliceWeight: 500, MaxSlices: min(processorCount, MaxSlices),
+		InsertSessionWeight: 100, MaxInsertSessions: min(processorCount/2, maxInsertSessions), MinSharedInsertWeight: 2000,
+		MinPartitionedWeight: 40_000, MaxPartitions: min(max(processorCount, 2), MaxSessions),
 	}
 }
 
@@ -101,15 +134,16 @@ type Plan struct {
 // PlanBatch chooses partitions only if they save more time than a two-phase commit has recently taken: on a
 // busy disk that commit would make the next batch larger, and so sustain itself. scaleFactor multiplies the rows of a session.
 func (l Limits) PlanBatch(divided *Batch, twoPhaseDuration time.Duration, scaleFactor float64) (plan Plan) {
-	changeCount, insertCount := divided.Summary.ChangeCount, divided.Summary.InsertCount
-	if !divided.Summary.NeedsWhole && changeCount >= l.MinPartitionedChanges*int(1+twoPhaseDuration/partitionSaving) {
-		return Plan{PartitionCount: l.PartitionCount}
+	weight, insertWeight := divided.Summary.Weight, divided.Summary.InsertWeight
+	countSessions := func(total, perSession rowset.Weight) int { return int(float64(total/perSession) / scaleFactor) }
+	minWeight := l.MinPartitionedWeight * rowset.Weight(1+twoPhaseDuration/partitionSaving)
+	if summary := &divided.Summary; !summary.NeedsWhole && max(weight, largestCommitFactor*divided.largestWeight) >= minWeight {
+		return Plan{PartitionCount: min(2+countSessions(max(weight, divided.largestWeight), l.SliceWeight), l.MaxPartitions, summary.ChangeCount)}
 	}
-	countSessions := func(rowCount, rowsPerSession int) int { return rowCount / int(float64(rowsPerSession)*scaleFactor) }
-	if plan.InsertSessionCount = min(countSessions(insertCount, l.InsertsPerSession), l.MaxInsertSessions); plan.InsertSessionCount > 0 {
-		changeCount -= insertCount
+	if plan.InsertSessionCount = min(countSessions(insertWeight, l.InsertSessionWeight), l.MaxInsertSessions); plan.InsertSessionCount > 0 {
+		weight -= insertWeight
 	}
-	plan.SliceCount = min(1+countSessions(changeCount, l.ChangesPerSlice), l.MaxSlices, len(divided.Commits))
+	plan.SliceCount = min(1+countSessions(weight, l.SliceWeight), l.MaxSlices, len(divided.Commits))
 	if plan.SliceCount <= 1 && plan.InsertSessionCount == 0 {
 		return Plan{PartitionCount: 1}
 	}

@@ -47,6 +47,11 @@ type EarlyInsert struct {
 	Position change.Position
 }
 
+// GetOperation returns the insert of the rows.
+func (i EarlyInsert) GetOperation() rowset.Operation {
+	return rowset.Operation{Table: i.Table, Kind: rowset.Insert, Rows: i.Rows, IsRecurring: true}
+}
+
 // Session is a connection to the store with at most one transaction.
 type Session interface {
 	// CommitInserts inserts rows, and commits them together with a record of their keys.

@@ -71,6 +71,16 @@ type tableChanges struct {
 	netRows
 }
 
+// maxRetainedBytes bounds a buffer that is kept for later changes.
+const maxRetainedBytes = 4 << 20
+
+// clearValues drops the references of scratch slices, which would keep a large chunk in memory.
+func clearValues(scratches ...[]change.Value) {
+	for _, values := range scratches {
+		clear(values[:cap(values)])
+	}
+}
+
 // Reset empties the builder, and invalidates the operations that it returned.
 func (b *Builder) Reset(catalog Catalog, partition Partition) {
 	for _, changes := range b.tables {
@@ -81,6 +91,10 @@ func (b *Builder) Reset(catalog Catalog, partition Partition) {
 	clear(b.operations)
 	clear(b.rowStorage)
 	clear(b.recentTables[:])
+	clearValues(b.oldValues, b.newValues, b.earlierValues, b.key)
+	if cap(b.arena) > maxRetainedBytes {
+		b.arena = nil
+	}
 	b.spare = append(b.spare, b.tables...)
 	b.catalog, b.partition, b.byID = catalog, partition, map[change.TableID]*tableChanges{}
 	b.operations, b.tables, b.rowStorage, b.arena = b.operations[:0], b.tables[:0], b.rowStorage[:0], b.arena[:0]
@@ -185,7 +199,7 @@ func (b *Builder) containsKey(changes *tableChanges, values []change.Value) bool
 		return true
 	}
 	b.key = selectKey(b.key[:0], changes.table, values)
-	return changes.partition.containsHash(partitionHasher.hashKey(changes.table, b.key))
+	return changes.partition.containsHash(changes.partition.hasher.hashKey(changes.table, b.key))
 }
 
 func splitTuple(table *Table, tuple change.Tuple, values []change.Value) ([]change.Value, error) {

@@ -16,16 +16,17 @@ type Dependencies struct {
 	// orderedTables have had a Move, which writes two keys and cannot be reordered. All their rows are dependent.
 	orderedTables           []*Table
 	sliceNumber, sliceCount int
+	summary                 Summary
 	values                  []change.Value
 }
 
 const sliceNumberMask = 0xff
 
-// Reset prepares for sliceCount slices, which is less than 256, with changeCount changes in all.
-func (d *Dependencies) Reset(sliceCount, changeCount int) {
-	d.orderedTables, d.sliceNumber, d.sliceCount = nil, 0, sliceCount
+// Reset prepares for sliceCount slices, which is less than 256. summary describes them all.
+func (d *Dependencies) Reset(sliceCount int, summary Summary) {
+	d.orderedTables, d.sliceNumber, d.sliceCount, d.summary = nil, 0, sliceCount, summary
 	if sliceCount > 1 {
-		size := 1 << bits.Len(uint(2*changeCount)) // A change writes at most two keys.
+		size := 1 << bits.Len(uint(2*summary.ChangeCount)) // A change writes at most two keys.
 		d.slots = slices.Grow(d.slots[:0], size)[:size]
 		clear(d.slots)
 	}
@@ -83,5 +84,5 @@ func (d *Dependencies) hashRow(table *Table, row *Row) uint64 {
 		return hashKeylessRow(table.ID, row.Values)
 	}
 	d.values, _ = row.Key.Split(d.values[:0]) // The Builder has validated the tuple.
-	return keyHasher{multiplier: columnMultiplier}.hashKey(table, d.values)
+	return d.summary.newKeyHasher(table.ID, 0).hashKey(table, d.values)
 }

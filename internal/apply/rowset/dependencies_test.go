@@ -10,6 +10,7 @@ import (
 func TestSplitSlice(t *testing.T) {
 	keyed, other := &Table{ID: 1, Key: []KeyColumn{{Hashing: HashBytes}}}, &Table{ID: 2, Key: []KeyColumn{{Hashing: HashBytes}}}
 	numeric, keyless := &Table{ID: 3, Key: []KeyColumn{{Hashing: HashNone}}}, &Table{ID: 4}
+	stable := &Table{ID: 5, Key: numeric.Key}
 	write := func(table *Table, kind Kind, keys ...string) Operation {
 		operation := Operation{Table: table, Kind: kind}
 		for _, key := range keys {
@@ -38,11 +39,12 @@ func TestSplitSlice(t *testing.T) {
 		{"same key", []Operation{write(keyed, Insert, "a", "b")}, []Operation{write(keyed, Update, "a", "c", "b", "d")}, []string{"c", "d"}, []string{"a", "b"}},
 		{"other table", []Operation{write(keyed, Insert, "a")}, []Operation{write(other, Insert, "a")}, []string{"a"}, nil},
 		{"equal keys with other bytes", []Operation{write(numeric, Delete, "1.0")}, []Operation{write(numeric, Insert, "1.00")}, nil, []string{"1.00"}},
+		{"ambiguous keys that no change vacates", []Operation{write(stable, Update, "1.0")}, []Operation{write(stable, Update, "1.0", "2.0")}, []string{"2.0"}, []string{"1.0"}},
 		{"keyless", []Operation{write(keyless, Insert, "a")}, []Operation{write(keyless, Delete, "a", "b")}, []string{"b"}, []string{"a"}},
 		{"after a move", []Operation{write(keyed, Move, "a")}, []Operation{write(keyed, Update, "b"), write(other, Update, "c")}, []string{"c"}, []string{"b"}},
 	} {
 		var dependencies Dependencies
-		dependencies.Reset(2, 6)
+		dependencies.Reset(2, Summary{ChangeCount: 6, vacatingTables: newTableFilter(numeric.ID)})
 		dependencies.SplitSlice(test.earlier)
 		independent, dependent := dependencies.SplitSlice(test.later)
 		if !slices.Equal(listKeys(independent), test.independent) || !slices.Equal(listKeys(dependent), test.dependent) {

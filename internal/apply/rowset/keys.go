@@ -132,6 +132,12 @@ func (r *KeyReader) HasExactKeys(table *Table) bool {
 // SetBlockBits gives the blocks of later calls 1<<blockBits integers.
 func (r *KeyReader) SetBlockBits(blockBits uint8) { r.block.ignoredBits = blockBits }
 
+// ReleaseChanges drops all references to the changes that were read.
+func (r *KeyReader) ReleaseChanges() {
+	clearValues(r.oldValues, r.newValues, r.key)
+	r.filled = nil
+}
+
 // ReadKeys returns the keys of an insert, an update or a delete. If isValid is false, a Builder rejects the change.
 func (r *KeyReader) ReadKeys(table *Table, changed *change.Change) (keys ChangedKeys, isValid bool) {
 	oldTuple, newTuple := changed.Old, changed.New

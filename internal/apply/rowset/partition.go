@@ -2,22 +2,34 @@ package rowset
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 
 	"slipstream/internal/change"
 )
 
-var partitionHasher = keyHasher{multiplier: columnMultiplier, ignoredBits: 9}
+// A partition gets about blocksPerPartition blocks of a table's adjacent integer keys, of at most 1<<maxPartitionBlockBits keys each.
+const blocksPerPartition, maxPartitionBlockBits = 4, 9
 
 // Partition selects one of Count disjoint sets of keys. Each key has a 32-bit coordinate within
 // its table's span, and each partition owns an equal range of the coordinates.
 type Partition struct {
 	Index, Count int
 	spans        map[change.TableID]span
+	summary      Summary
 }
 
 // span is a range of coordinates. Its size is positive.
-type span struct{ start, size uint64 }
+type span struct {
+	start, size uint64
+	blockBits   uint8
+}
+
+// TableLoad is the work of a batch in one table.
+type TableLoad struct {
+	ChangeCount int
+	Weight      Weight
+}
 
 const coordinateBits = 32
 
@@ -25,20 +37,24 @@ const coordinateBits = 32
 var Whole = Partition{Count: 1}
 
 // NewBatchPartitions returns count partitions of about equal weight in which few share a table, because sessions
-// that write one table contend for its pages. All share a table that weights lacks. Weights are positive.
-func NewBatchPartitions(count int, weights map[change.TableID]uint64) []Partition {
-	var total, start uint64
-	for _, weight := range weights {
-		total += weight
+// that write one table contend for its pages. All share a table that loads lacks. Weights are positive. summary describes the batch.
+func NewBatchPartitions(count int, loads map[change.TableID]TableLoad, summary Summary) []Partition {
+	var total, start Weight
+	for _, load := range loads {
+		total += load.Weight
 	}
 	spans := map[change.TableID]span{}
-	for _, id := range slices.Sorted(maps.Keys(weights)) {
-		spans[id] = span{start << coordinateBits / total, max(weights[id]<<coordinateBits/total, 1)}
-		start += weights[id]
+	for _, id := range slices.Sorted(maps.Keys(loads)) {
+		load := loads[id]
+		first := min(uint64(start/total*(1<<coordinateBits)), 1<<coordinateBits-1)
+		start += load.Weight
+		end := min(max(uint64(start/total*(1<<coordinateBits)), first+1), 1<<coordinateBits)
+		blockCount := blocksPerPartition * max(load.Weight/total*Weight(count), 1)
+		spans[id] = span{first, end - first, uint8(min(bits.Len(uint(Weight(load.ChangeCount)/blockCount/2)), maxPartitionBlockBits))}
 	}
 	partitions := make([]Partition, count)
 	for index := range partitions {
-		partitions[index] = Partition{index, count, spans}
+		partitions[index] = Partition{index, count, spans, summary}
 	}
 	return partitions
 }
@@ -46,6 +62,7 @@ func NewBatchPartitions(count int, weights map[change.TableID]uint64) []Partitio
 // tablePartition is a Partition's part of one table.
 type tablePartition struct {
 	span
+	hasher keyHasher
 	// The partition owns the coordinates in [first, end).
 	first, end uint64
 	// isWhole or isEmpty is set if it has all of the table's keys, or none.
@@ -59,7 +76,7 @@ func (p Partition) selectTable(id change.TableID) tablePartition {
 	}
 	first, end := uint64(p.Index)<<coordinateBits/uint64(p.Count), uint64(p.Index+1)<<coordinateBits/uint64(p.Count)
 	return tablePartition{
-		span: own, first: first, end: end,
+		span: own, hasher: p.summary.newKeyHasher(id, own.blockBits), first: first, end: end,
 		isWhole: first <= own.start && own.start+own.size <= end, isEmpty: end <= own.start || own.start+own.size <= first,
 	}
 }

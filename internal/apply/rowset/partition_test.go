@@ -11,10 +11,10 @@ import (
 func TestEachRowHasOnePartition(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		tableIDs := rapid.Map(rapid.IntRange(0, 9), func(id int) change.TableID { return change.TableID(id) })
-		weights := rapid.MapOf(tableIDs, rapid.Uint64Range(1, 1<<24)).Draw(t, "weights")
+		weights := rapid.MapOf(tableIDs, rapid.Map(rapid.IntRange(1, 1<<40), func(weight int) TableLoad { return TableLoad{1, Weight(weight)} })).Draw(t, "weights")
 		id, row := tableIDs.Draw(t, "table"), rapid.SliceOf(rapid.Byte()).Draw(t, "row")
 		ownerCount := 0
-		for _, partition := range NewBatchPartitions(rapid.IntRange(1, 8).Draw(t, "count"), weights) {
+		for _, partition := range NewBatchPartitions(rapid.IntRange(1, 8).Draw(t, "count"), weights, Summary{}) {
 			if own := partition.selectTable(id); !own.isEmpty && own.containsRow(id, row) {
 				ownerCount++
 			}
@@ -26,7 +26,7 @@ func TestEachRowHasOnePartition(t *testing.T) {
 }
 
 func TestPartitionsFollowTableWeights(t *testing.T) {
-	for index, partition := range NewBatchPartitions(4, map[change.TableID]uint64{1: 10, 2: 10, 3: 20}) {
+	for index, partition := range NewBatchPartitions(4, map[change.TableID]TableLoad{1: {10, 10}, 2: {10, 10}, 3: {1, 20}}, Summary{}) {
 		for id := change.TableID(1); id <= 3; id++ {
 			if expected := int(id) != min(index+1, 3); partition.selectTable(id).isEmpty != expected {
 				t.Errorf("partition %d, table %d: expected isEmpty = %t", index, id, expected)

@@ -31,7 +31,7 @@ type KeyColumn struct {
 	Hashing Hashing
 }
 
-// Table describes a table that receives changes. It is immutable: a changed definition is a new
+// Table describes a table that receives changes. Its exported fields are immutable: a changed definition is a new
 // Table, so pointer equality means that nothing changed.
 type Table struct {
 	ID          change.TableID
@@ -42,6 +42,7 @@ type Table struct {
 	Key []KeyColumn
 	// Definition belongs to the store that created the Table.
 	Definition any
+	costs      [Delete + 1]costEstimate // by Kind
 }
 
 // HasAmbiguousKeys reports whether the hashing of the key leaves out a column.

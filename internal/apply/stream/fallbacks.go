@@ -31,7 +31,7 @@ func (s *Stream) fallBackAfterError(sequence int, err error) bool {
 	if index := slices.IndexFunc(s.shadows, func(shadow Shadow) bool { return shadow.ID == id }); index >= 0 {
 		id = s.shadows[index].original
 	}
-	if first, hasFailed := s.failedTables[id]; !s.changesCatalog || hasFailed && first <= sequence {
+	if first, hasFailed := s.failedTables[id]; !s.ChangesCatalog() || hasFailed && first <= sequence {
 		return false
 	}
 	s.shared.Logger.Info("postponing the rows of a table, because one fails ahead of its transaction's schema changes", "stream", s.ID, "error", err)

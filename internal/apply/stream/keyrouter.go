@@ -9,7 +9,7 @@ import (
 
 // A block of adjacent keys is about as large as a chunk. Workers that keep up with a mass update then take
 // turns. With smaller blocks they all run at once, and contend for the WAL and for the index's upper pages.
-const maxBlockBits, maxBlockBytes = 12, 1 << 20
+const maxBlockBits, maxBlockBytes, maxBlockWeight = 12, 1 << 20, 1 << 14
 
 // keyRouter maps keys to buckets: by the hash of their block, unless they are pinned.
 type keyRouter struct {
@@ -39,7 +39,8 @@ func newKeyRouter() *keyRouter {
 func (r *keyRouter) selectTable(id change.TableID, current chunk) {
 	blockBits, isKnown := r.blockBits[id]
 	if !isKnown {
-		blockBits = uint8(min(bits.Len64(maxBlockBytes/2*current.Len()/uint64(current.size)), maxBlockBits))
+		keyCount := min(maxBlockBytes*current.Len()/uint64(current.size), maxBlockWeight*current.Len()/uint64(current.weight))
+		blockBits = uint8(min(bits.Len64(keyCount/2), maxBlockBits))
 		r.blockBits[id] = blockBits
 	}
 	r.reader.SetBlockBits(blockBits)

@@ -3,6 +3,7 @@ package stream
 import (
 	"cmp"
 
+	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 )
 
@@ -13,6 +14,8 @@ const (
 	maxStepBytes     = 512 << 10
 	maxStepReadBytes = 4 << 20
 	maxStepChunks    = 16
+	// No step begins while the running ones read maxRunningBytes, as those of very large values do. A finishing stream counts only its own.
+	maxRunningBytes = 256 << 20
 	// After maxStepTicks a step may be waiting for a lock, and no longer counts against Limits.MaxSteps.
 	maxStepTicks = 50
 	// A commit waits at first for maxShadowBacklogFactor times Limits.MaxPendingChanges rows of shadow tables, and for half as many after each shadowHalvingTicks.
@@ -21,8 +24,18 @@ const (
 	runAheadRetryTicks = 4
 	// bytesPerParallelChange converts Limits.ParallelChanges to a size, for streams of wide rows.
 	bytesPerParallelChange = 256
-	// backlogDivisor gives the backlog, as a part of Limits.ParallelChanges, that gets a smaller stream more workers if few are busy.
+	// lightWorkerDivisor gives the part of Limits.MaxWorkers up to which light streams get one.
+	lightWorkerDivisor = 8
+)
+
+// These give weights as parts of Limits.ParallelChanges.
+const (
+	// backlogDivisor gives the backlog that gets a smaller stream more workers if few are busy.
 	backlogDivisor = 4
+	// lightDivisor gives the weight below which a stream is light: it would hardly delay the batch that it joins.
+	lightDivisor = 32
+	// finalChunkDivisor gives the weight below which a stream's last chunk does not run ahead.
+	finalChunkDivisor = 128
 )
 
 // Limits configure all streams.
@@ -47,6 +60,27 @@ func CompareUrgency(a, b *Stream) int {
 	return cmp.Or(cmp.Compare(a.position-1, b.position-1), cmp.Compare(a.latestStep, b.latestStep)) // Position zero wraps around.
 }
 
+func (l *Limits) getWeightLimit(divisor uint64) rowset.Weight {
+	return rowset.Weight(l.ParallelChanges / divisor)
+}
+
+func (s *Stream) hasBegun() bool { return s.latestStep > 0 }
+
+// mayTakeWorker keeps most workers for the streams that need one. A light stream can still turn out slow, which only a step measures.
+func (s *Stream) mayTakeWorker() bool {
+	if s.summary.Weight < s.shared.getWeightLimit(lightDivisor) {
+		return s.shared.transactionCount <= s.shared.MaxWorkers/lightWorkerDivisor
+	}
+	return s.shared.GetCapacity().hasFreeWorker
+}
+
+func (s *Stream) countStepBytes() (byteCount int) {
+	for _, w := range s.workers {
+		byteCount += w.stepBytes
+	}
+	return byteCount
+}
+
 func (s *Stream) isLarge() bool {
 	return max(s.getEndIndex(), uint64(s.byteCount)/bytesPerParallelChange) >= s.shared.ParallelChanges
 }
@@ -56,8 +90,13 @@ func (s *Stream) needsMoreWorkers() bool {
 	if s.parallelStart != never || s.shared.WorkersPerStream == 1 {
 		return false
 	}
-	backlog := s.getEndIndex() - s.getFirstIndex(s.workers[0].next)
-	return s.isLarge() || backlog >= s.shared.ParallelChanges/backlogDivisor && 2*s.shared.stepCount <= s.shared.WorkersPerStream
+	w := s.workers[0]
+	if max(w.next, w.writtenEnd) == len(s.chunks) {
+		return false
+	}
+	// The backlog of a stream that waits for earlier commits says nothing about its worker's speed.
+	isBehind := (s.hasBegun() || s.hasPassed(s.chunks[w.next].Commit)) && s.summary.Weight-s.chunks[w.next].earlierWeight >= s.shared.getWeightLimit(backlogDivisor)
+	return s.isLarge() || isBehind && 2*s.shared.stepCount <= s.shared.WorkersPerStream
 }
 
 // hasPassed reports whether the store has a commit that precedes one of the stream's chunks. It does not
@@ -67,8 +106,9 @@ func (s *Stream) hasPassed(position change.Position) bool {
 }
 
 // isChunkDue lets a chunk wait for the commits before it, with which it would conflict if they write the same rows.
-// While the leader waits for a stream, that would leave one stream at a time to apply. So the
-// first chunks of each, which are cheap to repeat, then run ahead until their worker has had several conflicts.
+// While the leader waits for a stream, that would leave one stream at a time to apply. So the first chunks of those that can join
+// no batch then run ahead, until their worker has had several conflicts. They are cheap to repeat. The last few changes still wait:
+// transactions that overlap on the primary can share a row, such as a counter, only if they write it just before they commit.
 func (w *Worker) isChunkDue(sequence int) bool {
 	s := w.stream
 	if sequence >= len(s.routes) {
@@ -76,13 +116,15 @@ func (w *Worker) isChunkDue(sequence int) bool {
 	}
 	due := &s.chunks[sequence]
 	mayRunAhead := s.shared.GetCapacity().allowsRunningAhead && due.Start < s.shared.ParallelChanges && w.retryDelay < runAheadRetryTicks
-	return s.hasPassed(due.Commit) || mayRunAhead && s.hasPassed(due.CatalogCommit)
+	needsRunAhead := s.hasBegun() || !s.canJoinBatch() && s.getEndIndex() < s.shared.ParallelChanges
+	isFinal := sequence == len(s.chunks)-1 && due.weight < s.shared.getWeightLimit(finalChunkDivisor)
+	return s.hasPassed(due.Commit) || mayRunAhead && needsRunAhead && !isFinal && s.hasPassed(due.CatalogCommit)
 }
 
 // findStepEnd returns the end of a step that begins with the chunk w.next, which is due and has changes for the worker. So has its last chunk.
-func (w *Worker) findStepEnd() (end int) {
+func (w *Worker) findStepEnd() (end, readBytes int) {
 	s := w.stream
-	var ownBytes, readBytes, chunkCount int
+	var ownBytes, chunkCount int
 	for sequence := w.next; w.isChunkDue(sequence) && ownBytes < maxStepBytes && readBytes < maxStepReadBytes && chunkCount < maxStepChunks; sequence++ {
 		buckets := s.routes[sequence].buckets
 		ownCount := buckets.countShared(w.bucketSet)
@@ -95,5 +137,5 @@ func (w *Worker) findStepEnd() (end int) {
 		size := s.chunks[sequence].size
 		end, ownBytes, readBytes, chunkCount = sequence+1, ownBytes+size*ownCount/buckets.countShared(buckets), readBytes+size, chunkCount+1
 	}
-	return end
+	return end, readBytes
 }

@@ -94,6 +94,9 @@ func (t *Task) RouteChunks(planner Planner) (err error) {
 		}
 		t.routes = append(t.routes, routed)
 	}
+	if r.keys != nil {
+		r.keys.reader.ReleaseChanges()
+	}
 	return nil
 }
 

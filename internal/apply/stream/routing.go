@@ -84,7 +84,7 @@ func (s *Stream) beginRouting() *Task {
 	isRoutable := func(sequence int) bool {
 		return sequence < len(s.chunks) && !s.isHeldForReplay(sequence) && s.hasPassed(s.chunks[sequence].CatalogCommit)
 	}
-	if s.routeTask != nil || s.phase == Aborted || !isRoutable(len(s.routes)) {
+	if s.routeTask != nil || s.phase == Aborted || s.IsCandidate() {
 		return nil
 	}
 	if s.needsMoreWorkers() {

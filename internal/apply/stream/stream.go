@@ -27,6 +27,8 @@ type Shared struct {
 	// These count the workers that have a transaction, and those in a step that began within the last maxStepTicks.
 	transactionCount, stepCount int
 	begunStepCount              uint64
+	// stepBytes is the size of the chunks that running steps read.
+	stepBytes int
 	// segmentCount includes the segments that are being prepared, and the discardedCount that wait for their rollback.
 	segmentCount, discardedCount int
 	sealedCount                  int
@@ -45,7 +47,7 @@ type Capacity struct{ hasFreeWorker, hasFreeStep, allowsRunningAhead bool }
 
 // GetCapacity returns the present capacity.
 func (s *Shared) GetCapacity() Capacity {
-	return Capacity{s.transactionCount < s.MaxWorkers, s.stepCount < s.MaxSteps, s.sealedCount > 0}
+	return Capacity{s.transactionCount < s.MaxWorkers, s.stepCount < s.MaxSteps && s.stepBytes < maxRunningBytes, s.sealedCount > 0}
 }
 
 // Exceeds reports whether a step of any stream may have become possible since previous.
@@ -104,7 +106,8 @@ type Stream struct {
 	chunks         []chunk // by sequence number
 	byteCount      int64
 	voided         rangeSet
-	changesCatalog bool
+	summary        rowset.Summary // of all chunks
+	hasJoinedBatch bool
 	// logIndexes covers the changes since the latest Reset. Every other index is the stream's own.
 	logIndexes indexMap
 	// replay is nil unless the stream has retained changes that the log has yet to confirm.
@@ -125,6 +128,8 @@ type chunk struct {
 	indexRange
 	Predecessors
 	size int
+	// earlierWeight is the sum over the earlier chunks.
+	weight, earlierWeight rowset.Weight
 	// latestSubtransaction is the sequence number of the latest chunk up to this one that begins a subtransaction, or -1.
 	latestSubtransaction int
 }
@@ -151,7 +156,7 @@ func (s *Stream) Close() {
 func (s *Stream) GetPhase() Phase { return s.phase }
 
 // ChangesCatalog reports whether the stream has received a schema change or a truncation.
-func (s *Stream) ChangesCatalog() bool { return s.changesCatalog }
+func (s *Stream) ChangesCatalog() bool { return s.summary.ChangesCatalog }
 
 func (s *Stream) getEndIndex() uint64 { return s.getFirstIndex(len(s.chunks)) }
 
@@ -170,14 +175,17 @@ func (s *Stream) findChunk(index uint64) int {
 
 // StoreChunk puts the new changes of a KindChunk record into the storage. The goroutine that delivers the log's records calls it
 // without the lock. Unless publish is nil, it then calls that with the lock, even after an error, and the chunk takes effect.
-func (s *Stream) StoreChunk(record *change.Record, predecessors Predecessors) (publish func(), _ error) {
+func (s *Stream) StoreChunk(record *change.Record, predecessors Predecessors, catalog rowset.Catalog) (publish func(), _ error) {
 	matched, added, err := s.matchRetained(record.Changes)
 	if err != nil {
 		return nil, err
 	}
 	var summary rowset.Summary
-	if err := summary.Add(added); err != nil {
+	if err := summary.Add(added, catalog); err != nil {
 		return nil, err
+	}
+	if len(s.chunks) == 0 && summary.ChangeCount < 1<<maxBlockBits && len(added) < maxBlockBytes {
+		summary.Weight = summary.EstimateWorstWeight() // A first chunk that is not full was slow on the primary.
 	}
 	indexes, expectedFirst := rangeset.NewRange(s.getEndIndex(), s.getEndIndex()+uint64(summary.ChangeCount)), s.logIndexes.logEnd
 	for _, own := range append(matched, indexes) {
@@ -192,8 +200,8 @@ func (s *Stream) StoreChunk(record *change.Record, predecessors Predecessors) (p
 	}
 	return func() {
 		if len(added) > 0 {
-			s.changesCatalog = s.changesCatalog || summary.ChangesCatalog
-			s.appendChunk(chunk{indexRange: indexes, Predecessors: predecessors, size: len(added)}, record.Savepoint)
+			s.appendChunk(chunk{indexRange: indexes, Predecessors: predecessors, size: len(added), weight: summary.Weight, earlierWeight: s.summary.Weight}, record.Savepoint)
+			s.summary.Merge(summary)
 		}
 		if s.replay != nil {
 			if s.replay.isStarted = true; s.isReplayDecided() {

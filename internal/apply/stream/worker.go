@@ -29,6 +29,8 @@ type Worker struct {
 	bucketSet bucketSet
 	// stepTicks is positive while the worker counts in Shared.stepCount.
 	stepTicks int
+	// stepBytes is the size of the chunks that its running step reads.
+	stepBytes int
 
 	// The segments and the transaction hold the effects of the chunks before next, and of none from writtenEnd on.
 	// next < writtenEnd during a step and after a failed one. next > writtenEnd after chunks without a change for the worker.
@@ -116,8 +118,8 @@ func (w *Worker) beginTask() *Task {
 // findObstacle returns what keeps an idle worker from a step, or "".
 func (w *Worker) findObstacle() string {
 	switch s := w.stream; {
-	case s.phase == Aborted:
-		return "nothing: the transaction has aborted"
+	case s.phase == Aborted || s.hasJoinedBatch:
+		return "nothing: the transaction has ended"
 	case s.isHeldForReplay(w.next):
 		return "log: the replay after a reset"
 	case w.next == len(s.chunks):
@@ -130,10 +132,12 @@ func (w *Worker) findObstacle() string {
 		return "watchdog: a checkpoint"
 	case len(s.discarded) > 0:
 		return "store: the rollback of a segment"
+	case s.shared.stepBytes >= maxRunningBytes && s.countStepBytes() >= maxRunningBytes:
+		return "memory: the end of another step of its transaction"
 	case s.phase == Finishing:
 	case w.retryTicks > 0 || w.yieldedCount > 0 && w.yieldedAt == s.shared.Committed:
 		return "a retry delay"
-	case !w.HasTransaction() && !s.shared.GetCapacity().hasFreeWorker:
+	case !w.HasTransaction() && !s.mayTakeWorker():
 		return "a free worker, or its commit"
 	case !s.shared.GetCapacity().hasFreeStep:
 		return "the end of another step, or its commit"
@@ -150,7 +154,8 @@ func (w *Worker) beginStep() *Task {
 	if w.needsSavepoint(w.writtenEnd, w.next) {
 		task.Savepoint, w.savepoints = len(w.savepoints), append(w.savepoints, w.writtenEnd)
 	}
-	task.end = w.findStepEnd()
+	task.end, w.stepBytes = w.findStepEnd()
+	s.shared.stepBytes += w.stepBytes
 	task.routes = slices.Clone(s.routes[task.first:task.end])
 	w.state, w.writtenEnd, w.stepTicks = stepping, task.end, maxStepTicks
 	s.shared.stepCount++
@@ -169,6 +174,7 @@ func (w *Worker) reduceStepTicks(count int) {
 func (w *Worker) finishStep(task *Task, err error) error {
 	s := w.stream
 	w.reduceStepTicks(maxStepTicks)
+	s.shared.stepBytes, w.stepBytes = s.shared.stepBytes-w.stepBytes, 0
 	switch {
 	case w.NeedsRewind():
 		w.requestRewind(task.first)
@@ -225,7 +231,7 @@ func (s *Stream) Tick() bool {
 		w.retryTicks = max(w.retryTicks-1, 0)
 		w.reduceStepTicks(1)
 	}
-	return s.phase == Finishing && s.changesCatalog && s.limitShadowWork() || hasDelayEnded
+	return s.phase == Finishing && s.ChangesCatalog() && s.limitShadowWork() || hasDelayEnded
 }
 
 // HasKeptLocks reports whether the worker holds, and will keep, every lock that its transaction has had since observed.

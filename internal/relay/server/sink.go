@@ -37,7 +37,7 @@ func (s feedSink) Append(record *change.Record) error {
 		return err
 	}
 	f.commits.addRecord(record)
-	f.counters.changeBytes.Add(uint64(len(record.Changes)))
+	f.counters.changeBytes.Add(uint64(len(record.Changes) + len(record.Suffix)))
 	switch record.Kind {
 	case change.KindCommit, change.KindStreamCommit:
 		f.counters.commits.Add(1)

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -174,14 +173,11 @@ func (c *Conn) readMessage(expected Type, maxBytes int) ([]byte, error) {
 	if size > maxBytes {
 		return nil, fmt.Errorf("%w: message %q has %d bytes, over the limit of %d", ErrProtocol, header[0], size, maxBytes)
 	}
-	var body []byte
-	for len(body) < size {
-		received := len(body)
-		step := min(size-received, max(received, initialBodyBytes))
-		body = slices.Grow(body, step)[:received+step]
-		if _, err := io.ReadFull(c.reader, body[received:]); err != nil {
-			return nil, err
-		}
+	body := make([]byte, min(size, initialBodyBytes))
+	if _, err := io.ReadFull(c.reader, body); err != nil || len(body) == size {
+		return body, err
 	}
-	return body, nil
+	whole := make([]byte, size)
+	_, err := io.ReadFull(c.reader, whole[copy(whole, body):])
+	return whole, err
 }

@@ -45,8 +45,8 @@ func TestRowChanges(t *testing.T) {
 	h.exec("TRUNCATE items, copies;" + insertItems(1, 10))
 	h.assertTableMatches("items")
 	h.assertTableMatches("copies")
-	if count := h.recorder.CountRecords(change.KindChunk); count != 0 {
-		t.Errorf("small transactions produced %d chunks", count)
+	if count := h.recorder.CountRecords(change.KindChunk); count != 3 {
+		t.Errorf("the transactions produced %d chunks, expected only the large value, the rows before it and the row after it", count)
 	}
 }
 

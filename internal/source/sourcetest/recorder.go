@@ -2,7 +2,6 @@
 package sourcetest
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -34,7 +33,7 @@ func (r *Recorder) Append(record *change.Record) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	owned := *record
-	owned.Changes = bytes.Clone(record.Changes)
+	owned.Changes, owned.Suffix = slices.Concat(record.Changes, record.Suffix), nil
 	return r.applyRecord(owned)
 }
 

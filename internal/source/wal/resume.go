@@ -36,11 +36,11 @@ type rowState struct {
 	Loads       []load
 }
 
-// takeResumePoint returns nil while a transaction has a row that could not be decoded.
+// takeResumePoint returns nil while a transaction has a row that could not be decoded, or is logging a large value.
 func (d *decoder) takeResumePoint(history change.History, sink source.ResumableSink) (point *resumePoint, err error) {
 	point = &resumePoint{}
 	for _, t := range d.transactions {
-		if t.failure != nil {
+		if t.failure != nil || t.toast.IsLarge() {
 			return nil, nil
 		}
 		state := rowState{XID: t.xid, SkipsRows: t.skipsRows, TOAST: t.toast.Clone(), Loads: slices.Clone(t.loads)}

@@ -145,6 +145,9 @@ func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
 		if !t.checkError(record, d.convertRow(&d.row, t, table, tuple)) {
 			return nil
 		}
+		if t.toast.IsLarge() && !heap.HasSuccessor && index+1 >= len(heap.New) {
+			t.toast.Reset() // The sink needs as much memory again.
+		}
 		if err := d.emitRow(t, record, table, &d.row); err != nil {
 			return err
 		}

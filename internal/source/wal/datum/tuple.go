@@ -4,11 +4,15 @@ import (
 	"fmt"
 
 	"slipstream/internal/change"
+	"slipstream/internal/source/wal/compression"
 	"slipstream/internal/source/wal/xlog"
 )
 
 // maxRetainedSize bounds each buffer that is kept for later rows.
 const maxRetainedSize = 256 << 10
+
+// inlineReserveSize is left after an out-of-line value, so that the row's inline ones do not move it.
+const inlineReserveSize = 16 << 10
 
 // Recycle returns buffer with length 0, or nil if it is too large to keep.
 func Recycle[Buffer ~[]byte](buffer Buffer) Buffer {
@@ -123,14 +127,24 @@ func (c *Converter) appendToasted(output []byte, valueType *Type, payload []byte
 	if stored == formExternal {
 		plainSize := int(native.Uint32(payload)) - varlenaHeaderSize
 		storedSize, valueID := int(native.Uint32(payload[4:])&sizeMask), native.Uint32(payload[8:])
-		payload = toast.findValue(valueID)
+		start, end, found := toast.findValue(valueID)
 		switch {
-		case payload == nil && role == asUpdatedRow:
+		case !found && role == asUpdatedRow:
 			return change.Tuple(output).AppendUnchanged(), nil
-		case payload == nil || len(payload) != storedSize:
-			return nil, fmt.Errorf("%w: TOAST value %d has %d bytes, but %d were logged", ErrMalformed, valueID, storedSize, len(payload))
-		case storedSize >= plainSize:
+		case !found || end-start != storedSize:
+			return nil, fmt.Errorf("%w: TOAST value %d has %d bytes, but %d were logged", ErrMalformed, valueID, storedSize, end-start)
+		}
+		if size := len(output) + min(max(plainSize, storedSize), compression.MaxRatio*storedSize); size > cap(output) {
+			output = append(make([]byte, 0, size+max(len(output)/4, inlineReserveSize)), output...)
+		}
+		if isCopied := valueType.shortcut == shortcutCopy; isCopied && storedSize >= plainSize {
+			return toast.appendRange(network.AppendUint32(output, uint32(storedSize)), start, end), nil
+		} else if payload = toast.readRange(start, end); storedSize >= plainSize {
 			return valueType.AppendValue(output, payload)
+		} else if isCopied {
+			// The value is decompressed at its destination, so that AppendData moves nothing.
+			payload, err := decompress(append(output, 0, 0, 0, 0)[len(output)+4:], payload)
+			return change.Tuple(output).AppendData(payload), err
 		}
 	}
 	payload, err := decompress(c.decompressed, payload)

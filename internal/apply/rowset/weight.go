@@ -1,0 +1,91 @@
+package rowset
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Weight is the estimated time that the store needs for changes, as a number of ordinary row changes. No change weighs less than 1.
+type Weight float64
+
+const (
+	// unitDuration is the most that an ordinary change takes, and unitBytes of values take about as long.
+	unitDuration = 10 * time.Microsecond
+	unitBytes    = 1024
+	// These bound the part of a measured duration that does not depend on the rows.
+	maxRoundTripOverhead = time.Millisecond
+	maxStatementOverhead = 200 * time.Microsecond
+	// From minUnmeasuredWeight on, changes that no measurement covers are suspected of taking unmeasuredFactor times as long.
+	minUnmeasuredWeight, unmeasuredFactor = 256, 64
+	// factorScale is the fixed-point scale of a costEstimate.
+	factorScale = 256
+)
+
+// costEstimate is how many times longer than unitDuration one kind of operation takes on one table, as a slow index or
+// a cold cache makes it. It is the lower of the last two measurements, so that a single stall does not count.
+type costEstimate struct {
+	// latest is zero without a measurement.
+	factor, latest atomic.Int64
+}
+
+func (c *costEstimate) getFactor() float64 {
+	return float64(max(c.factor.Load(), factorScale)) / factorScale
+}
+
+// isUnknown reports whether the operation only seems ordinary for lack of a measurement.
+func (c *costEstimate) isUnknown() bool { return c.latest.Load() == 0 && c.getFactor() < 2 }
+
+func (c *costEstimate) addMeasurement(factor float64) {
+	measured := int64(max(factor, 1) * factorScale)
+	if previous := c.latest.Swap(measured); previous != 0 {
+		measured = min(measured, previous)
+	}
+	c.factor.Store(measured)
+}
+
+// InvalidateMeasurements follows a schema change, which may have added a slow index.
+func (c Catalog) InvalidateMeasurements() {
+	for _, table := range c {
+		for kind := range table.costs {
+			if latest := &table.costs[kind].latest; latest.Load() != 0 {
+				latest.Store(0)
+			}
+		}
+	}
+}
+
+// EstimateWeight returns the weight of rowCount rows with byteCount bytes in all.
+func (t *Table) EstimateWeight(kind Kind, rowCount, byteCount int) Weight {
+	return Weight(float64(max(rowCount, byteCount/unitBytes)) * t.costs[kind].getFactor())
+}
+
+// EstimateWeight returns the weight of the operation's rows.
+func (o *Operation) EstimateWeight() Weight {
+	return o.Table.EstimateWeight(o.Kind, len(o.Rows), o.CountBytes())
+}
+
+// CountBytes returns the size of the rows' values.
+func (o *Operation) CountBytes() (byteCount int) {
+	for index := range o.Rows {
+		byteCount += len(o.Rows[index].Values)
+	}
+	return byteCount
+}
+
+// RecordDuration corrects the tables' estimates by the time that one session has taken for operations. All get
+// the same correction. A table that is overestimated beside a slow one then gets a partition, and so a measurement, of its own.
+func RecordDuration(operations []Operation, duration time.Duration) {
+	var estimated Weight
+	factors := make(map[*costEstimate]float64, 8)
+	for index := range operations {
+		operation := &operations[index]
+		cost := &operation.Table.costs[operation.Kind]
+		factors[cost], estimated = cost.getFactor(), estimated+operation.EstimateWeight()
+	}
+	expected := float64(max(estimated, 1)) * float64(unitDuration)
+	overhead := maxRoundTripOverhead + time.Duration(len(operations))*maxStatementOverhead
+	correction := min(max(expected, float64(duration-overhead)), float64(duration)) / expected
+	for cost, factor := range factors {
+		cost.addMeasurement(factor * correction)
+	}
+}
