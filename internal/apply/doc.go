@@ -22,6 +22,7 @@
 //  6. A worker may have applied a change before a commit that precedes it in the log. The result is the same: the
 //     worker holds the lock of each row that it wrote, so a commit that writes such a row first makes it roll back.
 //     No chunk passes a commit that changes the catalog, which could alter its meaning without needing its locks.
+//  7. Readers cannot use a shadow table. A table for which a commit omits rows is unavailable from that commit on, also to older snapshots.
 //
 // # Liveness: every wait is for earlier work, or is broken in favor of committed work
 //

@@ -105,6 +105,9 @@ var grammar = map[string][]string{
 		"{insert}", "{insert}", "{insert}", "{insert}", "INSERT INTO {table} {rows} FROM generate_series(1, 10000) n ON CONFLICT DO NOTHING; {rewrite}; DELETE FROM {same} WHERE length({key}::text) > 2",
 		"{from_table}{rewrite}", "{from_table}{rewrite}", "DELETE FROM {table} WHERE {key}::text LIKE '%3' AND {predicate}",
 		"TRUNCATE {table} CASCADE; INSERT INTO {same} {rows} FROM generate_series(1, 9) n",
+		"TRUNCATE {table} CASCADE; INSERT INTO {same} {rows} FROM generate_series(1, 20000) n ON CONFLICT DO NOTHING; {rewrite}; DELETE FROM {same} WHERE length({key}::text) > 2",
+		"ALTER TABLE {table} ADD {name} {type}; INSERT INTO {same} {rows} FROM generate_series(1, 20000) n ON CONFLICT DO NOTHING; DELETE FROM {same} WHERE length({key}::text) > 2",
+		"INSERT INTO {table} {rows} FROM generate_series(1, 20000) n ON CONFLICT DO NOTHING; ALTER TABLE {same} ADD {name} float8 DEFAULT random(); DELETE FROM {same} WHERE length({key}::text) > 2",
 	},
 	"insert": {"INSERT INTO {table} {rows} FROM generate_series(1, {count}) n ON CONFLICT DO NOTHING"},
 	"rewrite": {

@@ -14,6 +14,7 @@
 //	a key change that keeps an out-of-line value              the old key's bucket, to which the new key is pinned
 //	the same, if another worker may have written the new key  pending, like all later changes of both keys
 //	a schema change or a truncation                           pending
+//	a row of a table that one of those has emptied            the bucket of its key, for a shadow table
 //	a row of a table that one of those has redefined          pending
 //
 // So the changes of each key stay in order, and a row passes only schema changes with which it commutes.
@@ -21,6 +22,14 @@
 //
 // A rollback, or a commit that changes a table's definition, discards the routes from the first
 // affected chunk on. The workers that have written such a chunk return to a savepoint before it.
+//
+// # Bounding the work at the commit
+//
+// A shadow table is committed while it is empty, so all workers can write it. A pending change.TableAction gives its rows to the real
+// table: before the next change that redefines that, or else after all other pending changes, which then find the table empty.
+//
+// The commit omits the pending rows of a table if they are many (see pendingPlan), and another action makes that table
+// unavailable. Rows become pending too if a shadow table would receive them too late (see limitShadowWork).
 //
 // # Keeping a stream across a Reset
 //
