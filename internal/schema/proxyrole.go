@@ -2,6 +2,7 @@ package schema
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -14,7 +15,9 @@ func (r *reconciler) unlinkProxyRoles(ctx context.Context) error {
 	return r.exec(ctx, "SELECT slipstream.unlink_proxy_roles()")
 }
 
-func (r *reconciler) hasRoleWork() bool { return r.isStarting() || r.hasChanged(classRole) }
+func (r *reconciler) hasRoleWork() bool {
+	return r.isStarting() || slices.ContainsFunc(r.changed, func(o *object) bool { return o.Class == classRole && !o.hasOnlyNewSettings() })
+}
 
 // reconcileProxyRoles keeps the members of a superuser role from inheriting its access to everything. It reads the saved descriptions.
 func (r *reconciler) reconcileProxyRoles(ctx context.Context) error {

@@ -15,7 +15,8 @@ CREATE OR REPLACE FUNCTION slipstream.list_inherited_memberships()
 RETURNS TABLE (member_role regrole, is_member_superuser boolean, group_role regrole, is_group_superuser boolean) LANGUAGE sql STABLE AS $$
     SELECT m.store_oid, (m.definition -> 'superuser')::boolean, coalesce(g.store_oid, granted.role), coalesce((g.definition -> 'superuser')::boolean, false)
     FROM slipstream.object m CROSS JOIN jsonb_to_recordset(m.definition -> 'memberships') granted(role oid, inherit boolean)
-    LEFT JOIN slipstream.object g ON g.class = 'role' AND g.oid = granted.role WHERE m.class = 'role' AND granted.inherit
+    LEFT JOIN LATERAL (SELECT * FROM slipstream.object WHERE (class, oid, sub) = ('role', granted.role, 0) OFFSET 0) g ON true
+    WHERE m.class = 'role' AND granted.inherit
 $$;
 
 -- Each proxy with the roles whose privileges it has.

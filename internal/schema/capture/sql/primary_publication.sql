@@ -64,8 +64,8 @@ RETURNS jsonb LANGUAGE sql STABLE AS $$
         'reason', CASE WHEN NOT published THEN coalesce(refusal, 'it is waiting to be published') END))
 $$;
 
-CREATE OR REPLACE FUNCTION slipstream.describe_replication(oids oid[]) RETURNS SETOF jsonb LANGUAGE sql AS $$
-    SELECT slipstream.make_replication_entry('set', table_oid, refusal IS NULL AND slipstream.is_published(table_oid), refusal, key_columns)
+CREATE OR REPLACE FUNCTION slipstream.describe_replication(oids oid[]) RETURNS SETOF jsonb LANGUAGE sql STABLE AS $$
+    SELECT slipstream.make_replication_entry('set', table_oid, refusal IS NULL AND slipstream.is_published_in_snapshot(table_oid), refusal, key_columns)
     FROM slipstream.check_eligibility(oids)
 $$;
 
