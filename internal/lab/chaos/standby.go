@@ -107,8 +107,13 @@ func (d *deployment) startStandby(ctx context.Context, needsBackup bool) error {
 	for name, content := range map[string]string{"standby.signal": "", "postgresql.auto.conf": settings} {
 		err = errors.Join(err, os.WriteFile(filepath.Join(server.DataDirectory(), name), []byte(content), 0o644))
 	}
-	return errors.Join(err, server.Start(ctx),
-		execute(ctx, server, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, 'chaos_')"))
+	if err := errors.Join(err, server.Start(ctx)); err != nil {
+		return err
+	}
+	// Recovery holds a logical slot while it invalidates it.
+	return retryUntilSuccess(ctx, func() error {
+		return execute(ctx, server, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, 'chaos_')")
+	})
 }
 
 // waitUntilStandbyIsReady waits until each relay that reads the primary has its slot on the standby, as an operator would.
