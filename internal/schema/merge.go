@@ -7,6 +7,8 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 // merge folds the entries into the catalog, and notes what has to be reconciled.
@@ -164,6 +166,9 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 		r.changed = append(r.changed, o)
 	}
 	maps.Copy(o.received, e.Definition)
+	if o.Class == classColumn && o.previous != nil && o.previous.Type.ID == pgtype.XMLOID && o.Type.ID != pgtype.XMLOID {
+		r.touchTable(o.OID).isRewritten = true // The new type shows the declarations that pgoutput has not sent.
+	}
 	if o.Class == classReplication && isWritten {
 		r.touchTable(o.OID).isRepublished = true
 	}

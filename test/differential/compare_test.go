@@ -18,6 +18,9 @@ import (
 // refusalSQLState is that of an object which a replica does not hold: see docs/reading.md.
 const refusalSQLState = "55000"
 
+// recursivePolicySQLState reaches a member of a superuser that owns the table, for which a replica still expands the policies: see docs/access.md.
+const recursivePolicySQLState = "42P17"
+
 // answer is the result of a query's last statement: its column names and its sorted rows, or an error.
 type answer struct {
 	lines []string
@@ -92,7 +95,7 @@ func (t *tally) addComparison(expected, actual answer) string {
 	case expectedState != "" && actualState != "":
 		// The plan decides which of several errors a query raises.
 		t.equalErrorCount++
-	case actualState == refusalSQLState && expected.err == nil:
+	case (actualState == refusalSQLState || actualState == recursivePolicySQLState) && expected.err == nil:
 		t.refusalCount++
 		t.refusalReasons[actual.err.Error()]++
 	case expected.err != nil || actual.err != nil:

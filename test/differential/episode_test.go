@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"regexp"
 	"slices"
 	"strings"
@@ -67,7 +68,10 @@ func startEpisode(t *testing.T, source string, seed uint64) *episode {
 			t.Logf("the primary ran:\n%s;", strings.Join(e.script, ";\n"))
 		}
 	})
-	testsupport.RequireNoError(t, e.standby.InitializeStandby(t.Context(), c.PrimaryDSN, "", "--no-sync"))
+	// Another episode could take the port during the base backup.
+	reservation, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", e.standby.Port()))
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, errors.Join(e.standby.InitializeStandby(t.Context(), c.PrimaryDSN, "", "--no-sync"), reservation.Close()))
 	testsupport.RequireNoError(t, e.standby.Start(t.Context()))
 	e.catalog = loadCatalog(t, e.writer)
 	return e

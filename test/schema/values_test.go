@@ -41,6 +41,8 @@ func TestXMLKeepsItsDeclaration(t *testing.T) {
 		c.ExecPrimary(t, "DELETE FROM keyless WHERE body::text LIKE '%UTF%'")
 		checkSameOutcomes(t, c, "NONE", queries...)
 		checkCommand(t, c, true, "3 of 3 tables are equal", "verify")
+		c.ExecPrimary(t, insertSQL+"ALTER TABLE message ALTER body TYPE text")
+		checkSameOutcomes(t, c, "NONE", "SELECT id, body FROM message")
 		checkUndisturbed(t, c)
 	})
 }
