@@ -10,13 +10,14 @@ import (
 	"slipstream/internal/datadir"
 	"slipstream/internal/medium"
 	"slipstream/internal/postgres"
+	"slipstream/internal/store"
 	"slipstream/internal/store/checkpoint"
 )
 
 const (
 	maxClientConnections = 500
-	// serviceConnections covers exporters, seeding, table copies, maintenance and the gateway's own session.
-	serviceConnections = 64
+	// serviceConnections covers exporters, seeding, table copies, maintenance, prefetching and the gateway's own session.
+	serviceConnections = 64 + store.MaxPrefetchSessions
 	// storeWALSegmentMebibytes is small enough for the checkpoints, which start at the end of a segment.
 	storeWALSegmentMebibytes = 64
 )

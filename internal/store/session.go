@@ -108,6 +108,7 @@ func (s *session) Apply(ctx context.Context, operations []rowset.Operation) erro
 	if len(operations) == 0 {
 		return nil
 	}
+	defer s.store.prefetcher.startJob(s.ID(), operations)()
 	// Rows that an update by address misses are updated last. Only around a Move does the order matter.
 	isOrdered := slices.ContainsFunc(operations, func(operation rowset.Operation) bool { return operation.Kind == rowset.Move })
 	var addressed []addressedUpdate
@@ -182,7 +183,7 @@ func (s *session) addArrayStatement(operation *rowset.Operation, lookup lookupMe
 	}
 	defer clear(values)
 	*pooled = values
-	if lookup == byAddress {
+	if lookup == byAddress || lookup == prefetchByKey {
 		rowCount = anyRowCount
 	}
 	prepared := definition.findStatement(statementKey{operation.Kind, operation.Unchanged, lookup})

@@ -33,6 +33,8 @@ const (
 	byKeyScan
 	byKeyReturningAddress
 	byAddress
+	// prefetchByKey only reads the rows.
+	prefetchByKey
 )
 
 // rowStatement takes one array per column, so one plan serves any number of rows.
@@ -89,6 +91,10 @@ func (d *tableDefinition) buildStatement(key statementKey) *rowStatement {
 	built, kind := &rowStatement{}, key.kind
 	built.table = d.id
 	switch {
+	case key.lookup == prefetchByKey:
+		condition := d.addKeyCondition(built)
+		built.description = "prefetch from " + d.name
+		built.sql = fmt.Sprintf("SELECT count(*) FROM ONLY %s AS target, %s WHERE %s", d.name, built.formatSource(), condition)
 	case kind == rowset.Insert:
 		// The rows of a keyless table have no key columns before their columns.
 		values := d.addAllColumns(built, len(d.key))

@@ -56,6 +56,7 @@ type Store struct {
 	incarnation   string
 	control       *pgx.Conn
 	addresses     addressCache
+	prefetcher    *prefetcher
 	inserts       *fillfactor.InsertObserver
 	preparedCount atomic.Uint64
 }
@@ -72,6 +73,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	if store.control, err = ConnectSuperuser(ctx, config.Server, config.Database, map[string]string{"application_name": store.name}); err != nil {
 		return nil, err
 	}
+	store.prefetcher = newPrefetcher(ctx, store)
 	if err = store.terminateEarlierSessions(ctx); err == nil {
 		err = store.upgradeCommitRecords(ctx)
 	}
@@ -102,8 +104,11 @@ func DiscardAuxiliaryWork(ctx context.Context, config Config) error {
 	return commit.RollBackPrepared(ctx, session, ids)
 }
 
-// Close closes the connection for lock monitoring. Sessions close with the context of their Connect.
-func (s *Store) Close() { _ = s.control.PgConn().Conn().Close() }
+// Close closes the connections for lock monitoring and prefetching. Sessions close with the context of their Connect.
+func (s *Store) Close() {
+	s.prefetcher.closeSessions()
+	_ = s.control.PgConn().Conn().Close()
+}
 
 // GetInsertObserver returns the observer of the sessions' inserts.
 func (s *Store) GetInsertObserver() *fillfactor.InsertObserver { return s.inserts }
@@ -147,7 +152,17 @@ func (s *Store) Connect(ctx context.Context) (apply.Session, error) {
 		// The monitor resolves lock waits. The server's detector could choose committed work as its victim.
 		"deadlock_timeout": "1h",
 	}
-	maps.Copy(parameters, rowPlannerSettings)
+	opened, err := s.openSession(ctx, parameters)
+	if err != nil {
+		return nil, err
+	}
+	return opened, nil
+}
+
+// openSession returns a session that ends with ctx.
+func (s *Store) openSession(ctx context.Context, addedParameters map[string]string) (*session, error) {
+	parameters := maps.Clone(rowPlannerSettings)
+	maps.Copy(parameters, addedParameters)
 	conn, err := ConnectSuperuser(ctx, s.config.Server, s.config.Database, parameters)
 	if err != nil {
 		return nil, err
