@@ -59,6 +59,8 @@ func Schedule(ctx context.Context, server *postgres.Server, conn *pgx.Conn, repo
 		return fmt.Errorf("read the store's WAL settings: %w", err)
 	}
 	var chooser policy
+	// After a crash, the server's first checkpoint must leave the disk to the start of apply. The next call repeats a failed reset.
+	defer func() { _ = server.OverrideSettings(nil) }()
 	return notify.RepeatPeriodically(ctx, period, func() (err error) {
 		var observed observation
 		var insertLSN, writeLSN int64
@@ -70,7 +72,7 @@ func Schedule(ctx context.Context, server *postgres.Server, conn *pgx.Conn, repo
 		if observed.walContents, err = sampler.estimateContents(observed.redoLSN, writeLSN); err != nil {
 			return err
 		}
-		observed.time, observed.redoTime = time.Now(), observed.estimateRedoTime(bufferCount)
+		observed.time, observed.redoTime = time.Now(), observed.estimateRedoTime(bufferCount, chooser.pageWriteTime)
 		observed.isWALBacklogged = insertLSN-observed.flushLSN > walBufferBytes/4
 		reportRedoTime(observed.redoTime)
 		return server.OverrideSettings(chooser.chooseSettings(observed))

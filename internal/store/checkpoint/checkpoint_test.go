@@ -69,7 +69,6 @@ func TestPolicy(t *testing.T) {
 	d.expectSettings(time.Minute, redoLimit-1, "checkpoint_timeout:120s")
 	d.expectSettings(time.Second, redoLimit-1, "checkpoint_timeout:120s")
 
-	// A stalled disk is not a slow one.
 	d.finishCheckpointAfter(time.Minute)
 	d.expectSettings(5*time.Second, redoLimit-1, "max_wal_size:1300MB")
 	d.expectSettings(period, redoLimit, overdue)
@@ -83,7 +82,11 @@ func TestPolicy(t *testing.T) {
 	// The disk is too slow for this load, but not for a tenth of it.
 	d.finishCheckpointAfter(0)
 	d.expectSettings(5*time.Second, redoLimit, "")
-	d.expectSettings(time.Minute, slowDiskRedoLimit-1, "checkpoint_timeout:65s")
+	d.expectSettings(30*time.Second, slowDiskRedoLimit-1, "checkpoint_timeout:35s")
+	d.finishCheckpointAfter(0)
+	d.expectSettings(5*time.Second, redoLimit, "")
+	d.expectSettings(30*time.Second, redoLimit, "")
+	d.expectSettings(time.Minute, redoLimit, "checkpoint_timeout:95s")
 	d.finishCheckpointAfter(0)
 	d.expectSettings(50*time.Second, redoLimit-1, "checkpoint_timeout:50s")
 

@@ -12,14 +12,21 @@ const (
 	// slowDiskRedoLimit applies while the disk cannot write checkpoints often enough for redoLimit.
 	slowDiskRedoLimit = 25 * time.Second
 	// startPercent of a limit starts a checkpoint, because redo becomes shorter only when that has ended.
-	startPercent = 65
+	startPercent = 80
 	// completionTarget is the server's checkpoint_completion_target.
 	completionTarget = 0.3
 	// minTimeout is the least checkpoint_timeout that the server accepts.
 	minTimeout = 30 * time.Second
 
 	// slowDiskPeriods is the number of periods for which a checkpoint must be overdue, on a disk that works, to show that it is slow.
-	slowDiskPeriods = int(10 * time.Second / period)
+	slowDiskPeriods = int(6 * time.Second / period)
+	// maxFlushGap is the time without a flush of the WAL after which the disk counts as stalled.
+	maxFlushGap = 2 * time.Second
+	// A slow disk follows redoLimit only if that leaves minIntervalFactor times a checkpoint's duration between two starts.
+	// Otherwise it aims at postponedIntervalFactor.
+	minIntervalFactor, postponedIntervalFactor = 3, 10
+	// maxPageWriteTime bounds the estimate from a checkpoint that had few images, as after inserts.
+	maxPageWriteTime = 500 * time.Microsecond
 	// slowDiskExpiry is the time after which the speed of a slow disk is measured again.
 	slowDiskExpiry = time.Hour
 )
@@ -44,6 +51,7 @@ type policy struct {
 	// request is the observation at which the present checkpoint was requested, or nil.
 	request        *observation
 	overduePeriods int
+	lastFlushTime  time.Time
 	// isPostponed is set if the next checkpoint follows slowDiskRedoLimit.
 	isPostponed bool
 	// pageWriteTime is the duration per page of the latest checkpoint that showed a slow disk, until slowDiskDeadline.
@@ -57,22 +65,20 @@ func (p *policy) chooseSettings(observed observation) map[string]string {
 	if p.previous = observed; observed.redoLSN != previous.redoLSN {
 		p.finishCheckpoint(observed.time)
 	}
-	if p.request == nil && !p.isPostponed && observed.redoTime >= redoLimit*startPercent/100 {
-		// Each page that the checkpoint has to write has an image in the WAL.
-		writeTime := time.Duration(observed.imageCount) * p.pageWriteTime
-		p.isPostponed = observed.time.Before(p.slowDiskDeadline) && writeTime > observed.time.Sub(observed.redoStartTime)/2
+	if observed.flushLSN != previous.flushLSN {
+		p.lastFlushTime = observed.time
+	}
+	if p.request == nil {
+		if !p.isCheckpointDue(observed) {
+			return nil
+		}
+		p.request = &observed
 	}
 	limit := redoLimit
 	if p.isPostponed {
 		limit = slowDiskRedoLimit
 	}
-	if p.request == nil {
-		if observed.redoTime < limit*startPercent/100 {
-			return nil
-		}
-		p.request = &observed
-	}
-	if observed.redoTime >= limit && observed.flushLSN != previous.flushLSN {
+	if observed.redoTime >= limit && observed.time.Sub(p.lastFlushTime) < maxFlushGap {
 		p.overduePeriods++
 	}
 	if observed.isWALBacklogged && observed.redoTime < slowDiskRedoLimit {
@@ -85,10 +91,23 @@ func (p *policy) chooseSettings(observed observation) map[string]string {
 	return settings
 }
 
+// isCheckpointDue may set isPostponed.
+func (p *policy) isCheckpointDue(observed observation) bool {
+	if observed.redoTime < redoLimit*startPercent/100 {
+		return false
+	}
+	// Each page that the checkpoint has to write has an image in the WAL.
+	writeTime, interval := time.Duration(observed.imageCount)*p.pageWriteTime, observed.time.Sub(observed.redoStartTime)
+	p.isPostponed = p.isPostponed || interval < minIntervalFactor*writeTime
+	return !p.isPostponed || interval >= postponedIntervalFactor*writeTime || observed.redoTime >= slowDiskRedoLimit*startPercent/100
+}
+
 func (p *policy) finishCheckpoint(now time.Time) {
-	if p.overduePeriods >= slowDiskPeriods {
-		p.pageWriteTime = now.Sub(p.request.time) / time.Duration(max(p.request.imageCount, 1))
+	if p.overduePeriods >= slowDiskPeriods && !p.isPostponed {
+		p.pageWriteTime = min(now.Sub(p.request.time)/time.Duration(max(p.request.imageCount, 1)), maxPageWriteTime)
 		p.slowDiskDeadline = now.Add(slowDiskExpiry)
+	} else if now.After(p.slowDiskDeadline) {
+		p.pageWriteTime = 0
 	}
 	p.request, p.overduePeriods, p.isPostponed = nil, 0, false
 }

@@ -17,18 +17,18 @@ const (
 
 	// The costs of redo, measured in journal/store-checkpoints.md.
 	recordRedoTime   = 1000 * time.Nanosecond
-	imageRedoTime    = 2 * time.Microsecond
+	imageRedoTime    = 8 * time.Microsecond
 	kibibyteRedoTime = 1000 * time.Nanosecond
-	// evictionRedoTime is added for each page beyond shared_buffers, because redo has to write another one out.
-	evictionRedoTime = 10 * time.Microsecond
 )
 
 // walContents describes a range of the WAL.
 type walContents struct{ recordCount, imageCount, byteCount int64 }
 
-func (c walContents) estimateRedoTime(bufferCount int64) time.Duration {
+// estimateRedoTime adds pageWriteTime for each image that makes redo evict a page and wait for the disk.
+// A page has two images while a checkpoint runs, and otherwise the kernel's cache takes the first evictions.
+func (c walContents) estimateRedoTime(bufferCount int64, pageWriteTime time.Duration) time.Duration {
 	return time.Duration(c.recordCount)*recordRedoTime + time.Duration(c.imageCount)*imageRedoTime +
-		time.Duration(c.byteCount>>10)*kibibyteRedoTime + time.Duration(max(c.imageCount-2*bufferCount, 0))*evictionRedoTime
+		time.Duration(c.byteCount>>10)*kibibyteRedoTime + time.Duration(max(c.imageCount-2*bufferCount, 0))*pageWriteTime
 }
 
 type pageSample struct {

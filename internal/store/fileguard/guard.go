@@ -32,6 +32,7 @@ type Guard struct {
 	redoLSN pglogrepl.LSN
 	// recoveryStart is where the redo of the server's latest start began.
 	recoveryStart walLocation
+	wasShutDown   bool
 	// scrubQueue holds the paths that the current pass of ScrubPages has yet to finish, and
 	// scrubPage the index of the next page in the first of them.
 	scrubQueue []string
@@ -89,7 +90,7 @@ func (g *Guard) InspectFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	g.recoveryStart = redo
+	g.recoveryStart, g.wasShutDown = redo, isShutDown
 	losses := map[string]pageLoss{}
 	for path, file := range g.record.Files {
 		if file.applyCheckpoint(redo.LSN); !isShutDown {
@@ -227,12 +228,12 @@ func (g *Guard) measureRelations(relations map[string]relation) (map[string]*mea
 	return measurements, losses, nil
 }
 
-// syncNewFiles makes the measured size durable for files without a record, and for all files at the
-// server's start. No other file is synced: its growth counts as durable after the next checkpoint.
+// syncNewFiles makes the measured size durable for files without a record, and for all files after a clean shutdown. No other
+// file is synced: its growth counts as durable after the next checkpoint, which a sync after a crash would have to wait for.
 func (g *Guard) syncNewFiles(ctx context.Context, measurements map[string]*measurement, checkpointTime time.Time) error {
 	directories := map[string]bool{}
 	for path, measured := range measurements {
-		if g.isChecked && g.record.Files[path] != nil {
+		if (g.isChecked || !g.wasShutDown) && g.record.Files[path] != nil {
 			continue
 		}
 		directory := filepath.Dir(g.getFilePath(path))
