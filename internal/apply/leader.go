@@ -88,7 +88,7 @@ func (e *Engine) addCommit(ctx context.Context, next *queuedCommit) (err error) 
 	default:
 		e.beginUnit(unit{position: next.Position, commits: []batch.Commit{next.Commit}, changeCount: next.summary.ChangeCount})
 		work := stream.Result{Pending: func(yield func([]byte, error) bool) { yield(next.Changes, nil) }, ChangeCount: uint64(next.summary.ChangeCount)}
-		err = e.commitTransaction(ctx, next.Position, work, func(rowset.Catalog) {})
+		err = e.commitTransaction(ctx, next.Position, work, nil)
 	}
 	if err != nil {
 		return fmt.Errorf("apply the commit at %s: %w", next.Position, err)
@@ -103,22 +103,11 @@ func (e *Engine) commitStream(ctx context.Context, sealed *stream.Stream, positi
 	if err != nil {
 		return err
 	}
-	// After an error the stream remains for the Handover.
-	return e.commitTransaction(ctx, position, work, func(catalog rowset.Catalog) {
-		sealed.EndDecision()
-		e.releaseWorkerSession(work.Decider)
-		e.removeStream(sealed)
-		e.dispatcherWake.Signal()
-		if slices.ContainsFunc(work.CatchUpTables, func(id change.TableID) bool { return catalog[id] == nil }) {
-			e.config.OnBacklog(Backlog{History: e.history, Position: position, Changes: work.Postponed, Close: sealed.Close})
-		} else {
-			e.goroutines.Go(sealed.Close)
-		}
-	})
+	return e.commitTransaction(ctx, position, work, sealed)
 }
 
-// commitTransaction commits and publishes one transaction of the primary. It calls onCommit in between, with the mutex and the resulting catalog.
-func (e *Engine) commitTransaction(ctx context.Context, position change.Position, work stream.Result, onCommit func(rowset.Catalog)) error {
+// commitTransaction commits and publishes one transaction of the primary. sealed is its stream, or nil. After an error that remains for the Handover.
+func (e *Engine) commitTransaction(ctx context.Context, position change.Position, work stream.Result, sealed *stream.Stream) error {
 	sessions, err := e.acquireBatchSessions(ctx, 0, min(max(len(work.PreparedIDs), 1), e.batch.limits.MaxPartitions))
 	if err != nil {
 		return err
@@ -126,7 +115,7 @@ func (e *Engine) commitTransaction(ctx context.Context, position change.Position
 	if work.Decider != nil {
 		e.runLocked(func() { sessions = slices.Concat([]Session{e.workerSessions[work.Decider]}, sessions) })
 	}
-	writer := e.newSerialWriter(sessions[0])
+	writer := e.newSerialWriter(sessions[0], position)
 	decision := commit.Decision{History: e.history, Position: position, PreparedIDs: work.PreparedIDs, Pending: work.Pending}
 	if err := e.callStore("commit a transaction", sessions, func() error {
 		if work.Pending != nil && len(work.PreparedIDs) == 0 {
@@ -140,7 +129,21 @@ func (e *Engine) commitTransaction(ctx context.Context, position change.Position
 	}); err != nil {
 		return err
 	}
-	e.runLocked(func() { onCommit(writer.catalog) })
+	backlog := Backlog{History: e.history, Position: position, Changes: writer.held.prependTo(work.Postponed), Close: func() {}}
+	if sealed != nil {
+		backlog.Close = sealed.Close
+		e.runLocked(func() {
+			sealed.EndDecision()
+			e.releaseWorkerSession(work.Decider)
+			e.removeStream(sealed)
+			e.dispatcherWake.Signal()
+		})
+	}
+	if writer.hasBacklog() {
+		e.config.OnBacklog(backlog)
+	} else {
+		e.goroutines.Go(backlog.Close)
+	}
 	e.config.Counters.Transactions.Add(1)
 	e.config.Counters.Changes.Add(work.ChangeCount)
 	return e.finishUnit(ctx, position, writer.loadedCatalog)

@@ -67,7 +67,7 @@ func (e *Engine) recoverStore(ctx context.Context, previous *Handover) error {
 	recovery := commit.Recovery{Writer: sessions[0], Reader: sessions[1]}
 	recovery.ApplyPending = func(ctx context.Context, pending commit.Blocks) error {
 		e.config.Logger.Info("applying the pending changes of a committed transaction", "position", e.shared.Committed)
-		writer := e.newSerialWriter(sessions[0])
+		writer := e.newSerialWriter(sessions[0], e.shared.Committed)
 		writer.isCatalogStale = true
 		return writer.applyBlocks(ctx, pending)
 	}

@@ -3,6 +3,7 @@ package apply
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -31,10 +32,15 @@ type serialWriter struct {
 	isCatalogStale bool
 	// table is the one that the latest change concerns, or nil for a schema change. The status reads it.
 	table atomic.Pointer[rowset.Table]
+
+	position change.Position
+	held     heldRows
+	// catchUpTables have had an action that can leave them behind.
+	catchUpTables []change.TableID
 }
 
-func (e *Engine) newSerialWriter(session Session) *serialWriter {
-	return &serialWriter{engine: e, session: session, catalog: e.shared.Catalog}
+func (e *Engine) newSerialWriter(session Session, position change.Position) *serialWriter {
+	return &serialWriter{engine: e, session: session, catalog: e.shared.Catalog, position: position, held: heldRows{tables: map[change.TableID]*rowset.Table{}}}
 }
 
 // applyBlocks is a commit.ApplyFunc.
@@ -50,10 +56,17 @@ func (w *serialWriter) applyBlocks(ctx context.Context, blocks commit.Blocks) er
 			return cmp.Or(w.write.Wait(), err)
 		}
 	}
-	if err := w.flushRows(ctx); err != nil {
-		return err
+	for _, step := range []func(context.Context) error{w.flushRows, w.checkHeldRows, w.suspendUnindexedTables, w.reloadCatalog} {
+		if err := step(ctx); err != nil {
+			return err
+		}
 	}
-	return w.reloadCatalog(ctx)
+	return nil
+}
+
+// hasBacklog follows applyBlocks.
+func (w *serialWriter) hasBacklog() bool {
+	return slices.ContainsFunc(w.catchUpTables, func(id change.TableID) bool { return w.catalog[id] == nil })
 }
 
 func (w *serialWriter) applyChange(ctx context.Context, next *change.Change) error {
@@ -80,7 +93,13 @@ func (w *serialWriter) applyChange(ctx context.Context, next *change.Change) err
 		return nil
 	}
 	if w.table.Store(table); next.Op == change.OpTruncate {
+		if w.held.tables[table.ID] != nil {
+			w.held.tables[table.ID] = nil
+		}
 		return w.session.Truncate(ctx, table, barrier)
+	} else if table.LacksIndex {
+		w.held.addRow(table, next)
+		return nil
 	}
 	w.mergedBytes += len(next.Old) + len(next.New) + recordOverheadBytes
 	return w.builder.Add(next)
@@ -93,8 +112,20 @@ func (w *serialWriter) changeSchema(ctx context.Context, payload []byte, barrier
 	} else if action == nil {
 		return w.session.ChangeSchema(ctx, payload, barrier)
 	}
+	if action.CatchUpFrom != 0 {
+		if err := w.checkHeldRows(ctx); err != nil {
+			return err
+		}
+	}
+	return w.applyAction(ctx, *action)
+}
+
+func (w *serialWriter) applyAction(ctx context.Context, action change.TableAction) error {
+	if w.isCatalogStale = true; action.CatchUpFrom != 0 {
+		w.catchUpTables = append(w.catchUpTables, action.Table)
+	}
 	defer crashpoint.Pass(crashpoint.AfterTableAction)
-	return w.session.ApplyTableAction(ctx, *action, barrier)
+	return w.session.ApplyTableAction(ctx, action, w.engine.config.Publisher.BeginBarrier)
 }
 
 // startWrite hands the merged rows to the session, once it has written the previous ones.

@@ -17,6 +17,11 @@ func (r *reconciler) dropObjects(ctx context.Context) error {
 	}
 	depths := map[*object]int{}
 	for _, o := range r.dropped {
+		if o.Class == classRelation && o.isLeaf() { // Any of the drops can cascade to it.
+			if _, err := r.conn.Exec(ctx, "SELECT slipstream.retire_files($1)", o.storeOID); err != nil {
+				return err
+			}
+		}
 		if o.Class == classColumn {
 			table, err := r.findCreated(ctx, classRelation, o.parent)
 			if table != nil {

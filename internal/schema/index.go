@@ -135,6 +135,9 @@ func (r *reconciler) createIndex(ctx context.Context, table *object, tableName s
 		r.indexStatements[id] = append(r.indexStatements[id], statement)
 		return nil
 	}
+	if isKey && r.payload.XID != 0 {
+		statement, r.touchTable(table.OID).isAltered = FormatLookupIndexCreation(statement, table.storeOID), true
+	}
 	failure, err := choose(isPlanned, r.attemptAndRollBack, r.attempt)(ctx, func() error {
 		return r.runWithResolution(ctx, index.Bindings, func() error {
 			if err := r.checkExpressions(ctx, index.Expressions, tableName); err != nil {

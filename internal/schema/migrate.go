@@ -38,7 +38,7 @@ var storeFunctionScripts = []string{
 	"store_extension",
 	"store_generated",
 	"store_index_build",
-	"store_shadow",
+	"store_shadow", "store_large_tables",
 }
 
 // MigrateStore creates the store's schema slipstream, or upgrades it to this build, in one transaction.

@@ -119,7 +119,7 @@ func (i *shadowInstaller) endCopy(ctx context.Context) error {
 	if err := RequestCopy(ctx, i.conn, i.table.ID, ""); err != nil {
 		return err
 	}
-	if err := i.exec(ctx, "TRUNCATE ONLY %s; UPDATE slipstream.catalog_version SET version = version + 1", i.table.QualifiedName()); err != nil {
+	if err := i.exec(ctx, "%s; UPDATE slipstream.catalog_version SET version = version + 1", FormatTruncation(i.table.QualifiedName(), i.table.StoreOID)); err != nil {
 		return err
 	}
 	return MarkReady(ctx, i.conn, i.table.ID, i.table.Generation+1)
@@ -153,6 +153,18 @@ func (i *shadowInstaller) exchangeFiles(ctx context.Context, shadowOID uint32) e
 		}
 	}
 	return nil
+}
+
+// FormatLookupIndexCreation wraps the statement that creates the index through which apply finds a table's rows. The
+// index of a large table stays empty. Before it commits, the transaction has to make the tables of ListUnindexedTables catch up.
+func FormatLookupIndexCreation(statement string, storeOID uint32) string {
+	return fmt.Sprintf("SELECT slipstream.create_lookup_index(%s, %d)", quoteLiteral(statement), storeOID)
+}
+
+// ListUnindexedTables returns those of the tables that need FillLookupIndex.
+func ListUnindexedTables(ctx context.Context, store *pgx.Conn, ids []change.TableID) ([]change.TableID, error) {
+	return queryRows(ctx, store, pgx.RowTo[change.TableID], `SELECT id FROM (SELECT id, store_oid FROM slipstream.table_state WHERE id = ANY ($1) OFFSET 0) t
+		WHERE CASE WHEN slipstream.is_large(store_oid) THEN EXISTS (SELECT FROM slipstream.list_empty_lookup_indexes(store_oid)) END`, ids)
 }
 
 // FillLookupIndex builds the index through which apply finds the rows of a table that IsCatchingUp, if that index is empty.

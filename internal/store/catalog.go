@@ -22,10 +22,13 @@ type tableDefinition struct {
 	storeOID uint32
 	name     string
 	layout   change.Layout
+	// revision is the sum of two counters of schema.Table.
 	revision int64
 	columns  []column
 	key      []int // indexes into columns
-	isShadow bool
+	// hashedColumns are the indexes of those that the row index of a keyless table has.
+	hashedColumns []int
+	isShadow      bool
 	// copyStatement is nil if a column travels as text.
 	copyStatement *statement
 
@@ -115,10 +118,29 @@ func (s *session) LoadCatalog(ctx context.Context, previous rowset.Catalog) (row
 		}
 		return catalog[table.ID] != nil
 	})
-	if err = s.defineTables(ctx, tables, true, catalog); err == nil && !wasInTransaction {
+	if wasInTransaction && !s.store.isAuxiliary() {
+		return catalog, s.defineChangedTables(ctx, tables, catalog)
+	}
+	if err = s.defineTables(ctx, tables, filledRowIndex, catalog); err == nil && !wasInTransaction {
 		err = s.runCommand(ctx, "COMMIT")
 	}
 	return catalog, err
+}
+
+// defineChangedTables is defineTables for a transaction that all other tables wait for.
+func (s *session) defineChangedTables(ctx context.Context, tables []schema.Table, catalog rowset.Catalog) error {
+	if err := s.defineTables(ctx, tables, possiblyEmptyRowIndex, catalog); err != nil || len(tables) == 0 {
+		return err
+	}
+	var ids []change.TableID
+	for _, table := range tables {
+		ids = append(ids, table.ID)
+	}
+	ids, err := schema.ListUnindexedTables(ctx, s.conn, ids)
+	for _, id := range ids {
+		catalog[id].LacksIndex = true
+	}
+	return err
 }
 
 // listCandidateTables returns the part of previous that is known to be current, and the other tables. Inside a transaction,
@@ -141,8 +163,8 @@ func (s *session) listCandidateTables(ctx context.Context, previous rowset.Catal
 	return current, tables, err
 }
 
-// defineTables adds tables to catalog. Without needsLookups they receive only inserts.
-func (s *session) defineTables(ctx context.Context, tables []schema.Table, needsLookups bool, catalog rowset.Catalog) error {
+// defineTables adds tables to catalog.
+func (s *session) defineTables(ctx context.Context, tables []schema.Table, rowIndex rowIndexMode, catalog rowset.Catalog) error {
 	if len(tables) == 0 {
 		return nil
 	}
@@ -152,8 +174,8 @@ func (s *session) defineTables(ctx context.Context, tables []schema.Table, needs
 	}
 	for _, table := range tables {
 		definition, err := newTableDefinition(table, columns[table.StoreOID])
-		if err == nil && needsLookups {
-			err = s.updateRowIndex(ctx, table, definition)
+		if err == nil && rowIndex != noRowIndex {
+			err = s.updateRowIndex(ctx, table, definition, rowIndex)
 		}
 		if err != nil {
 			return err
@@ -193,7 +215,7 @@ func (s *session) loadColumns(ctx context.Context, tables []schema.Table) (map[u
 
 func newTableDefinition(table schema.Table, available []column) (*tableDefinition, error) {
 	definition := &tableDefinition{id: table.ID,
-		storeOID: table.StoreOID, name: table.QualifiedName(), layout: table.Layout, revision: table.Revision,
+		storeOID: table.StoreOID, name: table.QualifiedName(), layout: table.Layout, revision: table.Revision + table.Generation,
 		statements: map[statementKey]*rowStatement{},
 	}
 	for _, name := range table.Columns {
@@ -223,7 +245,7 @@ func newTableDefinition(table schema.Table, available []column) (*tableDefinitio
 }
 
 func (d *tableDefinition) isCurrent(table schema.Table) bool {
-	return d.storeOID == table.StoreOID && d.layout == table.Layout && d.revision == table.Revision
+	return d.storeOID == table.StoreOID && d.layout == table.Layout && d.revision == table.Revision+table.Generation
 }
 
 func (d *tableDefinition) newTable(id change.TableID) *rowset.Table {
@@ -232,23 +254,4 @@ func (d *tableDefinition) newTable(id change.TableID) *rowset.Table {
 		table.Key = append(table.Key, rowset.KeyColumn{Index: index, Hashing: d.columns[index].getHashing()})
 	}
 	return table
-}
-
-// updateRowIndex keeps an index on the hash of a keyless table's rows. Without it, each deleted
-// or updated row would cost a scan of the table. The index's comment records its expression.
-func (s *session) updateRowIndex(ctx context.Context, table schema.Table, definition *tableDefinition) error {
-	var expected, actual string
-	if len(definition.key) == 0 {
-		expected = definition.formatRowHash(definition.listColumnNames(""))
-	}
-	name := fmt.Sprintf("slipstream_row_%d", table.StoreOID)
-	qualifiedName := pgx.Identifier{table.Schema, name}.Sanitize()
-	if err := s.conn.QueryRow(ctx, "SELECT coalesce(obj_description(to_regclass($1), 'pg_class'), '')", qualifiedName).Scan(&actual); err != nil || actual == expected {
-		return err
-	}
-	sql := "DROP INDEX IF EXISTS " + qualifiedName
-	if expected != "" {
-		sql += fmt.Sprintf("; CREATE INDEX %s ON %s (%s); COMMENT ON INDEX %s IS %s", name, definition.name, expected, qualifiedName, quoteLiteral(expected))
-	}
-	return s.runCommand(ctx, sql)
 }

@@ -45,8 +45,11 @@ func (s *session) createShadow(ctx context.Context, request stream.ShadowRequest
 		return nil, err
 	}
 	created.ID = request.ShadowID
-	defined := rowset.Catalog{}
-	if err := s.defineTables(ctx, []schema.Table{created}, !request.IsLoad, defined); err != nil {
+	defined, rowIndex := rowset.Catalog{}, filledRowIndex
+	if request.IsLoad {
+		rowIndex = noRowIndex
+	}
+	if err := s.defineTables(ctx, []schema.Table{created}, rowIndex, defined); err != nil {
 		return nil, err
 	}
 	defined[created.ID].Definition.(*tableDefinition).isShadow = true
@@ -59,7 +62,7 @@ func (s *session) ApplyTableAction(ctx context.Context, action change.TableActio
 	}
 	s.changedTables = append(s.changedTables, action.Table)
 	return schema.ApplyTableAction(ctx, s.conn, action, s.store.config.Schema, barrier, func(table schema.Table) error {
-		return s.defineTables(ctx, []schema.Table{table}, true, rowset.Catalog{})
+		return s.defineTables(ctx, []schema.Table{table}, filledRowIndex, rowset.Catalog{})
 	})
 }
 

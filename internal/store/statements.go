@@ -208,17 +208,12 @@ func (d *tableDefinition) normalizeValues(expressions []string) []string {
 	return normalized
 }
 
-// maxHashedColumns keeps the row hash of a wide table within the size limit of a pg_index row.
-const maxHashedColumns = 64
-
 // formatRowHash returns the expression that a keyless table is indexed by, over one expression
 // per column, or "" if no column is hashable.
 func (d *tableDefinition) formatRowHash(expressions []string) string {
 	var hashed []string
-	for index, candidate := range d.columns {
-		if candidate.isHashable() && len(hashed) < maxHashedColumns {
-			hashed = append(hashed, expressions[index])
-		}
+	for _, index := range d.hashedColumns {
+		hashed = append(hashed, expressions[index])
 	}
 	if len(hashed) == 0 {
 		return ""

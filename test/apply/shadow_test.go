@@ -166,12 +166,23 @@ func TestLoads(t *testing.T) {
 }
 
 func TestPostponedRows(t *testing.T) {
+	// A table above 32 MiB gets its new key index after the commit.
+	const largeItems = "INSERT INTO items SELECT id, repeat('x', 1900) FROM generate_series(1, 17000) id; ALTER TABLE items ADD other int DEFAULT 1;"
 	const backfill = "ALTER TABLE items ADD size int; UPDATE items SET size = id;"
 	runCases(t, amcheckOptions, []testCase{
 		catchesUp("backfill", manyItems, "UPDATE items SET body = 'early' WHERE id % 2 = 0;"+backfill+"ALTER TABLE items ALTER size SET NOT NULL", "UPDATE items SET size = size + 1 WHERE id % 5 = 0"),
 		catchesUp("composite_column", "CREATE TYPE pair AS (a int, b int)", "CREATE TABLE pairs (id int PRIMARY KEY, value pair); INSERT INTO pairs SELECT id, (id, 1)::pair FROM generate_series(1, 40000) id",
 			"DELETE FROM pairs WHERE id % 5 = 0"),
 		catchesUp("exchanged_keys", "", "TRUNCATE items;"+loadItems+"UPDATE items SET id = -id WHERE id % 1000 = 0; UPDATE items SET id = 21000 + id WHERE id < 0", "DELETE FROM items WHERE id = 1000"),
+		catchesUp("new_key", largeItems, "ALTER TABLE items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (other, id); INSERT INTO items VALUES (1, 'held', 2); DELETE FROM items WHERE id = 2",
+			"UPDATE items SET body = 'later' WHERE id = 1"),
+		catchesUp("new_row_index", largeItems+"ALTER TABLE items DROP CONSTRAINT items_pkey, REPLICA IDENTITY FULL",
+			"ALTER TABLE items ADD size int; UPDATE items SET size = 1 WHERE id < 9; ALTER TABLE items DROP other; DELETE FROM items WHERE id = 2", "UPDATE items SET body = 'later' WHERE id < 5"),
+		{"outdated_held_rows", largeItems + "CREATE TABLE dropped (LIKE items INCLUDING ALL); INSERT INTO dropped TABLE items", func(s *scenario) {
+			s.mayCopyTables = true
+			s.exec("ALTER TABLE items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (other, id); UPDATE items SET body = 'held' WHERE id = 1; ALTER TABLE items DROP body, ADD body text; DROP TABLE dropped")
+			s.checkStorage()
+		}},
 		// The store attaches the table while it still has the rows outside the bound.
 		catchesUp("attach", manyItems+"CREATE TABLE parts (id int PRIMARY KEY, name text) PARTITION BY RANGE (id)",
 			"ALTER TABLE items RENAME body TO name; DELETE FROM items WHERE id > 5; ALTER TABLE parts ATTACH PARTITION items FOR VALUES FROM (0) TO (9)", "INSERT INTO parts VALUES (8)"),

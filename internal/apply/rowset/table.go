@@ -40,6 +40,8 @@ type Table struct {
 	ColumnCount int
 	// Key is empty for a keyless table, which is a multiset of whole rows.
 	Key []KeyColumn
+	// LacksIndex is set if the store cannot find rows until the table has caught up. Only the transaction that has changed the table sees it.
+	LacksIndex bool
 	// Definition belongs to the store that created the Table.
 	Definition any
 	costs      [Delete + 1]costEstimate // by Kind

@@ -156,7 +156,7 @@ func (p *pendingPlan) newBlockReader(block pendingBlock) blockReader {
 }
 
 // listBlocks returns the fields of a Result.
-func (p *pendingPlan) listBlocks() (pending, postponed commit.Blocks, catchUpTables []change.TableID) {
+func (p *pendingPlan) listBlocks() (pending, postponed commit.Blocks) {
 	var applied, omitted []blockReader
 	addAction := func(action change.TableAction) {
 		applied = append(applied, func() ([]byte, error) { return action.Encode(), nil })
@@ -184,13 +184,12 @@ func (p *pendingPlan) listBlocks() (pending, postponed commit.Blocks, catchUpTab
 			finalActions[id] = action
 		}
 	}
-	catchUpTables = slices.Sorted(maps.Keys(finalActions))
-	for _, id := range catchUpTables {
+	for _, id := range slices.Sorted(maps.Keys(finalActions)) {
 		action := finalActions[id]
 		action.CatchUpFrom = p.stream.position
 		addAction(action)
 	}
-	return joinBlocks(applied), joinBlocks(omitted), catchUpTables
+	return joinBlocks(applied), joinBlocks(omitted)
 }
 
 func joinBlocks(readers []blockReader) commit.Blocks {

@@ -285,17 +285,16 @@ type Result struct {
 	PreparedIDs []commit.PreparedID
 	// Pending is nil, or has the changes that must follow those of the workers. Its iteration needs no lock.
 	Pending commit.Blocks
-	// CatchUpTables are those that Pending can leave behind. Postponed is nil, or has the rows that they then lack.
-	CatchUpTables []change.TableID
-	Postponed     commit.Blocks
-	ChangeCount   uint64
+	// Postponed is nil, or has the rows of the tables that Pending leaves to catch up.
+	Postponed   commit.Blocks
+	ChangeCount uint64
 }
 
 // BeginDecision takes the work of a finishing stream that IsDone.
 func (s *Stream) BeginDecision() Result {
 	s.phase = Deciding
 	result := Result{PreparedIDs: s.ListSegmentIDs(), ChangeCount: s.getEndIndex()}
-	result.Pending, result.Postponed, result.CatchUpTables = s.planPending().listBlocks()
+	result.Pending, result.Postponed = s.planPending().listBlocks()
 	if index := slices.IndexFunc(s.workers, (*Worker).HasTransaction); index >= 0 {
 		result.Decider = s.workers[index]
 	}

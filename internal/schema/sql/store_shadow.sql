@@ -69,31 +69,3 @@ BEGIN
     PERFORM slipstream.guard_change(table_oid);
     INSERT INTO slipstream.installed_table (store_oid) VALUES (table_oid);
 END $$;
-
--- Whether apply finds rows through the index.
-CREATE OR REPLACE FUNCTION slipstream.is_lookup_index(index_oid oid) RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT indisunique OR relname = 'slipstream_row_' || indrelid FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indexrelid = index_oid
-$$;
-
-CREATE OR REPLACE FUNCTION slipstream.fill_lookup_index(table_oid oid) RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-    EXECUTE coalesce((SELECT string_agg('REINDEX INDEX ' || indexrelid::regclass::text, '; ') FROM pg_index WHERE indrelid = table_oid
-        AND slipstream.is_lookup_index(indexrelid) AND pg_relation_size(indexrelid) = current_setting('block_size')::integer), '');
-END $$;
-
--- Runs an ATTACH PARTITION statement while the large tables that it would scan have an empty file. The primary has
--- verified their rows, and the store can have those of an earlier or a later statement of the transaction.
-CREATE OR REPLACE FUNCTION slipstream.attach_without_scan(statement text, parent_oid oid, child_oid oid) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    roots regclass[] := ARRAY(SELECT child_oid UNION SELECT partdefid FROM pg_partitioned_table WHERE partrelid = parent_oid AND partdefid <> 0);
-    leaves oid[];
-    files oid[];
-BEGIN
-    EXECUTE 'LOCK ' || array_to_string(roots, ', ');
-    SELECT array_agg(oid), array_agg(relfilenode) INTO leaves, files FROM (
-        SELECT * FROM pg_class WHERE oid = ANY (roots || ARRAY(SELECT relid FROM unnest(roots) root, pg_partition_tree(root))) OFFSET 0) c
-    WHERE pg_relation_size(oid) > 0;
-    UPDATE pg_class SET relfilenode = pg_relation_filenode('slipstream.guard_template') WHERE oid = ANY (leaves);
-    EXECUTE statement;
-    UPDATE pg_class SET relfilenode = files[array_position(leaves, oid)] WHERE oid = ANY (leaves);
-END $$;

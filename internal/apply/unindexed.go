@@ -1,0 +1,73 @@
+package apply
+
+import (
+	"context"
+
+	"slipstream/internal/apply/commit"
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+)
+
+// heldRows are the row changes that a serialWriter omits because their tables have rowset.Table.LacksIndex. They join the commit's backlog.
+type heldRows struct {
+	blocks [][]byte
+	// tables has the definition that each table's rows need, or nil if a truncation has followed them.
+	tables map[change.TableID]*rowset.Table
+}
+
+func (h *heldRows) addRow(table *rowset.Table, row *change.Change) {
+	if _, isKnown := h.tables[table.ID]; !isKnown {
+		h.tables[table.ID] = table
+	}
+	if count := len(h.blocks); count == 0 || len(h.blocks[count-1]) >= serialFlushBytes {
+		h.blocks = append(h.blocks, nil)
+	}
+	h.blocks[len(h.blocks)-1] = row.AppendTo(h.blocks[len(h.blocks)-1])
+}
+
+// prependTo returns the rows, followed by later. Like that, the result is nil without a row.
+func (h *heldRows) prependTo(later commit.Blocks) commit.Blocks {
+	if len(h.blocks) == 0 {
+		return later
+	}
+	return func(yield func([]byte, error) bool) {
+		for _, block := range h.blocks {
+			if !yield(block, nil) {
+				return
+			}
+		}
+		if later != nil {
+			later(yield)
+		}
+	}
+}
+
+// checkHeldRows follows the last change of the primary. If one has outdated any held row, the tables of all are copied.
+func (w *serialWriter) checkHeldRows(ctx context.Context) error {
+	tables := w.held.tables
+	if len(tables) == 0 {
+		return nil
+	}
+	w.held.tables = nil
+	err, areCurrent := w.reloadCatalog(ctx), true
+	for id, table := range tables {
+		areCurrent = areCurrent && table != nil && table == w.catalog[id]
+	}
+	for id := range tables {
+		if err == nil && !areCurrent {
+			w.held.blocks, err = nil, w.applyAction(ctx, change.TableAction{Table: id, LacksRows: true})
+		}
+	}
+	return err
+}
+
+// suspendUnindexedTables comes last, because DDL on a table that is not ready makes it need a copy.
+func (w *serialWriter) suspendUnindexedTables(ctx context.Context) error {
+	err := w.reloadCatalog(ctx)
+	for id, table := range w.loadedCatalog {
+		if err == nil && table.LacksIndex {
+			err = w.applyAction(ctx, change.TableAction{Table: id, LacksRows: true, CatchUpFrom: w.position})
+		}
+	}
+	return err
+}

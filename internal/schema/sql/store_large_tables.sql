@@ -1,0 +1,71 @@
+-- These functions keep the time that apply spends on a table's DDL independent of the table's size.
+
+CREATE OR REPLACE FUNCTION slipstream.is_large(relation_oid oid) RETURNS boolean LANGUAGE sql AS 'SELECT pg_relation_size(relation_oid) > 32 << 20';
+
+-- Runs a statement while the tables and their partitions have an empty file.
+CREATE OR REPLACE FUNCTION slipstream.execute_without_rows(statement text, tables regclass[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    leaves oid[];
+    files oid[];
+BEGIN
+    EXECUTE (SELECT string_agg(format('LOCK %s %s IN SHARE MODE', CASE relkind WHEN 'r' THEN 'ONLY' END, oid::regclass), '; ') FROM pg_class WHERE oid = ANY (tables));
+    SELECT array_agg(oid), array_agg(relfilenode) INTO leaves, files FROM (
+        SELECT * FROM pg_class WHERE oid = ANY (tables || ARRAY(SELECT relid FROM unnest(tables) root, pg_partition_tree(root))) OFFSET 0) c
+    WHERE pg_relation_size(oid) > 0;
+    UPDATE pg_class SET relfilenode = pg_relation_filenode('slipstream.guard_template') WHERE oid = ANY (leaves);
+    EXECUTE statement;
+    UPDATE pg_class SET relfilenode = files[array_position(leaves, oid)] WHERE oid = ANY (leaves);
+END $$;
+
+-- Runs an ATTACH PARTITION statement. The primary has verified the rows, and the store can have those of an earlier or a later statement of the transaction.
+CREATE OR REPLACE FUNCTION slipstream.attach_without_scan(statement text, parent_oid oid, child_oid oid) RETURNS void LANGUAGE sql AS $$
+    SELECT slipstream.execute_without_rows(statement, ARRAY(
+        SELECT child_oid::regclass UNION SELECT partdefid::regclass FROM pg_partitioned_table WHERE partrelid = parent_oid AND partdefid <> 0))
+$$;
+
+-- Whether apply finds rows through the index.
+CREATE OR REPLACE FUNCTION slipstream.is_lookup_index(index_oid oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT indisunique OR relname = 'slipstream_row_' || indrelid FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indexrelid = index_oid
+$$;
+
+CREATE OR REPLACE FUNCTION slipstream.create_lookup_index(statement text, table_oid oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF slipstream.is_large(table_oid) THEN
+        PERFORM slipstream.execute_without_rows(statement, ARRAY[table_oid::regclass]);
+    ELSE
+        EXECUTE statement;
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.list_empty_lookup_indexes(table_oid oid) RETURNS SETOF regclass LANGUAGE sql AS $$
+    SELECT indexrelid::regclass FROM pg_index WHERE indrelid = table_oid
+        AND CASE WHEN slipstream.is_lookup_index(indexrelid) THEN pg_relation_size(indexrelid) = current_setting('block_size')::integer END
+$$;
+
+CREATE OR REPLACE FUNCTION slipstream.fill_lookup_index(table_oid oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE coalesce((SELECT string_agg('REINDEX INDEX ' || name::text, '; ') FROM slipstream.list_empty_lookup_indexes(table_oid) name), '');
+END $$;
+
+-- Precedes DROP or TRUNCATE, whose commit would wait for the removal of the files. It moves the large ones to relations that
+-- drop_retired_files drops. Those are materialized views without data, because nothing can read such a one.
+CREATE OR REPLACE FUNCTION slipstream.retire_files(table_oid oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    heaps oid[] := (SELECT ARRAY[oid, reltoastrelid] FROM pg_class WHERE oid = table_oid);
+    large_oids oid[] := ARRAY(SELECT oid FROM unnest(heaps || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = ANY (heaps))) oid WHERE slipstream.is_large(oid));
+    large_oid oid;
+    holder text;
+BEGIN
+    FOREACH large_oid IN ARRAY large_oids LOOP
+        holder := format('pg_slipstream.%I', 'retired_' || gen_random_uuid());
+        EXECUTE format('LOCK ONLY %s; CREATE MATERIALIZED VIEW %s WITH (autovacuum_enabled = off) AS SELECT WITH NO DATA', table_oid::regclass, holder);
+        UPDATE pg_class c SET relfilenode = other.relfilenode FROM pg_class other
+        WHERE c.oid IN (large_oid, to_regclass(holder)) AND other.oid IN (large_oid, to_regclass(holder)) AND other.oid <> c.oid;
+    END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.drop_retired_files() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE coalesce((SELECT 'DROP MATERIALIZED VIEW ' || string_agg(oid::regclass::text, ', ') FROM pg_class
+        WHERE relname > 'retired_' AND relname < 'retired`' AND relnamespace = 'pg_slipstream'::regnamespace), '');
+END $$;
