@@ -1,7 +1,6 @@
 package changelog
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -105,7 +104,7 @@ func encodeFrame(kind change.Kind, stream change.StreamID, raw []byte) Frame {
 
 // assembleFrame is encodeFrame for the parts of a stored payload.
 func assembleFrame(kind change.Kind, stream change.StreamID, codec byte, rawSize int, parts ...[]byte) Frame {
-	frame := Frame(bytes.Join(append([][]byte{make([]byte, frameHeaderSize)}, parts...), nil))
+	frame := Frame(processors.AppendParts(make([]byte, frameHeaderSize), parts...))
 	payload := frame[frameHeaderSize:]
 	frame[0], frame[1], frame[2] = FormatVersion, codec, byte(kind)
 	binary.BigEndian.PutUint32(frame[4:], uint32(stream))

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/processors"
 )
@@ -15,23 +14,16 @@ import (
 // A large payload is compressed in pieces, which all processors share. Each is a zstd frame. They follow a skippable
 // frame with each piece's stored and raw size, as little-endian uint32 values. So any zstd decoder can also read them in sequence.
 const (
-	pieceBytes       = 512 << 10
-	maxPieceRoutines = 16
-	pieceIndexMagic  = 0x184D2A50
+	pieceBytes      = 512 << 10
+	pieceIndexMagic = 0x184D2A50
 	// pieceEntryBytes is the size of the skippable frame's header, and of each entry.
 	pieceEntryBytes = 8
 )
 
 var (
-	getPieceCompressor = sync.OnceValue(func() *zstd.Encoder { return newCompressor(maxPieceRoutines) })
+	getPieceCompressor = sync.OnceValue(func() *zstd.Encoder { return newCompressor(processors.CountBulkRoutines()) })
 	errPieceSizes      = errors.New("the sizes of its pieces do not match their index")
 )
-
-func newPieceGroup() *errgroup.Group {
-	var group errgroup.Group
-	group.SetLimit(min(maxPieceRoutines, processors.GetCount()))
-	return &group
-}
 
 // compressPieces returns the parts of the payload for the concatenation of raw. They share no memory with it.
 func compressPieces(raw ...[]byte) [][]byte {
@@ -39,7 +31,7 @@ func compressPieces(raw ...[]byte) [][]byte {
 	for _, part := range raw {
 		pieces = slices.AppendSeq(pieces, slices.Chunk(part, pieceBytes))
 	}
-	payload, group := make([][]byte, 1+len(pieces)), newPieceGroup()
+	payload, group := make([][]byte, 1+len(pieces)), processors.NewBulkGroup()
 	for number, piece := range pieces {
 		group.Go(func() error {
 			scratch := acquireBuffer()
@@ -74,7 +66,7 @@ func decompressPayload(payload []byte, rawSize int) ([]byte, error) {
 	if payload = payload[pieceEntryBytes:]; indexSize > len(payload) || indexSize%pieceEntryBytes != 0 {
 		return nil, errPieceSizes
 	}
-	raw, group := make([]byte, rawSize), newPieceGroup()
+	raw, group := make([]byte, rawSize), processors.NewBulkGroup()
 	unread, unwritten := payload[indexSize:], raw
 	for entry := range slices.Chunk(payload[:indexSize], pieceEntryBytes) {
 		storedSize, size := readPieceEntry(entry)

@@ -119,10 +119,10 @@ func (s *session) Apply(ctx context.Context, operations []rowset.Operation) erro
 			switch {
 			case operation.Kind == rowset.Insert:
 				s.addInsert(operation)
-			case operation.Kind == rowset.Update && operation.IsRecurring && !isOrdered:
-				addressed = append(addressed, s.addRecurringUpdate(operation)...)
 			case operation.Kind == rowset.Update && s.canScanKeys(operation):
 				s.addKeyScanUpdate(operation)
+			case operation.Kind == rowset.Update && operation.IsRecurring && !isOrdered:
+				addressed = append(addressed, s.addRecurringUpdate(operation)...)
 			default:
 				s.addArrayStatement(operation, byKey, nil)
 			}

@@ -116,7 +116,7 @@ func TestLargeValuesUseLZ4UnlessAnIndexHasALongValue(t *testing.T) {
 		"INSERT INTO documents VALUES (1, 'short', repeat('large', 700000)), (2, 'short', '')",
 		"UPDATE documents SET body = repeat('updated', 500000) WHERE id = 2; INSERT INTO documents VALUES (3, 'short', repeat('small', 1000))",
 		"INSERT INTO documents VALUES (4, repeat('long', 1000), repeat('large', 700000))",
-		"INSERT INTO documents SELECT 5, 'incompressible', string_agg(md5(n::text), '') FROM generate_series(1, 100000) n",
+		"INSERT INTO documents SELECT 5, 'incompressible', string_agg(md5(n::text), '') FROM generate_series(1, 300000) n",
 	} {
 		c.ExecPrimary(t, sql)
 		c.CompareTables(t)

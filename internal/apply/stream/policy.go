@@ -95,8 +95,12 @@ func (s *Stream) needsMoreWorkers() bool {
 		return false
 	}
 	// The backlog of a stream that waits for earlier commits says nothing about its worker's speed.
-	isBehind := (s.hasBegun() || s.hasPassed(s.chunks[w.next].Commit)) && s.summary.Weight-s.chunks[w.next].earlierWeight >= s.shared.getWeightLimit(backlogDivisor)
-	return s.isLarge() || isBehind && 2*s.shared.stepCount <= s.shared.WorkersPerStream
+	var backlog rowset.Weight
+	if s.hasBegun() || s.hasPassed(s.chunks[w.next].Commit) {
+		backlog = s.summary.Weight - s.chunks[w.next].earlierWeight
+	}
+	return s.isLarge() || backlog >= s.shared.getWeightLimit(1) ||
+		backlog >= s.shared.getWeightLimit(backlogDivisor) && 2*s.shared.stepCount <= s.shared.WorkersPerStream
 }
 
 // hasPassed reports whether the store has a commit that precedes one of the stream's chunks. It does not

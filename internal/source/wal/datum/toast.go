@@ -3,8 +3,8 @@ package datum
 import (
 	"fmt"
 	"maps"
-	"slices"
 
+	"slipstream/internal/processors"
 	"slipstream/internal/source/wal/xlog"
 )
 
@@ -92,14 +92,15 @@ func (b *TOASTBuffer) readRange(start, end int) []byte {
 }
 
 func (b *TOASTBuffer) appendRange(output []byte, start, end int) []byte {
-	for output = slices.Grow(output, end-start); start < end; {
+	parts := make([][]byte, 0, 1)
+	for start < end {
 		number, block := min(start/toastBlockSize, len(b.blocks)), b.Data
 		if number < len(b.blocks) {
 			block = b.blocks[number]
 		}
 		block = block[start-number*toastBlockSize:]
 		count := min(len(block), end-start)
-		output, start = append(output, block[:count]...), start+count
+		parts, start = append(parts, block[:count]), start+count
 	}
-	return output
+	return processors.AppendParts(output, parts...)
 }
