@@ -170,7 +170,7 @@ func TestCrashAtEachCallOfACommitWithPendingChanges(t *testing.T) {
 func TestConcurrentStreamsOverlapAndNeedNoPrepare(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const streamCount, counterKey = 20, 1000
+		const streamCount, counterKey = 20, 1999
 		s := newScenario(t, Config{WorkersPerTransaction: 8, ParallelChanges: 256})
 		s.engine.shared.MaxSteps = streamCount
 		s.start()
@@ -178,13 +178,13 @@ func TestConcurrentStreamsOverlapAndNeedNoPrepare(t *testing.T) {
 		var streams []*modelTransaction
 		for index := range streamCount {
 			streams = append(streams, s.primary.beginStream())
-			s.writeRows(streams[index].addInsert, 20*index, 20*index+10)
+			s.writeRows(streams[index].addInsert, 50*index, 50*index+40)
 			s.primary.emitChunk(streams[index])
 		}
 		s.deliverAndExpectPublished(time.Second)
 		s.store.isFrozen = true
 		for index, medium := range streams {
-			s.writeRows(medium.addInsert, 20*index+10, 20*index+20)
+			s.writeRows(medium.addInsert, 50*index+40, 50*index+50)
 			s.primary.emitChunk(medium)
 			s.writeRows(medium.addUpdate, counterKey, counterKey+1)
 			s.primary.commit(medium)
@@ -200,6 +200,26 @@ func TestConcurrentStreamsOverlapAndNeedNoPrepare(t *testing.T) {
 		s.deliverAndExpectPublished(time.Second)
 		if rollbackCount := s.engine.config.Counters.SpeculativeRollbacks.Load(); s.store.segmentCount != 0 || rollbackCount != 0 {
 			t.Errorf("%d transactions were prepared and %d rolled back; expected none", s.store.segmentCount, rollbackCount)
+		}
+	})
+}
+
+func TestLightStreamsBeginOnlyInACrowd(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScenario(t, Config{ParallelChanges: 256})
+		s.start()
+		synctest.Wait()
+		rowset.RecordDuration([]rowset.Operation{{Table: s.engine.shared.Catalog[1], Rows: make([]rowset.Row, 1)}}, 0)
+		for index := range 110 {
+			light := s.primary.beginStream()
+			s.writeRows(light.addInsert, 10*index, 10*index+10)
+			s.primary.emitChunk(light)
+			s.deliverAndExpectPublished(time.Second)
+			// Three streams keep the measurement current, and fewer than 1,024 changes wait.
+			if actual, expected := len(s.engine.workerSessions), max(min(index+1, 3), index+1-102); actual != expected {
+				t.Fatalf("%d of %d streams have a worker; expected %d", actual, index+1, expected)
+			}
 		}
 	})
 }

@@ -56,6 +56,9 @@ func getCostKind(table *Table, changed *change.Change) Kind {
 	return Update
 }
 
+// HasUnmeasuredChanges reports whether Weight rests on no measurement for some change.
+func (s *Summary) HasUnmeasuredChanges() bool { return s.unmeasuredWeight > 0 }
+
 // EstimateWorstWeight is Weight with the suspicion that a table which has not been written yet has a slow index.
 func (s *Summary) EstimateWorstWeight() Weight {
 	if s.unmeasuredWeight < minUnmeasuredWeight {

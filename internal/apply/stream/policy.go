@@ -24,8 +24,10 @@ const (
 	runAheadRetryTicks = 4
 	// bytesPerParallelChange converts Limits.ParallelChanges to a size, for streams of wide rows.
 	bytesPerParallelChange = 256
-	// lightWorkerDivisor gives the part of Limits.MaxWorkers up to which light streams get one.
-	lightWorkerDivisor = 8
+	// These give the parts of Limits.MaxWorkers up to which a light stream gets one, and one whose tables are not measured.
+	lightWorkerDivisor, unmeasuredWorkerDivisor = 128, 8
+	// Streams that together wait with crowdFactor times Limits.ParallelChanges may all commit at once. They begin at a weight that is as many times lower.
+	crowdFactor = 4
 )
 
 // These give weights as parts of Limits.ParallelChanges.
@@ -33,7 +35,9 @@ const (
 	// backlogDivisor gives the backlog that gets a smaller stream more workers if few are busy.
 	backlogDivisor = 4
 	// lightDivisor gives the weight below which a stream is light: it would hardly delay the batch that it joins.
-	lightDivisor = 32
+	lightDivisor = 8
+	// sealedStreamDivisor gives the weight that a stream needs for each sealed one, to begin although it could join a batch.
+	sealedStreamDivisor = 64
 	// finalChunkDivisor gives the weight below which a stream's last chunk does not run ahead.
 	finalChunkDivisor = 128
 )
@@ -66,12 +70,27 @@ func (l *Limits) getWeightLimit(divisor uint64) rowset.Weight {
 
 func (s *Stream) hasBegun() bool { return s.latestStep > 0 }
 
-// mayTakeWorker keeps most workers for the streams that need one. A light stream can still turn out slow, which only a step measures.
+// mayTakeWorker weighs the time that a stream would add to a batch against a commit of its own, which also splits a batch in two.
+// The more such commits are queued, the heavier it must be.
 func (s *Stream) mayTakeWorker() bool {
-	if s.summary.Weight < s.shared.getWeightLimit(lightDivisor) {
-		return s.shared.transactionCount <= s.shared.MaxWorkers/lightWorkerDivisor
+	shared, weight := s.shared, s.summary.Weight
+	switch {
+	case !s.canJoinBatch():
+	case weight < rowset.Weight(shared.sealedCount)*shared.getWeightLimit(sealedStreamDivisor):
+		return false
+	case weight >= shared.getWeightLimit(lightDivisor):
+	case weight >= shared.getWeightLimit(lightDivisor*crowdFactor) && shared.waitingWeight >= crowdFactor*shared.getWeightLimit(1):
+	case s.summary.HasUnmeasuredChanges():
+		return shared.transactionCount <= shared.MaxWorkers/unmeasuredWorkerDivisor
+	default: // Only a step reveals that a table has become slow.
+		return shared.transactionCount <= shared.MaxWorkers/lightWorkerDivisor
 	}
-	return s.shared.GetCapacity().hasFreeWorker
+	return shared.GetCapacity().hasFreeWorker
+}
+
+// setWaitingWeight sets the stream's part of Shared.waitingWeight.
+func (s *Stream) setWaitingWeight(weight rowset.Weight) {
+	s.shared.waitingWeight, s.waitingWeight = s.shared.waitingWeight+weight-s.waitingWeight, weight
 }
 
 func (s *Stream) countStepBytes() (byteCount int) {

@@ -29,6 +29,8 @@ type Shared struct {
 	begunStepCount              uint64
 	// stepBytes is the size of the chunks that running steps read.
 	stepBytes int
+	// waitingWeight is that of the open streams that no worker has begun.
+	waitingWeight rowset.Weight
 	// segmentCount includes the segments that are being prepared, and the discardedCount that wait for their rollback.
 	segmentCount, discardedCount int
 	sealedCount                  int
@@ -108,6 +110,7 @@ type Stream struct {
 	voided         rangeSet
 	summary        rowset.Summary // of all chunks
 	hasJoinedBatch bool
+	waitingWeight  rowset.Weight
 	// logIndexes covers the changes since the latest Reset. Every other index is the stream's own.
 	logIndexes indexMap
 	// replay is nil unless the stream has retained changes that the log has yet to confirm.
@@ -201,7 +204,9 @@ func (s *Stream) StoreChunk(record *change.Record, predecessors Predecessors, ca
 	return func() {
 		if len(added) > 0 {
 			s.appendChunk(chunk{indexRange: indexes, Predecessors: predecessors, size: len(added), weight: summary.Weight, earlierWeight: s.summary.Weight}, record.Savepoint)
-			s.summary.Merge(summary)
+			if s.summary.Merge(summary); !s.hasBegun() {
+				s.setWaitingWeight(s.summary.Weight)
+			}
 		}
 		if s.replay != nil {
 			if s.replay.isStarted = true; s.isReplayDecided() {
@@ -251,6 +256,7 @@ func (s *Stream) restartFrom(sequence int) {
 // Abort rolls an open stream back. It can be closed once IsDone.
 func (s *Stream) Abort() {
 	s.phase = Aborted
+	s.setWaitingWeight(0)
 	s.restartFrom(0)
 }
 
@@ -260,6 +266,7 @@ func (s *Stream) Seal(position change.Position) {
 		s.finishReplay()
 	}
 	s.phase, s.position = Sealed, position
+	s.setWaitingWeight(0)
 	s.shared.sealedCount++
 	s.shared.sealedBytes += s.byteCount
 }

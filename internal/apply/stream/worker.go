@@ -160,6 +160,7 @@ func (w *Worker) beginStep() *Task {
 	w.state, w.writtenEnd, w.stepTicks = stepping, task.end, maxStepTicks
 	s.shared.stepCount++
 	s.shared.begunStepCount++
+	s.setWaitingWeight(0)
 	s.latestStep = s.shared.begunStepCount
 	return task
 }
