@@ -181,7 +181,7 @@ func (e *Engine) resolveWaitWithinStream(wait LockWait, epoch stream.Epoch) bool
 		return false
 	}
 	if wait.Holder == PreparedHolder {
-		return !e.shared.HasDiscardedSegments(epoch) && (waiter.AbandonSegments() || len(waiter.GetStream().ListSegmentIDs()) > 0 && waiter.GetStream().AssumeEqualKeys())
+		return !e.shared.HasDiscardedSegments(epoch) && (waiter.ResolveSegmentConflict() || len(waiter.GetStream().ListSegmentIDs()) > 0 && waiter.GetStream().AssumeEqualKeys())
 	}
 	holder := e.findWorker(wait.Holder)
 	return holder != nil && holder.GetStream() == waiter.GetStream() && holder.HasKeptLocks(epoch) && holder.GetStream().AssumeEqualKeys()

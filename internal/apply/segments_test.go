@@ -270,3 +270,24 @@ func TestSegmentEndsBeforeASubtransaction(t *testing.T) {
 		}
 	})
 }
+
+func TestShortSecondPassAfterAHangKeepsTheSegments(t *testing.T) {
+	t.Parallel()
+	for stride, isPostponed := range map[int]bool{20: true, 1: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s, store, large := startSuspendableUpdate(t)
+			s.hangWorker(store)
+			s.restartEngine()
+			s.deliverAndExpectPublished(time.Second)
+			writeCount := s.countWrites()
+			s.streamUpdates(large, 0, replayRowCount, stride)
+			repeatedCount, expectedCount := s.countWrites()-writeCount, 0
+			if isPostponed {
+				expectedCount = replayRowCount / stride
+			}
+			if count := s.commitAndCountWrites(large); count != expectedCount || isPostponed && repeatedCount > expectedCount {
+				t.Errorf("stride %d: %d rows were written before the commit and %d at it; expected %d at it", stride, repeatedCount, count, expectedCount)
+			}
+		})
+	}
+}

@@ -106,8 +106,8 @@ func continueAfterStoreFault(t *testing.T, replicaArguments []string, injectFaul
 		if after := c.GetReplicaStatus(t, 0); after.StorePID == before.StorePID || after.SeedCount != before.SeedCount {
 			t.Errorf("%s: the status went from %+v to %+v; expected a restart of the store and no seed", endSQL, before, after)
 		}
-		if count := countLogLines("after a conflict"); round == 0 && count > 0 {
-			t.Errorf("%s: %d conflicts; expected none for other rows", endSQL, count)
+		if count := countLogLines("after a conflict"); round < 2 && count > 0 {
+			t.Errorf("%s: %d conflicts; expected the changes to be pending", endSQL, count)
 		}
 		store = c.ConnectStore(t, 0)
 		pgtest.WaitUntil(t, "no prepared transaction remains", func() bool {

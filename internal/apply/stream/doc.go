@@ -51,6 +51,6 @@
 //
 // Nothing can change a row that a segment wrote. Such a change finds that row locked or, if the segment inserted it,
 // missing, so it waits or fails and never has a wrong result. In a keyless table it may take an identical row instead,
-// which is the same change of the multiset. After any failure, or a wait for a prepared transaction, a worker
-// rolls back its segments and starts again in one transaction. Only a failure without segments counts.
+// which is the same change of the multiset. After any failure, or a wait for a prepared transaction, the table's later rows become
+// pending. If they are many, the worker rolls back its segments and starts again instead. Only a failure without segments counts.
 package stream

@@ -10,7 +10,8 @@ import (
 
 // fallbacks record which of the router's assumptions have turned out wrong. Either then causes a wait or an error, but never a wrong row.
 type fallbacks struct {
-	// failedTables has the chunk from which a table's rows are pending, because one may need a schema change that lifts a constraint.
+	// failedTables has the chunk from which a table's rows are pending, because one may need
+	// a schema change that lifts a constraint, or the commit of a segment.
 	failedTables map[change.TableID]int
 	// hasEqualKeys is set if two workers may have written keys that are equal although their bytes differ.
 	hasEqualKeys bool
@@ -27,14 +28,21 @@ func (s *Stream) fallBackAfterError(sequence int, err error) bool {
 	if table := s.shared.Catalog[rejection.Table]; table != nil && table.HasAmbiguousKeys() && s.AssumeEqualKeys() {
 		return true
 	}
-	id := rejection.Table
-	if index := slices.IndexFunc(s.shadows, func(shadow Shadow) bool { return shadow.ID == id }); index >= 0 {
-		id = s.shadows[index].original
-	}
-	if first, hasFailed := s.failedTables[id]; !s.ChangesCatalog() || hasFailed && first <= sequence {
+	if !s.ChangesCatalog() || !s.postponeTable(rejection.Table, sequence) {
 		return false
 	}
 	s.shared.Logger.Info("postponing the rows of a table, because one fails ahead of its transaction's schema changes", "stream", s.ID, "error", err)
+	return true
+}
+
+// postponeTable makes the rows of a table, or of a shadow table, pending from the chunk sequence on. It returns false if they are already.
+func (s *Stream) postponeTable(id change.TableID, sequence int) bool {
+	if index := slices.IndexFunc(s.shadows, func(shadow Shadow) bool { return shadow.ID == id }); index >= 0 {
+		id = s.shadows[index].original
+	}
+	if first, hasFailed := s.failedTables[id]; hasFailed && first <= sequence {
+		return false
+	}
 	if s.failedTables == nil {
 		s.failedTables = map[change.TableID]int{}
 	}

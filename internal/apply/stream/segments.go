@@ -13,6 +13,8 @@ const (
 	// workersPerInterval is the number of workers for which a stream's interval is Limits.SegmentChanges. More workers
 	// apply a longer one in the same time, and would otherwise reach the limit of segments early.
 	workersPerInterval = 4
+	// postponedDivisor gives the changes that may follow a conflict with a segment, as a part of those that a rollback would repeat.
+	postponedDivisor = 4
 	// MaxResumeFactor times Limits.WorkersPerStream bounds the workers of a stream after any number of calls of Resume.
 	MaxResumeFactor = 3
 )
@@ -135,10 +137,36 @@ func (s *Shared) HasDiscardedSegments(observed Epoch) bool {
 	return s.discardedCount > 0 || s.discardEpoch > observed
 }
 
-// AbandonSegments makes a worker that has segments start again in one transaction, and reports whether it had any.
-// A transaction does not see the rows that a segment inserted, and waits for those that it wrote.
-func (w *Worker) AbandonSegments() bool {
-	if w.getTransactionStart() == 0 || w.stream.phase == Deciding {
+// ResolveSegmentConflict reports whether the worker has segments, which may be why its step has failed or waits for a prepared transaction.
+// The later rows of its table then become pending while they are few, and otherwise the worker starts again.
+func (w *Worker) ResolveSegmentConflict() bool {
+	s, sequence := w.stream, w.next
+	if w.getTransactionStart() == 0 || sequence >= w.writtenEnd {
+		return false
+	}
+	if s.isPostponingCheaper(sequence) && s.postponeTable(s.routes[sequence].table.ID, sequence) {
+		s.conflictStart = min(s.conflictStart, sequence)
+		return true
+	}
+	return w.abandonSegments()
+}
+
+func (s *Stream) isPostponingCheaper(sequence int) bool {
+	return s.getEndIndex()-s.getFirstIndex(sequence) <= s.getFirstIndex(sequence)/postponedDivisor
+}
+
+// reviewPostponement gives the workers the rows that a conflict has made pending, if they have become too many. The conflict then recurs.
+func (s *Stream) reviewPostponement() {
+	if s.conflictStart != never && !s.isPostponingCheaper(s.conflictStart) {
+		deleteChunksFrom(s.failedTables, s.conflictStart)
+		s.restartFrom(s.conflictStart)
+		s.conflictStart = never
+	}
+}
+
+// abandonSegments makes a worker that has segments start again in one transaction, and reports whether it had any.
+func (w *Worker) abandonSegments() bool {
+	if w.getTransactionStart() == 0 {
 		return false
 	}
 	if w.stream.findSegmentsEnd(w.buckets) > 0 {
@@ -152,7 +180,7 @@ func (w *Worker) AbandonSegments() bool {
 // YieldSegments rolls back the segments of a speculative stream, because a prepared transaction blocks committed work.
 func (s *Stream) YieldSegments() {
 	for _, w := range s.workers {
-		if s.phase < Finishing && w.AbandonSegments() {
+		if s.phase < Finishing && w.abandonSegments() {
 			w.yieldedAt, w.yieldedCount = s.shared.Committed, 1 // It must not take the lock again first.
 		}
 	}

@@ -125,6 +125,8 @@ type Stream struct {
 	segments    []segment
 	discarded   []commit.PreparedID
 	discardTask *Task
+	// conflictStart is the first chunk from which a conflict with a segment has made rows pending, or never.
+	conflictStart int
 }
 
 type chunk struct {
@@ -144,7 +146,7 @@ type Predecessors struct {
 
 // New returns an open stream without chunks.
 func New(id change.StreamID, shared *Shared, storage Storage) *Stream {
-	s := &Stream{ID: id, shared: shared, storage: storage, routing: newRouting()}
+	s := &Stream{ID: id, shared: shared, storage: storage, routing: newRouting(), conflictStart: never}
 	s.workers = []*Worker{s.newWorker(allBuckets)}
 	return s
 }

@@ -52,6 +52,7 @@ func (s *Stream) NextTask() *Task {
 	if s.phase == Deciding {
 		return nil
 	}
+	s.reviewPostponement()
 	if task := s.beginDiscard(); task != nil {
 		return task
 	}

@@ -181,7 +181,7 @@ func (w *Worker) finishStep(task *Task, err error) error {
 		w.requestRewind(task.first)
 	case err == nil:
 		w.next = task.end
-	case w.AbandonSegments(): // They may have caused the error.
+	case w.ResolveSegmentConflict():
 	case (!task.isSpeculative || task.first == w.failedAt && w.retryDelay >= fallbackRetryTicks) && s.fallBackAfterError(task.first, err):
 		w.requestRewind(task.first)
 	case task.isSpeculative:
