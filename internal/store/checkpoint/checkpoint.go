@@ -20,6 +20,8 @@ import (
 const (
 	period     = 200 * time.Millisecond
 	maxTimeout = 15 * time.Minute
+	// maxWALBacklogBytes is the unflushed WAL above which the disk counts as saturated.
+	maxWALBacklogBytes = 112 << 20
 	// minWALMebibytes is the least max_wal_size with which the server starts: two of the store's segments.
 	minWALMebibytes = 128
 	// retainedWALMebibytes is min_wal_size.
@@ -52,10 +54,10 @@ func IsScheduledByUser(userSettings map[string]string) bool {
 // In each period it passes the estimated duration of redo to reportRedoTime.
 func Schedule(ctx context.Context, server *postgres.Server, conn *pgx.Conn, reportRedoTime func(time.Duration)) error {
 	sampler := walSampler{directory: filepath.Join(server.DataDirectory(), "pg_wal")}
-	var bufferCount, walBufferBytes int64
+	var bufferCount int64
 	if err := conn.QueryRow(ctx, `
-		SELECT pg_size_bytes(current_setting('wal_segment_size')), pg_size_bytes(current_setting('wal_buffers')),
-			pg_size_bytes(current_setting('shared_buffers')) / current_setting('block_size')::int`).Scan(&sampler.segmentBytes, &walBufferBytes, &bufferCount); err != nil {
+		SELECT pg_size_bytes(current_setting('wal_segment_size')),
+			pg_size_bytes(current_setting('shared_buffers')) / current_setting('block_size')::int`).Scan(&sampler.segmentBytes, &bufferCount); err != nil {
 		return fmt.Errorf("read the store's WAL settings: %w", err)
 	}
 	var chooser policy
@@ -73,7 +75,12 @@ func Schedule(ctx context.Context, server *postgres.Server, conn *pgx.Conn, repo
 			return err
 		}
 		observed.time, observed.redoTime = time.Now(), observed.estimateRedoTime(bufferCount, chooser.pageWriteTime)
-		observed.isWALBacklogged = insertLSN-observed.flushLSN > walBufferBytes/4
+		observed.isWALBacklogged = insertLSN-observed.flushLSN > maxWALBacklogBytes
+		if chooser.request != nil {
+			if err := conn.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event = 'CheckpointerMain')`).Scan(&observed.isCheckpointRunning); err != nil {
+				return fmt.Errorf("read the checkpointer's state: %w", err)
+			}
+		}
 		reportRedoTime(observed.redoTime)
 		return server.OverrideSettings(chooser.chooseSettings(observed))
 	})

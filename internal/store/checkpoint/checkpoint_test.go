@@ -92,4 +92,18 @@ func TestPolicy(t *testing.T) {
 
 	d.finishCheckpointAfter(slowDiskExpiry)
 	d.expectSettings(5*time.Second, redoLimit, overdue)
+	d.observed.isCheckpointRunning = true
+	d.expectSettings(period, redoLimit, "checkpoint_completion_target:0")
+
+	// A backlog of WAL postpones one checkpoint.
+	d.observed.isCheckpointRunning, d.observed.isWALBacklogged = false, true
+	d.finishCheckpointAfter(0)
+	for range slowWALPeriods {
+		d.expectSettings(period, time.Second, "")
+	}
+	d.observed.isWALBacklogged = false
+	d.expectSettings(period, redoLimit, "")
+	d.expectSettings(period, slowDiskRedoLimit, overdue)
+	d.finishCheckpointAfter(0)
+	d.expectSettings(period, redoLimit, overdue)
 }

@@ -3,6 +3,8 @@ package checkpoint
 import (
 	"fmt"
 	"time"
+
+	"slipstream/internal/source/wal/xlog"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 
 	// slowDiskPeriods is the number of periods for which a checkpoint must be overdue, on a disk that works, to show that it is slow.
 	slowDiskPeriods = int(6 * time.Second / period)
+	// slowWALPeriods with a backlog of WAL show the same, but only for the next checkpoint: a short stall has that effect too.
+	slowWALPeriods = int(2 * time.Second / period)
 	// maxFlushGap is the time without a flush of the WAL after which the disk counts as stalled.
 	maxFlushGap = 2 * time.Second
 	// A slow disk follows redoLimit only if that leaves minIntervalFactor times a checkpoint's duration between two starts.
@@ -28,7 +32,7 @@ const (
 	// maxPageWriteTime bounds the estimate from a checkpoint that had few images, as after inserts.
 	maxPageWriteTime = 500 * time.Microsecond
 	// slowDiskExpiry is the time after which the speed of a slow disk is measured again.
-	slowDiskExpiry = time.Hour
+	slowDiskExpiry = 30 * time.Minute
 )
 
 // observation is the state of the store in one period.
@@ -43,6 +47,8 @@ type observation struct {
 	flushLSN int64
 	// isWALBacklogged is set if the WAL buffers are filling, so that apply may soon wait for the disk.
 	isWALBacklogged bool
+	// isCheckpointRunning is read only after a request.
+	isCheckpointRunning bool
 }
 
 // policy chooses the settings by which the server starts and paces a checkpoint. It does no I/O.
@@ -52,6 +58,9 @@ type policy struct {
 	request        *observation
 	overduePeriods int
 	lastFlushTime  time.Time
+	// backlogPeriods counts the periods with isWALBacklogged since the latest request, and backlogFlushedBytes their flushes.
+	backlogPeriods      int
+	backlogFlushedBytes int64
 	// isPostponed is set if the next checkpoint follows slowDiskRedoLimit.
 	isPostponed bool
 	// pageWriteTime is the duration per page of the latest checkpoint that showed a slow disk, until slowDiskDeadline.
@@ -68,11 +77,14 @@ func (p *policy) chooseSettings(observed observation) map[string]string {
 	if observed.flushLSN != previous.flushLSN {
 		p.lastFlushTime = observed.time
 	}
+	if previous.isWALBacklogged {
+		p.backlogPeriods, p.backlogFlushedBytes = p.backlogPeriods+1, p.backlogFlushedBytes+observed.flushLSN-previous.flushLSN
+	}
 	if p.request == nil {
 		if !p.isCheckpointDue(observed) {
 			return nil
 		}
-		p.request = &observed
+		p.request, p.backlogPeriods, p.backlogFlushedBytes = &observed, 0, 0
 	}
 	limit := redoLimit
 	if p.isPostponed {
@@ -86,6 +98,9 @@ func (p *policy) chooseSettings(observed observation) map[string]string {
 	}
 	settings := p.request.formatTrigger()
 	if observed.redoTime >= limit {
+		if observed.isCheckpointRunning {
+			clear(settings) // The trigger would make the server queue another one.
+		}
 		settings["checkpoint_completion_target"] = "0"
 	}
 	return settings
@@ -97,9 +112,17 @@ func (p *policy) isCheckpointDue(observed observation) bool {
 		return false
 	}
 	// Each page that the checkpoint has to write has an image in the WAL.
-	writeTime, interval := time.Duration(observed.imageCount)*p.pageWriteTime, observed.time.Sub(observed.redoStartTime)
+	writeTime, interval := time.Duration(observed.imageCount)*p.estimatePageWriteTime(), observed.time.Sub(observed.redoStartTime)
 	p.isPostponed = p.isPostponed || interval < minIntervalFactor*writeTime
 	return !p.isPostponed || interval >= postponedIntervalFactor*writeTime || observed.redoTime >= slowDiskRedoLimit*startPercent/100
+}
+
+// estimatePageWriteTime is zero unless the disk has been slow. One that the WAL alone saturates needs no checkpoint to show that.
+func (p *policy) estimatePageWriteTime() time.Duration {
+	if p.backlogPeriods < slowWALPeriods {
+		return p.pageWriteTime
+	}
+	return max(p.pageWriteTime, min(time.Duration(p.backlogPeriods)*period/time.Duration(1+p.backlogFlushedBytes/xlog.PageSize), maxPageWriteTime))
 }
 
 func (p *policy) finishCheckpoint(now time.Time) {
