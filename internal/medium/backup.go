@@ -22,9 +22,8 @@ import (
 )
 
 const (
-	// maxImageWorkers compress while the replica waits for them, and backgroundImageWorkers beside apply.
-	maxImageWorkers        = 8
-	backgroundImageWorkers = 2
+	// maxImageWorkers keep a backup short: the server logs page images during it, and the image includes that WAL.
+	maxImageWorkers = 6
 
 	controlFilePath = "global/pg_control"
 	walDirectory    = "pg_wal"
@@ -41,13 +40,15 @@ func (m *Medium) SaveSeed(ctx context.Context, database string, history change.H
 	if _, err := m.prepareLog(history, position); err != nil || m.files == nil {
 		return err
 	}
-	return m.writeImage(ctx, database, maxImageWorkers)
+	// The files' growth costs first page faults too, and both together overload a new virtual machine (journal/store-in-memory.md).
+	m.server.AllocateSharedMemory(ctx, 2*datadir.MeasureSize(m.files.path))
+	return m.writeImage(ctx, database)
 }
 
 // writeImage replaces the image with an online backup of the store. Apply continues meanwhile.
-func (m *Medium) writeImage(ctx context.Context, database string, workerCount int) error {
+func (m *Medium) writeImage(ctx context.Context, database string) error {
 	startTime := time.Now()
-	writer, err := image.NewWriter(m.files.path, m.getImagePath(), min(processors.GetCount(), workerCount))
+	writer, err := image.NewWriter(m.files.path, m.getImagePath())
 	if err != nil {
 		return err
 	}
@@ -79,8 +80,8 @@ func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Wr
 	if err := addDataFiles(ctx, writer, m.files.path); err != nil {
 		return err
 	}
-	runJob := func(job *image.Job) error { return runImageJob(ctx, job) }
-	if err := writer.StoreFiles(runJob); err != nil {
+	jobCount := min(max(processors.GetCount()/2, 1), maxImageWorkers)
+	if err := writer.StoreFiles(ctx, jobCount, runImageJob); err != nil {
 		return err
 	}
 	// Recovery replays the WAL to the end of the backup, so the image has whatever has committed by now.
@@ -94,7 +95,7 @@ func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Wr
 	if err := addWAL(ctx, writer, m.files.path, firstSegment, lastSegment); err != nil {
 		return err
 	}
-	if err := writer.StoreFiles(runJob); err != nil {
+	if err := writer.StoreFiles(ctx, jobCount, runImageJob); err != nil {
 		return err
 	}
 	// A file that is missing counts as dropped, which is true only if the session has kept its slot and nobody else has deleted files.

@@ -198,6 +198,13 @@ func (m *Medium) GetReplayEnd() change.Position {
 	return m.replayEnd
 }
 
+// IsReplaying reports whether the store has yet to flush the position of GetReplayEnd.
+func (m *Medium) IsReplaying() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.flushed < m.replayEnd
+}
+
 // RecordFlush returns the position that survives a power loss now that the store has flushed its commits through flushed.
 // It returns zero while that would be less than an earlier process may have reported.
 func (m *Medium) RecordFlush(ctx context.Context, conn *pgx.Conn, flushed change.Position) (durable change.Position, err error) {

@@ -102,9 +102,7 @@ func (m *Medium) WriteImages(ctx context.Context, conn *pgx.Conn, changeCount *a
 			}
 			sampleTime = time.Now()
 		}
-		var isReplaying bool
-		m.runLocked(func() { isReplaying = m.flushed < m.replayEnd })
-		if isReplaying || !m.IsImageRequired() && !m.schedule.isDue() {
+		if m.IsReplaying() || !m.IsImageRequired() && !m.schedule.isDue() {
 			return nil
 		}
 		releaseLock := func() {}
@@ -112,7 +110,7 @@ func (m *Medium) WriteImages(ctx context.Context, conn *pgx.Conn, changeCount *a
 			releaseLock = m.acquireMachineLock(ctx, imageLockTimeout)
 		}
 		startTime := time.Now()
-		err := m.writeImage(ctx, conn.Config().Database, backgroundImageWorkers)
+		err := m.writeImage(ctx, conn.Config().Database)
 		if releaseLock(); ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -138,5 +136,5 @@ func (m *Medium) WriteFinalImage(ctx context.Context, database string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, finalImageTimeout)
 	defer cancel()
-	return m.writeImage(ctx, database, maxImageWorkers)
+	return m.writeImage(ctx, database)
 }

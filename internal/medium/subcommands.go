@@ -25,7 +25,7 @@ const (
 // newSubcommand runs this program, also after an upgrade has replaced its file, in a session of its own.
 func newSubcommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, "/proc/self/exe", arguments...)
-	command.Args[0], command.Dir, command.Env = os.Args[0], "/", []string{"GORACE=" + os.Getenv("GORACE")}
+	command.Args[0], command.Dir, command.Env = os.Args[0], "/", []string{"GOMAXPROCS=1", "GORACE=" + os.Getenv("GORACE")}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	return command
 }

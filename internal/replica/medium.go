@@ -2,10 +2,12 @@ package replica
 
 import (
 	"context"
+	"errors"
 
 	"slipstream/internal/admin"
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
+	"slipstream/internal/gateway"
 	"slipstream/internal/relay"
 )
 
@@ -28,6 +30,15 @@ func (p *replayPublisher) BeginBarrier(ctx context.Context, scope change.Barrier
 		return nil
 	}
 	return p.Publisher.BeginBarrier(ctx, scope)
+}
+
+// getClientStoreAddress is getStoreAddress, but admits no client to a restored store that still has the image's roles and passwords.
+func (n *node) getClientStoreAddress() (gateway.StoreAddress, error) {
+	address, err := n.getStoreAddress()
+	if err == nil && n.medium.IsReplaying() && !n.publisher.Status().Published {
+		return gateway.StoreAddress{}, errors.New("the replica is starting: the store is replaying the replica's own change log")
+	}
+	return address, err
 }
 
 // isRestartCostly reports whether a restart of the store would discard a seed, a table copy or the work on a large transaction.

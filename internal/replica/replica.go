@@ -143,7 +143,7 @@ func Run(ctx context.Context, config Config) error {
 	if n.gateway, err = gateway.Listen(gateway.Config{
 		ListenAddress: config.ListenAddress, TLSCertFile: config.TLSCertFile, TLSKeyFile: config.TLSKeyFile, HBAFile: config.HBAFile,
 		MaxSnapshotAge: config.MaxSnapshotAge, MaxConnections: maxClientConnections, DisableCPUPinning: config.DisableCPUPinning,
-		Publisher: n.publisher, Store: n.getStoreAddress, ParallelWorkers: &postgres.ParallelWorkerFinder{Server: n.server},
+		Publisher: n.publisher, Store: n.getClientStoreAddress, ParallelWorkers: &postgres.ParallelWorkerFinder{Server: n.server},
 		Logger: n.logger, Registerer: registry,
 	}); err != nil {
 		return err

@@ -7,60 +7,41 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
-
-	"slipstream/internal/datadir"
 )
 
 // Job is a list of blocks to store. It can be sent to another process as JSON.
 type Job struct {
 	// Source has the files, and Directory the image.
 	Source, Directory string
-	WorkerCount       int
 	// Run completes Blocks, and sets WrittenBytes to the size of those that Directory did not have yet.
 	Blocks       []*block
 	WrittenBytes int64
 }
 
-// Run stores the blocks durably. It shortens the extents of a file that has shrunk, and omits those of one that is gone.
+// Run stores the blocks. It shortens the extents of a file that has shrunk, and omits those of one that is gone.
 func (j *Job) Run(ctx context.Context) error {
+	encoder, err := newEncoder()
+	if err != nil {
+		return err
+	}
 	source, err := os.OpenRoot(j.Source)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	var startedCount, writtenBytes atomic.Int64
-	// writes keeps two blocks with equal content from writing one file at the same time.
-	var writes singleflight.Group
-	workers, ctx := errgroup.WithContext(ctx)
-	for range j.WorkerCount {
-		workers.Go(func() error {
-			encoder, err := newEncoder()
-			buffer := make([]byte, maxBlockBytes)
-			for count := startedCount.Add(1); count <= int64(len(j.Blocks)) && err == nil; count, err = startedCount.Add(1), context.Cause(ctx) {
-				next := j.Blocks[count-1]
-				content, err := next.readContent(source, buffer)
-				if err != nil {
-					return err
-				}
-				next.Name = formatBlockName(content)
-				storedBytes, err, _ := writes.Do(next.Name, func() (any, error) {
-					return storeBlock(filepath.Join(j.Directory, next.Name), content, encoder, &writtenBytes)
-				})
-				if next.StoredBytes = storedBytes.(int64); err != nil {
-					return err
-				}
-			}
+	buffer := make([]byte, maxBlockBytes)
+	for _, next := range j.Blocks {
+		content, err := next.readContent(source, buffer)
+		if err == nil {
+			err = j.storeBlock(next, content, encoder)
+		}
+		if err := errors.Join(err, context.Cause(ctx)); err != nil {
 			return err
-		})
+		}
 	}
-	err = workers.Wait()
-	j.WrittenBytes = writtenBytes.Load()
-	return err
+	return nil
 }
 
 func (b *block) readContent(source *os.Root, buffer []byte) ([]byte, error) {
@@ -82,12 +63,23 @@ func (b *block) readContent(source *os.Root, buffer []byte) ([]byte, error) {
 	return buffer[:size], nil
 }
 
-// storeBlock returns the size of the block's file. It keeps an existing one unless that is damaged.
-func storeBlock(path string, content []byte, encoder *zstd.Encoder, writtenBytes *atomic.Int64) (int64, error) {
+// storeBlock keeps an existing file unless that is damaged. It leaves the sync of the directory to Writer.Commit.
+func (j *Job) storeBlock(next *block, content []byte, encoder *zstd.Encoder) error {
+	next.Name = formatBlockName(content)
+	path := filepath.Join(j.Directory, next.Name)
 	if stored, err := os.ReadFile(path); err == nil && hasValidChecksum(stored) {
-		return int64(len(stored)), nil
+		next.StoredBytes = int64(len(stored))
+		return nil
 	}
-	stored := encodeFile(encoder, content)
-	writtenBytes.Add(int64(len(stored)))
-	return int64(len(stored)), datadir.WriteFile(path, stored)
+	// Another job can be writing a block with the same content.
+	file, err := os.CreateTemp(j.Directory, "new-")
+	if err != nil {
+		return err
+	}
+	count, err := file.Write(encodeFile(encoder, content))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	next.StoredBytes, j.WrittenBytes = int64(count), j.WrittenBytes+int64(count)
+	return os.Rename(file.Name(), path)
 }

@@ -2,6 +2,7 @@ package image
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -32,7 +33,7 @@ func (f fixture) getPath(index int) string { return filepath.Join(f.source, fmt.
 
 // storeFiles calls beforeRead between listing the files and reading them.
 func (f fixture) storeFiles(beforeRead func() error) *Writer {
-	writer, err := NewWriter(f.source, f.directory, 3)
+	writer, err := NewWriter(f.source, f.directory)
 	testsupport.RequireNoError(f, err)
 	entries, err := os.ReadDir(f.source)
 	testsupport.RequireNoError(f, err)
@@ -41,7 +42,7 @@ func (f fixture) storeFiles(beforeRead func() error) *Writer {
 		testsupport.RequireNoError(f, err)
 		writer.AddFile(entry.Name(), info.Size())
 	}
-	testsupport.RequireNoError(f, errors.Join(beforeRead(), writer.StoreFiles(func(job *Job) error { return job.Run(f.Context()) })))
+	testsupport.RequireNoError(f, errors.Join(beforeRead(), writer.StoreFiles(f.Context(), 3, func(ctx context.Context, job *Job) error { return job.Run(ctx) })))
 	return writer
 }
 

@@ -1,11 +1,15 @@
 package image
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/change"
 	"slipstream/internal/crashpoint"
@@ -17,16 +21,17 @@ const minSeparateBytes = 1 << 20
 
 // Writer writes one image. It is not safe for concurrent use, and a directory has one Writer at a time.
 type Writer struct {
-	// job has the blocks that are not stored yet. The last one has room for spareBytes more.
-	job          Job
+	source, directory string
+	// planned has the blocks that are not stored yet. The last one has room for spareBytes more.
+	planned      []*block
 	spareBytes   int64
 	manifest     Manifest
 	writtenBytes int64
 }
 
 // NewWriter starts an image of files in source, which replaces the one in directory at Commit. The caller must call Close.
-func NewWriter(source, directory string, workerCount int) (*Writer, error) {
-	w := &Writer{job: Job{Source: source, Directory: directory, WorkerCount: workerCount}, manifest: Manifest{Version: formatVersion, Contents: map[string][]byte{}}}
+func NewWriter(source, directory string) (*Writer, error) {
+	w := &Writer{source: source, directory: directory, manifest: Manifest{Version: formatVersion, Contents: map[string][]byte{}}}
 	return w, errors.Join(os.MkdirAll(directory, 0o700), datadir.SyncDirectory(filepath.Dir(directory)))
 }
 
@@ -42,9 +47,9 @@ func (w *Writer) AddContent(path string, content []byte) { w.manifest.Contents[p
 func (w *Writer) AddFile(path string, size int64) {
 	for offset := int64(0); offset == 0 || offset < size; offset += maxBlockBytes {
 		if size >= minSeparateBytes || size >= w.spareBytes {
-			w.job.Blocks, w.spareBytes = append(w.job.Blocks, &block{}), maxBlockBytes
+			w.planned, w.spareBytes = append(w.planned, &block{}), maxBlockBytes
 		}
-		last := w.job.Blocks[len(w.job.Blocks)-1]
+		last := w.planned[len(w.planned)-1]
 		last.Extents, w.spareBytes = append(last.Extents, extent{path, offset, int(min(size-offset, maxBlockBytes))}), w.spareBytes-size
 	}
 	if size >= minSeparateBytes {
@@ -52,13 +57,23 @@ func (w *Writer) AddFile(path string, size int64) {
 	}
 }
 
-// StoreFiles stores the added files with runJob, which has the effect of Job.Run.
-func (w *Writer) StoreFiles(runJob func(*Job) error) error {
-	if err := runJob(&w.job); err != nil {
+// StoreFiles stores the added files in up to jobCount concurrent calls of runJob, which has the effect of Job.Run.
+func (w *Writer) StoreFiles(ctx context.Context, jobCount int, runJob func(context.Context, *Job) error) error {
+	jobs := slices.Repeat([]Job{{Source: w.source, Directory: w.directory}}, min(jobCount, len(w.planned)))
+	for index, next := range w.planned {
+		jobs[index%len(jobs)].Blocks = append(jobs[index%len(jobs)].Blocks, next)
+	}
+	w.planned, w.spareBytes = nil, 0
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range jobs {
+		group.Go(func() error { return runJob(ctx, &jobs[index]) })
+	}
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	w.manifest.Blocks, w.writtenBytes = append(w.manifest.Blocks, w.job.Blocks...), w.writtenBytes+w.job.WrittenBytes
-	w.job.Blocks, w.spareBytes = nil, 0
+	for _, job := range jobs {
+		w.manifest.Blocks, w.writtenBytes = append(w.manifest.Blocks, job.Blocks...), w.writtenBytes+job.WrittenBytes
+	}
 	crashpoint.Pass(crashpoint.MidImage)
 	return nil
 }
@@ -69,12 +84,12 @@ func (w *Writer) Commit(position change.Position, logName string) (*Manifest, er
 	content, marshalErr := json.Marshal(w.manifest)
 	encoder, encoderErr := newEncoder()
 	// A killed process can have left a block whose name is not synced.
-	if err := errors.Join(marshalErr, encoderErr, datadir.SyncDirectory(w.job.Directory)); err != nil {
+	if err := errors.Join(marshalErr, encoderErr, datadir.SyncDirectory(w.directory)); err != nil {
 		return nil, err
 	}
 	crashpoint.Pass(crashpoint.BeforeImageCommit)
 	defer crashpoint.Pass(crashpoint.AfterImageCommit)
-	return &w.manifest, datadir.WriteFile(filepath.Join(w.job.Directory, manifestName), encodeFile(encoder, content))
+	return &w.manifest, datadir.WriteFile(filepath.Join(w.directory, manifestName), encodeFile(encoder, content))
 }
 
 // GetWrittenBytes returns the size of the blocks that the directory did not have yet.
@@ -83,7 +98,7 @@ func (w *Writer) GetWrittenBytes() int64 { return w.writtenBytes }
 // Close deletes the blocks that the directory's manifest does not list: the replaced ones after Commit, and otherwise the new ones.
 func (w *Writer) Close() error {
 	isListed := map[string]bool{manifestName: true}
-	if manifest, err := ReadManifest(w.job.Directory); err == nil {
+	if manifest, err := ReadManifest(w.directory); err == nil {
 		for _, listed := range manifest.Blocks {
 			isListed[listed.Name] = true
 		}
@@ -91,8 +106,8 @@ func (w *Writer) Close() error {
 		return err
 	}
 	// After a failed Commit, a power loss could otherwise bring back the previous manifest.
-	if err := datadir.SyncDirectory(w.job.Directory); err != nil {
+	if err := datadir.SyncDirectory(w.directory); err != nil {
 		return err
 	}
-	return datadir.RemoveEntries(w.job.Directory, func(name string) bool { return !isListed[name] })
+	return datadir.RemoveEntries(w.directory, func(name string) bool { return !isListed[name] })
 }
