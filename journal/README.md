@@ -26,6 +26,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Hangs outside apply, and stalls that are none](whole-life-watchdog.md) |
 | | [Rows above 1 GiB](oversized-rows.md) |
 | | [Stream apply: no transaction loses its parallel work](stream-apply.md) |
+| | [Shadow tables, and tables that catch up alone](shadow-tables.md) |
 | | [Segments: keeping a stream's work across a crash of the store](stream-segments.md) |
 | | [Running the store when the node runs as root](running-postgres-as-root.md) |
 | | [Detecting truncated files and zeroed pages](store-file-sizes.md) |

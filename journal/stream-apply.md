@@ -45,7 +45,6 @@ Those two lags are from a machine with a load average of 50 to 90 on 32 cores, a
 
 ## Cases that stay slow
 
-- Rows of a table after the transaction has redefined it, unless they have a target of their own.
-- A permutation of many keys with out-of-line values. Those rows are pending, one statement each.
+- A permutation of many keys with out-of-line values. Those rows are pending, one statement each. If they are many, [only their table waits](shadow-tables.md).
 - A transaction that replaces keys by equal ones with other bytes, such as `SET email = lower(email)` on a `citext` key. It restarts at that table's first change, with one worker for the table.
   If such a replacement meets a pending key, the conflict shows only after the decision, and the replica seeds again.

@@ -85,7 +85,7 @@ func (r *router) getTable(id change.TableID) tableState {
 	if history := r.tables[id]; len(history) > 0 {
 		return history[len(history)-1]
 	}
-	return tableState{}
+	return tableState{mode: unaltered}
 }
 
 // editTable returns the state for the present chunk.

@@ -1,6 +1,6 @@
 /*
  * Package commit on three sessions. Positions 1 and 2 are the slices of a batch, each with an early insert.
- * Position 3 is a stream with two prepared transactions and a pending schema change, which needs a barrier.
+ * Position 3 is a stream with two prepared transactions and a pending schema change, which needs a barrier and installs a shadow table.
  * The replica's process may crash, and the store may lose power. A backend outlives its client and finishes
  * a command that it has received. Commits are asynchronous; PREPARE and the end of a prepared transaction flush the WAL.
  * Checked: every published state is a prefix with each change once, and no older snapshot is readable
@@ -15,7 +15,7 @@ mtype = { IDLE, INSERT, PREPARE, DECIDE, COMMIT_PREPARED, COMMIT_PENDING };
 /* Arrays are indexed by session, which for an early insert is also its position. The counts are of applications. */
 typedef Database {
 	byte position, insertCount[3], partCount[3], schemaChangeCount;
-	bool hasUndoRecord[3], isPrepared[3], hasPendingRecord
+	bool hasUndoRecord[3], isPrepared[3], hasPendingRecord, hasShadow
 };
 Database memory, disk;
 mtype command[3] = IDLE;
@@ -23,7 +23,7 @@ byte crashCount, index;
 bool hasCrashed, hasReaders;
 
 inline copyState(from, to) {
-	to.position = from.position; to.schemaChangeCount = from.schemaChangeCount; to.hasPendingRecord = from.hasPendingRecord;
+	to.position = from.position; to.schemaChangeCount = from.schemaChangeCount; to.hasPendingRecord = from.hasPendingRecord; to.hasShadow = from.hasShadow;
 	for (index : 1 .. 2) {
 		to.insertCount[index] = from.insertCount[index]; to.partCount[index] = from.partCount[index];
 		to.hasUndoRecord[index] = from.hasUndoRecord[index]; to.isPrepared[index] = from.isPrepared[index]
@@ -44,7 +44,7 @@ end:
 		:: command[session] == DECIDE -> memory.position++; memory.hasPendingRecord = (memory.position == STREAM)
 		:: command[session] == COMMIT_PREPARED -> endPrepared(session, true)
 		:: command[session] == COMMIT_PENDING ->
-			assert(!hasReaders && memory.partCount[1] == 1 && memory.partCount[2] == 1);
+			assert(!hasReaders && memory.hasShadow && memory.partCount[1] == 1 && memory.partCount[2] == 1);
 			memory.schemaChangeCount++;
 #ifndef DEFECT_REMOVE_RECORD_LATER
 			memory.hasPendingRecord = false
@@ -89,6 +89,8 @@ inline commitPending() {
 #endif
 }
 
+inline dropUnusedShadow() { atomic { memory.hasShadow = memory.hasShadow && (memory.isPrepared[1] || memory.isPrepared[2]) } }
+
 inline recoverSession(session) {
 	atomic {
 		if
@@ -116,9 +118,13 @@ start:
 		position = memory.position;
 		recoverSession(1);
 		recoverSession(2);
+#ifdef DEFECT_DROP_SHADOW_EARLY
+		dropUnusedShadow();
+#endif
 #ifndef DEFECT_NO_ROLL_FORWARD
 		IF(memory.hasPendingRecord, commitPending());
 #endif
+		dropUnusedShadow();
 		publish();
 		if
 		:: position < 2 ->
@@ -134,6 +140,7 @@ start:
 		fi;
 		if
 		:: position < STREAM ->
+			IF(!memory.isPrepared[1] && !memory.isPrepared[2], memory.hasShadow = true);
 			IF(!memory.isPrepared[1], command[1] = PREPARE);
 			IF(!memory.isPrepared[2], command[2] = PREPARE);
 #ifndef DEFECT_DECIDE_EARLY
@@ -142,6 +149,7 @@ start:
 			decide();
 			command[1] = COMMIT_PREPARED; command[2] = COMMIT_PREPARED; ARE_IDLE;
 			commitPending();
+			dropUnusedShadow();
 			publish()
 		:: else
 		fi;

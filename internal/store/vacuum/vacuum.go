@@ -37,7 +37,7 @@ const (
 // listTablesSQL leaves a table that exceeds shared_buffers to autovacuum, which is slower.
 const listTablesSQL = `
 SELECT oid::regclass::text FROM pg_class
-WHERE relkind IN ('r', 't') AND pg_stat_get_dead_tuples(oid) >= greatest($1, reltuples / $2)
+WHERE relkind IN ('r', 't') AND 'autovacuum_enabled=off' <> ALL (coalesce(reloptions, '{}')) AND pg_stat_get_dead_tuples(oid) >= greatest($1, reltuples / $2)
 	AND relpages <= (SELECT pg_size_bytes(current_setting('shared_buffers')) / current_setting('block_size')::int)
 	AND oid NOT IN (SELECT relid FROM pg_stat_progress_vacuum) AND current_setting('autovacuum')::bool`
 
