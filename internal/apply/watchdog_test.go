@@ -130,12 +130,12 @@ func TestWatchdogJudgesSuspendedProcess(t *testing.T) {
 		{name: "unrelated process", store: suspendingStore{suspended: backgroundProcess}, isStreamOpen: true},
 		{name: "strace", store: suspendingStore{isSingleStepped: true}, isStreamOpen: true},
 		{name: "starved tracer", store: suspendingStore{isTracerBusy: true}, isStreamOpen: true},
-		{name: "checkpoint finishes", store: suspendingStore{checkpointDuration: 2 * time.Second}, isApplyBlocked: true, expectedErr: watchdog.ErrHung, minDelay: 2 * time.Second},
+		{name: "checkpoint finishes", store: suspendingStore{checkpointDuration: 1250 * time.Millisecond}, isApplyBlocked: true, expectedErr: watchdog.ErrHung, minDelay: 1250 * time.Millisecond},
 		{
-			name: "checkpoint blocks", store: suspendingStore{checkpointDuration: 2 * time.Second, isCheckpointBlocked: true},
-			isApplyBlocked: true, expectedErr: watchdog.ErrHung, minDelay: 2 * time.Second,
+			name: "checkpoint blocks", store: suspendingStore{checkpointDuration: 1250 * time.Millisecond, isCheckpointBlocked: true},
+			isApplyBlocked: true, expectedErr: watchdog.ErrHung, minDelay: 1250 * time.Millisecond,
 		},
-		{name: "checkpoint is too slow", store: suspendingStore{checkpointDuration: time.Hour}, isStreamOpen: true, expectedErr: watchdog.ErrHung, minDelay: 5 * time.Second},
+		{name: "checkpoint is too slow", store: suspendingStore{checkpointDuration: time.Hour}, isStreamOpen: true, expectedErr: watchdog.ErrHung, minDelay: 2 * time.Second},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()

@@ -13,13 +13,17 @@ const (
 
 var pipeBlockPool = sync.Pool{New: func() any { return new([pipeBlockBytes]byte) }}
 
-// bufferedPipe is like io.Pipe, but its one writer can be ahead of its one reader, which must read to the end.
+// bufferedPipe is like io.Pipe, but its one writer can be ahead of its reader, which must read to the end.
 type bufferedPipe struct {
 	blocks chan []byte
 	// writeErr is set before blocks is closed.
-	writeErr              error
-	writeBlock, readBlock []byte
-	readOffset            int
+	writeErr   error
+	writeBlock []byte
+
+	// readMutex is needed because a failed pgconn.CopyFrom can return while its goroutine is still reading.
+	readMutex  sync.Mutex
+	readBlock  []byte
+	readOffset int
 }
 
 func newBufferedPipe() *bufferedPipe { return &bufferedPipe{blocks: make(chan []byte, pipeBlockCount)} }
@@ -51,6 +55,8 @@ func (p *bufferedPipe) closeWrite(err error) {
 }
 
 func (p *bufferedPipe) Read(output []byte) (int, error) {
+	p.readMutex.Lock()
+	defer p.readMutex.Unlock()
 	if p.readBlock == nil {
 		if p.readBlock = <-p.blocks; p.readBlock == nil {
 			return 0, p.writeErr
