@@ -24,6 +24,7 @@ func TestSpinModels(t *testing.T) {
 		{"commit", "DEFECT_NO_ROLL_FORWARD", "assertion violated"},
 		{"commit", "DEFECT_REMOVE_RECORD_LATER", "assertion violated"},
 		{"commit", "DEFECT_NO_BARRIER", "assertion violated"},
+		{"commit", "DEFECT_DROP_SHADOW_EARLY", "assertion violated"},
 		{"commit", "DEFECT_NO_UNDO", "assertion violated"},
 		{"commit", "DEFECT_SLICE_BEFORE_INSERTS", "assertion violated"},
 	} {
