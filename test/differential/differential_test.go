@@ -78,7 +78,8 @@ func (e *episode) run() {
 	}
 	for index := range e.cluster.Replicas {
 		for _, problem := range e.cluster.GetReplicaStatus(e.T, index).SchemaProblems {
-			if !strings.HasSuffix(problem, "apply runs no user-defined code") {
+			// PostgreSQL deparses a view over a function ambiguously once a later column of its row type has an earlier one's old name.
+			if !strings.HasSuffix(problem, "apply runs no user-defined code") && !strings.HasSuffix(problem, "is ambiguous") {
 				e.Errorf("replica %d lacks %s", index, problem)
 			}
 		}
