@@ -100,6 +100,10 @@ func (m *maintainer) buildReplicaIndexes(ctx context.Context, s session) error {
 			err := buildReplicaIndex(ctx, s, index, table.OID, table.Name, name)
 			if failure := describeFailure(err); failure != "" {
 				m.recordReplicaIndexFailure(index, table.Name, failure)
+				// The next search would replace the invalid index by that of its own attempt.
+				if err := m.dropObsoleteIndexes(ctx, s); err != nil {
+					return err
+				}
 			} else if err != nil {
 				return err
 			} else {

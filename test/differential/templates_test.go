@@ -55,7 +55,7 @@ var grammar = map[string][]string{
 	"create_policy": {"ALTER TABLE {table} ENABLE ROW LEVEL SECURITY; CREATE POLICY {name} ON {same} {policy_kind} TO {grantee} USING ({policy_predicate})"},
 	"policy_kind":   {"", "", "FOR SELECT", "AS RESTRICTIVE", "FOR UPDATE"},
 	"policy_predicate": {
-		"{predicate}", "{predicate}", "{column}::text = current_user", "{column} = current_setting('app.tenant', true)::text", "pg_has_role('role_1', 'MEMBER') OR {predicate}",
+		"{predicate}", "{predicate}", "{column}::text = current_user", "{column} = nullif(current_setting('app.tenant', true), '')::text", "pg_has_role('role_1', 'MEMBER') OR {predicate}",
 		"{function}({key}::text) < '3'", "{key}::text IN ({from_table}SELECT {key}::text FROM {same} WHERE {predicate})",
 	},
 	"function_body": {
@@ -152,6 +152,6 @@ var grammar = map[string][]string{
 		"SELECT table_schema, table_name, column_name, udt_name FROM information_schema.columns WHERE format('%I.%I', table_schema, table_name) IN ($n${table}$n$, $n${view}$n$)",
 		"SELECT rolname FROM pg_roles WHERE rolname LIKE 'role%' AND pg_has_role(oid, 'USAGE')", "SELECT initcap(amname) FROM pg_am",
 		`SELECT to_timestamp(86000)::date, '01/02/2027'::date, '2027-01-01 00:00 IST'::timestamptz, interval '1 day 2 hours', 1 / 3::float8, to_tsvector('Häuser houses'), ` +
-			`xmlelement(NAME a, 'ab'::bytea), NULL = NULL, ('{NULL}'::text[])[1], quote_ident('a'), 'a\\b', current_setting('app.tenant', true), current_schemas(false)`,
+			`xmlelement(NAME a, 'ab'::bytea), NULL = NULL, ('{NULL}'::text[])[1], quote_ident('a'), 'a\\b', nullif(current_setting('app.tenant', true), ''), current_schemas(false)`,
 	},
 }
