@@ -104,17 +104,19 @@ func (c *testCluster) requireAbsent(path string) {
 	}
 }
 
-// crashAt starts the stopped replica, and waits until it has killed itself at point.
-func (c *testCluster) crashAt(point crashpoint.Point) {
+// crashAt starts the stopped replica once for each of points, and waits until it has killed itself there.
+func (c *testCluster) crashAt(points ...crashpoint.Point) {
 	c.t.Helper()
 	environment := c.replica.Environment
-	c.replica.Environment = append(slices.Clone(environment), "SLIPSTREAM_CRASH_POINT="+string(point))
-	c.requireNoError(c.replica.Start())
-	c.replica.Environment = environment
-	select {
-	case <-c.replica.Exited():
-	case <-testsupport.NewContext(c.t).Done():
-		c.t.Fatalf("the replica did not reach the crash point %s", point)
+	for _, point := range points {
+		c.replica.Environment = append(slices.Clone(environment), "SLIPSTREAM_CRASH_POINT="+string(point))
+		c.requireNoError(c.replica.Start())
+		c.replica.Environment = environment
+		select {
+		case <-c.replica.Exited():
+		case <-testsupport.NewContext(c.t).Done():
+			c.t.Fatalf("the replica did not reach the crash point %s", point)
+		}
 	}
 }
 
