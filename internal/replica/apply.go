@@ -69,6 +69,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 		for description, task := range map[string]func(*pgx.Conn) error{
 			"flush commits":                           func(conn *pgx.Conn) error { return s.flushCommits(ctx, conn, engine, subscription, &flushes) },
 			"write base images":                       func(conn *pgx.Conn) error { return s.medium.WriteImages(ctx, conn, &s.counters.Changes) },
+			"find tables to copy":                     func(conn *pgx.Conn) error { return s.watchTableStates(ctx, conn) },
 			"inspect the store":                       func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) },
 			"check the store's files":                 func(conn *pgx.Conn) error { return s.checkFiles(ctx, conn) },
 			"schedule checkpoints":                    func(conn *pgx.Conn) error { return s.scheduleCheckpoints(ctx, conn) },
@@ -250,7 +251,7 @@ func (n *node) recordFinalSizes(ctx context.Context) {
 	}
 }
 
-// listUnavailableTables updates the status, and starts a copy if a table needs one.
+// listUnavailableTables updates the status.
 func (n *node) listUnavailableTables(ctx context.Context, conn *pgx.Conn) error {
 	tables, err := schema.LoadUnavailableTables(ctx, conn)
 	if err != nil {
@@ -259,9 +260,6 @@ func (n *node) listUnavailableTables(ctx context.Context, conn *pgx.Conn) error 
 	var unavailable []admin.TableStatus
 	for _, table := range tables {
 		unavailable = append(unavailable, admin.TableStatus{Name: table.FormatName(), State: string(table.State), Reason: table.Reason})
-		if table.State == schema.TableCopying {
-			n.requestTableCopy()
-		}
 	}
 	problems, err := schema.ListProblems(ctx, conn)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
 	"slipstream/internal/gateway"
+	"slipstream/internal/notify"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed"
@@ -22,6 +23,8 @@ const (
 	positionPollPeriod = 2 * time.Millisecond
 	minCopyRetryDelay  = 100 * time.Millisecond
 	maxCopyRetryDelay  = 30 * time.Second
+	// tableStatePollPeriod lets the copy of a small table end within a reader's default wait_timeout.
+	tableStatePollPeriod = 100 * time.Millisecond
 	// freshnessTimeout bounds the wait of a stale replica before it tries a copy anyway.
 	freshnessTimeout = 30 * time.Second
 	// primarySnapshotTimeout bounds the time for which a copy's snapshot holds back the primary's vacuum while
@@ -59,6 +62,17 @@ func (n *node) requestTableCopy() {
 	case n.tableCopyRequests <- struct{}{}:
 	default:
 	}
+}
+
+// watchTableStates requests a copy while a table needs one.
+func (n *node) watchTableStates(ctx context.Context, conn *pgx.Conn) error {
+	return notify.RepeatPeriodically(ctx, tableStatePollPeriod, func() error {
+		needsCopy, err := schema.HasCopyingTable(ctx, conn)
+		if needsCopy {
+			n.requestTableCopy()
+		}
+		return err
+	})
 }
 
 func (n *node) setTableCopyState(isRunning bool, err error) {

@@ -103,6 +103,7 @@ func (r *reconciler) checkRow(ctx context.Context, state *auditState, e *entry, 
 			return err
 		}
 	}
+	r.checkRowWriter(o, row.Copied["rowWriter"])
 	if row.Copied == nil {
 		return nil
 	}

@@ -84,6 +84,9 @@ type relationDefinition struct {
 	PartitionKey                  string
 	// HashesOIDs is set for hash partitioning by an enum, which hashes the labels' OIDs.
 	HashesOIDs bool
+	// RowWriter is the xmin of a materialized view's row of pg_class, which every refresh writes.
+	RowWriter     uint32
+	IsUnpopulated bool
 }
 
 // columnDefinition also gives the base type of a domain and the subtype of a range.

@@ -75,7 +75,7 @@ func TestIneligibleTablesAcceptWritesAndRefuseReads(t *testing.T) {
 
 func TestUnreplicatedObjectsRefuseReads(t *testing.T) {
 	t.Parallel()
-	const objects = `CREATE SEQUENCE s; CREATE MATERIALIZED VIEW m AS SELECT nextval('s') AS n; CREATE VIEW over_m AS SELECT * FROM m;
+	const objects = `CREATE SEQUENCE s; CREATE MATERIALIZED VIEW m AS SELECT nextval('s') AS n WITH NO DATA; CREATE VIEW over_m AS SELECT * FROM m;
 		CREATE FOREIGN TABLE f (a int) SERVER nowhere;
 		CREATE VIEW with_call AS SELECT information_schema.primary_only() AS n; CREATE VIEW over_call AS SELECT * FROM with_call;
 		CREATE TABLE secured (k int PRIMARY KEY); ALTER TABLE secured ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON secured USING (k = information_schema.primary_only());
@@ -83,14 +83,14 @@ func TestUnreplicatedObjectsRefuseReads(t *testing.T) {
 	p := startPair(t, `CREATE FOREIGN DATA WRAPPER w; CREATE SERVER nowhere FOREIGN DATA WRAPPER w; CREATE ROLE alice LOGIN;
 		CREATE FUNCTION information_schema.primary_only() RETURNS int RETURN 1;
 		SELECT lo_from_bytea(4242, 'x'); CREATE SCHEMA seeded; SET search_path = seeded;`+objects+"RESET search_path")
-	p.run(objects + "REFRESH MATERIALIZED VIEW m")
+	p.run(objects + "REFRESH MATERIALIZED VIEW m; REFRESH MATERIALIZED VIEW m WITH NO DATA")
 	alice := p.openStore("alice")
 	for _, schema := range []string{"seeded", "public"} {
 		for query, reason := range map[string]string{
 			"SELECT last_value FROM $.s":                "sequence values",
 			"SELECT pg_sequence_last_value('$.s')":      "sequence values",
-			"SELECT * FROM $.m":                         "materialized views",
-			"SELECT * FROM $.over_m":                    "materialized views",
+			"SELECT * FROM $.m":                         "has not been populated",
+			"SELECT * FROM $.over_m":                    "has not been populated",
 			"COPY (SELECT count(*) FROM $.f) TO STDOUT": "foreign tables",
 			"SELECT count(*) FROM $.with_call":          "primary_only",
 			"SELECT * FROM $.over_call":                 "primary_only",

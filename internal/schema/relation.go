@@ -5,8 +5,7 @@ import (
 	"strings"
 )
 
-// isTable reports whether the store represents the relation as a table. Materialized views and
-// foreign tables are tables that refuse reads.
+// isTable reports whether the store represents the relation as a table. A foreign table is one that refuses reads.
 func (o *object) isTable() bool {
 	return o.Kind == kindPartitioned || o.isLeaf()
 }
@@ -60,6 +59,9 @@ func (r *reconciler) finishRelation(ctx context.Context, o *object) error {
 	if err := r.checkPartitionKey(ctx, o); err != nil {
 		return err
 	}
+	if err := r.markMaterializedView(ctx, o); err != nil {
+		return err
+	}
 	if err := r.setColumnCompression(ctx, o); err != nil {
 		return err
 	}
@@ -82,6 +84,9 @@ func (r *reconciler) alterRelation(ctx context.Context, o *object) error {
 	}
 	if o.Kind == kindView {
 		return r.alterView(ctx, o)
+	}
+	if err := r.markMaterializedView(ctx, o); err != nil {
+		return err
 	}
 	if o.wasUnchecked() && o.IsChecked {
 		if err := r.checkPartitionKey(ctx, o); err != nil {

@@ -15,10 +15,11 @@ import (
 // RowIndexPrefix starts the name of the index through which apply finds the rows of a keyless table.
 const RowIndexPrefix = "slipstream_row_"
 
-// Reasons for TableCopying. A load has the rows that the first three lack.
+// Reasons for TableCopying. A load has the rows that the first four lack.
 const (
 	unloggedRowsReason  = "it was created with rows that were not logged"
 	republishedReason   = "it has just become replicable"
+	refreshedReason     = "it was refreshed"
 	rewrittenReason     = "the primary rewrote it without logging the new rows"
 	omittedRowsReason   = "a transaction wrote many of its rows between two changes of its definition"
 	catchUpReasonPrefix = "it is catching up with the large transaction at "
@@ -79,7 +80,7 @@ type shadowInstaller struct {
 // completesTable reports whether the action has all that a table which is not ready lacks.
 func (i *shadowInstaller) completesTable(ctx context.Context) (bool, error) {
 	reason := i.table.Reason
-	isUnlogged := i.action.IsLoad && slices.Contains([]string{unloggedRowsReason, republishedReason, rewrittenReason}, reason)
+	isUnlogged := i.action.IsLoad && slices.Contains([]string{unloggedRowsReason, republishedReason, refreshedReason, rewrittenReason}, reason)
 	if !i.action.ReplacesRows || i.table.State != TableCopying || !isUnlogged && reason != omittedRowsReason {
 		return false, nil
 	}

@@ -187,6 +187,8 @@ func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus
 		return TableCopying, "the peer that seeded this replica lacked its rows"
 	case old.State == "":
 		return TableCopying, unloggedRowsReason
+	case table.Kind == kindMaterializedView && touched.isRepublished:
+		return TableCopying, refreshedReason
 	case old.State == TableUnreplicated, touched.isRepublished:
 		return TableCopying, republishedReason
 	case touched.isWrittenByScript:

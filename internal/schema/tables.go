@@ -26,6 +26,11 @@ func LoadUnavailableTables(ctx context.Context, store *pgx.Conn) ([]Table, error
 	return loadSelectedTables(ctx, store, "state <> 'ready'")
 }
 
+// HasCopyingTable reports whether the State of a table is TableCopying.
+func HasCopyingTable(ctx context.Context, store *pgx.Conn) (bool, error) {
+	return queryValue[bool](ctx, store, "SELECT count(*) > 0 FROM slipstream.table_state WHERE is_leaf AND state = 'copying'")
+}
+
 func loadSelectedTables(ctx context.Context, store *pgx.Conn, condition string, arguments ...any) ([]Table, error) {
 	tables, err := queryRows(ctx, store, pgx.RowToStructByPos[Table], `
 		SELECT id::bigint, store_oid, nspname::text, relname::text, layout, columns, key_columns, state, reason, generation, revision

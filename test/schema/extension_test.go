@@ -145,7 +145,7 @@ func TestExtensionMembersFollowThePrimary(t *testing.T) {
 		checkSameOutcomes(t, c, "NONE", "SELECT kept()")
 		checkRefused(t, connectReplica(t, c), "SELECT changed()", "permission denied")
 		runAndCompare("DROP EXTENSION newer; CREATE EXTENSION sample")
-		checkRefused(t, connectReplica(t, c), "TABLE sample.cached", "materialized views are not replicated")
+		checkSameOutcomes(t, c, "NONE", "TABLE sample.cached")
 		runAndCompare(`ALTER TABLE sample.parent DROP CONSTRAINT parent_amount_check; ALTER TYPE sample.mood ADD VALUE 'medium' BEFORE 'high'`,
 			`UPDATE sample.parent SET id = 1; INSERT INTO sample.parent VALUES (2, 5000, 0, 'medium'), (3, 1, 0, 'low');
 			INSERT INTO sample.child (parent) VALUES (2), (3)`, "DELETE FROM sample.parent WHERE id = 3",

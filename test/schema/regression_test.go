@@ -61,7 +61,7 @@ const (
 
 // documentedRefusalPattern matches the reasons of docs/schema-changes.md that the scripts cause.
 var documentedRefusalPattern = regexp.MustCompile(`generated column|primary key|WITHOUT OVERLAPS|REPLICA IDENTITY|it is unlogged|` +
-	`holds type|materialized views|foreign tables|user-defined|hash-partitioned by an enum`)
+	`holds type|has not been populated|foreign tables|user-defined|hash-partitioned by an enum`)
 
 // TestRegressionScripts runs PostgreSQL's own regression scripts on the primary. After the seed and after
 // each schedule group, every table and view of the replica must match the primary or refuse with a documented reason, and most must match.

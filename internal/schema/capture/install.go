@@ -23,7 +23,7 @@ var primaryScripts = []string{
 	"primary_prepare", "primary_common", "primary_lock", "primary_snapshot", "primary_commit", "deparse", "bindings",
 	"extension_members", "primary_extension", "primary_domain", "primary_version",
 	"settings", "primary_configuration", "primary_builtin_privileges",
-	"primary_describe", "primary_repeat", "primary_seed", "primary_publication", "primary_type_change", "primary_grant", "primary_inspect", "primary_trigger",
+	"primary_describe", "primary_repeat", "primary_seed", "primary_materialized_view", "primary_publication", "primary_type_change", "primary_grant", "primary_inspect", "primary_trigger",
 	"primary_concurrent", "primary_guard", "primary_restore", "primary_start", "primary_access", "primary_untriggered", "primary_audit", "primary_activate",
 }
 
@@ -35,7 +35,11 @@ func InstallSQL() string {
 }
 
 // UninstallSQL returns the idempotent script that undoes InstallSQL, except that it leaves the schema.
-func UninstallSQL() string { return expandInstallation(readSQL("primary_uninstall")) }
+func UninstallSQL() string {
+	return expandInstallation(readSQL("primary_uninstall")) + `DO $$ BEGIN EXECUTE (
+		SELECT pg_catalog.concat(pg_catalog.string_agg(pg_catalog.format('ALTER MATERIALIZED VIEW %s REPLICA IDENTITY DEFAULT', oid::pg_catalog.regclass), ';'))
+		FROM pg_catalog.pg_class WHERE relkind = 'm' AND relreplident = 'f' AND pg_catalog.pg_has_role(relowner, 'USAGE')); END $$;`
+}
 
 // IneligibleTable is a table of the primary that cannot be replicated.
 type IneligibleTable struct {

@@ -27,7 +27,7 @@ DECLARE
     name text := relation_oid::regclass;
     column_name text;
 BEGIN
-    UPDATE pg_class SET relacl = NULL, relrowsecurity = false, relforcerowsecurity = false WHERE oid = relation_oid;
+    UPDATE pg_class SET relacl = NULL, relrowsecurity = false, relforcerowsecurity = false, relreplident = 'd' WHERE oid = relation_oid;
     UPDATE pg_attribute SET attacl = NULL, attidentity = '' WHERE attrelid = relation_oid AND attnum > 0;
     DELETE FROM pg_shdepend WHERE classid = 'pg_class'::regclass AND objid = relation_oid AND deptype = 'a'
         AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database());

@@ -37,6 +37,8 @@ type transaction struct {
 	hasCatalogChange bool
 	undescribed      schema.UndescribedWrites
 	loads            []load
+	// copyRequest is the latest one since the last schema change.
+	copyRequest copyRequest
 
 	toast datum.TOASTBuffer
 	// speculative is an INSERT ... ON CONFLICT row that awaits confirmation, if its Op is set.

@@ -81,7 +81,7 @@ func (d *decoder) endLoads(t *transaction, record *xlog.Record, payload []byte) 
 			continue
 		}
 		table, err := d.catalog.FindTableByFile(t.xid, open.File)
-		if err != nil || table.ID != open.Table || table.Role != catalog.RoleReplicated {
+		if err != nil || table.ID != open.Table || table.Role != catalog.RoleReplicated && table.Role != catalog.RoleMaterializedView {
 			continue
 		}
 		if t.dropLoad(open.Table); table.LoadTarget == nil || !open.adoptColumns(table.LoadTarget) {

@@ -26,7 +26,7 @@ func (d *decoder) decodeHeap(record *xlog.Record) error {
 		d.monitorSharedCatalog(record)
 		return nil
 	}
-	if !heap.IsLogical {
+	if !heap.IsLogical && !d.isMaterializedViewDelete(record) {
 		if err := d.checkCatalogChange(record); err != nil {
 			return err
 		}
@@ -130,6 +130,8 @@ func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
 			return nil
 		}
 		return d.decodeLoadRows(t, record, table.LoadTarget)
+	case table.Role == catalog.RoleMaterializedView:
+		return d.decodeMaterializedViewRows(t, record, table)
 	case table.Role == catalog.RoleInstallation:
 		clear(t.undescribed)
 		return nil
@@ -193,6 +195,9 @@ func (d *decoder) emitRow(t *transaction, record *xlog.Record, table *catalog.Ta
 	case table.Role == catalog.RoleSchemaChange && row.Op == change.OpInsert:
 		definition, err := d.findValue(table, row.New, "definition")
 		if t.checkError(record, err) && !definition.IsNull() {
+			if t.copyRequest = (copyRequest{}); d.logsLoads && schema.IsConcurrentRefresh(definition.Data()) {
+				return nil
+			}
 			t.undescribed.RemoveDescribed(definition.Data())
 			if err := d.addPayload(t, record, definition.Data()); err != nil {
 				return err

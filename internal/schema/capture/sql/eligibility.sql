@@ -1,7 +1,7 @@
 -- For each relation in $1: why it cannot be published (NULL if it can), and the attribute
 -- numbers of its key. This is a plain query, so that it also runs before set-up.
 SELECT c.oid, CASE
-    WHEN c.relkind = 'm' THEN 'materialized views are not replicated'
+    WHEN NOT c.relispopulated THEN 'this materialized view has not been populated'
     WHEN c.relkind = 'f' THEN 'foreign tables are not replicated'
     WHEN c.relpersistence <> 'p' THEN 'it is unlogged'
     -- Only a member of its owner can publish a table. One that is published stays so under another owner.
@@ -9,6 +9,7 @@ SELECT c.oid, CASE
         SELECT FROM pg_catalog.pg_publication_rel WHERE prrelid = c.oid AND prpubid = publisher.publication_oid OFFSET 0)
         THEN format('Slipstream''s role %I on the primary is not a member of its owner %s', publisher.role_name, c.relowner::regrole)
     WHEN bad_column.reason IS NOT NULL THEN bad_column.reason
+    WHEN c.relkind = 'm' THEN NULL
     -- From version 18 on, publishing such a table makes its UPDATE and DELETE fail.
     WHEN c.relreplident = 'f' AND pg_catalog.current_setting('server_version_num')::integer >= 180000 AND EXISTS (
         SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped OFFSET 0)
@@ -18,7 +19,7 @@ SELECT c.oid, CASE
     WHEN key.columns IS NULL AND c.relreplident = 'i' THEN 'its replica identity index is missing or invalid'
     WHEN key.columns IS NULL THEN 'it has no primary key; add one, or set REPLICA IDENTITY FULL'
     ELSE key.reason END AS reason,
-    CASE WHEN key.reason IS NULL THEN key.columns END AS key
+    CASE WHEN key.reason IS NULL AND c.relkind <> 'm' THEN key.columns END AS key
 FROM (SELECT min(oid), coalesce(pg_catalog.pg_get_userbyid(min(pubowner)), current_user) FROM pg_catalog.pg_publication WHERE pubname = 'slipstream')
     publisher(publication_oid, role_name)
 CROSS JOIN pg_catalog.pg_class c

@@ -19,7 +19,7 @@ BEGIN
 END $$;
 
 -- The entries of a table that has only columns, or NULL. Any user can create one without an event trigger, by
--- EXPLAIN ANALYZE CREATE TABLE AS. It is not replicated, and describing it needs no lock.
+-- EXPLAIN ANALYZE CREATE TABLE AS. Describing it needs no lock.
 CREATE OR REPLACE FUNCTION slipstream.describe_bare_table(table_oid oid) RETURNS jsonb[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
     IF NOT EXISTS (SELECT FROM pg_class WHERE oid = table_oid AND relkind IN ('r', 'm') AND relreplident = 'd' AND NOT relhasindex)
@@ -48,6 +48,7 @@ BEGIN
                 jsonb_build_object('name', relname, 'schema', relnamespace::bigint, 'kind', relkind, 'rowSecurity', relrowsecurity,
                     'forceRowSecurity', relforcerowsecurity, 'options', CASE relkind WHEN 'v' THEN reloptions END),
                 jsonb_build_object('owner', relowner::bigint, 'privileges', slipstream.describe_privileges(relacl))
+                    || CASE relkind WHEN 'm' THEN jsonb_build_object('rowWriter', xmin::text::bigint) ELSE '{}' END
             FROM pg_class WHERE relkind NOT IN ('i', 'I', 't')
         UNION ALL SELECT 'relation', tableoid, xmin, ev_class, 0::bigint, ev_class, (SELECT relnamespace FROM pg_class WHERE oid = ev_class AND relkind = 'v'),
                 jsonb_build_object('version', slipstream.hash_text(ev_action)), NULL::jsonb
@@ -126,6 +127,7 @@ CREATE OR REPLACE FUNCTION slipstream.list_object_keys() RETURNS TABLE (class te
         UNION ALL SELECT 'link', inhrelid::bigint + (inhparent::bigint << 32) FROM pg_inherits JOIN pg_class ON oid = inhrelid
             WHERE relkind NOT IN ('i', 'I') AND relpersistence <> 't' AND NOT inhdetachpending
         UNION ALL SELECT 'replication', prrelid::bigint FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'slipstream')
+        UNION ALL SELECT 'replication', ev_class::bigint FROM pg_rewrite WHERE (SELECT relkind = 'm' FROM pg_class WHERE oid = ev_class)
         UNION ALL SELECT 'function', oid::bigint FROM pg_proc WHERE pronamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_temp_')
         UNION ALL SELECT 'schema', oid::bigint FROM pg_namespace WHERE nspname !~ '^pg_(toast_)?temp_'
         UNION ALL SELECT 'type', oid::bigint FROM pg_type WHERE typtype IN ('e', 'd', 'r')

@@ -60,6 +60,7 @@ BEGIN
                 'hashesOIDs', partstrat = 'h' AND EXISTS (
                     SELECT FROM pg_opclass WHERE oid = ANY (partclass::oid[]) AND opcname = 'enum_ops'))
             FROM pg_partitioned_table WHERE partrelid = c.oid)
+        WHEN 'm' THEN jsonb_build_object('rowWriter', c.xmin::text::bigint, 'isUnpopulated', NOT relispopulated)
         WHEN 'S' THEN (
             SELECT jsonb_build_object('parameters', format('AS %s INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s %sCYCLE',
                 seqtypid::regtype, seqincrement, seqmin, seqmax, seqstart, seqcache, CASE WHEN NOT seqcycle THEN 'NO ' END))

@@ -33,7 +33,7 @@ DECLARE
     tables oid[] := slipstream.find_type_users(types);
 BEGIN
     IF 16384::oid > ANY (types) THEN -- The users of a built-in type are not in pg_depend.
-        tables := slipstream.filter_relations(tables || ARRAY(SELECT attrelid FROM pg_attribute WHERE atttypid = ANY (types)), 'r');
+        tables := slipstream.filter_relations(tables || ARRAY(SELECT attrelid FROM pg_attribute WHERE atttypid = ANY (types)), 'rm');
     END IF;
     RETURN tables;
 END $$;
@@ -42,7 +42,7 @@ END $$;
 -- observed in case REINDEX CONCURRENTLY has changed their OIDs, unless deparsing would have to wait for the table.
 CREATE OR REPLACE FUNCTION slipstream.capture_altered_indexes(indexes oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    tables oid[] := slipstream.filter_relations(ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = ANY (indexes)), 'rp');
+    tables oid[] := slipstream.filter_relations(ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = ANY (indexes)), 'rpm');
 BEGIN
     BEGIN
         PERFORM slipstream.lock_for_deparsing(tables);
@@ -230,7 +230,7 @@ BEGIN
     IF cardinality(relations) > 0 THEN
         PERFORM slipstream.lock_for_deparsing(slipstream.filter_relations(relations, 'rp'));
         entries := ARRAY(SELECT slipstream.describe_relations(relations, true)
-            UNION ALL SELECT slipstream.describe_indexes(slipstream.filter_relations(relations, 'rpf'))
+            UNION ALL SELECT slipstream.describe_indexes(slipstream.filter_relations(relations, 'rpfm'))
             -- A new type of a column replaces the domain constraints that use it.
             UNION ALL SELECT slipstream.describe_domain_checks(ARRAY(SELECT objid FROM pg_depend
                 WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY (relations) AND classid::bigint = 'pg_constraint'::regclass::bigint), true));

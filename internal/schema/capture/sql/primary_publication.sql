@@ -65,7 +65,8 @@ RETURNS jsonb LANGUAGE sql STABLE AS $$
 $$;
 
 CREATE OR REPLACE FUNCTION slipstream.describe_replication(oids oid[]) RETURNS SETOF jsonb LANGUAGE sql STABLE AS $$
-    SELECT slipstream.make_replication_entry('set', table_oid, refusal IS NULL AND slipstream.is_published_in_snapshot(table_oid), refusal, key_columns)
+    SELECT slipstream.make_replication_entry('set', table_oid,
+        refusal IS NULL AND (slipstream.is_published_in_snapshot(table_oid) OR slipstream.is_materialized_view(table_oid)), refusal, key_columns)
     FROM slipstream.check_eligibility(oids)
 $$;
 
@@ -73,7 +74,8 @@ $$;
 -- already blocks all that the lock of ALTER PUBLICATION does, and that it excludes writers if the table is to be published.
 CREATE OR REPLACE FUNCTION slipstream.inspect_publication(oids oid[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN (WITH t AS MATERIALIZED (SELECT *, slipstream.is_published_in_snapshot(table_oid) AS was_published FROM slipstream.check_eligibility(oids)),
+    RETURN (WITH t AS MATERIALIZED (SELECT *, slipstream.is_published_in_snapshot(table_oid) AS was_published,
+            slipstream.is_materialized_view(table_oid) AS is_view FROM slipstream.check_eligibility(oids)),
         locked(oids) AS MATERIALIZED (SELECT ARRAY(SELECT unnest(slipstream.filter_locked_relations(array_agg(table_oid),
                 slipstream.list_covering_modes(CASE WHEN was_published THEN 'SHARE UPDATE EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END)))
             FROM t WHERE was_published <> (refusal IS NULL) GROUP BY was_published))
@@ -95,8 +97,12 @@ DECLARE
     mode text;
 BEGIN
     FOR t IN SELECT * FROM jsonb_to_recordset(slipstream.read_catalogs(format('slipstream.inspect_publication(%L)', oids)))
-        AS state(table_oid oid, refusal text, key_columns int2[], was_published boolean, is_locked boolean)
+        AS state(table_oid oid, refusal text, key_columns int2[], was_published boolean, is_view boolean, is_locked boolean)
     LOOP
+        IF t.is_view THEN
+            RETURN NEXT slipstream.make_replication_entry('observe', t.table_oid, t.refusal IS NULL, t.refusal, NULL);
+            CONTINUE;
+        END IF;
         published := t.refusal IS NULL AND (t.was_published OR t.is_locked);
         mode := CASE WHEN published = t.was_published THEN 'observe' ELSE 'set' END;
         IF t.refusal IS NULL AND NOT published THEN

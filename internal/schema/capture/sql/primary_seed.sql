@@ -21,7 +21,7 @@ BEGIN
     FOR batch IN SELECT array_agg(oid) FROM unnest(relations) WITH ORDINALITY r(oid, n) GROUP BY n / 100 LOOP
         BEGIN
             entries := ARRAY(SELECT slipstream.describe_relations(batch, false)
-                UNION ALL SELECT slipstream.describe_indexes(slipstream.filter_relations(batch, 'rp')));
+                UNION ALL SELECT slipstream.describe_indexes(slipstream.filter_relations(batch, 'rpm')));
             RAISE SQLSTATE 'SS001'; -- Rolling back releases the locks that deparsing a view takes.
         EXCEPTION WHEN SQLSTATE 'SS001' THEN
             RETURN QUERY SELECT unnest(entries);

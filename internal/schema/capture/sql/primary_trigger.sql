@@ -51,6 +51,8 @@ DECLARE
     rechecked_tables oid[];
     excluded_tables oid[];
     inspected record;
+    refresh_entries jsonb[];
+    exclusive_views oid[];
 BEGIN
     IF current_setting('slipstream.is_own_command', true) IS DISTINCT FROM 'on' THEN
         BEGIN
@@ -59,7 +61,7 @@ BEGIN
             PERFORM slipstream.handle_capture_failure(tg_event, tg_tag, pg_current_snapshot(), '{}', format('%s: %s (SQLSTATE %s)', tg_tag, sqlerrm, sqlstate));
         END;
     END IF;
-    IF tg_tag ~ 'PUBLICATION|SUBSCRIPTION|TRIGGER|STATISTICS|REFRESH|DEFAULT PRIVILEGES' THEN
+    IF tg_tag ~ 'PUBLICATION|SUBSCRIPTION|TRIGGER|STATISTICS|DEFAULT PRIVILEGES' THEN
         RETURN;
     END IF;
     BEGIN
@@ -77,9 +79,21 @@ BEGIN
         IF cardinality(rechecked_tables) > 0 THEN
             entries := entries || ARRAY(SELECT slipstream.recheck_tables(rechecked_tables, relations));
         END IF;
+        IF tg_tag IN ('CREATE MATERIALIZED VIEW', 'REFRESH MATERIALIZED VIEW') THEN
+            SELECT * INTO refresh_entries, exclusive_views FROM jsonb_to_record(slipstream.read_catalogs('slipstream.inspect_refresh()'))
+                AS result(entries jsonb[], exclusive_views oid[]);
+            IF exclusive_views = '{}' THEN -- The WAL source omits this payload.
+                PERFORM slipstream.emit_payload(snapshot, refresh_entries);
+            ELSE
+                entries := refresh_entries || entries;
+            END IF;
+        END IF;
         PERFORM slipstream.emit_payload(snapshot, ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' <> 'audit'));
         -- These must hold at the commit, so their snapshot includes every transaction.
         PERFORM slipstream.emit_payload('9223372036854775807:9223372036854775807:', ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' = 'audit'));
+        IF exclusive_views <> '{}' THEN
+            PERFORM slipstream.log_deleted_rows(exclusive_views[1]);
+        END IF;
     EXCEPTION WHEN OTHERS THEN
         PERFORM slipstream.handle_capture_failure(tg_event, tg_tag, snapshot, relations, format('%s: %s (SQLSTATE %s)', tg_tag, sqlerrm, sqlstate));
     END;

@@ -18,7 +18,7 @@ BEGIN
                    CASE classid WHEN 'pg_class'::regclass THEN objid ELSE 0::oid END
             FROM containing, LATERAL (SELECT * FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = type_oid OFFSET 0) d
             WHERE classid = 'pg_type'::regclass OR classid = 'pg_class'::regclass AND objsubid > 0)
-        SELECT relation_oid FROM containing WHERE relation_oid <> 0), 'r');
+        SELECT relation_oid FROM containing WHERE relation_oid <> 0), 'rm');
 END $$;
 
 -- Whether this transaction may have updated a row of the catalog.
@@ -52,7 +52,7 @@ DECLARE
     entries jsonb[];
 BEGIN
     tables := ARRAY(SELECT jsonb_array_elements_text(slipstream.read_catalogs(
-        format('slipstream.filter_relations(%L::oid[] || slipstream.find_type_users(%L), ''r'')', known_tables, enums)))::oid);
+        format('slipstream.filter_relations(%L::oid[] || slipstream.find_type_users(%L), ''rm'')', known_tables, enums)))::oid);
     entries := ARRAY(SELECT slipstream.make_entry('event', 'relabel', oid, 0, 0::oid, jsonb_build_object('tables', tables::bigint[]))
         FROM unnest(enums) oid);
     FOREACH table_oid IN ARRAY tables LOOP

@@ -61,16 +61,17 @@ BEGIN
 END $$;
 
 -- Defers the tables that are eligible but not published, and those that are published without a replica identity.
+-- A materialized view counts as not published until log_deleted_rows has succeeded.
 CREATE OR REPLACE FUNCTION slipstream.defer_mismatched_tables() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     candidates oid[] := slipstream.filter_relations(ARRAY(
         SELECT oid FROM (
             SELECT prrelid FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'slipstream')
-            UNION ALL SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'r' AND relpersistence = 'p' AND relreplident = 'f'
+            UNION ALL SELECT oid FROM pg_class WHERE oid >= 16384 AND relpersistence = 'p' AND (relkind, relreplident) IN (('r', 'f'), ('m', 'd'))
             UNION ALL SELECT oid FROM pg_class JOIN pg_index ON indrelid = oid WHERE oid >= 16384 AND relkind = 'r' AND relpersistence = 'p'
                 AND indimmediate AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END
         ) t(oid) GROUP BY oid HAVING count(*) = 1
-        EXCEPT SELECT oid FROM slipstream.deferred_table), 'r');
+        EXCEPT SELECT oid FROM slipstream.deferred_table), 'rm');
 BEGIN
     IF cardinality(candidates) > 0 THEN
         INSERT INTO slipstream.deferred_table SELECT table_oid FROM slipstream.check_eligibility(candidates)
@@ -112,7 +113,7 @@ BEGIN
                     WHEN refusal IS NULL THEN 'SHARE ROW EXCLUSIVE' ELSE 'SHARE UPDATE EXCLUSIVE' END, '100 ms', wait_method)
                 FROM slipstream.check_eligibility(deferred[n:n]);
             END IF;
-            entries := entries || ARRAY(SELECT slipstream.describe_indexes(slipstream.filter_relations(deferred[n:n], 'r'))
+            entries := entries || ARRAY(SELECT slipstream.describe_indexes(slipstream.filter_relations(deferred[n:n], 'rm'))
                 UNION ALL SELECT slipstream.update_publication(deferred[n:n]));
             wait_method := 'poll'; -- Users can now wait for this transaction.
         EXCEPTION WHEN lock_not_available OR deadlock_detected OR undefined_table OR syntax_error OR insufficient_privilege THEN
@@ -122,4 +123,5 @@ BEGIN
     END LOOP;
     entries := entries || ARRAY(SELECT slipstream.unpublish_requested_tables(requested));
     PERFORM slipstream.emit_payload(snapshot, entries);
+    PERFORM slipstream.log_deleted_rows(oid) FROM unnest(slipstream.filter_relations(deferred, 'm')) oid;
 END $$;

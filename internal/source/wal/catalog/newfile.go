@@ -49,7 +49,8 @@ func (v *view) findLoadTarget(class *row) *LoadTarget {
 }
 
 func (v *view) isUserTable(class *row) bool {
-	return v.getChar(class, classKind) == 'r' && !v.hasRow(namespaceOID, v.getOID(class, classNamespace), func(namespace *row) bool {
+	relationKind := v.getChar(class, classKind)
+	return (relationKind == 'r' || relationKind == 'm') && !v.hasRow(namespaceOID, v.getOID(class, classNamespace), func(namespace *row) bool {
 		return v.getName(namespace, namespaceName) == primary.SchemaName
 	})
 }

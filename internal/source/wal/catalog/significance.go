@@ -64,8 +64,11 @@ func (v *view) findWrite(old, updated *row) (write schema.CatalogWrite, isSignif
 			v.getOID(r, classRewrite) != 0 && v.getOID(r, classRewrite) < change.FirstUserOID { // A catalog's rewrite need not write its indexes' rows.
 			return schema.CatalogWrite{Catalog: schema.Indexes}, true
 		}
-		// REFRESH writes an equal row.
-		isSignificant = v.isDescribedRelation(r) && (v.getChar(r, classKind) != 'm' || old == nil || updated == nil)
+		isSignificant = v.isDescribedRelation(r)
+		// Every REFRESH writes an equal row. VACUUM FULL only changes the file.
+		if v.getChar(r, classKind) == 'm' && old != nil && updated != nil {
+			return write, isSignificant && v.getOID(old, classFile) == v.getOID(updated, classFile)
+		}
 	case pgAttribute:
 		write.Sub = int64(v.getInt16(r, attributeNumber))
 		isSignificant = updated != nil && write.Sub > 0 && v.hasRow(classOID, write.OID, v.isDescribedRelation)

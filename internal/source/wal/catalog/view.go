@@ -34,9 +34,11 @@ const (
 	RoleRewrite
 	// RoleInstallation is that of the table which set-up writes after it has changed its own objects.
 	RoleInstallation
+	// RoleMaterializedView is that of a relation which replicas follow although no publication can have it.
+	RoleMaterializedView
 )
 
-// Table describes a relation at one point of a transaction. Only ID and Role are set unless it is published.
+// Table describes a relation at one point of a transaction. Only ID and Role are set unless it is published or a materialized view.
 type Table struct {
 	ID   change.TableID
 	Role Role
@@ -44,6 +46,8 @@ type Table struct {
 	Name    string
 	Layout  change.Layout
 	Columns []datum.Column
+	// LogsDeletedRows is set for a materialized view with REPLICA IDENTITY FULL.
+	LogsDeletedRows bool
 	// LoadTarget is set by FindTableByFile, whatever the role.
 	LoadTarget *LoadTarget
 }
@@ -101,6 +105,12 @@ func (v *view) findClassByFile(file File) *row {
 func (c *Catalog) IsUserFile(top uint32, locator xlog.Locator) bool {
 	table, err := c.FindTableByFile(top, locator)
 	return err == nil && table.ID >= change.FirstUserOID
+}
+
+// IsMaterializedViewFile reports whether the transaction top sees locator as the file of a materialized view.
+func (c *Catalog) IsMaterializedViewFile(top uint32, locator xlog.Locator) bool {
+	class := c.getUncachedView(top).findClassByFile(c.getFile(locator))
+	return class != nil && c.getChar(class, classKind) == 'm'
 }
 
 // FindTableByOID returns a relation as the transaction top sees it.
@@ -197,6 +207,12 @@ func (v *view) buildTable(class *row) (*Table, error) {
 		return v.describeTable(class)
 	case !v.hasPublication():
 		return nil, ErrNoPublication
+	case v.getChar(class, classKind) == 'm':
+		table, err := v.describeTable(class)
+		if err == nil {
+			table.Role, table.LogsDeletedRows = RoleMaterializedView, v.getChar(class, classReplicaIdentity) == 'f'
+		}
+		return table, err
 	case v.hasRow(classOID, v.getOID(class, classRewrite), v.isPublished):
 		return &Table{ID: change.TableID(v.getOID(class, classRewrite)), Role: RoleRewrite}, nil
 	case v.getName(class, className) == "installation" && v.hasRow(namespaceOID, v.getOID(class, classNamespace), func(namespace *row) bool {
