@@ -21,6 +21,7 @@ import (
 	"slipstream/internal/store"
 	"slipstream/internal/store/catalogscan"
 	"slipstream/internal/store/fillfactor"
+	"slipstream/internal/store/vacuum"
 	"slipstream/internal/watchdog"
 )
 
@@ -73,6 +74,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 			"inspect the store":                       func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) },
 			"check the store's files":                 func(conn *pgx.Conn) error { return s.checkFiles(ctx, conn) },
 			"schedule checkpoints":                    func(conn *pgx.Conn) error { return s.scheduleCheckpoints(ctx, conn) },
+			"analyze partitioned tables":              func(conn *pgx.Conn) error { return vacuum.AnalyzeParents(ctx, conn) },
 			"schedule vacuums":                        func(conn *pgx.Conn) error { return s.scheduleVacuums(ctx, conn, database) },
 			"adjust the fillfactors of loaded tables": func(conn *pgx.Conn) error { return applyStore.GetInsertObserver().AdjustLoadFillfactor(ctx, conn) },
 		} {

@@ -58,6 +58,8 @@ type definition struct {
 	IsValidated bool
 	// LoadColumns belong to an entry of classLoad.
 	LoadColumns []LoadColumn
+	// StatisticsTarget is that of a column or a statistics object, or empty for the default.
+	StatisticsTarget string
 	// Text is a comment.
 	Text string
 	// ForeignKeys is the list that sql/store_foreign_keys.sql reads.
@@ -135,6 +137,7 @@ type castDefinition struct {
 }
 
 type memberList struct {
+	// Indexes also lists statistics objects.
 	Indexes, Parents, Children, Tables []uint32
 }
 

@@ -45,6 +45,9 @@ func (r *reconciler) dropObjects(ctx context.Context) error {
 }
 
 func (r *reconciler) dropObject(ctx context.Context, o *object) error {
+	if o.Class == classStatistics { // reconcileStatistics drops it.
+		return nil
+	}
 	if o.Class == classCheck {
 		_, err := r.dropCheck(ctx, o)
 		return err

@@ -43,7 +43,7 @@ func (i *Impact) addEntry(e *entry) {
 		return
 	}
 	switch e.Class {
-	case classSchema, classCollation, classDictionary, classConfiguration, classFunction, classBuiltin, classOperator, classCast, classCheck, classPolicy, classComment:
+	case classSchema, classCollation, classDictionary, classConfiguration, classFunction, classBuiltin, classOperator, classCast, classCheck, classPolicy, classComment, classStatistics:
 	case classIndex:
 		// The writer has put the key into the WAL. pgoutput reads an index only for flags that the source ignores.
 	case classExtension, classType, classLabel, classRelabel:

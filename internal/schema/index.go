@@ -35,7 +35,7 @@ func (s session) loadIndexes(ctx context.Context, tableOID uint32) (map[string]s
 	indexes, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[storeIndex], `
 		SELECT c.oid, relname::text, indisunique, coalesce(contype::text, ''),
 		       coalesce(conname = relname, true) AND NOT (relkind = 'I' AND (indislive OR relnamespace <> (SELECT relnamespace FROM pg_class WHERE oid = $1))),
-		       coalesce(slipstream.find_user_function('pg_class', c.oid), '')
+		       coalesce(slipstream.find_impure_function('pg_class', c.oid), '')
 		FROM pg_index JOIN pg_class c ON c.oid = indexrelid
 		LEFT JOIN pg_constraint ON conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')
 		WHERE indrelid = $1`, tableOID)
@@ -140,7 +140,7 @@ func (r *reconciler) createIndex(ctx context.Context, table *object, tableName s
 	}
 	failure, err := choose(isPlanned, r.attemptAndRollBack, r.attempt)(ctx, func() error {
 		return r.runWithResolution(ctx, index.Bindings, func() error {
-			if err := r.checkExpressions(ctx, index.Expressions, tableName); err != nil {
+			if err := r.checkResolvedExpressions(ctx, r.resolution, index.Expressions, tableName, pureFunctions); err != nil {
 				return err
 			}
 			statement = r.resolution.formatStatement(statement)

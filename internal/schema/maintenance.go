@@ -237,11 +237,7 @@ func (m *maintainer) buildIndex(ctx context.Context, s session, index pendingInd
 		return runWithLockTimeout(ctx, s, func() error { return m.finishIndex(ctx, s, index) })
 	}
 	started := time.Now()
-	// With a user's schema in the search path, apply could add an overload between this check and the build.
-	err := s.checkResolvedExpressions(ctx, resolution{}, index.Expressions, index.TableName)
-	if err == nil {
-		err = s.createIndexConcurrently(ctx, fmt.Sprint(buildingIndexPrefix, index.OID), index.TableName, index.Body)
-	}
+	err := s.buildCheckedIndex(ctx, index)
 	if err == nil {
 		m.logger.Info("built an index", "index", index.Name, "table", index.TableName, "duration", time.Since(started).Round(time.Millisecond))
 		return nil

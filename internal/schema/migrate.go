@@ -37,7 +37,7 @@ var storeFunctionScripts = []string{
 	"extension_members",
 	"store_extension",
 	"store_generated",
-	"store_index_build",
+	"store_index_build", "store_index_functions",
 	"store_shadow", "store_large_tables",
 }
 

@@ -55,10 +55,11 @@ const (
 	classIndex         class = "index"
 	classReplication   class = "replication" // whether a table is published, and its key
 	classPolicy        class = "policy"
+	classStatistics    class = "statistics" // extended statistics
 	classComment       class = "comment"
 
 	// These entries are about a relation and are not stored.
-	classMembers class = "members" // all its indexes and links
+	classMembers class = "members" // all its indexes, statistics objects and links
 	classRewrite class = "rewrite" // its rows were rewritten without being logged
 	classEmpty   class = "empty"   // it had no rows when it was published
 	classBusy    class = "busy"    // open transactions may have written values in an outdated format, or the log lacks an oversized row

@@ -107,8 +107,9 @@ func (r *reconciler) touchTable(oid uint32) *tableChange {
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
 		r.reconcileRoles, r.removeForeignKeys, r.updateExtensions, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects,
-		r.reconcileGrants, r.reconcileDomainNullability, r.checkScriptRelations,
-		r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.reconcileConfiguration, r.reconcileBuiltinPrivileges, r.dropRetiredRoles, r.save, r.reconcileProxyRoles,
+		r.dropOutdatedIndexes, r.reconcileGrants, r.reconcileDomainNullability, r.checkScriptRelations,
+		r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.reconcileStatistics,
+		r.reconcileConfiguration, r.reconcileBuiltinPrivileges, r.dropRetiredRoles, r.save, r.reconcileProxyRoles,
 		r.reconcileLoginTriggers, r.finishExclusion,
 	} {
 		if err := step(ctx); err != nil {
@@ -131,7 +132,7 @@ func (r *reconciler) listWork(ctx context.Context) ([]*object, error) {
 		}
 		var err error
 		switch o.Class {
-		case classRole, classBuiltinPrivileges:
+		case classRole, classBuiltinPrivileges, classStatistics:
 			continue
 		case classIndex, classReplication:
 			r.touchTable(o.parent)

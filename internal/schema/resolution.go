@@ -91,7 +91,7 @@ func (r *reconciler) execDeparsed(ctx context.Context, format string, arguments 
 
 // checkExpressions fails if the expressions do not parse as execDeparsed would parse them, or call user-defined code.
 func (r *reconciler) checkExpressions(ctx context.Context, expressions, fromClause string) error {
-	return r.checkResolvedExpressions(ctx, r.resolution, expressions, fromClause)
+	return r.checkResolvedExpressions(ctx, r.resolution, expressions, fromClause, noUserCode)
 }
 
 // runWithResolution runs action with the resolution for a table's expressions. One suffices, because they cannot

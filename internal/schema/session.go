@@ -85,12 +85,21 @@ func (s session) tryExec(ctx context.Context, format string, arguments ...any) (
 	return s.attempt(ctx, func() error { return s.exec(ctx, format, arguments...) })
 }
 
-// checkResolvedExpressions fails if the expressions do not parse, or call user-defined code.
-func (s session) checkResolvedExpressions(ctx context.Context, operators resolution, expressions, fromClause string) error {
+// userCode is the user-defined code that an expression may call.
+type userCode bool
+
+const (
+	noUserCode    userCode = false
+	pureFunctions userCode = true
+)
+
+// checkResolvedExpressions fails if the expressions do not parse, or call other user-defined code than allowed.
+func (s session) checkResolvedExpressions(ctx context.Context, operators resolution, expressions, fromClause string, allowed userCode) error {
 	if expressions == "" {
 		return nil
 	}
-	_, err := s.conn.Exec(ctx, "SELECT slipstream.check_expressions($1, $2, $3)", operators.rewriteOperators(expressions), fromClause, operators.formatSearchPath())
+	_, err := s.conn.Exec(ctx, "SELECT slipstream.check_expressions($1, $2, $3, $4)",
+		operators.rewriteOperators(expressions), fromClause, operators.formatSearchPath(), allowed)
 	return err
 }
 

@@ -22,7 +22,7 @@ func TestUnreplicatedObjectsAreRefused(t *testing.T) {
 			CREATE TABLE keyless (a int); CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES; SELECT lo_from_bytea(4242, 'x')`})
 		c.ExecPrimary(t, `INSERT INTO keyless VALUES (1), (2); UPDATE keyless SET a = 3 WHERE a = 1; ALTER TABLE t SET UNLOGGED; INSERT INTO t DEFAULT VALUES;
 			CREATE MATERIALIZED VIEW m AS TABLE t WITH NO DATA; CREATE VIEW v AS TABLE keyless;
-			CREATE FUNCTION f(int) RETURNS int IMMUTABLE RETURN $1; CREATE INDEX by_f ON t (f(id))`)
+			CREATE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM 1; RETURN $1; END'; CREATE INDEX by_f ON t (f(id))`)
 		c.WaitUntilCaughtUp(t)
 		reader := connectReplica(t, c)
 		for name, reason := range map[string]string{"keyless": "no primary key", "v": "no primary key", "t": "unlogged", "m": "materialized", "t_id_seq": "sequence"} {

@@ -87,18 +87,26 @@ BEGIN
     END IF;
 END $$;
 
--- The name of a function that an object calls and that a role of the primary could define, or NULL.
--- Only built-in code and extensions' code may run as the store's superuser.
+CREATE OR REPLACE FUNCTION slipstream.is_user_defined(catalog regclass, object_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN object_oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = catalog AND objid = object_oid AND deptype IN ('e', 'i'));
+END $$;
+
+-- The functions and operators that an object calls and that a role of the primary could define.
+CREATE OR REPLACE FUNCTION slipstream.list_user_functions(catalog regclass, object_oid oid) RETURNS SETOF pg_depend LANGUAGE sql STABLE AS $$
+    SELECT * FROM (SELECT * FROM pg_depend WHERE classid = catalog AND objid = object_oid OFFSET 0) d
+    WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND slipstream.is_user_defined(refclassid, refobjid) OFFSET 0
+$$;
+
+-- The name of one of those, or NULL. Only built-in code and extensions' code may run as the store's superuser.
 CREATE OR REPLACE FUNCTION slipstream.find_user_function(catalog regclass, object_oid oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN (SELECT slipstream.get_object_name(d.refclassid, d.refobjid) FROM pg_depend d
-        WHERE d.classid = catalog AND d.objid = object_oid AND d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
-          AND d.refobjid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend e
-              WHERE e.classid = d.refclassid AND e.objid = d.refobjid AND e.deptype IN ('e', 'i')) LIMIT 1);
+    RETURN (SELECT slipstream.get_object_name(refclassid, refobjid) FROM slipstream.list_user_functions(catalog, object_oid) LIMIT 1);
 END $$;
 
 -- Fails if the expressions would call such a function. A view parses them without evaluating them.
-CREATE OR REPLACE FUNCTION slipstream.check_expressions(expressions text, from_clause text, search_path text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.check_expressions(expressions text, from_clause text, search_path text, allows_pure_functions boolean) RETURNS void
+LANGUAGE plpgsql AS $$
 DECLARE
     probe text := 'slipstream.expression_probe_' || pg_backend_pid();
     function_name text;
@@ -107,7 +115,8 @@ BEGIN
     BEGIN
         EXECUTE format('SET LOCAL search_path = %s; CREATE VIEW %s AS SELECT ROW(%s) IS NULL FROM %s; SET LOCAL search_path = pg_catalog, pg_temp',
             search_path, probe, expressions, from_clause);
-        function_name := slipstream.find_user_function('pg_rewrite', (SELECT oid FROM pg_rewrite WHERE ev_class = probe::regclass));
+        function_name := (SELECT CASE WHEN allows_pure_functions THEN slipstream.find_impure_function(tableoid, oid)
+            ELSE slipstream.find_user_function(tableoid, oid) END FROM pg_rewrite WHERE ev_class = probe::regclass);
         -- pg_depend omits built-in functions. One that the primary has redefined has this list of privileges.
         redefined_name := (SELECT p.oid::regprocedure::text
             FROM pg_rewrite, regexp_matches(ev_action::text, ':(?:op)?funcid (\d+)', 'g') m, pg_proc p

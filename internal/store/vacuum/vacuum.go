@@ -114,10 +114,14 @@ func reviewTables(ctx context.Context, conn *pgx.Conn, previous map[string]candi
 }
 
 func vacuumTable(ctx context.Context, conn *pgx.Conn, quotedName string) error {
+	return runThrottled(ctx, conn, "VACUUM (SKIP_LOCKED, TRUNCATE false, PROCESS_TOAST false, PARALLEL 0) "+quotedName)
+}
+
+func runThrottled(ctx context.Context, conn *pgx.Conn, statement string) error {
 	if _, err := conn.Exec(ctx, sessionSettingsSQL); err != nil {
 		return err
 	}
-	_, err := conn.Exec(ctx, "VACUUM (SKIP_LOCKED, TRUNCATE false, PROCESS_TOAST false, PARALLEL 0) "+quotedName)
+	_, err := conn.Exec(ctx, statement)
 	// Class 57 is a cancellation or a termination. The others mean that the name is outdated.
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && slices.Contains([]string{"57", "42", "3F"}, refusal.Code[:2]) {
 		return nil

@@ -79,6 +79,7 @@ BEGIN
         'missingValue', CASE WHEN own_only AND atthasmissing THEN attmissingval::text END,
         'bindings', CASE WHEN attgenerated <> '' OR NOT starts_with(d.adbin::text, '{CONST ') OR atttypid >= 16384
             THEN slipstream.list_bindings('pg_class', attrelid, attnum) END,
+        'statisticsTarget', nullif(attstattarget, -1)::text, 'options', attoptions,
         'storage', slipstream.describe_storage(attrelid, a.xmin, atthasmissing, attinhcount, attacl),
         'privileges', slipstream.describe_privileges(attacl)))
     FROM pg_attribute a LEFT JOIN LATERAL (
@@ -105,13 +106,21 @@ CREATE OR REPLACE FUNCTION slipstream.describe_cached_names(relation_oid oid) RE
     UNION ALL SELECT slipstream.make_entry('observe', 'column', relation_oid, number, 0::oid, jsonb_build_object('name', name)) FROM live_column
 $$;
 
--- All indexes and foreign keys of tables, and the list that lets the store find indexes and links that are gone.
+CREATE OR REPLACE FUNCTION slipstream.deparse_statistics(statistics_oid oid) RETURNS text
+LANGUAGE plpgsql STABLE SET quote_all_identifiers = on AS 'BEGIN RETURN pg_get_statisticsobjdef_columns(statistics_oid); END';
+
+-- What ALTER STATISTICS can change. It does not lock the table, which deparsing needs.
+CREATE OR REPLACE FUNCTION slipstream.describe_statistics_row(s pg_statistic_ext) RETURNS jsonb LANGUAGE sql STABLE AS $$
+    SELECT jsonb_build_object('name', s.stxname, 'schema', s.stxnamespace::bigint, 'statisticsTarget', nullif(s.stxstattarget, -1)::text)
+$$;
+
+-- All indexes, statistics objects and foreign keys of tables, and the list that lets the store find indexes and links that are gone.
 -- PostgreSQL replaces indexes and removes links without reporting them to an event trigger.
 CREATE OR REPLACE FUNCTION slipstream.describe_indexes(oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('observe', 'members', t.oid, 0, 0::oid, jsonb_build_object(
-        'indexes', ARRAY(SELECT indexrelid::bigint FROM pg_index WHERE indrelid = t.oid),
+        'indexes', ARRAY(SELECT indexrelid::bigint FROM pg_index WHERE indrelid = t.oid UNION ALL SELECT oid::bigint FROM pg_statistic_ext WHERE stxrelid = t.oid),
         'parents', ARRAY(SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = t.oid),
         'children', ARRAY(SELECT inhrelid::bigint FROM pg_inherits WHERE inhparent = t.oid)))
     FROM unnest(oids) t(oid);
@@ -137,6 +146,11 @@ BEGIN
                 AND contype IN ('p', 'u') AND NOT indisexclusion)))
     FROM pg_index i JOIN pg_class c ON c.oid = indexrelid
     WHERE indrelid = ANY (oids) AND (indisvalid OR relkind = 'I');
+
+    RETURN QUERY
+    SELECT slipstream.make_entry(CASE WHEN slipstream.is_own(xmin) THEN 'set' ELSE 'observe' END, 'statistics', oid, 0, stxrelid,
+        slipstream.describe_statistics_row(s) || jsonb_build_object('kind', array_to_string(stxkind, ''), 'expressions', slipstream.deparse_statistics(oid)))
+    FROM pg_statistic_ext s WHERE stxrelid = ANY (oids);
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.describe_comments(oids oid[], only_attnum integer) RETURNS SETOF jsonb LANGUAGE sql STABLE AS $$
@@ -174,6 +188,8 @@ BEGIN
         FROM pg_enum WHERE enumtypid = ANY (oids) AND (NOT own_only OR slipstream.is_own(xmin))
         UNION ALL
         SELECT slipstream.describe_domain_checks(ARRAY(SELECT oid FROM pg_constraint WHERE contypid = ANY (oids)), own_only);
+    WHEN 'statistics' THEN RETURN QUERY
+        SELECT slipstream.make_entry('patch', class, oid, 0, stxrelid, slipstream.describe_statistics_row(s)) FROM pg_statistic_ext s WHERE oid = ANY (oids);
     WHEN 'check' THEN RETURN QUERY SELECT slipstream.describe_domain_checks(oids, own_only);
     WHEN 'function' THEN RETURN QUERY
         -- An extension's function is described only to carry privileges that differ from the default, or the owner that it runs as.

@@ -154,9 +154,10 @@ BEGIN
     relations := ARRAY(SELECT CASE catalog
             WHEN 'pg_class'::regclass THEN coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = o.oid), o.oid)
             WHEN 'pg_constraint'::regclass THEN (SELECT conrelid FROM pg_constraint WHERE oid = o.oid)
+            WHEN 'pg_statistic_ext'::regclass THEN (SELECT stxrelid FROM pg_statistic_ext WHERE oid = o.oid AND tag <> 'ALTER STATISTICS')
             ELSE (SELECT ev_class FROM pg_rewrite WHERE oid = o.oid) END
         FROM unnest(catalogs, oids) o(catalog, oid)
-        WHERE catalog IN ('pg_class'::regclass, 'pg_constraint'::regclass, 'pg_rewrite'::regclass) AND oid <> ALL (indexes));
+        WHERE catalog IN ('pg_class'::regclass, 'pg_constraint'::regclass, 'pg_rewrite'::regclass, 'pg_statistic_ext'::regclass) AND oid <> ALL (indexes));
     types := ARRAY(SELECT oid FROM unnest(catalogs, oids) o(catalog, oid) WHERE catalog = 'pg_type'::regclass);
     entries := ARRAY(WITH touched(class, oids) AS (SELECT class, array_agg(oid)
             FROM unnest(catalogs, oids) o(catalog, oid), slipstream.get_class(catalog) class WHERE class <> 'relation' GROUP BY class)

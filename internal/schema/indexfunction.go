@@ -1,0 +1,83 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+)
+
+// An index may call the pure functions that sql/store_index_functions.sql defines. Later DDL can change what such a function
+// runs, so the same transaction of the store drops the affected indexes, and they are built again if they still qualify.
+
+// functionIndexBuilder is the application_name of a session that builds such an index concurrently.
+const functionIndexBuilder = "slipstream-function-index"
+
+// resolvedClasses have the objects that the names in a pure function can resolve to.
+var resolvedClasses = []class{classSchema, classExtension, classType, classFunction, classBuiltin, classCast, classOperator}
+
+// buildCheckedIndex runs createIndexConcurrently if the index's expressions may run in apply.
+func (s session) buildCheckedIndex(ctx context.Context, index pendingIndex) error {
+	// With a user's schema in the search path, apply could add an overload between this check and the build.
+	check := func(allowed userCode) error {
+		return s.checkResolvedExpressions(ctx, resolution{}, index.Expressions, index.TableName, allowed)
+	}
+	err := check(noUserCode)
+	if describeFailure(err) != "" {
+		// Either the check follows the commit of dropOutdatedIndexes, or that ends this session.
+		if err = s.exec(ctx, "SET application_name = %s", quoteLiteral(functionIndexBuilder)); err == nil {
+			err = cmp.Or(s.exec(ctx, "SELECT FROM slipstream.catalog_version FOR UPDATE"), check(pureFunctions))
+		}
+	}
+	if err == nil {
+		err = s.createIndexConcurrently(ctx, fmt.Sprint(buildingIndexPrefix, index.OID), index.TableName, index.Body)
+	}
+	return cmp.Or(err, s.exec(ctx, "RESET application_name"))
+}
+
+// dropOutdatedIndexes precedes reconcileTables, which creates them again.
+func (r *reconciler) dropOutdatedIndexes(ctx context.Context) error {
+	var isAffected bool
+	changedFunctions := []uint32{}
+	for _, o := range slices.Concat(r.changed, r.dropped) {
+		isAffected = isAffected || slices.Contains(resolvedClasses, o.Class) && !o.hasOnlyNewPrivileges()
+		if o.Class == classFunction && (o.previous == nil || o.Create != o.previous.Create) {
+			changedFunctions = append(changedFunctions, o.storeOID)
+		}
+	}
+	if !isAffected || r.isSeeding {
+		return nil
+	}
+	if err := r.endFunctionIndexBuild(ctx); err != nil {
+		return err
+	}
+	indexes, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[struct{ OID, TableID uint32 }], `
+		SELECT oid, coalesce((SELECT id FROM slipstream.table_state WHERE store_oid = (SELECT indrelid FROM pg_index WHERE indexrelid = oid)), 0)
+		FROM slipstream.list_outdated_indexes($1) oid`, changedFunctions)
+	for _, index := range indexes {
+		table, err := r.findCreated(ctx, classRelation, index.TableID)
+		if table != nil {
+			err = cmp.Or(r.excludeReaders(ctx, table), r.discardIndex(ctx, change.TableID(table.OID), index.OID))
+		}
+		if r.touchTable(index.TableID); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// endFunctionIndexBuild also keeps another one from beginning before the commit.
+func (s session) endFunctionIndexBuild(ctx context.Context) error {
+	for {
+		result, err := s.conn.Exec(ctx, `SELECT FROM slipstream.catalog_version FOR UPDATE; SELECT pg_stat_clear_snapshot();
+			SELECT pg_terminate_backend(pid), pg_sleep(0.005) FROM pg_stat_get_activity(NULL)
+			WHERE usesysid = quote_ident(session_user)::regrole AND application_name = `+quoteLiteral(functionIndexBuilder))
+		if err != nil || result.RowsAffected() == 0 {
+			return err
+		}
+	}
+}
