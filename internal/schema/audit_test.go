@@ -123,7 +123,9 @@ func TestAuditRepairsWithoutASeed(t *testing.T) {
 	}
 	p.run("EXPLAIN ANALYZE CREATE TABLE explained AS SELECT 1 AS id; EXPLAIN ANALYZE CREATE MATERIALIZED VIEW m AS SELECT 1")
 	p.checkRefused("TABLE explained", "no primary key")
-	p.checkRefused("TABLE m", "materialized")
+	if copied := p.copyTables(); !slices.Contains(copied, "m") {
+		t.Errorf("copied tables %q, expected m", copied)
+	}
 	p.run("ALTER TABLE explained ADD PRIMARY KEY (id); DROP MATERIALIZED VIEW m")
 	p.copyTables()
 	p.checkMatch()
