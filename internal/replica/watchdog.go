@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/store/checkpoint"
 	"slipstream/internal/store/inspector"
 	"slipstream/internal/watchdog"
 )
@@ -49,8 +50,7 @@ func (r checkpointRecovery) RunCheckpoint(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	_, err = conn.Exec(ctx, "CHECKPOINT")
-	return err
+	return checkpoint.RunBeforeRestart(ctx, conn)
 }
 
 func (checkpointRecovery) SetPaused(bool) {}

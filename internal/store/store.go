@@ -20,6 +20,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/postgres"
 	"slipstream/internal/schema"
+	"slipstream/internal/store/checkpoint"
 	"slipstream/internal/store/fillfactor"
 	"slipstream/internal/store/inspector"
 )
@@ -174,8 +175,5 @@ func (s *Store) openSession(ctx context.Context, addedParameters map[string]stri
 
 // RunCheckpoint implements apply.Store. Its connection is not an apply session, so recovery does not wait for it.
 func (s *Store) RunCheckpoint(ctx context.Context) error {
-	return UseDatabase(ctx, s.config.Server, s.config.Database, func(conn *pgx.Conn) error {
-		_, err := conn.Exec(ctx, "CHECKPOINT")
-		return err
-	})
+	return UseDatabase(ctx, s.config.Server, s.config.Database, func(conn *pgx.Conn) error { return checkpoint.RunBeforeRestart(ctx, conn) })
 }

@@ -22,6 +22,8 @@ const (
 	maxTimeout = 15 * time.Minute
 	// maxWALBacklogBytes is the unflushed WAL above which the disk counts as saturated.
 	maxWALBacklogBytes = 112 << 20
+	// maxUrgentWALBytes is more WAL than redoLimit admits, so it shows that the disk is slow.
+	maxUrgentWALBytes = 1536 << 20
 	// minWALMebibytes is the least max_wal_size with which the server starts: two of the store's segments.
 	minWALMebibytes = 128
 	// retainedWALMebibytes is min_wal_size.
@@ -84,4 +86,15 @@ func Schedule(ctx context.Context, server *postgres.Server, conn *pgx.Conn, repo
 		reportRedoTime(observed.redoTime)
 		return server.OverrideSettings(chooser.chooseSettings(observed))
 	})
+}
+
+// RunBeforeRestart runs an immediate checkpoint, unless the disk is too slow for it to end before the restart.
+// If the suspected hang was only that disk, the checkpoint would saturate it for a long time.
+func RunBeforeRestart(ctx context.Context, conn *pgx.Conn) error {
+	var walBytes int64
+	if err := conn.QueryRow(ctx, "SELECT pg_current_wal_lsn() - redo_lsn FROM pg_control_checkpoint()").Scan(&walBytes); err != nil || walBytes > maxUrgentWALBytes {
+		return err
+	}
+	_, err := conn.Exec(ctx, "CHECKPOINT")
+	return err
 }

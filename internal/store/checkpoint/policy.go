@@ -13,6 +13,8 @@ const (
 	redoLimit = 5 * time.Second
 	// slowDiskRedoLimit applies while the disk cannot write checkpoints often enough for redoLimit.
 	slowDiskRedoLimit = 25 * time.Second
+	// Above maxYieldingRedoTime a checkpoint has priority over apply, so that a replica can recover within 60 s.
+	maxYieldingRedoTime = 35 * time.Second
 	// startPercent of a limit starts a checkpoint, because redo becomes shorter only when that has ended.
 	startPercent = 80
 	// completionTarget is the server's checkpoint_completion_target.
@@ -93,7 +95,7 @@ func (p *policy) chooseSettings(observed observation) map[string]string {
 	if observed.redoTime >= limit && observed.time.Sub(p.lastFlushTime) < maxFlushGap {
 		p.overduePeriods++
 	}
-	if observed.isWALBacklogged && observed.redoTime < slowDiskRedoLimit {
+	if observed.isWALBacklogged && observed.redoTime < maxYieldingRedoTime {
 		return nil // The checkpoint is ahead of this schedule, and leaves the disk to the WAL.
 	}
 	settings := p.request.formatTrigger()
