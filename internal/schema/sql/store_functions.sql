@@ -34,7 +34,7 @@ END $$;
 -- Guards are in pg_catalog so that pg_dump skips them.
 CREATE OR REPLACE FUNCTION slipstream.install_guard(table_oid oid, generation bigint) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    guard text := concat('slipstream_guard_', table_oid);
+    guard text := 'slipstream_guard_' || table_oid::text;
     is_sequence boolean := (SELECT relkind = 'S' FROM pg_class WHERE oid = table_oid);
     guard_oid oid;
 BEGIN
@@ -108,7 +108,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.check_expressions(expressions text, from_clause text, search_path text, allows_pure_functions boolean) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-    probe text := concat('slipstream.expression_probe_', pg_backend_pid());
+    probe text := 'slipstream.expression_probe_' || pg_backend_pid()::text;
     function_name text;
     redefined_name text;
 BEGIN

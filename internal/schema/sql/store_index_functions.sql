@@ -4,7 +4,7 @@
 -- The parsed body of a function as search_path resolves it, or NULL unless it is one statement in SQL or one RETURN in PL/pgSQL.
 CREATE OR REPLACE FUNCTION slipstream.parse_function_body(p pg_proc, search_path text) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-    probe text := concat('slipstream.function_probe_', pg_backend_pid());
+    probe text := 'slipstream.function_probe_' || pg_backend_pid()::text;
     -- Without a semicolon, the text cannot end the statement that contains it.
     body text := CASE (SELECT lanname FROM pg_language WHERE oid = p.prolang) WHEN 'sql' THEN substring(p.prosrc FROM '^([^;]*)[;\s]*$')
         WHEN 'plpgsql' THEN substring(p.prosrc FROM '(?i)^\s*BEGIN\s+RETURN\M([^;]*);\s*END[;\s]*$') END;
