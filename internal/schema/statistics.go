@@ -48,7 +48,9 @@ func (r *reconciler) reconcileTableStatistics(ctx context.Context, table *object
 			continue
 		}
 		// ALTER TABLE would wait for a vacuum or an index build. The default target is NULL from version 17.
-		if _, err := r.conn.Exec(ctx, "UPDATE pg_attribute SET attstattarget = nullif($3::text, '')::integer, attoptions = $4 WHERE attrelid = $1 AND attname = $2",
+		// The other options belong to the server, such as the LSN in pg_attver.
+		if _, err := r.conn.Exec(ctx, `UPDATE pg_attribute SET attstattarget = nullif($3::text, '')::integer,
+			attoptions = nullif(ARRAY(SELECT o FROM unnest(attoptions) o WHERE NOT starts_with(o, 'n_distinct')) || $4::text[], '{}') WHERE attrelid = $1 AND attname = $2`,
 			table.storeOID, column.Name, cmp.Or(column.StatisticsTarget, choose(r.getMajorVersion() < 17, "-1", "")), column.Options); err != nil {
 			return err
 		}

@@ -73,11 +73,12 @@ func TestPlannerStatisticsFollowThePrimary(t *testing.T) {
 		"CREATE SCHEMA other; ALTER STATISTICS seeded SET SCHEMA other; ALTER STATISTICS origin SET STATISTICS 300; ALTER STATISTICS lowered RENAME TO renamed",
 		"ALTER TABLE shipment RENAME city TO town; ALTER TABLE shipment ALTER note TYPE varchar, ALTER town SET STATISTICS -1, ALTER state SET (n_distinct = 100)",
 		"CREATE TABLE copied (LIKE shipment INCLUDING ALL); DROP STATISTICS other.seeded; ALTER TABLE shipment DROP note",
+		"SELECT pg_switch_wal(); ALTER TABLE shipment ADD weight int, ALTER weight SET (n_distinct = 5)", "ALTER TABLE shipment ADD volume int",
 	} {
 		c.ExecPrimary(t, sql)
 		checkSameOutcomes(t, c, "NONE",
 			"SELECT pg_get_statisticsobjdef(oid), stxstattarget FROM pg_statistic_ext WHERE stxnamespace <> 'pg_catalog'::regnamespace",
-			"SELECT attname, attstattarget, attoptions FROM pg_attribute WHERE attrelid = 'shipment'::regclass AND attnum > 0 AND NOT attisdropped")
+			"SELECT attname, attstattarget, substring(attoptions::text FROM 'n_distinct=[0-9]+') FROM pg_attribute WHERE attrelid = 'shipment'::regclass AND attnum > 0 AND NOT attisdropped")
 	}
 	c.ExecPrimary(t, `CREATE TABLE event (id int PRIMARY KEY) PARTITION BY HASH (id);
 		CREATE TABLE event_0 PARTITION OF event FOR VALUES WITH (MODULUS 1, REMAINDER 0); INSERT INTO event SELECT generate_series(1, 500)`)

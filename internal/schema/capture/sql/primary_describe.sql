@@ -79,7 +79,8 @@ BEGIN
         'missingValue', CASE WHEN own_only AND atthasmissing THEN attmissingval::text END,
         'bindings', CASE WHEN attgenerated <> '' OR NOT starts_with(d.adbin::text, '{CONST ') OR atttypid >= 16384
             THEN slipstream.list_bindings('pg_class', attrelid, attnum) END,
-        'statisticsTarget', nullif(attstattarget, -1)::text, 'options', attoptions,
+        'statisticsTarget', nullif(attstattarget, -1)::text,
+        'options', (SELECT array_agg(o) FROM unnest(attoptions) o WHERE starts_with(o, 'n_distinct')),
         'storage', slipstream.describe_storage(attrelid, a.xmin, atthasmissing, attinhcount, attacl),
         'privileges', slipstream.describe_privileges(attacl)))
     FROM pg_attribute a LEFT JOIN LATERAL (
