@@ -32,19 +32,7 @@ func readAuditState(ctx context.Context, store *pgx.Conn) (*auditState, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read slipstream.audit_state: %w", err)
 	}
-	if state.UncapturedXIDs == nil {
-		state.UncapturedXIDs = map[capture.Scope]uint32{}
-	}
 	return &state, nil
-}
-
-func (r *reconciler) updateAuditState(ctx context.Context, update func(*auditState)) error {
-	state, err := readAuditState(ctx, r.conn)
-	if err == nil {
-		update(state)
-		_, err = r.conn.Exec(ctx, "UPDATE slipstream.audit_state SET state = $1", state)
-	}
-	return err
 }
 
 // recordSeedSnapshot takes an entry of classSeed.
@@ -53,7 +41,8 @@ func (r *reconciler) recordSeedSnapshot(ctx context.Context, e *entry) error {
 	if err := decodeJSON(e.Definition.encode(), &seed); err != nil {
 		return err
 	}
-	return r.updateAuditState(ctx, func(state *auditState) { state.SeedSnapshot = seed.Snapshot })
+	_, err := r.conn.Exec(ctx, "UPDATE slipstream.audit_state SET state = state || jsonb_build_object('SeedSnapshot', $1::text)", seed.Snapshot)
+	return err
 }
 
 func (r *reconciler) recordDrops(ctx context.Context) error {
@@ -66,10 +55,9 @@ func (r *reconciler) recordDrops(ctx context.Context) error {
 	if len(drops) == 0 {
 		return nil
 	}
-	return r.updateAuditState(ctx, func(state *auditState) {
-		drops = append(state.RecentDrops, drops...)
-		state.RecentDrops = drops[max(len(drops)-maxRecentDrops, 0):]
-	})
+	_, err := r.conn.Exec(ctx, `UPDATE slipstream.audit_state SET state = state || jsonb_build_object('RecentDrops', jsonb_path_query_array(
+		coalesce(nullif(state -> 'RecentDrops', 'null'), '[]') || $1, '$[last - $count + 1 to last]', jsonb_build_object('count', $2::integer)))`, drops, maxRecentDrops)
+	return err
 }
 
 // mayBeDroppedSince reports whether a transaction that p's snapshot does not include can have dropped the object.

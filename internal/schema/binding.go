@@ -68,11 +68,14 @@ func (b binding) getOwnerKey() objectKey {
 
 // loadBoundObjects reads the descriptions of the bindings' objects and schemas with one query.
 func (c *catalog) loadBoundObjects(ctx context.Context, bindings []binding) error {
-	var keys []objectKey
+	return c.loadKeys(ctx, appendBoundKeys(nil, bindings)...)
+}
+
+func appendBoundKeys(keys []objectKey, bindings []binding) []objectKey {
 	for _, b := range bindings {
 		keys = append(keys, b.objectKey, b.getOwnerKey(), objectKey{Class: classSchema, OID: b.Schema})
 	}
-	return c.loadKeys(ctx, keys...)
+	return keys
 }
 
 // checkBindings fails unless the store has resolved o's SQL text to the counterparts of o.Bindings.

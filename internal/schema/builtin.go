@@ -10,6 +10,9 @@ import (
 // This file covers what a superuser of the primary can do to the objects that the store has by
 // itself, from initdb or from an extension, and to their schema pg_catalog.
 
+// firstUnstableOID is the first OID that can differ between installations.
+const firstUnstableOID = 10000
+
 var errSystemSchemaMove = fmt.Errorf("%w: it was renamed in, or moved into or out of, a system schema", ErrReseed)
 
 // checkCatalogOverload fails for a function or operator in pg_catalog that has the name of a
@@ -75,7 +78,6 @@ func (r *reconciler) reconcileBuiltin(ctx context.Context, function *object) (is
 	if function.Kind == kindView {
 		return true, r.reconcileSystemView(ctx, function)
 	}
-	const firstUnstableOID = 10000
 	var oid uint32
 	var isDifferent bool
 	// The signature can name a type that the store lacks, which is an error before version 16.

@@ -175,15 +175,18 @@ func (c *catalog) findCreatedParent(ctx context.Context, class class, oid uint32
 	return o, err
 }
 
+// tablePartClasses are loaded together, and with the links that have a failure, because most changes of a table need all those.
+var tablePartClasses = []string{string(classColumn), string(classIndex)}
+
 // listChildren returns the objects of a class that belong to parent, in the order of their keys.
 func (c *catalog) listChildren(ctx context.Context, parent uint32, class class) ([]*object, error) {
 	key := childrenKey{parent, class}
 	if !c.isComplete && !c.loaded[key] {
 		classes := []string{string(class)}
-		if class == classColumn || class == classIndex { // Most changes of a table need both.
-			classes = []string{string(classColumn), string(classIndex)}
+		if class == classColumn || class == classIndex {
+			classes = tablePartClasses
 		}
-		if _, err := c.load(ctx, "parent = $1 AND class = ANY ($2)", parent, classes); err != nil {
+		if _, err := c.load(ctx, "parent = $1 AND class = ANY ($2) OR class = 'link' AND error <> '' AND parent = $1", parent, classes); err != nil {
 			return nil, err
 		}
 		c.markChildrenLoaded(parent, classes)

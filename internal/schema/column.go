@@ -34,6 +34,8 @@ func (r *reconciler) runColumnAction(ctx context.Context, column *object, isTole
 // formatColumnType returns the column's type. With isTolerant, it is text if the store lacks the type.
 func (r *reconciler) formatColumnType(ctx context.Context, column *object, isTolerant bool) (string, error) {
 	column.setFailure("")
+	// Every version has the types and collations with a fixed OID.
+	isTolerant = isTolerant && max(column.Type.ID, column.Collation.ID) >= firstUnstableOID
 	var columnType string
 	isOK, err := r.runColumnAction(ctx, column, isTolerant, func() (err error) {
 		if columnType, err = r.formatType(ctx, &column.columnDefinition); err != nil || !isTolerant {

@@ -3,6 +3,7 @@ package schema
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -18,6 +19,9 @@ func (r *reconciler) setColumnCompression(ctx context.Context, table *object) er
 	columns, err := r.listChildren(ctx, table.OID, classColumn)
 	if err != nil {
 		return err
+	}
+	if !slices.ContainsFunc(columns, func(c *object) bool { return c.Compression != "" || c.previous != nil && c.previous.Compression != "" }) {
+		return nil
 	}
 	var names, methods []string
 	for _, column := range columns {

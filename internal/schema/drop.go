@@ -15,7 +15,7 @@ func (r *reconciler) dropObjects(ctx context.Context) error {
 	if err := r.excludeReadersOfDroppedObjects(ctx); err != nil {
 		return err
 	}
-	depths := map[*object]int{}
+	tables, depths := map[*object]*object{}, map[*object]int{}
 	for _, o := range r.dropped {
 		if o.Class == classRelation && o.isLeaf() { // Any of the drops can cascade to it.
 			if _, err := r.conn.Exec(ctx, "SELECT slipstream.retire_files($1)", o.storeOID); err != nil {
@@ -25,16 +25,19 @@ func (r *reconciler) dropObjects(ctx context.Context) error {
 		if o.Class == classColumn {
 			table, err := r.findCreated(ctx, classRelation, o.parent)
 			if table != nil {
-				depths[o], err = r.countAncestors(ctx, table)
+				tables[o], depths[table] = table, 0
 			}
 			if err != nil {
 				return err
 			}
 		}
 	}
+	if err := r.countAncestors(ctx, depths); err != nil {
+		return err
+	}
 	rank := func(o *object) uint { return uint(slices.Index(dropOrder, o.Class)) } // other classes last
 	slices.SortStableFunc(r.dropped, func(a, b *object) int {
-		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(depths[a], depths[b]))
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(depths[tables[a]], depths[tables[b]]))
 	})
 	for _, o := range r.dropped {
 		if err := r.dropObject(ctx, o); err != nil {

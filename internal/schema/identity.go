@@ -112,6 +112,13 @@ func (r *reconciler) setOwner(ctx context.Context, o *object) error {
 	if err != nil {
 		return err
 	}
+	if o.Class == classRelation && o.Kind != kindComposite && o.previous == nil { // This saves the query of execOn.
+		name, err := r.getQualifiedName(ctx, o)
+		if err != nil {
+			return err
+		}
+		return r.exec(ctx, "ALTER TABLE %s OWNER TO %s", name, owner)
+	}
 	return r.execOn(ctx, "ALTER", o, "OWNER TO "+owner)
 }
 

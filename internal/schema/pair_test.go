@@ -38,6 +38,8 @@ type pair struct {
 	payloads [][]byte
 	// pollSQL, unless it is empty, replaces the poll of this release's relay.
 	pollSQL string
+	// observeStore, unless it is nil, is called at the start and at the end of each replayed transaction.
+	observeStore func()
 }
 
 func startPrimary(t *testing.T, fixture string, initdbArguments ...string) *pair {
@@ -217,6 +219,7 @@ func (p *pair) replayLog() error {
 	messages, err := queryRows(ctx, p.primary, pgx.RowTo[[]byte],
 		"SELECT data FROM pg_logical_slot_get_binary_changes('test', NULL, NULL, 'proto_version', '1', 'publication_names', 'slipstream')")
 	p.must(err)
+	observeStore := choose(p.observeStore != nil, p.observeStore, func() {})
 	relations := map[uint32]*pglogrepl.RelationMessage{}
 	for _, encoded := range messages {
 		message, err := pglogrepl.Parse(encoded)
@@ -224,7 +227,9 @@ func (p *pair) replayLog() error {
 		switch m := message.(type) {
 		case *pglogrepl.BeginMessage:
 			pgtest.Exec(p.t, p.store, "BEGIN")
+			observeStore()
 		case *pglogrepl.CommitMessage:
+			observeStore()
 			pgtest.Exec(p.t, p.store, "COMMIT")
 		case *pglogrepl.RelationMessage:
 			relations[m.RelationID] = m

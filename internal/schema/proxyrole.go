@@ -21,6 +21,9 @@ func (r *reconciler) hasRoleWork() bool {
 
 // reconcileProxyRoles keeps the members of a superuser role from inheriting its access to everything. It reads the saved descriptions.
 func (r *reconciler) reconcileProxyRoles(ctx context.Context) error {
+	if len(r.changed)+len(r.dropped)+len(r.tables) == 0 {
+		return nil
+	}
 	hasCreated, obsoleteProxies := false, []uint32{}
 	if r.hasRoleWork() {
 		if err := r.conn.QueryRow(ctx, "SELECT * FROM slipstream.link_proxy_roles()").Scan(&hasCreated, &obsoleteProxies); err != nil {

@@ -38,12 +38,31 @@ func (r *reconciler) applyPayload(ctx context.Context) error {
 	if err := r.merge(ctx, r.payload.Entries); err != nil {
 		return err
 	}
+	if err := r.loadReferenced(ctx); err != nil {
+		return err
+	}
 	if err := r.reconcile(ctx); describeFailure(err) != "" {
 		return fmt.Errorf("%w: %w", ErrReseed, err)
 	} else if err != nil || len(r.tables)+len(r.changed)+len(r.dropped) == 0 {
 		return err
 	}
 	return r.exec(ctx, "UPDATE slipstream.catalog_version SET version = version + 1")
+}
+
+// loadReferenced loads with one query what the reconciliation of the changed objects will probably look up.
+func (r *reconciler) loadReferenced(ctx context.Context) error {
+	var keys []objectKey
+	for _, o := range r.changed {
+		keys = append(keys, objectKey{Class: classRole, OID: o.Owner}, objectKey{Class: classSchema, OID: o.Schema}, objectKey{Class: classRelation, OID: o.parent})
+		if o.Class == classRelation && !o.hasOnlyNewPrivileges() || o.Class == classLink {
+			keys = append(keys, objectKey{Class: classReplication, OID: cmp.Or(o.parent, o.OID)})
+		}
+		if o.Class == classRelation && o.previous == nil { // No part of it has been stored.
+			r.markChildrenLoaded(o.OID, tablePartClasses)
+		}
+		keys = appendBoundKeys(keys, o.Bindings)
+	}
+	return r.loadKeys(ctx, slices.DeleteFunc(keys, func(key objectKey) bool { return key.OID == 0 })...)
 }
 
 func (r *reconciler) listChangedTables() []change.TableID {
@@ -89,6 +108,8 @@ type tableChange struct {
 	isRewritten, isEmpty, isAbsent, isBusy, isRepublished, isWrittenByScript, hasOutdatedValues bool
 	// isAltered is set once a running copy of the table has become invalid.
 	isAltered bool
+	// status, unless it is zero, is the result of loadStatus.
+	status tableStatus
 }
 
 func newReconciler(store *pgx.Conn, options Options) *reconciler {
@@ -145,11 +166,12 @@ func (r *reconciler) listWork(ctx context.Context) ([]*object, error) {
 		if err != nil {
 			return nil, err
 		}
-		if _, isListed := depths[o]; o != nil && !isListed {
-			if depths[o], err = r.countAncestors(ctx, o); err != nil {
-				return nil, err
-			}
+		if o != nil {
+			depths[o] = 0
 		}
+	}
+	if err := r.countAncestors(ctx, depths); err != nil {
+		return nil, err
 	}
 	return slices.SortedFunc(maps.Keys(depths), func(a, b *object) int {
 		return cmp.Or(cmp.Compare(slices.Index(creationOrder, a.Class), slices.Index(creationOrder, b.Class)),
@@ -157,14 +179,25 @@ func (r *reconciler) listWork(ctx context.Context) ([]*object, error) {
 	}), nil
 }
 
-// countAncestors orders parents before children: the store recurses column changes to children.
-func (r *reconciler) countAncestors(ctx context.Context, o *object) (int, error) {
-	if o.Class != classRelation || o.storeOID == 0 {
-		return 0, nil
+// countAncestors sets the depth of each existing relation, which orders parents before children: the store recurses column changes to children.
+func (r *reconciler) countAncestors(ctx context.Context, depths map[*object]int) error {
+	var relations []*object
+	var storeOIDs []uint32
+	for o := range depths {
+		if o.Class == classRelation && o.storeOID != 0 {
+			relations, storeOIDs = append(relations, o), append(storeOIDs, o.storeOID)
+		}
 	}
-	return queryValue[int](ctx, r.conn, `
-		WITH RECURSIVE ancestor(oid) AS (SELECT $1::oid UNION SELECT inhparent FROM pg_inherits JOIN ancestor ON inhrelid = oid)
-		SELECT count(*) - 1 FROM ancestor`, o.storeOID)
+	if len(relations) < 2 {
+		return nil
+	}
+	counts, err := queryRows(ctx, r.conn, pgx.RowTo[int], `SELECT (
+		WITH RECURSIVE ancestor(oid) AS (SELECT relation UNION SELECT inhparent FROM ancestor, LATERAL (SELECT * FROM pg_inherits WHERE inhrelid = oid OFFSET 0) i)
+		SELECT count(*) - 1 FROM ancestor) FROM unnest($1::oid[]) relation`, storeOIDs)
+	for index, count := range counts {
+		depths[relations[index]] = count
+	}
+	return err
 }
 
 // reconcileObjects creates or alters each changed object. All extensions precede the objects that can be their members.
@@ -196,8 +229,15 @@ func (r *reconciler) reconcileWork(ctx context.Context, work []*object) error {
 	if overloads, err = r.createOverloadPlaceholders(ctx, overloads); err != nil {
 		return err
 	}
+	var isCreated map[*object]bool
 	reconcileNext := func(o *object, isFinal bool) (isDone bool, err error) {
-		if isDone, err = r.reconcileDeparsedObject(ctx, o, isFinal); err == nil && slices.Contains([]class{classExtension, classType, classRelation}, o.Class) {
+		if r.isSeeding && o.Class == classRelation && isCreated == nil {
+			isCreated, err = r.createIndependentRelations(ctx, work)
+		}
+		if isDone = isCreated[o]; err == nil && !isDone {
+			isDone, err = r.reconcileDeparsedObject(ctx, o, isFinal)
+		}
+		if err == nil && slices.Contains([]class{classExtension, classType, classRelation}, o.Class) {
 			overloads, err = r.createOverloadPlaceholders(ctx, overloads)
 		}
 		return isDone, err

@@ -21,12 +21,16 @@ type tableStatus struct {
 
 // loadStatus returns the zero value for a new table.
 func (r *reconciler) loadStatus(ctx context.Context, table *object) (tableStatus, error) {
-	rows, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[tableStatus],
-		"SELECT state, reason, generation FROM slipstream.table_state WHERE id = $1 FOR UPDATE", table.OID)
-	if len(rows) == 0 {
-		return tableStatus{}, err
+	touched := r.touchTable(table.OID)
+	if touched.status == (tableStatus{}) && table.previous != nil {
+		rows, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[tableStatus],
+			"SELECT state, reason, generation FROM slipstream.table_state WHERE id = $1 FOR UPDATE", table.OID)
+		if len(rows) == 0 {
+			return tableStatus{}, err
+		}
+		touched.status = rows[0]
 	}
-	return rows[0], nil
+	return touched.status, nil
 }
 
 // FormatTruncation returns SQL that empties a table of the store in a time that does not depend on its size.
@@ -90,18 +94,21 @@ func (r *reconciler) checkRewrittenTables(ctx context.Context) error {
 }
 
 func (r *reconciler) reconcileTables(ctx context.Context) error {
+	var tables []*object
 	for _, oid := range slices.Sorted(maps.Keys(r.tables)) {
 		table, err := r.findCreated(ctx, classRelation, oid)
-		if table != nil && (table.isTable() || table.Kind == kindSequence) {
-			if err = r.reconcileTable(ctx, table); err != nil {
-				err = fmt.Errorf("reconcile table %q (OID %d): %w", table.Name, oid, err)
-			}
-		}
 		if err != nil {
 			return err
+		} else if table != nil && (table.isTable() || table.Kind == kindSequence) {
+			tables = append(tables, table)
 		}
 	}
-	return nil
+	return r.runOnRelations(ctx, tables, func(worker *reconciler, ctx context.Context, table *object) error {
+		if err := worker.reconcileTable(ctx, table); err != nil {
+			return fmt.Errorf("reconcile table %q (OID %d): %w", table.Name, table.OID, err)
+		}
+		return nil
+	})
 }
 
 // tableParts are the descriptions that belong to a table.
@@ -119,11 +126,6 @@ type tableParts struct {
 func (r *reconciler) loadParts(ctx context.Context, table *object) (parts tableParts, err error) {
 	for class, target := range map[class]*[]*object{classColumn: &parts.columns, classIndex: &parts.indexes} {
 		if *target, err = r.listChildren(ctx, table.OID, class); err != nil {
-			return parts, err
-		}
-	}
-	if !r.isComplete {
-		if _, err := r.load(ctx, "class = 'link' AND error <> '' AND parent = $1", table.OID); err != nil {
 			return parts, err
 		}
 	}
@@ -209,7 +211,7 @@ func (r *reconciler) reconcileTable(ctx context.Context, table *object) error {
 	if err != nil {
 		return err
 	}
-	name, err := r.getRelationName(ctx, table.storeOID)
+	name, err := r.getQualifiedName(ctx, table)
 	if err != nil {
 		return err
 	}
@@ -281,6 +283,7 @@ func (r *reconciler) saveTable(ctx context.Context, table *object, parts *tableP
 	if parts.keyIndex != nil {
 		key = parts.keyIndex.Key
 	}
+	r.tables[table.OID].status = status
 	names, keyNames, layout := describeRows(parts.columns, key)
 	_, err := r.conn.Exec(ctx, `
 		INSERT INTO slipstream.table_state AS t VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, 0)

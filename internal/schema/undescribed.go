@@ -112,17 +112,17 @@ func (r *reconciler) recordUndescribedCommit(ctx context.Context, e *entry) erro
 	if err := decodeJSON(e.Definition.encode(), &commit); err != nil || r.options.Snapshots == nil {
 		return err
 	}
-	return r.updateAuditState(ctx, func(state *auditState) {
-		if e.Class == classUndescribed {
-			state.UncapturedXIDs[commit.Scope] = e.OID
-			r.options.Snapshots.Suspend()
-		} else if state.UncapturedXIDs[commit.Scope] == e.OID {
-			delete(state.UncapturedXIDs, commit.Scope)
-		}
-		if len(state.UncapturedXIDs) == 0 {
-			r.options.Snapshots.Resume()
-		}
-	})
+	if e.Class == classUndescribed {
+		r.options.Snapshots.Suspend()
+	}
+	isCaptured, err := queryValue[bool](ctx, r.conn, `UPDATE slipstream.audit_state SET state = state || (
+		SELECT jsonb_build_object('UncapturedXIDs', CASE WHEN $1 THEN xids || commit WHEN xids @> commit THEN xids - $2::text ELSE xids END)
+		FROM coalesce(state -> 'UncapturedXIDs', '{}') xids, jsonb_build_object($2::text, $3::bigint) commit)
+		RETURNING state -> 'UncapturedXIDs' = '{}'`, e.Class == classUndescribed, commit.Scope, e.OID)
+	if isCaptured {
+		r.options.Snapshots.Resume()
+	}
+	return err
 }
 
 // RestoreSuspension suspends or resumes snapshots, as the last schema change that the store has committed did.
