@@ -120,7 +120,7 @@ func (i *shadowInstaller) endCopy(ctx context.Context) error {
 	if err := RequestCopy(ctx, i.conn, i.table.ID, ""); err != nil {
 		return err
 	}
-	if err := i.exec(ctx, "%s; UPDATE slipstream.catalog_version SET version = version + 1", FormatTruncation(i.table.QualifiedName(), i.table.StoreOID)); err != nil {
+	if err := i.exec(ctx, "SELECT slipstream.truncate_table(%d); UPDATE slipstream.catalog_version SET version = version + 1", i.table.StoreOID); err != nil {
 		return err
 	}
 	return MarkReady(ctx, i.conn, i.table.ID, i.table.Generation+1)

@@ -33,17 +33,9 @@ func (r *reconciler) loadStatus(ctx context.Context, table *object) (tableStatus
 	return touched.status, nil
 }
 
-// FormatTruncation returns SQL that empties a table of the store in a time that does not depend on its size.
-func FormatTruncation(quotedName string, storeOID uint32) string {
-	return fmt.Sprintf("SELECT slipstream.retire_files(%d); TRUNCATE ONLY %s", storeOID, quotedName)
-}
-
 func (r *reconciler) truncateTable(ctx context.Context, table *object) error {
-	name, err := r.getRelationName(ctx, table.storeOID)
-	if err != nil {
-		return err
-	}
-	return r.exec(ctx, "%s", FormatTruncation(name, table.storeOID))
+	_, err := r.conn.Exec(ctx, "SELECT slipstream.truncate_table($1)", table.storeOID)
+	return err
 }
 
 // prepareChange precedes any change of o that older snapshots or a running copy must not see.

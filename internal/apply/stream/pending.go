@@ -13,6 +13,9 @@ import (
 // copyFactor times Limits.MaxPendingChanges is the size from which pending rows that cannot be postponed are worse than a copy of their table.
 const copyFactor = 4
 
+// sparedDivisor gives the part of an exceeded limit that a commit still applies.
+const sparedDivisor = 4
+
 // pendingKey identifies pending rows that are applied or postponed together. It is zero for truncations, schema changes and actions.
 type pendingKey struct {
 	id change.TableID
@@ -133,15 +136,19 @@ func (s *Stream) planPending() *pendingPlan {
 	return p
 }
 
-// omitLargest calls omit for as few treatments as leave the others with a weight of at most limit.
+// omitLargest does nothing unless the treatments together exceed limit. It then spares only the small ones: the others are typically partitions of one table.
 func (p *pendingPlan) omitLargest(limit uint64, getWeight func(*treatment) uint64, omit func(*treatment)) {
 	var sum uint64
+	var largest []*treatment
 	for _, next := range slices.SortedFunc(maps.Values(p.treatments), func(a, b *treatment) int {
 		return cmp.Or(cmp.Compare(getWeight(a), getWeight(b)), cmp.Compare(a.firstBlock, b.firstBlock))
 	}) {
-		if sum += getWeight(next); sum > limit {
-			omit(next)
+		if sum += getWeight(next); sum > limit/sparedDivisor {
+			largest = append(largest, next)
 		}
+	}
+	for index := 0; index < len(largest) && sum > limit; index++ {
+		omit(largest[index])
 	}
 }
 

@@ -64,6 +64,16 @@ BEGIN
     END LOOP;
 END $$;
 
+-- TRUNCATE takes about 10 ms even without rows, and a rewrite asks for it six times for each partition.
+CREATE OR REPLACE FUNCTION slipstream.truncate_table(table_oid oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE 'LOCK ONLY ' || table_oid::regclass::text;
+    IF pg_relation_size(table_oid) > 0 THEN
+        PERFORM slipstream.retire_files(table_oid);
+        EXECUTE 'TRUNCATE ONLY ' || table_oid::regclass::text;
+    END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.drop_retired_files() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE coalesce((SELECT 'DROP MATERIALIZED VIEW ' || string_agg(oid::regclass::text, ', ') FROM pg_class
