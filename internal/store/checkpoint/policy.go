@@ -12,9 +12,9 @@ const (
 	// of the restart, and slack for the WAL that is written while an overdue checkpoint ends.
 	redoLimit = 5 * time.Second
 	// slowDiskRedoLimit applies while the disk cannot write checkpoints often enough for redoLimit.
-	slowDiskRedoLimit = 25 * time.Second
-	// Above maxYieldingRedoTime a checkpoint has priority over apply, so that a replica can recover within 60 s.
-	maxYieldingRedoTime = 35 * time.Second
+	slowDiskRedoLimit = 20 * time.Second
+	// Above maxYieldingRedoTime a checkpoint has priority over apply.
+	maxYieldingRedoTime = 28 * time.Second
 	// startPercent of a limit starts a checkpoint, because redo becomes shorter only when that has ended.
 	startPercent = 80
 	// completionTarget is the server's checkpoint_completion_target.
