@@ -50,6 +50,16 @@ const (
 // unstableSyntax matches what can change when deparsed text is parsed and deparsed again: casts, aliases, parentheses and spaces.
 var unstableSyntax = regexp.MustCompile(`::("[^"]*"|[\w.]| (varying|precision|with(out)? time zone)|\(\d+(,-?\d+)?\)|\[\])+| AS ("[^"]*"|\w+)|\) ("[^"]*"|\w+)\([^()]*\)|[()\s]`)
 
+// generatedAlias matches a qualifier that deparsing may have made from a table's name, which a store keeps after a rename.
+var generatedAlias = regexp.MustCompile(`((?:"[^"]*|\w+)_(\d+)"?)\.`)
+
+func normalizeText(text string) string {
+	for _, match := range generatedAlias.FindAllStringSubmatch(text, -1) {
+		text = strings.NewReplacer(" "+match[1], " _"+match[2], "("+match[1], "(_"+match[2]).Replace(text)
+	}
+	return unstableSyntax.ReplaceAllString(text, "")
+}
+
 // errCatalogChanged means that DDL coincided with the reading of a catalog.
 var errCatalogChanged = errors.New("an object was locked or dropped while its definition was read")
 
@@ -225,7 +235,7 @@ func listDefinitionDifferences(primary, store *catalog) (differences []Definitio
 			expectedValue := expected.properties[property]
 			// Each major version deparses in its own way.
 			isEqual := value == expectedValue || property == "text" && (primary.majorVersion != store.majorVersion ||
-				unstableSyntax.ReplaceAllString(value, "") == unstableSyntax.ReplaceAllString(expectedValue, ""))
+				normalizeText(value) == normalizeText(expectedValue))
 			if !isEqual {
 				expectedValue, value = extractDifferingParts(expectedValue, value)
 				differences = append(differences, DefinitionDifference{label, property, expectedValue, value})

@@ -5,7 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"os/exec"
-	"strings"
+	"regexp"
 	"sync"
 	"testing"
 
@@ -25,6 +25,9 @@ var (
 	firstSeed = flag.Uint64("first-seed", 1, "seed of the first episode")
 	seedCount = flag.Uint64("seeds", 2, "number of episodes on each source")
 )
+
+// expectedProblemPattern matches an index that calls a user's function, also a renamed one, and a view that PostgreSQL deparses ambiguously.
+var expectedProblemPattern = regexp.MustCompile(`apply runs no user-defined code$|^index .*: function .*\(text\) does not exist$|is ambiguous$`)
 
 func TestReplicasAnswerAsStandby(t *testing.T) {
 	var mutex sync.Mutex
@@ -78,8 +81,7 @@ func (e *episode) run() {
 	}
 	for index := range e.cluster.Replicas {
 		for _, problem := range e.cluster.GetReplicaStatus(e.T, index).SchemaProblems {
-			// PostgreSQL deparses a view over a function ambiguously once a later column of its row type has an earlier one's old name.
-			if !strings.HasSuffix(problem, "apply runs no user-defined code") && !strings.HasSuffix(problem, "is ambiguous") {
+			if !expectedProblemPattern.MatchString(problem) {
 				e.Errorf("replica %d lacks %s", index, problem)
 			}
 		}

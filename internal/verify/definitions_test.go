@@ -1,0 +1,18 @@
+package verify
+
+import "testing"
+
+func TestNormalizedTextIgnoresOnlyAliases(t *testing.T) {
+	const original = "SELECT (a_1.id)::text FROM s.a a_1, s.f() f(id, x)"
+	for text, isEqual := range map[string]bool{
+		"SELECT (old_1.id)::text FROM s.a old_1, s.f() f(id, x, added)": true,
+		`SELECT ("Old_1".id)::text FROM s.a "Old_1", s.f() f(id, x)`:    true,
+		"SELECT (b_1.id)::text FROM s.b b_1, s.f() f(id, x)":            false,
+		"SELECT (a_1.x)::text FROM s.a a_1, s.f() f(id, x)":             false,
+		"SELECT (a_1.id)::text FROM s.a a_1, s.g() f(id, x)":            false,
+	} {
+		if actual := normalizeText(text) == normalizeText(original); actual != isEqual {
+			t.Errorf("%s: equality is %t, expected %t", text, actual, isEqual)
+		}
+	}
+}
