@@ -135,6 +135,9 @@ func (c *tableCopier) attemptCopy(ctx context.Context, conn *pgx.Conn, failureCo
 		tables = tables[failureCount/2%len(tables):][:1]
 	}
 	c.setTableCopyState(true, failure)
+	if err := c.listUnavailableTables(ctx, conn); err != nil {
+		return err
+	}
 	// A peer that fails in mid-copy must not prevent the copy for good.
 	return c.copyTables(ctx, conn, tables, failureCount%2 == 1)
 }

@@ -98,6 +98,16 @@ func TestShadowTables(t *testing.T) {
 		fillsEarly("savepoints", loadItems, "SAVEPOINT a; TRUNCATE items;"+loadItems+"ROLLBACK TO a; DELETE FROM items WHERE id = 1; TRUNCATE items;"+loadItems+"SAVEPOINT b; TRUNCATE items;"+manyItems,
 			"ROLLBACK TO b; DELETE FROM items WHERE id < 9500", "items"),
 		fillsEarly("altered_after_load", "", "TRUNCATE items;"+loadItems, "ALTER TABLE items ADD note text DEFAULT 'none'; UPDATE items SET note = body WHERE id % 500 = 0", "items"),
+		// The store's recovery has to repeat the writes that follow the exchange of the files.
+		{"store_crashes", loadItems, func(s *scenario) {
+			s.exec("TRUNCATE items;" + loadItems + "ALTER TABLE items ADD note text; UPDATE items SET note = 'late' WHERE id % 500 = 0")
+			s.compareTables()
+			visible := s.getStatus().VisibleLSN
+			pgtest.WaitUntil(s.T, "the commit is durable", func() bool { return s.getStatus().DurableLSN >= visible })
+			s.requireNoError(s.cluster.Replicas[0].KillStore())
+			s.restartNode(s.cluster.Replicas[0])
+			s.checkStorage()
+		}},
 		{"abort", loadItems, func(s *scenario) {
 			continueLarge := s.begin("CREATE TABLE lost (LIKE items INCLUDING ALL); INSERT INTO lost TABLE items; TRUNCATE items;" + manyItems)
 			s.waitForChanges(50_000)
