@@ -44,6 +44,9 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Direct writes to the primary's catalogs](catalog-audit.md) |
 | | [Role changes in commit order](role-capture.md) |
 | | [Showing foreign keys](foreign-keys.md) |
+| | [Migrations in a schema of 10,000 tables](large-schemas.md) |
+| | [Materialized views](materialized-views.md) |
+| | [Indexes on user-defined functions, and planner statistics](function-indexes.md) |
 | Copies | [Seeding and table copies](seeding.md) |
 | | [A table's snapshot without a slot](copy-snapshot.md) |
 | | [A lost disk beside a long transaction](lost-disk.md) |

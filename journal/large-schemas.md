@@ -1,0 +1,65 @@
+# Migrations in a schema of 10,000 tables
+
+## Problem
+
+Each DDL commit did work in proportion to the whole schema. The replica loaded every table's definition again, `GRANT` and `DROP INDEX` scanned `pg_class` on the primary,
+and each audit was decoded whole. The goal was a lag below 1 s.
+
+## Changes
+
+| Where | Change |
+|---|---|
+| Replica | Apply loads only the tables that a change names. A rename revises only the tables that use the renamed object. |
+| Replica | Privileges, roles, settings and saved definitions are reconciled in sets. An index finds the foreign keys that refer to a table. SQL filters an audit's unchanged entries before they are decoded. |
+| Primary | A `GRANT`'s candidates are the relations named by a word of its statement. They are complete if their new rows equal the transaction's counted writes to the catalogs; otherwise the scan runs. `DROP INDEX` finds its table in `pg_locks`. |
+| Both | Periodic tasks that visit every relation or role skip periods in proportion to their cost. |
+| Seed | Eight sessions create the tables. |
+
+`TestDDLReadsNoRowsOfOtherTables` counts the catalog rows that are read, so it asserts no speed.
+
+## Measurements
+
+A 4-core VM ran the primary (PostgreSQL 18), a relay with the wal source and a replica. Each of the 10,000 empty tables had a serial key, a foreign key, a `UNIQUE` constraint and defaults.
+The figure is the maximum lag of a marker row, without other load. They are single runs; a range covers several builds of the final hour. The old build ran with `pg_stat_statements` on the store, which exaggerates its lag.
+The changes were not measured one by one.
+
+| Migration | Before | After |
+|---|---|---|
+| 100 `ADD COLUMN` commits | 3.6 s | 0.38 s |
+| 100 `CREATE INDEX` commits | 6.8 s | 0.31 s |
+| 100 `DROP INDEX` commits | 9.3 s | 0.20 s; their time on the primary fell from 2.9 to 0.39 s |
+| 100 `GRANT` commits | 7.3 s | 0.16 s; on the primary from 1.6 to 0.12 s |
+| 100 `DROP COLUMN` in one transaction | 1.1 s | 0.55 s |
+| `GRANT` on 1,400 tables | 5.9 s | 0.16 s |
+| `GRANT` on 10,000 tables | 61 s | 1.0 s; `REVOKE` 1.3 s |
+| `TRUNCATE`, `DROP` and `ADD COLUMN` on 300 partitions | | 0.2 to 0.3, 0.4 to 0.6 and 0.5 to 0.8 s |
+| `DROP SCHEMA` with 300 tables | | 0.8 to 1.1 s |
+| 100 renames | | 0.5 to 0.9 s |
+| 200 commits on views and functions | | 1.2 s |
+| Creating 3,000 roles; then `ALTER DATABASE SET` | | 0.9 to 1.1 s; 0.5 to 0.8 s |
+| Duration of a seed of 1,000 tables, without and with parallel sessions | 22 s | 7.5 s |
+| Duration of a seed of 10,000 tables | 355 s, at its memory limit | 74 s |
+
+These miss the goal. Their cost follows the number of objects or commits:
+
+| Migration | Before | After | Cause |
+|---|---|---|---|
+| 1,000 `ADD COLUMN` commits | 82 s | 5.5 to 11 s | About 28 round trips, a commit and a snapshot for each. The primary needs 2.7 to 4 s. |
+| 1,000 `DROP COLUMN` in one transaction | 21 s | 5.3 to 7.8 s | It is applied after its commit. |
+| 300 partitions in one transaction | | 4.3 to 5.0 s | The store's own `CREATE` and `ATTACH` take 1.8 s. |
+| 300 `CREATE TABLE` commits | | 4.9 to 7.6 s | |
+| 20 `ALTER ROLE` in 2 s, with 3,000 roles | | 2.7 s | No snapshot is published while role changes continue, and each capture reads all roles. |
+| 3,000 `DROP ROLE` commits | | 11 to 18 s | The same. |
+
+Not measured: pgoutput, whose heartbeat still hashes the owners of all relations, and the idle CPU time after the pacing.
+
+## What did not help
+
+- Two faster JSON libraries decoded only 1.6 times as fast, which did not justify a dependency. Large payloads are decoded in parallel instead.
+- Disabling hash joins, to keep the catalog queries on their indexes, made the query of inherited memberships quadratic. It now uses `LATERAL`.
+- Going from 36 to 28 round trips for each `ADD COLUMN` gave no gain that exceeded the noise.
+
+## Not tried
+
+- Publishing no snapshot between queued DDL commits, which is 15 to 25% of their time.
+- Applying the DDL of unrelated tables in parallel, or before its commit.

@@ -1,0 +1,27 @@
+# Materialized views
+
+## Problem
+
+Reporting replicas need them, but a publication cannot contain one. A replica must never serve the rows from before a refresh with later commits.
+
+## Getting the rows
+
+| Option | Verdict |
+|---|---|
+| Run `REFRESH` in the store | It runs users' code in apply, stalls other tables, and gives other rows with `now()`, `random()` or a table that is not replicated. |
+| Put the rows in the schema change's payload | The event trigger would scan the view and write it to the WAL a second time, in the user's transaction. |
+| Copy the view after each refresh | Chosen for pgoutput, and as the fallback. The view is unreadable meanwhile, which defeats `CONCURRENTLY`. |
+| Decode its WAL, and identify deleted rows by their TIDs or by comparing hashes | TIDs need a map of every row that seeds also carry. Hashes need a scan of the view after each refresh. |
+| Decode its WAL under `REPLICA IDENTITY FULL` | Chosen for the wal source. A plain refresh is a load into new storage, and a concurrent one deletes and inserts rows of a keyless table. It alters the view on the primary, and logs deleted rows. |
+
+Every refresh's schema change requests a copy, and the WAL source cancels that request only when it has logged the rows. So an unforeseen case costs a copy instead of giving stale rows.
+The audit compares the `xmin` of a view's row of `pg_class`, which finds a refresh under `event_triggers = off`. `VACUUM FULL` of a view can therefore cause a needless copy.
+
+## The relation in the store
+
+PostgreSQL lets only `REFRESH` write a materialized view, so the store has a keyless table. `relreplident` marks it, and the store's `pg_matviews`, `pg_tables` and `information_schema` views are patched to read that mark.
+`pg_class.relkind` stays `r`.
+
+Setting `relispopulated` to false gave readers PostgreSQL's own error for an unpopulated view, but also failed apply's scans. The guard of refused tables raises the same SQLSTATE instead.
+
+`TestMaterializedViewsFollowThePrimary` covers both sources.
