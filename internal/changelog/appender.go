@@ -81,7 +81,7 @@ func (a *appender) appendRecord(record *change.Record) error {
 	if err := a.validateRecord(record); err != nil {
 		return fmt.Errorf("invalid record %q after position %s: %w", byte(record.Kind), a.position, err)
 	}
-	if len(record.Suffix) > 0 { // The open batch must not wait for its compression.
+	if needsPieces(record) { // The open batch must not wait for its compression.
 		if err := a.sealOpenBatches(); err != nil {
 			return err
 		}
@@ -230,10 +230,14 @@ func (a *appender) sealBatch(sealed *batch) error {
 	return nil
 }
 
+func needsPieces(record *change.Record) bool {
+	return record.Kind == change.KindChunk && (len(record.Suffix) > 0 || len(record.Changes) > maxPooledBufferBytes)
+}
+
 func compressRecord(record *change.Record) *batch {
 	raw := acquireBuffer()
 	*raw = record.AppendTo(*raw)
-	if len(record.Suffix) == 0 {
+	if !needsPieces(record) {
 		return compressBatch(record.Kind, record.Stream, raw)
 	}
 	defer releaseBuffer(raw)

@@ -19,7 +19,7 @@ type assemblerLimits struct {
 	chunkChanges, chunkBytes int
 	// withheldBytes bounds the sum over all open transactions.
 	withheldBytes int
-	// A change with a new tuple of largeTupleBytes is a chunk of its own, and is neither withheld nor copied.
+	// A change with a tuple of largeTupleBytes is a chunk of its own. It is not withheld, and its new tuple is not copied.
 	largeTupleBytes int
 	// A batch that has been open for a whole checkInterval is closed too, if its
 	// transaction is active and has minSlowChanges, or has the part of a chunk that idleDivisor gives.
@@ -99,7 +99,7 @@ func (a *Assembler) AddChange(top, sub uint32, c *change.Change) error {
 	if xidOffset != t.runs.last.xidOffset {
 		t.runs.push(run{xidOffset: xidOffset, firstIndex: t.endIndex()})
 	}
-	if c = replaceOversized(c); len(c.New) >= a.limits.largeTupleBytes {
+	if c = replaceOversized(c); max(len(c.Old), len(c.New)) >= a.limits.largeTupleBytes {
 		if err := a.evictTail(t); err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 	"slipstream/internal/postgres/pgtest"
 )
 
-func TestUpdateOfAdjacentKeys(t *testing.T) {
+func TestUpdateAndDeleteOfAdjacentKeys(t *testing.T) {
 	const rowCount = 1000
 	f, ctx := newFixture(t), t.Context()
 	pgtest.Exec(t, f.conn, "CREATE TABLE account (id bigint PRIMARY KEY, value bigint); INSERT INTO account SELECT generate_series(0, 99999), -1")
@@ -39,6 +39,15 @@ func TestUpdateOfAdjacentKeys(t *testing.T) {
 	f.require(writer.runCommand(ctx, "COMMIT"))
 	if count := pgtest.QueryValue[int](t, f.conn, "SELECT count(*) FROM account WHERE (value = id) <> (id BETWEEN 5000 AND 6998 AND id % 2 = 0)"); count != 0 {
 		t.Errorf("%d rows have a wrong value", count)
+	}
+	adjacent.Kind = rowset.Delete
+	f.require(writer.Apply(ctx, []rowset.Operation{*adjacent}))
+	f.require(writer.runCommand(ctx, "COMMIT"))
+	if counts := pgtest.QueryValue[string](t, f.conn, "SELECT count(*) || ' ' || count(*) FILTER (WHERE value = id) FROM account"); counts != "99000 0" {
+		t.Errorf("remaining rows and remaining updated rows = %q; expected 99000 and 0", counts)
+	}
+	if err := writer.Apply(ctx, []rowset.Operation{*adjacent}); !errors.Is(err, rowset.ErrMismatch) {
+		t.Errorf("delete of missing rows: error = %v", err)
 	}
 	if err := writer.Apply(ctx, []rowset.Operation{*newUpdate(99001, 1)}); !errors.Is(err, rowset.ErrMismatch) {
 		t.Errorf("update of a missing row: error = %v", err)

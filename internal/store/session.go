@@ -121,6 +121,8 @@ func (s *session) Apply(ctx context.Context, operations []rowset.Operation) erro
 				s.addInsert(operation)
 			case operation.Kind == rowset.Update && s.canScanKeys(operation):
 				s.addKeyScanUpdate(operation)
+			case operation.Kind == rowset.Delete && s.canScanKeys(operation):
+				s.addArrayStatement(operation, byKeyScan, nil)
 			case operation.Kind == rowset.Update && operation.IsRecurring && !isOrdered:
 				addressed = append(addressed, s.addRecurringUpdate(operation)...)
 			default:

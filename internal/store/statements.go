@@ -24,12 +24,12 @@ var (
 	addressColumn = column{Type: pgtype.TIDOID, ElementType: pgtype.TIDOID, ArrayType: pgtype.TIDArrayOID}
 )
 
-// lookupMethod says how an update finds its rows. byKeyReturningAddress and byAddress return each row's index and new address.
+// lookupMethod says how a statement finds its rows. byKeyReturningAddress and byAddress return each row's index and new address.
 type lookupMethod uint8
 
 const (
 	byKey lookupMethod = iota
-	// byKeyScan reads all keys in one index scan, and joins the rows to their new values by hash.
+	// byKeyScan reads all keys in one index scan. An update joins the rows to their new values by hash.
 	byKeyScan
 	byKeyReturningAddress
 	byAddress
@@ -103,6 +103,10 @@ func (d *tableDefinition) buildStatement(key statementKey) *rowStatement {
 			d.name, strings.Join(d.listColumnNames(""), ", "), strings.Join(values, ", "), built.formatSource())
 	case kind == rowset.Delete && len(d.key) == 0:
 		d.buildKeylessDelete(built)
+	case kind == rowset.Delete && key.lookup == byKeyScan:
+		built.addColumn(d.columns[d.key[0]], 0)
+		built.description = "DELETE from " + d.name
+		built.sql = fmt.Sprintf("DELETE FROM ONLY %s WHERE %s = ANY ($1)", d.name, d.columns[d.key[0]].QuotedName)
 	case kind == rowset.Delete:
 		condition := d.addKeyCondition(built)
 		built.description = "DELETE from " + d.name

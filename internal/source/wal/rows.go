@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"runtime"
 
 	"slipstream/internal/change"
 	"slipstream/internal/schema"
@@ -10,6 +11,9 @@ import (
 	"slipstream/internal/source/wal/datum"
 	"slipstream/internal/source/wal/xlog"
 )
+
+// minCollectedBytes is the size of a row from which its TOAST chunks are freed at once.
+const minCollectedBytes = 64 << 20
 
 func (d *decoder) decodeHeap(record *xlog.Record) error {
 	heap := &d.heap
@@ -149,6 +153,9 @@ func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
 		}
 		if t.toast.IsLarge() && !heap.HasSuccessor && index+1 >= len(heap.New) {
 			t.toast.Reset() // The sink needs as much memory again.
+			if len(d.row.New) >= minCollectedBytes {
+				runtime.GC()
+			}
 		}
 		if err := d.emitRow(t, record, table, &d.row); err != nil {
 			return err
