@@ -28,6 +28,8 @@ const (
 	lightWorkerDivisor, unmeasuredWorkerDivisor = 128, 8
 	// Streams that together wait with crowdFactor times Limits.ParallelChanges may all commit at once. They begin at a weight that is as many times lower.
 	crowdFactor = 4
+	// From slowChangeWeight on, a stream gets more workers even if many are busy. A lack of CPU time alone causes lower weights.
+	slowChangeWeight = 50
 )
 
 // These give weights as parts of Limits.ParallelChanges.
@@ -118,8 +120,9 @@ func (s *Stream) needsMoreWorkers() bool {
 	if s.hasBegun() || s.hasPassed(s.chunks[w.next].Commit) {
 		backlog = s.summary.Weight - s.chunks[w.next].earlierWeight
 	}
-	return s.isLarge() || backlog >= s.shared.getWeightLimit(1) ||
-		backlog >= s.shared.getWeightLimit(backlogDivisor) && 2*s.shared.stepCount <= s.shared.WorkersPerStream
+	latest := &s.chunks[len(s.chunks)-1]
+	isUseful := 2*s.shared.stepCount <= s.shared.WorkersPerStream || latest.weight >= slowChangeWeight*rowset.Weight(latest.Len())
+	return s.isLarge() || isUseful && backlog >= s.shared.getWeightLimit(backlogDivisor)
 }
 
 // hasPassed reports whether the store has a commit that precedes one of the stream's chunks. It does not
