@@ -60,6 +60,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Host rules, and members of a superuser](access-rules.md) |
 | | [The gateway's cost per query](gateway-speed.md) |
 | Testing | [The benchmark's workload and lag measurement](benchmark-workload.md) |
+| | [Comparing replicas with a physical standby](differential-test.md) |
 | | [Fault testing](fault-testing.md) |
 | | [Separate machines: 12 and 100 replicas, and a second fault campaign](separate-machines.md) |
 | | [Power loss with early inserts](power-loss.md) |

@@ -137,7 +137,7 @@ const scriptRelationsSQL = `
 	FROM (SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't'
 		EXCEPT SELECT store_oid FROM slipstream.object WHERE class = 'relation' AND oid <> ALL ($1)) undescribed
 	JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = relnamespace
-	WHERE nspname <> 'slipstream' AND (nspname <> 'pg_catalog' OR relkind NOT IN ('v', 'c')) ORDER BY c.oid`
+	WHERE nspname NOT IN ('slipstream', '` + shadowSchema + `') AND (nspname <> 'pg_catalog' OR relkind NOT IN ('v', 'c')) ORDER BY c.oid`
 
 // resetScriptRelations leaves no relation readable that implements no description. Each is either reset, to be
 // adopted by the description of the same name and columns, or quarantined, so that its description creates another.

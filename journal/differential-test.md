@@ -1,0 +1,44 @@
+# Comparing replicas with a physical standby
+
+**Problem.** The fault tests checked rows, while the wrong answers of d656498 came from definitions, settings and access rules. Tests that list cases find only those cases.
+
+An episode expands a seeded grammar against the primary's present catalog, and keeps the statements that the primary accepts. It seeds one replica from the primary and one from a peer, and after each round
+compares generated queries of four roles with a standby's answers. It also fails on a second seed, on `verify`, and above 10% refusals.
+
+## Runs
+
+Each run was divided evenly between PostgreSQL 15 and 18 and the two sources. An episode stops at its first difference.
+
+| Seeds | Grammar | Episodes | Failed | Equal answers | Refusals |
+|---|---|---|---|---|---|
+| 100 to 139 | First | 40 | 17 | 35,956 | 3,411 (8.7%) |
+| 300 to 359 | Wider | 60 | 27 | 45,883 | 1,583 (3.3%) |
+| 400 to 459 | Wider | 60 | 7 | 76,806 | 5,310 (6.5%) |
+| 500 to 559 | Wider | 60 | 1 | 78,722 | 5,284 (6.3%) |
+| 600 to 679 | Wider | 80 | 3 | 108,814 | 6,033 (5.3%) |
+
+No run was free of failures. The last three had no wrong row. The refusals are mostly materialized views, keyless tables, and on 18 generated columns under `REPLICA IDENTITY FULL`. One quarter of the third run had 10.8%.
+
+## Findings
+
+| Finding | Outcome |
+|---|---|
+| The first 20 seeds: `SET ROLE` and `pg_has_role` of superusers; set-up under `quote_all_identifiers`; the known classes of server settings, late role changes and domain checks | Fixed |
+| `row_security_active` for a member of a superuser that owns the table | Fixed |
+| A seed from a peer used the old schema of a domain's base type | Fixed |
+| A seed lost the constraints of a domain over a composite type | Fixed |
+| `CREATE EXTENSION` caused a seed, apparently by comparing outdated type names | Changed, without a test of its own |
+| An index's name was taken. `SET SCHEMA` had left a partitioned table's indexes behind. | Fixed |
+| `verify` reported aliases in deparsed text, in two forms | Fixed |
+| Seed 706: an extension's script quarantined a shadow table, which caused a seed | Changed, without a test of its own |
+| Seed 727, pgoutput on 15: a Stream Start of transaction 0, beside a repeated decoding, made the relay start a new log | Open; the cause is unknown |
+| `xml` declarations on pgoutput | Open; the generator omits them there |
+| A materialized view shows as a table in `information_schema`, which failed 26 episodes of the second run | The query omits them |
+| A recursive policy fails for a member of the owning superuser; a view that PostgreSQL deparses ambiguously | Counted as refusals |
+
+Three differences depended on the plan: `LIKE` under a nondeterministic collation, whether an earlier call had defined a custom setting, and a comparison of `xml[]` that only the standby reached. The grammar can still produce the last.
+
+## Generated columns under `REPLICA IDENTITY FULL`
+
+Before version 18 such a table can be published. Version 18 rejects its updates unless the publication has `publish_generated_columns`, and always with a virtual column. That option was not built:
+it sends the generated values of every table, and a Relation message does not say which columns they are.
