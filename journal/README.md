@@ -73,3 +73,4 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Readers take CPU time from apply](reader-priority.md) |
 | | [Workloads that the code was not tuned to](untuned-workloads.md) |
 | | [Measuring any job](benchmark-jobs.md) |
+| | [Whether pinning stays the default](gateway-pinning.md) |
