@@ -32,6 +32,31 @@ Only the chosen ones were built, except where a figure is given.
 | Workers | A goroutine and a condition variable each; tasks from a state machine | Tasks. With 256 workers, each batch would wake them all. |
 | Batch partitions | Names derived from the position; listed IDs | Listed IDs, as for streams. The last writer still commits with the decision, so there is no further flush. |
 
+## Results
+
+`slipstream-lab bench jobs --clients 5` with PostgreSQL 18.6, the WAL decoder and 3,000 bookings/s. All processes shared one virtual machine of 8 cores, whose speed can vary by a factor of 2,
+so a stream had 8 workers. Maximum lag in milliseconds, one run each. Checksums were equal in every run, and only seed 76 had refused reads.
+
+| Job | Slipstream | Standby |
+|---|---|---|
+| The update after `TRUNCATE`; after `DISABLE TRIGGER`; before `DROP TABLE` | 95; 55; 103 | 72; 72; 51 |
+| Every row, and then every tenth | 52 | 47 |
+| `TRUNCATE`, and 60M rows of an excluded table | 173 | 728 |
+| 20M rows with `TRUNCATE`, `GRANT`, a second pass and `DROP TABLE` | 542, beside a commit of 521 on the primary | Not run |
+| Generated seeds 78, 32, 29, 23 and 39 | 153, 158, 164, 203, 217 | 198, 158, 147, 66, 176 |
+| Seeds 65, 4, 53, 9 and 54 | 427, 428, 457, 466, 506 | 491, 138, 78, 47, 2,378 |
+| Seeds 27 and 76 (mass deletes), and 55 (16 sessions) | **1,977, 9,996, 2,727** | 1,661, 4,281, 8,632 |
+
+The seeds were picked for having no new storage or layout, and ran on commit bf4051b, which still spilled chunks in the dispatcher.
+
+| The plain update of 5M rows, alternating | p99, ms | Maximum, ms | Store cores | Peak MiB of the replica's process |
+|---|---|---|---|---|
+| d656498 | 16; 24; 23 | 45; 77; 72 | 0.61; 0.81; 0.76 | 288 to 293 |
+| Rebuilt | 18; 22; 23 | 52; 65; 79 | 0.73; 0.89; 0.97 | 380 to 401 |
+
+The higher CPU time and memory were not analysed. A replica of d656498 that was killed after its early inserts, after its prepares, and between the commits of
+a batch's or a stream's prepared parts (with deferred changes) opened in the new build without a seed each time.
+
 ## Failures and wrong guesses
 
 - **Applying later streams meanwhile did not fix the steady batches** (28.8 s). A relay sends up to 8,192 changes as a plain commit, so most of those transactions were no streams, and the streams between them

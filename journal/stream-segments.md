@@ -161,3 +161,15 @@ If the primary writes r rows a second and the replica R, reopening leaves up to 
 
 So intervals are off. A hang is rare and affects one replica, while a second pass is ordinary and delays all. Two changes reduce what a hang costs: a large stream has 16 workers and not 4,
 so the hung one holds a sixteenth, and its buckets are then divided among 8. A hang that blocks every worker, or a crash without warning, repeats the whole stream.
+
+The longest stall in seconds after a ptrace stop of a running `UPDATE` near the end of 5M rows. One replica with 8 workers shared a virtual machine of 8 cores with the primary, on PostgreSQL 18.6. The builds did not alternate.
+
+| Case | d656498 | Without intervals |
+|---|---|---|
+| No other load | 1.0, 1.9, 3.4, 1.4 | 3.3, 4.2, 2.3, 2.4 |
+| The same, with a kill of that backend instead | Not run | 5.5 |
+| `chaos observe --full-load --rate 5000` | 3.3, 2.0 | 5.0, 2.9, 3.4, 4.8 |
+| The same, and a second pass over a tenth of the rows follows the hang | **31.7** | **22.6** at first; then 3.2 |
+
+At first any conflict with a segment made its worker start again, which gave the 22.6 s. Now the table's later rows become pending while at most a quarter as many changes follow the conflict as precede it.
+Beyond 32,768 pending rows that table catches up alone, so the 3.2 s apply to the other tables. Its own delay was not measured. None of these hangs blocked a second worker.
