@@ -35,7 +35,7 @@ Only the chosen ones were built, except where a figure is given.
 ## Results
 
 `slipstream-lab bench jobs --clients 5` with PostgreSQL 18.6, the WAL decoder and 3,000 bookings/s. All processes shared one virtual machine of 8 cores, whose speed can vary by a factor of 2,
-so a stream had 8 workers. Maximum lag in milliseconds, one run each. Checksums were equal in every run, and only seed 76 had refused reads.
+so a stream had 8 workers. Maximum lag in milliseconds, one run each. Checksums were equal in every run. The job's table was unavailable for 9.1 s with seed 76 and 1.5 s with seed 55, and otherwise never.
 
 | Job | Slipstream | Standby |
 |---|---|---|
