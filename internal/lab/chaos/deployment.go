@@ -33,8 +33,10 @@ type deployment struct {
 	recording *recording
 	links     []link
 	standby   *standby
-	// mountPoints lists the data directories that are file systems of their own.
+	// mountPoints lists the directories that are file systems of their own.
 	mountPoints []string
+	// memoryDirectories has each replica's tmpfs for a store in memory.
+	memoryDirectories []string
 }
 
 // buildServerSettings makes the servers small, so that checkpoints and evictions are frequent, unless they carry the freight workload.
@@ -133,6 +135,9 @@ func (d *deployment) newNodeConfigurer(failure *error) func(*cluster.NodeConfig)
 		if config.Role == cluster.RoleRelay {
 			relayNames[config.ListenAddress], relayAddresses[config.Name] = config.Name, config.ListenAddress
 		}
+		if config.Role == cluster.RoleReplica && d.options.Tmpfs && d.options.StoreMedium == medium.Memory {
+			*failure = errors.Join(*failure, d.mountMemoryDirectory(config))
+		}
 		switch {
 		case d.options.Freight != nil:
 		case config.Role == cluster.RoleRelay:
@@ -197,7 +202,7 @@ func (d *deployment) close() (err error) {
 		link.close()
 	}
 	for _, path := range d.mountPoints {
-		err = errors.Join(err, unmountDisk(path))
+		err = errors.Join(err, unmountDisk(path), os.Remove(path))
 	}
 	directory := filepath.Join(d.options.OutputDirectory, "cluster")
 	_ = os.Rename(filepath.Join(directory, "logs"), filepath.Join(d.options.OutputDirectory, "logs")) // Absent if nothing started.

@@ -210,17 +210,17 @@ func restoreOldDisk(i *injection) error {
 
 func damageDisk(i *injection) (err error) {
 	damages, isClean := relayDamages, i.drawBool()
-	if i.node.StoreMedium == medium.Memory {
-		damages = memoryDamages
-	} else if i.node.Role == cluster.RoleReplica {
-		damages = replicaDamages
-	}
 	if isClean {
 		err = i.stop()
 	} else if i.node.StoreMedium == medium.Memory && i.drawBool() {
 		err = i.killWithMemory()
 	} else {
 		err = i.kill(true)
+	}
+	if images, _ := os.ReadDir(filepath.Join(i.node.DataDirectory, "memory", "image")); len(images) > 0 {
+		damages = memoryDamages
+	} else if i.node.Role == cluster.RoleReplica {
+		damages = replicaDamages
 	}
 	description, damageError := damageDirectory(i.node.DataDirectory, damages, i.random)
 	i.fault.Detail = fmt.Sprintf("%s; after a clean shutdown: %t", description, isClean)

@@ -19,6 +19,8 @@ const (
 	// toastedRowCount rows of checker.Line have an out-of-line payload.
 	toastedRowCount   = 200
 	mediumWriterCount = 16
+	// combinedJobCount is the number of combined jobs in each cycle.
+	combinedJobCount = 5
 	// firstJobWriterIndex is above the index of every other writer and reader.
 	firstJobWriterIndex = 1000
 	jobTimeout          = 10 * time.Minute
@@ -190,6 +192,13 @@ func (g *generator) dropPartition() (name, bounds string, first, last int64) {
 	return name, fmt.Sprintf("FOR VALUES FROM (%d) TO (%d)", first, last+1), first, last
 }
 
+// combineJobs returns a job that runs several of parts in one transaction, and rolls some of them back.
+func combineJobs(parts []writerProfile) writerProfile {
+	return writerProfile{kind: "combined", generate: func(g *generator) {
+		g.addWithRollbacks(2+g.random.IntN(2), func() { parts[g.random.IntN(len(parts))].generate(g) })
+	}}
+}
+
 // runJobs runs every job in a random order, again and again, until ctx ends. It finishes the one that is open then.
 func (r *recording) runJobs(ctx context.Context) {
 	var writers []*writer
@@ -200,6 +209,7 @@ func (r *recording) runJobs(ctx context.Context) {
 	// The history has the errors of writes.
 	writeContext, first := context.WithoutCancel(ctx), writers[0]
 	selected := slices.DeleteFunc(slices.Clone(jobs), func(job writerProfile) bool { return job.causesCopy && r.options.OmitRewrites })
+	selected = append(selected, slices.Repeat([]writerProfile{combineJobs(selected)}, combinedJobCount)...)
 	for {
 		for _, index := range first.generator.random.Perm(len(selected)) {
 			for deadline := time.Now().Add(r.options.JobPause); time.Now().Before(deadline) && notify.Sleep(ctx, retryInterval); {

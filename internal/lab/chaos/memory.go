@@ -1,10 +1,13 @@
 package chaos
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
 	"regexp"
 
+	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/crashpoint"
 	"slipstream/internal/medium"
@@ -31,6 +34,7 @@ func listMemoryFaults() []faultKind {
 	kinds := []faultKind{
 		{name: "replica-lost-memory", role: cluster.RoleReplica, inject: loseMemory, needsMemory: true, interruptsRecovery: true},
 		{name: "replica-other-medium", role: cluster.RoleReplica, inject: changeMedium, needsMemory: true},
+		{name: "replica-full-memory", role: cluster.RoleReplica, inject: exhaustMemory, needsMemory: true, needsTmpfs: true},
 	}
 	for _, point := range []crashpoint.Point{crashpoint.MidImage, crashpoint.BeforeImageCommit, crashpoint.AfterImageCommit, crashpoint.AfterRestore, crashpoint.MidMove} {
 		kinds = append(kinds, faultKind{name: "crash-" + string(point), role: cluster.RoleReplica, needsMemory: true, inject: func(i *injection) (err error) {
@@ -56,6 +60,35 @@ func changeMedium(i *injection) (err error) {
 		}
 	}
 	return err
+}
+
+// mountMemoryDirectory gives a replica a tmpfs of its own for its store, on a path that the store's account can traverse.
+func (d *deployment) mountMemoryDirectory(config *cluster.NodeConfig) error {
+	path, err := os.MkdirTemp("", "slipstream-chaos-")
+	if err == nil {
+		err = mountDisk(path, freightDiskBytes)
+	}
+	if err != nil {
+		return err
+	}
+	d.mountPoints, d.memoryDirectories = append(d.mountPoints, path), append(d.memoryDirectories, path)
+	// Unlike a flag, a variable does not stop the previous release.
+	config.Environment = append(config.Environment, "SLIPSTREAM_STORE_MEMORY_DIR="+path)
+	return os.Chmod(path, 0o755)
+}
+
+// exhaustMemory keeps the tmpfs of a store full until the store has moved to disk.
+func exhaustMemory(i *injection) error {
+	ctx, cancel := context.WithTimeout(i.ctx, i.deployment.options.getRecoveryTimeout())
+	defer cancel()
+	path := i.deployment.memoryDirectories[i.node.Index]
+	return errors.Join(fillDisk(path), retryUntilSuccess(ctx, func() error {
+		status, err := admin.GetStatus[admin.ReplicaStatus](ctx, i.node.AdminURL())
+		if status.StoreMedium.Kind != string(medium.Disk) {
+			err = errors.Join(err, fmt.Errorf("the store has not moved to disk: %+v", status.StoreMedium))
+		}
+		return err
+	}), resizeDisk(path, freightDiskBytes))
 }
 
 // killWithMemory ends the node and its store, and deletes the store's files if they are in memory.

@@ -196,13 +196,9 @@ func (g *generator) moveDocument(id int64) {
 	g.addOperation(checker.Move, checker.Document, id, id, (id+documentRowCount)%(2*documentRowCount)-id)
 }
 
-// generateLarge makes a streamed transaction with nested savepoints, rollbacks and idle periods.
+// generateLarge makes a streamed transaction.
 func generateLarge(g *generator) {
-	var savepoints []int64
-	for range 1 + g.random.IntN(4) {
-		if g.drawBool(0.5) {
-			savepoints = append(savepoints, g.addSavepoint())
-		}
+	g.addWithRollbacks(1+g.random.IntN(4), func() {
 		first := g.firstPrivateID
 		switch g.random.IntN(6) {
 		case 0, 1, 2:
@@ -226,6 +222,18 @@ func generateLarge(g *generator) {
 		if g.drawBool(0.1) {
 			g.moveDocument(g.random.Int64N(2 * documentRowCount))
 		}
+	})
+	g.abort = g.drawBool(0.15)
+}
+
+// addWithRollbacks calls addPart partCount times, amid nested savepoints, rollbacks to them and idle periods.
+func (g *generator) addWithRollbacks(partCount int, addPart func()) {
+	var savepoints []int64
+	for range partCount {
+		if g.drawBool(0.5) {
+			savepoints = append(savepoints, g.addSavepoint())
+		}
+		addPart()
 		g.addRandomPause(0.2)
 		if len(savepoints) > 0 && g.drawBool(0.4) {
 			savepoints = savepoints[:1+g.random.IntN(len(savepoints))]
@@ -233,7 +241,6 @@ func generateLarge(g *generator) {
 			g.addRandomPause(0.3)
 		}
 	}
-	g.abort = g.drawBool(0.15)
 }
 
 // generateMigration puts half of the schema changes amid enough row changes for several workers, and writes those rows twice.
