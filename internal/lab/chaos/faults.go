@@ -77,7 +77,7 @@ var faultKinds = slices.Concat([]faultKind{
 
 func listCrashPointFaults() (kinds []faultKind) {
 	for _, point := range []string{
-		"before-prepare", "after-prepare", "after-decision", "after-commit-prepared", "before-pending-commit", "after-shadow-creation", "after-table-action", "before-publish", "mid-spill", "after-slice", "after-early-inserts",
+		"before-prepare", "after-prepare", "after-decision", "after-commit-prepared", "before-pending-commit", "before-publish", "mid-spill", "after-slice", "after-early-inserts",
 		"after-shadow-creation", "after-table-action", "before-shadow-drop", "before-table-ready",
 	} {
 		kinds = append(kinds, faultKind{

@@ -24,14 +24,16 @@ const (
 	// firstJobWriterIndex is above the index of every other writer and reader.
 	firstJobWriterIndex = 1000
 	jobTimeout          = 10 * time.Minute
+)
 
-	jobSchemaSQL = `
+var jobSchemaSQL = fmt.Sprintf(`
 CREATE TABLE line (id bigint PRIMARY KEY, value bigint NOT NULL, payload text);
 CREATE TABLE staging (LIKE line INCLUDING ALL);
 CREATE TABLE archive (LIKE line INCLUDING ALL) PARTITION BY RANGE (id);
 CREATE FUNCTION get_constant() RETURNS bigint STABLE LANGUAGE sql RETURN 0;
-CREATE VIEW function_constant AS SELECT 0::bigint AS id, get_constant() AS value, NULL::text AS payload;`
-)
+CREATE VIEW function_constant AS SELECT 0::bigint AS id, get_constant() AS value, NULL::text AS payload;
+CREATE MATERIALIZED VIEW summary AS SELECT * FROM archive WHERE id %% %d = 0;
+CREATE UNIQUE INDEX ON summary (id);`, checker.SummaryStep)
 
 // jobs has one transaction for each way in which applications combine DDL with many rows. Each is valid in any state that the others leave.
 var jobs = []writerProfile{
@@ -118,6 +120,8 @@ var jobs = []writerProfile{
 	{kind: "rewrite", causesCopy: true, generate: func(g *generator) {
 		g.computeLines(checker.Rewrite, "ALTER TABLE line ALTER COLUMN value TYPE bigint USING %s")
 	}},
+	{kind: "refresh", generate: func(g *generator) { g.refreshSummary("") }},
+	{kind: "refresh-concurrently", generate: func(g *generator) { g.refreshSummary("CONCURRENTLY") }},
 	{kind: "medium", count: mediumWriterCount, generate: func(g *generator) {
 		rowCount := g.jobRowCount / mediumWriterCount
 		first := (g.firstPrivateID/privateRangeSize - firstJobWriterIndex) * rowCount
@@ -169,6 +173,11 @@ func (g *generator) reloadLines(rowCount int64) {
 	g.addOperation(checker.Truncate, checker.Line, 0, 0, 0)
 	g.addChange(checker.Insert, checker.Line, 0, rowCount-1)
 	g.addChange(checker.SetPayload, checker.Line, 0, toastedRowCount-1)
+}
+
+func (g *generator) refreshSummary(option string) {
+	g.changeFewRows(checker.Archive, 0, 2*g.jobRowCount-1)
+	g.addStatement(checker.Refresh, checker.Summary, 0, 0, func(int64) string { return "REFRESH MATERIALIZED VIEW " + option + " summary" })
 }
 
 func (g *generator) swapLines() {

@@ -61,7 +61,9 @@ type reader struct {
 func (r *reader) drawJobTables(random *rand.Rand) []checker.Table {
 	tables := slices.Concat([]checker.Table{checker.Account}, checker.SmallJobTables)
 	if random.Int64N(2+r.jobRowCount/DefaultJobRowCount) == 0 {
-		tables = append(tables, checker.Line, checker.Archive)
+		tables = append(tables, checker.Line, checker.Archive, checker.Summary)
+	} else if random.IntN(2) == 0 {
+		tables = append(tables, checker.SummarySample)
 	}
 	random.Shuffle(len(tables), func(a, b int) { tables[a], tables[b] = tables[b], tables[a] })
 	return tables[:min(len(tables), 1+random.IntN(2*len(tables)))]

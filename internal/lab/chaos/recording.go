@@ -104,7 +104,7 @@ func (r *recording) start(ctx context.Context, manifest cluster.Manifest) error 
 	for index, entry := range manifest.Replicas {
 		r.probes = append(r.probes, &reader{session: session{dsn: entry.DSN}, node: formatNodeName(cluster.RoleReplica, index), recorder: r.recorder})
 	}
-	if err := r.waitUntilApplied(ctx, 0, checker.JobTables); err != nil {
+	if err := r.waitUntilApplied(ctx, 0, checker.SmallJobTables); err != nil {
 		return err
 	}
 

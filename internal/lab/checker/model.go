@@ -31,22 +31,26 @@ const (
 	Staging Table = "staging"
 	// Archive is partitioned.
 	Archive Table = "archive"
+	// Summary is a materialized view of the rows of Archive whose id is a multiple of SummaryStep.
+	Summary Table = "summary"
 	// ViewConstant and FunctionConstant are views of one row, whose value is part of the view's or of a function's definition.
 	ViewConstant     Table = "view_constant"
 	FunctionConstant Table = "function_constant"
-	// LineSample and ArchiveSample are the rows whose id is a multiple of SampleStep. They are cheap to read at any size.
+	// The samples are the rows whose id is a multiple of SampleStep. They are cheap to read at any size.
 	LineSample    = Line + SampleSuffix
 	ArchiveSample = Archive + SampleSuffix
+	SummarySample = Summary + SampleSuffix
 
 	SampleSuffix = ":sample"
 	SampleStep   = 4999
+	SummaryStep  = 3
 )
 
 var (
 	// Tables lists the tables of every run, and JobTables the further relations of a run with jobs.
 	Tables    = []Table{Account, Booking, Claim, Document, Keyless, Ledger, Batch, Scratch}
-	JobTables = slices.Concat(SmallJobTables, []Table{Line, Archive})
-	// SmallJobTables covers every relation of the jobs at a low cost.
+	JobTables = slices.Concat(SmallJobTables, []Table{Line, Archive, Summary, SummarySample})
+	// SmallJobTables covers every relation of the jobs at a low cost, except Summary, which the previous release lacks.
 	SmallJobTables = []Table{LineSample, ArchiveSample, Staging, ViewConstant, FunctionConstant}
 
 	allTables = slices.Concat(Tables, JobTables)
@@ -65,6 +69,7 @@ const (
 	Delete       OperationKind = "delete"
 	Truncate     OperationKind = "truncate"
 	Discard      OperationKind = "discard"     // Delete by DDL, which reports no row count
+	Refresh      OperationKind = "refresh"     // of Summary
 	Define       OperationKind = "define"      // the only row has the id 0 and value = Argument
 	Savepoint    OperationKind = "savepoint"   // Argument is the savepoint's number
 	RollbackTo   OperationKind = "rollback_to" // Argument is the savepoint's number
@@ -199,6 +204,14 @@ func (m model) applyOperation(operation Operation) error {
 		return nil
 	case operation.Kind == Truncate:
 		*table = modelTable{rows: map[int64]row{}}
+		return nil
+	case operation.Kind == Refresh:
+		*table = modelTable{rows: map[int64]row{}}
+		for id, r := range m[Archive].rows {
+			if id%SummaryStep == 0 {
+				table.put(id, r)
+			}
+		}
 		return nil
 	case operation.Kind == Define:
 		table.remove(0)
