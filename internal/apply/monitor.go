@@ -66,6 +66,7 @@ func (e *Engine) runMonitor(ctx context.Context) error {
 
 // tickStreams requires the mutex.
 func (e *Engine) tickStreams() {
+	e.shared.ScaleFactor = e.getBatchScaleFactor()
 	capacity, hasDelayEnded := e.shared.GetCapacity(), false
 	for _, ticked := range e.streams {
 		hasDelayEnded = ticked.Tick() || hasDelayEnded

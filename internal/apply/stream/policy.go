@@ -116,13 +116,12 @@ func (s *Stream) needsMoreWorkers() bool {
 		return false
 	}
 	// The backlog of a stream that waits for earlier commits says nothing about its worker's speed.
-	var backlog rowset.Weight
-	if s.hasBegun() || s.hasPassed(s.chunks[w.next].Commit) {
-		backlog = s.summary.Weight - s.chunks[w.next].earlierWeight
+	if s.isLarge() || !s.hasBegun() && !s.hasPassed(s.chunks[w.next].Commit) {
+		return s.isLarge()
 	}
-	latest := &s.chunks[len(s.chunks)-1]
-	isUseful := 2*s.shared.stepCount <= s.shared.WorkersPerStream || latest.weight >= slowChangeWeight*rowset.Weight(latest.Len())
-	return s.isLarge() || isUseful && backlog >= s.shared.getWeightLimit(backlogDivisor)
+	changeCount, weight := rowset.Weight(s.getEndIndex()-s.getFirstIndex(w.next)), s.summary.Weight-s.chunks[w.next].earlierWeight
+	isBehind := max(changeCount, weight/rowset.Weight(max(s.shared.ScaleFactor, 1))) >= s.shared.getWeightLimit(backlogDivisor)
+	return isBehind && (2*s.shared.stepCount <= s.shared.WorkersPerStream || weight >= slowChangeWeight*changeCount)
 }
 
 // hasPassed reports whether the store has a commit that precedes one of the stream's chunks. It does not
