@@ -16,8 +16,9 @@ Each run was divided evenly between PostgreSQL 15 and 18 and the two sources. An
 | 400 to 459 | Wider | 60 | 7 | 76,806 | 5,310 (6.5%) |
 | 500 to 559 | Wider | 60 | 1 | 78,722 | 5,284 (6.3%) |
 | 600 to 679 | Wider | 80 | 3 | 108,814 | 6,033 (5.3%) |
+| 700 to 759 | Wider | 60 | 3 | 78,576 | 4,633 (5.6%) |
 
-No run was free of failures. The last three had no wrong row. The refusals are mostly materialized views, keyless tables, and on 18 generated columns under `REPLICA IDENTITY FULL`. One quarter of the third run had 10.8%.
+No run was free of failures. The last four had no wrong row. The refusals are mostly materialized views, keyless tables, and on 18 generated columns under `REPLICA IDENTITY FULL`. One quarter of the third run had 10.8%.
 
 ## Findings
 
@@ -34,7 +35,7 @@ No run was free of failures. The last three had no wrong row. The refusals are m
 | Seed 727, pgoutput on 15: a Stream Start of transaction 0, beside a repeated decoding, made the relay start a new log | Open; the cause is unknown |
 | `xml` declarations on pgoutput | Open; the generator omits them there |
 | A materialized view shows as a table in `information_schema`, which failed 26 episodes of the second run | The query omits them |
-| A recursive policy fails for a member of the owning superuser; a view that PostgreSQL deparses ambiguously | Counted as refusals |
+| A recursive policy fails for a member of the owning superuser; a view that PostgreSQL deparses ambiguously; an outdated reason for an index that calls a renamed function | Accepted as refusals |
 
 Three differences depended on the plan: `LIKE` under a nondeterministic collation, whether an earlier call had defined a custom setting, and a comparison of `xml[]` that only the standby reached. The grammar can still produce the last.
 
