@@ -56,7 +56,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, backl
 		stopEngine(apply.New(apply.Config{
 			Store: auxiliary, Log: log, Publisher: log, Start: start, KeepForeignSessions: true,
 			MaxWorkers: catchUpMaxWorkers, QueueBytes: catchUpQueueBytes, BatchInterval: time.Millisecond,
-			SpillDirectory: c.getSpillDirectory(), Logger: c.logger,
+			SpillDirectory: c.getSpillDirectory(), Logger: c.logger.With("catching_up", listTableNames(guard.tables)),
 		}).Run(engineCtx))
 	})
 	// stop leaves no session or prepared transaction that holds a lock on the tables.
