@@ -36,6 +36,10 @@ func (s *supervisor) seedStore(ctx context.Context) error {
 	if err := s.startEmptyStore(ctx, s.server); err != nil {
 		return err
 	}
+	// The server's checkpoints cover every later file.
+	if err := s.server.Sync(ctx); err != nil {
+		return err
+	}
 	var result seed.Result
 	if err := s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.fillStore(ctx, &result) }); err != nil {
 		return err
@@ -89,9 +93,6 @@ func (s *supervisor) fillStore(ctx context.Context, result *seed.Result) error {
 }
 
 func (s *supervisor) saveSeed(ctx context.Context, result seed.Result) error {
-	if err := s.server.Sync(ctx); err != nil {
-		return err
-	}
 	if err := s.medium.SaveSeed(ctx, result.Database, result.History, result.Position); err != nil {
 		return err
 	}
