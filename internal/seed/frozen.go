@@ -21,7 +21,7 @@ var errLoadAborted = errors.New("the table's load was rolled back")
 
 // ListServerSettings returns the store's parameters with which Run writes each page only once.
 func ListServerSettings() map[string]string {
-	return map[string]string{"wal_level": "minimal", "max_wal_senders": "0", "archive_mode": "off", "autovacuum": "off"}
+	return map[string]string{"wal_level": "minimal", "max_wal_senders": "0", "archive_mode": "off", "autovacuum": "off", "wal_buffers": "16MB"}
 }
 
 // frozenWriter loads all ranges of a table in the transaction that has truncated it. Such rows need no WAL and are frozen

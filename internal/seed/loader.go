@@ -24,6 +24,8 @@ import (
 const (
 	maxCopyWorkers = 8
 	maxStepWorkers = 4
+	// tablesPerReader is the number of tables for which describeTables opens another connection.
+	tablesPerReader = 50
 	// stepWorkDivisor is how many times faster than a table's copy an index build or a vacuum is
 	// assumed to be, for the estimate of the remaining time.
 	stepWorkDivisor = 2
@@ -112,43 +114,58 @@ func (l *loader) connectStore(ctx context.Context) (*pgx.Conn, error) {
 	return connectStore(ctx, l.config, l.database)
 }
 
+// describeTables uses several connections for a large schema, because each table takes four round trips.
+func (l *loader) describeTables(ctx context.Context, tables []schema.Table) ([]*tableLoad, error) {
+	loads, readerCount := make([]*tableLoad, len(tables)), min(1+len(tables)/tablesPerReader, maxCopyWorkers)
+	group, ctx := errgroup.WithContext(ctx)
+	for firstIndex := range readerCount {
+		group.Go(func() error {
+			reader, err := l.snapshot.OpenReader(ctx)
+			if err != nil {
+				return err
+			}
+			defer reader.Close()
+			for index := firstIndex; index < len(tables) && err == nil; index += readerCount {
+				loads[index], err = l.describeTable(ctx, reader, tables[index])
+			}
+			return err
+		})
+	}
+	return loads, group.Wait()
+}
+
+func (l *loader) describeTable(ctx context.Context, reader *scan.Reader, table schema.Table) (load *tableLoad, err error) {
+	load = &tableLoad{}
+	load.Table, err = reader.Describe(ctx, table)
+	isReplaced := l.isLive && (errors.Is(err, pgx.ErrNoRows) || err == nil && load.SourceOID != l.sourceOIDs[table.ID])
+	if isReplaced || errors.Is(err, scan.ErrTableChanged) {
+		load.Table, err = &scan.Table{Table: table, Ranges: []scan.BlockRange{{}}}, nil
+		load.isChanged.Store(true)
+	}
+	return load, err
+}
+
 func (l *loader) prepareTables(ctx context.Context, tables []schema.Table) ([]*tableLoad, error) {
-	reader, err := l.snapshot.OpenReader(ctx)
+	loads, err := l.describeTables(ctx, tables)
 	if err != nil {
 		return nil, err
 	}
-	defer reader.Close()
 	store, err := l.connectStore(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer primary.Close(store)
 
-	var loads []*tableLoad
 	var totalBytes, totalWork int64
-	for _, table := range tables {
-		load := &tableLoad{}
-		load.Table, err = reader.Describe(ctx, table)
-		if l.isLive && (errors.Is(err, pgx.ErrNoRows) || err == nil && load.SourceOID != l.sourceOIDs[table.ID]) {
-			err = scan.ErrTableChanged
-		}
-		if err == nil {
-			if err = l.prepareTable(ctx, store, load.Table); err != nil {
-				err = fmt.Errorf("prepare table %s: %w", load.QualifiedName(), err)
-			}
-		}
-		if errors.Is(err, scan.ErrTableChanged) {
-			load.Table = &scan.Table{Table: table, Ranges: []scan.BlockRange{{}}}
-			load.isChanged.Store(true)
-		} else if err != nil {
-			return nil, err
+	for _, load := range loads {
+		if err := load.runUnlessChanged(func() error { return l.prepareTable(ctx, store, load.Table) }); err != nil {
+			return nil, fmt.Errorf("prepare table %s: %w", load.QualifiedName(), err)
 		}
 		if !l.isLive && load.Statistics.TotalBytes >= minFrozenBytes {
 			load.frozen = &frozenWriter{connect: l.connectStore, tableName: load.QualifiedName()}
 		}
-		loads = append(loads, load)
 		totalBytes += load.Statistics.TotalBytes
-		totalWork += load.Statistics.TotalBytes + int64(len(l.indexStatements[table.ID])+1)*load.getStepWork()
+		totalWork += load.Statistics.TotalBytes + int64(len(l.indexStatements[load.ID])+1)*load.getStepWork()
 	}
 	l.config.Progress.startCopy(totalBytes, totalWork)
 	return loads, nil

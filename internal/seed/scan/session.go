@@ -39,7 +39,7 @@ SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_t
 
 // scanSettingsSQL keeps rows in physical order.
 const scanSettingsSQL = FormatSettingsSQL + abandonmentSettingsSQL + `
-SET jit = off; SET max_parallel_workers_per_gather = 0; SET synchronize_seqscans = off; SET lock_timeout = '10s'`
+SET jit = off; SET plan_cache_mode = force_generic_plan; SET max_parallel_workers_per_gather = 0; SET synchronize_seqscans = off; SET lock_timeout = '10s'`
 
 // ConnectFunc opens a connection to the database to scan.
 type ConnectFunc func(context.Context) (*pgx.Conn, error)
