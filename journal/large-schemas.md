@@ -51,7 +51,8 @@ These miss the goal. Their cost follows the number of objects or commits:
 | 20 `ALTER ROLE` in 2 s, with 3,000 roles | | 2.7 s | No snapshot is published while role changes continue, and each capture reads all roles. |
 | 3,000 `DROP ROLE` commits | | 11 to 18 s | The same. |
 
-Not measured: pgoutput, whose heartbeat still hashes the owners of all relations, and the idle CPU time after the pacing.
+One run on pgoutput gave 0.42 to 0.66 s for the first five migrations, 0.25 s for the `GRANT` on 1,400 tables, and 1.5 and 1.9 s for `GRANT` and `REVOKE` on 10,000.
+Without DDL, no backend of the store or the primary then used more than 5% of a core.
 
 ## What did not help
 

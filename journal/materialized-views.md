@@ -25,3 +25,13 @@ PostgreSQL lets only `REFRESH` write a materialized view, so the store has a key
 Setting `relispopulated` to false gave readers PostgreSQL's own error for an unpopulated view, but also failed apply's scans. The guard of refused tables raises the same SQLSTATE instead.
 
 `TestMaterializedViewsFollowThePrimary` covers both sources.
+
+## Measurements
+
+`bench jobs` with a view of 2 million rows and 1,000 bookings a second, on PostgreSQL 18 with the wal source. The primary, a replica and a physical standby shared a 4-core VM. One run each; the checksums were equal.
+
+| Job | Maximum lag | Standby's | A query of the view waited | On the standby |
+|---|---|---|---|---|
+| `REFRESH ... CONCURRENTLY`, changing 500,000 rows | 0.17 s | 0.15 s | 0 | 0 |
+| `REFRESH` | 1.31 s | 1.41 s | 3.8 s | 5.8 s |
+| Create a second view, index it and swap the names, in one transaction | 1.97 s | 1.64 s | 3.5 s | 0 |

@@ -80,8 +80,11 @@ END $$;
 -- The indexes whose functions are no longer pure, or include one of changed_functions.
 CREATE OR REPLACE FUNCTION slipstream.list_outdated_indexes(changed_functions oid[]) RETURNS SETOF oid LANGUAGE sql AS $$
     SELECT DISTINCT unnest(indexes) FROM (
-        SELECT refobjid, array_agg(objid) FROM pg_depend
-        WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384 AND classid::bigint = 'pg_class'::regclass::bigint
-          AND EXISTS (SELECT FROM pg_index WHERE indexrelid = objid OFFSET 0) GROUP BY refobjid OFFSET 0) f(function_oid, indexes)
+        SELECT refobjid, array_agg(objid)
+        -- The OID ranges omit check_guard, on which the guard of every sequence depends.
+        FROM CAST(to_regprocedure('slipstream.check_guard(oid, bigint)') AS bigint) guard_oid,
+            LATERAL (VALUES (16384, guard_oid - 1), (guard_oid + 1, 4294967295)) r(first_oid, last_oid),
+            LATERAL (SELECT * FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid BETWEEN first_oid::oid AND last_oid::oid OFFSET 0) d
+        WHERE classid = 'pg_class'::regclass AND EXISTS (SELECT FROM pg_index WHERE indexrelid = objid OFFSET 0) GROUP BY refobjid OFFSET 0) f(function_oid, indexes)
     WHERE CASE WHEN slipstream.is_user_defined('pg_proc', function_oid) THEN slipstream.list_pure_functions(function_oid) && changed_functions IS NOT FALSE END
 $$;
