@@ -153,7 +153,8 @@ func (p *pair) copyRows(source *pgx.Conn, table Table) {
 	p.t.Helper()
 	var rows bytes.Buffer
 	target := formatTableName(table) + formatColumnList(table)
-	_, err := source.PgConn().CopyTo(p.t.Context(), &rows, "COPY "+target+" TO STDOUT")
+	_, err := source.PgConn().CopyTo(p.t.Context(), &rows,
+		"COPY (SELECT "+strings.Trim(formatColumnList(table), "()")+" FROM ONLY "+formatTableName(table)+") TO STDOUT")
 	p.must(err)
 	_, err = p.store.PgConn().CopyFrom(p.t.Context(), &rows, "COPY "+target+" FROM STDIN")
 	p.must(err)
