@@ -83,6 +83,10 @@ func (d *deployment) addStandby(ctx context.Context) (err error) {
 	return errors.Join(d.admitWriters(), d.startStandby(ctx, true))
 }
 
+func (d *deployment) listLinksTo(server *postgres.Server) []link {
+	return slices.DeleteFunc(slices.Clone(d.links), func(link link) bool { return *link.target.Load() != formatAddress(server) })
+}
+
 func (d *deployment) admitWriters() error {
 	return replaceSymlink(d.Primary.SocketPath(), filepath.Join(d.Directory, ".s.PGSQL.5432"))
 }
@@ -120,10 +124,14 @@ func (d *deployment) startStandby(ctx context.Context, needsBackup bool) error {
 func (d *deployment) waitUntilStandbyIsReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, standbyReadyTimeout)
 	defer cancel()
+	// A relay can still list the server that was promoted last.
+	isReady := func(standby admin.StandbyStatus) bool {
+		return standby.Ready && slices.ContainsFunc(d.listLinksTo(d.standby.server), func(link link) bool { return link.getAddress() == standby.Address })
+	}
 	return retryUntilSuccess(ctx, func() error {
 		for _, relay := range d.Relays[:d.options.RelayCount-d.options.FollowingRelayCount] {
 			status, err := admin.GetStatus[admin.RelayStatus](ctx, relay.AdminURL())
-			if !slices.ContainsFunc(status.Standbys, func(standby admin.StandbyStatus) bool { return standby.Ready }) {
+			if !slices.ContainsFunc(status.Standbys, isReady) {
 				return errors.Join(err, fmt.Errorf("%s has no ready standby: %+v", relay.Name, status.Standbys))
 			}
 		}
@@ -157,7 +165,7 @@ func failOver(i *injection) (err error) {
 		notify.Sleep(i.ctx, min(i.duration, maxLossDuration))
 	}
 	// For the nodes the primary ends here. It runs until the oracle has every commit that they or the standby can have.
-	links := slices.DeleteFunc(slices.Clone(d.links), func(link link) bool { return *link.target.Load() != formatAddress(d.Primary) })
+	links := d.listLinksTo(d.Primary)
 	for _, link := range links {
 		link.cut()
 	}
