@@ -33,7 +33,7 @@ No run was free of failures. The last four had no wrong row. The refusals are mo
 | `verify` reported aliases in deparsed text, in two forms | Fixed |
 | Seed 706: an extension's script quarantined a shadow table, which caused a seed | Changed, without a test of its own |
 | Seed 727, pgoutput on 15: a Stream Start of transaction 0, beside a repeated decoding, made the relay start a new log | Open; the cause is unknown |
-| `xml` declarations on pgoutput | Open; the generator omits them there |
+| `xml` declarations on pgoutput | The table is [refused](values-and-verify.md) |
 | A materialized view shows as a table in `information_schema`, which failed 26 episodes of the second run | The query omits them |
 | A recursive policy fails for a member of the owning superuser; a view that PostgreSQL deparses ambiguously; an outdated reason for an index that calls a renamed function | Accepted as refusals |
 
@@ -43,3 +43,4 @@ Three differences depended on the plan: `LIKE` under a nondeterministic collatio
 
 Before version 18 such a table can be published. Version 18 rejects its updates unless the publication has `publish_generated_columns`, and always with a virtual column. That option was not built:
 it sends the generated values of every table, and a Relation message does not say which columns they are.
+Such tables were briefly replicated before 18, which the runs above include. That was reverted: `pg_upgrade` keeps the publication, so their updates would have failed on the upgraded primary.

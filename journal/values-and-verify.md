@@ -16,11 +16,12 @@ The store computes them, which differs from the primary after a text search obje
 |---|---|---|
 | `xml` | Both output functions drop a default declaration and a leading newline. `xml_recv` decodes by the declared encoding, which `xml_in` ignores. | The WAL decoder and seeds carry the stored text, and the store receives it with `textrecv`. |
 | Empty `oidvector` and `int2vector`; `timetz` with an offset of 20 hours | The receive function rejects it. | A copy refuses that table and goes on. |
-| `seg` | Its text has 6 digits. | Open. |
+| `seg` | Its text has 6 digits. | The table is refused. |
 | `tsquery`, `query_int`, an array slice | Other bytes, the same text. | None needed. |
 
-pgoutput calls `xml_send`, so the declaration is gone before a relay sees the row. That is open. Refusing such tables would take away the right answers to all other queries.
-Marking the values, so that only the cast fails, would show the mark in `XMLSERIALIZE`, which cannot be intercepted.
+pgoutput calls `xml_send`, so the declaration is gone before a relay sees the row. It was first left as a documented limit, because refusing such tables takes away the right answers to all other queries.
+Marking the values, so that only the cast fails, would show the mark in `XMLSERIALIZE`, which cannot be intercepted. Refusing by plan cannot tell a stored value from the result of `xpath`, whose cast is the usual way to read xml.
+A wrong answer is worse than a refusal, so the table is refused from its first such row on. A schema change in each of those transactions would have stalled apply; the row has a reserved layout instead, and costs nothing once the table is refused.
 
 ## Domain constraints
 

@@ -21,6 +21,16 @@ const FirstUserOID = 16384
 // detects a schema that differs from the primary's without relation records in the log.
 type Layout uint32
 
+// InexactLayout replaces the layout of a row whose values the source cannot deliver as they are stored.
+const InexactLayout Layout = 0
+
+// InexactRowError is the result of applying a row with InexactLayout.
+type InexactRowError struct{ Table TableID }
+
+func (InexactRowError) Error() string {
+	return "the source pgoutput changes the declarations of xml values; use the source wal, or store them as text"
+}
+
 // HashLayout returns the layout of columns with these names and these type OIDs of the primary.
 func HashLayout(names []string, typeOIDs []uint32) Layout {
 	var encoded []byte

@@ -127,7 +127,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 }
 
 func (s *supervisor) handleFailure(err error) {
-	oversized, isOversized := errors.AsType[*schema.RejectedRowError](err)
+	oversized, isOversized := schema.AsRejectedRow(err)
 	switch {
 	case s.handleMediumFailure(err):
 		s.logger.Warn("the store starts again with other files", "reason", err)

@@ -81,7 +81,7 @@ func (n *node) setTableCopyState(isRunning bool, err error) {
 	n.isCopyingTables, n.tableCopyError = isRunning, err
 }
 
-// run copies tables until ctx ends. A failed copy stops apply only if the store has to be restarted, or an index has to be dropped.
+// run copies tables until ctx ends. A failed copy stops apply only if the store has to be restarted, an index dropped or the table refused.
 func (c *tableCopier) run(ctx context.Context) error {
 	defer c.setTableCopyState(false, nil)
 	var failure error
@@ -101,7 +101,7 @@ func (c *tableCopier) run(ctx context.Context) error {
 			c.setTableCopyState(false, nil)
 			continue
 		}
-		if errors.Is(err, watchdog.ErrHung) || schema.IsRejectedEntry(err) {
+		if errors.Is(err, watchdog.ErrHung) || schema.IsRejectedEntry(err) || errors.As(err, &change.InexactRowError{}) {
 			return err
 		}
 		c.logger.Warn("a table copy will be repeated", "reason", err)

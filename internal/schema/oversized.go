@@ -19,11 +19,19 @@ import (
 // compressed the value by another method, has another collation library, or has filled the index in another order or not at all.
 type RejectedRowError struct {
 	Table change.TableID
-	cause *pgconn.PgError
+	cause error
 }
 
 func (e *RejectedRowError) Error() string { return e.cause.Error() }
 func (e *RejectedRowError) Unwrap() error { return e.cause }
+
+// AsRejectedRow returns the RejectedRowError that err wraps or, for a change.InexactRowError, stands for.
+func AsRejectedRow(err error) (*RejectedRowError, bool) {
+	if inexact, ok := errors.AsType[change.InexactRowError](err); ok {
+		return &RejectedRowError{inexact.Table, inexact}, true
+	}
+	return errors.AsType[*RejectedRowError](err)
+}
 
 // IsRejectedEntry reports whether err is the store's rejection of an index entry: for its size, or by a failure of an index method.
 func IsRejectedEntry(err error) bool {
@@ -71,7 +79,7 @@ func ClassifyWriteError(table change.TableID, err error) error {
 
 // ResolveRejectedRow lets the failed write be repeated. It drops the indexes that can be the cause, and RunMaintenance builds them
 // again or records why it cannot. If only the key's index can be the cause, the table is refused until its next schema change.
-// If no index is the cause, the table is copied.
+// So it is after an inexact row. If no index is the cause, the table is copied.
 //
 // Apply must be stopped, and readers excluded. RunMaintenance must not run before the write has been repeated.
 func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *RejectedRowError) error {
@@ -80,13 +88,17 @@ func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *Rejected
 		if _, err := store.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")+"SET LOCAL lock_timeout = '10s'"); err != nil {
 			return err
 		}
+		cause, isServerError := errors.AsType[*pgconn.PgError](rejected)
+		if !isServerError {
+			return s.refuseTable(ctx, rejected.Table, rejected.Error())
+		}
 		requestCopy := func() error {
-			return RequestCopy(ctx, store, rejected.Table, "a row could not be applied: "+rejected.cause.Message)
+			return RequestCopy(ctx, store, rejected.Table, "a row could not be applied: "+cause.Message)
 		}
 		if !IsRejectedEntry(rejected) {
 			return requestCopy()
 		}
-		isMethodFailure := isIndexMethodFailure(rejected.cause)
+		isMethodFailure := isIndexMethodFailure(cause)
 		type suspect struct {
 			OID   uint32
 			Name  string
@@ -101,13 +113,13 @@ func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *Rejected
 		}
 		// The error for an entry above 8 KiB names no index.
 		suspects = slices.DeleteFunc(suspects, func(index suspect) bool {
-			_, name, isNamed := strings.Cut(rejected.cause.Message, " for index ")
+			_, name, isNamed := strings.Cut(cause.Message, " for index ")
 			return index.IsKey || isNamed && name != `"`+index.Name+`"`
 		})
 		if len(suspects) == 0 && isMethodFailure {
 			return requestCopy() // The failed transaction has created the index.
 		} else if len(suspects) == 0 {
-			return s.refuseTable(ctx, rejected.Table, "a value is too large for its key index with the store's compression: "+rejected.cause.Message)
+			return s.refuseTable(ctx, rejected.Table, "a value is too large for its key index with the store's compression: "+cause.Message)
 		}
 		for _, index := range suspects {
 			if err := s.discardIndex(ctx, rejected.Table, index.OID); err != nil {

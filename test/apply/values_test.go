@@ -9,7 +9,7 @@ import (
 	"slipstream/internal/cluster/clustertest"
 )
 
-// typeSamples holds a type and the text of two of its values.
+// typeSamples holds a type and the text of two of its values. TestXMLKeepsItsDeclaration covers xml, which only one source delivers.
 var typeSamples = [][3]string{
 	{"bool", "t", "f"}, {"int2", "-32768", "32767"}, {"int4", "-2147483648", "0"}, {"int8", "-9223372036854775808", "9223372036854775807"},
 	{"float4", "NaN", "-0"}, {"float8", "-Infinity", "4.9e-324"}, {"numeric", "NaN", "-123456789012345678901234567890.000000000000000000010"},
@@ -18,7 +18,7 @@ var typeSamples = [][3]string{
 	{"date", "4713-01-01 BC", "infinity"}, {"time", "24:00", "00:00:00.000001"}, {"timetz", "12:00+15:59", "00:00-01"},
 	{"timestamp", "-infinity", "294276-12-31 23:59:59.999999"}, {"timestamptz(3)", "2000-01-01 00:00+05", "infinity"}, {"interval", "-1 year 2 days -03:04:05.678", "24 hours"},
 	{"uuid", "00000000-0000-0000-0000-000000000000", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"},
-	{"json", `{"a": 1,  "a": 2}`, "null"}, {"jsonb", `{"b": [1.50, null, true, {}], "a": "é"}`, `"x"`}, {"xml", "<a b='1'>c</a>", "text"},
+	{"json", `{"a": 1,  "a": 2}`, "null"}, {"jsonb", `{"b": [1.50, null, true, {}], "a": "é"}`, `"x"`},
 	{"inet", "192.168.0.1/24", "::ffff:1.2.3.4"}, {"cidr", "10.0.0.0/8", "2001:db8::/32"}, {"macaddr", "08:00:2b:01:02:03", "ff:ff:ff:ff:ff:ff"}, {"macaddr8", "08:00:2b:01:02:03:04:05", "00:00:00:00:00:00:00:00"},
 	{"bit(3)", "101", "000"}, {"varbit", "", "101010101"},
 	{"point", "(1.5,-2)", "(NaN,0)"}, {"line", "{1,2,3}", "{0,1,0}"}, {"lseg", "[(0,0),(1,1)]", "[(2,2),(1,1)]"}, {"box", "(1,1),(0,0)", "(2,0.5),(0,0)"},

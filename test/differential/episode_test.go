@@ -51,7 +51,7 @@ func startEpisode(t *testing.T, source string, seed uint64) *episode {
 	c := clustertest.Start(t, clustertest.Options{
 		Source: source, RelayCount: -1, ReplicaCount: -1, Fixture: fixtureSQL, PrimarySettings: map[string]string{"logical_decoding_work_mem": "64kB", "jit": "off"},
 	})
-	e := &episode{T: t, generator: generator{random: rand.New(rand.NewPCG(seed, 0)), omitsXMLDeclarations: source == "pgoutput"},
+	e := &episode{T: t, generator: generator{random: rand.New(rand.NewPCG(seed, 0))},
 		tally: tally{refusalReasons: map[string]int{}}, cluster: c, writer: c.ConnectPrimary(t)}
 	// The writer's own values keep the server's changing settings out of the generator's catalog queries.
 	pgtest.Exec(t, e.writer, "SET quote_all_identifiers = off; SET statement_timeout = '1min'")

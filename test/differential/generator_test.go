@@ -21,8 +21,6 @@ type generator struct {
 	random *rand.Rand
 	catalog
 	nameCount int
-	// omitsXMLDeclarations avoids a known limit of pgoutput: see docs/schema-changes.md.
-	omitsXMLDeclarations bool
 
 	// These are the latest selections within one statement.
 	relation                relation

@@ -79,8 +79,7 @@ func (g *generator) generateValue(typeName string) (string, bool) {
 	if len(values) == 0 || g.random.IntN(8) == 0 {
 		return "", false
 	}
-	value := values[g.random.IntN(len(values))]
-	return value, !g.omitsXMLDeclarations || !strings.HasPrefix(value, "<?xml ")
+	return draw(g, values), true
 }
 
 func (g *generator) generateLiteral(typeName string) string {

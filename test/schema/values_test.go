@@ -42,7 +42,17 @@ func TestXMLKeepsItsDeclaration(t *testing.T) {
 		checkSameOutcomes(t, c, "NONE", queries...)
 		checkCommand(t, c, true, "3 of 3 tables are equal", "verify")
 		c.ExecPrimary(t, insertSQL+"ALTER TABLE message ALTER body TYPE text")
-		checkSameOutcomes(t, c, "NONE", "SELECT id, body FROM message")
+		if source == "wal" {
+			checkSameOutcomes(t, c, "NONE", "SELECT id, body FROM message")
+		} else {
+			c.ExecPrimary(t, "CREATE TABLE created (id int PRIMARY KEY, note note); INSERT INTO created VALUES (1, NULL)")
+			checkSameOutcomes(t, c, "NONE", "TABLE created", "SELECT body::text FROM scalar")
+			c.ExecPrimary(t, "UPDATE created SET note = '<a/>'")
+			c.WaitUntilCaughtUp(t)
+			for _, table := range []string{"keyless", "created"} {
+				checkRefused(t, connectReplica(t, c), "TABLE "+table, "pgoutput changes the declarations of xml values")
+			}
+		}
 		checkUndisturbed(t, c)
 	})
 }
@@ -87,11 +97,7 @@ func TestKeylessTablesWithCompositeAndGeneratedColumns(t *testing.T) {
 		c.ExecPrimary(t, `UPDATE person SET name.suffix = 'Jr' WHERE age = 1; DELETE FROM person WHERE age = 2;
 			UPDATE computed SET a = 5 WHERE a = 1; DELETE FROM computed WHERE a = 2; INSERT INTO computed (a, b) VALUES (3, 4)`)
 		checkSameOutcomes(t, c, "NONE", "TABLE person")
-		if c.Installation.MajorVersion < 18 {
-			checkSameOutcomes(t, c, "NONE", "TABLE computed")
-		} else {
-			checkRefused(t, connectReplica(t, c), "TABLE computed", "generated columns under REPLICA IDENTITY FULL")
-		}
+		checkRefused(t, connectReplica(t, c), "TABLE computed", "generated columns under REPLICA IDENTITY FULL")
 		checkUndisturbed(t, c)
 	})
 }

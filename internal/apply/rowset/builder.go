@@ -144,7 +144,11 @@ func (b *Builder) Add(added *change.Change) error {
 	if table == nil || changes.partition.isEmpty {
 		return nil
 	}
-	if added.Layout != table.Layout {
+	switch added.Layout {
+	case table.Layout:
+	case change.InexactLayout:
+		return &TableError{table.ID, change.InexactRowError{Table: table.ID}}
+	default:
 		return &TableError{table.ID, fmt.Errorf("%w: table %s has the column layout %08x on the primary and %08x here", ErrMismatch, table.Name, added.Layout, table.Layout)}
 	}
 	var err error

@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"slipstream/internal/change"
 	"slipstream/internal/schema"
 	"slipstream/internal/source"
@@ -73,6 +75,7 @@ type decoder struct {
 	// relations serves transactions that are not streamed.
 	relations        relationMap
 	relationSequence uint64
+	xmlTypes         xmlTypeSet
 
 	row    change.Change
 	values []change.Value
@@ -81,7 +84,7 @@ type decoder struct {
 func newDecoder(assembler *source.Assembler, checker primaryInspector, after change.Position, history *catalogHistory) *decoder {
 	return &decoder{
 		assembler: assembler, checker: checker, position: after, snapshots: snapshotTracker{primary: checker, history: history}, endPosition: math.MaxUint64,
-		state: stateIdle, streams: map[uint32]*stream{}, relations: relationMap{},
+		state: stateIdle, streams: map[uint32]*stream{}, relations: relationMap{}, xmlTypes: xmlTypeSet{pgtype.XMLOID: true, pgtype.XMLArrayOID: true},
 	}
 }
 
@@ -250,11 +253,11 @@ func (d *decoder) decodeContent(kind byte, input *cursor, sub uint32, relations 
 		if table.role != roleUserTable {
 			return d.addInternalRow(table, sub)
 		}
-		return d.assembler.AddChange(d.top, sub, &d.row)
+		return d.addUserRow(table, sub)
 	case messageTruncate:
 		return d.decodeTruncate(input, sub, relations)
 	case messageRelation:
-		table, err := input.readRelation()
+		table, err := input.readRelation(d.xmlTypes)
 		if err != nil {
 			return err
 		}
@@ -262,7 +265,7 @@ func (d *decoder) decodeContent(kind byte, input *cursor, sub uint32, relations 
 		table.sequence, relations[table.id] = d.relationSequence, table
 		return d.checkSnapshot(table)
 	case messageType:
-		return nil
+		return input.readType(d.xmlTypes)
 	}
 	return fmt.Errorf("%w: unexpected %s", errProtocol, d.state)
 }
@@ -307,6 +310,19 @@ func (d *decoder) readRow(op change.Op, input *cursor, table *relation) (err err
 		return err
 	}
 	return input.checkEnd()
+}
+
+// addUserRow adds d.row. xml_send replaces a value's declaration, so a row with a new xml value is inexact.
+func (d *decoder) addUserRow(table *relation, sub uint32) (err error) {
+	if len(table.xmlColumns) > 0 && d.row.Op != change.OpDelete {
+		if d.values, err = d.row.New.Split(d.values[:0]); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(table.xmlColumns, func(index int) bool { return !d.values[index].IsNull() && !d.values[index].IsUnchanged() }) {
+			d.row.Layout = change.InexactLayout
+		}
+	}
+	return d.assembler.AddChange(d.top, sub, &d.row)
 }
 
 // addInternalRow turns d.row, a row of one of Slipstream's tables, into what it stands for.

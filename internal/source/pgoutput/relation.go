@@ -28,6 +28,8 @@ type relation struct {
 	role        relationRole
 	// userTypes are the OIDs of the column types that are not built in.
 	userTypes []uint32
+	// xmlColumns are the indexes of the columns whose values pgoutput changes.
+	xmlColumns []int
 	// payloadColumn is the index of the heartbeat's nonce or of the schema change's definition.
 	payloadColumn int
 	// sequence orders the Relation messages of one connection.
@@ -36,7 +38,19 @@ type relation struct {
 
 type relationMap map[change.TableID]*relation
 
-func (c *cursor) readRelation() (*relation, error) {
+// xmlTypeSet has the OIDs of xml, its array type and the domains over them. Tables with other containers of xml are not published.
+type xmlTypeSet map[uint32]bool
+
+// readType reads a Type message, which names a domain by its base type, and pg_catalog by an empty string.
+func (c *cursor) readType(xmlTypes xmlTypeSet) error {
+	oid, schemaName, typeName := c.readUint32(), c.readString(), c.readString()
+	if delete(xmlTypes, oid); schemaName == "" && (typeName == "xml" || typeName == "_xml") {
+		xmlTypes[oid] = true
+	}
+	return c.checkEnd()
+}
+
+func (c *cursor) readRelation(xmlTypes xmlTypeSet) (*relation, error) {
 	r := &relation{id: change.TableID(c.readUint32())}
 	schemaName, tableName := c.readString(), c.readString()
 	c.readByte() // replica identity
@@ -49,6 +63,9 @@ func (c *cursor) readRelation() (*relation, error) {
 		c.readByte() // flags
 		names[index], typeOIDs[index] = c.readString(), c.readUint32()
 		c.readUint32() // type modifier
+		if xmlTypes[typeOIDs[index]] {
+			r.xmlColumns = append(r.xmlColumns, index)
+		}
 	}
 	if err := c.checkEnd(); err != nil {
 		return nil, err

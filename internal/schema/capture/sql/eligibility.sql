@@ -10,8 +10,8 @@ SELECT c.oid, CASE
         THEN format('Slipstream''s role %I on the primary is not a member of its owner %s', publisher.role_name, c.relowner::regrole)
     WHEN bad_column.reason IS NOT NULL THEN bad_column.reason
     WHEN c.relkind = 'm' THEN NULL
-    -- From version 18 on, publishing such a table makes its UPDATE and DELETE fail.
-    WHEN c.relreplident = 'f' AND pg_catalog.current_setting('server_version_num')::integer >= 180000 AND EXISTS (
+    -- From version 18 on, publishing such a table makes its UPDATE and DELETE fail, and pg_upgrade keeps the publication.
+    WHEN c.relreplident = 'f' AND EXISTS (
         SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped OFFSET 0)
         THEN 'it has generated columns under REPLICA IDENTITY FULL'
     WHEN c.relreplident = 'f' THEN NULL
@@ -73,6 +73,7 @@ LEFT JOIN LATERAL (
             SELECT opcintype FROM pg_catalog.pg_opclass o WHERE o.oid >= 16384 AND opcdefault AND opcmethod IN (403, 405) AND NOT EXISTS (
                 SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_opclass'::regclass AND objid = o.oid AND deptype = 'e' OFFSET 0)))
             THEN 'which a user-defined operator class sorts or groups'
+        WHEN t.typtype = 'b' AND t.typname = 'seg' AND t.typsend = 0 THEN 'which has no binary format, and whose text is rounded'
         WHEN is_nested AND t.oid = 'pg_catalog.xml'::regtype THEN 'which a seed cannot read exactly inside another type than xml[]'
         WHEN is_nested AND (t.typsend = 0 OR t.typreceive = 0) OR t.typsend <> 0 AND t.typreceive = 0
             THEN 'which has no binary format' END) p(problem)
