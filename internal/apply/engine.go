@@ -26,6 +26,8 @@ const (
 	maxPendingChanges               = 32_768
 	defaultQueueBytes               = 32 << 20
 	defaultBatchInterval            = 5 * time.Millisecond
+	// With these, no stream is cut off that ends within a second of its turn, at up to 1.3M rows a second.
+	maxRemainder, cutoffPeriod = 262_144, 200 * time.Millisecond
 )
 
 // Config describes one run of an Engine. Zero limits mean the defaults.
@@ -133,7 +135,7 @@ func New(config Config) *Engine {
 		SegmentChanges:   config.SegmentChanges, PostponesSegments: config.KeepForeignSessions,
 	}
 	if config.OnBacklog != nil {
-		limits.MaxPendingChanges = maxPendingChanges
+		limits.MaxPendingChanges, limits.MaxRemainder, limits.CutoffPeriodTicks = maxPendingChanges, maxRemainder, int(cutoffPeriod/monitorPeriod)
 	}
 	engine := &Engine{
 		config:         config,

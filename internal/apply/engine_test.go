@@ -134,6 +134,7 @@ func runSeededInterleaving(t *testing.T, seed uint64, counters *modelCounters) {
 			},
 		})
 		engine.shared.MaxPendingChanges = 1 << random.IntN(7) / 2
+		engine.shared.MaxRemainder, engine.shared.CutoffPeriodTicks = random.Uint64N(2), 1+random.IntN(3)
 		engine.batch.limits = batch.Limits{
 			SliceWeight: rowset.Weight(1 + random.IntN(4)), MaxSlices: 1 + random.IntN(4), MinPartitionedWeight: rowset.Weight(1 + random.IntN(100)), MaxPartitions: 2 + random.IntN(batch.MaxSessions-1),
 			InsertSessionWeight: rowset.Weight(1 + random.IntN(2)), MaxInsertSessions: random.IntN(5), MinSharedInsertWeight: rowset.Weight(1 + random.IntN(3)),

@@ -28,8 +28,6 @@ var allBuckets = bucketRange{0, keyBucketCount}
 
 func (r bucketRange) countBuckets() int { return int(r.end - r.first) }
 
-func (r bucketRange) hasBucket(member bucket) bool { return r.first <= member && member < r.end }
-
 func (r bucketRange) containsRange(other bucketRange) bool {
 	return r.first <= other.first && other.end <= r.end
 }
@@ -54,6 +52,16 @@ func (s *bucketSet) addBucket(added bucket) {
 	if added < keyBucketCount {
 		s[added/64] |= 1 << (added % 64)
 	}
+}
+
+func (s *bucketSet) addSet(added bucketSet) {
+	for index, word := range added {
+		s[index] |= word
+	}
+}
+
+func (s *bucketSet) hasBucket(member bucket) bool {
+	return member < keyBucketCount && s[member/64]>>(member%64)&1 != 0
 }
 
 // countShared returns the size of the intersection.

@@ -29,7 +29,10 @@
 // table: before the next change that redefines that, or else after all other pending changes, which then find the table empty.
 //
 // The commit omits the pending rows of a table if they are many (see pendingPlan), and another action makes that table
-// unavailable. Rows become pending too if a shadow table would receive them too late (see limitShadowWork).
+// unavailable.
+//
+// A finishing stream whose workers are far behind, for any reason, is cut off (see checkCutoff): each worker stops after its step, and its
+// work commits. The remainder is the changes that they have not applied. It is a suffix for each key, and counts as pending, at its original offsets.
 //
 // # Keeping a stream across a Reset
 //

@@ -2,7 +2,6 @@ package stream
 
 import (
 	"errors"
-	"slices"
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
@@ -15,8 +14,6 @@ type fallbacks struct {
 	failedTables map[change.TableID]int
 	// hasEqualKeys is set if two workers may have written keys that are equal although their bytes differ.
 	hasEqualKeys bool
-	// shadowEnd is the chunk from which shadow tables take no rows, or never.
-	shadowEnd int
 }
 
 // fallBackAfterError reports whether another routing from the chunk sequence on may avoid a step's error, and if so restarts with it.
@@ -37,9 +34,7 @@ func (s *Stream) fallBackAfterError(sequence int, err error) bool {
 
 // postponeTable makes the rows of a table, or of a shadow table, pending from the chunk sequence on. It returns false if they are already.
 func (s *Stream) postponeTable(id change.TableID, sequence int) bool {
-	if index := slices.IndexFunc(s.shadows, func(shadow Shadow) bool { return shadow.ID == id }); index >= 0 {
-		id = s.shadows[index].original
-	}
+	id = s.getRemainderKey(id).id
 	if first, hasFailed := s.failedTables[id]; hasFailed && first <= sequence {
 		return false
 	}
@@ -65,24 +60,6 @@ func (s *Stream) AssumeEqualKeys() bool {
 	}
 	s.shared.Logger.Info("applying rows again, because their transaction may replace keys by equal ones with other bytes", "stream", s.ID)
 	s.hasEqualKeys = true
-	s.restartFrom(first)
-	return true
-}
-
-// limitShadowWork runs with each tick of a finishing stream. The rows that its shadow tables would not receive soon become
-// pending, so that other tables do not wait for them. The limit halves with every shadowHalvingTicks.
-func (s *Stream) limitShadowWork() (hasRestarted bool) {
-	s.finishingTicks++
-	begunEnd := slices.MaxFunc(s.workers, func(a, b *Worker) int { return a.writtenEnd - b.writtenEnd }).writtenEnd
-	limit := maxShadowBacklogFactor * s.shared.MaxPendingChanges >> (s.finishingTicks / shadowHalvingTicks)
-	if s.shadowEnd != never || s.getEndIndex()-s.getFirstIndex(begunEnd) <= max(limit, s.shared.MaxPendingChanges) {
-		return false
-	}
-	s.shadowEnd = begunEnd
-	first := begunEnd
-	for first < len(s.routes) && len(s.routes[first].redirections) == 0 {
-		first++
-	}
 	s.restartFrom(first)
 	return true
 }

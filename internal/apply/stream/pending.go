@@ -16,7 +16,7 @@ const copyFactor = 4
 // sparedDivisor gives the part of an exceeded limit that a commit still applies.
 const sparedDivisor = 4
 
-// pendingKey identifies pending rows that are applied or postponed together. It is zero for truncations, schema changes and actions.
+// pendingKey identifies pending rows that are applied or postponed together. It is zero for catalog changes and for workerRows.
 type pendingKey struct {
 	id change.TableID
 	rowRun
@@ -30,6 +30,9 @@ type pendingBlock struct {
 	entry, sequence int
 	// weight is the number of changes, or more for wide rows.
 	weight uint64
+	// A block with one of these has no entry. The key of an installation is that of its table's overflow.
+	workerRows   *workerRows
+	installation *change.TableAction
 }
 
 // pendingWriter collects the pending changes of one chunk. It keeps its memory for the next.
@@ -38,10 +41,13 @@ type pendingWriter struct {
 	buffers [][]byte
 	// openBlocks has the indexes of those since the latest catalog change.
 	openBlocks map[pendingKey]int
+	// openRows is nil, or follows the latest catalog change. tallyIndexes has the indexes of its tallies.
+	openRows     *workerRows
+	tallyIndexes map[change.TableID]int
 }
 
 func (w *pendingWriter) reset() {
-	w.blocks, w.openBlocks = nil, map[pendingKey]int{}
+	w.blocks, w.openBlocks, w.openRows, w.tallyIndexes = nil, map[pendingKey]int{}, nil, map[change.TableID]int{}
 }
 
 func (w *pendingWriter) addBlock(key pendingKey) int {
@@ -55,11 +61,16 @@ func (w *pendingWriter) addBlock(key pendingKey) int {
 
 func (w *pendingWriter) addCatalogChange(encoded []byte) {
 	index := len(w.blocks) - 1
-	if index < 0 || len(w.openBlocks) > 0 {
-		index = w.addBlock(pendingKey{})
+	if index < 0 || w.blocks[index] != (pendingBlock{}) {
+		index, w.openRows = w.addBlock(pendingKey{}), nil
 		clear(w.openBlocks)
 	}
 	w.buffers[index] = append(w.buffers[index], encoded...)
+}
+
+func (w *pendingWriter) addInstallation(key pendingKey, action change.TableAction) {
+	index := w.addBlock(key)
+	w.blocks[index].installation = &action
 }
 
 func (w *pendingWriter) addRow(key pendingKey, row *change.Change) {
@@ -77,7 +88,7 @@ func (w *pendingWriter) storeBlocks(routes Queue, sequence int, isAllPending boo
 	for index := 0; index < len(w.blocks) && err == nil; index++ {
 		block, encoded := &w.blocks[index], w.buffers[index]
 		block.entry, block.sequence, block.weight = noEntry, sequence, max(block.weight, uint64(len(encoded))/bytesPerParallelChange)
-		if !isAllPending || len(w.blocks) > 1 || block.id == 0 {
+		if len(encoded) > 0 && (!isAllPending || len(w.blocks) > 1 || block.id == 0) {
 			block.entry, err = routes.Append(bytes.Clone(encoded))
 		}
 	}
@@ -94,7 +105,8 @@ type pendingPlan struct {
 }
 
 type treatment struct {
-	firstBlock int
+	// index is the number of earlier treatments.
+	index int
 	// lastWeight is that of the rows which could be postponed, and earlierWeight that of the others.
 	earlierWeight, lastWeight uint64
 	isPostponed, isCopied     bool
@@ -105,28 +117,18 @@ func (k pendingKey) getGeneration() pendingKey {
 }
 
 // isLast reports whether rows have the definition that their table has after the commit.
-func (p *pendingPlan) isLast(key pendingKey) bool {
-	state := p.stream.router.getTable(key.id)
+func (s *Stream) isLast(key pendingKey) bool {
+	state := s.router.getTable(key.id)
 	return state.rowRun == key.rowRun && !state.isLoading
 }
 
 func (s *Stream) planPending() *pendingPlan {
-	p := &pendingPlan{stream: s, treatments: map[pendingKey]*treatment{}}
-	for _, routed := range s.routes {
-		p.blocks = append(p.blocks, routed.pending...)
-	}
-	for index, block := range p.blocks {
-		if block.id == 0 || block.isOverflow {
-			continue
-		}
-		key := block.getGeneration()
-		if p.treatments[key] == nil {
-			p.treatments[key] = &treatment{firstBlock: index}
-		}
-		if p.isLast(block.pendingKey) {
-			p.treatments[key].lastWeight += block.weight
-		} else {
-			p.treatments[key].earlierWeight += block.weight
+	p := &pendingPlan{stream: s, blocks: s.listUnappliedBlocks(), treatments: map[pendingKey]*treatment{}}
+	for _, block := range p.blocks {
+		p.addWeight(block.pendingKey, block.weight)
+		for _, tally := range block.workerRows.listTallies() {
+			_, weight := tally.Measure()
+			p.addWeight(s.getRemainderKey(tally.Table.ID), uint64(weight))
 		}
 	}
 	if limit := s.shared.MaxPendingChanges; limit > 0 {
@@ -136,12 +138,27 @@ func (s *Stream) planPending() *pendingPlan {
 	return p
 }
 
+func (p *pendingPlan) addWeight(key pendingKey, weight uint64) {
+	if key.id == 0 || key.isOverflow {
+		return
+	}
+	generation := key.getGeneration()
+	if p.treatments[generation] == nil {
+		p.treatments[generation] = &treatment{index: len(p.treatments)}
+	}
+	if p.stream.isLast(key) {
+		p.treatments[generation].lastWeight += weight
+	} else {
+		p.treatments[generation].earlierWeight += weight
+	}
+}
+
 // omitLargest does nothing unless the treatments together exceed limit. It then spares only the small ones: the others are typically partitions of one table.
 func (p *pendingPlan) omitLargest(limit uint64, getWeight func(*treatment) uint64, omit func(*treatment)) {
 	var sum uint64
 	var largest []*treatment
 	for _, next := range slices.SortedFunc(maps.Values(p.treatments), func(a, b *treatment) int {
-		return cmp.Or(cmp.Compare(getWeight(a), getWeight(b)), cmp.Compare(a.firstBlock, b.firstBlock))
+		return cmp.Or(cmp.Compare(getWeight(a), getWeight(b)), cmp.Compare(a.index, b.index))
 	}) {
 		if sum += getWeight(next); sum > limit/sparedDivisor {
 			largest = append(largest, next)
@@ -164,30 +181,57 @@ func (p *pendingPlan) newBlockReader(block pendingBlock) blockReader {
 
 // listBlocks returns the fields of a Result.
 func (p *pendingPlan) listBlocks() (pending, postponed commit.Blocks) {
-	var applied, omitted []blockReader
+	var applied, omitted, discarded []blockReader
 	addAction := func(action change.TableAction) {
 		applied = append(applied, func() ([]byte, error) { return action.Encode(), nil })
 	}
-	finalActions, isCopyRequested := map[change.TableID]change.TableAction{}, map[*treatment]bool{}
-	for _, block := range p.blocks {
-		switch planned := p.treatments[block.getGeneration()]; {
-		case block.isOverflow:
-			if p.isLast(block.pendingKey) {
-				omitted = append(omitted, p.newBlockReader(block))
+	finalActions, isCopyRequested, hasOverflow := map[change.TableID]change.TableAction{}, map[*treatment]bool{}, map[pendingKey]bool{}
+	// selectList returns the list for the next rows with key, and requests the action that their omission needs.
+	selectList := func(key pendingKey) *[]blockReader {
+		switch planned := p.treatments[key.getGeneration()]; {
+		case key.isOverflow:
+			if hasOverflow[key] = true; p.stream.isLast(key) {
+				return &omitted
 			}
 		case planned != nil && planned.isCopied:
 			if !isCopyRequested[planned] {
-				addAction(change.TableAction{Table: block.id, LacksRows: true})
+				addAction(change.TableAction{Table: key.id, LacksRows: true})
 			}
 			isCopyRequested[planned] = true
-		case planned != nil && planned.isPostponed && p.isLast(block.pendingKey):
-			omitted, finalActions[block.id] = append(omitted, p.newBlockReader(block)), change.TableAction{Table: block.id, LacksRows: true}
+		case planned != nil && planned.isPostponed && p.stream.isLast(key):
+			finalActions[key.id] = change.TableAction{Table: key.id, LacksRows: true}
+			return &omitted
 		default:
-			applied = append(applied, p.newBlockReader(block))
+			return &applied
+		}
+		return &discarded
+	}
+	for _, block := range p.blocks {
+		switch {
+		case block.installation != nil:
+			action := *block.installation
+			action.LacksRows = hasOverflow[block.pendingKey]
+			addAction(action)
+		case block.workerRows != nil:
+			originals := map[*[]blockReader]map[change.TableID]change.TableID{}
+			for _, tally := range block.workerRows.tallies {
+				key := p.stream.getRemainderKey(tally.Table.ID)
+				list := selectList(key)
+				if originals[list] == nil {
+					originals[list] = map[change.TableID]change.TableID{}
+					*list = append(*list, p.stream.newRemainderReader(block, originals[list]))
+				}
+				originals[list][tally.Table.ID] = key.id
+			}
+		default:
+			list := selectList(block.pendingKey)
+			*list = append(*list, p.newBlockReader(block))
 		}
 	}
 	for id := range p.stream.router.tables {
-		if action, isNeeded := new(p.stream.router.getTable(id)).getInstallation(id); isNeeded {
+		state := p.stream.router.getTable(id)
+		if action, isNeeded := state.getInstallation(id); isNeeded {
+			action.LacksRows = hasOverflow[pendingKey{id, state.rowRun, true}]
 			finalActions[id] = action
 		}
 	}

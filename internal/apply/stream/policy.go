@@ -55,6 +55,9 @@ type Limits struct {
 	ParallelChanges  uint64
 	// MaxPendingChanges bounds the pending rows that a commit applies. If it is zero, no table can catch up, and so none has a shadow table.
 	MaxPendingChanges uint64
+	// A finishing stream is checked after every CutoffPeriodTicks. It is never cut off with a remainder of at most MaxRemainder changes.
+	CutoffPeriodTicks int
+	MaxRemainder      uint64
 	// SegmentChanges, if positive, is the number of a stream's changes after which four workers prepare a segment.
 	SegmentChanges uint64
 	// PostponesSegments allows no segment before all workers of a stream have finished.

@@ -15,6 +15,7 @@ type routeInput struct {
 	earlierRoutes []route
 	voided        rangeSet
 	parallelStart int
+	allowsShadows bool
 	fallbacks
 }
 
@@ -42,7 +43,16 @@ type chunkPreview struct {
 // Shadow is a table that receives the rows of another one until the commit.
 type Shadow struct {
 	*rowset.Table
-	original change.TableID
+	// overflowKey is that of the rows which it does not receive.
+	overflowKey pendingKey
+}
+
+// findShadow returns nil for the ID of a replicated table.
+func findShadow(shadows []Shadow, id change.TableID) *Shadow {
+	if id < firstShadowID || int(id-firstShadowID) >= len(shadows) {
+		return nil
+	}
+	return &shadows[id-firstShadowID]
 }
 
 func (r *router) getPreview() Preview {
@@ -105,7 +115,7 @@ func (t *Task) pinWrittenKeys() (*keyRouter, error) {
 	keys := newKeyRouter()
 	keys.reader.SetOptimistic(!t.hasEqualKeys)
 	for sequence, routed := range slices.Concat(t.earlierRoutes, t.routes) {
-		if err := t.visitBuckets(sequence, routed, allBuckets, func(next *change.Change) error {
+		if err := t.Stream.storage.visitBuckets(sequence, routed, newBucketSet(allBuckets), func(_ int, next *change.Change) error {
 			if table := t.findTable(next.Table); table != nil {
 				keys.pinChange(table, next)
 			}
@@ -118,8 +128,8 @@ func (t *Task) pinWrittenKeys() (*keyRouter, error) {
 }
 
 // visitChunk calls visit for each change of a chunk, with the number of those before it.
-func (t *Task) visitChunk(sequence int, visit func(offset int, next *change.Change) error) error {
-	encoded, err := t.Stream.storage.Changes.Read(sequence)
+func (s Storage) visitChunk(sequence int, visit func(offset int, next *change.Change) error) error {
+	encoded, err := s.Changes.Read(sequence)
 	if err != nil {
 		return err
 	}
@@ -139,7 +149,7 @@ func (t *Task) routeChunk(sequence int, planner Planner) (route, error) {
 	}
 	r.destinations = r.destinations[:0]
 	r.pending.reset()
-	err := t.visitChunk(sequence, func(offset int, next *change.Change) (err error) {
+	err := t.Stream.storage.visitChunk(sequence, func(offset int, next *change.Change) (err error) {
 		target := newDestination(skippedBucket)
 		if c.offset = offset; len(voided) == 0 || !voided.Contains(indexes.Start+uint64(offset)) {
 			target, err = c.routeChange(next)
@@ -160,19 +170,19 @@ func (t *Task) routeChunk(sequence int, planner Planner) (route, error) {
 }
 
 // visitBuckets calls visit for those changes of a chunk, or halves of them, that go to buckets. A change for a shadow table has that table's ID.
-func (t *Task) visitBuckets(sequence int, routed route, buckets bucketRange, visit func(*change.Change) error) (err error) {
+func (s Storage) visitBuckets(sequence int, routed route, buckets bucketSet, visit func(offset int, next *change.Change) error) (err error) {
 	var destinations []byte
 	if routed.destinationsEntry != noEntry {
-		if destinations, err = t.Stream.storage.Routes.Read(routed.destinationsEntry); err != nil {
+		if destinations, err = s.Routes.Read(routed.destinationsEntry); err != nil {
 			return err
 		}
 	}
-	return t.visitChunk(sequence, func(offset int, next *change.Change) error {
+	return s.visitChunk(sequence, func(offset int, next *change.Change) error {
 		target := routed.uniform
 		if destinations != nil {
 			target = destination{bucket(destinations[2*offset]), bucket(destinations[2*offset+1])}
 		}
-		if !target.selectPart(buckets, next) {
+		if !selectChangePart(next, buckets.hasBucket(target.old), buckets.hasBucket(target.new)) {
 			return nil
 		}
 		for _, redirected := range slices.Backward(routed.redirections) {
@@ -181,7 +191,7 @@ func (t *Task) visitBuckets(sequence int, routed route, buckets bucketRange, vis
 				break
 			}
 		}
-		return visit(next)
+		return visit(offset, next)
 	})
 }
 
@@ -210,15 +220,17 @@ func (c *chunkRouter) routeChange(next *change.Change) (target destination, err 
 	if target = newDestination(c.recent.bucket); c.recent.table != nil && c.keys != nil {
 		target = c.keys.routeChange(c.recent.table, next, c.sequence)
 	}
-	if target.selectPart(bucketRange{pendingBucket, pendingBucket + 1}, next) {
+	if min(target.old, target.new) < keyBucketCount {
+		c.pending.addWorkerRow(c.recent.table, c.offset, next)
+	}
+	if selectChangePart(next, target.old == pendingBucket, target.new == pendingBucket) {
 		c.addPendingRow(next)
 	}
 	return target, nil
 }
 
-// selectPart reduces a change with this destination to the part that goes to buckets, and reports whether there is one.
-func (d destination) selectPart(buckets bucketRange, routed *change.Change) bool {
-	hasOld, hasNew := buckets.hasBucket(d.old), buckets.hasBucket(d.new)
+// selectChangePart reduces a change to its effects on the old key, the new one or both, and reports whether any is left.
+func selectChangePart(routed *change.Change, hasOld, hasNew bool) bool {
 	if hasOld && !hasNew {
 		*routed, _ = rowset.SplitUpdate(routed)
 	} else if hasNew && !hasOld {

@@ -51,7 +51,7 @@ type routing struct {
 }
 
 func newRouting() routing {
-	return routing{firstChunks: map[change.TableID]int{}, parallelStart: never, fallbacks: fallbacks{shadowEnd: never}, router: newRouter()}
+	return routing{firstChunks: map[change.TableID]int{}, parallelStart: never, router: newRouter()}
 }
 
 // deleteChunksFrom removes the tables whose chunk is sequence or a later one.
@@ -99,11 +99,8 @@ func (s *Stream) beginRouting() *Task {
 	}
 	s.routeTask = &Task{Kind: Route, Stream: s, Catalog: s.shared.Catalog, first: first, end: end, routeInput: routeInput{
 		chunks: s.chunks[:end], earlierRoutes: s.routes, voided: s.voided.Intersect(rangeset.NewRange(s.getFirstIndex(first), s.getFirstIndex(end))),
-		parallelStart: s.parallelStart, fallbacks: fallbacks{maps.Clone(s.failedTables), s.hasEqualKeys, s.shadowEnd},
+		parallelStart: s.parallelStart, fallbacks: fallbacks{maps.Clone(s.failedTables), s.hasEqualKeys}, allowsShadows: s.shared.MaxPendingChanges > 0,
 	}}
-	if s.shared.MaxPendingChanges == 0 {
-		s.routeTask.shadowEnd = 0
-	}
 	return s.routeTask
 }
 

@@ -74,7 +74,7 @@ type rowRun struct {
 }
 
 func (t *tableState) getInstallation(id change.TableID) (action change.TableAction, isNeeded bool) {
-	action = change.TableAction{Table: id, ReplacesRows: true, IsLoad: t.isLoad, LacksRows: t.hasOverflow}
+	action = change.TableAction{Table: id, ReplacesRows: true, IsLoad: t.isLoad}
 	if t.shadow != nil {
 		action.Shadow = t.shadow.Name
 	}
@@ -99,8 +99,8 @@ func (c *chunkRouter) editTable(id change.TableID) *tableState {
 
 // findTable resolves the ID of a replicated table or of a shadow table.
 func (t *Task) findTable(id change.TableID) *rowset.Table {
-	if shadows := t.Stream.router.shadows; id >= firstShadowID && int(id-firstShadowID) < len(shadows) {
-		return shadows[id-firstShadowID].Table
+	if shadow := findShadow(t.Stream.router.shadows, id); shadow != nil {
+		return shadow.Table
 	}
 	return t.Catalog[id]
 }
@@ -152,7 +152,7 @@ func (c *chunkRouter) applyEffect(effect change.TableEffect) {
 func (c *chunkRouter) beginRun(id change.TableID, mode tableMode) *tableState {
 	state := c.editTable(id)
 	if action, isNeeded := state.getInstallation(id); isNeeded {
-		c.pending.addCatalogChange(action.Encode())
+		c.pending.addInstallation(pendingKey{id, state.rowRun, true}, action)
 	}
 	*state = tableState{sequence: c.sequence, mode: mode, rowRun: rowRun{state.version + 1, state.generation}}
 	return state
@@ -172,7 +172,7 @@ func (c *chunkRouter) routeTable(next *change.Change) (tableRoute, error) {
 	failedChunk, hasFailed := c.task.failedTables[id]
 	hasFailed = hasFailed && c.sequence >= failedChunk
 	if mode := c.getTable(id).mode; mode == emptied || mode == shadowed {
-		if err := c.updateShadow(next, !hasFailed && c.sequence < c.task.shadowEnd); err != nil {
+		if err := c.updateShadow(next, !hasFailed && c.task.allowsShadows); err != nil {
 			return tableRoute{}, err
 		}
 	}
@@ -238,7 +238,7 @@ func (c *chunkRouter) createShadow(id change.TableID, state *tableState) (err er
 		}
 	}
 	if state.shadow, err = c.planner.CreateShadow(request); err == nil {
-		c.shadows = append(c.shadows, Shadow{state.shadow, id})
+		c.shadows = append(c.shadows, Shadow{state.shadow, pendingKey{id, rowRun{state.version, state.generation + 1}, true}})
 	} else if errors.Is(err, ErrNoShadow) {
 		return nil
 	}
@@ -248,7 +248,7 @@ func (c *chunkRouter) createShadow(id change.TableID, state *tableState) (err er
 // countDistinctColumns returns ShadowRequest.DistinctColumnCount for the rest of the present chunk.
 func (c *chunkRouter) countDistinctColumns(id change.TableID) (int, error) {
 	count, seen := 1, map[string]bool{}
-	err := c.task.visitChunk(c.sequence, func(offset int, next *change.Change) error {
+	err := c.task.Stream.storage.visitChunk(c.sequence, func(offset int, next *change.Change) error {
 		if offset < c.offset || next.Op != change.OpInsert || next.Table != id {
 			return nil
 		}

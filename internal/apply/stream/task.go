@@ -98,7 +98,7 @@ func (t *Task) VisitChanges(visit func(*change.Change) error) error {
 		if routed.buckets.countShared(own) == 0 {
 			continue
 		}
-		if err := t.visitBuckets(t.first+offset, routed, t.buckets, visit); err != nil {
+		if err := t.Stream.storage.visitBuckets(t.first+offset, routed, own, func(_ int, next *change.Change) error { return visit(next) }); err != nil {
 			return err
 		}
 	}

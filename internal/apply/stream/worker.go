@@ -75,7 +75,12 @@ func (w *Worker) HasTransaction() bool { return w.writtenEnd > w.getTransactionS
 // NeedsRewind reports whether the worker has to undo work. The engine should then interrupt its step, which may be waiting for a lock.
 func (w *Worker) NeedsRewind() bool { return w.rewindTarget != never }
 
-func (w *Worker) hasWorkLeft() bool { return w.next < len(w.stream.chunks) || w.NeedsRewind() }
+func (w *Worker) hasWorkLeft() bool {
+	if s := w.stream; !s.isCutOff || !s.isFullyRouted() {
+		return w.next < len(s.chunks) || w.NeedsRewind()
+	}
+	return w.next < w.writtenEnd || w.NeedsRewind()
+}
 
 func (w *Worker) requestRewind(sequence int) {
 	w.next = min(w.next, sequence)
@@ -118,7 +123,7 @@ func (w *Worker) beginTask() *Task {
 // findObstacle returns what keeps an idle worker from a step, or "".
 func (w *Worker) findObstacle() string {
 	switch s := w.stream; {
-	case s.phase == Aborted || s.hasJoinedBatch:
+	case s.phase == Aborted || s.hasJoinedBatch || s.isCutOff:
 		return "nothing: the transaction has ended"
 	case s.isHeldForReplay(w.next):
 		return "log: the replay after a reset"
@@ -232,7 +237,7 @@ func (s *Stream) Tick() bool {
 		w.retryTicks = max(w.retryTicks-1, 0)
 		w.reduceStepTicks(1)
 	}
-	return s.phase == Finishing && s.ChangesCatalog() && s.limitShadowWork() || hasDelayEnded
+	return s.phase == Finishing && s.checkCutoff() || hasDelayEnded
 }
 
 // HasKeptLocks reports whether the worker holds, and will keep, every lock that its transaction has had since observed.

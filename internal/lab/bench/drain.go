@@ -77,6 +77,10 @@ func (r *run) drainBacklog(unit string, write func(count *atomic.Int64) error) e
 	if err := waitForMarker(r.ctx, r.targets[0], marker, r.options.CatchUpTimeout); err != nil {
 		return err
 	}
+	// The table of a large transaction can still be catching up.
+	if err := waitForStatus(r, replica, func(status admin.ReplicaStatus) bool { return len(status.UnavailableTables) == 0 }); err != nil {
+		return err
+	}
 	if err := r.addDrainFigures(replica, unit, count.Load(), time.Since(startTime)); err != nil {
 		return err
 	}

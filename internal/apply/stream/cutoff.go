@@ -1,0 +1,134 @@
+package stream
+
+import (
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+)
+
+const (
+	// A commit waits at first for firstRemainderFactor times Limits.MaxRemainder, and for half as much after each period.
+	firstRemainderFactor uint64 = 16
+	// A row of a shadow table counts shadowRowFactor times, because the primary has blocked that table's readers anyway.
+	shadowRowFactor = 8
+	// From weighingPeriods on, rows count with their weight. Before, that may only reflect a short stall.
+	weighingPeriods = 5
+	// Before copyPeriods, no stream is cut off if one of its tables may then need a copy.
+	copyPeriods = 20
+)
+
+// workerRows describes the changes that the workers receive from one chunk, between two catalog changes.
+type workerRows struct {
+	firstOffset, endOffset int
+	// tallies has one element for each table or shadow table.
+	tallies []rowset.Tally
+}
+
+// addWorkerRow counts the change with offset. The pending rows after it begin new blocks, so the blocks keep each key's order.
+func (w *pendingWriter) addWorkerRow(table *rowset.Table, offset int, row *change.Change) {
+	if w.openRows == nil {
+		w.openRows = &workerRows{firstOffset: offset}
+		index := w.addBlock(pendingKey{})
+		w.blocks[index].workerRows = w.openRows
+		clear(w.openBlocks)
+		clear(w.tallyIndexes)
+	}
+	rows := w.openRows
+	index := len(rows.tallies) - 1
+	if index < 0 || rows.tallies[index].Table != table {
+		var isKnown bool
+		if index, isKnown = w.tallyIndexes[table.ID]; !isKnown {
+			index, w.tallyIndexes[table.ID], rows.tallies = len(rows.tallies), len(rows.tallies), append(rows.tallies, rowset.Tally{Table: table})
+		}
+	}
+	rows.tallies[index].AddChange(row)
+	rows.endOffset = offset + 1
+}
+
+// findUnappliedBuckets returns the buckets whose workers have not applied a chunk.
+func (s *Stream) findUnappliedBuckets(sequence int) (unapplied bucketSet) {
+	for _, w := range s.workers {
+		if w.next <= sequence {
+			unapplied.addSet(w.bucketSet)
+		}
+	}
+	return unapplied
+}
+
+// listUnappliedBlocks returns the pending blocks and those of the remainder, in order.
+func (s *Stream) listUnappliedBlocks() (blocks []pendingBlock) {
+	for sequence, routed := range s.routes {
+		hasRemainder := routed.buckets.countShared(s.findUnappliedBuckets(sequence)) > 0
+		for _, block := range routed.pending {
+			if block.workerRows == nil || hasRemainder {
+				blocks = append(blocks, block)
+			}
+		}
+	}
+	return blocks
+}
+
+// getRemainderKey takes the ID of a table or shadow table that workers write.
+func (s *Stream) getRemainderKey(id change.TableID) pendingKey {
+	if shadow := findShadow(s.shadows, id); shadow != nil {
+		return shadow.overflowKey
+	}
+	return pendingKey{id: id}
+}
+
+// checkCutoff runs with each tick of a finishing stream, and reports whether it has cut the stream off.
+func (s *Stream) checkCutoff() bool {
+	s.finishingTicks++
+	if s.isCutOff || s.shared.MaxPendingChanges == 0 || s.finishingTicks%s.shared.CutoffPeriodTicks != 0 || !s.isFullyRouted() {
+		return false
+	}
+	periodCount := s.finishingTicks / s.shared.CutoffPeriodTicks
+	var sum uint64
+	var mayNeedCopy bool
+	serialWeights := map[change.TableID]rowset.Weight{}
+	for _, block := range s.listUnappliedBlocks() {
+		for _, tally := range block.workerRows.listTallies() {
+			key := s.getRemainderKey(tally.Table.ID)
+			count, weight := tally.Measure()
+			if periodCount >= weighingPeriods {
+				count = uint64(weight)
+			}
+			if sum += count; key.isOverflow {
+				sum += (shadowRowFactor - 1) * count
+			}
+			if !s.isLast(key) {
+				serialWeights[key.id] += weight
+				mayNeedCopy = mayNeedCopy || serialWeights[key.id] > rowset.Weight(s.shared.MaxPendingChanges)
+			}
+		}
+	}
+	limit := s.shared.MaxRemainder * max(firstRemainderFactor>>periodCount, 1)
+	if s.isCutOff = sum > limit && (!mayNeedCopy || periodCount >= copyPeriods); s.isCutOff {
+		status := s.GetStatus()
+		s.shared.Logger.Warn("a committed transaction is far behind, so its largest tables will catch up alone",
+			"stream", s.ID, "table", status.Table, "changes", status.ReceivedChanges, "applied_changes", status.AppliedChanges)
+	}
+	return s.isCutOff
+}
+
+func (s *Stream) isFullyRouted() bool { return s.routeTask == nil && len(s.routes) == len(s.chunks) }
+
+func (r *workerRows) listTallies() []rowset.Tally {
+	if r == nil {
+		return nil
+	}
+	return r.tallies
+}
+
+// newRemainderReader reads the unapplied rows of a block. originals maps the tables and shadow tables to read to their replicated tables.
+func (s *Stream) newRemainderReader(block pendingBlock, originals map[change.TableID]change.TableID) blockReader {
+	routed, unapplied := s.routes[block.sequence], s.findUnappliedBuckets(block.sequence)
+	return func() (encoded []byte, _ error) {
+		err := s.storage.visitBuckets(block.sequence, routed, unapplied, func(offset int, next *change.Change) error {
+			if next.Table = originals[next.Table]; next.Table != 0 && block.workerRows.firstOffset <= offset && offset < block.workerRows.endOffset {
+				encoded = next.AppendTo(encoded)
+			}
+			return nil
+		})
+		return encoded, err
+	}
+}
