@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
 
@@ -27,6 +28,8 @@ type keyHasher struct {
 	ignoredBits uint8
 	// isOptimistic treats HashNone as HashBytes, and so gives up that guarantee.
 	isOptimistic bool
+	// foldsText makes an optimistic hash ignore case and trailing spaces, in which equal keys usually differ.
+	foldsText bool
 }
 
 func (h keyHasher) hashKey(table *Table, key []change.Value) uint64 {
@@ -35,6 +38,8 @@ func (h keyHasher) hashKey(table *Table, key []change.Value) uint64 {
 		hash *= h.multiplier
 		switch data := key[index].Data(); {
 		case column.Hashing == HashNone && !h.isOptimistic:
+		case column.Hashing == HashNone && h.foldsText && utf8.Valid(data):
+			hash += xxh3.Hash(bytes.ToLower(bytes.TrimRight(data, " ")))
 		case column.Hashing == HashInteger && len(data) == 8:
 			hash += binary.BigEndian.Uint64(data) >> h.ignoredBits
 		case column.Hashing == HashInteger && len(data) == 4:
@@ -94,7 +99,7 @@ func appendFilled(tuple change.Tuple, values, source []change.Value, isUsable fu
 type Key struct {
 	// Exact differs between keys, unless they differ only in columns that the KeyReader leaves out.
 	Exact uint64
-	// Block is shared by adjacent integers.
+	// Block is shared by adjacent integers, and by most equal keys with other bytes.
 	Block uint64
 }
 
@@ -115,7 +120,7 @@ type KeyReader struct {
 // NewKeyReader returns a reader that leaves out the columns with HashNone.
 func NewKeyReader() *KeyReader {
 	// With a random multiplier, a collision does not recur in another attempt.
-	return &KeyReader{exact: keyHasher{multiplier: rand.Uint64() | 1}, block: keyHasher{multiplier: columnMultiplier}}
+	return &KeyReader{exact: keyHasher{multiplier: rand.Uint64() | 1}, block: keyHasher{multiplier: columnMultiplier, foldsText: true}}
 }
 
 // SetOptimistic selects whether the bytes of columns with HashNone count. All changes of one row have

@@ -12,7 +12,7 @@ const (
 	shadowRowFactor = 8
 	// From weighingPeriods on, rows count with their weight. Before, that may only reflect a short stall.
 	weighingPeriods = 5
-	// Before copyPeriods, no stream is cut off if one of its tables may then need a copy.
+	// Before copyPeriods, no stream is cut off if a table with older rows may then need a copy.
 	copyPeriods = 20
 )
 
@@ -95,7 +95,7 @@ func (s *Stream) checkCutoff() bool {
 			if sum += count; key.isOverflow {
 				sum += (shadowRowFactor - 1) * count
 			}
-			if !s.isLast(key) {
+			if !key.isOverflow && !s.isLast(key) {
 				serialWeights[key.id] += weight
 				mayNeedCopy = mayNeedCopy || serialWeights[key.id] > rowset.Weight(s.shared.MaxPendingChanges)
 			}

@@ -46,6 +46,12 @@ func (s *Stream) postponeTable(id change.TableID, sequence int) bool {
 	return true
 }
 
+// mayHaveEqualKeys reports whether the routing may have separated two equal keys of a table.
+func (s *Stream) mayHaveEqualKeys(id change.TableID) bool {
+	table := s.shared.Catalog[id]
+	return table != nil && table.HasAmbiguousKeys() && s.summary.VacatesAmbiguousKeys && s.parallelStart != never && !s.hasEqualKeys
+}
+
 // AssumeEqualKeys follows a possible conflict between two of the stream's workers. It reports whether the stream
 // restarts with a routing that ignores the key columns whose equal values can differ in their bytes.
 func (s *Stream) AssumeEqualKeys() bool {

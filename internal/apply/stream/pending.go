@@ -148,6 +148,8 @@ func (p *pendingPlan) addWeight(key pendingKey, weight uint64) {
 	}
 	if p.stream.isLast(key) {
 		p.treatments[generation].lastWeight += weight
+		// After the decision, a conflict would need a seed. In a catch-up it needs a copy of the table.
+		p.treatments[generation].isPostponed = p.stream.shared.MaxPendingChanges > 0 && key.version == 0 && p.stream.mayHaveEqualKeys(key.id)
 	} else {
 		p.treatments[generation].earlierWeight += weight
 	}

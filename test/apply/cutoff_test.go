@@ -1,0 +1,54 @@
+package apply
+
+import (
+	"fmt"
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+)
+
+// delayUpdates makes each of the store's statements that updates the items slow, until that table is catching up.
+func delayUpdates(test testCase) testCase {
+	return testCase{test.name, test.fixture, func(s *scenario) {
+		store := s.cluster.ConnectStore(s.T, 0)
+		pgtest.Exec(s.T, store, fmt.Sprintf(`
+			CREATE FUNCTION slipstream.delay_update() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+				PERFORM pg_sleep(1) FROM slipstream.table_state WHERE store_oid = TG_RELID AND reason = '';
+				RETURN NULL;
+			END $$;
+			CREATE TRIGGER delay_update AFTER UPDATE ON %[1]s.items EXECUTE FUNCTION slipstream.delay_update();
+			ALTER TABLE %[1]s.items ENABLE ALWAYS TRIGGER delay_update`, s.schema))
+		defer pgtest.Exec(s.T, store, "DROP FUNCTION slipstream.delay_update CASCADE")
+		test.run(s)
+	}}
+}
+
+func TestUnappliedRows(t *testing.T) {
+	const (
+		wideItems = "INSERT INTO items SELECT id FROM generate_series(1, 60000) id;"
+		accounts  = "CREATE TABLE accounts (email citext PRIMARY KEY, body text); INSERT INTO accounts SELECT 'ÜSer' || id, body FROM (" + loadedRows + ") r;"
+	)
+	options := amcheckOptions
+	options.Fixture += "; CREATE EXTENSION citext"
+	runCases(t, options, []testCase{
+		// The store adds the constraint while it has rows that violate it.
+		delayUpdates(catchesUp("slow_workers", wideItems+"CREATE TABLE notes (id int PRIMARY KEY); CREATE TABLE staging (id int PRIMARY KEY)",
+			"UPDATE items SET body = repeat('x', 200); UPDATE items SET id = -id WHERE id % 100 = 0; ALTER TABLE items ALTER body SET NOT NULL;"+
+				"INSERT INTO notes VALUES (1); ALTER TABLE notes ADD body text; INSERT INTO notes VALUES (2, 'x'); TRUNCATE staging; INSERT INTO staging VALUES (1)",
+			"DELETE FROM items WHERE id < 9; UPDATE notes SET body = 'later'")),
+		// The last row is applied ahead of the key changes, one of which then finds an equal key.
+		{"equal_pending_key", accounts, func(s *scenario) {
+			s.mayCopyTables = true
+			s.exec(manyItems + "DELETE FROM accounts WHERE email = 'ÜSer1'; UPDATE accounts SET email = 'ÜSer1' WHERE email = 'ÜSer1000';" +
+				"UPDATE accounts SET email = 'moved' WHERE email = 'ÜSer1'; INSERT INTO accounts VALUES ('ÜSER1')")
+		}},
+		{"lowercase_keys", accounts, func(s *scenario) {
+			const message = "applying rows again"
+			restartCount := s.countLogLines(message)
+			s.exec("UPDATE accounts SET email = lower(email)")
+			if s.compareTables(); s.countLogLines(message) != restartCount {
+				s.Error("the transaction was applied again on one worker")
+			}
+		}},
+	})
+}
