@@ -18,8 +18,6 @@ const (
 	maxRunningBytes = 256 << 20
 	// After maxStepTicks a step may be waiting for a lock, and no longer counts against Limits.MaxSteps.
 	maxStepTicks = 50
-	// A commit waits at first for maxShadowBacklogFactor times Limits.MaxPendingChanges rows of shadow tables, and for half as many after each shadowHalvingTicks.
-	maxShadowBacklogFactor, shadowHalvingTicks = 32, 12
 	// runAheadRetryTicks is the retry delay after three conflicts.
 	runAheadRetryTicks = 4
 	// bytesPerParallelChange converts Limits.ParallelChanges to a size, for streams of wide rows.
