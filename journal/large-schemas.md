@@ -35,7 +35,6 @@ The changes were not measured one by one.
 | `TRUNCATE`, `DROP` and `ADD COLUMN` on 300 partitions | | 0.2 to 0.3, 0.4 to 0.6 and 0.5 to 0.8 s |
 | `DROP SCHEMA` with 300 tables | | 0.8 to 1.1 s |
 | 100 renames | | 0.5 to 0.9 s |
-| 200 commits on views and functions | | 1.2 s |
 | Creating 3,000 roles; then `ALTER DATABASE SET` | | 0.9 to 1.1 s; 0.5 to 0.8 s |
 | Duration of a seed of 1,000 tables, without and with parallel sessions | 22 s | 7.5 s |
 | Duration of a seed of 10,000 tables | 355 s, at its memory limit | 74 s |
@@ -47,6 +46,7 @@ These miss the goal. Their cost follows the number of objects or commits:
 | 1,000 `ADD COLUMN` commits | 82 s | 5.5 to 11 s | About 28 round trips, a commit and a snapshot for each. The primary needs 2.7 to 4 s. |
 | 1,000 `DROP COLUMN` in one transaction | 21 s | 5.3 to 7.8 s | It is applied after its commit. |
 | 300 partitions in one transaction | | 4.3 to 5.0 s | The store's own `CREATE` and `ATTACH` take 1.8 s. |
+| 200 commits that each create or drop a view and a function | | 2.3 to 2.8 s, on pgoutput | It was 1.2 s on the wal source, before each change of a function had to check the function indexes. |
 | 300 `CREATE TABLE` commits | | 4.9 to 7.6 s | |
 | 20 `ALTER ROLE` in 2 s, with 3,000 roles | | 2.7 s | No snapshot is published while role changes continue, and each capture reads all roles. |
 | 3,000 `DROP ROLE` commits | | 11 to 18 s | The same. |
@@ -58,7 +58,7 @@ Without DDL, no backend of the store or the primary then used more than 5% of a 
 
 - Two faster JSON libraries decoded only 1.6 times as fast, which did not justify a dependency. Large payloads are decoded in parallel instead.
 - Disabling hash joins, to keep the catalog queries on their indexes, made the query of inherited memberships quadratic. It now uses `LATERAL`.
-- Going from 36 to 28 round trips for each `ADD COLUMN` gave no gain that exceeded the noise.
+- Going from 36 to 28 round trips for each `ADD COLUMN` gave no gain that exceeded the noise. Neither did halving the search for function indexes, to 1.6 ms.
 
 ## Not tried
 
