@@ -114,24 +114,32 @@ func (l *loader) connectStore(ctx context.Context) (*pgx.Conn, error) {
 	return connectStore(ctx, l.config, l.database)
 }
 
-// describeTables uses several connections for a large schema, because each table takes four round trips.
+// describeTables uses several connections for a large schema, because each table takes three round trips.
 func (l *loader) describeTables(ctx context.Context, tables []schema.Table) ([]*tableLoad, error) {
 	loads, readerCount := make([]*tableLoad, len(tables)), min(1+len(tables)/tablesPerReader, maxCopyWorkers)
-	group, ctx := errgroup.WithContext(ctx)
+	group, readCtx := errgroup.WithContext(ctx)
 	for firstIndex := range readerCount {
 		group.Go(func() error {
-			reader, err := l.snapshot.OpenReader(ctx)
+			reader, err := l.snapshot.OpenReader(readCtx)
 			if err != nil {
 				return err
 			}
 			defer reader.Close()
 			for index := firstIndex; index < len(tables) && err == nil; index += readerCount {
-				loads[index], err = l.describeTable(ctx, reader, tables[index])
+				loads[index], err = l.describeTable(readCtx, reader, tables[index])
 			}
 			return err
 		})
 	}
-	return loads, group.Wait()
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	described := make([]*scan.Table, len(loads))
+	for index, load := range loads {
+		described[index] = load.Table
+	}
+	// An empty table is not read, so this is the only check that it was not truncated after the snapshot.
+	return loads, l.snapshot.VisitChangedTables(ctx, described, func(index int) { loads[index].isChanged.Store(true) })
 }
 
 func (l *loader) describeTable(ctx context.Context, reader *scan.Reader, table schema.Table) (load *tableLoad, err error) {

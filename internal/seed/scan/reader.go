@@ -48,7 +48,7 @@ func (r *Reader) CopyRange(ctx context.Context, table *Table, blocks BlockRange,
 	statement := fmt.Sprintf("COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT %s",
 		selectList, table.QualifiedName(), condition, FormatCopyOptions(isBinary))
 
-	err := r.runAndUnlock(ctx, table, func() error {
+	err := r.runAndUnlock(ctx, table, true, func() error {
 		copyCtx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		monitored := &activityWriter{output: output}
@@ -80,7 +80,8 @@ func FormatCopyOptions(isBinary bool, otherOptions ...string) string {
 // runAndUnlock runs read, checks that the table's present definition is still the snapshot's, and
 // then releases the locks that read took. Whatever read could observe of a schema change was
 // committed before the check, so a check that passes proves the read valid.
-func (r *Reader) runAndUnlock(ctx context.Context, table *Table, read func() error) error {
+// Unless readsRows is set, it checks only to explain an error.
+func (r *Reader) runAndUnlock(ctx context.Context, table *Table, readsRows bool, read func() error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	readErr := read()
@@ -88,21 +89,41 @@ func (r *Reader) runAndUnlock(ctx context.Context, table *Table, read func() err
 	if readErr != nil && (!isServerError || r.conn.IsClosed()) {
 		return readErr
 	}
-	var version string
-	if err := r.snapshot.observer.queryRow(ctx, []any{&version},
-		"SELECT coalesce((SELECT "+versionExpression+" FROM pg_class c WHERE c.oid = $1), '')", table.SourceOID); err != nil {
-		return errors.Join(readErr, fmt.Errorf("check the table's definition: %w", err))
+	const lockNotAvailable = "55P03"
+	isChanged := isServerError && pgErr.Code == lockNotAvailable
+	if readsRows || readErr != nil {
+		if err := r.snapshot.VisitChangedTables(ctx, []*Table{table}, func(int) { isChanged = true }); err != nil {
+			return errors.Join(readErr, err)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
 	defer cancel()
 	if _, err := r.conn.Exec(ctx, "ROLLBACK TO unlocked"); err != nil {
 		return errors.Join(readErr, err)
 	}
-	const lockNotAvailable = "55P03"
-	if version != table.version || isServerError && pgErr.Code == lockNotAvailable {
+	if isChanged {
 		return ErrTableChanged
 	}
 	return readErr
+}
+
+// VisitChangedTables calls visit with the index of each table whose present definition is not the snapshot's.
+func (s *Snapshot) VisitChangedTables(ctx context.Context, tables []*Table, visit func(index int)) error {
+	oids := make([]uint32, len(tables))
+	for index, table := range tables {
+		oids[index] = table.SourceOID
+	}
+	var versions []string
+	if err := s.observer.queryRow(ctx, []any{&versions}, `SELECT ARRAY(SELECT coalesce((SELECT `+versionExpression+` FROM pg_class c WHERE c.oid = listed.oid), '')
+		FROM unnest($1::oid[]) WITH ORDINALITY listed(oid, ordinal) ORDER BY ordinal)`, oids); err != nil {
+		return fmt.Errorf("check the tables' definitions: %w", err)
+	}
+	for index, table := range tables {
+		if versions[index] != table.version {
+			visit(index)
+		}
+	}
+	return nil
 }
 
 // activityWriter notes that data has moved.

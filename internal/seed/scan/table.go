@@ -83,7 +83,8 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
 WHERE n.nspname = $1::text::name AND c.relname = $2::text::name`
 
 // Describe looks a table up by name in the snapshot and divides it into ranges. It returns an
-// error that wraps pgx.ErrNoRows if there is no such table, or ErrTableChanged.
+// error that wraps pgx.ErrNoRows if there is no such table, or ErrTableChanged. The sizes are
+// those of the present files, so they hold for the snapshot only if a later CopyRange or VisitChangedTables finds no change.
 func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, error) {
 	described := &Table{Table: table}
 	statistics := &described.Statistics
@@ -91,7 +92,7 @@ func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, erro
 	var toastOID uint32
 	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
 	defer cancel()
-	err := r.runAndUnlock(ctx, described, func() error {
+	err := r.runAndUnlock(ctx, described, false, func() error {
 		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
 			&described.SourceOID, &described.version, &described.ColumnTypes, &described.baseTypes, &described.HasBinaryFormat, &described.GeneratedColumns,
 			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID); err != nil {
