@@ -45,9 +45,9 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		"superuser_reserved_connections": strconv.Itoa(applyConnections + serviceConnections),
 		"max_connections":                strconv.Itoa(applyConnections + serviceConnections + maxClientConnections),
 	}
-	freeDiskBytes, maxWALBufferMebibytes := datadir.MeasureFreeSpace(config.DataDirectory), int64(512)
+	freeDiskBytes := datadir.MeasureFreeSpace(config.DataDirectory)
 	if config.Medium.Kind == medium.Memory {
-		freeDiskBytes, maxWALBufferMebibytes = 0, 256 // The WAL is in memory too, and gets the least room.
+		freeDiskBytes = 0 // The WAL is in memory too, and gets the least room.
 		// A base image is an online backup.
 		maps.Copy(required, map[string]string{"max_replication_slots": "10", "max_slot_wal_keep_size": "-1"})
 	}
@@ -55,7 +55,7 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 	maps.Copy(settings, map[string]string{
 		"max_wal_senders": "0", "wal_init_zero": "off",
 		// A checkpoint, and the first scan after a mass update, cause a burst of page images. Apply stalls if that fills the buffers.
-		"wal_buffers": fmt.Sprintf("%dMB", min(max(postgres.GetMemoryBytes()>>20/32, 64), maxWALBufferMebibytes)),
+		"wal_buffers": fmt.Sprintf("%dMB", min(max(postgres.GetMemoryBytes()>>20/32, 64), 256)),
 		// A vacuum freezes each page that it writes, so that no later one has to write it again.
 		"vacuum_freeze_min_age": "0",
 		// The file guard reads the WAL of the last seconds, also after a checkpoint, to recognize truncations by VACUUM.

@@ -264,6 +264,21 @@ func TestTableChangedAfterSnapshotIsLeftForAnotherCopy(t *testing.T) {
 	f.compareTables(t, storeConn, "untouched")
 }
 
+func TestTableTruncatedBeforeItsDescriptionIsNotTakenForEmpty(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)", nil)
+	// The first connection to the store follows the snapshot.
+	connectStore, truncateTable := f.config.ConnectStore, sync.OnceFunc(func() { pgtest.Exec(t, f.conn, "TRUNCATE item") })
+	f.config.ConnectStore = func(ctx context.Context, database string) (*pgx.Conn, error) {
+		truncateTable()
+		return connectStore(ctx, database)
+	}
+	_, storeConn := f.runSeed(t)
+	if tables, err := schema.LoadTables(t.Context(), storeConn); err != nil || len(tables) != 1 || tables[0].State != schema.TableCopying {
+		t.Errorf("the store has the tables %+v (%v); expected one that waits for a copy", tables, err)
+	}
+}
+
 func TestSwappedEnumLabelsRepeatTheSeed(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "CREATE TYPE mood AS ENUM ('a', 'b'); CREATE TABLE item (m mood PRIMARY KEY); INSERT INTO item VALUES ('a')", nil)

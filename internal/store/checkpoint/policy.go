@@ -8,15 +8,15 @@ import (
 )
 
 const (
-	// redoLimit leaves, of the 10 s in which a hang must be resolved, 2 s for the watchdog, 1 s for the rest
-	// of the restart, and slack for the WAL that is written while an overdue checkpoint ends.
-	redoLimit = 5 * time.Second
+	// redoLimit leaves, of the 10 s in which a hang must be resolved, 2 s for the watchdog, 3 s for the rest of
+	// the restart and the first commit, and 1 s for the WAL that is written while an overdue checkpoint ends.
+	redoLimit = 4 * time.Second
 	// slowDiskRedoLimit applies while the disk cannot write checkpoints often enough for redoLimit.
 	slowDiskRedoLimit = 20 * time.Second
 	// Above maxYieldingRedoTime a checkpoint has priority over apply.
 	maxYieldingRedoTime = 28 * time.Second
 	// startPercent of a limit starts a checkpoint, because redo becomes shorter only when that has ended.
-	startPercent = 80
+	startPercent = 75
 	// completionTarget is the server's checkpoint_completion_target.
 	completionTarget = 0.3
 	// minTimeout is the least checkpoint_timeout that the server accepts.
