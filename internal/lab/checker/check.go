@@ -63,7 +63,7 @@ func Check(recorded *History) (*Report, error) {
 		checkPrimarySafety(history, episodes),
 		checkSlots(history, episodes, report),
 		checkFreight(history),
-		checkJobTables(history, episodes, report),
+		checkOutages(history, episodes, report),
 	)
 	slices.SortStableFunc(report.Violations, func(a, b Violation) int { return int(a.Time - b.Time) })
 	if history.Run.Overloaded {
@@ -90,6 +90,9 @@ func validateHistory(history *History, oracle *oracle) error {
 	for _, node := range history.Run.Replicas {
 		if !slices.ContainsFunc(history.Reads, func(read Read) bool { return read.Node == node && read.hasDigests(Tables) }) {
 			return fmt.Errorf("%s answered no read of all tables", node)
+		}
+		if history.Run.JobRowCount > 0 && len(history.listJobReads(node)) == 0 {
+			return fmt.Errorf("%s answered no read of the jobs' tables", node)
 		}
 	}
 	return validateFreight(history)

@@ -464,6 +464,17 @@ func TestReportMeasuresDetectionAndRecovery(t *testing.T) {
 	}
 }
 
+func TestReportMeasuresOutageAfterHang(t *testing.T) {
+	t.Parallel()
+	history := buildHistory(t)
+	history.addFault(Fault{Node: replica, StallsApply: true}, 10.5, 11)
+	history.freezeReplica(10, 13)
+	history.addJobReads(11, 30)
+	if report, err := Check(history); err != nil || len(report.Hangs) != 1 || report.Hangs[0].String() != "3.5/21.0" {
+		t.Errorf("report = %+v, error = %v; expected a stall of 3.5 s and an outage of 21 s", report, err)
+	}
+}
+
 func TestModelDiscardsRolledBackOperations(t *testing.T) {
 	t.Parallel()
 	insert := func(id int64) Operation {

@@ -28,6 +28,16 @@ type FaultSummary struct {
 	Stall time.Duration `json:"stall,omitempty"`
 }
 
+// HangSummary holds the longest times, after one hang, without a visible commit and without a read of the large tables at a new position.
+type HangSummary struct {
+	Stall  time.Duration `json:"stall"`
+	Outage time.Duration `json:"outage"`
+}
+
+func (s HangSummary) String() string {
+	return fmt.Sprintf("%.1f/%.1f", s.Stall.Seconds(), s.Outage.Seconds())
+}
+
 // Report is the result of checking a history.
 type Report struct {
 	Run          Run                      `json:"run"`
@@ -50,12 +60,12 @@ type Report struct {
 	Freight *FreightSummary `json:"freight,omitempty"`
 	// LongestStall is the longest one to which StallBound applied.
 	LongestStall time.Duration `json:"longest_stall"`
-	// HangStalls has the longest stall of each stall of apply that overlapped no other fault, in ascending order.
-	HangStalls []time.Duration `json:"hang_stalls,omitempty"`
+	// Hangs has each stall of apply that overlapped no other fault, in ascending order.
+	Hangs []HangSummary `json:"hangs,omitempty"`
 	// Jobs counts the committed transactions of each kind of job.
 	Jobs map[string]int `json:"jobs,omitempty"`
-	// LongestJobOutage is the longest time without a fault in which a replica answered no read of the jobs' tables.
-	LongestJobOutage time.Duration `json:"longest_job_outage,omitempty"`
+	// LongestOutage is the longest time without a fault in which a replica answered no read of its large tables at a new position.
+	LongestOutage time.Duration `json:"longest_outage,omitempty"`
 }
 
 func buildReport(history *History, oracle *oracle, episodes map[string][]episode) *Report {
@@ -94,19 +104,19 @@ func buildReport(history *History, oracle *oracle, episodes map[string][]episode
 		if slices.Contains(history.Run.Replicas, node) {
 			stalls = listStalls(history, oracle, node, nil)
 		}
-		nextStart := never
+		nextStart, outages := never, history.listOutages(node)
 		for _, episode := range slices.Backward(nodeEpisodes) {
 			if episode.recovered != never {
-				report.addEpisode(episode, nextStart, samples, stalls)
+				report.addEpisode(episode, nextStart, samples, stalls, outages)
 			}
 			nextStart = episode.start
 		}
 	}
-	slices.Sort(report.HangStalls)
+	slices.SortFunc(report.Hangs, func(a, b HangSummary) int { return int(a.Stall - b.Stall) })
 	return report
 }
 
-func (r *Report) addEpisode(episode episode, nextStart Time, samples []Sample, stalls []stall) {
+func (r *Report) addEpisode(episode episode, nextStart Time, samples []Sample, stalls []stall, outages []period) {
 	summary := r.Faults[episode.getLastHealed().Kind]
 	if len(episode.faults) > 1 {
 		summary.OverlappedRecovery = max(summary.OverlappedRecovery, episode.recovered-episode.healed)
@@ -119,14 +129,21 @@ func (r *Report) addEpisode(episode episode, nextStart Time, samples []Sample, s
 	if isHang {
 		end += hangAftermath
 	}
-	var longest time.Duration
-	for _, stall := range stalls {
-		if stall.start < end && episode.start < stall.end && stall.end < nextStart {
-			longest = max(longest, stall.end-stall.start)
+	measure := func(p period) time.Duration {
+		if p.start < end && episode.start < p.end && p.end < nextStart {
+			return p.end - p.start
 		}
+		return 0
 	}
-	if summary.Stall = max(summary.Stall, longest); isHang {
-		r.HangStalls = append(r.HangStalls, longest.Round(100*time.Millisecond))
+	var hang HangSummary
+	for _, stall := range stalls {
+		hang.Stall = max(hang.Stall, measure(stall.period))
+	}
+	for _, outage := range outages {
+		hang.Outage = max(hang.Outage, measure(outage))
+	}
+	if summary.Stall = max(summary.Stall, hang.Stall); isHang {
+		r.Hangs = append(r.Hangs, hang)
 	}
 }
 
@@ -157,9 +174,10 @@ func (r *Report) Print(output io.Writer) {
 		r.Freight.print(output, *r.Run.Freight)
 	}
 	if r.Run.JobRowCount > 0 {
-		fmt.Fprintf(output, "commits of jobs of %d rows: %v; their tables' longest outage without a fault: %s\n", r.Run.JobRowCount, r.Jobs, formatSeconds(r.LongestJobOutage))
+		fmt.Fprintf(output, "commits of jobs of %d rows: %v\n", r.Run.JobRowCount, r.Jobs)
 	}
-	fmt.Fprintf(output, "longest judged stall: %s; stalls of single hangs: %v\n", formatSeconds(r.LongestStall), r.HangStalls)
+	fmt.Fprintf(output, "longest judged stall: %s; longest outage of a large table without a fault: %s\n", formatSeconds(r.LongestStall), formatSeconds(r.LongestOutage))
+	fmt.Fprintf(output, "stall/outage of each single hang, in seconds: %v\n", r.Hangs)
 	fmt.Fprintf(output, "retained WAL: judged in %d of %d samples of slots\n", r.JudgedSlotSamples, r.SlotSamples)
 	fmt.Fprintf(output, "faults: %d; seeds: %d; watchdog_resolutions: %d; highest spilled_bytes: %d\n\n",
 		r.FaultCount, r.Seeds, r.WatchdogResolutions, r.MaxSpilledBytes)
