@@ -23,19 +23,34 @@ func delayUpdates(test testCase) testCase {
 	}}
 }
 
+// precedesCatchUp returns a case in which the replica applies the transaction later before the items can catch up with a backfill.
+func precedesCatchUp(name, fixture, column, value, later string) testCase {
+	return testCase{name, manyItems + fixture + "; CREATE TABLE earlier (LIKE items INCLUDING ALL); INSERT INTO earlier TABLE items", func(s *scenario) {
+		s.mayCopyTables = true
+		s.requireNoError(s.cluster.Replicas[0].Stop())
+		s.exec("ALTER TABLE earlier ADD size int; UPDATE earlier SET size = 1; UPDATE earlier SET size = 2",
+			fmt.Sprintf("ALTER TABLE items ADD added %s; UPDATE items SET added = %s", column, value), later)
+		s.restartNode(s.cluster.Replicas[0])
+	}}
+}
+
 func TestUnappliedRows(t *testing.T) {
 	const (
-		wideItems = "INSERT INTO items SELECT id FROM generate_series(1, 60000) id;"
-		accounts  = "CREATE TABLE accounts (email citext PRIMARY KEY, body text); INSERT INTO accounts SELECT 'ÜSer' || id, body FROM (" + loadedRows + ") r;"
+		emptyItems = "INSERT INTO items SELECT id FROM generate_series(1, 60000) id;"
+		accounts   = "CREATE TABLE accounts (email citext PRIMARY KEY, body text); INSERT INTO accounts SELECT 'ÜSer' || id, body FROM (" + loadedRows + ") r;"
 	)
 	options := amcheckOptions
 	options.Fixture += "; CREATE EXTENSION citext"
 	runCases(t, options, []testCase{
 		// The store adds the constraint while it has rows that violate it.
-		delayUpdates(catchesUp("slow_workers", wideItems+"CREATE TABLE notes (id int PRIMARY KEY); CREATE TABLE staging (id int PRIMARY KEY)",
+		delayUpdates(catchesUp("slow_workers", emptyItems+"CREATE TABLE notes (id int PRIMARY KEY); CREATE TABLE staging (id int PRIMARY KEY)",
 			"UPDATE items SET body = repeat('x', 200); UPDATE items SET id = -id WHERE id % 100 = 0; ALTER TABLE items ALTER body SET NOT NULL;"+
 				"INSERT INTO notes VALUES (1); ALTER TABLE notes ADD body text; INSERT INTO notes VALUES (2, 'x'); TRUNCATE staging; INSERT INTO staging VALUES (1)",
 			"DELETE FROM items WHERE id < 9; UPDATE notes SET body = 'later'")),
+		precedesCatchUp("exchanged_labels", "CREATE TYPE side AS ENUM ('left', 'right')", "side[]", "'{left}'",
+			"ALTER TYPE side RENAME VALUE 'left' TO 'x'; ALTER TYPE side RENAME VALUE 'right' TO 'left'; ALTER TYPE side RENAME VALUE 'x' TO 'right'"),
+		precedesCatchUp("replaced_attribute", "CREATE TYPE pair AS (a int, b int)", "pair", "(1, 2)", "ALTER TYPE pair DROP ATTRIBUTE b, ADD ATTRIBUTE b int"),
+		precedesCatchUp("reloaded_table", "", "int", "1", "TRUNCATE items;"+loadItems),
 		// The last row is applied ahead of the key changes, one of which then finds an equal key.
 		{"equal_pending_key", accounts, func(s *scenario) {
 			s.mayCopyTables = true

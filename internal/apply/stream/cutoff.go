@@ -95,7 +95,7 @@ func (s *Stream) checkCutoff() bool {
 			if sum += count; key.isOverflow {
 				sum += (shadowRowFactor - 1) * count
 			}
-			if !key.isOverflow && !s.isLast(key) {
+			if state := s.router.getTable(key.id); state.mode == redefined && state.generation == 0 {
 				serialWeights[key.id] += weight
 				mayNeedCopy = mayNeedCopy || serialWeights[key.id] > rowset.Weight(s.shared.MaxPendingChanges)
 			}
