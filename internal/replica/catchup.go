@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	catchUpMaxWorkers = 8
+	// catchUpMaxWorkers lets all workers of one transaction begin before its commit.
+	catchUpMaxWorkers = 16
 	catchUpQueueBytes = 8 << 20
 	// A handover is tried after a round of catching up that took less than handoverRoundTime, or no
 	// less than the round before it. handoverTimeout bounds the time for which it makes apply wait.

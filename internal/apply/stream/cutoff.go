@@ -122,7 +122,10 @@ func (r *workerRows) listTallies() []rowset.Tally {
 // newRemainderReader reads the unapplied rows of a block. originals maps the tables and shadow tables to read to their replicated tables.
 func (s *Stream) newRemainderReader(block pendingBlock, originals map[change.TableID]change.TableID) blockReader {
 	routed, unapplied := s.routes[block.sequence], s.findUnappliedBuckets(block.sequence)
-	return func() (encoded []byte, _ error) {
+	size := s.chunks[block.sequence].size * routed.buckets.countShared(unapplied) / routed.buckets.countShared(routed.buckets)
+	size /= len(routed.pending) * len(block.workerRows.tallies)
+	return func() ([]byte, error) {
+		encoded := make([]byte, 0, size*len(originals))
 		err := s.storage.visitBuckets(block.sequence, routed, unapplied, func(offset int, next *change.Change) error {
 			if next.Table = originals[next.Table]; next.Table != 0 && block.workerRows.firstOffset <= offset && offset < block.workerRows.endOffset {
 				encoded = next.AppendTo(encoded)
