@@ -40,8 +40,6 @@ func (m *Medium) SaveSeed(ctx context.Context, database string, history change.H
 	if _, err := m.prepareLog(history, position); err != nil || m.files == nil {
 		return err
 	}
-	// The files' growth costs first page faults too, and both together overload a new virtual machine (journal/store-in-memory.md).
-	m.server.AllocateSharedMemory(ctx, 2*datadir.MeasureSize(m.files.path))
 	return m.writeImage(ctx, database)
 }
 

@@ -29,6 +29,7 @@ const (
 // memory to its host, their first page faults take as long as all its other work (journal/hung-backend.md).
 // Errors, such as a missing permission to read the server's memory, only forgo the gain.
 func (s *Server) prefaultSharedMemory(ctx context.Context) {
+	chunkBytes := uintptr(prefaultPagesPerCall * os.Getpagesize())
 	var threads errgroup.Group
 	threads.SetLimit(min(processors.GetCount(), maxPrefaultThreads))
 	defer func() { _ = threads.Wait() }()
@@ -50,30 +51,12 @@ func (s *Server) prefaultSharedMemory(ctx context.Context) {
 			// Redo fills up to about 2.5 bytes of buffers from a byte of WAL. Mapping all buffers would delay its exit.
 			pid, limit = startup, limit+getReadBytes(startup)*5/2
 		}
-		offset = startPrefault(ctx, &threads, pid, mapping, offset, limit)
+		for ; offset < min(limit, mapping.EndAddr-mapping.StartAddr) && ctx.Err() == nil; offset += chunkBytes {
+			start := mapping.StartAddr + offset
+			threads.Go(func() error { return touchPages(pid, start, min(start+chunkBytes, mapping.EndAddr)) })
+		}
 		return nil
 	})
-}
-
-// AllocateSharedMemory maps the first byteCount bytes of the running server's shared memory, so that its
-// buffers take no first page faults under load. Errors only forgo that gain.
-func (s *Server) AllocateSharedMemory(ctx context.Context, byteCount int64) {
-	if mapping := findSharedMapping(s.PID()); mapping != nil {
-		var threads errgroup.Group
-		threads.SetLimit(min(processors.GetCount(), maxPrefaultThreads))
-		startPrefault(ctx, &threads, s.PID(), mapping, 0, uintptr(byteCount))
-		_ = threads.Wait()
-	}
-}
-
-// startPrefault touches the chunks of mapping from offset to limit on threads, and returns the offset after the last one.
-func startPrefault(ctx context.Context, threads *errgroup.Group, pid int, mapping *procfs.ProcMap, offset, limit uintptr) uintptr {
-	chunkBytes := uintptr(prefaultPagesPerCall * os.Getpagesize())
-	for ; offset < min(limit, mapping.EndAddr-mapping.StartAddr) && ctx.Err() == nil; offset += chunkBytes {
-		start := mapping.StartAddr + offset
-		threads.Go(func() error { return touchPages(pid, start, min(start+chunkBytes, mapping.EndAddr)) })
-	}
-	return offset
 }
 
 // findSharedMapping returns the postmaster's main shared memory, or nil before it exists or if it has huge pages.
