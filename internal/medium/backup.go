@@ -40,18 +40,18 @@ func (m *Medium) SaveSeed(ctx context.Context, database string, history change.H
 	if _, err := m.prepareLog(history, position); err != nil || m.files == nil {
 		return err
 	}
-	return m.writeImage(ctx, database)
+	return m.writeImage(ctx, database, normalPriority)
 }
 
 // writeImage replaces the image with an online backup of the store. Apply continues meanwhile.
-func (m *Medium) writeImage(ctx context.Context, database string) error {
+func (m *Medium) writeImage(ctx context.Context, database string, priority cpuPriority) error {
 	startTime := time.Now()
 	writer, err := image.NewWriter(m.files.path, m.getImagePath())
 	if err != nil {
 		return err
 	}
 	// The end of the session ends the backup and drops its slot.
-	err = store.UseDatabase(ctx, m.server, database, func(conn *pgx.Conn) error { return m.runBackup(ctx, conn, writer) })
+	err = store.UseDatabase(ctx, m.server, database, func(conn *pgx.Conn) error { return m.runBackup(ctx, conn, writer, priority) })
 	if err = errors.Join(err, writer.Close()); err != nil {
 		return fmt.Errorf("write the base image: %w", err)
 	}
@@ -62,7 +62,7 @@ func (m *Medium) writeImage(ctx context.Context, database string) error {
 	return errors.Join(m.removeOtherLogs(), datadir.RemoveWithMarker(m.getPreviousPath(), markerName))
 }
 
-func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Writer) error {
+func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Writer, priority cpuPriority) error {
 	startFunction, stopFunction := "pg_backup_start('slipstream', true)", "pg_backup_stop(false)"
 	if m.server.Installation().MajorVersion < 15 {
 		startFunction, stopFunction = "pg_start_backup('slipstream', true, false)", "pg_stop_backup(false, false)"
@@ -79,7 +79,7 @@ func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Wr
 		return err
 	}
 	jobCount := min(max(processors.GetCount()/2, 1), maxImageWorkers)
-	if err := writer.StoreFiles(ctx, jobCount, runImageJob); err != nil {
+	if err := writer.StoreFiles(ctx, jobCount, priority.runImageJob); err != nil {
 		return err
 	}
 	// Recovery replays the WAL to the end of the backup, so the image has whatever has committed by now.
@@ -93,7 +93,7 @@ func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Wr
 	if err := addWAL(ctx, writer, m.files.path, firstSegment, lastSegment); err != nil {
 		return err
 	}
-	if err := writer.StoreFiles(ctx, jobCount, runImageJob); err != nil {
+	if err := writer.StoreFiles(ctx, jobCount, priority.runImageJob); err != nil {
 		return err
 	}
 	// A file that is missing counts as dropped, which is true only if the session has kept its slot and nobody else has deleted files.

@@ -105,12 +105,12 @@ func (m *Medium) WriteImages(ctx context.Context, conn *pgx.Conn, changeCount *a
 		if m.IsReplaying() || !m.IsImageRequired() && !m.schedule.isDue() {
 			return nil
 		}
-		releaseLock := func() {}
+		priority, releaseLock := normalPriority, func() {}
 		if !m.IsImageRequired() {
-			releaseLock = m.acquireMachineLock(ctx, imageLockTimeout)
+			priority, releaseLock = lowPriority, m.acquireMachineLock(ctx, imageLockTimeout)
 		}
 		startTime := time.Now()
-		err := m.writeImage(ctx, conn.Config().Database)
+		err := m.writeImage(ctx, conn.Config().Database, priority)
 		if releaseLock(); ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -136,5 +136,5 @@ func (m *Medium) WriteFinalImage(ctx context.Context, database string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, finalImageTimeout)
 	defer cancel()
-	return m.writeImage(ctx, database)
+	return m.writeImage(ctx, database, normalPriority)
 }

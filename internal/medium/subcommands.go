@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 
 	"slipstream/internal/medium/image"
+	"slipstream/internal/processors"
 	"slipstream/internal/subprocess"
 )
 
@@ -30,10 +33,25 @@ func newSubcommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	return command
 }
 
+// cpuPriority is that of the processes that compress an image.
+type cpuPriority int
+
+const (
+	normalPriority cpuPriority = iota
+	// lowPriority is for an image that nothing waits for.
+	lowPriority
+)
+
+// imageRequest is the input of ImageCommand.
+type imageRequest struct {
+	image.Job
+	Priority cpuPriority
+}
+
 // runImageJob is job.Run in a child process. Linux shares the CPUs among sessions, so compression
 // in this process would use up the share of apply and the gateway (journal/store-in-memory.md).
-func runImageJob(ctx context.Context, job *image.Job) error {
-	input, err := json.Marshal(job)
+func (p cpuPriority) runImageJob(ctx context.Context, job *image.Job) error {
+	input, err := json.Marshal(imageRequest{*job, p})
 	if err != nil {
 		return err
 	}
@@ -53,12 +71,17 @@ func runImageJob(ctx context.Context, job *image.Job) error {
 
 // ServeImageJob reads an image.Job from input, runs it, and writes it to output.
 func ServeImageJob(ctx context.Context, input io.Reader, output io.Writer) error {
-	var job image.Job
-	if err := json.NewDecoder(input).Decode(&job); err != nil {
+	var request imageRequest
+	if err := json.NewDecoder(input).Decode(&request); err != nil {
 		return fmt.Errorf("read the job: %w", err)
 	}
-	if err := job.Run(ctx); err != nil {
+	if request.Priority == lowPriority {
+		runtime.LockOSThread() // A priority belongs to a thread.
+		// Any other error only leaves the priority as it is.
+		waitWhile(ctx, lockTimeout, func() bool { return errors.Is(processors.LowerPriority(syscall.Gettid()), syscall.EAGAIN) })
+	}
+	if err := request.Run(ctx); err != nil {
 		return err
 	}
-	return json.NewEncoder(output).Encode(job)
+	return json.NewEncoder(output).Encode(request.Job)
 }
