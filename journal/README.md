@@ -70,6 +70,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | Performance | [The baseline](baseline.md) |
 | | [The store's cost per row](store-row-cost.md) |
 | | [Twelve replicas on one machine](twelve-replicas.md) |
+| | [A store in memory, made durable by a base image and the change log](store-in-memory.md) |
 | | [Readers take CPU time from apply](reader-priority.md) |
 | | [Workloads that the code was not tuned to](untuned-workloads.md) |
 | | [Measuring any job](benchmark-jobs.md) |

@@ -67,8 +67,8 @@ func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Wr
 	if m.server.Installation().MajorVersion < 15 {
 		startFunction, stopFunction = "pg_start_backup('slipstream', true, false)", "pg_stop_backup(false, false)"
 	}
-	// The slot keeps checkpoints from recycling the backup's WAL.
-	if _, err := conn.Exec(ctx, "SELECT pg_create_physical_replication_slot('slipstream_image_' || pg_backend_pid(), true, true)"); err != nil {
+	// The slot keeps checkpoints from recycling the backup's WAL. All types are exact, because users' implicit casts make others ambiguous.
+	if _, err := conn.Exec(ctx, "SELECT pg_create_physical_replication_slot($1::name, true, true)", fmt.Sprint("slipstream_image_", conn.PgConn().PID())); err != nil {
 		return err
 	}
 	var firstSegment, lastSegment, label string
@@ -86,7 +86,7 @@ func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Wr
 	var position change.Position
 	var requests uint64
 	m.runLocked(func() { position, requests = m.flushed, m.imageRequests })
-	if err := conn.QueryRow(ctx, "SELECT pg_walfile_name(lsn - 1), labelfile FROM "+stopFunction).Scan(&lastSegment, &label); err != nil {
+	if err := conn.QueryRow(ctx, "SELECT pg_walfile_name(lsn - 1::numeric), labelfile FROM "+stopFunction).Scan(&lastSegment, &label); err != nil {
 		return err
 	}
 	writer.AddContent("backup_label", []byte(label))

@@ -65,8 +65,9 @@ func (m *Medium) watchFiles(ctx context.Context) error {
 // describeShortage returns "" unless the store is past limit.
 func (m *Medium) describeShortage(limit threshold) string {
 	status := m.GetStatus()
-	if maxBytes := max(maxImageBytes, m.config.LimitBytes/(maxDefaultLimitBytes/maxImageBytes+1)); limit == moveThreshold && status.ImageBytes > maxBytes {
-		return fmt.Sprintf("its base image of %s exceeds the %s that can be restored in time", formatBytes(status.ImageBytes), formatBytes(maxBytes))
+	// A user who raises the limit above the default accepts a slow restore.
+	if limit == moveThreshold && status.ImageBytes > maxImageBytes && m.config.LimitBytes <= maxDefaultLimitBytes {
+		return fmt.Sprintf("its base image of %s exceeds the %s that can be restored in time", formatBytes(status.ImageBytes), formatBytes(maxImageBytes))
 	}
 	return measureCapacity(m.config).describeShortage(limit, status.FileBytes, 0)
 }

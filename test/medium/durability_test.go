@@ -32,7 +32,7 @@ func TestLostFilesAreRestoredWithoutAnotherNode(t *testing.T) {
 	writer := c.ConnectPrimary(t)
 	// Its 40 MB do not compress, and so fill segments of the log that the image would otherwise make obsolete.
 	_, err := writer.Exec(t.Context(), `BEGIN; UPDATE item SET label =
-			(SELECT string_agg(encode(sha512((id || ' ' || part)::bytea), 'base64'), '') FROM generate_series(1, 20) part) WHERE id <= 30000`)
+			(SELECT string_agg(encode(sha512(concat(id, ' ', part)::bytea), 'base64'), '') FROM generate_series(1, 20) part) WHERE id <= 30000`)
 	c.requireNoError(err)
 	c.writeRows()
 	c.WaitUntilCaughtUp(t)

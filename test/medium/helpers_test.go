@@ -19,7 +19,8 @@ import (
 	"slipstream/internal/testsupport"
 )
 
-const fixture = `CREATE TABLE item (id integer PRIMARY KEY, amount integer NOT NULL, label text);
+const fixture = `CREATE CAST (integer AS text) WITH INOUT AS IMPLICIT; -- It makes text || integer ambiguous.
+	CREATE TABLE item (id integer PRIMARY KEY, amount integer NOT NULL, label text);
 	INSERT INTO item SELECT id, id, md5(id::text) FROM generate_series(1, 30000) id`
 
 // testCluster has one relay and one replica, whose store is configured for memory.
