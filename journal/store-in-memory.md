@@ -60,6 +60,7 @@ The first two rows also differ by the first run, so 0.2 cores is an upper bound 
   in a loop. With the relay and the primary down, the first snapshot came after 1.9 to 6.8 s, was at or after the last `durable_lsn`, and kept the workload's invariants.
 - **`chaos --store-medium memory`** with 150 faults found no wrong read, lost position or needless seed. It reported seven exits, which were the fault injector's own kills.
 - The end-to-end test found that replayed records of uncompressed frames pointed into the cursor's buffer. The other suites, run on this medium, found that a user's implicit cast made the backup's SQL ambiguous.
+- A replay receives a large transaction and its commit at once, so apply let that table catch up alone, which needs a relay. A table that was durable then stayed unreadable. A replay now applies each commit whole.
 
 ## One replica
 On 8 cores with 15,000 bookings/s and a 3M-row rebill, alternating:

@@ -66,6 +66,8 @@ type Config struct {
 	// OnBacklog, if set, lets a commit leave tables behind, instead of making all others wait for their rows. It must not block.
 	// Apply skips such tables until their catch-up has made them ready, through RunBetweenCommits.
 	OnBacklog func(Backlog)
+	// ReplayEnd is the position through which no reader waits for the commits, and no other node may be there to catch up from.
+	ReplayEnd change.Position
 	// InterruptReader, if set, ends the transaction of a foreign session, and reports whether that is a reader's.
 	InterruptReader func(SessionID) bool
 	Counters        *Counters
@@ -135,6 +137,7 @@ func New(config Config) *Engine {
 		SegmentChanges:   config.SegmentChanges, PostponesSegments: config.KeepForeignSessions,
 	}
 	if config.OnBacklog != nil {
+		limits.ReplayEnd = config.ReplayEnd
 		limits.MaxPendingChanges, limits.MaxRemainder, limits.CutoffPeriodTicks = maxPendingChanges, maxRemainder, int(cutoffPeriod/monitorPeriod)
 	}
 	engine := &Engine{

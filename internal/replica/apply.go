@@ -86,7 +86,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	}
 	engine = apply.New(apply.Config{
 		Store: applyStore, Log: log, Publisher: publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
-		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction, OnBacklog: copier.acceptBacklog,
+		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction, OnBacklog: copier.acceptBacklog, ReplayEnd: publisher.replayEnd,
 		InterruptReader: func(id apply.SessionID) bool { return s.gateway.InterruptReader(uint32(id)) },
 		ParallelChanges: uint64(s.config.ParallelRows), SegmentChanges: uint64(s.config.SegmentRows),
 		QueueBytes: s.config.QueueBytes, SpillDirectory: s.getSpillDirectory(), Counters: &s.counters, Logger: s.logger,

@@ -78,7 +78,7 @@ func (s *Stream) getRemainderKey(id change.TableID) pendingKey {
 // checkCutoff runs with each tick of a finishing stream, and reports whether it has cut the stream off.
 func (s *Stream) checkCutoff() bool {
 	s.finishingTicks++
-	if s.isCutOff || s.shared.MaxPendingChanges == 0 || s.finishingTicks%s.shared.CutoffPeriodTicks != 0 || !s.isFullyRouted() {
+	if s.isCutOff || s.shared.MaxPendingChanges == 0 || s.position <= s.shared.ReplayEnd || s.finishingTicks%s.shared.CutoffPeriodTicks != 0 || !s.isFullyRouted() {
 		return false
 	}
 	periodCount := s.finishingTicks / s.shared.CutoffPeriodTicks

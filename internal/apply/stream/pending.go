@@ -131,7 +131,7 @@ func (s *Stream) planPending() *pendingPlan {
 			p.addWeight(s.getRemainderKey(tally.Table.ID), uint64(weight))
 		}
 	}
-	if limit := s.shared.MaxPendingChanges; limit > 0 {
+	if limit := s.shared.MaxPendingChanges; limit > 0 && s.position > s.shared.ReplayEnd {
 		p.omitLargest(copyFactor*limit, func(t *treatment) uint64 { return t.earlierWeight }, func(t *treatment) { t.isCopied, t.lastWeight = true, 0 })
 		p.omitLargest(limit, func(t *treatment) uint64 { return t.lastWeight }, func(t *treatment) { t.isPostponed = true })
 	}

@@ -56,6 +56,8 @@ type Limits struct {
 	// A finishing stream is checked after every CutoffPeriodTicks. It is never cut off with a remainder of at most MaxRemainder changes.
 	CutoffPeriodTicks int
 	MaxRemainder      uint64
+	// A commit at or before ReplayEnd leaves no table behind merely to save time.
+	ReplayEnd change.Position
 	// SegmentChanges, if positive, is the number of a stream's changes after which four workers prepare a segment.
 	SegmentChanges uint64
 	// PostponesSegments allows no segment before all workers of a stream have finished.
