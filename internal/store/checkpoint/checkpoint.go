@@ -1,7 +1,7 @@
 // Package checkpoint starts the store's checkpoints by the estimated duration of its crash recovery.
 //
-// PostgreSQL starts them by the size of the WAL. But page images are large and quick to replay, and every checkpoint
-// causes new ones, so a size that bounds the redo of row records makes random updates checkpoint without a pause.
+// PostgreSQL starts them by the size of the WAL. But every checkpoint causes new page images, so a size that bounds
+// the redo makes random updates checkpoint without a pause, also on a disk that is too slow to keep that bound.
 package checkpoint
 
 import (

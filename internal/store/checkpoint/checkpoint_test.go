@@ -86,16 +86,22 @@ func TestPolicy(t *testing.T) {
 	d.finishCheckpointAfter(0)
 	d.expectSettings(5*time.Second, redoLimit, "")
 	d.expectSettings(30*time.Second, redoLimit, "")
-	d.expectSettings(time.Minute, redoLimit, "checkpoint_timeout:95s")
+	d.expectSettings(2*time.Minute, redoLimit, "checkpoint_timeout:155s")
 	d.finishCheckpointAfter(0)
 	d.expectSettings(50*time.Second, redoLimit-1, "checkpoint_timeout:50s")
+
+	// Postponing saves little if records fill the WAL, as those of a mass update do.
+	d.finishCheckpointAfter(0)
+	d.observed.recordCount = maxRecordsPerImage * d.observed.imageCount
+	d.expectSettings(5*time.Second, redoLimit, overdue)
+	d.observed.recordCount = 0
 
 	d.finishCheckpointAfter(slowDiskExpiry)
 	d.expectSettings(5*time.Second, redoLimit, overdue)
 	d.observed.isCheckpointRunning = true
 	d.expectSettings(period, redoLimit, "checkpoint_completion_target:0")
 
-	// A backlog of WAL postpones one checkpoint.
+	// A backlog of WAL postpones one checkpoint, unless the disk flushes quickly.
 	d.observed.isCheckpointRunning, d.observed.isWALBacklogged = false, true
 	d.finishCheckpointAfter(0)
 	for range slowWALPeriods {
@@ -104,6 +110,12 @@ func TestPolicy(t *testing.T) {
 	d.observed.isWALBacklogged = false
 	d.expectSettings(period, redoLimit, "")
 	d.expectSettings(period, slowDiskRedoLimit, overdue)
+	d.observed.isWALBacklogged = true
 	d.finishCheckpointAfter(0)
+	for range slowWALPeriods {
+		d.observed.flushLSN += 2 * maxSlowBytesPerPeriod
+		d.expectSettings(period, time.Second, "")
+	}
+	d.observed.isWALBacklogged = false
 	d.expectSettings(period, redoLimit, overdue)
 }

@@ -23,15 +23,17 @@ const (
 	minTimeout = 30 * time.Second
 
 	// slowDiskPeriods is the number of periods for which a checkpoint must be overdue, on a disk that works, to show that it is slow.
-	slowDiskPeriods = int(6 * time.Second / period)
+	slowDiskPeriods = int(10 * time.Second / period)
 	// slowWALPeriods with a backlog of WAL show the same, but only for the next checkpoint: a short stall has that effect too.
 	slowWALPeriods = int(2 * time.Second / period)
+	// maxSlowBytesPerPeriod is the most that a slow disk flushes meanwhile: 160 MiB/s.
+	maxSlowBytesPerPeriod = 32 << 20
 	// maxFlushGap is the time without a flush of the WAL after which the disk counts as stalled.
 	maxFlushGap = 2 * time.Second
 	// A slow disk follows redoLimit only if that leaves minIntervalFactor times a checkpoint's duration between two starts.
 	// Otherwise it aims at postponedIntervalFactor.
 	minIntervalFactor, postponedIntervalFactor = 3, 10
-	// maxPageWriteTime bounds the estimate from a checkpoint that had few images, as after inserts.
+	// maxPageWriteTime bounds the estimate from a disk that has almost stalled.
 	maxPageWriteTime = 500 * time.Microsecond
 	// slowDiskExpiry is the time after which the speed of a slow disk is measured again.
 	slowDiskExpiry = 30 * time.Minute
@@ -115,20 +117,20 @@ func (p *policy) isCheckpointDue(observed observation) bool {
 	}
 	// Each page that the checkpoint has to write has an image in the WAL.
 	writeTime, interval := time.Duration(observed.imageCount)*p.estimatePageWriteTime(), observed.time.Sub(observed.redoStartTime)
-	p.isPostponed = p.isPostponed || interval < minIntervalFactor*writeTime
-	return !p.isPostponed || interval >= postponedIntervalFactor*writeTime || observed.redoTime >= slowDiskRedoLimit*startPercent/100
+	p.isPostponed = p.isPostponed || observed.isMostlyImages() && interval < minIntervalFactor*writeTime
+	return !p.isPostponed || !observed.isMostlyImages() || interval >= postponedIntervalFactor*writeTime || observed.redoTime >= slowDiskRedoLimit*startPercent/100
 }
 
 // estimatePageWriteTime is zero unless the disk has been slow. One that the WAL alone saturates needs no checkpoint to show that.
 func (p *policy) estimatePageWriteTime() time.Duration {
-	if p.backlogPeriods < slowWALPeriods {
+	if p.backlogPeriods < slowWALPeriods || p.backlogFlushedBytes > int64(p.backlogPeriods)*maxSlowBytesPerPeriod {
 		return p.pageWriteTime
 	}
 	return max(p.pageWriteTime, min(time.Duration(p.backlogPeriods)*period/time.Duration(1+p.backlogFlushedBytes/xlog.PageSize), maxPageWriteTime))
 }
 
 func (p *policy) finishCheckpoint(now time.Time) {
-	if p.overduePeriods >= slowDiskPeriods && !p.isPostponed {
+	if p.overduePeriods >= slowDiskPeriods && !p.isPostponed && p.request.isMostlyImages() {
 		p.pageWriteTime = min(now.Sub(p.request.time)/time.Duration(max(p.request.imageCount, 1)), maxPageWriteTime)
 		p.slowDiskDeadline = now.Add(slowDiskExpiry)
 	} else if now.After(p.slowDiskDeadline) {

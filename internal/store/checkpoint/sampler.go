@@ -15,6 +15,8 @@ const (
 	sampleStride      = 61
 	sampleStrideBytes = sampleStride * xlog.PageSize
 
+	maxRecordsPerImage = 20
+
 	// The costs of redo, measured in journal/store-checkpoints.md.
 	recordRedoTime   = 1000 * time.Nanosecond
 	imageRedoTime    = 8 * time.Microsecond
@@ -30,6 +32,9 @@ func (c walContents) estimateRedoTime(bufferCount int64, pageWriteTime time.Dura
 	return time.Duration(c.recordCount)*recordRedoTime + time.Duration(c.imageCount)*imageRedoTime +
 		time.Duration(c.byteCount>>10)*kibibyteRedoTime + time.Duration(max(c.imageCount-2*bufferCount, 0))*pageWriteTime
 }
+
+// isMostlyImages reports whether pages cause most of the writes, so that fewer checkpoints would save some.
+func (c walContents) isMostlyImages() bool { return c.recordCount < maxRecordsPerImage*c.imageCount }
 
 type pageSample struct {
 	lsn                     int64
