@@ -105,7 +105,7 @@ func (w *batchWriter) commitPartitions(ctx context.Context, sessions []Session) 
 	var writtenCount atomic.Int64
 	var writtenTime time.Time
 	if err := runInParallel(len(sessions), func(index int) error {
-		operations, err := batch.MergeCommits(&w.builders[index], w.catalog, w.Commits, partitions[index])
+		operations, err := w.MergeCommits(&w.builders[index], w.catalog, w.Commits, partitions[index])
 		if err == nil {
 			err = sessions[index].Apply(ctx, operations)
 		}
@@ -152,7 +152,7 @@ func (w *batchWriter) commitSlices(ctx context.Context, sliceSessions, insertSes
 	if err := runInParallel(len(started), func(index int) (err error) {
 		var commits []batch.Commit
 		commits, started[index].position = w.SelectSlice(index, len(started))
-		started[index].merged, err = batch.MergeCommits(&w.builders[index], w.catalog, commits, rowset.Whole)
+		started[index].merged, err = w.MergeCommits(&w.builders[index], w.catalog, commits, rowset.Whole)
 		return err
 	}); err != nil {
 		return err

@@ -150,8 +150,8 @@ func (l Limits) PlanBatch(divided *Batch, twoPhaseDuration time.Duration, scaleF
 	return plan
 }
 
-// MergeCommits returns the net changes of one partition. They are valid until builder is reset.
-func MergeCommits(builder *rowset.Builder, catalog rowset.Catalog, commits []Commit, partition rowset.Partition) ([]rowset.Operation, error) {
+// MergeCommits returns the net changes of some of the batch's commits in one partition. They are valid until builder is reset.
+func (b *Batch) MergeCommits(builder *rowset.Builder, catalog rowset.Catalog, commits []Commit, partition rowset.Partition) ([]rowset.Operation, error) {
 	builder.Reset(catalog, partition)
 	for _, merged := range commits {
 		if err := builder.AddEncoded(merged.Changes); err != nil {
@@ -160,7 +160,7 @@ func MergeCommits(builder *rowset.Builder, catalog rowset.Catalog, commits []Com
 	}
 	operations := builder.Finish()
 	for index := range operations {
-		operations[index].IsRecurring = true
+		operations[index].IsRecurring = !b.Summary.HasBulkChanges(operations[index].Table.ID)
 	}
 	return operations, nil
 }

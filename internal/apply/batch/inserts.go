@@ -22,7 +22,7 @@ func ExtractInserts(independent []rowset.Operation, inserts []commit.EarlyInsert
 			deletedFrom = operation.Table
 		}
 		if operation.Kind == rowset.Insert && len(operation.Table.Key) > 0 && operation.Table != deletedFrom {
-			inserts = append(inserts, commit.EarlyInsert{Table: operation.Table, Rows: operation.Rows, Position: position})
+			inserts = append(inserts, commit.EarlyInsert{Table: operation.Table, Rows: operation.Rows, Position: position, IsRecurring: operation.IsRecurring})
 		} else {
 			remaining = append(remaining, operation)
 		}

@@ -52,3 +52,24 @@ func TestInsertAfterDeleteStaysInItsSlice(t *testing.T) {
 		t.Errorf("%d operations remain, and the early inserts are %v; expected 4, and the insert into the table without a delete", len(remaining), inserts)
 	}
 }
+
+func TestRowsOfABulkCommitAreNotRecurring(t *testing.T) {
+	catalog, merged := rowset.Catalog{}, Batch{}
+	for index, rowCount := range []int{300, 5000} {
+		id := change.TableID(index + 1)
+		catalog[id] = &rowset.Table{ID: id, ColumnCount: 1, Key: make([]rowset.KeyColumn, 1)}
+		var encoded []byte
+		for key := range rowCount {
+			encoded = (&change.Change{Op: change.OpInsert, Table: id, New: change.Tuple{}.AppendData(fmt.Append(nil, key))}).AppendTo(encoded)
+		}
+		var summary rowset.Summary
+		if err := summary.Add(encoded, catalog); err != nil {
+			t.Fatal(err)
+		}
+		merged.AddCommit(Commit{Changes: encoded, Position: change.Position(id)}, summary)
+	}
+	operations, err := merged.MergeCommits(&rowset.Builder{}, catalog, merged.Commits, rowset.Whole)
+	if _, inserts := ExtractInserts(operations, nil, 2); len(inserts) != 2 || !inserts[0].GetOperation().IsRecurring || inserts[1].GetOperation().IsRecurring {
+		t.Errorf("%d inserts, error %v; expected two, of which only the first is recurring", len(inserts), err)
+	}
+}

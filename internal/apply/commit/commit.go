@@ -42,14 +42,15 @@ type Decision struct {
 
 // EarlyInsert is rows that are committed before the decision at Position.
 type EarlyInsert struct {
-	Table    *rowset.Table
-	Rows     []rowset.Row
-	Position change.Position
+	Table       *rowset.Table
+	Rows        []rowset.Row
+	IsRecurring bool
+	Position    change.Position
 }
 
 // GetOperation returns the insert of the rows.
 func (i EarlyInsert) GetOperation() rowset.Operation {
-	return rowset.Operation{Table: i.Table, Kind: rowset.Insert, Rows: i.Rows, IsRecurring: true}
+	return rowset.Operation{Table: i.Table, Kind: rowset.Insert, Rows: i.Rows, IsRecurring: i.IsRecurring}
 }
 
 // Session is a connection to the store with at most one transaction.

@@ -16,7 +16,11 @@ type Summary struct {
 	VacatesAmbiguousKeys bool
 	// vacatingTables has at least the tables in which a change may delete or change a key.
 	vacatingTables tableFilter
+	// bulkTables has at least those with minBulkChanges consecutive changes in one call of Add.
+	bulkTables tableFilter
 }
+
+const minBulkChanges = 4096
 
 // tableFilter is a set of tables with false positives.
 type tableFilter uint64
@@ -33,7 +37,7 @@ func (s *Summary) newKeyHasher(id change.TableID, ignoredBits uint8) keyHasher {
 // Merge extends the summary with that of further changes.
 func (s *Summary) Merge(other Summary) {
 	s.ChangeCount, s.Weight, s.InsertWeight = s.ChangeCount+other.ChangeCount, s.Weight+other.Weight, s.InsertWeight+other.InsertWeight
-	s.unmeasuredWeight += other.unmeasuredWeight
+	s.unmeasuredWeight, s.bulkTables = s.unmeasuredWeight+other.unmeasuredWeight, s.bulkTables|other.bulkTables
 	s.ChangesCatalog, s.NeedsWhole = s.ChangesCatalog || other.ChangesCatalog, s.NeedsWhole || other.NeedsWhole
 	s.VacatesAmbiguousKeys, s.vacatingTables = s.VacatesAmbiguousKeys || other.VacatesAmbiguousKeys, s.vacatingTables|other.vacatingTables
 }
@@ -56,6 +60,9 @@ func getCostKind(table *Table, changed *change.Change) Kind {
 	return Update
 }
 
+// HasBulkChanges is a hint that one of the transactions has written many rows of a table.
+func (s *Summary) HasBulkChanges(id change.TableID) bool { return s.bulkTables&newTableFilter(id) != 0 }
+
 // HasUnmeasuredChanges reports whether Weight rests on no measurement for some change.
 func (s *Summary) HasUnmeasuredChanges() bool { return s.unmeasuredWeight > 0 }
 
@@ -72,13 +79,17 @@ func (s *Summary) Add(encoded []byte, catalog Catalog) (err error) {
 	var decoded change.Change
 	var table *Table
 	var tableID change.TableID
+	var runLength int
 	var oldValues, newValues []change.Value
 	for len(encoded) > 0 {
 		if encoded, err = decoded.Decode(encoded); err != nil {
 			return err
 		}
 		if decoded.Table != tableID {
-			table, tableID = catalog[decoded.Table], decoded.Table
+			table, tableID, runLength = catalog[decoded.Table], decoded.Table, 0
+		}
+		if runLength++; runLength == minBulkChanges {
+			s.bulkTables |= newTableFilter(tableID)
 		}
 		weight := EstimateChangeWeight(table, &decoded)
 		if s.ChangeCount, s.Weight = s.ChangeCount+1, s.Weight+weight; decoded.Op == change.OpInsert {
