@@ -7,9 +7,10 @@ import (
 )
 
 // TestLongRemainderDelaysOnlyItsTable has a stream arrive together with its commit, as it does after a restart.
+// The remainder of the medium one exceeds the limit, but shrinks fast enough.
 func TestLongRemainderDelaysOnlyItsTable(t *testing.T) {
 	t.Parallel()
-	for rowCount, isCutOff := range map[int]bool{20_000: true, 100: false} {
+	for rowCount, isCutOff := range map[int]bool{20_000: true, 1500: false, 100: false} {
 		synctest.Test(t, func(t *testing.T) {
 			var s *scenario
 			var hasBacklog bool
@@ -19,7 +20,7 @@ func TestLongRemainderDelaysOnlyItsTable(t *testing.T) {
 					t.Error(err)
 				}
 			}})
-			s.engine.shared.MaxPendingChanges, s.engine.shared.MaxRemainder, s.store.maxDelay = 20, 100, 100*time.Millisecond
+			s.engine.shared.MaxPendingChanges, s.engine.shared.MaxRemainder, s.store.maxDelay = 20, 10, 100*time.Millisecond
 			s.start()
 			large := s.primary.beginStream()
 			for first := 0; first < rowCount; first += 5 {

@@ -26,7 +26,7 @@ const (
 	maxPendingChanges               = 32_768
 	defaultQueueBytes               = 32 << 20
 	defaultBatchInterval            = 5 * time.Millisecond
-	// With these, no stream is cut off that ends within a second of its turn, at up to 1.3M rows a second.
+	// With these, a stream is cut off only if it would delay later commits by over a second.
 	maxRemainder, cutoffPeriod = 262_144, 200 * time.Millisecond
 )
 

@@ -10,8 +10,9 @@ const (
 	firstRemainderFactor uint64 = 16
 	// A row of a shadow table counts shadowRowFactor times, because the primary has blocked that table's readers anyway.
 	shadowRowFactor = 8
-	// From weighingPeriods on, rows count with their weight. Before, that may only reflect a short stall.
-	weighingPeriods = 5
+	// A stream is not cut off if, at its latest rate, it ends within targetPeriods in all, or within gracePeriods more.
+	// Its rows count with their weight only from targetPeriods on. Before, that may only reflect a short stall.
+	targetPeriods, gracePeriods = 5, 3
 	// Before copyPeriods, no stream is cut off if a table with older rows may then need a copy.
 	copyPeriods = 20
 )
@@ -75,34 +76,48 @@ func (s *Stream) getRemainderKey(id change.TableID) pendingKey {
 	return pendingKey{id: id}
 }
 
-// checkCutoff runs with each tick of a finishing stream, and reports whether it has cut the stream off.
-func (s *Stream) checkCutoff() bool {
-	s.finishingTicks++
-	if s.isCutOff || s.shared.MaxPendingChanges == 0 || s.position <= s.shared.ReplayEnd || s.finishingTicks%s.shared.CutoffPeriodTicks != 0 || !s.isFullyRouted() {
-		return false
-	}
-	periodCount := s.finishingTicks / s.shared.CutoffPeriodTicks
-	var sum uint64
-	var mayNeedCopy bool
-	serialWeights := map[change.TableID]rowset.Weight{}
+// remainderSize counts all rows of the chunks that any worker has yet to apply. Those of shadow tables count shadowRowFactor times.
+type remainderSize struct {
+	changeCount uint64
+	weight      rowset.Weight
+	// mayNeedCopy is set if many rows precede a change of their table's definition.
+	mayNeedCopy bool
+}
+
+// measureRemainder requires isFullyRouted.
+func (s *Stream) measureRemainder() (size remainderSize) {
+	earlierWeights := map[change.TableID]rowset.Weight{}
 	for _, block := range s.listUnappliedBlocks() {
 		for _, tally := range block.workerRows.listTallies() {
 			key := s.getRemainderKey(tally.Table.ID)
 			count, weight := tally.Measure()
-			if periodCount >= weighingPeriods {
-				count = uint64(weight)
+			if state := s.router.getTable(key.id); key.isOverflow {
+				count, weight = shadowRowFactor*count, shadowRowFactor*weight
+			} else if state.mode == redefined && state.generation == 0 {
+				earlierWeights[key.id] += weight
+				size.mayNeedCopy = size.mayNeedCopy || earlierWeights[key.id] > rowset.Weight(s.shared.MaxPendingChanges)
 			}
-			if sum += count; key.isOverflow {
-				sum += (shadowRowFactor - 1) * count
-			}
-			if state := s.router.getTable(key.id); state.mode == redefined && state.generation == 0 {
-				serialWeights[key.id] += weight
-				mayNeedCopy = mayNeedCopy || serialWeights[key.id] > rowset.Weight(s.shared.MaxPendingChanges)
-			}
+			size.changeCount, size.weight = size.changeCount+count, size.weight+weight
 		}
 	}
+	return size
+}
+
+// checkCutoff runs with each tick of a finishing stream, and reports whether it has cut the stream off.
+func (s *Stream) checkCutoff() bool {
+	ticks := s.finishingTicks
+	if s.finishingTicks++; s.isCutOff || !s.mayOmitRows() || ticks%s.shared.CutoffPeriodTicks != 0 || !s.isFullyRouted() {
+		return false
+	}
+	periodCount, remainder := ticks/s.shared.CutoffPeriodTicks, s.measureRemainder()
+	progress := max(s.remainderCount, remainder.changeCount) - remainder.changeCount
+	s.remainderCount = remainder.changeCount
+	endsSoon := remainder.changeCount <= progress*uint64(max(targetPeriods-periodCount, gracePeriods))
+	if periodCount == 0 || endsSoon || remainder.mayNeedCopy && periodCount < copyPeriods {
+		return false
+	}
 	limit := s.shared.MaxRemainder * max(firstRemainderFactor>>periodCount, 1)
-	if s.isCutOff = sum > limit && (!mayNeedCopy || periodCount >= copyPeriods); s.isCutOff {
+	if s.isCutOff = remainder.changeCount > limit || periodCount >= targetPeriods && remainder.weight > rowset.Weight(limit); s.isCutOff {
 		status := s.GetStatus()
 		s.shared.Logger.Warn("a committed transaction is far behind, so its largest tables will catch up alone",
 			"stream", s.ID, "table", status.Table, "changes", status.ReceivedChanges, "applied_changes", status.AppliedChanges)

@@ -122,6 +122,11 @@ func (s *Stream) isLast(key pendingKey) bool {
 	return state.rowRun == key.rowRun && !state.isLoading
 }
 
+// mayOmitRows reports whether a table can catch up with the sealed stream.
+func (s *Stream) mayOmitRows() bool {
+	return s.shared.MaxPendingChanges > 0 && s.position > s.shared.ReplayEnd
+}
+
 func (s *Stream) planPending() *pendingPlan {
 	p := &pendingPlan{stream: s, blocks: s.listUnappliedBlocks(), treatments: map[pendingKey]*treatment{}}
 	for _, block := range p.blocks {
@@ -131,7 +136,7 @@ func (s *Stream) planPending() *pendingPlan {
 			p.addWeight(s.getRemainderKey(tally.Table.ID), uint64(weight))
 		}
 	}
-	if limit := s.shared.MaxPendingChanges; limit > 0 && s.position > s.shared.ReplayEnd {
+	if limit := s.shared.MaxPendingChanges; s.mayOmitRows() {
 		p.omitLargest(copyFactor*limit, func(t *treatment) uint64 { return t.earlierWeight }, func(t *treatment) { t.isCopied, t.lastWeight = true, 0 })
 		p.omitLargest(limit, func(t *treatment) uint64 { return t.lastWeight }, func(t *treatment) { t.isPostponed = true })
 	}
@@ -149,7 +154,7 @@ func (p *pendingPlan) addWeight(key pendingKey, weight uint64) {
 	if p.stream.isLast(key) {
 		p.treatments[generation].lastWeight += weight
 		// After the decision, a conflict would need a seed. In a catch-up it needs a copy of the table.
-		p.treatments[generation].isPostponed = p.stream.shared.MaxPendingChanges > 0 && key.version == 0 && p.stream.mayHaveEqualKeys(key.id)
+		p.treatments[generation].isPostponed = p.stream.mayOmitRows() && key.version == 0 && p.stream.mayHaveEqualKeys(key.id)
 	} else {
 		p.treatments[generation].earlierWeight += weight
 	}

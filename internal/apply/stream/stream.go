@@ -106,6 +106,8 @@ type Stream struct {
 	// position is that of the commit, once the stream is sealed.
 	position       change.Position
 	finishingTicks int
+	// remainderCount is the size of the remainder at the latest checkCutoff.
+	remainderCount uint64
 	// isCutOff keeps the workers from further steps. The commit treats their remainder like pending rows.
 	isCutOff bool
 
