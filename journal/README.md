@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, and what failed. The entries describe the
-code when the decision was made, and many timings come from a busy machine. [docs/](../docs) describes the present.
+code when the decision was made, and many timings come from a busy machine. [docs/](../README.md#documentation) describes the present.
 
 | Area | Entry |
 |---|---|

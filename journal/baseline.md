@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` (284627f) is the first commit on which the main job ran from start to finish: a primary, a relay on the WAL
+The baseline, commit 284627f, is the first commit on which the main job ran from start to finish: a primary, a relay on the WAL
 decoder, a replica with the leader and four workers, and clients through the gateway. That first run had 8,000 bookings/s and a
 500,000-row rebill on a busy machine: p99 67 ms, maximum 93 ms, checksums equal.
 

@@ -151,7 +151,7 @@ a second relay follows it and serves the replicas, and that stream is 4 MB/s. Th
   Run 4 is the closest to a fair one, with a third of the standby's p99, but the link delayed both there.
 - In run 1 the relay fell behind as the standby did. Past 2 s of staleness the replicas refused reads for 20 s, and refused time counts as lag. No other run had a refusal.
 
-### 100 replicas
+### 100 replicas again
 
 6ddd51d, **2 cores** a replica, and otherwise the deployment of the first campaign, with 8 cores a relay, 1M shipments and `wal_init_zero=off` on the primary. A rebill updates all shipments,
 in 10 to 13 s. The runs share one deployment, in the order of their numbers, and the bookings were truncated before each.
@@ -233,7 +233,7 @@ I suspected the stores' smaller `max_wal_size`, since more checkpoints mean more
 | 2 | 2nd | Default | 3,588 | 3,573 |
 | 9 | 2nd | 8GB | 3,799 | 2,803 |
 
-In the [previous campaign](#100-replicas-1) the second rebill had a p99 of 454. That was another set of machines, and the two builds were not compared, so a regression is neither shown nor excluded.
+In the [previous campaign](#100-replicas-again) the second rebill had a p99 of 454. That was another set of machines, and the two builds were not compared, so a regression is neither shown nor excluded.
 
 ### An abandoned deployment
 

@@ -59,7 +59,7 @@ their writeback every 2 s with `sync_file_range` changed no percentile, and wrot
 | 30 / 141 / 204 † | 71 | 25 / 214 / 262 |
 | 24 / 134 / 240 | 80 | 15 / 231 / 339 |
 | 31 / 310 / 519 †, while the host took 3 cores away | 60 | 18 / 170 / 239 |
-| The tag `baseline`: 196 / 1,271 / 2,886; 190 / 706 / 958 | 34; 50 | |
+| 284627f: 196 / 1,271 / 2,886; 190 / 706 / 958 | 34; 50 | |
 
 † With an [early writeback](#second-attempt-write-less-and-never-wait-for-the-disk) that changed no percentile and is not in the product.
 
@@ -77,7 +77,7 @@ The stall after a hang was measured with 640MB and 768MB, not with this policy. 
 
 ## Runs before segments were the default
 3 replicas, 5M rows; p50 / p99 / max in milliseconds. § marks a run during which the host took 3 or more cores away.
-The primary held its rate in each run, and no read was refused. The runs of the tag `baseline` alternated with the first four.
+The primary held its rate in each run, and no read was refused. The runs of 284627f alternated with the first four.
 
 | Slipstream | Commit on the primary, p99 | One physical standby with feedback, in the same run |
 |---|---|---|
@@ -88,7 +88,7 @@ The primary held its rate in each run, and no read was refused. The runs of the 
 | 16 / 54 / 208 (the plot) | 27 | 14 / 76 / 216 |
 | 93 / **967 / 1,517** § | 722 | 79 / 2,008 / 2,468 |
 | Tables loaded after the seed: 18 / 37 / 91; 18 / 93 / 335; 17 / 36 / 143 | 13; 57; 12 | |
-| `baseline`: 143 / 597 / 1,696; 171 / 562 / 939; 157 / 486 / 734 | 19; 27; 32 | |
+| 284627f: 143 / 597 / 1,696; 171 / 562 / 939; 157 / 486 / 734 | 19; 27; 32 | |
 
 Other scenarios at that time. † marks a still earlier build. The drain reached 315,000 bookings/s and 580,000 rows/s, and a seed of 20M rows took 33 s against a subscription's 185 s.
 

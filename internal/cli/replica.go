@@ -26,7 +26,7 @@ func newReplicaCommand() *cobra.Command {
 	flags.StringVar(&config.RelaySecurity.TokenFile, "relay-token-file", "", "`file` with the relays' token")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for the store and for spilled changes")
 	flags.StringVar(&config.PostgresBinDirectory, "pg-bin", "", postgresBinUsage)
-	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7432", "`address` for PostgreSQL clients")
+	flags.StringVar(&config.ListenAddress, "listen", gateway.DefaultListenAddress, "`address` for PostgreSQL clients")
 	flags.StringVar(&config.AdminAddress, "admin-listen", "127.0.0.1:7433", adminListenUsage)
 	adminTokenPath := flags.String("admin-token-file", "", "`file` with the secret that verify, resync and default-staleness must send; without it they work only from this machine")
 	flags.DurationVar(&config.DrainDelay, "drain-delay", time.Second, "time at shutdown for which /readyz fails while clients are still admitted; set it above the load balancer's check interval")

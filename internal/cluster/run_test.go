@@ -22,6 +22,7 @@ import (
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 // startProgram runs a command with only the given environment. stop sends SIGINT and fails the test unless the exit is clean.
@@ -189,7 +190,16 @@ func TestWaitUntilReadyReportsExitWithLog(t *testing.T) {
 
 func TestKillEndsInitdb(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{SkipReadyWait: true})
+	installation, err := postgres.Find("")
+	testsupport.RequireNoError(t, err)
+	// The server's account cannot enter t.TempDir. This installation's initdb never finishes.
+	binDirectory, err := os.MkdirTemp("", "slipstream-bin-")
+	testsupport.RequireNoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(binDirectory) })
+	testsupport.RequireNoError(t, errors.Join(os.Chmod(binDirectory, 0o755),
+		os.WriteFile(filepath.Join(binDirectory, "postgres"), fmt.Appendf(nil, "#!/bin/sh\nexec %q \"$@\"\n", installation.GetProgramPath("postgres")), 0o755),
+		os.WriteFile(filepath.Join(binDirectory, "initdb"), []byte("#!/bin/sh\nwhile sleep 0.1; do :; done\n"), 0o755)))
+	c := clustertest.Start(t, clustertest.Options{SkipReadyWait: true, ReplicaArguments: []string{"--pg-bin", binDirectory}})
 	var initdbID int
 	pgtest.WaitUntil(t, "the replica runs initdb", func() bool {
 		processes, _ := procfs.AllProcs()
@@ -198,12 +208,8 @@ func TestKillEndsInitdb(t *testing.T) {
 				initdbID = stat.PID
 			}
 		}
-		_, err := os.Stat(filepath.Join(c.Replicas[0].StoreDirectory(), "data"))
-		return initdbID != 0 || err == nil
+		return initdbID != 0
 	})
-	if initdbID == 0 {
-		t.Skip("initdb finished between two polls")
-	}
 	if err := c.Kill(); err != nil {
 		t.Fatal(err)
 	}

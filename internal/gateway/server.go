@@ -51,7 +51,7 @@ import (
 
 // Defaults for the zero values of Config.
 const (
-	DefaultListenAddress  = "127.0.0.1:6432"
+	DefaultListenAddress  = "127.0.0.1:7432"
 	DefaultMaxSnapshotAge = time.Hour
 	DefaultMaxConnections = 500
 )

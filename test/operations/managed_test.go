@@ -22,7 +22,7 @@ const managedFixture = `
 	CREATE FUNCTION slipstream.capture_event() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
 	CREATE FUNCTION slipstream.prepare_command() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
 	CREATE EVENT TRIGGER "0_slipstream_ddl_command_start" ON ddl_command_start
-		WHEN TAG IN ('ALTER TABLE', 'DROP INDEX', 'ALTER PUBLICATION', 'CREATE SCHEMA') EXECUTE FUNCTION slipstream.prepare_command();
+		WHEN TAG IN ('ALTER TABLE', 'DROP INDEX', 'ALTER PUBLICATION', 'CREATE SCHEMA', 'GRANT', 'REVOKE') EXECUTE FUNCTION slipstream.prepare_command();
 	CREATE EVENT TRIGGER "0_slipstream_ddl_command_end" ON ddl_command_end EXECUTE FUNCTION slipstream.capture_event();
 	CREATE EVENT TRIGGER "0_slipstream_sql_drop" ON sql_drop EXECUTE FUNCTION slipstream.capture_event();
 	CREATE EVENT TRIGGER "0_slipstream_table_rewrite" ON table_rewrite EXECUTE FUNCTION slipstream.capture_event();

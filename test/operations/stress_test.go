@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -35,6 +36,9 @@ var interferences = []string{
 	"UPDATE side_a SET y = md5(y); SELECT pg_sleep(0.2)",
 	"BEGIN; UPDATE side_b SET x = 'kept'; SAVEPOINT s; DELETE FROM side_b; ROLLBACK TO s; COMMIT",
 }
+
+// unreplicatedEventPattern matches the failure of a resync that meets the interference which unpublishes its table.
+var unreplicatedEventPattern = regexp.MustCompile(`\.event .*its REPLICA IDENTITY is NOTHING`)
 
 // getStressDuration skips the test unless SLIPSTREAM_STRESS_DURATION is set, such as to 2m.
 func getStressDuration(t *testing.T) time.Duration {
@@ -79,7 +83,11 @@ func TestCopiesUnderStress(t *testing.T) {
 			startRepeater(t, func() error { return checkInvariantDuringCopy(reader) }),
 			startRepeater(t, func() error {
 				time.Sleep(rand.N(time.Second))
-				return post(operator.ResyncPath, operator.TablesRequest{Tables: []string{chooseRandom([]string{"account", "entry", "side_a", "side_b", "blue.event", "green.event"})}}, nil)
+				err := post(operator.ResyncPath, operator.TablesRequest{Tables: []string{chooseRandom([]string{"account", "entry", "side_a", "side_b", "blue.event", "green.event"})}}, nil)
+				if err != nil && unreplicatedEventPattern.MatchString(err.Error()) {
+					return nil
+				}
+				return err
 			}),
 			startRepeater(t, func() error {
 				var response operator.VerifyResponse
