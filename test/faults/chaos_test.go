@@ -28,6 +28,11 @@ func TestPromisesHoldWhenMemoryIsLost(t *testing.T) {
 	runChaos(t, chaos.Options{Seed: 3, FaultCount: 6, StoreMedium: medium.Memory, Kinds: []string{"replica-lost-memory", "store-kill", "crash-*-image*", "crash-after-restore"}})
 }
 
+func TestPromisesHoldAcrossPromotions(t *testing.T) {
+	t.Parallel()
+	runChaos(t, chaos.Options{Source: "auto", Seed: 4, FaultCount: 3, HasStandby: true, FollowingRelayCount: 1, Kinds: []string{"primary-*over"}})
+}
+
 func runChaos(t *testing.T, options chaos.Options) {
 	// Not t.TempDir: a failed run keeps its history and logs.
 	directory, err := os.MkdirTemp("", "slipstream-chaos-")

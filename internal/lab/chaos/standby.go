@@ -121,8 +121,10 @@ func (d *deployment) startStandby(ctx context.Context, needsBackup bool) error {
 }
 
 // waitUntilStandbyIsReady waits until each relay that reads the primary has its slot on the standby, as an operator would.
-func (d *deployment) waitUntilStandbyIsReady(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, standbyReadyTimeout)
+// If a relay can have none, the fault loses data.
+func (i *injection) waitUntilStandbyIsReady() error {
+	d := i.deployment
+	ctx, cancel := context.WithTimeout(i.ctx, standbyReadyTimeout)
 	defer cancel()
 	// A relay can still list the server that was promoted last.
 	isReady := func(standby admin.StandbyStatus) bool {
@@ -131,7 +133,9 @@ func (d *deployment) waitUntilStandbyIsReady(ctx context.Context) error {
 	return retryUntilSuccess(ctx, func() error {
 		for _, relay := range d.Relays[:d.options.RelayCount-d.options.FollowingRelayCount] {
 			status, err := admin.GetStatus[admin.RelayStatus](ctx, relay.AdminURL())
-			if !slices.ContainsFunc(status.Standbys, isReady) {
+			if status.Source == "pgoutput" && d.Installation.MajorVersion < firstStandbyDecodingVersion {
+				i.fault.LosesData = true
+			} else if !slices.ContainsFunc(status.Standbys, isReady) {
 				return errors.Join(err, fmt.Errorf("%s has no ready standby: %+v", relay.Name, status.Standbys))
 			}
 		}
@@ -142,9 +146,7 @@ func (d *deployment) waitUntilStandbyIsReady(ctx context.Context) error {
 // switchOver follows the documented procedure. A fast shutdown sends all WAL to the standby and to the oracle's slot.
 func switchOver(i *injection) error {
 	d := i.deployment
-	if d.options.Source != "wal" && d.Installation.MajorVersion < firstStandbyDecodingVersion {
-		i.fault.LosesData = true
-	} else if err := d.waitUntilStandbyIsReady(i.ctx); err != nil {
+	if err := i.waitUntilStandbyIsReady(); err != nil {
 		i.fault.Kind = ""
 		return err
 	}
