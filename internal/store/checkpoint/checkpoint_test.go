@@ -82,11 +82,11 @@ func TestPolicy(t *testing.T) {
 	// The disk is too slow for this load, but not for a tenth of it.
 	d.finishCheckpointAfter(0)
 	d.expectSettings(5*time.Second, redoLimit, "")
-	d.expectSettings(30*time.Second, slowDiskRedoLimit-1, "checkpoint_timeout:35s")
+	d.expectSettings(30*time.Second, slowDiskRedoLimit-1, "checkpoint_completion_target:0.6 checkpoint_timeout:35s")
 	d.finishCheckpointAfter(0)
 	d.expectSettings(5*time.Second, redoLimit, "")
 	d.expectSettings(30*time.Second, redoLimit, "")
-	d.expectSettings(2*time.Minute, redoLimit, "checkpoint_timeout:155s")
+	d.expectSettings(2*time.Minute, redoLimit, "checkpoint_completion_target:0.3 checkpoint_timeout:155s")
 	d.finishCheckpointAfter(0)
 	d.expectSettings(50*time.Second, redoLimit-1, "checkpoint_timeout:50s")
 
@@ -111,7 +111,7 @@ func TestPolicy(t *testing.T) {
 	d.expectSettings(period, redoLimit, "")
 	d.expectSettings(period, slowDiskRedoLimit, overdue)
 	d.observed.isWALBacklogged = true
-	d.finishCheckpointAfter(0)
+	d.finishCheckpointAfter(2 * slowWALExpiry)
 	for range slowWALPeriods {
 		d.observed.flushLSN += 2 * maxSlowBytesPerPeriod
 		d.expectSettings(period, time.Second, "")

@@ -11,21 +11,20 @@ const (
 	// redoLimit leaves, of the 10 s in which a hang must be resolved, 2 s for the watchdog, 3 s for the rest of
 	// the restart and the first commit, and 1 s for the WAL that is written while an overdue checkpoint ends.
 	redoLimit = 4 * time.Second
-	// slowDiskRedoLimit applies while the disk cannot write checkpoints often enough for redoLimit.
-	slowDiskRedoLimit = 20 * time.Second
-	// Above maxYieldingRedoTime a checkpoint has priority over apply.
-	maxYieldingRedoTime = 28 * time.Second
-	// startPercent of a limit starts a checkpoint, because redo becomes shorter only when that has ended.
-	startPercent = 75
+	// startRedoTime is lower, because redo becomes shorter only when a checkpoint has ended.
+	startRedoTime = 3 * time.Second
+	// These replace both while the disk cannot write checkpoints that often.
+	slowDiskRedoLimit, slowDiskStartRedoTime = 28 * time.Second, 15 * time.Second
 	// completionTarget is the server's checkpoint_completion_target.
-	completionTarget = 0.3
+	completionTarget, maxCompletionTarget = 0.3, 0.9
 	// minTimeout is the least checkpoint_timeout that the server accepts.
 	minTimeout = 30 * time.Second
 
 	// slowDiskPeriods is the number of periods for which a checkpoint must be overdue, on a disk that works, to show that it is slow.
 	slowDiskPeriods = int(10 * time.Second / period)
-	// slowWALPeriods with a backlog of WAL show the same, but only for the next checkpoint: a short stall has that effect too.
+	// slowWALPeriods with a backlog of WAL show the same, but only for slowWALExpiry: a short stall has that effect too.
 	slowWALPeriods = int(2 * time.Second / period)
+	slowWALExpiry  = 5 * time.Minute
 	// maxSlowBytesPerPeriod is the most that a slow disk flushes meanwhile: 160 MiB/s.
 	maxSlowBytesPerPeriod = 32 << 20
 	// maxFlushGap is the time without a flush of the WAL after which the disk counts as stalled.
@@ -88,37 +87,51 @@ func (p *policy) chooseSettings(observed observation) map[string]string {
 		if !p.isCheckpointDue(observed) {
 			return nil
 		}
-		p.request, p.backlogPeriods, p.backlogFlushedBytes = &observed, 0, 0
+		p.requestCheckpoint(observed)
 	}
-	limit := redoLimit
-	if p.isPostponed {
-		limit = slowDiskRedoLimit
-	}
-	if observed.redoTime >= limit && observed.time.Sub(p.lastFlushTime) < maxFlushGap {
+	if observed.redoTime >= redoLimit && observed.time.Sub(p.lastFlushTime) < maxFlushGap {
 		p.overduePeriods++
 	}
-	if observed.isWALBacklogged && observed.redoTime < maxYieldingRedoTime {
+	if observed.isWALBacklogged && observed.redoTime < slowDiskRedoLimit {
 		return nil // The checkpoint is ahead of this schedule, and leaves the disk to the WAL.
 	}
 	settings := p.request.formatTrigger()
-	if observed.redoTime >= limit {
+	switch {
+	case observed.redoTime >= slowDiskRedoLimit, observed.redoTime >= redoLimit && !p.isPostponed:
 		if observed.isCheckpointRunning {
 			clear(settings) // The trigger would make the server queue another one.
 		}
 		settings["checkpoint_completion_target"] = "0"
+	case p.isPostponed:
+		// A checkpoint that outpaces the disk fills the kernel's cache, and a flush of the WAL then waits for all of it.
+		share := p.estimateWriteTime(*p.request).Seconds() / p.request.getInterval().Seconds()
+		settings["checkpoint_completion_target"] = fmt.Sprintf("%.1f", min(max(2*share, completionTarget), maxCompletionTarget))
 	}
 	return settings
 }
 
+func (p *policy) requestCheckpoint(observed observation) {
+	if p.isPostponed && p.pageWriteTime == 0 {
+		p.pageWriteTime, p.slowDiskDeadline = p.estimatePageWriteTime(), observed.time.Add(slowWALExpiry)
+	}
+	p.request, p.backlogPeriods, p.backlogFlushedBytes = &observed, 0, 0
+}
+
+// estimateWriteTime counts images, because each page that a checkpoint has to write has one in the WAL.
+func (p *policy) estimateWriteTime(observed observation) time.Duration {
+	return time.Duration(observed.imageCount) * p.estimatePageWriteTime()
+}
+
+func (o *observation) getInterval() time.Duration { return o.time.Sub(o.redoStartTime) }
+
 // isCheckpointDue may set isPostponed.
 func (p *policy) isCheckpointDue(observed observation) bool {
-	if observed.redoTime < redoLimit*startPercent/100 {
+	if observed.redoTime < startRedoTime {
 		return false
 	}
-	// Each page that the checkpoint has to write has an image in the WAL.
-	writeTime, interval := time.Duration(observed.imageCount)*p.estimatePageWriteTime(), observed.time.Sub(observed.redoStartTime)
+	writeTime, interval := p.estimateWriteTime(observed), observed.getInterval()
 	p.isPostponed = p.isPostponed || observed.isMostlyImages() && interval < minIntervalFactor*writeTime
-	return !p.isPostponed || !observed.isMostlyImages() || interval >= postponedIntervalFactor*writeTime || observed.redoTime >= slowDiskRedoLimit*startPercent/100
+	return !p.isPostponed || !observed.isMostlyImages() || interval >= postponedIntervalFactor*writeTime || observed.redoTime >= slowDiskStartRedoTime
 }
 
 // estimatePageWriteTime is zero unless the disk has been slow. One that the WAL alone saturates needs no checkpoint to show that.
@@ -142,7 +155,7 @@ func (p *policy) finishCheckpoint(now time.Time) {
 // formatTrigger returns a setting under which a checkpoint is due. It prefers the timeout, because a checkpoint
 // that is paced by the size of the WAL writes fastest during the burst of page images that its start causes.
 func (o *observation) formatTrigger() map[string]string {
-	if interval := o.time.Sub(o.redoStartTime); interval >= minTimeout {
+	if interval := o.getInterval(); interval >= minTimeout {
 		return map[string]string{"checkpoint_timeout": fmt.Sprintf("%ds", min(interval, maxTimeout)/time.Second)}
 	}
 	return map[string]string{"max_wal_size": fmt.Sprintf("%dMB", max(int64(float64(o.byteCount)*(1+completionTarget))>>20, minWALMebibytes))}
