@@ -1,7 +1,7 @@
-// Package vacuum vacuums a table of the store as soon as no snapshot needs its dead rows.
+// Package vacuum vacuums a small table of the store as soon as no snapshot needs its dead rows.
 //
-// Autovacuum looks once a minute, whatever the snapshots. Beside long readers it then often removes nothing, and after
-// a mass update it writes the pages a third time, after apply and the first scan (journal/store-vacuum.md).
+// Autovacuum looks once a minute, whatever the snapshots. Beside long readers it then often removes nothing,
+// while a small table can be rewritten many times (journal/store-vacuum.md).
 package vacuum
 
 import (
@@ -25,6 +25,7 @@ const (
 	// A table needs a vacuum when it has minDeadRows, and one for every liveRowsPerDeadRow.
 	minDeadRows        = 10_000
 	liveRowsPerDeadRow = 5
+	maxLiveRows        = 500_000
 	// minInterval is the least time between the starts of two vacuums of a table.
 	minInterval     = 5 * time.Second
 	maxSessionCount = 2
@@ -34,10 +35,10 @@ const (
 	sessionSettingsSQL = "SET application_name = '" + applicationName + "'; SET vacuum_cost_delay = '2ms'; SET vacuum_cost_limit = 600"
 )
 
-// listTablesSQL leaves a table that exceeds shared_buffers to autovacuum, which is slower.
+// listTablesSQL leaves large tables to autovacuum: vacuuming them sooner saved no writes.
 const listTablesSQL = `
 SELECT oid::regclass::text FROM pg_class
-WHERE relkind IN ('r', 't') AND 'autovacuum_enabled=off' <> ALL (coalesce(reloptions, '{}')) AND pg_stat_get_dead_tuples(oid) >= greatest($1, reltuples / $2)
+WHERE relkind IN ('r', 't') AND 'autovacuum_enabled=off' <> ALL (coalesce(reloptions, '{}')) AND pg_stat_get_dead_tuples(oid) >= greatest($1, reltuples / $2) AND reltuples <= $3
 	AND relpages <= (SELECT pg_size_bytes(current_setting('shared_buffers')) / current_setting('block_size')::int)
 	AND oid NOT IN (SELECT relid FROM pg_stat_progress_vacuum) AND current_setting('autovacuum')::bool`
 
@@ -90,7 +91,7 @@ func Schedule(ctx context.Context, conn *pgx.Conn, useDatabase func(context.Cont
 
 // reviewTables starts the vacuums that are due, and returns the next candidates by their quoted names.
 func reviewTables(ctx context.Context, conn *pgx.Conn, previous map[string]candidate, startVacuum func(name string) (isStarted bool)) (map[string]candidate, error) {
-	rows, _ := conn.Query(ctx, listTablesSQL, minDeadRows, liveRowsPerDeadRow) // CollectRows returns the error.
+	rows, _ := conn.Query(ctx, listTablesSQL, minDeadRows, liveRowsPerDeadRow, maxLiveRows) // CollectRows returns the error.
 	names, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil || len(names) == 0 {
 		return nil, err
