@@ -45,3 +45,16 @@ go test ./test/faults -count 1 -v -timeout 30m -run 'RepeatedSwitchovers/wal' \
 ```
 
 `recovery_s` is the time from the return of `pg_promote()` until the last replica shows a commit of the new primary and refuses no more reads. The primary and its standby run with `fsync=off`, and there are no dashboards.
+
+Every run is listed. Each had one replica behind a following relay, and PostgreSQL 18.6 on an 8-core virtual machine that both servers, the three relays, the replica and the load shared.
+The goal was a lag under 2 s within 5 s of the promotion. One relay is down during the second switchover.
+
+| Build | Bookings/s offered | Achieved | Rows of the open transaction | `recovery_s` of each switchover |
+|---|---|---|---|---|
+| 9c687b4 | 20,000 | 19,980 to 19,992 | 2M | 0.36, 0.39, 0.59 |
+| 9c687b4 | 30,000 | 29,938 to 29,979 | 1M | 0.39, 0.18, 0.11 |
+| 9c687b4 | 40,000 | 39,922 to 39,976 | 1M | 0.68, 1.05, 0.38 |
+| 3de0e00 | 40,000 | **31,634** | 5M | 0.64; **the test then failed on a full disk** |
+
+The first three ended with equal tables and no seed. In the last the CPU was saturated, the update took over three minutes, and the three copies of the data and their WAL filled the 24 GB before the second switchover.
+So the full rate and the full transaction were measured only apart. pgoutput was not timed.
