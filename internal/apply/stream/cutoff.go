@@ -17,6 +17,15 @@ const (
 	copyPeriods = 20
 )
 
+// cutoff is the part of a finishing stream's state that checkCutoff uses.
+type cutoff struct {
+	finishingTicks, nextCheckTicks int
+	// remainderCount is the size of the remainder at the latest check.
+	remainderCount uint64
+	// isCutOff keeps the workers from further steps. The commit treats their remainder like pending rows.
+	isCutOff bool
+}
+
 // workerRows describes the changes that the workers receive from one chunk, between two catalog changes.
 type workerRows struct {
 	firstOffset, endOffset int
@@ -106,12 +115,12 @@ func (s *Stream) measureRemainder() (size remainderSize) {
 // checkCutoff runs with each tick of a finishing stream, and reports whether it has cut the stream off.
 func (s *Stream) checkCutoff() bool {
 	ticks := s.finishingTicks
-	if s.finishingTicks++; s.isCutOff || !s.mayOmitRows() || ticks%s.shared.CutoffPeriodTicks != 0 || !s.isFullyRouted() {
+	if s.finishingTicks++; s.isCutOff || !s.mayOmitRows() || ticks < s.nextCheckTicks || !s.isFullyRouted() {
 		return false
 	}
 	periodCount, remainder := ticks/s.shared.CutoffPeriodTicks, s.measureRemainder()
 	progress := max(s.remainderCount, remainder.changeCount) - remainder.changeCount
-	s.remainderCount = remainder.changeCount
+	s.remainderCount, s.nextCheckTicks = remainder.changeCount, ticks+s.shared.CutoffPeriodTicks
 	endsSoon := remainder.changeCount <= progress*uint64(max(targetPeriods-periodCount, gracePeriods))
 	if periodCount == 0 || endsSoon || remainder.mayNeedCopy && periodCount < copyPeriods {
 		return false
@@ -120,7 +129,7 @@ func (s *Stream) checkCutoff() bool {
 	if s.isCutOff = remainder.changeCount > limit || periodCount >= targetPeriods && remainder.weight > rowset.Weight(limit); s.isCutOff {
 		status := s.GetStatus()
 		s.shared.Logger.Warn("a committed transaction is far behind, so its largest tables will catch up alone",
-			"stream", s.ID, "table", status.Table, "changes", status.ReceivedChanges, "applied_changes", status.AppliedChanges)
+			"stream", s.ID, "table", status.Table, "changes", status.ReceivedChanges, "applied_changes", status.AppliedChanges, "waited_ticks", ticks)
 	}
 	return s.isCutOff
 }

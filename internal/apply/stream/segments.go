@@ -190,7 +190,7 @@ func (s *Stream) YieldSegments() {
 // The workers that have the most to apply again are split.
 func (s *Stream) Resume(shared *Shared) {
 	s.shared, s.phase, s.routeTask, s.discardTask, s.discarded = shared, Open, nil, nil, nil
-	s.finishingTicks, s.remainderCount, s.isCutOff = 0, 0, false
+	s.cutoff = cutoff{}
 	shared.segmentCount += len(s.segments)
 	s.BeginReplay(shared.Committed)
 	for index, previous := range s.workers {

@@ -104,12 +104,8 @@ type Stream struct {
 	storage Storage
 	phase   Phase
 	// position is that of the commit, once the stream is sealed.
-	position       change.Position
-	finishingTicks int
-	// remainderCount is the size of the remainder at the latest checkCutoff.
-	remainderCount uint64
-	// isCutOff keeps the workers from further steps. The commit treats their remainder like pending rows.
-	isCutOff bool
+	position change.Position
+	cutoff
 
 	chunks         []chunk // by sequence number
 	byteCount      int64
