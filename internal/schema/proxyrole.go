@@ -16,7 +16,7 @@ func (r *reconciler) unlinkProxyRoles(ctx context.Context) error {
 }
 
 func (r *reconciler) hasRoleWork() bool {
-	return r.isStarting() || slices.ContainsFunc(r.changed, func(o *object) bool { return o.Class == classRole && !o.hasOnlyNewSettings() })
+	return r.isStarting() || slices.ContainsFunc(r.changed, func(o *object) bool { return o.Class == classRole && !o.hasOnlyNewLoginOptions() })
 }
 
 // reconcileProxyRoles keeps the members of a superuser role from inheriting its access to everything. It reads the saved descriptions.

@@ -115,13 +115,19 @@ func (r *reconciler) reconcileRoles(ctx context.Context) error {
 		return err
 	}
 	roles := slices.DeleteFunc(slices.Clone(r.changed), func(o *object) bool { return o.Class != classRole })
-	redefined := slices.DeleteFunc(slices.Clone(roles), (*object).hasOnlyNewSettings)
-	for _, step := range []func(context.Context, []*object) error{r.createRoles, r.resetRoles, r.setRoleAttributes, r.grantMemberships} {
-		if len(redefined) == 0 {
-			break
+	relinked := slices.DeleteFunc(slices.Clone(roles), (*object).hasOnlyNewLoginOptions)
+	for _, step := range []struct {
+		run   func(context.Context, []*object) error
+		roles []*object
+	}{
+		{r.createRoles, relinked}, {r.resetRoles, relinked},
+		{r.setRoleAttributes, slices.DeleteFunc(slices.Clone(roles), (*object).hasOnlyNewSettings)}, {r.grantMemberships, relinked},
+	} {
+		if len(step.roles) == 0 {
+			continue
 		}
-		if err := step(ctx, redefined); err != nil {
-			return fmt.Errorf("reconcile role %q and %d others: %w", redefined[0].Name, len(redefined)-1, err)
+		if err := step.run(ctx, step.roles); err != nil {
+			return fmt.Errorf("reconcile role %q and %d others: %w", step.roles[0].Name, len(step.roles)-1, err)
 		}
 	}
 	return r.setRoleSettings(ctx, roles)
@@ -134,6 +140,17 @@ func (o *object) hasOnlyNewSettings() bool {
 	}
 	previous := *o.previous
 	previous.Settings = o.Settings
+	return reflect.DeepEqual(&previous, &o.definition)
+}
+
+// hasOnlyNewLoginOptions reports whether the role keeps its name, its memberships and every attribute that affects its privileges.
+func (o *object) hasOnlyNewLoginOptions() bool {
+	if o.previous == nil {
+		return false
+	}
+	previous := *o.previous
+	previous.Settings, previous.Login, previous.ConnectionLimit = o.Settings, o.Login, o.ConnectionLimit
+	previous.Password, previous.ValidUntil = o.Password, o.ValidUntil
 	return reflect.DeepEqual(&previous, &o.definition)
 }
 
@@ -155,23 +172,20 @@ func (r *reconciler) createRoles(ctx context.Context, roles []*object) error {
 // resetRoles gives the roles their placeholder names and no memberships.
 func (r *reconciler) resetRoles(ctx context.Context, roles []*object) error {
 	var batch pgx.Batch
-	var statements strings.Builder
+	var storeOIDs []uint32
 	for _, role := range roles {
+		storeOIDs = append(storeOIDs, role.storeOID)
 		batch.Queue("UPDATE pg_authid SET rolname = $2 WHERE oid = $1 AND rolname <> $2", role.storeOID, role.getPlaceholderName())
 	}
-	for _, role := range roles {
-		batch.Queue("SELECT coalesce(string_agg(format('REVOKE %s FROM %s;', roleid::regrole, member::regrole), ''), '') FROM pg_auth_members WHERE member = $1",
-			role.storeOID).QueryRow(func(row pgx.Row) error {
-			var revocations string
-			err := row.Scan(&revocations)
-			statements.WriteString(revocations)
-			return err
-		})
-	}
+	// Each REVOKE reads all members of its group, so there is one for each group.
+	var revocations string
+	batch.Queue(`SELECT coalesce(string_agg(format('REVOKE %s FROM %s;', roleid::regrole, members), ''), '') FROM (
+		SELECT roleid, string_agg(DISTINCT member::regrole::text, ', ') FROM pg_auth_members WHERE member = ANY ($1) GROUP BY roleid) g(roleid, members)`,
+		storeOIDs).QueryRow(func(row pgx.Row) error { return row.Scan(&revocations) })
 	if err := r.conn.SendBatch(ctx, &batch).Close(); err != nil {
 		return err
 	}
-	return r.exec(ctx, "%s", statements.String())
+	return r.exec(ctx, "%s", revocations)
 }
 
 // setRoleAttributes uses parameters, which keeps the password verifier out of logged statements.
@@ -235,16 +249,27 @@ func (r *reconciler) setRoleSettings(ctx context.Context, roles []*object) error
 
 // dropRetiredRoles drops the roles that the primary has dropped, unless an object still refers to them.
 func (r *reconciler) dropRetiredRoles(ctx context.Context) error {
-	for _, role := range r.changed {
-		if role.Class == classRole && role.Name == "" && role.previous != nil {
-			failure, err := r.tryExec(ctx, "DROP ROLE %s", getStoreRoleName(role.OID, &role.definition))
-			if err != nil {
-				return err
-			}
-			role.isDropped = failure == ""
+	return r.dropUnusedRoles(ctx, slices.DeleteFunc(slices.Clone(r.changed), func(o *object) bool {
+		return o.Class != classRole || o.Name != "" || o.previous == nil
+	}))
+}
+
+// dropUnusedRoles tries one statement for all roles, and after a failure one for each.
+func (r *reconciler) dropUnusedRoles(ctx context.Context, roles []*object) error {
+	if len(roles) == 0 {
+		return nil
+	}
+	names := make([]string, len(roles))
+	for index, role := range roles {
+		names[index] = role.getPlaceholderName()
+	}
+	failure, err := r.tryExec(ctx, "DROP ROLE %s", strings.Join(names, ", "))
+	for index := 0; index < len(roles) && err == nil; index++ {
+		if roles[index].isDropped = failure == ""; failure != "" && len(roles) > 1 {
+			err = r.dropUnusedRoles(ctx, roles[index:index+1])
 		}
 	}
-	return nil
+	return err
 }
 
 func (r *reconciler) reconcileDatabase(ctx context.Context, database *object) error {
