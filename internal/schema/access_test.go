@@ -55,6 +55,27 @@ func TestRolesFollowThePrimary(t *testing.T) {
 	p.run(`DROP ROLE bob`)
 	checkLogin("bob", "does not exist")
 	p.checkSameResult(roles)
+
+	// Each login option changes by itself, and the privileges through a superuser's proxy remain.
+	p.run(`CREATE ROLE admin SUPERUSER; CREATE ROLE carol IN ROLE admin, staff; CREATE ROLE dave IN ROLE staff; CREATE ROLE erin IN ROLE staff, dave;
+		GRANT CONNECT ON DATABASE postgres TO staff; CREATE TABLE granted (id int PRIMARY KEY); CREATE TABLE withheld (id int PRIMARY KEY);
+		GRANT SELECT ON granted TO admin`)
+	for _, option := range []string{"LOGIN", "PASSWORD 'three'", "VALID UNTIL '2100-01-01'", "CONNECTION LIMIT 9", "PASSWORD NULL"} {
+		p.run("ALTER ROLE carol " + option)
+		p.checkSameResult(roles)
+		carol := p.openStore("carol")
+		pgtest.Exec(t, carol, "TABLE granted; TABLE t")
+		checkError(t, carol, "TABLE withheld", "permission denied")
+	}
+
+	// A role on which an object of the store depends does not keep the others of its change from being dropped.
+	pgtest.Exec(t, p.store, "GRANT SELECT ON public.withheld TO dave")
+	oids := pgtest.QueryValue[string](t, p.store, "SELECT '{carol,dave,erin}'::regrole[]::oid[]::text")
+	p.run("DROP ROLE carol, dave, erin")
+	p.checkSameResult(roles)
+	if remaining := p.queryLines(p.store, "SELECT rolname::text FROM pg_roles WHERE oid = ANY ("+quoteLiteral(oids)+")"); len(remaining) != 1 {
+		t.Errorf("the store keeps %q, expected only the placeholder of dave", remaining)
+	}
 }
 
 func TestUnreadablePasswordsAreReported(t *testing.T) {

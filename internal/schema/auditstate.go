@@ -28,7 +28,7 @@ type recentDrop struct {
 }
 
 func readAuditState(ctx context.Context, store *pgx.Conn) (*auditState, error) {
-	state, err := queryValue[auditState](ctx, store, "SELECT state FROM slipstream.audit_state")
+	state, err := queryValue[auditState](ctx, store, "SELECT state || jsonb_build_object('UncapturedXIDs', uncaptured_xids) FROM slipstream.audit_state")
 	if err != nil {
 		return nil, fmt.Errorf("read slipstream.audit_state: %w", err)
 	}

@@ -115,10 +115,10 @@ func (r *reconciler) recordUndescribedCommit(ctx context.Context, e *entry) erro
 	if e.Class == classUndescribed {
 		r.options.Snapshots.Suspend()
 	}
-	isCaptured, err := queryValue[bool](ctx, r.conn, `UPDATE slipstream.audit_state SET state = state || (
-		SELECT jsonb_build_object('UncapturedXIDs', CASE WHEN $1 THEN xids || commit WHEN xids @> commit THEN xids - $2::text ELSE xids END)
-		FROM coalesce(state -> 'UncapturedXIDs', '{}') xids, jsonb_build_object($2::text, $3::bigint) commit)
-		RETURNING state -> 'UncapturedXIDs' = '{}'`, e.Class == classUndescribed, commit.Scope, e.OID)
+	isCaptured, err := queryValue[bool](ctx, r.conn, `UPDATE slipstream.audit_state SET uncaptured_xids = (
+		SELECT CASE WHEN $1 THEN uncaptured_xids || commit WHEN uncaptured_xids @> commit THEN uncaptured_xids - $2::text ELSE uncaptured_xids END
+		FROM jsonb_build_object($2::text, $3::bigint) commit)
+		RETURNING uncaptured_xids = '{}'`, e.Class == classUndescribed, commit.Scope, e.OID)
 	if isCaptured {
 		r.options.Snapshots.Resume()
 	}
