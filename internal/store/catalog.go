@@ -68,7 +68,7 @@ LEFT JOIN LATERAL (
 	SELECT format('OPERATOR(%s.%s)', o.oprnamespace::regnamespace, o.oprname) AS operator,
 		(SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = i.indcollation[n] AND oid <> a.attcollation) AS collate_clause
 	FROM pg_index i CROSS JOIN generate_series(0, i.indnkeyatts - 1) n
-	JOIN pg_opclass class ON class.oid = i.indclass[n]
+	CROSS JOIN LATERAL (SELECT opcfamily, opcintype FROM pg_opclass WHERE oid = i.indclass[n] OFFSET 0) class
 	JOIN pg_amop m ON m.amopfamily = class.opcfamily AND m.amoplefttype = class.opcintype AND m.amoprighttype = class.opcintype AND m.amopstrategy = 3
 	JOIN pg_operator o ON o.oid = m.amopopr
 	WHERE i.indrelid = a.attrelid AND i.indisunique AND i.indkey[n] = a.attnum
@@ -101,7 +101,8 @@ func (c column) isHashable() bool {
 // an index on each keyless table.
 func (s *session) LoadCatalog(ctx context.Context, previous rowset.Catalog) (rowset.Catalog, error) {
 	wasInTransaction := s.isInTransaction()
-	if err := s.beginCatalogWork(); err != nil {
+	s.beginRowWork() // Its settings have each query planned once. Planning takes longer than loading one table.
+	if err := s.pipeline.runStatements(); err != nil {
 		return nil, err
 	}
 	catalog, tables, err := s.listCandidateTables(ctx, previous, wasInTransaction)
