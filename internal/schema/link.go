@@ -8,7 +8,10 @@ import (
 
 // createLink attaches a partition, or adds an inheritance parent. If it fails, the parent refuses reads.
 func (r *reconciler) createLink(ctx context.Context, link *object) error {
-	r.touchTable(link.parent)
+	// A new partition changes the state of its parent only by a failure, which reconcileObject handles.
+	if link.Bound == "" || link.previous != nil {
+		r.touchTable(link.parent)
+	}
 	r.isSelectionStale = true
 	parent, parentError := r.findCreated(ctx, classRelation, link.parent)
 	child, childError := r.findCreated(ctx, classRelation, link.OID)
@@ -30,12 +33,8 @@ func (r *reconciler) createLink(ctx context.Context, link *object) error {
 	if err != nil {
 		return err
 	}
-	childName, err := r.getRelationName(ctx, child.storeOID)
-	if err != nil {
-		return err
-	}
-	parentName, err := r.getRelationName(ctx, parent.storeOID)
-	if err != nil {
+	var childName, parentName string
+	if err := r.conn.QueryRow(ctx, "SELECT $1::oid::regclass::text, $2::oid::regclass::text", child.storeOID, parent.storeOID).Scan(&childName, &parentName); err != nil {
 		return err
 	}
 	if link.Bound != "" {

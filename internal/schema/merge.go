@@ -183,8 +183,8 @@ func (r *reconciler) markDropped(o *object) {
 // pruneMembers drops a table's indexes and links that the primary no longer lists, unless they
 // were created by a transaction that the list's snapshot does not include.
 func (r *reconciler) pruneMembers(ctx context.Context, e *entry) error {
-	if r.isSeeding {
-		return nil
+	if table := r.objects[objectKey{Class: classRelation, OID: e.OID}]; r.isSeeding || table != nil && table.previous == nil {
+		return nil // No member has been stored.
 	}
 	members, err := e.Definition.decode()
 	if err != nil {

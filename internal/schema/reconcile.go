@@ -148,7 +148,7 @@ var creationOrder = []class{classDatabase, classSchema, classExtension, classCol
 func (r *reconciler) listWork(ctx context.Context) ([]*object, error) {
 	depths := map[*object]int{}
 	for _, o := range r.changed {
-		if o.hasOnlyNewPrivileges() {
+		if o.hasOnlyNewPrivileges() || o.Class == classComment && o.Sub == foreignKeysSub {
 			continue
 		}
 		var err error
@@ -300,6 +300,9 @@ func (r *reconciler) reconcileObject(ctx context.Context, o *object, isFinal boo
 	}
 	o.setStoreOID(0)
 	o.setFailure(failure)
+	if o.Class == classLink {
+		r.touchTable(o.parent)
+	}
 	if isRefused, err := r.refuseBuiltinTextSearch(ctx, o); err != nil || isRefused || !isFinal {
 		return isRefused, err
 	}

@@ -258,3 +258,16 @@ func TestTableSubset(t *testing.T) {
 	}
 	p.checkMatch()
 }
+
+func TestParentOfUnattachedPartitionRefusesReads(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE parent (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE one PARTITION OF parent FOR VALUES IN (1)")
+	pgtest.Exec(t, p.store, "CREATE TABLE public.overlapping PARTITION OF public.parent FOR VALUES IN (2)")
+	p.run("CREATE TABLE two PARTITION OF parent FOR VALUES IN (2)")
+	p.checkRefused("TABLE parent", "could not be attached")
+	p.run("CREATE TABLE three PARTITION OF parent FOR VALUES IN (3)")
+	p.checkRefused("TABLE parent", "could not be attached")
+	pgtest.Exec(t, p.store, "DROP TABLE public.overlapping")
+	p.run("DROP TABLE two; INSERT INTO parent VALUES (1), (3)")
+	p.checkMatch()
+}
