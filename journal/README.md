@@ -27,6 +27,8 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Rows above 1 GiB](oversized-rows.md) |
 | | [Stream apply: no transaction loses its parallel work](stream-apply.md) |
 | | [Shadow tables, and tables that catch up alone](shadow-tables.md) |
+| | [Dividing work by measured cost, and many medium transactions](measured-weights.md) |
+| | [Values of 1 to 200 MB](large-values.md) |
 | | [Segments: keeping a stream's work across a crash of the store](stream-segments.md) |
 | | [Running the store when the node runs as root](running-postgres-as-root.md) |
 | | [Detecting truncated files and zeroed pages](store-file-sizes.md) |
