@@ -188,7 +188,7 @@ func (s *session) addArrayStatement(operation *rowset.Operation, lookup lookupMe
 	if lookup == byAddress || lookup == prefetchByKey {
 		rowCount = anyRowCount
 	}
-	prepared := definition.findStatement(statementKey{operation.Kind, operation.Unchanged, lookup})
+	prepared := definition.findStatement(statementKey{operation.Kind, operation.Unchanged, lookup, s.store.config.Server.Installation().MajorVersion >= minKeyScanVersion})
 	return s.pipeline.addStatement(&prepared.statement, rowCount, func(index int) {
 		parameter, buffer := prepared.parameters[index], s.pipeline.buffer
 		// A one-dimensional array: dimensions, flags, element type, length, lower bound.

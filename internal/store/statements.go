@@ -53,6 +53,8 @@ type statementKey struct {
 	kind      rowset.Kind
 	unchanged string
 	lookup    lookupMethod
+	// allowsLaterArrayKeys is set if the server always makes ANY an index condition, also after the index's first column.
+	allowsLaterArrayKeys bool
 }
 
 func (d *tableDefinition) findStatement(key statementKey) *rowStatement {
@@ -92,7 +94,7 @@ func (d *tableDefinition) buildStatement(key statementKey) *rowStatement {
 	built.table = d.id
 	switch {
 	case key.lookup == prefetchByKey:
-		condition := d.addKeyCondition(built)
+		condition := d.addKeyCondition(built, key)
 		built.description = "prefetch from " + d.name
 		built.sql = fmt.Sprintf("SELECT count(*) FROM ONLY %s AS target, %s WHERE %s", d.name, built.formatSource(), condition)
 	case kind == rowset.Insert:
@@ -108,7 +110,7 @@ func (d *tableDefinition) buildStatement(key statementKey) *rowStatement {
 		built.description = "DELETE from " + d.name
 		built.sql = fmt.Sprintf("DELETE FROM ONLY %s WHERE %s = ANY ($1)", d.name, d.columns[d.key[0]].QuotedName)
 	case kind == rowset.Delete:
-		condition := d.addKeyCondition(built)
+		condition := d.addKeyCondition(built, key)
 		built.description = "DELETE from " + d.name
 		built.sql = fmt.Sprintf("DELETE FROM ONLY %s AS target USING %s WHERE %s", d.name, built.formatSource(), condition)
 	default:
@@ -133,17 +135,28 @@ func (d *tableDefinition) listColumnNames(prefix string) []string {
 	return names
 }
 
-func (d *tableDefinition) addKeyCondition(built *rowStatement) string {
+// addKeyCondition writes an index lookup with ANY. For a plain equality the planner also considers reading the whole index, in
+// merge order. It chooses that if the statistics show almost no live row, and the cached plan then takes quadratic time.
+func (d *tableDefinition) addKeyCondition(built *rowStatement, variant statementKey) string {
 	conditions := make([]string, len(d.key))
 	for valueIndex, columnIndex := range d.key {
 		key := d.columns[columnIndex]
-		conditions[valueIndex] = fmt.Sprintf("target.%s %s %s%s", key.QuotedName, key.KeyOperator, built.addColumn(key, valueIndex), key.KeyCollation)
+		value := built.addColumn(key, valueIndex)
+		if variant.lookup == byKeyScan || variant.lookup == byAddress || valueIndex > 0 && !variant.allowsLaterArrayKeys {
+			value += key.KeyCollation
+		} else {
+			if key.IsBinary { // An array must remain a value of its domain, or it would become a further dimension.
+				value = strings.TrimSuffix(value, "::"+key.TypeName)
+			}
+			value = "ANY (ARRAY[" + value + key.KeyCollation + "])"
+		}
+		conditions[valueIndex] = fmt.Sprintf("target.%s %s %s", key.QuotedName, key.KeyOperator, value)
 	}
 	return strings.Join(conditions, " AND ")
 }
 
 func (d *tableDefinition) buildUpdate(built *rowStatement, key statementKey) {
-	condition := d.addKeyCondition(built)
+	condition := d.addKeyCondition(built, key)
 	if key.lookup == byAddress {
 		// IS TRUE keeps the planner from using the index.
 		condition = fmt.Sprintf("target.ctid = %s AND (%s) IS TRUE", built.addColumn(addressColumn, addressValueIndex), condition)
@@ -151,7 +164,7 @@ func (d *tableDefinition) buildUpdate(built *rowStatement, key statementKey) {
 	if key.lookup == byKeyScan {
 		condition += fmt.Sprintf(" AND target.%s = ANY ($1)", d.columns[d.key[0]].QuotedName)
 	}
-	var results, returning string
+	results, returning := "target.ctid", "" // An index-only scan could read the whole index.
 	if key.lookup == byKeyReturningAddress || key.lookup == byAddress {
 		results = built.addColumn(bigintColumn, rowIndexValueIndex) + ", target.ctid"
 		returning = " RETURNING " + results
