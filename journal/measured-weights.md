@@ -65,9 +65,14 @@ On 32 cores about half of 16 workers wait for the WAL insertion locks in a backl
 |---|---|
 | 12 steps at once instead of 32 (32 cores) | The same 11.1 s, with 4.7 cores instead of 7.2 |
 | 2 workers for each `COPY` instead of 8 (8 cores) | 7.7 s against 8.4 |
-| `wal_buffers` of 256, 64 and 16 MB, `bench drain --rows 2000000` (8 cores) | 586,000 and 603,000; 624,000; 495,000 rows/s, for 8.0 and 7.8; 6.7; 6.6 µs of the store's CPU time a row |
+| `wal_buffers` of 256, 64 and 16 MB, `bench drain --rows 2000000` (8 cores) | 586,000 and 603,000; 624,000; 495,000 and 432,000 rows/s, for 8.0 and 7.8; 6.7; 6.6 and 7.2 µs of the store's CPU time a row |
+| One worker for each `COPY` instead of 8, both with 16 MB of WAL buffers (8 cores) | 4.9 s against 17.2 |
 
-None became a default: the large buffers absorb bursts of page images on a disk. Smaller ones for a store in memory, and huge pages, are the next things to try.
+None became a default: the large buffers absorb bursts of page images on a disk. The next things to try are one worker for each of several loads on a busy machine, smaller buffers for a store in memory, and huge pages.
+All `COPY` figures precede the cutoff of streams that are far behind. With it, other tables lagged 1.8 s on 8 cores, and the loaded table caught up in 18.5 s.
+
+**Small transactions**, p99 in milliseconds, one replica on 8 cores, alternating. At 60,000 bookings/s: 51 and 47 in d656498, 46 and 36 now. At 75,000: 426 in d656498, and 322, 300 and 170 now.
+Sharing a table's early inserts from 600 rows instead of 2,000 gave 506, 430 and 375, and was dropped. On 32 cores only that variant's run held 100,000 a second, with 158.
 
 **The CPU time of a replica.** The store's profile under a rebill and 20,000 bookings/s is flat: the kernel has 18%, and the largest function 5%. Reading fixed-width columns by subscript instead of `unnest`
 would save an estimated 2%, and was not built. I found no way from 1.8 cores to 1.2 with SQL statements.
