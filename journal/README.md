@@ -71,6 +71,8 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [The gateway tests' time, and the delay of a revocation](gateway-test-time.md) |
 | Performance | [The baseline](baseline.md) |
 | | [The store's cost per row](store-row-cost.md) |
+| | [More data than memory](cold-data.md) |
+| | [When the store vacuums](store-vacuum.md) |
 | | [Twelve replicas on one machine](twelve-replicas.md) |
 | | [A store in memory, made durable by a base image and the change log](store-in-memory.md) |
 | | [Readers take CPU time from apply](reader-priority.md) |

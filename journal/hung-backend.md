@@ -59,8 +59,7 @@ Redo is one process. One crash image (1,440 MB of WAL, 9.3M records, 1.5 GB of d
 The replica reads one byte of each page with `process_vm_readv`. That needs no setting, unlike attaching System V memory, and it also fills the startup process's page table.
 Page faults are now 4% of redo. What remains is about 1 µs a record, and reading the WAL.
 
-Not built: several processes that each replay a filtered WAL (one table and its index had most of the records, so it would gain a factor of about 2), and promotion instead of the
-end-of-recovery checkpoint (it needs `wal_level=replica` and changes the timeline).
+Not built: several processes that each replay a filtered WAL (one table and its index had most of the records, so it would gain a factor of about 2). [Promotion](#recovery-by-promotion) came later.
 
 **The WAL since the last completed checkpoint therefore decides the worst stall.** With a blocked checkpoint, on 8 cores:
 
@@ -101,3 +100,24 @@ If a backend hangs within about 1.5 s of a large transaction's commit, no earlie
 At 5M rows on 8 cores that took 14.6, 16.4 and 18.9 s, and once the transaction alone took 11.1 s. On 32 cores a second hang hit such a transaction while it was being applied again, for a stall of 22.8 s.
 
 [Segments](stream-segments.md#intervals-by-default) reduce the transaction's part of that to under 2 s.
+
+## Recovery by promotion
+
+Crash recovery ends with a checkpoint: 1.1 to 1.6 s above, and 20 s for 2.6 GB of pages on a 125 MiB/s disk. A crashed store now starts as a standby and is promoted at the end of its WAL,
+which moves that checkpoint to the background. From the end of redo until it is ready takes 0.3 to 0.9 s on either disk.
+
+The first build gained nothing on the slow disk: the file guard synced every recent file at the start, behind that checkpoint, and apply began after 20 s. It now begins after 0.4 s.
+Two power losses, one 35 s after a seed and one during the checkpoint that followed the first, caused no seed.
+
+The watchdog waits at most 2 s for its own checkpoint instead of 5, and [checkpoints follow the redo time](store-checkpoints.md#fourth-attempt-checkpoints-by-redo-time).
+These stalls are from a build **without the watchdog's checkpoint**, as if a page lock blocked it at once, with each hang near the usual peak of the estimate. The primary, the relay, one replica and the load
+(20,000 bookings/s, 5M-row rebills) shared 8 cores, which they saturated.
+
+| Redo limit; WAL buffers | Until apply resumes, s | Stall, s |
+|---|---|---|
+| 5 s; 512 MB | 8.4, 4.0, 9.6, 7.3, 7.1, 3.6, 7.2 | 9.8, 4.5, **11.5**, 8.0, 8.3, 4.5, 8.4 |
+| 4 s; 256 MB | 5.3, 5.1, 6.2, 3.0, 5.6, 6.3, 7.0, 19.5, 5.7 | 6.0, 5.8, 7.1, 4.2, 6.4, 8.3, **15.8**, **20.6**, 6.7 |
+| **That, with stricter evidence of a slow disk**, 17 hangs | 2.7 to 5.5 | 2.8 to 6.2 |
+
+The 20.6 s had the limit of a slow disk. The 15.8 s came at the end of a rebill, so the rest of its stall is presumably the [case above](#near-a-large-commit). Only the last build lets such a [table catch up alone](../docs/bulk-jobs.md).
+Its hangs came at estimates of 3.6 to 4.0 s, but between them the estimate briefly reached 7.3 s. A stall here is the longest time without a new `visible_lsn`, which can advance for a moment after the hang.

@@ -20,8 +20,7 @@ a change repeats the seed. Cost: a `GRANT` during the copy also makes that table
 
 ## Speed
 
-`COPY FREEZE` needs one transaction per table, so it excludes parallel ranges; it was not measured. The seed copies ranges on up to
-8 connections, builds a table's indexes side by side, and then runs `VACUUM (FREEZE, ANALYZE)`. The steps' separate gains
+The first version copied ranges on up to 8 connections, built a table's indexes side by side, and then ran `VACUUM (FREEZE, ANALYZE)`. The steps' separate gains
 were not measured. In the first run the copy took about 4 s, and indexes and vacuum about 8 s.
 
 **Provisional**: a 32-core machine shared with other work (load average 19 to 48). PostgreSQL 18, 20M rows of three integers
@@ -39,6 +38,32 @@ peaked at 93 MB. Twelve replicas of an empty database were all ready after 7.7 s
 
 The estimate of the remaining time counts an index build or a vacuum as half a table copy. It was optimistic while indexes were built:
 it said 3 s with 8 s left.
+
+## Writing each page once
+
+That version took 245 s and wrote 55 GB for 13 GB (580 s at 3,000 IOPS), where `pg_basebackup` took 123 s (194 s) and wrote 13 GB. A page went to the WAL and to its file, and again
+to both for its hint bits and for freezing.
+
+**Wrong guess:** that `COPY FREEZE` excludes parallel ranges. It needs one transaction for the table, but the ranges can still be read in parallel and take turns on one connection.
+Under `wal_level=minimal` they need no WAL, so the seed runs with that and ends with a restart. The price is one backend's speed for each table, which was not measured on a machine with many cores and a fast disk.
+A table with a row that the store rejects starts again in the old way.
+
+| 125 MiB/s, PostgreSQL 18, until `/readyz` | Time, s | Written, MiB |
+|---|---|---|
+| 2 GB (3.3 GB with room for updates), 4 cores: before | 119 | 12,374 |
+| The same, after | 63; 59 | 3,392; 3,413 |
+| 13 GB, 2 cores and 8 GB; the second with fillfactor 93 | 345; 349 | 16,583; 17,324 |
+| `pg_basebackup` of it, on a like machine | 278; 287 | 12,699; 13,158 |
+
+The network limited `pg_basebackup` to about 47 MiB/s, which flatters the ratio of the times. The seed's index builds and analysis alone took about 190 s, mostly reading the table again,
+so against a backup that only the disk limits it would take over twice as long.
+
+**The visibility map** was partly unset for two reasons. A vacuum beside an older index build cannot freeze. And a hint bit waits for the flush of the latest asynchronous commit
+among 32 neighboring transaction ids, so a concurrent `ANALYZE` blocked it too. All vacuums now come last, after a flush.
+
+**An empty schema** of 1,356 tables took 72 s, and one of 10,000 took 313 s. [Creating the objects](large-schemas.md) was one part. Describing the tables through a peer's gateway was
+44% of the rest; it now uses up to eight connections and checks all definitions in one query, and an empty table is not copied. 
+With 1,000 tables, each with a sequence and two indexes, a replica on 8 cores was ready after 9.0, 9.5 and 9.7 s. With a check for each table it took 22 to 24 s there.
 
 ## The slot's snapshot
 

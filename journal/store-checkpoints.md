@@ -75,6 +75,60 @@ A [hung backend](hung-backend.md) can block the watchdog's checkpoint, so P3's 1
 Immediate checkpoints write less, but their `fsync` delays the primary's commits. The chosen policy writes about 305 MB/s where the previous one wrote about 270.
 The stall after a hang was measured with 640MB and 768MB, not with this policy. A saturated disk delays checkpoints whatever the policy, so the bound does not hold for [twelve stores on one disk](twelve-replicas.md#the-disk-measured).
 
+## Fourth attempt: checkpoints by redo time
+Release d656498 on a machine of its own with a 125 MiB/s disk, under 20,000 uniform updates a second of 10M rows (2 GB, a key and two random indexes):
+
+| | Store | Physical standby |
+|---|---|---|
+| Disk writes | 114 MB/s, with 12,900 page images a second | 20 MB/s |
+| Maximum lag if the updated column is indexed | 2.5 s; 13 s | 0.03 s; 0.51 s |
+| Maximum lag around a disk that stalls for 15 s (not measured again) | 32 s; 14 s | 14 s; 14 s |
+
+Page images filled the 704 MB, which started a checkpoint, which required new images. With `max_wal_size=8GB` it wrote 12 to 19 MB/s, but no checkpoint fell into those runs.
+
+The replica now reads one WAL page in 61 and counts its records and images. `pg_stat_wal` would not do: a backend reports to it only between transactions.
+SQL can start only an immediate checkpoint, so the replica lowers `checkpoint_timeout` or `max_wal_size` for one checkpoint and lets the server pace it.
+
+Everything below is from single runs on PostgreSQL 18.6 and AMD EPYC virtual machines, whose speeds vary by a factor of 2.
+
+### What redo costs
+The model is 1 µs a record, 1 µs a KiB and 8 µs an image.
+
+| WAL | Estimate | Redo |
+|---|---|---|
+| Bookings and rebills, 8 cores, 25 crashes | 3.3 to 17.7 s | 0.5 to 1.14 times that. Eight more took under 1 s, presumably because a checkpoint ended before the kill. |
+| Uniform updates, 4 cores: 1.7 GB, 1.7M records, about 460,000 images | 7.1 s (4.3 s with the first guess) | 8.6 s |
+| Indexed updates, 4 cores: 2.4 GB, 10.9M records | 17 s | **34 s** |
+
+**Wrong guess: page images are cheap to replay.** I assumed 2 µs. Each fills a new buffer, and 42% of that redo was system time. A byte of images costs about half of a byte of records, not a tenth.
+One image of each of that table's 330,000 pages takes almost 4 s, so **no schedule has both a restart within 10 s and a standby's writes** under this load.
+
+So the limit holds wherever the disk sustains it, and a fast disk still writes much under such a load. A disk that has shown that it cannot sustain it gets checkpoints from 15 s of redo on, and a limit of 28 s.
+It did not meet the 10 s before either: its checkpoints took 20 to 28 s, and recovery ended with one.
+
+### Results
+The replica has 4 cores, 16 GB and 125 MiB/s. The standby shares the primary's machine and its uncapped disk, so only its writes are comparable.
+
+| Load and build | Writes, MiB/s | Maximum lag |
+|---|---|---|
+| Uniform, before, 70 s | 90 to 126 | 0.2 s |
+| Uniform, by redo time with the first guess and no allowance for a slow disk | 52 to 125, in almost consecutive checkpoints | 0.24 s in samples |
+| **Uniform, 15 minutes**, with a limit of 5 s and 512 MB of WAL buffers | **15.3**; the standby 21.4 | **0.56 s** (p99 0.14) |
+| Indexed, before, 60 s | 122 to 125 | 10.4 s |
+| Indexed, with indexes that have grown to twice their size: the release's checkpoint settings, 100 s | 95 to 130 | reads refused for 20 s |
+| **That with the final policy**, 3 minutes | 6 to 126, about 75 over a cycle; the standby 23 to 32 | **reads refused for over 20 s** |
+
+**The indexed load misses both goals.** A checkpoint's start makes it log all three indexes again, 1.3 GB in 15 s, and apply waits for the WAL buffers although the checkpoint pauses.
+A first burst cost 1.4 s of lag with 128 MB of buffers, 1.9 s with 256 MB and none with 512 MB, but later ones exceeded 2 s with 512 MB too. Larger buffers also lengthen every restart, so they stay at 256 MB.
+After the crash in the table above the replica was fresh again in **73 s**, against P3's 60. That crash was not at the peak of the estimate, which is about 26 s under this load.
+
+Failures on the way:
+- A lowered `max_wal_size` that outlived its schedule made the server queue a second checkpoint.
+- Learning the disk's speed from the first checkpoint cost 9 s of lag. A backlog of WAL now counts as evidence too.
+- A checkpoint that was paced at 155 MB/s filled the kernel's cache, and one flush of the WAL took 27 s. A slow disk's checkpoint is now paced by its estimated duration.
+- A fast disk once counted as slow, after a crash under a rebill, and the next hang had 15 s of redo. The allowance now needs a WAL that is mostly images, and a measured rate.
+- An immediate checkpoint, which only the watchdog requests, followed a slow one. With the one that it made due, it saturated the disk for 85 s. The watchdog now skips it above 1.5 GB of WAL.
+
 ## Runs before segments were the default
 3 replicas, 5M rows; p50 / p99 / max in milliseconds. § marks a run during which the host took 3 or more cores away.
 The primary held its rate in each run, and no read was refused. The runs of 284627f alternated with the first four.
