@@ -47,6 +47,8 @@ The first two rows also differ by the first run, so 0.2 cores is an upper bound 
 - Linux shares the CPUs among sessions, so compression inside the replica took the share of apply and the gateway: lag rose fivefold for exactly as long as the images lasted.
 - The server logs page images during a backup, and the image includes that WAL. So a slow image is also a large one.
 - **Wrong guess: allocating the shared buffers before the load would cure the first run.** It lengthened the set-up and changed no percentile, and was removed.
+- **Chosen: six processes at the low priority of long queries.** On 8 cores with 3 replicas (and so four processes), 15,000 bookings/s and two 2M-row rebills, alternating, p99 / max was
+  420 / 978, 121 / 228 and 452 / 1,040 at normal priority, and 127 / 239, 169 / 447 and 132 / 235 at the low one. The good run at normal priority had one image, the others two or three.
 
 ## Faults
 `bench full --kill`, at 80% of the rebill, one run each with six child processes at normal priority:
@@ -56,9 +58,11 @@ The first two rows also differ by the first run, so 0.2 cores is an upper bound 
 | The replica is killed | 20.3 s; it refused reads for 6.6 s, and reached 2.4 s again at the commit | 0.44 s |
 | It also loses its files in memory | 24.3 s, of which 2.1 s unpacked 1.9 GB. The image was 26 s old. | 0.27 s |
 
+- **The oldest image.** With scheduled images off, the files were lost late in a rebill when the estimated replay was 91 and 103 s of CPU time; an image is due at 100. On 8 cores that the primary shared,
+  recovery took 25 s (3 replicas, 15,000 bookings/s) and 42 s (1 replica, 40,000). Twelve replicas that restore at once, and a store near 16 GiB, were not measured.
 - **Power loss.** Seven losses that dropped unsynced writes, under 4,000 offered `pgbench` transactions a second and repeated updates of 500,000 rows, six of them while images were written
   in a loop. With the relay and the primary down, the first snapshot came after 1.9 to 6.8 s, was at or after the last `durable_lsn`, and kept the workload's invariants.
-- **`chaos --store-medium memory`** with 150 faults found no wrong read, lost position or needless seed. It reported seven exits, which were the fault injector's own kills.
+- **`chaos --store-medium memory`** with 150 faults found no wrong read, lost position or needless seed. It reported seven exits, which were the fault injector's own kills. A later run with 131 faults had no violation.
 - The end-to-end test found that replayed records of uncompressed frames pointed into the cursor's buffer. The other suites, run on this medium, found that a user's implicit cast made the backup's SQL ambiguous.
 - A replay receives a large transaction and its commit at once, so apply let that table catch up alone, which needs a relay. A table that was durable then stayed unreadable. A replay now applies each commit whole.
 

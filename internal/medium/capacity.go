@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A restore has to leave most of 60 s for the replay. These sizes take about 25 s on two cores and at 125 MB/s.
+	// A restore has to leave most of 60 s for the replay. These sizes take an estimated 25 s on two cores and at 125 MB/s.
 	maxDefaultLimitBytes = 16 << 30
 	maxImageBytes        = 3 << 30
 
