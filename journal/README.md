@@ -26,6 +26,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Hangs outside apply, and stalls that are none](whole-life-watchdog.md) |
 | | [Rows above 1 GiB](oversized-rows.md) |
 | | [Stream apply: no transaction loses its parallel work](stream-apply.md) |
+| | [Cutting off a committed stream that is far behind](stream-cutoff.md) |
 | | [Shadow tables, and tables that catch up alone](shadow-tables.md) |
 | | [Dividing work by measured cost, and many medium transactions](measured-weights.md) |
 | | [Values of 1 to 200 MB](large-values.md) |
