@@ -109,6 +109,7 @@ func (s *session) LoadCatalog(ctx context.Context, previous rowset.Catalog) (row
 	if err != nil {
 		return nil, err
 	}
+	hasChangedTables := len(s.changedTables) > 0
 	s.changedTables = nil
 	tables = slices.DeleteFunc(tables, func(table schema.Table) bool {
 		if table.State != schema.TableReady && !s.store.isAuxiliary() {
@@ -119,7 +120,7 @@ func (s *session) LoadCatalog(ctx context.Context, previous rowset.Catalog) (row
 		}
 		return catalog[table.ID] != nil
 	})
-	if wasInTransaction && !s.store.isAuxiliary() {
+	if wasInTransaction && hasChangedTables {
 		return catalog, s.defineChangedTables(ctx, tables, catalog)
 	}
 	if err = s.defineTables(ctx, tables, filledRowIndex, catalog); err == nil && !wasInTransaction {

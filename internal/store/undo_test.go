@@ -28,6 +28,9 @@ func TestRecoveryDeletesUndecidedInserts(t *testing.T) {
 	server := pgtest.Start(t, nil)
 	f, ctx := &fixture{t: t, server: server, conn: server.Open(t)}, t.Context()
 	seeded := seedTable(f, "CREATE TABLE item (name text, id text, PRIMARY KEY (name, id))")
+	// Recovery precedes the migration of a released store, so it must call no function that a migration installs.
+	pgtest.Exec(t, f.conn, pgtest.QueryValue[string](t, f.conn, `SELECT string_agg(format('ALTER ROUTINE %s RENAME TO missing_%s', oid::regprocedure, oid), ';')
+		FROM pg_proc WHERE pronamespace = 'slipstream'::regnamespace AND proname <> 'position'`))
 	decision, expectedCount := seededDecision, 0
 	for _, crashesServer := range []bool{false, true} {
 		for decidedSlices := range 3 {
