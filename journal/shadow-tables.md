@@ -50,3 +50,40 @@ the event trigger, and before PostgreSQL 18 a slot fails on WAL from before a pu
 Converting rows to the last layout would remove the copy for an expand-and-contract migration. It fails on `SET NOT NULL` between two passes, and was not built.
 
 ## Measurements
+
+`slipstream-lab bench jobs` on PostgreSQL 18.6, the wal source and 5M rows, beside a standby. Single runs on an idle 32-core machine; all checksums were equal.
+
+| Job | Bookings/s | Maximum lag, ms | Standby | Table unavailable, s | Standby |
+|---|---|---|---|---|---|
+| A new partition and its load | 40,000 | 185 | 285 | not probed | |
+| Load and swap by rename | 3,000; 40,000 | 197; 239 | 208; 222 | 0; 0.1 | 0 |
+| Load, key, index and attach; the same with 20M rows | 3,000 | 101; 309 | 48; 1,068 | 0 | 0 |
+| `CREATE TABLE AS` and a key | 3,000 | 86 | 451 | not probed; no catch-up in the log | |
+| `TRUNCATE` and reload | 40,000 | 131 | 194 | 0 | 18.2 |
+| `ALTER COLUMN TYPE` | 3,000 | 388 | 227 | 3.1 | 8.8 |
+| `ADD COLUMN` and backfill | 3,000 | 92 | 48 | 9.8 | 45.5 |
+
+The rewrite was 1.5M rows behind at its commit: the primary sorts each index once, and the workers maintain them row by row.
+
+Single runs on 8-core nodes of varying speed, at 3,000 bookings/s, found the other costs that grew with a table:
+
+| Change | Job | Before | After |
+|---|---|---|---|
+| Dropped files are removed in the background | Seed 540 at 3M rows, a swap | 712 ms | 472 ms |
+| An empty table is not truncated again | Seed 552 at 1.5M rows, a rewrite of 8 partitions, in which 48 truncations took half of the commit | 1,672 ms (with statement logging) | 788 ms |
+
+With both, eleven generated jobs with such steps (1.5M rows) had maxima of 130 to 793 ms, and none made its table unavailable for longer than the standby did.
+At 3M rows, before those changes, seven had 4 to 6.5 s. In six of them the standby lagged by 1.4 to 3.7 s too, and beyond 2 s our refused time counts as lag. Only three were run again at that size, before the second change: 0.9, 1.8 and 2.6 s.
+
+## What stays slow
+
+On the same nodes:
+
+| Case | Slipstream | Standby |
+|---|---|---|
+| A rewrite of 100 partitions, 2M rows: lag of all tables. The profile is flat, with 65 statements for each partition. | **7.5 s** | 0.7 s |
+| `RENAME COLUMN` and 1M deletes: the table is unavailable | **2.5 s** | 1.0 s |
+| A new key on 2M rows; a dropped column of a keyless table of that size: unavailable | **1.0 s; 1.5 s** | 0.8 s; 0 |
+| Add, fill, drop and rename a column of 5M rows: unavailable, for a copy | 25 s | 82 s |
+| pgoutput: a load before the key; a rewrite: unavailable, for a copy | **20 s; 20 s** | 0; 13 s |
+| pgoutput: a load of 5M rows at 170,000 to 190,000 rows/s: lag, with refusals. Apply logged no delay, and the walsender was nearly always busy. | **32 to 38 s** | 0.2 to 0.4 s |
