@@ -65,14 +65,24 @@ Converting rows to the last layout would remove the copy for an expand-and-contr
 
 The rewrite was 1.5M rows behind at its commit: the primary sorts each index once, and the workers maintain them row by row.
 
-Single runs on 8-core nodes of varying speed, at 3,000 bookings/s, found the other costs that grew with a table:
+Alternating with d656498 on one 8-core node, whose speed varies, at 3,000 bookings/s:
+
+| Job | d656498 | Now |
+|---|---|---|
+| A new partition: maximum lag, ms | 16,653; 17,118; 14,390 | 180; 189; 148 |
+| Load and attach: the parent is unavailable, s | 12.5; 11.1; 7.9 | 0; 0; 0 |
+| The same job: maximum lag, ms | 176; 155; 86 | **340; 190; 153** |
+
+The jobs themselves took 15 to 60% longer there, because the replica now works at the same time as the primary, on the same cores and disk.
+
+Single runs on such nodes, at 3,000 bookings/s, found the other costs that grew with a table:
 
 | Change | Job | Before | After |
 |---|---|---|---|
 | Dropped files are removed in the background | Seed 540 at 3M rows, a swap | 712 ms | 472 ms |
 | An empty table is not truncated again | Seed 552 at 1.5M rows, a rewrite of 8 partitions, in which 48 truncations took half of the commit | 1,672 ms (with statement logging) | 788 ms |
 
-With both, eleven generated jobs with such steps (1.5M rows) had maxima of 130 to 793 ms, and none made its table unavailable for longer than the standby did.
+With both, 19 of 20 generated jobs with such steps (1.5M rows) had maxima of 110 to 947 ms, and seed 500 had **1,040 ms**. One made its table unavailable for longer than the standby did: 0.4 s against 0.
 At 3M rows, before those changes, seven had 4 to 6.5 s. In six of them the standby lagged by 1.4 to 3.7 s too, and beyond 2 s our refused time counts as lag. Only three were run again at that size, before the second change: 0.9, 1.8 and 2.6 s.
 
 ## What stays slow
