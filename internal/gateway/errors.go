@@ -23,6 +23,7 @@ const (
 	codeInvalidPassword              = "28P01"
 	codeInvalidCatalogName           = "3D000"
 	codeSerializationFailure         = "40001"
+	codeDeadlockDetected             = "40P01"
 	codeSyntaxError                  = "42601"
 	codeUndefinedObject              = "42704"
 	codeReservedName                 = "42939"

@@ -229,6 +229,10 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 		message, _ := findErrorField(body, 'M')
 		s.fail(&sqlError{codeSerializationFailure, fmt.Sprintf("could not import the published snapshot: %s", message), "Retry the transaction."})
 	}
+	if string(code) == codeDeadlockDetected && !s.hasError { // Readers' locks conflict only with those of a schema change.
+		s.attempt.conflict = conflictSchemaChange
+		s.fail(errBlockingLock)
+	}
 	s.noteGuardError(code, body)
 	s.check(s.login.explainRoleError(body))
 	positionText, positionIndex := findErrorField(body, 'P')
