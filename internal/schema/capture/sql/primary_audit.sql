@@ -5,7 +5,7 @@ DO $$
 BEGIN
     IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'slipstream.capture_state'::regclass AND attname = 'audited_hashes') THEN
         ALTER TABLE slipstream.capture_state ADD IF NOT EXISTS audited_xid xid8 DEFAULT pg_snapshot_xmin(pg_current_snapshot()),
-            ADD audited_hashes jsonb NOT NULL DEFAULT '{}';
+            ADD audited_hashes jsonb NOT NULL DEFAULT '{}', ADD IF NOT EXISTS first_audit_xid xid8;
     END IF;
 END $$;
 
@@ -32,8 +32,9 @@ END $$;
 -- See auditedRow in audit.go. It compares only the fields that an event trigger reports whenever DDL changes them.
 CREATE OR REPLACE FUNCTION slipstream.describe_recent_rows(maximum_age integer) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    -- The descriptions of release d656498 have no version.
-    upgrade_age integer := (SELECT age(xmin) FROM pg_attribute WHERE attrelid = 'slipstream.capture_state'::regclass AND attname = 'audited_hashes');
+    -- The descriptions of release d656498 have no version. Its functions can have run in any transaction before the first audit.
+    upgrade_age integer := coalesce((SELECT CASE WHEN pg_snapshot_xmax(pg_current_snapshot())::text::bigint - first_audit_xid::text::bigint < 2000000000
+        THEN age(first_audit_xid::xid) ELSE 2147483647 END FROM slipstream.capture_state WHERE first_audit_xid IS NOT NULL), -2147483647);
 BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('observe', class, oid, sub, parent, jsonb_build_object('compared', compared, 'copied', copied, 'xmin', row_xmin::text,
@@ -181,7 +182,8 @@ BEGIN
     IF hashes = state.audited_hashes AND NOT is_exhaustive AND maximum_age BETWEEN 0 AND 10000000 THEN
         RETURN;
     END IF;
-    UPDATE slipstream.capture_state SET audited_xid = pg_snapshot_xmin(snapshot), audited_hashes = hashes;
+    UPDATE slipstream.capture_state SET audited_xid = pg_snapshot_xmin(snapshot), audited_hashes = hashes,
+        first_audit_xid = least(first_audit_xid, pg_current_xact_id());
     PERFORM slipstream.emit_payload(snapshot, ARRAY[slipstream.make_entry('event', 'audit', 0::oid, 0, 0::oid, jsonb_build_object('entries', jsonb_agg(entry)))])
     FROM unnest(recent_rows) WITH ORDINALITY e(entry, n) GROUP BY n / 10000;
     PERFORM slipstream.emit_payload(snapshot, lists || builtins);
