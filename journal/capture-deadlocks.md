@@ -46,3 +46,17 @@ Found by reading and not fixed: after `SET TRANSACTION READ ONLY`, the commit of
 - The tests of `internal/schema`, `TestRandomConcurrentDDL` among them, passed on PostgreSQL 14, 15 and 18. With the final SQL, 24 more runs of the random test passed on 18.
 - The cost of the new locking to a DDL command was not timed.
 - The script of `dee4a1f` fails on a primary that the new script prepared *first* (`cannot ALTER TABLE "pending_detach" because it has pending trigger events`). It was found too late to fix. A downgrade after an upgrade works (`TestReleasedCaptureIsUpgraded`), because that table then exists.
+
+## The publication's own lock
+
+The fault tests with bulk jobs found a failed write on the primary and a seed of every replica, without any fault, in three runs of three. From version 15 on, `ALTER PUBLICATION` locks the publication until its transaction ends.
+So while a job that had created a staging table was open, another session's `DROP CONSTRAINT` of a key could not unpublish its table, and that table's next `UPDATE` failed.
+
+| Option | Why not |
+|---|---|
+| Wait for the lock | The migration would block its table for as long as the job runs, and could deadlock with it. |
+| Leave it to a relay | The updates fail meanwhile. |
+| Set `REPLICA IDENTITY FULL` | It changes the user's table, and its WAL volume. |
+| Delete the two kinds of catalog row directly (**chosen**, after the usual 0.7 s) | It needs a superuser. |
+
+Inserting such rows directly would also save the copy of a table that is created meanwhile. That was not done: it is only a matter of speed, and a missing cache invalidation there would lose rows.

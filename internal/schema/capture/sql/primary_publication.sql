@@ -50,10 +50,32 @@ BEGIN
     END IF;
 END $$;
 
+-- Deletes the catalog rows that ALTER PUBLICATION DROP TABLE would, and returns whether it could. That needs a superuser, and the table's lock.
+CREATE OR REPLACE FUNCTION slipstream.delete_publication_member(table_oid oid) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    member_oid oid;
+BEGIN
+    IF has_table_privilege('pg_publication_rel', 'DELETE')
+        AND slipstream.filter_locked_relations(ARRAY[table_oid], slipstream.list_covering_modes('SHARE UPDATE EXCLUSIVE')) <> '{}' THEN
+        DELETE FROM pg_publication_rel WHERE prrelid = table_oid AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'slipstream')
+        RETURNING oid INTO member_oid;
+        DELETE FROM pg_depend WHERE classid = 'pg_publication_rel'::regclass AND objid = member_oid;
+    END IF;
+    RETURN member_oid IS NOT NULL;
+END $$;
+
+-- From version 15 on, ALTER PUBLICATION locks the publication until its transaction ends. A table that has lost its key cannot wait
+-- for another transaction, because its updates fail while it is published.
 CREATE OR REPLACE FUNCTION slipstream.set_published(table_oid oid, published boolean) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM slipstream.execute_without_triggers(format('ALTER PUBLICATION slipstream %s TABLE ONLY %s',
         CASE WHEN published THEN 'ADD' ELSE 'DROP' END, table_oid::regclass));
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+    IF published THEN
+        RAISE;
+    ELSIF NOT slipstream.delete_publication_member(table_oid) THEN
+        RAISE;
+    END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.make_replication_entry(mode text, table_oid oid, published boolean, refusal text, key_columns int2[])

@@ -31,6 +31,7 @@ DECLARE
     table_oid oid;
     blocking_tables oid[];
     is_taking_command_lock boolean := false;
+    user_lock_timeout text := current_setting('lock_timeout');
 BEGIN
     GET DIAGNOSTICS statements = PG_CONTEXT; -- It quotes the statements that functions are running.
     statements := concat(statements, ';', current_query());
@@ -49,8 +50,10 @@ BEGIN
             is_taking_command_lock := true;
             EXECUTE format('LOCK TABLE %s %s', CASE upper(parts[3]) WHEN 'UNLOGGED' THEN 'ONLY' END, table_oid::regclass);
             is_taking_command_lock := false;
+            PERFORM set_config('lock_timeout', '700ms', true) WHERE has_table_privilege('pg_publication_rel', 'DELETE'); -- See set_published.
         END IF;
         PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY(SELECT slipstream.defer_table(oid) FROM unnest(blocking_tables) oid));
+        PERFORM set_config('lock_timeout', user_lock_timeout, true);
     END LOOP;
 EXCEPTION WHEN OTHERS THEN
     IF is_taking_command_lock AND sqlstate IN ('55P03', '40P01') THEN -- The command's own wait would have ended so.
