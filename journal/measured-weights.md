@@ -23,15 +23,17 @@ Maximum lag in seconds on 8 cores, with the standby's in parentheses:
 
 | Job | Before | After |
 |---|---|---|
-| 6,000 rows into an HNSW index (pgoutput) | 7.4 | 0.38; 0.78 |
+| 6,000 rows into an HNSW index (pgoutput) | 7.4 | 0.38; 0.78; 1.1 |
 | 4 sessions, 1 to 100 such rows each | 30.9 | 0.42; 0.42 |
 | 7,000 rows into a trigram index without `fastupdate` | 10.5 | 0.08 |
 | 4 sessions, 100 to 5,000 rows | 1.4 (0.57) | 0.56 (0.44) |
 | 64 sessions, 100 to 5,000 rows | 1.5 (0.37); 1.2 (0.65) | 0.69 (1.1); 1.6 (1.4) |
 | 4 sessions, 5,000 to 10,000 rows | 1.7 (0.72) | 0.82 (0.92); 0.22 (0.27); on 32 cores 0.16 (0.41) |
 | 4 sessions, 5,000 to 50,000 rows | 0.38 (0.76) | 0.24 (0.92) |
-| 4 sessions that each repeat their 20,000 rows | 0.55 (0.16) | 0.35 (0.09) |
-| 200 × 20,000 rows; 64 × 50,000 | 0.60 (0.68); not run | 0.52 (0.86); 0.22 (0.74) |
+| 4 sessions that each repeat their 20,000 rows | 0.55 (0.16) | 0.35 (0.09); 0.96 |
+| 200 × 20,000 rows | 0.60 (0.68) | 0.52 (0.86); 0.33 (0.46) |
+| 64 × 50,000 rows | | 0.22 (0.74) |
+| 60M rows of an excluded table | 0.21 (1.8) | 0.32 |
 | 16 sessions that delete and insert 31,000 rows (generated job 55) | 1.5; 1.5; 3.5 (3.6 to 8.1) | 4.9; 1.9; 0.76 (4.8 to 9.0) |
 | `COPY` of 2M rows in each of 4 sessions | 9.8 (0.69) | 8.4 to 12.4 (0.3 to 1.2); on 32 cores 11.1 (4.0) |
 

@@ -81,4 +81,5 @@ Its updates were then 62% heap-only instead of 91%.
 ## A plan that the planner settings did not prevent
 A fault test stalled for 105 s on 46,000 changes. After a vacuum that sees pages but no live row, as during a first load, the planner expects one row. It then reads the whole key index, which it considers
 because `=` could feed a merge join, and rescans the statement's keys for each entry. 4,096 updates took 13 to 18 s instead of 25 ms. `key = ANY (ARRAY[value])` offers no such path.
+A rebill with uuid keys took 14.8 µs of the store's CPU time a row in two runs with it, and 15.6 and 13.7 without.
 Before version 17 only the key's first column is written that way, because the server may leave `ANY` on a later column out of the index condition. Another index that begins with a later key column can still be read whole there.
