@@ -54,8 +54,38 @@ The seeds were picked for having no new storage or layout, and ran on commit bf4
 | d656498 | 16; 24; 23 | 45; 77; 72 | 0.61; 0.81; 0.76 | 288 to 293 |
 | Rebuilt | 18; 22; 23 | 52; 65; 79 | 0.73; 0.89; 0.97 | 380 to 401 |
 
-The higher CPU time and memory were not analysed. A replica of d656498 that was killed after its early inserts, after its prepares, and between the commits of
+A replica of d656498 that was killed after its early inserts, after its prepares, and between the commits of
 a batch's or a stream's prepared parts (with deferred changes) opened in the new build without a seed each time.
+
+## Further jobs
+
+The same set-up, with tables of 1M to 3M rows. Maximum lag in milliseconds, one run each. Those marked † ran with the [cutoff](stream-cutoff.md), in builds from 86a8d60 on.
+
+| Job | Slipstream | Standby | On pgoutput † |
+|---|---|---|---|
+| `CLUSTER`, `VACUUM FULL` and `REINDEX`, also between updates | 107 | 164 | |
+| `MERGE` with an audit trigger, a new role and a new owner | 171 | 55 | |
+| A cascading delete; an update that moves every row to another partition | 81; 160 | 69; 89 | **14,317; 16,603** |
+| Two updates of alternate rows at once | 154 | 376 | |
+| One row updated 60,000 times † (the primary had not finished 1M after two minutes) | 36 | 36 | |
+| 1M subtransactions, of which 1% roll back † | 201 | 144 | **38,174** |
+| Every key changed twice †; an update that includes all customers of the bookings † | 99; 179 | 109; 68 | |
+| An abort and a retry at once †; `PREPARE TRANSACTION` † | 63; 56 | 82; 54 | **6,489; 8,585** |
+| `lower()` on a `citext` key †, before and after its bucket ignored case | 862 (unavailable for 8.5 s); 89 | 27; 31 | |
+| Seeds 301, 303 †, 306 † and 307 † | 158, 465, 110, 519 | 514, 150, 26, 47 | |
+| Seeds 302 † (200 sessions) and 76 | **1,173, 3,168** | 515, 2,266 | |
+| Seeds 27, 304, 305 and 308, all † | 534, **1,214, 1,240**, 600 | 814, 238, 2,576, 1,253 | |
+| Seconds for which their table was unavailable | **4.1, 4.3**, 9.5, 23.9 | 0, 3.4, 40.5, 57.5 | |
+
+On pgoutput, apply never reported a delay, and the walsender averaged 0.66 to 0.98 cores: these jobs exceed what it carries.
+
+**The store's CPU time.** On the plain update it used 0.93 and 0.95 cores, against 0.76, 0.76 and 0.81 on d656498. The guess was the 8 workers instead of 4, but with 4 it used 0.89 and 0.98.
+In a sample of 15 s those workers had 8% more user time than d656498's, but 2.9 s of system time instead of 0.6, and 142,000 page faults instead of 54,000. Each process faults in each page of shared memory
+that it writes, and that build had 512 MB of WAL buffers. A later build with 256 MB and 8 workers used 0.88 cores, with 140,000 faults (one run). With 64 MB there were a third fewer faults for each row,
+in a run whose speed was not comparable. Huge pages were not tried, and the replica's higher memory was not analysed.
+
+**Early inserts stay.** At 20,000 bookings/s, in three alternating runs, the p99 was 15.7, 17.1 and 15.8 ms with them and 17.8, 19.0 and 18.8 ms without. The store used 0.55, 0.63 and 0.51 cores against 0.54, 0.65 and 0.51.
+Their recovery would have to stay in any case, for data directories of d656498.
 
 ## Failures and wrong guesses
 
@@ -71,5 +101,5 @@ Those two lags are from a machine with a load average of 50 to 90 on 32 cores, a
 ## Cases that stay slow
 
 - A permutation of many keys with out-of-line values. Those rows are pending, one statement each. If they are many, [only their table waits](shadow-tables.md).
-- A transaction that replaces keys by equal ones with other bytes, such as `SET email = lower(email)` on a `citext` key. It restarts at that table's first change, with one worker for the table.
-  If such a replacement meets a pending key, the conflict shows only after the decision, and the replica seeds again.
+- A transaction that replaces keys by equal ones that differ in more than case and trailing spaces, or after it has written them in its first chunks. It restarts at that table's first change, with one worker for the table.
+  If such a replacement meets a pending key, the table is copied. A test showed that the first version seeded again.

@@ -27,6 +27,8 @@ PostgreSQL 18.6 with the WAL decoder. All processes shared one virtual machine o
 | Before | 7.1; 6.8; 6.7 | 4.6; 3.5; 4.4 | 11.7; 10.3; 11.0 |
 | With the cutoff (53d125f) | 4.4; 5.2; 3.5 | 4.5; 5.2; 3.4 | 14.0; 14.9; 11.1 |
 
+One hang of a worker at the same point stalled commits for 1.5 s, and the table caught up in 0.8 s. A hang that blocks every worker was not repeated.
+
 **The job's table pays for it.** One goroutine decodes its remainder and spills it a second time, and the second engine then reads the later log.
 A restart or DDL during the catch-up turns it into a copy. The lag of other tables also no longer shows whether a large transaction is applied, so `bench drain` reads the job's table too.
 
