@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
 	"slipstream/internal/admin"
 	"slipstream/internal/change"
 	"slipstream/internal/cluster"
@@ -79,9 +77,6 @@ func (r *run) drainBacklog(unit string, write func(count *atomic.Int64) error) e
 	if err := waitForMarker(r.ctx, r.targets[0], marker, r.options.CatchUpTimeout); err != nil {
 		return err
 	}
-	if err := r.waitForShipments(); err != nil {
-		return err
-	}
 	if err := r.addDrainFigures(replica, unit, count.Load(), time.Since(startTime)); err != nil {
 		return err
 	}
@@ -90,19 +85,6 @@ func (r *run) drainBacklog(unit string, write func(count *atomic.Int64) error) e
 		err = fmt.Errorf("%s seeded again instead of draining the backlog: %s", replica.Name, status.SeedReason)
 	}
 	return err
-}
-
-// waitForShipments returns when the first replica can read the rebill's table, which may catch up after the later commits are visible.
-func (r *run) waitForShipments() error {
-	client := &session{dsn: r.targets[0].dsn, setUpSQL: acceptStaleSQL}
-	defer client.close()
-	return retryUntilSuccess(r.ctx, markerInterval, r.options.CatchUpTimeout, func(ctx context.Context) error {
-		_, err := client.read(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-			_, err := conn.Exec(ctx, "SELECT FROM freight.shipment WHERE number = 0")
-			return err
-		})
-		return err
-	})
 }
 
 func waitForStatus[T any](r *run, node *cluster.Node, isReached func(T) bool) error {

@@ -42,9 +42,14 @@ func waitForMarker(ctx context.Context, target target, marker int64, timeout tim
 	defer client.close()
 	if err := retryUntilSuccess(ctx, markerInterval, timeout, func(ctx context.Context) error {
 		number, err := readMarker(ctx, client)
-		if err == nil && number < marker {
+		if err != nil {
+			return err
+		}
+		if number < marker {
 			return fmt.Errorf("it shows marker %d of %d", number, marker)
 		}
+		// The table of a large transaction may catch up after the later commits are visible.
+		_, err = client.conn.Exec(ctx, "SELECT FROM freight.shipment WHERE number = 0")
 		return err
 	}); err != nil {
 		return fmt.Errorf("%s has not caught up: %w", target.name, err)
