@@ -60,7 +60,45 @@ Without DDL, no backend of the store or the primary then used more than 5% of a 
 - Disabling hash joins, to keep the catalog queries on their indexes, made the query of inherited memberships quadratic. It now uses `LATERAL`.
 - Going from 36 to 28 round trips for each `ADD COLUMN` gave no gain that exceeded the noise. Neither did halving the search for function indexes, to 1.6 ms.
 
+## A second profile
+
+The time of each statement, and `perf` on the store, showed no dominant cost for tables. A partition took 13 ms in about 43 round trips: 1.8 ms for `ATTACH`, 1.2 for `CREATE TABLE`, 0.8 for its index,
+1.3 for savepoints, and 0.1 to 0.5 for each other statement. The primary itself needs 7 ms. So serial apply after the commit cannot bring 300 partitions below 1 s.
+
+| Change | Time in the store's statements, from one traced run |
+|---|---|
+| One `REVOKE` for each group, and one `DROP ROLE` for each capture | 2.1 to 0.35 s for 3,000 roles |
+| A password, `LOGIN`, `VALID UNTIL` or a connection limit leaves the memberships and proxies alone | 27 ms less of about 140 for a capture of 3,000 roles |
+| The uncaptured commits have their own column, so a role change does not compress the list of recent drops again | That statement took 2.3 s for 3,000 commits. It was not traced again. |
+| A new partition does not reconcile its parent, prune its members or open a savepoint for its list of foreign keys | About ten round trips less |
+| `LoadCatalog` uses generic plans | 1.5 to 0.9 ms for each `ADD COLUMN` |
+
+Maximum lag in seconds, in alternating runs on the same VM, with 1,000 tables. This reader accepts a staleness of 60 s. With the default it gets no answer while the replica is behind, and measures the whole outage.
+
+| Migration | Before | After |
+|---|---|---|
+| 3,000 `DROP ROLE` commits | 8.1, 8.1, 9.2 | 4.7, 14.6, 5.4. In the second run the primary also took three times as long; the cause is unknown. |
+| 20 `ALTER ROLE` in 2 s, with 3,000 roles | 2.8, 2.6, 2.8 | 1.7, 2.4, 2.3 |
+| 300 partitions in one transaction | 4.3, 4.1, 3.4 | 3.0, 2.9, 3.7 |
+| 300 `CREATE TABLE` commits | 4.3, 3.2, 3.1 | 2.5, 3.2, 4.3 |
+| 1,000 `ADD COLUMN` commits | 5.4, 5.6, 5.4 | 6.1, 6.4, 7.7 |
+| 200 view and function commits | 1.9, 1.6, 2.0 | 2.0, 2.1, 2.7 |
+
+The last two had become slower. The generic plan of the column query read all of `pg_opclass` for each column, and now has a `LATERAL` lookup. With that:
+
+| Migration | Before | After |
+|---|---|---|
+| 300 `ADD COLUMN` commits | 1.7, 2.4, 2.2, 2.1 | 1.3, 1.7, 1.8 |
+| 300 `DROP COLUMN` in one transaction | 1.6, 1.9, 2.2, 2.6 | 1.8, 2.4, 2.3 |
+| 200 view and function commits | 1.3, 1.8, 1.8, 1.8 | 1.3, 1.7, 1.8 |
+| 300 partitions among 10,000 tables, once | 5.2 | 5.2 |
+
+Attaching an empty partition directly, without `execute_without_rows`, gained nothing (541 and 550 ms for 300) and was removed.
+A capture of 3,000 roles still takes about 0.1 s on the replica, most of it to decode unchanged roles, and describing them takes 60 ms on the primary.
+
 ## Not tried
 
 - Publishing no snapshot between queued DDL commits, which is 15 to 25% of their time.
 - Applying the DDL of unrelated tables in parallel, or before its commit.
+- Capturing only the changed roles. A seed can see a state between two captures, which a difference would not correct.
+- One commit of the store for a series of role commits.
