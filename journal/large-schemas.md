@@ -88,9 +88,9 @@ The last two had become slower. The generic plan of the column query read all of
 
 | Migration | Before | After |
 |---|---|---|
-| 300 `ADD COLUMN` commits | 1.7, 2.4, 2.2, 2.1 | 1.3, 1.7, 1.8 |
-| 300 `DROP COLUMN` in one transaction | 1.6, 1.9, 2.2, 2.6 | 1.8, 2.4, 2.3 |
-| 200 view and function commits | 1.3, 1.8, 1.8, 1.8 | 1.3, 1.7, 1.8 |
+| 300 `ADD COLUMN` commits | 1.7, 2.4, 2.2, 2.1 | 1.3, 1.7, 1.8, 1.6 |
+| 300 `DROP COLUMN` in one transaction | 1.6, 1.9, 2.2, 2.6 | 1.8, 2.4, 2.3, 1.9 |
+| 200 view and function commits | 1.3, 1.8, 1.8, 1.8 | 1.3, 1.7, 1.8, 1.7 |
 | 300 partitions among 10,000 tables, once | 5.2 | 5.2 |
 
 Attaching an empty partition directly, without `execute_without_rows`, gained nothing (541 and 550 ms for 300) and was removed.
