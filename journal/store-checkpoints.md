@@ -114,9 +114,13 @@ The replica has 4 cores, 16 GB and 125 MiB/s. The standby shares the primary's m
 | Uniform, before, 70 s | 90 to 126 | 0.2 s |
 | Uniform, by redo time with the first guess and no allowance for a slow disk | 52 to 125, in almost consecutive checkpoints | 0.24 s in samples |
 | **Uniform, 15 minutes**, with a limit of 5 s and 512 MB of WAL buffers | **15.3**; the standby 21.4 | **0.56 s** (p99 0.14) |
+| **Uniform, final policy**, 11 minutes, on a table whose fillfactor had become 49 | **29.7**; the standby 17.5 | **0.40 s** (p99 0.15) |
 | Indexed, before, 60 s | 122 to 125 | 10.4 s |
 | Indexed, with indexes that have grown to twice their size: the release's checkpoint settings, 100 s | 95 to 130 | reads refused for 20 s |
 | **That with the final policy**, 3 minutes | 6 to 126, about 75 over a cycle; the standby 23 to 32 | **reads refused for over 20 s** |
+
+**The final uniform run wrote more than the standby.** It needed two checkpoints to learn the disk's speed, and then had one every 3 minutes instead of every 5.
+Its estimate grew faster, presumably because at that fillfactor nearly every update also logs a pruning record.
 
 **The indexed load misses both goals.** A checkpoint's start makes it log all three indexes again, 1.3 GB in 15 s, and apply waits for the WAL buffers although the checkpoint pauses.
 A first burst cost 1.4 s of lag with 128 MB of buffers, 1.9 s with 256 MB and none with 512 MB, but later ones exceeded 2 s with 512 MB too. Larger buffers also lengthen every restart, so they stay at 256 MB.
