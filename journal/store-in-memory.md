@@ -58,6 +58,8 @@ The first two rows also differ by the first run, so 0.2 cores is an upper bound 
 | The replica is killed | 20.3 s; it refused reads for 6.6 s, and reached 2.4 s again at the commit | 0.44 s |
 | It also loses its files in memory | 24.3 s, of which 2.1 s unpacked 1.9 GB. The image was 26 s old. | 0.27 s |
 
+- **No result for `--kill store` and `--kill relay`.** Both runs, the only ones with twelve replicas and the low priority, reached their timeouts while the host withheld 1,848 and 742 s of CPU time.
+  The second had lags of up to 8.8 s and no new image after 140 s. Either the low priority starved the images, or the first run's leftover files made it choose disk; that was not established.
 - **The oldest image.** With scheduled images off, the files were lost late in a rebill when the estimated replay was 91 and 103 s of CPU time; an image is due at 100. On 8 cores that the primary shared,
   recovery took 25 s (3 replicas, 15,000 bookings/s) and 42 s (1 replica, 40,000). Twelve replicas that restore at once, and a store near 16 GiB, were not measured.
 - **Power loss.** Seven losses that dropped unsynced writes, under 4,000 offered `pgbench` transactions a second and repeated updates of 500,000 rows, six of them while images were written
