@@ -70,7 +70,7 @@ of 60 faults with the race detector.
 
 ## Second reading of the two checker corrections
 
-Read by someone who wrote neither; no counterexample was run. Each removes a real false alarm, and **neither is quite as strict** as the rule it replaced.
+Read by a model that wrote neither; no counterexample was run. Each removes a real false alarm, and **neither is quite as strict** as the rule it replaced.
 
 - **Recovery that is not yet due (`checkLiveness`).** A node that does not recover is still reported, because the runner waits
   75 s, and an interrupted run still fails. But the exemption also applies to the last 60 s of a run that completed. The runner

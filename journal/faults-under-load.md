@@ -3,7 +3,7 @@
 ## Problem
 
 The [earlier campaigns](separate-machines.md) ran at 250 commits a second on 50,000 rows. Crash recovery, catch-up and copies were short there, so they said
-little about P3. Someone who wrote none of the product made these runs.
+little about P3. A model that wrote none of the product made these runs.
 
 ## Method
 

@@ -67,7 +67,7 @@ The stores logged `recovering prepared transaction` for 3 to 104 transactions af
 Seeds 6002 and 6003 cut all three replicas together, and one loss of seed 6002 hit all six servers.
 
 - **Seed 6002.** The fault file ended the primary's losses when its server was started. Four rebills then got `57P03` during PostgreSQL's own 12 to 15 s of crash recovery. `primary-kill` ends when the primary accepts connections,
-  so I took those two times from its log, and a second reader confirmed them. The same history then has no violation, and P3 also held from the earlier times. The run was not repeated.
+  so I took those two times from its log, and a second model confirmed them. The same history then has no violation, and P3 also held from the earlier times. The run was not repeated.
 - **Seed 6003, still open.** 80 s after the last fault, both relays detected that [a stream may have missed a schema change](pgoutput-corrections.md#a-stream-that-misses-a-schema-change) and decoded the open rebill again, one of them twice.
   Each walsender used a whole core. All replicas refused reads for 28 s, which no rule judges, and that relay's slot exceeded the 15 s bound in two samples.
 - **Seed 6001.** All replicas refused reads for 8 s without a fault. The primary had 20% of steal time and sent about 50 MB/s, while two relays needed 40 MB/s each.

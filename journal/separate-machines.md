@@ -5,7 +5,7 @@
 [On one machine](twelve-replicas.md) twelve replicas share the disk and the cores with the primary, so their lag says little about a
 deployment. Apply had also changed since the [last fault campaign](fault-testing.md), and the size guard had seen only simulated power loss.
 
-Someone who wrote none of the code made these runs, on AMD EPYC virtual machines connected through tunnels, with PostgreSQL 15.18 and 4 GiB a core.
+A model that wrote none of the code made these runs, on AMD EPYC virtual machines connected through tunnels, with PostgreSQL 15.18 and 4 GiB a core.
 A round trip takes about 3 ms, the tunnels use the machines' own cores (up to 0.7), and processors differ by up to a factor of 2.
 The build is bd3b1f2 unless stated. Lag is in milliseconds, as p50 / p99 / max. Every run is listed, and all ended with equal checksums.
 

@@ -65,7 +65,7 @@ Converting rows to the last layout would remove the copy for an expand-and-contr
 
 The rewrite was 1.5M rows behind at its commit: the primary sorts each index once, and the workers maintain them row by row.
 
-Alternating with d656498 on one 8-core node, whose speed varies, at 3,000 bookings/s:
+Alternating with d656498 on one 8-core virtual machine, whose speed varies, at 3,000 bookings/s:
 
 | Job | d656498 | Now |
 |---|---|---|
@@ -75,7 +75,7 @@ Alternating with d656498 on one 8-core node, whose speed varies, at 3,000 bookin
 
 The jobs themselves took 15 to 60% longer there, because the replica now works at the same time as the primary, on the same cores and disk.
 
-Single runs on such nodes, at 3,000 bookings/s, found the other costs that grew with a table:
+Single runs on such machines, at 3,000 bookings/s, found the other costs that grew with a table:
 
 | Change | Job | Before | After |
 |---|---|---|---|
@@ -87,7 +87,7 @@ At 3M rows, before those changes, seven had 4 to 6.5 s. In six of them the stand
 
 ## What stays slow
 
-On the same nodes:
+On the same machines:
 
 | Case | Slipstream | Standby |
 |---|---|---|

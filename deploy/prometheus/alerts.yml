@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "The slot of relay {{ $labels.instance }} retains {{ $value | humanize1024 }}B of WAL on the primary."
           action: Check the primary's free disk space and the relay's status.
+      - alert: SlipstreamStandbyNotReady
+        expr: slipstream_relay_unready_standbys > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Relay {{ $labels.instance }} has no usable slot on {{ $value }} of the primary's standbys."
+          action: Run slipstream status for the reason. A switchover to such a standby can make replicas seed again.
       - alert: SlipstreamNodeDown
         expr: up{job="slipstream"} == 0
         for: 1m

@@ -59,7 +59,7 @@ const (
 	minimumMatchedPercent = 85
 )
 
-// documentedRefusalPattern matches the reasons of docs/schema-changes.md that the scripts cause.
+// documentedRefusalPattern matches the reasons of docs/replicated-objects.md that the scripts cause.
 var documentedRefusalPattern = regexp.MustCompile(`generated column|primary key|WITHOUT OVERLAPS|REPLICA IDENTITY|it is unlogged|` +
 	`holds type|has not been populated|foreign tables|user-defined|hash-partitioned by an enum`)
 

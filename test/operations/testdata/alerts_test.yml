@@ -30,6 +30,19 @@ tests:
         eval_time: 16m
         exp_samples: [{labels: '{instance="a"}', value: 1}]
 
+  - name: a standby is not ready for 15 minutes
+    interval: 15s
+    input_series:
+      - {series: 'slipstream_relay_unready_standbys{instance="a"}', values: '1x80'}
+      - {series: 'slipstream_relay_unready_standbys{instance="b"}', values: '0x80'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SlipstreamStandbyNotReady", alertstate="firing"})
+        eval_time: 14m
+        exp_samples: []
+      - expr: count by (instance) (ALERTS{alertname="SlipstreamStandbyNotReady", alertstate="firing"})
+        eval_time: 16m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+
   - name: a node is down for longer than a restart takes
     interval: 15s
     input_series:
