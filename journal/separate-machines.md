@@ -213,7 +213,7 @@ The primary's machine lost 0.3 to 0.9 cores to steal in runs 11 to 13, and under
 
 The goal of a p99 under 500 ms is met without a rebill, and from a table's third rebill on. The first two saturate two cores: the median replica peaked at 1.94, and those that fell 2 s behind refused reads, which counts as lag.
 
-They are the rebills that find no [room for updates](../docs/performance.md#room-for-updates). A table that arrives through replication starts with full pages. On the one store that was sampled:
+They are the rebills that find no [room for updates](store-row-cost.md#room-for-the-first-mass-update). A table that arrives through replication starts with full pages. On the one store that was sampled:
 
 | After rebill | HOT updates of that rebill | Heap |
 |---|---|---|
