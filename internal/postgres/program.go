@@ -12,8 +12,11 @@ import (
 // RunProgram runs a command of NewCommand and returns its combined output. Meanwhile ListRunningProcesses includes it.
 // When ctx ends, it kills the program's process group and does not wait, because a tracer can withhold the exit status.
 func (s *Server) RunProgram(ctx context.Context, program string, arguments ...string) ([]byte, error) {
+	return s.runCommand(ctx, s.NewCommand(ctx, program, arguments...))
+}
+
+func (s *Server) runCommand(ctx context.Context, command *exec.Cmd) ([]byte, error) {
 	var output bytes.Buffer
-	command := s.NewCommand(ctx, program, arguments...)
 	command.Stdout, command.Stderr, command.Cancel = &output, &output, nil
 	if err := command.Start(); err != nil {
 		return nil, err

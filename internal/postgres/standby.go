@@ -11,7 +11,7 @@ func (s *Server) InitializeStandby(ctx context.Context, dsn, password string, ar
 		"--pgdata", ChildDirectory + "/data", "--dbname", dsn, "--checkpoint", "fast", "--write-recovery-conf", "--no-manifest",
 	}, arguments...)...)
 	command.Env = append(command.Env, "PGPASSWORD="+password)
-	if output, err := command.CombinedOutput(); err != nil {
+	if output, err := s.runCommand(ctx, command); err != nil {
 		return fmt.Errorf("pg_basebackup: %w: %s", err, output)
 	}
 	return nil
