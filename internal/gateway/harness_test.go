@@ -112,7 +112,7 @@ func startReplica(t testing.TB, configure ...func(*Config)) *testReplica {
 		group.Wait()
 	})
 	r.publish()
-	pgtest.WaitUntil(t, "the first heartbeat", func() bool { return r.publisher.Status().StalenessKnown })
+	pgtest.WaitUntil(t, "the first heartbeat", func() bool { return r.publisher.GetStatus().StalenessKnown })
 	return r
 }
 
@@ -144,7 +144,7 @@ func (r *testReplica) restartStore() {
 // becomeStale stops heartbeats and waits until the default staleness is exceeded.
 func (r *testReplica) becomeStale() {
 	r.isPartitioned.Store(true)
-	pgtest.WaitUntil(r.t, "the snapshot is stale", func() bool { return r.publisher.Status().Staleness > DefaultMaxStaleness })
+	pgtest.WaitUntil(r.t, "the snapshot is stale", func() bool { return r.publisher.GetStatus().Staleness > DefaultMaxStaleness })
 }
 
 // getDSN returns a connection string for role reader. Later keywords override earlier ones.

@@ -37,7 +37,7 @@ func (s *session) authenticate(ctx context.Context) bool {
 	name := parameters["user"][:min(len(parameters["user"]), maxNameBytes)]
 	database := cmp.Or(parameters["database"], name)
 	store, err := s.server.config.Store()
-	status := s.server.config.Publisher.Status()
+	status := s.server.config.Publisher.GetStatus()
 	_, isEncrypted := s.client.(*tls.Conn)
 	switch {
 	case name == "":

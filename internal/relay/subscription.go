@@ -145,8 +145,8 @@ func (s *Subscription) ReportDurable(position change.Position) {
 	s.durable = position
 }
 
-// Status returns the state of the connection.
-func (s *Subscription) Status() SubscriptionStatus {
+// GetStatus returns the state of the connection.
+func (s *Subscription) GetStatus() SubscriptionStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	status := s.status

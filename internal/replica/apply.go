@@ -153,7 +153,7 @@ func (s *supervisor) setUpStore(ctx context.Context, database string) error {
 	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.RestoreSuspension(ctx, conn, s.publisher) }); err != nil {
 		return err
 	}
-	if err := s.resolveOversizedEntry(ctx, database); err != nil {
+	if err := s.resolveRejectedRow(ctx, database); err != nil {
 		return err
 	}
 	return s.openDatabase(ctx, database)
@@ -207,7 +207,7 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 		s.reportedPosition = durable
 		s.durablePosition.Store(uint64(durable))
 		subscription.ReportDurable(durable)
-		if isFresh(s.publisher.Status(), gateway.DefaultMaxStaleness) {
+		if isFresh(s.publisher.GetStatus(), gateway.DefaultMaxStaleness) {
 			s.releaseHold()
 		}
 		return nil

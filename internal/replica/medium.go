@@ -35,7 +35,7 @@ func (p *replayPublisher) BeginBarrier(ctx context.Context, scope change.Barrier
 // getClientStoreAddress is getStoreAddress, but admits no client to a restored store that still has the image's roles and passwords.
 func (n *node) getClientStoreAddress() (gateway.StoreAddress, error) {
 	address, err := n.getStoreAddress()
-	if err == nil && n.medium.IsReplaying() && !n.publisher.Status().Published {
+	if err == nil && n.medium.IsReplaying() && !n.publisher.GetStatus().Published {
 		return gateway.StoreAddress{}, errors.New("the replica is starting: the store is replaying the replica's own change log")
 	}
 	return address, err

@@ -232,7 +232,7 @@ func (n *node) requestHeartbeat(token uint64, isUrgent bool) {
 
 func (n *node) areRolesPolled() bool {
 	subscription := n.subscription.Load()
-	return subscription == nil || !subscription.Status().MarksRoleChanges
+	return subscription == nil || !subscription.GetStatus().MarksRoleChanges
 }
 
 func (n *node) getStoreAddress() (gateway.StoreAddress, error) {

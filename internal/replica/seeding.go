@@ -21,7 +21,7 @@ import (
 func (s *supervisor) seedStore(ctx context.Context) error {
 	s.withdraw(admin.ReplicaSeeding, s.seedCause.Error())
 	s.durablePosition.Store(0)
-	s.oversized = oversizedEntryState{}
+	s.rejectedRow = rejectedRowState{}
 	s.mutex.Lock()
 	s.seedCount, s.seedReason = s.seedCount+1, s.seedCause.Error()
 	s.mutex.Unlock()

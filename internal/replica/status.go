@@ -41,7 +41,7 @@ func (n *node) checkReady(runCtx context.Context) error {
 	if runCtx.Err() != nil {
 		return errors.New("the replica is shutting down")
 	}
-	if isFresh(n.publisher.Status(), n.gateway.DefaultMaxStaleness()) {
+	if isFresh(n.publisher.GetStatus(), n.gateway.DefaultMaxStaleness()) {
 		return nil
 	}
 	return n.describeState()
@@ -54,7 +54,7 @@ func (n *node) describeState() error {
 }
 
 func (n *node) getStatus() admin.ReplicaStatus {
-	published := n.publisher.Status()
+	published := n.publisher.GetStatus()
 	status := admin.ReplicaStatus{
 		Role: "replica", GatewayAddress: n.gateway.Address(), VisibleLSN: published.Position, DurableLSN: n.getDurablePosition(),
 		AppliedTransactions: n.counters.Transactions.Load(), AppliedRows: n.counters.Changes.Load(), SpilledBytes: n.counters.SpilledBytes.Load(),
@@ -91,7 +91,7 @@ func (n *node) getStatus() admin.ReplicaStatus {
 		return status
 	}
 
-	applied, connection := engine.GetStatus(), subscription.Status()
+	applied, connection := engine.GetStatus(), subscription.GetStatus()
 	status.ReceivedLSN, status.WaitGraph = applied.Received, append(status.WaitGraph, applied.WaitGraph...)
 	for _, open := range applied.Streams {
 		status.Streams = append(status.Streams, admin.StreamStatus{

@@ -46,8 +46,8 @@ type supervisor struct {
 	// hold pins the relay's log from the start of a seed until the replica has caught up.
 	hold *relay.RetentionHold
 	// handover has the open transactions whose prepared work the next run of apply continues.
-	handover  *apply.Handover
-	oversized oversizedEntryState
+	handover    *apply.Handover
+	rejectedRow rejectedRowState
 	// setUpFailureCount counts the consecutive failures of setUpStore.
 	setUpFailureCount int
 	// recoveryTimeout doubles whenever it expires, so that a slow disk cannot prevent recovery for good.
@@ -73,7 +73,7 @@ func (n *node) supervise(ctx context.Context) error {
 		} else if errors.Is(err, errConfiguration) {
 			return err
 		}
-		delay := backoff.nextDelay(err, time.Since(startTime))
+		delay := backoff.computeNextDelay(err, time.Since(startTime))
 		s.handleFailure(err)
 		if attemptsWithoutProgress++; s.reportedPosition != startPosition {
 			attemptsWithoutProgress = 0
@@ -92,10 +92,10 @@ func (n *node) supervise(ctx context.Context) error {
 // retryBackoff computes the delays between the supervisor's attempts, which double while attempts keep failing.
 type retryBackoff struct{ delay time.Duration }
 
-// nextDelay returns the delay after an attempt that failed with err after attemptDuration. A stall resets the
+// computeNextDelay returns the delay after an attempt that failed with err after attemptDuration. A stall resets the
 // backoff: resolving it can take two more attempts, and their delays count against the 10 s bound.
 // So does an oversized index entry, because the next attempt removes its cause.
-func (b *retryBackoff) nextDelay(err error, attemptDuration time.Duration) time.Duration {
+func (b *retryBackoff) computeNextDelay(err error, attemptDuration time.Duration) time.Duration {
 	if attemptDuration > 5*maxRetryDelay || errors.Is(err, watchdog.ErrStalled) || schema.IsRejectedEntry(err) {
 		b.delay = 0
 	}
@@ -127,7 +127,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 }
 
 func (s *supervisor) handleFailure(err error) {
-	oversized, isOversized := schema.AsRejectedRow(err)
+	rejected, isRejected := schema.AsRejectedRow(err)
 	switch {
 	case s.handleMediumFailure(err):
 		s.logger.Warn("the store starts again with other files", "reason", err)
@@ -140,8 +140,8 @@ func (s *supervisor) handleFailure(err error) {
 	case s.seedCause != nil:
 		s.logger.Error("seeding failed; retrying", "error", err)
 		s.withdraw(admin.ReplicaFailed, err.Error())
-	case isOversized:
-		s.recordOversizedEntry(oversized, err)
+	case isRejected:
+		s.recordRejectedRow(rejected, err)
 	case errors.Is(err, errUnseeded), errors.Is(err, change.ErrGap), errors.Is(err, change.ErrHistory), errors.Is(err, schema.ErrReseed), s.countPermanentFailure(err):
 		s.logger.Warn("the replica has to seed", "reason", err)
 		s.seedCause = err

@@ -206,7 +206,7 @@ func (c *tableCopier) openSource(ctx context.Context, hold *relay.RetentionHold,
 // waitUntilFresh delays a copy while the engine has a backlog, which it would have to apply before the snapshot can be read.
 func (c *tableCopier) waitUntilFresh(ctx context.Context) {
 	deadline := time.Now().Add(freshnessTimeout)
-	for ctx.Err() == nil && time.Now().Before(deadline) && !isFresh(c.publisher.Status(), gateway.DefaultMaxStaleness) {
+	for ctx.Err() == nil && time.Now().Before(deadline) && !isFresh(c.publisher.GetStatus(), gateway.DefaultMaxStaleness) {
 		time.Sleep(10 * positionPollPeriod)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // An index entry has a size limit that applies after compression, so a store compresses as the primary does.
-// oversized.go handles the values that a session of the primary has compressed by a method of its own.
+// rejectedrow.go handles the values that a session of the primary has compressed by a method of its own.
 
 // compressionMethods maps the values of attcompression to SQL.
 var compressionMethods = map[string]string{"": "default", "p": "pglz", "l": "lz4"}

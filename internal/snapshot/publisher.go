@@ -193,8 +193,8 @@ func (p *Publisher) Withdraw(reason string) {
 // CatalogRevision increases before a snapshot is published whose definitions may differ from the previous one's.
 func (p *Publisher) CatalogRevision() uint64 { return p.catalogRevision.Load() }
 
-// Status returns the position and staleness of the newest snapshot.
-func (p *Publisher) Status() Status {
+// GetStatus returns the position and staleness of the newest snapshot.
+func (p *Publisher) GetStatus() Status {
 	current := p.state.Load()
 	status := Status{Published: current.snapshot != nil, Position: current.position, Reason: current.reason, IsSuspended: current.reason == suspensionReason}
 	if current.freshAsOf != 0 {

@@ -183,7 +183,7 @@ func TestFreshnessNeedsAPublishedConfirmation(t *testing.T) {
 
 	f.commit(3)
 	minStaleness := Now().Sub(Instant(token))
-	if status := f.Status(); !status.StalenessKnown || status.Position != 3 || status.Staleness < minStaleness {
+	if status := f.GetStatus(); !status.StalenessKnown || status.Position != 3 || status.Staleness < minStaleness {
 		t.Errorf("got %+v, expected position 3 and a staleness of at least %s", status, minStaleness)
 	}
 	checkImport(t, f.admin, f.TryAcquire(withinAnHour, newReader()))
@@ -191,7 +191,7 @@ func TestFreshnessNeedsAPublishedConfirmation(t *testing.T) {
 	f.expectRefusal(Demand{MaxStaleness: time.Hour, MinPosition: 4}, CauseMinPosition)
 
 	f.Withdraw("seeding")
-	if status := f.Status(); status != (Status{Reason: "seeding"}) {
+	if status := f.GetStatus(); status != (Status{Reason: "seeding"}) {
 		t.Errorf("got %+v after Withdraw", status)
 	}
 	pgtest.WaitUntil(t, "the exporters are closed", func() bool { return pgtest.QueryValue[int](t, f.admin, "SELECT count(*)"+exporterCondition) == 0 })

@@ -23,7 +23,7 @@ func (o *upstreamOrigin) forwardRequest(ctx context.Context, hello wire.Hello) (
 	if hello.HopCount++; subscription == nil || hello.HopCount > maxHopCount {
 		return nil, fmt.Errorf("no relay that reads the primary is connected within %d hops", maxHopCount)
 	}
-	reply, err := o.config.SendRequest(ctx, subscription.Status().Address, hello)
+	reply, err := o.config.SendRequest(ctx, subscription.GetStatus().Address, hello)
 	if err != nil {
 		// The refusal's code is about this relay, not about its client.
 		return nil, &wire.Refusal{Code: wire.RefusalUnavailable, Message: "upstream " + err.Error()}

@@ -413,7 +413,7 @@ func (s *testSubscriber) requestProof(ctx context.Context) (position change.Posi
 func (s *testSubscriber) waitUntilConnectedTo(relayNode *testRelay) {
 	s.t.Helper()
 	pgtest.WaitUntil(s.t, "the subscriber uses "+relayNode.address, func() bool {
-		status := s.Status()
+		status := s.GetStatus()
 		return status.Connected && status.Address == relayNode.address
 	})
 }

@@ -65,7 +65,7 @@ func TestSubscribersGetExactlyTheLaterTransactionsUnderFaults(t *testing.T) {
 			end, failoverCount := primary.writeRandom(50), uint64(0)
 			for _, subscriber := range subscribers {
 				subscriber.checkThrough(primary, end)
-				failoverCount += subscriber.Status().FailoverCount
+				failoverCount += subscriber.GetStatus().FailoverCount
 			}
 			if failoverCount == 0 {
 				t.Error("no subscriber changed its relay")
@@ -114,7 +114,7 @@ func TestSubscriberLeavesAFailedRelay(t *testing.T) {
 			testsupport.RequireNoError(t, err)
 			subscriber.checkThrough(primary, position)
 			t.Logf("fresh again after %s", time.Since(faultTime))
-			if status := subscriber.Status(); position < end || status.Address != second.address {
+			if status := subscriber.GetStatus(); position < end || status.Address != second.address {
 				t.Fatalf("proof is at %s, expected at least %s; status is %+v", position, end, status)
 			}
 		})
@@ -133,9 +133,9 @@ func TestSubscriberStaysWhenEveryRelayIsBehind(t *testing.T) {
 	second.setPaused(false)
 
 	primary.update(func() { first.origin.isStalled, second.origin.isStalled = true, true })
-	pgtest.WaitUntil(t, "the relay is suspect", func() bool { return subscriber.Status().LastError != nil })
+	pgtest.WaitUntil(t, "the relay is suspect", func() bool { return subscriber.GetStatus().LastError != nil })
 	time.Sleep(3 * relay.ProbeHeartbeatTimeout)
-	if status := subscriber.Status(); status.FailoverCount != 0 || !strings.Contains(status.LastError.Error(), "behind the primary") {
+	if status := subscriber.GetStatus(); status.FailoverCount != 0 || !strings.Contains(status.LastError.Error(), "behind the primary") {
 		t.Fatalf("status is %+v, expected the first relay, suspect", status)
 	}
 }
@@ -151,7 +151,7 @@ func TestSubscriberThatDoesNotReadGetsProofsAndDelaysNoOther(t *testing.T) {
 
 	position, err := idle.requestProof(testsupport.NewContext(t))
 	testsupport.RequireNoError(t, err)
-	if queued := idle.Status().Received; position < end || queued >= end {
+	if queued := idle.GetStatus().Received; position < end || queued >= end {
 		t.Fatalf("proof is at %s and the queue at %s, expected them after and before %s", position, queued, end)
 	}
 	idle.checkThrough(primary, end)
@@ -210,7 +210,7 @@ func TestGapIsFinalOnlyWhenNoOtherRelayCanServe(t *testing.T) {
 	primary.update(func() { complete.origin.isDown = true })
 	complete.waitForState(admin.RelayConnecting)
 	subscriber := subscribeTo(t, logtest.StartPosition, late, complete)
-	pgtest.WaitUntil(t, "both relays have refused", func() bool { return subscriber.Status().LastError != nil })
+	pgtest.WaitUntil(t, "both relays have refused", func() bool { return subscriber.GetStatus().LastError != nil })
 	time.Sleep(relay.UnreachableGracePeriod)
 	primary.update(func() { complete.origin.isDown = false })
 	subscriber.checkThrough(primary, end)
@@ -247,7 +247,7 @@ func TestSubscriberAheadOfTheRelayWaitsForIt(t *testing.T) {
 	primary.update(func() { relayNode.origin.isStalled = true })
 	subscriber := subscribeTo(t, primary.writeRandom(300), relayNode)
 	pgtest.WaitUntil(t, "the relay says that it is behind", func() bool {
-		return strings.Contains(fmt.Sprint(subscriber.Status().LastError), "has not caught up")
+		return strings.Contains(fmt.Sprint(subscriber.GetStatus().LastError), "has not caught up")
 	})
 	primary.update(func() { relayNode.origin.isStalled = false })
 	subscriber.checkThrough(primary, primary.writeRandom(300))

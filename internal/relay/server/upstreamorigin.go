@@ -134,7 +134,7 @@ func readUpstream(ctx context.Context, subscription *relay.Subscription) ([]chan
 			return records, err
 		}
 		// The subscription decides by itself when a gap or history error is final.
-		if status := subscription.Status(); !status.Connected && status.LastError != nil && !relay.NeedsSeed(status.LastError) {
+		if status := subscription.GetStatus(); !status.Connected && status.LastError != nil && !relay.NeedsSeed(status.LastError) {
 			return nil, fmt.Errorf("no upstream relay can serve: %w", status.LastError)
 		}
 	}

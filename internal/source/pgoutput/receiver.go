@@ -119,7 +119,7 @@ func (r *receiver) readMessage(expected byte) ([]byte, error) {
 // fill reads until at least size bytes are buffered.
 func (r *receiver) fill(size int) error {
 	for r.end-r.begin < size {
-		r.makeRoom(size)
+		r.compactBuffer(size)
 		count, err := r.conn.Read(r.buffer[r.end:])
 		if r.end += count; count == 0 && err != nil {
 			return err
@@ -128,9 +128,9 @@ func (r *receiver) fill(size int) error {
 	return nil
 }
 
-// makeRoom moves the unread input to the front of the buffer. For a message of more than the
+// compactBuffer moves the unread input to the front of the buffer. For a message of more than the
 // usual buffer size, the buffer grows as the data arrives and shrinks afterwards.
-func (r *receiver) makeRoom(size int) {
+func (r *receiver) compactBuffer(size int) {
 	unread := r.buffer[r.begin:r.end]
 	switch {
 	case len(unread) == len(r.buffer):

@@ -13,44 +13,44 @@ import (
 	"slipstream/internal/schema"
 )
 
-// oversizedEntryState carries a schema.RejectedRowError from one run of apply to the next.
-type oversizedEntryState struct {
+// rejectedRowState carries a schema.RejectedRowError from one run of apply to the next.
+type rejectedRowState struct {
 	// unresolved is set until the store has been changed so that the failed write can succeed.
 	unresolved *schema.RejectedRowError
 	// isWritePending is set until apply has passed that write. An index that was built earlier would fail it again.
 	isWritePending bool
 }
 
-// recordOversizedEntry ends the readers and the prepared work, whose locks would block the resolution.
-func (s *supervisor) recordOversizedEntry(oversized *schema.RejectedRowError, err error) {
+// recordRejectedRow ends the readers and the prepared work, whose locks would block the resolution.
+func (s *supervisor) recordRejectedRow(rejected *schema.RejectedRowError, err error) {
 	s.logger.Warn("an index or a table of the store has rejected a row; resuming without that index or table", "error", err)
 	s.withdraw(admin.ReplicaStarting, err.Error())
 	s.handover.Close()
-	s.oversized = oversizedEntryState{unresolved: oversized, isWritePending: true}
-	if !slices.Contains(s.config.Schema.AlwaysCopiedTables, oversized.Table) {
-		s.config.Schema.AlwaysCopiedTables = append(s.config.Schema.AlwaysCopiedTables, oversized.Table)
+	s.rejectedRow = rejectedRowState{unresolved: rejected, isWritePending: true}
+	if !slices.Contains(s.config.Schema.AlwaysCopiedTables, rejected.Table) {
+		s.config.Schema.AlwaysCopiedTables = append(s.config.Schema.AlwaysCopiedTables, rejected.Table)
 	}
 }
 
-func (s *supervisor) resolveOversizedEntry(ctx context.Context, database string) error {
-	if s.oversized.unresolved == nil {
+func (s *supervisor) resolveRejectedRow(ctx context.Context, database string) error {
+	if s.rejectedRow.unresolved == nil {
 		return nil
 	}
-	err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.ResolveRejectedRow(ctx, conn, s.oversized.unresolved) })
+	err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.ResolveRejectedRow(ctx, conn, s.rejectedRow.unresolved) })
 	if err == nil {
-		s.oversized.unresolved = nil
+		s.rejectedRow.unresolved = nil
 	}
 	return err
 }
 
 // runMaintenance runs the schema's background work. A heartbeat that was requested after the withdrawal follows the pending write.
 func (s *supervisor) runMaintenance(ctx context.Context) error {
-	for s.oversized.isWritePending && !s.publisher.Status().StalenessKnown {
+	for s.rejectedRow.isWritePending && !s.publisher.GetStatus().StalenessKnown {
 		if !notify.Sleep(ctx, flushPeriod) {
 			return nil
 		}
 	}
-	s.oversized.isWritePending = false
+	s.rejectedRow.isWritePending = false
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
