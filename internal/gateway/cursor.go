@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/sqltext"
 )
 
 // firstVersionWithoutReset is the first PostgreSQL in which nothing can RESET transaction_read_only.
@@ -24,7 +25,7 @@ func (s *session) materializeCursor(declaration *statement.Statement) {
 	b.queueCommand(command{sql: "MOVE ALL IN " + declaration.HeldCursor}, responseDiscard)
 	b.queueCommand(command{sql: "MOVE ABSOLUTE 0 IN " + declaration.HeldCursor}, responseDiscard)
 	s.queueSnapshotCheck()
-	b.queueCommand(command{sql: heldCursorsSQL + " AND pg_catalog.texteq(statement, " + quoteLiteral(declaration.Text) + ")"}, responseCollect)
+	b.queueCommand(command{sql: heldCursorsSQL + " AND pg_catalog.texteq(statement, " + sqltext.QuoteLiteral(declaration.Text) + ")"}, responseCollect)
 	if s.drain() {
 		s.materializedCursors = append(s.materializedCursors, b.takeValues(1)[0])
 	}
@@ -35,8 +36,4 @@ func (s *session) checkHeldCursors(list string) bool {
 	existing := strings.Fields(list)
 	s.materializedCursors = slices.DeleteFunc(s.materializedCursors, func(cursor string) bool { return !slices.Contains(existing, cursor) })
 	return !slices.ContainsFunc(existing, func(cursor string) bool { return !slices.Contains(s.materializedCursors, cursor) })
-}
-
-func quoteLiteral(text string) string {
-	return "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(text) + "'"
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"os"
 	"time"
+
+	"slipstream/internal/sqltext"
 )
 
 // heartbeatTimeout is the age, several heartbeat intervals, beyond which a heartbeat no longer shows what the primary has.
@@ -28,5 +30,5 @@ func (s *session) queueReplicaState() {
 		received = max(received, progress.Position+1)
 	}
 	encoded, _ := json.Marshal(replicaState{progress.FreshAsOf.UTC(), progress.ConfirmedAt.UTC(), received.String(), isReceiving, os.Getpid()})
-	s.backend.queueCommand(command{sql: "SET LOCAL slipstream_gateway.replica_state = " + quoteLiteral(string(encoded))}, responseDiscard)
+	s.backend.queueCommand(command{sql: "SET LOCAL slipstream_gateway.replica_state = " + sqltext.QuoteLiteral(string(encoded))}, responseDiscard)
 }

@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
 	"slipstream/internal/datadir"
+	"slipstream/internal/notify"
 	"slipstream/internal/postgres"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
@@ -82,10 +83,7 @@ func (n *node) supervise(ctx context.Context) error {
 		if attemptsWithoutProgress >= maxHandoversWithoutProgress || s.seedCause != nil || s.isDiskFull() {
 			s.handover.Close()
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
+		notify.Sleep(ctx, delay)
 	}
 }
 

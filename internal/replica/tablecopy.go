@@ -110,10 +110,7 @@ func (c *tableCopier) run(ctx context.Context) error {
 		if failureCount++; errors.Is(err, errCopyOutdated) {
 			delay = min(delay, time.Second)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
+		notify.Sleep(ctx, delay)
 	}
 }
 

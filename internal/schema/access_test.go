@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/sqltext"
 )
 
 func TestRolesFollowThePrimary(t *testing.T) {
@@ -73,7 +74,7 @@ func TestRolesFollowThePrimary(t *testing.T) {
 	oids := pgtest.QueryValue[string](t, p.store, "SELECT '{carol,dave,erin}'::regrole[]::oid[]::text")
 	p.run("DROP ROLE carol, dave, erin")
 	p.checkSameResult(roles)
-	if remaining := p.queryLines(p.store, "SELECT rolname::text FROM pg_roles WHERE oid = ANY ("+quoteLiteral(oids)+")"); len(remaining) != 1 {
+	if remaining := p.queryLines(p.store, "SELECT rolname::text FROM pg_roles WHERE oid = ANY ("+sqltext.QuoteLiteral(oids)+")"); len(remaining) != 1 {
 		t.Errorf("the store keeps %q, expected only the placeholder of dave", remaining)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/sqltext"
 )
 
 const extensionFixture = `CREATE SCHEMA "Type ""s"; CREATE EXTENSION citext; CREATE EXTENSION hstore SCHEMA "Type ""s"; CREATE EXTENSION ltree;
@@ -20,7 +21,7 @@ const extensionFixture = `CREATE SCHEMA "Type ""s"; CREATE EXTENSION citext; CRE
 
 // formatOperatorObjects returns objects of every kind whose text leaves out an operator of the type. The first two values are equal.
 func formatOperatorObjects(name, typeName string, values [3]string) string {
-	return strings.NewReplacer("@", name, "TYPE", typeName, "$1", quoteLiteral(values[0]), "$2", quoteLiteral(values[1]), "$3", quoteLiteral(values[2])).Replace(`
+	return strings.NewReplacer("@", name, "TYPE", typeName, "$1", sqltext.QuoteLiteral(values[0]), "$2", sqltext.QuoteLiteral(values[1]), "$3", sqltext.QuoteLiteral(values[2])).Replace(`
 		CREATE TABLE @ (id int PRIMARY KEY, v TYPE, fallback bool DEFAULT ($1::TYPE IS DISTINCT FROM $2),
 			is_first bool GENERATED ALWAYS AS (CASE v WHEN $1 THEN true ELSE false END) STORED);
 		ALTER TABLE @ ADD is_other bool GENERATED ALWAYS AS (v IS DISTINCT FROM $1) STORED;
@@ -247,7 +248,7 @@ func TestRepeatableSampleIsRefused(t *testing.T) {
 func FuzzRewriteOperatorsKeepsQuotedText(f *testing.F) {
 	f.Add(`OPERATOR(public.=)`, `a'"OPERATOR("b".`)
 	f.Fuzz(func(t *testing.T, literal, identifier string) {
-		quoted := quoteLiteral(literal) + " || " + quoteIdentifier(identifier)
+		quoted := sqltext.QuoteLiteral(literal) + " || " + quoteIdentifier(identifier)
 		actual := resolution{[]string{"public"}, true}.rewriteOperators(quoted + " OPERATOR(" + quoteIdentifier(identifier) + ".=) " + quoted)
 		if expected := quoted + " OPERATOR(=) " + quoted; actual != expected {
 			t.Errorf("%s, expected %s", actual, expected)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"slipstream/internal/sqltext"
 )
 
 // This file covers what a superuser of the primary can do to the objects that the store has by
@@ -119,7 +121,7 @@ func (r *reconciler) reconcileSystemView(ctx context.Context, view *object) erro
 	return r.exec(ctx, `CREATE OR REPLACE VIEW %s %s AS SELECT * FROM (%s) original
 		WHERE (SELECT CASE session_user WHEN 'slipstream_store' THEN true ELSE slipstream.refuse(%s || left(session_user, 0)) END)`,
 		view.Signature, choose(len(options) == 0, "", "WITH ("+formatViewOptions(options)+")"), strings.TrimSuffix(query, ";"),
-		quoteLiteral(fmt.Sprintf("view %s is not replicated: %s", view.Signature, view.failure)))
+		sqltext.QuoteLiteral(fmt.Sprintf("view %s is not replicated: %s", view.Signature, view.failure)))
 }
 
 // isRedefined reports whether o is an extension's function whose calls are denied.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"strings"
+
+	"slipstream/internal/sqltext"
 )
 
 // A cast ignores search_path, so any statement of the store's superuser could call its function.
@@ -95,7 +97,7 @@ func (r *reconciler) defineWrappedCast(ctx context.Context, cast *object, types 
 		EXECUTE pg_catalog.format('SELECT %%L::%%s AS value', $1, pg_catalog.format_type(%d, -1)) INTO converted;
 		RETURN converted.value;
 	END`, readerStatement, targetOID)
-	if err := r.exec(ctx, "CREATE FUNCTION %s RETURNS %s %s LANGUAGE plpgsql AS %s", wrapper, types.target, attributes, quoteLiteral(body)); err != nil {
+	if err := r.exec(ctx, "CREATE FUNCTION %s RETURNS %s %s LANGUAGE plpgsql AS %s", wrapper, types.target, attributes, sqltext.QuoteLiteral(body)); err != nil {
 		return err
 	}
 	return r.defineCast(ctx, cast, types, "WITH FUNCTION "+wrapper)

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/sqltext"
 )
 
 // An index entry has a size limit that applies after compression, so a store compresses as the primary does.
@@ -54,7 +56,7 @@ func setDefaultCompression(ctx context.Context, s session) error {
 	if len(methods) == 0 {
 		return err
 	}
-	if err := s.exec(ctx, "ALTER SYSTEM SET default_toast_compression = %s", quoteLiteral(methods[0])); err != nil {
+	if err := s.exec(ctx, "ALTER SYSTEM SET default_toast_compression = %s", sqltext.QuoteLiteral(methods[0])); err != nil {
 		return fmt.Errorf("set default_toast_compression to %s: %w", methods[0], err)
 	}
 	return s.reloadConfiguration(ctx)

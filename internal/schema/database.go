@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/sqltext"
 )
 
 // Database holds the properties of a database that are fixed at its creation.
@@ -45,15 +47,15 @@ func (d Database) Create(ctx context.Context, store *pgx.Conn) error {
 		return fmt.Errorf("drop database %q on the store: %w", d.Name, err)
 	}
 	statement := fmt.Sprintf("CREATE DATABASE %s TEMPLATE template0 ENCODING %s LC_COLLATE %s LC_CTYPE %s",
-		quoteIdentifier(d.Name), quoteLiteral(d.Encoding), quoteLiteral(d.Collate), quoteLiteral(d.CType))
+		quoteIdentifier(d.Name), sqltext.QuoteLiteral(d.Encoding), sqltext.QuoteLiteral(d.Collate), sqltext.QuoteLiteral(d.CType))
 	switch d.LocaleProvider {
 	case "icu":
-		statement += " LOCALE_PROVIDER icu ICU_LOCALE " + quoteLiteral(d.Locale)
+		statement += " LOCALE_PROVIDER icu ICU_LOCALE " + sqltext.QuoteLiteral(d.Locale)
 		if d.ICURules != "" {
-			statement += " ICU_RULES " + quoteLiteral(d.ICURules)
+			statement += " ICU_RULES " + sqltext.QuoteLiteral(d.ICURules)
 		}
 	case "builtin":
-		statement += " LOCALE_PROVIDER builtin BUILTIN_LOCALE " + quoteLiteral(d.Locale)
+		statement += " LOCALE_PROVIDER builtin BUILTIN_LOCALE " + sqltext.QuoteLiteral(d.Locale)
 	}
 	if _, err := store.Exec(ctx, statement); err != nil {
 		return fmt.Errorf("create database %q with encoding %s and locale %q on the store (is the locale installed on this host?): %w",

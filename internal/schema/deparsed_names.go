@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"slipstream/internal/sqltext"
 )
 
 // DDL locks no schema, function or type that it only names. So a transaction that commits first can rename these,
@@ -119,7 +121,7 @@ func (r *reconciler) exchangeNames(ctx context.Context, names map[*object]object
 
 func formatRename(o *object, name string, storeSchemaOID uint32) string {
 	formatUpdate := func(system systemCatalog, oidColumn string) string {
-		return fmt.Sprintf("UPDATE %s SET %s = %s%s WHERE %s = %d;", system.table, system.nameColumn, quoteLiteral(name),
+		return fmt.Sprintf("UPDATE %s SET %s = %s%s WHERE %s = %d;", system.table, system.nameColumn, sqltext.QuoteLiteral(name),
 			choose(system.schemaColumn == "", "", fmt.Sprintf(", %s = %d", system.schemaColumn, storeSchemaOID)), oidColumn, o.storeOID)
 	}
 	return formatUpdate(systemCatalogs[o.Class], "oid") + choose(o.Class == classRelation, formatUpdate(systemCatalogs[classType], "typrelid"), "")

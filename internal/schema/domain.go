@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+
+	"slipstream/internal/sqltext"
 )
 
 // A domain's constraints decide the results of readers' casts. Apply must not evaluate them: they can call a user's
@@ -36,7 +38,7 @@ func (r *reconciler) findStoreDomain(ctx context.Context, oid uint32) (found sto
 func (r *reconciler) replaceCheck(ctx context.Context, domain storeDomain, name, expression string, isValidated bool) error {
 	return r.exec(ctx, `ALTER DOMAIN %[1]s DROP CONSTRAINT IF EXISTS %[2]s; ALTER DOMAIN %[1]s ADD CONSTRAINT %[2]s %s NOT VALID;
 		UPDATE pg_constraint SET convalidated = %t WHERE contypid = %s::regtype AND conname = %s`,
-		domain.name, quoteIdentifier(name), formatReaderCheck(expression), isValidated, quoteLiteral(domain.name), quoteLiteral(name))
+		domain.name, quoteIdentifier(name), formatReaderCheck(expression), isValidated, sqltext.QuoteLiteral(domain.name), sqltext.QuoteLiteral(name))
 }
 
 func (r *reconciler) createCheck(ctx context.Context, check *object) error {

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/sqltext"
 )
 
 // The store runs an extension's scripts for their code: functions, base types, operators and the like. It compares that
@@ -26,7 +28,7 @@ func (r *reconciler) createExtension(ctx context.Context, extension *object) err
 	}
 	statement := fmt.Sprintf("CREATE EXTENSION %s SCHEMA %s", quoteIdentifier(extension.Name), schema)
 	return r.runExtensionScript(ctx, func() error {
-		if failure, err := r.tryExec(ctx, "%s VERSION %s", statement, quoteLiteral(extension.ExtensionVersion)); failure == "" {
+		if failure, err := r.tryExec(ctx, "%s VERSION %s", statement, sqltext.QuoteLiteral(extension.ExtensionVersion)); failure == "" {
 			return err
 		}
 		return r.exec(ctx, "%s", statement)
@@ -83,7 +85,7 @@ func (r *reconciler) runUpdateScript(ctx context.Context, extension *object) err
 		return err
 	}
 	return r.runExtensionScript(ctx, func() error {
-		return r.exec(ctx, "ALTER EXTENSION %s UPDATE TO %s", quoteIdentifier(extension.Name), quoteLiteral(extension.ExtensionVersion))
+		return r.exec(ctx, "ALTER EXTENSION %s UPDATE TO %s", quoteIdentifier(extension.Name), sqltext.QuoteLiteral(extension.ExtensionVersion))
 	})
 }
 

@@ -6,6 +6,8 @@ import (
 	"errors"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/sqltext"
 )
 
 // createIndexConcurrently builds an index whose name starts with buildingIndexPrefix.
@@ -33,7 +35,7 @@ func clearIndexSnapshotChecks(ctx context.Context, s session) error {
 	for _, name := range tableNames {
 		err = errors.Join(err, runWithLockTimeout(ctx, s, func() error {
 			return s.exec(ctx, "LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE; UPDATE pg_index SET indcheckxmin = false WHERE indrelid = %s::regclass AND "+isPassed,
-				name, quoteLiteral(name))
+				name, sqltext.QuoteLiteral(name))
 		}))
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/sqltext"
 )
 
 // An index may call the pure functions that sql/store_index_functions.sql defines. Later DDL can change what such a function
@@ -29,7 +30,7 @@ func (s session) buildCheckedIndex(ctx context.Context, index pendingIndex) erro
 	err := check(noUserCode)
 	if describeFailure(err) != "" {
 		// Either the check follows the commit of dropOutdatedIndexes, or that ends this session.
-		if err = s.exec(ctx, "SET application_name = %s", quoteLiteral(functionIndexBuilder)); err == nil {
+		if err = s.exec(ctx, "SET application_name = %s", sqltext.QuoteLiteral(functionIndexBuilder)); err == nil {
 			err = cmp.Or(s.exec(ctx, "SELECT FROM slipstream.catalog_version FOR UPDATE"), check(pureFunctions))
 		}
 	}
@@ -75,7 +76,7 @@ func (s session) endFunctionIndexBuild(ctx context.Context) error {
 	for {
 		result, err := s.conn.Exec(ctx, `SELECT FROM slipstream.catalog_version FOR UPDATE; SELECT pg_stat_clear_snapshot();
 			SELECT pg_terminate_backend(pid), pg_sleep(0.005) FROM pg_stat_get_activity(NULL)
-			WHERE usesysid = quote_ident(session_user)::regrole AND application_name = `+quoteLiteral(functionIndexBuilder))
+			WHERE usesysid = quote_ident(session_user)::regrole AND application_name = `+sqltext.QuoteLiteral(functionIndexBuilder))
 		if err != nil || result.RowsAffected() == 0 {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"slipstream/internal/notify"
 	"slipstream/internal/schema/script"
 	"slipstream/internal/store/catalogscan"
 )
@@ -52,10 +53,7 @@ func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Con
 // repeatTask runs task until ctx ends, on a new connection after each error.
 func repeatTask(ctx context.Context, connect func(context.Context) (*pgx.Conn, error), logger *slog.Logger, task func(context.Context, session) error) {
 	wait := func() {
-		select {
-		case <-ctx.Done():
-		case <-time.After(maintenanceInterval):
-		}
+		notify.Sleep(ctx, maintenanceInterval)
 	}
 	for ; ctx.Err() == nil; wait() {
 		conn, err := connect(ctx)

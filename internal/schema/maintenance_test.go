@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/sqltext"
 )
 
 func (p *pair) startMaintenance() (stop func()) {
@@ -108,7 +109,7 @@ func TestBackgroundIndexIsHiddenFromAnOlderImportedSnapshot(t *testing.T) {
 			stop := p.startMaintenance()
 			p.waitForStore("SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE phase = 'waiting for old snapshots' AND current_locker_pid <> 0)")
 			pgtest.Exec(t, p.reader, "SET enable_seqscan = off")
-			pgtest.Exec(t, p.reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT "+quoteLiteral(snapshotName))
+			pgtest.Exec(t, p.reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT "+sqltext.QuoteLiteral(snapshotName))
 			pgtest.Exec(t, exporter, "COMMIT")
 			p.waitForIndexes("by_state", "task_pkey")
 

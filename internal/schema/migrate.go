@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/schema/script"
+	"slipstream/internal/sqltext"
 )
 
 // ErrNewerStore is wrapped by MigrateStore if the store has a migration that this build lacks.
@@ -74,7 +75,7 @@ func runMigrations(ctx context.Context, store *pgx.Conn) error {
 		if slices.Contains(applied, name) {
 			return nil
 		}
-		if _, err := store.Exec(ctx, script+"\n;INSERT INTO slipstream.migration VALUES ("+quoteLiteral(name)+")"); err != nil {
+		if _, err := store.Exec(ctx, script+"\n;INSERT INTO slipstream.migration VALUES ("+sqltext.QuoteLiteral(name)+")"); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 		return nil

@@ -16,6 +16,7 @@ import (
 	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/capture"
+	"slipstream/internal/sqltext"
 )
 
 // storeBinVariable names the binaries of the tests' stores, to test a store of a newer version.
@@ -271,7 +272,7 @@ func (p *pair) replayInsert(relation *pglogrepl.RelationMessage, tuple *pglogrep
 	var typeOIDs []uint32
 	for index, column := range relation.Columns {
 		names, typeOIDs = append(names, column.Name), append(typeOIDs, column.DataType)
-		values = append(values, choose(tuple.Columns[index].DataType == 'n', "NULL", quoteLiteral(string(tuple.Columns[index].Data))))
+		values = append(values, choose(tuple.Columns[index].DataType == 'n', "NULL", sqltext.QuoteLiteral(string(tuple.Columns[index].Data))))
 	}
 	for _, table := range p.loadTables() {
 		if uint32(table.ID) != relation.RelationID || table.State != TableReady {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"slipstream/internal/sqltext"
 )
 
 // tryPlaceholder leaves o without a store object if its placeholder cannot be created either.
@@ -34,7 +36,7 @@ func (r *reconciler) createPlaceholder(ctx context.Context, o *object) error {
 // formatRefusal returns the PL/pgSQL statement that raises o.failure.
 func formatRefusal(o *object) string {
 	return "RAISE object_not_in_prerequisite_state USING MESSAGE = " +
-		quoteLiteral(fmt.Sprintf("%s %s is not replicated: %s", o.Class, o.Name, o.failure))
+		sqltext.QuoteLiteral(fmt.Sprintf("%s %s is not replicated: %s", o.Class, o.Name, o.failure))
 }
 
 // pseudoTypePattern matches the types that a PL/pgSQL function cannot take or return.
@@ -44,9 +46,9 @@ var pseudoTypePattern = regexp.MustCompile(`[( ]("any"|cstring|internal)($|[,)])
 func formatRefusalBody(o *object) string {
 	if pseudoTypePattern.MatchString(o.Parameters) {
 		// A call fails on the setting, whose value is checked only then and appears in the error. internal_in always fails too.
-		return "LANGUAGE internal AS 'internal_in' SET default_tablespace = " + quoteLiteral(string(o.Class)+" is not replicated: see slipstream status")
+		return "LANGUAGE internal AS 'internal_in' SET default_tablespace = " + sqltext.QuoteLiteral(string(o.Class)+" is not replicated: see slipstream status")
 	}
-	return "LANGUAGE plpgsql AS " + quoteLiteral("BEGIN "+formatRefusal(o)+"; END")
+	return "LANGUAGE plpgsql AS " + sqltext.QuoteLiteral("BEGIN "+formatRefusal(o)+"; END")
 }
 
 // getRefusalFunctionName names the function behind the placeholder of an aggregate or operator.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"strings"
+
+	"slipstream/internal/sqltext"
 )
 
 var policyCommands = map[string]string{"*": "ALL", "r": "SELECT", "a": "INSERT", "w": "UPDATE", "d": "DELETE"}
@@ -64,7 +66,7 @@ func (r *reconciler) createPlaceholderPolicy(ctx context.Context, policy *object
 	if table == nil {
 		return err
 	}
-	refusal := "slipstream.refuse(" + quoteLiteral(fmt.Sprintf("policy %s is not replicated: %s", quoteIdentifier(policy.Name), policy.failure)) + ")"
+	refusal := "slipstream.refuse(" + sqltext.QuoteLiteral(fmt.Sprintf("policy %s is not replicated: %s", quoteIdentifier(policy.Name), policy.failure)) + ")"
 	statement, err := r.preparePolicyReplacement(ctx, table, policy, choose(policy.Using == "", "", refusal), choose(policy.Check == "", "", refusal))
 	if err != nil {
 		return err

@@ -3,6 +3,8 @@ package schema
 import (
 	"context"
 	"strings"
+
+	"slipstream/internal/sqltext"
 )
 
 // isTable reports whether the store represents the relation as a table. A foreign table is one that refuses reads.
@@ -137,7 +139,7 @@ func (r *reconciler) setComment(ctx context.Context, comment *object) error {
 		return err
 	}
 	if comment.Sub == 0 {
-		return r.execOn(ctx, "COMMENT ON", relation, "IS "+quoteLiteral(comment.Text))
+		return r.execOn(ctx, "COMMENT ON", relation, "IS "+sqltext.QuoteLiteral(comment.Text))
 	}
 	column, err := r.find(ctx, objectKey{classColumn, comment.OID, comment.Sub})
 	if column == nil {
@@ -147,5 +149,5 @@ func (r *reconciler) setComment(ctx context.Context, comment *object) error {
 	if err != nil {
 		return err
 	}
-	return r.exec(ctx, "COMMENT ON COLUMN %s.%s IS %s", name, quoteIdentifier(column.Name), quoteLiteral(comment.Text))
+	return r.exec(ctx, "COMMENT ON COLUMN %s.%s IS %s", name, quoteIdentifier(column.Name), sqltext.QuoteLiteral(comment.Text))
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/zeebo/xxh3"
+
+	"slipstream/internal/sqltext"
 )
 
 // replicaIndexMarker starts the comment of a replica-only index. The configured statement follows.
@@ -159,6 +161,6 @@ func buildReplicaIndex(ctx context.Context, s session, index replicaIndex, table
 		if err != nil {
 			return err
 		}
-		return s.exec(ctx, "COMMENT ON INDEX %[1]s IS %[2]s; ALTER INDEX %[1]s RENAME TO %[3]s", builtName, quoteLiteral(index.marker), name)
+		return s.exec(ctx, "COMMENT ON INDEX %[1]s IS %[2]s; ALTER INDEX %[1]s RENAME TO %[3]s", builtName, sqltext.QuoteLiteral(index.marker), name)
 	})
 }

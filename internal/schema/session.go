@@ -132,11 +132,6 @@ func quoteIdentifier(name string) string {
 	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
 }
 
-// quoteLiteral works with either value of standard_conforming_strings.
-func quoteLiteral(value string) string {
-	return "E'" + strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(value) + "'"
-}
-
 func choose[T any](condition bool, ifTrue, ifFalse T) T {
 	if condition {
 		return ifTrue

@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/schema/script"
+	"slipstream/internal/sqltext"
 )
 
 // RowIndexPrefix starts the name of the index through which apply finds the rows of a keyless table.
@@ -159,7 +160,7 @@ func (i *shadowInstaller) exchangeFiles(ctx context.Context, shadowOID uint32) e
 // FormatLookupIndexCreation wraps the statement that creates the index through which apply finds a table's rows. The
 // index of a large table stays empty. Before it commits, the transaction has to make the tables of ListUnindexedTables catch up.
 func FormatLookupIndexCreation(statement string, storeOID uint32) string {
-	return fmt.Sprintf("SELECT slipstream.create_lookup_index(%s, %d)", quoteLiteral(statement), storeOID)
+	return fmt.Sprintf("SELECT slipstream.create_lookup_index(%s, %d)", sqltext.QuoteLiteral(statement), storeOID)
 }
 
 // ListUnindexedTables returns those of the tables that need FillLookupIndex.

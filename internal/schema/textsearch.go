@@ -3,6 +3,8 @@ package schema
 import (
 	"context"
 	"fmt"
+
+	"slipstream/internal/sqltext"
 )
 
 // reconcileTextSearch gives the store's dictionary the options of o, or its configuration the mappings of o.
@@ -24,7 +26,7 @@ func (r *reconciler) reconcileTextSearch(ctx context.Context, o *object) error {
 		return err
 	}
 	if o.Class == classDictionary {
-		return r.exec(ctx, "UPDATE pg_ts_dict SET dictinitoption = nullif(%s, '') WHERE oid = %d", quoteLiteral(o.Parameters), o.storeOID)
+		return r.exec(ctx, "UPDATE pg_ts_dict SET dictinitoption = nullif(%s, '') WHERE oid = %d", sqltext.QuoteLiteral(o.Parameters), o.storeOID)
 	}
 	return r.exec(ctx, `DELETE FROM pg_ts_config_map WHERE mapcfg = %[1]d;
 		DELETE FROM pg_depend WHERE classid = 'pg_ts_config'::regclass AND objid = %[1]d AND refclassid = 'pg_ts_dict'::regclass;

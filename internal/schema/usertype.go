@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"slipstream/internal/sqltext"
 )
 
 // resolveReference returns the store's name of a type or collation.
@@ -57,7 +59,7 @@ func (r *reconciler) createType(ctx context.Context, o *object) error {
 		}
 		literals := make([]string, len(labels))
 		for index, label := range labels {
-			literals[index] = quoteLiteral(label.Name)
+			literals[index] = sqltext.QuoteLiteral(label.Name)
 		}
 		return r.exec(ctx, "CREATE TYPE %s AS ENUM (%s)", name, strings.Join(literals, ", "))
 	case "d":
@@ -114,16 +116,16 @@ func (r *reconciler) alterLabels(ctx context.Context, enum *object) error {
 	position := ""
 	for _, label := range slices.Backward(labels) {
 		if label.previous == nil {
-			err = r.execOn(ctx, "ALTER", enum, "ADD VALUE IF NOT EXISTS "+quoteLiteral(label.Name)+position)
+			err = r.execOn(ctx, "ALTER", enum, "ADD VALUE IF NOT EXISTS "+sqltext.QuoteLiteral(label.Name)+position)
 		} else if label.Name != label.previous.Name {
 			if err = cmp.Or(r.excludeReaders(ctx, enum), r.restartCopies(ctx)); err == nil {
-				err = r.execOn(ctx, "ALTER", enum, "RENAME VALUE "+quoteLiteral(label.previous.Name)+" TO "+quoteLiteral(label.Name))
+				err = r.execOn(ctx, "ALTER", enum, "RENAME VALUE "+sqltext.QuoteLiteral(label.previous.Name)+" TO "+sqltext.QuoteLiteral(label.Name))
 			}
 		}
 		if err != nil {
 			return err
 		}
-		position = " BEFORE " + quoteLiteral(label.Name)
+		position = " BEFORE " + sqltext.QuoteLiteral(label.Name)
 	}
 	return nil
 }

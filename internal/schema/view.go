@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"slipstream/internal/sqltext"
 )
 
 func formatViewOptions(options []string) string {
 	clauses := make([]string, len(options))
 	for index, option := range options {
 		name, value, _ := strings.Cut(option, "=")
-		clauses[index] = quoteIdentifier(name) + " = " + quoteLiteral(value)
+		clauses[index] = quoteIdentifier(name) + " = " + sqltext.QuoteLiteral(value)
 	}
 	return strings.Join(clauses, ", ")
 }
@@ -82,7 +84,7 @@ func (r *reconciler) replaceViewByPlaceholder(ctx context.Context, o *object, na
 		targets[index] = "NULL::" + columnType + " AS " + quoteIdentifier(column.Name)
 	}
 	return r.exec(ctx, "CREATE OR REPLACE VIEW %s AS SELECT %s WHERE slipstream.refuse(%s)",
-		name, strings.Join(targets, ", "), quoteLiteral(fmt.Sprintf("view %s is not replicated: %s", name, o.failure)))
+		name, strings.Join(targets, ", "), sqltext.QuoteLiteral(fmt.Sprintf("view %s is not replicated: %s", name, o.failure)))
 }
 
 func (r *reconciler) alterView(ctx context.Context, o *object) error {

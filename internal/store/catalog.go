@@ -14,6 +14,7 @@ import (
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/schema"
+	"slipstream/internal/sqltext"
 )
 
 // tableDefinition is the store's part of a rowset.Table.
@@ -208,7 +209,7 @@ func (s *session) loadColumns(ctx context.Context, tables []schema.Table) (map[u
 		return byTable, nil
 	}
 	for typeOID, typeName := range missingDomains {
-		if err := s.runCommand(ctx, "DO "+quoteLiteral(fmt.Sprintf(createArrayDomainSQL, typeOID, typeName))); err != nil {
+		if err := s.runCommand(ctx, "DO "+sqltext.QuoteLiteral(fmt.Sprintf(createArrayDomainSQL, typeOID, typeName))); err != nil {
 			return nil, err
 		}
 	}

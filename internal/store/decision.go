@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/apply/commit"
+	"slipstream/internal/sqltext"
 )
 
 // installPendingSQL creates the table of the changes that are decided and not yet applied.
@@ -31,15 +32,15 @@ func (s *session) Prepare(ctx context.Context) (commit.PreparedID, error) {
 		// PREPARE TRANSACTION would roll back and report success.
 		return "", fmt.Errorf("cannot prepare %s: the transaction has failed", id)
 	}
-	return commit.PreparedID(id), s.runInTransaction(ctx, "PREPARE TRANSACTION "+quoteLiteral(id))
+	return commit.PreparedID(id), s.runInTransaction(ctx, "PREPARE TRANSACTION "+sqltext.QuoteLiteral(id))
 }
 
 func (s *session) CommitPrepared(ctx context.Context, id commit.PreparedID) error {
-	return s.runCommand(ctx, "COMMIT PREPARED "+quoteLiteral(string(id)))
+	return s.runCommand(ctx, "COMMIT PREPARED "+sqltext.QuoteLiteral(string(id)))
 }
 
 func (s *session) RollBackPrepared(ctx context.Context, id commit.PreparedID) error {
-	return s.runCommand(ctx, "ROLLBACK PREPARED "+quoteLiteral(string(id)))
+	return s.runCommand(ctx, "ROLLBACK PREPARED "+sqltext.QuoteLiteral(string(id)))
 }
 
 // ListPrepared of the main store includes the transactions of the auxiliary one, whose name extends its own.

@@ -87,8 +87,6 @@ func (s *Store) terminateEarlierSessions(ctx context.Context) error {
 	}
 }
 
-func quoteLiteral(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
-
 // Flusher makes commits durable.
 type Flusher struct {
 	conn    *pgx.Conn

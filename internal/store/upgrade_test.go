@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/sqltext"
 )
 
 // downgradeSQL turns a new store's commit records into the tables of release d656498.
@@ -34,7 +35,7 @@ func TestRecoveryOfTheReleasedCommitRecords(t *testing.T) {
 			f := newFixture(t)
 			pgtest.Exec(t, f.conn, downgradeSQL+";"+test.extraSQL)
 			for _, id := range test.preparedIDs {
-				pgtest.Exec(t, f.conn, "BEGIN; INSERT INTO item VALUES (0); PREPARE TRANSACTION "+quoteLiteral(id))
+				pgtest.Exec(t, f.conn, "BEGIN; INSERT INTO item VALUES (0); PREPARE TRANSACTION "+sqltext.QuoteLiteral(id))
 			}
 			if test.incarnation != "" {
 				pgtest.Exec(t, f.conn, "INSERT INTO slipstream.progress SELECT '10/0', system_id, database_oid, timeline, $1 FROM slipstream.progress", test.incarnation)
