@@ -112,9 +112,12 @@ func (r *reconciler) beginColumnAlteration(ctx context.Context, relation *object
 	a := &columnAlteration{r, relation, name, "ALTER TABLE " + name, "COLUMN", map[string]storeColumn{}}
 	if relation.Kind == kindComposite {
 		a.prefix, a.noun = "ALTER TYPE "+name, "ATTRIBUTE"
-		if err := r.restartCopies(ctx); err != nil {
-			return nil, err
-		}
+		err = r.restartCopies(ctx)
+	} else {
+		err = r.restartRowTypeCopies(ctx, relation)
+	}
+	if err != nil {
+		return nil, err
 	}
 	columns, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[storeColumn], `
 		SELECT attname::text, attinhcount > 0, attgenerated <> '' FROM pg_attribute

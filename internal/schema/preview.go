@@ -89,6 +89,7 @@ type previewBuilder struct {
 	effects []change.TableEffect
 	// alteredRelations have other columns, and alteredEnums other labels.
 	alteredRelations, alteredEnums []uint32
+	altersTextSearch               bool
 }
 
 func (b *previewBuilder) addEffect(kind change.EffectKind, oid uint32) {
@@ -113,7 +114,24 @@ func (b *previewBuilder) addEntries(ctx context.Context, entries []entry) error 
 			return err
 		}
 	}
+	if err := b.addTextSearchUsers(ctx); err != nil {
+		return err
+	}
 	return b.addTypeUsers(ctx)
+}
+
+// addTextSearchUsers redefines the tables whose generated columns name a dictionary or a configuration, so that no row passes its change.
+func (b *previewBuilder) addTextSearchUsers(ctx context.Context) error {
+	if !b.altersTextSearch {
+		return nil
+	}
+	// pg_get_expr would lock the tables.
+	users, err := queryRows(ctx, b.stored.conn, pgx.RowTo[uint32], "SELECT DISTINCT id FROM "+storedExpressionsSQL+` JOIN slipstream.table_state ON store_oid = adrelid
+		WHERE adbin::text ~ format(':consttype (%s|%s) ', 'regconfig'::regtype::oid, 'regdictionary'::regtype::oid)`)
+	for _, oid := range users {
+		b.addEffect(change.TableRedefined, oid)
+	}
+	return err
 }
 
 func (b *previewBuilder) addEntry(ctx context.Context, e *entry) error {
@@ -143,6 +161,7 @@ func (b *previewBuilder) addEntry(ctx context.Context, e *entry) error {
 		}
 	case classDictionary, classConfiguration, classExtension, classBuiltin: // Indexes and generated columns can evaluate them.
 		b.hasRedefinedTypes = b.hasRedefinedTypes || stored != nil || e.Class == classBuiltin
+		b.altersTextSearch = b.altersTextSearch || (e.Class == classDictionary || e.Class == classConfiguration) && (stored != nil || described.Member)
 	default:
 	}
 	return err

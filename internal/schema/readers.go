@@ -84,6 +84,10 @@ func (r *reconciler) excludeReadersOfDroppedObjects(ctx context.Context) error {
 	return err
 }
 
+// isColumnTypeSQL tests whether another relation or type contains the row type reltype.
+const isColumnTypeSQL = `EXISTS (SELECT FROM pg_type t JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = ANY (ARRAY[t.oid, typarray])
+	WHERE t.oid = reltype AND classid IN ('pg_class'::regclass, 'pg_type'::regclass) AND deptype = 'n' OFFSET 0)`
+
 // finishExclusion comes last, so that readers can finish while the reconciliation waits for their locks.
 func (r *reconciler) finishExclusion(ctx context.Context) error {
 	if r.barrier == nil {
@@ -93,8 +97,7 @@ func (r *reconciler) finishExclusion(ctx context.Context) error {
 		// The values of a column change with the table whose row type they have.
 		isColumnType, err := queryValue[bool](ctx, r.conn, `
 			WITH guarded AS MATERIALIZED (SELECT reltype, slipstream.guard_change(oid) FROM pg_class WHERE oid = ANY ($1))
-			SELECT coalesce(bool_or(EXISTS (SELECT FROM pg_type t JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = ANY (ARRAY[t.oid, typarray])
-				WHERE t.oid = reltype AND classid IN ('pg_class'::regclass, 'pg_type'::regclass) AND deptype = 'n' OFFSET 0)), false) FROM guarded`,
+			SELECT coalesce(bool_or(`+isColumnTypeSQL+`), false) FROM guarded`,
 			slices.Collect(maps.Keys(r.guardedTables)))
 		if err != nil {
 			return err

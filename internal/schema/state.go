@@ -53,7 +53,17 @@ func (r *reconciler) prepareChange(ctx context.Context, o *object) error {
 
 // restartCopies follows a change of a type's value format, which a running copy may have read.
 func (r *reconciler) restartCopies(ctx context.Context) error {
-	ids, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT id FROM slipstream.table_state WHERE is_leaf AND state = 'copying'")
+	return r.restartSelectedCopies(ctx, "SELECT id FROM slipstream.table_state WHERE is_leaf AND state = 'copying'")
+}
+
+// restartRowTypeCopies is restartCopies for the tables whose columns contain the row type of relation.
+func (r *reconciler) restartRowTypeCopies(ctx context.Context, relation *object) error {
+	return r.restartSelectedCopies(ctx, `SELECT id FROM pg_class c, slipstream.table_state WHERE c.oid = $1 AND `+isColumnTypeSQL+`
+		AND is_leaf AND state = 'copying' AND reltype = ANY (ARRAY(SELECT oid FROM slipstream.list_contained_types(store_oid)))`, relation.storeOID)
+}
+
+func (r *reconciler) restartSelectedCopies(ctx context.Context, query string, arguments ...any) error {
+	ids, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], query, arguments...)
 	for _, id := range ids {
 		r.touchTable(id).isAltered = true
 	}

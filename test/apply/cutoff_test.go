@@ -47,9 +47,29 @@ func TestUnappliedRows(t *testing.T) {
 			"UPDATE items SET body = repeat('x', 200); UPDATE items SET id = -id WHERE id % 100 = 0; ALTER TABLE items ALTER body SET NOT NULL;"+
 				"INSERT INTO notes VALUES (1); ALTER TABLE notes ADD body text; INSERT INTO notes VALUES (2, 'x'); TRUNCATE staging; INSERT INTO staging VALUES (1)",
 			"DELETE FROM items WHERE id < 9; UPDATE notes SET body = 'later'")),
+		// The store has none of the notes when it alters the configuration, with which it would compute other words than the primary has.
+		delayUpdates(testCase{"altered_configuration", emptyItems + `CREATE TEXT SEARCH CONFIGURATION search (COPY = english);
+			CREATE TABLE notes (id int PRIMARY KEY, body text, words tsvector GENERATED ALWAYS AS (to_tsvector('search', body)) STORED)`, func(s *scenario) {
+			s.mayCopyTables = true
+			s.exec("UPDATE items SET body = repeat('x', 200); INSERT INTO notes SELECT id, 'running' FROM generate_series(1, 40000) id;" +
+				"ALTER TEXT SEARCH CONFIGURATION search ALTER MAPPING FOR asciiword WITH simple")
+			s.cluster.WaitUntilCaughtUp(s.T)
+			store, state := s.cluster.ConnectStore(s.T, 0), ""
+			pgtest.WaitUntil(s.T, "the notes are no longer being copied", func() bool {
+				state = pgtest.QueryValue[string](s.T, store, "SELECT state FROM slipstream.table_state WHERE store_oid = $1::text::regclass", s.schema+".notes")
+				return state != "copying"
+			})
+			if state != "unreplicated" {
+				s.Errorf("the notes are %s with the words %s; expected that they are refused", state,
+					pgtest.QueryValue[string](s.T, store, "SELECT min(words::text) FROM "+s.schema+".notes"))
+			}
+			s.exec("DROP TABLE notes")
+			s.compareTables()
+		}}),
 		precedesCatchUp("exchanged_labels", "CREATE TYPE side AS ENUM ('left', 'right')", "side[]", "'{left}'",
 			"ALTER TYPE side RENAME VALUE 'left' TO 'x'; ALTER TYPE side RENAME VALUE 'right' TO 'left'; ALTER TYPE side RENAME VALUE 'x' TO 'right'"),
 		precedesCatchUp("replaced_attribute", "CREATE TYPE pair AS (a int, b int)", "pair", "(1, 2)", "ALTER TYPE pair DROP ATTRIBUTE b, ADD ATTRIBUTE b int"),
+		precedesCatchUp("replaced_column", "CREATE TABLE pair (a int PRIMARY KEY, b int)", "pair", "(1, 2)", "ALTER TABLE pair DROP b, ADD b int"),
 		precedesCatchUp("reloaded_table", "", "int", "1", "TRUNCATE items;"+loadItems),
 		// The last row is applied ahead of the key changes, one of which then finds an equal key.
 		{"equal_pending_key", accounts, func(s *scenario) {
