@@ -147,7 +147,7 @@ func (r *KeyReader) ReleaseChanges() {
 func (r *KeyReader) ReadKeys(table *Table, changed *change.Change) (keys ChangedKeys, isValid bool) {
 	oldTuple, newTuple := changed.Old, changed.New
 	switch {
-	case changed.Layout != table.Layout:
+	case changed.Layout != table.Layout && changed.Layout != change.InexactLayout: // An inexact row must fail before a later change of its key does.
 		return keys, false
 	case changed.Op == change.OpDelete:
 		keys.Old, isValid = r.readKey(table, oldTuple)

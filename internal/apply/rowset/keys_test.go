@@ -20,6 +20,16 @@ func TestNumericKeysIgnoreOnlyTheirScale(t *testing.T) {
 	}
 }
 
+// Otherwise another worker can fail on the delete first, and its mismatch causes a seed.
+func TestInexactRowHasTheKeyOfItsDelete(t *testing.T) {
+	table, reader := &Table{Layout: 7, ColumnCount: 1, Key: []KeyColumn{{Hashing: HashInteger}}}, NewKeyReader()
+	row := change.Tuple{}.AppendData([]byte{0, 0, 0, 1})
+	inserted, isValid := reader.ReadKeys(table, &change.Change{Op: change.OpInsert, Layout: change.InexactLayout, New: row})
+	if deleted, _ := reader.ReadKeys(table, &change.Change{Op: change.OpDelete, Layout: table.Layout, Old: row}); !isValid || inserted != deleted {
+		t.Errorf("the insert has the keys %v (valid: %t); expected %v", inserted, isValid, deleted)
+	}
+}
+
 // FuzzReadKeys checks that an update with two keys splits into a delete of the old key and an insert of the new one.
 func FuzzReadKeys(f *testing.F) {
 	text := []byte("text")
