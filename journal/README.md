@@ -22,6 +22,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Applying a batch on several connections without a flush](batch-lanes.md) |
 | | [The floor of the lag, and the CPU time per change](lag-floor.md) |
 | | [Dividing work by measured cost, and many medium transactions](measured-weights.md) |
+| | [Page faults in the WAL buffers](wal-buffers.md) |
 | | [Values of 1 to 200 MB](large-values.md) |
 | | [Rows above 1 GiB](oversized-rows.md) |
 | Large transactions | [Stream apply: no transaction loses its parallel work](stream-apply.md) |

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -57,6 +58,30 @@ func (s *Server) prefaultSharedMemory(ctx context.Context) {
 		}
 		return nil
 	})
+}
+
+// MemoryRange is a part of a server's shared memory. It has the same addresses in each of the server's processes.
+type MemoryRange struct{ start, end uintptr }
+
+// FindWALBuffers returns the WAL buffers of the server that conn is connected to. The range is empty if they have huge pages.
+func (s *Server) FindWALBuffers(ctx context.Context, conn *pgx.Conn) (MemoryRange, error) {
+	mapping := findSharedMapping(s.PID())
+	if mapping == nil {
+		return MemoryRange{}, nil
+	}
+	var offset, size int64
+	err := conn.QueryRow(ctx, "SELECT off, size FROM pg_shmem_allocations WHERE name = 'XLOG Ctl'").Scan(&offset, &size)
+	return MemoryRange{mapping.StartAddr + uintptr(offset), mapping.StartAddr + uintptr(offset+size)}, err
+}
+
+// Prefault maps the range's pages in a process of the server. An error only forgoes the gain.
+func (r MemoryRange) Prefault(pid int) {
+	chunkBytes := uintptr(prefaultPagesPerCall * os.Getpagesize())
+	for start := r.start; start < r.end; start += chunkBytes {
+		if touchPages(pid, start, min(start+chunkBytes, r.end)) != nil {
+			return
+		}
+	}
 }
 
 // findSharedMapping returns the postmaster's main shared memory, or nil before it exists or if it has huge pages.

@@ -65,6 +65,9 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		// Clients' errors and statements do not belong in the store's log.
 		"log_min_messages": "log", "log_min_error_statement": "panic", "log_checkpoints": "off",
 	})
+	if config.Medium.Kind == medium.Memory {
+		settings["wal_buffers"] = "32MB" // No write waits for a disk, and each backend maps fewer pages.
+	}
 	maps.Copy(settings, checkpoint.DeriveSettings(freeDiskBytes))
 	installation.EnableWALCompression(settings)
 	if installation.MajorVersion >= 18 {

@@ -74,7 +74,8 @@ type session struct {
 	// hasCatalogPlanner is set while catalogPlannerStatement may be in effect.
 	hasCatalogPlanner bool
 	// changedTables are those whose definitions the session may have changed since its last LoadCatalog.
-	changedTables []change.TableID
+	changedTables   []change.TableID
+	appliedRowCount int
 }
 
 func (s *session) ID() apply.SessionID { return apply.SessionID(s.conn.PgConn().PID()) }
@@ -108,6 +109,7 @@ func (s *session) Apply(ctx context.Context, operations []rowset.Operation) erro
 	if len(operations) == 0 {
 		return nil
 	}
+	s.prefaultWALBuffers(operations)
 	defer s.store.prefetcher.startJob(s.ID(), operations)()
 	// Rows that an update by address misses are updated last. Only around a Move does the order matter.
 	isOrdered := slices.ContainsFunc(operations, func(operation rowset.Operation) bool { return operation.Kind == rowset.Move })

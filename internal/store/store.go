@@ -59,6 +59,7 @@ type Store struct {
 	addresses     addressCache
 	prefetcher    *prefetcher
 	inserts       *fillfactor.InsertObserver
+	walBuffers    postgres.MemoryRange
 	preparedCount atomic.Uint64
 }
 
@@ -77,6 +78,9 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	store.prefetcher = newPrefetcher(ctx, store)
 	if err = store.terminateEarlierSessions(ctx); err == nil {
 		err = store.upgradeCommitRecords(ctx)
+	}
+	if err == nil {
+		store.walBuffers, err = config.Server.FindWALBuffers(ctx, store.control)
 	}
 	if err != nil {
 		store.Close()
