@@ -318,3 +318,66 @@ The [deployment and the command](#100-replicas-with-early-inserts-and-scheduled-
 [The room](store-row-cost.md#room-in-a-table-that-is-loaded-after-the-seed) was there: on the sampled store the heap had 200 MiB before the rebill and 202 MiB after it, with 1,001,120 HOT updates.
 But the median replica still peaked at 1.87 of its 2 cores. During the rebill the eleven that missed used a median of 1.7 cores, and the others 1.5.
 Why this rebill was slower than the later ones of the earlier campaign (p99 of 131 to 135) was not established; the machines differed.
+
+## The full load on 12 and on 100 replicas, after the rebuild of apply
+
+PostgreSQL 18.6, default settings (so stores on disk), TLS on the relays and the gateways, and the same kind of machines. The primary had 8 cores, the benchmark's settings and, from run 2, reserved huge pages. It ran the first relay.
+Each run had a new primary and new stores, and loaded its 5M shipments after the replicas had started. 40,000 bookings/s were offered. Every run is listed, numbered in order.
+**In runs 1 to 8 every answer passed its check, the checksums were equal, and no replica seeded again.**
+
+### Twelve replicas with 8 cores
+
+`slipstream-lab bench full --cluster cluster.json`, behind two following relays. No read was refused. From run 3 the primary had the machine that had needed the least CPU time as a replica in run 2.
+
+| Run | Build | Bookings/s during the rebill | Rebill | Lag | Each replica's p99 | Replicas with a maximum over 350 | Commit on the primary (included) | Standby with feedback |
+|---|---|---|---|---|---|---|---|---|
+| 2 | 9c687b4 | **38,283** | 104 s | 44 / **105** / 585 | 98 to 163 | 4 | 16 / 49 / 239 | |
+| 3 | 9c687b4 | 39,980 | 82 s | 28 / 69 / **1,182** | 59 to 401 | 6 | 7 / 28 / 101 | 89 / 2,041 / 2,110 |
+| 4 | 5bbad5a | 39,980 | 84 s | 32 / 88 / 875 | 62 to 189 | 4 | 9 / 32 / 62 | 10,090 / 17,804 / 17,847 |
+| 8 | 3a49959 | 39,977 | 76 s | 28 / 64 / 948 | 48 to 135 | 1 | 7 / 26 / 51 | |
+| 9 | 3a49959 | | | No result: a machine was lost, and with it the only relay of seven replicas | | | | |
+
+**The standby's figures again measure its link and support no comparison.** In run 4 it had not received up to 687 MB of WAL, and had replayed all but the last megabyte of the rest in every sample. A replica's stream is 3.4 MB/s.
+
+In run 8 a replica's machine used 2.0 to 3.6 cores, with its clients' queries, and wrote 77 to 94 MB/s. The standby's used 2.0 cores and wrote 52 MB/s in run 3.
+
+**Each run's maximum lies in the 10 s after the rebill's commit, when the dashboards first scan the new rows.** That scan logs an image of every page, and the disk then takes 300 to 800 MB/s. Run 4 sampled wait events five times a second. On both replicas with the highest lag
+a checkpoint overlapped the scan. For 0.6 to 1 s the checkpointer wrote or waited for the WAL, while apply waited for `BufferContent` or `XactBuffer`.
+The checkpointer flushes the WAL while it holds the lock of the page that it writes, which would explain it; the locks' holders were not recorded. This is not fixed.
+
+### The smallest replica
+
+The default scenario with `--clients 3 --probe-interval 10ms`, so that 100 replicas have 300 clients, and each has a dashboard. Run 1 (3de0e00) had four replicas of each size, and a standby.
+Its primary held only 32,128 bookings/s during a rebill of 134 s.
+
+| Cores | Each replica's p99 | Highest lag |
+|---|---|---|
+| 2 | 1,627; 1,893; 2,278; 8,826 | 10,366, with reads refused for 8.5 s |
+| 3 | 144; 167; 230; 366 | 608 |
+| 4 | 120; 130; 130; 131 | 552 |
+
+### 100 replicas
+
+One relay followed the first, and ten followed that one, with about ten replicas each. The primary held 39,800 bookings/s or more during the rebill, which took 71 to 78 s. The goal was a p99 under 500 ms.
+
+| Run | Build | Cores | Lag | Median and worst replica's p99 | Replicas under 500 | Longest refusal | Commit on the primary (included) |
+|---|---|---|---|---|---|---|---|
+| 5 | a1181e1 | 3 | 74 / **1,071 / 48,022** | 399; 47,062 | 66 | 48 s | 20 / 68 / 127 |
+| 6 | aa178f2 | 3 | 78 / **1,293 / 12,324** | 428; 11,344 | 56 | 10.4 s | 24 / 71 / 126 |
+| 7 | 3a49959 | 4 | 55 / 188 / **1,522** | 146; 1,143 | 98 | None | 16 / 60 / 108 |
+
+**Four cores met the goal, in their one run. The guess from run 1, that three would do, was wrong:** the faster primary wrote the rebill 1.7 times as fast, and the slowest of 100 machines is slower than the slowest of four.
+The slower 3-core machines were saturated for much of the rebill. In run 7 the machines averaged 1.6 to 3.0 cores, and the median one 2.2.
+
+### The initial load makes its table unavailable
+
+The benchmark loads the shipments in 20 transactions of 250,000 rows, eight at a time, in about 10 s. That is faster than these replicas apply them, so most of them let the table [catch up alone](../docs/bulk-jobs.md), and refused its reads meanwhile.
+No measured rebill had that effect.
+
+| Run | Cores | Replicas that did so | The table was unavailable for |
+|---|---|---|---|
+| 5; 6 | 3 | 93; 90 of 100 | 3.6 to 57 s |
+| 7 | 4 | 76 of 100 | 1.9 to 34 s |
+| 8; 9 | 8 | 12; 12 of 12 | 2.5 to 20 s |
+
+The benchmark waited only for a later marker. So the short run that loaded run 5's tables could not verify three replicas, and run 5 began while one was still catching up; that is its 48 s. It now also waits until the shipments can be read.
