@@ -323,11 +323,11 @@ Why this rebill was slower than the later ones of the earlier campaign (p99 of 1
 
 PostgreSQL 18.6, default settings (so stores on disk), TLS on the relays and the gateways, and the same kind of machines. The primary had 8 cores, the benchmark's settings and, from run 2, reserved huge pages. It ran the first relay.
 Each run had a new primary and new stores, and loaded its 5M shipments after the replicas had started. 40,000 bookings/s were offered. Every run is listed, numbered in order.
-**In runs 1 to 8 every answer passed its check, the checksums were equal, and no replica seeded again.**
+**In each run but the 9th every answer passed its check, the checksums were equal, and no replica seeded again.**
 
 ### Twelve replicas with 8 cores
 
-`slipstream-lab bench full --cluster cluster.json`, behind two following relays. No read was refused. From run 3 the primary had the machine that had needed the least CPU time as a replica in run 2.
+`slipstream-lab bench full --cluster cluster.json`, behind two following relays. No read was refused. In runs 3 to 9 the primary had the machine that had needed the least CPU time as a replica in run 2.
 
 | Run | Build | Bookings/s during the rebill | Rebill | Lag | Each replica's p99 | Replicas with a maximum over 350 | Commit on the primary (included) | Standby with feedback |
 |---|---|---|---|---|---|---|---|---|
@@ -336,6 +336,7 @@ Each run had a new primary and new stores, and loaded its 5M shipments after the
 | 4 | 5bbad5a | 39,980 | 84 s | 32 / 88 / 875 | 62 to 189 | 4 | 9 / 32 / 62 | 10,090 / 17,804 / 17,847 |
 | 8 | 3a49959 | 39,977 | 76 s | 28 / 64 / 948 | 48 to 135 | 1 | 7 / 26 / 51 | |
 | 9 | 3a49959 | | | No result: a machine was lost, and with it the only relay of seven replicas | | | | |
+| 10, on other machines | cfe401a | 39,986 | 62 s | 24 / 47 / 665 | 35 to 113 | 4 | 6 / 13 / 29 | |
 
 **The standby's figures again measure its link and support no comparison.** In run 4 it had not received up to 687 MB of WAL, and had replayed all but the last megabyte of the rest in every sample. A replica's stream is 3.4 MB/s.
 
@@ -379,5 +380,6 @@ No measured rebill had that effect.
 | 5; 6 | 3 | 93; 90 of 100 | 3.6 to 57 s |
 | 7 | 4 | 76 of 100 | 1.9 to 34 s |
 | 8; 9 | 8 | 12; 12 of 12 | 2.5 to 20 s |
+| 10 (cfe401a, which prefaults the WAL buffers; other machines) | 8 | 2 of 12 | 2.7 and 7.8 s |
 
 The benchmark waited only for a later marker. So the short run that loaded run 5's tables could not verify three replicas, and run 5 began while one was still catching up; that is its 48 s. It now also waits until the shipments can be read.
