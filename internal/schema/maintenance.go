@@ -82,6 +82,9 @@ func removeGuards(ctx context.Context, s session) error {
 	oids, err := queryRows(ctx, s.conn, pgx.RowTo[uint32], removable)
 	for _, oid := range oids {
 		err = errors.Join(err, runWithLockTimeout(ctx, s, func() error {
+			if err := s.lockGuardedTable(ctx, oid); err != nil {
+				return err
+			}
 			locked, err := queryRows(ctx, s.conn, pgx.RowTo[uint32], removable+" AND store_oid = $1 FOR UPDATE OF t SKIP LOCKED", oid)
 			if len(locked) == 0 {
 				return err
@@ -90,6 +93,13 @@ func removeGuards(ctx context.Context, s session) error {
 		}))
 	}
 	return err
+}
+
+// lockGuardedTable keeps apply from replacing or dropping the guards of a table, if that still exists.
+func (s session) lockGuardedTable(ctx context.Context, oid uint32) error {
+	return s.exec(ctx, `DO $$ BEGIN
+		EXECUTE coalesce((SELECT format('LOCK ONLY %%s IN SHARE UPDATE EXCLUSIVE MODE', oid::regclass) FROM pg_class WHERE oid = %d), '');
+	END $$`, oid)
 }
 
 // runWithLockTimeout runs action in a transaction, and abandons it if a lock is not free within 50 ms.

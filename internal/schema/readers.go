@@ -119,9 +119,10 @@ func removeChangeGuards(ctx context.Context, s session) error {
 	oids, err := queryRows(ctx, s.conn, pgx.RowTo[uint32], removable)
 	for _, oid := range oids {
 		err = errors.Join(err, runWithLockTimeout(ctx, s, func() error {
-			// The lock keeps apply from replacing the guard between the test and the drop.
+			if err := s.lockGuardedTable(ctx, oid); err != nil {
+				return err
+			}
 			return s.exec(ctx, `DO $$ BEGIN
-				EXECUTE coalesce((SELECT format('LOCK ONLY %%s IN SHARE UPDATE EXCLUSIVE MODE', oid::regclass) FROM pg_class WHERE oid = %[1]d), '');
 				IF EXISTS (%[2]s AND stxrelid = %[1]d) THEN DROP STATISTICS pg_catalog.slipstream_change_%[1]d; END IF;
 			END $$`, oid, removable)
 		}))
