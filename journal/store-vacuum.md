@@ -23,7 +23,7 @@ Two replicas of one primary, with 50,000 rows rewritten every 2 s. Each replica 
 | Autovacuum only | 53 | 74 | 74 | 74 |
 | With prompt vacuums | 50 | 59 | 64 | 64 |
 
-Both level off, so **this did not reproduce the 36-fold size**, and no run lasted an hour. A table of up to 64 MB can still get the fillfactor 10, and so ten times its size.
+Both level off, so **this did not reproduce the 36-fold size**. A table of up to 64 MB can still get the fillfactor 10, and so ten times its size.
 
 **Wrong guess: a prompt vacuum saves writes after a rebill**, because the scan and the vacuum would then dirty a page within one checkpoint. One run with three replicas on 8 cores, 8,000 bookings/s and two 4M-row rebills:
 
@@ -35,3 +35,28 @@ Both level off, so **this did not reproduce the 36-fold size**, and no run laste
 
 A likely reason is that the first scan prunes a heap-only rebill, so that autovacuum has little left to do. Large tables were therefore left to autovacuum; that variant was not run.
 **A rebilled table is still written again for its hint bits.** No setting avoids that with checksums on.
+
+## An hour with rebills and long readers
+
+One run of 3de0e00, which still vacuumed large tables promptly, with PostgreSQL 18.6 and a default store on one 8-core virtual machine. Its 24 GB of disk limited the rate.
+
+```sh
+slipstream-lab bench --replicas 1 --store-medium disk --rate 4000 --rows 2000000 --rounds 42 --margin 60s --duration 60m --primary-setting max_wal_size=2GB
+```
+
+A rebill ran about every 80 s until minute 56. Beside the 25 clients, one reader of the replica held a snapshot for 4 minutes in every 5, and another held consecutive ones for 30 s each.
+Lag was 9 / 26 / 144 ms (p50 / p99 / max), and its maximum in each 10 minutes was 75, 136, 144, 82, 143 and 79. No read failed, the 126 completed snapshots each gave the same sum twice, and the checksums were equal.
+
+| MiB, with indexes; replica / primary | Minute 0 | 5 | 16 | 37 | 42 | 60 |
+|---|---|---|---|---|---|---|
+| Shipments | 452 / 249 | 912 / 502 | 921 / 567 | 922 / 585 | 1,346 / 585 | 1,346 / 586 |
+| Customers | 16 / 36 | 114 / 37 | 121 / 37 | 130 / 37 | 132 / 37 | 135 / 37 |
+| Bookings | 0 / 0 | 118 / 118 | 358 / 358 | 848 / 848 | 971 / 971 | 1,369 / 1,369 |
+| The store's `progress` and `undo` tables | 0 | 4.4 | 4.6 | 4.8 | 5.0 | 5.1 |
+| Resident size of the replica's process | 163 | 219 | 359 | 361 | 346 | 203 |
+| Of the relay's | 50 | 401 | 402 | 403 | 404 | 404 |
+| Private memory of the store | 89 | 167 | 175 | 177 | 177 | 177 |
+
+Lag and memory levelled off. The shipments made one late step, from 1.6 to 2.3 times the primary's size, at the end of the only snapshot that overlapped four rebills. The store does not return that space.
+**The customers had not quite levelled off:** at 3.6 times the primary's size they still grew by 1.7 MiB in 10 minutes, against 6 early in the run. The other tables stayed within 8% of the primary's, and the store's WAL under 1.3 GB.
+The run was not repeated after large tables had been left to autovacuum.
