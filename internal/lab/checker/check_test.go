@@ -345,6 +345,8 @@ func TestCheck(t *testing.T) {
 		{"DDL ends a reader of its table", accepted, func(_ *testing.T, h *History) { h.failRead(11, "40001").HasDDLTables = true }},
 		{"DDL ends a reader of other tables", ReadErrors, func(_ *testing.T, h *History) { h.failRead(11, "40001") }},
 		{"reader deadlocks with DDL", ReadErrors, func(_ *testing.T, h *History) { h.failRead(11, "40P01").HasDDLTables = true }},
+		{"refusal before the first answer", accepted, func(_ *testing.T, h *History) { h.failRead(1, "57P03") }},
+		{"refusal after the first answer", ReadErrors, func(_ *testing.T, h *History) { h.failRead(2, "57P03") }},
 		{"connection lost without a fault", ReadErrors, func(_ *testing.T, h *History) { h.failRead(11, "") }},
 		{"job's table unreadable for 50 s", accepted, func(_ *testing.T, h *History) { h.addJobReads(20, 70) }},
 		{"job's table unreadable for 70 s", Liveness, func(_ *testing.T, h *History) { h.addJobReads(20, 90) }},

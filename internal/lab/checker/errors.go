@@ -19,7 +19,9 @@ func checkReadErrors(history *History, episodes map[string][]episode) []Violatio
 				upgradeEnd = episode.recovered
 			}
 		}
-		for _, read := range history.listReads(node) {
+		// Until its first answer, a replica can still be seeding or lack the workload's tables.
+		reads := history.listReads(node)
+		for _, read := range reads[slices.IndexFunc(reads, func(read Read) bool { return read.Failure == nil })+1:] {
 			if read.Failure == nil || slices.ContainsFunc(damages, func(damage period) bool { return damage.contains(read.End) }) {
 				continue
 			}
