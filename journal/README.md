@@ -79,5 +79,6 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Fault testing](fault-testing.md) |
 | | [Faults under the full load](faults-under-load.md) |
 | | [Power loss with early inserts](power-loss.md) |
+| | [An independent check after the rewrite of apply](independent-check.md) |
 | | [Repeated runs under CPU contention, and a review of the newest code](soak-tests.md) |
 | | [The gateway tests' time, and the delay of a revocation](gateway-test-time.md) |
