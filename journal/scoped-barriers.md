@@ -19,3 +19,8 @@ that holds a lock that the DDL needs next. So the gateway repeats such a first q
 In `TestNewReadsWaitForChangesOfTheirObjects`, run with 36 changes of the objects that 9 clients read, 146,857 reads gave no error and no wrong result. Lag and the guard's cost were not measured.
 
 Schema renames, casts, operators, enum labels, extensions and text search keep the global barrier: a query can depend on them without naming them or locking anything.
+
+## Dropping a guard
+
+A read once failed with `XX000` about a second after a change of its table's owner, and a differential episode seeded again on "cache lookup failed for statistics object". `DROP STATISTICS` takes no lock that a planner
+waits for, and a loop of it reproduces that error in reads. An exclusive lock would never be granted on a busy table. So the gateway repeats such a first query and otherwise reports `40001`, and apply resumes without a seed.

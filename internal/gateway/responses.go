@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+
+	"slipstream/internal/postgres"
 )
 
 const (
@@ -232,6 +234,10 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 	if string(code) == codeDeadlockDetected && !s.hasError { // Readers' locks conflict only with those of a schema change.
 		s.attempt.conflict = conflictSchemaChange
 		s.fail(errBlockingLock)
+	}
+	if message, _ := findErrorField(body, 'M'); postgres.IsCatalogRace(string(code), string(message)) && !s.hasError {
+		s.attempt.conflict = conflictSchemaChange
+		s.fail(errChangedDefinition)
 	}
 	s.noteGuardError(code, body)
 	s.check(s.login.explainRoleError(body))

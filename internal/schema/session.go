@@ -10,6 +10,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"slipstream/internal/postgres"
 )
 
 // unsupportedError says that the store cannot represent an object.
@@ -24,7 +26,7 @@ func describeFailure(err error) string {
 		return string(unsupported)
 	}
 	serverError, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok {
+	if !ok || postgres.IsCatalogRace(serverError.Code, serverError.Message) {
 		return ""
 	}
 	for _, prefix := range []string{"08", "25", "40", "53", "55P03", "57", "58030", "XX001", "XX002"} {

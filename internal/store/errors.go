@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/apply/rowset"
+	"slipstream/internal/postgres"
 )
 
 // ErrDamaged means that the store's files do not hold what was written to them.
@@ -39,8 +40,8 @@ func IsPermanent(err error) bool {
 	switch serverErr.Code[:2] {
 	case "08", "40", "53", "57": // Connection, rollback, resources, intervention.
 		return false
-	case "XX": // DDL that takes no lock on its table, such as GRANT, can meet housekeeping's change of the same catalog row.
-		return !strings.HasPrefix(serverErr.Message, "tuple concurrently ")
+	case "XX":
+		return !postgres.IsCatalogRace(serverErr.Code, serverErr.Message)
 	case "58": // An I/O error can pass, but a missing file does not return.
 		return serverErr.Code == "58P01"
 	}
