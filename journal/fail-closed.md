@@ -52,3 +52,8 @@ An incarnation in `History` would change every format, and nobody knows the fork
 A test failed intermittently: after `CREATE CAST` and `DROP CAST`, a table stayed refused. The first guess was that the drop's entry could not clear the refusal. That sequence passes.
 The cause was a relay's poll *during* the dropping transaction: the command saw a published table and left it, and the relay saw the cast and unpublished it. Neither locks the table. Every table that a command
 affects only through a type is now examined again by a relay after the commit, which also covers two transactions that each remove one of two reasons.
+
+## A restore that begins during a set-up
+
+`pg_restore --clean` once failed right after a restore with `--disable-triggers`. By the logs, the relay had found no restore and then repeated its set-up for that harmless change, which created again what the next restore had just dropped.
+A repeated set-up now looks for a restore again just before its commit.

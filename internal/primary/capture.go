@@ -58,14 +58,16 @@ func findInterruption(reason *string, err error) error {
 	return fmt.Errorf("%w: %s", ErrCaptureInterrupted, *reason)
 }
 
+const findRestoreSQL = `
+	SELECT coalesce(min(format('%s (process %s)', application_name, pid)), '') FROM pg_stat_activity
+	WHERE datname = current_database() AND (application_name = 'pg_restore'
+	    OR application_name = 'psql' AND (state = 'active' OR state_change > now() - interval '1 s')
+	       AND query ~ '^((DROP|CREATE|ALTER|COMMENT|GRANT|REVOKE|SET default_\w+) |SELECT pg_catalog\.|COPY \S+\..* FROM stdin;)')`
+
 // FindRestore names a session that seems to be restoring a dump into the database, or returns "". The dump contains
 // the objects of set-up, so the restore would fail if a relay created them first.
 func FindRestore(ctx context.Context, conn *pgx.Conn) (session string, err error) {
-	err = conn.QueryRow(ctx, `
-		SELECT coalesce(min(format('%s (process %s)', application_name, pid)), '') FROM pg_stat_activity
-		WHERE datname = current_database() AND (application_name = 'pg_restore'
-		    OR application_name = 'psql' AND (state = 'active' OR state_change > now() - interval '1 s')
-		       AND query ~ '^((DROP|CREATE|ALTER|COMMENT|GRANT|REVOKE|SET default_\w+) |SELECT pg_catalog\.|COPY \S+\..* FROM stdin;)')`).Scan(&session)
+	err = conn.QueryRow(ctx, findRestoreSQL).Scan(&session)
 	return session, err
 }
 

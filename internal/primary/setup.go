@@ -40,13 +40,24 @@ func SetupSQL() string { return wrapInTransaction(capture.InstallSQL()) }
 
 // Setup creates the schema slipstream, its tables, the publication and the event triggers in one
 // transaction, or repairs them. It is idempotent, and several relays may call it at once. After a repair, call CloseGap.
-func Setup(ctx context.Context, dsn string) error {
+func Setup(ctx context.Context, dsn string) error { return runSetup(ctx, dsn, SetupSQL()) }
+
+// RepeatSetup is Setup after FindRestore has found nothing. It rolls back if a restore has begun meanwhile.
+func RepeatSetup(ctx context.Context, dsn string) error {
+	return runSetup(ctx, dsn, wrapInTransaction(capture.InstallSQL()+`
+		DO $restore$ BEGIN
+			PERFORM pg_stat_clear_snapshot();
+			IF (`+findRestoreSQL+`) <> '' THEN RAISE 'a restore has begun'; END IF;
+		END $restore$;`))
+}
+
+func runSetup(ctx context.Context, dsn, script string) error {
 	conn, err := Connect(ctx, dsn)
 	if err != nil {
 		return err
 	}
 	defer Close(conn)
-	if err := runScript(ctx, conn, SetupSQL()); err != nil {
+	if err := runScript(ctx, conn, script); err != nil {
 		return fmt.Errorf("set up the primary: %w", err)
 	}
 	return nil

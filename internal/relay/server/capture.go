@@ -94,7 +94,7 @@ func (g *captureGuard) repairObjects(ctx context.Context, session *primary.Sessi
 		return errors.New("the relay is about to repair it")
 	}
 	g.logger.Warn("repairing the objects of set-up", "reason", g.state.Interruption)
-	return primary.Setup(ctx, g.primaryDSN)
+	return primary.RepeatSetup(ctx, g.primaryDSN)
 }
 
 // runSource calls run, which continues a log that ends at after, until runQuery notices an interruption.
@@ -141,7 +141,7 @@ func (g *captureGuard) checkObjects(ctx context.Context, conn *pgx.Conn) error {
 	if restore, err := primary.FindRestore(ctx, conn); err != nil || restore != "" {
 		return err
 	}
-	if err := primary.Setup(ctx, g.primaryDSN); err != nil && ctx.Err() == nil {
+	if err := primary.RepeatSetup(ctx, g.primaryDSN); err != nil && ctx.Err() == nil {
 		g.setupFailures.Warn(g.logger, "cannot repeat the set-up after a harmless change of its objects", err)
 	}
 	return nil
