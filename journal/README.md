@@ -72,6 +72,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [Readers take CPU time from apply](reader-priority.md) |
 | Benchmarks | [The benchmark's workload and lag measurement](benchmark-workload.md) |
 | | [Measuring any job](benchmark-jobs.md) |
+| | [The figures of release d656498](figures-of-d656498.md) |
 | | [Workloads that the code was not tuned to](untuned-workloads.md) |
 | | [Twelve replicas on one machine](twelve-replicas.md) |
 | | [Separate machines: 12 and 100 replicas, and a second fault campaign](separate-machines.md) |

@@ -32,3 +32,20 @@ would count as a wait. So it reads one row by its key.
 
 One run with twelve replicas reported both. The cause, by reading: after the measured time, the benchmark walked all data directories and read every backend's page tables, and stopped the load only after that.
 Markers of that period did not count, but its refusals did. So the replica really was over 12 s behind, under load. The load now stops first, and every marker after the warm-up counts.
+
+## Generated jobs on cfe401a
+
+[Performance](../docs/performance.md#bulk-jobs) has the summary. These seeds exceeded 1 s with 2M rows on 8 cores, and are where to continue:
+
+| Seed | Job | Maximum lag, ms | Standby |
+|---|---|---|---|
+| 9301 | 64 sessions, 40 further columns, 8 partitions | 4,928, and 74 failed reads | 2,518 |
+| 9300 | 200 sessions | 2,767 | 1,602 |
+| 9205, 9303, 9203 | A column with a volatile default, among other steps | 1,391; 1,271; 1,002 | 1,207; 1,084; 1,083 |
+| 9104 | No key, and a TOAST value in each row | 1,109 | 1,005 |
+
+Three alternating pairs with d656498 on such a machine showed what the rebuilt apply and the frozen seed cost. A seed of 5M rows takes 18.8 to 20.5 s instead of 13.2 to 14.8. A booking takes 7.2 to 8.8 µs in Go
+instead of 5.9 to 6.6, and a rebill's row 9.0 to 9.6 µs in the store instead of 7.7 to 8.1. Bookings drain at 244,000 to 261,000 a second instead of 230,000 to 239,000, and rows at 546,000 to 582,000 instead of 572,000 to 615,000.
+
+On 32 cores, three disk stores had 21 / 115 / 381 and 17 / 80 / 188 ms in the plain rebill, and d656498 had 17 / 40 / 334 between them. The primary's own commits had a p99 of 59, 50 and 19 ms, and a test on two cores overlapped the first run.
+The new checkpoints may delay a primary that shares their disk; that was not examined. At 100,000 bookings/s the p99 was 76 ms against 68.
