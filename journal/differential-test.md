@@ -44,3 +44,18 @@ Three differences depended on the plan: `LIKE` under a nondeterministic collatio
 Before version 18 such a table can be published. Version 18 rejects its updates unless the publication has `publish_generated_columns`, and always with a virtual column. That option was not built:
 it sends the generated values of every table, and a Relation message does not say which columns they are.
 Such tables were briefly replicated before 18, which the runs above include. That was reverted: `pg_upgrade` keeps the publication, so their updates would have failed on the upgraded primary.
+
+## A run of 56 minutes
+
+Seeds 10000 to 10195 on both sources, alternately on 15 and 18: 392 episodes, 544,411 equal answers and 19,326 refusals (3.4%). The first 15 groups of seeds ran on 1a3eace, and the others on cfe401a. Seventeen episodes failed.
+
+| Seeds | Finding | Outcome |
+|---|---|---|
+| 10140, both sources | **Wrong values**, found by `verify`: `ADD COLUMN` with an `xml` default lost its declaration | Fixed for `xml` and `xml[]`: the table is copied. A domain over `xml` and an `xml` constant in a view presumably still lose it. |
+| 10010, 10012, 10020, 10038 | A seed on pgoutput after a row with `xml` | Fixed; they pass now |
+| 10049, 10095, 10184, 10192 | A [dropped guard](scoped-barriers.md#dropping-a-guard) failed a read, or caused a seed | Fixed; not run again |
+| 10139 | The Stream Start of transaction 0 again, and so a seed | Open |
+| 10075, 10160 | An index with an extension's operator is left out | Open |
+| 10099 | A function fails only on the replica: no equality operator for `point` | Open |
+| 10182, both sources | `verify` reports a view whose text differs only in a function's column list | Open |
+| 10185 | The standby's port was taken | A defect of the test's port choice |

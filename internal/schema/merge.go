@@ -169,6 +169,9 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 	if o.Class == classColumn && o.previous != nil && o.previous.Type.ID == pgtype.XMLOID && o.Type.ID != pgtype.XMLOID {
 		r.touchTable(o.OID).isRewritten = true // The new type shows the declarations that pgoutput has not sent.
 	}
+	if !r.isSeeding && o.previous == nil && o.MissingValue != "" && (o.Type.ID == pgtype.XMLOID || o.Type.ID == pgtype.XMLArrayOID) {
+		r.touchTable(o.OID).isRewritten = true // The text of MissingValue lacks a declaration.
+	}
 	if o.Class == classReplication && isWritten {
 		r.touchTable(o.OID).isRepublished = true
 	}

@@ -41,6 +41,8 @@ func TestXMLKeepsItsDeclaration(t *testing.T) {
 		c.ExecPrimary(t, "DELETE FROM keyless WHERE body::text LIKE '%UTF%'")
 		checkSameOutcomes(t, c, "NONE", queries...)
 		checkCommand(t, c, true, "3 of 3 tables are equal", "verify")
+		c.ExecPrimary(t, `ALTER TABLE message ADD added xml DEFAULT '<?xml version="1.0"?><a/>'`)
+		checkSameOutcomes(t, c, "NONE", "SELECT added::text FROM message")
 		c.ExecPrimary(t, insertSQL+"ALTER TABLE message ALTER body TYPE text")
 		if source == "wal" {
 			checkSameOutcomes(t, c, "NONE", "SELECT id, body FROM message")
