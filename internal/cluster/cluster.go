@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/datadir"
+	"slipstream/internal/loopback"
 	"slipstream/internal/medium"
 	"slipstream/internal/postgres"
 )
@@ -82,7 +83,7 @@ type Cluster struct {
 
 	options        Options
 	control        *datadir.Directory
-	ports          *portAllocator
+	ports          *loopback.PortAllocator
 	reader         credentials
 	readerPassword string
 }
@@ -118,7 +119,7 @@ func open(options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("locate the slipstream program: %w", err)
 	}
-	c := &Cluster{options: options, ports: &portAllocator{nextPort: options.BasePort}}
+	c := &Cluster{options: options, ports: &loopback.PortAllocator{NextPort: options.BasePort}}
 	if c.Installation, err = postgres.Find(options.PostgresBinDirectory); err != nil {
 		return nil, err
 	}
@@ -190,7 +191,7 @@ func (c *Cluster) addNode(nodes *[]*Node, config NodeConfig) (*Node, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", config.Name, err)
 		}
-		*address = formatLoopbackAddress(port)
+		*address = loopback.FormatAddress(port)
 	}
 	if c.options.ConfigureNode != nil {
 		c.options.ConfigureNode(&config)
@@ -201,7 +202,7 @@ func (c *Cluster) addNode(nodes *[]*Node, config NodeConfig) (*Node, error) {
 }
 
 // AllocatePort returns the cluster's next unused loopback port.
-func (c *Cluster) AllocatePort() (int, error) { return c.ports.allocate() }
+func (c *Cluster) AllocatePort() (int, error) { return c.ports.Allocate() }
 
 // Nodes returns the relays and then the replicas.
 func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Relays, c.Replicas) }
@@ -240,7 +241,7 @@ func (c *Cluster) release() (err error) {
 	if c.Primary != nil {
 		err = c.Primary.Close()
 	}
-	c.ports.release()
+	c.ports.Release()
 	err = errors.Join(err, c.control.Close())
 	c.control = nil
 	return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/loopback"
 	"slipstream/internal/postgres"
 )
 
@@ -65,8 +66,8 @@ func (c *Cluster) startOwnPrimary(ctx context.Context) error {
 		return fmt.Errorf("create database %s on the primary: %w", Database, err)
 	}
 	c.reader = credentials{superuserName, password, Database}
-	c.PrimaryDSN = c.reader.formatDSN(formatLoopbackAddress(port))
-	c.options.Logger.Info("primary started", "address", formatLoopbackAddress(port), "version", c.Installation.MajorVersion)
+	c.PrimaryDSN = c.reader.formatDSN(loopback.FormatAddress(port))
+	c.options.Logger.Info("primary started", "address", loopback.FormatAddress(port), "version", c.Installation.MajorVersion)
 	return nil
 }
 

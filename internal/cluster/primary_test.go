@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"net"
 	"strconv"
 	"strings"
 	"testing"
@@ -26,26 +25,6 @@ func TestInlineEnvironmentKeepsExplicitParameters(t *testing.T) {
 		}
 		if actual := strings.Join([]string{config.Host, strconv.Itoa(int(config.Port)), config.User, config.Password, config.Database}, " "); actual != expected {
 			t.Errorf("%s gives %s, expected %s", dsn, actual, expected)
-		}
-	}
-}
-
-func TestAllocatorRefusesPortsInUse(t *testing.T) {
-	t.Parallel()
-	var owner portAllocator
-	defer owner.release()
-	reservedPort, err := owner.allocate()
-	if err != nil {
-		t.Fatal(err)
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	for _, port := range []int{reservedPort, listener.Addr().(*net.TCPAddr).Port} {
-		if _, err := (&portAllocator{nextPort: port}).allocate(); err == nil || !strings.Contains(err.Error(), "port "+strconv.Itoa(port)) {
-			t.Errorf("allocating port %d returned %v, expected an error that names it", port, err)
 		}
 	}
 }

@@ -4,10 +4,7 @@ package pgtest
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
-	"math/rand/v2"
-	"net"
 	"os"
 	"testing"
 	"time"
@@ -15,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"slipstream/internal/loopback"
 	"slipstream/internal/postgres"
 )
 
@@ -39,11 +37,8 @@ func startServer(t testing.TB, settings map[string]string, initdbArguments []str
 	if err != nil {
 		t.Fatal(err)
 	}
-	// The listener keeps other tests from choosing the port while initdb runs.
-	listener := listenOnFreePort(t)
-	defer listener.Close()
 	config := postgres.Config{
-		Installation: installation, Directory: t.TempDir(), Port: listener.Addr().(*net.TCPAddr).Port, HostAuthentication: "trust",
+		Installation: installation, Directory: t.TempDir(), Port: FindFreePort(t), HostAuthentication: "trust",
 		Settings:        map[string]string{"shared_buffers": "64MB", "fsync": "off", "max_prepared_transactions": "100", "max_connections": "200"},
 		InitdbArguments: initdbArguments, RecoversByPromotion: settings["hot_standby"] == "off",
 	}
@@ -62,7 +57,6 @@ func startServer(t testing.TB, settings map[string]string, initdbArguments []str
 	if err := initialize(server); err != nil {
 		t.Fatal(err)
 	}
-	_ = listener.Close()
 	if err := server.Start(t.Context()); err != nil {
 		t.Fatal(err)
 	}
@@ -81,25 +75,16 @@ func getPrimarySettings(settings map[string]string) map[string]string {
 	return merged
 }
 
-// FindFreePort returns an unused loopback port below the range of ephemeral ports, so that no
-// outgoing connection takes it while its server restarts.
+// FindFreePort returns an unused loopback port, which no other test or cluster chooses until the test ends.
 func FindFreePort(t testing.TB) int {
 	t.Helper()
-	listener := listenOnFreePort(t)
-	defer listener.Close()
-	return listener.Addr().(*net.TCPAddr).Port
-}
-
-func listenOnFreePort(t testing.TB) net.Listener {
-	t.Helper()
-	for range 100 {
-		port := 10000 + rand.IntN(10000)
-		if listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
-			return listener
-		}
+	var ports loopback.PortAllocator
+	t.Cleanup(ports.Release)
+	port, err := ports.Allocate()
+	if err != nil {
+		t.Fatal(err)
 	}
-	t.Fatal("no free port in 100 attempts")
-	return nil
+	return port
 }
 
 // TCPDSN returns a connection URL for the superuser on the loopback port.

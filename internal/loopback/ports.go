@@ -1,4 +1,5 @@
-package cluster
+// Package loopback reserves TCP ports for local clusters and tests.
+package loopback
 
 import (
 	"errors"
@@ -14,19 +15,21 @@ const (
 	freePortAttempts = 1000
 )
 
-// portAllocator hands out consecutive ports or, if nextPort is zero, free ones.
-type portAllocator struct {
-	nextPort int
-	// reservations are abstract Unix sockets named after the ports. They keep other clusters on
+// PortAllocator hands out consecutive ports or, if NextPort is zero, free ones.
+type PortAllocator struct {
+	NextPort int
+	// reservations are abstract Unix sockets named after the ports. They keep other allocators on
 	// this machine from picking a port whose node is not running.
 	reservations []net.Listener
 }
 
-func formatLoopbackAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+// FormatAddress returns the loopback address with port.
+func FormatAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
-func (a *portAllocator) allocate() (int, error) {
-	if port := a.nextPort; port != 0 {
-		a.nextPort++
+// Allocate returns a port that stays reserved until Release.
+func (a *PortAllocator) Allocate() (int, error) {
+	if port := a.NextPort; port != 0 {
+		a.NextPort++
 		return port, a.reserve(port)
 	}
 	var err error
@@ -39,12 +42,12 @@ func (a *portAllocator) allocate() (int, error) {
 	return 0, fmt.Errorf("no free port in %d attempts: %w", freePortAttempts, err)
 }
 
-func (a *portAllocator) reserve(port int) error {
+func (a *PortAllocator) reserve(port int) error {
 	reservation, err := net.Listen("unix", fmt.Sprintf("@slipstream-port-%d", port))
 	if err != nil {
 		return fmt.Errorf("port %d is in use by another cluster: %w", port, err)
 	}
-	listener, err := net.Listen("tcp", formatLoopbackAddress(port))
+	listener, err := net.Listen("tcp", FormatAddress(port))
 	if err != nil {
 		return errors.Join(fmt.Errorf("port %d is not available: %w", port, err), reservation.Close())
 	}
@@ -52,7 +55,8 @@ func (a *portAllocator) reserve(port int) error {
 	return listener.Close()
 }
 
-func (a *portAllocator) release() {
+// Release ends all reservations.
+func (a *PortAllocator) Release() {
 	for _, reservation := range a.reservations {
 		_ = reservation.Close()
 	}
