@@ -238,11 +238,12 @@ func (c *comparison) scanSide(ctx context.Context, side side, visit func(*row)) 
 	expressions := make([]string, len(table.Columns))
 	for index := range expressions {
 		if expressions[index] = table.FormatValue(index); !table.HasBinaryFormat[index] {
-			expressions[index] += "::text"
+			// A cast to text can call a function of the type's owner.
+			expressions[index] = fmt.Sprintf("CASE num_nulls(%[1]s) WHEN 0 THEN concat(%[1]s) END AS %[1]s", expressions[index])
 		}
 	}
 	if len(table.GeneratedColumns) > 0 {
-		expressions = append(expressions, table.FormatGeneratedHash())
+		expressions = append(expressions, table.FormatGeneratedHash()+" AS ctid") // No column can have that name.
 	}
 	var nextIndex atomic.Int64
 	var group errgroup.Group

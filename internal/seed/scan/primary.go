@@ -89,6 +89,7 @@ func openPrimary(ctx context.Context, dsn string, reportWait func(string), openV
 		return nil, err
 	}
 	defer snapshot.closeOnError(&err)
+	snapshot.isPrimary = true
 	if err := snapshot.acquireAdmission(ctx, reportWait); err != nil {
 		return nil, err
 	}

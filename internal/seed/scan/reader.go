@@ -23,11 +23,22 @@ var ErrTableChanged = errors.New("the table was truncated, altered or dropped du
 type Reader struct {
 	snapshot *Snapshot
 	*session
+	// hasWritten is set if the transaction can have created the objects of ownerFunctionSQL.
+	hasWritten bool
+}
+
+// formatReaderSQL begins a reader's transaction. On the primary, CopyRange makes it read-only after ownerFunctionSQL.
+func (s *Snapshot) formatReaderSQL() string {
+	begin := beginSQL
+	if s.isPrimary {
+		begin += "; SET TRANSACTION READ WRITE"
+	}
+	return begin + "; " + formatSetSnapshotSQL(s.name) + "; SAVEPOINT unlocked"
 }
 
 // OpenReader opens another connection inside the snapshot.
 func (s *Snapshot) OpenReader(ctx context.Context) (*Reader, error) {
-	opened, err := s.openSession(ctx, formatImportSQL(s.name)+"; SAVEPOINT unlocked")
+	opened, err := s.openSession(ctx, s.formatReaderSQL())
 	if err != nil {
 		return nil, err
 	}
@@ -38,25 +49,32 @@ func (s *Snapshot) OpenReader(ctx context.Context) (*Reader, error) {
 func (r *Reader) Close() { r.close() }
 
 // CopyRange writes the rows of a range to output in COPY's binary or text format. selectList is
-// usually from table.FormatSelectList. It returns an error that wraps ErrTableChanged if the output is
+// usually from table.FormatSelectList, and its columns have distinct names. It returns an error that wraps ErrTableChanged if the output is
 // not the snapshot's.
 func (r *Reader) CopyRange(ctx context.Context, table *Table, blocks BlockRange, selectList string, isBinary bool, output io.Writer) error {
 	condition := fmt.Sprintf("ctid >= '(%d,0)'", blocks.First)
 	if blocks.End > 0 {
 		condition += fmt.Sprintf(" AND ctid < '(%d,0)'", blocks.End)
 	}
-	statement := fmt.Sprintf("COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT %s",
-		selectList, table.QualifiedName(), condition, FormatCopyOptions(isBinary))
+	query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE %s", selectList, table.QualifiedName(), condition)
 
 	err := r.runAndUnlock(ctx, table, true, func() error {
 		copyCtx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		monitored := &activityWriter{output: output}
 		go monitored.cancelWhenInactive(copyCtx, cancel)
-		if _, err := r.conn.Exec(copyCtx, "SET LOCAL enable_seqscan = off; SET LOCAL enable_tidscan = on"); err != nil {
+		source, err := r.prepareCopySource(copyCtx, table, selectList, query)
+		if err != nil {
 			return err
 		}
-		_, err := r.conn.PgConn().CopyTo(copyCtx, monitored, statement)
+		settings := "SET LOCAL enable_seqscan = off; SET LOCAL enable_tidscan = on"
+		if r.snapshot.isPrimary {
+			settings += "; SET LOCAL transaction_read_only = on"
+		}
+		if _, err := r.conn.Exec(copyCtx, settings); err != nil {
+			return err
+		}
+		_, err = r.conn.PgConn().CopyTo(copyCtx, monitored, "COPY "+source+" TO STDOUT "+FormatCopyOptions(isBinary))
 		if err != nil && copyCtx.Err() != nil {
 			return context.Cause(copyCtx)
 		}
@@ -66,6 +84,17 @@ func (r *Reader) CopyRange(ctx context.Context, table *Table, blocks BlockRange,
 		return fmt.Errorf("read table %s from block %d: %w", table.QualifiedName(), blocks.First, err)
 	}
 	return nil
+}
+
+// prepareCopySource returns the table or the parenthesized query that COPY reads to get the result of query.
+func (r *Reader) prepareCopySource(ctx context.Context, table *Table, selectList, query string) (source string, err error) {
+	if r.snapshot.isPrimary {
+		if len(table.Ranges) == 1 && !table.isMaterializedView && selectList != "" && selectList == table.ColumnList() {
+			return table.QualifiedName() + " (" + selectList + ")", nil // This form does not use the planner.
+		}
+		query, err = r.prepareRestrictedQuery(ctx, table, query)
+	}
+	return "(" + query + ")", err
 }
 
 // FormatCopyOptions returns the option list of a COPY statement.
@@ -86,11 +115,12 @@ func (r *Reader) runAndUnlock(ctx context.Context, table *Table, readsRows bool,
 	defer r.mutex.Unlock()
 	readErr := read()
 	pgErr, isServerError := errors.AsType[*pgconn.PgError](readErr)
-	if readErr != nil && (!isServerError || r.conn.IsClosed()) {
+	isChanged := errors.Is(readErr, ErrTableChanged)
+	if readErr != nil && (!isServerError && !isChanged || r.conn.IsClosed()) {
 		return readErr
 	}
 	const lockNotAvailable = "55P03"
-	isChanged := isServerError && pgErr.Code == lockNotAvailable
+	isChanged = isChanged || isServerError && pgErr.Code == lockNotAvailable
 	if readsRows || readErr != nil {
 		if err := r.snapshot.VisitChangedTables(ctx, []*Table{table}, func(int) { isChanged = true }); err != nil {
 			return errors.Join(readErr, err)
@@ -98,7 +128,7 @@ func (r *Reader) runAndUnlock(ctx context.Context, table *Table, readsRows bool,
 	}
 	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
 	defer cancel()
-	if _, err := r.conn.Exec(ctx, "ROLLBACK TO unlocked"); err != nil {
+	if err := r.endRead(ctx); err != nil {
 		return errors.Join(readErr, err)
 	}
 	if isChanged {

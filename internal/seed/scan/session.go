@@ -37,9 +37,9 @@ SET idle_in_transaction_session_timeout = '20s'; SET idle_session_timeout = '20s
 SET tcp_user_timeout = '30s'; SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 3;
 SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout';`
 
-// scanSettingsSQL keeps rows in physical order.
+// scanSettingsSQL keeps rows in physical order, and the planner from evaluating CHECK constraints.
 const scanSettingsSQL = FormatSettingsSQL + abandonmentSettingsSQL + `
-SET jit = off; SET plan_cache_mode = force_generic_plan; SET max_parallel_workers_per_gather = 0; SET synchronize_seqscans = off; SET lock_timeout = '10s'`
+SET constraint_exclusion = off; SET jit = off; SET plan_cache_mode = force_generic_plan; SET max_parallel_workers_per_gather = 0; SET synchronize_seqscans = off; SET lock_timeout = '10s'`
 
 // ConnectFunc opens a connection to the database to scan.
 type ConnectFunc func(context.Context) (*pgx.Conn, error)

@@ -30,6 +30,8 @@ type Snapshot struct {
 	Position change.Position
 
 	connect ConnectFunc
+	// isPrimary is false for a store, whose indexes and statistics objects have only checked expressions.
+	isPrimary bool
 	// exporter is in the transaction that exported name. It stays open until Close.
 	exporter *session
 	name     string
@@ -56,8 +58,10 @@ func (s *Snapshot) export(ctx context.Context) error {
 	return nil
 }
 
-func formatImportSQL(name string) string {
-	return beginSQL + "; SET TRANSACTION SNAPSHOT E'" + strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(name) + "'"
+func formatImportSQL(name string) string { return beginSQL + "; " + formatSetSnapshotSQL(name) }
+
+func formatSetSnapshotSQL(name string) string {
+	return "SET TRANSACTION SNAPSHOT E'" + strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(name) + "'"
 }
 
 // OpenStore takes a snapshot of a replica's store. betweenCommits must call its argument with the

@@ -37,7 +37,8 @@ type Table struct {
 	// Ranges cover the table, in physical order. There is at least one.
 	Ranges []BlockRange
 
-	version string
+	version            string
+	isMaterializedView bool
 	// baseTypes are ColumnTypes without their domains.
 	baseTypes []uint32
 }
@@ -62,7 +63,7 @@ const describeSQL = `
 SELECT c.oid, ` + versionExpression + `, columns.types, columns.base_types, columns.has_binary_format,
     ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' ORDER BY attnum),
     pg_stat_get_tuples_inserted(c.oid), pg_stat_get_tuples_updated(c.oid), greatest(pg_stat_get_live_tuples(c.oid), c.reltuples::int8),
-    current_setting('block_size')::int8, c.reltoastrelid
+    current_setting('block_size')::int8, c.reltoastrelid, c.relkind = 'm'
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
     SELECT array_agg(a.atttypid ORDER BY ordinal) AS types, array_agg((
         WITH RECURSIVE base(oid, depth) AS (
@@ -95,7 +96,7 @@ func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, erro
 	err := r.runAndUnlock(ctx, described, false, func() error {
 		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
 			&described.SourceOID, &described.version, &described.ColumnTypes, &described.baseTypes, &described.HasBinaryFormat, &described.GeneratedColumns,
-			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID); err != nil {
+			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID, &described.isMaterializedView); err != nil {
 			return err
 		}
 		return r.conn.QueryRow(ctx, `SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_relation_size($1::oid), 0) + coalesce(pg_relation_size($2::oid), 0)`,

@@ -54,6 +54,9 @@ DECLARE
     refresh_entries jsonb[];
     exclusive_views oid[];
 BEGIN
+    IF current_setting('slipstream.is_scan', true) = 'on' AND session_user = current_user THEN
+        RETURN; -- A scan rolls back its temporary objects.
+    END IF;
     IF current_setting('slipstream.is_own_command', true) IS DISTINCT FROM 'on' THEN
         BEGIN
             PERFORM slipstream.guard_installation(tg_event, tg_tag);
