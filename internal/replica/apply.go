@@ -101,6 +101,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	})
 	group.Go(func() (err error) {
 		s.handover, err = engine.RunWithHandover(ctx, s.handover)
+		s.rejectedRow.recordPosition(engine.GetCommitted())
 		if errors.As(err, &setUpError{}) && errors.Is(err, watchdog.ErrStalled) && !errors.Is(err, watchdog.ErrHung) {
 			s.handover.Close() // Only its prepared work holds locks during the set-up.
 		}

@@ -1,56 +1,116 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
 	"slipstream/internal/schema"
 )
 
-// rejectedRowState carries a schema.RejectedRowError from one run of apply to the next.
+const (
+	// maxApplyAttempts is the number of failures at one position from which an error that concerns no single table counts as permanent.
+	maxApplyAttempts = 3
+	// maxRejections exceeds the steps that one table can need at one position: a plain retry, three kinds of suspect index,
+	// first without and then with those of the primary, and a copy.
+	maxRejections = 10
+)
+
+// rejectedRowState carries the failures of apply from one of its runs to the next.
 type rejectedRowState struct {
 	// unresolved is set until the store has been changed so that the failed write can succeed.
 	unresolved *schema.RejectedRowError
-	// isWritePending is set until apply has passed that write. An index that was built earlier would fail it again.
-	isWritePending bool
+	// failureTime is set until apply has passed that write. An index that was built earlier would fail it again.
+	failureTime time.Time
+	// failureCounts are those since apply has reached position, by table. The key 0 counts the failures without a table.
+	failureCounts map[change.TableID]int
+	position      change.Position
+	// divergedTable is the one that was copied because a row was missing or duplicated.
+	divergedTable change.TableID
 }
 
-// recordRejectedRow ends the readers and the prepared work, whose locks would block the resolution.
-func (s *supervisor) recordRejectedRow(rejected *schema.RejectedRowError, err error) {
+// recordPosition takes the position at which a run of apply has ended.
+func (r *rejectedRowState) recordPosition(position change.Position) {
+	if position != r.position {
+		r.position, r.failureCounts = position, nil
+	}
+}
+
+// countFailure returns the number of the table's failures at the present position, including this one.
+func (r *rejectedRowState) countFailure(table change.TableID) int {
+	if r.failureCounts == nil {
+		r.failureCounts = map[change.TableID]int{}
+	}
+	r.failureCounts[table]++
+	return r.failureCounts[table]
+}
+
+// recordRejectedRow reports whether err is a failure of one table that the next run of apply resolves, or may not have.
+// Rows that differ from the primary's in a second table are evidence against the whole store. Readers continue meanwhile.
+func (s *supervisor) recordRejectedRow(err error) bool {
+	rejected, isRejected := schema.AsRejectedRow(err)
+	if !isRejected {
+		return false
+	}
+	state := &s.rejectedRow
+	s.handover.Close() // The locks of its prepared work would block the resolution.
+	s.setPhase(admin.ReplicaStarting, err.Error())
+	failureCount := state.countFailure(rejected.Table)
+	if failureCount == 1 && !rejected.IsConclusive() {
+		s.logger.Warn("the store has rejected a row; repeating the write", "error", err)
+		return true
+	}
+	isDivergence := errors.Is(err, rowset.ErrMismatch) || rejected.IsDuplicateKey()
+	if isDivergence {
+		state.divergedTable = cmp.Or(state.divergedTable, rejected.Table)
+	}
+	if failureCount > maxRejections || isDivergence && state.divergedTable != rejected.Table {
+		return false
+	}
 	s.logger.Warn("an index or a table of the store has rejected a row; resuming without that index or table", "error", err)
-	s.withdraw(admin.ReplicaStarting, err.Error())
-	s.handover.Close()
-	s.rejectedRow = rejectedRowState{unresolved: rejected, isWritePending: true}
+	state.unresolved, state.failureTime = rejected, time.Now()
 	if !slices.Contains(s.config.Schema.AlwaysCopiedTables, rejected.Table) {
 		s.config.Schema.AlwaysCopiedTables = append(s.config.Schema.AlwaysCopiedTables, rejected.Table)
 	}
+	return true
 }
 
 func (s *supervisor) resolveRejectedRow(ctx context.Context, database string) error {
 	if s.rejectedRow.unresolved == nil {
 		return nil
 	}
-	err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.ResolveRejectedRow(ctx, conn, s.rejectedRow.unresolved) })
+	err := s.runWithLockPriority(ctx, database, func(conn *pgx.Conn) error { return schema.ResolveRejectedRow(ctx, conn, s.rejectedRow.unresolved) })
 	if err == nil {
 		s.rejectedRow.unresolved = nil
 	}
 	return err
 }
 
-// runMaintenance runs the schema's background work. A heartbeat that was requested after the withdrawal follows the pending write.
+// isRejectedWritePending relies on the order of commits: a heartbeat that was requested after the failure follows the failed write.
+func (s *supervisor) isRejectedWritePending() bool {
+	elapsed := time.Since(s.rejectedRow.failureTime)
+	status := s.publisher.GetStatus()
+	return !s.rejectedRow.failureTime.IsZero() && (!status.StalenessKnown || status.Staleness >= elapsed)
+}
+
+// runMaintenance runs the schema's background work.
 func (s *supervisor) runMaintenance(ctx context.Context) error {
-	for s.rejectedRow.isWritePending && !s.publisher.GetStatus().StalenessKnown {
+	for s.isRejectedWritePending() {
 		if !notify.Sleep(ctx, flushPeriod) {
 			return nil
 		}
 	}
-	s.rejectedRow.isWritePending = false
+	s.rejectedRow.failureTime = time.Time{}
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)

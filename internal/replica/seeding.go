@@ -101,7 +101,7 @@ func (s *supervisor) saveSeed(ctx context.Context, result seed.Result) error {
 
 func (n *node) newSeedConfig() seed.Config {
 	return seed.Config{
-		PrimaryDSN: n.config.PrimaryDSN, Schema: n.config.Schema, ConnectStore: n.connectStore, Progress: &n.seedProgress, Logger: n.logger,
+		PrimaryDSN: n.config.PrimaryDSN, Schema: n.config.Schema, ConnectStore: n.connectForCopy, Progress: &n.seedProgress, Logger: n.logger,
 		LocateSnapshot: n.newAuxiliaryRelayConfig("seed").LocateSnapshot,
 		PrepareTable: func(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics seed.TableStatistics) error {
 			return fillfactor.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics))

@@ -92,9 +92,9 @@ type retryBackoff struct{ delay time.Duration }
 
 // computeNextDelay returns the delay after an attempt that failed with err after attemptDuration. A stall resets the
 // backoff: resolving it can take two more attempts, and their delays count against the 10 s bound.
-// So does an oversized index entry, because the next attempt removes its cause.
+// So does a rejected row, because the next attempt removes its cause.
 func (b *retryBackoff) computeNextDelay(err error, attemptDuration time.Duration) time.Duration {
-	if attemptDuration > 5*maxRetryDelay || errors.Is(err, watchdog.ErrStalled) || schema.IsRejectedEntry(err) {
+	if _, isRejected := schema.AsRejectedRow(err); isRejected || attemptDuration > 5*maxRetryDelay || errors.Is(err, watchdog.ErrStalled) {
 		b.delay = 0
 	}
 	delay := b.delay
@@ -125,7 +125,6 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 }
 
 func (s *supervisor) handleFailure(err error) {
-	rejected, isRejected := schema.AsRejectedRow(err)
 	switch {
 	case s.handleMediumFailure(err):
 		s.logger.Warn("the store starts again with other files", "reason", err)
@@ -138,8 +137,7 @@ func (s *supervisor) handleFailure(err error) {
 	case s.seedCause != nil:
 		s.logger.Error("seeding failed; retrying", "error", err)
 		s.withdraw(admin.ReplicaFailed, err.Error())
-	case isRejected:
-		s.recordRejectedRow(rejected, err)
+	case s.recordRejectedRow(err):
 	case errors.Is(err, errUnseeded), errors.Is(err, change.ErrGap), errors.Is(err, change.ErrHistory), errors.Is(err, schema.ErrReseed), s.countPermanentFailure(err):
 		s.logger.Warn("the replica has to seed", "reason", err)
 		s.seedCause = err
@@ -153,10 +151,12 @@ func (s *supervisor) handleFailure(err error) {
 	}
 }
 
-// countPermanentFailure reports whether only a seed resolves err. A failure of setUpStore has to recur first.
+// countPermanentFailure reports whether only a seed resolves err. Unless it proves damage, it has to recur first.
 func (s *supervisor) countPermanentFailure(err error) bool {
-	if !store.IsPermanent(err) || store.IsDamaged(err) || !errors.As(err, &setUpError{}) {
+	if !store.IsPermanent(err) || store.IsDamaged(err) {
 		return store.IsPermanent(err)
+	} else if !errors.As(err, &setUpError{}) {
+		return s.rejectedRow.countFailure(0) >= maxApplyAttempts
 	}
 	s.setUpFailureCount++
 	return s.setUpFailureCount >= maxSetUpAttempts

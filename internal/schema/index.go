@@ -215,7 +215,7 @@ func (r *reconciler) dropIndex(ctx context.Context, table, index *object) error 
 	if r.areReadersExcluded(table) {
 		return r.dropStoreIndex(ctx, actual.OID)
 	}
-	return r.renameIndex(ctx, actual.OID, fmt.Sprint(retiredIndexPrefix, actual.OID))
+	return r.retireIndex(ctx, actual.OID)
 }
 
 // dropLocalIndexes drops the indexes that ALTER COLUMN TYPE must not rebuild, on the table and its

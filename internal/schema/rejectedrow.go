@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,11 +16,16 @@ import (
 	"slipstream/internal/schema/script"
 )
 
-// RejectedRowError says that a row of a table does not fit one of the store's indexes, or the table. That is no divergence: the primary has
-// compressed the value by another method, has another collation library, or has filled the index in another order or not at all.
+// RejectedRowError says that the store cannot write rows of one table: a receive function, an index or the table itself rejects them.
+// The primary can have accepted them with another compression method or collation library, or without that index.
 type RejectedRowError struct {
 	Table change.TableID
 	cause error
+}
+
+// NewRejectedRowError attributes cause to table.
+func NewRejectedRowError(table change.TableID, cause error) *RejectedRowError {
+	return &RejectedRowError{table, cause}
 }
 
 func (e *RejectedRowError) Error() string { return e.cause.Error() }
@@ -69,69 +75,139 @@ func RefuseTable(ctx context.Context, store *pgx.Conn, id change.TableID, reason
 	return session{store}.refuseTable(ctx, id, reason)
 }
 
-// ClassifyWriteError returns a *RejectedRowError if that is what the store's err means for a write to table, and else err.
-func ClassifyWriteError(table change.TableID, err error) error {
-	if serverError, _ := errors.AsType[*pgconn.PgError](err); IsRejectedEntry(err) || IsOversizedRow(err) || IsPartitionViolation(err) {
-		return &RejectedRowError{table, serverError}
+// IsRowFailure reports whether a server has failed a statement on one table for a reason that lies in that table's rows or objects.
+// The SQLSTATE cannot select these, because extensions raise XX000 and an expression raises any. So it only excludes the
+// failures of the server itself: files (42501 is also EACCES), configuration, the state of a peer, and the end of a session.
+func IsRowFailure(err error) bool {
+	serverError, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && describeFailure(err) != "" && serverError.SeverityUnlocalized == "ERROR" &&
+		!slices.ContainsFunc([]string{"42501", "55", "58", "72", "F0"}, func(prefix string) bool { return strings.HasPrefix(serverError.Code, prefix) })
+}
+
+// IgnoreRowFailure is for the result of ANALYZE, which fails if a statistics expression does for a sampled row.
+// The table then keeps its statistics, as it does on the primary.
+func IgnoreRowFailure(err error) error {
+	if IsRowFailure(err) && !IsOutdatedName(err) {
+		return nil
 	}
 	return err
 }
 
-// ResolveRejectedRow lets the failed write be repeated. It drops the indexes that can be the cause, and RunMaintenance builds them
+// IsOutdatedName reports whether a statement has named a table or a schema that does not exist, as after a concurrent rename.
+func IsOutdatedName(err error) bool {
+	serverError, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (serverError.Code == "42P01" || serverError.Code == "3F000")
+}
+
+// ClassifyWriteError returns a *RejectedRowError if that is what the store's err means for a write to table, and else err.
+// table is 0 for a statement that writes no replicated table.
+func ClassifyWriteError(table change.TableID, err error) error {
+	if table != 0 && IsRowFailure(err) {
+		return &RejectedRowError{table, err}
+	}
+	return err
+}
+
+// IsConclusive reports whether the error is known to recur. Any other can come from a cached definition that is outdated.
+func (e *RejectedRowError) IsConclusive() bool {
+	return IsRejectedEntry(e) || IsOversizedRow(e) || IsPartitionViolation(e) || errors.As(e, &change.InexactRowError{})
+}
+
+// IsDuplicateKey reports whether the table already has a row with the written key.
+func (e *RejectedRowError) IsDuplicateKey() bool {
+	serverError, ok := errors.AsType[*pgconn.PgError](e)
+	return ok && serverError.Code == "23505"
+}
+
+// ResolveRejectedRow lets the failed write be repeated. It retires the indexes that can be the cause, and RunMaintenance builds them
 // again or records why it cannot. If only the key's index can be the cause, the table is refused until its next schema change.
 // So it is after an inexact row. If no index is the cause, the table is copied.
 //
-// Apply must be stopped, and readers excluded. RunMaintenance must not run before the write has been repeated.
+// Apply must be stopped. RunMaintenance must not run before the write has been repeated. A refusal waits for the table's readers.
 func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *RejectedRowError) error {
-	s := session{store}
 	err := pgx.BeginFunc(ctx, store, func(pgx.Tx) error {
 		if _, err := store.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")+"SET LOCAL lock_timeout = '10s'"); err != nil {
 			return err
 		}
-		cause, isServerError := errors.AsType[*pgconn.PgError](rejected)
-		if !isServerError {
-			return s.refuseTable(ctx, rejected.Table, rejected.Error())
-		}
-		requestCopy := func() error {
-			return RequestCopy(ctx, store, rejected.Table, "a row could not be applied: "+cause.Message)
-		}
-		if !IsRejectedEntry(rejected) {
-			return requestCopy()
-		}
-		isMethodFailure := isIndexMethodFailure(cause)
-		type suspect struct {
-			OID   uint32
-			Name  string
-			IsKey bool
-		}
-		suspects, err := queryRows(ctx, store, pgx.RowToStructByPos[suspect], `
-			SELECT c.oid, relname::text, indisunique FROM slipstream.table_state JOIN pg_index ON indrelid = store_oid JOIN pg_class c ON c.oid = indexrelid
-			WHERE id = $1 AND CASE WHEN $2 THEN relam <> (SELECT oid FROM pg_am WHERE amname = 'btree')
-				ELSE EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attlen = -1) END`, uint32(rejected.Table), isMethodFailure)
-		if err != nil {
-			return err
-		}
-		// The error for an entry above 8 KiB names no index.
-		suspects = slices.DeleteFunc(suspects, func(index suspect) bool {
-			_, name, isNamed := strings.Cut(cause.Message, " for index ")
-			return index.IsKey || isNamed && name != `"`+index.Name+`"`
-		})
-		if len(suspects) == 0 && isMethodFailure {
-			return requestCopy() // The failed transaction has created the index.
-		} else if len(suspects) == 0 {
-			return s.refuseTable(ctx, rejected.Table, "a value is too large for its key index with the store's compression: "+cause.Message)
-		}
-		for _, index := range suspects {
-			if err := s.discardIndex(ctx, rejected.Table, index.OID); err != nil {
-				return err
-			}
-		}
-		return nil
+		return session{store}.resolveRejectedRow(ctx, rejected)
 	})
 	if err != nil {
 		return fmt.Errorf("resolve a rejected row of table %d: %w", rejected.Table, err)
 	}
 	return nil
+}
+
+func (s session) resolveRejectedRow(ctx context.Context, rejected *RejectedRowError) error {
+	if errors.As(rejected, &change.InexactRowError{}) {
+		return s.refuseTable(ctx, rejected.Table, rejected.Error())
+	}
+	reason := rejected.Error()
+	if cause, isServerError := errors.AsType[*pgconn.PgError](rejected); isServerError && !rejected.IsDuplicateKey() {
+		if isRetired, err := s.retireSuspectIndexes(ctx, rejected.Table, cause); isRetired || err != nil {
+			return err
+		}
+		if reason = cause.Message; IsRejectedEntry(cause) && !isIndexMethodFailure(cause) {
+			return s.refuseTable(ctx, rejected.Table, "a value is too large for its key index with the store's compression: "+reason)
+		}
+	}
+	return RequestCopy(ctx, s.conn, rejected.Table, "a row could not be applied: "+reason)
+}
+
+// RetireSuspectIndexes is the step of ResolveRejectedRow that concerns indexes. It reports whether it has found one. store is inside a transaction.
+func RetireSuspectIndexes(ctx context.Context, store *pgx.Conn, table change.TableID, cause *pgconn.PgError) (bool, error) {
+	return session{store}.retireSuspectIndexes(ctx, table, cause)
+}
+
+// secondaryIndex is an index through which apply finds no rows.
+type secondaryIndex struct {
+	OID                                        uint32
+	Name                                       string
+	IsBtree, HasVariableLength, HasExpressions bool
+	// IsDescribed is false for an index that only the replica has, or that is being built or dropped.
+	IsDescribed bool
+}
+
+func (i secondaryIndex) canCause(cause *pgconn.PgError) bool {
+	switch {
+	case isIndexMethodFailure(cause):
+		return !i.IsBtree
+	case IsRejectedEntry(cause): // The error for an entry above 8 KiB names no index.
+		_, name, isNamed := strings.Cut(cause.Message, " for index ")
+		return i.HasVariableLength && (!isNamed || name == `"`+i.Name+`"`)
+	case IsPartitionViolation(cause) || inputContextPattern.MatchString(cause.Where):
+		return false
+	}
+	return i.HasExpressions || !i.IsBtree
+}
+
+// inputContextPattern matches the context of an error in the conversion of a parameter or of a column of COPY.
+var inputContextPattern = regexp.MustCompile(`(?m)^(unnamed portal parameter \$\d+|COPY [^:]*, line \d+, column )`)
+
+// retireSuspectIndexes spares the primary's indexes as long as another one can be the cause.
+func (s session) retireSuspectIndexes(ctx context.Context, table change.TableID, cause *pgconn.PgError) (bool, error) {
+	storeOID, err := queryValue[uint32](ctx, s.conn, "SELECT coalesce(max(store_oid), 0) FROM slipstream.table_state WHERE id = $1", uint32(table))
+	if err = cmp.Or(err, s.lockGuardedTable(ctx, storeOID)); err != nil {
+		return false, err
+	}
+	suspects, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[secondaryIndex], `
+		SELECT c.oid, relname::text, relam = (SELECT oid FROM pg_am WHERE amname = 'btree'),
+			EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attlen = -1), indexprs IS NOT NULL OR indpred IS NOT NULL,
+			EXISTS (SELECT FROM slipstream.object WHERE class = 'index' AND parent = $1 AND definition ->> 'name' = relname::text)
+		FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+		WHERE indrelid = $2 AND NOT slipstream.is_lookup_index(c.oid) AND indpred::text IS DISTINCT FROM `+falsePredicateSQL+`::text`, uint32(table), storeOID)
+	suspects = slices.DeleteFunc(suspects, func(index secondaryIndex) bool { return !index.canCause(cause) })
+	if slices.ContainsFunc(suspects, func(index secondaryIndex) bool { return !index.IsDescribed }) {
+		suspects = slices.DeleteFunc(suspects, func(index secondaryIndex) bool { return index.IsDescribed })
+	}
+	if len(suspects) == 0 {
+		return false, err
+	}
+	for _, index := range suspects {
+		if err := s.retireIndex(ctx, index.OID); err != nil {
+			return false, err
+		}
+	}
+	return true, s.deleteForeignKeys(ctx, []uint32{uint32(table)}) // One can name an index.
 }
 
 // refuseTable moves a table to TableUnreplicated and empties it. It leaves an unreplicated or unknown table alone.

@@ -195,7 +195,7 @@ func processInstalledTables(ctx context.Context, s session, isAnalyzed bool, com
 		WHERE is_analyzed = $1 AND state IS DISTINCT FROM 'copying'`, isAnalyzed)
 	for _, table := range tables {
 		if err == nil && table.Name != nil {
-			err = s.exec(ctx, "%s %s", command, *table.Name)
+			err = IgnoreRowFailure(s.exec(ctx, "%s %s", command, *table.Name))
 		}
 		if err == nil {
 			err = s.exec(ctx, "%s WHERE id = %d", recordSQL, table.ID)

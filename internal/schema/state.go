@@ -184,7 +184,7 @@ func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus
 	case table.isLeaf() && touched.isBusy:
 		return TableCopying, "a type of its columns changed while it was being written, or a row exceeded 1000 MiB"
 	case touched.isEmpty && slices.Contains(r.options.AlwaysCopiedTables, change.TableID(table.OID)):
-		return TableCopying, "one of its values was too large for an index"
+		return TableCopying, "the store has rejected one of its rows"
 	case !table.isLeaf(), touched.isEmpty, r.isSeeding && !touched.isAbsent:
 		return TableReady, ""
 	case r.isSeeding:

@@ -72,7 +72,7 @@ func (l *loader) indexTable(ctx context.Context, pool *storePool, table *tableLo
 	if err := group.Wait(); err != nil || !table.hasRows() {
 		return err
 	}
-	return pool.execute(ctx, "ANALYZE "+table.QualifiedName())
+	return schema.IgnoreRowFailure(pool.execute(ctx, "ANALYZE "+table.QualifiedName()))
 }
 
 func (t *tableLoad) hasRows() bool { return t.Statistics.TotalBytes > 0 && !t.isChanged.Load() }

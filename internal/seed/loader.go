@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -38,6 +37,7 @@ type loader struct {
 	config          Config
 	database        string
 	snapshot        *scan.Snapshot
+	isFromPrimary   bool
 	indexStatements map[change.TableID][]string
 	// isLive means that apply is running on the store, and may rename a table at any time.
 	isLive bool
@@ -310,13 +310,16 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 	if table.Statistics.HeapBytes == 0 || task.table.needsRetry.Load() {
 		return nil
 	}
-	err := l.writeTable(ctx, store, table, func() error { return l.copyRangeByRow(ctx, reader, store, task) })
-	if task.table.frozen != nil && (schema.IsOversizedRow(err) || errors.Is(err, errLoadAborted)) {
+	err := l.writeTable(ctx, store, table, func() error { return l.copyRangeByRow(ctx, reader, store, task, true) })
+	if task.table.frozen != nil && (schema.IsRowFailure(err) || errors.Is(err, errLoadAborted)) {
 		task.table.needsRetry.Store(true)
 		return nil
 	}
 	if schema.IsOversizedRow(err) {
 		err = l.writeTable(ctx, store, table, func() error { return l.copyRangeByColumn(ctx, reader, store, task) })
+	}
+	if isRejectedValue(err) {
+		err = l.repeatRejectedRange(ctx, reader, store, task, err)
 	}
 	switch {
 	case err == nil:
@@ -325,18 +328,46 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 		return l.refuseTable(ctx, store, table, "a row is too large to be copied: "+err.Error())
 	case schema.IsPartitionViolation(err):
 		return l.refuseTable(ctx, store, table, "this replica assigns a row to another partition, as it can with another version of glibc or ICU: "+err.Error())
-	case isRejectedValue(err):
+	case !schema.IsRowFailure(err) || schema.IsRejectedEntry(err) || schema.IsOutdatedName(err) || !l.isFromPrimary:
+		return err // The attempt after a peer's failure reads the primary.
+	}
+	// A concurrent ALTER TYPE explains the failure, and does not outlast the snapshot.
+	if err := l.snapshot.CheckTypes(ctx); err != nil {
+		return err
+	}
+	if isRejectedValue(err) {
 		return l.refuseTable(ctx, store, table, "PostgreSQL cannot receive one of its values: "+err.Error())
 	}
-	return err
+	return l.refuseTable(ctx, store, table, "the primary cannot send its rows: "+err.Error())
 }
 
-// isRejectedValue reports whether a base type's receive function has rejected the output of its send function, as
-// for an empty oidvector. The error for an enum or a container can instead be caused by a concurrent ALTER TYPE.
+// isRejectedValue reports whether a receive function or an index's expression may be the cause of err.
 func isRejectedValue(err error) bool {
-	serverError, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && strings.HasPrefix(serverError.Code, "22") && strings.HasSuffix(serverError.Routine, "recv") &&
-		!slices.Contains([]string{"enum_recv", "record_recv", "array_recv"}, serverError.Routine)
+	_, isRejected := schema.AsRejectedRow(err)
+	return isRejected && !schema.IsRejectedEntry(err) && !schema.IsPartitionViolation(err) && !schema.IsOutdatedName(err)
+}
+
+// repeatRejectedRange follows the failure err. It copies the range without the indexes that can be its cause, and then as
+// text: some input functions accept a value that the type's receive function rejects, such as an empty oidvector.
+func (l *loader) repeatRejectedRange(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask, err error) error {
+	table := task.table.Table
+	copyAgain := func(allowsBinary bool) error {
+		return l.writeTable(ctx, store, table, func() error { return l.copyRangeByRow(ctx, reader, store, task, allowsBinary) })
+	}
+	// The last round is for an index that the copy of another range has retired. A seed builds its indexes later.
+	for hasRetiredIndex := l.isLive; hasRetiredIndex && isRejectedValue(err); err = copyAgain(true) {
+		cause, _ := errors.AsType[*pgconn.PgError](err)
+		if err := l.writeTable(ctx, store, table, func() (err error) {
+			hasRetiredIndex, err = schema.RetireSuspectIndexes(ctx, store, table.ID, cause)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	if isRejectedValue(err) && !schema.IsOversizedRow(err) {
+		return copyAgain(false)
+	}
+	return err
 }
 
 // refuseTable makes the table unreplicated, and returns scan.ErrTableChanged to end its copy.
@@ -345,7 +376,7 @@ func (l *loader) refuseTable(ctx context.Context, store *pgx.Conn, table *scan.T
 	return cmp.Or(l.writeTable(ctx, store, table, func() error { return schema.RefuseTable(ctx, store, table.ID, reason) }), scan.ErrTableChanged)
 }
 
-func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask) error {
+func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask, allowsBinary bool) error {
 	table := task.table
 	target := table.QualifiedName()
 	if len(table.Columns) > 0 {
@@ -356,7 +387,7 @@ func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, store 
 	if table.frozen != nil {
 		copyRows = table.frozen.copyRows
 	}
-	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, target, isBinary)
+	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, target, isBinary && allowsBinary)
 	if err == nil {
 		l.config.Progress.addCopied(task.blocks.Bytes, rowCount)
 	}

@@ -125,7 +125,7 @@ func seedFrom(ctx context.Context, config Config, sourceName string, snapshot *s
 			tables = append(tables, table)
 		}
 	}
-	loader := &loader{config: config, database: database.Name, snapshot: snapshot, indexStatements: plan.IndexStatements}
+	loader := &loader{config: config, database: database.Name, snapshot: snapshot, isFromPrimary: sourceName == primarySourceName, indexStatements: plan.IndexStatements}
 	changed, err := loader.load(ctx, tables)
 	if err != nil {
 		return Result{}, fmt.Errorf("copy from the %s: %w", sourceName, err)
@@ -176,7 +176,7 @@ func analyzeParents(ctx context.Context, store *pgx.Conn) error {
 		return err
 	}
 	for _, name := range names {
-		if _, err := store.Exec(ctx, "ANALYZE "+name); err != nil {
+		if _, err := store.Exec(ctx, "ANALYZE "+name); schema.IgnoreRowFailure(err) != nil {
 			return err
 		}
 	}

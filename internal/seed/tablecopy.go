@@ -89,7 +89,7 @@ func openPeerTables(ctx context.Context, config Config, address string, tables [
 // Run replaces the rows of tables, which apply and readers must be ignoring, with those at
 // c.Position. It returns the tables that it has copied: not those that the source has changed since.
 func (c *TableCopy) Run(ctx context.Context, database string, tables []schema.Table) ([]schema.Table, error) {
-	changed, err := (&loader{config: c.config, database: database, snapshot: c.snapshot, isLive: true, sourceOIDs: c.sourceOIDs}).load(ctx, tables)
+	changed, err := (&loader{config: c.config, database: database, snapshot: c.snapshot, isFromPrimary: c.IsFromPrimary(), isLive: true, sourceOIDs: c.sourceOIDs}).load(ctx, tables)
 	if err != nil {
 		return nil, err
 	}

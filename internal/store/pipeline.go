@@ -278,8 +278,13 @@ func (e expectation) checkRowCount(tag []byte) error {
 	if e.rowCount == anyRowCount {
 		return nil
 	}
-	if actual := pgconn.NewCommandTag(string(tag)).RowsAffected(); actual != int64(e.rowCount) {
-		return fmt.Errorf("%w: %s affected %d rows; expected %d", rowset.ErrMismatch, e.statement.description, actual, e.rowCount)
+	actual := pgconn.NewCommandTag(string(tag)).RowsAffected()
+	if actual == int64(e.rowCount) {
+		return nil
 	}
-	return nil
+	err := fmt.Errorf("%w: %s affected %d rows; expected %d", rowset.ErrMismatch, e.statement.description, actual, e.rowCount)
+	if e.statement.table == 0 {
+		return err
+	}
+	return schema.NewRejectedRowError(e.statement.table, err)
 }

@@ -31,6 +31,7 @@ const Superuser = "slipstream_store"
 const (
 	applicationName          = "slipstream-apply"
 	auxiliaryApplicationName = applicationName + "-auxiliary"
+	copyApplicationName      = applicationName + "-copy"
 )
 
 // Config selects a database of a running server.

@@ -7,10 +7,15 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/notify"
+	"slipstream/internal/schema"
 	"slipstream/internal/store/catalogscan"
 )
 
-const parentPeriod = 5 * time.Second
+const (
+	parentPeriod = 5 * time.Second
+	// parentRetryPeriod applies to a table with a statistics expression that fails for one of its rows.
+	parentRetryPeriod = 10 * time.Minute
+)
 
 // listOutdatedParentsSQL returns the statement that analyzes a partitioned table or an inheritance parent, if autovacuum has since analyzed
 // a tenth of its descendants' rows, or if their count differs by a tenth from that of a partitioned table. ANALYZE ONLY exists from version 18.
@@ -28,12 +33,18 @@ HAVING p.relkind = 'p' AND abs(sum(c.reltuples) - p.reltuples) > sum(c.reltuples
 // AnalyzeParents keeps the statistics of whole partition and inheritance trees current, which autovacuum does not, until ctx ends.
 func AnalyzeParents(ctx context.Context, conn *pgx.Conn) error {
 	var schedule catalogscan.Schedule
+	failureTimes := map[string]time.Time{}
 	return notify.RepeatPeriodically(ctx, parentPeriod, func() error {
 		return schedule.RunIfDue(ctx, conn, func() error {
 			rows, _ := conn.Query(ctx, listOutdatedParentsSQL) // CollectRows returns the error.
 			statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
 			for _, statement := range statements {
-				if err := runThrottled(ctx, conn, statement); err != nil {
+				if time.Since(failureTimes[statement]) < parentRetryPeriod {
+					continue
+				}
+				if err := runThrottled(ctx, conn, statement); schema.IsRowFailure(err) {
+					failureTimes[statement] = time.Now()
+				} else if err != nil {
 					return err
 				}
 			}

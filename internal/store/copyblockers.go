@@ -1,0 +1,33 @@
+package store
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/postgres"
+)
+
+// ConnectForCopy is ConnectSuperuser for a session that empties, fills or indexes a table which is not ready.
+func ConnectForCopy(ctx context.Context, server *postgres.Server, database string) (*pgx.Conn, error) {
+	return ConnectSuperuser(ctx, server, database, map[string]string{"application_name": copyApplicationName})
+}
+
+// CopyBlocker is a session outside apply for whose lock a session of ConnectForCopy, or of an auxiliary Store, waits.
+type CopyBlocker struct {
+	ProcessID uint32
+	// IsMaintenance is set for a vacuum, an analysis, and the concurrent build or drop of an index.
+	IsMaintenance bool
+}
+
+const listCopyBlockersSQL = `
+WITH own AS (SELECT * FROM pg_stat_get_activity(NULL) WHERE starts_with(application_name, $1) AND usesysid = current_user::regrole)
+SELECT holder, EXISTS (SELECT FROM pg_locks WHERE pid = holder AND mode = 'ShareUpdateExclusiveLock') FROM (
+	SELECT unnest(pg_blocking_pids(pid)) FROM own WHERE application_name <> $1 AND wait_event = 'relation'
+	EXCEPT SELECT pid FROM own) blocking(holder)`
+
+// ListCopyBlockers takes a connection of ConnectSuperuser.
+func ListCopyBlockers(ctx context.Context, conn *pgx.Conn) ([]CopyBlocker, error) {
+	rows, _ := conn.Query(ctx, listCopyBlockersSQL, applicationName) // CollectRows returns the error.
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[CopyBlocker])
+}
