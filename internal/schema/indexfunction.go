@@ -42,7 +42,11 @@ func (s session) buildCheckedIndex(ctx context.Context, index pendingIndex) erro
 
 // dropOutdatedIndexes precedes reconcileTables, which creates them again.
 func (r *reconciler) dropOutdatedIndexes(ctx context.Context) error {
-	var isAffected bool
+	isAffected, err := r.hasNewRoleSchema(ctx)
+	if err != nil {
+		return err
+	}
+	isAffected = isAffected || r.isStarting() // An earlier release can have accepted more functions.
 	changedFunctions := []uint32{}
 	for _, o := range slices.Concat(r.changed, r.dropped) {
 		isAffected = isAffected || slices.Contains(resolvedClasses, o.Class) && !o.hasOnlyNewPrivileges()
@@ -69,6 +73,20 @@ func (r *reconciler) dropOutdatedIndexes(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// hasNewRoleSchema reports whether a role has got the name of a schema, to which $user in a search path can then resolve.
+func (r *reconciler) hasNewRoleSchema(ctx context.Context) (bool, error) {
+	var names []string
+	for _, o := range r.changed {
+		if o.Class == classRole && (o.previous == nil || o.Name != o.previous.Name) {
+			names = append(names, o.Name)
+		}
+	}
+	if len(names) == 0 {
+		return false, nil
+	}
+	return queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = ANY ($1::name[]))", names)
 }
 
 // endFunctionIndexBuild also keeps another one from beginning before the commit.
