@@ -45,7 +45,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, backl
 		return err
 	}
 	defer auxiliary.Close()
-	subscription := relay.Subscribe(c.newAuxiliaryRelayConfig("table copy"), backlog.History, backlog.Position)
+	subscription := relay.Subscribe(c.newCatchUpRelayConfig(), backlog.History, backlog.Position)
 	defer subscription.Close()
 	source, startPosition, stopReading := prependBacklog(backlog, subscription)
 	defer stopReading()
@@ -55,7 +55,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, backl
 	var running sync.WaitGroup
 	running.Go(func() {
 		stopEngine(apply.New(apply.Config{
-			Store: auxiliary, Log: log, Publisher: log, Start: start, KeepForeignSessions: true,
+			Store: auxiliary, Log: refreshCheckingLog{log, config.AuxiliaryTables}, Publisher: log, Start: start, KeepForeignSessions: true,
 			MaxWorkers: catchUpMaxWorkers, QueueBytes: catchUpQueueBytes, BatchInterval: time.Millisecond,
 			SpillDirectory: c.getSpillDirectory(), Logger: c.logger.With("catching_up", listTableNames(guard.tables)),
 		}).Run(engineCtx))

@@ -41,8 +41,8 @@ type transaction struct {
 	copyRequest copyRequest
 
 	toast datum.TOASTBuffer
-	// speculative is an INSERT ... ON CONFLICT row that awaits confirmation, if its Op is set.
-	speculative change.Change
+	// speculative is a stack.
+	speculative []speculativeInsert
 	// failure is why a row of the subtransaction failedXID could not be decoded. It stops the source
 	// only if that row commits.
 	failure   error
@@ -183,6 +183,7 @@ func (d *decoder) decodeCompletion(record *xlog.Record) error {
 	if completion.Outcome == xlog.OutcomeNone {
 		return nil
 	}
+	d.attributeSharedCatalogWrites()
 	t := d.findCompletedTransaction()
 	var err error
 	switch {
@@ -245,7 +246,7 @@ func (d *decoder) abort(t *transaction, xid uint32) error {
 	}
 	t.dropWrites(xid)
 	t.dropLoadsOf(xid)
-	t.speculative.Op = 0
+	t.dropSpeculativeInserts(xid)
 	t.toast.Reset()
 	if !xlog.Precedes(t.failedXID, xid) {
 		t.failure = nil
@@ -287,7 +288,8 @@ func (d *decoder) closeTransaction(t *transaction) {
 	}
 	if len(d.pool) < maxPooledTransactions {
 		t.toast.Reset()
-		*t = transaction{toast: t.toast, speculative: change.Change{New: datum.Recycle(t.speculative.New)}}
+		t.dropSpeculativeInserts(t.xid)
+		*t = transaction{toast: t.toast, speculative: t.speculative}
 		d.pool = append(d.pool, t)
 	}
 }

@@ -19,11 +19,16 @@ type load struct {
 	XID uint32
 }
 
-// firstTID is that of the first row of any file, and no transaction can reuse it in a file of its own.
+// firstTID is that of the first row of a file that began empty, and no transaction can reuse it in a file of its own.
 var firstTID = xlog.TID{OffsetNumber: 1}
 
 func (t *transaction) dropLoad(table change.TableID) {
 	t.loads = slices.DeleteFunc(t.loads, func(open load) bool { return open.Table == table })
+}
+
+// dropLoadOfFile follows a change of file that the log will lack.
+func (t *transaction) dropLoadOfFile(file xlog.Locator) {
+	t.loads = slices.DeleteFunc(t.loads, func(open load) bool { return open.File == file })
 }
 
 // dropLoadsOf drops the loads that the subtransaction xid or its descendants have begun.

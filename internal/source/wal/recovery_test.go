@@ -122,7 +122,7 @@ func TestGapsAndForeignHistories(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	damaged := slices.Clone(current)
 	damaged[len(damaged)/2] ^= 1
-	for _, content := range [][]byte{oldCheckpoint, damaged, current[:len(current)-1], bytes.Replace(current, []byte(" 2\n"), []byte(" 3\n"), 1)} {
+	for _, content := range [][]byte{oldCheckpoint, damaged, current[:len(current)-1], bytes.Replace(current, []byte(" 3\n"), []byte(" 4\n"), 1)} {
 		testsupport.RequireNoError(t, os.WriteFile(path, content, 0o600))
 		f.expectRunError(history, position, change.ErrGap)
 	}

@@ -32,7 +32,7 @@ type rowState struct {
 	XID         uint32
 	SkipsRows   bool
 	TOAST       datum.TOASTBuffer
-	Speculative change.Change
+	Speculative []speculativeInsert
 	Loads       []load
 }
 
@@ -43,12 +43,7 @@ func (d *decoder) takeResumePoint(history change.History, sink source.ResumableS
 		if t.failure != nil || t.toast.IsLarge() {
 			return nil, nil
 		}
-		state := rowState{XID: t.xid, SkipsRows: t.skipsRows, TOAST: t.toast.Clone(), Loads: slices.Clone(t.loads)}
-		if t.speculative.Op != 0 {
-			state.Speculative = t.speculative
-			state.Speculative.Old, state.Speculative.New = slices.Clone(t.speculative.Old), slices.Clone(t.speculative.New)
-		}
-		point.Rows = append(point.Rows, state)
+		point.Rows = append(point.Rows, rowState{t.xid, t.skipsRows, t.toast.Clone(), t.cloneSpeculativeInserts(), slices.Clone(t.loads)})
 	}
 	point.Decoder, point.Assembler = d.copyState(), d.assembler.TakeSnapshot()
 	point.Decoder.History = history

@@ -31,6 +31,9 @@ func (d *decoder) decodeHeap(record *xlog.Record) error {
 		return nil
 	}
 	if !heap.IsLogical && !d.isMaterializedViewDelete(record) {
+		if t := d.findTransaction(record.XID); t != nil { // A delete from a table without a key is not logical.
+			t.dropLoadOfFile(heap.Locator)
+		}
 		if err := d.checkCatalogChange(record); err != nil {
 			return err
 		}
@@ -49,10 +52,8 @@ func (d *decoder) decodeHeap(record *xlog.Record) error {
 		for _, chunk := range heap.New {
 			t.checkError(record, t.toast.AddChunk(chunk.Tuple))
 		}
-	case heap.Operation == xlog.HeapCancelInsert:
-		t.speculative.Op = 0
-	case heap.Operation == xlog.HeapConfirmInsert:
-		return d.confirmInsert(t, record)
+	case heap.Operation == xlog.HeapCancelInsert, heap.Operation == xlog.HeapConfirmInsert:
+		return d.endSpeculativeInsert(t, record)
 	case heap.Operation == xlog.HeapTruncate:
 		return d.decodeTruncate(t, record)
 	default:
@@ -63,18 +64,6 @@ func (d *decoder) decodeHeap(record *xlog.Record) error {
 		return err
 	}
 	return nil
-}
-
-// confirmInsert emits the speculative row of t, if it has one. The confirmation names the row's file.
-func (d *decoder) confirmInsert(t *transaction, record *xlog.Record) (err error) {
-	if t.speculative.Op == 0 {
-		return nil
-	}
-	if table, findErr := d.catalog.FindTableByFile(t.xid, d.heap.Locator); t.checkError(record, findErr) {
-		err = d.emitRow(t, record, table, &t.speculative)
-	}
-	t.speculative.Op = 0
-	return err
 }
 
 // checkError records a non-nil err as the transaction's failure, and reports whether err is nil.
@@ -123,9 +112,13 @@ func (d *decoder) decodeTruncate(t *transaction, record *xlog.Record) error {
 func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
 	heap := &d.heap
 	table, err := d.catalog.FindTableByFile(t.xid, heap.Locator)
-	switch {
-	case !t.checkError(record, err):
+	if !t.checkError(record, err) {
 		return nil
+	}
+	if table.LoadTarget == nil {
+		t.dropLoadOfFile(heap.Locator)
+	}
+	switch {
 	case table.Role == catalog.RoleRewrite:
 		t.addWrite(schema.CatalogWrite{Catalog: schema.RewrittenTables, OID: uint32(table.ID)}, record.XID)
 		fallthrough
@@ -140,7 +133,7 @@ func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
 		clear(t.undescribed)
 		return nil
 	case heap.IsSpeculative:
-		t.checkError(record, d.convertRow(&t.speculative, t, table, heap.New[0].Tuple))
+		t.checkError(record, d.convertRow(t.pushSpeculativeInsert(heap.Locator, record.XID), t, table, heap.New[0].Tuple))
 		return nil
 	}
 	for index := range max(len(heap.New), 1) {

@@ -16,7 +16,9 @@ import (
 const (
 	// stateHeader names the file format and its version. A checksummed zstd frame with the gob
 	// encoding of a savedState follows it.
-	stateHeader = "slipstream WAL checkpoint 2\n"
+	stateHeader = "slipstream WAL checkpoint 3\n"
+	// version2Header precedes the same encoding of a checkpoint.
+	version2Header = "slipstream WAL checkpoint 2\n"
 	// version1Header precedes the same encoding. Release d656498 writes it unless a transaction predates the decoder.
 	version1Header = "slipstream WAL checkpoint 1\n"
 	maxStateSize   = 1 << 30
@@ -58,11 +60,14 @@ func loadState(path string, state savedState) error {
 
 func parseState(encoded []byte, state savedState) error {
 	compressed, found := bytes.CutPrefix(encoded, []byte(stateHeader))
-	if !found {
-		compressed, found = bytes.CutPrefix(encoded, []byte(version1Header))
+	_, isCheckpoint := state.(*checkpoint) // An older resume point can have a load that lacks changes.
+	for _, header := range []string{version2Header, version1Header} {
+		if !found && isCheckpoint {
+			compressed, found = bytes.CutPrefix(encoded, []byte(header))
+		}
 	}
 	if !found {
-		return fmt.Errorf("it begins with neither %q nor %q", stateHeader, version1Header)
+		return fmt.Errorf("it begins with %.*q, expected %q", len(stateHeader), encoded, stateHeader)
 	}
 	decompressor, err := zstd.NewReader(bytes.NewReader(compressed), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(1<<23))
 	if err != nil {

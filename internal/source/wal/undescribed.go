@@ -69,6 +69,21 @@ func (d *decoder) monitorSharedCatalog(record *xlog.Record) {
 	d.openTransaction(record.XID).addWrite(schema.CatalogWrite{Catalog: schema.SharedCatalogs}, record.XID)
 }
 
+// attributeSharedCatalogWrites closes the subtransactions of d.completion that monitorSharedCatalog has opened as top levels.
+// The decoder's start does not wait for other databases' transactions, so it can follow the record that names their top level.
+func (d *decoder) attributeSharedCatalogWrites() {
+	write := schema.CatalogWrite{Catalog: schema.SharedCatalogs}
+	for index := range d.completion.CountSubtransactions() {
+		t := d.transactions[d.completion.GetSubtransaction(index)]
+		if t == nil || t.hasRows || len(t.undescribed) != 1 || t.undescribed[write] == 0 {
+			continue
+		}
+		if d.closeTransaction(t); d.completion.Outcome == xlog.OutcomeCommit {
+			d.openTransaction(d.completion.XID).addWrite(write, d.completion.XID)
+		}
+	}
+}
+
 // monitorUnreplayedFile examines d.heap, which is not logical and changes no catalog that is replayed.
 func (d *decoder) monitorUnreplayedFile(record *xlog.Record) {
 	t := d.openTransaction(record.XID)

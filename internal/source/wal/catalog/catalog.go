@@ -45,6 +45,8 @@ type row struct {
 	IsComplete bool
 	// Missing is set in a pg_attribute row whose attmissingval is not NULL.
 	Missing *MissingValue
+	// HasCopiedFile is set in a pg_class row whose file SET TABLESPACE has filled with the pages of the previous one.
+	HasCopiedFile bool
 	// InsertXID is the xmin, which identifies the version when VACUUM FULL moves it.
 	InsertXID uint32
 	// Addresses has two elements while the catalog is being rewritten.

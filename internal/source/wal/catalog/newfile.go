@@ -17,12 +17,12 @@ type LoadTarget struct {
 	Description []schema.LoadColumn
 }
 
-// findLoadTarget returns nil unless the view's transaction has created the relation's file, and all values in it can be converted.
+// findLoadTarget returns nil unless the view's transaction has created the relation's file empty, and all values in it can be converted.
 func (v *view) findLoadTarget(class *row) *LoadTarget {
 	isOldFile := slices.ContainsFunc(v.index[indexKey{classFile, v.getOID(class, classFile)}], func(version *row) bool { return version.Inserter.Top == 0 })
 	// A rewrite fills a transient table.
 	oid := cmp.Or(v.getOID(class, classRewrite), v.getOID(class, classOID))
-	if isOldFile || !v.hasRow(classOID, oid, v.isUserTable) {
+	if isOldFile || class.HasCopiedFile || !v.hasRow(classOID, oid, v.isUserTable) {
 		return nil
 	}
 	columns, err := v.buildColumns(v.getOID(class, classOID), false)
@@ -46,6 +46,18 @@ func (v *view) findLoadTarget(class *row) *LoadTarget {
 		return nil
 	}
 	return target
+}
+
+// hasCopiedFile returns HasCopiedFile for updated, which replaces the pg_class row old and has not been added yet.
+// A rewrite into another tablespace differs from a copy in that the new file is that of its transient table.
+func (c *Catalog) hasCopiedFile(old, updated *row) bool {
+	fileNumber := c.getOID(updated, classFile)
+	if c.getOID(updated, classTablespace) == c.getOID(old, classTablespace) {
+		return old.HasCopiedFile && fileNumber == c.getOID(old, classFile)
+	}
+	return !slices.ContainsFunc(c.index[indexKey{classFile, fileNumber}], func(other *row) bool {
+		return c.getOID(other, classRewrite) == c.getOID(updated, classOID)
+	})
 }
 
 func (v *view) isUserTable(class *row) bool {

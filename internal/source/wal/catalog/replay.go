@@ -45,6 +45,7 @@ func (c *Catalog) ReplayHeap(top uint32, record *xlog.Record, heap *xlog.Heap, r
 			return fmt.Errorf("row %v of %s: %w", added.TID, systemTables[stored.kind].name, err)
 		}
 		r.InsertXID, r.Inserter, r.Addresses = record.XID, writer, []Address{{file, added.TID}}
+		r.HasCopiedFile = r.Kind == pgClass && old != nil && c.hasCopiedFile(old, r)
 		c.addRow(r)
 		c.addWrite(top, write{r, record.XID, false})
 		examine(old, r)
@@ -145,7 +146,8 @@ func (c *Catalog) ReplayPage(block *xlog.Block) error {
 		}
 		moved, tid := &row{Data: data}, xlog.TID{PageNumber: block.PageNumber, OffsetNumber: offsetNumber}
 		key := systemTables[stored.kind].keys[0]
-		for _, r := range c.index[indexKey{key, c.getOID(moved, key)}] {
+		// Of several versions with one xmin, only the last can be visible again: released savepoints have replaced the others.
+		for _, r := range slices.Backward(c.index[indexKey{key, c.getOID(moved, key)}]) {
 			if r.InsertXID == tuple.InsertXID && c.hasSameKey(r, moved) && stored.rows[tid] == nil {
 				stored.rows[tid], r.Addresses = r, append(slices.Clip(r.Addresses), Address{file, tid})
 			}
