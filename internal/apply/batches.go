@@ -101,7 +101,7 @@ func (w *batchWriter) resetBuilders(count int) {
 func (w *batchWriter) commitPartitions(ctx context.Context, sessions []Session) error {
 	defer w.resetBuilders(len(sessions))
 	partitions, lastFirst := w.ListPartitions(len(sessions), w.catalog), make([]Session, len(sessions))
-	decision := commit.Decision{History: w.history, Position: w.Position, PreparedIDs: make([]commit.PreparedID, len(sessions)-1)}
+	decision := commit.Decision{History: w.history, Position: w.Position, CommitTime: w.CommitTime, PreparedIDs: make([]commit.PreparedID, len(sessions)-1)}
 	var writtenCount atomic.Int64
 	var writtenTime time.Time
 	if err := runInParallel(len(sessions), func(index int) error {
@@ -136,6 +136,7 @@ func (w *batchWriter) commitPartitions(ctx context.Context, sessions []Session) 
 func (w *batchWriter) commitSlices(ctx context.Context, sliceSessions, insertSessions []Session) error {
 	type slice struct {
 		position          change.Position
+		commitTime        change.CommitTime
 		merged, dependent []rowset.Operation
 		independentResult <-chan error
 	}
@@ -151,7 +152,7 @@ func (w *batchWriter) commitSlices(ctx context.Context, sliceSessions, insertSes
 	started := make([]slice, len(sliceSessions))
 	if err := runInParallel(len(started), func(index int) (err error) {
 		var commits []batch.Commit
-		commits, started[index].position = w.SelectSlice(index, len(started))
+		commits, started[index].position, started[index].commitTime = w.SelectSlice(index, len(started))
 		started[index].merged, err = w.MergeCommits(&w.builders[index], w.catalog, commits, rowset.Whole)
 		return err
 	}); err != nil {
@@ -187,7 +188,7 @@ func (w *batchWriter) commitSlices(ctx context.Context, sliceSessions, insertSes
 		if err := sliceSessions[index].Apply(ctx, own.dependent); err != nil {
 			return err
 		}
-		if err := commit.Commit(ctx, sliceSessions[index:index+1], commit.Decision{History: w.history, Position: own.position}, nil); err != nil {
+		if err := commit.Commit(ctx, sliceSessions[index:index+1], commit.Decision{History: w.history, Position: own.position, CommitTime: own.commitTime}, nil); err != nil {
 			return err
 		}
 		crashpoint.Pass(crashpoint.AfterSlice)

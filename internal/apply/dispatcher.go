@@ -141,7 +141,7 @@ func (d *dispatcher) addCommit(record *change.Record) error {
 	if record.Position <= d.latest.Commit {
 		return fmt.Errorf("the log has a commit at %s after one at %s", record.Position, d.latest.Commit)
 	}
-	added := queuedCommit{Commit: batch.Commit{Changes: record.Changes, Position: record.Position}, history: d.history}
+	added := queuedCommit{Commit: batch.Commit{Changes: record.Changes, Position: record.Position, Time: record.CommitTime}, history: d.history}
 	if record.Kind == change.KindStreamCommit {
 		if err := d.endStream(record, &added); err != nil {
 			return err

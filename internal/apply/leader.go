@@ -84,11 +84,11 @@ func (e *Engine) addCommit(ctx context.Context, next *queuedCommit) (err error) 
 	case !isAlone:
 		e.batch.AddCommit(next.Commit, next.summary)
 	case next.stream != nil:
-		err = e.commitStream(ctx, next.stream, next.Position)
+		err = e.commitStream(ctx, next.stream, next.Position, next.Time)
 	default:
 		e.beginUnit(unit{position: next.Position, commits: []batch.Commit{next.Commit}, changeCount: next.summary.ChangeCount})
 		work := stream.Result{Pending: func(yield func([]byte, error) bool) { yield(next.Changes, nil) }, ChangeCount: uint64(next.summary.ChangeCount)}
-		err = e.commitTransaction(ctx, next.Position, work, nil)
+		err = e.commitTransaction(ctx, next.Position, next.Time, work, nil)
 	}
 	if err != nil {
 		return fmt.Errorf("apply the commit at %s: %w", next.Position, err)
@@ -96,18 +96,18 @@ func (e *Engine) addCommit(ctx context.Context, next *queuedCommit) (err error) 
 	return nil
 }
 
-func (e *Engine) commitStream(ctx context.Context, sealed *stream.Stream, position change.Position) error {
+func (e *Engine) commitStream(ctx context.Context, sealed *stream.Stream, position change.Position, commitTime change.CommitTime) error {
 	e.beginUnit(unit{position: position, stream: sealed})
 	e.changeStream(sealed, sealed.Finish)
 	work, err := e.waitForWorkers(ctx, sealed)
 	if err != nil {
 		return err
 	}
-	return e.commitTransaction(ctx, position, work, sealed)
+	return e.commitTransaction(ctx, position, commitTime, work, sealed)
 }
 
 // commitTransaction commits and publishes one transaction of the primary. sealed is its stream, or nil. After an error that remains for the Handover.
-func (e *Engine) commitTransaction(ctx context.Context, position change.Position, work stream.Result, sealed *stream.Stream) error {
+func (e *Engine) commitTransaction(ctx context.Context, position change.Position, commitTime change.CommitTime, work stream.Result, sealed *stream.Stream) error {
 	sessions, err := e.acquireBatchSessions(ctx, 0, min(max(len(work.PreparedIDs), 1), e.batch.limits.MaxPartitions))
 	if err != nil {
 		return err
@@ -116,7 +116,7 @@ func (e *Engine) commitTransaction(ctx context.Context, position change.Position
 		e.runLocked(func() { sessions = slices.Concat([]Session{e.workerSessions[work.Decider]}, sessions) })
 	}
 	writer := e.newSerialWriter(sessions[0], position)
-	decision := commit.Decision{History: e.history, Position: position, PreparedIDs: work.PreparedIDs, Pending: work.Pending}
+	decision := commit.Decision{History: e.history, Position: position, CommitTime: commitTime, PreparedIDs: work.PreparedIDs, Pending: work.Pending}
 	if err := e.callStore("commit a transaction", sessions, func() error {
 		if work.Pending != nil && len(work.PreparedIDs) == 0 {
 			// The deciding transaction has all the locks, so the pending changes can join it and need no record.

@@ -17,6 +17,23 @@ var ErrGap = errors.New("gap in the change stream")
 // ErrHistory means that a position is not part of the primary's history.
 var ErrHistory = errors.New("position is not in the primary's history")
 
+// ErrRestored means that the primary has lost flushed commits without starting a new timeline. Its
+// positions then name other commits than before.
+var ErrRestored = fmt.Errorf("%w: the primary was restored to an earlier state on the same timeline", ErrHistory)
+
+// ErrFormerPrimary means that a server or relay is on an earlier timeline than one that is known to exist.
+// Unlike ErrHistory, it is no reason to discard data.
+var ErrFormerPrimary = errors.New("the timeline is that of a former primary")
+
+// CommitTime is the timestamp in a commit's WAL record, in microseconds since 2000. It distinguishes commits that have the same
+// position before and after a restore of the primary. It is zero if it is unknown, or if another relay's log can lack the commit.
+type CommitTime int64
+
+// NewLostCommitError returns the error for a primary that no longer has the commit at position.
+func NewLostCommitError(position Position) error {
+	return fmt.Errorf("%w, and has lost the commit at %s", ErrRestored, position)
+}
+
 // Position is the end LSN of a commit record on the primary. It is valid at any relay.
 type Position uint64
 
@@ -50,6 +67,15 @@ type History struct {
 	SystemID    uint64 `json:"system_id,string"`
 	DatabaseOID uint32 `json:"database_oid"`
 	Timeline    uint32 `json:"timeline"`
+}
+
+// CheckTimeline returns an error that wraps ErrFormerPrimary if known is a later timeline of the same system.
+func (h History) CheckTimeline(known History) error {
+	if h.SystemID != known.SystemID || h.Timeline >= known.Timeline {
+		return nil
+	}
+	return fmt.Errorf("%w: it is %d, but a promotion has started timeline %d (to abandon the later timeline, restart this node with an empty data directory)",
+		ErrFormerPrimary, h.Timeline, known.Timeline)
 }
 
 // Fork is the position at which the primary's history left an earlier timeline.

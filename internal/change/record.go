@@ -36,6 +36,9 @@ const (
 	KindReset Kind = 'Z'
 )
 
+// commitTimeFlag is added to the encoded Kind of a record whose CommitTime follows in 8 bytes.
+const commitTimeFlag = 0x80
+
 // Record is one entry of the change log. It is encoded as the Kind byte followed by the fields
 // of that kind. Position and the fields of History are big-endian, Stream is 4 bytes, indexes
 // are uvarints, and Changes has a uvarint length prefix.
@@ -46,6 +49,7 @@ type Record struct {
 	Savepoint  bool
 	Stream     StreamID
 	Position   Position
+	CommitTime CommitTime
 	FirstIndex uint64
 	EndIndex   uint64
 	// Changes is a sequence of encoded Change values.
@@ -63,7 +67,11 @@ func (r *Record) IsCommit() bool {
 
 // AppendTo appends the encoded record to buffer, up to its Suffix.
 func (r *Record) AppendTo(buffer []byte) []byte {
-	buffer = append(buffer, byte(r.Kind))
+	if r.CommitTime == 0 {
+		buffer = append(buffer, byte(r.Kind))
+	} else {
+		buffer = binary.BigEndian.AppendUint64(append(buffer, byte(r.Kind)|commitTimeFlag), uint64(r.CommitTime))
+	}
 	switch r.Kind {
 	case KindCommit:
 		return appendBytes(binary.BigEndian.AppendUint64(buffer, uint64(r.Position)), r.Changes)
@@ -96,6 +104,9 @@ func (r *Record) AppendTo(buffer []byte) []byte {
 func (r *Record) Decode(encoded []byte) ([]byte, error) {
 	input := decoder{rest: encoded}
 	*r = Record{Kind: Kind(input.readByte())}
+	if r.Kind&commitTimeFlag != 0 {
+		r.Kind, r.CommitTime = r.Kind&^commitTimeFlag, CommitTime(input.readUint64())
+	}
 	switch r.Kind {
 	case KindCommit:
 		r.Position, r.Changes = Position(input.readUint64()), input.readBytes()

@@ -71,7 +71,7 @@ func readManifest(directory string) (manifest, error) {
 	} else if err != nil {
 		return content, err
 	}
-	if content.Version != FormatVersion {
+	if content.Version < minFormatVersion || content.Version > FormatVersion {
 		return content, fmt.Errorf("%s has format version %d, but this build reads version %d", path, content.Version, FormatVersion)
 	}
 	for _, stream := range content.Streams {

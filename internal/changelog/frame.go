@@ -21,7 +21,9 @@ type Offset uint64
 
 const (
 	// FormatVersion is the version of frames, the manifest and the checkpoint.
-	FormatVersion = 1
+	FormatVersion = 2
+	// minFormatVersion is the oldest version that is read. Its commits have no time.
+	minFormatVersion = 1
 	// MaxPayloadBytes limits a frame's payload, compressed or not. It exceeds PostgreSQL's row size limit.
 	MaxPayloadBytes = 1<<31 - 1 - frameHeaderSize
 
@@ -129,7 +131,7 @@ func parseFrameSize(data []byte) (int, error) {
 	switch {
 	case header.getHeaderChecksum() != computeChecksum(header[:36]):
 		return 0, fmt.Errorf("%w: frame header checksum mismatch", ErrCorrupt)
-	case header[0] != FormatVersion || header[1] > codecZstd:
+	case header[0] < minFormatVersion || header[0] > FormatVersion || header[1] > codecZstd:
 		return 0, fmt.Errorf("%w: frame has version %d and codec %d", ErrCorrupt, header[0], header[1])
 	case header.size()-frameHeaderSize > MaxPayloadBytes || header.RawSize() > MaxPayloadBytes:
 		return 0, fmt.Errorf("%w: frame of %d bytes (%d uncompressed) exceeds the limit of %d",

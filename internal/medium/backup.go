@@ -35,23 +35,26 @@ var (
 	omittedFilePrefixes = []string{"postmaster.", "backup_label", "pg_internal.init", "pg_control"}
 )
 
+// FileCheck returns an error that wraps store.ErrDamaged if the files of the running store have lost pages.
+type FileCheck func(context.Context, *pgx.Conn) error
+
 // SaveSeed writes the first image of a store in memory that has been seeded at position.
 func (m *Medium) SaveSeed(ctx context.Context, database string, history change.History, position change.Position) error {
 	if _, err := m.prepareLog(history, position); err != nil || m.files == nil {
 		return err
 	}
-	return m.writeImage(ctx, database, normalPriority)
+	return m.writeImage(ctx, database, normalPriority, func(context.Context, *pgx.Conn) error { return nil })
 }
 
 // writeImage replaces the image with an online backup of the store. Apply continues meanwhile.
-func (m *Medium) writeImage(ctx context.Context, database string, priority cpuPriority) error {
+func (m *Medium) writeImage(ctx context.Context, database string, priority cpuPriority, checkFiles FileCheck) error {
 	startTime := time.Now()
 	writer, err := image.NewWriter(m.files.path, m.getImagePath())
 	if err != nil {
 		return err
 	}
 	// The end of the session ends the backup and drops its slot.
-	err = store.UseDatabase(ctx, m.server, database, func(conn *pgx.Conn) error { return m.runBackup(ctx, conn, writer, priority) })
+	err = store.UseDatabase(ctx, m.server, database, func(conn *pgx.Conn) error { return m.runBackup(ctx, conn, writer, priority, checkFiles) })
 	if err = errors.Join(err, writer.Close()); err != nil {
 		return fmt.Errorf("write the base image: %w", err)
 	}
@@ -62,7 +65,7 @@ func (m *Medium) writeImage(ctx context.Context, database string, priority cpuPr
 	return errors.Join(m.removeOtherLogs(), datadir.RemoveWithMarker(m.getPreviousPath(), markerName))
 }
 
-func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Writer, priority cpuPriority) error {
+func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Writer, priority cpuPriority, checkFiles FileCheck) error {
 	startFunction, stopFunction := "pg_backup_start('slipstream', true)", "pg_backup_stop(false)"
 	if m.server.Installation().MajorVersion < 15 {
 		startFunction, stopFunction = "pg_start_backup('slipstream', true, false)", "pg_stop_backup(false, false)"
@@ -101,6 +104,10 @@ func (m *Medium) runBackup(ctx context.Context, conn *pgx.Conn, writer *image.Wr
 		return err
 	} else if !m.files.hasStore() {
 		return fmt.Errorf("%s has been deleted", m.files.path)
+	}
+	// The previous image is the only repair for a lost page, and nothing would detect that loss after a restore of this one.
+	if err := checkFiles(ctx, conn); err != nil {
+		return err
 	}
 	// With this, a restore reaches the end of the log and so the image's position.
 	if err := m.log.Sync(ctx); err != nil {

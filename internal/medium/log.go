@@ -128,6 +128,11 @@ func (m *Medium) Subscribe(config relay.ClientConfig, history change.History, po
 	}
 	s := &Subscription{position: position, replayEnd: end.Position}
 	if position < end.Position {
+		last, err := m.log.FindCommit(end.Position)
+		if err != nil {
+			return nil, err
+		}
+		config.CommitTime = last.Time
 		if s.replay, err = m.log.OpenCursor(position); err != nil {
 			return nil, err
 		}
@@ -223,7 +228,9 @@ func (m *Medium) RecordFlush(ctx context.Context, conn *pgx.Conn, flushed change
 	case m.files == nil:
 		durable = flushed
 	case m.savedRequests < m.imageRequests:
-		durable = m.savedPosition
+		if durable = m.savedPosition; m.manifest != nil { // The image of an earlier process and its log stay until the next one.
+			durable = max(durable, min(flushed, m.replayEnd))
+		}
 	default:
 		durable = min(flushed, m.log.GetStatus().Durable.Position)
 	}

@@ -62,9 +62,11 @@ type Medium struct {
 	server    *postgres.Server
 	owner     owner
 	logger    *slog.Logger
-	// isDamaged is set until damaged files are replaced by the image's. wasDamaged stays set: if that recurs, the image has the damage too.
-	isDamaged, wasDamaged bool
-	schedule              imageSchedule
+	// isDamaged is set until damaged files are replaced by the image's.
+	isDamaged bool
+	// damageCounts is keyed by the path in the data directory.
+	damageCounts map[string]int
+	schedule     imageSchedule
 
 	mutex sync.Mutex
 	// files is nil unless the store is in memory.
@@ -96,7 +98,7 @@ func Open(config Config, directory string, server *postgres.Server, logger *slog
 			return nil, fmt.Errorf("the store cannot be in memory (set --store-memory-dir): %w", err)
 		}
 	}
-	m := &Medium{config: config, directory: directory, server: server, logger: logger, imageRequests: 1}
+	m := &Medium{config: config, directory: directory, server: server, logger: logger, imageRequests: 1, damageCounts: map[string]int{}}
 	m.schedule.start()
 	var pathErr, ownerErr error
 	m.config.MemoryDirectory, pathErr = filepath.Abs(config.MemoryDirectory)

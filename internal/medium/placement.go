@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"slipstream/internal/crashpoint"
@@ -21,7 +22,7 @@ import (
 // cost a store up to 0.2 cores at the full load (journal/store-in-memory.md), so verifyPages replaces them.
 const (
 	settingsFileName = "postgresql.auto.conf"
-	memorySettings   = "full_page_writes = off\n"
+	memorySettings   = postgres.NoPageImagesSetting
 )
 
 // getStagingPath returns the directory in which a data directory on disk is assembled.
@@ -54,10 +55,22 @@ func (m *Medium) keepOnDisk(reason string) {
 	m.runLocked(func() { m.diskReason = reason })
 }
 
+// maxRestoresPerFile is the number of restores after which a recurring damage is taken to be in the image too.
+const maxRestoresPerFile = 3
+
+var damagedFilePattern = regexp.MustCompile(`\b(?:global|base/\d+)/\w+`)
+
+// countDamage returns the number of failures since the seed that have named the same file as err, or like err none.
+func (m *Medium) countDamage(err error) int {
+	path := damagedFilePattern.FindString(err.Error())
+	m.damageCounts[path]++
+	return m.damageCounts[path]
+}
+
 // HandleFailure reports whether PlaceFiles resolves err, with which the store or its seed has failed.
 func (m *Medium) HandleFailure(err error) bool {
-	if store.IsDamaged(err) && !m.wasDamaged && m.manifest != nil && !m.areFilesLost() && !errors.Is(err, image.ErrCorrupt) {
-		m.isDamaged, m.wasDamaged = true, true
+	if (store.IsDamaged(err) || store.IsFileMissing(err)) && m.manifest != nil && !m.areFilesLost() && !errors.Is(err, image.ErrCorrupt) && m.countDamage(err) <= maxRestoresPerFile {
+		m.isDamaged = true
 		return true
 	} else if m.files == nil {
 		return false
@@ -127,7 +140,8 @@ func (m *Medium) removeLostFiles(ctx context.Context) (err error) {
 
 // PlaceEmptyStore is PlaceFiles for a new data directory. It deletes all that is left of the previous one.
 func (m *Medium) PlaceEmptyStore(ctx context.Context) error {
-	m.runLocked(func() { m.replayEnd, m.isDamaged, m.wasDamaged = 0, false, false })
+	m.runLocked(func() { m.replayEnd, m.isDamaged = 0, false })
+	clear(m.damageCounts)
 	if err := errors.Join(m.removeFiles(), m.discardImage(), m.removeDiskCopies()); err != nil || !m.belongsInMemory() {
 		return err
 	}

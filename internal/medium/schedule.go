@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/notify"
 	"slipstream/internal/processors"
+	"slipstream/internal/store"
 )
 
 const (
@@ -88,9 +89,9 @@ func (m *Medium) IsImageRequired() bool {
 	return m.files != nil && m.savedRequests < m.imageRequests
 }
 
-// WriteImages writes the required images, and those that bound the replay, until ctx ends or conn fails.
+// WriteImages writes the required images, and those that bound the replay, until ctx ends, conn fails or the store is damaged.
 // changeCount counts the changes that apply has committed. It returns nil at once for a store on disk.
-func (m *Medium) WriteImages(ctx context.Context, conn *pgx.Conn, changeCount *atomic.Uint64) error {
+func (m *Medium) WriteImages(ctx context.Context, conn *pgx.Conn, changeCount *atomic.Uint64, checkFiles FileCheck) error {
 	if m.files == nil {
 		return nil
 	}
@@ -110,9 +111,11 @@ func (m *Medium) WriteImages(ctx context.Context, conn *pgx.Conn, changeCount *a
 			priority, releaseLock = lowPriority, m.acquireMachineLock(ctx, imageLockTimeout)
 		}
 		startTime := time.Now()
-		err := m.writeImage(ctx, conn.Config().Database, priority)
+		err := m.writeImage(ctx, conn.Config().Database, priority, checkFiles)
 		if releaseLock(); ctx.Err() != nil {
 			return ctx.Err()
+		} else if store.IsDamaged(err) {
+			return err
 		}
 		// Images take at most half of the time.
 		pause := time.Since(startTime)
@@ -130,11 +133,11 @@ func (m *Medium) WriteImages(ctx context.Context, conn *pgx.Conn, changeCount *a
 }
 
 // WriteFinalImage spares the next start its replay. Call it after apply has stopped, while the store still runs.
-func (m *Medium) WriteFinalImage(ctx context.Context, database string) error {
+func (m *Medium) WriteFinalImage(ctx context.Context, database string, checkFiles FileCheck) error {
 	if m.files == nil || m.log == nil || m.areFilesLost() || !m.IsImageRequired() && m.schedule.getReplayTime() < minFinalReplayTime {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, finalImageTimeout)
 	defer cancel()
-	return m.writeImage(ctx, database, normalPriority)
+	return m.writeImage(ctx, database, normalPriority, checkFiles)
 }

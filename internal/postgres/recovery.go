@@ -15,6 +15,9 @@ const (
 	promoteSignalFile = "promote"
 )
 
+// NoPageImagesSetting is the line of postgresql.auto.conf that turns page images off.
+const NoPageImagesSetting = "full_page_writes = off\n"
+
 // ControlData has the values that pg_controldata prints, by their labels.
 type ControlData map[string]string
 
@@ -42,10 +45,18 @@ func (s *Server) prepareRecovery(ctx context.Context) (needsPromotion bool, err 
 		return false, err
 	}
 	// A standby would wait for the missing WAL of an incomplete backup, where crash recovery fails.
-	if !s.hasFile(standbySignalFile) && (data.IsShutDown() || data["wal_level setting"] != "replica" || s.hasFile("backup_label")) {
+	if !s.hasFile(standbySignalFile) && (data.IsShutDown() || data["wal_level setting"] != "replica" || s.hasFile("backup_label") || s.canLackPages(data)) {
 		return false, nil
 	}
 	return true, s.replaceFile(standbySignalFile, "")
+}
+
+// canLackPages reports whether no checkpoint has followed the previous promotion, and the WAL can lack page images. A standby
+// would require all pages at the point of that promotion, even those of a file whose removal comes later in the WAL.
+func (s *Server) canLackPages(data ControlData) bool {
+	settings, _ := os.ReadFile(filepath.Join(s.DataDirectory(), "postgresql.auto.conf")) // The file is optional.
+	return data["Minimum recovery ending location"] != "0/0" &&
+		(data["Latest checkpoint's full_page_writes"] == "off" || strings.Contains(string(settings), NoPageImagesSetting))
 }
 
 // requestPromotion takes effect at the end of the WAL. The postmaster ignores it before it has a startup process.

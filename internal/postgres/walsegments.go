@@ -17,3 +17,13 @@ func SelectWALSegmentSize(mebibytes int, userSettings map[string]string) []strin
 	}
 	return []string{"--wal-segsize", strconv.Itoa(mebibytes)}
 }
+
+// GetWALSegmentArguments returns the arguments of initdb for the same size of WAL segments, or none if that size is invalid.
+func (d ControlData) GetWALSegmentArguments() []string {
+	const maxMebibytes = 1024
+	byteCount, _ := strconv.Atoi(d["Bytes per WAL segment"])
+	if mebibytes := byteCount >> 20; mebibytes > 0 && mebibytes <= maxMebibytes && byteCount&(byteCount-1) == 0 {
+		return SelectWALSegmentSize(mebibytes, nil)
+	}
+	return nil
+}

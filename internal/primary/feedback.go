@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -19,6 +20,8 @@ var postgresEpoch = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 type Feedback struct {
 	// replyRequests holds a wakeup while the server waits for a reply.
 	replyRequests chan struct{}
+	// flushed is the argument of confirmPosition until it is sent, and then zero.
+	flushed atomic.Uint64
 }
 
 // NewFeedback returns a Feedback that sends nothing before Run.
@@ -27,14 +30,18 @@ func NewFeedback() *Feedback { return &Feedback{replyRequests: make(chan struct{
 // RequestReply answers a keepalive that asks for a reply. It does not block.
 func (f *Feedback) RequestReply() { notify.Wake(f.replyRequests) }
 
+// confirmPosition moves the slot to flushed, with a single update. It does not block.
+func (f *Feedback) confirmPosition(flushed change.Position) {
+	f.flushed.Store(uint64(flushed))
+	f.RequestReply()
+}
+
 // Run sends updates until send fails or ctx ends. Those at each interval request a reply, which is
-// how the reader detects a dead connection. The slot advances to flushed, unless that is zero.
+// how the reader detects a dead connection.
 //
 // A walsender that shuts down waits until the flush position, or the write position if that is zero,
 // equals its end of WAL. So the last update always has a zero flush position, which leaves the slot alone.
-func (f *Feedback) Run(ctx context.Context, interval time.Duration, getPositions func() (received, flushed change.Position),
-	send func(...pgproto3.FrontendMessage) error,
-) error {
+func (f *Feedback) Run(ctx context.Context, interval time.Duration, getReceived func() change.Position, send func(...pgproto3.FrontendMessage) error) error {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for {
@@ -46,7 +53,7 @@ func (f *Feedback) Run(ctx context.Context, interval time.Duration, getPositions
 			requestsReply = true
 		case <-f.replyRequests:
 		}
-		received, flushed := getPositions()
+		received, flushed := getReceived(), change.Position(f.flushed.Swap(0))
 		var updates []pgproto3.FrontendMessage
 		if flushed != 0 {
 			updates = append(updates, newStatusUpdate(flushed, flushed, false))

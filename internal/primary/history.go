@@ -19,21 +19,17 @@ func ReadHistory(ctx context.Context, conn *pgconn.PgConn) (change.Lineage, erro
 	if !found {
 		return change.Lineage{}, errors.New("read history: the connection does not come from ConnectReplication")
 	}
-	row, err := queryRow(ctx, conn, "IDENTIFY_SYSTEM", 2)
+	history, err := queryTimeline(ctx, conn, identifySystemCommand)
 	if err != nil {
 		return change.Lineage{}, err
 	}
-	systemID, systemErr := strconv.ParseUint(string(row[0]), 10, 64)
-	timeline, timelineErr := strconv.ParseUint(string(row[1]), 10, 32)
-	if err := errors.Join(systemErr, timelineErr); err != nil {
-		return change.Lineage{}, fmt.Errorf("parse the result of IDENTIFY_SYSTEM: %w", err)
-	}
-	lineage := change.Lineage{History: change.History{SystemID: systemID, DatabaseOID: databaseOID, Timeline: uint32(timeline)}}
-	if timeline == 1 {
+	history.DatabaseOID = databaseOID
+	lineage := change.Lineage{History: history}
+	if history.Timeline == 1 {
 		return lineage, nil
 	}
 
-	row, err = queryRow(ctx, conn, fmt.Sprintf("TIMELINE_HISTORY %d", timeline), 2)
+	row, err := queryRow(ctx, conn, fmt.Sprintf("TIMELINE_HISTORY %d", history.Timeline), 2)
 	if HasErrorCode(err, CodeUndefinedFile) {
 		// A server restored without its history file has no known ancestor.
 		return lineage, nil
@@ -43,6 +39,20 @@ func ReadHistory(ctx context.Context, conn *pgconn.PgConn) (change.Lineage, erro
 	}
 	lineage.Forks, err = parseTimelineHistory(string(row[1]))
 	return lineage, err
+}
+
+// FetchHistory returns the present history of the database of dsn. It needs no replication connection.
+func FetchHistory(ctx context.Context, dsn string) (change.History, error) {
+	conn, err := Connect(ctx, dsn)
+	if err != nil {
+		return change.History{}, err
+	}
+	defer Close(conn)
+	history, err := queryTimeline(ctx, conn.PgConn(), readTimelineSQL)
+	if err == nil {
+		history.DatabaseOID, err = readDatabaseOID(ctx, conn.PgConn())
+	}
+	return history, err
 }
 
 // parseTimelineHistory parses a history file, whose lines are "timeline, position, reason".

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +16,9 @@ import (
 
 // connectStagger is the time after which the next host of a DSN is tried although the previous one has not failed.
 const connectStagger = 250 * time.Millisecond
+
+// surveyTimeout bounds the wait for the other hosts of a DSN at the first connection of a process.
+const surveyTimeout = time.Second
 
 // lastPrimaries maps the addresses of a DSN's hosts to the one that was last found to be the primary.
 var lastPrimaries sync.Map
@@ -43,21 +45,59 @@ func splitHosts(config *pgx.ConnConfig) (hosts []host) {
 	return hosts
 }
 
-// connectToPrimary returns the first connection that connect opens to a host of config. It begins with the last
-// known primary, and an unreachable host delays it by connectStagger instead of the connection timeout.
-func connectToPrimary[Conn interface{ Close(context.Context) error }](
-	ctx context.Context, config *pgx.ConnConfig, connect func(context.Context, *pgx.ConnConfig) (Conn, error),
-) (Conn, error) {
+// connection is a *pgx.Conn or a *pgconn.PgConn.
+type connection interface{ Close(context.Context) error }
+
+// connectToPrimary returns a connection that connect opens to a host of config, other than a former primary.
+// It begins with the last known primary. Without one it asks every host, because the first that answers can be a former one.
+func connectToPrimary[Conn connection](ctx context.Context, config *pgx.ConnConfig, connect func(context.Context, *pgx.ConnConfig) (Conn, error)) (Conn, error) {
 	hosts := splitHosts(config)
-	var addresses []string
+	key, guard := joinAddresses(hosts), getTimelineGuard(hosts)
 	for _, h := range hosts {
-		addresses = append(addresses, h.address)
+		h.config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+			if err := config.ValidateConnect(ctx, conn); err != nil {
+				return err
+			}
+			return guard.admitConnection(ctx, conn, config.RuntimeParams["replication"] != "")
+		}
 	}
-	key := strings.Join(addresses, ",")
-	if last, found := lastPrimaries.Load(key); found {
-		index := slices.Index(addresses, last.(string))
+	last, isKnown := lastPrimaries.Load(key)
+	if isKnown {
+		index := slices.IndexFunc(hosts, func(h host) bool { return h.address == last })
 		hosts = slices.Concat(hosts[index:], hosts[:index])
 	}
+	conn, index, err := connectToFirst(ctx, hosts, connect)
+	if err == nil && !isKnown && hasPrimary(ctx, slices.Concat(hosts[:index], hosts[index+1:]), connect) {
+		Close(conn)
+		conn, index, err = connectToFirst(ctx, hosts, connect)
+	}
+	if err == nil {
+		lastPrimaries.Store(key, hosts[index].address)
+	}
+	return conn, err
+}
+
+// hasPrimary connects to all of hosts, which records their timelines, and reports whether any has been accepted.
+func hasPrimary[Conn connection](ctx context.Context, hosts []host, connect func(context.Context, *pgx.ConnConfig) (Conn, error)) bool {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	var found atomic.Bool
+	for _, h := range hosts {
+		group.Go(func() {
+			if conn, err := connect(ctx, h.config); err == nil {
+				found.Store(true)
+				Close(conn)
+			}
+		})
+	}
+	group.Wait()
+	return found.Load()
+}
+
+// connectToFirst returns the first connection that opens, and its index in hosts. An unreachable host
+// delays it by connectStagger instead of the connection timeout.
+func connectToFirst[Conn connection](ctx context.Context, hosts []host, connect func(context.Context, *pgx.ConnConfig) (Conn, error)) (Conn, int, error) {
 	var pendingCount atomic.Int64
 	pendingCount.Store(int64(len(hosts)))
 	conn, index, errs := notify.RunStaggered(ctx, len(hosts), connectStagger, func(ctx context.Context, index int) (Conn, error) {
@@ -72,8 +112,7 @@ func connectToPrimary[Conn interface{ Close(context.Context) error }](
 		return conn, firstErr
 	}, func(conn Conn) { Close(conn) })
 	if index < 0 {
-		return conn, errors.Join(errs...)
+		return conn, index, errors.Join(errs...)
 	}
-	lastPrimaries.Store(key, hosts[index].address)
-	return conn, nil
+	return conn, index, nil
 }

@@ -52,6 +52,9 @@ func NewPeriodicSession(dsn string) *Session {
 func (s *Session) Run(ctx context.Context, timeout time.Duration, query func(context.Context, *pgx.Conn) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if s.conn != nil && isOnFormerPrimary(s.conn.PgConn()) {
+		s.Close()
+	}
 	if s.conn != nil {
 		err := query(ctx, s.conn)
 		if serverError, ok := errors.AsType[*pgconn.PgError](err); ok && serverError.Code == codeReconnect {

@@ -106,7 +106,7 @@ func dropStandbySlots(ctx context.Context, conn *pgx.Conn, dsn string) (results 
 }
 
 // listOwnSlots returns Slipstream's slots for the connection's database. A physical slot has no
-// database, so it is included unless its relay writes heartbeats to another one.
+// database, so it is included unless its relay uses it for another one.
 func listOwnSlots(ctx context.Context, conn *pgx.Conn) ([]slotEntry, error) {
 	rows, _ := conn.Query(ctx, `
 		SELECT slot_name::text, active, slot_type = 'physical' FROM pg_replication_slots
@@ -116,45 +116,28 @@ func listOwnSlots(ctx context.Context, conn *pgx.Conn) ([]slotEntry, error) {
 	if err != nil {
 		return nil, err
 	}
-	ownNames, err := listRelaySlots(ctx, conn)
-	if err != nil {
-		return nil, err
-	}
-	isUnclaimed := func(slot slotEntry) bool { return slot.Physical && !slices.Contains(ownNames, slot.Name) }
-	if !slices.ContainsFunc(slots, isUnclaimed) {
+	if !slices.ContainsFunc(slots, func(slot slotEntry) bool { return slot.Physical }) {
 		return slots, nil
 	}
-	foreignNames, err := listForeignRelaySlots(ctx, conn)
+	own, err := listSlotClaims(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(slots, func(slot slotEntry) bool {
-		return isUnclaimed(slot) && slices.Contains(foreignNames, slot.Name)
-	}), nil
-}
-
-// listRelaySlots returns the slot names of the relays that wrote a heartbeat to conn's database.
-func listRelaySlots(ctx context.Context, conn *pgx.Conn) ([]string, error) {
-	// In another database the name could be a view that runs an ordinary user's code.
-	var isTable bool
-	err := conn.QueryRow(ctx, `
-		SELECT EXISTS (SELECT FROM pg_class c JOIN pg_roles r ON r.oid = c.relowner
-		               WHERE c.oid = to_regclass('slipstream.heartbeat') AND (r.rolsuper OR r.rolname = current_user))`).Scan(&isTable)
-	if err != nil || !isTable {
+	foreign, err := listForeignSlotClaims(ctx, conn)
+	if err != nil {
 		return nil, err
 	}
-	rows, _ := conn.Query(ctx, "SELECT $1 || relay FROM slipstream.heartbeat", SlotPrefix)
-	return pgx.CollectRows(rows, pgx.RowTo[string])
+	return slices.DeleteFunc(slots, func(slot slotEntry) bool { return slot.Physical && isForeignSlot(slot.Name, own, foreign) }), nil
 }
 
-// listForeignRelaySlots is listRelaySlots for the other databases that the role can read.
-func listForeignRelaySlots(ctx context.Context, conn *pgx.Conn) ([]string, error) {
+// listForeignSlotClaims is listSlotClaims for the other databases that the role can read.
+func listForeignSlotClaims(ctx context.Context, conn *pgx.Conn) ([]slotClaim, error) {
 	rows, _ := conn.Query(ctx, "SELECT datname::text FROM pg_database WHERE datallowconn AND NOT datistemplate AND datname <> current_database()")
 	databases, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, err
 	}
-	var names []string
+	var claims []slotClaim
 	for _, database := range databases {
 		config := conn.Config()
 		config.Database = database
@@ -165,12 +148,12 @@ func listForeignRelaySlots(ctx context.Context, conn *pgx.Conn) ([]string, error
 		if err != nil {
 			return nil, err
 		}
-		databaseNames, err := listRelaySlots(ctx, other)
+		databaseClaims, err := listSlotClaims(ctx, other)
 		Close(other)
 		if err != nil {
 			return nil, fmt.Errorf("read the relays of database %q: %w", database, err)
 		}
-		names = append(names, databaseNames...)
+		claims = append(claims, databaseClaims...)
 	}
-	return names, nil
+	return claims, nil
 }

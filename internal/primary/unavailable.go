@@ -6,11 +6,16 @@ import (
 	"net"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"slipstream/internal/change"
 )
 
 // IsUnavailable reports whether err means that the primary is down, restarting or unreachable, and
 // not that it refused the request.
 func IsUnavailable(err error) bool {
+	if errors.Is(err, change.ErrFormerPrimary) {
+		return true
+	}
 	if _, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
 		return HasErrorCode(err, codeAdminShutdown, codeCrashShutdown, codeCannotConnectNow, codeTooManyConnections)
 	}

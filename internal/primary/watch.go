@@ -8,13 +8,14 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/change"
 	"slipstream/internal/notify"
 )
 
 const (
-	watchInterval = time.Second
+	watchInterval = 500 * time.Millisecond
 	// shutdownCheckCount is for how many intervals a client may drain the stream during a shutdown.
-	shutdownCheckCount = 5
+	shutdownCheckCount = 10
 )
 
 // Watch returns an error when an open replication connection has begun to harm the primary, or
@@ -23,14 +24,21 @@ const (
 //   - A reload made synchronous_standby_names select the relay (ErrSynchronousStandby).
 //   - The primary is shutting down. Its walsender waits for as long as the client sends status
 //     updates without reading, which a client does while its sink blocks.
-func Watch(ctx context.Context, dsn string) error {
+//
+// It also moves the slot to the result of getFlushed, unless that is zero. The primary would take that update for the
+// acknowledgment of a synchronous standby, so each position is read before a check of the setting, and sent right after it.
+func (f *Feedback) Watch(ctx context.Context, dsn string, getFlushed func() change.Position) error {
 	session := NewSession(dsn)
 	defer session.Close()
 	refusalCount := 0
 	return notify.RepeatPeriodically(ctx, watchInterval, func() error {
+		flushed := getFlushed()
 		err := session.Run(ctx, defaultConnectTimeout, func(ctx context.Context, conn *pgx.Conn) error {
 			return checkSynchronousStandby(ctx, conn.PgConn())
 		})
+		if err == nil && flushed != 0 {
+			f.confirmPosition(flushed)
+		}
 		switch {
 		case errors.Is(err, ErrSynchronousStandby):
 			return err

@@ -10,10 +10,6 @@ import (
 	"slipstream/internal/change"
 )
 
-// ErrRestored means that the primary has lost flushed commits without starting a new timeline. Its
-// positions then name other commits than before, and nothing else tells the two histories apart.
-var ErrRestored = errors.New("the primary was restored to an earlier state on the same timeline")
-
 // Watermark is a flushed value of a relay's counter in slipstream.watermark. The zero value demands nothing.
 type Watermark struct {
 	// Scope identifies the row and the timeline. Within one scope the counter never decreases.
@@ -31,14 +27,14 @@ ON CONFLICT (relay) DO UPDATE SET counter = w.counter + 1 WHERE w.counter >= $3 
 RETURNING ` + watermarkScopeSQL + `, w.counter`
 
 // AdvanceWatermark increments the relay's counter and returns it once it is flushed. The error wraps
-// ErrRestored and change.ErrHistory if the counter is below previous.
+// change.ErrRestored if the counter is below previous.
 func AdvanceWatermark(ctx context.Context, conn *pgx.Conn, relayID string, previous Watermark) (Watermark, error) {
 	var next Watermark
 	switch err := conn.QueryRow(ctx, advanceWatermarkSQL, relayID, previous.Scope, previous.Counter).Scan(&next.Scope, &next.Counter); {
 	case err == nil:
 		return next, nil
 	case errors.Is(err, pgx.ErrNoRows):
-		return previous, fmt.Errorf("%w: %w (slipstream.watermark is below %d)", change.ErrHistory, ErrRestored, previous.Counter)
+		return previous, fmt.Errorf("%w (slipstream.watermark is below %d)", change.ErrRestored, previous.Counter)
 	default:
 		return previous, fmt.Errorf("advance the watermark of relay %s: %w", relayID, err)
 	}

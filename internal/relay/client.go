@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"slipstream/internal/change"
+	"slipstream/internal/changelog"
 	"slipstream/internal/notify"
 	"slipstream/internal/relay/wire"
 )
@@ -26,6 +27,10 @@ type ClientConfig struct {
 	// Name, GatewayAddress and AdminURL are advertised, for fleet status and for seeding from peers.
 	Name, GatewayAddress, AdminURL string
 	Logger                         *slog.Logger
+	// AdmitHistory, if set, is called with the history of each relay that accepts a connection. Its error rejects that relay.
+	AdmitHistory func(change.History) error
+	// CommitTime is that of the commit after which a Subscription starts, or zero.
+	CommitTime change.CommitTime
 	// LastHeartbeatPath, if set, is a file with which the subscriber's next Subscription notices a restored primary.
 	LastHeartbeatPath string
 	// OnFresh reports that every commit that preceded RequestHeartbeat(token) has a position of at
@@ -85,6 +90,7 @@ func (c ClientConfig) connect(ctx context.Context, address string, hello wire.He
 		return nil, err
 	}
 	hello.Token, hello.Name, hello.GatewayAddress, hello.AdminURL = token, c.Name, c.GatewayAddress, c.AdminURL
+	hello.LogVersion = changelog.FormatVersion
 	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("relay %s: %w", address, err)
@@ -104,6 +110,9 @@ func (c ClientConfig) connect(ctx context.Context, address string, hello wire.He
 	}
 	if !stop() {
 		err = context.Cause(ctx)
+	}
+	if err == nil && c.AdmitHistory != nil {
+		err = c.AdmitHistory(conn.reply.Lineage.History)
 	}
 	if err != nil {
 		conn.close()
@@ -168,6 +177,9 @@ func classifyFailures(errs []error) (gracePeriod time.Duration, seedErr error) {
 		default:
 			gracePeriod = max(gracePeriod, UnreachableGracePeriod)
 		}
+	}
+	if gracePeriod > 0 && !errors.Is(seedErr, change.ErrHistory) {
+		gracePeriod = gapGracePeriod
 	}
 	return gracePeriod, seedErr
 }

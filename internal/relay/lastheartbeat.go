@@ -2,25 +2,25 @@ package relay
 
 import (
 	"context"
-	"errors"
-	"os"
 	"time"
 
+	"slipstream/internal/change"
 	"slipstream/internal/datadir"
 	"slipstream/internal/notify"
 	"slipstream/internal/relay/wire"
 )
 
 // A primary that is restored from a disk copy keeps its timeline, and uses its positions again for other commits. If the relay
-// was restored with it, or is new, only a subscriber knows of the lost commits. So a subscriber presents the last heartbeat
-// that it has received. Every relay's log has the heartbeats of all relays, and their nonces are random.
+// was restored with it, or is new, only a subscriber knows of the lost commits. So a subscriber presents the time of its last commit,
+// and, as that can be unknown, the last heartbeat that it has received. Every relay's log has the heartbeats of all relays, and their nonces are random.
 
 // LastHeartbeatFileName is the name of ClientConfig.LastHeartbeatPath in a data directory.
 const LastHeartbeatFileName = "heartbeat.json"
 
 const heartbeatSaveInterval = time.Second
 
-// runSavingHeartbeats is run, and keeps the file of the last heartbeat. A subscriber that has to seed again needs none.
+// runSavingHeartbeats is run, and keeps the file of the last heartbeat. The file can be the only evidence of a
+// lost history, so the subscriber removes it, and only after the data that it describes.
 func (s *Subscription) runSavingHeartbeats(ctx context.Context) error {
 	path := s.config.LastHeartbeatPath
 	if path == "" {
@@ -40,9 +40,20 @@ func (s *Subscription) runSavingHeartbeats(ctx context.Context) error {
 			datadir.WriteHint(path, last)
 		}
 	}
-	err := context.Cause(runCtx)
-	if NeedsSeed(err) {
-		return errors.Join(err, os.RemoveAll(path))
+	return context.Cause(runCtx)
+}
+
+// AwaitHeartbeat returns a heartbeat after position, which is that of a snapshot and so need not be a commit's.
+func (c ClientConfig) AwaitHeartbeat(ctx context.Context, history change.History, position change.Position) (wire.Heartbeat, error) {
+	subscription := Subscribe(c, history, position)
+	defer subscription.Close()
+	subscription.RequestHeartbeat(0, true)
+	for {
+		if _, err := subscription.Next(ctx); err != nil {
+			return wire.Heartbeat{}, err
+		}
+		if heartbeat := subscription.getProgress().LastHeartbeat; heartbeat.Position != 0 {
+			return heartbeat, nil
+		}
 	}
-	return err
 }

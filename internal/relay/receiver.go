@@ -142,7 +142,12 @@ func (s *Subscription) enqueueRecords(frame changelog.Frame, records []change.Re
 			progress.LastHeartbeat = wire.Heartbeat{History: progress.History, Position: record.Position, Nonce: record.Nonce}
 		}
 	}
-	progress.After = max(progress.After, frame.Position())
+	if frame.Position() > progress.After {
+		progress.After, progress.CommitTime = frame.Position(), 0
+		if len(records) > 0 {
+			progress.CommitTime = records[len(records)-1].CommitTime
+		}
+	}
 	s.queue = append(s.queue, records...)
 	if len(records) > 0 {
 		s.queuedBytes += frame.RawSize() + len(records)*recordOverheadBytes

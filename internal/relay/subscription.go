@@ -81,7 +81,7 @@ func startSubscription(config ClientConfig, history change.History, after change
 	ctx, cancel := context.WithCancelCause(context.Background())
 	s := &Subscription{
 		config: config, cancel: cancel, finished: make(chan struct{}), reportWakeups: make(chan struct{}, 1),
-		progress: wire.Hello{Purpose: wire.PurposeSubscribe, History: history, After: after}, keepsFrames: keepsFrames,
+		progress: wire.Hello{Purpose: wire.PurposeSubscribe, History: history, After: after, CommitTime: config.CommitTime}, keepsFrames: keepsFrames,
 	}
 	go func() {
 		defer close(s.finished)

@@ -36,4 +36,7 @@ const (
 	// other relays get this long to come up, or, if they answer, to become able to serve.
 	UnreachableGracePeriod = 3 * time.Second
 	unavailableGracePeriod = 15 * time.Second
+	// gapGracePeriod replaces both if no refusal is a history error. A gap concerns only one
+	// relay's log, so it covers the restart of another, and leaves half of the 60 s bound for a seed.
+	gapGracePeriod = 30 * time.Second
 )

@@ -45,8 +45,10 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	}
 	defer applyStore.Close()
 
+	_ = s.timelines.AdmitHistory(start.History) // The store can still be on an ancestor of the latest timeline.
 	relayConfig := s.newRelayConfig()
 	relayConfig.OnFresh, relayConfig.LastHeartbeatPath = s.publisher.ConfirmFresh, s.getLastHeartbeatPath()
+	relayConfig.CommitTime = start.CommitTime
 	log, err := s.medium.Subscribe(relayConfig, start.History, start.Position)
 	if err != nil {
 		return err
@@ -68,8 +70,10 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 		s.logger.Info("applying", "position", start.Position)
 		group.Go(func() error { return cpu.run(ctx) })
 		for description, task := range map[string]func(*pgx.Conn) error{
-			"flush commits":                           func(conn *pgx.Conn) error { return s.flushCommits(ctx, conn, engine, subscription, &flushes) },
-			"write base images":                       func(conn *pgx.Conn) error { return s.medium.WriteImages(ctx, conn, &s.counters.Changes) },
+			"flush commits": func(conn *pgx.Conn) error { return s.flushCommits(ctx, conn, engine, subscription, &flushes) },
+			"write base images": func(conn *pgx.Conn) error {
+				return s.medium.WriteImages(ctx, conn, &s.counters.Changes, s.fileGuard.VerifyFiles)
+			},
 			"find tables to copy":                     func(conn *pgx.Conn) error { return s.watchTableStates(ctx, conn) },
 			"inspect the store":                       func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) },
 			"check the store's files":                 func(conn *pgx.Conn) error { return s.checkFiles(ctx, conn) },

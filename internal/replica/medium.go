@@ -9,6 +9,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/gateway"
 	"slipstream/internal/relay"
+	"slipstream/internal/store"
 )
 
 // replayPublisher publishes nothing before the store has replayed the replica's own log through replayEnd.
@@ -54,7 +55,9 @@ func (n *node) isRestartCostly() bool {
 // writeFinalImage runs after ctx has ended and apply has stopped.
 func (n *node) writeFinalImage(ctx context.Context) {
 	if address, err := n.getStoreAddress(); err == nil {
-		if err := n.runGuarded(context.WithoutCancel(ctx), func(ctx context.Context) error { return n.medium.WriteFinalImage(ctx, address.Database) }); err != nil {
+		if err := n.runGuarded(context.WithoutCancel(ctx), func(ctx context.Context) error {
+			return n.medium.WriteFinalImage(ctx, address.Database, n.fileGuard.VerifyFiles)
+		}); err != nil {
 			n.logger.Warn("the next start restores the previous base image", "error", err)
 		}
 	}
@@ -64,7 +67,7 @@ func (n *node) writeFinalImage(ctx context.Context) {
 func (s *supervisor) handleMediumFailure(err error) bool {
 	_, stateErr := s.readSeedState()
 	needsSeed := s.seedCause == nil && (stateErr != nil || relay.NeedsSeed(err))
-	return !needsSeed && !s.isDiskFull() && s.medium.HandleFailure(err)
+	return !needsSeed && (!s.isDiskFull() || store.IsDamaged(err) || store.IsFileMissing(err)) && s.medium.HandleFailure(err)
 }
 
 // prepareRestore discards what describes the files that the base image is about to replace.

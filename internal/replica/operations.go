@@ -154,6 +154,7 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 	defer primary.Close(conn)
 	var tables []schema.Table
 	if err := runBetweenCommits(engine, func(change.Position) error {
+		defer n.medium.RequireImage() // The log does not have the request.
 		return changeTableStates(ctx, conn, func() (err error) {
 			if tables, err = selectTables(ctx, conn, request.Tables); err != nil {
 				return err

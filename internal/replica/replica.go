@@ -25,6 +25,7 @@ import (
 	"slipstream/internal/gateway"
 	"slipstream/internal/medium"
 	"slipstream/internal/postgres"
+	"slipstream/internal/primary"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed"
@@ -79,6 +80,7 @@ type node struct {
 	serverConfig   postgres.Config
 	server         *postgres.Server
 	medium         *medium.Medium
+	timelines      *primary.TimelineGuard
 	// fileGuard is used by the supervisor only, and replaced by each seed.
 	fileGuard *fileguard.Guard
 	publisher *snapshot.Publisher
@@ -125,6 +127,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer directory.Close()
 	n := &node{config: config, logger: cmp.Or(config.Logger, slog.Default()), directory: directory.Path, tableCopyRequests: make(chan struct{}, 1)}
+	if n.timelines, err = primary.OpenTimelineGuard(config.PrimaryDSN, n.directory); err != nil {
+		return err
+	}
 	if err := n.openStore(); err != nil {
 		return err
 	}
@@ -273,6 +278,6 @@ func (n *node) connectExporter(ctx context.Context) (*pgconn.PgConn, error) {
 func (n *node) newRelayConfig() relay.ClientConfig {
 	return relay.ClientConfig{
 		Addresses: n.config.RelayAddresses, Security: n.config.RelaySecurity, Name: "replica " + n.gateway.Address(),
-		GatewayAddress: n.gateway.Address(), AdminURL: n.adminURL, Logger: n.logger,
+		GatewayAddress: n.gateway.Address(), AdminURL: n.adminURL, Logger: n.logger, AdmitHistory: n.timelines.AdmitHistory,
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/apply/commit"
+	"slipstream/internal/change"
 	"slipstream/internal/datadir"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
@@ -72,12 +73,18 @@ func (s *supervisor) fillStore(ctx context.Context, result *seed.Result) error {
 	config.PrepareTable = func(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics seed.TableStatistics) error {
 		return headroom.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics))
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var heartbeat *seedHeartbeat
+	config.AdmitSnapshot = func(history change.History, position change.Position) error {
+		heartbeat = s.requestSeedHeartbeat(ctx, history, position)
+		return checkSameDatabase(history, hold.History)
+	}
 	if *result, err = seed.Run(ctx, config); err != nil {
 		return err
 	}
-	if result.History.SystemID != hold.History.SystemID || result.History.DatabaseOID != hold.History.DatabaseOID {
-		return fmt.Errorf("--primary names system %d, database OID %d, but the relay follows system %d, database OID %d",
-			result.History.SystemID, result.History.DatabaseOID, hold.History.SystemID, hold.History.DatabaseOID)
+	if err := heartbeat.saveTo(s.getLastHeartbeatPath()); err != nil {
+		return err
 	}
 	return s.useDatabase(ctx, result.Database, func(conn *pgx.Conn) error {
 		if err := headroom.FinishLoad(ctx, conn); err != nil {

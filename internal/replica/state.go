@@ -35,7 +35,11 @@ func (n *node) getSizeRecordPath() string { return filepath.Join(n.directory, "s
 
 // discardSeed makes sure that no later start takes the store for seeded.
 func (n *node) discardSeed() error {
-	return n.removeStateFiles(n.getSeedStatePath(), n.getDurableMarkPath(), n.getSizeRecordPath())
+	if err := n.removeStateFiles(n.getSeedStatePath()); err != nil {
+		return err
+	}
+	// These files can be the only evidence that the store is wrong.
+	return n.removeStateFiles(n.getDurableMarkPath(), n.getSizeRecordPath(), n.getLastHeartbeatPath())
 }
 
 // removeStateFiles durably deletes files of the data directory.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"slipstream/internal/admin"
@@ -34,6 +35,7 @@ const (
 
 var (
 	errUnseeded    = errors.New("the store is empty")
+	errOlderStore  = errors.New("the store has an older major version than its programs")
 	errStoreExited = errors.New("the store's server exited")
 	// errConfiguration marks a failure that no retry can resolve.
 	errConfiguration = errors.New("invalid configuration")
@@ -75,7 +77,7 @@ func (n *node) supervise(ctx context.Context) error {
 			return err
 		}
 		delay := backoff.computeNextDelay(err, time.Since(startTime))
-		s.handleFailure(err)
+		s.handleFailure(ctx, err)
 		if attemptsWithoutProgress++; s.reportedPosition != startPosition {
 			attemptsWithoutProgress = 0
 		}
@@ -124,13 +126,24 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 	return s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.runApply(ctx, state.Database) })
 }
 
-func (s *supervisor) handleFailure(err error) {
+func (s *supervisor) handleFailure(ctx context.Context, err error) {
 	switch {
+	case s.seedCause == nil && !relay.NeedsSeed(err) && !errors.Is(err, schema.ErrReseed) && store.IsEnvironmentFault(err):
+		s.keepStore(err)
 	case s.handleMediumFailure(err):
 		s.logger.Warn("the store starts again with other files", "reason", err)
 		if s.seedCause == nil {
 			s.withdraw(admin.ReplicaStarting, err.Error())
 		}
+	// A full disk causes neither of the next two cases, so they precede it.
+	case s.seedCause == nil && (relay.NeedsSeed(err) || errors.Is(err, errOlderStore)):
+		if obstacle := s.checkSeedSource(ctx); obstacle != nil {
+			s.keepStore(fmt.Errorf("%w; %w", err, obstacle))
+		} else {
+			s.requireSeed(err)
+		}
+	case s.seedCause == nil && (store.IsDamaged(err) || errors.Is(err, schema.ErrReseed)) && !store.IsDiskFull(err):
+		s.requireSeed(err)
 	case store.IsDiskFull(err) || s.isDiskFull():
 		s.logger.Error("the disk is full; retrying", "error", err)
 		s.setPhase(admin.ReplicaDiskFull, err.Error())
@@ -138,10 +151,8 @@ func (s *supervisor) handleFailure(err error) {
 		s.logger.Error("seeding failed; retrying", "error", err)
 		s.withdraw(admin.ReplicaFailed, err.Error())
 	case s.recordRejectedRow(err):
-	case errors.Is(err, errUnseeded), errors.Is(err, change.ErrGap), errors.Is(err, change.ErrHistory), errors.Is(err, schema.ErrReseed), s.countPermanentFailure(err):
-		s.logger.Warn("the replica has to seed", "reason", err)
-		s.seedCause = err
-		s.withdraw(admin.ReplicaSeeding, err.Error())
+	case errors.Is(err, errUnseeded), s.countPermanentFailure(err):
+		s.requireSeed(err)
 	default:
 		if errors.Is(err, watchdog.ErrStalled) && s.isStoreRunning() {
 			s.recoveryTimeout = stalledRecoveryTimeout
@@ -149,6 +160,19 @@ func (s *supervisor) handleFailure(err error) {
 		s.logger.Error("apply stopped; resuming from the stored position", "error", err)
 		s.setPhase(admin.ReplicaStarting, err.Error())
 	}
+}
+
+func (s *supervisor) keepStore(err error) {
+	s.logger.Error("the replica cannot continue, and keeps its store; retrying", "error", err)
+	s.setPhase(admin.ReplicaFailed, err.Error())
+}
+
+// requireSeed withdraws the store, also from a later process.
+func (s *supervisor) requireSeed(cause error) {
+	s.logger.Warn("the replica has to seed", "reason", cause)
+	s.seedCause = cause
+	s.withdraw(admin.ReplicaSeeding, cause.Error())
+	_ = s.discardSeed() // seedStore repeats it.
 }
 
 // countPermanentFailure reports whether only a seed resolves err. Unless it proves damage, it has to recur first.
@@ -205,8 +229,14 @@ func (n *node) startStore(ctx context.Context, beforeRestore func() error) error
 		return err
 	}
 	version, err := n.server.ReadDataVersion()
-	if expected := n.server.Installation().MajorVersion; err != nil || version != expected {
-		return fmt.Errorf("%w: its data directory is not of PostgreSQL %d", errUnseeded, expected)
+	switch expected := n.server.Installation().MajorVersion; {
+	case err != nil || version == 0:
+		return errors.Join(fmt.Errorf("%w: its data directory has no version", errUnseeded), err)
+	case version > expected:
+		return fmt.Errorf("%w: the store is of PostgreSQL %d, but %s has version %d: correct --pg-bin, or empty the data directory",
+			errConfiguration, version, n.server.Installation().BinDirectory, expected)
+	case version < expected:
+		return fmt.Errorf("%w: its data directory is not of PostgreSQL %d", errOlderStore, expected)
 	}
 	if err := n.fileGuard.InspectFiles(ctx); err != nil {
 		return err
@@ -228,6 +258,12 @@ func (n *node) probeEmptyStore(ctx context.Context) error {
 	config := n.serverConfig
 	config.Directory = filepath.Join(n.directory, "probe")
 	defer os.RemoveAll(config.Directory)
+	// The valid values of min_wal_size and max_wal_size depend on the size of the store's WAL segments.
+	data, err := n.server.ReadControlData(ctx)
+	if err != nil {
+		return err
+	}
+	config.InitdbArguments = slices.Concat(config.InitdbArguments, data.GetWALSegmentArguments())
 	probe, err := postgres.Open(config)
 	if err != nil {
 		return err

@@ -40,6 +40,8 @@ type Config struct {
 	FilterByLog scan.LogFilter
 	// LocateSnapshot, if set, spares the wait for the primary's open write transactions.
 	LocateSnapshot scan.Locator
+	// AdmitSnapshot, if set, is called by Run before it copies a snapshot. Its error ends the seed.
+	AdmitSnapshot func(change.History, change.Position) error
 	// PrepareTable, if set, is called for each table while it is empty, one call at a time.
 	PrepareTable func(ctx context.Context, store *pgx.Conn, table schema.Table, statistics TableStatistics) error
 	// Progress and Logger are optional.
@@ -100,6 +102,11 @@ func Run(ctx context.Context, config Config) (Result, error) {
 func seedFrom(ctx context.Context, config Config, sourceName string, snapshot *scan.Snapshot) (Result, error) {
 	started := time.Now()
 	defer snapshot.Close()
+	if config.AdmitSnapshot != nil {
+		if err := config.AdmitSnapshot(snapshot.History, snapshot.Position); err != nil {
+			return Result{}, err
+		}
+	}
 	config.Logger.Info("seeding", "source", sourceName, "position", snapshot.Position)
 
 	config.Progress.setPhase(phaseSchema)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"slipstream/internal/change"
+	"slipstream/internal/changelog"
 )
 
 const (
@@ -41,6 +42,8 @@ type transaction struct {
 	xid uint32
 	// emitted is the number of changes that chunks have carried. It is positive for a stream.
 	emitted uint64
+	// voidEnd is the index below which rollbacks have voided every emitted change.
+	voidEnd uint64
 	// sealed is emitted when open is closed.
 	sealed, open batch
 	runs         runStack
@@ -53,6 +56,8 @@ type transaction struct {
 func (t *transaction) withheldBytes() int { return len(t.sealed.encoded) + len(t.open.encoded) }
 
 func (t *transaction) endIndex() uint64 { return t.emitted + uint64(t.sealed.count()+t.open.count()) }
+
+func (t *transaction) hasChanges() bool { return t.endIndex() > t.voidEnd }
 
 // Assembler turns the changes of interleaved transactions into records: one Commit for a small
 // transaction, and Chunk, Rollback and StreamCommit or StreamAbort records for a large one.
@@ -74,6 +79,8 @@ type Assembler struct {
 	// withheldBytes is the sum of withheldBytes() over transactions.
 	withheldBytes int
 	lastCheck     time.Time
+	// repeated is the argument of ExpectRepeatedCommit until that commit has arrived.
+	repeated changelog.Commit
 	// record is reused, because an argument of an interface method escapes to the heap.
 	record change.Record
 }
@@ -86,6 +93,9 @@ func NewAssembler(sink Sink) *Assembler {
 // AddChange adds a copy of c to the transaction top. sub is the id of the innermost
 // subtransaction that made the change; it equals top outside subtransactions.
 func (a *Assembler) AddChange(top, sub uint32, c *change.Change) error {
+	if a.repeated.Stream != 0 && change.StreamID(top) == a.repeated.Stream {
+		return nil
+	}
 	if c.Op == change.OpSchema && a.completePayload != nil {
 		payload, err := a.completePayload(c.Payload)
 		if err != nil {
@@ -176,9 +186,26 @@ func (a *Assembler) SetHeartbeat(top uint32, nonce change.Nonce) {
 	t.hasHeartbeat, t.nonce = true, nonce
 }
 
+// ExpectRepeatedCommit announces that the next commit is one that the sink has already. It is not emitted,
+// and any other makes Commit return an error that wraps change.ErrRestored.
+func (a *Assembler) ExpectRepeatedCommit(commit changelog.Commit) { a.repeated = commit }
+
+func (a *Assembler) skipRepeatedCommit(top uint32, position change.Position, commitTime change.CommitTime) error {
+	switch t := a.transactions[top]; {
+	case position == a.repeated.Position && commitTime == a.repeated.Time:
+		a.repeated = changelog.Commit{}
+	case position >= a.repeated.Position || t != nil && (t.hasChanges() || t.hasHeartbeat):
+		return change.NewLostCommitError(a.repeated.Position)
+	}
+	return a.Abort(top)
+}
+
 // Commit ends the transaction top. It emits nothing for one without changes or a heartbeat.
 // A position is emitted once, so a transaction that has both is not a heartbeat.
-func (a *Assembler) Commit(top uint32, position change.Position) error {
+func (a *Assembler) Commit(top uint32, position change.Position, commitTime change.CommitTime) error {
+	if a.repeated.Position != 0 {
+		return a.skipRepeatedCommit(top, position, commitTime)
+	}
 	t := a.transactions[top]
 	if t == nil {
 		return nil
@@ -189,23 +216,26 @@ func (a *Assembler) Commit(top uint32, position change.Position) error {
 		if err := a.emitFinalChunks(t); err != nil {
 			return err
 		}
-		return a.emit(change.Record{Kind: change.KindStreamCommit, Stream: change.StreamID(top), Position: position})
+		if !t.hasChanges() { // A relay that had emitted no chunk before the rollback logs no commit.
+			commitTime = 0
+		}
+		return a.emit(change.Record{Kind: change.KindStreamCommit, Stream: change.StreamID(top), Position: position, CommitTime: commitTime})
 	case t.sealed.count() > 0:
-		return a.emit(change.Record{Kind: change.KindCommit, Stream: change.StreamID(top), Position: position, Changes: append(t.sealed.encoded, t.open.encoded...)})
+		return a.emit(change.Record{Kind: change.KindCommit, Stream: change.StreamID(top), Position: position, CommitTime: commitTime, Changes: append(t.sealed.encoded, t.open.encoded...)})
 	case t.open.count() > 0:
-		return a.emit(change.Record{Kind: change.KindCommit, Stream: change.StreamID(top), Position: position, Changes: t.open.encoded})
+		return a.emit(change.Record{Kind: change.KindCommit, Stream: change.StreamID(top), Position: position, CommitTime: commitTime, Changes: t.open.encoded})
 	case t.hasHeartbeat:
-		return a.emit(change.Record{Kind: change.KindHeartbeat, Position: position, Nonce: t.nonce})
+		return a.emit(change.Record{Kind: change.KindHeartbeat, Position: position, CommitTime: commitTime, Nonce: t.nonce})
 	}
 	return nil
 }
 
 // CommitExcept is Commit without the changes of the subtransactions for which isAborted returns
 // true. It serves a source that learns of aborts late, when their changes are no longer a suffix.
-func (a *Assembler) CommitExcept(top uint32, position change.Position, isAborted func(sub uint32) bool) error {
+func (a *Assembler) CommitExcept(top uint32, position change.Position, commitTime change.CommitTime, isAborted func(sub uint32) bool) error {
 	t := a.transactions[top]
 	if t == nil {
-		return nil
+		return a.Commit(top, position, commitTime)
 	}
 	dead := make([]bool, t.endIndex()-t.emitted)
 	// Adjacent aborted runs are merged into the range [firstIndex, endIndex).
@@ -234,7 +264,7 @@ func (a *Assembler) CommitExcept(top uint32, position change.Position, isAborted
 	t.sealed.retain(func(index int) bool { return !dead[index] })
 	t.open.retain(func(index int) bool { return !dead[sealedCount+index] })
 	a.withheldBytes += t.withheldBytes()
-	return a.Commit(top, position)
+	return a.Commit(top, position, commitTime)
 }
 
 // Abort discards the transaction top. An unknown top is ignored.
@@ -262,7 +292,8 @@ func (a *Assembler) Reset(history change.History) error {
 // before the commit, and then flushes the sink. A source calls it whenever it has no more input,
 // and at least once per second. A small transaction stays withheld, however long it is idle.
 func (a *Assembler) Flush() error {
-	if now := time.Now(); now.Sub(a.lastCheck) >= a.limits.checkInterval {
+	// A small transaction that is repeated must not become a stream.
+	if now := time.Now(); now.Sub(a.lastCheck) >= a.limits.checkInterval && a.repeated.Position == 0 {
 		a.lastCheck = now
 		for _, t := range a.transactions {
 			var err error
@@ -380,6 +411,9 @@ func (a *Assembler) emitRollback(t *transaction, firstIndex, endIndex uint64) er
 	endIndex = min(endIndex, t.emitted)
 	if firstIndex >= endIndex {
 		return nil
+	}
+	if firstIndex <= t.voidEnd {
+		t.voidEnd = max(t.voidEnd, endIndex)
 	}
 	return a.emit(change.Record{Kind: change.KindRollback, Stream: change.StreamID(t.xid), FirstIndex: firstIndex, EndIndex: endIndex})
 }

@@ -139,10 +139,10 @@ func (m *model) endTransaction(t *rapid.T) {
 		}
 	}
 	if len(aborted) == 0 {
-		requireNoError(t, m.assembler.Commit(top.xid, m.position))
+		requireNoError(t, m.assembler.Commit(top.xid, m.position, 0))
 		return
 	}
-	requireNoError(t, m.assembler.CommitExcept(top.xid, m.position, func(sub uint32) bool { return aborted[sub] }))
+	requireNoError(t, m.assembler.CommitExcept(top.xid, m.position, 0, func(sub uint32) bool { return aborted[sub] }))
 }
 
 func (m *model) checkLimits(t *rapid.T) {

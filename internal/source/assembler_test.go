@@ -104,7 +104,7 @@ func TestAssemblerRecords(t *testing.T) {
 			assembler := NewAssembler(sink)
 			assembler.limits.chunkChanges, assembler.limits.checkInterval, assembler.limits.idleDivisor = 4, 0, 1
 			test.run(t, assembler)
-			requireNoError(t, assembler.Commit(top, 1))
+			requireNoError(t, assembler.Commit(top, 1, 0))
 			if !slices.Equal(sink.records, test.expected) {
 				t.Errorf("records %v, expected %v", sink.records, test.expected)
 			}
@@ -137,7 +137,7 @@ func TestAssemblerDoesNotAllocatePerChange(t *testing.T) {
 		xid++
 		addRows(t, assembler, xid, xid, 3)
 		addRows(t, assembler, 10, 10, 3)
-		requireNoError(t, assembler.Commit(xid, change.Position(xid)))
+		requireNoError(t, assembler.Commit(xid, change.Position(xid), 0))
 	})
 	if allocationCount != 0 {
 		t.Errorf("%v allocations per transaction, expected 0", allocationCount)
@@ -148,7 +148,7 @@ func BenchmarkAssemblerSmallTransactions(b *testing.B) {
 	assembler := NewAssembler(discardSink{})
 	for xid := uint32(10); b.Loop(); xid++ {
 		addRows(b, assembler, xid, xid, 3)
-		requireNoError(b, assembler.Commit(xid, change.Position(xid)))
+		requireNoError(b, assembler.Commit(xid, change.Position(xid), 0))
 	}
 }
 

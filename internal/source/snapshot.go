@@ -13,6 +13,7 @@ import (
 type TransactionSnapshot struct {
 	XID          uint32
 	EmittedCount uint64
+	VoidEnd      uint64
 	Sealed, Open batchSnapshot
 	// RunDeltas is the encoding of a runStack.
 	RunDeltas    []byte
@@ -30,7 +31,7 @@ func (a *Assembler) TakeSnapshot() []TransactionSnapshot {
 	var snapshots []TransactionSnapshot
 	for _, t := range a.transactions {
 		snapshots = append(snapshots, TransactionSnapshot{
-			XID: t.xid, EmittedCount: t.emitted, RunDeltas: slices.Clone(t.runs.deltas), HasHeartbeat: t.hasHeartbeat, Nonce: t.nonce,
+			XID: t.xid, EmittedCount: t.emitted, VoidEnd: t.voidEnd, RunDeltas: slices.Clone(t.runs.deltas), HasHeartbeat: t.hasHeartbeat, Nonce: t.nonce,
 			Sealed: batchSnapshot{slices.Clone(t.sealed.encoded), t.sealed.savepointEnd},
 			Open:   batchSnapshot{slices.Clone(t.open.encoded), t.open.savepointEnd},
 		})
@@ -43,7 +44,7 @@ func (a *Assembler) TakeSnapshot() []TransactionSnapshot {
 func (a *Assembler) RestoreSnapshot(snapshots []TransactionSnapshot) error {
 	for _, snapshot := range snapshots {
 		t := a.openTransaction(snapshot.XID)
-		t.emitted, t.hasHeartbeat, t.nonce = snapshot.EmittedCount, snapshot.HasHeartbeat, snapshot.Nonce
+		t.emitted, t.voidEnd, t.hasHeartbeat, t.nonce = snapshot.EmittedCount, snapshot.VoidEnd, snapshot.HasHeartbeat, snapshot.Nonce
 		if err := errors.Join(t.sealed.restore(snapshot.Sealed), t.open.restore(snapshot.Open)); err != nil {
 			return fmt.Errorf("restore transaction %d: %w", t.xid, err)
 		}

@@ -36,6 +36,23 @@ type ResumableSink interface {
 	Resume()
 }
 
+// LogSink is a Sink that holds the commits of earlier Runs. Run delivers and confirms no further commit
+// until it has found the last one on the primary, and otherwise returns an error that wraps change.ErrRestored.
+// The caller of Run must write heartbeats.
+type LogSink interface {
+	Sink
+	// GetLastCommit returns the commit at the position after which Run starts.
+	GetLastCommit() changelog.Commit
+}
+
+// GetLastCommit returns the commit that Run has to find. Its Time is zero if there is none.
+func GetLastCommit(sink Sink) changelog.Commit {
+	if log, isLog := sink.(LogSink); isLog {
+		return log.GetLastCommit()
+	}
+	return changelog.Commit{}
+}
+
 // Source reads the primary's changes through one replication slot.
 type Source interface {
 	// Run connects once and delivers a Reset, or resumes a ResumableSink, then every commit with a

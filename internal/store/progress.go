@@ -22,7 +22,8 @@ CREATE TABLE slipstream.progress (
 	system_id numeric NOT NULL,
 	database_oid oid NOT NULL,
 	timeline bigint NOT NULL,
-	prepared_ids text[] NOT NULL
+	prepared_ids text[] NOT NULL,
+	commit_time bigint NOT NULL DEFAULT 0
 );
 CREATE FUNCTION slipstream.position() RETURNS pg_lsn
 LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog SET enable_seqscan = off
@@ -31,14 +32,18 @@ GRANT USAGE ON SCHEMA slipstream TO PUBLIC;
 GRANT SELECT ON slipstream.progress TO PUBLIC;
 GRANT EXECUTE ON FUNCTION slipstream.position() TO PUBLIC`
 
-const insertProgressSQL = `INSERT INTO slipstream.progress VALUES ($1::text::pg_lsn, $2::text::numeric, $3::text::oid, $4::text::bigint, string_to_array($5::text, ' '))`
+const insertProgressSQL = `INSERT INTO slipstream.progress (position, system_id, database_oid, timeline, prepared_ids, commit_time)
+VALUES ($1::text::pg_lsn, $2::text::numeric, $3::text::oid, $4::text::bigint, string_to_array($5::text, ' '), $6::text::bigint)`
 
 func formatProgress(decision commit.Decision) []string {
 	history, ids := decision.History, make([]string, len(decision.PreparedIDs))
 	for index, id := range decision.PreparedIDs {
 		ids[index] = string(id)
 	}
-	return []string{decision.Position.String(), fmt.Sprint(history.SystemID), fmt.Sprint(history.DatabaseOID), fmt.Sprint(history.Timeline), strings.Join(ids, " ")}
+	return []string{
+		decision.Position.String(), fmt.Sprint(history.SystemID), fmt.Sprint(history.DatabaseOID), fmt.Sprint(history.Timeline),
+		strings.Join(ids, " "), fmt.Sprint(decision.CommitTime),
+	}
 }
 
 // Install records the position of a freshly seeded database.
@@ -47,15 +52,15 @@ func Install(ctx context.Context, conn *pgx.Conn, seeded commit.Decision) error 
 		return fmt.Errorf("create slipstream.progress: %w", err)
 	}
 	values := formatProgress(seeded)
-	_, err := conn.Exec(ctx, insertProgressSQL, values[0], values[1], values[2], values[3], values[4])
+	_, err := conn.Exec(ctx, insertProgressSQL, values[0], values[1], values[2], values[3], values[4], values[5])
 	return err
 }
 
 func readProgress(ctx context.Context, conn *pgx.Conn) (decision commit.Decision, err error) {
 	var position string
 	history := &decision.History
-	if err := conn.QueryRow(ctx, `SELECT position::text, system_id, database_oid, timeline, prepared_ids FROM slipstream.progress p ORDER BY p.position DESC LIMIT 1`).
-		Scan(&position, &history.SystemID, &history.DatabaseOID, &history.Timeline, &decision.PreparedIDs); errors.Is(err, pgx.ErrNoRows) {
+	if err := conn.QueryRow(ctx, `SELECT position::text, system_id, database_oid, timeline, prepared_ids, commit_time FROM slipstream.progress p ORDER BY p.position DESC LIMIT 1`).
+		Scan(&position, &history.SystemID, &history.DatabaseOID, &history.Timeline, &decision.PreparedIDs, &decision.CommitTime); errors.Is(err, pgx.ErrNoRows) {
 		return decision, fmt.Errorf("%w: slipstream.progress is empty", ErrDamaged)
 	} else if err != nil {
 		return decision, fmt.Errorf("read slipstream.progress: %w", err)

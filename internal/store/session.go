@@ -37,7 +37,7 @@ const (
 var (
 	beginStatement          = &statement{sql: "BEGIN", description: "BEGIN"}
 	commitStatement         = &statement{sql: "COMMIT", description: "COMMIT"}
-	progressStatement       = &statement{sql: insertProgressSQL, parameterTypes: slices.Repeat([]uint32{pgtype.TextOID}, 5), description: "record the position"}
+	progressStatement       = &statement{sql: insertProgressSQL, parameterTypes: slices.Repeat([]uint32{pgtype.TextOID}, 6), description: "record the position"}
 	rowPlannerStatement     = newPlannerStatement(rowPlannerSettings)
 	catalogPlannerStatement = newPlannerStatement(newPlannerSettings("on", "auto"))
 )

@@ -129,6 +129,7 @@ func ConnectSuperuser(ctx context.Context, server *postgres.Server, database str
 		"statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0", "idle_session_timeout": "0",
 		"synchronous_commit": "off", "client_min_messages": "error", "standard_conforming_strings": "on", "jit": "off",
 		"DateStyle": "ISO", "IntervalStyle": "postgres", "TimeZone": "UTC", "xmloption": "content",
+		"quote_all_identifiers": "off", "temp_file_limit": "-1",
 	}
 	if server.Installation().MajorVersion >= 17 {
 		merged["transaction_timeout"] = "0"

@@ -25,10 +25,14 @@ END $$`
 
 // upgradeCommitRecords precedes recovery, and so schema.MigrateStore. No prepared transaction has a lock that it needs.
 func (s *Store) upgradeCommitRecords(ctx context.Context) error {
-	var isOutdated bool
-	err := s.control.QueryRow(ctx, "SELECT to_regclass('slipstream.pending') IS NULL").Scan(&isOutdated)
+	var isOutdated, lacksCommitTime bool
+	err := s.control.QueryRow(ctx, `SELECT to_regclass('slipstream.pending') IS NULL,
+		NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass('slipstream.progress') AND attname = 'commit_time')`).Scan(&isOutdated, &lacksCommitTime)
 	if err == nil && isOutdated {
 		_, err = s.control.Exec(ctx, upgradeSQL)
+	}
+	if err == nil && lacksCommitTime {
+		_, err = s.control.Exec(ctx, "ALTER TABLE slipstream.progress ADD commit_time bigint NOT NULL DEFAULT 0")
 	}
 	if err != nil {
 		return fmt.Errorf("upgrade slipstream.progress: %w", err)

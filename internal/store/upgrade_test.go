@@ -10,7 +10,7 @@ import (
 
 // downgradeSQL turns a new store's commit records into the tables of release d656498.
 const downgradeSQL = `
-ALTER TABLE slipstream.progress DROP prepared_ids, ADD incarnation text NOT NULL DEFAULT '';
+ALTER TABLE slipstream.progress DROP prepared_ids, DROP commit_time, ADD incarnation text NOT NULL DEFAULT '';
 DROP TABLE slipstream.pending;
 CREATE TABLE slipstream.deferred (segment text PRIMARY KEY, changes bytea NOT NULL)`
 

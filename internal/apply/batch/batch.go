@@ -27,9 +27,10 @@ const (
 
 // Batch is consecutive small transactions that become visible together.
 type Batch struct {
-	Commits  []Commit // only those with changes
-	Summary  rowset.Summary
-	Position change.Position // of the last commit; zero if the batch is empty
+	Commits    []Commit // only those with changes
+	Summary    rowset.Summary
+	Position   change.Position   // of the last commit; zero if the batch is empty
+	CommitTime change.CommitTime // of the last commit
 	// largestWeight is that of one commit.
 	largestWeight rowset.Weight
 }
@@ -38,6 +39,7 @@ type Batch struct {
 type Commit struct {
 	Changes  []byte
 	Position change.Position
+	Time     change.CommitTime
 	// midpoint is the weight of the earlier commits of its batch, and of half of this one.
 	midpoint rowset.Weight
 }
@@ -46,18 +48,19 @@ type Commit struct {
 func (b *Batch) AddCommit(added Commit, summary rowset.Summary) {
 	added.midpoint, b.largestWeight = b.Summary.Weight+summary.Weight/2, max(b.largestWeight, summary.EstimateWorstWeight())
 	b.Summary.Merge(summary)
-	if b.Position = added.Position; len(added.Changes) > 0 {
+	if b.Position, b.CommitTime = added.Position, added.Time; len(added.Changes) > 0 {
 		b.Commits = append(b.Commits, added)
 	}
 }
 
-// SelectSlice returns the commits of one of count consecutive slices of about equal weight, and the position at which it ends.
-func (b *Batch) SelectSlice(index, count int) ([]Commit, change.Position) {
+// SelectSlice returns the commits of one of count consecutive slices of about equal weight, and the position and commit time at which it ends.
+func (b *Batch) SelectSlice(index, count int) ([]Commit, change.Position, change.CommitTime) {
 	commits := b.Commits[b.findSliceStart(index, count):b.findSliceStart(index+1, count)]
 	if index == count-1 {
-		return commits, b.Position // Commits without changes may follow the last one with changes.
+		return commits, b.Position, b.CommitTime // Commits without changes may follow the last one with changes.
 	}
-	return commits, commits[len(commits)-1].Position
+	last := commits[len(commits)-1]
+	return commits, last.Position, last.Time
 }
 
 // findSliceStart leaves each slice at least one commit.

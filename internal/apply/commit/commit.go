@@ -34,6 +34,8 @@ type Blocks = iter.Seq2[[]byte, error]
 type Decision struct {
 	History  change.History
 	Position change.Position
+	// CommitTime is that of the commit at Position.
+	CommitTime change.CommitTime
 	// PreparedIDs are the transactions of other sessions that belong to the commit.
 	PreparedIDs []PreparedID
 	// Pending, unless it is nil, has changes that follow those of the prepared transactions and may need their locks.

@@ -126,10 +126,7 @@ func (i *injection) waitUntilStandbyIsReady() error {
 	d := i.deployment
 	ctx, cancel := context.WithTimeout(i.ctx, standbyReadyTimeout)
 	defer cancel()
-	// A relay can still list the server that was promoted last.
-	isReady := func(standby admin.StandbyStatus) bool {
-		return standby.Ready && slices.ContainsFunc(d.listLinksTo(d.standby.server), func(link link) bool { return link.getAddress() == standby.Address })
-	}
+	isReady := func(standby admin.StandbyStatus) bool { return standby.Ready }
 	return retryUntilSuccess(ctx, func() error {
 		for _, relay := range d.Relays[:d.options.RelayCount-d.options.FollowingRelayCount] {
 			status, err := admin.GetStatus[admin.RelayStatus](ctx, relay.AdminURL())

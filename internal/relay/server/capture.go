@@ -114,6 +114,13 @@ func (g *captureGuard) runSource(ctx context.Context, after change.Position, run
 	return cmp.Or(context.Cause(ctx), err)
 }
 
+// disconnectSource ends the present runSource with cause.
+func (g *captureGuard) disconnectSource(cause error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.stopSource(cause)
+}
+
 // runQuery is session.Run, except during an interruption. It stops the source if query reveals one, or a restored primary.
 func (g *captureGuard) runQuery(ctx context.Context, session *primary.Session, timeout time.Duration, query func(context.Context, *pgx.Conn) error) error {
 	g.mutex.Lock()
@@ -122,7 +129,7 @@ func (g *captureGuard) runQuery(ctx context.Context, session *primary.Session, t
 	if err != nil {
 		return err
 	}
-	if err = session.Run(ctx, timeout, query); errors.Is(err, primary.ErrCaptureInterrupted) || errors.Is(err, primary.ErrRestored) {
+	if err = session.Run(ctx, timeout, query); errors.Is(err, primary.ErrCaptureInterrupted) || errors.Is(err, change.ErrRestored) {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		g.interruption = err

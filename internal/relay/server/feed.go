@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,6 +94,9 @@ func (f *feed) openCursor(ctx context.Context, hello *wire.Hello) (*changelog.Cu
 	ctx, cancel := context.WithTimeout(ctx, relay.AdmissionTimeout)
 	defer cancel()
 	lineage, _ := f.getLineage()
+	if err := lineage.CheckTimeline(hello.History); err != nil {
+		return nil, nil, err
+	}
 	heartbeat := hello.LastHeartbeat
 	if lineage.CheckPosition(heartbeat.History, heartbeat.Position) != nil { // The fork of its timeline decides.
 		heartbeat = wire.Heartbeat{}
@@ -119,7 +121,12 @@ func (f *feed) openCursor(ctx context.Context, hello *wire.Hello) (*changelog.Cu
 		}
 	}
 	if heartbeat.Position != 0 {
-		if err := f.checkHeartbeat(ctx, heartbeat); err != nil {
+		if err := f.checkCommit(heartbeat.Position, func(logged changelog.Commit) bool { return logged.Nonce == heartbeat.Nonce }); err != nil {
+			return nil, nil, err
+		}
+	}
+	if hello.CommitTime != 0 {
+		if err := f.checkCommit(hello.After, func(logged changelog.Commit) bool { return logged.Time == hello.CommitTime || logged.Time == 0 }); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -137,29 +144,15 @@ func (f *feed) openCursor(ctx context.Context, hello *wire.Hello) (*changelog.Cu
 	return cursor, reply, nil
 }
 
-// checkHeartbeat returns an error that wraps change.ErrHistory if the log covers the position of heartbeat and has something else there.
-func (f *feed) checkHeartbeat(ctx context.Context, heartbeat wire.Heartbeat) error {
-	cursor, err := f.log.OpenCursor(heartbeat.Position - 1)
-	if err != nil {
-		return ignoreGap(err)
-	}
-	defer cursor.Close()
-	frames, err := cursor.Next(ctx)
-	if err != nil {
-		return ignoreGap(err)
-	}
-	records, err := frames[0].DecodeRecords(nil)
-	if err != nil || slices.ContainsFunc(records, func(record change.Record) bool {
-		return record.Position == heartbeat.Position && record.Nonce == heartbeat.Nonce
-	}) {
-		return err
-	}
-	return fmt.Errorf("%w: the primary has lost the commit at %s, so it was restored to an earlier state on the same timeline", change.ErrHistory, heartbeat.Position)
-}
-
-func ignoreGap(err error) error {
-	if errors.Is(err, change.ErrGap) {
+// checkCommit returns an error that wraps change.ErrRestored if the log covers position, and has no commit there that isSame accepts.
+func (f *feed) checkCommit(position change.Position, isSame func(changelog.Commit) bool) error {
+	switch logged, err := f.log.FindCommit(position); {
+	case errors.Is(err, change.ErrGap):
 		return nil
+	case err != nil:
+		return err
+	case logged.Position == 0 || !isSame(logged):
+		return change.NewLostCommitError(position)
 	}
-	return err
+	return nil
 }

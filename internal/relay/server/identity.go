@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"regexp"
 
+	"github.com/jackc/pgx/v5"
+
 	"slipstream/internal/primary"
 	"slipstream/internal/source/wal"
 )
@@ -47,8 +49,28 @@ func readIdentity(directory string, logger *slog.Logger) (identity, error) {
 		logger.Error("the relay's identity file is damaged: starting as a new relay", "path", path)
 	}
 	host, err := os.Hostname()
-	hash := sha256.Sum256([]byte(host + "\x00" + directory))
-	return identity{ID: hex.EncodeToString(hash[:6])}, err
+	return identity{ID: deriveID(host + "\x00" + directory)}, err
+}
+
+func deriveID(text string) string {
+	hash := sha256.Sum256([]byte(text))
+	return hex.EncodeToString(hash[:6])
+}
+
+// findUnusedID returns id, unless a running relay has it: one whose directory was moved or copied, or whose host has the same name.
+// The next ids are derived too, so that a relay whose disk was emptied finds its slot again.
+func findUnusedID(ctx context.Context, dsn, id string) (string, error) {
+	session := primary.NewSession(dsn)
+	defer session.Close()
+	for ; ; id = deriveID(id) {
+		var isRunning bool
+		if err := session.Run(ctx, lineageTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
+			isRunning, err = primary.IsRelayRunning(ctx, conn, id)
+			return err
+		}); err != nil || !isRunning {
+			return id, err
+		}
+	}
 }
 
 // chooseSource resolves the configured source for a primary that has been set up, and says why.

@@ -167,6 +167,9 @@ func (n *node) runSource(ctx context.Context, f *feed) error {
 		return err
 	}
 	history, position := f.log.GetAppended()
+	if err := lineage.CheckTimeline(history); err != nil {
+		return err
+	}
 	if err := lineage.CheckPosition(history, position); err != nil {
 		for _, fork := range lineage.Forks {
 			if fork.Timeline == history.Timeline && lineage.CheckPosition(history, fork.Position) == nil {
@@ -175,7 +178,11 @@ func (n *node) runSource(ctx context.Context, f *feed) error {
 		}
 		return err
 	}
-	err = n.origin.Run(ctx, history, position, feedSink{feed: f, lineage: lineage})
+	lastCommit, err := f.log.FindLastCommit()
+	if err != nil {
+		return err
+	}
+	err = n.origin.Run(ctx, history, position, feedSink{feed: f, lineage: lineage, lastCommit: lastCommit})
 	f.stopStreaming()
 	if errors.Is(err, change.ErrHistory) {
 		// After a failover since readLineage, a rewind may still save the log.

@@ -41,10 +41,12 @@ type primaryOrigin struct {
 	// fallbackReason makes the next Initialize switch to pgoutput.
 	fallbackReason string
 	// isChecked is set once preflight and set-up have run in this process.
-	isChecked bool
-	capture   *captureGuard
-	catalogs  *catalogPoller
-	standbys  standbyMonitor
+	isChecked  bool
+	capture    *captureGuard
+	catalogs   *catalogPoller
+	standbys   standbyMonitor
+	timelines  *primary.TimelineGuard
+	promotions *primary.PromotionMonitor
 
 	watermarkFileMutex sync.Mutex
 
@@ -55,10 +57,25 @@ type primaryOrigin struct {
 }
 
 func newPrimaryOrigin(config Config, directory string) (*primaryOrigin, error) {
+	timelines, err := primary.OpenTimelineGuard(config.PrimaryDSN, directory)
+	if err != nil {
+		return nil, err
+	}
+	// A data directory of an earlier release has the timeline only in its log.
+	if checkpoint, err := changelog.ReadCheckpoint(getLogDirectory(directory)); err == nil {
+		_ = timelines.AdmitHistory(checkpoint.History)
+	}
+	promotions, err := primary.NewPromotionMonitor(config.PrimaryDSN)
+	if err != nil {
+		return nil, err
+	}
 	stored, err := readIdentity(directory, config.Logger)
 	capture := &captureGuard{primaryDSN: config.PrimaryDSN, logger: config.Logger}
 	watermark := datadir.ReadHint[primary.Watermark](filepath.Join(directory, watermarkFileName))
-	return &primaryOrigin{config: config, directory: directory, capture: capture, catalogs: newCatalogPoller(config), identity: stored, watermark: watermark}, err
+	return &primaryOrigin{
+		config: config, directory: directory, capture: capture, catalogs: newCatalogPoller(config), timelines: timelines, promotions: promotions,
+		identity: stored, watermark: watermark,
+	}, err
 }
 
 func (o *primaryOrigin) getIdentity() identity {
@@ -73,7 +90,7 @@ func (o *primaryOrigin) describe(status *admin.RelayStatus) {
 	status.Source, status.SourceReason, status.Slot = o.identity.Source, o.identity.SourceReason, o.identity.getSlotName()
 	status.SlotRetainedBytes, status.SlotLimitBytes = o.slotRetainedBytes, o.slotLimitBytes
 	status.UndescribedCommits = o.catalogs.countCommits()
-	status.Standbys = o.standbys.listStandbys()
+	status.Standbys = o.standbys.listStandbys(o.promotions)
 }
 
 // prepare needs the primary only to choose a source. A restart therefore works during an outage.
@@ -116,7 +133,20 @@ func (o *primaryOrigin) changeSource(name, reason string) error {
 	if err := changelog.Remove(getLogDirectory(o.directory)); err != nil {
 		return err
 	}
-	chosen := identity{ID: o.identity.ID, Source: name, SourceReason: reason}
+	return o.setIdentity(identity{ID: o.identity.ID, Source: name, SourceReason: reason})
+}
+
+// avoidUsedSlot changes the id if another relay streams from its slot, which Initialize would take over.
+func (o *primaryOrigin) avoidUsedSlot(ctx context.Context) (err error) {
+	chosen := o.identity
+	if chosen.ID, err = findUnusedID(ctx, o.config.PrimaryDSN, chosen.ID); err != nil || chosen == o.identity {
+		return err
+	}
+	o.config.Logger.Warn("another relay uses this relay's slot: continuing with a new one", "slot", o.identity.getSlotName(), "new_slot", chosen.getSlotName())
+	return o.setIdentity(chosen)
+}
+
+func (o *primaryOrigin) setIdentity(chosen identity) error {
 	if err := datadir.WriteJSON(filepath.Join(o.directory, identityFileName), chosen); err != nil {
 		return err
 	}
@@ -149,6 +179,9 @@ func (o *primaryOrigin) Initialize(ctx context.Context) (change.History, change.
 		o.fallbackReason = ""
 	}
 	if err := errors.Join(o.capture.repair(ctx), o.forgetWatermark()); err != nil {
+		return change.History{}, 0, err
+	}
+	if err := o.avoidUsedSlot(ctx); err != nil {
 		return change.History{}, 0, err
 	}
 	return o.source.Initialize(ctx)
@@ -195,11 +228,15 @@ func (o *primaryOrigin) runBackground(ctx context.Context, f *feed) {
 	defer polling.Wait()
 	o.catalogs.startFeed(f.heartbeats)
 	polling.Go(func() { o.standbys.run(ctx, o.config, o.getIdentity().getSlotName()) })
+	polling.Go(func() { o.promotions.Run(ctx) })
 	polling.Go(func() { o.pollPrimary(ctx) })
 	polling.Go(func() { o.catalogs.runAudits(ctx, o.capture) })
 	session := primary.NewPeriodicSession(o.config.PrimaryDSN)
 	defer session.Close()
 	f.heartbeats.run(ctx, o.config.Logger, primaryPacing, func(ctx context.Context, write heartbeat) error {
+		if err := o.checkPromotions(ctx, f); err != nil {
+			return err
+		}
 		f.counters.heartbeats.Add(1)
 		return o.capture.runQuery(ctx, session, heartbeatTimeout, func(ctx context.Context, conn *pgx.Conn) error {
 			if err := o.catalogs.captureBeforeHeartbeat(ctx, conn, f.marksRoleChanges); err != nil {
@@ -209,6 +246,20 @@ func (o *primaryOrigin) runBackground(ctx context.Context, f *feed) {
 			return primary.WriteHeartbeat(ctx, conn, o.getIdentity().ID, write.nonce)
 		})
 	})
+}
+
+// checkPromotions stops the source if it streams from a former primary, whose heartbeat would prove nothing.
+func (o *primaryOrigin) checkPromotions(ctx context.Context, f *feed) error {
+	o.promotions.ProbeStandbys(ctx)
+	lineage, isStreaming := f.getLineage()
+	if !isStreaming {
+		return nil
+	}
+	err := o.timelines.AdmitHistory(lineage.History)
+	if err != nil {
+		o.capture.disconnectSource(err)
+	}
+	return err
 }
 
 // pollPrimary captures the catalog changes that fire no event trigger, measures the slot and advances the watermark.
@@ -223,10 +274,16 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 	session := primary.NewPeriodicSession(o.config.PrimaryDSN)
 	defer session.Close()
 	var failures errorlog.Limiter
-	for ctx.Err() == nil {
+	for isClaimed := false; ctx.Err() == nil; {
 		err := o.capture.runQuery(ctx, session, pollTimeout, func(ctx context.Context, conn *pgx.Conn) error {
 			if err := o.capture.checkObjects(ctx, conn); err != nil {
 				return err
+			}
+			if !isClaimed {
+				if err := primary.ClaimSlot(ctx, conn, o.getIdentity().ID); err != nil {
+					return err
+				}
+				isClaimed = true
 			}
 			return errors.Join(o.catalogs.pollAccessIfDue(ctx, conn), capture.UpdateDeferredTables(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn))
 		})

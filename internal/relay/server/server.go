@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/changelog"
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/relay"
@@ -119,6 +120,9 @@ func (s *server) admitSession(ctx context.Context, client *session) (reply *wire
 	}
 	switch client.hello.Purpose {
 	case wire.PurposeSubscribe, wire.PurposeProbe:
+		if client.hello.LogVersion < changelog.FormatVersion {
+			return nil, &wire.Refusal{Code: wire.RefusalDenied, Message: fmt.Sprintf("the relay's log has version %d: upgrade this node", changelog.FormatVersion)}
+		}
 		if client.cursor, reply, err = client.feed.openCursor(ctx, client.hello); err != nil {
 			return nil, err
 		}

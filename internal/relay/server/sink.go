@@ -20,9 +20,13 @@ type rewindError struct {
 
 // feedSink is the source.ResumableSink of one connection of the source.
 type feedSink struct {
-	feed    *feed
-	lineage change.Lineage // the log was checked against it before the source connected
+	feed       *feed
+	lineage    change.Lineage // the log was checked against it before the source connected
+	lastCommit changelog.Commit
 }
+
+// GetLastCommit implements source.LogSink.
+func (s feedSink) GetLastCommit() changelog.Commit { return s.lastCommit }
 
 // Append implements source.Sink.
 func (s feedSink) Append(record *change.Record) error {

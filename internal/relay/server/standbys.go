@@ -45,12 +45,15 @@ func (m *standbyMonitor) swapReport(report primary.HostReport) (previous primary
 	return previous, found
 }
 
-func (m *standbyMonitor) listStandbys() (standbys []admin.StandbyStatus) {
+func (m *standbyMonitor) listStandbys(promotions *primary.PromotionMonitor) (standbys []admin.StandbyStatus) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, address := range slices.Sorted(maps.Keys(m.reports)) {
-		switch report := m.reports[address]; {
-		case report.IsPrimary:
+		// A round of the slots' synchronization can be 30 s old.
+		switch report, role := m.reports[address], promotions.GetRole(address); {
+		case role.Err != nil:
+			standbys = append(standbys, admin.StandbyStatus{Address: address, Reason: role.Err.Error()})
+		case report.IsPrimary || role.IsPrimary:
 		case report.Err == nil:
 			standbys = append(standbys, admin.StandbyStatus{Address: address, Ready: true})
 		default:

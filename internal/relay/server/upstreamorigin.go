@@ -86,6 +86,10 @@ func (o *upstreamOrigin) readLineage(ctx context.Context) (change.Lineage, error
 
 // Initialize starts at the beginning of the upstream log, so that this relay can serve whoever that one can.
 func (o *upstreamOrigin) Initialize(ctx context.Context) (change.History, change.Position, error) {
+	// The log that this heartbeat belongs to has been removed.
+	if err := os.RemoveAll(o.config.LastHeartbeatPath); err != nil {
+		return change.History{}, 0, err
+	}
 	hold, err := o.acquireHold(ctx)
 	if err != nil {
 		return change.History{}, 0, err
@@ -99,7 +103,9 @@ func (o *upstreamOrigin) Initialize(ctx context.Context) (change.History, change
 
 // Run implements source.Source.
 func (o *upstreamOrigin) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
-	subscription := relay.Subscribe(o.config, history, after)
+	config := o.config
+	config.CommitTime = source.GetLastCommit(sink).Time
+	subscription := relay.Subscribe(config, history, after)
 	o.setSubscription(subscription, after)
 	defer o.setSubscription(nil, 0)
 	defer subscription.Close()

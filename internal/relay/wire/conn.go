@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// Version is the protocol version. It covers the frame format and the record encoding.
+	// Version is the protocol version. Hello.LogVersion covers the frame format and the record encoding.
 	Version = 1
 
 	magic         = "SLIPRELAY"

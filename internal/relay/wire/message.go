@@ -52,11 +52,15 @@ type Hello struct {
 	Name           string  `json:"name,omitempty"`
 	GatewayAddress string  `json:"gateway_address,omitempty"`
 	AdminURL       string  `json:"admin_url,omitempty"`
+	// LogVersion is the newest changelog.FormatVersion that the client reads. Zero means 1.
+	LogVersion int `json:"log_version,omitempty"`
 
 	// The relay continues from Bookmark if it can, and otherwise from After on History.
 	History  change.History     `json:"history"`
 	After    change.Position    `json:"after"`
 	Bookmark changelog.Bookmark `json:"bookmark"`
+	// CommitTime is that of the commit at After, or zero. A relay whose log lacks that commit refuses the client.
+	CommitTime change.CommitTime `json:"commit_time,omitempty"`
 	// LastHeartbeat is the last one that the client has received, if any. A relay whose log lacks it refuses the client.
 	LastHeartbeat Heartbeat `json:"last_heartbeat,omitzero"`
 

@@ -186,7 +186,7 @@ func (d *decoder) decodeStreamStop(input *cursor, lsn change.Position) error {
 }
 
 func (d *decoder) decodeCommit(top uint32, input *cursor) error {
-	commitLSN, position := input.readCommitFields()
+	commitLSN, position, commitTime := input.readCommitFields()
 	if err := input.checkEnd(); err != nil {
 		return err
 	}
@@ -204,9 +204,9 @@ func (d *decoder) decodeCommit(top uint32, input *cursor) error {
 	}
 	var err error
 	if committed == nil {
-		err = d.assembler.Commit(top, position)
+		err = d.assembler.Commit(top, position, commitTime)
 	} else {
-		err = d.commitStream(top, committed, position)
+		err = d.commitStream(top, committed, position, commitTime)
 	}
 	if err == nil {
 		d.position = position
@@ -214,7 +214,7 @@ func (d *decoder) decodeCommit(top uint32, input *cursor) error {
 	return err
 }
 
-func (d *decoder) commitStream(top uint32, committed *stream, position change.Position) error {
+func (d *decoder) commitStream(top uint32, committed *stream, position change.Position, commitTime change.CommitTime) error {
 	if committed.orphaned {
 		return fmt.Errorf("%w: transaction %d commits, but pg_xact_status reported it as aborted", errProtocol, top)
 	}
@@ -234,9 +234,9 @@ func (d *decoder) commitStream(top uint32, committed *stream, position change.Po
 		return err
 	}
 	if len(aborted) == 0 {
-		return d.assembler.Commit(top, position)
+		return d.assembler.Commit(top, position, commitTime)
 	}
-	return d.assembler.CommitExcept(top, position, func(sub uint32) bool { return aborted[sub] })
+	return d.assembler.CommitExcept(top, position, commitTime, func(sub uint32) bool { return aborted[sub] })
 }
 
 // decodeContent processes the messages that are valid inside a transaction or a chunk.

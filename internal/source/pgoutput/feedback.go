@@ -19,7 +19,7 @@ type feedback struct {
 	sender  *primary.Feedback
 	writer  io.Writer
 	durable *atomic.Uint64
-	// confirmed is the slot's confirmed position.
+	// confirmed is the position through which this connection confirms nothing.
 	confirmed change.Position
 	// received is the end of WAL in the latest keepalive.
 	received atomic.Uint64
@@ -38,10 +38,14 @@ func (f *feedback) handleKeepalive(walEnd change.Position, replyRequested bool) 
 
 // run sends updates until a write fails or ctx ends.
 func (f *feedback) run(ctx context.Context) error {
-	return f.sender.Run(ctx, feedbackInterval, func() (received, flushed change.Position) {
-		if durable := change.Position(f.durable.Load()); durable > f.confirmed {
-			f.confirmed, flushed = durable, durable
-		}
-		return change.Position(f.received.Load()), flushed
-	}, func(updates ...pgproto3.FrontendMessage) error { return primary.WriteMessages(f.writer, updates...) })
+	return f.sender.Run(ctx, feedbackInterval, func() change.Position { return change.Position(f.received.Load()) },
+		func(updates ...pgproto3.FrontendMessage) error { return primary.WriteMessages(f.writer, updates...) })
+}
+
+// getFlushed returns the position to which the slot may advance, or zero.
+func (f *feedback) getFlushed() change.Position {
+	if durable := change.Position(f.durable.Load()); durable > f.confirmed {
+		return durable
+	}
+	return 0
 }

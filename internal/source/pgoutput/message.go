@@ -122,10 +122,9 @@ func (c *cursor) readTuple(tuple change.Tuple, columnCount int, allowUnchanged b
 	return tuple, nil
 }
 
-// readCommitFields reads the fields that Commit and Stream Commit share, and returns the bounds of the commit record.
-func (c *cursor) readCommitFields() (start, end change.Position) {
+// readCommitFields reads the fields that Commit and Stream Commit share, and returns the bounds and the time of the commit record.
+func (c *cursor) readCommitFields() (start, end change.Position, commitTime change.CommitTime) {
 	c.readByte() // flags
 	start, end = change.Position(c.readUint64()), change.Position(c.readUint64())
-	c.readBytes(8) // commit time
-	return start, end
+	return start, end, change.CommitTime(c.readUint64())
 }

@@ -206,10 +206,17 @@ func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isSt
 	context.AfterFunc(groupCtx, func() { _ = socket.Close() })
 
 	assembler := s.config.NewAssembler(groupCtx, sink)
-	if s.catalog == nil || s.catalogEnd != (progress{lineage.History, after}) {
-		s.catalog = newCatalogHistory(after)
+	// A slot that has passed the last commit proves that the primary has it. Otherwise the commit is decoded
+	// again, and the slot stays until a later one is durable.
+	start := after
+	if last := source.GetLastCommit(sink); last.Time != 0 && last.Position == after && confirmed <= last.Previous {
+		start, confirmed = last.Previous, after
+		assembler.ExpectRepeatedCommit(last)
 	}
-	decoder := newDecoder(assembler, inspector, after, s.catalog)
+	if s.catalog == nil || s.catalogEnd != (progress{lineage.History, after}) {
+		s.catalog = newCatalogHistory(start)
+	}
+	decoder := newDecoder(assembler, inspector, start, s.catalog)
 	if !isStreaming {
 		decoder.endPosition = max(server.flushPosition, after+1)
 	}
@@ -219,19 +226,19 @@ func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isSt
 	group.Go(func() error {
 		err := receiver.start(fmt.Sprintf(
 			`START_REPLICATION SLOT "%s" LOGICAL %s (proto_version '2', publication_names '%s', binary 'true', streaming '%t')`,
-			s.config.SlotName, after, primary.PublicationName, isStreaming))
+			s.config.SlotName, start, primary.PublicationName, isStreaming))
 		if err != nil {
 			return fmt.Errorf("start replication from slot %s: %w", s.config.SlotName, err)
 		}
 		group.Go(func() error { return feedback.run(groupCtx) })
-		group.Go(func() error { return primary.Watch(groupCtx, s.config.PrimaryDSN) })
+		group.Go(func() error { return feedback.sender.Watch(groupCtx, s.config.PrimaryDSN, feedback.getFlushed) })
 		if err := assembler.Reset(lineage.History); err != nil {
 			return err
 		}
 		return fmt.Errorf("read replication slot %s: %w", s.config.SlotName, receiver.run(decoder))
 	})
 	err = group.Wait()
-	*delivered = progress{lineage.History, decoder.position}
+	*delivered = progress{lineage.History, max(decoder.position, after)}
 	s.catalogEnd = *delivered
 	result = connectionResult{server.flushPosition, decoder.rollbackLSN != 0 && decoder.position > decoder.rollbackLSN}
 	return result, cmp.Or(ctx.Err(), err)

@@ -12,6 +12,7 @@ import (
 // Transaction is a committed transaction without its rolled-back changes.
 type Transaction struct {
 	Position change.Position
+	Time     change.CommitTime
 	Changes  []change.Change
 	Nonce    change.Nonce
 }
@@ -109,7 +110,7 @@ func (r *Recorder) applyRecord(record change.Record) error {
 	if last := len(r.committed) - 1; last >= 0 && record.Position <= r.committed[last].Position {
 		return fmt.Errorf("the commit at %s follows the one at %s", record.Position, r.committed[last].Position)
 	}
-	r.committed = append(r.committed, Transaction{Position: record.Position, Changes: changes, Nonce: record.Nonce})
+	r.committed = append(r.committed, Transaction{Position: record.Position, Time: record.CommitTime, Changes: changes, Nonce: record.Nonce})
 	return nil
 }
 

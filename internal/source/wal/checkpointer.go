@@ -14,6 +14,8 @@ import (
 // saveCostRatio limits the saving of each kind of state to about 2% of one core when the catalog is large.
 const saveCostRatio = 50
 
+const confirmPollInterval = 50 * time.Millisecond
+
 // saver passes states from the decoding goroutine to one that saves them, one at a time.
 type saver[State savedState] struct {
 	path string
@@ -62,6 +64,9 @@ type checkpointer struct {
 	history change.History
 	// sink is nil if it does not support resume points.
 	sink source.ResumableSink
+	// awaitsLaterCommit saves a state only once a commit after it is confirmed. A decoder that resumes there reads the log's
+	// last commit again, which proves that a restore of the primary has not replaced the WAL before the state.
+	awaitsLaterCommit bool
 
 	checkpoints  saver[*checkpoint]
 	resumePoints saver[*resumePoint]
@@ -140,9 +145,12 @@ func (c *checkpointer) advanceResumePoint(d *decoder) error {
 	return err
 }
 
+func (c *checkpointer) lacksLaterCommit(position change.Position) bool {
+	return c.awaitsLaterCommit && change.Position(c.source.confirmed.Load()) <= position
+}
+
 // saveCheckpoints runs until ctx ends. completeFrom is that of the checkpoint on disk.
 func (c *checkpointer) saveCheckpoints(ctx context.Context, completeFrom change.Position) error {
-	const confirmPollInterval = 50 * time.Millisecond
 	interval := c.source.checkpointInterval
 	return c.checkpoints.run(ctx, interval, func(next *checkpoint) (time.Duration, error) {
 		// Saving a checkpoint makes earlier resume points unusable, so a distant one lets a later one go first.
@@ -150,7 +158,7 @@ func (c *checkpointer) saveCheckpoints(ctx context.Context, completeFrom change.
 		isUncovered := func() bool {
 			return c.isDistant(next, next.SettledAt) && c.resumePoints.savedPosition.Load() < uint64(next.SettledAt) && time.Now().Before(deadline)
 		}
-		for next.CompleteFrom > max(completeFrom, change.Position(c.source.confirmed.Load())) || isUncovered() {
+		for next.CompleteFrom > max(completeFrom, change.Position(c.source.confirmed.Load())) || isUncovered() || c.lacksLaterCommit(next.SettledAt) {
 			if !notify.Sleep(ctx, confirmPollInterval) {
 				return 0, ctx.Err()
 			}
@@ -169,6 +177,11 @@ func (c *checkpointer) saveResumePoints(ctx context.Context) error {
 	return c.resumePoints.run(ctx, c.source.checkpointInterval/2, func(next *resumePoint) (time.Duration, error) {
 		if err := c.sink.WaitUntilDurable(ctx, next.Mark); err != nil {
 			return 0, err
+		}
+		for c.lacksLaterCommit(next.Decoder.Position) {
+			if !notify.Sleep(ctx, confirmPollInterval) {
+				return 0, ctx.Err()
+			}
 		}
 		cost, err := c.resumePoints.save(next, next.Decoder.Position)
 		if err != nil {

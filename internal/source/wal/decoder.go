@@ -222,11 +222,15 @@ func (d *decoder) commit(t *transaction, record *xlog.Record) error {
 			return err
 		}
 	}
+	commitTime := d.completion.Time
+	if len(t.undescribed) > 0 { // The log of a pgoutput relay can lack this commit.
+		commitTime = 0
+	}
 	if err := d.markUndescribedCommit(t, record.End); err != nil {
 		return err
 	}
 	d.catalog.Commit(t.xid)
-	err := d.assembler.Commit(t.xid, record.End)
+	err := d.assembler.Commit(t.xid, record.End, commitTime)
 	d.closeTransaction(t)
 	return err
 }

@@ -274,6 +274,9 @@ func (f *fixture) compareFollower(decoder *follower, nonce change.Nonce) int {
 			other := actual[min(index, len(actual)-1)]
 			f.t.Fatalf("commit %d is at %s with %d changes, expected %s with %d changes", index, other.Position, len(other.Changes), commit.Position, len(commit.Changes))
 		}
+		if actualTime := actual[index].Time; actualTime != 0 && actualTime != commit.Time {
+			f.t.Fatalf("the commit at %s has the time %d, expected %d", commit.Position, actualTime, commit.Time)
+		}
 		for changeIndex, expectedChange := range commit.Changes {
 			if actualChange := actual[index].Changes[changeIndex]; !bytes.Equal(actualChange.AppendTo(nil), expectedChange.AppendTo(nil)) {
 				f.t.Fatalf("change %d of the commit at %s differs: %s", changeIndex, commit.Position, describeDifference(actualChange, expectedChange))

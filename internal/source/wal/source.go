@@ -47,6 +47,8 @@ type physicalSource struct {
 	resumeDistance change.Position
 	// confirmed is the argument of the latest Confirm.
 	confirmed atomic.Uint64
+	// lastCommitTime is that of the commit after which the present Run starts, or zero.
+	lastCommitTime change.CommitTime
 }
 
 // New returns a source that reads the physical slot config.SlotName and keeps its files in
@@ -65,6 +67,7 @@ func (s *physicalSource) Confirm(durable change.Position) { s.confirmed.Store(ui
 
 // Run implements source.Source.
 func (s *physicalSource) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
+	s.lastCommitTime = source.GetLastCommit(sink).Time
 	err := s.decodeStream(ctx, history, after, sink)
 	return cmp.Or(ctx.Err(), err)
 }
@@ -106,7 +109,8 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 	}
 	d.monitor.report, d.logsLoads = s.config.ReportUndescribed, s.config.LogsLoads
 	checkpoints := newCheckpointer(s, live.lineage.History, from, retained.start, resumable)
-	live.slot, live.retained = s.config.SlotName, &checkpoints.retainedPosition
+	_, checkpoints.awaitsLaterCommit = sink.(source.LogSink)
+	live.slot = s.config.SlotName
 	if err := live.start(ctx, from.Format, d.position); err != nil {
 		return err
 	}
@@ -123,7 +127,9 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return checkpoints.saveCheckpoints(ctx, from.CompleteFrom) })
 	group.Go(func() error { return checkpoints.saveResumePoints(ctx) })
-	group.Go(func() error { return primary.Watch(ctx, s.config.PrimaryDSN) })
+	group.Go(func() error {
+		return live.feedback.Watch(ctx, s.config.PrimaryDSN, func() change.Position { return change.Position(checkpoints.retainedPosition.Load()) })
+	})
 	group.Go(func() error {
 		// The commits before a failure are valid.
 		defer func() { _ = sink.Flush() }()
@@ -256,6 +262,9 @@ func (s *physicalSource) findOpenTransactions(ctx context.Context, from *checkpo
 	}
 	err = reread.run(ctx, func(records []xlog.Record, _ bool) (err error) {
 		if d.resumed == nil {
+			if err := s.checkLastCommit(records, from.Format, after); err != nil {
+				return err
+			}
 			if records, err = d.decode(records, end); err != nil || d.position < end {
 				return err
 			} else if d.position > end {
@@ -284,3 +293,16 @@ type discardSink struct{}
 func (discardSink) Append(*change.Record) error { return nil }
 
 func (discardSink) Flush() error { return nil }
+
+// checkLastCommit returns an error if one of records ends at after, and is not the commit that the log has there.
+func (s *physicalSource) checkLastCommit(records []xlog.Record, format xlog.Format, after change.Position) error {
+	index, found := slices.BinarySearchFunc(records, after, func(record xlog.Record, end change.Position) int { return cmp.Compare(record.End, end) })
+	if !found || s.lastCommitTime == 0 {
+		return nil
+	}
+	var completion xlog.Transaction
+	if record := &records[index]; record.Manager != xlog.ManagerTransaction || completion.Parse(record, format) != nil || completion.Time != s.lastCommitTime {
+		return change.NewLostCommitError(after)
+	}
+	return nil
+}

@@ -45,8 +45,6 @@ type stream struct {
 	timeout time.Duration
 	// slot is empty for a stream that only rereads retained WAL.
 	slot string
-	// retained is the position from which the slot must keep the WAL.
-	retained *atomic.Uint64
 
 	socket     net.Conn
 	input      *bufio.Reader
@@ -289,13 +287,7 @@ func (s *stream) requestTimeline() error {
 // sendStatuses keeps the connection alive, also while the consumer blocks. A write error does not
 // end the stream, because the receiver then fails with the more informative one.
 func (s *stream) sendStatuses(ctx context.Context) {
-	s.feedback.RequestReply() // After a promotion the slot may have to move back.
-	_ = s.feedback.Run(ctx, min(statusInterval, s.timeout/4), func() (received, flushed change.Position) {
-		if s.slot != "" {
-			flushed = change.Position(s.retained.Load())
-		}
-		return change.Position(s.received.Load()), flushed
-	}, s.send)
+	_ = s.feedback.Run(ctx, min(statusInterval, s.timeout/4), func() change.Position { return change.Position(s.received.Load()) }, s.send)
 }
 
 func (s *stream) send(messages ...pgproto3.FrontendMessage) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -22,8 +23,9 @@ import (
 // PostgreSQL reads both as a table with fewer rows, and no page checksum fails.
 //
 // Call InspectFiles before the server starts, CheckRelations after it has recovered, and then
-// RecordSizes and ScrubPages periodically. It is not safe for concurrent use.
+// RecordSizes and ScrubPages periodically. Only those two and VerifyFiles may be called concurrently.
 type Guard struct {
+	mutex  sync.Mutex
 	server *postgres.Server
 	record recordFile
 	// isChecked is set from CheckRelations until the next InspectFiles.
@@ -144,6 +146,8 @@ func (g *Guard) CheckRelations(ctx context.Context, conn *pgx.Conn) error {
 // RecordSizes compares the files' sizes with the record, and updates it. It returns an error that wraps
 // store.ErrDamaged if a file has shrunk without a cause. It does nothing until CheckRelations has passed.
 func (g *Guard) RecordSizes(ctx context.Context, conn *pgx.Conn) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	if !g.isChecked {
 		return nil
 	}

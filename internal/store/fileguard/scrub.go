@@ -21,6 +21,8 @@ const (
 // ScrubPages reads the next part of the tables and B-tree indexes. It returns an error that wraps
 // store.ErrDamaged if a page that had content is zero. It does nothing until CheckRelations has passed.
 func (g *Guard) ScrubPages(ctx context.Context, conn *pgx.Conn) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	if !g.isChecked {
 		return nil
 	}
@@ -28,6 +30,21 @@ func (g *Guard) ScrubPages(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	return g.readNewPages()
+}
+
+// VerifyFiles is RecordSizes and a whole pass of ScrubPages.
+func (g *Guard) VerifyFiles(ctx context.Context, conn *pgx.Conn) error {
+	if err := g.RecordSizes(ctx, conn); err != nil {
+		return err
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for g.scrubQueue, g.scrubPage = nil, 0; g.isChecked && ctx.Err() == nil; {
+		if err := g.verifyUsedPages(ctx, conn); err != nil || len(g.scrubQueue) == 0 {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 // verifyUsedPages advances only past pages without damage, so a later call reports the same error.

@@ -1,5 +1,7 @@
 package xlog
 
+import "slipstream/internal/change"
+
 const (
 	transactionOperationMask = 0x70
 	transactionHasFlags      = 0x80
@@ -14,6 +16,7 @@ const (
 	hasDroppedFiles    = 1 << 2
 	hasInvalidations   = 1 << 3
 	hasPreparedXID     = 1 << 4
+	hasOrigin          = 1 << 5
 	hasDroppedStats    = 1 << 8
 
 	invalidationSize = 16
@@ -39,6 +42,8 @@ type Transaction struct {
 	// XID is the transaction that commits or is prepared, or the (sub)transaction that aborts.
 	XID             uint32
 	subtransactions []byte
+	// Time is what logical decoding reports: under a replication origin, the time of the original commit.
+	Time change.CommitTime
 	// DroppedFiles are deleted by the commit or abort.
 	DroppedFiles []Locator
 }
@@ -73,7 +78,7 @@ func (t *Transaction) Parse(record *Record, format Format) error {
 }
 
 func (t *Transaction) parseCompletion(input *cursor, info uint8, format Format) {
-	input.readBytes(8) // timestamp
+	t.setTime(input.readBytes(8))
 	if info&transactionHasFlags == 0 {
 		return
 	}
@@ -101,6 +106,16 @@ func (t *Transaction) parseCompletion(input *cursor, info uint8, format Format) 
 	}
 	if flags&hasPreparedXID != 0 {
 		t.XID = input.readUint32()
+	}
+	if flags&hasOrigin != 0 {
+		t.setTime(input.rest)
+	}
+}
+
+// setTime reads the timestamp at the end of fields.
+func (t *Transaction) setTime(fields []byte) {
+	if len(fields) >= 8 {
+		t.Time = change.CommitTime(native.Uint64(fields[len(fields)-8:]))
 	}
 }
 

@@ -1,0 +1,125 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"slipstream/internal/change"
+	"slipstream/internal/datadir"
+)
+
+const timelineFileName = "timeline.json"
+
+// TimelineGuard holds the latest timeline of each database system that a DSN has led to. Every connection of this process with that
+// DSN rejects a server on an earlier one: it is a former primary, which lacks the commits of its successor.
+type TimelineGuard struct {
+	mutex sync.Mutex
+	// timelines is keyed by system id.
+	timelines map[uint64]uint32
+	// path is empty unless OpenTimelineGuard has been called. isUnsaved is set while the file lacks a timeline.
+	path      string
+	isUnsaved bool
+}
+
+// timelineGuards maps the result of joinAddresses to a *TimelineGuard.
+var timelineGuards sync.Map
+
+func joinAddresses(hosts []host) string {
+	var addresses []string
+	for _, h := range hosts {
+		addresses = append(addresses, h.address)
+	}
+	return strings.Join(addresses, ",")
+}
+
+func getTimelineGuard(hosts []host) *TimelineGuard {
+	guard, _ := timelineGuards.LoadOrStore(joinAddresses(hosts), &TimelineGuard{timelines: map[uint64]uint32{}})
+	return guard.(*TimelineGuard)
+}
+
+// OpenTimelineGuard returns the guard of dsn, whose state it loads from and from now on saves in a node's data directory.
+func OpenTimelineGuard(dsn, directory string) (*TimelineGuard, error) {
+	config, err := parseDSN(dsn)
+	if err != nil {
+		return nil, err
+	}
+	g := getTimelineGuard(splitHosts(config))
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.path = filepath.Join(directory, timelineFileName)
+	clear(g.timelines)
+	maps.Copy(g.timelines, datadir.ReadHint[map[uint64]uint32](g.path))
+	return g, nil
+}
+
+// AdmitHistory records the timeline of history, or returns an error that wraps change.ErrFormerPrimary.
+func (g *TimelineGuard) AdmitHistory(history change.History) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	latest := g.timelines[history.SystemID]
+	if history.Timeline > latest {
+		g.timelines[history.SystemID], g.isUnsaved = history.Timeline, g.path != ""
+	}
+	if g.isUnsaved { // A full disk must not keep a node from connecting.
+		g.isUnsaved = datadir.WriteJSON(g.path, g.timelines) != nil
+	}
+	return history.CheckTimeline(change.History{SystemID: history.SystemID, Timeline: latest})
+}
+
+// timelineCheckKey is the key of a connection's custom data under which admitConnection leaves a func() error.
+const timelineCheckKey = "slipstream.timeline_check"
+
+// admitConnection is AdmitHistory for the server of conn. A role that cannot read the timeline is left to Preflight.
+func (g *TimelineGuard) admitConnection(ctx context.Context, conn *pgconn.PgConn, isReplication bool) error {
+	command := readTimelineSQL
+	if isReplication {
+		command = identifySystemCommand
+	}
+	history, err := queryTimeline(ctx, conn, command)
+	if HasErrorCode(err, codeInsufficientPrivilege) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	check := func() error { return g.AdmitHistory(history) }
+	conn.CustomData()[timelineCheckKey] = check
+	return check()
+}
+
+// isOnFormerPrimary reports whether a later timeline has become known since conn was opened.
+func isOnFormerPrimary(conn *pgconn.PgConn) bool {
+	check, found := conn.CustomData()[timelineCheckKey].(func() error)
+	return found && check() != nil
+}
+
+const (
+	identifySystemCommand = "IDENTIFY_SYSTEM"
+	// readTimelineSQL returns timeline 0 on a standby. The timeline of pg_control_checkpoint lags after a promotion.
+	readTimelineSQL = `SELECT system_identifier, CASE WHEN pg_is_in_recovery() THEN 0
+		ELSE ('x'::text || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint END FROM pg_control_system()`
+)
+
+// queryTimeline runs a command whose first columns are the system id and the timeline. The result has no database.
+func queryTimeline(ctx context.Context, conn *pgconn.PgConn, command string) (change.History, error) {
+	row, err := queryRow(ctx, conn, command, 2)
+	if err != nil {
+		return change.History{}, err
+	}
+	systemID, systemErr := strconv.ParseUint(string(row[0]), 10, 64)
+	if signed, err := strconv.ParseInt(string(row[0]), 10, 64); err == nil { // SQL has no unsigned type.
+		systemID, systemErr = uint64(signed), nil
+	}
+	timeline, timelineErr := strconv.ParseUint(string(row[1]), 10, 32)
+	if err := errors.Join(systemErr, timelineErr); err != nil {
+		return change.History{}, fmt.Errorf("parse the server's system id and timeline: %w", err)
+	}
+	return change.History{SystemID: systemID, Timeline: uint32(timeline)}, nil
+}

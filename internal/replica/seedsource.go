@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"slipstream/internal/change"
+	"slipstream/internal/datadir"
+	"slipstream/internal/primary"
+	"slipstream/internal/relay"
+	"slipstream/internal/relay/wire"
+)
+
+// seedSourceTimeout bounds each wait of this file for a relay or the primary.
+const seedSourceTimeout = 5 * time.Second
+
+// checkSeedSource returns why a seed could not replace the intact store at present. A relay of another
+// database is a mistake in the configuration, unless --primary names that database too.
+func (s *supervisor) checkSeedSource(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, seedSourceTimeout)
+	defer cancel()
+	hold, err := relay.Hold(ctx, s.newRelayConfig())
+	if err != nil {
+		return fmt.Errorf("no relay at %v is streaming from the present primary: %w", s.config.RelayAddresses, err)
+	}
+	hold.Close()
+	if s.history == (change.History{}) || checkSameDatabase(s.history, hold.History) == nil {
+		return nil
+	}
+	history, err := primary.FetchHistory(ctx, s.config.PrimaryDSN)
+	if err != nil {
+		return fmt.Errorf("compare the relay's database with that of --primary: %w", err)
+	}
+	return checkSameDatabase(history, hold.History)
+}
+
+func checkSameDatabase(source, relayed change.History) error {
+	if source.SystemID == relayed.SystemID && source.DatabaseOID == relayed.DatabaseOID {
+		return nil
+	}
+	return fmt.Errorf("--primary names system %d, database OID %d, but the relay follows system %d, database OID %d",
+		source.SystemID, source.DatabaseOID, relayed.SystemID, relayed.DatabaseOID)
+}
+
+// seedHeartbeat obtains a heartbeat that follows a seed's snapshot. The seeded store has no commit time,
+// so only that heartbeat reveals a restore of the primary before the store's first commit.
+type seedHeartbeat struct {
+	cancel    context.CancelFunc
+	result    chan error
+	heartbeat wire.Heartbeat
+}
+
+func (n *node) requestSeedHeartbeat(ctx context.Context, history change.History, position change.Position) *seedHeartbeat {
+	ctx, cancel := context.WithCancel(ctx)
+	h := &seedHeartbeat{cancel: cancel, result: make(chan error, 1)}
+	go func() {
+		var err error
+		h.heartbeat, err = n.newAuxiliaryRelayConfig("seed").AwaitHeartbeat(ctx, history, position)
+		h.result <- err
+	}()
+	return h
+}
+
+// saveTo fails if the primary has lost the snapshot. It saves nothing if no relay has sent the heartbeat in time.
+func (h *seedHeartbeat) saveTo(path string) error {
+	defer time.AfterFunc(seedSourceTimeout, h.cancel).Stop()
+	switch err := <-h.result; {
+	case err == nil:
+		return datadir.WriteJSON(path, h.heartbeat)
+	case errors.Is(err, change.ErrHistory):
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package faults_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/medium"
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
+)
+
+func TestMisconfigurationKeepsTheStore(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: failoverFixture, StoreMedium: medium.Disk, ReplicaArguments: []string{"--drain-delay", "0s"}})
+	foreignRelay := clustertest.Start(t, clustertest.Options{ReplicaCount: -1}).Relays[0]
+	replica := c.Replicas[0]
+	config, dataDirectory := replica.NodeConfig, filepath.Join(replica.StoreDirectory(), "data")
+	changeMode := func(path string, mode os.FileMode) (undo func() error) {
+		info, err := os.Stat(path)
+		testsupport.RequireNoError(t, errors.Join(err, os.Chmod(path, mode)))
+		return func() error { return os.Chmod(path, info.Mode()) }
+	}
+	resetConfig := func() error { replica.NodeConfig = config; return nil }
+	for _, test := range []struct {
+		name, expectedMessage string
+		misconfigure          func() (undo func() error)
+	}{
+		{"directory mode", "invalid permissions", func() func() error { return changeMode(dataDirectory, 0o755) }},
+		{"unreadable file", "Permission denied", func() func() error { return changeMode(filepath.Join(dataDirectory, "global/pg_control"), 0) }},
+		{"WAL size", "min_wal_size", func() func() error {
+			replica.StoreSettings = clustertest.GetSmallSettings(map[string]string{"min_wal_size": "80MB"})
+			return resetConfig
+		}},
+		{"older programs", "correct --pg-bin", func() func() error {
+			path := filepath.Join(dataDirectory, "PG_VERSION")
+			version, err := os.ReadFile(path)
+			testsupport.RequireNoError(t, errors.Join(err, os.WriteFile(path, []byte("99\n"), 0o600)))
+			return func() error { return os.WriteFile(path, version, 0o600) }
+		}},
+		{"relay of another database", "but the relay follows", func() func() error {
+			replica.RelayAddresses = []string{foreignRelay.ListenAddress}
+			return resetConfig
+		}},
+	} {
+		testsupport.RequireNoError(t, errors.Join(replica.Stop(), os.Truncate(replica.LogPath(), 0)))
+		undo := test.misconfigure()
+		testsupport.RequireNoError(t, replica.Start())
+		var log []byte
+		pgtest.WaitUntil(t, "the replica reports the "+test.name, func() bool {
+			log, _ = os.ReadFile(replica.LogPath())
+			return strings.Contains(string(log), test.expectedMessage) || strings.Contains(string(log), "has to seed")
+		})
+		if strings.Contains(string(log), "has to seed") {
+			t.Fatalf("%s: the replica discards its store:\n%s", test.name, log)
+		}
+		replica.Kill()
+		testsupport.RequireNoError(t, errors.Join(undo(), replica.Start()))
+		c.CompareTables(t)
+		if status := c.GetReplicaStatus(t, 0); status.SeedCount != 0 {
+			t.Fatalf("%s: the replica has seeded: %s", test.name, status.SeedReason)
+		}
+	}
+}
