@@ -25,6 +25,8 @@ type loginPolicy struct {
 	}
 	// ConnectionLimit is the database's, or nil if it has none.
 	ConnectionLimit *int64
+	// RefusesConnections is set if the database has ALLOW_CONNECTIONS false.
+	RefusesConnections bool
 	// IsSuperuser is set if the role is one on the primary.
 	IsSuperuser bool
 	// Groups is hba.Client.Groups.
@@ -100,6 +102,8 @@ func (l *login) checkSettings(rejected []rejectedSetting) *sqlError {
 func (s *session) checkAdmission(sessionCount int64) bool {
 	if limit := s.server.config.MaxConnections; sessionCount > int64(limit) {
 		s.abort(newError(codeTooManyConnections, "sorry, too many clients already: the replica's limit is %d", limit))
+	} else if s.login.policy.RefusesConnections {
+		s.abort(newError(codeObjectNotInPrerequisiteState, "database %q is not currently accepting connections", s.login.store.Database))
 	} else if limit := s.login.policy.ConnectionLimit; limit != nil && sessionCount > *limit && !s.login.policy.IsSuperuser {
 		// The store would count the sessions of apply too, and would not exempt the primary's superusers.
 		s.abort(newError(codeTooManyConnections, "too many connections for database %q", s.login.store.Database))

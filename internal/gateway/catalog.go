@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/semaphore"
+
+	"slipstream/internal/schema"
 )
 
 const catalogTimeout = 5 * time.Second
@@ -48,18 +51,26 @@ type login struct {
 const rejectedSettingsSQL = "SELECT jsonb_agg(s ORDER BY role_oid DESC, name) FROM slipstream.rejected_setting s WHERE role_oid IN (0, $1)"
 
 // readLogin leaves roleOID zero for a role that does not exist or is a superuser of the store.
+// PostgreSQL compares the names of a startup message byte by byte, so name and the policy are in the database's encoding.
 func (c *catalog) readLogin(name string, found *login) error {
 	const sql = `
 		SELECT role.oid, pg_postmaster_start_time(), coalesce(CASE WHEN rolvaliduntil IS NULL OR rolvaliduntil > now() THEN rolpassword END, ''),
 			ARRAY(SELECT lower(split_part(setting, '=', 1)) FROM pg_db_role_setting, unnest(setconfig) setting
 				WHERE setrole IN (0, role.oid) AND setdatabase IN (0, database.oid))
 		FROM pg_authid role, pg_database database
-		WHERE rolname = $1 AND NOT rolsuper AND datname = current_database()`
+		WHERE rolname = convert_from($1, getdatabaseencoding())::name AND NOT rolsuper AND datname = current_database()`
 	return c.run(func(ctx context.Context, conn *pgx.Conn) error {
-		if err := ignoreNoRows(conn.QueryRow(ctx, sql, name).Scan(&found.roleOID, &found.storeStartedAt, &found.verifier, &found.settingNames)); err != nil {
+		const characterNotInRepertoire = "22021"
+		err := ignoreNoRows(conn.QueryRow(ctx, sql, []byte(name)).Scan(&found.roleOID, &found.storeStartedAt, &found.verifier, &found.settingNames))
+		if serverError, ok := errors.AsType[*pgconn.PgError](err); err != nil && (!ok || serverError.Code != characterNotInRepertoire) {
 			return err
 		}
-		return conn.QueryRow(ctx, "SELECT slipstream.get_login_policy($1), ("+rejectedSettingsSQL+")", found.roleOID).Scan(&found.policy, &found.rejectedSettings)
+		var policy []byte
+		if err := conn.QueryRow(ctx, "SELECT convert_to(slipstream.get_login_policy($1)::text, getdatabaseencoding()), ("+rejectedSettingsSQL+")",
+			found.roleOID).Scan(&policy, &found.rejectedSettings); err != nil {
+			return err
+		}
+		return schema.DecodeStoreJSON(policy, &found.policy)
 	})
 }
 

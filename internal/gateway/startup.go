@@ -51,11 +51,12 @@ func (s *session) authenticate(ctx context.Context) bool {
 	case !status.Published:
 		s.refuseConnection(status.Reason)
 	default:
-		if err = s.server.catalog.readLogin(strings.ToValidUTF8(name, "?"), &s.login); err != nil {
+		if err = s.server.catalog.readLogin(name, &s.login); err != nil {
 			s.refuseConnection("its store does not answer")
 			s.server.failures.Warn(s.server.config.Logger, "could not look up a role", err)
 		}
 	}
+	parameters["user"] = name
 	s.login.name, s.login.parameters, s.login.store = name, parameters, store
 	if s.fatalError == nil && s.checkPassword(database) && database != store.Database {
 		s.abort(newError(codeInvalidCatalogName, "database %q does not exist: this replica serves %q", database, store.Database))

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"slipstream/internal/sqltext"
 )
 
 // Method is an authentication method.
@@ -107,7 +109,8 @@ func matchPattern(pattern, name string) (bool, error) {
 	if ambiguousEscapePattern.MatchString(pattern) {
 		return false, fmt.Errorf(`the regular expression %q has one of the unsupported escapes \b, \B and \x`, pattern)
 	}
-	return regexp.MatchString("(?s)"+pattern, name)
+	// PostgreSQL authenticates before it knows an encoding, so each byte is a character.
+	return regexp.MatchString("(?s)"+sqltext.WidenBytes(pattern), sqltext.WidenBytes(name))
 }
 
 func (c Client) matchDatabase(text string) bool {
@@ -159,12 +162,12 @@ func matchNetwork(networkText, maskText string, address net.IP) (bool, error) {
 	return isIPv6 == (address.To4() == nil) && network.Mask(mask).Equal(address.To16().Mask(mask)), nil
 }
 
-// matchHostName requires a name of the address that matches the pattern and resolves to the address again.
+// matchHostName requires that the first name of the address matches the pattern and resolves to the address again.
 // As in PostgreSQL, a failed lookup is no match.
 func matchHostName(ctx context.Context, pattern string, address net.IP) bool {
 	pattern = strings.ToLower(pattern)
 	names, _ := net.DefaultResolver.LookupAddr(ctx, address.String())
-	return slices.ContainsFunc(names, func(name string) bool {
+	return slices.ContainsFunc(names[:min(len(names), 1)], func(name string) bool {
 		if normalized := strings.ToLower(strings.TrimSuffix(name, ".")); normalized != pattern &&
 			(!strings.HasPrefix(pattern, ".") || !strings.HasSuffix(normalized, pattern)) {
 			return false

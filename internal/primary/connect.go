@@ -33,6 +33,7 @@ const (
 
 // sessionSettings override role and database defaults that would break or subvert a session.
 var sessionSettings = map[string]string{
+	"role":                                "none",
 	"search_path":                         "pg_catalog",
 	"default_transaction_isolation":       "read committed",
 	"default_transaction_read_only":       "off",

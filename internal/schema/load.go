@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 
 	"slipstream/internal/change"
+	"slipstream/internal/sqltext"
 )
 
 // A load is a run of inserts that fills new storage of a table before the primary describes the result: CREATE TABLE AS, a table
@@ -24,7 +25,7 @@ type LoadColumn struct {
 func EncodeLoadBegin(table change.TableID, columns []LoadColumn) []byte {
 	widened := make([]LoadColumn, len(columns))
 	for index, column := range columns {
-		widened[index] = LoadColumn{column.Number, widenText(column.Name), column.TypeID, widenText(column.TypeSchema), widenText(column.TypeName)}
+		widened[index] = LoadColumn{column.Number, sqltext.WidenBytes(column.Name), column.TypeID, sqltext.WidenBytes(column.TypeSchema), sqltext.WidenBytes(column.TypeName)}
 	}
 	encoded, _ := json.Marshal(widened) // It has no field that can fail.
 	return encodeEvents(encodeEvent(classLoad, uint32(table), fields{"loadColumns": narrowText(string(encoded))}))

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"slipstream/internal/sqltext"
 )
 
 const (
@@ -187,20 +189,15 @@ func decodeJSON(encoded []byte, target any) error {
 	if utf8.Valid(encoded) {
 		return json.Unmarshal(encoded, target)
 	}
-	if err := json.Unmarshal([]byte(widenText(string(encoded))), target); err != nil {
+	if err := json.Unmarshal([]byte(sqltext.WidenBytes(string(encoded))), target); err != nil {
 		return err
 	}
 	narrowStrings(reflect.ValueOf(target))
 	return nil
 }
 
-func widenText(text string) string {
-	var widened strings.Builder
-	for _, b := range []byte(text) {
-		widened.WriteRune(rune(b))
-	}
-	return widened.String()
-}
+// DecodeStoreJSON decodes a JSON value in the database's encoding into target, which has no map. Strings keep their bytes.
+func DecodeStoreJSON(encoded []byte, target any) error { return decodeJSON(encoded, target) }
 
 func narrowText(widened string) []byte {
 	narrowed := make([]byte, 0, len(widened))

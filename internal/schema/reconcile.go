@@ -35,6 +35,9 @@ func (r *reconciler) applyPayload(ctx context.Context) error {
 	if err := markChecked(r.payload.Entries); err != nil {
 		return err
 	}
+	if err := r.discardOutdatedPasswords(ctx, r.payload.Entries); err != nil {
+		return err
+	}
 	if err := r.merge(ctx, r.payload.Entries); err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ type catalogPoller struct {
 	secretsSession *primary.Session
 	// isAccessCurrent is set while the latest exhaustive capture of roles and settings has succeeded.
 	isAccessCurrent atomic.Bool
+	// hasRepeatedAccess is set once this process has sent all roles. An older relay can have omitted their passwords.
+	hasRepeatedAccess atomic.Bool
 	// accessDueTime and accessDuration belong to pollAccessIfDue.
 	accessDueTime  time.Time
 	accessDuration time.Duration
@@ -126,6 +128,10 @@ func (p *catalogPoller) addSecrets(ctx context.Context, payload []byte) (complet
 
 func (p *catalogPoller) pollAccess(ctx context.Context, conn *pgx.Conn) error {
 	err := capture.RecordAccess(ctx, conn, true)
+	if err == nil && !p.hasRepeatedAccess.Swap(true) {
+		err = capture.RepeatAccess(ctx, conn)
+		p.hasRepeatedAccess.Store(err == nil)
+	}
 	p.isAccessCurrent.Store(err == nil)
 	return err
 }

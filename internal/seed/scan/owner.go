@@ -18,6 +18,7 @@ import (
 // The view reads with this session's privileges, so neither REVOKE nor FORCE ROW LEVEL SECURITY hides rows. Nothing is committed.
 const ownerFunctionSQL = `
 SELECT set_config('session_replication_role', 'replica', true) WHERE current_setting('is_superuser')::boolean;
+SELECT set_config('restrict_nonsystem_relation_kind', '', true) WHERE current_setting('restrict_nonsystem_relation_kind', true) <> '';
 SET LOCAL slipstream.is_scan = on;
 CREATE TEMPORARY VIEW slipstream_range AS %[1]s;
 GRANT SELECT ON pg_temp.slipstream_range TO %[2]s;

@@ -44,6 +44,12 @@ BEGIN
     END IF;
 END $$;
 
+-- capture_access that also sends what has not changed.
+CREATE OR REPLACE FUNCTION slipstream.repeat_access() RETURNS void LANGUAGE sql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '500ms' AS $$
+    UPDATE slipstream.capture_state SET access_rows_hash = NULL;
+    SELECT slipstream.capture_access(false);
+$$;
+
 -- A cheap value that changes with every statement that can change the result of describe_access, even if a later one undoes it.
 CREATE OR REPLACE FUNCTION slipstream.hash_access_rows() RETURNS numeric LANGUAGE plpgsql STABLE AS $$
 DECLARE

@@ -24,8 +24,12 @@ CREATE TABLE IF NOT EXISTS slipstream.capture_state (
     captured_at timestamptz
 );
 
+-- Unlike convert_to, it accepts bytes that are invalid in the database's encoding.
+CREATE OR REPLACE FUNCTION slipstream.get_text_bytes(content text) RETURNS bytea LANGUAGE plpgsql STABLE SET client_encoding = 'SQL_ASCII'
+AS 'BEGIN RETURN textsend(content); END';
+
 CREATE OR REPLACE FUNCTION slipstream.hash_text(content text) RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT left(encode(sha256(convert_to(content, getdatabaseencoding())), 'hex'), 32)
+    SELECT left(encode(sha256(slipstream.get_text_bytes(content)), 'hex'), 32)
 $$;
 
 CREATE OR REPLACE FUNCTION slipstream.get_xid_status(short_xid xid) RETURNS text LANGUAGE plpgsql STABLE STRICT AS $$

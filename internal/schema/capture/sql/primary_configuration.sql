@@ -18,8 +18,25 @@ EXCEPTION WHEN character_not_in_repertoire THEN
     RETURN false;
 END $$;
 
+CREATE OR REPLACE FUNCTION slipstream.is_edited_since_load(path text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (pg_stat_file(path, true)).modification BETWEEN pg_conf_load_time() AND clock_timestamp();
+EXCEPTION WHEN insufficient_privilege THEN
+    RETURN false;
+END $$;
+
+-- The server's values of those of names that no loaded library defines, and that neither the role nor the database sets.
+-- An empty value also stands for a parameter that the server does not have.
+CREATE OR REPLACE FUNCTION slipstream.read_custom_settings(names text[]) RETURNS TABLE (key text, value text) LANGUAGE sql AS $$
+    SELECT key, coalesce(current_setting(key, true), '') FROM (
+        SELECT unnest(names) EXCEPT SELECT lower(name) FROM pg_settings
+        EXCEPT SELECT CASE WHEN slipstream.is_valid_text(name) THEN lower(name) END FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) name
+            WHERE setrole IN (0, quote_ident(session_user)::regrole) AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+    ) custom(key) WHERE key LIKE '%.%' AND pg_has_role('pg_read_all_settings', 'USAGE')
+$$;
+
 -- The settings of the configuration files and of the server's command line, or NULL if this role may not read them.
--- previous stands for files that the server has rejected.
+-- previous stands for files that the server has rejected. A value from a file that has been edited since the last reload is null.
 CREATE OR REPLACE FUNCTION slipstream.read_configured_settings(previous jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
     configured jsonb;
@@ -27,6 +44,8 @@ BEGIN
     SELECT coalesce(jsonb_object_agg(lower(name), CASE WHEN slipstream.is_valid_text(setting) THEN setting END ORDER BY seqno)
             FILTER (WHERE applied AND slipstream.is_valid_text(name)),
         CASE WHEN count(error) > 0 THEN previous END, '{}') INTO configured FROM pg_file_settings;
+    configured := configured || coalesce((SELECT jsonb_object_agg(lower(name), NULL::text) FROM pg_file_settings
+        WHERE CASE WHEN applied AND slipstream.is_valid_text(name) THEN slipstream.is_edited_since_load(sourcefile) END), '{}');
     RETURN configured || coalesce((
         SELECT jsonb_object_agg(lower(replace(part[1], '-', '_')), part[2] ORDER BY n)
         FROM regexp_split_to_table(pg_read_file('postmaster.opts'), '"( "|\n)') WITH ORDINALITY a(argument, n),
@@ -51,7 +70,12 @@ CREATE OR REPLACE FUNCTION slipstream.read_server_settings(previous jsonb) RETUR
 DECLARE
     sources jsonb := slipstream.get_reset_sources();
     configured jsonb := slipstream.read_configured_settings(previous);
+    custom record;
 BEGIN
+    FOR custom IN SELECT * FROM slipstream.read_custom_settings(ARRAY(SELECT jsonb_object_keys(configured || coalesce(previous, '{}')))) LOOP
+        configured := CASE WHEN custom.value <> '' OR configured ->> custom.key = ''
+            THEN configured || jsonb_build_object(custom.key, custom.value) ELSE configured - custom.key END;
+    END LOOP;
     RETURN (SELECT jsonb_object_agg(key, CASE WHEN slipstream.is_valid_text(server_value) THEN server_value END) FROM (
         SELECT coalesce(key, lower(name)), CASE WHEN NOT is_hidden THEN reset_val WHEN key IS NOT NULL THEN value
             WHEN configured IS NOT NULL THEN coalesce(boot_val, 'Default') END -- timezone_abbreviations has no boot_val.
@@ -62,39 +86,70 @@ BEGIN
     ) followed(key, server_value));
 END $$;
 
--- pg_hba_file_rules omits the quotes that make a keyword a name, so field is the text of the list in the file.
-CREATE OR REPLACE FUNCTION slipstream.describe_host_rule_tokens(tokens text[], field text) RETURNS jsonb LANGUAGE sql STABLE AS $$
+-- The tokens of list, which is from the file at path, with their quotes and with the tokens of the files that it includes.
+CREATE OR REPLACE FUNCTION slipstream.list_written_tokens(list text, path text) RETURNS SETOF text LANGUAGE plpgsql STRICT AS $$
+DECLARE
+    token text;
+    included_path text;
+BEGIN
+    FOR token IN SELECT parts[1] FROM regexp_matches(list, '#.*|(?:"[^"]*"?|[^\s",#])+', 'g') parts LOOP
+        IF token LIKE '@_%' THEN
+            included_path := CASE WHEN token LIKE '@/%' THEN '' ELSE substring(path FROM '^.*/') END
+                || convert_from(decode(replace(substr(token, 2), '"', ''), 'escape'), getdatabaseencoding());
+            RETURN QUERY SELECT slipstream.list_written_tokens(line, included_path) FROM slipstream.read_joined_lines(included_path);
+        ELSE
+            RETURN NEXT token;
+        END IF;
+    END LOOP;
+END $$;
+
+-- pg_hba_file_rules omits the quotes that make a keyword a name. A list that has a token in both forms has the keyword.
+CREATE OR REPLACE FUNCTION slipstream.is_quoted_token(token text, written_tokens text[]) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT coalesce(bool_and(written LIKE '"%'), false) FROM unnest(written_tokens) written
+    WHERE replace(written, '"', '') = encode(slipstream.get_text_bytes(token), 'escape')
+$$;
+
+CREATE OR REPLACE FUNCTION slipstream.describe_host_rule_tokens(tokens text[], written_tokens text[]) RETURNS jsonb LANGUAGE sql STABLE AS $$
     SELECT jsonb_agg(jsonb_build_object('text', token, 'isLiteral', CASE WHEN token LIKE '/%'
-        THEN current_setting('server_version_num')::integer < 160000 ELSE coalesce(strpos(field, '"' || token || '"') > 0, false) END))
+        THEN current_setting('server_version_num')::integer < 160000 ELSE slipstream.is_quoted_token(token, written_tokens) END))
     FROM unnest(tokens) token
 $$;
 
 -- The rules of pg_hba.conf for TCP clients, or why they are unknown. The options of a rule can hold secrets, and are left out.
 CREATE OR REPLACE FUNCTION slipstream.read_host_rules(previous jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-    list_pattern CONSTANT text := '\s+((?:"[^"]*"|,\s*|[^\s"])+)';
+    list_pattern CONSTANT text := '\s+((?:"[^"]*"|,\s*(?!\s)|[^\s",])+)';
     rules jsonb;
     invalid_line integer;
+    rule_count bigint;
+    kept_rules jsonb := CASE WHEN previous ? 'rules' THEN previous END; -- The server keeps its rules if it cannot load the file.
 BEGIN
     WITH rule AS (SELECT r.*, coalesce(to_jsonb(r) ->> 'file_name', (SELECT setting FROM pg_settings WHERE name = 'hba_file')) AS path
         FROM pg_hba_file_rules() WITH ORDINALITY r)
-    SELECT min(line_number) FILTER (WHERE type IS NULL), coalesce(jsonb_agg(jsonb_build_object('lineNumber', line_number, 'type', type,
-        'databases', slipstream.describe_host_rule_tokens(database, lists[1]), 'users', slipstream.describe_host_rule_tokens(user_name, lists[2]),
-        'address', address, 'netmask', netmask, 'method', auth_method,
+    SELECT count(*), min(line_number) FILTER (WHERE type IS NULL), coalesce(jsonb_agg(jsonb_build_object('lineNumber', line_number, 'type', type,
+        'databases', slipstream.describe_host_rule_tokens(database, ARRAY(SELECT slipstream.list_written_tokens(lists[1], path))),
+        'users', slipstream.describe_host_rule_tokens(user_name, ARRAY(SELECT slipstream.list_written_tokens(lists[2], path))),
+        -- Host names ignore case, and keywords do not.
+        'address', CASE WHEN netmask IS NULL AND slipstream.is_quoted_token(address, ARRAY(SELECT slipstream.list_written_tokens(lists[3], path)))
+            THEN upper(address COLLATE "C") ELSE address END,
+        'netmask', netmask, 'method', auth_method,
         'needsCertificate', EXISTS (SELECT FROM unnest(options) o WHERE o LIKE 'clientcert=%')) ORDER BY ordinality) FILTER (WHERE type <> 'local'), '[]')
-    INTO invalid_line, rules
+    INTO rule_count, invalid_line, rules
     FROM rule LEFT JOIN (
-        SELECT path, line_number, regexp_match(line, '^\s*\S+' || list_pattern || list_pattern) AS lists
-        FROM (SELECT DISTINCT path FROM rule) p, slipstream.read_lines(path) WITH ORDINALITY l(line, line_number) WHERE line LIKE '%"%'
+        SELECT path, line_number, regexp_match(line, '^\s*\S+' || repeat(list_pattern, 3)) AS lists
+        FROM (SELECT DISTINCT path FROM rule) p, slipstream.read_joined_lines(path) WHERE line ~ '["@]'
     ) quoted USING (path, line_number);
-    IF invalid_line IS NOT NULL THEN -- The server keeps its rules too.
-        RETURN CASE WHEN previous ? 'rules' THEN previous ELSE jsonb_build_object('failure', format('its line %s has an error', invalid_line)) END;
+    IF invalid_line IS NOT NULL OR rule_count = 0 THEN
+        RETURN coalesce(kept_rules, jsonb_build_object('failure', coalesce('its line ' || invalid_line || ' has an error', 'it has no entries')));
     ELSIF NOT slipstream.is_valid_text(rules::text) THEN
         RETURN jsonb_build_object('failure', 'a name in it is not valid in the encoding ' || getdatabaseencoding());
     END IF;
     RETURN jsonb_build_object('rules', rules);
-EXCEPTION WHEN insufficient_privilege OR undefined_file OR config_file_error THEN
-    RETURN jsonb_build_object('failure', 'Slipstream''s role cannot read it: ' || SQLERRM);
+EXCEPTION WHEN insufficient_privilege OR undefined_file OR config_file_error OR wrong_object_type THEN
+    RETURN coalesce(CASE WHEN has_function_privilege('pg_hba_file_rules()', 'EXECUTE') THEN kept_rules END,
+        jsonb_build_object('failure', 'Slipstream''s role cannot read it: ' || SQLERRM));
+WHEN character_not_in_repertoire THEN
+    RETURN jsonb_build_object('failure', 'a path in it is not valid in the encoding ' || getdatabaseencoding());
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.read_lines(path text) RETURNS SETOF text LANGUAGE plpgsql STRICT AS $$
@@ -102,6 +157,20 @@ BEGIN
     RETURN QUERY SELECT string_to_table(encode(pg_read_binary_file(path), 'escape'), E'\n');
 EXCEPTION WHEN insufficient_privilege THEN
     RETURN;
+END $$;
+
+-- A line that ends with a backslash, which read_lines has doubled, continues on the next one.
+CREATE OR REPLACE FUNCTION slipstream.read_joined_lines(path text) RETURNS TABLE (line text, line_number integer) LANGUAGE plpgsql STRICT AS $$
+DECLARE
+    part record;
+BEGIN
+    FOR part IN SELECT rtrim(content, E'\r') AS content, n FROM slipstream.read_lines(path) WITH ORDINALITY l(content, n) UNION ALL SELECT '', NULL LOOP
+        line_number := coalesce(line_number, part.n);
+        line := concat(line, regexp_replace(part.content, '\\\\$', ''));
+        CONTINUE WHEN right(part.content, 1) = E'\\';
+        RETURN NEXT;
+        SELECT NULL, NULL INTO line, line_number;
+    END LOOP;
 END $$;
 
 -- With retries_unknown it also tries between reloads to read what is unknown.
@@ -141,7 +210,7 @@ END $$;
 -- Fields of the database's description.
 CREATE OR REPLACE FUNCTION slipstream.describe_configuration() RETURNS jsonb LANGUAGE plpgsql STABLE SECURITY DEFINER /* fixed settings */ AS $$
 BEGIN
-    RETURN (SELECT jsonb_build_object('connectionLimit', datconnlimit,
+    RETURN (SELECT jsonb_build_object('connectionLimit', datconnlimit, 'refusesConnections', NOT datallowconn,
         'settings', ARRAY(SELECT setting FROM pg_db_role_setting, unnest(setconfig) WITH ORDINALITY s(setting, n)
             WHERE setrole = 0 AND setdatabase IN (0, d.oid) ORDER BY setdatabase, n),
         'hasLargeObjects', slipstream.has_large_objects(), 'collationVersions', slipstream.list_collation_versions(),

@@ -1,0 +1,47 @@
+package schema
+
+import (
+	"slices"
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/capture"
+)
+
+func TestPasswordChangeWithoutSecretsIsRepeated(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE ROLE changed LOGIN PASSWORD 'old'; CREATE ROLE unchanged LOGIN PASSWORD 'old'")
+	p.must(p.replay())
+	// With this function, AddSecrets adds as little as a relay of release d656498.
+	original := pgtest.QueryValue[string](t, p.primary, "SELECT prosrc FROM pg_proc WHERE proname = 'describe_secrets'")
+	const replaceSQL = "UPDATE pg_proc SET prosrc = $1 WHERE proname = 'describe_secrets'"
+	pgtest.Exec(t, p.primary, replaceSQL, "BEGIN END")
+	p.run("ALTER ROLE changed PASSWORD 'new'")
+	if actual := p.queryLines(p.store, "SELECT rolname::text FROM pg_authid WHERE rolname ~ 'changed' AND rolpassword <> ''"); !slices.Equal(actual, []string{"unchanged"}) {
+		t.Errorf("roles %q have a password, expected only the role unchanged", actual)
+	}
+	pgtest.Exec(t, p.primary, replaceSQL, original)
+	p.must(capture.RepeatAccess(t.Context(), p.primary))
+	p.must(p.replay())
+	p.checkSameResult("SELECT concat(rolpassword) FROM pg_authid WHERE rolname ~ 'changed'")
+}
+
+func TestSetupIgnoresUnloadedSettings(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartPrimary(t, map[string]string{"app.loaded": "old", "shared_buffers": "16MB"})
+	conn := server.Open(t)
+	// The modification time of a file has a resolution of one second.
+	pgtest.WaitUntil(t, "the configuration is 2 s old", func() bool {
+		return pgtest.QueryValue[bool](t, conn, "SELECT now() > pg_conf_load_time() + interval '2 s'")
+	})
+	for _, sql := range []string{"ALTER SYSTEM SET app.loaded = 'new'", "SET app.added = ''", "ALTER SYSTEM SET app.added = 'new'",
+		"ALTER SYSTEM SET bytea_output = escape", "ALTER ROLE postgres SET bytea_output = hex"} {
+		pgtest.Exec(t, conn, sql)
+	}
+	pgtest.Exec(t, server.Open(t), capture.InstallSQL())
+	const expected = `{"app.loaded": "old", "bytea_output": null}`
+	if actual := pgtest.QueryValue[string](t, conn, `SELECT jsonb_object_agg(key, value)::text
+		FROM slipstream.server_configuration, jsonb_each(settings) WHERE key ~ '^(app[.]|bytea_output)'`); actual != expected {
+		t.Errorf("the captured settings are %s, expected %s", actual, expected)
+	}
+}
