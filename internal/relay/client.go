@@ -27,6 +27,8 @@ type ClientConfig struct {
 	// Name, GatewayAddress and AdminURL are advertised, for fleet status and for seeding from peers.
 	Name, GatewayAddress, AdminURL string
 	Logger                         *slog.Logger
+	// IsRelay is that of wire.Hello.
+	IsRelay bool
 	// AdmitHistory, if set, is called with the history of each relay that accepts a connection. Its error rejects that relay.
 	AdmitHistory func(change.History) error
 	// CommitTime is that of the commit after which a Subscription starts, or zero.
@@ -90,7 +92,7 @@ func (c ClientConfig) connect(ctx context.Context, address string, hello wire.He
 		return nil, err
 	}
 	hello.Token, hello.Name, hello.GatewayAddress, hello.AdminURL = token, c.Name, c.GatewayAddress, c.AdminURL
-	hello.LogVersion = changelog.FormatVersion
+	hello.LogVersion, hello.IsRelay = changelog.FormatVersion, c.IsRelay
 	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("relay %s: %w", address, err)

@@ -27,6 +27,8 @@ type feed struct {
 	commits          commitIndex
 	marksRoleChanges bool
 	restart          logRestart
+	// cycles is nil unless the relay follows others.
+	cycles *cycleDetector
 
 	streamingSignal notify.Signal
 	mutex           sync.Mutex

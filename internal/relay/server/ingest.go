@@ -123,6 +123,9 @@ func (n *node) runFeed(ctx context.Context, log *changelog.Log) error {
 	var described admin.RelayStatus
 	n.origin.describe(&described)
 	f := &feed{log: log, heartbeats: newHeartbeatTracker(), counters: &n.counters, restart: n.restart, marksRoleChanges: described.Source == SourceWAL}
+	if described.Source == sourceUpstream {
+		f.cycles = newCycleDetector()
+	}
 	n.origin.Confirm(log.GetStatus().Durable.Position)
 	n.setFeed(f)
 	n.setPhase(admin.RelayConnecting, nil)

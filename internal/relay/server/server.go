@@ -118,6 +118,9 @@ func (s *server) admitSession(ctx context.Context, client *session) (reply *wire
 	if client.feed, err = s.getFeed(); err != nil {
 		return nil, err
 	}
+	if err := client.feed.cycles.checkClient(client.hello); err != nil {
+		return nil, err
+	}
 	switch client.hello.Purpose {
 	case wire.PurposeSubscribe, wire.PurposeProbe:
 		if client.hello.LogVersion < changelog.FormatVersion {

@@ -115,6 +115,9 @@ func (s *session) sendStates(ctx context.Context) error {
 			if s.pin == nil && s.feed.getOutage() > relay.OutageTimeout {
 				return fmt.Errorf("the source has been disconnected for over %s", relay.OutageTimeout)
 			}
+			if err := s.feed.cycles.checkClient(s.hello); err != nil && s.pin == nil {
+				return err
+			}
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

@@ -41,6 +41,7 @@ func (s feedSink) Append(record *change.Record) error {
 		return err
 	}
 	f.commits.addRecord(record)
+	f.cycles.observeRecord(record)
 	f.counters.changeBytes.Add(uint64(len(record.Changes) + len(record.Suffix)))
 	switch record.Kind {
 	case change.KindCommit, change.KindStreamCommit:

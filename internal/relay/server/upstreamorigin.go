@@ -16,6 +16,8 @@ import (
 	"slipstream/internal/source"
 )
 
+const sourceUpstream = "upstream"
+
 // upstreamOrigin follows other relays. It has no slot and never connects to the primary.
 type upstreamOrigin struct {
 	config relay.ClientConfig
@@ -39,7 +41,7 @@ func newUpstreamOrigin(config Config, adminURL string) *upstreamOrigin {
 	host, _ := os.Hostname() // The name is only a label.
 	o := &upstreamOrigin{}
 	o.config = relay.ClientConfig{
-		Addresses: config.Upstreams, Security: config.Security, Logger: config.Logger,
+		Addresses: config.Upstreams, Security: config.Security, Logger: config.Logger, IsRelay: true,
 		Name: "relay " + host + " " + config.ListenAddress, AdminURL: adminURL, OnFresh: o.forwardProof,
 		LastHeartbeatPath: filepath.Join(config.DataDirectory, relay.LastHeartbeatFileName),
 	}
@@ -52,7 +54,7 @@ func (o *upstreamOrigin) prepare(ctx context.Context) error {
 }
 
 func (o *upstreamOrigin) describe(status *admin.RelayStatus) {
-	status.Source, status.SourceReason = "upstream", "follows "+strings.Join(o.config.Addresses, ", ")
+	status.Source, status.SourceReason = sourceUpstream, "follows "+strings.Join(o.config.Addresses, ", ")
 }
 
 func (o *upstreamOrigin) acquireHold(ctx context.Context) (*relay.RetentionHold, error) {

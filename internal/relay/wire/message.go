@@ -52,6 +52,8 @@ type Hello struct {
 	Name           string  `json:"name,omitempty"`
 	GatewayAddress string  `json:"gateway_address,omitempty"`
 	AdminURL       string  `json:"admin_url,omitempty"`
+	// IsRelay is set by a following relay.
+	IsRelay bool `json:"is_relay,omitempty"`
 	// LogVersion is the newest changelog.FormatVersion that the client reads. Zero means 1.
 	LogVersion int `json:"log_version,omitempty"`
 
