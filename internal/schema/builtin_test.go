@@ -87,6 +87,7 @@ func TestAlteredBuiltinTextSearch(t *testing.T) {
 	p.run(`ALTER TEXT SEARCH DICTIONARY english_stem (StopWords); ALTER TEXT SEARCH DICTIONARY intdict (MAXLEN = 2);
 		ALTER TEXT SEARCH CONFIGURATION english ALTER MAPPING FOR uint WITH intdict; ALTER TEXT SEARCH CONFIGURATION simple DROP MAPPING FOR uint;
 		CREATE TEXT SEARCH CONFIGURATION pg_catalog.added (COPY = english); INSERT INTO t VALUES ('the 12345 cats')`)
+	p.copyTables() // Another transaction could have written the empty table.
 	p.checkOnEverySeed(func() {
 		p.checkSameResult("SELECT concat(words, to_tsvector('english', s), to_tsvector('simple', s), to_tsvector('added', s)) FROM t")
 		p.checkProblemCount(0)

@@ -1,8 +1,10 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -148,6 +150,10 @@ func (r *reconciler) alterColumns(ctx context.Context, relation *object) error {
 	if err != nil {
 		return err
 	}
+	foreignUsers, err := r.findForeignUsers(ctx, relation)
+	if err = cmp.Or(err, r.setTypeDependencies(ctx, foreignUsers, false)); err != nil {
+		return err
+	}
 	// Generated columns follow the changes of the columns that they read.
 	for _, step := range []func(context.Context, *object) error{a.rename, a.dropExpression, a.changeType, a.add, a.changeExpression} {
 		for _, column := range columns {
@@ -156,16 +162,37 @@ func (r *reconciler) alterColumns(ctx context.Context, relation *object) error {
 			}
 		}
 		if relation.Kind == kindView { // CREATE OR REPLACE VIEW does the other steps.
-			return nil
+			break
 		}
 	}
-	if !relation.isTable() {
-		return nil
+	if err := r.setTypeDependencies(ctx, foreignUsers, true); err != nil || !relation.isTable() {
+		return err
 	}
 	if err := r.setColumnCompression(ctx, relation); err != nil {
 		return err
 	}
 	return r.setNotNull(ctx, relation)
+}
+
+// findForeignUsers returns the store's OIDs of the tables that stand for foreign tables and contain the row type of relation.
+func (r *reconciler) findForeignUsers(ctx context.Context, relation *object) ([]uint32, error) {
+	users, err := r.findTypeUsers(ctx, classRelation, relation.OID)
+	if len(users.relations) < 2 {
+		return nil, err
+	}
+	return queryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT store_oid FROM slipstream.object WHERE class = 'relation' AND oid = ANY ($1) AND oid <> $2 AND definition ->> 'kind' = $3",
+		users.relations, relation.OID, kindForeignTable)
+}
+
+// setTypeDependencies hides or restores the dependencies of the tables' columns on their types. PostgreSQL
+// refuses to change the type of an attribute that a table stores, and the primary's foreign tables store none.
+func (s session) setTypeDependencies(ctx context.Context, tableOIDs []uint32, isVisible bool) error {
+	if len(tableOIDs) == 0 {
+		return nil
+	}
+	_, err := s.conn.Exec(ctx, `UPDATE pg_depend SET refclassid = CASE WHEN $2 THEN 'pg_type'::regclass ELSE 0 END
+		WHERE classid = 'pg_class'::regclass AND objid = ANY ($1) AND objsubid > 0 AND refclassid IN (0, 'pg_type'::regclass)`, tableOIDs, isVisible)
+	return err
 }
 
 func (a *columnAlteration) rename(ctx context.Context, column *object) error {
@@ -207,7 +234,7 @@ func (a *columnAlteration) add(ctx context.Context, column *object) error {
 		return err
 	}
 	if _, exists := a.existing[column.Name]; !exists {
-		if err := a.execDeparsed(ctx, "%s ADD %s %s %s%s", a.prefix, a.noun, quoteIdentifier(column.Name), columnType, generation); err != nil {
+		if err := a.addToStore(ctx, column, columnType, generation); err != nil {
 			return err
 		}
 	}
@@ -228,6 +255,61 @@ func (a *columnAlteration) add(ctx context.Context, column *object) error {
 	return err
 }
 
+// addToStore adds a column without writing to the existing rows, unless it is generated.
+func (a *columnAlteration) addToStore(ctx context.Context, column *object, columnType, generation string) error {
+	name := quoteIdentifier(column.Name)
+	var hasDefault, hasConstraint bool
+	if a.relation.isTable() && generation == "" && column.failure == "" && column.Type.ID >= firstUnstableOID {
+		typeName, err := a.resolveReference(ctx, column.Type)
+		if err = cmp.Or(err, a.conn.QueryRow(ctx, `
+			WITH RECURSIVE base AS (SELECT * FROM pg_type WHERE oid = $1::text::regtype UNION ALL SELECT t.* FROM base JOIN pg_type t ON t.oid = base.typbasetype)
+			SELECT bool_or(typdefault IS NOT NULL), bool_or(typnotnull OR EXISTS (SELECT FROM pg_constraint WHERE contypid = base.oid)) FROM base`,
+			typeName).Scan(&hasDefault, &hasConstraint)); err != nil {
+			return err
+		}
+	}
+	if hasConstraint {
+		if err := a.emptyBeforeRewrite(ctx, a.relation, column.Name); err != nil {
+			return err
+		}
+	}
+	// The type's default would fill the existing rows.
+	if err := a.execDeparsed(ctx, "%s ADD %s %s %s%s", a.prefix, a.noun, name, columnType, choose(hasDefault, " DEFAULT NULL", generation)); err != nil || !hasDefault {
+		return err
+	}
+	return a.exec(ctx, "%s ALTER COLUMN %s DROP DEFAULT", a.prefix, name)
+}
+
+// emptyBeforeRewrite precedes the addition of a column whose domain has a constraint, which rewrites the table and the descendants that
+// lack the column. The primary has done so too, and they are empty already, unless the constraint is that of a concurrent transaction.
+func (r *reconciler) emptyBeforeRewrite(ctx context.Context, table *object, columnName string) error {
+	isRewritten, err := queryValue[bool](ctx, r.conn,
+		"SELECT pg_relation_size($1::oid) > 0 AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = $1 AND attname = $2)", table.storeOID, columnName)
+	if isRewritten {
+		isRewritten, err = r.discardRows(ctx, table)
+		r.touchTable(table.OID).isRewritten = isRewritten || r.touchTable(table.OID).isRewritten
+	}
+	if err != nil {
+		return err
+	}
+	links, err := r.listChildren(ctx, table.OID, classLink)
+	for _, link := range links {
+		child, findError := r.findCreated(ctx, classRelation, link.OID)
+		if err = cmp.Or(err, findError); child != nil && err == nil {
+			err = r.emptyBeforeRewrite(ctx, child, columnName)
+		}
+	}
+	return err
+}
+
+// discardRows empties a leaf table, and returns the earlier result of mayHaveRows. The caller then has it copied.
+func (r *reconciler) discardRows(ctx context.Context, table *object) (bool, error) {
+	if mayHaveRows, err := r.mayHaveRows(ctx, table); !mayHaveRows {
+		return false, err
+	}
+	return true, cmp.Or(r.prepareChange(ctx, table), r.truncateTable(ctx, table))
+}
+
 func (a *columnAlteration) changeType(ctx context.Context, column *object) error {
 	if column.previous == nil || column.hasSameType(&column.previous.columnDefinition) {
 		return nil
@@ -243,6 +325,14 @@ func (a *columnAlteration) changeType(ctx context.Context, column *object) error
 	if existing.IsGenerated { // The cast to the new type can be user-defined.
 		if _, err := a.formatGeneration(ctx, a.relation, column, a.formatFromClause(), true); err != nil {
 			return err
+		}
+	}
+	if column.Generated == "s" && a.relation.isLeaf() && !column.keepsGeneratedValues() { // The copy compares the values.
+		needsCopy, err := a.discardRows(ctx, a.relation)
+		if touched := a.touchTable(a.relation.OID); err != nil {
+			return err
+		} else if needsCopy {
+			touched.hasOutdatedValues = true
 		}
 	}
 	if existing.IsInherited {
@@ -278,6 +368,10 @@ func (a *columnAlteration) changeExpression(ctx context.Context, column *object)
 	if column.previous == nil || column.Generated == "" || column.DefaultOID == column.previous.DefaultOID ||
 		!a.existing[column.Name].IsGenerated || a.getMajorVersion() < 17 {
 		return nil
+	}
+	if column.Generated == "s" && column.Default == column.previous.Default && !column.hasSameType(&column.previous.columnDefinition) &&
+		reflect.DeepEqual(column.Bindings, column.previous.Bindings) {
+		return nil // ALTER COLUMN TYPE has given the expression a new OID, and SET EXPRESSION would rewrite the table.
 	}
 	column.setFailure("")
 	generation, err := a.formatGeneration(ctx, a.relation, column, a.formatFromClause(), true)

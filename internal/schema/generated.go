@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 // The log has no values of stored generated columns, so the store computes them. That gives the primary's values
@@ -33,17 +34,62 @@ func (r *reconciler) touchSettingDependentTables(ctx context.Context) error {
 	return err
 }
 
-// copyTextSearchUsers schedules a copy of each non-empty table whose generated columns use the dictionary or configuration o.
-func (r *reconciler) copyTextSearchUsers(ctx context.Context, o *object) error {
-	// pg_depend omits the objects of initdb.
-	ids, err := r.listTablesByExpression(ctx, `EXISTS (SELECT FROM (
-			SELECT format('%L::regdictionary', $1::oid::regdictionary) UNION SELECT format('%L::regconfig', $1::oid::regconfig)
-			UNION SELECT format('%L::regconfig', mapcfg::regconfig) FROM pg_ts_config_map WHERE mapdict = $1) c(constant)
-		WHERE strpos(pg_get_expr(adbin, adrelid), constant) > 0) AND (state = 'copying' OR pg_relation_size(adrelid) > 0)`, o.storeOID)
+// copyTextSearchUsers schedules a copy of each table that isAffected accepts, and whose generated columns use the dictionary or configuration o.
+func (r *reconciler) copyTextSearchUsers(ctx context.Context, o *object, isAffected func(table *object) (bool, error)) error {
+	return r.copyTablesByExpression(ctx, isAffected, "slipstream.uses_text_search(adbin::text, slipstream.add_text_search_users($1))", []uint32{o.storeOID})
+}
+
+// copyRowTypeUsers schedules a copy of each table that may have computed a generated value from a whole value of a changed row type.
+func (r *reconciler) copyRowTypeUsers(ctx context.Context, users typeUsers) error {
+	return r.copyTablesByExpression(ctx, func(table *object) (bool, error) { return r.mayHaveRows(ctx, table) },
+		"slipstream.uses_whole_values(adbin::text, $1)", users.typeOIDs)
+}
+
+// copyTablesByExpression takes a condition on the pg_attrdef row of a stored generated column, whose parameter is oids.
+func (r *reconciler) copyTablesByExpression(ctx context.Context, isAffected func(table *object) (bool, error), condition string, oids []uint32) error {
+	storeOIDs, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT adrelid FROM (SELECT adrelid, adbin FROM "+storedExpressionsSQL+" OFFSET 0) e WHERE "+condition, oids)
+	if err != nil {
+		return err
+	}
+	ids, err := r.findPrimaryRelations(ctx, storeOIDs)
 	for _, id := range ids {
-		r.touchTable(id).hasOutdatedValues = true
+		table, err := r.findCreated(ctx, classRelation, id)
+		var needsCopy bool
+		if table != nil && table.isLeaf() {
+			needsCopy, err = isAffected(table)
+		}
+		if err != nil {
+			return err
+		} else if needsCopy {
+			r.touchTable(id).hasOutdatedValues = true
+		}
 	}
 	return err
+}
+
+// mayHaveRows reports whether the store has rows of a leaf table, or is about to get them.
+func (r *reconciler) mayHaveRows(ctx context.Context, table *object) (bool, error) {
+	if status, err := r.loadStatus(ctx, table); err != nil || status.State != TableReady {
+		return status.State == TableCopying, err
+	}
+	name, err := r.getRelationName(ctx, table.storeOID)
+	if err != nil {
+		return false, err
+	}
+	return queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM ONLY "+name+")")
+}
+
+// keepsGeneratedValues reports whether the column's new type computes what converting the values of its previous type gives.
+// The primary only converts them, so they keep the rounding or truncation of that type.
+func (c *object) keepsGeneratedValues() bool {
+	before, after := c.previous.Type, c.Type
+	integers := []uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID}
+	texts := []uint32{pgtype.TextOID, pgtype.VarcharOID}
+	return before.ID == after.ID && (before.Modifier == after.Modifier || before.Modifier == -1) ||
+		// The lower half of the modifier of numeric is its scale.
+		before.ID == pgtype.NumericOID && after.ID == before.ID && after.Modifier != -1 && uint16(before.Modifier) == uint16(after.Modifier) ||
+		slices.Contains(integers, before.ID) && slices.Contains(integers, after.ID) ||
+		slices.Contains(texts, before.ID) && slices.Contains(texts, after.ID) && before.Modifier == -1
 }
 
 // listTablesByExpression returns the replicated tables that have a stored generated column whose pg_attrdef row matches condition.

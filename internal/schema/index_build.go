@@ -23,8 +23,13 @@ func (s session) createIndexConcurrently(ctx context.Context, name, tableName, b
 		ALTER EVENT TRIGGER slipstream_index_build ENABLE ALWAYS`); err != nil {
 		return err
 	}
-	err := s.exec(ctx, "CREATE INDEX CONCURRENTLY %s ON %s %s", name, tableName, body)
-	return cmp.Or(err, s.exec(ctx, dropTrigger))
+	// Either the build follows the commit of a transaction that calls endIndexBuilds, or that ends this session.
+	err := s.exec(ctx, "SELECT set_config('application_name', %[1]s, false) WHERE NOT starts_with(current_setting('application_name'), %[1]s);"+
+		"SELECT FROM slipstream.catalog_version FOR UPDATE", sqltext.QuoteLiteral(indexBuilder))
+	if err == nil {
+		err = s.exec(ctx, "CREATE INDEX CONCURRENTLY %s ON %s %s", name, tableName, body)
+	}
+	return cmp.Or(err, s.exec(ctx, dropTrigger+"RESET application_name"))
 }
 
 // clearIndexSnapshotChecks clears indcheckxmin once every snapshot passes the check. Otherwise the next update of

@@ -6,20 +6,22 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-
-	"slipstream/internal/change"
 	"slipstream/internal/sqltext"
 )
 
 // An index may call the pure functions that sql/store_index_functions.sql defines. Later DDL can change what such a function
 // runs, so the same transaction of the store drops the affected indexes, and they are built again if they still qualify.
 
-// functionIndexBuilder is the application_name of a session that builds such an index concurrently.
-const functionIndexBuilder = "slipstream-function-index"
+const (
+	// indexBuilder starts the application_name of a session that builds any index concurrently.
+	indexBuilder = "slipstream-index"
+	// functionIndexBuilder is that of a session that builds one with such a function.
+	functionIndexBuilder = indexBuilder + "-function"
+)
 
 // resolvedClasses have the objects that the names in a pure function can resolve to.
-var resolvedClasses = []class{classSchema, classExtension, classType, classFunction, classBuiltin, classCast, classOperator}
+var resolvedClasses = []class{classSchema, classExtension, classType, classFunction, classBuiltin, classCast, classOperator,
+	classCollation, classDictionary, classConfiguration}
 
 // buildCheckedIndex runs createIndexConcurrently if the index's expressions may run in apply.
 func (s session) buildCheckedIndex(ctx context.Context, index pendingIndex) error {
@@ -46,10 +48,9 @@ func (r *reconciler) dropOutdatedIndexes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isAffected = isAffected || r.isStarting() // An earlier release can have accepted more functions.
+	isAffected = isAffected || r.canChangeResolution() || r.isStarting() // An earlier release can have accepted more functions.
 	changedFunctions := []uint32{}
 	for _, o := range slices.Concat(r.changed, r.dropped) {
-		isAffected = isAffected || slices.Contains(resolvedClasses, o.Class) && !o.hasOnlyNewPrivileges()
 		if o.Class == classFunction && (o.previous == nil || o.Create != o.previous.Create) {
 			changedFunctions = append(changedFunctions, o.storeOID)
 		}
@@ -57,22 +58,14 @@ func (r *reconciler) dropOutdatedIndexes(ctx context.Context) error {
 	if !isAffected || r.isSeeding {
 		return nil
 	}
-	if err := r.endFunctionIndexBuild(ctx); err != nil {
+	if err := r.endIndexBuilds(ctx, functionIndexBuilder); err != nil {
 		return err
 	}
-	indexes, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[struct{ OID, TableID uint32 }], `
-		SELECT oid, coalesce((SELECT id FROM slipstream.table_state WHERE store_oid = (SELECT indrelid FROM pg_index WHERE indexrelid = oid)), 0)
-		FROM slipstream.list_outdated_indexes($1) oid`, changedFunctions)
-	for _, index := range indexes {
-		table, err := r.findCreated(ctx, classRelation, index.TableID)
-		if table != nil {
-			err = cmp.Or(r.excludeReaders(ctx, table), r.discardIndex(ctx, change.TableID(table.OID), index.OID))
-		}
-		if r.touchTable(index.TableID); err != nil {
-			return err
-		}
+	reboundFunctions, err := r.listReboundFunctions(ctx)
+	if err != nil {
+		return err
 	}
-	return err
+	return r.discardIndexes(ctx, "SELECT slipstream.list_outdated_indexes($1)", append(changedFunctions, reboundFunctions...))
 }
 
 // hasNewRoleSchema reports whether a role has got the name of a schema, to which $user in a search path can then resolve.
@@ -89,12 +82,12 @@ func (r *reconciler) hasNewRoleSchema(ctx context.Context) (bool, error) {
 	return queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = ANY ($1::name[]))", names)
 }
 
-// endFunctionIndexBuild also keeps another one from beginning before the commit.
-func (s session) endFunctionIndexBuild(ctx context.Context) error {
+// endIndexBuilds ends the sessions whose application_name starts with namePrefix, and keeps any build from beginning before the commit.
+func (s session) endIndexBuilds(ctx context.Context, namePrefix string) error {
 	for {
 		result, err := s.conn.Exec(ctx, `SELECT FROM slipstream.catalog_version FOR UPDATE; SELECT pg_stat_clear_snapshot();
 			SELECT pg_terminate_backend(pid), pg_sleep(0.005) FROM pg_stat_get_activity(NULL)
-			WHERE usesysid = quote_ident(session_user)::regrole AND application_name = `+sqltext.QuoteLiteral(functionIndexBuilder))
+			WHERE usesysid = quote_ident(session_user)::regrole AND starts_with(application_name, `+sqltext.QuoteLiteral(namePrefix)+")")
 		if err != nil || result.RowsAffected() == 0 {
 			return err
 		}

@@ -21,7 +21,7 @@ func (r *reconciler) checkRenamedLabels(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		users, err := r.findEnumUsers(ctx, relabel.OID)
+		users, err := r.findTypeUsers(ctx, classType, relabel.OID)
 		if err != nil {
 			return err
 		}
@@ -30,8 +30,7 @@ func (r *reconciler) checkRenamedLabels(ctx context.Context) error {
 	if r.payload.XID == 0 || len(r.changed) == 0 {
 		return nil
 	}
-	oldestXID := slices.Min(append([]uint64{r.payload.snapshot.xmax}, r.payload.snapshot.running...))
-	labels, err := r.load(ctx, "class = 'label' AND writer <> creator AND writer >= $1::text::xid8", strconv.FormatUint(oldestXID, 10))
+	labels, err := r.load(ctx, "class = 'label' AND writer <> creator AND writer >= $1::text::xid8", strconv.FormatUint(r.payload.getOldestXID(), 10))
 	if err != nil {
 		return err
 	}
@@ -42,23 +41,22 @@ func (r *reconciler) checkRenamedLabels(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
+	return r.checkOverlappedTypeChanges(ctx)
 }
 
 // checkOverlappedRename handles a payload that was written before the label's rename committed.
 func (r *reconciler) checkOverlappedRename(ctx context.Context, label *object) error {
-	users, err := r.findEnumUsers(ctx, label.parent)
+	users, err := r.findTypeUsers(ctx, classType, label.parent)
 	if err != nil {
 		return err
 	}
 	for _, o := range r.changed {
 		isPartOfUser := slices.Contains(users.relations, o.parent)
-		if o.Bound != "" && isPartOfUser || r.hasConstant(o, users) {
+		if o.Bound != "" && isPartOfUser || r.hasConstant(o, users, "'") {
 			return fmt.Errorf("%w: %s %q may name an enum value by the label that it had before a concurrent rename to %q",
 				ErrReseed, o.objectKey, o.Name, label.Name)
 		}
-		hasNewType := o.Class == classColumn && (o.previous == nil || o.Type.ID != o.previous.Type.ID)
-		if isPartOfUser && (hasNewType || o.Class == classReplication) {
+		if isPartOfUser && o.canAddTypeUser() {
 			r.markTablesBusy(users.relations)
 		}
 	}
@@ -66,7 +64,8 @@ func (r *reconciler) checkOverlappedRename(ctx context.Context, label *object) e
 }
 
 // hasConstant reports whether o's SQL text has a constant of one of the types, by its present name or by that in o's bindings.
-func (r *reconciler) hasConstant(o *object, users enumUsers) bool {
+// terminators are the characters with which such a value can end.
+func (r *reconciler) hasConstant(o *object, users typeUsers, terminators ...string) bool {
 	names := slices.Clone(users.typeNames)
 	for _, b := range o.Bindings {
 		if described := r.objects[b.objectKey]; b.IsType && described != nil && slices.Contains(users.storeOIDs, described.storeOID) {
@@ -75,7 +74,9 @@ func (r *reconciler) hasConstant(o *object, users enumUsers) bool {
 	}
 	removeQuotes := strings.NewReplacer(`"`, "").Replace
 	text := removeQuotes(strings.Join([]string{o.Query, o.Default, o.Create, o.Body, o.Using, o.Check, o.PartitionKey}, " "))
-	return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(text, "'::"+removeQuotes(name)) })
+	return slices.ContainsFunc(names, func(name string) bool {
+		return slices.ContainsFunc(terminators, func(terminator string) bool { return strings.Contains(text, terminator+"::"+removeQuotes(name)) })
+	})
 }
 
 func (r *reconciler) markTablesBusy(relations []uint32) {
@@ -84,40 +85,53 @@ func (r *reconciler) markTablesBusy(relations []uint32) {
 	}
 }
 
-// enumUsers is what contains an enum, at any depth.
-type enumUsers struct {
+// typeUsers is what contains an enum or a row type, at any depth. That includes the type itself.
+type typeUsers struct {
 	// relations are the primary's OIDs of tables, views and composite types.
 	relations []uint32
-	// typeNames include the enum's own.
 	typeNames []string
+	// typeOIDs are the store's OIDs of the same types.
+	typeOIDs []uint32
 	// storeOIDs are those of the same types, or of their relations.
 	storeOIDs []uint32
 }
 
-func (r *reconciler) findEnumUsers(ctx context.Context, enumOID uint32) (users enumUsers, err error) {
-	enum, err := r.findCreated(ctx, classType, enumOID)
-	if enum == nil {
+// findTypeUsers takes the primary's OID of an object of classType or classRelation.
+func (r *reconciler) findTypeUsers(ctx context.Context, class class, oid uint32) (users typeUsers, err error) {
+	used, err := r.findCreated(ctx, class, oid)
+	if used == nil {
 		return users, err
 	}
 	if err := r.conn.QueryRow(ctx, `
 		WITH RECURSIVE containing(oid) AS (
-			SELECT $1::oid
+			SELECT CASE WHEN $2 THEN (SELECT reltype FROM pg_class WHERE oid = $1) ELSE $1 END
 			UNION
 			SELECT CASE classid WHEN 'pg_type'::regclass THEN objid ELSE (SELECT reltype FROM pg_class WHERE oid = objid) END
-			FROM containing c JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = c.oid
+			FROM containing c, LATERAL (SELECT * FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = c.oid OFFSET 0) d
 			WHERE classid = 'pg_type'::regclass OR classid = 'pg_class'::regclass AND objsubid > 0)
-		SELECT array_agg(coalesce(nullif(typrelid, 0), oid)), array_agg(format_type(oid, NULL)) FROM containing JOIN pg_type USING (oid)`,
-		enum.storeOID).Scan(&users.storeOIDs, &users.typeNames); err != nil {
+		SELECT array_agg(coalesce(nullif(typrelid, 0), oid)), array_agg(format_type(oid, NULL)), array_agg(oid)
+		FROM pg_type WHERE oid = ANY (ARRAY(TABLE containing))`,
+		used.storeOID, class == classRelation).Scan(&users.storeOIDs, &users.typeNames, &users.typeOIDs); err != nil {
 		return users, err
 	}
-	if users.relations, err = queryRows(ctx, r.conn, pgx.RowTo[uint32],
-		"SELECT oid FROM slipstream.object WHERE class = 'relation' AND store_oid = ANY ($1)", users.storeOIDs); err != nil {
-		return users, err
+	if class == classRelation && len(users.typeOIDs) <= 2 { // Only its array contains it.
+		users.relations = []uint32{oid}
+	} else {
+		users.relations, err = r.findPrimaryRelations(ctx, users.storeOIDs)
 	}
+	return users, err
+}
+
+// findPrimaryRelations returns the primary's OIDs of the store's relations storeOIDs.
+func (r *reconciler) findPrimaryRelations(ctx context.Context, storeOIDs []uint32) ([]uint32, error) {
+	if len(storeOIDs) == 0 {
+		return nil, nil
+	}
+	oids, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT oid FROM slipstream.object WHERE class = 'relation' AND store_oid = ANY ($1)", storeOIDs)
 	for _, o := range r.changed { // New relations have not been saved yet.
-		if o.Class == classRelation && o.previous == nil && slices.Contains(users.storeOIDs, o.storeOID) {
-			users.relations = append(users.relations, o.OID)
+		if o.Class == classRelation && o.previous == nil && slices.Contains(storeOIDs, o.storeOID) {
+			oids = append(oids, o.OID)
 		}
 	}
-	return users, nil
+	return oids, err
 }

@@ -17,6 +17,8 @@ type Preview struct {
 	// tables are those that the latest schema change describes, and rowTypes the relations whose row types it uses.
 	tables   map[uint32]*tableDraft
 	rowTypes []uint32
+	// described has the Name of each label, and the Parameters of each text search object, that the latest schema change describes.
+	described map[objectKey]string
 	// hasRedefinedTypes is set from the first change.TypesRedefined on.
 	hasRedefinedTypes bool
 }
@@ -55,6 +57,17 @@ func (p *Preview) usesRowType(relation uint32) bool {
 	return false
 }
 
+// changesEarlierValue records an entry's element of described, and reports whether the transaction's previous one differs.
+func (p *Preview) changesEarlierValue(key objectKey, value string) bool {
+	p.described[key] = value
+	for earlier := p.earlier; earlier != nil; earlier = earlier.earlier {
+		if earlierValue, isFound := earlier.described[key]; isFound {
+			return earlierValue != value
+		}
+	}
+	return false
+}
+
 // mergeFields returns earlier with the fields of later.
 func mergeFields(earlier, later fields) fields {
 	merged := fields{}
@@ -70,7 +83,7 @@ func (p *Preview) Extend(ctx context.Context, store *pgx.Conn, encoded []byte) (
 	if parseErr != nil {
 		parsed = &payload{} // Apply reports the error, if the transaction commits.
 	}
-	b := previewBuilder{stored: newCatalog(store), Preview: &Preview{earlier: p, tables: map[uint32]*tableDraft{}}}
+	b := previewBuilder{stored: newCatalog(store), Preview: &Preview{earlier: p, tables: map[uint32]*tableDraft{}, described: map[objectKey]string{}}}
 	b.stored.isReadOnly = true
 	if err := b.addEntries(ctx, parsed.Entries); err != nil {
 		return nil, nil, fmt.Errorf("find the tables that a schema change redefines: %w", err)
@@ -156,12 +169,14 @@ func (b *previewBuilder) addEntry(ctx context.Context, e *entry) error {
 	case classColumn, classReplication:
 		return b.addTablePart(e, stored)
 	case classLabel: // A transaction cannot use a label that it adds to an existing enum.
-		if stored != nil && stored.Name != described.Name {
-			b.alteredEnums = append(b.alteredEnums, stored.parent)
+		if b.changesEarlierValue(e.key(), described.Name) || stored != nil && stored.Name != described.Name {
+			b.alteredEnums = append(b.alteredEnums, e.Parent)
 		}
 	case classDictionary, classConfiguration, classExtension, classBuiltin: // Indexes and generated columns can evaluate them.
-		b.hasRedefinedTypes = b.hasRedefinedTypes || stored != nil || e.Class == classBuiltin
-		b.altersTextSearch = b.altersTextSearch || (e.Class == classDictionary || e.Class == classConfiguration) && (stored != nil || described.Member)
+		isTextSearch := e.Class == classDictionary || e.Class == classConfiguration
+		isAltered := b.changesEarlierValue(e.key(), described.Parameters) || stored != nil || isTextSearch && e.OID < change.FirstUserOID
+		b.hasRedefinedTypes = b.hasRedefinedTypes || isAltered || e.Class == classBuiltin
+		b.altersTextSearch = b.altersTextSearch || isTextSearch && (stored != nil || described.Member)
 	default:
 	}
 	return err
@@ -197,7 +212,7 @@ func changesRows(before, after *definition) bool {
 		!slices.Equal(after.Key, before.Key) || after.Reason != before.Reason
 }
 
-// listTypeUsersSQL has a row for each relation whose columns contain one of the types $1 or a row of $2, at any depth. It is zero unless that is a table.
+// listTypeUsersSQL has a row for each relation, domain or range that contains one of the types $1 or a row of $2, at any depth. It is zero unless that is a table.
 const listTypeUsersSQL = `
 WITH RECURSIVE containing(oid, is_user) AS (
 	SELECT store_oid, false FROM slipstream.object WHERE class = 'type' AND oid = ANY ($1)
@@ -205,7 +220,8 @@ WITH RECURSIVE containing(oid, is_user) AS (
 	UNION SELECT CASE classid WHEN 'pg_type'::regclass THEN objid ELSE (SELECT reltype FROM pg_class WHERE oid = objid) END, objsubid > 0
 	FROM containing c JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = c.oid
 	WHERE classid = 'pg_type'::regclass OR classid = 'pg_class'::regclass AND objsubid > 0)
-SELECT coalesce((SELECT id FROM slipstream.table_state WHERE store_oid = typrelid), 0) FROM containing JOIN pg_type USING (oid) WHERE is_user`
+SELECT coalesce((SELECT id FROM slipstream.table_state WHERE store_oid = typrelid), 0) FROM containing JOIN pg_type USING (oid)
+WHERE is_user OR typtype IN ('d', 'r')`
 
 // addTypeUsers redefines the tables whose values have another format or meaning.
 func (b *previewBuilder) addTypeUsers(ctx context.Context) error {

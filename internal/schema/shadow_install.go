@@ -18,13 +18,18 @@ const RowIndexPrefix = "slipstream_row_"
 
 // Reasons for TableCopying. A load has the rows that the first four lack.
 const (
-	unloggedRowsReason  = "it was created with rows that were not logged"
-	republishedReason   = "it has just become replicable"
-	refreshedReason     = "it was refreshed"
-	rewrittenReason     = "the primary rewrote it without logging the new rows"
-	omittedRowsReason   = "a transaction wrote many of its rows between two changes of its definition"
-	catchUpReasonPrefix = "it is catching up with the large transaction at "
+	unloggedRowsReason   = "it was created with rows that were not logged"
+	republishedReason    = "it has just become replicable"
+	refreshedReason      = "it was refreshed"
+	rewrittenReason      = "the primary rewrote it without logging the new rows"
+	omittedRowsReason    = "a transaction wrote many of its rows between two changes of its definition"
+	busyReason           = "a type of its columns changed while it was being written, or a row exceeded 1000 MiB"
+	outdatedValuesReason = "a definition that its key or its generated columns depend on has changed"
+	catchUpReasonPrefix  = "it is catching up with the large transaction at "
 )
+
+// GeneratedMismatchPrefix starts the Reason of a table that is refused because the store computes other generated values than the primary has.
+const GeneratedMismatchPrefix = "the primary's values of its generated columns"
 
 // FormatCatchUpReason returns the Reason of a table that lacks only what a change.TableAction with this CatchUpFrom has omitted, and later commits.
 func FormatCatchUpReason(position change.Position) string {
@@ -85,10 +90,16 @@ func (i *shadowInstaller) completesTable(ctx context.Context) (bool, error) {
 	if !i.action.ReplacesRows || i.table.State != TableCopying || !isUnlogged && reason != omittedRowsReason {
 		return false, nil
 	}
-	// The reason can have replaced that of a concurrent rename, after which the rows have outdated labels.
-	return queryValue[bool](ctx, i.conn, `SELECT NOT EXISTS (
+	// The rows can precede a concurrent change of a label, a row type or a text search object that all descriptions of their transaction follow.
+	return queryValue[bool](ctx, i.conn, `WITH contained AS (SELECT oid FROM slipstream.list_contained_types($1)) SELECT NOT EXISTS (
 		SELECT FROM slipstream.object label JOIN slipstream.object enum ON enum.class = 'type' AND enum.oid = label.parent
-		WHERE label.class = 'label' AND label.writer <> label.creator AND enum.store_oid IN (SELECT oid FROM slipstream.list_contained_types($1)))`, i.table.StoreOID)
+		WHERE label.class = 'label' AND label.writer <> label.creator AND enum.store_oid IN (TABLE contained)
+	) AND NOT EXISTS (
+		SELECT FROM slipstream.object WHERE `+typeWriterSQL+` > 0 AND CASE class
+			WHEN 'relation' THEN store_oid = ANY (ARRAY(SELECT typrelid FROM pg_type JOIN contained USING (oid)))
+			ELSE NOT $2 AND EXISTS (SELECT FROM `+storedExpressionsSQL+`
+				WHERE adrelid = $1 AND slipstream.uses_text_search(adbin::text, slipstream.add_text_search_users(ARRAY[store_oid]))) END)`,
+		i.table.StoreOID, i.action.IsLoad && !i.action.LacksRows) // The shadow table of a load has the primary's generated values.
 }
 
 func (i *shadowInstaller) replaceRows(ctx context.Context) error {

@@ -182,13 +182,19 @@ func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus
 	case refusal != "":
 		return TableUnreplicated, refusal
 	case table.isLeaf() && touched.isBusy:
-		return TableCopying, "a type of its columns changed while it was being written, or a row exceeded 1000 MiB"
+		return TableCopying, busyReason
+	case table.isLeaf() && touched.hasOutdatedValues:
+		return TableCopying, outdatedValuesReason
 	case touched.isEmpty && slices.Contains(r.options.AlwaysCopiedTables, change.TableID(table.OID)):
 		return TableCopying, "the store has rejected one of its rows"
 	case !table.isLeaf(), touched.isEmpty, r.isSeeding && !touched.isAbsent:
 		return TableReady, ""
 	case r.isSeeding:
 		return TableCopying, "the peer that seeded this replica lacked its rows"
+	case old.State == TableCopying && (old.Reason == busyReason || old.Reason == outdatedValuesReason):
+		return old.State, old.Reason // With one of the next reasons, a load would cancel the copy.
+	case old.State == TableUnreplicated && strings.HasPrefix(old.Reason, GeneratedMismatchPrefix):
+		return TableCopying, outdatedValuesReason
 	case old.State == "":
 		return TableCopying, unloggedRowsReason
 	case table.Kind == kindMaterializedView && touched.isRepublished:
@@ -197,8 +203,6 @@ func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus
 		return TableCopying, republishedReason
 	case touched.isWrittenByScript:
 		return TableCopying, "an extension's script wrote it"
-	case touched.hasOutdatedValues:
-		return TableCopying, "a text search object that its generated columns use was altered"
 	case touched.isRewritten:
 		return TableCopying, rewrittenReason
 	case touched.isAltered && strings.HasPrefix(old.Reason, catchUpReasonPrefix):

@@ -22,7 +22,7 @@ func (r *reconciler) reconcileTextSearch(ctx context.Context, o *object) error {
 	if err := r.excludeReaders(ctx, changed); err != nil {
 		return err
 	}
-	if err := r.copyTextSearchUsers(ctx, o); err != nil {
+	if err := r.invalidateTextSearchUsers(ctx, o); err != nil {
 		return err
 	}
 	if o.Class == classDictionary {
@@ -31,6 +31,24 @@ func (r *reconciler) reconcileTextSearch(ctx context.Context, o *object) error {
 	return r.exec(ctx, `DELETE FROM pg_ts_config_map WHERE mapcfg = %[1]d;
 		DELETE FROM pg_depend WHERE classid = 'pg_ts_config'::regclass AND objid = %[1]d AND refclassid = 'pg_ts_dict'::regclass;
 		%[2]s`, o.storeOID, o.Parameters)
+}
+
+// invalidateTextSearchUsers precedes a change of o. That waits for no writer on the primary, so an empty table is copied too,
+// unless no other transaction can see it yet.
+func (r *reconciler) invalidateTextSearchUsers(ctx context.Context, o *object) error {
+	if r.isSeeding {
+		return nil
+	}
+	r.recordTypeChange(o)
+	if err := r.discardTextSearchIndexes(ctx, o.storeOID); err != nil {
+		return err
+	}
+	return r.copyTextSearchUsers(ctx, o, func(table *object) (bool, error) {
+		if table.creator != r.payload.XID {
+			return true, nil
+		}
+		return r.mayHaveRows(ctx, table)
+	})
 }
 
 func (o *object) isTextSearch() bool {

@@ -116,7 +116,7 @@ func (r *reconciler) alterLabels(ctx context.Context, enum *object) error {
 	position := ""
 	for _, label := range slices.Backward(labels) {
 		if label.previous == nil {
-			err = r.execOn(ctx, "ALTER", enum, "ADD VALUE IF NOT EXISTS "+sqltext.QuoteLiteral(label.Name)+position)
+			err = r.addLabel(ctx, enum, label.Name, position)
 		} else if label.Name != label.previous.Name {
 			if err = cmp.Or(r.excludeReaders(ctx, enum), r.restartCopies(ctx)); err == nil {
 				err = r.execOn(ctx, "ALTER", enum, "RENAME VALUE "+sqltext.QuoteLiteral(label.previous.Name)+" TO "+sqltext.QuoteLiteral(label.Name))
@@ -128,4 +128,20 @@ func (r *reconciler) alterLabels(ctx context.Context, enum *object) error {
 		position = " BEFORE " + sqltext.QuoteLiteral(label.Name)
 	}
 	return nil
+}
+
+// addLabel adds a label unless the store has it. position is empty or a BEFORE clause.
+func (r *reconciler) addLabel(ctx context.Context, enum *object, name, position string) error {
+	const condition = " WHERE enumtypid = $1 AND enumlabel = $2"
+	if exists, err := queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_enum"+condition+")", enum.storeOID, name); exists || err != nil {
+		return err
+	}
+	if err := r.execOn(ctx, "ALTER", enum, "ADD VALUE "+sqltext.QuoteLiteral(name)+position); err != nil || enum.creator != r.payload.XID || r.isSeeding {
+		return err
+	}
+	// From version 17 on, the transaction that has created an enum may use a label that it adds. The store has created it in a savepoint,
+	// and so rejects the label by its OID until the commit. So the label gets another OID. An odd one implies no order.
+	_, err := r.conn.Exec(ctx, `UPDATE pg_enum SET oid = (SELECT unused FROM (SELECT pg_nextoid('pg_enum', 'oid', 'pg_enum_oid_index') FROM generate_series(1, 1000)) o(unused)
+		WHERE unused::bigint % 2 = 1 LIMIT 1)`+condition, enum.storeOID, name)
+	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/schema"
 	"slipstream/internal/seed/scan"
 )
 
@@ -42,6 +43,6 @@ func (l *loader) checkGeneratedValues(ctx context.Context, store *pgx.Conn, tabl
 	if sum == table.generatedSum.Load() {
 		return nil
 	}
-	return l.refuseTable(ctx, store, table.Table, fmt.Sprintf("the primary's values of its generated columns (%s) are not those that their expressions give now; "+
+	return l.refuseTable(ctx, store, table.Table, fmt.Sprintf(schema.GeneratedMismatchPrefix+" (%s) are not those that their expressions give now; "+
 		"update the columns that they are computed from, and then run slipstream resync", strings.Join(table.GeneratedColumns, ", ")))
 }

@@ -132,14 +132,19 @@ CREATE OR REPLACE FUNCTION slipstream.find_statistics_refusal(expressions pg_nod
     WHERE provolatile <> 'i' AND NOT (provolatile = 's' AND proparallel = 's' AND p.oid < 16384) LIMIT 1
 $$;
 
--- The indexes whose functions are no longer pure, or include one of changed_functions.
-CREATE OR REPLACE FUNCTION slipstream.list_outdated_indexes(changed_functions oid[]) RETURNS SETOF oid LANGUAGE sql AS $$
-    SELECT DISTINCT unnest(indexes) FROM (
+-- The user-defined functions that indexes call.
+CREATE OR REPLACE FUNCTION slipstream.list_indexed_functions() RETURNS TABLE (function_oid oid, indexes oid[]) LANGUAGE sql AS $$
+    SELECT * FROM (
         SELECT refobjid, array_agg(objid)
         -- The OID ranges omit check_guard, on which the guard of every sequence depends.
         FROM CAST(to_regprocedure('slipstream.check_guard(oid, bigint)') AS bigint) guard_oid,
             LATERAL (VALUES (16384, guard_oid - 1), (guard_oid + 1, 4294967295)) r(first_oid, last_oid),
             LATERAL (SELECT * FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid BETWEEN first_oid::oid AND last_oid::oid OFFSET 0) d
         WHERE classid = 'pg_class'::regclass AND EXISTS (SELECT FROM pg_index WHERE indexrelid = objid OFFSET 0) GROUP BY refobjid OFFSET 0) f(function_oid, indexes)
-    WHERE CASE WHEN slipstream.is_user_defined('pg_proc', function_oid) THEN slipstream.list_pure_functions(function_oid) && changed_functions IS NOT FALSE END
+    WHERE slipstream.is_user_defined('pg_proc', function_oid)
+$$;
+
+-- The indexes whose functions are no longer pure, or include one of changed_functions.
+CREATE OR REPLACE FUNCTION slipstream.list_outdated_indexes(changed_functions oid[]) RETURNS SETOF oid LANGUAGE sql AS $$
+    SELECT DISTINCT unnest(indexes) FROM slipstream.list_indexed_functions() WHERE slipstream.list_pure_functions(function_oid) && changed_functions IS NOT FALSE
 $$;

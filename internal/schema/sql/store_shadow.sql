@@ -21,9 +21,19 @@ CREATE OR REPLACE FUNCTION slipstream.has_same_columns(table_oid oid, shadow_oid
 $$;
 
 CREATE OR REPLACE FUNCTION slipstream.insert_shadow_rows(table_oid oid, shadow_oid oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    generated_names text := (SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = table_oid AND attgenerated = 's');
+    has_difference boolean;
 BEGIN
     EXECUTE (SELECT format('INSERT INTO %s %s SELECT %s FROM %s', table_oid::regclass, '(' || names || ')', names, shadow_oid::regclass) FROM (
         SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') c(names));
+    IF generated_names IS NOT NULL THEN
+        EXECUTE format('SELECT EXISTS (SELECT ROW(%1$s)::text COLLATE "C" FROM %2$s EXCEPT ALL SELECT ROW(%1$s)::text COLLATE "C" FROM ONLY %3$s)',
+            generated_names, shadow_oid::regclass, table_oid::regclass) INTO has_difference;
+    END IF;
+    IF has_difference THEN
+        RAISE 'the store computes other values of the generated columns % than the primary has', generated_names;
+    END IF;
 END $$;
 
 -- Equal for two indexes that have the same entries for the same tuples.
@@ -48,7 +58,7 @@ DECLARE
     table_index pg_index;
     suffix text;
 BEGIN
-    SELECT array_agg(indexrelid), array_agg(slipstream.describe_index_entries(i)) INTO shadow_indexes, descriptions FROM pg_index i WHERE indrelid = shadow_oid;
+    SELECT array_agg(indexrelid), array_agg(slipstream.describe_index_entries(i)) INTO shadow_indexes, descriptions FROM pg_index i WHERE indrelid = shadow_oid AND indisvalid;
     FOR table_index IN SELECT * FROM pg_index WHERE indrelid = table_oid ORDER BY indisunique DESC LOOP
         match_index := array_position(descriptions, slipstream.describe_index_entries(table_index));
         IF match_index IS NOT NULL AND table_index.indisvalid THEN

@@ -1,0 +1,56 @@
+-- Finds the index entries and generated values that a changed definition has outdated (outdatedindex.go, generated.go).
+
+-- The parsed bodies of a pure function and of its callees, without the positions in their text. It is empty for any other function.
+CREATE OR REPLACE FUNCTION slipstream.parse_function_calls(function_oid oid, search_path text DEFAULT 'pg_catalog, pg_temp') RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    p pg_proc := (SELECT p FROM pg_proc p WHERE oid = function_oid);
+    tree text;
+BEGIN
+    IF slipstream.list_pure_functions(function_oid, search_path) IS NULL THEN
+        RETURN '';
+    END IF;
+    search_path := coalesce(substring(p.proconfig[1] FROM '=(.*)$'), search_path);
+    tree := regexp_replace(concat(slipstream.parse_function_body(p, search_path), p.proargdefaults), ' :(\w*location|stmt_len|list_start|list_end) -?\d+', '', 'g');
+    RETURN concat(tree, (SELECT string_agg(slipstream.parse_function_calls(parts[1]::oid, search_path), '')
+        FROM regexp_matches(tree, ' :(?:op)?funcid (\d+)', 'g') parts WHERE parts[1]::oid >= 16384));
+END $$;
+
+-- The text search dictionaries and configurations in objects, and those that use one of them.
+CREATE OR REPLACE FUNCTION slipstream.add_text_search_users(objects oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    -- A thesaurus names its subdictionary in an option.
+    objects := objects || ARRAY(SELECT thesaurus.oid FROM pg_ts_dict thesaurus, pg_ts_dict d
+        WHERE d.oid = ANY (objects) AND thesaurus.dictinitoption ~* 'dictionary' AND strpos(lower(thesaurus.dictinitoption), lower(d.dictname)) > 0);
+    RETURN objects || ARRAY(SELECT DISTINCT mapcfg FROM pg_ts_config_map WHERE mapdict = ANY (objects));
+END $$;
+
+-- Whether an expression can use one of objects, which is a result of add_text_search_users.
+CREATE OR REPLACE FUNCTION slipstream.uses_text_search(tree text, objects oid[]) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    types text := format('(?:%s|%s|%s|%s)', 'regconfig'::regtype::oid, 'regdictionary'::regtype::oid, 'regconfig[]'::regtype::oid, 'regdictionary[]'::regtype::oid);
+BEGIN
+    RETURN tree ~ format(' :(var|funcresult|opresult|result|refres)type %s ', types)
+        -- The bytes of a constant are in little-endian order, and can be signed.
+        OR EXISTS (SELECT FROM regexp_matches(tree, format(' :consttype %s [^{}]* \[ (\S+) (\S+) (\S+) (\S+) ', types), 'g') bytes
+            WHERE (SELECT sum((bytes[n]::bigint & 255) << 8 * (n - 1)) FROM generate_series(1, 4) n)::bigint::oid = ANY (objects))
+        -- unaccent with one argument finds its dictionary by name.
+        OR EXISTS (SELECT FROM pg_ts_dict d, pg_proc p WHERE d.oid = ANY (objects) AND dictname = 'unaccent'
+            AND proname = 'unaccent' AND pronargs = 1 AND strpos(tree, format(' :funcid %s ', p.oid)) > 0);
+END $$;
+
+-- Whether an expression uses a whole value of one of types, and not only one of its fields.
+CREATE OR REPLACE FUNCTION slipstream.uses_whole_values(tree text, types oid[]) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT regexp_replace(tree, '\{FIELDSELECT :arg \{VAR [^{}]*\}', '', 'g')
+        ~ format(' :((var|const|result)type|row_typeid) (%s) ', array_to_string(types, '|'))
+$$;
+
+-- The indexes whose entries depend on the attributes of a row type. types are those that contain it. A new or renamed attribute
+-- keeps the order of a B-tree, so that counts only with is_reordered.
+CREATE OR REPLACE FUNCTION slipstream.list_row_type_indexes(types oid[], is_reordered boolean) RETURNS SETOF oid LANGUAGE sql STABLE AS $$
+    WITH candidate(oids) AS (SELECT ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types)
+        UNION SELECT objid FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (types) AND classid::bigint = 'pg_class'::regclass::bigint))
+    SELECT indexrelid FROM candidate, LATERAL (SELECT * FROM pg_index WHERE indrelid = ANY (oids) OR indexrelid = ANY (oids) OFFSET 0) i
+    WHERE slipstream.uses_whole_values(concat(indexprs, indpred), types)
+        OR (is_reordered OR (SELECT relam FROM pg_class WHERE oid = indexrelid) <> (SELECT oid FROM pg_am WHERE amname = 'btree')) AND EXISTS (
+            SELECT FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1]) AND atttypid = ANY (types))
+$$;

@@ -1,0 +1,148 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+)
+
+// Rows and SQL text have the attributes that a row type had when they were written, and the store computes generated values with its
+// present text search objects. A change of either locks none of its users, and cannot see uncommitted ones. So whichever of two
+// overlapping transactions arrives second has the tables copied. label.go does the same for enums.
+
+// typeWriterSQL reads the field that recordTypeChange adds to a description. A seeding peer receives it too.
+const typeWriterSQL = "definition ? 'typeWriter' AND (definition -> 'typeWriter')::bigint"
+
+// recordTypeChange notes that the payload changes the attributes of the relation o, or the results of the text search object o.
+func (r *reconciler) recordTypeChange(o *object) {
+	if o.creator != r.payload.XID {
+		o.fields["typeWriter"], o.dirty = strconv.AppendUint(nil, r.payload.XID, 10), true
+	}
+}
+
+// getOldestXID returns a transaction ID before which the payload's snapshot includes all.
+func (p *payload) getOldestXID() uint64 {
+	return slices.Min(append([]uint64{p.snapshot.xmax}, p.snapshot.running...))
+}
+
+// rowTypeChange says how a payload changes the values of a row type. Each kind outdates what the previous one does.
+type rowTypeChange uint8
+
+const (
+	attributeRenamed rowTypeChange = iota + 1
+	attributeAdded
+	// attributeRemoved includes a new type.
+	attributeRemoved
+)
+
+// listRowTypeChanges returns the existing relations whose row types the payload changes.
+func (r *reconciler) listRowTypeChanges(ctx context.Context) (map[*object]rowTypeChange, error) {
+	changes := map[*object]rowTypeChange{}
+	for _, column := range slices.Concat(r.changed, r.dropped) {
+		var kind rowTypeChange
+		switch {
+		case column.Class != classColumn || r.isSeeding:
+			continue
+		case column.previous == nil:
+			kind = attributeAdded
+		case column.isDropped || !column.hasSameType(&column.previous.columnDefinition):
+			kind = attributeRemoved
+		case column.Name != column.previous.Name:
+			kind = attributeRenamed
+		default:
+			continue
+		}
+		relation, err := r.findCreated(ctx, classRelation, column.parent)
+		if err != nil {
+			return nil, err
+		} else if relation != nil && relation.previous != nil {
+			changes[relation] = max(changes[relation], kind)
+		}
+	}
+	return changes, nil
+}
+
+// checkUnawaitedUsers follows a change of the format of relation's row type. The primary has waited only for
+// the writers of the users that it saw, so this has the tables copied whose columns were committed after that.
+func (r *reconciler) checkUnawaitedUsers(ctx context.Context, relation *object, users typeUsers) error {
+	if r.recordTypeChange(relation); len(users.relations) < 2 {
+		return nil
+	}
+	columns, err := r.load(ctx, "parent = ANY ($1) AND class = 'column' AND writer::text::bigint >= $2", users.relations, r.payload.getOldestXID())
+	for _, column := range columns {
+		if err == nil && column.parent != relation.OID && column.Type.OID != 0 && !r.payload.includes(column.writer) {
+			err = r.markRelationBusy(ctx, column.parent)
+		}
+	}
+	return err
+}
+
+// markRelationBusy has a relation copied, and the tables that contain its row type.
+func (r *reconciler) markRelationBusy(ctx context.Context, oid uint32) error {
+	users, err := r.findTypeUsers(ctx, classRelation, oid)
+	r.markTablesBusy(users.relations)
+	return err
+}
+
+// checkOverlappedTypeChanges handles a payload that was written before a change of a row type or a text search object committed.
+func (r *reconciler) checkOverlappedTypeChanges(ctx context.Context) error {
+	changed, err := r.load(ctx, typeWriterSQL+` >= $1 AND (class <> 'relation' OR definition ->> 'kind' = 'c' OR oid = ANY ($2)
+		OR (SELECT `+isColumnTypeSQL+" FROM pg_class c WHERE c.oid = store_oid))", r.payload.getOldestXID(), r.listBoundRowTypes())
+	for _, o := range changed {
+		switch {
+		case err != nil || r.payload.includes(o.getTypeWriter()):
+		case o.isTextSearch():
+			err = r.copyTextSearchUsers(ctx, o, func(table *object) (bool, error) { return r.tables[table.OID] != nil, nil })
+		default:
+			err = r.checkOverlappedRowTypeChange(ctx, o)
+		}
+	}
+	return err
+}
+
+func (o *object) getTypeWriter() uint64 {
+	xid, _ := strconv.ParseUint(string(o.fields["typeWriter"]), 10, 64) // It is 0 without the field.
+	return xid
+}
+
+// listBoundRowTypes returns the relations whose row types the SQL text of the changed objects names.
+func (r *reconciler) listBoundRowTypes() []uint32 {
+	oids := []uint32{}
+	for _, o := range r.changed {
+		for _, b := range o.Bindings {
+			if b.IsType && b.Class == classRelation {
+				oids = append(oids, b.OID)
+			}
+		}
+	}
+	return oids
+}
+
+func (r *reconciler) checkOverlappedRowTypeChange(ctx context.Context, relation *object) error {
+	users, err := r.findTypeUsers(ctx, classRelation, relation.OID)
+	if err != nil {
+		return err
+	}
+	for _, o := range r.changed {
+		isPartOfUser := o.parent != relation.OID && slices.Contains(users.relations, o.parent)
+		hasValue := o.Bound != "" && isPartOfUser || r.hasConstant(o, users, "'", ")")
+		if hasValue && o.Class == classColumn && o.Generated == "" {
+			o.Default, o.fields["default"] = "", []byte("null") // A default is only for display.
+		} else if hasValue {
+			return fmt.Errorf("%w: %s %q may have a value of type %q with the attributes that it had before a concurrent change",
+				ErrReseed, o.objectKey, o.Name, relation.Name)
+		}
+		if isPartOfUser && o.canAddTypeUser() {
+			if err := r.markRelationBusy(ctx, o.parent); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// canAddTypeUser reports whether o's change can give its parent replicated values of a type that it lacked.
+func (o *object) canAddTypeUser() bool {
+	return o.Class == classReplication || o.Class == classColumn && (o.previous == nil || o.Type.ID != o.previous.Type.ID)
+}

@@ -1,0 +1,94 @@
+package schema
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+)
+
+// typeChangeCase commits fixture, leaves first open, commits second in another session, and then commits first.
+type typeChangeCase struct {
+	name, fixture, first, second string
+	copiedTables                 []string
+}
+
+const (
+	typeChangeFixture = `CREATE TYPE price AS (net int, gross int); CREATE DOMAIN quantity AS int; CREATE TEXT SEARCH CONFIGURATION site (COPY = english);
+		CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);`
+	replaceAttribute = "ALTER TYPE price DROP ATTRIBUTE net, ADD ATTRIBUTE discount int"
+	alterMapping     = "ALTER TEXT SEARCH CONFIGURATION site ALTER MAPPING FOR asciiword WITH simple"
+)
+
+func (p *pair) runTypeChange(test typeChangeCase) error {
+	p.run("CREATE SCHEMA " + test.name + "; SET LOCAL search_path = " + test.name + ";" + typeChangeFixture + test.fixture)
+	p.copyTables()
+	first := p.primaryServer.Open(p.t)
+	pgtest.Exec(p.t, first, "BEGIN; SET LOCAL search_path = "+test.name+";"+test.first)
+	p.exec("SET LOCAL search_path = " + test.name + "; SELECT;" + test.second)
+	pgtest.Exec(p.t, first, "COMMIT")
+	return p.replay()
+}
+
+func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
+	t.Parallel()
+	const (
+		createInvoice = "CREATE TABLE u (id int PRIMARY KEY, total price); INSERT INTO u VALUES (1, (100, 119))"
+		createArticle = "CREATE TABLE u (body text PRIMARY KEY, words tsvector GENERATED ALWAYS AS (to_tsvector('site', body)) STORED)"
+		createTax     = "CREATE TABLE u (net numeric PRIMARY KEY, tax numeric(10,2) GENERATED ALWAYS AS (net * 2) STORED); INSERT INTO u VALUES (1.25)"
+	)
+	p := startPair(t, "CREATE FOREIGN DATA WRAPPER archive; CREATE SERVER archive FOREIGN DATA WRAPPER archive")
+	tests := []typeChangeCase{
+		{"new_table", "CREATE TABLE awaited (id int PRIMARY KEY, total price)", createInvoice, replaceAttribute, []string{"u"}},
+		{"nested_type", "CREATE DOMAIN prices AS price[]; CREATE TYPE offer AS (id int); CREATE TABLE u (id int PRIMARY KEY, offer offer)",
+			`ALTER TYPE offer ADD ATTRIBUTE prices prices; INSERT INTO u VALUES (1, (1, '{"(1,2)"}'))`, "ALTER TYPE price ADD ATTRIBUTE tax int", []string{"u"}},
+		{"row_type", "", "CREATE TABLE u (id int PRIMARY KEY, old t); INSERT INTO u VALUES (1, ROW(1))", "ALTER TABLE t ADD note text", []string{"u"}},
+		{"no_overlap", createInvoice, "", replaceAttribute, nil},
+		{"domain_constraint", "CREATE TABLE child (PRIMARY KEY (id)) INHERITS (t); INSERT INTO child VALUES (2)",
+			"ALTER TABLE t ADD pallets quantity DEFAULT 5", "ALTER DOMAIN quantity ADD CHECK (VALUE > 0)", []string{"child", "t"}},
+		{"domain_default", "", "ALTER TABLE t ADD cancelled information_schema.time_stamp DEFAULT NULL; ALTER TABLE t ALTER cancelled DROP DEFAULT", "", nil},
+		{"text_search_writer", createArticle, "INSERT INTO u VALUES ('dog')", alterMapping, []string{"u"}},
+		{"text_search_new_table", "", createArticle + "; INSERT INTO u VALUES ('dog')", alterMapping, []string{"u"}},
+		{"text_search_before_rows", "", createArticle + ";" + alterMapping + "; INSERT INTO u VALUES ('running')", "", nil},
+		{"generated_rounding", createTax, "ALTER TABLE u ALTER tax TYPE numeric", "", []string{"u"}},
+		{"generated_same_scale", createTax, "ALTER TABLE u ALTER tax TYPE numeric(12,2)", "", nil},
+		{"foreign_table", "CREATE FOREIGN TABLE archived (total price, old t[]) SERVER archive",
+			"ALTER TYPE price ALTER ATTRIBUTE net TYPE bigint; ALTER TABLE t ALTER id TYPE bigint", "", []string{"t"}},
+	}
+	if p.getPrimaryVersion() >= 17 {
+		tests = append(tests, typeChangeCase{"extended_enum", "", `CREATE TYPE state AS ENUM ('open', 'closed'); CREATE TABLE u (state state PRIMARY KEY);
+			ALTER TYPE state ADD VALUE 'held' BEFORE 'closed'; ALTER TYPE state ADD VALUE 'lost'; INSERT INTO u VALUES ('lost'), ('closed'), ('held');
+			CREATE VIEW v AS SELECT array_agg(state ORDER BY state) FROM u WHERE state >= 'held'`, "", nil})
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			p.t = t
+			p.must(p.runTypeChange(test))
+			if copied := p.copyTables(); !slices.Equal(copied, test.copiedTables) {
+				t.Errorf("the copied tables are %v, expected %v", copied, test.copiedTables)
+			}
+			p.exec("DROP FOREIGN TABLE IF EXISTS " + test.name + ".archived")
+			p.must(p.replay())
+			p.checkMatch()
+			p.run("DROP SCHEMA " + test.name + " CASCADE")
+		})
+	}
+	p.t = t
+	// The change commits last, and has not waited for the new table's writers.
+	changer := p.primaryServer.Open(t)
+	p.run(typeChangeFixture)
+	p.exec("BEGIN;" + createInvoice)
+	pgtest.Exec(t, changer, "BEGIN;"+replaceAttribute)
+	p.exec("COMMIT")
+	pgtest.Exec(t, changer, "COMMIT")
+	if p.must(p.replay()); !slices.Equal(p.copyTables(), []string{"u"}) {
+		t.Error("the table that was committed during the change of its type was not the only one to be copied")
+	}
+	p.must(p.runTypeChange(typeChangeCase{name: "column_default", first: "ALTER TABLE t ADD total price DEFAULT '(1,2)'", second: replaceAttribute}))
+	p.copyTables()
+	p.checkSameResult("SELECT to_json(t)::text FROM column_default.t")
+	if err := p.runTypeChange(typeChangeCase{name: "constant", first: "CREATE VIEW v AS SELECT to_json(ROW(1, 2)::price)", second: replaceAttribute}); !errors.Is(err, ErrReseed) {
+		t.Errorf("a view with a value of the earlier type gave the error %v, expected ErrReseed", err)
+	}
+}

@@ -1,0 +1,16 @@
+# A composite type that changed beside an uncommitted user gave wrong values
+
+Found by two independent testers (models). One transaction gave a table a column of a composite type and wrote rows, while another dropped and added an attribute.
+Replicas stored the old attribute's values in the new one, or seeded. A refresh or another load beside such a change did the same.
+
+**Cause.** The change waits only for the writers of the tables that it sees. The store covered the others for enums alone. And a load's reason
+replaced that of a requested copy, after which the load cancelled the copy.
+
+**Fix.** The store records the transaction that last changed each row type, in a field that peers pass on. Whichever of two overlapping transactions arrives second has the affected
+tables copied. That needs nothing new from the primary, so it works with older relays. The reason of such a copy now stays, and no load completes a table that contains a row type which was ever altered:
+a load's rows can precede the change although all its descriptions follow it. A default with a value of the old type is left out. Any other definition with one makes replicas seed, as for enums.
+
+**Tests.** `TestTypeChangesCopyOnlyAffectedTables`, and `composite_during_load` and `composite_during_reload` of `TestRowsDoNotPassTypeChanges`.
+
+**Cost.** Once a composite type has been altered, each load of a table that contains it is copied from the primary or a peer, where it caught up from the log.
+A schema change runs one more query, and a change of columns up to three more for each relation. Their time was not measured.
