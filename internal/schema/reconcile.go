@@ -95,6 +95,8 @@ type reconciler struct {
 	resolution resolution
 
 	changed, dropped []*object
+	// indexedFunctions is the result of recordIndexedFunctions.
+	indexedFunctions []indexedFunction
 	// relabels are the entries of classRelabel.
 	relabels []*entry
 	tables   map[uint32]*tableChange
@@ -130,8 +132,9 @@ func (r *reconciler) touchTable(oid uint32) *tableChange {
 
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
-		r.reconcileRoles, r.removeForeignKeys, r.updateExtensions, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects,
-		r.dropOutdatedIndexes, r.reconcileGrants, r.reconcileDomainNullability, r.checkScriptRelations,
+		r.recordIndexedFunctions, r.reconcileRoles, r.removeForeignKeys, r.updateExtensions, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects,
+		r.dropOutdatedIndexes, r.followRowTypeChanges, r.discardIndexesOfEarlierRelease,
+		r.reconcileGrants, r.reconcileDomainNullability, r.checkScriptRelations,
 		r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.reconcileStatistics,
 		r.reconcileConfiguration, r.reconcileBuiltinPrivileges, r.dropRetiredRoles, r.save, r.reconcileProxyRoles,
 		r.reconcileLoginTriggers, r.finishExclusion,
