@@ -25,7 +25,7 @@ func (s *session) canScanKeys(operation *rowset.Operation) bool {
 		return false
 	}
 	key := definition.columns[definition.key[0]]
-	if key.Type != pgtype.Int4OID && key.Type != pgtype.Int8OID || key.KeyOperator != "OPERATOR(pg_catalog.=)" {
+	if key.Type != pgtype.Int4OID && key.Type != pgtype.Int8OID || key.Operators[equalStrategy] != "OPERATOR(pg_catalog.=)" {
 		return false
 	}
 	closeCount := 0

@@ -48,32 +48,47 @@ type column struct {
 	// because an array cannot hold arrays. Both are zero until that domain exists.
 	ElementType, ArrayType uint32
 	IsBinary               bool
-	// BaseType is Type without one level of domain, and zero under a nondeterministic collation.
+	// BaseType is Type without its domains, and zero under a nondeterministic collation.
 	BaseType uint32
-	// KeyOperator and KeyCollation are those of the unique index, for a column that is in one.
-	KeyOperator, KeyCollation string
+	// InnerType is Type without its domains, arrays and ranges. InnerKind is its typtype.
+	InnerType uint32
+	InnerKind string
+	// Collation is the COLLATE clause of the unique index, or else of the column. It is empty if the type has no collation.
+	Collation string
+	keyComparison
 }
 
 const listColumnsSQL = `
 SELECT a.attrelid, a.attname::text, quote_ident(a.attname), a.atttypid, format_type(a.atttypid, -1),
 	coalesce(element.oid, 0), coalesce(element.typarray, 0), t.typsend <> 0,
-	CASE WHEN NOT coalesce(c.collisdeterministic, true) THEN 0::oid WHEN t.typtype = 'd' THEN t.typbasetype ELSE t.oid END,
-	coalesce(key.operator, '='), coalesce(key.collate_clause, '')
+	CASE WHEN NOT coalesce(c.collisdeterministic, true) THEN 0::oid ELSE nested.types[1] END,
+	nested.types[cardinality(nested.types)], nested.kinds[cardinality(nested.types)],
+	coalesce((SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = coalesce(key.collation_oid, a.attcollation)), ''),
+	coalesce(key.operators, '{<,<=,=,>=,>}'), coalesce(key.n, 0), coalesce(key.options, 0),
+	coalesce('::' || format_type(coalesce(key.input_type, CASE nested.kinds[1] WHEN 'e' THEN nested.types[1] END), -1), '')
 FROM pg_attribute a
 JOIN pg_type t ON t.oid = a.atttypid
+CROSS JOIN LATERAL (
+	WITH RECURSIVE level(oid, depth) AS (
+		SELECT a.atttypid, 0 UNION ALL
+		SELECT (SELECT CASE typtype WHEN 'd' THEN typbasetype WHEN 'r' THEN (SELECT rngsubtype FROM pg_range WHERE rngtypid = level.oid)
+				WHEN 'm' THEN (SELECT rngtypid FROM pg_range WHERE rngmultitypid = level.oid) ELSE CASE typlen WHEN -1 THEN typelem END END
+			FROM pg_type WHERE oid = level.oid), depth + 1
+		FROM level WHERE oid <> 0)
+	SELECT array_agg(oid ORDER BY depth) AS types, array_agg(kind ORDER BY depth) AS kinds
+	FROM (SELECT *, (SELECT typtype::text FROM pg_type WHERE oid = level.oid) AS kind FROM level OFFSET 0) l WHERE kind <> 'd') nested
 LEFT JOIN pg_collation c ON c.oid = a.attcollation
 LEFT JOIN pg_type element ON element.oid =
 	CASE WHEN t.typsend = 0 THEN 'text'::regtype WHEN t.typarray <> 0 THEN t.oid::regtype
 	ELSE (SELECT oid::regtype FROM pg_type WHERE typname = ('array_' || t.oid)::name AND typnamespace = 'slipstream'::regnamespace) END
 LEFT JOIN LATERAL (
-	SELECT format('OPERATOR(%s.%s)', o.oprnamespace::regnamespace, o.oprname) AS operator,
-		(SELECT format(' COLLATE %s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = i.indcollation[n] AND oid <> a.attcollation) AS collate_clause
+	SELECT n, i.indcollation[n] AS collation_oid, i.indoption[n] AS options, (SELECT oid FROM pg_type WHERE oid = class.opcintype AND typtype <> 'p') AS input_type,
+		ARRAY(SELECT (SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) FROM pg_operator WHERE oid = amopopr) FROM pg_amop
+			WHERE amopfamily = class.opcfamily AND amoplefttype = class.opcintype AND amoprighttype = class.opcintype ORDER BY amopstrategy) AS operators
 	FROM pg_index i CROSS JOIN generate_series(0, i.indnkeyatts - 1) n
 	CROSS JOIN LATERAL (SELECT opcfamily, opcintype FROM pg_opclass WHERE oid = i.indclass[n] OFFSET 0) class
-	JOIN pg_amop m ON m.amopfamily = class.opcfamily AND m.amoplefttype = class.opcintype AND m.amoprighttype = class.opcintype AND m.amopstrategy = 3
-	JOIN pg_operator o ON o.oid = m.amopopr
 	WHERE i.indrelid = a.attrelid AND i.indisunique AND i.indkey[n] = a.attnum
-	ORDER BY i.indisreplident DESC, i.indisprimary DESC LIMIT 1) key ON true
+	ORDER BY i.indisreplident DESC, i.indisprimary DESC, n LIMIT 1) key ON true
 WHERE a.attrelid = ANY ($1) AND a.attnum > 0 AND NOT a.attisdropped`
 
 // createArrayDomainSQL tolerates that the session of a table copy, or of apply, creates the same domain first.
@@ -92,15 +107,13 @@ func (c column) getHashing() rowset.Hashing {
 	return rowset.HashNone
 }
 
-// isHashable reports whether the server can hash the column without running a user's code.
-func (c column) isHashable() bool {
-	return c.getHashing() != rowset.HashNone ||
-		slices.Contains([]uint32{pgtype.Float4OID, pgtype.Float8OID, pgtype.BPCharOID, pgtype.JSONBOID, pgtype.InetOID, pgtype.IntervalOID}, c.BaseType)
-}
-
 // LoadCatalog also creates what applying to the tables requires: domains for array columns, and
 // an index on each keyless table.
 func (s *session) LoadCatalog(ctx context.Context, previous rowset.Catalog) (rowset.Catalog, error) {
+	return s.loadCatalog(ctx, previous, filledRowIndex)
+}
+
+func (s *session) loadCatalog(ctx context.Context, previous rowset.Catalog, rowIndex rowIndexMode) (rowset.Catalog, error) {
 	wasInTransaction := s.isInTransaction()
 	s.beginRowWork() // Its settings have each query planned once. Planning takes longer than loading one table.
 	if err := s.pipeline.runStatements(); err != nil {
@@ -124,7 +137,7 @@ func (s *session) LoadCatalog(ctx context.Context, previous rowset.Catalog) (row
 	if wasInTransaction && hasChangedTables {
 		return catalog, s.defineChangedTables(ctx, tables, catalog)
 	}
-	if err = s.defineTables(ctx, tables, filledRowIndex, catalog); err == nil && !wasInTransaction {
+	if err = s.defineTables(ctx, tables, rowIndex, catalog); err == nil && !wasInTransaction {
 		err = s.runCommand(ctx, "COMMIT")
 	}
 	return catalog, err
@@ -178,7 +191,7 @@ func (s *session) defineTables(ctx context.Context, tables []schema.Table, rowIn
 	for _, table := range tables {
 		definition, err := newTableDefinition(table, columns[table.StoreOID])
 		if err == nil && rowIndex != noRowIndex {
-			err = s.updateRowIndex(ctx, table, definition, rowIndex)
+			err = schema.ClassifyWriteError(table.ID, s.updateRowIndex(ctx, table, definition, rowIndex))
 		}
 		if err != nil {
 			return err

@@ -23,7 +23,6 @@ const (
 )
 
 // describeRowIndexSQL returns the columns of the index $1, and the result of slipstream.is_large for its table $2.
-// It cannot call that function, because recovery runs it before the store is migrated.
 const describeRowIndexSQL = `
 SELECT ARRAY(SELECT attname::text FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
 	WHERE classid = 'pg_class'::regclass AND objid = to_regclass($1)), CASE WHEN $2::oid <> 0 THEN pg_relation_size($2) > 32 << 20 ELSE false END`

@@ -191,7 +191,7 @@ func (s *session) addArrayStatement(operation *rowset.Operation, lookup lookupMe
 		rowCount = anyRowCount
 	}
 	prepared := definition.findStatement(statementKey{operation.Kind, operation.Unchanged, lookup, s.store.config.Server.Installation().MajorVersion >= minKeyScanVersion})
-	return s.pipeline.addStatement(&prepared.statement, rowCount, func(index int) {
+	return s.addRowStatement(prepared, rowCount, func(index int) {
 		parameter, buffer := prepared.parameters[index], s.pipeline.buffer
 		// A one-dimensional array: dimensions, flags, element type, length, lower bound.
 		for _, field := range [...]uint32{1, 0, parameter.elementType, uint32(len(rows)), 1} {
@@ -211,6 +211,18 @@ func (s *session) addArrayStatement(operation *rowset.Operation, lookup lookupMe
 		}
 		s.pipeline.buffer = buffer
 	})
+}
+
+// addRowStatement is pipeline.addStatement with the planner settings that added needs. The server may plan it again at any execution.
+func (s *session) addRowStatement(added *rowStatement, expectedRowCount int, appendParameter func(index int)) *expectation {
+	if !added.needsIndexOrder {
+		return s.pipeline.addStatement(&added.statement, expectedRowCount, appendParameter)
+	}
+	s.pipeline.addStatement(indexOrderPlannerStatement, anyRowCount, nil)
+	index := len(s.pipeline.expectations)
+	s.pipeline.addStatement(&added.statement, expectedRowCount, appendParameter)
+	s.pipeline.addStatement(sortPlannerStatement, anyRowCount, nil)
+	return &s.pipeline.expectations[index]
 }
 
 func appendBigint(buffer []byte, value int) []byte {

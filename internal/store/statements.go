@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/apply/rowset"
-	"slipstream/internal/change"
 )
 
 // These value indexes mark the parameters that carry no column: rowset.Row.Count, the row's index
@@ -41,6 +40,8 @@ const (
 type rowStatement struct {
 	statement
 	parameters []arrayParameter
+	// needsIndexOrder is set if the statement has to be planned under indexOrderPlannerStatement.
+	needsIndexOrder bool
 }
 
 type arrayParameter struct {
@@ -135,26 +136,6 @@ func (d *tableDefinition) listColumnNames(prefix string) []string {
 	return names
 }
 
-// addKeyCondition writes an index lookup with ANY. For a plain equality the planner also considers reading the whole index, in
-// merge order. It chooses that if the statistics show almost no live row, and the cached plan then takes quadratic time.
-func (d *tableDefinition) addKeyCondition(built *rowStatement, variant statementKey) string {
-	conditions := make([]string, len(d.key))
-	for valueIndex, columnIndex := range d.key {
-		key := d.columns[columnIndex]
-		value := built.addColumn(key, valueIndex)
-		if variant.lookup == byKeyScan || variant.lookup == byAddress || valueIndex > 0 && !variant.allowsLaterArrayKeys {
-			value += key.KeyCollation
-		} else {
-			if key.IsBinary { // An array must remain a value of its domain, or it would become a further dimension.
-				value = strings.TrimSuffix(value, "::"+key.TypeName)
-			}
-			value = "ANY (ARRAY[" + value + key.KeyCollation + "])"
-		}
-		conditions[valueIndex] = fmt.Sprintf("target.%s %s %s", key.QuotedName, key.KeyOperator, value)
-	}
-	return strings.Join(conditions, " AND ")
-}
-
 func (d *tableDefinition) buildUpdate(built *rowStatement, key statementKey) {
 	condition := d.addKeyCondition(built, key)
 	if key.lookup == byAddress {
@@ -182,58 +163,4 @@ func (d *tableDefinition) buildUpdate(built *rowStatement, key statementKey) {
 		return
 	}
 	built.sql = fmt.Sprintf("UPDATE ONLY %s AS target SET %s FROM %s WHERE %s%s", d.name, strings.Join(assignments, ", "), built.formatSource(), condition, returning)
-}
-
-// buildKeylessDelete compares binary images, because some types have no equality and others
-// equate different values. Among identical rows it prefers one that no other transaction has
-// deleted, and then the newest, which is the transaction's own if it has one.
-func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
-	values := d.addAllColumns(built, 0)
-	count := built.addColumn(bigintColumn, countValueIndex)
-	columns := d.listColumnNames("candidate.")
-	condition, order := formatImageEquality(d.normalizeValues(columns), d.normalizeValues(values)), "candidate.xmax = '0' DESC, age(candidate.xmin)"
-	if exact := formatImageEquality(columns, values); exact != condition {
-		order = exact + " DESC, " + order
-	}
-	if hash := d.formatRowHash(columns); hash != "" {
-		condition = fmt.Sprintf("%s = %s AND %s", hash, d.formatRowHash(values), condition)
-	}
-	built.description = "DELETE from " + d.name
-	built.sql = fmt.Sprintf(`
-		DELETE FROM ONLY %s WHERE ctid = ANY (ARRAY(
-			SELECT chosen.ctid FROM %s, LATERAL (
-				SELECT candidate.ctid FROM ONLY %[1]s AS candidate WHERE %[3]s
-				ORDER BY %s LIMIT %s) AS chosen))`,
-		d.name, built.formatSource(), condition, order, count)
-}
-
-func formatImageEquality(left, right []string) string {
-	return fmt.Sprintf("record_image_eq(ROW(%s), ROW(%s))", strings.Join(left, ", "), strings.Join(right, ", "))
-}
-
-// normalizeValues converts those of the expressions, one per column, whose images can differ for one value of the primary.
-// The output function of xml drops a declaration as pgoutput does. A stored composite lacks the attributes that were added since.
-func (d *tableDefinition) normalizeValues(expressions []string) []string {
-	normalized := slices.Clone(expressions)
-	for index, listed := range d.columns {
-		if listed.BaseType == pgtype.XMLOID || listed.BaseType == pgtype.XMLArrayOID {
-			normalized[index] = "ROW(" + expressions[index] + ")::text"
-		} else if listed.BaseType >= change.FirstUserOID && listed.IsBinary {
-			normalized[index] = "record_send(ROW(" + expressions[index] + "))"
-		}
-	}
-	return normalized
-}
-
-// formatRowHash returns the expression that a keyless table is indexed by, over one expression
-// per column, or "" if no column is hashable.
-func (d *tableDefinition) formatRowHash(expressions []string) string {
-	var hashed []string
-	for _, index := range d.hashedColumns {
-		hashed = append(hashed, expressions[index])
-	}
-	if len(hashed) == 0 {
-		return ""
-	}
-	return "hash_record_extended(ROW(" + strings.Join(hashed, ", ") + "), 0)"
 }

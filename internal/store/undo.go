@@ -150,7 +150,8 @@ func (s *session) UndoEarlyInserts(ctx context.Context, decided change.Position,
 }
 
 func (s *session) deleteUndoneRows(ctx context.Context, records [][]byte) error {
-	catalog, err := s.LoadCatalog(ctx, nil)
+	// Only tables with a key have early inserts. A row index needs the store's migrations, which follow.
+	catalog, err := s.loadCatalog(ctx, nil, noRowIndex)
 	if err != nil {
 		return err
 	}

@@ -89,7 +89,8 @@ END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.is_user_defined(catalog regclass, object_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN object_oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = catalog AND objid = object_oid AND deptype IN ('e', 'i'));
+    RETURN object_oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = catalog AND objid = object_oid AND deptype IN ('e', 'i'))
+        AND (catalog <> 'pg_proc'::regclass OR object_oid <> 'slipstream.send_record'::regproc); -- Row indexes call it.
 END $$;
 
 -- The functions and operators that an object calls and that a role of the primary could define.

@@ -1,0 +1,124 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"slipstream/internal/apply/rowset"
+)
+
+const tsqueryOID = 3615
+
+// hasPlainType reports whether the type has a built-in hash function, and one image for each value of the primary.
+func (c column) hasPlainType() bool {
+	return c.getHashing() != rowset.HashNone ||
+		slices.Contains([]uint32{pgtype.Float4OID, pgtype.Float8OID, pgtype.BPCharOID, pgtype.JSONBOID, pgtype.InetOID, pgtype.IntervalOID}, c.BaseType)
+}
+
+// hasInexactText reports whether a value changes if it reaches the store as text, as a default does. The output
+// function of xml drops a declaration, also for pgoutput, and that of tsquery drops parentheses.
+func (c column) hasInexactText() bool {
+	return c.InnerType == pgtype.XMLOID || c.InnerType == tsqueryOID
+}
+
+// isHashable reports whether the row index can have the column. ALTER TYPE would outdate the hash of a composite,
+// and ALTER EXTENSION can give a type a binary format.
+func (c column) isHashable() bool { return c.IsBinary && c.InnerKind != "c" && !c.hasInexactText() }
+
+// buildKeylessDelete compares binary images, because some types have no equality and others
+// equate different values. Among identical rows it prefers one that no other transaction has
+// deleted, and then the newest, which is the transaction's own if it has one.
+func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
+	values := d.addAllColumns(built, 0)
+	count := built.addColumn(bigintColumn, countValueIndex)
+	columns := d.listColumnNames("candidate.")
+	for index, listed := range d.columns {
+		values[index] += listed.Collation // That of its domain can be nondeterministic, and give another hash.
+	}
+	condition, order := formatImageEquality(d.normalizeValues(columns), d.normalizeValues(values)), "candidate.xmax = '0' DESC, age(candidate.xmin)"
+	if exact := formatImageEquality(columns, values); exact != condition {
+		order = exact + " DESC, " + order
+	}
+	if len(d.hashedColumns) < len(d.columns) {
+		condition = d.formatSharedScan(columns, values, built.formatSource()) + " AND " + condition
+	} else if hash := d.formatRowHash(columns); hash != "" {
+		condition = fmt.Sprintf("%s = %s AND %s", hash, d.formatRowHash(values), condition)
+	}
+	built.description = "DELETE from " + d.name
+	built.sql = fmt.Sprintf(`
+		DELETE FROM ONLY %s WHERE ctid = ANY (ARRAY(
+			SELECT chosen.ctid FROM %s, LATERAL (
+				SELECT candidate.ctid FROM ONLY %[1]s AS candidate WHERE %[3]s
+				ORDER BY %s LIMIT %s) AS chosen))`,
+		d.name, built.formatSource(), condition, order, count)
+}
+
+// formatSharedScan returns the condition that finds a row's candidates if the row index lacks columns, so that any number of different
+// rows can have one hash. The statement reads those once for all of its rows, into a map from a digest of all columns to addresses.
+func (d *tableDefinition) formatSharedScan(columns, values []string, source string) string {
+	indexCondition := "true"
+	if hash := d.formatRowHash(columns); hash != "" {
+		indexCondition = fmt.Sprintf("%s = ANY (ARRAY(SELECT %s FROM %s))", hash, d.formatRowHash(values), source)
+	}
+	// IS TRUE makes the subquery a hash table. As a join it would be a nested loop.
+	return fmt.Sprintf(`candidate.ctid = ANY (((
+		SELECT jsonb_object_agg(digest, addresses) FROM (
+			SELECT digest, array_agg(address)::text AS addresses
+			FROM (SELECT %s AS digest, candidate.ctid AS address FROM ONLY %s AS candidate WHERE %s OFFSET 0) AS scanned
+			WHERE (digest IN (SELECT %s FROM %s)) IS TRUE GROUP BY digest) AS grouped) ->> %[4]s::text)::tid[])`,
+		d.formatRowDigest(columns), d.name, indexCondition, d.formatRowDigest(values), source)
+}
+
+func formatImageEquality(left, right []string) string {
+	return fmt.Sprintf("record_image_eq(ROW(%s), ROW(%s))", strings.Join(left, ", "), strings.Join(right, ", "))
+}
+
+// normalizeValues converts those of the expressions, one per column, whose images can differ for one value of the primary.
+// Input and receive functions can lay a value out differently, and a stored composite lacks the attributes that were added since.
+func (d *tableDefinition) normalizeValues(expressions []string) []string {
+	normalized := slices.Clone(expressions)
+	for index, listed := range d.columns {
+		if listed.hasInexactText() {
+			normalized[index] = "ROW(" + expressions[index] + ")::text"
+		} else if listed.IsBinary && !listed.hasPlainType() {
+			normalized[index] = "record_send(ROW(" + expressions[index] + "))"
+		}
+	}
+	return normalized
+}
+
+// formatRowDigest returns a hash of all the expressions, one per column, that is valid only within one statement.
+func (d *tableDefinition) formatRowDigest(expressions []string) string {
+	terms := d.normalizeValues(expressions)
+	for index, listed := range d.columns {
+		if !listed.IsBinary {
+			terms[index] = "ROW(" + expressions[index] + ")::text"
+		}
+	}
+	return formatHash(terms)
+}
+
+// formatRowHash returns the expression that a keyless table is indexed by, over one expression per column, or "" if no column is hashable.
+// The term of a type must never change, because existing indexes are recognized by their columns.
+func (d *tableDefinition) formatRowHash(expressions []string) string {
+	var terms []string
+	for _, index := range d.hashedColumns {
+		term := expressions[index]
+		// The binary format of an enum is its label, which can be renamed.
+		if hashed := d.columns[index]; !hashed.hasPlainType() && hashed.InnerKind != "e" {
+			term = "slipstream.send_record(ROW(" + term + "))"
+		}
+		terms = append(terms, term)
+	}
+	if len(terms) == 0 {
+		return ""
+	}
+	return formatHash(terms)
+}
+
+func formatHash(terms []string) string {
+	return "hash_record_extended(ROW(" + strings.Join(terms, ", ") + "), 0)"
+}

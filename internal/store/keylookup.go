@@ -1,0 +1,107 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// These are the indexes of keyComparison.Operators.
+const (
+	lessStrategy = iota
+	lessOrEqualStrategy
+	equalStrategy
+	greaterOrEqualStrategy
+	greaterStrategy
+)
+
+// These are the bits of pg_index.indoption.
+const (
+	descendingOption = 1 << iota
+	nullsFirstOption
+)
+
+var (
+	indexOrderPlannerStatement = newPlannerStatement(map[string]string{"enable_sort": "off", "enable_incremental_sort": "off"})
+	sortPlannerStatement       = newPlannerStatement(map[string]string{"enable_sort": "on", "enable_incremental_sort": "on"})
+)
+
+// keyComparison says how the unique index of a table compares one of its columns.
+type keyComparison struct {
+	Operators []string
+	// IndexPosition and IndexOptions are the column's index in pg_index.indkey, and its element of indoption.
+	IndexPosition, IndexOptions int
+	// Cast converts an operand to the type of Operators. It is empty if they accept a domain: those of enums do not.
+	Cast string
+}
+
+// formatComparison returns a condition for the unique index. value is the result of addColumn.
+func (c column) formatComparison(alias string, strategy int, value string) string {
+	return fmt.Sprintf("%s.%s%s %s %s%[3]s%[6]s", alias, c.QuotedName, c.Cast, c.Operators[strategy], value, c.Collation)
+}
+
+// formatArrayEquality is formatComparison for an equality that the planner does not recognize as one.
+func (c column) formatArrayEquality(alias, value string) string {
+	if c.IsBinary { // An array must remain a value of its domain, or it would become a further dimension.
+		value = strings.TrimSuffix(value, "::"+c.TypeName)
+	}
+	return fmt.Sprintf("%s.%s%s %s ANY (ARRAY[%s%[3]s%[6]s])", alias, c.QuotedName, c.Cast, c.Operators[equalStrategy], value, c.Collation)
+}
+
+// formatIndexOrder returns the element of ORDER BY that matches the unique index.
+func (c column) formatIndexOrder(alias string) string {
+	strategy, direction, nulls := lessStrategy, "ASC", "LAST"
+	if c.IndexOptions&descendingOption != 0 {
+		strategy, direction = greaterStrategy, "DESC"
+	}
+	if c.IndexOptions&nullsFirstOption != 0 {
+		nulls = "FIRST"
+	}
+	if c.InnerKind == "e" { // With Cast the order would not match the index. An enum has only one order.
+		return fmt.Sprintf("%s.%s %s NULLS %s", alias, c.QuotedName, direction, nulls)
+	}
+	return fmt.Sprintf("%s.%s%s%s USING %s NULLS %s", alias, c.QuotedName, c.Cast, c.Collation, c.Operators[strategy], nulls)
+}
+
+// addKeyCondition writes an index lookup with ANY. For a plain equality the planner also considers reading the whole index, in
+// merge order. It chooses that if the statistics show almost no live row, and the cached plan then takes quadratic time.
+func (d *tableDefinition) addKeyCondition(built *rowStatement, variant statementKey) string {
+	isFilter := variant.lookup == byKeyScan || variant.lookup == byAddress
+	if !isFilter && len(d.key) > 1 {
+		return d.addCompositeKeyCondition(built, variant)
+	}
+	conditions := make([]string, len(d.key))
+	for valueIndex, columnIndex := range d.key {
+		key := d.columns[columnIndex]
+		if value := built.addColumn(key, valueIndex); isFilter {
+			conditions[valueIndex] = key.formatComparison("target", equalStrategy, value)
+		} else {
+			conditions[valueIndex] = key.formatArrayEquality("target", value)
+		}
+	}
+	return strings.Join(conditions, " AND ")
+}
+
+// addCompositeKeyCondition leaves the planner no index on a part of the key. That wins if the statistics show about one row for each of its
+// values, and each lookup then reads all rows of a frequent value. So the lookup demands the order of the whole key, with sorting disabled.
+// It has no plain equality, which would remove its column from that order.
+func (d *tableDefinition) addCompositeKeyCondition(built *rowStatement, variant statementKey) string {
+	var conditions, order []string
+	var keys []column
+	for valueIndex, columnIndex := range d.key {
+		key := d.columns[columnIndex]
+		if value := built.addColumn(key, valueIndex); key.IndexPosition == 0 || variant.allowsLaterArrayKeys {
+			conditions = append(conditions, key.formatArrayEquality("candidate", value))
+		} else {
+			conditions = append(conditions, key.formatComparison("candidate", greaterOrEqualStrategy, value), key.formatComparison("candidate", lessOrEqualStrategy, value))
+		}
+		keys = append(keys, key)
+	}
+	slices.SortFunc(keys, func(a, b column) int { return a.IndexPosition - b.IndexPosition })
+	for _, key := range keys {
+		order = append(order, key.formatIndexOrder("candidate"))
+	}
+	built.needsIndexOrder = true
+	return fmt.Sprintf("target.ctid = (SELECT candidate.ctid FROM ONLY %s AS candidate WHERE %s ORDER BY %s LIMIT 1)",
+		d.name, strings.Join(conditions, " AND "), strings.Join(order, ", "))
+}
