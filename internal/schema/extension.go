@@ -55,7 +55,7 @@ func (r *reconciler) updateExtension(ctx context.Context, extension *object) err
 		return err
 	}
 	if extension.ExtensionVersion != extension.previous.ExtensionVersion {
-		if err := r.runUpdateScript(ctx, extension); err != nil {
+		if err := r.followFormatChanges(ctx, func() error { return r.runUpdateScript(ctx, extension) }); err != nil {
 			return err
 		}
 	}

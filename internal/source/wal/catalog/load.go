@@ -130,7 +130,8 @@ func (c *Catalog) readMissingValues(ctx context.Context, conn *pgx.Conn) error {
 		return err != nil || valueType.CheckSupport() != nil
 	})
 	rows, _ = conn.Query(ctx, `
-		SELECT attrelid, attnum, CASE WHEN atttypid = ANY ($1) THEN anyarray_send(attmissingval) END
+		SELECT attrelid, attnum, CASE WHEN atttypid <> ALL ($1) THEN NULL
+			WHEN (SELECT typsend::oid FROM pg_type WHERE oid = atttypid) = 0 THEN array_send(attmissingval::text::text[]) ELSE anyarray_send(attmissingval) END
 		FROM pg_attribute WHERE attmissingval IS NOT NULL`, typeOIDs)
 	var relation uint32
 	var number int16

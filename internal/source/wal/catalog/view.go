@@ -310,6 +310,8 @@ func (v *view) buildType(oid uint32) (*datum.Type, error) {
 	case 'b':
 		if send == arraySendOID || send == int2vectorSendOID || send == oidvectorSendOID {
 			return v.buildContainer(datum.NewArray, storage, v.getOID(r, typeElement))
+		} else if send == 0 {
+			return datum.NewTextOnly(storage, v.getName(r, typeName), oid), nil
 		}
 		return datum.NewBase(storage, v.getName(r, typeName), oid), nil
 	case 'd':

@@ -1,0 +1,69 @@
+package datum
+
+import (
+	"math"
+	"slices"
+	"strconv"
+)
+
+// textOnlyTypes has the conversions for ltree before 1.2 and cube before 1.5, which pg_upgrade keeps.
+var textOnlyTypes = map[string]conversion{"cube": formatCube, "ltree": formatLtree}
+
+// NewTextOnly is NewBase for a type without a send function. Its values are converted to text, as pgoutput sends them.
+func NewTextOnly(storage Storage, name string, oid uint32) *Type {
+	if textOnlyTypes[name] == nil || storage.Length != variableLength {
+		return NewUnsupported(storage, name, oid)
+	}
+	return &Type{Storage: storage, convert: textOnlyTypes[name]}
+}
+
+func formatLtree(output, payload []byte) ([]byte, error) {
+	versionOffset := len(output)
+	output, err := convertLtree(output, payload)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Delete(output, versionOffset, versionOffset+1), nil
+}
+
+// formatCube writes one corner for a point, and else two.
+func formatCube(output, payload []byte) ([]byte, error) {
+	sent, err := convertCube(nil, payload)
+	if err != nil {
+		return nil, err
+	}
+	var coordinates []float64
+	for word := range slices.Chunk(sent[4:], 8) {
+		coordinates = append(coordinates, math.Float64frombits(network.Uint64(word)))
+	}
+	dimensionCount := network.Uint32(sent) & math.MaxInt32
+	first, second := coordinates[:dimensionCount], coordinates[dimensionCount:]
+	if output = appendCorner(output, first); len(second) > 0 && !slices.Equal(first, second) {
+		output = appendCorner(append(output, ','), second)
+	}
+	return output, nil
+}
+
+func appendCorner(output []byte, coordinates []float64) []byte {
+	output = append(output, '(')
+	for index, coordinate := range coordinates {
+		if index > 0 {
+			output = append(output, ", "...)
+		}
+		output = appendFloatText(output, coordinate)
+	}
+	return append(output, ')')
+}
+
+// appendFloatText writes the output of a float8 under a positive extra_float_digits.
+func appendFloatText(output []byte, value float64) []byte {
+	switch magnitude := math.Abs(value); {
+	case math.IsInf(value, 1):
+		return append(output, "Infinity"...)
+	case math.IsInf(value, -1):
+		return append(output, "-Infinity"...)
+	case magnitude >= 1e15 || magnitude < 1e-4 && value != 0:
+		return strconv.AppendFloat(output, value, 'e', -1, 64)
+	}
+	return strconv.AppendFloat(output, value, 'f', -1, 64)
+}
