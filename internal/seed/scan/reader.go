@@ -128,6 +128,12 @@ func (r *Reader) runAndUnlock(ctx context.Context, table *Table, readsRows bool,
 	}
 	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
 	defer cancel()
+	if readsRows && !isChanged {
+		var err error
+		if isChanged, err = r.hasReadOtherTable(ctx, table, readErr != nil); err != nil {
+			return errors.Join(readErr, err)
+		}
+	}
 	if err := r.endRead(ctx); err != nil {
 		return errors.Join(readErr, err)
 	}
@@ -135,6 +141,19 @@ func (r *Reader) runAndUnlock(ctx context.Context, table *Table, readsRows bool,
 		return ErrTableChanged
 	}
 	return readErr
+}
+
+// hasReadOtherTable reports whether a read may have run between two renames of the table's schema. A GRANT also
+// changes the schema's row, so the locks of a successful read decide.
+func (r *Reader) hasReadOtherTable(ctx context.Context, table *Table, hasFailed bool) (isPossible bool, err error) {
+	err = r.snapshot.observer.queryRow(ctx, []any{&isPossible}, `SELECT NOT EXISTS (
+		SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = $1::oid AND n.xmin::text = $2::text)`, table.SourceOID, table.schemaVersion)
+	if err == nil && isPossible && !hasFailed {
+		err = r.conn.QueryRow(ctx, `SELECT bool_and(relation = $1::oid) IS NOT TRUE
+			FROM (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' OFFSET 0) locked
+			WHERE (pg_identify_object('pg_class'::regclass, relation, 0)).name = quote_ident($2::text)`, table.SourceOID, table.Name).Scan(&isPossible)
+	}
+	return isPossible, err
 }
 
 // VisitChangedTables calls visit with the index of each table whose present definition is not the snapshot's.

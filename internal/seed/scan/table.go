@@ -37,7 +37,9 @@ type Table struct {
 	// Ranges cover the table, in physical order. There is at least one.
 	Ranges []BlockRange
 
-	version            string
+	version string
+	// schemaVersion is the xmin of the schema's row.
+	schemaVersion      string
 	isMaterializedView bool
 	// baseTypes are ColumnTypes without their domains.
 	baseTypes []uint32
@@ -50,17 +52,16 @@ type BlockRange struct {
 	Bytes int64
 }
 
-// versionExpression changes with every TRUNCATE, rewrite, rename and column change of relation c.
-// It uses the xmin of the schema and the columns, so a change that was undone by a second one is noticed
-// too. The table's own xmin also changes with a GRANT or a storage parameter. Its name suffices: the
-// table that a read has used cannot be renamed before the check, because the read still locks it.
-const versionExpression = `concat_ws('/', c.relfilenode, c.relnamespace, quote_ident(c.relname), (SELECT n.xmin FROM pg_namespace n WHERE n.oid = c.relnamespace),
-    (SELECT string_agg(a.xmin::text, ',' ORDER BY a.attnum) FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0))`
+// versionExpression changes with every TRUNCATE, rewrite, rename and column change of relation c. It has no xmin, which also changes
+// with a GRANT. The table that a read has used cannot be altered before the check, because the read still locks it. Its schema can: see hasReadOtherTable.
+const versionExpression = `concat_ws('/', c.relfilenode, c.relnamespace, quote_ident(c.relname), (SELECT quote_ident(n.nspname) FROM pg_namespace n WHERE n.oid = c.relnamespace),
+    (SELECT string_agg(ROW(a.attname, a.atttypid, a.atttypmod, a.attcollation, a.attgenerated, a.atthasmissing)::text, ',' ORDER BY a.attnum)
+     FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0))`
 
 // describeSQL reads no table and takes no lock that outlives it. A type has a binary format if it
 // and every type that it contains has send and receive functions.
 const describeSQL = `
-SELECT c.oid, ` + versionExpression + `, columns.types, columns.base_types, columns.has_binary_format,
+SELECT c.oid, ` + versionExpression + `, n.xmin::text, columns.types, columns.base_types, columns.has_binary_format,
     ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' ORDER BY attnum),
     pg_stat_get_tuples_inserted(c.oid), pg_stat_get_tuples_updated(c.oid), greatest(pg_stat_get_live_tuples(c.oid), c.reltuples::int8),
     current_setting('block_size')::int8, c.reltoastrelid, c.relkind = 'm'
@@ -95,7 +96,7 @@ func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, erro
 	defer cancel()
 	err := r.runAndUnlock(ctx, described, false, func() error {
 		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
-			&described.SourceOID, &described.version, &described.ColumnTypes, &described.baseTypes, &described.HasBinaryFormat, &described.GeneratedColumns,
+			&described.SourceOID, &described.version, &described.schemaVersion, &described.ColumnTypes, &described.baseTypes, &described.HasBinaryFormat, &described.GeneratedColumns,
 			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID, &described.isMaterializedView); err != nil {
 			return err
 		}
