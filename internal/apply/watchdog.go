@@ -18,12 +18,40 @@ func (e *Engine) runWatchdog(ctx context.Context) error {
 	})
 }
 
+// RowWorkLimiter is a Session that bounds the work of its row statements. Being busy counts as progress, so nothing else ends a bad plan or a spin.
+type RowWorkLimiter interface {
+	// LimitRowWork is called periodically while commits wait for the session. It reports whether it has cancelled
+	// the running call, which then fails and leaves the session broken. It must not wait for the store.
+	LimitRowWork() (hasCancelled bool)
+}
+
+// limitAwaitedRowWork requires the mutex. The engine of a catch-up delays only its own tables, and so is exempt.
+func (e *Engine) limitAwaitedRowWork() {
+	if e.config.OnBacklog == nil || e.shared.Committed < e.config.ReplayEnd {
+		return
+	}
+	sessions := slices.Clone(e.leaderWait.sessions)
+	for task := range e.tasks {
+		if task.Stream == e.leaderWait.stream {
+			sessions = append(sessions, task.session)
+		}
+	}
+	for _, session := range sessions {
+		if limiter, ok := session.(RowWorkLimiter); ok && limiter.LimitRowWork() {
+			e.config.Counters.Watchdog.Resolutions.Add(1)
+			e.config.Logger.Error("the watchdog detected a stall", "action", "cancelling row statements that exceed their limit of CPU time", "session", session.ID())
+			return
+		}
+	}
+}
+
 // ObserveWaits includes each task that is in a call of the store without waiting for a lock.
 // A hung backend that is found now does not delay its stream's commit.
 func (e watchdogSubject) ObserveWaits() (observation watchdog.Observation) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if wait := &e.leaderWait; wait.description != "" {
+		e.limitAwaitedRowWork()
 		sessions, tasks := e.listAwaitedWork()
 		observation.RequiredSessions = slices.Clone(sessions)
 		observation.Waits = append(observation.Waits, watchdog.Wait{

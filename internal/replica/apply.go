@@ -74,7 +74,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 			"write base images": func(conn *pgx.Conn) error {
 				return s.medium.WriteImages(ctx, conn, &s.counters.Changes, s.fileGuard.VerifyFiles)
 			},
-			"find tables to copy":                     func(conn *pgx.Conn) error { return s.watchTableStates(ctx, conn) },
+			"find tables to copy":                     func(conn *pgx.Conn) error { return copier.watchTableStates(ctx, conn) },
 			"inspect the store":                       func(conn *pgx.Conn) error { return s.inspectStore(ctx, conn) },
 			"check the store's files":                 func(conn *pgx.Conn) error { return s.checkFiles(ctx, conn) },
 			"schedule checkpoints":                    func(conn *pgx.Conn) error { return s.scheduleCheckpoints(ctx, conn) },
@@ -95,7 +95,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 		ParallelChanges: uint64(s.config.ParallelRows), SegmentChanges: uint64(s.config.SegmentRows),
 		QueueBytes: s.config.QueueBytes, SpillDirectory: s.getSpillDirectory(), Counters: &s.counters, Logger: s.logger,
 		SetUpStore: func(ctx context.Context) error {
-			if err := watchdog.GuardStep(ctx, s.newWatchdogConfig(), "set up the store", func(ctx context.Context) error { return s.setUpStore(ctx, database) }); err != nil {
+			if err := watchdog.GuardStep(ctx, s.newWatchdogConfig(), "set up the store", func(ctx context.Context) error { return s.setUpStore(ctx, start, copier) }); err != nil {
 				return setUpError{err}
 			}
 			s.setUpFailureCount = 0
@@ -146,7 +146,8 @@ type setUpError struct{ error }
 func (e setUpError) Unwrap() error { return e.error }
 
 // setUpStore does what needs the locks of undecided work, and has to precede any further change of the store.
-func (s *supervisor) setUpStore(ctx context.Context, database string) error {
+func (s *supervisor) setUpStore(ctx context.Context, start commit.Decision, copier *tableCopier) error {
+	database := copier.database
 	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.fileGuard.CheckRelations(ctx, conn) }); err != nil {
 		return err
 	}
@@ -158,7 +159,7 @@ func (s *supervisor) setUpStore(ctx context.Context, database string) error {
 	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.RestoreSuspension(ctx, conn, s.publisher) }); err != nil {
 		return err
 	}
-	if err := s.resolveRejectedRow(ctx, database); err != nil {
+	if err := s.resolveRejectedRow(ctx, start, copier); err != nil {
 		return err
 	}
 	return s.openDatabase(ctx, database)

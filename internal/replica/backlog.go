@@ -14,6 +14,7 @@ import (
 	"slipstream/internal/apply"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
+	"slipstream/internal/notify"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 )
@@ -23,61 +24,83 @@ const (
 	backlogStreamID = 1
 	// maxIndexBuilds limits the tables whose key indexes are built at once.
 	maxIndexBuilds = 4
+	// maxRunningBacklogs lets a catch-up run beside a long one.
+	maxRunningBacklogs = 2
 )
 
 // backlogQueue passes backlogs from the engine to the table copier. A table whose backlog is lost is copied instead.
 type backlogQueue struct {
 	mutex    sync.Mutex
 	backlogs []apply.Backlog
+	// unfinished has the positions of the queued and of the running backlogs.
+	unfinished []change.Position
+	added      notify.Signal
 }
 
 func (q *backlogQueue) addBacklog(backlog apply.Backlog) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.backlogs = append(q.backlogs, backlog)
+	q.backlogs, q.unfinished = append(q.backlogs, backlog), append(q.unfinished, backlog.Position)
+	q.added.Broadcast()
 }
 
-func (q *backlogQueue) takeBacklog() (oldest apply.Backlog, isFound bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if isFound = len(q.backlogs) > 0; isFound {
+// takeBacklog waits for the oldest backlog. The caller calls finishBacklog.
+func (q *backlogQueue) takeBacklog(ctx context.Context) (oldest apply.Backlog, err error) {
+	err = q.added.WaitUntil(ctx, &q.mutex, func() bool {
+		if len(q.backlogs) == 0 {
+			return false
+		}
 		oldest = q.backlogs[0]
 		q.backlogs = slices.Delete(q.backlogs, 0, 1)
-	}
-	return oldest, isFound
+		return true
+	})
+	return oldest, err
 }
 
-func (q *backlogQueue) isEmpty() bool {
+func (q *backlogQueue) finishBacklog(backlog apply.Backlog) {
+	backlog.Close()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.backlogs) == 0
+	q.unfinished = slices.DeleteFunc(q.unfinished, func(position change.Position) bool { return position == backlog.Position })
 }
 
+// hasBacklog reports whether an unfinished backlog will make the table ready.
+func (q *backlogQueue) hasBacklog(table schema.Table) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.ContainsFunc(q.unfinished, func(position change.Position) bool { return table.Reason == schema.FormatCatchUpReason(position) })
+}
+
+// discardBacklogs follows the end of the engine and of the copier.
 func (q *backlogQueue) discardBacklogs() {
-	for backlog, isFound := q.takeBacklog(); isFound; backlog, isFound = q.takeBacklog() {
+	for _, backlog := range q.backlogs {
 		backlog.Close()
 	}
 }
 
 // acceptBacklog is apply.Config.OnBacklog.
-func (c *tableCopier) acceptBacklog(backlog apply.Backlog) {
-	c.backlogs.addBacklog(backlog)
-	c.requestTableCopy()
-}
+func (c *tableCopier) acceptBacklog(backlog apply.Backlog) { c.backlogs.addBacklog(backlog) }
 
-// applyBacklogs lets the tables catch up whose rows a commit has postponed. They need no copy, unless that fails.
-func (c *tableCopier) applyBacklogs(ctx context.Context) error {
-	for backlog, isFound := c.backlogs.takeBacklog(); isFound; backlog, isFound = c.backlogs.takeBacklog() {
-		err := c.useDatabase(ctx, c.database, func(conn *pgx.Conn) error { return c.applyBacklog(ctx, conn, backlog) })
-		if backlog.Close(); err != nil {
-			c.requestTableCopy()
-			return fmt.Errorf("apply the postponed rows of the commit at %s: %w", backlog.Position, err)
+// applyBacklogs lets the tables catch up whose rows a commit has postponed. They need no copy, unless that fails. It returns like run.
+func (c *tableCopier) applyBacklogs(ctx context.Context, slot int) error {
+	for {
+		backlog, err := c.backlogs.takeBacklog(ctx)
+		if err != nil {
+			return err
 		}
+		err = c.runWithLockPriority(ctx, c.database, func(conn *pgx.Conn) error { return c.applyBacklog(ctx, conn, backlog, slot) })
+		c.backlogs.finishBacklog(backlog)
+		if c.setSlotBusy(slot, false); err == nil || ctx.Err() != nil {
+			continue
+		}
+		if err = fmt.Errorf("apply the postponed rows of the commit at %s: %w", backlog.Position, err); needsApplyRestart(err) {
+			return err
+		}
+		c.logger.Warn("a table copy will be repeated", "reason", err)
 	}
-	return nil
 }
 
-func (c *tableCopier) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog apply.Backlog) error {
+func (c *tableCopier) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog apply.Backlog, slot int) error {
 	startTime := time.Now()
 	tables, err := schema.LoadUnavailableTables(ctx, conn)
 	if tables = slices.DeleteFunc(tables, func(table schema.Table) bool { return table.Reason != schema.FormatCatchUpReason(backlog.Position) }); len(tables) == 0 {
@@ -92,18 +115,18 @@ func (c *tableCopier) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog 
 	if err != nil || len(guard.tables) == 0 {
 		return err
 	}
-	c.setTableCopyState(true, nil)
+	c.setSlotBusy(slot, true)
 	var builds errgroup.Group
 	builds.SetLimit(maxIndexBuilds)
 	for _, table := range guard.tables {
 		builds.Go(func() error {
-			return c.useDatabase(ctx, c.database, func(conn *pgx.Conn) error { return schema.FillLookupIndex(ctx, conn, table) })
+			return c.useCopyConnection(ctx, c.database, func(conn *pgx.Conn) error { return schema.FillLookupIndex(ctx, conn, table) })
 		})
 	}
 	if err := builds.Wait(); err != nil {
 		return err
 	}
-	if err := c.catchUp(ctx, guard, backlog); err != nil {
+	if err := c.catchUp(ctx, guard, backlog, slot); err != nil {
 		return err
 	}
 	c.logger.Info("tables have caught up with a large transaction", "tables", listTableNames(guard.tables), "duration", time.Since(startTime).Round(time.Millisecond))

@@ -31,8 +31,8 @@ const (
 var errHandoverTimeout = errors.New("the copied tables did not reach the replica's position in time")
 
 // catchUp applies the backlog of the guarded tables and their later changes, and hands the tables over to c.engine.
-func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, backlog apply.Backlog) error {
-	config := store.Config{Server: c.server, Database: c.database, Schema: c.config.Schema}
+func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, backlog apply.Backlog, slot int) error {
+	config := store.Config{Server: c.server, Database: c.database, Schema: c.config.Schema, AuxiliarySlot: slot}
 	// Nothing commits after a schema change of the main engine has outdated its SQL. A statement that a rename has sent
 	// to another table ran after that rename's commit, which has increased the Revision that the guard compares.
 	// ctx outlasts the engine, whose end must not close the guard's connection.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/admin"
+	"slipstream/internal/apply"
+	"slipstream/internal/apply/commit"
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
@@ -79,21 +82,33 @@ func (s *supervisor) recordRejectedRow(err error) bool {
 	}
 	s.logger.Warn("an index or a table of the store has rejected a row; resuming without that index or table", "error", err)
 	state.unresolved, state.failureTime = rejected, time.Now()
-	if !slices.Contains(s.config.Schema.AlwaysCopiedTables, rejected.Table) {
-		s.config.Schema.AlwaysCopiedTables = append(s.config.Schema.AlwaysCopiedTables, rejected.Table)
-	}
 	return true
 }
 
-func (s *supervisor) resolveRejectedRow(ctx context.Context, database string) error {
-	if s.rejectedRow.unresolved == nil {
+// resolveRejectedRow takes the store's latest decision, and the copier of the run of apply that starts from it.
+func (s *supervisor) resolveRejectedRow(ctx context.Context, start commit.Decision, copier *tableCopier) error {
+	rejected := s.rejectedRow.unresolved
+	if rejected == nil {
 		return nil
 	}
-	err := s.runWithLockPriority(ctx, database, func(conn *pgx.Conn) error { return schema.ResolveRejectedRow(ctx, conn, s.rejectedRow.unresolved) })
-	if err == nil {
-		s.rejectedRow.unresolved = nil
-	}
-	return err
+	return s.runWithLockPriority(ctx, copier.database, func(conn *pgx.Conn) error {
+		tables, err := schema.LoadTablesByID(ctx, conn, []change.TableID{rejected.Table})
+		if err != nil {
+			return err
+		}
+		if alwaysCopied := &s.config.Schema.AlwaysCopiedTables; (len(tables) == 0 || tables[0].State != schema.TableReady) && !slices.Contains(*alwaysCopied, rejected.Table) {
+			*alwaysCopied = append(*alwaysCopied, rejected.Table)
+			return fmt.Errorf("apply starts again to copy table %d, which the failed transaction itself makes ready", rejected.Table)
+		}
+		needsCatchUp, err := schema.ResolveRejectedRow(ctx, conn, rejected, start.Position)
+		if needsCatchUp {
+			copier.acceptBacklog(apply.Backlog{History: start.History, Position: start.Position, Close: func() {}})
+		}
+		if err == nil {
+			s.rejectedRow.unresolved = nil
+		}
+		return err
+	})
 }
 
 // isRejectedWritePending relies on the order of commits: a heartbeat that was requested after the failure follows the failed write.

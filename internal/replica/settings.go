@@ -24,11 +24,12 @@ const (
 
 // buildStoreSettings returns the store's parameters. StoreSettings may override any but those that a promise depends on.
 func buildStoreSettings(config Config, installation postgres.Installation) (map[string]string, error) {
-	// A table copy runs a second Engine.
-	applyConnections := apply.CountMaxSessions(config.MaxWorkers, config.WorkersPerTransaction) + apply.CountMaxSessions(catchUpMaxWorkers, catchUpMaxWorkers)
+	// A table copy and each backlog run a further Engine.
+	catchUpConnections := slotCount * apply.CountMaxSessions(catchUpMaxWorkers, catchUpMaxWorkers)
+	applyConnections := apply.CountMaxSessions(config.MaxWorkers, config.WorkersPerTransaction) + catchUpConnections
 	// Crash recovery fails if more transactions are prepared than the limit allows, so a lower MaxWorkers does not lower it.
 	// Release d656498 could prepare three for each worker that the configuration names.
-	preparedCount := max(applyConnections+2*config.MaxWorkers, apply.CountMaxSessions(0, 0)+apply.CountMaxSessions(catchUpMaxWorkers, catchUpMaxWorkers))
+	preparedCount := max(applyConnections+2*config.MaxWorkers, apply.CountMaxSessions(0, 0)+catchUpConnections)
 	required := map[string]string{
 		"fsync": "on", "full_page_writes": "on", "listen_addresses": "",
 		// Only the replica's own sessions may write, and not one that an extension's function starts.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
@@ -48,13 +49,21 @@ var errCopyOutdated = errors.New("a schema change has made the copy invalid")
 //  4. Between two commits of the first engine, the second reaches the same position, and the
 //     tables become ready if their generation is still the same.
 //
-// A table for which a commit has postponed rows begins with step 3 (backlog.go).
+// A table for which a commit has postponed rows begins with step 3 (backlog.go), and waits for no copy.
 type tableCopier struct {
 	*node
 	engine   *apply.Engine
 	database string
 	backlogs backlogQueue
+	// isSlotBusy is guarded by node.mutex.
+	isSlotBusy [slotCount]bool
 }
+
+// Each goroutine of a tableCopier has a store.Config.AuxiliarySlot. Those after copySlot apply backlogs.
+const (
+	copySlot  = 0
+	slotCount = 1 + maxRunningBacklogs
+)
 
 // requestTableCopy makes the copier look for work.
 func (n *node) requestTableCopy() {
@@ -65,24 +74,49 @@ func (n *node) requestTableCopy() {
 }
 
 // watchTableStates requests a copy while a table needs one.
-func (n *node) watchTableStates(ctx context.Context, conn *pgx.Conn) error {
+func (c *tableCopier) watchTableStates(ctx context.Context, conn *pgx.Conn) error {
 	return notify.RepeatPeriodically(ctx, tableStatePollPeriod, func() error {
-		needsCopy, err := schema.HasCopyingTable(ctx, conn)
-		if needsCopy {
-			n.requestTableCopy()
+		if hasCandidate, err := schema.HasCopyingTable(ctx, conn); !hasCandidate {
+			return err
+		}
+		tables, err := c.listTablesWithoutBacklog(ctx, conn)
+		if len(tables) > 0 {
+			c.requestTableCopy()
 		}
 		return err
 	})
 }
 
-func (n *node) setTableCopyState(isRunning bool, err error) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.isCopyingTables, n.tableCopyError = isRunning, err
+func (c *tableCopier) setSlotBusy(slot int, isBusy bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isSlotBusy[slot] = isBusy
+	c.isCopyingTables = slices.Contains(c.isSlotBusy[:], true)
 }
 
-// run copies tables until ctx ends. A failed copy stops apply only if the store has to be restarted, an index dropped or the table refused.
+func (c *tableCopier) setTableCopyState(isRunning bool, err error) {
+	c.setSlotBusy(copySlot, isRunning)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.tableCopyError = err
+}
+
+// run copies tables and applies backlogs until ctx ends, or until a failure needsApplyRestart.
 func (c *tableCopier) run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.runCopies(ctx) })
+	for slot := copySlot + 1; slot < slotCount; slot++ {
+		group.Go(func() error { return c.applyBacklogs(ctx, slot) })
+	}
+	return group.Wait()
+}
+
+// needsApplyRestart reports whether the store has to be restarted, an index dropped or the table refused.
+func needsApplyRestart(err error) bool {
+	return errors.Is(err, watchdog.ErrHung) || schema.IsRejectedEntry(err) || errors.As(err, &change.InexactRowError{})
+}
+
+func (c *tableCopier) runCopies(ctx context.Context) error {
 	defer c.setTableCopyState(false, nil)
 	var failure error
 	for failureCount := 0; ; {
@@ -91,17 +125,14 @@ func (c *tableCopier) run(ctx context.Context) error {
 			return ctx.Err()
 		case <-c.tableCopyRequests:
 		}
-		err := c.applyBacklogs(ctx)
-		if err == nil {
-			c.waitUntilFresh(ctx)
-			err = c.useDatabase(ctx, c.database, func(conn *pgx.Conn) error { return c.attemptCopy(ctx, conn, failureCount, failure) })
-		}
+		c.waitUntilFresh(ctx)
+		err := c.runWithLockPriority(ctx, c.database, func(conn *pgx.Conn) error { return c.attemptCopy(ctx, conn, failureCount, failure) })
 		if failure = err; err == nil || ctx.Err() != nil {
 			failureCount = 0
 			c.setTableCopyState(false, nil)
 			continue
 		}
-		if errors.Is(err, watchdog.ErrHung) || schema.IsRejectedEntry(err) || errors.As(err, &change.InexactRowError{}) {
+		if needsApplyRestart(err) {
 			return err
 		}
 		c.logger.Warn("a table copy will be repeated", "reason", err)
@@ -114,19 +145,38 @@ func (c *tableCopier) run(ctx context.Context) error {
 	}
 }
 
+// listTablesWithoutBacklog returns the tables in schema.TableCopying for which no backlog is queued or running.
+func (c *tableCopier) listTablesWithoutBacklog(ctx context.Context, conn *pgx.Conn) ([]schema.Table, error) {
+	tables, err := schema.LoadUnavailableTables(ctx, conn)
+	return slices.DeleteFunc(tables, func(table schema.Table) bool {
+		return table.State != schema.TableCopying || c.backlogs.hasBacklog(table)
+	}), err
+}
+
+// listTablesToCopy includes a table that is catching up only if its backlog is lost.
+func (c *tableCopier) listTablesToCopy(ctx context.Context, conn *pgx.Conn) ([]schema.Table, error) {
+	earlier, err := c.listTablesWithoutBacklog(ctx, conn)
+	if !slices.ContainsFunc(earlier, schema.Table.IsCatchingUp) {
+		return earlier, err
+	}
+	// The engine hands a backlog over only after its commit.
+	if err := runBetweenCommits(c.engine, func(change.Position) error { return nil }); err != nil {
+		return nil, err
+	}
+	earlier = slices.DeleteFunc(earlier, c.backlogs.hasBacklog)
+	tables, err := c.listTablesWithoutBacklog(ctx, conn)
+	return slices.DeleteFunc(tables, func(table schema.Table) bool {
+		return table.IsCatchingUp() && !slices.ContainsFunc(earlier, func(other schema.Table) bool { return other.Reason == table.Reason })
+	}), err
+}
+
 // attemptCopy follows failureCount consecutive failures, the last of which is failure.
 func (c *tableCopier) attemptCopy(ctx context.Context, conn *pgx.Conn, failureCount int, failure error) error {
-	tables, err := schema.LoadUnavailableTables(ctx, conn)
-	if tables = slices.DeleteFunc(tables, func(table schema.Table) bool { return table.State != schema.TableCopying }); len(tables) == 0 {
+	tables, err := c.listTablesToCopy(ctx, conn)
+	if len(tables) == 0 {
 		return err
 	}
 	defer c.requestTableCopy()
-	if slices.ContainsFunc(tables, schema.Table.IsCatchingUp) {
-		// The engine hands a backlog over only after its commit.
-		if err := runBetweenCommits(c.engine, func(change.Position) error { return nil }); err != nil || !c.backlogs.isEmpty() {
-			return err
-		}
-	}
 	if failureCount > 1 {
 		// One table that cannot be copied must not hold back the others. Each is tried with both sources.
 		tables = tables[failureCount/2%len(tables):][:1]
@@ -171,7 +221,7 @@ func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []s
 	if len(guard.tables) == 0 {
 		return errCopyOutdated
 	}
-	if err := c.catchUp(ctx, guard, apply.Backlog{History: source.History, Position: source.Position}); err != nil {
+	if err := c.catchUp(ctx, guard, apply.Backlog{History: source.History, Position: source.Position}, copySlot); err != nil {
 		return fmt.Errorf("apply the changes since the copy: %w", err)
 	}
 	c.logger.Info("copied tables", "tables", listTableNames(guard.tables), "duration", time.Since(startTime).Round(time.Millisecond))

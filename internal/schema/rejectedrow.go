@@ -110,7 +110,7 @@ func ClassifyWriteError(table change.TableID, err error) error {
 
 // IsConclusive reports whether the error is known to recur. Any other can come from a cached definition that is outdated.
 func (e *RejectedRowError) IsConclusive() bool {
-	return IsRejectedEntry(e) || IsOversizedRow(e) || IsPartitionViolation(e) || errors.As(e, &change.InexactRowError{})
+	return errors.Is(e, ErrSlowRows) || IsRejectedEntry(e) || IsOversizedRow(e) || IsPartitionViolation(e) || errors.As(e, &change.InexactRowError{})
 }
 
 // IsDuplicateKey reports whether the table already has a row with the written key.
@@ -124,17 +124,22 @@ func (e *RejectedRowError) IsDuplicateKey() bool {
 // So it is after an inexact row. If no index is the cause, the table is copied.
 //
 // Apply must be stopped. RunMaintenance must not run before the write has been repeated. A refusal waits for the table's readers.
-func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *RejectedRowError) error {
-	err := pgx.BeginFunc(ctx, store, func(pgx.Tx) error {
+// With needsCatchUp, which follows ErrSlowRows, the table lacks only the commits after the store's position.
+func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *RejectedRowError, position change.Position) (needsCatchUp bool, _ error) {
+	err := pgx.BeginFunc(ctx, store, func(pgx.Tx) (err error) {
 		if _, err := store.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")+"SET LOCAL lock_timeout = '10s'"); err != nil {
+			return err
+		}
+		if errors.Is(rejected, ErrSlowRows) {
+			needsCatchUp, err = session{store}.suspendSlowTable(ctx, rejected.Table, position)
 			return err
 		}
 		return session{store}.resolveRejectedRow(ctx, rejected)
 	})
 	if err != nil {
-		return fmt.Errorf("resolve a rejected row of table %d: %w", rejected.Table, err)
+		return false, fmt.Errorf("resolve a rejected row of table %d: %w", rejected.Table, err)
 	}
-	return nil
+	return needsCatchUp, nil
 }
 
 func (s session) resolveRejectedRow(ctx context.Context, rejected *RejectedRowError) error {

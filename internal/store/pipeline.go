@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -64,6 +65,7 @@ type pipeline struct {
 	nameCount    int
 	unconfirmed  []*statement // parsed in this round trip
 	expectations []expectation
+	rowWork      rowWork
 }
 
 // valueReference is data that belongs before an offset of pipeline.buffer.
@@ -216,6 +218,7 @@ func (p *pipeline) runStatements() error {
 	}
 	p.beginMessage('S')
 	p.endMessage()
+	p.rowWork.begin(p.expectations, len(p.buffer)+p.referencedBytes)
 	var writer sync.WaitGroup
 	if len(p.buffer)+p.referencedBytes <= maxInlineWriteBytes {
 		p.writeMessages()
@@ -223,6 +226,13 @@ func (p *pipeline) runStatements() error {
 		writer.Go(p.writeMessages)
 	}
 	err := p.readResponses()
+	if table := p.rowWork.end(); table != 0 {
+		if running, isKnown := errors.AsType[*rowset.TableError](err); isKnown {
+			table = running.Table
+		}
+		// The signal can still be on its way. A broken session also keeps a worker from repeating the statements.
+		p.isBroken, err = true, schema.NewRejectedRowError(table, schema.ErrSlowRows)
+	}
 	writer.Wait()
 	clear(p.expectations)
 	p.references, p.referencedBytes = nil, 0

@@ -31,6 +31,7 @@ const Superuser = "slipstream_store"
 const (
 	applicationName          = "slipstream-apply"
 	auxiliaryApplicationName = applicationName + "-auxiliary"
+	backlogApplicationName   = applicationName + "-backlog-"
 	copyApplicationName      = applicationName + "-copy"
 )
 
@@ -43,6 +44,8 @@ type Config struct {
 	// copy. It writes only these tables, whatever their state, ignores schema changes and
 	// records no position, so its work is void after a failure.
 	AuxiliaryTables []change.TableID
+	// AuxiliarySlot, from 0 to 9, differs between the auxiliary stores that are open at once. Each ends only the earlier work of its own slot.
+	AuxiliarySlot int
 	// BeforeCommit, if set, runs after a transaction's last write. Its error prevents the commit,
 	// and so that of the prepared transactions which the transaction decides.
 	BeforeCommit func() error
@@ -69,7 +72,9 @@ var _ apply.Store = (*Store)(nil)
 // Open ends the sessions of earlier incarnations. Their prepared and pending work remains for commit.Recover.
 func Open(ctx context.Context, config Config) (*Store, error) {
 	store := &Store{Inspector: inspector.New(config.Server), config: config, name: applicationName, incarnation: rand.Text(), inserts: fillfactor.NewInsertObserver()}
-	if store.isAuxiliary() {
+	if config.AuxiliarySlot > 0 {
+		store.name = fmt.Sprint(backlogApplicationName, config.AuxiliarySlot)
+	} else if store.isAuxiliary() {
 		store.name = auxiliaryApplicationName
 	}
 	var err error
