@@ -133,6 +133,8 @@ func (c *testCluster) reload(statements ...string) {
 	marker := c.query(c.PrimaryDSN, "SELECT current_setting('geqo_generations')::int + 1")
 	c.exec(append(statements, "ALTER SYSTEM SET geqo_generations = "+marker, "SELECT pg_reload_conf()")...)
 	c.waitForBoth("", "SHOW geqo_generations", marker)
+	// The store loads the settings before it commits the transaction that has the login rules.
+	c.waitForReplica("", "SET slipstream.max_staleness = 0; SELECT 1", "1")
 }
 
 func (c *testCluster) restartReplica() {

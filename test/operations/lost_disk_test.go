@@ -17,6 +17,7 @@ const hasTemporarySlotSQL = "SELECT EXISTS (SELECT FROM pg_replication_slots WHE
 func restartWithEmptyDisk(t *testing.T, node *cluster.Node) {
 	t.Helper()
 	node.Kill()
+	testsupport.RequireNoError(t, node.KillStore()) // Its processes can still be creating files.
 	testsupport.RequireNoError(t, os.RemoveAll(node.DataDirectory))
 	testsupport.RequireNoError(t, node.Start())
 }

@@ -1,7 +1,10 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -12,6 +15,7 @@ import (
 	"slipstream/internal/lab/checker"
 	"slipstream/internal/medium"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 // TestOracleMatchesPrimaryAcrossCrashes checks the oracle without the product: after a crash and a restart
@@ -45,6 +49,7 @@ func TestOracleMatchesPrimaryAcrossCrashes(t *testing.T) {
 		recording.record(checker.Event{Fault: &fault})
 	}
 	waitForTransactions()
+	waitForWholeWorkload(t, recording)
 	if err := recording.finish(context.Background()); err != nil {
 		t.Fatal(err)
 	}
@@ -64,6 +69,31 @@ func TestOracleMatchesPrimaryAcrossCrashes(t *testing.T) {
 	if freight := report.Freight; freight.BookingRate == 0 || freight.Rebills[checker.Rebill] == 0 {
 		t.Errorf("freight = %+v, expected bookings and rebills", freight)
 	}
+}
+
+// waitForWholeWorkload waits until the history has commits, an abort, half of the job kinds, a rebill, and bookings after this call.
+func waitForWholeWorkload(t *testing.T, recording *recording) {
+	startTime := recording.now()
+	pgtest.WaitUntil(t, "every part of the workload has run", func() bool {
+		recording.mutex.Lock()
+		flushErr := recording.buffer.Flush()
+		content, readErr := os.ReadFile(recording.file.Name())
+		recording.mutex.Unlock()
+		history, err := checker.ReadHistory(bytes.NewReader(content))
+		testsupport.RequireNoError(t, errors.Join(flushErr, readErr, err))
+		outcomeCounts, jobKinds := map[checker.Outcome]int{}, map[string]bool{}
+		for _, transaction := range history.Transactions {
+			if outcomeCounts[transaction.Outcome]++; transaction.IsJob && transaction.Outcome == checker.Committed {
+				jobKinds[transaction.Kind] = true
+			}
+		}
+		var hasRebill, hasBookings bool
+		for _, write := range history.FreightWrites {
+			hasRebill = hasRebill || write.Kind == checker.Rebill && write.Failure == nil
+			hasBookings = hasBookings || write.Kind == checker.Bookings && write.Count > 0 && write.Start > startTime
+		}
+		return outcomeCounts[checker.Committed] >= 1000 && outcomeCounts[checker.Aborted] > 0 && len(jobKinds) >= len(jobs)/2 && hasRebill && hasBookings
+	})
 }
 
 func TestScheduleIsSeededAndCoversEveryKind(t *testing.T) {
