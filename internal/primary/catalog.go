@@ -58,9 +58,9 @@ var catalogChecks = []struct {
 		FROM pg_namespace n JOIN pg_roles r ON r.oid = n.nspowner
 		WHERE n.nspname = 'slipstream' AND r.rolname <> current_user AND NOT r.rolsuper`},
 	{SeverityError, `
-		SELECT 'a publication named slipstream exists, but set-up did not create it',
-		       'ALTER PUBLICATION slipstream RENAME TO another_name;'
-		FROM pg_publication WHERE pubname = 'slipstream' AND NOT EXISTS (
+		SELECT format('a publication named %s exists, but set-up did not create it', pubname),
+		       format('ALTER PUBLICATION %s RENAME TO another_name;', pubname)
+		FROM pg_publication WHERE ` + isOwnPublicationSQL + ` AND NOT ` + hasAllPublicationsSQL + ` AND NOT EXISTS (
 		    SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE n.nspname = 'slipstream' AND c.relname = 'heartbeat')`},
 	{SeverityWarning, `
 		SELECT format('publication %I is FOR ALL TABLES, so its subscribers will receive the tables of schema slipstream and can stop on them', pubname),

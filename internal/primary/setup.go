@@ -14,7 +14,7 @@ import (
 // Names of the objects that set-up creates and that the sources read.
 const (
 	SchemaName        = "slipstream"
-	PublicationName   = "slipstream"
+	PublicationName   = capture.PublicationName
 	HeartbeatTable    = "heartbeat"
 	SchemaChangeTable = "schema_change"
 )

@@ -65,14 +65,17 @@ func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 		return report, err
 	}
 
-	var hasSchema bool
-	if err := conn.QueryRow(ctx, "SELECT coalesce(to_regclass('slipstream.heartbeat')::oid, to_regproc('slipstream.capture_event')::oid) IS NOT NULL").Scan(&hasSchema); err != nil || !hasSchema {
+	// A publication of the same name is the user's, unless something shows that set-up has run in this database.
+	var hasSchema, hasPublications bool
+	err = conn.QueryRow(ctx, "SELECT coalesce(to_regclass('slipstream.heartbeat')::oid, to_regproc('slipstream.capture_event')::oid) IS NOT NULL, "+
+		hasAllPublicationsSQL).Scan(&hasSchema, &hasPublications)
+	if err != nil || !hasSchema && !hasPublications {
 		return report, err
 	}
 	if err := runScript(ctx, conn, wrapInTransaction(capture.UninstallSQL()+"\nDROP SCHEMA IF EXISTS slipstream CASCADE;")); err != nil {
 		return report, fmt.Errorf("drop the schema slipstream: %w", err)
 	}
-	report.DroppedSchema = true
+	report.DroppedSchema = hasSchema
 	return report, nil
 }
 

@@ -233,14 +233,6 @@ func FuzzParsePayload(f *testing.F) {
 	})
 }
 
-func TestIdentityIndexIsKeptWithoutARelay(t *testing.T) {
-	t.Parallel()
-	p := startPrimary(t, "CREATE TABLE t (id int NOT NULL); CREATE UNIQUE INDEX i ON t (id); ALTER TABLE t REPLICA IDENTITY USING INDEX i; CREATE INDEX other ON t (id)")
-	p.exec("DROP INDEX CONCURRENTLY other")
-	checkError(t, p.primary, "DROP INDEX CONCURRENTLY public.i", "no Slipstream relay unpublished table public.t")
-	p.exec("UPDATE t SET id = 1; DROP INDEX i; UPDATE t SET id = 2")
-}
-
 func TestSeedScansNoCatalogPerTable(t *testing.T) {
 	t.Parallel()
 	p := startPrimary(t, `DO $$ BEGIN FOR n IN 1 .. 60 LOOP EXECUTE format('CREATE TABLE t%s (id serial PRIMARY KEY, a text UNIQUE)', n); END LOOP; END $$`)

@@ -153,6 +153,9 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 		}
 	}
 	isChanged := o.previous == nil || !reflect.DeepEqual(&o.definition, merged)
+	if version := e.Definition["version"]; o.Class == classReplication && bytes.HasPrefix(version, []byte(`"`)) && !bytes.Equal(version, o.fields["version"]) {
+		o.dirty, o.writer = true, max(r.payload.XID, e.Writer) // The table has moved from a staging publication, which only audits notice.
+	}
 	o.definition = *merged
 	maps.Copy(o.fields, e.Definition)
 	if !isChanged && (!isWritten || o.Class == classRole) {

@@ -219,7 +219,7 @@ func (p *pair) replay() error {
 func (p *pair) replayLog() error {
 	ctx := p.t.Context()
 	messages, err := queryRows(ctx, p.primary, pgx.RowTo[[]byte],
-		"SELECT data FROM pg_logical_slot_get_binary_changes('test', NULL, NULL, 'proto_version', '1', 'publication_names', 'slipstream')")
+		"SELECT data FROM pg_logical_slot_get_binary_changes('test', NULL, NULL, 'proto_version', '1', 'publication_names', $1)", strings.Join(capture.PublicationNames, ","))
 	p.must(err)
 	observeStore := choose(p.observeStore != nil, p.observeStore, func() {})
 	relations := map[uint32]*pglogrepl.RelationMessage{}

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -62,6 +63,16 @@ func TestRestoresSucceedAndReachReplicas(t *testing.T) {
 			}
 			checkSeeds(t, c, restore.command, seedCount, "")
 		}
+
+		c.ExecPrimary(t, `DROP TABLE total, entry, "a ""b"";"; DROP SCHEMA slow CASCADE`)
+		runTool("pg_restore", "--section=pre-data", "--section=data", archive, "--dbname="+c.PrimaryDSN)
+		pgtest.WaitUntil(t, "the relay has completed the restored objects", func() bool {
+			_, err := queryReplica(t, c, "0", "SELECT 1 FROM total")
+			return strings.Contains(fmt.Sprint(err), "no primary key")
+		})
+		runTool("pg_restore", "--section=post-data", archive, "--dbname="+c.PrimaryDSN)
+		checkRecovery(t, c, "a restore in sections", nil)
+		seedCount = int(c.GetReplicaStatus(t, 0).SeedCount)
 
 		c.ExecPrimary(t, "CREATE DATABASE other")
 		otherDSN := c.PrimaryDSN + "&dbname=other"

@@ -285,6 +285,11 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 				}
 				isClaimed = true
 			}
+			if o.getIdentity().Source == SourceWAL { // The decoder reads every publication, and pgoutput those of its connection.
+				if _, err := primary.EnablePublications(ctx, conn.PgConn(), o.getIdentity().getSlotName()); err != nil {
+					return err
+				}
+			}
 			return errors.Join(o.catalogs.pollAccessIfDue(ctx, conn), capture.UpdateDeferredTables(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn))
 		})
 		if notify.Sleep(ctx, pollInterval) && err != nil {

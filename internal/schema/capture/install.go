@@ -15,7 +15,11 @@ import (
 var sqlFiles embed.FS
 
 func readSQL(names ...string) string {
-	return strings.ReplaceAll(script.Read(sqlFiles, names...), "/* eligibility query */", script.Read(sqlFiles, "eligibility"))
+	publications, staging := strings.Join(PublicationNames, ", "), strings.Join(listStagingPublications(), ", ")
+	return strings.NewReplacer("/* publications */", publications, "/* staging publications */", staging,
+		"/* publication oids */", "ARRAY(SELECT oid FROM pg_catalog.pg_publication WHERE pubname = ANY ('{"+publications+"}'))",
+		"/* staging versions */", "SELECT ARRAY(SELECT (oid, xmin) FROM pg_publication WHERE pubname = ANY ('{"+staging+"}') ORDER BY oid)::text",
+	).Replace(strings.ReplaceAll(script.Read(sqlFiles, names...), "/* eligibility query */", script.Read(sqlFiles, "eligibility")))
 }
 
 // primaryScripts make up InstallSQL. The event triggers fire during an upgrade, so a script precedes those that call its functions.
@@ -23,7 +27,7 @@ var primaryScripts = []string{
 	"primary_prepare", "primary_common", "primary_lock", "primary_snapshot", "primary_commit", "deparse", "bindings",
 	"extension_members", "primary_extension", "primary_domain", "primary_version",
 	"settings", "primary_configuration", "primary_builtin_privileges",
-	"primary_describe", "primary_repeat", "primary_seed", "primary_materialized_view", "primary_publication", "primary_type_change", "primary_grant", "primary_inspect", "primary_trigger",
+	"primary_describe", "primary_repeat", "primary_seed", "primary_materialized_view", "primary_publication", "primary_staging", "primary_type_change", "primary_grant", "primary_inspect", "primary_trigger",
 	"primary_concurrent", "primary_guard", "primary_restore", "primary_start", "primary_access", "primary_untriggered", "primary_audit", "primary_activate",
 }
 

@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"log/slog"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -189,6 +190,10 @@ func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isSt
 	if s.durable.Load() > uint64(after) {
 		s.durable.Store(uint64(after))
 	}
+	publications, err := s.enablePublications(ctx, conn)
+	if err != nil {
+		return result, err
+	}
 	server, confirmed, err := s.prepare(ctx, conn, after)
 	if err != nil {
 		return result, err
@@ -226,7 +231,7 @@ func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isSt
 	group.Go(func() error {
 		err := receiver.start(fmt.Sprintf(
 			`START_REPLICATION SLOT "%s" LOGICAL %s (proto_version '2', publication_names '%s', binary 'true', streaming '%t')`,
-			s.config.SlotName, start, primary.PublicationName, isStreaming))
+			s.config.SlotName, start, strings.Join(publications, ","), isStreaming))
 		if err != nil {
 			return fmt.Errorf("start replication from slot %s: %w", s.config.SlotName, err)
 		}
@@ -260,6 +265,12 @@ func (s *logicalSource) connect(ctx context.Context) (*pgconn.PgConn, change.Lin
 		return nil, change.Lineage{}, err
 	}
 	return conn, lineage, nil
+}
+
+func (s *logicalSource) enablePublications(ctx context.Context, conn *pgconn.PgConn) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return primary.EnablePublications(ctx, conn, s.config.SlotName)
 }
 
 // prepare checks that the server can deliver every commit after after, and leaves conn idle with

@@ -6,7 +6,7 @@ SELECT c.oid, CASE
     WHEN c.relpersistence <> 'p' THEN 'it is unlogged'
     -- Only a member of its owner can publish a table. One that is published stays so under another owner.
     WHEN NOT pg_catalog.pg_has_role(publisher.role_name, c.relowner, 'USAGE') AND NOT EXISTS (
-        SELECT FROM pg_catalog.pg_publication_rel WHERE prrelid = c.oid AND prpubid = publisher.publication_oid OFFSET 0)
+        SELECT FROM pg_catalog.pg_publication_rel WHERE prrelid = c.oid AND prpubid = ANY (/* publication oids */) OFFSET 0)
         THEN format('Slipstream''s role %I on the primary is not a member of its owner %s', publisher.role_name, c.relowner::regrole)
     WHEN bad_column.reason IS NOT NULL THEN bad_column.reason
     WHEN c.relkind = 'm' THEN NULL
@@ -20,8 +20,8 @@ SELECT c.oid, CASE
     WHEN key.columns IS NULL THEN 'it has no primary key; add one, or set REPLICA IDENTITY FULL'
     ELSE key.reason END AS reason,
     CASE WHEN key.reason IS NULL AND c.relkind <> 'm' THEN key.columns END AS key
-FROM (SELECT min(oid), coalesce(pg_catalog.pg_get_userbyid(min(pubowner)), current_user) FROM pg_catalog.pg_publication WHERE pubname = 'slipstream')
-    publisher(publication_oid, role_name)
+FROM (SELECT coalesce(pg_catalog.pg_get_userbyid(min(pubowner)), current_user) FROM pg_catalog.pg_publication WHERE pubname = 'slipstream')
+    publisher(role_name)
 CROSS JOIN pg_catalog.pg_class c
 LEFT JOIN LATERAL (
     SELECT k.columns, CASE

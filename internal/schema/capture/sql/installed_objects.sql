@@ -8,6 +8,9 @@ SELECT format('event trigger %I', evtname), tableoid, oid, xmin, concat_ws(' ', 
 UNION ALL
 SELECT 'publication slipstream', tableoid, oid, xmin, concat_ws(' ', oid, xmin) FROM pg_publication WHERE pubname = 'slipstream'
 UNION ALL
+-- Relays of earlier releases compare their own result with the recorded one, so intact staging publications add no row.
+SELECT 'publication slipstream', tableoid, tableoid, '1', 'staging' FROM slipstream.capture_state s WHERE to_jsonb(s) ->> 'staging_versions' <> (/* staging versions */)
+UNION ALL
 SELECT 'the publication of table ' || prrelid::regclass, tableoid, oid, xmin, concat_ws(' ', oid, xmin) FROM pg_publication_rel
 WHERE prrelid IN ('slipstream.heartbeat'::regclass, 'slipstream.schema_change'::regclass)
   AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'slipstream')

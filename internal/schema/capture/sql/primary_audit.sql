@@ -77,7 +77,7 @@ BEGIN
             FROM pg_constraint WHERE contypid <> 0 AND contype = 'c' AND age(xmin) < upgrade_age
         UNION ALL SELECT 'replication', tableoid, xmin, prrelid, 0::bigint, prrelid, (SELECT relnamespace FROM pg_class WHERE oid = prrelid),
                 jsonb_build_object('version', oid::text), NULL::jsonb
-            FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'slipstream')
+            FROM pg_publication_rel WHERE prpubid = ANY (/* publication oids */)
         UNION ALL SELECT 'replication', i.tableoid, i.xmin, indrelid, 0::bigint, indrelid, relnamespace,
                 jsonb_build_object('key', (indkey::int2[])[0:indnkeyatts - 1]), NULL::jsonb
             FROM pg_index i JOIN pg_class c ON c.oid = indrelid
@@ -127,7 +127,7 @@ CREATE OR REPLACE FUNCTION slipstream.list_object_keys() RETURNS TABLE (class te
         SELECT 'relation', oid::bigint FROM pg_class WHERE relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't'
         UNION ALL SELECT 'link', inhrelid::bigint + (inhparent::bigint << 32) FROM pg_inherits JOIN pg_class ON oid = inhrelid
             WHERE relkind NOT IN ('i', 'I') AND relpersistence <> 't' AND NOT inhdetachpending
-        UNION ALL SELECT 'replication', prrelid::bigint FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'slipstream')
+        UNION ALL SELECT 'replication', prrelid::bigint FROM pg_publication_rel WHERE prpubid = ANY (/* publication oids */)
         UNION ALL SELECT 'replication', ev_class::bigint FROM pg_rewrite WHERE (SELECT relkind = 'm' FROM pg_class WHERE oid = ev_class)
         UNION ALL SELECT 'function', oid::bigint FROM pg_proc WHERE pronamespace NOT IN (SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_temp_')
         UNION ALL SELECT 'schema', oid::bigint FROM pg_namespace WHERE nspname !~ '^pg_(toast_)?temp_'
@@ -158,7 +158,7 @@ DECLARE
     lists jsonb[];
 BEGIN
     IF EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
-            WHERE pubname = 'slipstream' AND CASE WHEN age(r.xmin) <= maximum_age THEN jsonb_strip_nulls(to_jsonb(r)) ?| '{prqual,prattrs}' END) THEN
+            WHERE pubname = ANY ('{/* publications */}') AND CASE WHEN age(r.xmin) <= maximum_age THEN jsonb_strip_nulls(to_jsonb(r)) ?| '{prqual,prattrs}' END) THEN
         PERFORM slipstream.report_gap('publication slipstream has a row filter or a column list');
     END IF;
     PERFORM slipstream.defer_mismatched_tables();

@@ -19,6 +19,11 @@ BEGIN
     DELETE FROM slipstream.commit_call WHERE ctid = inserted;
 END $$;
 
+-- Whether a scheduled call may be running for PREPARE TRANSACTION, which keeps the call's locks for any time.
+CREATE OR REPLACE FUNCTION slipstream.is_being_prepared() RETURNS boolean LANGUAGE sql AS $$
+    SELECT coalesce(current_query() ~* '\mPREPARE(\s|/\*.*\*/|--[^\n]*\n)+TRANSACTION\M', false)
+$$;
+
 CREATE OR REPLACE FUNCTION slipstream.run_commit_call() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ AS $$
 DECLARE
     -- Each round lets one more generation of triggers go first: those that an earlier deferred trigger has queued.

@@ -102,13 +102,13 @@ DECLARE
 BEGIN
     IF event = 'sql_drop' THEN
         tables := ARRAY(SELECT format('%I.%I', address_names[1], address_names[2])::regclass::oid FROM pg_event_trigger_dropped_objects()
-            WHERE object_type = 'publication relation' AND address_args = '{slipstream}');
+            WHERE object_type = 'publication relation' AND address_args <@ '{/* publications */}');
     ELSE
-        PERFORM slipstream.execute_without_triggers(format('ALTER PUBLICATION slipstream DROP TABLES IN SCHEMA %I', object_names[1]))
+        PERFORM slipstream.execute_without_triggers(format('ALTER PUBLICATION %I DROP TABLES IN SCHEMA %I', object_args[1], object_names[1]))
         FROM pg_event_trigger_ddl_commands(), pg_identify_object_as_address(classid, objid, 0)
-        WHERE object_type = 'publication namespace' AND object_args = '{slipstream}';
+        WHERE object_type = 'publication namespace' AND object_args <@ '{/* publications */}';
         tables := ARRAY(SELECT prrelid FROM pg_event_trigger_ddl_commands() JOIN pg_publication_rel r ON classid = r.tableoid AND objid = r.oid
-            JOIN pg_publication p ON p.oid = prpubid WHERE pubname = 'slipstream');
+            JOIN pg_publication p ON p.oid = prpubid WHERE pubname = ANY ('{/* publications */}'));
     END IF;
     entries := ARRAY(SELECT slipstream.defer_table(table_oid::oid)
         FROM jsonb_array_elements_text(slipstream.read_catalogs(format('slipstream.filter_relations(%L, ''r'')', tables))) table_oid);

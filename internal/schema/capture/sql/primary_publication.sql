@@ -6,25 +6,41 @@ BEGIN
     RETURN QUERY /* eligibility query */;
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.is_published_in_snapshot(table_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION slipstream.list_publications_in_snapshot(table_oid oid) RETURNS name[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE prrelid = table_oid AND pubname = 'slipstream');
+    RETURN ARRAY(SELECT pubname FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
+        WHERE prrelid = table_oid AND pubname = ANY ('{/* publications */}'));
 END $$;
 
+CREATE OR REPLACE FUNCTION slipstream.is_published_in_snapshot(table_oid oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT slipstream.list_publications_in_snapshot(table_oid) <> '{}'
+$$;
+
 -- For callers that cannot use read_catalogs, which writes. This is not limited by the transaction's snapshot.
-CREATE OR REPLACE FUNCTION slipstream.is_published(table_oid oid) RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.list_publications(table_oid oid) RETURNS name[] LANGUAGE plpgsql AS $$
 DECLARE
     names text[];
+    publication name;
+    publications name[] := '{}';
 BEGIN
     IF current_setting('transaction_isolation') = 'read committed' OR current_setting('transaction_read_only') = 'on' THEN
-        RETURN slipstream.is_published_in_snapshot(table_oid);
+        RETURN slipstream.list_publications_in_snapshot(table_oid);
     END IF;
     names := (pg_identify_object_as_address('pg_class'::regclass, table_oid, 0)).object_names;
-    PERFORM pg_get_object_address('publication relation', names, '{slipstream}');
-    RETURN true;
-EXCEPTION WHEN undefined_object THEN
-    RETURN false;
+    FOREACH publication IN ARRAY '{/* publications */}'::name[] LOOP
+        BEGIN
+            PERFORM pg_get_object_address('publication relation', names, ARRAY[publication::text]);
+            publications := publications || publication;
+        EXCEPTION WHEN undefined_object THEN
+            NULL;
+        END;
+    END LOOP;
+    RETURN publications;
 END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.is_published(table_oid oid) RETURNS boolean LANGUAGE sql AS $$
+    SELECT slipstream.list_publications(table_oid) <> '{}'
+$$;
 
 CREATE OR REPLACE FUNCTION slipstream.execute_without_triggers(statement text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -57,19 +73,46 @@ DECLARE
 BEGIN
     IF has_table_privilege('pg_publication_rel', 'DELETE')
         AND slipstream.filter_locked_relations(ARRAY[table_oid], slipstream.list_covering_modes('SHARE UPDATE EXCLUSIVE')) <> '{}' THEN
-        DELETE FROM pg_publication_rel WHERE prrelid = table_oid AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'slipstream')
+        DELETE FROM pg_publication_rel WHERE prrelid = table_oid AND prpubid = ANY (/* publication oids */)
         RETURNING oid INTO member_oid;
         DELETE FROM pg_depend WHERE classid = 'pg_publication_rel'::regclass AND objid = member_oid;
     END IF;
     RETURN member_oid IS NOT NULL;
 END $$;
 
--- From version 15 on, ALTER PUBLICATION locks the publication until its transaction ends. A table that has lost its key cannot wait
--- for another transaction, because its updates fail while it is published.
+-- From version 15 on, ALTER PUBLICATION locks the publication until its transaction ends. This polls for that lock, so that the wait
+-- is in no deadlock (primary_lock.sql). It raises lock_not_available after lock_timeout, or half of statement_timeout.
+-- Without a timeout it joins the queue, because nothing else would end a deadlock.
+CREATE OR REPLACE FUNCTION slipstream.alter_publication(publication name, action text, tables oid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    -- Reading pg_locks takes long in a transaction that creates many tables.
+    locked_setting constant text := 'slipstream.has_locked_' || publication;
+    deadline constant timestamptz := least(clock_timestamp() + nullif(current_setting('lock_timeout')::interval, '0'),
+        statement_timestamp() + nullif(current_setting('statement_timeout')::interval, '0') / 2);
+BEGIN
+    WHILE deadline IS NOT NULL AND current_setting(locked_setting, true) IS DISTINCT FROM 'on' LOOP
+        EXIT WHEN NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'object' AND classid = 'pg_publication'::regclass
+            AND objid = (SELECT oid FROM pg_publication WHERE pubname = publication)
+            AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+            HAVING count(*) > 0 AND bool_or(pid = pg_backend_pid()) IS NOT TRUE AND bool_or(mode = 'AccessExclusiveLock'));
+        IF clock_timestamp() + interval '10 ms' >= deadline THEN
+            RAISE lock_not_available USING MESSAGE = format('another transaction has locked publication %s', publication);
+        END IF;
+        PERFORM pg_sleep(0.01);
+    END LOOP;
+    PERFORM slipstream.execute_without_triggers(format('ALTER PUBLICATION %I %s TABLE %s', publication, action,
+        (SELECT string_agg('ONLY ' || table_oid::regclass, ', ') FROM unnest(tables) table_oid)));
+    PERFORM set_config(locked_setting, 'on', true);
+END $$;
+
+-- A table that has lost its key cannot wait for another transaction, because its updates fail while it is published.
 CREATE OR REPLACE FUNCTION slipstream.set_published(table_oid oid, published boolean) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM slipstream.execute_without_triggers(format('ALTER PUBLICATION slipstream %s TABLE ONLY %s',
-        CASE WHEN published THEN 'ADD' ELSE 'DROP' END, table_oid::regclass));
+    IF published THEN
+        PERFORM slipstream.alter_publication('slipstream', 'ADD', ARRAY[table_oid]);
+    ELSE
+        PERFORM slipstream.alter_publication(name, 'DROP', ARRAY[table_oid]) FROM unnest(slipstream.list_publications(table_oid)) name;
+    END IF;
 EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
     IF published THEN
         RAISE;
@@ -78,11 +121,15 @@ EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
     END IF;
 END $$;
 
+CREATE OR REPLACE FUNCTION slipstream.get_member_version(table_oid oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT max(oid)::text FROM pg_publication_rel WHERE prrelid = table_oid AND prpubid = ANY (/* publication oids */));
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.make_replication_entry(mode text, table_oid oid, published boolean, refusal text, key_columns int2[])
 RETURNS jsonb LANGUAGE sql STABLE AS $$
     SELECT slipstream.make_entry(mode, 'replication', table_oid, 0, table_oid, jsonb_build_object('key', key_columns,
-        'version', (SELECT max(oid)::text FROM pg_publication_rel
-            WHERE prrelid = table_oid AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'slipstream')),
+        'version', slipstream.get_member_version(table_oid),
         'reason', CASE WHEN NOT published THEN coalesce(refusal, 'it is waiting to be published') END))
 $$;
 
@@ -97,7 +144,7 @@ $$;
 CREATE OR REPLACE FUNCTION slipstream.inspect_publication(oids oid[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (WITH t AS MATERIALIZED (SELECT *, slipstream.is_published_in_snapshot(table_oid) AS was_published,
-            slipstream.is_materialized_view(table_oid) AS is_view FROM slipstream.check_eligibility(oids)),
+            slipstream.get_member_version(table_oid) AS version, slipstream.is_materialized_view(table_oid) AS is_view FROM slipstream.check_eligibility(oids)),
         locked(oids) AS MATERIALIZED (SELECT ARRAY(SELECT unnest(slipstream.filter_locked_relations(array_agg(table_oid),
                 slipstream.list_covering_modes(CASE WHEN was_published THEN 'SHARE UPDATE EXCLUSIVE' ELSE 'SHARE ROW EXCLUSIVE' END)))
             FROM t WHERE was_published <> (refusal IS NULL) GROUP BY was_published))
@@ -117,9 +164,10 @@ DECLARE
     t record;
     published boolean;
     mode text;
+    entry jsonb;
 BEGIN
     FOR t IN SELECT * FROM jsonb_to_recordset(slipstream.read_catalogs(format('slipstream.inspect_publication(%L)', oids)))
-        AS state(table_oid oid, refusal text, key_columns int2[], was_published boolean, is_view boolean, is_locked boolean)
+        AS state(table_oid oid, refusal text, key_columns int2[], was_published boolean, version text, is_view boolean, is_locked boolean)
     LOOP
         IF t.is_view THEN
             RETURN NEXT slipstream.make_replication_entry('observe', t.table_oid, t.refusal IS NULL, t.refusal, NULL);
@@ -140,7 +188,7 @@ BEGIN
             PERFORM slipstream.set_published(t.table_oid, false);
         ELSIF published AND NOT t.was_published THEN
             BEGIN
-                PERFORM slipstream.set_published(t.table_oid, true);
+                PERFORM slipstream.stage_table(t.table_oid);
             EXCEPTION WHEN lock_not_available OR deadlock_detected OR insufficient_privilege THEN
                 RETURN NEXT slipstream.defer_table(t.table_oid);
                 CONTINUE;
@@ -149,7 +197,9 @@ BEGIN
                 RETURN NEXT slipstream.make_entry('event', 'empty', t.table_oid, 0, 0::oid, '{}');
             END IF;
         END IF;
-        RETURN NEXT slipstream.make_replication_entry(mode, t.table_oid, published, t.refusal, t.key_columns);
+        entry := slipstream.make_replication_entry(mode, t.table_oid, published, t.refusal, t.key_columns);
+        -- The transaction's snapshot can be older than a version that it has not written itself.
+        RETURN NEXT CASE mode WHEN 'set' THEN entry ELSE jsonb_set_lax(entry, '{definition,version}', to_jsonb(t.version)) END;
     END LOOP;
 END $$;
 

@@ -10,9 +10,11 @@ DECLARE
 BEGIN
     IF current_setting('slipstream.is_own_command', true) = 'on' THEN
         RETURN;
+    ELSIF current_setting('slipstream.staging_publication', true) <> '' AND slipstream.get_running_statements() ~* 'slipstream' THEN
+        PERFORM slipstream.move_staged_tables(true); -- The command can name them.
     END IF;
     FOREACH table_oid IN ARRAY slipstream.filter_relations(ARRAY(SELECT to_regclass(parts[1])::oid
-        FROM pg_publication, regexp_matches(current_query(), 'ALTER PUBLICATION "?slipstream"? ADD TABLE ONLY ((?:"[^"]*"|[^\s";])+)', 'g') parts
+        FROM pg_publication, regexp_matches(current_query(), 'ALTER PUBLICATION "?slipstream(?:_staging_\d+)?"? ADD TABLE ONLY ((?:"[^"]*"|[^\s";])+)', 'g') parts
         WHERE pubname = 'slipstream' AND pg_has_role(session_user, pubowner, 'MEMBER')), 'r')
     LOOP
         -- This is the command's own lock. It keeps a relay from publishing the table first.
@@ -35,6 +37,32 @@ BEGIN
 EXCEPTION WHEN OTHERS THEN
     RAISE LOG 'slipstream could not prepare for CREATE SCHEMA: %', sqlerrm;
 END $function$;
+
+-- Between the sections of a restore, a relay completes the objects that the last section is about to create. This drops them again.
+CREATE OR REPLACE FUNCTION slipstream.prepare_post_data(user_search_path text) RETURNS void
+LANGUAGE plpgsql /* fixed settings */ SET client_min_messages = error AS $$
+DECLARE
+    statement text;
+BEGIN
+    IF user_search_path <> '' OR NOT EXISTS (SELECT FROM pg_constraint JOIN pg_namespace n ON n.oid = connamespace
+        WHERE nspname = 'slipstream' AND pg_has_role(session_user, nspowner, 'MEMBER')
+          AND conname = substring(current_query() FROM '(?n)^ALTER TABLE ONLY "?slipstream"?\.\S+\s+ADD CONSTRAINT "?(\w+)'))
+    THEN
+        RETURN;
+    END IF;
+    FOR statement IN
+        SELECT format('DROP EVENT TRIGGER %I', evtname) FROM pg_event_trigger WHERE starts_with(evtname, '0_slipstream_')
+        UNION ALL VALUES ('DROP PUBLICATION IF EXISTS /* publications */')
+        UNION ALL SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger
+            WHERE tgrelid = ANY ('{/* installed tables */}'::text::regclass[]::oid[]) AND NOT tgisinternal
+        UNION ALL SELECT format('ALTER TABLE %s DROP CONSTRAINT %I CASCADE', conrelid::regclass, conname) FROM pg_constraint
+            WHERE conrelid = ANY ('{/* installed tables */}'::text::regclass[]::oid[]) AND contype = 'p'
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+EXCEPTION WHEN OTHERS THEN
+    RAISE LOG 'slipstream could not prepare for a restore: %', sqlerrm;
+END $$;
 
 -- A restore with --data-only would add a second copy of each row of Slipstream's tables. primary_activate.sql creates the triggers.
 CREATE OR REPLACE FUNCTION slipstream.discard_restored_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';

@@ -1,11 +1,31 @@
+CREATE OR REPLACE FUNCTION slipstream.get_session_role() RETURNS name LANGUAGE sql STABLE AS $$
+    SELECT coalesce(nullif(current_setting('role'), 'none')::name, session_user)
+$$;
+
 -- The relation that a name in the user's statement refers to, or NULL.
 CREATE OR REPLACE FUNCTION slipstream.resolve_relation(relation_name text, user_search_path text) RETURNS oid LANGUAGE sql STRICT AS $$
     SELECT coalesce(to_regclass(relation_name), (
         SELECT relation FROM regexp_matches(
-                replace(user_search_path, '"$user"', quote_ident(coalesce(nullif(current_setting('role'), 'none'), session_user))),
+                replace(user_search_path, '"$user"', quote_ident(slipstream.get_session_role())),
                 '"(?:[^"]|"")+"|[^\s",]+', 'g') WITH ORDINALITY s(name, n),
             to_regclass(CASE WHEN cardinality(parse_ident(relation_name)) = 1 THEN name[1] || '.' || relation_name END) relation
         WHERE relation IS NOT NULL ORDER BY n LIMIT 1))::oid
+$$;
+
+-- The client's query, and the statements that its functions are running.
+CREATE OR REPLACE FUNCTION slipstream.get_running_statements() RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    context text;
+BEGIN
+    GET DIAGNOSTICS context = PG_CONTEXT;
+    RETURN concat(context, ';', current_query());
+END $$;
+
+-- Whether the session's user can run SET UNLOGGED or SET EXPRESSION as that owner. A SECURITY DEFINER function is not told its caller's role.
+CREATE OR REPLACE FUNCTION slipstream.can_alter_as(owner_oid oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT pg_has_role(session_user, owner_oid, 'MEMBER') OR EXISTS (SELECT FROM pg_proc
+        WHERE prosecdef AND pg_has_role(proowner, owner_oid, 'USAGE') AND has_function_privilege(slipstream.get_session_role(), oid, 'EXECUTE')
+          AND prosrc ~* 'UNLOGGED|EXPRESSION|EXECUTE' AND strpos((SELECT slipstream.get_running_statements()), proname) > 0)
 $$;
 
 -- The published tables that SET UNLOGGED or SET EXPRESSION of the table would fail on, if the session's user may alter them.
@@ -14,10 +34,20 @@ LANGUAGE sql STABLE AS $$
     WITH RECURSIVE family(oid) AS (
         SELECT table_oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = oid WHERE is_set_expression)
     SELECT ARRAY(SELECT c.oid FROM family JOIN pg_class c USING (oid)
-        WHERE CASE WHEN relkind = 'r' AND pg_has_role(session_user, relowner, 'MEMBER') AND slipstream.is_user_schema(relnamespace)
+        WHERE CASE WHEN relkind = 'r' AND slipstream.can_alter_as(relowner) AND slipstream.is_user_schema(relnamespace)
             AND (NOT is_set_expression OR adds_generated_column OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v'))
             THEN slipstream.is_published_in_snapshot(c.oid) END)
 $$;
+
+CREATE OR REPLACE FUNCTION slipstream.remove_comments(statements text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+    innermost_comment constant text := '--[^\n]*|/\*(?:[^*/]|(?:\*+|/+)[^*/])*\*+/';
+BEGIN
+    WHILE statements ~ innermost_comment LOOP
+        statements := regexp_replace(statements, innermost_comment, ' ', 'g');
+    END LOOP;
+    RETURN statements;
+END $$;
 
 -- PostgreSQL rejects SET UNLOGGED, and SET EXPRESSION of a virtual column, on a published table.
 -- A ddl_command_start trigger is not told a command's table, so this one finds it in the statement's
@@ -26,23 +56,28 @@ CREATE OR REPLACE FUNCTION slipstream.unpublish_altered_tables(user_search_path 
 LANGUAGE plpgsql /* fixed settings */ SET client_min_messages = error AS $$
 DECLARE
     identifier constant text := '(?:"(?:[^"]|"")+"|[^\s".;*]+)';
-    statements text;
+    statements text := slipstream.get_running_statements();
+    uncommented text;
     parts text[];
     table_oid oid;
     blocking_tables oid[];
     is_taking_command_lock boolean := false;
     user_lock_timeout text := current_setting('lock_timeout');
 BEGIN
-    GET DIAGNOSTICS statements = PG_CONTEXT; -- It quotes the statements that functions are running.
-    statements := concat(statements, ';', current_query());
-    IF statements !~* 'SET\s+(UNLOGGED|EXPRESSION)' THEN
+    IF statements !~* '(SET\s|\*/|\n)\s*(UNLOGGED|EXPRESSION)' THEN
         RETURN;
     END IF;
+    -- What looks like a comment can be a part of a literal or a name, so the original text is searched too.
+    uncommented := nullif(slipstream.remove_comments(statements), statements);
     FOR parts IN SELECT regexp_matches(statement, format(
             'ALTER\s+TABLE\s+(?:IF\s+EXISTS\s+)?(?:ONLY\s+)?(%1$s(?:\s*\.\s*%1$s){0,2})[\s*](.*\W)?SET\s+(UNLOGGED|EXPRESSION)', identifier), 'i')
-        FROM regexp_split_to_table(statements, ';|\nSQL statement') statement
+        FROM regexp_split_to_table(concat_ws(';', statements, uncommented), ';|\nSQL statement') statement WHERE statement ~* 'SET\s+(UNLOGGED|EXPRESSION)'
     LOOP
-        table_oid := slipstream.resolve_relation(parts[1], user_search_path);
+        BEGIN
+            table_oid := slipstream.resolve_relation(parts[1], user_search_path);
+        EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception OR feature_not_supported THEN
+            CONTINUE; -- The text is no statement, but for example the template of one.
+        END;
         blocking_tables := ARRAY(SELECT jsonb_array_elements_text(slipstream.read_catalogs(format(
             'slipstream.list_blocking_tables(%L, %L, %L)', table_oid, upper(parts[3]) = 'EXPRESSION', parts[2] ~* 'GENERATED')))::oid);
         -- The only ALTER TABLE of the text is this command. Taking its lock first avoids an upgrade from that of ALTER PUBLICATION.
@@ -66,7 +101,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.prepare_command() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
     IF tg_tag OPERATOR(pg_catalog.=) 'DROP INDEX' THEN
-        PERFORM slipstream.prepare_index_drop(pg_catalog.current_setting('search_path'));
+        PERFORM slipstream.prepare_index_drop();
     ELSIF tg_tag OPERATOR(pg_catalog.=) 'ALTER PUBLICATION' THEN
         PERFORM slipstream.unpublish_added_tables();
     ELSIF tg_tag OPERATOR(pg_catalog.=) ANY ('{GRANT,REVOKE}') THEN
@@ -75,8 +110,8 @@ BEGIN
         PERFORM slipstream.uninstall_for_restore(pg_catalog.current_setting('search_path'));
     ELSE
         PERFORM slipstream.unpublish_altered_tables(pg_catalog.current_setting('search_path'));
-        PERFORM slipstream.prepare_detach();
+        PERFORM slipstream.prepare_detach(), slipstream.prepare_post_data(pg_catalog.current_setting('search_path'));
     END IF;
-EXCEPTION WHEN undefined_function OR insufficient_privilege OR invalid_schema_name THEN -- A relay repairs the function.
+EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN -- A relay repairs the missing or altered object.
     RAISE LOG 'slipstream could not prepare for %: %', tg_tag, sqlerrm;
 END $$;

@@ -97,6 +97,9 @@ BEGIN
         IF exclusive_views <> '{}' THEN
             PERFORM slipstream.log_deleted_rows(exclusive_views[1]);
         END IF;
+        IF tg_event = 'ddl_command_end' AND tg_tag = 'DROP INDEX' THEN
+            PERFORM slipstream.close_index_drop_cursor();
+        END IF;
     EXCEPTION WHEN OTHERS THEN
         PERFORM slipstream.handle_capture_failure(tg_event, tg_tag, snapshot, relations, format('%s: %s (SQLSTATE %s)', tg_tag, sqlerrm, sqlstate));
     END;

@@ -57,6 +57,9 @@ BEGIN
         FROM unnest(enums) oid);
     FOREACH table_oid IN ARRAY tables LOOP
         BEGIN
+            IF slipstream.is_being_prepared() THEN -- The lock would block writers until COMMIT PREPARED.
+                RAISE lock_not_available;
+            END IF;
             PERFORM slipstream.lock_table(table_oid, 'SHARE', CASE WHEN clock_timestamp() > deadline THEN interval '0' ELSE '100 ms' END, 'queue if safe');
         EXCEPTION WHEN OTHERS THEN
             entries := entries || slipstream.make_entry('event', 'busy', table_oid, 0, 0::oid, '{}');

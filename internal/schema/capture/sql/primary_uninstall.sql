@@ -4,7 +4,7 @@ DECLARE
 BEGIN
     FOR statement IN
         SELECT pg_catalog.format('DROP EVENT TRIGGER %I', evtname) FROM pg_catalog.pg_event_trigger WHERE pg_catalog.starts_with(evtname, '0_slipstream_')
-        UNION ALL VALUES ('DROP PUBLICATION IF EXISTS slipstream'), ('DROP TABLE IF EXISTS /* installed tables */ CASCADE')
+        UNION ALL VALUES ('DROP PUBLICATION IF EXISTS /* publications */'), ('DROP TABLE IF EXISTS /* installed tables */ CASCADE')
         UNION ALL SELECT pg_catalog.format('DROP ROUTINE IF EXISTS %s CASCADE', oid::pg_catalog.regprocedure) FROM pg_catalog.pg_proc
             WHERE pronamespace = pg_catalog.to_regnamespace('slipstream')
     LOOP

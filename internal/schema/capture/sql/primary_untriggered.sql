@@ -1,5 +1,5 @@
 -- Captures what fires no event trigger: roles, the database's privileges and settings, and
--- REASSIGN OWNED. It also updates the publication of deferred tables, and unpublishes tables on request.
+-- REASSIGN OWNED. It also updates the publication of deferred tables.
 
 DO $$
 BEGIN
@@ -66,7 +66,7 @@ CREATE OR REPLACE FUNCTION slipstream.defer_mismatched_tables() RETURNS void LAN
 DECLARE
     candidates oid[] := slipstream.filter_relations(ARRAY(
         SELECT oid FROM (
-            SELECT prrelid FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = 'slipstream')
+            SELECT prrelid FROM pg_publication_rel WHERE prpubid = ANY (/* publication oids */)
             UNION ALL SELECT oid FROM pg_class WHERE oid >= 16384 AND relpersistence = 'p' AND (relkind, relreplident) IN (('r', 'f'), ('m', 'd'))
             UNION ALL SELECT oid FROM pg_class JOIN pg_index ON indrelid = oid WHERE oid >= 16384 AND relkind = 'r' AND relpersistence = 'p'
                 AND indimmediate AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END
@@ -87,10 +87,9 @@ DECLARE
     snapshot pg_snapshot;
     entries jsonb[] := '{}';
     deferred oid[];
-    requested oid[] := slipstream.list_unpublish_requests();
     wait_method text := 'queue';
 BEGIN
-    IF cardinality(requested) = 0 AND NOT EXISTS (SELECT FROM slipstream.deferred_table) THEN
+    IF NOT EXISTS (SELECT FROM slipstream.deferred_table) AND slipstream.list_staged_tables(false) = '[]' THEN
         RETURN;
     END IF;
     BEGIN -- This lock serializes relays, and blocks no insert.
@@ -98,15 +97,11 @@ BEGIN
     EXCEPTION WHEN lock_not_available THEN
         RETURN;
     END;
-    -- A request waits longer than deadlock_timeout, so the transaction must hold no lock that blocks writers.
-    WITH taken AS (DELETE FROM slipstream.deferred_table WHERE cardinality(requested) = 0 RETURNING oid)
+    WITH taken AS (DELETE FROM slipstream.deferred_table RETURNING oid)
     SELECT slipstream.filter_relations(array_agg(oid), 'rmf') INTO deferred FROM taken;
     snapshot := pg_current_snapshot(); -- It includes the transactions that deferred those tables.
     FOR n IN 1 .. cardinality(deferred) LOOP
         BEGIN
-            IF NOT pg_try_advisory_xact_lock(slipstream.get_request_lock_class(), deferred[n]::integer) THEN
-                RAISE lock_not_available; -- Its replica identity index is about to be dropped.
-            END IF;
             IF slipstream.filter_relations(deferred[n:n], 'r') <> '{}' THEN
                 -- One lock suffices for update_publication. An upgrade could deadlock with another transaction's upgrade.
                 PERFORM slipstream.lock_table(table_oid, CASE WHEN (refusal IS NULL) = slipstream.is_published(table_oid) THEN 'ACCESS SHARE'
@@ -121,7 +116,7 @@ BEGIN
             INSERT INTO slipstream.deferred_table VALUES (deferred[n]);
         END;
     END LOOP;
-    entries := entries || ARRAY(SELECT slipstream.unpublish_requested_tables(requested));
     PERFORM slipstream.emit_payload(snapshot, entries);
     PERFORM slipstream.log_deleted_rows(oid) FROM unnest(slipstream.filter_relations(deferred, 'm')) oid;
+    PERFORM slipstream.move_staged_tables(false);
 END $$;

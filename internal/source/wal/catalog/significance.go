@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"slipstream/internal/change"
-	"slipstream/internal/primary"
 	"slipstream/internal/schema"
 	"slipstream/internal/source/wal/xlog"
 )
@@ -79,9 +78,7 @@ func (v *view) findWrite(old, updated *row) (write schema.CatalogWrite, isSignif
 	case pgNamespace:
 		isSignificant = !strings.HasPrefix(v.getName(r, namespaceName), "pg_")
 	case pgPublicationRel:
-		isSignificant = v.hasRow(publicationOID, v.getOID(r, memberPublication), func(publication *row) bool {
-			return v.getName(publication, publicationName) == primary.PublicationName
-		})
+		isSignificant = v.hasRow(publicationOID, v.getOID(r, memberPublication), v.isOwnPublication)
 	default:
 	}
 	return write, isSignificant && (old == nil || updated == nil || v.isSignificantUpdate(old, updated))

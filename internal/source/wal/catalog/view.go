@@ -8,6 +8,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/primary"
+	"slipstream/internal/schema/capture"
 	"slipstream/internal/source/wal/datum"
 	"slipstream/internal/source/wal/xlog"
 )
@@ -190,10 +191,14 @@ func (v *view) hasPublication() bool {
 	return false
 }
 
+func (v *view) isOwnPublication(publication *row) bool {
+	return slices.Contains(capture.PublicationNames, v.getName(publication, publicationName))
+}
+
 func (v *view) isPublished(class *row) bool {
 	for member := range v.findRows(memberRelation, v.getOID(class, classOID)) {
 		for publication := range v.findRows(publicationOID, v.getOID(member, memberPublication)) {
-			if v.getName(publication, publicationName) == primary.PublicationName {
+			if v.isOwnPublication(publication) {
 				return v.getChar(class, classKind) == 'r'
 			}
 		}

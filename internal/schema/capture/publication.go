@@ -1,0 +1,20 @@
+package capture
+
+import "fmt"
+
+// PublicationName is the publication of the replicated tables.
+const PublicationName = "slipstream"
+
+// stagingPublicationCount transactions can have new tables at once. Replicas copy the tables of a further one.
+const stagingPublicationCount = 16
+
+// PublicationNames are PublicationName and the staging publications (sql/primary_staging.sql). A table in any of them is published.
+var PublicationNames = append([]string{PublicationName}, listStagingPublications()...)
+
+func listStagingPublications() []string {
+	names := make([]string, stagingPublicationCount)
+	for index := range names {
+		names[index] = fmt.Sprintf("%s_staging_%d", PublicationName, index+1)
+	}
+	return names
+}

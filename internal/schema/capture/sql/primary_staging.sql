@@ -1,0 +1,107 @@
+-- From version 15 on, ALTER PUBLICATION locks the publication until its transaction ends, which for a bulk job can take hours.
+-- So a transaction adds its tables to a staging publication that no other has locked, and moves them to publication slipstream
+-- at its commit. A relay moves those that remain. Sources read all these publications alike.
+--
+-- Set-up cannot add a table to the schema, because a running relay of an earlier release would take that for an alteration.
+DO $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_catalog.pg_attribute WHERE attrelid = 'slipstream.capture_state'::pg_catalog.regclass AND attname = 'staging_xid') THEN
+        ALTER TABLE slipstream.capture_state
+            ADD staging_xid xid8, -- It has created the staging publications.
+            ADD staging_versions text, -- See installed_objects.sql.
+            ADD older_slots name[]; -- Their relays may not read the staging publications, so none is used while such a slot exists.
+    END IF;
+END $$;
+
+-- After an alteration every relay starts a new log, so no slot is older.
+CREATE OR REPLACE FUNCTION slipstream.create_staging_publications(is_altered boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF is_altered OR (SELECT staging_xid IS NULL FROM slipstream.capture_state) THEN
+        PERFORM slipstream.execute_without_triggers(format('DROP PUBLICATION %I', pubname))
+        FROM pg_publication WHERE is_altered AND pubname = ANY ('{/* staging publications */}');
+        PERFORM slipstream.execute_without_triggers(format('CREATE PUBLICATION %I', name)) FROM unnest('{/* staging publications */}'::name[]) name;
+        UPDATE slipstream.capture_state SET staging_xid = pg_current_xact_id(), staging_versions = (/* staging versions */),
+            older_slots = ARRAY(SELECT slot_name FROM pg_replication_slots WHERE NOT is_altered AND NOT temporary AND starts_with(slot_name, 'slipstream_')
+                AND (database = current_database() OR slot_name IN (SELECT 'slipstream_' || relay FROM slipstream.heartbeat)));
+    END IF;
+END $$;
+
+-- A relay calls this before it reads the slot. If the result is true, it must read the staging publications too.
+-- pgoutput fails on a publication that is newer than a change which it decodes.
+CREATE OR REPLACE FUNCTION slipstream.enable_staging_publications(slot name) RETURNS boolean LANGUAGE plpgsql /* fixed settings */ AS $$
+BEGIN
+    PERFORM set_config('synchronous_commit', 'local', true);
+    UPDATE slipstream.capture_state SET older_slots = array_remove(older_slots, slot)
+    WHERE CASE WHEN slot = ANY (older_slots) THEN NOT EXISTS (SELECT FROM pg_replication_slots
+        WHERE starts_with(slot_name, slot) AND pg_current_xact_id()::text::bigint - age(catalog_xmin) <= staging_xid::text::bigint) END;
+    RETURN NOT EXISTS (SELECT FROM slipstream.capture_state WHERE slot = ANY (older_slots));
+END $$;
+
+-- Returns whether it has run ALTER PUBLICATION, which it does only if that needs no wait.
+CREATE OR REPLACE FUNCTION slipstream.try_alter_publication(publication name, action text, tables oid[]) RETURNS boolean
+LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+BEGIN
+    PERFORM slipstream.alter_publication(publication, action, tables);
+    RETURN true;
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+    RETURN false;
+END $$;
+
+-- Publishes a table that this transaction has locked, or raises lock_not_available.
+CREATE OR REPLACE FUNCTION slipstream.stage_table(table_oid oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    publication name := nullif(current_setting('slipstream.staging_publication', true), '');
+BEGIN
+    IF current_setting('server_version_num')::integer < 150000 OR NOT EXISTS (SELECT FROM slipstream.capture_state
+        WHERE CASE WHEN older_slots = '{}' THEN true ELSE NOT older_slots && ARRAY(SELECT slot_name FROM pg_replication_slots) END)
+    THEN
+        PERFORM slipstream.set_published(table_oid, true);
+        RETURN;
+    ELSIF publication = ANY ('{/* staging publications */}') THEN
+        PERFORM slipstream.alter_publication(publication, 'ADD', ARRAY[table_oid]);
+        RETURN;
+    END IF;
+    FOREACH publication IN ARRAY '{/* staging publications */}'::name[] LOOP
+        IF slipstream.try_alter_publication(publication, 'ADD', ARRAY[table_oid]) THEN
+            PERFORM set_config('slipstream.staging_publication', publication, true);
+            PERFORM slipstream.schedule_commit_call('slipstream.move_staged_tables(true)', 0);
+            RETURN;
+        END IF;
+    END LOOP;
+    RAISE lock_not_available USING MESSAGE = 'other transactions have locked all staging publications';
+END $$;
+
+-- Each move takes a lock, so the limit keeps it from filling the server's lock table.
+CREATE OR REPLACE FUNCTION slipstream.list_staged_tables(is_own_only boolean) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT coalesce(jsonb_agg(staged), '[]') FROM (
+        SELECT prrelid AS table_oid, pubname FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid
+        WHERE pubname = ANY ('{/* staging publications */}') AND (NOT is_own_only OR slipstream.is_own(r.xmin))
+          AND pg_has_role((SELECT relowner FROM pg_class WHERE oid = prrelid), 'USAGE') LIMIT 200) staged);
+END $$;
+
+-- It waits for no lock. A table that it cannot move is replicated all the same.
+CREATE OR REPLACE FUNCTION slipstream.move_staged_tables(is_own_only boolean) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '1ms' SET client_min_messages = error AS $$
+DECLARE
+    publication name;
+    tables oid[];
+BEGIN
+    IF current_setting('transaction_read_only')::boolean OR slipstream.is_being_prepared() THEN
+        RETURN;
+    END IF;
+    FOR publication, tables IN SELECT pubname, array_agg(table_oid)
+        FROM jsonb_to_recordset(slipstream.read_catalogs(format('slipstream.list_staged_tables(%L)', is_own_only))) AS staged(table_oid oid, pubname name)
+        WHERE CASE WHEN is_own_only THEN true ELSE slipstream.try_lock_table(table_oid, 'SHARE UPDATE EXCLUSIVE', '0') END GROUP BY pubname
+    LOOP
+        BEGIN
+            PERFORM slipstream.alter_publication('slipstream', 'ADD', tables);
+            PERFORM slipstream.alter_publication(publication, 'DROP', tables);
+            PERFORM slipstream.emit_payload(pg_current_snapshot(), ARRAY(SELECT slipstream.update_publication(tables)));
+        EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+            NULL;
+        END;
+    END LOOP;
+EXCEPTION WHEN OTHERS THEN
+    RAISE LOG 'slipstream could not move tables from a staging publication: %', sqlerrm;
+END $$;
