@@ -20,9 +20,6 @@ const connectStagger = 250 * time.Millisecond
 // surveyTimeout bounds the wait for the other hosts of a DSN at the first connection of a process.
 const surveyTimeout = time.Second
 
-// lastPrimaries maps the addresses of a DSN's hosts to the one that was last found to be the primary.
-var lastPrimaries sync.Map
-
 // host is one of the servers that a DSN lists.
 type host struct {
 	address string
@@ -49,10 +46,10 @@ func splitHosts(config *pgx.ConnConfig) (hosts []host) {
 type connection interface{ Close(context.Context) error }
 
 // connectToPrimary returns a connection that connect opens to a host of config, other than a former primary.
-// It begins with the last known primary. Without one it asks every host, because the first that answers can be a former one.
+// It begins with the last known primary. The first call of a process asks every host, because the first that answers can be a former one.
 func connectToPrimary[Conn connection](ctx context.Context, config *pgx.ConnConfig, connect func(context.Context, *pgx.ConnConfig) (Conn, error)) (Conn, error) {
 	hosts := splitHosts(config)
-	key, guard := joinAddresses(hosts), getTimelineGuard(hosts)
+	guard := getTimelineGuard(hosts)
 	for _, h := range hosts {
 		h.config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 			if err := config.ValidateConnect(ctx, conn); err != nil {
@@ -61,18 +58,17 @@ func connectToPrimary[Conn connection](ctx context.Context, config *pgx.ConnConf
 			return guard.admitConnection(ctx, conn, config.RuntimeParams["replication"] != "")
 		}
 	}
-	last, isKnown := lastPrimaries.Load(key)
-	if isKnown {
-		index := slices.IndexFunc(hosts, func(h host) bool { return h.address == last })
+	last, hasConnected := guard.getLastPrimary()
+	if index := slices.IndexFunc(hosts, func(h host) bool { return h.address == last }); index > 0 {
 		hosts = slices.Concat(hosts[index:], hosts[:index])
 	}
 	conn, index, err := connectToFirst(ctx, hosts, connect)
-	if err == nil && !isKnown && hasPrimary(ctx, slices.Concat(hosts[:index], hosts[index+1:]), connect) {
+	if err == nil && !hasConnected && hasPrimary(ctx, slices.Concat(hosts[:index], hosts[index+1:]), connect) {
 		Close(conn)
 		conn, index, err = connectToFirst(ctx, hosts, connect)
 	}
 	if err == nil {
-		lastPrimaries.Store(key, hosts[index].address)
+		guard.setLastPrimary(hosts[index].address)
 	}
 	return conn, err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -22,11 +21,20 @@ const timelineFileName = "timeline.json"
 // DSN rejects a server on an earlier one: it is a former primary, which lacks the commits of its successor.
 type TimelineGuard struct {
 	mutex sync.Mutex
-	// timelines is keyed by system id.
-	timelines map[uint64]uint32
-	// path is empty unless OpenTimelineGuard has been called. isUnsaved is set while the file lacks a timeline.
+	state timelineState
+	// hasConnected is set once this process has found the primary.
+	hasConnected bool
+	// path is empty unless OpenTimelineGuard has been called. isUnsaved is set while the file is outdated.
 	path      string
 	isUnsaved bool
+}
+
+// timelineState is the content of a guard's file.
+type timelineState struct {
+	// Timelines is keyed by system id.
+	Timelines map[uint64]uint32 `json:"timelines"`
+	// Address is that of the last primary. It decides between two standbys whose promotions have chosen the same timeline.
+	Address string `json:"address,omitempty"`
 }
 
 // timelineGuards maps the result of joinAddresses to a *TimelineGuard.
@@ -41,7 +49,7 @@ func joinAddresses(hosts []host) string {
 }
 
 func getTimelineGuard(hosts []host) *TimelineGuard {
-	guard, _ := timelineGuards.LoadOrStore(joinAddresses(hosts), &TimelineGuard{timelines: map[uint64]uint32{}})
+	guard, _ := timelineGuards.LoadOrStore(joinAddresses(hosts), &TimelineGuard{})
 	return guard.(*TimelineGuard)
 }
 
@@ -55,8 +63,7 @@ func OpenTimelineGuard(dsn, directory string) (*TimelineGuard, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.path = filepath.Join(directory, timelineFileName)
-	clear(g.timelines)
-	maps.Copy(g.timelines, datadir.ReadHint[map[uint64]uint32](g.path))
+	g.state = datadir.ReadHint[timelineState](g.path)
 	return g, nil
 }
 
@@ -64,14 +71,35 @@ func OpenTimelineGuard(dsn, directory string) (*TimelineGuard, error) {
 func (g *TimelineGuard) AdmitHistory(history change.History) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	latest := g.timelines[history.SystemID]
+	latest := g.state.Timelines[history.SystemID]
 	if history.Timeline > latest {
-		g.timelines[history.SystemID], g.isUnsaved = history.Timeline, g.path != ""
+		if g.state.Timelines == nil {
+			g.state.Timelines = map[uint64]uint32{}
+		}
+		g.state.Timelines[history.SystemID], g.isUnsaved = history.Timeline, true
 	}
-	if g.isUnsaved { // A full disk must not keep a node from connecting.
-		g.isUnsaved = datadir.WriteJSON(g.path, g.timelines) != nil
-	}
+	g.saveState()
 	return history.CheckTimeline(change.History{SystemID: history.SystemID, Timeline: latest})
+}
+
+// saveState requires the mutex. It ignores errors, because a full disk must not keep a node from connecting.
+func (g *TimelineGuard) saveState() {
+	if g.isUnsaved && g.path != "" {
+		g.isUnsaved = datadir.WriteJSON(g.path, g.state) != nil
+	}
+}
+
+func (g *TimelineGuard) getLastPrimary() (address string, hasConnected bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.state.Address, g.hasConnected
+}
+
+func (g *TimelineGuard) setLastPrimary(address string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.state.Address, g.hasConnected, g.isUnsaved = address, true, g.isUnsaved || address != g.state.Address
+	g.saveState()
 }
 
 // timelineCheckKey is the key of a connection's custom data under which admitConnection leaves a func() error.
