@@ -1,0 +1,14 @@
+# Tests that failed now and then
+
+Independent testers (models) listed six, after two submissions had failed in CI.
+
+| Test | Cause | Fix |
+|---|---|---|
+| Any that starts a server | `pgtest` released a port before its server bound it, and during restarts. Another test process took it. | It uses the cluster's reservations across processes, now in `internal/loopback`. `TestAllocatorRefusesPortsInUse` shows them. |
+| `TestSeedUsesPeerThatReturnsDuringTheWaitForThePrimary` | The killed replica's store still wrote to the directory that the test deleted. | The test kills the store first. |
+| `TestOracleMatchesPrimaryAcrossCrashes` | It waited for 6,000 transactions, and then asserted jobs, an abort and a rebill. | It waits for those too, with the same thresholds. |
+| `TestLoginRulesFollowThePrimary` | Its helper waited for a marker setting. The store loads settings before it commits the transaction that has the login rules. | The helper then reads with `max_staleness = 0`. The guess about `CONNECTION LIMIT 1` was wrong: a lingering connection only supports the expected refusal. |
+| `TestShadowTables` | It failed only in a build with a cutoff for overloaded replicas, with "tables had to catch up". | That build was discarded. Without it the test passed 3 of 3 runs with the race detector on one shared core. |
+| `TestWatchdogJudgesSuspendedProcess` | Suspected by reading. It runs on `synctest`'s virtual clock, so the machine's speed has no effect. | None. It passed 300 of 300 runs. |
+
+The first four causes were found by reading, and the failures were not provoked again. The fixes cost nothing in the product.
