@@ -21,6 +21,8 @@ const (
 	responseForward
 	// responseForwardRows is responseForward without NoData, which a simple query does not send.
 	responseForwardRows
+	// responseForwardNotices is responseDiscard for a command that runs the client's code.
+	responseForwardNotices
 	// responseCollect keeps the values of the response's rows for takeValues.
 	responseCollect
 )
@@ -33,6 +35,14 @@ type request struct {
 	importingLease *snapshot.Lease
 	// precedesDemandCheck is set on a query, and on its snapshot check, if checkEffects completes its result.
 	precedesDemandCheck bool
+	// returnsSettings is set on the execution of a Setting or Session.
+	returnsSettings bool
+	// hasLastingEffects is set if no rollback undoes the request.
+	hasLastingEffects bool
+	// demands is that of the request's statement, or nil.
+	demands *queryDemands
+	// consume is optional, and receives the body of each DataRow or ParameterDescription before the group's first error.
+	consume func(body []byte)
 	// positionOffset is the number of characters before the statement in the client's query string.
 	positionOffset int
 	// A Parse or Close changes session.statements when it is queued. If it fails or is skipped,
@@ -58,6 +68,11 @@ func (r *request) isAnsweredBy(responseType byte) bool {
 	default: // Query, FunctionCall and Sync
 		return responseType == 'Z'
 	}
+}
+
+// isClientExecution reports whether the request runs a statement of the client.
+func (r request) isClientExecution() bool {
+	return r.mode == responseForward && (r.messageType == 'E' || r.messageType == 'Q')
 }
 
 // isSyncPoint reports whether the backend answers the request with ReadyForQuery, also if it fails.
@@ -105,6 +120,12 @@ type backend struct {
 	status     byte
 	values     []string
 	isPrepared [boundaryCount]bool
+	// demands belongs to the statement whose requests are being queued. It is nil if that raises none.
+	demands *queryDemands
+	// unreportedStatements holds the names in the Parse messages that succeeded after an error of the gateway's own.
+	unreportedStatements []string
+	// areIdleTimersStopped is set from stopIdleTimers to the next request.
+	areIdleTimersStopped bool
 }
 
 // queue adds a message and returns its request, which is valid until the next one is queued.
@@ -120,7 +141,7 @@ func (b *backend) forward(message []byte) *request {
 }
 
 func (b *backend) addRequest(messageType byte, mode responseMode) *request {
-	b.requests = append(b.requests, request{messageType: messageType, mode: mode})
+	b.requests = append(b.requests, request{messageType: messageType, mode: mode, demands: b.demands})
 	return &b.requests[len(b.requests)-1]
 }
 
@@ -153,8 +174,8 @@ func (b *backend) queueBoundaryCommand(sql string) *request {
 // forgetBoundaries notes that the prepared boundaries may have been deallocated or never created.
 func (b *backend) forgetBoundaries() { b.isPrepared = [boundaryCount]bool{} }
 
-// queueCommand runs a command without disturbing the client's statements and portals.
-func (b *backend) queueCommand(queued command, mode responseMode) {
+// queueCommand runs a command without disturbing the client's statements and portals. It returns the request of its Execute.
+func (b *backend) queueCommand(queued command, mode responseMode) *request {
 	if queued.arguments == "" {
 		queued.parameterTypes, queued.arguments = noParameterTypes, noArguments
 	}
@@ -163,6 +184,30 @@ func (b *backend) queueCommand(queued command, mode responseMode) {
 	b.queue('B', responseDiscard, commandPortal, terminator, commandStatement, terminator, queued.arguments)
 	b.queue('E', mode, commandPortal, terminator, noRowLimit)
 	b.queue('C', responseDiscard, "P", commandPortal, terminator)
+	return &b.requests[len(b.requests)-2]
+}
+
+// queueRowQuery runs a command, and passes each of its rows to consume. A repeated attempt does so again.
+func (b *backend) queueRowQuery(sql string, consume func(values []string)) {
+	b.queueCommand(command{sql: sql}, responseDiscard).consume = func(body []byte) { consume(appendRowValues(nil, body)) }
+}
+
+// appendRowValues decodes the body of a DataRow. NULL is the empty string.
+func appendRowValues(values []string, body []byte) []string {
+	fields := fieldReader{rest: body}
+	for range fields.readUint16() {
+		values = append(values, string(fields.readValue()))
+	}
+	return values
+}
+
+// stopIdleTimers keeps idle_session_timeout and idle_in_transaction_session_timeout from ending a session whose client is not idle.
+// The backend starts them at ReadyForQuery and stops them at any message, and it does not answer a Flush.
+func (b *backend) stopIdleTimers() {
+	if !b.areIdleTimersStopped {
+		b.areIdleTimersStopped = true
+		_, _ = b.conn.Write(appendMessage(nil, 'H')) // The next read reports a failure.
+	}
 }
 
 // takeValues returns exactly count collected values. NULL is the empty string.

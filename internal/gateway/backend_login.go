@@ -48,7 +48,6 @@ func (s *session) connectBackend() bool {
 			parameters[name] = defaultSettings[index]
 		}
 	}
-	s.settings.loginStatesStaleness = slices.Contains(statedNames, maxStalenessSetting)
 	parameters["database"], parameters["default_transaction_read_only"] = s.login.store.Database, "on"
 	delete(parameters, "replication")
 
@@ -76,6 +75,7 @@ func (s *session) connectBackend() bool {
 		return false
 	}
 
+	s.reportParameters()
 	cancelKey := make([]byte, 4)
 	_, _ = rand.Read(cancelKey)
 	s.cancelKey = string(cancelKey)
@@ -94,6 +94,8 @@ func (s *session) finishLogin() bool {
 	if s.login.policy.HasLoginTriggers && !s.fireLoginTriggers() {
 		return false
 	}
+	s.finishStatement()
+	s.reportParameters()
 	s.clientOutput = appendMessage(s.clientOutput, 'Z', "I")
 	s.flushClient()
 	return true
@@ -129,7 +131,7 @@ func (s *session) relayStartupResponses() bool {
 		case 'K':
 			b.processID, b.cancelKey = uint32(fields.readInt32()), string(fields.rest)
 		case 'S':
-			s.relayParameterStatus(fields.rest)
+			s.noteParameterStatus(fields.rest)
 		case 'Z':
 			b.status = fields.readByte()
 		case 'E':

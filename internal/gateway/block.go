@@ -23,9 +23,9 @@ const (
 	beginStagingSQL = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY"
 )
 
-var verifySQL = "SELECT pg_catalog.pg_current_xact_id_if_assigned(), pg_catalog.current_setting('transaction_read_only'), " +
-	"pg_catalog.current_setting('transaction_isolation'), pg_catalog.current_setting('" +
-	strings.Join(settingNames[:], "'), pg_catalog.current_setting('") + "')"
+var verifySQL = "SELECT pg_catalog.pg_current_xact_id_if_assigned(), slipstream.current_setting('transaction_read_only', false), " +
+	"slipstream.current_setting('transaction_isolation', false), slipstream.current_setting('" +
+	strings.Join(settingNames[:], "', false), slipstream.current_setting('") + "', false), (" + heldCursorsSQL + ")"
 
 // block is a read-only transaction block in a session's backend. A reading block has imported the
 // snapshot of its lease. A staging block has no lease, and runs only statements that read no data.
@@ -53,7 +53,11 @@ type blockUsage struct {
 	nameUsage
 	// traits is the union of the traits of its queries, and latestTraits holds those of the latest one.
 	traits, latestTraits traits
-	hasNamedPortal       bool
+	// preparedTraits holds those for which prepareForTraits has run in the current statement.
+	preparedTraits traits
+	hasNamedPortal bool
+	// needsCommitCheck is set if a Setting or Session since verifyBlock may have evaluated an expression.
+	needsCommitCheck bool
 	// isUnverified is set if a query was analyzed or run since verifyBlock.
 	isUnverified bool
 	// hasUncheckedEffects is set if a statement since verifyBlock may have changed settings unseen.
@@ -63,13 +67,21 @@ type blockUsage struct {
 // hasTransactionSnapshot reports whether the client's current transaction reads in the block, which may be nil.
 func (b *block) hasTransactionSnapshot() bool { return b != nil && b.lease != nil && !b.isRetained }
 
+// getLease accepts a nil block.
+func (b *block) getLease() *snapshot.Lease {
+	if b == nil {
+		return nil
+	}
+	return b.lease
+}
+
 // ensureBlock opens a staging block unless the client's transaction has a block.
 func (s *session) ensureBlock() bool {
 	if current := s.block.Load(); current != nil {
 		if !current.isRetained && !current.isImportable {
 			return !s.hasError
 		}
-		s.backend.queueBoundary(boundaryRollback)
+		s.backend.queueBoundaryCommand(boundaries[boundaryRollback].sql) // No import follows, so a prepared boundary would not be safe.
 	}
 	s.backend.queueBoundaryCommand(beginStagingSQL)
 	s.replaceBlock(&block{session: s})
@@ -95,10 +107,14 @@ func (s *session) ensureImportableBlock() bool {
 
 // prepareRead makes the current block one whose snapshot meets the session's demand.
 func (s *session) prepareRead(next *statement.Statement) bool {
+	s.getStatementStart()
 	if current := s.block.Load(); current != nil && current.hasUncheckedEffects && !s.verifyBlock() {
 		return false
 	}
-	if !s.readSettings() {
+	if next = s.resolveExecute(next); s.hasError || !s.readSettings() {
+		return false
+	}
+	if !s.block.Load().hasTransactionSnapshot() && !s.waitForExpectedDemand(next) {
 		return false
 	}
 	demand := s.getDemand(s.server.DefaultMaxStaleness())
@@ -113,6 +129,7 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 	case s.canReuseBlock(current, next) && current.lease.Renew(demand):
 		current.isRetained = false
 		s.server.metrics.reusedSnapshots.Inc()
+		s.acceptDemands()
 	default:
 		s.beginRead(demand)
 	}
@@ -128,13 +145,19 @@ func (s *session) prepareQuery(next *statement.Statement) bool {
 	}
 	current.traits |= current.latestTraits
 	s.noteQueryWords(next)
-	s.prepareForTraits(next, current.latestTraits)
+	if demands := s.noteQueryDemands(next, current.latestTraits); demands != nil {
+		s.acceptDemands()
+		s.beginCallCounting(demands)
+	}
+	s.prepareForTraits(current.latestTraits)
 	return !s.hasError
 }
 
 // canReuseBlock reports whether a transaction that starts with query could not tell a retained block from a new one.
+// The block still has the locks of its earlier queries, so query must name the same relations.
 func (s *session) canReuseBlock(retained *block, query *statement.Statement) bool {
 	if !s.mayReuseBlock || s.transaction.isExplicit || query.HasEffects || query.ReadsSystemRelation ||
+		query.IdentifierHash != retained.identifierHash ||
 		time.Since(retained.startedAt) >= retentionTime || retained.getInterruption() != nil {
 		return false
 	}
@@ -146,10 +169,10 @@ func (s *session) canReuseBlock(retained *block, query *statement.Statement) boo
 // only if its snapshot meets the demand that it leaves. Otherwise the query runs again if it can.
 func (s *session) checkEffects() {
 	defer s.releaseCompletion()
-	if !s.verifyBlock() || !s.transaction.changedSettings {
+	if !s.verifyBlock() {
 		return
 	}
-	if s.attempt.state == attemptRepeatable && s.block.Load().lease.CheckDemand(s.getDemand(snapshot.AnyStaleness)) != nil {
+	if s.attempt.state == attemptRepeatable && s.block.Load().lease.CheckDemand(s.getDemand(snapshot.AnyStaleness), s.getStatementStart()) != nil {
 		if !s.repeatAttempt(s.getDemand(s.server.DefaultMaxStaleness()), nil) || !s.finishVerification() {
 			return
 		}
@@ -159,11 +182,15 @@ func (s *session) checkEffects() {
 	}
 }
 
+func (s *session) isMinPositionConfirmed(demand snapshot.Demand) bool {
+	return demand.MinPosition == 0 || !demand.NeedsConfirmation || s.server.config.Publisher.IsHistoryConfirmed(s.settings.minPositionStatedAt)
+}
+
 // confirmMinPosition waits until demand.MinPosition is known to be on the store's timeline, once for
 // each assignment of it. It subtracts the waiting time from demand.WaitTimeout.
 func (s *session) confirmMinPosition(demand *snapshot.Demand) bool {
 	publisher, statedAt := s.server.config.Publisher, s.settings.minPositionStatedAt
-	if demand.MinPosition == 0 || !demand.NeedsConfirmation || publisher.IsHistoryConfirmed(statedAt) {
+	if s.isMinPositionConfirmed(*demand) {
 		return true
 	}
 	if !s.block.Load().hasTransactionSnapshot() {
@@ -183,10 +210,7 @@ func (s *session) confirmMinPosition(demand *snapshot.Demand) bool {
 
 // checkLaterDemand refuses a query if its transaction has raised its demand beyond its snapshot.
 func (s *session) checkLaterDemand(current *block) {
-	if !s.transaction.changedSettings {
-		return
-	}
-	if err := current.lease.CheckDemand(s.getDemand(snapshot.AnyStaleness)); err != nil {
+	if err := current.lease.AcceptDemand(s.getDemand(snapshot.AnyStaleness), s.getStatementStart()); err != nil {
 		refusal := s.noteRefusal(err)
 		refusal.hint = "The transaction already has its snapshot. State the demand before its first query."
 		s.fail(refusal)
@@ -206,6 +230,8 @@ func (s *session) beginRead(demand snapshot.Demand) {
 	if current := s.block.Load(); current != nil && !current.isRetained && !s.drain() {
 		return
 	}
+	s.getStatementStart()
+	demand.WaitTimeout -= s.waitedTime
 	next := &block{session: s}
 	if next.lease = s.server.config.Publisher.TryAcquire(demand, next); next.lease == nil {
 		if s.releaseLocks(); s.hasError {
@@ -222,6 +248,7 @@ func (s *session) beginRead(demand snapshot.Demand) {
 	prologue := s.transaction.prologue
 	if s.openReadingBlock(next, next.lease.SnapshotID()); !s.hasError {
 		s.attempt.begin(&s.backend, prologue)
+		s.acceptDemands()
 	}
 }
 
@@ -234,7 +261,10 @@ func (s *session) releaseLocks() {
 
 // runWait calls wait with a context that a cancel request, an interruption or a termination ends.
 func (s *session) runWait(wait func(context.Context) error) (err error) {
-	s.flushClient()
+	if s.attempt.state != attemptRepeatable {
+		s.flushClient()
+	}
+	s.backend.stopIdleTimers()
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	s.setCancelWait(cancel)
@@ -340,12 +370,8 @@ func (s *session) verifyBlock() bool {
 	if !current.isUnverified && !current.hasUncheckedEffects {
 		return !s.hasError
 	}
-	current.isUnverified, current.hasUncheckedEffects = false, false
-	sql := verifySQL
-	if s.dialect.MaterializesHeldCursors {
-		sql += ", (" + heldCursorsSQL + ")"
-	}
-	s.backend.queueCommand(command{sql: sql}, responseCollect)
+	current.isUnverified, current.hasUncheckedEffects, current.needsCommitCheck, current.isImportable = false, false, false, false
+	s.backend.queueCommand(command{sql: verifySQL}, responseCollect)
 	return s.finishVerification()
 }
 
@@ -370,7 +396,7 @@ func (s *session) finishVerification() bool {
 	case current.lease != nil && isolation != "repeatable read":
 		s.fail(errIsolationChanged)
 	case !s.checkHeldCursors(heldCursors):
-		s.fail(newError(codeFeatureNotSupported, "a function cannot declare a WITH HOLD cursor on a replica before PostgreSQL %d", firstVersionWithoutReset))
+		s.fail(newError(codeFeatureNotSupported, "a function cannot declare a WITH HOLD cursor on a replica"))
 	default:
 		return s.check(s.settings.update(settings))
 	}
@@ -381,7 +407,7 @@ func (s *session) finishVerification() bool {
 // canRetainBlock reports whether the client could not tell the block from a new one.
 func (s *session) canRetainBlock(current *block) bool {
 	t := &s.transaction
-	return current.lease != nil && !current.isShared && !current.hasNamedPortal && current.traits == 0 && !t.isExplicit &&
+	return current.lease != nil && !current.isShared && !current.hasNamedPortal && current.traits == 0 && !current.hasDifferentQueries && !t.isExplicit &&
 		!t.needsCommit && !t.hasSavepoint && !t.isFailed && current.getInterruption() == nil
 }
 
@@ -403,9 +429,15 @@ func (s *session) canDropBlock() bool {
 	return current.isRetained || isAfterAnalysis
 }
 
+// dropIdleBlock keeps the backend of an explicit transaction in a block, so that the right idle timeout applies.
 func (s *session) dropIdleBlock() {
-	if s.canDropBlock() {
-		s.rollbackBlock()
+	if !s.canDropBlock() {
+		return
+	}
+	s.rollbackBlock()
+	if t := &s.transaction; t.isExplicit && !t.isFailed && !s.hasError {
+		s.ensureBlock()
+		s.drain()
 	}
 }
 

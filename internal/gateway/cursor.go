@@ -1,39 +1,48 @@
 package gateway
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
 	"slipstream/internal/gateway/statement"
-	"slipstream/internal/sqltext"
 )
-
-// firstVersionWithoutReset is the first PostgreSQL in which nothing can RESET transaction_read_only.
-//
-// COMMIT runs the query of each new WITH HOLD cursor, after verifyBlock, so on earlier versions a
-// function in that query could write unchecked. There the gateway rewrites such a cursor, stores
-// its rows when it is declared, and commits no block that has any other.
-const firstVersionWithoutReset = 16
 
 // heldCursorsSQL identifies WITH HOLD cursors by name and creation time. It returns one list.
 const heldCursorsSQL = `SELECT pg_catalog.string_agg(pg_catalog.md5(pg_catalog.concat(pg_catalog.md5(pg_catalog.timestamptz_send(creation_time)), name)), ' ')
 	FROM pg_catalog.pg_cursor() WHERE is_holdable`
 
 // materializeCursor runs after the rewritten DECLARE has been queued.
+//
+// COMMIT runs the query of each new WITH HOLD cursor, after all checks of the gateway. So the gateway rewrites
+// such a cursor, stores its rows when it is declared, and commits no block that has any other.
 func (s *session) materializeCursor(declaration *statement.Statement) {
-	b := &s.backend
-	b.queueCommand(command{sql: "MOVE ALL IN " + declaration.HeldCursor}, responseDiscard)
+	b, name := &s.backend, strings.Clone(truncateName(declaration.Name))
+	b.queueCommand(command{sql: "MOVE ALL IN " + declaration.HeldCursor}, responseForwardNotices)
 	b.queueCommand(command{sql: "MOVE ABSOLUTE 0 IN " + declaration.HeldCursor}, responseDiscard)
 	s.queueSnapshotCheck()
-	b.queueCommand(command{sql: heldCursorsSQL + " AND pg_catalog.texteq(statement, " + sqltext.QuoteLiteral(declaration.Text) + ")"}, responseCollect)
-	if s.drain() {
-		s.materializedCursors = append(s.materializedCursors, b.takeValues(1)[0])
+	lookup := command{heldCursorsSQL + " AND pg_catalog.texteqname(name, $1)", noParameterTypes, encodeSingleArgument(declaration.Name)}
+	b.queueCommand(lookup, responseDiscard).consume = func(body []byte) {
+		if s.materializedCursors == nil {
+			s.materializedCursors = map[string]string{}
+		}
+		s.materializedCursors[appendRowValues(nil, body)[0]] = name
+		s.checkInterruption()
 	}
+}
+
+func (s *session) isHeldCursor(name string) bool {
+	for _, heldName := range s.materializedCursors {
+		if heldName == truncateName(name) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkHeldCursors reports whether every cursor in a result of heldCursorsSQL is materialized.
 func (s *session) checkHeldCursors(list string) bool {
 	existing := strings.Fields(list)
-	s.materializedCursors = slices.DeleteFunc(s.materializedCursors, func(cursor string) bool { return !slices.Contains(existing, cursor) })
-	return !slices.ContainsFunc(existing, func(cursor string) bool { return !slices.Contains(s.materializedCursors, cursor) })
+	maps.DeleteFunc(s.materializedCursors, func(cursor, _ string) bool { return !slices.Contains(existing, cursor) })
+	return !slices.ContainsFunc(existing, func(cursor string) bool { return s.materializedCursors[cursor] == "" })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -39,19 +40,46 @@ const definitionsSQL = `(
 
 const listDefinitionsSQL = "SELECT oid, xmin, owner, name::text FROM " + definitionsSQL + " ORDER BY oid"
 
-// pg_depend omits built-in objects. Those with traits are set_config, the functions of standby_functions.sql, the catalogs of large objects, and one view.
+// pg_depend omits built-in objects. Those with traits are set_config, the functions that run SQL, those of standby_functions.sql,
+// the catalogs of large objects, and one view. A tree has a constant as decimal bytes; the pattern matches "slipstream." and "transaction_".
+// Any word of another procedural language can run SQL.
 const describeDefinitionsSQL = `
 	SELECT oid, is_mutable, concat_ws(' ', source,
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
-		 FROM regexp_matches(tree, concat(':funcid (2078|11[0-9]{3}) |:relid (2613|2995|', 'pg_stat_wal_receiver'::regclass::oid, ') '), 'g') m),
+		 FROM regexp_matches(tree, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (2613|2995|', 'pg_stat_wal_receiver'::regclass::oid, ') '), 'g') m),
 		CASE WHEN tree ~ ':varattno -[2-5] ' THEN 'xmin' END,
-		CASE WHEN tree ~ ':vartype 28 ' AND tree ~ ':relid (1[0-5]|[1-9])[0-9]{3} ' THEN 'relfrozenxid' END),
+		CASE WHEN tree ~ ':vartype 28 ' AND tree ~ ':relid (1[0-5]|[1-9])[0-9]{3} ' THEN 'relfrozenxid' END,
+		(SELECT string_agg((SELECT string_agg(chr(code::int), '') FROM string_to_table(m[1], ' ') code), ' ')
+		 FROM regexp_matches(tree, '(?:115 108 105 112 115 116 114 101 97 109 46|116 114 97 110 115 97 99 116 105 111 110 95)(?: (?:9[5-9]|1[01][0-9]|12[0-2])\M)+', 'g') m
+		 WHERE tree ~ ':funcid 2078 '),
+		(SELECT 'execute' FROM pg_language WHERE oid = prolang AND lanname NOT IN ('c', 'internal', 'sql', 'plpgsql'))),
 		ARRAY(SELECT DISTINCT refobjid FROM pg_depend WHERE classid = catalog AND objid = definition.oid),
-		(SELECT proconfig FROM pg_proc p WHERE p.oid = definition.oid)
-	FROM ` + definitionsSQL + " WHERE oid = ANY ($1)"
+		proconfig, prolang IS NOT NULL, proparallel IS NOT DISTINCT FROM 's', pronamespace IS NOT DISTINCT FROM 'slipstream'::regnamespace
+	FROM ` + definitionsSQL + `
+	LEFT JOIN LATERAL (SELECT proconfig, prolang, proparallel, pronamespace FROM pg_proc p WHERE p.oid = definition.oid OFFSET 0) p ON true
+	WHERE oid = ANY ($1)`
 
 // sourceTraits holds the words that have further traits in the source of a function.
-var sourceTraits = makeTraitIndex(map[traits]string{changesSettings: "set reset execute"})
+var sourceTraits = makeTraitIndex(map[traits]string{
+	changesSettings:                     "set reset",
+	changesSettings | computesSQL:       "execute",
+	changesSettings | preparesStatement: "prepare deallocate",
+	changesSettings | usesNotifications: "listen notify",
+	movesCursor:                         "fetch move close",
+})
+
+// inlineCodeTraits replaces sourcePatterns for a DO block or a call of set_config, of which only the words are kept.
+var inlineCodeTraits = makeTraitIndex(map[traits]string{hidesTrace: "client_min_messages", hidesCalls: "exception"})
+
+var escapedNamePattern = regexp.MustCompile(`(?i)\bu&"`)
+
+// sourcePatterns holds the traits that a single word of a function's source or SET clauses would give too often.
+var sourcePatterns = map[traits]*regexp.Regexp{
+	hidesTrace:          regexp.MustCompile(`(?i)client_min_messages('\s*,|"?\s*=|"?\s+to\b)`),
+	hidesCalls:          regexp.MustCompile(`(?i)\bexception\s+(when\b|--|/\*)`),
+	namesIsolationLevel: regexp.MustCompile(`(?i)\breset\s+transaction\b`),
+	computesSQL | changesSettings | hasUnknownPlan: escapedNamePattern,
+}
 
 // definitionVersion identifies one version of a row of definitionsSQL.
 type definitionVersion struct {
@@ -64,10 +92,22 @@ type definitionBody struct {
 	traits         traits
 	words          []statement.Word
 	referencedOIDs []uint32
-	clauseDemand   snapshot.Demand
+	isFunction     bool
+	// clauseDemand is from the SET clauses of a function, and assignedDemand from its code.
+	clauseDemand, assignedDemand snapshot.Demand
 }
 
-var noDemand = snapshot.Demand{MaxStaleness: snapshot.AnyStaleness}
+// inspectSource derives the traits and demands of a user's definition.
+func (b *definitionBody) inspectSource(source string, clauses []string) {
+	b.traits |= sourceTraits.getTraits(b.words)
+	b.clauseDemand, b.assignedDemand = parseClauseDemand(clauses), findAssignedDemand(source)
+	text := source + " " + strings.Join(clauses, " ")
+	for trait, pattern := range sourcePatterns {
+		if pattern.MatchString(text) {
+			b.traits |= trait
+		}
+	}
+}
 
 type revisionedIndex struct {
 	*traitIndex
@@ -133,15 +173,22 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 		}
 	}
 	var oid uint32
-	var isMutable bool
+	var isMutable, isFunction, isParallelSafe, isOwn bool
 	var source string
 	var referencedOIDs []uint32
 	var clauses []string
 	rows, _ := conn.Query(ctx, describeDefinitionsSQL, slices.Collect(maps.Keys(missing))) // ForEachRow returns the error.
-	_, err := pgx.ForEachRow(rows, []any{&oid, &isMutable, &source, &referencedOIDs, &clauses}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&oid, &isMutable, &source, &referencedOIDs, &clauses, &isFunction, &isParallelSafe, &isOwn}, func() error {
 		body := definitionBody{words: statement.CompactWords(statement.AppendWords(nil, source)), referencedOIDs: slices.Clone(referencedOIDs)}
-		body.clauseDemand = parseClauseDemand(clauses)
-		if body.traits = sourceTraits.getTraits(body.words); isMutable {
+		if body.isFunction, body.clauseDemand, body.assignedDemand = isFunction, noDemand, noDemand; isOwn {
+			body.traits = sourceTraits.getTraits(body.words) & changesSettings
+		} else {
+			body.inspectSource(source, clauses)
+		}
+		if isParallelSafe && body.clauseDemand != noDemand {
+			body.traits |= hidesCalls
+		}
+		if isMutable {
 			body.traits |= dependsOnTransaction
 		}
 		bodies[missing[oid]] = body
@@ -153,42 +200,34 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 	return err
 }
 
-// parseClauseDemand reads the elements of pg_proc.proconfig. An invalid max_staleness demands every commit.
-func parseClauseDemand(clauses []string) snapshot.Demand {
-	demand := noDemand
-	for _, clause := range clauses {
-		name, value, _ := strings.Cut(clause, "=")
-		if name = statement.LowerASCII(name); name == maxStalenessSetting || name == minLSNSetting {
-			_ = applySetting(&demand, name, value)
-		}
-	}
-	return demand
-}
-
 // buildTraitIndex gives each name the traits of everything that its definitions can reach.
 func buildTraitIndex(bodies map[definitionVersion]definitionBody) *traitIndex {
 	index := &traitIndex{byWord: maps.Clone(builtinTraits.byWord), graph: buildDefinitionGraph(bodies)}
-	byOwner := map[uint32]traits{}
+	byOwner, demandsByVersion := map[uint32]traits{}, index.addDemands(bodies)
 	var global traits
 	for isChanged := true; isChanged; {
 		isChanged = false
 		for version, body := range bodies {
-			found := byOwner[version.OwnerOID] | body.traits | index.getTraits(body.words)
-			if body.clauseDemand != noDemand {
-				found |= index.addClauseDemand(body.clauseDemand)
-			}
+			found := byOwner[version.OwnerOID] | body.traits | demandsByVersion[version] | index.getTraits(body.words)
 			for _, oid := range body.referencedOIDs {
 				found |= byOwner[oid]
 			}
 			isChanged = isChanged || found != byOwner[version.OwnerOID]
 			byOwner[version.OwnerOID] = found
-			if word := getNameWord(version.Name); word != implicitWord {
+			switch word := getNameWord(version.Name); {
+			case word == implicitWord && found&hidesCalls != 0 && found&calledDemands != 0:
+				global |= found &^ hidesTrace
+			case word == implicitWord:
+				global |= found &^ callTraits
+			case body.isFunction:
+				nameWords := statement.AppendWords(nil, version.Name)
+				index.byWord[word] |= found &^ callTraits
+				index.byWord[nameWords[len(nameWords)-1].ToCall()] |= found & callTraits
+			default:
 				index.byWord[word] |= found
-			} else {
-				global |= found
 			}
 		}
 	}
-	index.global = global
+	index.global, index.byOwner = global, byOwner
 	return index
 }

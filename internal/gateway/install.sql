@@ -30,24 +30,56 @@ BEGIN
 END
 $install$;
 
--- Makes the backend send the gateway every plan that the rest of the transaction runs, and keeps them out of the store's log.
-CREATE OR REPLACE FUNCTION slipstream.trace_plans() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
+-- Until slipstream.end_trace, makes the backend send the gateway each new query tree and plan, and each LISTEN and NOTIFY.
+-- It keeps them out of the store's log.
+CREATE OR REPLACE FUNCTION slipstream.trace_plans() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    DISCARD PLANS;
+    IF current_setting('trace_notify') = 'off' OR current_setting('client_min_messages') <> 'debug1' THEN
+        PERFORM set_config('slipstream_gateway.client_min_messages', current_setting('client_min_messages'), true);
+    END IF;
     SET LOCAL log_min_messages = fatal;
-    SET LOCAL client_min_messages = log;
-    RAISE LOG ' :primaryHasLargeObjects % :end ', slipstream.has_large_objects()::int;
+    SET LOCAL client_min_messages = debug1;
+    RAISE LOG ' :primaryHasLargeObjects % :hiddenSeverityCount % :end ', slipstream.has_large_objects()::int,
+        coalesce(array_position('{log,notice,warning,error}'::text[], current_setting('slipstream_gateway.client_min_messages', true)), 0);
+    SET LOCAL trace_notify = on;
     SET LOCAL debug_pretty_print = off;
     SET LOCAL debug_print_plan = on;
+    SET LOCAL debug_print_rewritten = on;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.end_trace() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    SET LOCAL debug_print_rewritten = off;
+    SET LOCAL debug_print_plan = off;
+    SET LOCAL trace_notify = off;
+    SET LOCAL log_min_messages TO DEFAULT;
+    IF current_setting('client_min_messages') = 'debug1' THEN
+        PERFORM set_config('client_min_messages', nullif(current_setting('slipstream_gateway.client_min_messages', true), ''), true);
+    END IF;
+END $$;
+
+-- Returns a text that changes whenever one of the functions returns in this transaction. A function with a SET clause is never inlined.
+-- The time covers a set-returning function that is not run to its end.
+CREATE OR REPLACE FUNCTION slipstream.read_call_counters(function_oids oid[]) RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    SET LOCAL track_functions = 'all';
+    RETURN (SELECT concat(sum(pg_stat_get_xact_function_calls(function_oid)), ' ', sum((1e6 * pg_stat_get_xact_function_total_time(function_oid))::bigint))
+        FROM unnest(function_oids) function_oid);
 END $$;
 
 -- The planner reduces a call with a constant name to the built-in function or to a constant.
+-- A slipstream.max_staleness that nobody has stated ends with a space.
 CREATE OR REPLACE FUNCTION slipstream.current_setting(text, boolean) RETURNS text
 LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'show_config_by_name_missing_ok';
 CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text, boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
-RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on' ELSE slipstream.current_setting($1, $2) END;
+RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on'
+    WHEN $1 OPERATOR(pg_catalog.=) 'slipstream.max_staleness' THEN pg_catalog.rtrim(slipstream.current_setting($1, $2))
+    ELSE slipstream.current_setting($1, $2) END;
 CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
-RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on' ELSE slipstream.current_setting($1, false) END;
+RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on'
+    WHEN $1 OPERATOR(pg_catalog.=) 'slipstream.max_staleness' THEN pg_catalog.rtrim(slipstream.current_setting($1, false))
+    ELSE slipstream.current_setting($1, false) END;
 
 CREATE OR REPLACE FUNCTION slipstream.refuse_age() RETURNS int LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN

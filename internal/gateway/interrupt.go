@@ -91,8 +91,35 @@ func (s *session) wake() { _ = s.socket.SetReadDeadline(time.Unix(1, 0)) }
 func (s *session) cancelStatement() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isCanceled.Store(true)
+	if s.isCanceled.Store(true); !s.isCancelPending.Swap(true) {
+		go s.enforceCancelRequest(s.exchangeCount.Load())
+	}
 	s.cancelWork(errCanceledByUser)
+}
+
+// enforceCancelRequest repeats a cancel request once for the exchange that it hit, and for each later one, because the backend
+// ignores it between two messages. exchangeCount is from the time of the request.
+func (s *session) enforceCancelRequest(exchangeCount uint64) {
+	for isPending := true; isPending; {
+		time.Sleep(cancelTimeout)
+		s.mutex.Lock()
+		if isPending = s.isCancelPending.Load(); isPending {
+			s.cancelWork(errCanceledByUser)
+		}
+		s.mutex.Unlock()
+		previousCount := exchangeCount
+		exchangeCount = s.exchangeCount.Load()
+		isPending = isPending && exchangeCount != previousCount
+	}
+}
+
+// clearCancelRequest waits for a cancel request in flight, so that it cannot hit the next statement.
+func (s *session) clearCancelRequest() {
+	if s.isCancelPending.Load() {
+		s.poller.Lock(&s.mutex)
+		s.isCancelPending.Store(false)
+		s.mutex.Unlock()
+	}
 }
 
 // cancelWork ends the wait for a snapshot with cause, and cancels the backend's statement. It returns

@@ -148,7 +148,7 @@ func TestResetInsideAViewCannotReturnUnpublishedCommits(t *testing.T) {
 		expectFailure("row limit on "+view, &pgproto3.Parse{Query: read}, &pgproto3.Bind{}, &pgproto3.Execute{MaxRows: 1}, &pgproto3.Sync{})
 
 		client.query("BEGIN; SAVEPOINT a; " + read)
-		client.expect("ROLLBACK TO a; "+readCounter, "1 T", "2 !25001 E")
+		client.expect("ROLLBACK TO a; "+readCounter, "1 T", "!25001 E")
 		client.expect("ROLLBACK", "I")
 	}
 }

@@ -2,11 +2,17 @@ package gateway
 
 import (
 	"bytes"
+	"math"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
+	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
 )
+
+// maxScannedArgumentSize bounds the arguments of a Bind in which the gateway looks for names.
+const maxScannedArgumentSize = 8 << 10
 
 func (s *session) handleMessage(message []byte) {
 	fields := fieldReader{rest: message[headerSize:]}
@@ -16,6 +22,7 @@ func (s *session) handleMessage(message []byte) {
 	case !strings.Contains("QPBDECHFdcf", string(rune(messageType))):
 		s.abort(newError(codeProtocolViolation, "invalid frontend message type %d", messageType))
 	case s.hasError: // Messages are skipped until Sync.
+	case (messageType == 'Q' || messageType == 'F') && !s.drain():
 	case messageType == 'Q':
 		s.handleQuery(&fields)
 		s.finishGroup()
@@ -57,7 +64,7 @@ func (s *session) checkFields(fields *fieldReader, names ...[]byte) bool {
 func (s *session) handleQuery(fields *fieldReader) {
 	sql := string(fields.readCString())
 	fields.isMalformed = fields.isMalformed || len(fields.rest) > 0
-	if !s.checkFields(fields) || !s.drain() {
+	if !s.checkFields(fields) {
 		return
 	}
 	s.statements.remove("")
@@ -67,15 +74,34 @@ func (s *session) handleQuery(fields *fieldReader) {
 		next := scanner.Next()
 		positionOffset += utf8.RuneCountInString(sql[byteOffset:next.Offset])
 		byteOffset = next.Offset
-		s.mayReuseBlock = !scanner.HasNext()
-		if s.admitStatement(&next) && s.check(checkAssignments(next.Assignments)) {
-			s.executeStatement(&next, next.Assignments, command{sql: next.Text}, func() { s.queueSimpleQuery(next.Text, positionOffset) })
-		}
-		if !scanner.HasNext() || !s.drain() {
+		if s.mayReuseBlock = !scanner.HasNext(); s.mayReuseBlock {
+			s.executeSimpleStatement(&next, positionOffset, true)
 			return
+		}
+		if s.executeSimpleStatement(&next, positionOffset, false); !s.drain() {
+			return
+		}
+		if len(s.clientOutput) >= flushThreshold {
+			s.flushClient()
 		}
 		s.handleInterruption()
 	}
+}
+
+// executeSimpleStatement keeps no reference to the message while its last query runs.
+func (s *session) executeSimpleStatement(next *statement.Statement, positionOffset int, isLast bool) {
+	if !s.admitStatement(next) || !s.check(checkAssignments(next.Assignments)) {
+		return
+	}
+	var replay command
+	if next.Kind == statement.Setting {
+		replay.sql = next.Text
+	}
+	s.executeStatement(next, next.Assignments, replay, func() {
+		if s.queueSimpleQuery(next.Text, positionOffset); isLast && s.reservedBytes > 0 {
+			next.Text, next.Name, s.isLargeMessageQueued = "", strings.Clone(next.Name), true
+		}
+	})
 }
 
 // queueSimpleQuery sends one statement. If it contains a semicolon it goes through Parse, which
@@ -102,42 +128,45 @@ func (s *session) handleParse(message []byte, fields *fieldReader) {
 	if scanner.HasNext() {
 		s.fail(newError(codeSyntaxError, "cannot insert multiple commands into a prepared statement"))
 	}
+	if prepared.Kind.IsForwarded() {
+		s.inspectParameterTypes(&prepared.Statement, fields.rest)
+	}
 	// The entry must not keep the whole message alive.
 	text := prepared.Text
 	prepared.Text, prepared.Name = "", strings.Clone(prepared.Name)
 	if prepared.Kind != statement.Query || prepared.HeldCursor != "" {
 		prepared.Text, prepared.parameterTypes = strings.Clone(text), string(fields.rest)
 	}
-	if !s.check(s.statements.checkCapacity(prepared)) || !s.admitStatement(&prepared.Statement) || !s.prepareAnalysis(prepared) {
+	if !s.check(s.statements.checkCapacity(prepared)) || !s.admitStatement(&prepared.Statement) {
 		return
 	}
-	var parse *request
-	switch {
-	case !prepared.Kind.IsForwarded():
-		// The store gets an empty statement, so that no EXECUTE can run transaction control.
-		parse = s.backend.queue('P', responseForward, string(name), terminator, terminator, string(fields.rest))
-	case prepared.IsRewritten:
-		parse = s.backend.queue('P', responseForward, string(name), terminator, text, terminator, string(fields.rest))
-	default:
-		parse = s.backend.forward(message)
-	}
-	s.changeStatement(parse, string(name), prepared)
+	s.prepareAnalysis(prepared, func(separate analysis) {
+		var parse *request
+		switch {
+		case !prepared.Kind.IsForwarded():
+			// The store gets an empty statement, so that no EXECUTE can run transaction control.
+			parse = s.backend.queue('P', responseForward, string(name), terminator, terminator, string(fields.rest))
+		case prepared.IsRewritten:
+			parse = s.backend.queue('P', responseForward, string(name), terminator, text, terminator, string(fields.rest))
+		default:
+			parse = s.backend.forward(message)
+		}
+		s.recordAnalysis(prepared, separate, text, fields.rest)
+		s.changeStatement(parse, string(name), prepared)
+	})
 }
 
-// prepareAnalysis opens the block in which the store parses or describes a statement.
-// That is not yet the transaction's first query, unless a Bind is known to follow.
-func (s *session) prepareAnalysis(prepared *preparedStatement) bool {
-	if !prepared.Kind.IsForwarded() {
-		return true
+// inspectParameterTypes reads the end of a Parse message. The constraint or cast of a type that is not built in can run any function.
+func (s *session) inspectParameterTypes(parsed *statement.Statement, parameterTypes []byte) {
+	fields := fieldReader{rest: parameterTypes}
+	for range fields.readUint16() {
+		if typeOID := uint32(fields.readInt32()); typeOID >= change.FirstUserOID && s.loadDefinitionIndex() {
+			parsed.ConvertToQuery()
+			if nodes := s.definitionIndex.graph.byOwner[typeOID]; len(nodes) > 0 {
+				parsed.Words = append(parsed.Words, nodes[0].nameWord)
+			}
+		}
 	}
-	if prepared.Kind != statement.Query || s.isBindNext() {
-		return s.prepareStatement(&prepared.Statement)
-	}
-	if !s.ensureBlock() {
-		return false
-	}
-	s.block.Load().isUnverified = true
-	return true
 }
 
 // isBindNext reports whether the next buffered message other than Describe is a Bind.
@@ -178,15 +207,45 @@ func (s *session) changeStatement(change *request, name string, prepared *prepar
 	s.setStatement(name, prepared)
 }
 
+// lookUpStatement returns the statement that a Bind or Describe names, or nil after an error.
+func (s *session) lookUpStatement(name []byte) *preparedStatement {
+	if len(name) > 0 && !s.refreshStatements() {
+		return nil
+	}
+	prepared := s.findStatement(name)
+	if prepared == unknownStatement && len(name) == 0 {
+		s.fail(newError(codeInvalidStatementName, "unnamed prepared statement does not exist"))
+	}
+	if s.hasError || !s.admitStatement(&prepared.Statement) {
+		return nil
+	}
+	return prepared
+}
+
+// queueTrustedStatement returns the name under which the store has prepared. SQL can replace a named statement
+// unseen, so one that runs without a snapshot is parsed again.
+func (s *session) queueTrustedStatement(name []byte, prepared *preparedStatement) string {
+	if len(name) == 0 || prepared.Kind == statement.Query || !prepared.Kind.IsForwarded() {
+		return string(name)
+	}
+	s.backend.queuePrepare(commandStatement, prepared.Text, prepared.parameterTypes)
+	return commandStatement
+}
+
 func (s *session) handleBind(message []byte, fields *fieldReader) {
 	portalName, statementName := fields.readName(), fields.readName()
-	prepared := s.findStatement(statementName)
-	if !s.checkFields(fields, portalName, statementName) || !s.admitStatement(&prepared.Statement) {
+	if !s.checkFields(fields, portalName, statementName) {
+		return
+	}
+	prepared := s.lookUpStatement(statementName)
+	if prepared == nil {
 		return
 	}
 	bound := portal{prepared: prepared, assignments: bindAssignments(prepared.Assignments, fields.rest)}
-	if prepared.Kind == statement.Setting {
+	if prepared.Kind != statement.Query {
 		bound.arguments = string(fields.rest)
+	} else if prepared.HasEffects {
+		bound.prepared = s.addArgumentWords(bound, fields.rest)
 	}
 	switch {
 	case !s.check(s.portals.checkCapacity(bound)):
@@ -194,15 +253,41 @@ func (s *session) handleBind(message []byte, fields *fieldReader) {
 		s.fail(errInFailedTransaction)
 	case !prepared.Kind.IsForwarded():
 		s.reply('2')
-	case s.check(checkAssignments(bound.assignments)) && s.prepareStatement(&prepared.Statement):
-		if len(portalName) > 0 {
-			s.block.Load().hasNamedPortal = true
-		}
+	case !s.check(checkAssignments(bound.assignments)) || !s.prepareStatement(&bound.prepared.Statement):
+	case prepared.Kind != statement.Query:
+		bound.block = s.block.Load()
+		s.backend.queue('B', responseForward, string(portalName), terminator, s.queueTrustedStatement(statementName, prepared), terminator, bound.arguments)
+	case s.checkParameterTypes(string(statementName), prepared):
 		s.backend.forward(message)
+	}
+	if len(portalName) > 0 && prepared.Kind.IsForwarded() && !s.hasError {
+		s.block.Load().hasNamedPortal = true
+		if _, isInUse := s.portals.entries[string(portalName)]; isInUse {
+			s.drain() // If the Bind fails, the earlier portal remains.
+		}
 	}
 	if !s.hasError {
 		s.portals.set(string(portalName), bound)
 	}
+}
+
+// addArgumentWords returns the statement of a portal. If it may use its arguments as SQL or as the name
+// of a demand's setting, that is a copy which also has their words.
+func (s *session) addArgumentWords(bound portal, arguments []byte) *preparedStatement {
+	index := s.server.definitions.getIndex(0)
+	if index == nil {
+		return bound.prepared
+	}
+	found := index.getTraits(bound.prepared.Words)
+	if found&changesSettings == 0 {
+		return bound.prepared
+	}
+	words := s.dialect.ListWords(string(arguments[:min(len(arguments), maxScannedArgumentSize)]))
+	extended := *bound.prepared
+	if extended.Assignments = bound.assignments; found&computesSQL != 0 || namesDemandSetting(words) {
+		extended.Words = slices.Concat(extended.Words, words)
+	}
+	return &extended
 }
 
 func (s *session) handleDescribe(message []byte, fields *fieldReader) {
@@ -210,32 +295,71 @@ func (s *session) handleDescribe(message []byte, fields *fieldReader) {
 	if !s.checkFields(fields, name) {
 		return
 	}
-	prepared := s.findStatement(name)
-	if objectType != 'S' {
-		prepared = s.findPortal(name).prepared
+	if objectType == 'S' {
+		if prepared := s.lookUpStatement(name); prepared != nil {
+			s.prepareAnalysis(prepared, func(analysis) {
+				s.backend.queue('D', responseForward, "S", s.queueTrustedStatement(name, prepared), terminator, string(fields.rest))
+			})
+		}
+		return
 	}
-	switch {
+	switch prepared := s.findPortal(name).prepared; {
 	case !s.admitStatement(&prepared.Statement):
-	case objectType != 'S' && !prepared.Kind.IsForwarded():
+	case !prepared.Kind.IsForwarded():
 		s.reply('n')
-	case s.prepareAnalysis(prepared):
+	case prepared.Kind == statement.Query && s.ensureBlock(), prepared.Kind != statement.Query && s.prepareStatement(&prepared.Statement):
+		s.restorePortal(string(name))
 		s.backend.forward(message)
 	}
 }
 
 func (s *session) handleExecute(message []byte, fields *fieldReader) {
-	name := fields.readName()
+	name, rowLimit := fields.readName(), fields.readInt32()
 	executed := s.findPortal(name)
 	prepared := executed.prepared
-	if s.checkFields(fields, name) && s.admitStatement(&prepared.Statement) {
-		replay := command{sql: prepared.Text, parameterTypes: prepared.parameterTypes, arguments: executed.arguments}
-		s.executeStatement(&prepared.Statement, executed.assignments, replay, func() { s.backend.forward(message) })
+	if !s.checkFields(fields, name) || !s.admitStatement(&prepared.Statement) {
+		return
 	}
+	replay := command{sql: prepared.Text, parameterTypes: prepared.parameterTypes, arguments: executed.arguments}
+	if executed.fetchedRowCount > 0 {
+		replay = command{} // The first Execute has made the assignments.
+	}
+	s.executeStatement(&prepared.Statement, executed.assignments, replay, func() {
+		if prepared.Kind != statement.Query {
+			if s.restorePortal(string(name)); rowLimit <= 0 {
+				rowLimit = math.MaxInt32
+			}
+			executed.block, executed.fetchedRowCount = s.block.Load(), executed.fetchedRowCount+min(rowLimit, math.MaxInt32-executed.fetchedRowCount)
+			s.portals.set(string(name), executed)
+		}
+		s.backend.forward(message)
+	})
+}
+
+// restorePortal opens the portal of a Setting or Session again, at its position, if an earlier block of the transaction had it.
+func (s *session) restorePortal(name string) {
+	lost, isKnown := s.portals.entries[name]
+	if !isKnown || lost.block == nil || lost.block == s.block.Load() || lost.fetchedRowCount > 0 && !lost.prepared.IsRepeatable {
+		return
+	}
+	b, sql := &s.backend, lost.prepared.Text
+	if isSingleRowSelect := lost.prepared.IsRewritten; isSingleRowSelect && lost.fetchedRowCount > 0 {
+		sql += " LIMIT 0"
+	}
+	b.queue('C', responseDiscard, "P", name, terminator)
+	b.queuePrepare(commandStatement, sql, lost.prepared.parameterTypes)
+	b.queue('B', responseDiscard, name, terminator, commandStatement, terminator, lost.arguments)
+	if lost.fetchedRowCount > 0 {
+		b.queue('E', responseDiscard, name, terminator, encodeUint32(uint32(lost.fetchedRowCount)))
+	}
+	lost.block = s.block.Load()
+	s.portals.set(name, lost)
 }
 
 func (s *session) handleClose(message []byte, fields *fieldReader) {
 	objectType, name := fields.readByte(), fields.readName()
-	if !s.checkFields(fields, name) {
+	isLasting := objectType == 'S' || s.isHeldCursor(string(name))
+	if !s.checkFields(fields, name) || (isLasting || s.transaction.hasSavepoint) && !s.finishEarlierExecutions() {
 		return
 	}
 	closing := s.backend.forward(message)

@@ -25,11 +25,25 @@ func (s *Server) checkSessions(sessions []*session) error {
 	if len(sessions) == 0 {
 		return nil
 	}
+	endDisconnectedSessions(sessions)
 	longBlocks := s.endOldBlocks(sessions)
 	if err := errors.Join(s.endRevokedSessions(sessions), s.endMisconfiguredSessions(sessions)); err != nil || len(longBlocks) == 0 {
 		return err
 	}
 	return s.endLockingBlocks(longBlocks)
+}
+
+// endDisconnectedSessions watches the socket that a session is not waiting for.
+func endDisconnectedSessions(sessions []*session) {
+	for _, open := range sessions {
+		if !open.isExecuting.Load() {
+			if open.backend.conn.IsPeerClosed() {
+				open.wake()
+			}
+		} else if open.checksClientConnection.Load() && open.socket.IsPeerClosed() {
+			open.terminate(newError(codeConnectionFailure, "connection to client lost"))
+		}
+	}
 }
 
 // endOldBlocks enforces MaxSnapshotAge. It returns the other blocks that are not short, by process ID.

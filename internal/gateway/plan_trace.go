@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 
 	"slipstream/internal/change"
@@ -19,36 +20,81 @@ var errLargeObjects = &sqlError{codeObjectNotInPrerequisiteState, "large objects
 var errRepeatableSample = &sqlError{codeObjectNotInPrerequisiteState,
 	"TABLESAMPLE with REPEATABLE selects rows by their pages, which differ from the primary's", "Omit REPEATABLE, or select rows by a hash of their key."}
 
-// queuePlanTracing makes the store report the block's plans. Nothing else tells a system column from
-// an alias or a variable of the same name, in functions too, and no privilege or setting can hide one.
-func (s *session) queuePlanTracing() {
+var errHiddenTrace = &sqlError{codeObjectNotInPrerequisiteState,
+	"a replica cannot tell whether the query reads xmin, xmax, cmin, cmax, large objects or a repeatable sample, because it also sets client_min_messages",
+	"Set client_min_messages in a statement of its own."}
+
+// tracedTraits are those of the queries that need queuePlanTracing.
+const tracedTraits = readsUnreplicatedData | computesSQL | hasUnknownPlan | usesNotifications
+
+// planTrace is what a session has learned from the notices of queuePlanTracing.
+type planTrace struct {
+	primaryHasLargeObjects bool
+	// hiddenSeverityCount is the number of noticeSeverities that the client's client_min_messages excludes, or zero outside a trace.
+	hiddenSeverityCount int
+	// mayCacheRefusedPlan is set once a plan has been refused.
+	mayCacheRefusedPlan bool
+}
+
+var noticeSeverities = []string{"DEBUG", "LOG", "NOTICE", "WARNING"}
+
+// queuePlanTracing makes the store report the statement's new query trees and plans, and its LISTEN and NOTIFY commands. Nothing else
+// tells a system column from an alias or a variable of the same name, in functions too, or shows the objects of computed SQL.
+func (s *session) queuePlanTracing(found traits) {
+	if found&readsUnreplicatedData != 0 && found&hidesTrace != 0 {
+		s.fail(errHiddenTrace)
+		return
+	}
+	if found&(readsUnreplicatedData|hasUnknownPlan) != 0 || s.planTrace.mayCacheRefusedPlan {
+		s.backend.queueCommand(command{sql: "DISCARD PLANS"}, responseDiscard)
+	}
 	s.backend.queueCommand(command{sql: "SELECT slipstream.trace_plans()"}, responseDiscard)
 }
 
-// isTracedPlan reports whether a notice, of which body may be a prefix, results from queuePlanTracing.
-func (s *session) isTracedPlan(body []byte) bool {
-	if current := s.block.Load(); current == nil || current.traits&readsUnreplicatedData == 0 {
+// finishPlanTracing follows each query.
+func (s *session) finishPlanTracing() {
+	if s.block.Load().preparedTraits&tracedTraits != 0 {
+		s.backend.queueRowQuery("SELECT slipstream.end_trace()", func([]string) { s.planTrace.hiddenSeverityCount = 0 })
+	}
+}
+
+// consumeTraceNotice consumes a notice of size bytes if it results from queuePlanTracing, and fails the group
+// if the notice shows something that a replica refuses. body may be a prefix.
+func (s *session) consumeTraceNotice(body []byte, size int) (isConsumed bool) {
+	if current := s.block.Load(); current == nil || current.traits&tracedTraits == 0 {
 		return false
 	}
 	severity, _ := findErrorField(body, 'V')
-	return string(severity) == "LOG"
-}
-
-// checkTracedPlan consumes a notice of size bytes, and fails the group if planScanner refuses its plan.
-func (s *session) checkTracedPlan(size int) {
-	scanner := planScanner{primaryHasLargeObjects: s.primaryHasLargeObjects}
-	s.consumeResponse(size, scanner.scan)
-	s.primaryHasLargeObjects = scanner.primaryHasLargeObjects
-	s.check(scanner.refusal)
+	message, _ := findErrorField(body, 'M')
+	matches := func(expectedSeverity, prefix string) bool {
+		return string(severity) == expectedSeverity && bytes.HasPrefix(message, []byte(prefix))
+	}
+	switch {
+	case matches("LOG", "plan:"), matches("LOG", "rewritten parse tree:"), matches("LOG", " :primaryHasLargeObjects "):
+		scanner := planScanner{planTrace: s.planTrace, noteDefinition: s.noteTracedDefinition}
+		s.consumeResponse(size, scanner.scan)
+		if s.planTrace = scanner.planTrace; scanner.refusal != nil {
+			s.planTrace.mayCacheRefusedPlan = true
+			s.fail(scanner.refusal)
+		}
+		return true
+	case matches("DEBUG", "Async_Listen("), matches("DEBUG", "Async_Notify("):
+		s.fail(newError(codeReadOnlyTransaction, "cannot execute LISTEN or NOTIFY on a replica"))
+	case !slices.Contains(noticeSeverities[:s.planTrace.hiddenSeverityCount], string(severity)):
+		return false
+	}
+	s.transferResponse(size, false)
+	return true
 }
 
 // planScanner finds ":relid OID ... :selectedCols (b MEMBER ...)" in the text of a plan, in constant memory.
+// It also reads the notice of slipstream.trace_plans, which precedes the plans.
 type planScanner struct {
-	token          []byte
-	field          string
-	isUserRelation bool
-	// primaryHasLargeObjects is from the notice of slipstream.trace_plans, which precedes the plans.
-	primaryHasLargeObjects bool
+	planTrace
+	token, field []byte
+	relationOID  uint32
+	// noteDefinition is optional, and receives the OID of each view and function that is not built in.
+	noteDefinition func(oid uint32)
 	// refusal is set if the plan reads a transaction ID of a user table's row, a catalog that lacks large objects, or a repeatable sample.
 	refusal *sqlError
 }
@@ -69,24 +115,39 @@ func (p *planScanner) finishToken() {
 	const largeObjectOID, largeObjectMetadataOID = 2613, 2995
 	token := p.token
 	p.token = p.token[:0]
-	if bytes.HasPrefix(token, []byte(":")) {
-		p.field = string(token)
-	}
-	if p.field == ":repeatable" && bytes.HasPrefix(token, []byte("{")) {
+	switch {
+	case len(token) == 0:
+		return
+	case token[0] == ':':
+		p.field = append(p.field[:0], token...)
+	case token[0] == '{' && string(p.field) == ":repeatable":
 		p.refusal = errRepeatableSample
+	case token[0] == 'v' && string(p.field) == ":relkind":
+		p.addDefinition(p.relationOID)
 	}
-	if p.field != ":relid" && p.field != ":selectedCols" && p.field != ":primaryHasLargeObjects" {
+	if token[0] < '0' || token[0] > '9' {
 		return
 	}
-	switch number, err := strconv.ParseUint(string(bytes.TrimRight(token, ")")), 10, 32); {
-	case err != nil:
-	case p.field == ":primaryHasLargeObjects":
+	switch number, _ := strconv.ParseUint(string(bytes.TrimRight(token, ")")), 10, 32); string(p.field) {
+	case ":primaryHasLargeObjects":
 		p.primaryHasLargeObjects = number != 0
-	case p.field == ":relid" && p.primaryHasLargeObjects && (number == largeObjectOID || number == largeObjectMetadataOID):
-		p.refusal = errLargeObjects
-	case p.field == ":relid":
-		p.isUserRelation = number >= change.FirstUserOID
-	case p.isUserRelation && number >= cmaxMember && number <= xminMember:
-		p.refusal = errTransactionColumn
+	case ":hiddenSeverityCount":
+		p.hiddenSeverityCount = min(int(number), len(noticeSeverities))
+	case ":funcid", ":opfuncid", ":aggfnoid", ":winfnoid":
+		p.addDefinition(uint32(number))
+	case ":relid":
+		if p.relationOID = uint32(number); p.primaryHasLargeObjects && (number == largeObjectOID || number == largeObjectMetadataOID) {
+			p.refusal = errLargeObjects
+		}
+	case ":selectedCols":
+		if p.relationOID >= change.FirstUserOID && number >= cmaxMember && number <= xminMember {
+			p.refusal = errTransactionColumn
+		}
+	}
+}
+
+func (p *planScanner) addDefinition(oid uint32) {
+	if p.noteDefinition != nil && oid >= change.FirstUserOID {
+		p.noteDefinition(oid)
 	}
 }

@@ -6,16 +6,17 @@ const (
 	// maxNameSize is where PostgreSQL truncates the names of statements and portals.
 	maxNameSize = 63
 	// maxRegistrySize bounds what the gateway remembers of one session's statements, and of its portals.
-	maxRegistrySize = 8 << 20
+	maxRegistrySize = 8<<20 + maxAnalysisTextSize
 	// entrySize approximates the memory of an entry apart from its text.
 	entrySize = 300
 )
 
-// preparedStatement is what the gateway remembers of a client's Parse.
+// preparedStatement is what the gateway remembers of a client's Parse or PREPARE.
 type preparedStatement struct {
 	statement.Statement
-	// parameterTypes is the end of the Parse message, unless the statement is a Query.
+	// parameterTypes is the end of the Parse message, if Text is kept.
 	parameterTypes string
+	analysis       analysis
 }
 
 func (p *preparedStatement) getSize() int {
@@ -26,8 +27,11 @@ func (p *preparedStatement) getSize() int {
 type portal struct {
 	prepared    *preparedStatement
 	assignments []statement.Assignment
-	// arguments is the end of the Bind message of a Setting.
+	// arguments is the end of the Bind message of a Setting or Session.
 	arguments string
+	// block is where the store has the portal of such a statement, and fetchedRowCount is the sum of its row limits.
+	block           *block
+	fetchedRowCount int
 }
 
 func (p portal) getSize() int {
@@ -41,10 +45,10 @@ func measureAssignments(assignments []statement.Assignment) (size int) {
 	return size
 }
 
-// unknownStatement stands for statements and portals that PREPARE and DECLARE created.
-var unknownStatement = &preparedStatement{Statement: statement.Statement{
-	Kind: statement.Query, HasEffects: true, Words: statement.AppendWords(nil, "EXECUTE"),
-}}
+// unknownStatement stands for a statement that the registry lacks.
+var unknownStatement = makeSQLStatement(nil, true)
+
+func truncateName(name string) string { return name[:min(len(name), maxNameSize)] }
 
 func (s *session) findStatement(name []byte) *preparedStatement {
 	if prepared, ok := s.statements.entries[string(name)]; ok {
@@ -53,11 +57,13 @@ func (s *session) findStatement(name []byte) *preparedStatement {
 	return unknownStatement
 }
 
+// findPortal takes an unknown portal for a cursor.
 func (s *session) findPortal(name []byte) portal {
 	if found, ok := s.portals.entries[string(name)]; ok {
 		return found
 	}
-	return portal{prepared: unknownStatement}
+	fetch := statement.Statement{Kind: statement.Query, Command: statement.CommandFetch, HasEffects: true, Name: string(name)}
+	return portal{prepared: &preparedStatement{Statement: fetch}}
 }
 
 // setStatement removes the statement if prepared is nil.

@@ -23,7 +23,7 @@ const (
 // live in a transaction block and the gateway itself skips messages after an error.
 // It may also replace the current block, through resolveConflict.
 func (s *session) drain() bool {
-	for hasRequests := len(s.backend.requests) > 0; hasRequests && s.fatalError == nil; hasRequests = s.resolveConflict() {
+	for hasRequests := len(s.backend.requests) > 0; hasRequests && s.fatalError == nil; hasRequests = s.resolveConflict() || s.closeUnreportedStatements() {
 		s.exchangeRequests()
 	}
 	return !s.hasError
@@ -31,8 +31,10 @@ func (s *session) drain() bool {
 
 func (s *session) exchangeRequests() {
 	b := &s.backend
+	s.exchangeCount.Add(1)
 	s.isExecuting.Store(true)
-	s.attempt.record(b)
+	s.recordAttempt()
+	b.areIdleTimersStopped = false
 	if !b.requests[len(b.requests)-1].isSyncPoint() {
 		b.queue('S', responseDiscard)
 	}
@@ -41,6 +43,9 @@ func (s *session) exchangeRequests() {
 			// After a failed write the read below returns the backend's last error, or fails too.
 			_, _ = b.conn.Write(b.output)
 			b.output = recycleBuffer(b.output)
+			if s.isLargeMessageQueued {
+				s.releaseMessageMemory()
+			}
 		}
 		if a := &s.attempt; a.state == attemptSent && answered == a.requestIndex && !s.hasError {
 			a.state, a.clientOutputIndex = attemptRepeatable, len(s.clientOutput)
@@ -52,7 +57,7 @@ func (s *session) exchangeRequests() {
 		b.requests = b.requests[:0]
 		s.isExecuting.Store(false)
 	}
-	if s.hasError {
+	if s.uncheckedResult = (uncheckedResult{}); s.hasError {
 		b.values = nil // The store also answers the requests that follow an error of the gateway's own.
 	}
 }
@@ -75,20 +80,25 @@ func (s *session) relayResponse(index int) int {
 	pending := &b.requests[index]
 	responseType, body := prefix[0], prefix[headerSize:]
 	isForwarded := false
+	if s.checksSnapshot && !s.hasError && s.precedesSnapshotCheck(index) {
+		s.noteUncheckedResponse(size)
+	}
+	if pending.consume != nil && (responseType == 'D' || responseType == 't') {
+		message := make([]byte, 0, size)
+		if s.consumeResponse(size, func(piece []byte) { message = append(message, piece...) }) && !s.hasError {
+			pending.consume(message[headerSize:])
+		}
+		return index
+	}
 	switch responseType {
 	case 'E':
 		s.relayError(pending, prefix, size)
 		return s.skipFailedRequests(index)
 	case 'N':
-		if s.isTracedPlan(body) {
-			s.checkTracedPlan(size)
-			return index
-		}
-		s.transferResponse(size, pending.mode != responseDiscard)
-		s.flushClient()
+		s.relayNotice(pending, body, size)
 		return index
 	case 'S':
-		s.relayParameterStatus(body)
+		s.noteParameterStatus(body)
 	case 'Z':
 		b.status = body[0]
 	case 'V':
@@ -100,10 +110,10 @@ func (s *session) relayResponse(index int) int {
 	default:
 		isForwarded = s.shouldForward(pending, responseType)
 		if responseType == 'D' && pending.mode == responseCollect {
-			fields := fieldReader{rest: body}
-			for range fields.readUint16() {
-				b.values = append(b.values, string(fields.readValue()))
-			}
+			b.values = appendRowValues(b.values, body)
+		}
+		if isForwarded && responseType == 'D' && pending.returnsSettings && size == len(prefix) {
+			s.clientOutput, isForwarded = appendSettingsRow(s.clientOutput, body), false
 		}
 		if isForwarded && s.isCompletionBeforeCheck(index, responseType) {
 			s.withheldCompletion, isForwarded = append(s.withheldCompletion[:0], prefix...), false
@@ -115,6 +125,9 @@ func (s *session) relayResponse(index int) int {
 	s.transferResponse(size, isForwarded)
 	if !pending.isAnsweredBy(responseType) {
 		return index
+	}
+	if pending.changesStatement && pending.messageType == 'P' && !isForwarded {
+		b.unreportedStatements = append(b.unreportedStatements, pending.statementName)
 	}
 	if pending.importingLease != nil {
 		pending.importingLease.FinishImport()
@@ -157,7 +170,7 @@ func (s *session) peekResponse() (prefix []byte, size int) {
 }
 
 func (s *session) fillBackendBuffer() bool {
-	if len(s.clientOutput) >= flushThreshold {
+	if len(s.clientOutput) >= flushThreshold && !s.uncheckedResult.isWithheld {
 		s.flushClient()
 	}
 	if s.fatalError == nil {
@@ -193,21 +206,19 @@ func (s *session) consumeResponse(size int, consume func(piece []byte)) bool {
 	}
 }
 
-func (s *session) relayParameterStatus(body []byte) {
-	fields := fieldReader{rest: body}
-	name, value := string(fields.readCString()), string(fields.readCString())
-	switch name {
-	case "in_hot_standby":
-		value = "on"
-	case "standard_conforming_strings":
-		s.dialect.BackslashEscapes = value == "off"
-	case "server_version":
-		var majorVersion int
-		_, _ = fmt.Sscanf(value, "%d", &majorVersion)
-		s.checksSnapshot = majorVersion < firstVersionWithoutReset
-		s.dialect.MaterializesHeldCursors = s.checksSnapshot
+// relayNotice sends a notice at once, unless its statement may have to run again or be discarded. body may be a prefix.
+func (s *session) relayNotice(pending *request, body []byte, size int) {
+	if s.consumeTraceNotice(body, size) {
+		return
 	}
-	s.clientOutput = appendMessage(s.clientOutput, 'S', name, terminator, value, terminator)
+	isForwarded := pending.mode != responseDiscard && !s.hasError
+	s.transferResponse(size, isForwarded)
+	lease := s.block.Load().getLease()
+	mayRepeat := s.attempt.state == attemptRepeatable && lease != nil &&
+		(lease.IsOutdated() || pending.demands != nil && lease.CheckDemand(pending.demands.afterError, s.getStatementStart()) != nil)
+	if isForwarded && !mayRepeat && !s.mayResetIsolation() {
+		s.flushClient()
+	}
 }
 
 // relayError sends the client the first error of its group, or a clearer one in its place.
@@ -227,6 +238,11 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 		s.transferResponse(size, false) // A late cancel request; rollbackBlock tries again.
 		return
 	}
+	if s.mayResetIsolation() {
+		s.discardUncheckedResult()
+	}
+	s.planTrace.hiddenSeverityCount = 0
+	s.noteComputedNameError(string(code))
 	if s.checkInterruption() && pending.importingLease != nil && string(code) != codeQueryCanceled {
 		message, _ := findErrorField(body, 'M')
 		s.fail(&sqlError{codeSerializationFailure, fmt.Sprintf("could not import the published snapshot: %s", message), "Retry the transaction."})
@@ -240,7 +256,12 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 		s.fail(errChangedDefinition)
 	}
 	s.noteGuardError(code, body)
-	s.check(s.login.explainRoleError(body))
+	if constraint, _ := findErrorField(body, 'n'); pending.demands != nil && string(constraint) != guardConstraint && !s.hasError {
+		s.checkFailedQuery(pending.demands, string(code), body)
+	}
+	if s.check(s.login.explainRoleError(body)) {
+		s.errorCode = string(code)
+	}
 	positionText, positionIndex := findErrorField(body, 'P')
 	if position, err := strconv.Atoi(string(positionText)); err == nil && pending.positionOffset > 0 && size == len(prefix) && !s.hasError {
 		s.clientOutput = appendMessage(s.clientOutput, 'E', string(body[:positionIndex]),

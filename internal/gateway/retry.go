@@ -1,12 +1,14 @@
 package gateway
 
 import (
-	"context"
 	"slices"
 
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/snapshot"
 )
+
+// largeAttemptBudget bounds the recorded requests of all attempts that exceed maxIdleBufferSize.
+const largeAttemptBudget = 2 * maxMessageSize
 
 type attemptState uint8
 
@@ -22,16 +24,20 @@ const (
 )
 
 // readAttempt records the first requests on a transaction's snapshot, so that they can run again on a newer one.
+// In a staging block it records the analysis of statements.
 type readAttempt struct {
 	state    attemptState
 	conflict conflict
-	prologue []command
+	// failedDemands belongs to the statement that caused conflictDemand.
+	failedDemands *queryDemands
+	prologue      []command
 	// requestIndex and outputIndex locate the attempt in the backend's queue.
 	requestIndex, outputIndex int
 	requests                  []request
 	output                    []byte
 	// clientOutputIndex is where its responses start in session.clientOutput.
 	clientOutputIndex int
+	reservedBytes     int // its share of largeAttemptBudget
 }
 
 // begin starts the attempt after the requests that are queued in b.
@@ -39,25 +45,70 @@ func (a *readAttempt) begin(b *backend, prologue []command) {
 	a.state, a.prologue, a.requestIndex, a.outputIndex = attemptQueued, prologue, len(b.requests), len(b.output)
 }
 
-// record runs before the requests that are queued in b are sent.
-func (a *readAttempt) record(b *backend) {
-	switch {
-	case a.state != attemptQueued || len(b.output) > maxIdleBufferSize || !canRepeatRequests(b.requests[a.requestIndex:]):
+// endRepeatability follows output that a repetition would lose or duplicate.
+func (a *readAttempt) endRepeatability() {
+	if a.state == attemptRepeatable {
 		a.state = attemptFinal
-	case len(b.requests) == a.requestIndex:
-		a.requestIndex, a.outputIndex = 0, 0
-	default:
-		clear(a.requests)
-		a.state, a.conflict = attemptSent, conflictNone
-		a.requests, a.output = append(a.requests[:0], b.requests[a.requestIndex:]...), append(a.output[:0], b.output[a.outputIndex:]...)
 	}
 }
 
-// canRepeatRequests reports false if requests close or replace an earlier prepared statement that they may have used.
+// recordAttempt runs before the queued requests are sent. They extend a repeatable attempt that has executed nothing.
+func (s *session) recordAttempt() {
+	a, b := &s.attempt, &s.backend
+	requests, output := b.requests, b.output
+	switch {
+	case a.state == attemptQueued && len(requests) == a.requestIndex:
+		a.requestIndex, a.outputIndex = 0, 0
+		return
+	case a.state == attemptQueued:
+		clear(a.requests)
+		a.state, a.conflict, a.requests, a.output = attemptSent, conflictNone, a.requests[:0], a.output[:0]
+		requests, output = requests[a.requestIndex:], output[a.outputIndex:]
+	case !s.canExtendAttempt():
+		a.state = attemptFinal
+		return
+	}
+	if a.requests = append(a.requests, requests...); canRepeatRequests(a.requests) && s.reserveAttemptMemory(len(a.output)+len(output)) {
+		a.output = append(a.output, output...)
+	} else {
+		a.state = attemptFinal
+	}
+}
+
+func (s *session) canExtendAttempt() bool {
+	return s.attempt.state == attemptRepeatable && !s.hasError &&
+		!slices.ContainsFunc(s.attempt.requests, func(sent request) bool { return sent.isClientExecution() || sent.mode == responseCollect })
+}
+
+func (s *session) reserveAttemptMemory(size int) bool {
+	a := &s.attempt
+	if size <= max(maxIdleBufferSize, a.reservedBytes) {
+		return true
+	}
+	// A repetition is one write, during which nobody reads the trace of a large Parse.
+	if s.block.Load().traits&tracedTraits != 0 && len(a.output) > 0 && size-len(a.output) > maxQueuedBytes ||
+		!s.server.largeAttempts.TryAcquire(int64(size-a.reservedBytes)) {
+		return false
+	}
+	a.reservedBytes = size
+	return true
+}
+
+func (s *session) releaseAttemptMemory() {
+	if a := &s.attempt; a.reservedBytes > 0 {
+		s.server.largeAttempts.Release(int64(a.reservedBytes))
+		a.state, a.output, a.reservedBytes = attemptFinal, nil, 0
+	}
+}
+
+// canRepeatRequests reports false if requests have lasting effects, or close or replace an earlier prepared statement that they may have used.
 func canRepeatRequests(requests []request) bool {
 	hasClientRequest, hasUnnamedStatement := false, false
 	for index := range requests {
 		next := &requests[index]
+		if next.hasLastingEffects {
+			return false
+		}
 		if next.changesStatement {
 			isUnnamed := next.statementName == ""
 			if hasClientRequest && next.previousStatement != nil && (!isUnnamed || !hasUnnamedStatement) {
@@ -72,44 +123,56 @@ func canRepeatRequests(requests []request) bool {
 
 // repeatAttempt discards the responses to a repeatable attempt, and queues it again on a snapshot that meets demand.
 // wait is optional, and runs in between while the session has no block.
-func (s *session) repeatAttempt(demand snapshot.Demand, wait func(context.Context) error) bool {
+func (s *session) repeatAttempt(demand snapshot.Demand, wait func()) bool {
 	a, b, previous := &s.attempt, &s.backend, s.block.Load()
-	a.state, s.hasError, b.values = attemptFinal, false, nil
+	a.state, s.hasError, b.values, b.unreportedStatements = attemptFinal, false, nil, nil
 	s.clientOutput, s.withheldCompletion = s.clientOutput[:a.clientOutputIndex], s.withheldCompletion[:0]
 	for _, undone := range slices.Backward(a.requests) {
-		if !undone.changesStatement {
-			continue
+		// A Parse of a name that was in use has failed, and has changed nothing.
+		isDuplicate := undone.messageType == 'P' && undone.statementName != "" && undone.previousStatement != nil
+		if undone.changesStatement && !isDuplicate && s.statements.entries[undone.statementName] != nil {
+			s.closeStatement(undone.statementName)
 		}
-		if undone.previousStatement == nil && s.statements.entries[undone.statementName] != nil {
-			b.queue('C', responseDiscard, "S", undone.statementName, terminator)
-		}
-		s.setStatement(undone.statementName, undone.previousStatement)
 	}
 	s.rollbackBlock()
 	s.transaction.prologue = a.prologue
 	if wait != nil && !s.hasError {
-		if err := s.runWait(wait); err != nil {
-			s.fail(convertError(err))
-		}
+		wait()
 	}
-	if s.hasError || !s.confirmMinPosition(&demand) {
+	if s.hasError || !s.reopenBlock(previous, demand) {
 		return false
-	}
-	if s.beginRead(demand); s.hasError {
-		return false
-	}
-	current := s.block.Load()
-	current.blockUsage = previous.blockUsage
-	// The recorded requests lack what the new definitions may need.
-	current.traits |= s.findTraits(&statement.Statement{Words: current.latestWords})
-	if current.traits&^previous.traits&^dependsOnTransaction != 0 || s.hasError {
-		return s.check(errChangedDefinition)
 	}
 	b.requests, b.output = append(b.requests, a.requests...), append(b.output, a.output...)
 	for _, repeated := range a.requests {
 		if repeated.changesStatement {
 			s.setStatement(repeated.statementName, repeated.nextStatement)
 		}
+	}
+	return true
+}
+
+// reopenBlock opens the successor of the block previous for a repeated attempt.
+func (s *session) reopenBlock(previous *block, demand snapshot.Demand) bool {
+	if previous.lease == nil {
+		s.ensureBlock()
+	} else if s.confirmMinPosition(&demand) {
+		s.beginRead(demand)
+	}
+	if s.hasError {
+		return false
+	}
+	current := s.block.Load()
+	if current.blockUsage, current.usesUnknownDefinition = previous.blockUsage, false; !current.hasQuery {
+		return true
+	}
+	// The recorded requests lack what the new definitions may need.
+	query := &statement.Statement{Words: current.latestWords}
+	found := s.findTraits(query)
+	if current.traits |= found; found&^(previous.traits|dependsOnTransaction|demandTraits) != 0 || s.hasError {
+		return s.check(errChangedDefinition)
+	}
+	if demands := s.noteQueryDemands(query, found); demands != nil && !slices.Equal(demands.counted, s.definitionIndex.demands) {
+		demands.required.Raise(demands.expected)
 	}
 	return true
 }

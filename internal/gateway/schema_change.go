@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"slipstream/internal/gateway/statement"
@@ -30,6 +31,8 @@ const (
 	conflictNone conflict = iota
 	conflictSchemaChange
 	conflictTableCopy
+	// conflictDemand is an error on a snapshot that may miss a demand of the statement.
+	conflictDemand
 )
 
 // InterruptReader ends the transaction of the client whose backend blocks apply. It returns false if no client has that backend.
@@ -53,32 +56,63 @@ type nameUsage struct {
 	earlierWords map[statement.Word]bool
 	// readsDefinitions is set if a query since the backend was last idle has that trait.
 	readsDefinitions bool
+	// usesUnknownDefinition is set if computed SQL used a view or function that is newer than the published definitions.
+	usesUnknownDefinition bool
+	// identifierHash is that of the latest query, if hasQuery is set.
+	identifierHash                uint64
+	hasQuery, hasDifferentQueries bool
 }
 
 // noteQueryWords records a query before it is queued in the current block.
 func (s *session) noteQueryWords(query *statement.Statement) {
-	current, index := s.block.Load(), s.server.definitions.getIndex(0)
-	earlier := current.latestWords
-	if current.latestTraits&executesStatement != 0 {
-		earlier = slices.Concat(earlier, s.preparedWords)
+	if s.evaluatesNothing(query) {
+		return
 	}
-	for _, word := range earlier {
-		if index.graph.byWord[word] != nil {
-			if current.earlierWords == nil {
-				current.earlierWords = map[statement.Word]bool{}
-			}
-			current.earlierWords[word] = true
+	current := s.block.Load()
+	for _, word := range current.latestWords {
+		if s.definitionIndex.graph.byWord[word] != nil {
+			current.addEarlierWord(word)
 		}
 	}
 	current.readsDefinitions = current.latestTraits&readsDefinitions != 0 || current.readsDefinitions && len(s.backend.requests) > 0
-	current.latestWords, current.areNamesChecked = query.Words, false
+	current.hasDifferentQueries = current.hasDifferentQueries || current.hasQuery && current.identifierHash != query.IdentifierHash
+	current.latestWords, current.identifierHash, current.hasQuery, current.areNamesChecked = query.Words, query.IdentifierHash, true, false
+}
+
+func (b *block) addEarlierWord(word statement.Word) {
+	if b.earlierWords == nil {
+		b.earlierWords = map[statement.Word]bool{}
+	}
+	if !b.earlierWords[word] {
+		b.earlierWords[word], b.areNamesChecked = true, false
+	}
+}
+
+// noteTracedDefinition records a view or function that the store has used in the current block, perhaps by a computed name.
+func (s *session) noteTracedDefinition(oid uint32) {
+	current := s.block.Load()
+	if demands := s.backend.demands; demands != nil {
+		demands.addTraits(s.definitionIndex.byOwner[oid]|current.latestTraits&hidesCalls, s.definitionIndex)
+	}
+	if nodes := s.definitionIndex.graph.byOwner[oid]; len(nodes) > 0 {
+		current.addEarlierWord(nodes[0].nameWord)
+	} else {
+		current.usesUnknownDefinition, current.areNamesChecked = true, false
+	}
+}
+
+// noteComputedNameError takes a failed lookup in computed SQL, which leaves no trace, for the use of an unknown definition.
+func (s *session) noteComputedNameError(code string) {
+	if current := s.block.Load(); current != nil && current.latestTraits&computesSQL != 0 && strings.HasPrefix(code, "42") {
+		current.usesUnknownDefinition, current.areNamesChecked = true, false
+	}
 }
 
 // checkChangedNames interrupts the current block if its queries can reach a definition that has changed since its snapshot.
 // It precedes each result and error, because the store's guards cover only tables.
 func (s *session) checkChangedNames() {
 	current := s.block.Load()
-	if current == nil || current.lease == nil || !current.lease.IsOutdated() {
+	if current == nil || current.lease == nil || !current.lease.IsOutdated() || !current.hasQuery {
 		return
 	}
 	for _, name := range current.lease.TakeChangedNames() {
@@ -96,7 +130,8 @@ func (s *session) checkChangedNames() {
 	for word := range current.earlierWords {
 		words = append(words, word)
 	}
-	if current.readsDefinitions || index.graph.canReach(words, current.changedWords) {
+	hasUnknownNames := current.usesUnknownDefinition || current.latestTraits&(computesSQL|hidesTrace) == computesSQL|hidesTrace
+	if current.readsDefinitions || hasUnknownNames && len(current.changedWords) > 0 || index.graph.canReach(words, current.changedWords) {
 		current.interrupt(errChangedDefinition, conflictSchemaChange)
 	}
 }
@@ -127,6 +162,12 @@ func (s *session) resolveConflict() bool {
 	if a.state != attemptRepeatable || a.conflict == conflictNone || s.fatalError != nil {
 		return false
 	}
+	if a.conflict == conflictDemand {
+		return s.repeatFailedQuery(a.failedDemands)
+	}
+	if s.block.Load().getLease() == nil {
+		return false
+	}
 	if t.firstConflictAt.IsZero() {
 		t.firstConflictAt = time.Now()
 	}
@@ -136,12 +177,17 @@ func (s *session) resolveConflict() bool {
 		timeout, delay = demand.WaitTimeout, copyPollInterval
 	}
 	remaining := timeout - time.Since(t.firstConflictAt)
-	return remaining > 0 && s.repeatAttempt(demand, func(ctx context.Context) error {
+	waitForSnapshot := func(ctx context.Context) error {
 		select {
 		case <-time.After(min(delay, remaining)):
 			outdated.WaitUntilSuperseded(ctx, remaining-delay) // After a timeout the last attempt gives the error.
 		case <-ctx.Done():
 		}
 		return context.Cause(ctx)
+	}
+	return remaining > 0 && s.repeatAttempt(demand, func() {
+		if err := s.runWait(waitForSnapshot); err != nil {
+			s.fail(convertError(err))
+		}
 	})
 }

@@ -117,6 +117,7 @@ type Server struct {
 	staleClientFileRemoval sync.Once
 	isDraining             atomic.Bool
 	largeMessages          *semaphore.Weighted
+	largeAttempts          *semaphore.Weighted
 	sockets                *semaphore.Weighted
 	loginCount             atomic.Int64
 	// goroutines covers the sessions and the backend terminations that they start.
@@ -148,6 +149,7 @@ func Listen(config Config) (*Server, error) {
 		catalog:       newCatalog(config.Store),
 		metrics:       newMetrics(),
 		largeMessages: semaphore.NewWeighted(largeMessageBudget),
+		largeAttempts: semaphore.NewWeighted(largeAttemptBudget),
 		sockets:       semaphore.NewWeighted(int64(config.MaxConnections + maxHandshakes)),
 		sessions:      make(map[uint32]*session),
 	}

@@ -18,9 +18,10 @@ const (
 	clientBufferSize = 8 << 10
 	maxMessageSize   = 16 << 20
 	// Messages above largeMessageSize share largeMessageBudget, which bounds the gateway's memory.
-	largeMessageSize    = 64 << 10
-	largeMessageBudget  = 4 * maxMessageSize
-	largeMessageTimeout = 5 * time.Second
+	largeMessageSize   = 64 << 10
+	largeMessageBudget = 4 * maxMessageSize
+	// largeMessageTimeout is how long a client may send nothing in the middle of such a message.
+	largeMessageTimeout = 30 * time.Second
 	// maxQueuedBytes keeps the requests of one write well within the socket's buffer. A write
 	// could otherwise wait for a backend that itself waits to write responses.
 	maxQueuedBytes = 32 << 10
@@ -44,45 +45,62 @@ type session struct {
 	clientOutput         []byte
 	isClientOutputClosed bool
 	reservedBytes        int // the session's share of largeMessageBudget
+	// isLargeMessageQueued is set if the next write to the backend ends the use of reservedBytes.
+	isLargeMessageQueued bool
 	backend              backend
 	login                login
 	cancelKey            string
 
-	statements          registry[*preparedStatement]
-	portals             registry[portal]
-	transaction         transaction
-	attempt             readAttempt
-	settings            sessionSettings
-	dialect             statement.Dialect
-	materializedCursors []string
-	// preparedWords holds the words of the statements that may have run PREPARE.
-	preparedWords []statement.Word
+	statements  registry[*preparedStatement]
+	portals     registry[portal]
+	transaction transaction
+	attempt     readAttempt
+	settings    sessionSettings
+	dialect     statement.Dialect
+	// materializedCursors holds the names of the WITH HOLD cursors, by their element in heldCursorsSQL.
+	materializedCursors map[string]string
+	// areStatementsOutdated is set until refreshStatements has run.
+	areStatementsOutdated bool
+	// definitionIndex is the one that findTraits has used last.
+	definitionIndex    *traitIndex
+	parameters         []reportedParameter
+	hasParameterReport bool
 	// checksSnapshot is set on stores that need queueSnapshotCheck.
-	checksSnapshot bool
-	// primaryHasLargeObjects is the latest value of that field of planScanner.
-	primaryHasLargeObjects bool
+	checksSnapshot  bool
+	uncheckedResult uncheckedResult
+	planTrace       planTrace
 	// withheldCompletion is the last message of a query's result, until its checks have passed.
 	withheldCompletion []byte
 
 	// hasError is set from a group's first error to its end.
 	hasError      bool
+	errorCode     string // the SQLSTATE of that error
 	fatalError    *sqlError
 	isRollingBack bool
 
 	// isInGroup is set from a group's first message to its end.
 	isInGroup bool
+	// isFlushed is set if the client's latest message is a Flush.
+	isFlushed bool
 	// mayReuseBlock is set if the group is known to execute one statement, with no argument such as 'now'.
 	mayReuseBlock bool
+	// waitedTime is how long the group has waited in vain in waitForDemand. It counts against later timeouts.
+	waitedTime time.Duration
 	// idleTime is the time between the previous group and the current one.
 	idleTime time.Duration
 	// previousSnapshotID is the snapshot of the latest transaction that could have retained its block.
-	previousSnapshotID     string
-	acceptedAt, answeredAt time.Time
-	idleDeadline           time.Time
+	previousSnapshotID                 string
+	acceptedAt, answeredAt             time.Time
+	idleDeadline, largeMessageDeadline time.Time
 
 	// State that other goroutines use to interrupt the session.
-	block       atomic.Pointer[block] // written under mutex
-	isExecuting atomic.Bool           // the backend has unanswered requests
+	block         atomic.Pointer[block] // written under mutex
+	isExecuting   atomic.Bool           // the backend has unanswered requests
+	exchangeCount atomic.Uint64
+	// checksClientConnection is set unless client_connection_check_interval is 0.
+	checksClientConnection atomic.Bool
+	// isCancelPending is set from a cancel request until the client is idle, so that it also ends a statement that starts later.
+	isCancelPending atomic.Bool
 	// isCanceled is set from a cancel request to the next group, so that it also ends a wait that starts later.
 	isCanceled  atomic.Bool
 	termination atomic.Pointer[sqlError]
@@ -123,17 +141,19 @@ func (s *session) relayMessages() (shouldMove bool) {
 		if !s.isInGroup {
 			s.isInGroup, s.idleTime = true, time.Since(s.answeredAt)
 			s.isCanceled.Store(false)
+			s.clearCancelRequest()
 			s.mayReuseBlock = s.block.Load() != nil && isSingleExecution(message, s.clientReader.unread())
 		}
 		if len(s.backend.output)+len(message) > maxQueuedBytes {
 			s.drain()
 		}
 		s.handleInterruption()
+		s.isFlushed = message[0] == 'H'
 		s.handleMessage(message)
 		if s.reservedBytes > 0 {
+			s.isLargeMessageQueued = true
 			s.drain()
 			s.releaseMessageMemory()
-			s.clientReader.resize(max(clientBufferSize, len(s.clientReader.unread())))
 		}
 	}
 	return false
@@ -159,8 +179,13 @@ func (s *session) readMessage() (message []byte, shouldMove bool) {
 				return unread[:size], false
 			}
 		}
-		s.drain()
-		s.flushClient()
+		// As in PostgreSQL, only Sync, Flush and an error guarantee that responses are sent.
+		if s.drain(); !s.isInGroup || !s.canExtendAttempt() || len(s.clientOutput) >= flushThreshold {
+			s.flushClient()
+		}
+		if s.isInGroup && !s.hasError {
+			s.backend.stopIdleTimers()
+		}
 		if s.server.isDraining.Load() && !s.isInGroup && !s.transaction.isExplicit && time.Since(s.acceptedAt) > newSessionGraceTime {
 			s.abort(errShutdown)
 		}
@@ -170,36 +195,67 @@ func (s *session) readMessage() (message []byte, shouldMove bool) {
 		if s.reserveMessageMemory(size); s.fatalError != nil {
 			break
 		}
-		s.setIdleDeadline()
-		if err := reader.fill(size); errors.Is(err, os.ErrDeadlineExceeded) {
-			s.handleWakeup()
-		} else if err != nil {
-			s.isClientOutputClosed = true
+		if !s.waitForClient(size) {
 			break
 		}
 	}
 	return nil, false
 }
 
+// waitForClient reads more of a message of size bytes, or handles a wakeup. It returns false if the client has left.
+func (s *session) waitForClient(size int) bool {
+	if s.setIdleDeadline(); s.reservedBytes > 0 {
+		if s.largeMessageDeadline.IsZero() {
+			s.largeMessageDeadline = time.Now().Add(largeMessageTimeout)
+		}
+		if !s.canDropBlock() {
+			_ = s.socket.SetReadDeadline(s.largeMessageDeadline)
+		}
+	}
+	wasIdle := s.isInGroup && s.isFlushed && len(s.clientReader.unread()) == 0
+	err := s.clientReader.fill(size)
+	if s.transaction.statementStartedAt = 0; wasIdle {
+		s.clearCancelRequest()
+	}
+	switch {
+	case err == nil:
+		s.largeMessageDeadline = time.Time{}
+	case !errors.Is(err, os.ErrDeadlineExceeded):
+		s.isClientOutputClosed = true
+		return false
+	case s.reservedBytes > 0 && time.Now().After(s.largeMessageDeadline):
+		s.abort(newError(codeProtocolViolation, "the client sent nothing for %s in the middle of a message of %d bytes", largeMessageTimeout, size))
+	default:
+		s.handleWakeup()
+	}
+	return true
+}
+
+// reserveMessageMemory waits until other sessions have passed their large messages to the store.
 func (s *session) reserveMessageMemory(size int) {
 	if size <= largeMessageSize || s.reservedBytes > 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), largeMessageTimeout)
-	defer cancel()
 	if !s.server.largeMessages.TryAcquire(int64(size)) {
 		s.dropIdleBlock()
-		if s.server.largeMessages.Acquire(ctx, int64(size)) != nil {
-			s.abort(newError(codeOutOfMemory, "no memory for a message of %d bytes: large messages of all sessions share %d bytes", size, largeMessageBudget))
-			return
+		for s.runWait(func(ctx context.Context) error { return s.server.largeMessages.Acquire(ctx, int64(size)) }) != nil {
+			if cause := s.termination.Load(); cause != nil || s.fatalError != nil {
+				s.abort(cause)
+				return
+			}
+			s.isCanceled.Store(false) // isCancelPending fails the statement once it has been read.
+			s.handleInterruption()
 		}
 	}
 	s.reservedBytes = size
 }
 
 func (s *session) releaseMessageMemory() {
-	s.server.largeMessages.Release(int64(s.reservedBytes))
-	s.reservedBytes = 0
+	if s.reservedBytes > 0 {
+		s.server.largeMessages.Release(int64(s.reservedBytes))
+		s.clientReader.resize(max(clientBufferSize, len(s.clientReader.unread())))
+	}
+	s.reservedBytes, s.isLargeMessageQueued = 0, false
 }
 
 // setIdleDeadline makes the session wake up to drop a block that it keeps only as an optimization.
@@ -216,12 +272,21 @@ func (s *session) setIdleDeadline() {
 func (s *session) handleWakeup() {
 	s.idleDeadline = time.Time{}
 	_ = s.socket.SetReadDeadline(s.idleDeadline)
+	if s.backend.conn.IsPeerClosed() {
+		s.backend.queue('S', responseDiscard) // The backend's last error reaches the client as the response.
+		s.drain()
+		return
+	}
 	s.handleInterruption()
 	s.dropIdleBlock()
 }
 
 // finishGroup ends an implicit transaction and sends ReadyForQuery.
 func (s *session) finishGroup() {
+	if s.finishStatement(); s.backend.areIdleTimersStopped && len(s.backend.requests) == 0 {
+		s.backend.queue('S', responseDiscard)
+		s.drain()
+	}
 	current := s.block.Load()
 	if s.transaction.isExplicit {
 		if current != nil && current.hasUncheckedEffects && !s.hasError {
@@ -243,7 +308,11 @@ func (s *session) finishGroup() {
 		return
 	}
 	s.hasError, s.isInGroup, s.answeredAt = false, false, time.Now()
+	s.waitedTime, s.transaction.statementStartedAt = 0, 0
+	s.clearCancelRequest()
+	s.releaseAttemptMemory()
 	s.poller.CountRequest(s.answeredAt)
+	s.reportParameters()
 	s.clientOutput = appendMessage(s.clientOutput, 'Z', s.transaction.getStatus())
 	s.flushClient()
 }
@@ -255,7 +324,7 @@ func (s *session) fail(err *sqlError) {
 		s.drain()
 	}
 	if !s.hasError {
-		s.hasError = true
+		s.hasError, s.errorCode = true, err.code
 		s.clientOutput = err.appendResponse(s.clientOutput, "ERROR")
 	}
 }
@@ -279,20 +348,21 @@ func (s *session) abort(err *sqlError) {
 // reply sends a response of the gateway's own after the responses to all earlier messages.
 func (s *session) reply(messageType byte, parts ...string) {
 	if s.drain() {
+		s.attempt.endRepeatability()
 		s.clientOutput = appendMessage(s.clientOutput, messageType, parts...)
 	}
 }
 
 func (s *session) warn(warning *sqlError) {
 	if s.drain() {
+		s.attempt.endRepeatability()
 		s.clientOutput = warning.appendResponse(s.clientOutput, "WARNING")
 	}
 }
 
 func (s *session) flushClient() {
-	if s.attempt.state == attemptRepeatable {
-		s.attempt.state = attemptFinal
-	}
+	s.attempt.endRepeatability()
+	s.uncheckedResult.isBuffered = false
 	if len(s.clientOutput) > 0 && !s.isClientOutputClosed {
 		if _, err := s.client.Write(s.clientOutput); err != nil {
 			s.isClientOutputClosed = true
@@ -316,6 +386,8 @@ func (s *session) close() {
 	}
 	s.releaseBlock()
 	s.releaseMessageMemory()
+	s.releaseAttemptMemory()
+	s.isCancelPending.Store(false)
 	if cause := s.termination.Load(); cause != nil {
 		s.fatalError = cause
 	}

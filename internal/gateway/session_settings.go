@@ -8,6 +8,8 @@ import (
 	"slipstream/internal/snapshot"
 )
 
+const connectionCheckSetting = "client_connection_check_interval"
+
 // sessionSettings caches the values that the gateway's settings have in a session's backend.
 // The backend is the authority, which gives them PostgreSQL's scoping and rollback rules.
 type sessionSettings struct {
@@ -17,10 +19,6 @@ type sessionSettings struct {
 	isCurrent bool
 	// minPositionStatedAt follows the write behind demand.MinPosition.
 	minPositionStatedAt snapshot.Instant
-
-	// The operator's default staleness applies only to sessions that state none. A value equal to
-	// the built-in default is stated if the login or a committed assignment named it.
-	loginStatesStaleness, sessionStatesStaleness bool
 }
 
 // update stores values that were read from the backend.
@@ -44,20 +42,13 @@ func (s *sessionSettings) update(values settingValues) *sqlError {
 func (s *session) noteAssignments(assignments []statement.Assignment) (isUnchecked bool) {
 	for _, assignment := range assignments {
 		name := statement.LowerASCII(assignment.Name.Value)
-		if assignment.Name.IsKnown && !strings.HasPrefix(name, settingPrefix) && name != statement.AllSettings {
+		if assignment.Name.IsKnown && !strings.HasPrefix(name, settingPrefix) && name != statement.AllSettings && name != connectionCheckSetting {
 			continue
 		}
 		s.settings.isCurrent, s.transaction.changedSettings = false, true
 		isUnchecked = isUnchecked || !assignment.Name.IsKnown || !assignment.Value.IsKnown && !assignment.IsReset
 		if name == minLSNSetting {
 			s.settings.minPositionStatedAt = snapshot.Now() // An equal value can be from another timeline.
-		}
-		if name != maxStalenessSetting && name != statement.AllSettings {
-			continue
-		}
-		s.transaction.statesStaleness = s.transaction.statesStaleness || !assignment.IsReset
-		if !assignment.IsLocal {
-			s.transaction.commitStatesStaleness = new(!assignment.IsReset)
 		}
 	}
 	return isUnchecked
@@ -79,20 +70,25 @@ func (s *session) showSettings() (settingValues, bool) {
 	for _, name := range settingNames {
 		s.backend.queueCommand(command{sql: "SHOW " + name}, responseCollect)
 	}
+	s.backend.queueRowQuery("SHOW "+connectionCheckSetting, func(values []string) { s.checksClientConnection.Store(values[0] != "0") })
 	ok := s.drain()
 	return settingValues(s.backend.takeValues(len(settingNames))), ok
 }
 
-// getDemand returns the demand of current settings, with defaultMaxStaleness unless they state one.
+// getDemand returns the demand of the current settings and statement, with defaultMaxStaleness unless the settings state one.
 func (s *session) getDemand(defaultMaxStaleness time.Duration) snapshot.Demand {
-	settings := &s.settings
-	demand := settings.demand
-	if demand.MaxStaleness == DefaultMaxStaleness &&
-		!settings.loginStatesStaleness && !settings.sessionStatesStaleness && !s.transaction.statesStaleness {
+	demand := s.settings.demand
+	if s.settings.values[0] == unstatedStaleness {
 		demand.MaxStaleness = defaultMaxStaleness
 	}
-	if clauseDemand := s.transaction.clauseDemand; clauseDemand != nil {
-		demand.Raise(*clauseDemand)
+	if demands := s.backend.demands; demands != nil {
+		demand.Raise(demands.required)
 	}
 	return demand
+}
+
+// appendSettingsRow appends the DataRow of a Setting or Session, whose body is given, with unstatedStaleness as clients see it.
+func appendSettingsRow(output, body []byte) []byte {
+	encodeValue := func(value string) string { return encodeUint32(uint32(len(value))) + value }
+	return appendMessage(output, 'D', strings.ReplaceAll(string(body), encodeValue(unstatedStaleness), encodeValue(DefaultMaxStaleness.String())))
 }

@@ -31,8 +31,11 @@ const (
 type settingValues [4]string
 
 var (
-	settingNames    = settingValues{maxStalenessSetting, minLSNSetting, waitTimeoutSetting, confirmationSetting}
-	defaultSettings = settingValues{DefaultMaxStaleness.String(), "0/0", "1s", "on"}
+	settingNames = settingValues{maxStalenessSetting, minLSNSetting, waitTimeoutSetting, confirmationSetting}
+	// unstatedStaleness is the backend's value of max_staleness unless the client, its role or a function has stated one.
+	// The final space tells it from a stated value of the same duration. Clients do not see that space.
+	unstatedStaleness = DefaultMaxStaleness.String() + " "
+	defaultSettings   = settingValues{unstatedStaleness, "0/0", "1s", "on"}
 
 	booleanValues = map[string]bool{"on": true, "true": true, "yes": true, "1": true, "off": false, "false": false, "no": false, "0": false}
 

@@ -1,10 +1,60 @@
 package gateway
 
+const (
+	// firstVersionWithoutReset is the first PostgreSQL in which nothing can RESET transaction_read_only or transaction_isolation.
+	firstVersionWithoutReset = 16
+	// maxWithheldResultSize bounds the rows that wait for their snapshot check.
+	maxWithheldResultSize = 1 << 20
+)
+
 // currentSnapshotCall is the body of a FunctionCall of pg_current_snapshot(), whose OID is 5061 in
 // every version, without arguments and with a result in text.
 var currentSnapshotCall = encodeUint32(5061) + noArguments
 
 var errIsolationChanged = newError(codeActiveTransaction, "cannot change the isolation level of a transaction on a replica")
+
+var errUncheckedResult = newError(codeFeatureNotSupported,
+	"a query that may reset transaction_isolation cannot return more than %d bytes on a replica before PostgreSQL %d",
+	maxWithheldResultSize, firstVersionWithoutReset)
+
+// uncheckedResult is the state of a result whose snapshot check is pending.
+type uncheckedResult struct {
+	isStarted bool
+	// isWithheld is set while none of the result may be sent.
+	isWithheld bool
+	// isBuffered is set if session.clientOutput has only whole messages of the result from outputIndex on.
+	isBuffered  bool
+	outputIndex int
+}
+
+// noteUncheckedResponse precedes each response, of size bytes, to a query that a snapshot check follows.
+func (s *session) noteUncheckedResponse(size int) {
+	result, found := &s.uncheckedResult, s.block.Load().traits
+	if !result.isStarted {
+		result.isStarted, result.isWithheld = true, found&changesSettings != 0
+	}
+	if !result.isBuffered {
+		result.isBuffered, result.outputIndex = true, len(s.clientOutput)
+	}
+	if result.isWithheld && len(s.clientOutput)+size > maxWithheldResultSize {
+		if result.isWithheld = false; found&namesIsolationLevel != 0 {
+			s.discardUncheckedResult()
+			s.fail(errUncheckedResult)
+		}
+	}
+}
+
+// mayResetIsolation reports whether the pending result is from a block that names transaction_isolation and may change settings.
+func (s *session) mayResetIsolation() bool {
+	return s.uncheckedResult.isWithheld && s.block.Load().traits&namesIsolationLevel != 0
+}
+
+func (s *session) discardUncheckedResult() {
+	if s.uncheckedResult.isBuffered && !s.hasError {
+		s.clientOutput = s.clientOutput[:s.uncheckedResult.outputIndex]
+	}
+	s.uncheckedResult = uncheckedResult{}
+}
 
 // queueSnapshotCheck makes the query that was queued last fail unless it read only the block's snapshot.
 //
@@ -21,17 +71,21 @@ func (s *session) queueSnapshotCheck() {
 // isCompletionBeforeCheck reports whether a response completes the result of the request at index,
 // and a check of the snapshot or of the demand follows that request.
 func (s *session) isCompletionBeforeCheck(index int, responseType byte) bool {
-	requests := s.backend.requests
-	return (responseType == 'C' || responseType == 's') &&
-		(requests[index].precedesDemandCheck || index+1 < len(requests) && requests[index+1].messageType == 'F')
+	return (responseType == 'C' || responseType == 's') && (s.backend.requests[index].precedesDemandCheck || s.precedesSnapshotCheck(index))
+}
+
+func (s *session) precedesSnapshotCheck(index int) bool {
+	return index+1 < len(s.backend.requests) && s.backend.requests[index+1].messageType == 'F'
 }
 
 // finishSnapshotCheck sends the client either the withheld end of its result or an error.
 func (s *session) finishSnapshotCheck(check *request, responseBody []byte) {
 	fields := fieldReader{rest: responseBody}
 	if string(fields.readValue()) != s.block.Load().lease.Visibility() {
+		s.discardUncheckedResult()
 		s.fail(errIsolationChanged)
 	}
+	s.uncheckedResult = uncheckedResult{}
 	if !check.precedesDemandCheck {
 		s.releaseCompletion()
 	}

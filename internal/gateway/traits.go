@@ -2,15 +2,13 @@ package gateway
 
 import (
 	"context"
-	"slices"
 
 	"slipstream/internal/gateway/statement"
-	"slipstream/internal/snapshot"
 )
 
 // traits is the set of things that a statement may do, by itself or through the definitions that it names.
 // They are derived from its words. A trait that the statement does not really have costs only time.
-type traits uint32
+type traits uint64
 
 const (
 	// dependsOnTransaction is set if it may read a value that is fixed per transaction, such as now().
@@ -24,26 +22,42 @@ const (
 	readsStoreXIDs
 	// readsDefinitions is set if it may deparse a definition, which reads the newest catalog.
 	readsDefinitions
+	// preparesStatement is set if a function or DO block may run PREPARE or DEALLOCATE, and movesCursor if it may run FETCH, MOVE or CLOSE.
 	preparesStatement
-	executesStatement
-	// firstClauseDemand and each higher bit stand for one element of traitIndex.clauseDemands.
-	firstClauseDemand
+	movesCursor
+	// computesSQL is set if it may run SQL whose words are unknown.
+	computesSQL
+	// hasUnknownPlan is set if the store may have cached a plan of such SQL.
+	hasUnknownPlan
+	// usesNotifications is set if it may run LISTEN or NOTIFY.
+	usesNotifications
+	namesIsolationLevel
+	// hidesTrace is set if it may set client_min_messages.
+	hidesTrace
+	// hidesCalls is set if the store may not count a call: in a parallel worker, or if a handler catches its error.
+	hidesCalls
+	// firstNamedDemand and the next bits each stand for one element of traitIndex.demands that its words can reach.
+	firstNamedDemand
+	// firstCalledDemand is the same for paths on which a parenthesis follows the name of each function.
+	firstCalledDemand = firstNamedDemand << maxDemandCount
+
+	calledDemands = (1<<maxDemandCount - 1) * firstCalledDemand
+	demandTraits  = (1<<maxDemandCount-1)*firstNamedDemand | calledDemands | hidesCalls
+	// callTraits can cause a refusal, so a function's name has them only before a parenthesis.
+	callTraits = calledDemands | hidesCalls | hidesTrace
 )
 
-// maxClauseDemandCount fits into traits. Further demands are merged into the last.
-const maxClauseDemandCount = 24
-
-// maxPreparedWordCount bounds session.preparedWords.
-const maxPreparedWordCount = 1 << 18
+// maxDemandCount fits into traits. Further demands are merged into the last.
+const maxDemandCount = 24
 
 // traitIndex holds the traits that a word gives a statement.
 type traitIndex struct {
-	byWord map[statement.Word]traits
+	byWord  map[statement.Word]traits
+	byOwner map[uint32]traits
 	// global holds the traits of operators, casts and other definitions that a statement can use without a word.
-	global traits
-	// clauseDemands holds the distinct demands in the SET clauses of functions.
-	clauseDemands []snapshot.Demand
-	graph         definitionGraph
+	global  traits
+	demands []definitionDemand
+	graph   definitionGraph
 }
 
 var builtinTraits = makeTraitIndex(map[traits]string{
@@ -56,8 +70,11 @@ var builtinTraits = makeTraitIndex(map[traits]string{
 	readsReplicaState:     "pg_last_xact_replay_timestamp pg_last_wal_receive_lsn pg_stat_get_wal_receiver pg_stat_wal_receiver",
 	readsDefinitions: `pg_get_viewdef pg_get_ruledef pg_get_functiondef pg_get_function_sqlbody pg_get_function_arguments pg_get_expr
 		pg_get_indexdef pg_get_constraintdef pg_get_partkeydef pg_get_partition_constraintdef`,
-	preparesStatement: "prepare",
-	executesStatement: "execute",
+	computesSQL | changesSettings: `query_to_xml query_to_xmlschema query_to_xml_and_xmlschema table_to_xml table_to_xml_and_xmlschema
+		schema_to_xml schema_to_xml_and_xmlschema database_to_xml database_to_xml_and_xmlschema ts_stat ts_rewrite
+		crosstab crosstab_hash connectby xpath_table`,
+	movesCursor | changesSettings: "cursor_to_xml",
+	namesIsolationLevel:           "transaction_isolation",
 })
 
 func makeTraitIndex(wordLists map[traits]string) *traitIndex {
@@ -78,22 +95,8 @@ func (i *traitIndex) getTraits(words []statement.Word) traits {
 	return found
 }
 
-// addClauseDemand returns the traits of a function whose SET clauses state demand.
-func (i *traitIndex) addClauseDemand(demand snapshot.Demand) traits {
-	demandIndex := slices.Index(i.clauseDemands, demand)
-	if demandIndex < 0 {
-		if len(i.clauseDemands) < maxClauseDemandCount {
-			i.clauseDemands = append(i.clauseDemands, demand)
-		}
-		demandIndex = len(i.clauseDemands) - 1
-		i.clauseDemands[demandIndex].Raise(demand)
-	}
-	return changesSettings | firstClauseDemand<<demandIndex
-}
-
-// findTraits returns the traits of a query, and raises the transaction's clauseDemand.
-// After a schema change it waits for the new definitions.
-func (s *session) findTraits(query *statement.Statement) traits {
+// loadDefinitionIndex updates s.definitionIndex. After a schema change it waits for the new definitions.
+func (s *session) loadDefinitionIndex() bool {
 	definitions, catalogRevision := s.server.definitions, s.server.config.Publisher.CatalogRevision()
 	index := definitions.getIndex(catalogRevision)
 	if index == nil {
@@ -102,41 +105,51 @@ func (s *session) findTraits(query *statement.Statement) traits {
 			return err
 		}); err != nil {
 			s.fail(convertError(err))
-			return 0
+			return false
 		}
 	}
-	found := index.getTraits(query.Words)
-	if found&executesStatement != 0 {
-		found |= index.getTraits(s.preparedWords) &^ preparesStatement
+	s.definitionIndex = index
+	return true
+}
+
+// findTraits returns the traits of a query, and updates s.definitionIndex.
+func (s *session) findTraits(query *statement.Statement) traits {
+	if !s.loadDefinitionIndex() || s.evaluatesNothing(query) {
+		return 0
 	}
-	for demandIndex, demand := range index.clauseDemands {
-		if t := &s.transaction; found&(firstClauseDemand<<demandIndex) != 0 {
-			if t.clauseDemand != nil {
-				demand.Raise(*t.clauseDemand)
-			}
-			t.clauseDemand, t.changedSettings = new(demand), true
-		}
+	found := s.definitionIndex.getTraits(query.Words)
+	if query.HidesNames {
+		found |= computesSQL | changesSettings | hasUnknownPlan
+	}
+	if query.Command == statement.CommandDo || found&computesSQL != 0 {
+		found |= sourceTraits.getTraits(query.Words)
+	}
+	if query.Command == statement.CommandDo || len(query.Assignments) > 0 {
+		found |= inlineCodeTraits.getTraits(query.Words)
+	}
+	if current := s.block.Load(); query.Command == statement.CommandFetch && current.hasTransactionSnapshot() {
+		found |= current.traits // Any earlier query may have opened the cursor.
 	}
 	return found
 }
 
-// prepareForTraits queues what must precede the planning of a query in the current block.
-func (s *session) prepareForTraits(query *statement.Statement, found traits) {
-	if found&readsReplicaState != 0 {
+// evaluatesNothing reports whether a query runs no view or function.
+func (s *session) evaluatesNothing(query *statement.Statement) bool {
+	return query.Command == statement.CommandPrepare || query.Command == statement.CommandFetch && s.isHeldCursor(query.Name)
+}
+
+// prepareForTraits queues what must precede the planning of a query in the current block, once for each statement.
+func (s *session) prepareForTraits(found traits) {
+	current := s.block.Load()
+	added := found &^ current.preparedTraits
+	current.preparedTraits |= found
+	if added&readsReplicaState != 0 {
 		s.queueReplicaState()
 	}
-	if found&readsStoreXIDs != 0 {
+	if added&readsStoreXIDs != 0 {
 		s.backend.queueCommand(command{sql: "SET LOCAL slipstream_gateway.reads_store_xids = on"}, responseDiscard)
 	}
-	if found&readsUnreplicatedData != 0 {
-		s.queuePlanTracing()
-	}
-	if found&preparesStatement != 0 && query.HasEffects {
-		words := statement.CompactWords(append(query.Words[:len(query.Words):len(query.Words)], s.preparedWords...))
-		if len(words) > maxPreparedWordCount {
-			s.fail(newError(codeProgramLimitExceeded, "the session's PREPARE statements exceed %d distinct words; run DEALLOCATE ALL", maxPreparedWordCount))
-			return
-		}
-		s.preparedWords = words
+	if added&tracedTraits != 0 {
+		s.queuePlanTracing(found)
 	}
 }

@@ -33,12 +33,8 @@ type transaction struct {
 	needsCommit bool
 	// changedSettings is set if it may have changed a setting of the gateway.
 	changedSettings bool
-	// clauseDemand is what the SET clauses of the functions that it may call demand, or nil.
-	clauseDemand *snapshot.Demand
-	// statesStaleness is set once it has assigned slipstream.max_staleness.
-	statesStaleness bool
-	// commitStatesStaleness is the value of sessionStatesStaleness after a commit, or nil.
-	commitStatesStaleness *bool
+	// statementStartedAt is the value of getStatementStart, or zero.
+	statementStartedAt snapshot.Instant
 }
 
 func (t *transaction) getStatus() string {
@@ -64,6 +60,8 @@ func (s *session) admitStatement(next *statement.Statement) bool {
 		t.interruption = nil
 	case t.isFailed && kind != statement.RollbackToSavepoint:
 		s.fail(errInFailedTransaction)
+	case s.isCancelPending.Load():
+		s.fail(errCanceledByUser)
 	}
 	return !s.hasError
 }
@@ -73,10 +71,13 @@ func (s *session) prepareStatement(next *statement.Statement) bool {
 	if next.Kind == statement.Query {
 		return s.prepareRead(next)
 	}
-	if next.TakesNoSnapshot {
-		return s.ensureImportableBlock()
+	if next.TakesNoSnapshot && !s.ensureImportableBlock() || !next.TakesNoSnapshot && !s.ensureBlock() {
+		return false
 	}
-	return s.ensureBlock()
+	if current := s.block.Load(); !next.TakesNoSnapshot || current.lease != nil {
+		current.needsCommitCheck = true
+	}
+	return true
 }
 
 // executeStatement runs an admitted statement. queue sends a forwarded one to the store, and replay
@@ -90,61 +91,85 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 		}
 		return
 	}
+	defer s.finishStatement()
 	if !s.prepareStatement(next) {
 		return
 	}
-	current := s.block.Load()
+	effects := s.findLastingEffects(next, s.block.Load().latestTraits)
+	// After ROLLBACK TO SAVEPOINT, every older cursor and portal keeps its position.
+	if (effects.isPossible || t.hasSavepoint) && !s.finishEarlierExecutions() || effects.isPossible && !s.checkInterruption() {
+		return
+	}
 	t.hasStatement = true
 	if next.CopyTable != "" {
 		// COPY of a table bypasses the planner, which is where unreadable tables raise their error.
 		s.backend.queueCommand(command{sql: "SELECT FROM ONLY " + next.CopyTable + " LIMIT 1"}, responseDiscard)
 	}
 	queue()
-	isQuery := next.Kind == statement.Query
-	hasEffects := isQuery && (next.HasEffects || current.latestTraits&changesSettings != 0)
-	if isQuery {
-		queryIndex := len(s.backend.requests) - 1
-		s.queueSnapshotCheck()
-		for index := queryIndex; index < len(s.backend.requests); index++ {
-			s.backend.requests[index].precedesDemandCheck = hasEffects
-		}
+	execution := &s.backend.requests[len(s.backend.requests)-1]
+	execution.hasLastingEffects, execution.returnsSettings = effects.isPossible, next.Kind != statement.Query
+	if s.noteAssignments(assignments) {
+		s.block.Load().hasUncheckedEffects = true
 	}
-	if s.noteAssignments(assignments) || hasEffects {
-		current.hasUncheckedEffects = true
-	}
-	if !isQuery || hasEffects {
-		s.backend.forgetBoundaries()
-	}
-	t.needsCommit = t.needsCommit || hasEffects || next.Kind == statement.Setting
-	if next.HeldCursor != "" {
-		s.materializeCursor(next)
-	}
-	if hasEffects {
-		s.checkEffects()
-	}
-	if isQuery || !s.drain() {
+	if next.Kind == statement.Query {
+		s.finishQuery(next, effects)
 		return
 	}
+	s.backend.forgetBoundaries()
+	t.needsCommit = t.needsCommit || next.Kind == statement.Setting
 	switch {
+	case !s.drain():
 	case next.Kind == statement.Setting:
 		s.extendPrologue(replay)
 	case next.DeallocatesAll:
 		s.forgetNamedStatements()
 	case next.Name != "":
-		s.statements.remove(next.Name)
+		s.statements.remove(truncateName(next.Name))
+	}
+}
+
+// finishQuery queues the checks of the query that was queued last, and runs both if the query has effects.
+func (s *session) finishQuery(query *statement.Statement, effects lastingEffects) {
+	current, b := s.block.Load(), &s.backend
+	queryIndex := len(b.requests) - 1
+	s.queueSnapshotCheck()
+	if query.HeldCursor != "" {
+		s.materializeCursor(query)
+	}
+	s.finishPlanTracing()
+	if !query.HasEffects && !effects.isPossible && current.latestTraits&changesSettings == 0 {
+		return
+	}
+	for index := queryIndex; index < len(b.requests); index++ {
+		b.requests[index].precedesDemandCheck = true
+	}
+	s.finishCallCounting()
+	b.forgetBoundaries()
+	current.hasUncheckedEffects, s.transaction.needsCommit = true, true
+	isPrepare := query.Command == statement.CommandPrepare
+	if current.latestTraits&preparesStatement != 0 || isPrepare && query.Name == "" {
+		s.areStatementsOutdated = true
+	}
+	s.checkEffects()
+	s.discardLastingEffects(effects)
+	switch {
+	case s.hasError || query.Name == "":
+	case isPrepare:
+		s.recordSQLStatement(query.Name, makeSQLStatement(query.Words, query.HidesNames))
+	case query.Command == statement.CommandDeclare:
+		s.portals.remove(truncateName(query.Name))
 	}
 }
 
 func (s *session) forgetNamedStatements() {
 	unnamed := s.statements.entries[""]
 	s.statements.removeAll()
-	s.preparedWords = nil
 	s.setStatement("", unnamed)
 }
 
 func (s *session) extendPrologue(executed command) {
 	t := &s.transaction
-	if s.block.Load().lease != nil {
+	if s.block.Load().lease != nil || executed.sql == "" {
 		return
 	}
 	if t.prologueSize += len(executed.sql) + len(executed.arguments) + entrySize; t.prologueSize > maxPrologueSize {
@@ -234,7 +259,6 @@ func (s *session) discardAll() {
 	s.settings.isCurrent = false
 	if s.drain() {
 		s.forgetNamedStatements()
-		s.settings.sessionStatesStaleness = false
 	}
 }
 
@@ -262,9 +286,7 @@ func (s *session) endTransaction(commit bool) {
 	commit = commit && s.check(t.interruption)
 	switch current := s.block.Load(); {
 	case commit && t.needsCommit:
-		if s.ensureBlock() && s.verifyBlock() {
-			s.backend.queueBoundaryCommand("COMMIT")
-		}
+		s.queueCommit()
 	case current == nil || current.isRetained || s.hasError:
 	case s.canRetainBlock(current) && s.predictBlockReuse(current.lease.SnapshotID()):
 		if s.drain() {
@@ -273,9 +295,7 @@ func (s *session) endTransaction(commit bool) {
 	default:
 		s.backend.queueBoundary(boundaryRollback)
 	}
-	if s.drain() && commit && t.commitStatesStaleness != nil {
-		s.settings.sessionStatesStaleness = *t.commitStatesStaleness
-	}
+	s.drain()
 	if current := s.block.Load(); current != nil && (!current.isRetained || s.hasError) {
 		s.rollbackBlock()
 	}
@@ -284,4 +304,18 @@ func (s *session) endTransaction(commit bool) {
 	}
 	*t = transaction{}
 	s.portals.removeAll()
+}
+
+func (s *session) queueCommit() {
+	if !s.ensureBlock() {
+		return
+	}
+	current := s.block.Load()
+	if current.isUnverified = current.isUnverified || current.needsCommitCheck; !s.verifyBlock() {
+		return
+	}
+	if s.block.Load().traits&(usesNotifications|computesSQL) != 0 {
+		s.backend.queueBoundaryCommand("UNLISTEN *") // A function can hide its LISTEN from the trace.
+	}
+	s.backend.queueBoundaryCommand("COMMIT")
 }

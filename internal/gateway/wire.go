@@ -120,6 +120,11 @@ func appendMessage(output []byte, messageType byte, parts ...string) []byte {
 
 func encodeUint32(value uint32) string { return string(binary.BigEndian.AppendUint32(nil, value)) }
 
+// encodeSingleArgument returns the end of a Bind with one argument. The argument and the results are text.
+func encodeSingleArgument(value string) string {
+	return "\x00\x00\x00\x01" + encodeUint32(uint32(len(value))) + value + "\x00\x00"
+}
+
 // Pieces of message bodies.
 const (
 	terminator       = "\x00"

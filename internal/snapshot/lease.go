@@ -36,8 +36,9 @@ type Lease struct {
 	followsBarrier bool
 	takenBarrier   *barrierRecord
 
-	freshAsOf            atomic.Int64 // an Instant
-	arrivedAt, grantedAt Instant
+	freshAsOf atomic.Int64 // an Instant
+	// acceptedStaleness is the lowest MaxStaleness that AcceptDemand has found to be met.
+	acceptedStaleness atomic.Int64
 
 	isRevoked bool // guarded by publisher.mutex
 }
@@ -84,6 +85,25 @@ func (p *Publisher) Acquire(ctx context.Context, demand Demand, reader Reader) (
 	}
 }
 
+// IsDemandMet reports whether the newest snapshot meets the demand of a read that arrived at arrivedAt.
+func (p *Publisher) IsDemandMet(demand Demand, arrivedAt Instant) bool {
+	current := p.state.Load()
+	return current.snapshot != nil && demand.isMetBy(current.position, current.freshAsOf, arrivedAt, arrivedAt)
+}
+
+// WaitForDemand is Acquire for a caller that reads no snapshot.
+func (p *Publisher) WaitForDemand(ctx context.Context, demand Demand) error {
+	lease, err := p.Acquire(ctx, demand, idleReader{})
+	if err == nil {
+		lease.Release()
+	}
+	return err
+}
+
+type idleReader struct{}
+
+func (idleReader) Interrupt(error) {}
+
 // grantLease returns the state that it tested, and a lease if that state meets demand.
 func (p *Publisher) grantLease(demand Demand, reader Reader, arrivedAt, now Instant) (*Lease, *state) {
 	p.mutex.Lock()
@@ -94,9 +114,10 @@ func (p *Publisher) grantLease(demand Demand, reader Reader, arrivedAt, now Inst
 	}
 	lease := &Lease{
 		publisher: p, reader: reader, snapshot: current.snapshot, position: current.position, isImporting: true,
-		arrivedAt: arrivedAt, grantedAt: now, takenBarrier: current.snapshot.lastBarrier, followsBarrier: current.snapshot.lastBarrier != p.lastBarrier,
+		takenBarrier: current.snapshot.lastBarrier, followsBarrier: current.snapshot.lastBarrier != p.lastBarrier,
 	}
 	lease.freshAsOf.Store(int64(current.freshAsOf))
+	lease.acceptedStaleness.Store(int64(AnyStaleness))
 	current.snapshot.exporter.importCount.Add(1)
 	p.leases[lease] = struct{}{}
 	return lease, current
@@ -138,25 +159,39 @@ func (l *Lease) Renew(demand Demand) bool {
 	// It needs no mutex: the lease stays registered, so a later barrier or withdrawal finds it.
 	now := Now()
 	current := l.publisher.state.Load()
-	if current.snapshot != l.snapshot || l.IsOutdated() || !demand.isMetBy(l.position, current.freshAsOf, now, now) {
+	if current.snapshot != l.snapshot || current.hasBarrier || l.IsOutdated() || !demand.isMetBy(l.position, current.freshAsOf, now, now) {
 		return false
 	}
 	l.freshAsOf.Store(int64(current.freshAsOf))
-	l.arrivedAt, l.grantedAt = now, now
+	l.acceptedStaleness.Store(int64(AnyStaleness))
 	return true
 }
 
-// CheckDemand returns a *RefusedError unless the snapshot met demand when the lease was granted.
-func (l *Lease) CheckDemand(demand Demand) error {
+// CheckDemand returns a *RefusedError unless the snapshot meets the demand of a statement that arrived at arrivedAt.
+// A MaxStaleness that AcceptDemand has accepted, or a higher one, stays met while the snapshot ages.
+func (l *Lease) CheckDemand(demand Demand, arrivedAt Instant) error {
+	if demand.MaxStaleness >= time.Duration(l.acceptedStaleness.Load()) {
+		demand.MaxStaleness = AnyStaleness
+	}
 	freshAsOf := Instant(l.freshAsOf.Load())
-	if demand.isMetBy(l.position, freshAsOf, l.arrivedAt, l.grantedAt) {
+	if demand.isMetBy(l.position, freshAsOf, arrivedAt, arrivedAt) {
 		return nil
 	}
-	return demand.explainRefusal(l.position, freshAsOf, l.grantedAt)
+	return demand.explainRefusal(l.position, freshAsOf, arrivedAt)
+}
+
+// AcceptDemand is CheckDemand for a demand that applies to the rest of the transaction.
+func (l *Lease) AcceptDemand(demand Demand, arrivedAt Instant) error {
+	err := l.CheckDemand(demand, arrivedAt)
+	if err == nil {
+		l.acceptedStaleness.Store(min(l.acceptedStaleness.Load(), int64(demand.MaxStaleness)))
+	}
+	return err
 }
 
 // Share returns another lease on the same snapshot, for a reader that imports it from the holder's
-// transaction. The snapshot must meet demand now. The error is a *RefusedError or a *RevokedError.
+// transaction. The snapshot must meet demand now, unless the holder has accepted it.
+// The error is a *RefusedError or a *RevokedError.
 func (l *Lease) Share(demand Demand, reader Reader) (*Lease, error) {
 	p, now := l.publisher, Now()
 	p.mutex.Lock()
@@ -164,9 +199,10 @@ func (l *Lease) Share(demand Demand, reader Reader) (*Lease, error) {
 	if _, isHeld := p.leases[l]; !isHeld || l.isRevoked || p.state.Load().hasBarrier {
 		return nil, &RevokedError{Reason: "the transaction that exported the snapshot has ended or is being ended"}
 	}
-	shared := &Lease{publisher: p, reader: reader, snapshot: l.snapshot, position: l.position, arrivedAt: now, grantedAt: now, takenBarrier: l.snapshot.lastBarrier}
+	shared := &Lease{publisher: p, reader: reader, snapshot: l.snapshot, position: l.position, takenBarrier: l.snapshot.lastBarrier}
 	shared.freshAsOf.Store(l.freshAsOf.Load())
-	if err := shared.CheckDemand(demand); err != nil {
+	shared.acceptedStaleness.Store(l.acceptedStaleness.Load())
+	if err := shared.AcceptDemand(demand, now); err != nil {
 		return nil, err
 	}
 	p.leases[shared] = struct{}{}

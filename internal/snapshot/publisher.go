@@ -31,7 +31,11 @@ import (
 	"slipstream/internal/change"
 )
 
-const initialReason = "the replica is starting"
+const (
+	initialReason = "the replica is starting"
+	// catalogHistorySize is the number of superseded revisions that GetCatalogFreshness knows.
+	catalogHistorySize = 1024
+)
 
 // Config configures a Publisher.
 type Config struct {
@@ -92,8 +96,10 @@ type Publisher struct {
 	confirmations   confirmationQueue
 	lastBarrier     *barrierRecord
 	suspension      suspension
-	leases          map[*Lease]struct{}
-	leasesReleased  chan struct{} // non-nil while a barrier waits; closed when leases becomes empty
+	// catalogHistory holds the last freshAsOf of each superseded catalog revision, as a ring buffer.
+	catalogHistory [catalogHistorySize]Instant
+	leases         map[*Lease]struct{}
+	leasesReleased chan struct{} // non-nil while a barrier waits; closed when leases becomes empty
 }
 
 // NewPublisher returns a withdrawn Publisher.
@@ -146,6 +152,7 @@ func (p *Publisher) Publish(ctx context.Context, position change.Position) error
 		return errors.New("snapshots were withdrawn during the export: " + previous.reason)
 	}
 	if previous.snapshot == nil || previous.snapshot.catalogVersion != exported.catalogVersion {
+		p.catalogHistory[p.catalogRevision.Load()%catalogHistorySize] = previous.freshAsOf
 		p.catalogRevision.Add(1)
 	}
 	exported.lastBarrier = p.lastBarrier
@@ -192,6 +199,17 @@ func (p *Publisher) Withdraw(reason string) {
 
 // CatalogRevision increases before a snapshot is published whose definitions may differ from the previous one's.
 func (p *Publisher) CatalogRevision() uint64 { return p.catalogRevision.Load() }
+
+// GetCatalogFreshness returns the latest time at which the primary is known to have had the definitions of
+// a catalog revision. isKnown is false if the revision is too old.
+func (p *Publisher) GetCatalogFreshness(revision uint64) (freshAsOf Instant, isKnown bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if age := p.catalogRevision.Load() - revision; age > 0 {
+		return p.catalogHistory[revision%catalogHistorySize], age <= catalogHistorySize
+	}
+	return p.state.Load().freshAsOf, true
+}
 
 // GetStatus returns the position and staleness of the newest snapshot.
 func (p *Publisher) GetStatus() Status {

@@ -4,15 +4,16 @@ import "strings"
 
 // classifyDeclare reads what follows DECLARE.
 //
-// With Dialect.MaterializesHeldCursors it rewrites a WITH HOLD cursor so that one pass stores all
+// It rewrites a WITH HOLD cursor so that one pass stores all
 // its rows and every later pass evaluates nothing. The query cannot escape the parentheses: the
 // text after them parses only as the main query of the same WITH clause.
 func (s *Scanner) classifyDeclare() Statement {
-	statement := Statement{HasEffects: true}
+	statement := Statement{Command: CommandDeclare, HasEffects: true}
 	name := s.current
-	if !s.dialect.MaterializesHeldCursors || !name.isIdentifier() {
+	if !name.isIdentifier() {
 		return s.scanQuery(statement)
 	}
+	statement.Name, _ = name.decode()
 	format := ""
 	for s.advance(); ; s.advance() {
 		if s.current.isWord("binary") {
@@ -29,5 +30,16 @@ func (s *Scanner) classifyDeclare() Statement {
 	statement.HeldCursor, statement.IsRewritten = strings.Clone(name.text), true
 	statement.Text = "DECLARE " + name.text + format + " SCROLL CURSOR WITH HOLD FOR WITH held_rows AS MATERIALIZED (" +
 		s.input[start:s.current.offset] + "\n) SELECT * FROM held_rows"
+	return statement
+}
+
+// classifyFetch reads what follows FETCH or MOVE, which ends with the cursor's name.
+func (s *Scanner) classifyFetch() Statement {
+	statement := Statement{Command: CommandFetch, HasEffects: true}
+	for ; !s.current.endsStatement(); s.advance() {
+		if statement.Name, _ = s.current.decode(); s.current.isSymbol('&') {
+			break
+		}
+	}
 	return statement
 }

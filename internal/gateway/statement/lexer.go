@@ -15,9 +15,10 @@ const (
 )
 
 type token struct {
-	kind   tokenKind
-	text   string
-	offset int
+	kind     tokenKind
+	encoding Encoding
+	text     string
+	offset   int
 }
 
 // isWord reports whether the token is the given lower-case keyword.
@@ -44,7 +45,7 @@ func (t token) endsStatement() bool { return t.kind == tokenEnd || t.isSymbol(';
 func (t token) decode() (value string, ok bool) {
 	switch t.kind {
 	case tokenWord:
-		return LowerASCII(t.text), true
+		return t.encoding.lowerIdentifier(t.text), true
 	case tokenNumber:
 		return t.text, true
 	case tokenQuoted, tokenString:
@@ -92,6 +93,7 @@ func isLetter(character byte) bool {
 // An unterminated string or comment is one token to the end of the input; the store reports it.
 type lexer struct {
 	input       string
+	masked      string // the result of maskTrailBytes for input
 	dialect     Dialect
 	offset      int
 	current     token
@@ -129,18 +131,18 @@ func (l *lexer) advance() {
 	default:
 		l.offset++
 	}
-	l.current = token{kind: kind, text: l.input[start:l.offset], offset: start}
+	l.current = token{kind: kind, encoding: l.dialect.Encoding, text: l.input[start:l.offset], offset: start}
 }
 
 func (l *lexer) byteAt(offset int) byte {
 	if offset < len(l.input) {
-		return l.input[offset]
+		return l.masked[offset]
 	}
 	return 0
 }
 
 func (l *lexer) skipWhile(matches func(byte) bool) {
-	for l.offset < len(l.input) && matches(l.input[l.offset]) {
+	for l.offset < len(l.input) && matches(l.masked[l.offset]) {
 		l.offset++
 	}
 }
@@ -176,7 +178,7 @@ func (l *lexer) skipSpace() (terminated bool) {
 
 func (l *lexer) skipQuoted(quote byte, backslashEscapes bool) {
 	for l.offset++; l.offset < len(l.input); l.offset++ {
-		switch character := l.input[l.offset]; {
+		switch character := l.masked[l.offset]; {
 		case character == '\\' && backslashEscapes, character == quote && l.byteAt(l.offset+1) == quote:
 			l.offset++
 		case character == quote:

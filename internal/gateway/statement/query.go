@@ -1,6 +1,9 @@
 package statement
 
-import "strings"
+import (
+	"hash/maphash"
+	"strings"
+)
 
 // maxAssignments bounds the memory of one statement. The gateway reads its own settings back
 // after a statement with effects, so it does not depend on seeing every assignment.
@@ -25,6 +28,8 @@ var effectFreeNames = makeSet(`
 	jsonb_build_array json_object_agg jsonb_object_agg jsonb_array_elements jsonb_array_length jsonb_typeof
 	to_tsvector to_tsquery plainto_tsquery websearch_to_tsquery ts_rank now transaction_timestamp age`)
 
+var identifierSeed = maphash.MakeSeed()
+
 func makeSet(words string) map[string]bool {
 	set := make(map[string]bool)
 	for word := range strings.FieldsSeq(words) {
@@ -42,6 +47,9 @@ func (s *Scanner) scanTokens(statement Statement, oneGroup bool) Statement {
 	for depth := 0; !s.current.endsStatement(); {
 		name := s.current
 		s.advance()
+		if name.isIdentifier() {
+			statement.IdentifierHash = 31*statement.IdentifierHash + maphash.String(identifierSeed, name.text)
+		}
 		switch {
 		case name.isIdentifier() && s.acceptSymbol('.'):
 			qualifier = name
@@ -52,6 +60,7 @@ func (s *Scanner) scanTokens(statement Statement, oneGroup bool) Statement {
 			name.isSymbol('&') && s.current.kind == tokenQuoted:
 			// The store may end such a string elsewhere, and a U&"..." name can spell any function.
 			statement.HasEffects = true
+			statement.HidesNames = statement.HidesNames || name.kind != tokenString || statement.Command == CommandDo && name.text[0] != '$'
 		case name.isSymbol('('):
 			depth++
 		case name.isSymbol(')'):

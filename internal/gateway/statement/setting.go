@@ -85,9 +85,9 @@ var fixedSettings = map[string]string{"in_hot_standby": "on", "transaction_isola
 func (s *Scanner) classifyShow() Statement {
 	name := s.acceptSettingName()
 	if value, isFixed := fixedSettings[name]; isFixed && s.current.endsStatement() {
-		return Statement{Kind: Session, Text: "SELECT '" + value + "'::pg_catalog.text AS " + name, IsRewritten: true}
+		return Statement{Kind: Session, Text: "SELECT '" + value + "'::pg_catalog.text AS " + name, IsRewritten: true, IsRepeatable: true}
 	}
-	return Statement{Kind: Session, TakesNoSnapshot: true}
+	return Statement{Kind: Session, TakesNoSnapshot: true, IsRepeatable: true}
 }
 
 func (s *Scanner) classifyAssignment(assignment Assignment, tag string) Statement {
@@ -103,13 +103,13 @@ func (s *Scanner) classifyAssignment(assignment Assignment, tag string) Statemen
 
 // classifySettingsSelect recognizes a select list of only set_config and current_setting calls
 // on constants and parameters. Such a statement runs without a published snapshot, so its text is
-// rewritten to call the functions of pg_catalog whatever the search path.
+// rewritten to use the functions and types of pg_catalog whatever the search path.
 func (s *Scanner) classifySettingsSelect() (Statement, bool) {
 	if !s.current.isWord("set_config") && !s.current.isWord("current_setting") && !s.current.isWord("pg_catalog") {
 		return Statement{}, false
 	}
 	lookahead := *s
-	statement := Statement{Kind: Session, IsRewritten: true}
+	statement := Statement{Kind: Session, IsRewritten: true, IsRepeatable: true}
 	var calls []string
 	for hasNext := true; hasNext; hasNext = lookahead.acceptSymbol(',') {
 		if lookahead.acceptWords("pg_catalog") && !lookahead.acceptSymbol('.') || len(calls) == maxAssignments {
@@ -134,7 +134,7 @@ func (s *Scanner) classifySettingsSelect() (Statement, bool) {
 			}
 			lookahead.advance()
 		}
-		calls = append(calls, "pg_catalog."+s.input[start:lookahead.previousEnd])
+		calls = append(calls, "pg_catalog."+qualifyCastTypes(s.input[start:lookahead.previousEnd], s.dialect))
 	}
 	statement.Text = "SELECT " + strings.Join(calls, ", ")
 	if !lookahead.current.endsStatement() || strings.Contains(statement.Text, `\`) {
@@ -142,6 +142,21 @@ func (s *Scanner) classifySettingsSelect() (Statement, bool) {
 	}
 	*s = lookahead
 	return statement, true
+}
+
+// qualifyCastTypes adds the schema to those types of acceptCastType that are not keywords.
+func qualifyCastTypes(call string, dialect Dialect) string {
+	var qualified strings.Builder
+	copiedSize := 0
+	for scanner := NewScanner(call, dialect); scanner.current.kind != tokenEnd; {
+		isCast := scanner.current.isSymbol(':')
+		scanner.advance()
+		if name := scanner.current; isCast && (name.isWord("text") || name.isWord("bool") || name.isWord("pg_lsn")) {
+			qualified.WriteString(call[copiedSize:name.offset] + "pg_catalog.")
+			copiedSize = name.offset
+		}
+	}
+	return qualified.String() + call[copiedSize:]
 }
 
 // acceptSetConfigArguments returns as much as the argument list reveals, and whether that is all of it.

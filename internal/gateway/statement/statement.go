@@ -40,9 +40,25 @@ const (
 // IsForwarded reports whether the store receives statements of this kind as they are.
 func (k Kind) IsForwarded() bool { return k <= Session }
 
+// Command distinguishes the queries that use or change the session's prepared statements and cursors.
+type Command uint8
+
+// The commands of a Query.
+const (
+	CommandOther Command = iota
+	CommandPrepare
+	// CommandExecute includes EXPLAIN EXECUTE.
+	CommandExecute
+	CommandDeclare
+	// CommandFetch includes MOVE.
+	CommandFetch
+	CommandDo
+)
+
 // Statement is one classified statement.
 type Statement struct {
-	Kind Kind
+	Kind    Kind
+	Command Command
 	// Text is the statement without its terminator. It differs from the input if IsRewritten is set.
 	Text        string
 	IsRewritten bool
@@ -60,6 +76,12 @@ type Statement struct {
 	TakesNoSnapshot bool
 	// Words holds the words of a Query.
 	Words []Word
+	// HidesNames is set for a Query that may spell a name with escapes, so that Words lacks it.
+	HidesNames bool
+	// IdentifierHash is equal for two queries with the same sequence of identifiers and keywords.
+	IdentifierHash uint64
+	// IsRepeatable is set for a Setting or Session that returns rows. Its portal can be opened again in another block.
+	IsRepeatable bool
 	// CopyTable is the table of COPY ... TO, as written.
 	CopyTable string
 	// HeldCursor is the name, as written, of a WITH HOLD cursor whose declaration was rewritten.
@@ -71,7 +93,8 @@ type Statement struct {
 	Chain bool
 	// Serializable is set when that isolation level is requested.
 	Serializable bool
-	// Name is the snapshot of ImportSnapshot, or the prepared statement of DEALLOCATE.
+	// Name is the snapshot of ImportSnapshot, the prepared statement of PREPARE, EXECUTE or DEALLOCATE,
+	// or the cursor of DECLARE, FETCH or MOVE. It is empty if unknown.
 	Name           string
 	DeallocatesAll bool
 
@@ -86,13 +109,12 @@ type Scanner struct{ lexer }
 type Dialect struct {
 	// BackslashEscapes is set when standard_conforming_strings is off.
 	BackslashEscapes bool
-	// MaterializesHeldCursors enables Statement.HeldCursor.
-	MaterializesHeldCursors bool
+	Encoding         Encoding
 }
 
 // NewScanner returns a Scanner for sql.
 func NewScanner(sql string, dialect Dialect) Scanner {
-	scanner := Scanner{lexer{input: sql, dialect: dialect}}
+	scanner := Scanner{lexer{input: sql, masked: dialect.Encoding.maskTrailBytes(sql), dialect: dialect}}
 	scanner.advance()
 	return scanner
 }
@@ -121,9 +143,18 @@ func (s *Scanner) Next() Statement {
 		statement.Text = s.input[offset:s.current.offset]
 	}
 	if statement.Kind == Query {
-		statement.Words = CompactWords(AppendWords(make([]Word, 0, 16), statement.Text))
+		statement.Words = CompactWords(AppendWords(make([]Word, 0, 16), s.masked[offset:s.current.offset]))
 	}
 	return statement
+}
+
+// ConvertToQuery makes a forwarded statement a Query with effects.
+func (s *Statement) ConvertToQuery() {
+	wasQuery := s.Kind == Query
+	if !wasQuery {
+		s.Kind, s.Name, s.Words = Query, "", CompactWords(AppendWords(nil, s.Text))
+	}
+	s.HasEffects, s.HidesNames, s.TakesNoSnapshot, s.IsRepeatable = true, s.HidesNames || !wasQuery, false, false
 }
 
 func (s *Scanner) classify() Statement {
@@ -148,13 +179,21 @@ func (s *Scanner) classify() Statement {
 		return s.scanQuery(Statement{})
 	case "declare":
 		return s.classifyDeclare()
-	case "explain", "fetch", "move", "execute", "do", "call":
+	case "explain":
+		return s.classifyExplain()
+	case "execute":
+		return s.scanNamedCommand(CommandExecute)
+	case "fetch", "move":
+		return s.classifyFetch()
+	case "do":
+		return s.scanQuery(Statement{Command: CommandDo, HasEffects: true})
+	case "call":
 		return s.scanQuery(Statement{HasEffects: true})
 	case "prepare":
 		if lookahead := *s; lookahead.acceptWords("transaction") && !lookahead.current.isWord("as") && !lookahead.current.isSymbol('(') {
 			return refuseWrite("PREPARE TRANSACTION")
 		}
-		return s.scanQuery(Statement{HasEffects: true})
+		return s.scanNamedCommand(CommandPrepare)
 	case "copy":
 		return s.classifyCopy()
 	case "lock":
@@ -197,6 +236,29 @@ func (s *Scanner) classify() Statement {
 	default:
 		return atKeyword.refuseSyntax()
 	}
+}
+
+// scanNamedCommand reads the rest of a command, which starts with the name of its prepared statement or cursor.
+func (s *Scanner) scanNamedCommand(command Command) Statement {
+	name, _ := s.current.decode()
+	if lookahead := *s; lookahead.acceptWords("u") && lookahead.current.isSymbol('&') {
+		name = ""
+	}
+	return s.scanQuery(Statement{Command: command, HasEffects: true, Name: name})
+}
+
+// classifyExplain reads what follows EXPLAIN.
+func (s *Scanner) classifyExplain() Statement {
+	lookahead := *s
+	if lookahead.current.isSymbol('(') {
+		lookahead.scanTokens(Statement{}, true)
+	}
+	_ = lookahead.acceptWords("analyze") || lookahead.acceptWords("analyse")
+	if lookahead.acceptWords("verbose"); lookahead.acceptWords("execute") {
+		*s = lookahead
+		return s.scanNamedCommand(CommandExecute)
+	}
+	return s.scanQuery(Statement{HasEffects: true})
 }
 
 func refuseWrite(command string) Statement {

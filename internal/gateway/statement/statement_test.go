@@ -137,7 +137,7 @@ func addSeeds(f *testing.F) {
 func FuzzScanner(f *testing.F) {
 	addSeeds(f)
 	f.Fuzz(func(t *testing.T, sql string) {
-		dialect := Dialect{BackslashEscapes: len(sql)%2 == 0, MaterializesHeldCursors: true}
+		dialect := Dialect{BackslashEscapes: len(sql)%2 == 0}
 		for _, statement := range scanAll(sql, dialect) {
 			if statement.IsRewritten {
 				continue

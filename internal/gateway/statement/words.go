@@ -8,6 +8,9 @@ const maxWordSize = 32
 // Word is the case-insensitive hash of a run of ASCII letters, digits and underscores that does not start with a digit.
 type Word uint32
 
+// ToCall returns the further word of a text in which an opening parenthesis follows w.
+func (w Word) ToCall() Word { return ^w }
+
 // AppendWords appends the words of text, including those in strings and comments. A text that contains
 // an identifier in any quoting style has the identifier's first word.
 func AppendWords[Text string | []byte](words []Word, text Text) []Word {
@@ -20,10 +23,22 @@ func AppendWords[Text string | []byte](words []Word, text Text) []Word {
 			}
 		}
 		if index > start && !isDigit(text[start]) {
-			words = append(words, hash)
+			if words = append(words, hash); startsWithParenthesis(text[index:]) {
+				words = append(words, hash.ToCall())
+			}
 		}
 	}
 	return words
+}
+
+// startsWithParenthesis skips white space and the closing quote of an identifier.
+func startsWithParenthesis[Text string | []byte](text Text) bool {
+	for index := range len(text) {
+		if character := text[index]; character > ' ' && character != '"' {
+			return character == '('
+		}
+	}
+	return false
 }
 
 // CompactWords removes the duplicates of a long list.
@@ -33,4 +48,9 @@ func CompactWords(words []Word) []Word {
 	}
 	slices.Sort(words)
 	return slices.Clone(slices.Compact(words))
+}
+
+// ListWords returns the words of a text in the client's encoding.
+func (d Dialect) ListWords(text string) []Word {
+	return CompactWords(AppendWords(nil, d.Encoding.maskTrailBytes(text)))
 }

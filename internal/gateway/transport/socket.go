@@ -145,6 +145,14 @@ func (s *Socket) Shutdown() {
 	}
 }
 
+// IsPeerClosed reports whether the other end has closed the connection. Its last data may be unread. Any goroutine may call it.
+func (s *Socket) IsPeerClosed() bool {
+	s.poller.mutex.Lock()
+	defer s.poller.mutex.Unlock()
+	count, err := unix.Poll([]unix.PollFd{{Fd: int32(s.descriptor), Events: unix.POLLRDHUP}}, 0)
+	return err == nil && count > 0
+}
+
 // Close must not be called on a loop.
 func (s *Socket) Close() error {
 	s.poller.mutex.Lock()

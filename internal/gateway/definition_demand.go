@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"slipstream/internal/gateway/statement"
+	"slipstream/internal/snapshot"
+)
+
+// definitionDemand is a demand that views or functions raise.
+type definitionDemand struct {
+	demand snapshot.Demand
+	// functionOIDs lists, with commas, the functions that have it in a SET clause. It is empty if their code assigns it.
+	functionOIDs string
+}
+
+func (d definitionDemand) isInClause() bool { return d.functionOIDs != "" }
+
+// parseDemand returns the demand of one assignment to a lower-case name. An invalid max_staleness demands every commit.
+func parseDemand(name, value string) snapshot.Demand {
+	demand := noDemand
+	if name == maxStalenessSetting || name == minLSNSetting {
+		_ = applySetting(&demand, name, value)
+	}
+	return demand
+}
+
+// parseClauseDemand reads the elements of pg_proc.proconfig.
+func parseClauseDemand(clauses []string) snapshot.Demand {
+	demand := noDemand
+	for _, clause := range clauses {
+		name, value, _ := strings.Cut(clause, "=")
+		demand.Raise(parseDemand(statement.LowerASCII(name), value))
+	}
+	return demand
+}
+
+// demandSettingPattern matches the name of a demand's setting, with a preceding read or a following constant value.
+var demandSettingPattern = regexp.MustCompile(
+	`(?i)(current_setting\s*\(\s*'slipstream\.)?\b(max_staleness|min_lsn)\b['"]?(?:(?:\s*[,=]|\s+to\b)\s*(?:'([^'%]*)'|(\d+|off))\s*(?:[,;]|$))?`)
+
+// findAssignedDemand returns the most that the source of a definition can assign.
+func findAssignedDemand(source string) snapshot.Demand {
+	demand := noDemand
+	if !strings.Contains(statement.LowerASCII(source), "slipstream") {
+		return demand
+	}
+	for _, match := range demandSettingPattern.FindAllStringSubmatch(source, -1) {
+		switch isRead, value := match[1] != "", match[3]+match[4]; {
+		case isRead:
+		case value == "":
+			return latestDemand
+		default:
+			demand.Raise(parseDemand(settingPrefix+statement.LowerASCII(match[2]), value))
+		}
+	}
+	return demand
+}
+
+// addDemands fills i.demands in an order that depends only on bodies, and returns the traits that each definition gets from it.
+func (i *traitIndex) addDemands(bodies map[definitionVersion]definitionBody) map[definitionVersion]traits {
+	byVersion := map[definitionVersion]traits{}
+	for _, version := range slices.SortedFunc(maps.Keys(bodies), func(a, b definitionVersion) int { return cmp.Compare(a.OID, b.OID) }) {
+		if demand := bodies[version].clauseDemand; demand != noDemand {
+			byVersion[version] |= i.addDemand(definitionDemand{demand, strconv.FormatUint(uint64(version.OID), 10)})
+		}
+		if demand := bodies[version].assignedDemand; demand != noDemand {
+			byVersion[version] |= i.addDemand(definitionDemand{demand: demand})
+		}
+	}
+	return byVersion
+}
+
+func (i *traitIndex) addDemand(added definitionDemand) traits {
+	demandIndex := slices.IndexFunc(i.demands, func(entry definitionDemand) bool {
+		return entry.demand == added.demand && entry.isInClause() == added.isInClause()
+	})
+	if demandIndex < 0 {
+		if len(i.demands) < maxDemandCount {
+			i.demands = append(i.demands, definitionDemand{demand: noDemand})
+		}
+		demandIndex = len(i.demands) - 1
+	}
+	entry := &i.demands[demandIndex]
+	entry.demand.Raise(added.demand)
+	entry.functionOIDs = strings.Trim(entry.functionOIDs+","+added.functionOIDs, ",")
+	return changesSettings | (firstNamedDemand|firstCalledDemand)<<demandIndex
+}

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+
+	"slipstream/internal/gateway/statement"
+)
+
+// lastingEffects describes what a statement does that no rollback undoes: it creates or drops a prepared statement, or
+// moves or closes a WITH HOLD cursor. Such a statement is never repeated, and never follows an error of the gateway's own.
+type lastingEffects struct {
+	isPossible bool
+	// statementName is the statement that PREPARE creates, and cursorNames holds the cursors that may move.
+	statementName string
+	cursorNames   []string
+}
+
+func (s *session) findLastingEffects(next *statement.Statement, found traits) (effects lastingEffects) {
+	switch name := truncateName(next.Name); {
+	case next.Kind != statement.Query:
+		return lastingEffects{isPossible: next.Kind == statement.Session && !next.IsRepeatable}
+	case next.Command == statement.CommandPrepare:
+		if effects.isPossible = true; s.statements.entries[name] == nil {
+			effects.statementName = name
+		}
+	case next.Command == statement.CommandFetch && s.isHeldCursor(name):
+		effects.cursorNames = []string{name}
+	case next.Command == statement.CommandFetch && name == "", found&movesCursor != 0:
+		effects.cursorNames = slices.Collect(maps.Values(s.materializedCursors))
+	}
+	effects.isPossible = effects.isPossible || found&preparesStatement != 0 || len(effects.cursorNames) > 0
+	return effects
+}
+
+// finishEarlierExecutions precedes a request that must not run if the gateway fails one before it.
+// The store does not know of such a failure, and so skips nothing.
+func (s *session) finishEarlierExecutions() bool {
+	return !slices.ContainsFunc(s.backend.requests, request.isClientExecution) || s.drain()
+}
+
+// discardLastingEffects follows a statement. After an error that asks for a retry, that retry must
+// not find its own prepared statement, or continue after rows that the client has not received.
+func (s *session) discardLastingEffects(effects lastingEffects) {
+	if !s.hasError || s.errorCode != codeSerializationFailure && s.errorCode != codeSnapshotTooOld {
+		return
+	}
+	if effects.statementName != "" {
+		s.closeStatement(effects.statementName)
+	}
+	for _, name := range effects.cursorNames {
+		s.backend.queue('C', responseDiscard, "P", name, terminator)
+	}
+}
+
+// closeUnreportedStatements queues the removal of the statements that the store parsed after an error of the gateway's own.
+func (s *session) closeUnreportedStatements() (hasRequests bool) {
+	for _, name := range s.backend.unreportedStatements {
+		s.closeStatement(name)
+	}
+	s.backend.unreportedStatements = nil
+	return len(s.backend.requests) > 0
+}
+
+func (s *session) closeStatement(name string) {
+	s.backend.queue('C', responseDiscard, "S", name, terminator)
+	s.statements.remove(name)
+}

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+
+	"slipstream/internal/gateway/statement"
+)
+
+// reportedParameter is a setting whose changes the store reports.
+type reportedParameter struct {
+	name, value string
+	// clientValue is the last value that the client has received, or nil.
+	clientValue *string
+}
+
+// noteParameterStatus records a report of the store. The gateway's own Syncs and rollbacks cause reports of transient values.
+func (s *session) noteParameterStatus(body []byte) {
+	fields := fieldReader{rest: body}
+	name, value := string(fields.readCString()), string(fields.readCString())
+	switch name {
+	case "in_hot_standby":
+		value = "on"
+	case "standard_conforming_strings":
+		s.dialect.BackslashEscapes = value == "off"
+	case "client_encoding":
+		s.dialect.Encoding = statement.ParseEncoding(value)
+	case "server_version":
+		var majorVersion int
+		_, _ = fmt.Sscanf(value, "%d", &majorVersion)
+		s.checksSnapshot = majorVersion < firstVersionWithoutReset
+	}
+	if index := slices.IndexFunc(s.parameters, func(known reportedParameter) bool { return known.name == name }); index >= 0 {
+		s.parameters[index].value = value
+	} else {
+		s.parameters = append(s.parameters, reportedParameter{name: name, value: value})
+	}
+	s.hasParameterReport = true
+}
+
+// reportParameters sends the values that differ from the client's. As in PostgreSQL, it precedes ReadyForQuery.
+func (s *session) reportParameters() {
+	if isAwaitingReplay := s.transaction.hasSavepoint && s.block.Load() == nil; !s.hasParameterReport || isAwaitingReplay {
+		return
+	}
+	for index, parameter := range s.parameters {
+		if parameter.clientValue == nil || *parameter.clientValue != parameter.value {
+			s.parameters[index].clientValue = new(parameter.value)
+			s.clientOutput = appendMessage(s.clientOutput, 'S', parameter.name, terminator, parameter.value, terminator)
+		}
+	}
+	s.hasParameterReport = false
+}

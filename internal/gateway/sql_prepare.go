@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"slices"
+	"strings"
+
+	"slipstream/internal/gateway/statement"
+)
+
+const listStatementsSQL = "SELECT name, from_sql, CASE WHEN from_sql THEN statement END FROM pg_catalog.pg_prepared_statement()"
+
+// makeSQLStatement returns the record of a statement that PREPARE created.
+func makeSQLStatement(words []statement.Word, hidesNames bool) *preparedStatement {
+	return &preparedStatement{Statement: statement.Statement{Kind: statement.Query, HasEffects: true, Words: words, HidesNames: hidesNames}}
+}
+
+// recordSQLStatement leaves the statement unknown if the registry is full.
+func (s *session) recordSQLStatement(name string, prepared *preparedStatement) {
+	name = strings.Clone(truncateName(name))
+	if s.statements.remove(name); s.statements.checkCapacity(prepared) == nil {
+		s.statements.set(name, prepared)
+	}
+}
+
+// refreshStatements reads the store's prepared statements if a function may have run PREPARE or DEALLOCATE.
+func (s *session) refreshStatements() bool {
+	if !s.areStatementsOutdated || s.transaction.isFailed || s.transaction.interruption != nil {
+		return true
+	}
+	if !s.drain() || !s.ensureBlock() {
+		return false
+	}
+	existing := map[string]*preparedStatement{}
+	s.backend.queueRowQuery(listStatementsSQL, func(values []string) {
+		name, isFromSQL, text := values[0], values[1] == "t", values[2]
+		if isFromSQL {
+			existing[name] = makeSQLStatement(s.dialect.ListWords(text), escapedNamePattern.MatchString(text))
+		} else if parsed := s.statements.entries[name]; parsed != nil {
+			existing[name] = parsed
+		}
+	})
+	if !s.drain() {
+		return false
+	}
+	for name, previous := range s.statements.entries {
+		if existing[name] == previous {
+			delete(existing, name)
+		} else if name != "" {
+			s.statements.remove(name)
+		}
+	}
+	for name, prepared := range existing {
+		s.recordSQLStatement(name, prepared)
+	}
+	s.areStatementsOutdated = false
+	return true
+}
+
+// resolveExecute returns query, or for EXECUTE a copy that also has the words of the prepared statement.
+func (s *session) resolveExecute(query *statement.Statement) *statement.Statement {
+	if query.Command != statement.CommandExecute || !s.checkFields(&fieldReader{}, []byte(query.Name)) || !s.refreshStatements() {
+		return query
+	}
+	resolved, executed := *query, s.findStatement([]byte(truncateName(query.Name)))
+	resolved.Words = slices.Concat(query.Words, executed.Words)
+	resolved.HidesNames = query.HidesNames || executed.HidesNames
+	if executed.Command != statement.CommandOther {
+		resolved.Command, resolved.HidesNames = statement.CommandDo, true
+	}
+	return &resolved
+}
