@@ -88,10 +88,14 @@ func (r *reconciler) reconcileBuiltin(ctx context.Context, function *object) (is
 			SELECT coalesce(max(p.oid), 0), coalesce(bool_or($4 <> `+readSQL("function_behavior")+` AND $5 = coalesce((
 				SELECT extversion FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
 				WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'), '')), false)
-			FROM pg_proc p WHERE p.oid = CASE WHEN $1::oid < $2 THEN $1 ELSE to_regprocedure($3) END`,
+			FROM pg_proc stored, slipstream.get_original_function(stored) p WHERE stored.oid = CASE WHEN $1::oid < $2 THEN $1 ELSE to_regprocedure($3) END`,
 			function.OID, firstUnstableOID, function.Signature, function.Behavior, function.ExtensionVersion).Scan(&oid, &isDifferent)
 	}); err != nil || oid == 0 {
 		return false, err
+	}
+	if r.isStarting() && !isDifferent {
+		function.setFailure("")
+		return true, r.exec(ctx, "UPDATE pg_proc SET proacl = NULL WHERE oid = %d; DELETE FROM slipstream.original_acl WHERE class = 'function' AND object_oid = %[1]d", oid)
 	}
 	if !r.isSeeding && isDifferent != (function.failure != "") {
 		// Existing generated columns and partition keys can call it.
@@ -102,6 +106,13 @@ func (r *reconciler) reconcileBuiltin(ctx context.Context, function *object) (is
 	}
 	function.setFailure("the primary has redefined this built-in or extension function, so calling it is denied")
 	return true, r.exec(ctx, "SELECT slipstream.deny_function(%d)", oid)
+}
+
+// recheckDeniedBuiltins has reconcileBuiltin compare the denied built-in functions again. Release 76adb19 compared some with the store's replacements.
+func (r *reconciler) recheckDeniedBuiltins(ctx context.Context) error {
+	denied, err := r.load(ctx, "class = 'builtin' AND sub = 0 AND oid < $1 AND error <> ''", firstUnstableOID)
+	r.changed = append(r.changed, denied...)
+	return err
 }
 
 // reconcileSystemView makes a system view raise an error if the primary has replaced its query by

@@ -16,7 +16,9 @@ func (r *reconciler) unlinkProxyRoles(ctx context.Context) error {
 }
 
 func (r *reconciler) hasRoleWork() bool {
-	return r.isStarting() || slices.ContainsFunc(r.changed, func(o *object) bool { return o.Class == classRole && !o.hasOnlyNewLoginOptions() })
+	return r.isStarting() || slices.ContainsFunc(r.changed, func(o *object) bool {
+		return o.Class == classRole && !o.hasOnlyNewLoginOptions() || o.previous != nil && !slices.Equal(o.MonitorRoles, o.previous.MonitorRoles)
+	})
 }
 
 // reconcileProxyRoles keeps the members of a superuser role from inheriting its access to everything. It reads the saved descriptions.
@@ -26,10 +28,10 @@ func (r *reconciler) reconcileProxyRoles(ctx context.Context) error {
 	}
 	hasCreated, obsoleteProxies := false, []uint32{}
 	if r.hasRoleWork() {
-		if err := r.conn.QueryRow(ctx, "SELECT * FROM slipstream.link_proxy_roles()").Scan(&hasCreated, &obsoleteProxies); err != nil {
+		if err := r.conn.QueryRow(ctx, "SELECT * FROM slipstream.link_proxy_roles($1)", readOnlyBuiltinRoles).Scan(&hasCreated, &obsoleteProxies); err != nil {
 			return err
 		}
-		if err := r.exec(ctx, "SELECT slipstream.link_superusers_to_all_roles()"); err != nil {
+		if err := r.exec(ctx, "SELECT slipstream.link_superusers_to_all_roles(), slipstream.link_monitor_role()"); err != nil {
 			return err
 		}
 	}
@@ -47,10 +49,7 @@ func (r *reconciler) reconcileProxyRoles(ctx context.Context) error {
 			}
 		}
 	}
-	statements, err := queryRows(ctx, r.conn, pgx.RowTo[string], "SELECT slipstream.list_proxy_policy_statements($1, $2)", objectOIDs, obsoleteProxies)
-	if err == nil && len(statements) > 0 {
-		err = r.excludeReaders(ctx, &object{})
-	}
+	statements, err := r.prepareProxyPolicies(ctx, objectOIDs, obsoleteProxies)
 	if err != nil {
 		return err
 	}
@@ -64,4 +63,19 @@ func (r *reconciler) reconcileProxyRoles(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// prepareProxyPolicies excludes the readers of the tables whose proxies' policies are outdated, and returns the statements that update those.
+func (r *reconciler) prepareProxyPolicies(ctx context.Context, relationOIDs, obsoleteProxies []uint32) (statements []string, _ error) {
+	type policyChange struct {
+		TableOID  uint32
+		Statement string
+	}
+	changes, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[policyChange], "SELECT * FROM slipstream.list_proxy_policy_statements($1, $2)", relationOIDs, obsoleteProxies)
+	for _, next := range changes {
+		if statements = append(statements, next.Statement); err == nil && r.barrier != nil {
+			err = r.excludeTableReaders(ctx, next.TableOID)
+		}
+	}
+	return statements, err
 }

@@ -22,7 +22,7 @@ const (
 )
 
 // readOnlyBuiltinRoles are the built-in roles whose membership is replicated. The others would let
-// a client run programs, touch files, or disturb apply.
+// a client run programs, touch files, or disturb apply, so their members get a proxy instead.
 var readOnlyBuiltinRoles = []string{"pg_read_all_data", "pg_read_all_settings", "pg_read_all_stats", "pg_stat_scan_tables", "pg_monitor", "pg_signal_backend"}
 
 func isBuiltinRole(oid uint32) bool { return oid != bootstrapRoleOID && oid < change.FirstUserOID }
@@ -30,7 +30,7 @@ func isBuiltinRole(oid uint32) bool { return oid != bootstrapRoleOID && oid < ch
 // getStoreRoleName returns the role's unquoted name on the store. A role with an empty definition is
 // a placeholder: it is referenced but not yet described, or it was dropped but still owns something.
 func getStoreRoleName(oid uint32, d *definition) string {
-	if slices.Contains([]string{"", "slipstream_store", ReaderRole, superusersRole}, d.Name) || strings.HasPrefix(d.Name, "slipstream_role_") {
+	if slices.Contains([]string{"", "slipstream_store", ReaderRole, superusersRole}, d.Name) || strings.HasPrefix(d.Name, "slipstream_role_") || hasInvalidBytes(d.Name) {
 		return fmt.Sprint("slipstream_role_", oid)
 	}
 	return d.Name
@@ -196,7 +196,7 @@ func (r *reconciler) setRoleAttributes(ctx context.Context, roles []*object) err
 		batch.Queue(`
 			UPDATE pg_authid SET rolname = $2, rolcanlogin = $3, rolinherit = $4, rolbypassrls = $5, rolconnlimit = $6,
 				rolvaliduntil = nullif($7::text, '')::timestamptz, rolpassword = nullif($8::text, '') WHERE oid = $1`,
-			role.storeOID, getStoreRoleName(role.OID, &role.definition), role.Login, role.Inherit || role.Superuser,
+			role.storeOID, getStoreRoleName(role.OID, &role.definition), role.Login && !hasInvalidBytes(role.Name), role.Inherit || role.Superuser,
 			role.BypassRowSecurity || role.Superuser, role.getConnectionLimit(), role.ValidUntil, role.Password)
 	}
 	return r.conn.SendBatch(ctx, &batch).Close()

@@ -52,9 +52,13 @@ func readDescriptions(ctx context.Context, source *pgx.Conn) ([]entry, error) {
 	if err != nil {
 		return nil, err
 	}
+	canEscape, err := queryValue[bool](ctx, source, "SELECT pg_catalog.to_regproc('slipstream.escape_invalid_bytes') IS NOT NULL")
+	if err != nil {
+		return nil, err
+	}
 	entries, err := queryRows(ctx, source, func(row pgx.CollectableRow) (e entry, err error) {
 		return e, decodeJSON(row.RawValues()[0], &e)
-	}, "SELECT e::text FROM slipstream."+choose(isPeer, "export_objects", "describe_database")+"() e")
+	}, "SELECT "+choose(canEscape, "slipstream.escape_invalid_bytes", "")+"(e::text) FROM slipstream."+choose(isPeer, "export_objects", "describe_database")+"() e")
 	if err != nil || isPeer {
 		return entries, err
 	}

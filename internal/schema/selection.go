@@ -36,6 +36,9 @@ func ApplyOptions(ctx context.Context, store *pgx.Conn, options Options) error {
 		if err := r.retryFailedAdoptions(ctx); err != nil {
 			return err
 		}
+		if err := r.recheckDeniedBuiltins(ctx); err != nil {
+			return err
+		}
 		return r.reconcile(ctx)
 	})
 	if err != nil {

@@ -100,6 +100,9 @@ func (s session) checkResolvedExpressions(ctx context.Context, operators resolut
 	if expressions == "" {
 		return nil
 	}
+	if hasInvalidBytes(expressions) {
+		return errInvalidBytes
+	}
 	_, err := s.conn.Exec(ctx, "SELECT slipstream.check_expressions($1, $2, $3, $4)",
 		operators.rewriteOperators(expressions), fromClause, operators.formatSearchPath(), allowed)
 	return err

@@ -28,6 +28,8 @@ type ConfigurationFile interface {
 // Its other fields are read only by sql/store_login.sql.
 type configurationDefinition struct {
 	ServerSettings []serverSetting
+	// MonitorRoles are the built-in roles that pg_monitor inherits.
+	MonitorRoles []uint32
 	// BuiltinObjects is the description of classBuiltinPrivileges.
 	BuiltinObjects []builtinObject
 }

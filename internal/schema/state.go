@@ -123,6 +123,8 @@ type tableParts struct {
 	keyIndex    *object
 	// generationRefusal is the result of findGenerationRefusal.
 	generationRefusal string
+	// hasInvalidName is set if the name of the table, its schema or a column has invalid bytes.
+	hasInvalidName bool
 }
 
 func (r *reconciler) loadParts(ctx context.Context, table *object) (parts tableParts, err error) {
@@ -130,6 +132,9 @@ func (r *reconciler) loadParts(ctx context.Context, table *object) (parts tableP
 		if *target, err = r.listChildren(ctx, table.OID, class); err != nil {
 			return parts, err
 		}
+	}
+	if parts.hasInvalidName, err = r.hasInvalidName(ctx, table, parts.columns); err != nil {
+		return parts, err
 	}
 	parts.links = r.children[childrenKey{table.OID, classLink}]
 	if parts.generationRefusal, err = r.findGenerationRefusal(ctx, table, parts.columns); err != nil {
@@ -154,6 +159,8 @@ func (p *tableParts) findRefusal(table *object, isSelected bool) string {
 		return p.replication.Reason
 	case table.failure != "":
 		return table.failure
+	case p.hasInvalidName:
+		return string(errInvalidBytes)
 	case p.generationRefusal != "":
 		return p.generationRefusal
 	}

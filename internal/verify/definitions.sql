@@ -60,8 +60,10 @@ object(class, oid, table_oid, label, owner_oid, acl, properties) AS (
     -- The store represents a superuser, and a membership in one, by other means.
     SELECT 'role', oid, 0, format('role %I', name), NULL, NULL, jsonb_build_object('login', rolcanlogin, 'valid until', rolvaliduntil,
         'inherit', rolinherit OR rolsuper, 'bypass row security', rolbypassrls OR rolsuper, 'connection limit', CASE WHEN rolsuper THEN -1 ELSE rolconnlimit END,
-        'memberships', ARRAY(SELECT DISTINCT g.name FROM pg_auth_members JOIN role g ON g.oid = roleid
-            WHERE member = r.oid AND g.name <> ALL ($1) AND (g.name !~ '^pg_' OR g.name = 'pg_read_all_data') ORDER BY 1),
+        'memberships', ARRAY( -- On the store, the members of a built-in role have its memberships directly.
+            WITH RECURSIVE granted(oid) AS (SELECT roleid FROM pg_auth_members WHERE member = r.oid
+                UNION SELECT roleid FROM granted JOIN pg_auth_members ON member = granted.oid AND member BETWEEN 11 AND 16383)
+            SELECT g.name FROM granted JOIN role g USING (oid) WHERE g.name <> ALL ($1) AND (g.name !~ '^pg_' OR g.name = 'pg_read_all_data') ORDER BY 1),
         'settings', (SELECT jsonb_object_agg(key, substr(setting, length(key) + 2) ORDER BY setrole, setdatabase)
             FROM pg_db_role_setting, unnest(setconfig) setting, lower(split_part(setting, '=', 1)) key
             WHERE rolcanlogin AND slipstream.is_result_setting(key) AND setrole IN (0, r.oid) AND setdatabase IN (0, (SELECT oid FROM database))

@@ -16,11 +16,16 @@ LANGUAGE sql STABLE AS $$
     UNION ALL SELECT 'column', c.oid, attnum::integer, relnamespace, relname, attname::text COLLATE "default", relowner, attacl, NULL
     FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
     UNION ALL SELECT 'function', oid, 0, pronamespace, proname, oidvectortypes(proargtypes), proowner, proacl, acldefault('f', proowner) FROM pg_proc
+    UNION ALL SELECT 'language', oid, 0, 11::oid, lanname, '', lanowner, lanacl, acldefault('l', lanowner) FROM pg_language
 $$;
 
 CREATE OR REPLACE FUNCTION slipstream.write_acl(class text, object_oid oid, sub integer, acl aclitem[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+    IF cardinality(acl) = 0 AND class <> 'column' THEN -- PostgreSQL rejects an array without dimensions, so this is an item without privileges.
+        acl := ARRAY[slipstream.make_acl_item(10, 10, '{}')];
+    END IF;
     CASE class
+    WHEN 'language' THEN UPDATE pg_language SET lanacl = acl WHERE oid = object_oid;
     WHEN 'database' THEN UPDATE pg_database SET datacl = acl WHERE oid = object_oid;
     WHEN 'schema' THEN UPDATE pg_namespace SET nspacl = acl WHERE oid = object_oid;
     WHEN 'relation' THEN UPDATE pg_class SET relacl = acl WHERE oid = object_oid;
@@ -30,7 +35,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.restore_builtin_privileges() RETURNS void LANGUAGE sql AS $$
-    SELECT slipstream.write_acl(class, object_oid, sub, acl) FROM slipstream.original_acl;
+    SELECT slipstream.write_acl(class, object_oid, sub, acl) FROM slipstream.original_acl WHERE class <> 'function' OR NOT slipstream.is_function_denied(object_oid);
     DELETE FROM slipstream.original_acl
 $$;
 
@@ -52,9 +57,24 @@ BEGIN
             ARRAY(SELECT item FROM unnest(o.own_acl) item WHERE o.owner_oid IN (SELECT grantee FROM aclexplode(ARRAY[item]))) || ARRAY(
             SELECT slipstream.make_acl_item(role_oid, o.owner_oid, array_agg(privilege)) FROM (
                 SELECT CASE role WHEN 'PUBLIC' THEN 0 ELSE role::regrole::oid END, privilege FROM unnest(roles, privileges) p(role, privilege)
-                UNION SELECT 'slipstream_superusers'::regrole, 'EXECUTE') granted(role_oid, privilege)
+                UNION SELECT 'slipstream_superusers'::regrole, CASE o.class WHEN 'language' THEN 'USAGE' ELSE 'EXECUTE' END) granted(role_oid, privilege)
             WHERE privilege = 'SELECT' OR EXISTS (SELECT FROM aclexplode(nullif(o.own_acl, '{}'))
                 WHERE privilege_type = privilege AND (grantee IN (0, role_oid) OR grantee = 'pg_monitor'::regrole))
             GROUP BY role_oid ORDER BY role_oid));
     END LOOP;
+END $$;
+
+-- The row p of pg_proc as initdb has created it, if the store has replaced that function in place.
+CREATE OR REPLACE FUNCTION slipstream.get_original_function(p pg_proc) RETURNS pg_proc LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    symbol text := CASE p.proname WHEN 'pg_is_in_recovery' THEN p.proname::text WHEN 'pg_last_wal_replay_lsn' THEN p.proname::text
+        WHEN 'current_setting' THEN 'show_config_by_name' || repeat('_missing_ok', p.pronargs - 1)
+        WHEN 'age' THEN CASE oidvectortypes(p.proargtypes) WHEN 'xid' THEN 'xid_age' END
+        WHEN 'row_security_active' THEN concat(p.proname, CASE oidvectortypes(p.proargtypes) WHEN 'text' THEN '_name' END)
+        WHEN 'pg_has_role' THEN 'pg_has_role_' || replace(replace(replace(oidvectortypes(p.proargtypes), ', text', ''), 'oid', 'id'), ', ', '_') END;
+BEGIN
+    IF p.oid < 16384 AND symbol IS NOT NULL THEN
+        SELECT oid, symbol, NULL, true INTO p.prolang, p.prosrc, p.prosqlbody, p.proisstrict FROM pg_language WHERE lanname = 'internal';
+    END IF;
+    RETURN p;
 END $$;

@@ -1,6 +1,9 @@
 -- A superuser of the primary reads everything through its membership in slipstream_superusers, which its own members must not
 -- inherit. So they inherit nothing from it, and instead from its proxy: a role with copies of its privileges, policies and other memberships.
 -- Before version 16 a membership has no INHERIT option, and goes through a NOINHERIT role.
+-- A built-in role that the store does not grant has a proxy too, since a policy or a grant can name it.
+
+DROP FUNCTION IF EXISTS slipstream.link_proxy_roles(), slipstream.list_proxy_policy_statements;
 
 CREATE OR REPLACE FUNCTION slipstream.get_proxy_name(role_oid oid) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
 RETURN 'slipstream_role_' || role_oid::text || '_privileges';
@@ -41,9 +44,11 @@ BEGIN
 END $$;
 
 -- Creates the proxies that are needed and sets their memberships. It returns the others.
-CREATE OR REPLACE FUNCTION slipstream.link_proxy_roles(OUT has_created boolean, OUT obsolete_proxies oid[]) LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slipstream.link_proxy_roles(granted_builtin_roles name[], OUT has_created boolean, OUT obsolete_proxies oid[]) LANGUAGE plpgsql AS $$
 DECLARE
-    needed text[] := ARRAY(SELECT DISTINCT slipstream.get_proxy_name(group_role) FROM slipstream.list_inherited_memberships() WHERE is_group_superuser);
+    withheld_roles oid[] := ARRAY(SELECT oid FROM pg_authid WHERE oid BETWEEN 11 AND 16383 AND rolname <> ALL (granted_builtin_roles));
+    needed text[] := ARRAY(SELECT DISTINCT slipstream.get_proxy_name(group_role) FROM slipstream.list_inherited_memberships()
+        WHERE is_group_superuser OR group_role = ANY (withheld_roles));
     has_options boolean := current_setting('server_version_num')::integer >= 160000;
     role_name text;
     m record;
@@ -55,7 +60,10 @@ BEGIN
         to_regrole(slipstream.get_proxy_name(member_role)) member_proxy, to_regrole(slipstream.get_proxy_name(group_role)) group_proxy
         WHERE coalesce(member_proxy, group_proxy) IS NOT NULL
     LOOP
-        IF m.group_proxy IS NOT NULL AND has_options THEN
+        IF m.group_role = ANY (withheld_roles) THEN
+            EXECUTE format('GRANT %s TO %s %s', m.group_proxy, concat_ws(', ', m.member_role, m.member_proxy), CASE WHEN has_options THEN 'WITH INHERIT TRUE, SET FALSE' END);
+            CONTINUE;
+        ELSIF m.group_proxy IS NOT NULL AND has_options THEN
             EXECUTE format('GRANT %s TO %s WITH INHERIT %s', m.group_role, m.member_role, (NOT m.uses_proxy)::text);
         ELSIF m.uses_proxy THEN
             role_name := 'slipstream_role_' || m.group_role::oid || '_members';
@@ -72,6 +80,16 @@ BEGIN
             EXECUTE format('GRANT %s TO %s', CASE WHEN m.is_group_superuser THEN m.group_proxy ELSE m.group_role END, m.member_proxy);
         END IF;
     END LOOP;
+END $$;
+
+-- Follows the revocation of the memberships that initdb gives pg_monitor. The primary's superusers keep them.
+CREATE OR REPLACE FUNCTION slipstream.link_monitor_role() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE (SELECT concat(string_agg(format(CASE WHEN is_granted THEN 'GRANT %s TO pg_monitor'
+            ELSE 'REVOKE %s FROM pg_monitor; GRANT %1$s TO slipstream_superusers' END, group_role), ';'))
+        FROM slipstream.object, unnest('{pg_read_all_settings,pg_read_all_stats,pg_stat_scan_tables}'::regrole[]) group_role,
+            LATERAL (SELECT definition -> 'monitorRoles' @> to_jsonb(group_role::oid::bigint)) g(is_granted)
+        WHERE class = 'database' AND is_granted <> EXISTS (SELECT FROM pg_auth_members WHERE member = 'pg_monitor'::regrole AND roleid = group_role));
 END $$;
 
 -- slipstream_role_all is a member of every role, so that a superuser that joins it can SET ROLE. GRANT would reject that cycle, but
@@ -128,7 +146,7 @@ BEGIN
     SELECT array_agg(proxy), array_agg(CASE WHEN proxy <> ALL (obsolete_proxies) THEN original END) INTO proxies, originals FROM slipstream.list_proxy_roles();
     PERFORM slipstream.write_acl(class, object_oid, sub, expected)
     FROM (SELECT *, coalesce(acl, default_acl) AS present FROM slipstream.list_acls()
-        WHERE (object_oids IS NULL OR class IN ('database', 'schema') OR object_oid = ANY (object_oids)) AND coalesce(acl, default_acl) <> '{}' OFFSET 0) o,
+        WHERE (object_oids IS NULL OR class IN ('database', 'schema') OR object_oid = ANY (object_oids)) AND cardinality(coalesce(acl, default_acl)) > 0 OFFSET 0) o,
     LATERAL (SELECT ARRAY(SELECT item FROM unnest(present) item WHERE NOT EXISTS (SELECT FROM aclexplode(ARRAY[item]) WHERE grantee = ANY (proxies)))
         || ARRAY(SELECT slipstream.make_acl_item(proxy, owner_oid, array_agg(privilege_type))
             FROM aclexplode(present) JOIN unnest(proxies, originals) p(proxy, original) ON original = grantee GROUP BY proxy ORDER BY proxy) OFFSET 0) e(expected)
@@ -137,7 +155,8 @@ END $$;
 
 -- The statements that update the proxies' policies on the given relations, or on all for NULL. A member of a table's owner is exempt
 -- from row-level security. A permissive policy has that effect unless the table has a restrictive one, in which case it is refused.
-CREATE OR REPLACE FUNCTION slipstream.list_proxy_policy_statements(relations oid[], obsolete_proxies oid[]) RETURNS SETOF text LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION slipstream.list_proxy_policy_statements(relations oid[], obsolete_proxies oid[])
+RETURNS TABLE (table_oid oid, statement text) LANGUAGE sql STABLE AS $$
     WITH proxy_role AS (SELECT proxy, CASE WHEN proxy <> ALL (obsolete_proxies) THEN original END AS original FROM slipstream.list_proxy_roles()),
     policy AS (SELECT *, polroles <@ ARRAY(SELECT proxy FROM proxy_role) AS is_added FROM pg_policy WHERE relations IS NULL OR polrelid = ANY (relations)),
     expected(polrelid, polname, clauses) AS (
@@ -146,10 +165,10 @@ CREATE OR REPLACE FUNCTION slipstream.list_proxy_policy_statements(relations oid
             'slipstream.refuse(''on a replica, a member of a superuser role must SET ROLE to read a table of that role with a restrictive policy'')')) k(suffix, kind, condition)
         WHERE (relations IS NULL OR c.oid = ANY (relations)) AND relrowsecurity AND NOT relforcerowsecurity
           AND (kind = 'PERMISSIVE' OR EXISTS (SELECT FROM policy WHERE polrelid = c.oid AND NOT polpermissive AND NOT is_added)))
-    SELECT format(CASE WHEN clauses IS NULL THEN 'DROP POLICY %I ON %s' ELSE 'CREATE POLICY %I ON %s %s' END, polname, polrelid::regclass, clauses)
+    SELECT polrelid, format(CASE WHEN clauses IS NULL THEN 'DROP POLICY %I ON %s' ELSE 'CREATE POLICY %I ON %s %s' END, polname, polrelid::regclass, clauses)
     FROM expected FULL JOIN (SELECT * FROM policy WHERE is_added) added USING (polrelid, polname) WHERE clauses IS NULL OR added.oid IS NULL
     UNION ALL
-    SELECT format('ALTER POLICY %I ON %s TO %s', polname, polrelid::regclass, array_to_string(roles::regrole[], ', '))
+    SELECT polrelid, format('ALTER POLICY %I ON %s TO %s', polname, polrelid::regclass, array_to_string(roles::regrole[], ', '))
     FROM policy, LATERAL (SELECT ARRAY(SELECT unnest(polroles) EXCEPT SELECT proxy FROM proxy_role UNION SELECT proxy FROM proxy_role WHERE original = ANY (polroles))) r(roles)
     WHERE NOT is_added AND NOT (roles @> polroles AND roles <@ polroles)
 $$;

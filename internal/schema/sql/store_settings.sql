@@ -28,6 +28,15 @@ LANGUAGE sql AS $$
     SELECT unnest(role_oids), name, value FROM checked WHERE reason IS NULL
 $$;
 
+CREATE OR REPLACE FUNCTION slipstream.convert_unchecked(bytea) RETURNS text LANGUAGE internal IMMUTABLE STRICT AS 'byteasend';
+REVOKE ALL ON FUNCTION slipstream.convert_unchecked FROM PUBLIC;
+
+-- Undoes the primary's escape_invalid_bytes (invalidtext.go).
+CREATE OR REPLACE FUNCTION slipstream.restore_invalid_bytes(content text) RETURNS text LANGUAGE sql STABLE
+RETURN CASE WHEN strpos(content, chr(26)) = 0 THEN content ELSE (
+    SELECT slipstream.convert_unchecked(string_agg(coalesce(decode(parts[1], 'hex'), convert_to(parts[2], getdatabaseencoding())), '' ORDER BY n))
+    FROM regexp_matches(content, '\u001a\[((?:[89a-f][0-9a-f])+)\]|(.)', 'g') WITH ORDINALITY m(parts, n)) END;
+
 -- roles and settings have one element for each "name=value" of a role, in ascending order of precedence. A role without one has an empty setting.
 CREATE OR REPLACE FUNCTION slipstream.set_role_settings(roles oid[], settings text[], overridden_names text[]) RETURNS void LANGUAGE plpgsql STRICT AS $$
 DECLARE
@@ -38,7 +47,7 @@ DECLARE
         WHERE role_oid IS NOT NULL AND (slipstream.is_reader_setting(name, contexts ->> name) OR name = 'role') ORDER BY role_oid, name, n DESC) s);
 BEGIN
     DELETE FROM pg_db_role_setting WHERE setdatabase = 0 AND setrole = ANY (roles);
-    INSERT INTO pg_db_role_setting SELECT 0, role_oid, array_agg(name || '=' || value ORDER BY length(name), name)
+    INSERT INTO pg_db_role_setting SELECT 0, role_oid, array_agg(name || '=' || slipstream.restore_invalid_bytes(value) ORDER BY length(name), name)
     FROM slipstream.accept_settings(roles, followed, overridden_names) GROUP BY role_oid;
 END $$;
 

@@ -15,9 +15,17 @@ BEGIN
         'superuser', rolsuper, 'inherit', rolinherit, 'bypassRowSecurity', rolbypassrls, 'connectionLimit', rolconnlimit,
         'validUntil', rolvaliduntil::text, 'passwordUnreadable', row_versions IS NULL,
         'memberships', ARRAY(
-            SELECT jsonb_build_object('role', roleid::bigint, 'inherit', bool_or(coalesce((j -> 'inherit_option')::boolean, r.rolinherit)),
-                'set', bool_or(coalesce((j -> 'set_option')::boolean, true)))
-            FROM pg_auth_members m, to_jsonb(m) j WHERE member = r.oid GROUP BY roleid ORDER BY roleid),
+            -- Built-in roles are not described, so their members get their memberships, except those that initdb grants.
+            WITH RECURSIVE granted(member_oid, role_oid, inherits, can_set) AS (
+                SELECT 0::oid, r.oid, true, true
+                UNION ALL SELECT member, roleid, inherits AND coalesce((j -> 'inherit_option')::boolean, r.rolinherit),
+                    can_set AND coalesce((j -> 'set_option')::boolean, true)
+                FROM granted, LATERAL (SELECT *, to_jsonb(m) AS j FROM pg_auth_members m WHERE member = role_oid OFFSET 0) m
+                WHERE member_oid = 0 OR role_oid BETWEEN 11 AND 16383)
+            SELECT jsonb_build_object('role', role_oid::bigint, 'inherit', bool_or(inherits), 'set', bool_or(can_set)) FROM granted
+            WHERE member_oid <> 0 AND NOT (member_oid = 'pg_monitor'::regrole
+                AND role_oid = ANY ('{pg_read_all_settings,pg_read_all_stats,pg_stat_scan_tables}'::regrole[]::oid[]))
+            GROUP BY role_oid ORDER BY role_oid),
         -- In ascending order of precedence.
         'settings', ARRAY(
             SELECT setting FROM pg_db_role_setting, unnest(setconfig) WITH ORDINALITY s(setting, n)

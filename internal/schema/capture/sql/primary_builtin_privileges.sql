@@ -1,4 +1,5 @@
--- Describes the privileges on the objects that initdb creates.
+-- Describes the privileges on the objects that initdb creates, and on those that have no description of their own:
+-- languages, the constructors of ranges, and extensions' functions in pg_catalog.
 
 -- The explicit access control lists of those objects, in the given classes of description. sub is an attribute number.
 CREATE OR REPLACE FUNCTION slipstream.list_builtin_acls(classes text[])
@@ -11,7 +12,11 @@ LANGUAGE sql STABLE AS $$
     UNION ALL SELECT 'column', c.tableoid, c.oid, attnum, a.xmin, relowner, attacl, relnamespace, relname, attname FROM pg_attribute a JOIN pg_class c ON c.oid = attrelid
     WHERE 'column' = ANY (classes) AND attrelid < 16384 AND attacl IS NOT NULL
     UNION ALL SELECT 'function', tableoid, oid, 0, xmin, proowner, proacl, pronamespace, proname, oidvectortypes(proargtypes) FROM pg_proc
-    WHERE 'function' = ANY (classes) AND oid < 16384 AND proacl IS NOT NULL
+    WHERE 'function' = ANY (classes) AND CASE WHEN proacl IS NULL THEN false WHEN oid < 16384 THEN true
+        WHEN pronamespace = 11 AND slipstream.is_extension_member('pg_proc', oid) THEN true
+        -- OID 12 is the language internal.
+        ELSE prolang = 12 AND prosrc ~ '^(multi)?range_constructor' AND slipstream.is_user_object(oid, pronamespace) END
+    UNION ALL SELECT 'language', tableoid, oid, 0, xmin, lanowner, lanacl, 11, lanname, '' FROM pg_language WHERE 'language' = ANY (classes) AND lanacl IS NOT NULL
 $$;
 
 -- One entry with all lists that differ from the initial ones. pg_init_privs lacks those of information_schema.
@@ -20,7 +25,7 @@ BEGIN
     RETURN slipstream.make_entry(mode, 'builtinPrivileges', 0::oid, 0, 0::oid, jsonb_build_object('name', 'pg_catalog', 'builtinObjects', ARRAY(
         SELECT jsonb_build_object('class', class, 'schema', schema_oid::regnamespace::text, 'name', name, 'detail', detail,
             'privileges', slipstream.describe_privileges(acl))
-        FROM slipstream.list_builtin_acls('{schema,relation,column,function}')
+        FROM slipstream.list_builtin_acls('{schema,relation,column,function,language}')
         LEFT JOIN pg_init_privs ON objoid = object_oid AND classoid = catalog AND objsubid = sub
         WHERE CASE WHEN initprivs IS NOT NULL THEN NOT (acl @> initprivs AND acl <@ initprivs)
             WHEN schema_oid <> 11 AND class = 'schema' THEN acl <> acldefault('n', owner_oid) || makeaclitem(0, owner_oid, 'USAGE', false)

@@ -28,6 +28,37 @@ CREATE TABLE IF NOT EXISTS slipstream.capture_state (
 CREATE OR REPLACE FUNCTION slipstream.get_text_bytes(content text) RETURNS bytea LANGUAGE plpgsql STABLE SET client_encoding = 'SQL_ASCII'
 AS 'BEGIN RETURN textsend(content); END';
 
+-- PostgreSQL does not check the bytes of configuration files, connection options and shared catalogs.
+CREATE OR REPLACE FUNCTION slipstream.is_valid_text(content text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    PERFORM convert_to(content, getdatabaseencoding());
+    RETURN true;
+EXCEPTION WHEN character_not_in_repertoire THEN
+    RETURN false;
+END $$;
+
+-- Replaces each invalid sequence of non-ASCII bytes in a JSON text, as invalidtext.go describes.
+CREATE OR REPLACE FUNCTION slipstream.escape_invalid_bytes(content text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    parts text[] := '{}';
+    part bytea;
+BEGIN
+    IF slipstream.is_valid_text(content) THEN
+        RETURN content;
+    END IF;
+    -- JSON has no raw control character, so chr(1) can separate the parts.
+    FOR part IN SELECT decode(string_to_table(regexp_replace(replace(encode(slipstream.get_text_bytes(content), 'escape'), '\\', '\134'),
+        '(?:\\[23]\d\d)+', chr(1) || '\&' || chr(1), 'g'), chr(1)), 'escape')
+    LOOP
+        BEGIN
+            parts := parts || convert_from(part, getdatabaseencoding());
+        EXCEPTION WHEN character_not_in_repertoire THEN
+            parts := parts || ('\u001a[' || encode(part, 'hex') || ']');
+        END;
+    END LOOP;
+    RETURN array_to_string(parts, '');
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.hash_text(content text) RETURNS text LANGUAGE sql STABLE AS $$
     SELECT left(encode(sha256(slipstream.get_text_bytes(content)), 'hex'), 32)
 $$;
@@ -97,8 +128,8 @@ BEGIN
         -- With one id for a transaction, the key's check would visit all its earlier payloads.
         INSERT INTO slipstream.schema_change (id, definition)
         VALUES (pg_current_xact_id()::text::bigint # (pg_stat_get_xact_tuples_inserted('slipstream.schema_change'::regclass) << 40),
-            jsonb_build_object('version', 1, 'xid', pg_current_xact_id()::text,
-            'snapshot', snapshot::text, 'entries', entries, 'failure', failure)::text)
+            slipstream.escape_invalid_bytes(jsonb_build_object('version', 1, 'xid', pg_current_xact_id()::text,
+            'snapshot', snapshot::text, 'entries', entries, 'failure', failure)::text))
         RETURNING ctid INTO inserted;
         -- A scan by ctid takes no predicate lock that could fail a serializable transaction.
         DELETE FROM slipstream.schema_change WHERE ctid = inserted;

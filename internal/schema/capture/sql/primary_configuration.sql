@@ -9,15 +9,6 @@ CREATE TABLE IF NOT EXISTS slipstream.server_configuration (
     host_rules jsonb NOT NULL
 );
 
--- A configuration file has no encoding, and PostgreSQL returns its bytes unchecked.
-CREATE OR REPLACE FUNCTION slipstream.is_valid_text(content text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    PERFORM convert_to(content, getdatabaseencoding());
-    RETURN true;
-EXCEPTION WHEN character_not_in_repertoire THEN
-    RETURN false;
-END $$;
-
 CREATE OR REPLACE FUNCTION slipstream.is_edited_since_load(path text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
     RETURN (pg_stat_file(path, true)).modification BETWEEN pg_conf_load_time() AND clock_timestamp();
@@ -40,12 +31,17 @@ $$;
 CREATE OR REPLACE FUNCTION slipstream.read_configured_settings(previous jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
     configured jsonb;
+    custom record;
 BEGIN
     SELECT coalesce(jsonb_object_agg(lower(name), CASE WHEN slipstream.is_valid_text(setting) THEN setting END ORDER BY seqno)
             FILTER (WHERE applied AND slipstream.is_valid_text(name)),
         CASE WHEN count(error) > 0 THEN previous END, '{}') INTO configured FROM pg_file_settings;
     configured := configured || coalesce((SELECT jsonb_object_agg(lower(name), NULL::text) FROM pg_file_settings
         WHERE CASE WHEN applied AND slipstream.is_valid_text(name) THEN slipstream.is_edited_since_load(sourcefile) END), '{}');
+    FOR custom IN SELECT * FROM slipstream.read_custom_settings(ARRAY(SELECT jsonb_object_keys(configured || coalesce(previous, '{}')))) LOOP
+        configured := CASE WHEN custom.value <> '' OR configured ->> custom.key = ''
+            THEN configured || jsonb_build_object(custom.key, custom.value) ELSE configured - custom.key END;
+    END LOOP;
     RETURN configured || coalesce((
         SELECT jsonb_object_agg(lower(replace(part[1], '-', '_')), part[2] ORDER BY n)
         FROM regexp_split_to_table(pg_read_file('postmaster.opts'), '"( "|\n)') WITH ORDINALITY a(argument, n),
@@ -70,12 +66,7 @@ CREATE OR REPLACE FUNCTION slipstream.read_server_settings(previous jsonb) RETUR
 DECLARE
     sources jsonb := slipstream.get_reset_sources();
     configured jsonb := slipstream.read_configured_settings(previous);
-    custom record;
 BEGIN
-    FOR custom IN SELECT * FROM slipstream.read_custom_settings(ARRAY(SELECT jsonb_object_keys(configured || coalesce(previous, '{}')))) LOOP
-        configured := CASE WHEN custom.value <> '' OR configured ->> custom.key = ''
-            THEN configured || jsonb_build_object(custom.key, custom.value) ELSE configured - custom.key END;
-    END LOOP;
     RETURN (SELECT jsonb_object_agg(key, CASE WHEN slipstream.is_valid_text(server_value) THEN server_value END) FROM (
         SELECT coalesce(key, lower(name)), CASE WHEN NOT is_hidden THEN reset_val WHEN key IS NOT NULL THEN value
             WHEN configured IS NOT NULL THEN coalesce(boot_val, 'Default') END -- timezone_abbreviations has no boot_val.
@@ -213,6 +204,8 @@ BEGIN
     RETURN (SELECT jsonb_build_object('connectionLimit', datconnlimit, 'refusesConnections', NOT datallowconn,
         'settings', ARRAY(SELECT setting FROM pg_db_role_setting, unnest(setconfig) WITH ORDINALITY s(setting, n)
             WHERE setrole = 0 AND setdatabase IN (0, d.oid) ORDER BY setdatabase, n),
+        'monitorRoles', ARRAY(SELECT DISTINCT roleid::bigint FROM pg_auth_members m WHERE member = 'pg_monitor'::regrole AND roleid < 16384
+            AND (to_jsonb(m) -> 'inherit_option')::boolean IS NOT FALSE ORDER BY 1),
         'hasLargeObjects', slipstream.has_large_objects(), 'collationVersions', slipstream.list_collation_versions(),
         'loginTriggers', ARRAY(SELECT jsonb_build_object('name', evtname, 'function', evtfoid::bigint) FROM pg_event_trigger
             WHERE evtevent = 'login' AND evtenabled IN ('O', 'A') ORDER BY evtname))

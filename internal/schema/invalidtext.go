@@ -1,0 +1,21 @@
+package schema
+
+import (
+	"context"
+	"slices"
+	"strings"
+)
+
+// Any role can store bytes in a catalog that are invalid in the database's encoding, and the store accepts no such text.
+// So the primary replaces each sequence of them by invalidBytesPrefix, its hexadecimal digits and "]".
+const invalidBytesPrefix = "\x1a["
+
+const errInvalidBytes = unsupportedError("its definition has bytes that are invalid in the database's encoding")
+
+func hasInvalidBytes(text string) bool { return strings.Contains(text, invalidBytesPrefix) }
+
+// hasInvalidName reports whether a copy could not name the table or one of its columns on the primary.
+func (c *catalog) hasInvalidName(ctx context.Context, table *object, columns []*object) (bool, error) {
+	schema, err := c.find(ctx, objectKey{Class: classSchema, OID: table.Schema})
+	return slices.ContainsFunc(append([]*object{schema, table}, columns...), func(o *object) bool { return o != nil && hasInvalidBytes(o.Name) }), err
+}
