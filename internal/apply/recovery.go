@@ -35,7 +35,8 @@ func (h *Handover) Close() {
 // RunWithHandover is Run for an Engine that continues the streams of previous, which it closes. The caller closes next.
 func (e *Engine) RunWithHandover(ctx context.Context, previous *Handover) (next *Handover, err error) {
 	defer previous.Close()
-	if previous == nil || previous.history != e.history {
+	// Only streams need the previous catalog. A closed Handover has none, and its catalog can be that of a replaced store.
+	if previous == nil || len(previous.streams) == 0 || previous.history != e.history {
 		previous = &Handover{}
 	}
 	err = e.runUntilError(ctx, previous)
