@@ -12,6 +12,8 @@ The WAL decoder saves a checkpoint only after a later commit, so that it always 
 **A trap.** Relays do not log exactly the same commits: a stream that was wholly rolled back, and an undescribed catalog write on wal, can be missing from another relay.
 A check of those would seed replicas at a change of relay. They have no time, and the two hints still cover them until the next commit.
 
+**What remains, by reading.** A seed has no such heartbeat if every relay stops between its start and its snapshot. A restore to a point in that interval, before a relay returns, is not noticed.
+
 **Tests.** `TestRestoredPrimaryIsNoticedByTheLastCommit`, `TestBothSourcesCompareTheTimeOfTheLastCommit`, `TestStreamWithoutChangesHasNoCommitTime`.
 
 **Cost.** The log has version 2, with 8 more bytes for each commit before compression, and a relay refuses subscribers of earlier releases.

@@ -11,4 +11,4 @@ Before a relay takes over an active slot, it watches it. If status updates or he
 
 **Tests.** `TestTeardownInACopyKeepsTheSlotsOfTheOriginal`, `TestSecondRelayWithTheSameIDGetsItsOwnSlot`.
 
-**Cost.** A relay with an empty disk waits 2 s if its predecessor's walsender still exists. The slot of a stopped relay with the same id is still taken over, as a replaced disk requires.
+**Cost.** A relay with an empty disk waits up to 10 s if its predecessor's walsender still exists. The slot of a stopped relay with the same id is still taken over, as a replaced disk requires.

@@ -81,8 +81,6 @@ func listSlotClaims(ctx context.Context, conn *pgx.Conn) ([]slotClaim, error) {
 }
 
 const (
-	// slotActivityTimeout exceeds the interval of a relay's status updates and heartbeats.
-	slotActivityTimeout      = 2 * time.Second
 	slotActivityPollInterval = 100 * time.Millisecond
 	// minSlotActivityCount excludes the last messages of a relay that has just ended.
 	minSlotActivityCount = 3
@@ -105,7 +103,7 @@ func IsRelayRunning(ctx context.Context, conn *pgx.Conn, relayID string) (bool, 
 			return false, fmt.Errorf("observe the slot of relay %s: %w", relayID, err)
 		case activity != previous:
 			previous, changeTime, changeCount = activity, time.Now(), changeCount+1
-		case time.Since(changeTime) > slotActivityTimeout:
+		case time.Since(changeTime) > WALSenderTimeout:
 			return false, nil
 		}
 	}

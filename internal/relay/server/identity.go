@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -64,7 +65,7 @@ func findUnusedID(ctx context.Context, dsn, id string) (string, error) {
 	defer session.Close()
 	for ; ; id = deriveID(id) {
 		var isRunning bool
-		if err := session.Run(ctx, lineageTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
+		if err := session.Run(ctx, time.Minute, func(ctx context.Context, conn *pgx.Conn) (err error) {
 			isRunning, err = primary.IsRelayRunning(ctx, conn, id)
 			return err
 		}); err != nil || !isRunning {

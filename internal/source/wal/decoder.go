@@ -223,7 +223,7 @@ func (d *decoder) commit(t *transaction, record *xlog.Record) error {
 		}
 	}
 	commitTime := d.completion.Time
-	if len(t.undescribed) > 0 { // The log of a pgoutput relay can lack this commit.
+	if t.isUndescribed() { // The log of a pgoutput relay can lack this commit.
 		commitTime = 0
 	}
 	if err := d.markUndescribedCommit(t, record.End); err != nil {

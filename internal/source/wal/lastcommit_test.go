@@ -26,6 +26,12 @@ func TestBothSourcesCompareTheTimeOfTheLastCommit(t *testing.T) {
 	f.startReference()
 	f.logical.stop()
 	f.decoder = newFollower(t, f.newSource())
+	begin := func(followed *follower, last changelog.Commit) {
+		pgtest.WaitUntil(t, "the logical slot is free", func() bool {
+			return !pgtest.QueryValue[bool](t, f.conn, "SELECT active FROM pg_replication_slots WHERE slot_name = 'slipstream_logical'")
+		})
+		followed.beginWithSink(logSink{followed.recorder, last})
+	}
 	const insertSQL = "INSERT INTO item DEFAULT VALUES"
 	for _, statements := range [][]string{
 		{insertSQL},
@@ -34,7 +40,7 @@ func TestBothSourcesCompareTheTimeOfTheLastCommit(t *testing.T) {
 		{"SELECT pg_replication_origin_session_setup('upstream')", "SELECT pg_replication_origin_xact_setup('1/1', '2020-01-01');" + insertSQL, "SELECT pg_replication_origin_session_reset()"},
 	} {
 		for _, followed := range []*follower{f.logical, f.decoder} {
-			followed.beginWithSink(logSink{Sink: followed.recorder})
+			begin(followed, changelog.Commit{})
 			earlier := followed.waitForNonce(f.writeHeartbeat())
 			f.exec(statements...)
 			followed.waitUntil("the commit arrives", func() bool { return len(followed.recorder.GetCommitted()) > len(earlier) })
@@ -42,7 +48,7 @@ func TestBothSourcesCompareTheTimeOfTheLastCommit(t *testing.T) {
 			delivered := followed.recorder.GetCommitted()[len(earlier)]
 			last := changelog.Commit{Position: delivered.Position, Previous: earlier[len(earlier)-1].Position, Time: delivered.Time + 1}
 
-			followed.beginWithSink(logSink{followed.recorder, last})
+			begin(followed, last)
 			f.writeHeartbeat()
 			waitUntilEndOrCommit(followed, last.Position)
 			if len(followed.result) == 0 || !errors.Is(followed.waitForError(), change.ErrRestored) || delivered.Time == 0 {
@@ -50,12 +56,12 @@ func TestBothSourcesCompareTheTimeOfTheLastCommit(t *testing.T) {
 			}
 
 			last.Time = delivered.Time
-			followed.beginWithSink(logSink{followed.recorder, last})
+			begin(followed, last)
 			followed.waitForNonce(f.writeHeartbeat())
 			followed.stop()
 		}
 	}
-	f.logical.begin()
+	begin(f.logical, changelog.Commit{})
 	f.decoder.begin()
 	f.expectChanges(2 * 20003)
 }

@@ -136,6 +136,14 @@ func (d *decoder) findWholeTuple(record *xlog.Record) (columnCount int, data []b
 	return columnCount, data
 }
 
+func (t *transaction) isUndescribed() bool {
+	if len(t.undescribed) == 0 {
+		return false
+	}
+	scopes, _ := t.undescribed.EncodeCommit(t.xid)
+	return len(scopes) > 0
+}
+
 // markUndescribedCommit adds a change to t, which commits at position, if it has changed a catalog without a description.
 func (d *decoder) markUndescribedCommit(t *transaction, position change.Position) error {
 	if len(t.undescribed) == 0 || d.monitor.report == nil || position <= d.after {
