@@ -156,6 +156,8 @@ type RelayStatus struct {
 
 	ListenAddress string             `json:"listen_address"`
 	Subscribers   []SubscriberStatus `json:"subscribers"`
+	// FollowerURLs are the admin URLs of the subscribers, and of the nodes that are seeding or wait for the relay to stream.
+	FollowerURLs []string `json:"follower_urls,omitempty"`
 }
 
 // StandbyStatus describes a relay's slot on a physical standby.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,17 +21,30 @@ type replicaAction[Result any] struct {
 	defaultTimeout time.Duration
 	// isSerial makes the command finish with one replica before it starts on the next.
 	isSerial bool
-	run      func(ctx context.Context, replica replicaClient, arguments []string) (Result, error)
+	// stopsAtError makes a serial command skip the remaining replicas once one may not have finished.
+	stopsAtError bool
+	run          func(ctx context.Context, replica replicaClient, arguments []string) (Result, error)
 	// print returns false if the result is a failure.
 	print func(output io.Writer, result Result) bool
 }
 
 type replicaClient struct{ url, token string }
 
+// refusalError is a replica's error response, without the URL that the report has already.
+type refusalError struct{ *admin.ResponseError }
+
+func (e refusalError) Error() string { return e.Message }
+
+// mayHaveStarted reports whether a request that has failed with err can have had an effect.
+func mayHaveStarted(err error) bool {
+	refusal, isRefusal := errors.AsType[refusalError](err)
+	return !isRefusal || refusal.StatusCode >= http.StatusInternalServerError
+}
+
 func (c replicaClient) post(ctx context.Context, path string, input, output any) error {
 	err := admin.CallWithToken(ctx, c.token, http.MethodPost, c.url, path, input, output)
 	if refusal, isRefusal := errors.AsType[*admin.ResponseError](err); isRefusal {
-		return errors.New(refusal.Message)
+		return refusalError{refusal}
 	}
 	return err
 }
@@ -69,13 +83,19 @@ func (a replicaAction[Result]) newCommand(command *cobra.Command) *cobra.Command
 		}
 		report := actionReport[Result]{IsSuccess: true, Replicas: make([]replicaReport[Result], len(fleet.Replicas))}
 		var group sync.WaitGroup
+		var isStopped atomic.Bool
 		for index, replica := range fleet.Replicas {
+			if isStopped.Load() {
+				report.Replicas[index] = replicaReport[Result]{AdminURL: replica.AdminURL, Error: "not started, because an earlier replica has not finished"}
+				continue
+			}
 			group.Go(func() {
 				ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 				defer cancel()
 				report.Replicas[index].AdminURL = replica.AdminURL
 				if result, err := a.run(ctx, replicaClient{replica.AdminURL, token}, arguments); err != nil {
 					report.Replicas[index].Error = err.Error()
+					isStopped.Store(a.stopsAtError && mayHaveStarted(err))
 				} else {
 					report.Replicas[index].Result = &result
 				}

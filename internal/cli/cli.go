@@ -11,6 +11,8 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"slipstream/internal/configerror"
 )
 
 // The exit statuses of the program.
@@ -58,7 +60,7 @@ func Run(ctx context.Context, arguments, environment []string, stdout, stderr io
 	if isJSON, _ := command.Flags().GetBool(jsonFlag); isJSON {
 		_ = printJSON(command, map[string]string{"error": err.Error()})
 	}
-	if _, isUsage := errors.AsType[usageError](err); isUsage || !hasStarted {
+	if _, isUsage := errors.AsType[usageError](err); isUsage || !hasStarted || errors.Is(err, configerror.ErrInvalid) {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return exitUsage
 	}

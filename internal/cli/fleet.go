@@ -142,7 +142,7 @@ func fetchFleet(ctx context.Context, urls []string) *fleet {
 
 // isReplicaHealthy accepts tables that are not replicated, which is a lasting state by configuration or by design.
 func isReplicaHealthy(status admin.ReplicaStatus) bool {
-	return status.State == admin.ReplicaServing &&
+	return status.State == admin.ReplicaServing && status.StoreMedium.Error == "" &&
 		!slices.ContainsFunc(status.UnavailableTables, func(table admin.TableStatus) bool { return table.State == string(schema.TableCopying) })
 }
 
@@ -162,6 +162,9 @@ func (f *fleet) addNode(url string, document json.RawMessage, visit func(url str
 			return err
 		}
 		f.Relays = append(f.Relays, relay)
+		for _, followerURL := range relay.FollowerURLs {
+			visit(followerURL)
+		}
 		for _, subscriber := range relay.Subscribers {
 			if subscriber.AdminURL != "" {
 				visit(subscriber.AdminURL)

@@ -80,7 +80,7 @@ func printDefinitionDifferences(output io.Writer, response operator.VerifyRespon
 
 func newResyncCommand() *cobra.Command {
 	return replicaAction[operator.ResyncResponse]{
-		defaultTimeout: 24 * time.Hour, isSerial: true, run: postTables[operator.ResyncResponse](operator.ResyncPath),
+		defaultTimeout: 24 * time.Hour, isSerial: true, stopsAtError: true, run: postTables[operator.ResyncResponse](operator.ResyncPath),
 		print: func(output io.Writer, response operator.ResyncResponse) bool {
 			fmt.Fprintf(output, "copied %s\n", strings.Join(response.Tables, ", "))
 			return true

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"slipstream/internal/configerror"
 	"slipstream/internal/errorlog"
 	"slipstream/internal/hba"
 )
@@ -48,12 +49,12 @@ func (s *Server) loadFiles() (err error) {
 			}
 			return certificate, err
 		}); err != nil {
-			return err
+			return configerror.Wrap(err)
 		}
 	}
 	if config.HBAFile != "" {
 		if s.hostRules, err = newReloadedFile(config.Logger, func() ([]hba.Rule, error) { return hba.ReadFile(config.HBAFile) }); err != nil {
-			return fmt.Errorf("read --hba-file: %w", err)
+			return fmt.Errorf("%w: read --hba-file: %w", configerror.ErrInvalid, err)
 		}
 	}
 	return nil

@@ -24,6 +24,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
+	"slipstream/internal/configerror"
 	"slipstream/internal/medium/image"
 	"slipstream/internal/postgres"
 )
@@ -95,7 +96,7 @@ func Open(config Config, directory string, server *postgres.Server, logger *slog
 	config = config.applyDefaults()
 	if config.Kind == Memory {
 		if err := checkTmpfs(config.MemoryDirectory); err != nil {
-			return nil, fmt.Errorf("the store cannot be in memory (set --store-memory-dir): %w", err)
+			return nil, fmt.Errorf("%w: the store cannot be in memory (set --store-memory-dir): %w", configerror.ErrInvalid, err)
 		}
 	}
 	m := &Medium{config: config, directory: directory, server: server, logger: logger, imageRequests: 1, damageCounts: map[string]int{}}

@@ -19,6 +19,18 @@ var catalogChecks = []struct {
 	severity Severity
 	sql      string
 }{
+	{SeverityError, `
+		SELECT 'the database lacks the language plpgsql, which set-up needs', 'CREATE EXTENSION plpgsql;'
+		WHERE NOT EXISTS (SELECT FROM pg_language WHERE lanname = 'plpgsql')`},
+	{SeverityError, `
+		SELECT format('database %s cannot be replicated, because a store has its own', current_database()), 'Name another database in the DSN.'
+		WHERE current_database() IN ('template0', 'template1')`},
+	{SeverityWarning, `
+		SELECT 'event_triggers is off for some sessions, so their DDL makes replicas seed again',
+		       'Remove the setting from the server, the database and the roles.'
+		WHERE NOT current_setting('event_triggers', true)::boolean OR EXISTS (SELECT FROM pg_db_role_setting, unnest(setconfig) setting
+		    WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+		      AND CASE WHEN starts_with(setting, 'event_triggers=') THEN NOT split_part(setting, '=', 2)::boolean END)`},
 	// Managed services grant event triggers to an administrator role in place of superusers.
 	{SeverityError, `
 		SELECT format('role %I is not a superuser, but set-up creates event triggers and reads pg_authid', current_user),

@@ -83,6 +83,10 @@ func selectTables(ctx context.Context, conn *pgx.Conn, names []string) (selected
 	for _, name := range names {
 		var matches []string
 		var oids []uint32
+		var encodedName string
+		if err := conn.QueryRow(ctx, "SELECT convert_from($1, 'UTF8')", []byte(name)).Scan(&encodedName); err != nil {
+			return nil, fmt.Errorf("%w: table name %q: %w", operator.ErrInvalidRequest, name, err)
+		}
 		// A name is taken literally and, failing that, as SQL would: PUBLIC.Item is public.item.
 		if err := conn.QueryRow(ctx, `
 			WITH candidate AS (
@@ -93,7 +97,7 @@ func selectTables(ctx context.Context, conn *pgx.Conn, names []string) (selected
 			best AS (SELECT * FROM candidate WHERE is_literal = (SELECT bool_or(is_literal) FROM candidate))
 			SELECT ARRAY(SELECT name FROM best ORDER BY 1), ARRAY(SELECT oid FROM pg_class
 				WHERE relkind <> 'p' AND oid IN (SELECT oid FROM best UNION SELECT relid::oid FROM best, pg_partition_tree(oid)))`,
-			name).Scan(&matches, &oids); err != nil {
+			encodedName).Scan(&matches, &oids); err != nil {
 			return nil, fmt.Errorf("look up table %q: %w", name, err)
 		}
 		switch {

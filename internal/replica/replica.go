@@ -21,6 +21,7 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/apply"
+	"slipstream/internal/configerror"
 	"slipstream/internal/datadir"
 	"slipstream/internal/gateway"
 	"slipstream/internal/medium"
@@ -119,7 +120,7 @@ type node struct {
 func Run(ctx context.Context, config Config) error {
 	relayConfig := relay.ClientConfig{Addresses: config.RelayAddresses, Security: config.RelaySecurity}
 	if err := errors.Join(relayConfig.Validate(), config.Schema.Validate()); err != nil {
-		return err
+		return configerror.Wrap(err)
 	}
 	directory, err := datadir.Open(config.DataDirectory, "replica", formatVersion)
 	if err != nil {
@@ -189,18 +190,18 @@ func Run(ctx context.Context, config Config) error {
 
 func (n *node) openStore() (err error) {
 	if n.readerPassword, err = readReaderPassword(n.config.ReaderPasswordFile); err != nil {
-		return err
+		return configerror.Wrap(err)
 	}
 	if err := os.MkdirAll(n.getSpillDirectory(), 0o700); err != nil {
 		return err
 	}
 	installation, err := n.findInstallation()
 	if err != nil {
-		return err
+		return configerror.Wrap(err)
 	}
 	settings, err := buildStoreSettings(n.config, installation)
 	if err != nil {
-		return err
+		return configerror.Wrap(err)
 	}
 	n.serverConfig = postgres.Config{
 		Installation: installation, Directory: filepath.Join(n.directory, "store"), Superuser: store.Superuser, RecoversByPromotion: true,

@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
+	"slipstream/internal/configerror"
 	"slipstream/internal/datadir"
 	"slipstream/internal/notify"
 	"slipstream/internal/postgres"
@@ -38,7 +39,7 @@ var (
 	errOlderStore  = errors.New("the store has an older major version than its programs")
 	errStoreExited = errors.New("the store's server exited")
 	// errConfiguration marks a failure that no retry can resolve.
-	errConfiguration = errors.New("invalid configuration")
+	errConfiguration = configerror.ErrInvalid
 )
 
 // supervisor is the state of the loop that keeps the store running, seeded and applying.

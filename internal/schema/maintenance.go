@@ -30,11 +30,7 @@ const (
 // A concurrent build waits for older snapshots and open writers, but blocks only DDL and TRUNCATE.
 // Apply terminates its backend if it blocks one of those, and the build then starts again.
 func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Conn, error), options Options, logger *slog.Logger) error {
-	indexes, err := parseReplicaIndexes(options.ReplicaIndexes)
-	if err != nil {
-		return err
-	}
-	m := &maintainer{logger: logger, replicaIndexes: indexes, failures: map[string]indexFailure{}}
+	m := &maintainer{logger: logger, failures: map[string]indexFailure{}}
 	guardsDone := make(chan struct{})
 	go func() {
 		defer close(guardsDone)
@@ -45,7 +41,12 @@ func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Con
 				guardSchedule.RunIfDue(ctx, s.conn, func() error { return errors.Join(removeGuards(ctx, s), removeChangeGuards(ctx, s)) }))
 		})
 	}()
-	repeatTask(ctx, connect, logger, m.maintainIndexes)
+	repeatTask(ctx, connect, logger, func(ctx context.Context, s session) error {
+		if err := m.loadReplicaIndexes(ctx, s, options); err != nil {
+			return err
+		}
+		return m.maintainIndexes(ctx, s)
+	})
 	<-guardsDone
 	return nil
 }

@@ -56,15 +56,34 @@ func parseReplicaIndexes(statements []string) ([]replicaIndex, error) {
 // createReplicaIndexes builds the replica-only indexes of a new store. RunMaintenance tries the
 // failed ones again and logs the reason.
 func createReplicaIndexes(ctx context.Context, store *pgx.Conn, options Options) error {
-	indexes, err := parseReplicaIndexes(options.ReplicaIndexes)
-	if err != nil {
+	m := &maintainer{logger: slog.New(slog.DiscardHandler), failures: map[string]indexFailure{}}
+	if err := m.loadReplicaIndexes(ctx, session{store}, options); err != nil {
 		return err
 	}
-	m := &maintainer{logger: slog.New(slog.DiscardHandler), replicaIndexes: indexes, failures: map[string]indexFailure{}}
 	if err := m.buildReplicaIndexes(ctx, session{store}); err != nil {
 		return err
 	}
 	return m.dropObsoleteIndexes(ctx, session{store})
+}
+
+// loadReplicaIndexes converts the statements of options to the database's encoding, unless it has done so.
+func (m *maintainer) loadReplicaIndexes(ctx context.Context, s session, options Options) (err error) {
+	if m.replicaIndexes != nil {
+		return nil
+	}
+	var statements []string
+	for _, statement := range options.ReplicaIndexes {
+		converted, err := queryValue[string](ctx, s.conn, "SELECT convert_from($1, 'UTF8')", []byte(statement))
+		if failure := describeFailure(err); failure != "" {
+			m.recordReplicaIndexFailure(replicaIndex{marker: statement}, "", failure)
+		} else if err != nil {
+			return err
+		} else {
+			statements = append(statements, converted)
+		}
+	}
+	m.replicaIndexes, err = parseReplicaIndexes(statements)
+	return err
 }
 
 // buildReplicaIndexes builds each configured index on the ready tables, or leaf partitions, that lack it.

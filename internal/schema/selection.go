@@ -50,20 +50,29 @@ func ApplyOptions(ctx context.Context, store *pgx.Conn, options Options) error {
 func (o Options) hasPatterns() bool { return len(o.IncludeTables)+len(o.ExcludeTables) > 0 }
 
 // selects reports whether the options select a table, given the names of it and its ancestors.
-func (o Options) selects(schemas, names []string) bool {
+func (o Options) selects(schemas, names [][]byte) bool {
 	matches := func(pattern string) bool {
 		schemaPattern, namePattern, isQualified := strings.Cut(pattern, ".")
 		if !isQualified {
 			schemaPattern, namePattern = "*", pattern
 		}
 		for index, name := range names {
-			if matchWildcards(schemaPattern, schemas[index]) && matchWildcards(namePattern, name) {
+			if matchName(schemaPattern, string(schemas[index])) && matchName(namePattern, string(name)) {
 				return true
 			}
 		}
 		return false
 	}
 	return (len(o.IncludeTables) == 0 || slices.ContainsFunc(o.IncludeTables, matches)) && !slices.ContainsFunc(o.ExcludeTables, matches)
+}
+
+// matchName takes pattern literally, and also as SQL would read it: Item is item, and "Item" is Item.
+func matchName(pattern, name string) bool {
+	identifier := strings.TrimSpace(pattern)
+	if strings.HasPrefix(identifier, `"`) {
+		return matchWildcards(strings.Trim(identifier, `"`), name)
+	}
+	return matchWildcards(pattern, name) || matchWildcards(identifier, name) || matchWildcards(strings.ToLower(identifier), name)
 }
 
 func matchWildcards(pattern, text string) bool {
@@ -74,9 +83,9 @@ func matchWildcards(pattern, text string) bool {
 	return isMatch
 }
 
-// lineageSQL selects the schemas and names of the relation store_oid and its partitioned ancestors.
+// lineageSQL selects the schemas and names of the relation store_oid and its partitioned ancestors, in UTF-8.
 const lineageSQL = `
-	SELECT array_agg(nspname::text), array_agg(relname::text)
+	SELECT array_agg(slipstream.convert_to_utf8(nspname)), array_agg(slipstream.convert_to_utf8(relname))
 	FROM (SELECT store_oid UNION SELECT relid FROM pg_partition_ancestors(store_oid)) a(oid)
 	JOIN pg_class c ON c.oid = a.oid JOIN pg_namespace n ON n.oid = relnamespace`
 
@@ -84,7 +93,7 @@ func (r *reconciler) isSelected(ctx context.Context, table *object) (bool, error
 	if !r.options.hasPatterns() {
 		return true, nil
 	}
-	var schemas, names []string
+	var schemas, names [][]byte
 	err := r.conn.QueryRow(ctx, "SELECT l.* FROM (SELECT $1::oid) t(store_oid), LATERAL ("+lineageSQL+") l", table.storeOID).Scan(&schemas, &names)
 	return r.options.selects(schemas, names), err
 }
@@ -101,7 +110,7 @@ func (r *reconciler) compareSelection(ctx context.Context) error {
 	type selection struct {
 		ID             uint32
 		IsSelected     bool
-		Schemas, Names []string
+		Schemas, Names [][]byte
 	}
 	tables, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[selection],
 		"SELECT id, is_selected, l.* FROM slipstream.table_state, LATERAL ("+lineageSQL+") l WHERE is_leaf")

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"sync"
 
@@ -18,6 +19,7 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/changelog"
+	"slipstream/internal/configerror"
 	"slipstream/internal/datadir"
 	"slipstream/internal/relay"
 )
@@ -95,7 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	config.ListenAddress = cmp.Or(config.ListenAddress, DefaultListenAddress)
 	config.AdminAddress = cmp.Or(config.AdminAddress, DefaultAdminAddress)
 	if err := config.validate(); err != nil {
-		return err
+		return configerror.Wrap(err)
 	}
 	n, err := newNode(config)
 	if err != nil {
@@ -122,8 +124,10 @@ func newNode(config Config) (*node, error) {
 	config.RetentionBytes = cmp.Or(config.RetentionBytes, changelog.DefaultRetentionBytes)
 	n := &node{config: config, logDirectory: getLogDirectory(config.DataDirectory), phase: admin.RelayStarting}
 	listener, token, err := config.Security.Listen(config.ListenAddress)
-	if err != nil {
+	if _, isSocketErr := errors.AsType[*net.OpError](err); isSocketErr {
 		return nil, err
+	} else if err != nil {
+		return nil, configerror.Wrap(err)
 	}
 	n.server = &server{listener: listener, token: token, logger: config.Logger, getFeed: n.getStreamingFeed, subscribers: make(map[*session]struct{})}
 	n.admin, err = admin.Listen(config.AdminAddress, admin.Node{

@@ -37,8 +37,9 @@ type server struct {
 	// getFeed returns the feed if it is streaming, and else the reason.
 	getFeed func() (*feed, error)
 	// upstream is nil if this relay reads the primary.
-	upstream *upstreamOrigin
-	failures errorlog.Limiter
+	upstream  *upstreamOrigin
+	failures  errorlog.Limiter
+	followers followerSet
 
 	mutex       sync.Mutex
 	subscribers map[*session]struct{}
@@ -89,6 +90,11 @@ func (s *server) handleConnection(ctx context.Context, transport net.Conn) {
 	}
 	client := &session{conn: conn, socket: socket, hello: hello, reportTime: time.Now()}
 	defer client.release()
+	removeFollower := s.followers.addConnection(client.getStatus().AdminURL)
+	defer func() {
+		_, feedErr := s.getFeed()
+		removeFollower(feedErr != nil)
+	}()
 	reply, err := s.admitSession(ctx, client)
 	if err != nil {
 		_ = conn.WriteReply(&wire.Reply{Refusal: wire.NewRefusal(err)})

@@ -42,6 +42,7 @@ func (n *node) getStatus() admin.RelayStatus {
 	status := admin.RelayStatus{
 		Role: "relay", State: admin.RelayStreaming, ListenAddress: n.server.listener.Addr().String(),
 		LogRestarts: n.counters.logRestarts.Load(), Subscribers: n.server.listSubscribers(relay.SubscriberSilenceTimeout),
+		FollowerURLs: n.server.followers.listURLs(),
 	}
 	n.origin.describe(&status)
 	n.mutex.Lock()
