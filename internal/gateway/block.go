@@ -167,11 +167,13 @@ func (s *session) canReuseBlock(retained *block, query *statement.Statement) boo
 
 // checkEffects runs the query that was queued last, which may change settings, and completes its result
 // only if its snapshot meets the demand that it leaves. Otherwise the query runs again if it can.
-func (s *session) checkEffects() {
+func (s *session) checkEffects(query *statement.Statement) {
 	defer s.releaseCompletion()
-	if !s.verifyBlock() {
+	previous := s.settings.demand
+	if !s.verifyBlock() || s.setsOnlySession(query) {
 		return
 	}
+	s.requireErasedDemand(previous)
 	if s.attempt.state == attemptRepeatable && s.block.Load().lease.CheckDemand(s.getDemand(snapshot.AnyStaleness), s.getStatementStart()) != nil {
 		if !s.repeatAttempt(s.getDemand(s.server.DefaultMaxStaleness()), nil) || !s.finishVerification() {
 			return

@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
 )
 
@@ -72,5 +74,28 @@ func TestComputedTransactionColumnIsRefused(t *testing.T) {
 			t.Errorf("client_min_messages = %s: got rows %s, %d notices and error %v, expected 1 and %d notices", level, result.Rows, noticeCount, result.Err, expectedCount)
 		}
 		testsupport.RequireNoError(t, conn.Close(t.Context()))
+	}
+}
+
+func TestComputedNamesThatEscapeTheChecks(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.define(runQuerySQL + `CREATE FUNCTION run_quietly(prefix text, suffix text) RETURNS text SET client_min_messages = error RETURN run_query(prefix, suffix);
+		CREATE FUNCTION reset_computed() RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'RESET trans' || 'action_isolation'; RETURN (TABLE counter); END $$`)
+	r.exec("UPDATE counter SET value = 2")
+	client := r.connect(noWaitKeywords)
+	checkNoRow := func(sql string) error {
+		if actual := client.query(sql); !strings.HasPrefix(actual, "!") {
+			return fmt.Errorf("got the row %.20q", actual)
+		}
+		return nil
+	}
+	testsupport.ExpectKnownIssue(t, "A function that raises client_min_messages hides a computed xmin", "got the row",
+		checkNoRow("SELECT run_quietly('SELECT x', 'min FROM counter')"))
+	err := checkNoRow("SELECT reset_computed(), repeat('x', 2000000)")
+	if pgtest.QueryValue[int](t, r.admin, "SELECT current_setting('server_version_num')::int / 10000") < firstVersionWithoutReset {
+		testsupport.ExpectKnownIssue(t, "Rows precede the error of a computed isolation reset", `got the row "2 `, err)
+	} else {
+		testsupport.RequireNoError(t, err)
 	}
 }

@@ -31,10 +31,10 @@ func parseDemand(name, value string) snapshot.Demand {
 }
 
 // parseClauseDemand reads the elements of pg_proc.proconfig.
-func parseClauseDemand(clauses []string) snapshot.Demand {
+func parseClauseDemand(clauses [][]byte) snapshot.Demand {
 	demand := noDemand
 	for _, clause := range clauses {
-		name, value, _ := strings.Cut(clause, "=")
+		name, value, _ := strings.Cut(string(clause), "=")
 		demand.Raise(parseDemand(statement.LowerASCII(name), value))
 	}
 	return demand

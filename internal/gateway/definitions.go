@@ -1,15 +1,17 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/semaphore"
 
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/snapshot"
@@ -17,6 +19,9 @@ import (
 
 // CatalogVersionQuery is the value of snapshot.Config.CatalogVersionQuery that the gateway needs.
 const CatalogVersionQuery = "SELECT version FROM slipstream.catalog_version"
+
+// definitionBatchSize keeps each run of describeDefinitionsSQL well within catalogTimeout.
+const definitionBatchSize = 64
 
 // definitionsSQL selects everything that is not built in and can run code for a query. An owner is the
 // relation, function or type that has the definition. An empty name means that a query needs no word to use it.
@@ -38,13 +43,14 @@ const definitionsSQL = `(
 	JOIN pg_proc p ON p.oid = oprcode JOIN pg_language l ON l.oid = prolang WHERE c.oid >= 16384 AND lanname NOT IN ('c', 'internal')
 ) definition`
 
-const listDefinitionsSQL = "SELECT oid, xmin, owner, name::text FROM " + definitionsSQL + " ORDER BY oid"
+// Texts are read as bytes, because they may have no equivalent in the connection's encoding.
+const listDefinitionsSQL = "SELECT oid, xmin, owner, convert_to(name, getdatabaseencoding()) FROM " + definitionsSQL + " ORDER BY oid"
 
 // pg_depend omits built-in objects. Those with traits are set_config, the functions that run SQL, those of standby_functions.sql,
 // the catalogs of large objects, and one view. A tree has a constant as decimal bytes; the pattern matches "slipstream." and "transaction_".
 // Any word of another procedural language can run SQL.
 const describeDefinitionsSQL = `
-	SELECT oid, is_mutable, concat_ws(' ', source,
+	SELECT oid, is_mutable, convert_to(concat_ws(' ', source,
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
 		 FROM regexp_matches(tree, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (2613|2995|', 'pg_stat_wal_receiver'::regclass::oid, ') '), 'g') m),
 		CASE WHEN tree ~ ':varattno -[2-5] ' THEN 'xmin' END,
@@ -52,9 +58,10 @@ const describeDefinitionsSQL = `
 		(SELECT string_agg((SELECT string_agg(chr(code::int), '') FROM string_to_table(m[1], ' ') code), ' ')
 		 FROM regexp_matches(tree, '(?:115 108 105 112 115 116 114 101 97 109 46|116 114 97 110 115 97 99 116 105 111 110 95)(?: (?:9[5-9]|1[01][0-9]|12[0-2])\M)+', 'g') m
 		 WHERE tree ~ ':funcid 2078 '),
-		(SELECT 'execute' FROM pg_language WHERE oid = prolang AND lanname NOT IN ('c', 'internal', 'sql', 'plpgsql'))),
+		(SELECT 'execute' FROM pg_language WHERE oid = prolang AND lanname NOT IN ('c', 'internal', 'sql', 'plpgsql'))), getdatabaseencoding()),
 		ARRAY(SELECT DISTINCT refobjid FROM pg_depend WHERE classid = catalog AND objid = definition.oid),
-		proconfig, prolang IS NOT NULL, proparallel IS NOT DISTINCT FROM 's', pronamespace IS NOT DISTINCT FROM 'slipstream'::regnamespace
+		ARRAY(SELECT convert_to(clause, getdatabaseencoding()) FROM unnest(proconfig) clause),
+		prolang IS NOT NULL, proparallel IS NOT DISTINCT FROM 's', pronamespace IS NOT DISTINCT FROM 'slipstream'::regnamespace
 	FROM ` + definitionsSQL + `
 	LEFT JOIN LATERAL (SELECT proconfig, prolang, proparallel, pronamespace FROM pg_proc p WHERE p.oid = definition.oid OFFSET 0) p ON true
 	WHERE oid = ANY ($1)`
@@ -93,15 +100,18 @@ type definitionBody struct {
 	words          []statement.Word
 	referencedOIDs []uint32
 	isFunction     bool
+	// setsOnlySession is the result of statement.SetsOnlySession.
+	setsOnlySession bool
 	// clauseDemand is from the SET clauses of a function, and assignedDemand from its code.
 	clauseDemand, assignedDemand snapshot.Demand
 }
 
 // inspectSource derives the traits and demands of a user's definition.
-func (b *definitionBody) inspectSource(source string, clauses []string) {
+func (b *definitionBody) inspectSource(source string, clauses [][]byte) {
 	b.traits |= sourceTraits.getTraits(b.words)
 	b.clauseDemand, b.assignedDemand = parseClauseDemand(clauses), findAssignedDemand(source)
-	text := source + " " + strings.Join(clauses, " ")
+	b.setsOnlySession = b.clauseDemand == noDemand && statement.SetsOnlySession(source)
+	text := source + " " + string(bytes.Join(clauses, []byte(" ")))
 	for trait, pattern := range sourcePatterns {
 		if pattern.MatchString(text) {
 			b.traits |= trait
@@ -118,10 +128,15 @@ type revisionedIndex struct {
 type definitionCache struct {
 	catalog *catalog
 	current atomic.Pointer[revisionedIndex]
-	// The catalog's lock guards the other fields. conn is the connection that read versions and bodies.
+	// lock guards the other fields. conn is the connection that read bodies, and versions lists the definitions of current.
+	lock     *semaphore.Weighted
 	conn     *pgx.Conn
 	versions []definitionVersion
 	bodies   map[definitionVersion]definitionBody
+}
+
+func newDefinitionCache(source *catalog) *definitionCache {
+	return &definitionCache{catalog: source, lock: semaphore.NewWeighted(1)}
 }
 
 // getIndex returns nil unless the definitions of catalogRevision are loaded.
@@ -132,58 +147,88 @@ func (c *definitionCache) getIndex(catalogRevision uint64) *traitIndex {
 	return nil
 }
 
-// loadIndex reads the definitions that have changed.
-func (c *definitionCache) loadIndex(catalogRevision uint64) (*traitIndex, error) {
-	if err := c.catalog.run(func(ctx context.Context, conn *pgx.Conn) error {
-		if c.getIndex(catalogRevision) != nil {
-			return nil
+// loadIndex reads the definitions that have changed. After an error or the end of ctx, the next call continues.
+func (c *definitionCache) loadIndex(ctx context.Context, catalogRevision uint64) (*traitIndex, error) {
+	if !c.lock.TryAcquire(1) && c.lock.Acquire(ctx, 1) != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer c.lock.Release(1)
+	if index := c.getIndex(catalogRevision); index != nil {
+		return index, nil
+	}
+	versions, err := c.listVersions()
+	if err != nil {
+		return nil, describeLoadFailure(err)
+	}
+	missing := slices.DeleteFunc(slices.Clone(versions), func(version definitionVersion) bool {
+		_, isLoaded := c.bodies[version]
+		return isLoaded
+	})
+	for batch := range slices.Chunk(missing, definitionBatchSize) {
+		if err := c.catalog.run(func(ctx context.Context, conn *pgx.Conn) error { return c.loadBodies(ctx, conn, batch) }); err != nil {
+			return nil, describeLoadFailure(err)
+		}
+		if len(batch) == definitionBatchSize && ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+	}
+	index := c.getIndex(0)
+	if c.versions == nil || !slices.Equal(versions, c.versions) {
+		bodies := make(map[definitionVersion]definitionBody, len(versions))
+		for _, version := range versions {
+			if body, isLoaded := c.bodies[version]; isLoaded {
+				bodies[version] = body
+			}
+		}
+		index, c.bodies = buildTraitIndex(bodies), bodies
+	}
+	c.versions = versions
+	c.current.Store(&revisionedIndex{index, catalogRevision})
+	return index, nil
+}
+
+func describeLoadFailure(err error) *sqlError {
+	return &sqlError{codeSnapshotTooOld, fmt.Sprintf("the replica refuses the read: could not read its store's definitions: %v", err),
+		"Retry the transaction, here or on another replica."}
+}
+
+func (c *definitionCache) listVersions() (versions []definitionVersion, err error) {
+	err = c.catalog.run(func(ctx context.Context, conn *pgx.Conn) error {
+		if c.conn != conn { // A new seed can repeat OIDs and transaction IDs.
+			c.conn, c.versions, c.bodies = conn, nil, map[definitionVersion]definitionBody{}
 		}
 		rows, _ := conn.Query(ctx, listDefinitionsSQL) // CollectRows returns the error.
-		versions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[definitionVersion])
-		if err != nil {
-			return err
-		}
-		index := c.getIndex(0)
-		if c.conn != conn {
-			index, c.bodies = nil, nil // A new seed can repeat OIDs and transaction IDs.
-		}
-		if index == nil || !slices.Equal(versions, c.versions) {
-			if err := c.loadBodies(ctx, conn, versions); err != nil {
-				return err
-			}
-			index = buildTraitIndex(c.bodies)
-		}
-		c.conn, c.versions = conn, versions
-		c.current.Store(&revisionedIndex{index, catalogRevision})
-		return nil
-	}); err != nil {
-		return nil, &sqlError{codeSnapshotTooOld, fmt.Sprintf("the replica refuses the read: could not read its store's definitions: %v", err),
-			"Retry the transaction, here or on another replica."}
-	}
-	return c.getIndex(catalogRevision), nil
+		versions, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (version definitionVersion, err error) {
+			var name []byte
+			err = row.Scan(&version.OID, &version.Xmin, &version.OwnerOID, &name)
+			version.Name = string(name)
+			return version, err
+		})
+		return err
+	})
+	return versions, err
 }
 
 func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versions []definitionVersion) error {
-	bodies, missing := make(map[definitionVersion]definitionBody, len(versions)), map[uint32]definitionVersion{}
+	if conn != c.conn {
+		return errors.New("the connection was lost")
+	}
+	missing := map[uint32]definitionVersion{}
 	for _, version := range versions {
-		if body, isLoaded := c.bodies[version]; isLoaded {
-			bodies[version] = body
-		} else {
-			missing[version.OID] = version
-		}
+		missing[version.OID] = version
 	}
 	var oid uint32
 	var isMutable, isFunction, isParallelSafe, isOwn bool
-	var source string
+	var source []byte
 	var referencedOIDs []uint32
-	var clauses []string
+	var clauses [][]byte
 	rows, _ := conn.Query(ctx, describeDefinitionsSQL, slices.Collect(maps.Keys(missing))) // ForEachRow returns the error.
 	_, err := pgx.ForEachRow(rows, []any{&oid, &isMutable, &source, &referencedOIDs, &clauses, &isFunction, &isParallelSafe, &isOwn}, func() error {
 		body := definitionBody{words: statement.CompactWords(statement.AppendWords(nil, source)), referencedOIDs: slices.Clone(referencedOIDs)}
 		if body.isFunction, body.clauseDemand, body.assignedDemand = isFunction, noDemand, noDemand; isOwn {
 			body.traits = sourceTraits.getTraits(body.words) & changesSettings
 		} else {
-			body.inspectSource(source, clauses)
+			body.inspectSource(string(source), clauses)
 		}
 		if isParallelSafe && body.clauseDemand != noDemand {
 			body.traits |= hidesCalls
@@ -191,12 +236,9 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 		if isMutable {
 			body.traits |= dependsOnTransaction
 		}
-		bodies[missing[oid]] = body
+		c.bodies[missing[oid]] = body
 		return nil
 	})
-	if err == nil {
-		c.bodies = bodies
-	}
 	return err
 }
 

@@ -83,8 +83,8 @@ RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on'
 
 CREATE OR REPLACE FUNCTION slipstream.refuse_age() RETURNS int LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
-    RAISE object_not_in_prerequisite_state USING
-        MESSAGE = 'the primary''s transaction IDs are not replicated, so a replica knows only the age of those in its system catalogs';
+    PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state',
+        'the primary''s transaction IDs are not replicated, so a replica knows only the age of those in its system catalogs', false);
 END $$;
 CREATE OR REPLACE FUNCTION slipstream.get_store_age(xid) RETURNS int LANGUAGE internal STABLE STRICT PARALLEL RESTRICTED AS 'xid_age';
 CREATE OR REPLACE FUNCTION pg_catalog.age(xid) RETURNS int LANGUAGE sql STABLE PARALLEL RESTRICTED COST 1

@@ -49,7 +49,7 @@ func (r *testReplica) beginNamedBarrier(names ...string) {
 // receives that commit once the client waits for it.
 func (r *testReplica) expectAfterCommit(client *testClient, sql, expected string, messages ...pgproto3.FrontendMessage) {
 	r.t.Helper()
-	_, err := r.server.definitions.loadIndex(r.publisher.CatalogRevision())
+	_, err := r.server.definitions.loadIndex(r.t.Context(), r.publisher.CatalogRevision())
 	testsupport.RequireNoError(r.t, err)
 	r.isPartitioned.Store(true)
 	waiting, responses := r.server.findSession(client.conn.PID()), make(chan string, 1)

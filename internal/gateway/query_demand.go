@@ -36,6 +36,7 @@ type queryDemands struct {
 	counted      []definitionDemand
 	callCounters []string
 	isRepeated   bool
+	mayHideCalls bool // the statement has the trait hidesCalls
 
 	// isAnalysis is set if the statement is only parsed or described. analysisRefusal is then why the store misses its demand, or nil.
 	isAnalysis      bool
@@ -79,6 +80,7 @@ func (d *queryDemands) addTraits(found traits, index *traitIndex) {
 		}
 	}
 	if found&hidesCalls != 0 {
+		d.mayHideCalls = true
 		d.required.Raise(d.expected)
 	}
 }
@@ -225,6 +227,28 @@ func (s *session) finishCallCounting() {
 			}
 		}
 	})
+}
+
+// setsOnlySession reports whether a query is equivalent to SET statements, and so need not meet the demand that it states.
+func (s *session) setsOnlySession(query *statement.Statement) bool {
+	if query.SoleCall == 0 {
+		return query.SetsOnlySession
+	}
+	overloads := s.definitionIndex.graph.byWord[query.SoleCall]
+	return len(overloads) > 0 && builtinTraits.byWord[query.SoleCall] == 0 &&
+		!slices.ContainsFunc(overloads, func(node *definitionNode) bool { return !node.setsOnlySession })
+}
+
+// requireErasedDemand follows a statement that began with the demand previous. If it left that unchanged,
+// a caught error may have erased its assignment.
+func (s *session) requireErasedDemand(previous snapshot.Demand) {
+	demands, current := s.backend.demands, s.settings.demand
+	if demands == nil || !demands.mayHideCalls || current.MaxStaleness != previous.MaxStaleness || current.MinPosition != previous.MinPosition {
+		return
+	}
+	if mayRepeatAssignment := current.MinPosition != 0; !mayRepeatAssignment || s.attempt.state == attemptRepeatable {
+		demands.required.Raise(demands.afterError)
+	}
 }
 
 // dataIndependentCodes holds prefixes of the SQLSTATEs that no newer rows or definitions can prevent.

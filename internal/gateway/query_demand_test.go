@@ -23,6 +23,7 @@ const demandingFunctionsSQL = `
 	CREATE FUNCTION look_up_after(lsn text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('slipstream.min_lsn', lsn, true); RETURN look_up(); END $$;
 	CREATE FUNCTION look_up_any() RETURNS int LANGUAGE plpgsql AS $$ BEGIN SET LOCAL slipstream.max_staleness = off; RETURN look_up(); END $$;
 	CREATE FUNCTION look_up_or_zero() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN look_up_latest(); EXCEPTION WHEN no_data_found THEN RETURN 0; END';
+	CREATE FUNCTION look_up_after_or_zero(lsn text) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN look_up_after(lsn); EXCEPTION WHEN no_data_found THEN RETURN 0; END';
 	CREATE VIEW looked_up AS SELECT look_up() FROM set_config('slipstream.max_staleness', '0', true)`
 
 func TestDemandOfAFunctionIsMetHoweverItIsCalled(t *testing.T) {
@@ -37,6 +38,7 @@ func TestDemandOfAFunctionIsMetHoweverItIsCalled(t *testing.T) {
 		"SELECT read_latest()", "SELECT (1).value", "SELECT list_latest() LIMIT 1", "EXECUTE parsed", "EXECUTE prepared", "EXECUTE hidden",
 		"SELECT dispatch('read_' || 'latest')", `SELECT U&"\0072ead_latest"()`, "SELECT \x8c\xda\x8b\x71_latest()",
 		"SELECT look_up_latest()", "SELECT look_up_after(current_setting('app.lsn'))", "TABLE looked_up", "SELECT look_up_or_zero()",
+		"SELECT look_up_after_or_zero(current_setting('app.lsn'))",
 		"SELECT dispatch('look_up_' || 'latest')", "SELECT look_up() FROM set_config('slipstream.max_staleness', '0', true)",
 	} {
 		for _, messages := range listProtocolForms(sql) {
@@ -99,12 +101,18 @@ func TestDefaultStalenessAppliesExactlyWhileNoneIsStated(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define(`CREATE FUNCTION state_staleness(is_local boolean) RETURNS void LANGUAGE plpgsql
-		AS $$ BEGIN PERFORM set_config('slipstream.max_staleness', '2s', is_local); END $$`)
+		AS $$ BEGIN PERFORM set_config('slipstream.max_staleness', '2s', is_local); END $$;
+		CREATE FUNCTION initialize_session() RETURNS void LANGUAGE plpgsql AS $$ BEGIN SET slipstream.max_staleness = '2s'; END $$`)
 	r.server.SetDefaultMaxStaleness(snapshot.AnyStaleness)
 	stating, client := r.connect("slipstream.wait_timeout=1h"), r.connect("slipstream.wait_timeout=0")
 	stating.expect("SELECT FROM state_staleness(false); SET slipstream.wait_timeout = 0", "I")
 	r.becomeStale()
 	stating.expect(readCounter, "!72000 I")
+	for _, sql := range []string{"SELECT public.initialize_session()", "DO $$ BEGIN PERFORM set_config('slipstream.max_staleness', '2s', false); END $$"} {
+		initialized := r.connect("slipstream.wait_timeout=0")
+		initialized.expect(sql, " I", "I")
+		initialized.expect(readCounter, "!72000 I")
+	}
 	client.expect("SELECT value FROM counter, state_staleness(true)", "!72000 I")
 	client.expectWithArguments("SELECT set_config($1, $2, $3)", []string{maxStalenessSetting, "500ms", "true"}, "500ms I")
 	client.expect(readCounter, "1 I")

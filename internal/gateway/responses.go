@@ -208,7 +208,7 @@ func (s *session) consumeResponse(size int, consume func(piece []byte)) bool {
 
 // relayNotice sends a notice at once, unless its statement may have to run again or be discarded. body may be a prefix.
 func (s *session) relayNotice(pending *request, body []byte, size int) {
-	if s.consumeTraceNotice(body, size) {
+	if s.consumeRefusalNotice(body, size) || s.consumeTraceNotice(body, size) {
 		return
 	}
 	isForwarded := pending.mode != responseDiscard && !s.hasError

@@ -13,6 +13,8 @@ import (
 const (
 	// guardConstraint is the constraint name in the errors of the store's guards that a newer snapshot can pass.
 	guardConstraint = "slipstream_guard"
+	// refusalSchema is the schema name in the notice of slipstream.raise_refusal.
+	refusalSchema = "slipstream_refusal"
 	// copyPollInterval is the time between two attempts to read a table that is being copied.
 	copyPollInterval = 20 * time.Millisecond
 )
@@ -154,6 +156,24 @@ func (s *session) noteGuardError(code, body []byte) {
 	if s.attempt.conflict = conflictTableCopy; string(code) == codeSerializationFailure {
 		s.attempt.conflict = conflictSchemaChange
 	}
+}
+
+// consumeRefusalNotice fails the group if a notice of size bytes announces a refusal of the store,
+// because a function can catch the error that follows. body may be a prefix.
+func (s *session) consumeRefusalNotice(body []byte, size int) (isConsumed bool) {
+	readField := func(fieldType byte) string {
+		value, _ := findErrorField(body, fieldType)
+		return string(value)
+	}
+	if readField('V') != "INFO" || readField('s') != refusalSchema {
+		return false
+	}
+	if s.checkInterruption() {
+		s.noteGuardError([]byte(readField('C')), body)
+		s.fail(&sqlError{readField('C'), readField('M'), readField('H')})
+	}
+	s.transferResponse(size, false)
+	return true
 }
 
 // resolveConflict queues an attempt that failed in a conflict again on a newer snapshot, and reports whether it has.

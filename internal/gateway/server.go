@@ -153,7 +153,7 @@ func Listen(config Config) (*Server, error) {
 		sockets:       semaphore.NewWeighted(int64(config.MaxConnections + maxHandshakes)),
 		sessions:      make(map[uint32]*session),
 	}
-	s.definitions = &definitionCache{catalog: s.catalog}
+	s.definitions = newDefinitionCache(s.catalog)
 	if !config.DisableCPUPinning {
 		s.loops = transport.NewLoopPool()
 	}

@@ -209,6 +209,7 @@ func (s *session) waitForClient(size int) bool {
 			s.largeMessageDeadline = time.Now().Add(largeMessageTimeout)
 		}
 		if !s.canDropBlock() {
+			s.idleDeadline = time.Time{}
 			_ = s.socket.SetReadDeadline(s.largeMessageDeadline)
 		}
 	}

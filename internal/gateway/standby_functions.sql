@@ -9,7 +9,7 @@ DECLARE
     replica_state jsonb := nullif(current_setting('slipstream_gateway.replica_state', true), '');
 BEGIN
     IF replica_state IS NULL THEN
-        RAISE feature_not_supported USING MESSAGE = 'a replica cannot report its replication state to a function call whose name is computed';
+        PERFORM slipstream.raise_refusal('feature_not_supported', 'a replica cannot report its replication state to a function call whose name is computed', false);
     END IF;
     RETURN replica_state ->> field_name;
 END $$;
@@ -134,7 +134,9 @@ BEGIN
                 format($$BEGIN IF current_setting('is_superuser') = 'on' THEN %s; ELSE %s; END IF; END$$,
                     format(return_format, format('SELECT * FROM %I(%s)', 'slipstream_builtin_' || replaced.name,
                         (SELECT string_agg(concat('$', number), ', ') FROM generate_series(1, original.pronargs) number))),
-                    CASE WHEN replaced.query IS NULL THEN format('RAISE SQLSTATE %L USING MESSAGE = %L', replaced.code, replaced.message)
+                    -- A standby raises the errors about recovery too, so a function may catch them.
+                    CASE WHEN replaced.message NOT LIKE '%recovery%' THEN format('PERFORM slipstream.raise_refusal(%L, %L, false)', replaced.code, replaced.message)
+                        WHEN replaced.query IS NULL THEN format('RAISE SQLSTATE %L USING MESSAGE = %L', replaced.code, replaced.message)
                         ELSE format(return_format, replaced.query) END));
             SELECT oid, oid INTO STRICT created_oid, replacement_oid FROM pg_proc
             WHERE proname = replaced.name::name AND proargtypes = original.proargtypes AND pronamespace = original.pronamespace;

@@ -100,8 +100,8 @@ func (s *session) loadDefinitionIndex() bool {
 	definitions, catalogRevision := s.server.definitions, s.server.config.Publisher.CatalogRevision()
 	index := definitions.getIndex(catalogRevision)
 	if index == nil {
-		if err := s.runWait(func(context.Context) (err error) {
-			index, err = definitions.loadIndex(catalogRevision)
+		if err := s.runWait(func(ctx context.Context) (err error) {
+			index, err = definitions.loadIndex(ctx, catalogRevision)
 			return err
 		}); err != nil {
 			s.fail(convertError(err))

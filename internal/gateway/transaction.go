@@ -150,7 +150,7 @@ func (s *session) finishQuery(query *statement.Statement, effects lastingEffects
 	if current.latestTraits&preparesStatement != 0 || isPrepare && query.Name == "" {
 		s.areStatementsOutdated = true
 	}
-	s.checkEffects()
+	s.checkEffects(query)
 	s.discardLastingEffects(effects)
 	switch {
 	case s.hasError || query.Name == "":

@@ -1,6 +1,9 @@
 package statement
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+)
 
 type tokenKind uint8
 
@@ -40,8 +43,10 @@ func (t token) isIdentifier() bool { return t.kind == tokenWord || t.kind == tok
 
 func (t token) endsStatement() bool { return t.kind == tokenEnd || t.isSymbol(';') }
 
+var continuationPattern = regexp.MustCompile(`[\n\r]\s*'.`)
+
 // decode returns the value of an identifier or constant. It fails for other tokens, and for
-// strings with backslashes, whose meaning depends on the session.
+// strings with backslashes, whose meaning depends on the session, or that may have several parts.
 func (t token) decode() (value string, ok bool) {
 	switch t.kind {
 	case tokenWord:
@@ -53,7 +58,7 @@ func (t token) decode() (value string, ok bool) {
 		quote := text[:1]
 		if quote == "$" {
 			quote = text[:strings.IndexByte(text[1:], '$')+2]
-		} else if quote == "'" && strings.Contains(text, `\`) {
+		} else if quote == "'" && (strings.Contains(text, `\`) || continuationPattern.MatchString(text)) {
 			return "", false
 		}
 		body, terminated := strings.CutSuffix(text[len(quote):], quote)
@@ -182,11 +187,22 @@ func (l *lexer) skipQuoted(quote byte, backslashEscapes bool) {
 		case character == '\\' && backslashEscapes, character == quote && l.byteAt(l.offset+1) == quote:
 			l.offset++
 		case character == quote:
-			l.offset++
-			return
+			if l.offset++; !backslashEscapes || !l.skipToContinuation() {
+				return
+			}
 		}
 	}
 	l.offset = len(l.input)
+}
+
+// skipToContinuation moves to the opening quote of a string's next part, which follows white space with a newline.
+func (l *lexer) skipToContinuation() (isFound bool) {
+	lookahead := *l
+	lookahead.skipSpace()
+	if isFound = lookahead.byteAt(lookahead.offset) == '\'' && strings.ContainsAny(l.input[l.offset:lookahead.offset], "\n\r"); isFound {
+		l.offset = lookahead.offset
+	}
+	return isFound
 }
 
 func (l *lexer) skipDollarToken() tokenKind {

@@ -80,6 +80,10 @@ type Statement struct {
 	HidesNames bool
 	// IdentifierHash is equal for two queries with the same sequence of identifiers and keywords.
 	IdentifierHash uint64
+	// SoleCall is the word of the function or procedure if a Query is nothing but one call of it on constants and parameters.
+	SoleCall Word
+	// SetsOnlySession is that function's result for the code of a DO block.
+	SetsOnlySession bool
 	// IsRepeatable is set for a Setting or Session that returns rows. Its portal can be opened again in another block.
 	IsRepeatable bool
 	// CopyTable is the table of COPY ... TO, as written.
@@ -151,6 +155,7 @@ func (s *Scanner) Next() Statement {
 // ConvertToQuery makes a forwarded statement a Query with effects.
 func (s *Statement) ConvertToQuery() {
 	wasQuery := s.Kind == Query
+	s.SoleCall, s.SetsOnlySession = 0, false
 	if !wasQuery {
 		s.Kind, s.Name, s.Words = Query, "", CompactWords(AppendWords(nil, s.Text))
 	}
@@ -169,7 +174,7 @@ func (s *Scanner) classify() Statement {
 		if statement, ok := s.classifySettingsSelect(); ok {
 			return statement
 		}
-		return s.scanQuery(Statement{})
+		return s.scanQuery(Statement{SoleCall: s.findSoleCall()})
 	}
 	atKeyword := *s
 	keyword := LowerASCII(s.current.text)
@@ -186,9 +191,10 @@ func (s *Scanner) classify() Statement {
 	case "fetch", "move":
 		return s.classifyFetch()
 	case "do":
-		return s.scanQuery(Statement{Command: CommandDo, HasEffects: true})
+		code, _ := s.current.decode()
+		return s.scanQuery(Statement{Command: CommandDo, HasEffects: true, SetsOnlySession: SetsOnlySession(code)})
 	case "call":
-		return s.scanQuery(Statement{HasEffects: true})
+		return s.scanQuery(Statement{HasEffects: true, SoleCall: s.findSoleCall()})
 	case "prepare":
 		if lookahead := *s; lookahead.acceptWords("transaction") && !lookahead.current.isWord("as") && !lookahead.current.isSymbol('(') {
 			return refuseWrite("PREPARE TRANSACTION")

@@ -31,6 +31,7 @@ var splitCases = map[string][]string{
 	"SELECT a$b$, $1; END":         {"SELECT a$b$, $1", "END"},
 	"SELECT /* /* ; */ ; */ 1;END": {"SELECT /* /* ; */ ; */ 1", "END"},
 	"SELECT 1 --;\r; END":          {"SELECT 1 --;\r", "END"},
+	"SELECT E'x'\n'\\';y'; END":    {"SELECT E'x'\n'\\';y'", "END"},
 	"SELECT 'a; END":               {"SELECT 'a; END"},
 	"SELECT /* ; END":              {"SELECT /* ; END"},
 }

@@ -8,8 +8,7 @@ BEGIN
     IF pg_visible_in_snapshot(writer, slipstream.get_store_snapshot()) THEN
         RETURN true;
     ELSIF NOT EXISTS (SELECT FROM pg_authid WHERE rolname = session_user AND rolsuper) THEN
-        RAISE serialization_failure USING HINT = 'Retry the transaction.', CONSTRAINT = 'slipstream_guard',
-            MESSAGE = format('%s was changed after this transaction''s snapshot', table_oid::regclass);
+        PERFORM slipstream.raise_refusal('serialization_failure', format('%s was changed after this transaction''s snapshot', table_oid::regclass), true);
     END IF;
     RETURN true;
 END $$;

@@ -1,8 +1,20 @@
 -- The guards that refuse reads, and the functions that the reconciler calls.
 
+-- An exception handler can catch the error. So the gateway fails the statement on the notice, which no setting suppresses.
+-- is_transient means that a newer snapshot can pass.
+CREATE OR REPLACE FUNCTION slipstream.raise_refusal(condition_name text, reason text, is_transient boolean) RETURNS void
+LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    constraint_name text := CASE WHEN is_transient THEN 'slipstream_guard' ELSE '' END;
+BEGIN
+    RAISE INFO USING ERRCODE = condition_name, MESSAGE = reason, CONSTRAINT = constraint_name, SCHEMA = 'slipstream_refusal',
+        HINT = CASE condition_name WHEN 'serialization_failure' THEN 'Retry the transaction.' ELSE '' END;
+    RAISE USING ERRCODE = condition_name, MESSAGE = reason, CONSTRAINT = constraint_name;
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.refuse(reason text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
 BEGIN
-    RAISE object_not_in_prerequisite_state USING MESSAGE = reason;
+    PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state', reason, false);
 END $$;
 
 -- A guard is an extended statistics object on a call of this function. The planner folds the
@@ -18,15 +30,13 @@ BEGIN
     END IF;
     SELECT * INTO t FROM slipstream.table_state WHERE store_oid = table_oid;
     IF minimum_generation IS NULL THEN
-        RAISE object_not_in_prerequisite_state USING
-            MESSAGE = format('%s is not replicated: an extension''s script created it, and the primary does not have it in that form', table_oid::regclass);
+        PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state',
+            format('%s is not replicated: an extension''s script created it, and the primary does not have it in that form', table_oid::regclass), false);
     ELSIF NOT FOUND OR t.generation < minimum_generation THEN
-        RAISE serialization_failure USING HINT = 'Retry the transaction.', CONSTRAINT = 'slipstream_guard',
-            MESSAGE = format('%s was created or replaced after this transaction''s snapshot', table_oid::regclass);
+        PERFORM slipstream.raise_refusal('serialization_failure', format('%s was created or replaced after this transaction''s snapshot', table_oid::regclass), true);
     ELSIF t.state <> 'ready' THEN
-        RAISE object_not_in_prerequisite_state USING MESSAGE = format('%s is %s: %s', table_oid::regclass,
-            CASE t.state WHEN 'copying' THEN 'being copied to this replica' ELSE 'not replicated' END, t.reason),
-            CONSTRAINT = CASE t.state WHEN 'copying' THEN 'slipstream_guard' ELSE '' END;
+        PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state', format('%s is %s: %s', table_oid::regclass,
+            CASE t.state WHEN 'copying' THEN 'being copied to this replica' ELSE 'not replicated' END, t.reason), t.state = 'copying');
     END IF;
     RETURN true;
 END $$;
@@ -42,9 +52,13 @@ BEGIN
     EXECUTE format('CREATE STATISTICS pg_catalog.%I ON (slipstream.check_guard(%L, %L)) FROM %s', guard, table_oid, generation,
         CASE WHEN is_sequence THEN 'slipstream.guard_template' ELSE table_oid::regclass::text END);
     EXECUTE format('ALTER STATISTICS pg_catalog.%I SET STATISTICS 0', guard);
+    SELECT oid INTO guard_oid FROM pg_statistic_ext WHERE stxname = guard::name AND stxnamespace = 'pg_catalog'::regnamespace;
+    -- A plan that is being built misses the invalidation of a partition, or of a table in an inlined function.
+    -- Any write of pg_namespace invalidates it too. This one conflicts with no other session's.
+    INSERT INTO pg_namespace (oid, nspname, nspowner) SELECT oid, 'slipstream_guard_' || oid::text, stxowner FROM pg_statistic_ext WHERE oid = guard_oid;
+    DELETE FROM pg_namespace WHERE oid = guard_oid;
     IF is_sequence THEN -- CREATE STATISTICS rejects a sequence, but the planner honors the object.
-        UPDATE pg_statistic_ext SET stxrelid = table_oid WHERE stxname = guard::name AND stxnamespace = 'pg_catalog'::regnamespace
-        RETURNING oid INTO guard_oid;
+        UPDATE pg_statistic_ext SET stxrelid = table_oid WHERE oid = guard_oid;
         UPDATE pg_depend SET refobjid = table_oid
         WHERE classid = 'pg_statistic_ext'::regclass AND objid = guard_oid AND refclassid = 'pg_class'::regclass;
     END IF;
