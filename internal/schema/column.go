@@ -244,9 +244,12 @@ func (a *columnAlteration) add(ctx context.Context, column *object) error {
 	// Existing rows get the value that the primary computed once, such as that of now(). A DEFAULT
 	// clause could not set it for one partition or child alone.
 	failure, err := a.attempt(ctx, func() error {
-		_, err := a.conn.Exec(ctx, `
+		isChanged, err := queryValue[bool](ctx, a.conn, `
 			UPDATE pg_attribute SET atthasmissing = true, attmissingval = array_in($3::text::cstring, atttypid, atttypmod)
-			WHERE attrelid = $1 AND attname = $2`, a.relation.storeOID, column.Name, column.MissingValue)
+			WHERE attrelid = $1 AND attname = $2 RETURNING attmissingval::text <> $3`, a.relation.storeOID, column.Name, column.MissingValue)
+		if isChanged {
+			return unsupportedError("the input function of its type changes the value")
+		}
 		return err
 	})
 	if failure != "" {

@@ -104,13 +104,25 @@ func (r *reconciler) reconcileIndexes(ctx context.Context, table *object, name s
 			index.setFailure(describeUserFunction(actual.UserFunction).Error())
 			err = r.dropStoreIndex(ctx, actual.OID)
 		} else if exists && (!actual.IsUpToDate || actual.IsUnique != (index == keyIndex) || actual.Constraint != index.Constraint) {
-			err = r.setIndexRole(ctx, actual.OID, index == keyIndex, index.Constraint)
+			err = r.changeIndexRole(ctx, table, actual, index == keyIndex, index.Constraint)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// changeIndexRole leaves the index of a former key to RunMaintenance if it is still unfilled, because a catch-up fills only that of the present key.
+func (r *reconciler) changeIndexRole(ctx context.Context, table *object, index storeIndex, isKey bool, constraint string) error {
+	if index.IsUnique && !isKey && table.isLeaf() {
+		if isUnfilled, err := queryValue[bool](ctx, r.conn, "SELECT slipstream.is_unfilled_index($1)", index.OID); err != nil {
+			return err
+		} else if isUnfilled {
+			return cmp.Or(r.excludeReaders(ctx, table), r.discardIndex(ctx, change.TableID(table.OID), index.OID))
+		}
+	}
+	return r.setIndexRole(ctx, index.OID, isKey, constraint)
 }
 
 func (r *reconciler) createMissingIndexes(ctx context.Context, table *object, name string, missing []*object, keyIndex *object, isPlanned bool) error {

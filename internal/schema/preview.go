@@ -29,6 +29,8 @@ type tableDraft struct {
 	entries map[objectKey]entry
 	// loadColumns belong to the latest entry of classLoad.
 	loadColumns []LoadColumn
+	// hasReplacedCollation is set once a column has lost a user's collation, under which other values can be equal.
+	hasReplacedCollation bool
 }
 
 func (p *Preview) findDraft(oid uint32) *tableDraft {
@@ -43,7 +45,7 @@ func (p *Preview) findDraft(oid uint32) *tableDraft {
 func (p *Preview) editDraft(oid uint32) *tableDraft {
 	if p.tables[oid] == nil {
 		earlier := p.findDraft(oid)
-		p.tables[oid] = &tableDraft{maps.Clone(earlier.entries), earlier.loadColumns}
+		p.tables[oid] = &tableDraft{maps.Clone(earlier.entries), earlier.loadColumns, earlier.hasReplacedCollation}
 	}
 	return p.tables[oid]
 }
@@ -197,6 +199,7 @@ func (b *previewBuilder) addTablePart(e *entry, stored *object) error {
 		return err
 	}
 	after, err := mergeFields(earlierFields, e.Definition).decode()
+	draft.hasReplacedCollation = draft.hasReplacedCollation || before.Collation.ID >= change.FirstUserOID && after.Collation.ID != before.Collation.ID
 	if earlierFields == nil || e.Mode == modeDrop || e.Class == classReplication && e.Mode != modeObserve || changesRows(&before, &after) {
 		if b.addEffect(change.TableRedefined, e.OID); e.Class == classColumn {
 			b.alteredRelations = append(b.alteredRelations, e.OID)
@@ -245,6 +248,9 @@ func (b *previewBuilder) endLoad(ctx context.Context, oid uint32) error {
 		return err
 	}
 	effect := change.TableEffect{Kind: change.LoadEnded, Table: change.TableID(oid)}
+	if b.findDraft(oid).hasReplacedCollation { // The shadow table can have the earlier one, so it must not find rows by their key.
+		table.key = nil
+	}
 	sent := slices.DeleteFunc(table.columns, func(column *object) bool { return column.isDropped || column.Generated != "" })
 	for _, number := range table.key {
 		effect.Key = append(effect.Key, slices.IndexFunc(sent, func(column *object) bool { return column.Sub == number }))

@@ -132,7 +132,7 @@ func (r *reconciler) touchTable(oid uint32) *tableChange {
 
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
-		r.recordIndexedFunctions, r.reconcileRoles, r.removeForeignKeys, r.updateExtensions, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects,
+		r.checkStoreVersion, r.recordIndexedFunctions, r.reconcileRoles, r.removeForeignKeys, r.updateExtensions, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects,
 		r.dropOutdatedIndexes, r.followRowTypeChanges, r.discardIndexesOfEarlierRelease,
 		r.reconcileGrants, r.reconcileDomainNullability, r.checkScriptRelations,
 		r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.reconcileStatistics,

@@ -127,9 +127,15 @@ func (r *reconciler) checkOverlappedRowTypeChange(ctx context.Context, relation 
 	for _, o := range r.changed {
 		isPartOfUser := o.parent != relation.OID && slices.Contains(users.relations, o.parent)
 		hasValue := o.Bound != "" && isPartOfUser || r.hasConstant(o, users, "'", ")")
-		if hasValue && o.Class == classColumn && o.Generated == "" {
+		switch {
+		case !hasValue:
+		case o.Class == classColumn && o.Generated == "":
 			o.Default, o.fields["default"] = "", []byte("null") // A default is only for display.
-		} else if hasValue {
+		case o.Class == classRelation && o.Kind == kindView:
+			if err := r.requestViewDescription(ctx, o); err != nil {
+				return err
+			}
+		default:
 			return fmt.Errorf("%w: %s %q may have a value of type %q with the attributes that it had before a concurrent change",
 				ErrReseed, o.objectKey, o.Name, relation.Name)
 		}
@@ -140,6 +146,17 @@ func (r *reconciler) checkOverlappedRowTypeChange(ctx context.Context, relation 
 		}
 	}
 	return nil
+}
+
+// requestViewDescription refuses a view whose query the payload has brought, until RequestUncheckedDefinitions has had it described again.
+func (r *reconciler) requestViewDescription(ctx context.Context, view *object) error {
+	name, err := r.getQualifiedName(ctx, view)
+	if err != nil || view.received["query"] == nil {
+		return err
+	}
+	view.fields["isChecked"] = []byte("false")
+	view.setFailure("a type in its query was altered concurrently, and the replica is waiting for its present text")
+	return r.replaceViewByPlaceholder(ctx, view, name)
 }
 
 // canAddTypeUser reports whether o's change can give its parent replicated values of a type that it lacked.

@@ -26,7 +26,7 @@ func (p *pair) runTypeChange(test typeChangeCase) error {
 	p.copyTables()
 	first := p.primaryServer.Open(p.t)
 	pgtest.Exec(p.t, first, "BEGIN; SET LOCAL search_path = "+test.name+";"+test.first)
-	p.exec("SET LOCAL search_path = " + test.name + "; SELECT;" + test.second)
+	p.exec("SET LOCAL search_path = " + test.name + "; SET LOCAL lock_timeout = '1min';" + test.second)
 	pgtest.Exec(p.t, first, "COMMIT")
 	return p.replay()
 }
@@ -88,7 +88,14 @@ func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
 	p.must(p.runTypeChange(typeChangeCase{name: "column_default", first: "ALTER TABLE t ADD total price DEFAULT '(1,2)'", second: replaceAttribute}))
 	p.copyTables()
 	p.checkSameResult("SELECT to_json(t)::text FROM column_default.t")
-	if err := p.runTypeChange(typeChangeCase{name: "constant", first: "CREATE VIEW v AS SELECT to_json(ROW(1, 2)::price)", second: replaceAttribute}); !errors.Is(err, ErrReseed) {
-		t.Errorf("a view with a value of the earlier type gave the error %v, expected ErrReseed", err)
+	p.must(p.runTypeChange(typeChangeCase{name: "in_view", first: "CREATE VIEW v AS SELECT to_json('(1,2)'::price), ROW(3, 4)::price", second: replaceAttribute}))
+	p.checkRefused("TABLE in_view.v", "altered concurrently")
+	if unchecked := p.queryLines(p.store, "SELECT definition ->> 'name' FROM slipstream.object WHERE slipstream.is_unchecked(class, definition)"); !slices.Equal(unchecked, []string{"v"}) {
+		t.Errorf("the store would request the descriptions of %v, expected that of v", unchecked)
+	}
+	p.run("SELECT slipstream.repeat_descriptions(ARRAY['in_view.v'::regclass], NULL, NULL)")
+	p.checkSameResult("SELECT v::text FROM in_view.v")
+	if err := p.runTypeChange(typeChangeCase{name: "in_policy", first: "CREATE POLICY own ON t USING (to_json('(1,2)'::price) IS NULL)", second: replaceAttribute}); !errors.Is(err, ErrReseed) {
+		t.Errorf("a policy with a value of the earlier type gave the error %v, expected ErrReseed", err)
 	}
 }

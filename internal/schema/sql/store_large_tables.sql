@@ -28,10 +28,21 @@ CREATE OR REPLACE FUNCTION slipstream.is_lookup_index(index_oid oid) RETURNS boo
     SELECT indisunique OR relname = 'slipstream_row_' || indrelid FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indexrelid = index_oid
 $$;
 
+-- Precedes the commit of an index that lacks the entries of its table's rows. A stream's speculative row can make it grow before it is filled.
+CREATE OR REPLACE FUNCTION slipstream.record_unfilled_index(index_oid oid) RETURNS void LANGUAGE sql AS $$
+    DELETE FROM slipstream.unfilled_index WHERE pg_filenode_relation(0, file) IS NULL;
+    INSERT INTO slipstream.unfilled_index VALUES (pg_relation_filenode(index_oid))
+$$;
+
+CREATE OR REPLACE FUNCTION slipstream.is_unfilled_index(index_oid oid) RETURNS boolean LANGUAGE sql AS $$
+    SELECT pg_relation_filenode(index_oid) = ANY (ARRAY(SELECT file FROM slipstream.unfilled_index))
+$$;
+
 CREATE OR REPLACE FUNCTION slipstream.create_lookup_index(statement text, table_oid oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     IF slipstream.is_large(table_oid) THEN
         PERFORM slipstream.execute_without_rows(statement, ARRAY[table_oid::regclass]);
+        PERFORM slipstream.record_unfilled_index(index_oid) FROM slipstream.list_empty_lookup_indexes(table_oid) index_oid;
     ELSE
         EXECUTE statement;
     END IF;
@@ -39,7 +50,8 @@ END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.list_empty_lookup_indexes(table_oid oid) RETURNS SETOF regclass LANGUAGE sql AS $$
     SELECT indexrelid::regclass FROM pg_index WHERE indrelid = table_oid
-        AND CASE WHEN slipstream.is_lookup_index(indexrelid) THEN pg_relation_size(indexrelid) = current_setting('block_size')::integer END
+        AND CASE WHEN slipstream.is_lookup_index(indexrelid)
+            THEN pg_relation_size(indexrelid) = current_setting('block_size')::integer OR slipstream.is_unfilled_index(indexrelid) END
 $$;
 
 CREATE OR REPLACE FUNCTION slipstream.fill_lookup_index(table_oid oid) RETURNS void LANGUAGE plpgsql AS $$

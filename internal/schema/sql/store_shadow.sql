@@ -58,6 +58,7 @@ DECLARE
     table_index pg_index;
     suffix text;
 BEGIN
+    PERFORM slipstream.truncate_table(table_oid); -- A small table is emptied by DELETE, which leaves its index entries.
     SELECT array_agg(indexrelid), array_agg(slipstream.describe_index_entries(i)) INTO shadow_indexes, descriptions FROM pg_index i WHERE indrelid = shadow_oid AND indisvalid;
     FOR table_index IN SELECT * FROM pg_index WHERE indrelid = table_oid ORDER BY indisunique DESC LOOP
         match_index := array_position(descriptions, slipstream.describe_index_entries(table_index));
@@ -65,6 +66,7 @@ BEGIN
             PERFORM slipstream.exchange_files(table_index.indexrelid, shadow_indexes[match_index]);
             descriptions[match_index] := NULL;
         ELSE
+            PERFORM slipstream.record_unfilled_index(table_index.indexrelid);
             RETURN NEXT table_index.indexrelid;
         END IF;
     END LOOP;

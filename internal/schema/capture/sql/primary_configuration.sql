@@ -206,6 +206,7 @@ BEGIN
             WHERE setrole = 0 AND setdatabase IN (0, d.oid) ORDER BY setdatabase, n),
         'monitorRoles', ARRAY(SELECT DISTINCT roleid::bigint FROM pg_auth_members m WHERE member = 'pg_monitor'::regrole AND roleid < 16384
             AND (to_jsonb(m) -> 'inherit_option')::boolean IS NOT FALSE ORDER BY 1),
+        'majorVersion', current_setting('server_version_num')::integer / 10000,
         'hasLargeObjects', slipstream.has_large_objects(), 'collationVersions', slipstream.list_collation_versions(),
         'loginTriggers', ARRAY(SELECT jsonb_build_object('name', evtname, 'function', evtfoid::bigint) FROM pg_event_trigger
             WHERE evtevent = 'login' AND evtenabled IN ('O', 'A') ORDER BY evtname))

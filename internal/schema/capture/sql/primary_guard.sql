@@ -82,8 +82,9 @@ END $$;
 -- Leaves to a relay the tables that have changed while the event triggers did not fire.
 CREATE OR REPLACE FUNCTION slipstream.defer_mispublished_tables() RETURNS void LANGUAGE sql AS $$
     INSERT INTO slipstream.deferred_table
-    SELECT table_oid FROM slipstream.check_eligibility(slipstream.filter_relations(ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384), 'r'))
-    WHERE (refusal IS NULL) <> slipstream.is_published(table_oid)
+    SELECT table_oid FROM slipstream.check_eligibility(slipstream.filter_relations(ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384), 'rm'))
+    WHERE CASE WHEN slipstream.is_materialized_view(table_oid) THEN refusal LIKE '%text is rounded' -- Earlier releases accepted some such types.
+        ELSE (refusal IS NULL) <> slipstream.is_published(table_oid) END
 $$;
 
 -- Makes the triggers of Slipstream's tables fire in every session, and those of foreign keys as usual.

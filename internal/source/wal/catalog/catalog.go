@@ -28,12 +28,14 @@ type Writer struct {
 	Top, XID uint32
 }
 
-// MissingValue is the default that a column was added with. One of its fields is set.
+// MissingValue is the default that a column was added with. Either Stored or Sent is set.
 type MissingValue struct {
 	// Stored is the on-disk form, from the WAL.
 	Stored []byte
 	// Sent is the send format with its length, from a query.
 	Sent []byte
+	// Definitions are those with which Sent was written.
+	Definitions *sentDefinitions
 }
 
 // row is one version of a catalog row. Its exported fields are saved in a State.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"slipstream/internal/change"
 	"slipstream/internal/source/wal/datum"
 	"slipstream/internal/source/wal/xlog"
 )
@@ -139,26 +138,12 @@ func (c *Catalog) readMissingValues(ctx context.Context, conn *pgx.Conn) error {
 	_, err = pgx.ForEachRow(rows, []any{&relation, &number, &sent}, func() error {
 		for attribute := range v.findRows(attributeRelation, relation) {
 			if c.getInt16(attribute, attributeNumber) == number {
-				attribute.Missing = v.newMissingValue(c.getOID(attribute, attributeType), sent[min(arrayHeaderSize, len(sent)):])
+				attribute.Missing = &MissingValue{Sent: slices.Clone(sent[min(arrayHeaderSize, len(sent)):])}
 			}
 		}
 		return nil
 	})
 	c.committed, c.state = nil, nil
+	c.recordSentDefinitions()
 	return err
-}
-
-// newMissingValue keeps an enum value as its OID, because its label can be renamed later.
-func (v *view) newMissingValue(oid uint32, sent change.Value) *MissingValue {
-	for r := range v.findRows(typeOID, oid) {
-		if v.getChar(r, typeKind) == 'd' {
-			return v.newMissingValue(v.getOID(r, typeBase), sent)
-		}
-	}
-	for label := range v.findRows(enumType, oid) {
-		if v.getName(label, enumLabel) == string(sent.Data()) {
-			return &MissingValue{Stored: binary.LittleEndian.AppendUint32(nil, v.getOID(label, enumOID))}
-		}
-	}
-	return &MissingValue{Sent: slices.Clone(sent)}
 }

@@ -70,5 +70,6 @@ func New(state *State) (*Catalog, error) {
 		slices.SortFunc(t.writes, func(a, b write) int { return cmp.Compare(a.xid-top, b.xid-top) })
 	}
 	c.state = state
+	c.recordSentDefinitions() // A state of an earlier release lacks them.
 	return c, nil
 }

@@ -280,7 +280,7 @@ func (v *view) buildColumns(relation uint32, omitsGenerated bool) ([]datum.Colum
 				return nil, fmt.Errorf("column %q: %w", column.Name, err)
 			}
 			if missing := attribute.Missing; missing != nil && len(missing.Sent) > 0 {
-				column.Missing = missing.Sent
+				column.Missing, column.MissingErr = v.translateSentValue(column.TypeOID, missing)
 			} else if missing != nil {
 				column.Missing, column.MissingErr = column.Type.AppendValue(nil, missing.Stored)
 			}

@@ -1,0 +1,24 @@
+package apply
+
+import "testing"
+
+func TestIndexesOfChangingKeysAreComplete(t *testing.T) {
+	checksStorage := func(name, fixture, script string) testCase {
+		return testCase{name, fixture, func(s *scenario) {
+			s.exec(script)
+			s.checkStorage()
+		}}
+	}
+	runCases(t, amcheckOptions, []testCase{
+		checksStorage("reload", insertItems(900001, 900100), "TRUNCATE items;"+manyItems+"ALTER TABLE items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (id) WITH (fillfactor = 70)"),
+		checksStorage("former_key", "CREATE TABLE large (id int PRIMARY KEY, code int NOT NULL, note text); INSERT INTO large SELECT n, n, repeat('x', 1900) FROM generate_series(1, 18000) n",
+			`CREATE UNIQUE INDEX by_code ON large (code); ALTER TABLE large REPLICA IDENTITY USING INDEX by_code;
+			ALTER TABLE large DROP CONSTRAINT large_pkey, ADD PRIMARY KEY (id, code); ALTER TABLE large REPLICA IDENTITY DEFAULT`),
+		{"new_collation", `CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+			CREATE TABLE port (code text COLLATE caseless PRIMARY KEY, fee int); INSERT INTO port VALUES ('a', 1)`, func(s *scenario) {
+			s.mayCopyTables = s.cluster.Relays[0].Source == "pgoutput"
+			s.exec(`ALTER TABLE port ALTER code TYPE text COLLATE "C", ALTER fee TYPE bigint; INSERT INTO port VALUES ('A', 2);
+				INSERT INTO port SELECT generate_series(1, 20000);` + pad + "UPDATE port SET fee = 5 WHERE code = 'A'")
+		}},
+	})
+}
