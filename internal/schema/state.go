@@ -51,15 +51,19 @@ func (r *reconciler) prepareChange(ctx context.Context, o *object) error {
 	return r.truncateTable(ctx, o)
 }
 
+// hasUnwrittenRowsSQL selects the rows of slipstream.table_state for which the replica can have encoded values that it writes later. Those are
+// a copy's, and those that apply holds back because the present transaction has given a large table a new lookup index.
+const hasUnwrittenRowsSQL = "is_leaf AND (state = 'copying' OR CASE WHEN age(table_state.xmin) <= 0 THEN slipstream.is_large(store_oid) END)"
+
 // restartCopies follows a change of a type's value format, which a running copy may have read.
 func (r *reconciler) restartCopies(ctx context.Context) error {
-	return r.restartSelectedCopies(ctx, "SELECT id FROM slipstream.table_state WHERE is_leaf AND state = 'copying'")
+	return r.restartSelectedCopies(ctx, "SELECT id FROM slipstream.table_state WHERE "+hasUnwrittenRowsSQL)
 }
 
 // restartRowTypeCopies is restartCopies for the tables whose columns contain the row type of relation.
 func (r *reconciler) restartRowTypeCopies(ctx context.Context, relation *object) error {
 	return r.restartSelectedCopies(ctx, `SELECT id FROM pg_class c, slipstream.table_state WHERE c.oid = $1 AND `+isColumnTypeSQL+`
-		AND is_leaf AND state = 'copying' AND reltype = ANY (ARRAY(SELECT oid FROM slipstream.list_contained_types(store_oid)))`, relation.storeOID)
+		AND `+hasUnwrittenRowsSQL+` AND reltype = ANY (ARRAY(SELECT oid FROM slipstream.list_contained_types(store_oid)))`, relation.storeOID)
 }
 
 func (r *reconciler) restartSelectedCopies(ctx context.Context, query string, arguments ...any) error {
