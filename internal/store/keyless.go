@@ -24,6 +24,8 @@ func (c column) hasInexactText() bool {
 	return c.InnerType == pgtype.XMLOID || c.InnerType == tsqueryOID
 }
 
+func (c column) canHoldArray() bool { return c.InnerKind == "c" || c.InnerType != c.BaseType }
+
 // isHashable reports whether the row index can have the column. ALTER TYPE would outdate the hash of a composite,
 // and ALTER EXTENSION can give a type a binary format.
 func (c column) isHashable() bool { return c.IsBinary && c.InnerKind != "c" && !c.hasInexactText() }
@@ -47,13 +49,20 @@ func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
 	} else if hash := d.formatRowHash(columns); hash != "" {
 		condition = fmt.Sprintf("%s = %s AND %s", hash, d.formatRowHash(values), condition)
 	}
+	source := built.formatSource()
+	if slices.ContainsFunc(d.columns, column.canHoldArray) && !slices.ContainsFunc(d.columns, column.hasInexactText) {
+		// Rows that differ only in an array's flag for NULLs are one row here. Each of them then chooses the candidates for all.
+		source = fmt.Sprintf("(SELECT *, sum(%s) OVER (PARTITION BY sha256(record_send(ROW(%s))))::bigint AS total FROM %s) AS source",
+			count, strings.Join(d.listComparableValues(values), ", "), source)
+		count = "source.total"
+	}
 	built.description = "DELETE from " + d.name
 	built.sql = fmt.Sprintf(`
 		DELETE FROM ONLY %s WHERE ctid = ANY (ARRAY(
 			SELECT chosen.ctid FROM %s, LATERAL (
 				SELECT candidate.ctid FROM ONLY %[1]s AS candidate WHERE %[3]s
 				ORDER BY %s LIMIT %s) AS chosen))`,
-		d.name, built.formatSource(), condition, order, count)
+		d.name, source, condition, order, count)
 }
 
 // formatSharedScan returns the condition that finds a row's candidates if the row index lacks columns, so that any number of different
@@ -92,13 +101,18 @@ func (d *tableDefinition) normalizeValues(expressions []string) []string {
 
 // formatRowDigest returns a hash of all the expressions, one per column, that is valid only within one statement.
 func (d *tableDefinition) formatRowDigest(expressions []string) string {
+	return formatHash(d.listComparableValues(expressions))
+}
+
+// listComparableValues is normalizeValues with results whose types all have a hash function and a binary format.
+func (d *tableDefinition) listComparableValues(expressions []string) []string {
 	terms := d.normalizeValues(expressions)
 	for index, listed := range d.columns {
 		if !listed.IsBinary {
 			terms[index] = "ROW(" + expressions[index] + ")::text"
 		}
 	}
-	return formatHash(terms)
+	return terms
 }
 
 // formatRowHash returns the expression that a keyless table is indexed by, over one expression per column, or "" if no column is hashable.

@@ -54,7 +54,27 @@ func (h keyHasher) hashKey(table *Table, key []change.Value) uint64 {
 }
 
 func hashKeylessRow(id change.TableID, row change.Tuple) uint64 {
-	return xxh3.HashSeed(row, uint64(id))
+	return xxh3.HashSeed(clearArrayFlags(row), uint64(id))
+}
+
+// clearArrayFlags makes rows equal that the store cannot tell apart. An array that once had a NULL is still sent with the flag for one, after
+// its count of up to 6 dimensions. Arrays can be at any depth, so this clears whatever looks like that. Other data only makes hashes collide.
+func clearArrayFlags(row []byte) []byte {
+	isCloned := false
+	for offset := 4; offset < len(row); offset++ {
+		distance := bytes.Index(row[offset:], []byte{0, 0, 0, 1})
+		if distance < 0 {
+			break
+		}
+		offset += distance
+		if dimensionCount := binary.BigEndian.Uint32(row[offset-4:]); dimensionCount >= 1 && dimensionCount <= 6 {
+			if !isCloned {
+				row, isCloned = slices.Clone(row), true
+			}
+			row[offset+3] = 0
+		}
+	}
+	return row
 }
 
 // selectKey appends the key columns among a row's values to key.

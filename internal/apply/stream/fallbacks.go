@@ -66,6 +66,9 @@ func (s *Stream) AssumeEqualKeys() bool {
 	}
 	s.shared.Logger.Info("applying rows again, because their transaction may replace keys by equal ones with other bytes", "stream", s.ID)
 	s.hasEqualKeys = true
+	if s.ChangesCatalog() {
+		first = 0 // The routing of shadow tables changes too, and firstChunks lacks them.
+	}
 	s.restartFrom(first)
 	return true
 }
