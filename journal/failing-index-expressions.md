@@ -12,6 +12,9 @@ only then the others, which are built again. That also covers a row that commits
 
 **Rejected.** Clearing `indisready`. VACUUM then skips the index, and a running index-only scan could return deleted rows.
 
+**Corrected.** By reading, the first version left a plan valid that was being built for a partition during the drop, and which then
+missed later rows. Retiring an index now invalidates all cached plans (migration 062). No test has that race.
+
 **Test.** `TestFailingExpressionCostsOnlyItsIndexOrStatistics`.
 
 **Cost.** The error names no index, so sound expression indexes of the same table can be built again.

@@ -8,6 +8,8 @@ of that table ended, and a running replica built no further index in the backgro
 **Fix.** All four continue after an error that lies in the table's rows or objects. The table keeps its earlier statistics, or has
 none, as on the primary, where its `ANALYZE` fails too. The store's log has the error.
 
+**Failed attempt.** The first version took SQLSTATE 42501 for an unreadable file. An owner who may not call the expression's function gives it too.
+
 **Test.** `TestFailingExpressionCostsOnlyItsIndexOrStatistics`.
 
 **Cost.** None.

@@ -77,11 +77,14 @@ func RefuseTable(ctx context.Context, store *pgx.Conn, id change.TableID, reason
 
 // IsRowFailure reports whether a server has failed a statement on one table for a reason that lies in that table's rows or objects.
 // The SQLSTATE cannot select these, because extensions raise XX000 and an expression raises any. So it only excludes the
-// failures of the server itself: files (42501 is also EACCES), configuration, the state of a peer, and the end of a session.
+// failures of the server itself: of its files, and the end of a session.
 func IsRowFailure(err error) bool {
 	serverError, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && describeFailure(err) != "" && serverError.SeverityUnlocalized == "ERROR" &&
-		!slices.ContainsFunc([]string{"42501", "55", "58", "72", "F0"}, func(prefix string) bool { return strings.HasPrefix(serverError.Code, prefix) })
+	if !ok || describeFailure(err) == "" || serverError.SeverityUnlocalized != "ERROR" {
+		return false
+	}
+	isFileAccessDenied := serverError.Code == "42501" && serverError.File != "aclchk.c"
+	return !isFileAccessDenied && !strings.HasPrefix(serverError.Code, "58")
 }
 
 // IgnoreRowFailure is for the result of ANALYZE, which fails if a statistics expression does for a sampled row.

@@ -17,7 +17,7 @@ func (s session) retireIndex(ctx context.Context, oid uint32) error {
 	if err := s.setIndexRole(ctx, oid, false, ""); err != nil {
 		return err
 	}
-	if _, err := s.conn.Exec(ctx, "UPDATE pg_index SET indisvalid = false, indpred = "+falsePredicateSQL+" WHERE indexrelid = $1", oid); err != nil {
+	if err := s.exec(ctx, "UPDATE pg_index SET indisvalid = false, indpred = %s WHERE indexrelid = %d; SELECT slipstream.invalidate_plans(%[2]d)", falsePredicateSQL, oid); err != nil {
 		return err
 	}
 	name := fmt.Sprint(retiredIndexPrefix, oid)

@@ -328,7 +328,7 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 		return l.refuseTable(ctx, store, table, "a row is too large to be copied: "+err.Error())
 	case schema.IsPartitionViolation(err):
 		return l.refuseTable(ctx, store, table, "this replica assigns a row to another partition, as it can with another version of glibc or ICU: "+err.Error())
-	case !schema.IsRowFailure(err) || schema.IsRejectedEntry(err) || schema.IsOutdatedName(err) || !l.isFromPrimary:
+	case !isRejectedValue(err) && !isUnsendableValue(err) || !l.isFromPrimary:
 		return err // The attempt after a peer's failure reads the primary.
 	}
 	// A concurrent ALTER TYPE explains the failure, and does not outlast the snapshot.
@@ -345,6 +345,13 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 func isRejectedValue(err error) bool {
 	_, isRejected := schema.AsRejectedRow(err)
 	return isRejected && !schema.IsRejectedEntry(err) && !schema.IsPartitionViolation(err) && !schema.IsOutdatedName(err)
+}
+
+// isUnsendableValue reports whether the source has failed to read a table for another reason than a name, a privilege or its own state.
+func isUnsendableValue(err error) bool {
+	serverError, _ := errors.AsType[*pgconn.PgError](err)
+	_, isWriteError := schema.AsRejectedRow(err)
+	return !isWriteError && schema.IsRowFailure(err) && !slices.Contains([]string{"3F", "42", "55", "72"}, serverError.Code[:2])
 }
 
 // repeatRejectedRange follows the failure err. It copies the range without the indexes that can be its cause, and then as

@@ -65,6 +65,8 @@ func TestFailingExpressionCostsOnlyItsIndexOrStatistics(t *testing.T) {
 			CREATE TABLE event (id int PRIMARY KEY, dropped text, local text); INSERT INTO event SELECT n, n, n FROM generate_series(1, 40000) n;
 			CREATE INDEX by_expression ON event ((dropped::int)); CREATE INDEX by_predicate ON event (id) WHERE dropped::int > 0;
 			CREATE INDEX kept ON event (lower(local));
+			CREATE EXTENSION fuzzystrmatch; CREATE ROLE owner; CREATE TABLE denied (id text PRIMARY KEY); INSERT INTO denied VALUES ('a');
+			CREATE STATISTICS of_denied ON (soundex(id)) FROM denied; ALTER TABLE denied OWNER TO owner; REVOKE EXECUTE ON FUNCTION soundex FROM PUBLIC;
 			CREATE TABLE copied (id int PRIMARY KEY, local text)`,
 		ReplicaArguments: []string{"--replica-index", "CREATE INDEX by_local ON event ((local::int))", "--replica-index", "CREATE INDEX of_copied ON copied ((local::int))"},
 	})
