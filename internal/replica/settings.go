@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"slipstream/internal/apply"
+	"slipstream/internal/apply/stream"
 	"slipstream/internal/datadir"
 	"slipstream/internal/medium"
 	"slipstream/internal/postgres"
@@ -24,8 +25,8 @@ const (
 
 // buildStoreSettings returns the store's parameters. StoreSettings may override any but those that a promise depends on.
 func buildStoreSettings(config Config, installation postgres.Installation) (map[string]string, error) {
-	// A table copy and each backlog run a further Engine.
-	catchUpConnections := slotCount * apply.CountMaxSessions(catchUpMaxWorkers, catchUpMaxWorkers)
+	// Each table copy and each backlog runs a further Engine. That resumes no stream.
+	catchUpConnections := slotCount * apply.CountMaxSessions(catchUpMaxWorkers, catchUpMaxWorkers/stream.MaxResumeFactor+1)
 	applyConnections := apply.CountMaxSessions(config.MaxWorkers, config.WorkersPerTransaction) + catchUpConnections
 	// Crash recovery fails if more transactions are prepared than the limit allows, so a lower MaxWorkers does not lower it.
 	// Release d656498 could prepare three for each worker that the configuration names.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -55,15 +56,26 @@ type tableCopier struct {
 	engine   *apply.Engine
 	database string
 	backlogs backlogQueue
-	// isSlotBusy is guarded by node.mutex.
-	isSlotBusy [slotCount]bool
+	// slots are guarded by node.mutex.
+	slots [slotCount]slotState
+	// claimMutex serializes claimTables, which reads the store.
+	claimMutex sync.Mutex
 }
 
-// Each goroutine of a tableCopier has a store.Config.AuxiliarySlot. Those after copySlot apply backlogs.
+// Each goroutine of a tableCopier has a store.Config.AuxiliarySlot. The first ones copy, and the others apply backlogs.
 const (
-	copySlot  = 0
-	slotCount = 1 + maxRunningBacklogs
+	// maxRunningCopies lets a copy run beside a long one.
+	maxRunningCopies = 2
+	slotCount        = maxRunningCopies + maxRunningBacklogs
 )
+
+// slotState is the state of one goroutine of a tableCopier.
+type slotState struct {
+	isBusy bool
+	// tables are those that it copies, or tries again after failure.
+	tables  []schema.Table
+	failure error
+}
 
 // requestTableCopy makes the copier look for work.
 func (n *node) requestTableCopy() {
@@ -79,7 +91,7 @@ func (c *tableCopier) watchTableStates(ctx context.Context, conn *pgx.Conn) erro
 		if hasCandidate, err := schema.HasCopyingTable(ctx, conn); !hasCandidate {
 			return err
 		}
-		tables, err := c.listTablesWithoutBacklog(ctx, conn)
+		tables, err := c.listUnclaimedTables(ctx, conn)
 		if len(tables) > 0 {
 			c.requestTableCopy()
 		}
@@ -87,26 +99,47 @@ func (c *tableCopier) watchTableStates(ctx context.Context, conn *pgx.Conn) erro
 	})
 }
 
-func (c *tableCopier) setSlotBusy(slot int, isBusy bool) {
+// updateSlot also updates the node's status.
+func (c *tableCopier) updateSlot(slot int, update func(*slotState)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isSlotBusy[slot] = isBusy
-	c.isCopyingTables = slices.Contains(c.isSlotBusy[:], true)
+	update(&c.slots[slot])
+	c.isCopyingTables, c.tableCopyError = false, nil
+	for _, state := range c.slots {
+		if c.isCopyingTables = c.isCopyingTables || state.isBusy; state.failure != nil {
+			c.tableCopyError = state.failure
+		}
+	}
 }
 
-func (c *tableCopier) setTableCopyState(isRunning bool, err error) {
-	c.setSlotBusy(copySlot, isRunning)
+func (c *tableCopier) setSlotBusy(slot int, isBusy bool) {
+	c.updateSlot(slot, func(state *slotState) { state.isBusy = isBusy })
+}
+
+func (c *tableCopier) listClaimedTables() (tables []schema.Table) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.tableCopyError = err
+	for _, state := range c.slots {
+		tables = append(tables, state.tables...)
+	}
+	return tables
+}
+
+func (c *tableCopier) isClaimed(table schema.Table) bool {
+	return slices.ContainsFunc(c.listClaimedTables(), func(claimed schema.Table) bool { return claimed.ID == table.ID })
 }
 
 // run copies tables and applies backlogs until ctx ends, or until a failure needsApplyRestart.
 func (c *tableCopier) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.runCopies(ctx) })
-	for slot := copySlot + 1; slot < slotCount; slot++ {
-		group.Go(func() error { return c.applyBacklogs(ctx, slot) })
+	for slot := range slotCount {
+		group.Go(func() error {
+			defer c.updateSlot(slot, func(state *slotState) { *state = slotState{} })
+			if slot < maxRunningCopies {
+				return c.runCopies(ctx, slot)
+			}
+			return c.applyBacklogs(ctx, slot)
+		})
 	}
 	return group.Wait()
 }
@@ -116,46 +149,53 @@ func needsApplyRestart(err error) bool {
 	return errors.Is(err, watchdog.ErrHung) || schema.IsRejectedEntry(err) || errors.As(err, &change.InexactRowError{})
 }
 
-func (c *tableCopier) runCopies(ctx context.Context) error {
-	defer c.setTableCopyState(false, nil)
-	var failure error
-	for failureCount := 0; ; {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-c.tableCopyRequests:
+func (c *tableCopier) runCopies(ctx context.Context, slot int) error {
+	for failureCount, isIdle := 0, true; ctx.Err() == nil; {
+		if isIdle {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-c.tableCopyRequests:
+			}
 		}
 		c.waitUntilFresh(ctx)
-		err := c.runWithLockPriority(ctx, c.database, func(conn *pgx.Conn) error { return c.attemptCopy(ctx, conn, failureCount, failure) })
-		if failure = err; err == nil || ctx.Err() != nil {
+		isIdle = false
+		err := c.runWithLockPriority(ctx, c.database, func(conn *pgx.Conn) error {
+			attempt, err := c.claimTables(ctx, conn, slot, failureCount)
+			if isIdle = err == nil && len(attempt.tables) == 0; isIdle || err != nil {
+				return err
+			}
+			return c.copyTables(ctx, conn, attempt)
+		})
+		c.updateSlot(slot, func(state *slotState) { state.isBusy, state.failure = false, err })
+		if err == nil || ctx.Err() != nil {
 			failureCount = 0
-			c.setTableCopyState(false, nil)
 			continue
 		}
 		if needsApplyRestart(err) {
 			return err
 		}
 		c.logger.Warn("a table copy will be repeated", "reason", err)
-		c.setTableCopyState(false, err)
 		delay := min(minCopyRetryDelay<<min(failureCount, 10), maxCopyRetryDelay)
 		if failureCount++; errors.Is(err, errCopyOutdated) {
 			delay = min(delay, time.Second)
 		}
 		notify.Sleep(ctx, delay)
 	}
+	return ctx.Err()
 }
 
-// listTablesWithoutBacklog returns the tables in schema.TableCopying for which no backlog is queued or running.
-func (c *tableCopier) listTablesWithoutBacklog(ctx context.Context, conn *pgx.Conn) ([]schema.Table, error) {
+// listUnclaimedTables returns the tables in schema.TableCopying for which no backlog is queued or running, and that no slot copies.
+func (c *tableCopier) listUnclaimedTables(ctx context.Context, conn *pgx.Conn) ([]schema.Table, error) {
 	tables, err := schema.LoadUnavailableTables(ctx, conn)
 	return slices.DeleteFunc(tables, func(table schema.Table) bool {
-		return table.State != schema.TableCopying || c.backlogs.hasBacklog(table)
+		return table.State != schema.TableCopying || c.backlogs.hasBacklog(table) || c.isClaimed(table)
 	}), err
 }
 
 // listTablesToCopy includes a table that is catching up only if its backlog is lost.
 func (c *tableCopier) listTablesToCopy(ctx context.Context, conn *pgx.Conn) ([]schema.Table, error) {
-	earlier, err := c.listTablesWithoutBacklog(ctx, conn)
+	earlier, err := c.listUnclaimedTables(ctx, conn)
 	if !slices.ContainsFunc(earlier, schema.Table.IsCatchingUp) {
 		return earlier, err
 	}
@@ -164,40 +204,70 @@ func (c *tableCopier) listTablesToCopy(ctx context.Context, conn *pgx.Conn) ([]s
 		return nil, err
 	}
 	earlier = slices.DeleteFunc(earlier, c.backlogs.hasBacklog)
-	tables, err := c.listTablesWithoutBacklog(ctx, conn)
+	tables, err := c.listUnclaimedTables(ctx, conn)
 	return slices.DeleteFunc(tables, func(table schema.Table) bool {
 		return table.IsCatchingUp() && !slices.ContainsFunc(earlier, func(other schema.Table) bool { return other.Reason == table.Reason })
 	}), err
 }
 
-// attemptCopy follows failureCount consecutive failures, the last of which is failure.
-func (c *tableCopier) attemptCopy(ctx context.Context, conn *pgx.Conn, failureCount int, failure error) error {
+// copyAttempt is the work of one call of copyTables.
+type copyAttempt struct {
+	slot   int
+	tables []schema.Table
+	// isConcurrent is set if another slot has tables. The status shows the progress of that one.
+	isConcurrent, prefersPrimary bool
+}
+
+// claimTables replaces the tables of a slot that has had failureCount consecutive failures.
+func (c *tableCopier) claimTables(ctx context.Context, conn *pgx.Conn, slot, failureCount int) (copyAttempt, error) {
+	c.claimMutex.Lock()
+	defer c.claimMutex.Unlock()
+	c.updateSlot(slot, func(state *slotState) { state.tables = nil })
 	tables, err := c.listTablesToCopy(ctx, conn)
 	if len(tables) == 0 {
-		return err
+		return copyAttempt{}, err
 	}
-	defer c.requestTableCopy()
 	if failureCount > 1 {
 		// One table that cannot be copied must not hold back the others. Each is tried with both sources.
 		tables = tables[failureCount/2%len(tables):][:1]
 	}
-	c.setTableCopyState(true, failure)
-	if err := c.listUnavailableTables(ctx, conn); err != nil {
-		return err
-	}
 	// A peer that fails in mid-copy must not prevent the copy for good.
-	return c.copyTables(ctx, conn, tables, failureCount%2 == 1)
+	attempt := copyAttempt{slot: slot, tables: tables, isConcurrent: len(c.listClaimedTables()) > 0, prefersPrimary: failureCount%2 == 1}
+	c.updateSlot(slot, func(state *slotState) { state.isBusy, state.tables = true, tables })
+	return attempt, c.listUnavailableTables(ctx, conn)
 }
 
-func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []schema.Table, prefersPrimary bool) error {
+// openSourceUntilRequest is openSource, which can wait long for the tables' writers. If no slot is left for another table, its
+// request ends that wait without a source or an error, and the next attempt takes whichever tables have no writer.
+func (c *tableCopier) openSourceUntilRequest(ctx context.Context, hold *relay.RetentionHold, attempt copyAttempt) (*seed.TableCopy, error) {
+	if !attempt.isConcurrent {
+		return c.openSource(ctx, hold, attempt)
+	}
+	openCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-c.tableCopyRequests: // watchTableStates repeats the request.
+			cancel()
+		case <-openCtx.Done():
+		}
+	}()
+	source, err := c.openSource(openCtx, hold, attempt)
+	if err != nil && openCtx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return source, err
+}
+
+func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, attempt copyAttempt) error {
 	startTime := time.Now()
 	hold, err := relay.Hold(ctx, c.newAuxiliaryRelayConfig("table copy"))
 	if err != nil {
 		return err
 	}
 	defer hold.Close()
-	source, err := c.openSource(ctx, hold, tables, prefersPrimary)
-	if err != nil {
+	source, err := c.openSourceUntilRequest(ctx, hold, attempt)
+	if source == nil {
 		return err
 	}
 	defer source.Close()
@@ -221,15 +291,18 @@ func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, tables []s
 	if len(guard.tables) == 0 {
 		return errCopyOutdated
 	}
-	if err := c.catchUp(ctx, guard, apply.Backlog{History: source.History, Position: source.Position}, copySlot); err != nil {
+	if err := c.catchUp(ctx, guard, apply.Backlog{History: source.History, Position: source.Position}, attempt.slot); err != nil {
 		return fmt.Errorf("apply the changes since the copy: %w", err)
 	}
 	c.logger.Info("copied tables", "tables", listTableNames(guard.tables), "duration", time.Since(startTime).Round(time.Millisecond))
 	return c.listUnavailableTables(ctx, conn)
 }
 
-func (c *tableCopier) openSource(ctx context.Context, hold *relay.RetentionHold, tables []schema.Table, prefersPrimary bool) (*seed.TableCopy, error) {
-	config := c.newSeedConfig()
+func (c *tableCopier) openSource(ctx context.Context, hold *relay.RetentionHold, attempt copyAttempt) (*seed.TableCopy, error) {
+	config, tables := c.newSeedConfig(), attempt.tables
+	if attempt.isConcurrent {
+		config.Progress = nil
+	}
 	config.FilterByLog = c.newAuxiliaryRelayConfig("table copy").ListUnchangedTables
 	// An operator requests a copy when rows are in doubt, and a peer can have the same ones.
 	if !slices.ContainsFunc(tables, func(table schema.Table) bool { return table.Reason == resyncReason }) {
@@ -242,7 +315,7 @@ func (c *tableCopier) openSource(ctx context.Context, hold *relay.RetentionHold,
 			return nil, err
 		}
 	}
-	source, err := seed.BeginTableCopy(ctx, config, tables, prefersPrimary)
+	source, err := seed.BeginTableCopy(ctx, config, tables, attempt.prefersPrimary)
 	if err == nil && !source.IsFromPrimary() && source.History != hold.History {
 		source.Close()
 		return nil, fmt.Errorf("the %s has history %+v, but the relay has %+v", source.Source, source.History, hold.History)

@@ -31,7 +31,7 @@ const Superuser = "slipstream_store"
 const (
 	applicationName          = "slipstream-apply"
 	auxiliaryApplicationName = applicationName + "-auxiliary"
-	backlogApplicationName   = applicationName + "-backlog-"
+	slotApplicationName      = applicationName + "-slot-"
 	copyApplicationName      = applicationName + "-copy"
 )
 
@@ -73,7 +73,7 @@ var _ apply.Store = (*Store)(nil)
 func Open(ctx context.Context, config Config) (*Store, error) {
 	store := &Store{Inspector: inspector.New(config.Server), config: config, name: applicationName, incarnation: rand.Text(), inserts: fillfactor.NewInsertObserver()}
 	if config.AuxiliarySlot > 0 {
-		store.name = fmt.Sprint(backlogApplicationName, config.AuxiliarySlot)
+		store.name = fmt.Sprint(slotApplicationName, config.AuxiliarySlot)
 	} else if store.isAuxiliary() {
 		store.name = auxiliaryApplicationName
 	}

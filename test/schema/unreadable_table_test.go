@@ -3,8 +3,10 @@ package schema
 import (
 	"testing"
 
+	"slipstream/internal/change"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema"
 )
 
 func TestUnreadableTableWaitsOnlyForItsOwnWork(t *testing.T) {
@@ -32,6 +34,20 @@ func TestUnreadableTableWaitsOnlyForItsOwnWork(t *testing.T) {
 	waitForReplica(t, store, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'advisory')")
 	c.ExecPrimary(t, "ALTER TABLE backfilled ADD value int; UPDATE backfilled SET value = id")
 	waitForReplica(t, reader, "SELECT count(value) = 50000 FROM backfilled")
+
+	t.Log("a copy waits neither for a running copy nor for one that waits for a writer")
+	c.ExecPrimary(t, "CREATE TABLE written (id int PRIMARY KEY); CREATE TABLE later AS SELECT 1 AS id")
+	c.WaitUntilCaughtUp(t)
+	writer := c.ConnectPrimary(t)
+	pgtest.Exec(t, writer, "BEGIN; INSERT INTO written VALUES (1)")
+	id := pgtest.QueryValue[uint32](t, writer, "SELECT 'written'::regclass::oid")
+	if err := schema.RequestCopy(t.Context(), store, change.TableID(id), "the test has requested it"); err != nil {
+		t.Fatal(err)
+	}
+	waitForReplica(t, c.ConnectPrimary(t), "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walsender' AND wait_event = 'transactionid')")
+	c.ExecPrimary(t, "ALTER TABLE later ADD PRIMARY KEY (id)")
+	waitForReplica(t, reader, "SELECT count(*) = 1 FROM later")
+	pgtest.Exec(t, writer, "COMMIT")
 
 	t.Log("a catch-up ends the reader that blocks it")
 	c.ExecPrimary(t, "INSERT INTO slow SELECT generate_series(2, 40000)")
