@@ -20,6 +20,7 @@ import (
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed/scan"
+	"slipstream/internal/store"
 	"slipstream/internal/verify"
 )
 
@@ -161,6 +162,9 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 		defer n.medium.RequireImage() // The log does not have the request.
 		return changeTableStates(ctx, conn, func() (err error) {
 			if tables, err = selectTables(ctx, conn, request.Tables); err != nil {
+				return err
+			}
+			if err := store.TerminateMaintenance(ctx, conn, tables); err != nil {
 				return err
 			}
 			return requestCopies(ctx, conn, tables, n.config.Schema)

@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres"
+	"slipstream/internal/schema"
 )
 
 // ConnectForCopy is ConnectSuperuser for a session that empties, fills or indexes a table which is not ready.
@@ -30,4 +31,16 @@ SELECT holder, EXISTS (SELECT FROM pg_locks WHERE pid = holder AND mode = 'Share
 func ListCopyBlockers(ctx context.Context, conn *pgx.Conn) ([]CopyBlocker, error) {
 	rows, _ := conn.Query(ctx, listCopyBlockersSQL, applicationName) // CollectRows returns the error.
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[CopyBlocker])
+}
+
+// TerminateMaintenance ends the sessions outside apply that vacuum or analyze one of tables, or build or drop one of its indexes. Their work starts again later.
+func TerminateMaintenance(ctx context.Context, conn *pgx.Conn, tables []schema.Table) error {
+	var storeOIDs []uint32
+	for _, table := range tables {
+		storeOIDs = append(storeOIDs, table.StoreOID)
+	}
+	_, err := conn.Exec(ctx, `SELECT pg_terminate_backend(pid, timeout => 2000) FROM pg_locks JOIN pg_stat_activity USING (pid)
+		WHERE relation = ANY ($1) AND mode = 'ShareUpdateExclusiveLock' AND granted AND pid <> pg_backend_pid() AND NOT starts_with(application_name, $2)`,
+		storeOIDs, applicationName)
+	return err
 }

@@ -53,10 +53,7 @@ BEGIN
         CASE WHEN is_sequence THEN 'slipstream.guard_template' ELSE table_oid::regclass::text END);
     EXECUTE format('ALTER STATISTICS pg_catalog.%I SET STATISTICS 0', guard);
     SELECT oid INTO guard_oid FROM pg_statistic_ext WHERE stxname = guard::name AND stxnamespace = 'pg_catalog'::regnamespace;
-    -- A plan that is being built misses the invalidation of a partition, or of a table in an inlined function.
-    -- Any write of pg_namespace invalidates it too. This one conflicts with no other session's.
-    INSERT INTO pg_namespace (oid, nspname, nspowner) SELECT oid, 'slipstream_guard_' || oid::text, stxowner FROM pg_statistic_ext WHERE oid = guard_oid;
-    DELETE FROM pg_namespace WHERE oid = guard_oid;
+    PERFORM slipstream.invalidate_plans(guard_oid);
     IF is_sequence THEN -- CREATE STATISTICS rejects a sequence, but the planner honors the object.
         UPDATE pg_statistic_ext SET stxrelid = table_oid WHERE oid = guard_oid;
         UPDATE pg_depend SET refobjid = table_oid
