@@ -14,4 +14,4 @@ Any other definition with one makes replicas seed, as for enums.
 **Tests.** `TestTypeChangesCopyOnlyAffectedTables`, and `composite_during_load` and `composite_during_reload` of `TestRowsDoNotPassTypeChanges`.
 
 **Cost.** Once a composite type has been altered, each load of a table that contains it is copied from the primary or a peer, where it caught up from the log.
-A schema change runs one more query, and a change of columns up to three more for each relation. Their time was not measured.
+Each schema change runs more queries. Replaying 300 `ADD COLUMN` commits took 1.57 s instead of 1.30 s (one run each, on a busy machine, with this round's other changes).

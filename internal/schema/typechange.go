@@ -16,7 +16,7 @@ const typeWriterSQL = "definition ? 'typeWriter' AND (definition -> 'typeWriter'
 
 // recordTypeChange notes that the payload changes the attributes of the relation o, or the results of the text search object o.
 func (r *reconciler) recordTypeChange(o *object) {
-	if o.creator != r.payload.XID {
+	if o.creator != r.payload.XID || o.Member && o.isTextSearch() { // That can be older than its first description.
 		o.fields["typeWriter"], o.dirty = strconv.AppendUint(nil, r.payload.XID, 10), true
 	}
 }

@@ -3,6 +3,7 @@ package schema
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
@@ -50,6 +51,8 @@ func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
 		{"domain_default", "", "ALTER TABLE t ADD cancelled information_schema.time_stamp DEFAULT NULL; ALTER TABLE t ALTER cancelled DROP DEFAULT", "", nil},
 		{"text_search_writer", createArticle, "INSERT INTO u VALUES ('dog')", alterMapping, []string{"u"}},
 		{"text_search_new_table", "", createArticle + "; INSERT INTO u VALUES ('dog')", alterMapping, []string{"u"}},
+		{"text_search_builtin", "", strings.Replace(createArticle, "site", "german", 1) + "; INSERT INTO u VALUES ('dog')",
+			strings.Replace(alterMapping, "site", "german", 1), []string{"u"}},
 		{"text_search_before_rows", "", createArticle + ";" + alterMapping + "; INSERT INTO u VALUES ('running')", "", nil},
 		{"generated_rounding", createTax, "ALTER TABLE u ALTER tax TYPE numeric", "", []string{"u"}},
 		{"generated_same_scale", createTax, "ALTER TABLE u ALTER tax TYPE numeric(12,2)", "", nil},

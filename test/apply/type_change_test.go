@@ -51,6 +51,7 @@ func TestRowsDoNotPassTypeChanges(t *testing.T) {
 			continueLoad("ALTER TABLE loaded ADD PRIMARY KEY (id); COMMIT")
 		}},
 		{"text_search_during_load", createConfiguration + "CREATE INDEX ON items (to_tsvector('site', body))", func(s *scenario) {
+			s.mayCopyTables = true
 			continueLoad := s.begin("TRUNCATE items; INSERT INTO items SELECT id, 'running dogs ' || id FROM generate_series(1, 30000) id;" + pad)
 			s.waitForChanges(30_000)
 			s.waitForStreams(1)

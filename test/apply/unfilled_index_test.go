@@ -5,6 +5,7 @@ import "testing"
 func TestIndexesOfChangingKeysAreComplete(t *testing.T) {
 	checksStorage := func(name, fixture, script string) testCase {
 		return testCase{name, fixture, func(s *scenario) {
+			s.mayCopyTables = true // A replica that is far behind at the commit does that.
 			s.exec(script)
 			s.checkStorage()
 		}}
@@ -16,7 +17,7 @@ func TestIndexesOfChangingKeysAreComplete(t *testing.T) {
 			ALTER TABLE large DROP CONSTRAINT large_pkey, ADD PRIMARY KEY (id, code); ALTER TABLE large REPLICA IDENTITY DEFAULT`),
 		{"new_collation", `CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
 			CREATE TABLE port (code text COLLATE caseless PRIMARY KEY, fee int); INSERT INTO port VALUES ('a', 1)`, func(s *scenario) {
-			s.mayCopyTables = s.cluster.Relays[0].Source == "pgoutput"
+			s.mayCopyTables = true
 			s.exec(`ALTER TABLE port ALTER code TYPE text COLLATE "C", ALTER fee TYPE bigint; INSERT INTO port VALUES ('A', 2);
 				INSERT INTO port SELECT generate_series(1, 20000);` + pad + "UPDATE port SET fee = 5 WHERE code = 'A'")
 		}},

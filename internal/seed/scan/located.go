@@ -23,8 +23,10 @@ type Locator func(ctx context.Context, history change.History, snapshot *change.
 
 // sensitiveRelationsSQL selects the relations whose open writers a snapshot of the whole database must await. A rename of an
 // enum label or a change of a composite type waits for no writer for long, so their rows can have an earlier format.
-// The same goes for the descriptions in uncommitted DDL.
+// The same goes for the descriptions in uncommitted DDL, and for values that are generated with a user's text search object.
 const sensitiveRelationsSQL = `slipstream.find_type_users(ARRAY(SELECT oid FROM pg_type WHERE oid >= 16384 AND typtype IN ('e', 'c')))
+	|| ARRAY(SELECT coalesce(adrelid, objid) FROM pg_depend LEFT JOIN pg_attrdef a ON classid = a.tableoid AND objid = a.oid
+		WHERE refclassid IN ('pg_ts_config'::regclass, 'pg_ts_dict'::regclass) AND (adrelid IS NOT NULL OR objsubid > 0))
 	|| 'slipstream.schema_change'::regclass::oid`
 
 // blockerSQL tests whether one of the writers %[2]s, or a prepared transaction, whose identifier may have changed, is still open.
