@@ -62,7 +62,7 @@ const findRestoreSQL = `
 	SELECT coalesce(min(format('%s (process %s)', application_name, pid)), '') FROM pg_stat_activity
 	WHERE datname = current_database() AND (application_name = 'pg_restore'
 	    OR application_name = 'psql' AND (state = 'active' OR state_change > now() - interval '1 s')
-	       AND query ~ '^((DROP|CREATE|ALTER|COMMENT|GRANT|REVOKE|SET default_\w+) |SELECT pg_catalog\.|COPY \S+\..* FROM stdin;)')`
+	       AND query ~ '^((DROP|CREATE|ALTER|COMMENT|GRANT|REVOKE|REFRESH|SECURITY|SET default_\w+|SET SESSION AUTHORIZATION) |SELECT (\* FROM )?pg_catalog\.|INSERT INTO ("[^"]*"|[^\s"])+\.|COPY \S+\..* FROM stdin;)')`
 
 // FindRestore names a session that seems to be restoring a dump into the database, or returns "". The dump contains
 // the objects of set-up, so the restore would fail if a relay created them first.

@@ -70,6 +70,9 @@ var catalogChecks = []struct {
 		FROM pg_namespace n JOIN pg_roles r ON r.oid = n.nspowner
 		WHERE n.nspname = 'slipstream' AND r.rolname <> current_user AND NOT r.rolsuper`},
 	{SeverityError, `
+		SELECT 'schema slipstream has objects that set-up did not create', 'ALTER SCHEMA slipstream RENAME TO another_name;'
+		WHERE ` + capture.HasForeignSchemaSQL()},
+	{SeverityError, `
 		SELECT format('a publication named %s exists, but set-up did not create it', pubname),
 		       format('ALTER PUBLICATION %s RENAME TO another_name;', pubname)
 		FROM pg_publication WHERE ` + isOwnPublicationSQL + ` AND NOT ` + hasAllPublicationsSQL + ` AND NOT EXISTS (

@@ -55,7 +55,7 @@ func TestPreflightReportsCatalog(t *testing.T) {
 	if report := runPreflight(t, server.TCPDSN()); len(report.Problems) > 0 || report.Database != pgtest.Database {
 		t.Fatalf("a suitable primary has the report %+v", report)
 	}
-	pgtest.Exec(t, conn, "SELECT pg_create_physical_replication_slot('slipstream_dead', true)")
+	pgtest.Exec(t, conn, "SELECT pg_create_physical_replication_slot('slipstream_00000000dead', true)")
 	pgtest.Exec(t, conn, `
 		CREATE TABLE keyless (id int); CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE); CREATE UNLOGGED TABLE scratch (id int PRIMARY KEY);
 		CREATE TABLE secured (id int PRIMARY KEY); ALTER TABLE secured ENABLE ROW LEVEL SECURITY;
@@ -65,7 +65,7 @@ func TestPreflightReportsCatalog(t *testing.T) {
 	report := runPreflight(t, server.TCPDSN())
 	testsupport.RequireNoError(t, report.Err())
 	assertProblems(t, report, SeverityWarning, "ALTER TABLE public.keyless REPLICA IDENTITY FULL", "public.deferred",
-		"ALTER TABLE public.scratch SET LOGGED", "hstore", "large objects", "FOR ALL TABLES", "slipstream_dead")
+		"ALTER TABLE public.scratch SET LOGGED", "hstore", "large objects", "FOR ALL TABLES", "slipstream_00000000dead")
 
 	assertProblems(t, runPreflight(t, server.TCPDSN()+"&user=ordinary"), SeverityError,
 		"SUPERUSER", "REPLICATION", "GRANT CREATE ON DATABASE", "GRANT app TO ordinary", "BYPASSRLS")
@@ -115,11 +115,11 @@ func TestSetupAndTeardown(t *testing.T) {
 	defer Close(replication)
 	_, err = pglogrepl.CreateReplicationSlot(t.Context(), replication, "slipstream_seed_1", "", pglogrepl.CreateReplicationSlotOptions{Temporary: true, Mode: pglogrepl.PhysicalReplication})
 	testsupport.RequireNoError(t, err)
-	pgtest.Exec(t, conn, "SELECT pg_create_logical_replication_slot('slipstream_dead', 'pgoutput')")
+	pgtest.Exec(t, conn, "SELECT pg_create_logical_replication_slot('slipstream_00000000dead', 'pgoutput')")
 
 	report, err := Teardown(t.Context(), dsn)
 	testsupport.RequireNoError(t, err)
-	if !report.DroppedSchema || !slices.Equal(report.DroppedSlots, []string{"slipstream_dead", "slipstream_seed_1"}) || !slices.Equal(report.ActiveSlots, []string{"slipstream_seed_1"}) {
+	if !report.DroppedSchema || !slices.Equal(report.DroppedSlots, []string{"slipstream_00000000dead", "slipstream_seed_1"}) || !slices.Equal(report.ActiveSlots, []string{"slipstream_seed_1"}) {
 		t.Errorf("Teardown returned %+v", report)
 	}
 	if counts := pgtest.QueryValue[string](t, conn, countObjectsSQL); counts != objectCounts {
@@ -139,13 +139,13 @@ func TestTeardownKeepsTheSlotsOfOtherDatabases(t *testing.T) {
 	other, err := Connect(t.Context(), otherDSN)
 	testsupport.RequireNoError(t, err)
 	defer Close(other)
-	testsupport.RequireNoError(t, WriteHeartbeat(t.Context(), other, "other_relay", change.Nonce{1}))
-	pgtest.Exec(t, other, "SELECT pg_create_logical_replication_slot('slipstream_logical', 'pgoutput')")
-	pgtest.Exec(t, conn, "SELECT pg_create_physical_replication_slot(name) FROM unnest('{slipstream_other_relay,slipstream_orphan,standby}'::name[]) name")
+	testsupport.RequireNoError(t, WriteHeartbeat(t.Context(), other, "00000000000a", change.Nonce{1}))
+	pgtest.Exec(t, other, "SELECT pg_create_logical_replication_slot('slipstream_00000000000c', 'pgoutput')")
+	pgtest.Exec(t, conn, "SELECT pg_create_physical_replication_slot(name) FROM unnest('{slipstream_00000000000a,slipstream_00000000000b,standby}'::name[]) name")
 
 	report, err := Teardown(t.Context(), server.TCPDSN())
-	if err != nil || !slices.Equal(report.DroppedSlots, []string{"slipstream_orphan"}) {
-		t.Errorf("Teardown returned %+v, %v; expected only slipstream_orphan", report, err)
+	if err != nil || !slices.Equal(report.DroppedSlots, []string{"slipstream_00000000000b"}) {
+		t.Errorf("Teardown returned %+v, %v; expected only slipstream_00000000000b", report, err)
 	}
 }
 

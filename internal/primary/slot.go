@@ -11,6 +11,9 @@ import (
 // SlotPrefix begins the name of every replication slot that Slipstream creates.
 const SlotPrefix = "slipstream_"
 
+// relaySlotPattern matches the slots of relays, and no user's slot that only has SlotPrefix.
+const relaySlotPattern = "^" + SlotPrefix + "[0-9a-f]{12}(" + StandbySlotSuffix + ")?$"
+
 const (
 	dropSlotTimeout       = 30 * time.Second
 	dropSlotRetryInterval = 20 * time.Millisecond

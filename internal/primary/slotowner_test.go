@@ -26,17 +26,17 @@ func TestTeardownInACopyKeepsTheSlotsOfTheOriginal(t *testing.T) {
 		testsupport.RequireNoError(t, errors.Join(err, WriteHeartbeat(t.Context(), relayConn, relayID, change.Nonce{1})))
 	}
 	pgtest.Exec(t, conn, "CREATE DATABASE original")
-	runRelay("original", "present", true)
-	runRelay("original", "released", false)
-	runRelay("original", "moved", true)
+	runRelay("original", "00000000000a", true)
+	runRelay("original", "00000000000b", false)
+	runRelay("original", "00000000000c", true)
 	pgtest.Exec(t, conn, "CREATE DATABASE staging TEMPLATE original")
 	pgtest.Exec(t, conn, "CREATE DATABASE successor")
-	runRelay("successor", "moved", true)
-	pgtest.Exec(t, conn, "SELECT pg_create_physical_replication_slot('slipstream_' || id) FROM unnest('{present,released,moved}'::text[]) id")
+	runRelay("successor", "00000000000c", true)
+	pgtest.Exec(t, conn, "SELECT pg_create_physical_replication_slot('slipstream_' || id) FROM unnest('{00000000000a,00000000000b,00000000000c}'::text[]) id")
 	for _, step := range []struct {
 		database string
 		expected []string
-	}{{"staging", nil}, {"original", []string{"slipstream_present", "slipstream_released"}}, {"successor", []string{"slipstream_moved"}}} {
+	}{{"staging", nil}, {"original", []string{"slipstream_00000000000a", "slipstream_00000000000b"}}, {"successor", []string{"slipstream_00000000000c"}}} {
 		if report, err := Teardown(t.Context(), getDSN(step.database)); err != nil || !slices.Equal(report.DroppedSlots, step.expected) {
 			t.Errorf("Teardown in database %s returned %+v, %v; expected the slots %v", step.database, report, err, step.expected)
 		}

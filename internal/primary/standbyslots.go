@@ -60,7 +60,7 @@ SELECT to_jsonb(server) FROM (
                 lsn IS NOT NULL AND wal_status <> 'lost' AND j ->> 'invalidation_reason' IS NULL AND (j ->> 'conflicting')::bool IS NOT TRUE AS is_valid,
                 active_pid <> pg_backend_pid() AS is_in_use
             FROM pg_replication_slots s, to_jsonb(s) j, LATERAL (SELECT CASE slot_type WHEN 'logical' THEN confirmed_flush_lsn ELSE restart_lsn END) p(lsn)
-            WHERE slot_name ~ '^` + SlotPrefix + `[0-9a-f]{12}(` + StandbySlotSuffix + `)?$') slot) AS slots
+            WHERE slot_name ~ '` + relaySlotPattern + `') slot) AS slots
     FROM pg_control_system()) server`
 
 func (s *serverSlots) read(ctx context.Context, conn *pgx.Conn) error {

@@ -12,12 +12,14 @@ import (
 
 // TeardownReport says what Teardown removed.
 type TeardownReport struct {
-	// DroppedSchema is false if the database had no schema slipstream.
+	// DroppedSchema is false if the database had no schema slipstream, or if there are KeptObjects.
 	DroppedSchema bool     `json:"dropped_schema"`
 	DroppedSlots  []string `json:"dropped_slots"`
 	// ActiveSlots are the dropped slots that were in use. Their nodes are still running and must
 	// be stopped, or they prepare the primary again.
 	ActiveSlots []string `json:"active_slots"`
+	// KeptObjects are the users' objects in the schema slipstream, which then remains.
+	KeptObjects []string `json:"kept_objects,omitempty"`
 	// Standbys are the other hosts of the DSN.
 	Standbys []StandbyTeardown `json:"standbys,omitempty"`
 }
@@ -72,11 +74,15 @@ func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 	if err != nil || !hasSchema && !hasPublications {
 		return report, err
 	}
-	if err := runScript(ctx, conn, wrapInTransaction(capture.UninstallSQL()+"\nDROP SCHEMA IF EXISTS slipstream CASCADE;")); err != nil {
+	if err := runScript(ctx, conn, wrapInTransaction(capture.UninstallSQL()+`
+		DO $$ BEGIN DROP SCHEMA IF EXISTS slipstream; EXCEPTION WHEN dependent_objects_still_exist THEN NULL; END $$;`)); err != nil {
 		return report, fmt.Errorf("drop the schema slipstream: %w", err)
 	}
-	report.DroppedSchema = hasSchema
-	return report, nil
+	err = conn.QueryRow(ctx, `SELECT ARRAY(SELECT pg_describe_object(classid, objid, 0) FROM pg_depend d
+		WHERE refclassid = 'pg_namespace'::regclass AND refobjid = to_regnamespace('slipstream')
+		  AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (d.classid, d.objid, 'e')) ORDER BY 1)`).Scan(&report.KeptObjects)
+	report.DroppedSchema = hasSchema && len(report.KeptObjects) == 0
+	return report, err
 }
 
 // dropStandbySlots drops the relays' slots that the primary lacks from each standby of dsn. PostgreSQL drops those that it synchronizes.
@@ -113,8 +119,8 @@ func dropStandbySlots(ctx context.Context, conn *pgx.Conn, dsn string) (results 
 func listOwnSlots(ctx context.Context, conn *pgx.Conn) ([]slotEntry, error) {
 	rows, _ := conn.Query(ctx, `
 		SELECT slot_name::text, active, slot_type = 'physical' FROM pg_replication_slots
-		WHERE starts_with(slot_name, $1) AND (database IS NULL OR database = current_database())
-		ORDER BY slot_name`, SlotPrefix)
+		WHERE (slot_name ~ $2 OR temporary AND starts_with(slot_name, $1 || 'seed_')) AND (database IS NULL OR database = current_database())
+		ORDER BY slot_name`, SlotPrefix, relaySlotPattern)
 	slots, err := pgx.CollectRows(rows, pgx.RowToStructByPos[slotEntry])
 	if err != nil {
 		return nil, err

@@ -29,6 +29,7 @@ func newNameLister(pattern string) func() string {
 func expandInstallation(script string) string {
 	for _, placeholder := range [][2]string{
 		{"/* uninstall */", readSQL("primary_uninstall")},
+		{"/* has foreign schema */", readSQL("has_foreign_schema")},
 		{"/* find alteration */", readSQL("find_alteration")},
 		{"/* installed objects */", readSQL("installed_objects")},
 		{"/* installed tables */", listInstalledTables()},
@@ -39,6 +40,9 @@ func expandInstallation(script string) string {
 	}
 	return script
 }
+
+// HasForeignSchemaSQL returns a condition that holds if the schema slipstream is a user's. It does not need InstallSQL.
+func HasForeignSchemaSQL() string { return expandInstallation("/* has foreign schema */") }
 
 // StateSQL returns a query on the primary with one row. Its column interruption says why a commit in the query's snapshot
 // may not have been captured, and is NULL otherwise. is_modified says that one of set-up's objects has changed, if only harmlessly.

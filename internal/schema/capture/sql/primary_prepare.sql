@@ -17,6 +17,8 @@ BEGIN
             USING ERRCODE = 'duplicate_schema', HINT = 'Rename or drop that schema.';
     ELSIF FOUND THEN -- Only a superuser can create an event trigger, so set-up has created the schema.
         ALTER SCHEMA slipstream OWNER TO CURRENT_USER;
+    ELSIF /* has foreign schema */ THEN
+        RAISE duplicate_schema USING MESSAGE = 'schema slipstream has objects that set-up did not create', HINT = 'Rename or drop that schema.';
     END IF;
 
     BEGIN

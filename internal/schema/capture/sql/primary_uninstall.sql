@@ -6,7 +6,10 @@ BEGIN
         SELECT pg_catalog.format('DROP EVENT TRIGGER %I', evtname) FROM pg_catalog.pg_event_trigger WHERE pg_catalog.starts_with(evtname, '0_slipstream_')
         UNION ALL VALUES ('DROP PUBLICATION IF EXISTS /* publications */'), ('DROP TABLE IF EXISTS /* installed tables */ CASCADE')
         UNION ALL SELECT pg_catalog.format('DROP ROUTINE IF EXISTS %s CASCADE', oid::pg_catalog.regprocedure) FROM pg_catalog.pg_proc
-            WHERE pronamespace = pg_catalog.to_regnamespace('slipstream')
+            WHERE pronamespace = pg_catalog.to_regnamespace('slipstream') AND (proname = ANY ('{/* installed functions */}')
+                -- Earlier releases have created these.
+                OR proname IN ('capture_untriggered', 'describe_labels', 'get_request_lock_class', 'is_user_function', 'list_calls',
+                    'list_unpublish_requests', 'unpublish_requested_tables'))
     LOOP
         EXECUTE statement;
     END LOOP;
