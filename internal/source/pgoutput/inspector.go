@@ -97,6 +97,11 @@ func (i *inspector) collectAborted(xids []int64, aborted map[uint32]bool) error 
 // isOrphaned implements primaryInspector. A crash also ends the replication connection, so only a
 // transaction that was complete when this one began needs a query.
 func (i *inspector) isOrphaned(xid uint32) (bool, error) {
+	// TRUNCATE of a locked, partitioned table without partitions assigns its subtransaction no id.
+	// The server queues the record under transaction 0, which has no rows and never commits.
+	if xid == 0 {
+		return true, nil
+	}
 	if int32(xid-i.server.snapshotXmax) >= 0 {
 		return false, nil
 	}
