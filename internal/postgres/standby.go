@@ -16,3 +16,11 @@ func (s *Server) InitializeStandby(ctx context.Context, dsn, password string, ar
 	}
 	return nil
 }
+
+// Promote makes a running standby a primary. A statement that waits in pg_promote has a snapshot, which can block the last replay.
+func (s *Server) Promote(ctx context.Context) error {
+	if output, err := s.RunProgram(ctx, "pg_ctl", "promote", "--wait", "--timeout=600", "--pgdata", ChildDirectory+"/data"); err != nil {
+		return fmt.Errorf("promote %s: %w: %s", s.config.Directory, err, getLastLines(output))
+	}
+	return nil
+}

@@ -204,7 +204,8 @@ func (i *injection) promoteStandby(lostEnd checker.LSN) error {
 	d.Primary, d.standby.server = d.standby.server, d.Primary
 	promotion := checker.Promotion{Start: i.fault.Start, LostEnd: lostEnd}
 	err := errors.Join(
-		execute(ctx, d.Primary, "SELECT pg_promote(true, 600)", "SELECT pg_create_logical_replication_slot('"+oracleSlotName+"', 'pgoutput')"),
+		d.Primary.Promote(ctx),
+		execute(ctx, d.Primary, "SELECT pg_create_logical_replication_slot('"+oracleSlotName+"', 'pgoutput')"),
 		useServer(ctx, d.Primary, func(conn *pgx.Conn) (err error) {
 			promotion.Fork, err = queryLSN(ctx, conn, "pg_last_wal_replay_lsn()")
 			return err

@@ -21,8 +21,8 @@ func (s *Server) StartStandby(t testing.TB, settings map[string]string, argument
 // Promote makes a running standby a primary.
 func (s *Server) Promote(t testing.TB) {
 	t.Helper()
-	if !QueryValue[bool](t, s.Open(t), "SELECT pg_promote(true, 600)") {
-		t.Fatal("pg_promote() timed out")
+	if err := s.Server.Promote(t.Context()); err != nil {
+		t.Fatal(err)
 	}
 }
 
