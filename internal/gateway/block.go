@@ -179,6 +179,9 @@ func (s *session) checkEffects(query *statement.Statement) {
 			return
 		}
 	}
+	if found := s.block.Load().latestTraits; found&changesSettings != 0 && found&namesMinLSN != 0 {
+		s.settings.minPositionStatedAt = snapshot.Now() // A function can have assigned an equal value from another timeline.
+	}
 	if demand := s.getDemand(snapshot.AnyStaleness); s.confirmMinPosition(&demand) {
 		s.checkLaterDemand(s.block.Load())
 	}

@@ -32,6 +32,7 @@ const (
 	// usesNotifications is set if it may run LISTEN or NOTIFY.
 	usesNotifications
 	namesIsolationLevel
+	namesMinLSN
 	// hidesTrace is set if it may set client_min_messages.
 	hidesTrace
 	// hidesCalls is set if the store may not count a call: in a parallel worker, or if a handler catches its error.
@@ -65,6 +66,7 @@ var builtinTraits = makeTraitIndex(map[traits]string{
 	dependsOnTransaction: `now today tomorrow yesterday transaction_timestamp age current_timestamp current_time current_date
 		localtime localtimestamp timestamp timestamptz time timetz date tsrange tstzrange daterange tsmultirange tstzmultirange datemultirange`,
 	changesSettings:       "set_config",
+	namesMinLSN:           "min_lsn",
 	readsUnreplicatedData: "xmin xmax cmin cmax pg_largeobject pg_largeobject_metadata repeatable",
 	readsStoreXIDs:        "xmin xmax relfrozenxid datfrozenxid relminmxid datminmxid backend_xid backend_xmin catalog_xmin transactionid",
 	readsReplicaState:     "pg_last_xact_replay_timestamp pg_last_wal_receive_lsn pg_stat_get_wal_receiver pg_stat_wal_receiver",
