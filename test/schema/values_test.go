@@ -31,10 +31,10 @@ func TestXMLKeepsItsDeclaration(t *testing.T) {
 			CREATE TABLE keyless (body xml, parts xml[]); ALTER TABLE keyless REPLICA IDENTITY FULL;` + insertSQL + `
 			CREATE TABLE scalar AS SELECT id, body FROM message; ALTER TABLE scalar ADD PRIMARY KEY (id);
 			CREATE TABLE nested (id int PRIMARY KEY, value scalar);
-			CREATE TABLE vector (id int PRIMARY KEY, value oidvector); INSERT INTO vector VALUES (1, '')`})
+			CREATE TABLE rounded (id int PRIMARY KEY, value timestamp(0)); INSERT INTO rounded VALUES (1, '294276-12-31 23:59:59.999999')`})
 		checkSameOutcomes(t, c, "NONE", append(queries, "SELECT body::text FROM scalar")...)
 		checkRefused(t, connectReplica(t, c), "TABLE nested", "cannot read exactly")
-		checkRefused(t, connectReplica(t, c), "TABLE vector", "invalid oidvector data")
+		checkRefused(t, connectReplica(t, c), "TABLE rounded", "timestamp out of range")
 		if source == "wal" { // pgoutput calls xml_send, which drops the declaration.
 			c.ExecPrimary(t, insertSQL)
 		}

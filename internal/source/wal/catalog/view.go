@@ -313,9 +313,10 @@ func (v *view) buildType(oid uint32) (*datum.Type, error) {
 	storage := datum.NewStorage(v.getInt16(r, typeLength), v.getChar(r, typeAlignment))
 	switch send := v.getOID(r, typeSend); v.getChar(r, typeKind) {
 	case 'b':
-		if send == arraySendOID || send == int2vectorSendOID || send == oidvectorSendOID {
+		switch send {
+		case arraySendOID, int2vectorSendOID, oidvectorSendOID:
 			return v.buildContainer(datum.NewArray, storage, v.getOID(r, typeElement))
-		} else if send == 0 {
+		case 0:
 			return datum.NewTextOnly(storage, v.getName(r, typeName), oid), nil
 		}
 		return datum.NewBase(storage, v.getName(r, typeName), oid), nil
