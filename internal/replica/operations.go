@@ -121,7 +121,7 @@ func (n *node) verifyTables(ctx context.Context, request operator.TablesRequest)
 		return response, errors.New("another verification is running on this replica")
 	}
 	defer n.verifyMutex.Unlock()
-	engine, conn, err := n.connectApplyingStore(ctx)
+	_, conn, err := n.connectApplyingStore(ctx)
 	if err != nil {
 		return response, err
 	}
@@ -138,6 +138,10 @@ func (n *node) verifyTables(ctx context.Context, request operator.TablesRequest)
 		},
 		OpenStore: func(ctx context.Context, minimum change.Position) (*scan.Snapshot, error) {
 			return scan.OpenStore(ctx, n.connectDatabase, func(export func(change.Position)) error {
+				engine := n.engine.Load() // Apply can have restarted while the primary's snapshot was taken.
+				if engine == nil {
+					return n.describeState()
+				}
 				if err := waitUntilCommitted(ctx, engine, minimum, positionTimeout); err != nil {
 					return err
 				}
