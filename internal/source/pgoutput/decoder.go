@@ -83,7 +83,7 @@ type decoder struct {
 
 func newDecoder(assembler *source.Assembler, checker primaryInspector, after change.Position, history *catalogHistory) *decoder {
 	return &decoder{
-		assembler: assembler, checker: checker, position: after, snapshots: snapshotTracker{primary: checker, history: history}, endPosition: math.MaxUint64,
+		assembler: assembler, checker: checker, position: after, snapshots: snapshotTracker{primary: checker, history: history, start: after}, endPosition: math.MaxUint64,
 		state: stateIdle, streams: map[uint32]*stream{}, relations: relationMap{}, xmlTypes: xmlTypeSet{pgtype.XMLOID: true, pgtype.XMLArrayOID: true},
 	}
 }

@@ -24,7 +24,7 @@ type snapshotState struct {
 	// hasSchemaChange is set by the stream's own DDL, which can make any table depend on a missed commit.
 	hasSchemaChange bool
 	// hasEndWithoutRow is set by a chunk that ends without a row, until one ends with a row of the top-level transaction.
-	// mayBeInterrupted is set by a rollback in that time.
+	// mayBeInterrupted is set by a rollback in that time, and by a chunk that ends before the connection's start.
 	hasEndWithoutRow, mayBeInterrupted bool
 }
 
@@ -49,6 +49,8 @@ type chunkEnd struct {
 type snapshotTracker struct {
 	primary primaryInspector
 	history *catalogHistory
+	// start is the position after which the connection started. The server has spilled the earlier changes of large transactions.
+	start change.Position
 	// recentEnds holds the ends that the next commit can have caused.
 	recentEnds []chunkEnd
 }
@@ -75,6 +77,8 @@ func (t *snapshotTracker) observeChunkEnd(end chunkEnd) error {
 		return nil
 	}
 	end.snapshot.hasEndWithoutRow = end.snapshot.hasEndWithoutRow || end.rowXID == 0
+	// No Stream Abort follows an interruption at the last change of a spilled subtransaction.
+	end.snapshot.mayBeInterrupted = end.snapshot.mayBeInterrupted || end.lsn < t.start
 	t.recentEnds = append(t.recentEnds, end)
 	mayHaveMissed, err := t.mayHaveMissedCommit(end)
 	if mayHaveMissed {
