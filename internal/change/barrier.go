@@ -13,3 +13,13 @@ type BarrierScope struct {
 
 // Barrier is called before the commit of such a change, and lasts until the next snapshot.
 type Barrier func(context.Context, BarrierScope) error
+
+// Addition is a new definition or privilege, which a statement on an older snapshot must not use. Unlike a barrier, it affects no other statement.
+type Addition struct {
+	// Names are the unqualified names through which a statement can use it. An empty name stands for all.
+	Names []string
+	// Schema, unless it is empty, has those names, and is in a search path only if the session has put it there.
+	Schema string
+	// Roles, unless it is nil, holds the store's OIDs of the only roles that are affected, in ascending order.
+	Roles []uint32
+}

@@ -46,6 +46,7 @@ type block struct {
 	// changedWords holds the words of the names that have changed since the snapshot.
 	changedWords    map[statement.Word]bool
 	areNamesChecked bool
+	laterChanges
 }
 
 // blockUsage is what the requests in a block imply.

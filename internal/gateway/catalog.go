@@ -46,6 +46,7 @@ type login struct {
 	rejectedSettings []rejectedSetting
 	// channelBinding is the tls-server-end-point data of the session's certificate, or nil.
 	channelBinding []byte
+	resolution     sessionResolution
 }
 
 const rejectedSettingsSQL = "SELECT jsonb_agg(s ORDER BY role_oid DESC, name) FROM slipstream.rejected_setting s WHERE role_oid IN (0, $1)"

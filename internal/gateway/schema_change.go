@@ -90,6 +90,13 @@ func (b *block) addEarlierWord(word statement.Word) {
 	}
 }
 
+func (b *block) addChangedName(name string) {
+	if b.changedWords == nil {
+		b.changedWords = map[statement.Word]bool{}
+	}
+	b.changedWords[getNameWord(name)], b.areNamesChecked = true, false
+}
+
 // noteTracedDefinition records a view or function that the store has used in the current block, perhaps by a computed name.
 func (s *session) noteTracedDefinition(oid uint32) {
 	current := s.block.Load()
@@ -118,22 +125,26 @@ func (s *session) checkChangedNames() {
 		return
 	}
 	for _, name := range current.lease.TakeChangedNames() {
-		if current.changedWords == nil {
-			current.changedWords = map[statement.Word]bool{}
-		}
-		current.changedWords[getNameWord(name)], current.areNamesChecked = true, false
+		current.addChangedName(name)
+	}
+	additions, hasBarrier := current.lease.TakeAdditions()
+	if hasBarrier && !current.hasBarrier || len(additions) > 0 {
+		current.additions, current.hasBarrier, current.areNamesChecked = append(current.additions, additions...), current.hasBarrier || hasBarrier, false
 	}
 	index := s.server.definitions.getIndex(0)
 	if current.areNamesChecked || index == nil {
 		return
 	}
-	current.areNamesChecked = true
 	words := slices.Clone(current.latestWords)
 	for word := range current.earlierWords {
 		words = append(words, word)
 	}
-	hasUnknownNames := current.usesUnknownDefinition || current.latestTraits&(computesSQL|hidesTrace) == computesSQL|hidesTrace
-	if current.readsDefinitions || hasUnknownNames && len(current.changedWords) > 0 || index.graph.canReach(words, current.changedWords) {
+	s.addReachableAdditions(current, index.graph, words)
+	current.areNamesChecked = true
+	// The trace of computed SQL has no tables.
+	hasUnknownNames := current.hasNewPrivileges && current.latestTraits&computesSQL != 0 || current.usesUnknownDefinition ||
+		current.latestTraits&(computesSQL|hidesTrace) == computesSQL|hidesTrace
+	if current.readsDefinitions && current.hasBarrier || hasUnknownNames && len(current.changedWords) > 0 || index.graph.canReach(words, current.changedWords) {
 		current.interrupt(errChangedDefinition, conflictSchemaChange)
 	}
 }

@@ -108,6 +108,7 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 	queue()
 	execution := &s.backend.requests[len(s.backend.requests)-1]
 	execution.hasLastingEffects, execution.returnsSettings = effects.isPossible, next.Kind != statement.Query
+	s.noteResolutionChanges(next, assignments)
 	if s.noteAssignments(assignments) {
 		s.block.Load().hasUncheckedEffects = true
 	}

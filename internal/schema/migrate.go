@@ -30,7 +30,7 @@ const (
 // storeFunctionScripts hold CREATE OR REPLACE FUNCTION statements. They run after the migrations, whenever their text has changed.
 var storeFunctionScripts = []string{
 	"store_functions",
-	"store_change_guard", "store_encoding",
+	"store_change_guard", "store_additions", "store_encoding",
 	"deparse",
 	"bindings",
 	"store_export",

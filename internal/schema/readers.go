@@ -105,8 +105,8 @@ func (r *reconciler) finishExclusion(ctx context.Context) error {
 			return r.excludeAllReaders(ctx)
 		}
 	}
-	if len(r.changedNames) == 0 {
-		return nil
+	if err := r.recordAdditions(ctx); err != nil || len(r.changedNames) == 0 {
+		return err
 	}
 	return r.barrier(ctx, change.BarrierScope{Names: r.changedNames})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/change"
 	"slipstream/internal/schema/capture"
 )
 
@@ -100,8 +101,9 @@ func (w UndescribedWrites) EncodeCommit(xid uint32) (scopes []capture.Scope, enc
 	return scopes, encodeEvents(entries...)
 }
 
-// SnapshotControl keeps readers from seeing the store while it lacks the changes of an undescribed commit.
+// SnapshotControl keeps readers from seeing the store while it lacks the changes of an undescribed commit, and from using additions on older snapshots.
 type SnapshotControl interface {
+	RecordAdditions([]change.Addition)
 	Suspend()
 	Resume()
 }

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -20,7 +21,9 @@ const (
 // barrierRecord is an element of the list of all barriers. Each snapshot refers to the last one that it includes.
 type barrierRecord struct {
 	names []string
-	next  atomic.Pointer[barrierRecord]
+	// additions is set if the record is from RecordAdditions.
+	additions []change.Addition
+	next      atomic.Pointer[barrierRecord]
 }
 
 // BeginBarrier is a change.Barrier. Leases learn of it through TakeChangedNames.
@@ -52,9 +55,7 @@ func (p *Publisher) BeginBarrier(ctx context.Context, scope change.BarrierScope)
 func (p *Publisher) recordBarrier(scope change.BarrierScope) <-chan struct{} {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	added := &barrierRecord{names: scope.Names}
-	p.lastBarrier.next.Store(added)
-	p.lastBarrier = added
+	p.appendBarrierRecord(&barrierRecord{names: scope.Names})
 	if !scope.IsGlobal {
 		return nil
 	}
@@ -68,7 +69,28 @@ func (p *Publisher) recordBarrier(scope change.BarrierScope) <-chan struct{} {
 	return p.leasesReleased
 }
 
-// IsOutdated reports whether a barrier has begun since the snapshot.
+// RecordAdditions precedes the commit of additions. Leases learn of them through TakeAdditions.
+func (p *Publisher) RecordAdditions(additions []change.Addition) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.appendBarrierRecord(&barrierRecord{additions: additions})
+}
+
+// appendBarrierRecord requires mutex.
+func (p *Publisher) appendBarrierRecord(added *barrierRecord) {
+	p.lastBarrier.next.Store(added)
+	p.lastBarrier = added
+}
+
+// TakeAdditions returns the additions since the snapshot or the previous call, and whether a barrier has begun in that time.
+func (l *Lease) TakeAdditions() (additions []change.Addition, hasBarrier bool) {
+	for next := cmp.Or(l.takenAddition, l.snapshot.lastBarrier).next.Load(); next != nil; next = next.next.Load() {
+		additions, hasBarrier, l.takenAddition = append(additions, next.additions...), hasBarrier || next.additions == nil, next
+	}
+	return additions, hasBarrier
+}
+
+// IsOutdated reports whether a barrier has begun, or an addition was recorded, since the snapshot.
 func (l *Lease) IsOutdated() bool { return l.snapshot.lastBarrier.next.Load() != nil }
 
 // TakeChangedNames returns the names in the scopes of the barriers since the snapshot or the previous call.

@@ -35,6 +35,8 @@ type Lease struct {
 	// followsBarrier is set if the snapshot was outdated when the lease was granted.
 	followsBarrier bool
 	takenBarrier   *barrierRecord
+	// takenAddition is nil until TakeAdditions has found a record.
+	takenAddition *barrierRecord
 
 	freshAsOf atomic.Int64 // an Instant
 	// acceptedStaleness is the lowest MaxStaleness that AcceptDemand has found to be met.

@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"slices"
+
+	"slipstream/internal/change"
+	"slipstream/internal/gateway/statement"
+)
+
+// maxSchemaWordCount bounds sessionResolution.schemaWords.
+const maxSchemaWordCount = 4096
+
+// sessionResolution is what a session has ever done to its search path and its role.
+type sessionResolution struct {
+	// schemaWords holds the words of the assigned values, unless hasUnknownSchemas is set. A role's name is the schema $user.
+	schemaWords                   map[statement.Word]bool
+	hasUnknownSchemas, hasSetRole bool
+}
+
+// laterChanges is what a block knows of the additions since its snapshot.
+type laterChanges struct {
+	// additions are those that its queries could not use so far.
+	additions []change.Addition
+	// hasBarrier is set if there are other changes too, and hasNewPrivileges if the session's role has gained one.
+	hasBarrier, hasNewPrivileges bool
+}
+
+// noteResolutionChanges records a statement that is about to run with assignments.
+func (s *session) noteResolutionChanges(next *statement.Statement, assignments []statement.Assignment) {
+	r := &s.login.resolution
+	if next.Kind == statement.Query && len(assignments) == 0 && s.block.Load().latestTraits&changesSettings != 0 {
+		r.hasUnknownSchemas, r.hasSetRole = true, true
+	}
+	for _, assignment := range assignments {
+		name := statement.LowerASCII(assignment.Name.Value)
+		setsRole := !assignment.Name.IsKnown || slices.Contains([]string{"role", "session", "authorization", "session_authorization"}, name)
+		if r.hasSetRole = r.hasSetRole || setsRole; !setsRole && name != "search_path" && name != "schema" || r.hasUnknownSchemas {
+			continue
+		}
+		if r.schemaWords == nil {
+			r.schemaWords = map[statement.Word]bool{}
+		}
+		words := statement.AppendWords(statement.AppendWords(nil, next.Text), assignment.Value.Value)
+		r.hasUnknownSchemas = next.Kind == statement.Query && !assignment.Value.IsKnown || len(r.schemaWords)+len(words) > maxSchemaWordCount
+		for _, word := range words[:min(len(words), maxSchemaWordCount)] {
+			r.schemaWords[word] = true
+		}
+	}
+}
+
+// addReachableAdditions adds to the block's changed names those of the additions that apply to the session and to queries with words.
+func (s *session) addReachableAdditions(current *block, graph definitionGraph, words []statement.Word) {
+	if len(current.additions) == 0 {
+		return
+	}
+	r := &s.login.resolution
+	var loginWords []statement.Word
+	for _, value := range s.login.parameters {
+		loginWords = statement.AppendWords(loginWords, value)
+	}
+	canHaveAnyRole := s.login.policy.IsSuperuser && (r.hasSetRole || slices.Contains(s.login.listStatedSettings(), "role"))
+	canUseSchema := map[string]bool{"": true}
+	current.additions = slices.DeleteFunc(current.additions, func(added change.Addition) bool {
+		if _, hasRole := slices.BinarySearch(added.Roles, s.login.roleOID); added.Roles != nil && !hasRole && !canHaveAnyRole {
+			return !s.login.policy.IsSuperuser
+		}
+		if _, isKnown := canUseSchema[added.Schema]; !isKnown {
+			word := getNameWord(added.Schema)
+			canUseSchema[added.Schema] = r.hasUnknownSchemas || r.schemaWords[word] || slices.Contains(loginWords, word) ||
+				current.latestTraits&computesSQL != 0 || graph.canReach(words, map[statement.Word]bool{word: true})
+		}
+		if !canUseSchema[added.Schema] {
+			return false
+		}
+		current.hasNewPrivileges = current.hasNewPrivileges || added.Roles != nil
+		for _, name := range added.Names {
+			current.addChangedName(name)
+		}
+		return true
+	})
+}

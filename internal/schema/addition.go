@@ -1,0 +1,208 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+)
+
+// The store resolves names and checks privileges in its newest catalog. This file finds what a statement on an older snapshot could use
+// although the primary did not have it at that position.
+
+// selectAdditionsSQL groups the rows (schema_oid, name) of the query %s into values of change.Addition, with the Roles $1.
+const selectAdditionsSQL = `SELECT array_agg(DISTINCT name::text), slipstream.get_explicit_schema((SELECT nspname FROM pg_namespace WHERE oid = schema_oid)), $1::oid[]
+	FROM (%s) n(schema_oid, name) WHERE schema_oid <> 'slipstream'::regnamespace GROUP BY schema_oid`
+
+// additionFinder collects the additions of one reconciliation.
+type additionFinder struct {
+	*reconciler
+	additions []change.Addition
+}
+
+func (r *reconciler) recordAdditions(ctx context.Context) error {
+	if r.options.Snapshots == nil {
+		return nil
+	}
+	f := additionFinder{reconciler: r}
+	for _, step := range []func(context.Context) error{f.addNames, f.addUnnamedDefinitions, f.addGrants, f.addRoleChanges} {
+		if err := step(ctx); err != nil {
+			return fmt.Errorf("find the new definitions and privileges: %w", err)
+		}
+	}
+	if len(f.additions) > 0 {
+		r.options.Snapshots.RecordAdditions(f.additions)
+	}
+	return nil
+}
+
+// addSelected adds the names that query selects for roles. Its arguments start at $2.
+func (f *additionFinder) addSelected(ctx context.Context, roles []uint32, query string, arguments ...any) error {
+	selected, err := queryRows(ctx, f.conn, pgx.RowToStructByPos[change.Addition], fmt.Sprintf(selectAdditionsSQL, query), append([]any{roles}, arguments...)...)
+	f.additions = append(f.additions, selected...)
+	return err
+}
+
+// addNames adds the names that have a new meaning. A table's guard does not cover the relation to which its former name now resolves.
+func (f *additionFinder) addNames(ctx context.Context) error {
+	var named []*definition
+	for _, o := range slices.Concat(f.changed, f.dropped) {
+		switch {
+		case o.previous != nil:
+			if o.Class == classRelation && o.creator != f.payload.XID && (o.isDropped || o.Name != o.previous.Name || o.Schema != o.previous.Schema) {
+				named = append(named, o.previous)
+			} else if o.creator == f.payload.XID && (o.Class == classFunction || o.Class == classRelation && o.Kind == kindView) {
+				named = append(named, &o.definition) // excludeReaders skips its rename.
+			}
+		case o.Member:
+		case o.Class == classFunction, o.Class == classRelation && o.Kind == kindView, slices.Contains([]class{classCollation, classDictionary, classConfiguration}, o.Class):
+			named = append(named, &o.definition)
+		case o.Class == classLabel:
+			named = append(named, &definition{Name: "enum_range"}, &definition{Name: "enum_first"}, &definition{Name: "enum_last"})
+		}
+	}
+	if len(named) == 0 {
+		return nil
+	}
+	schemaOIDs, names := make([]uint32, len(named)), make([]string, len(named))
+	for index, d := range named {
+		schema, err := f.findCreated(ctx, classSchema, d.Schema)
+		if err != nil {
+			return err
+		}
+		schemaOIDs[index], names[index] = cmp.Or(schema, &object{}).storeOID, d.Name
+	}
+	return f.addSelected(ctx, nil, "SELECT * FROM unnest($2::oid[], $3::text[])", schemaOIDs, names)
+}
+
+// addUnnamedDefinitions adds the users of the types of each new cast or operator, and each new type that can hide another one.
+// Many a column has the name of its type, so other new types are not added.
+func (f *additionFinder) addUnnamedDefinitions(ctx context.Context) (err error) {
+	const typeUsersSQL = `WITH operand AS (SELECT oid FROM unnest((%s)) oid WHERE oid >= 16384)
+		SELECT schema_oid, name FROM slipstream.list_dependent_names('pg_type', ARRAY(TABLE operand)) UNION ALL SELECT 0, '' WHERE NOT EXISTS (TABLE operand)`
+	for _, o := range f.changed {
+		switch {
+		case err != nil || o.previous != nil || o.Member || o.storeOID == 0:
+		case o.Class == classCast:
+			err = f.addSelected(ctx, nil, fmt.Sprintf(typeUsersSQL, "SELECT ARRAY[castsource, casttarget] FROM pg_cast WHERE oid = $2"), o.storeOID)
+		case o.Class == classOperator:
+			err = f.addSelected(ctx, nil, fmt.Sprintf(typeUsersSQL, "SELECT ARRAY[oprleft, oprright] FROM pg_operator WHERE oid = $2"), o.storeOID)
+		case o.Class == classType:
+			err = f.addSelected(ctx, nil, `SELECT typnamespace, typname FROM pg_type t
+				WHERE oid = $2 AND EXISTS (SELECT FROM pg_type WHERE typname = t.typname AND oid <> t.oid)`, o.storeOID)
+		}
+	}
+	return err
+}
+
+// listReadingRoles returns the primary's roles that d, the definition of an object of the class, lets read, call or use it.
+func listReadingRoles(objectClass class, d *definition) (roles []uint32) {
+	if d.Privileges == nil && objectClass != classColumn {
+		return []uint32{choose(objectClass == classFunction, 0, d.Owner)}
+	}
+	for _, granted := range d.Privileges {
+		if slices.Contains([]string{"SELECT", "EXECUTE", "USAGE"}, granted.Privilege) {
+			roles = append(roles, granted.Role)
+		}
+	}
+	return roles
+}
+
+// grantGroup holds the objects of one catalog that grantees can now read, and holders could before.
+type grantGroup struct {
+	catalog                      string
+	grantees, holders, storeOIDs []uint32
+}
+
+func (f *additionFinder) addGrants(ctx context.Context) (err error) {
+	groups := map[string]*grantGroup{}
+	for _, o := range f.changed {
+		if o.previous == nil || o.creator == f.payload.XID || !slices.Contains([]class{classRelation, classColumn, classFunction, classSchema}, o.Class) {
+			continue
+		}
+		group := grantGroup{holders: listReadingRoles(o.Class, o.previous)}
+		group.grantees = slices.DeleteFunc(listReadingRoles(o.Class, &o.definition), func(role uint32) bool { return slices.Contains(group.holders, role) })
+		if len(group.grantees) == 0 {
+			continue
+		}
+		if o.Class == classColumn {
+			if o, err = f.findCreated(ctx, classRelation, o.OID); err != nil {
+				return err
+			} else if o == nil || o.previous == nil {
+				continue
+			}
+			group.holders = append(group.holders, listReadingRoles(o.Class, o.previous)...)
+		}
+		group.catalog = systemCatalogs[o.Class].table
+		key := fmt.Sprint(group)
+		groups[key] = cmp.Or(groups[key], &group)
+		groups[key].storeOIDs = append(groups[key].storeOIDs, o.storeOID)
+	}
+	for _, group := range groups {
+		if err := f.addGrantGroup(ctx, group); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// definerFunctionsSQL selects the functions that run as one of the roles $2. Their bodies can use any object.
+const definerFunctionsSQL = "SELECT pronamespace, proname FROM pg_proc WHERE oid >= 16384 AND prosecdef AND proowner = ANY ($2)"
+
+func (f *additionFinder) addGrantGroup(ctx context.Context, group *grantGroup) error {
+	const readAllDataOID = 6181
+	if group.catalog != "pg_proc" {
+		group.holders = append(group.holders, readAllDataOID)
+	}
+	roles, err := f.listGainingRoles(ctx, group.grantees, group.holders)
+	if len(roles) == 0 {
+		return err
+	}
+	if err := f.addSelected(ctx, roles, "SELECT schema_oid, name FROM slipstream.list_dependent_names($2::text::regclass, $3)", group.catalog, group.storeOIDs); err != nil {
+		return err
+	}
+	return f.addSelected(ctx, nil, definerFunctionsSQL+`
+		UNION ALL SELECT schema_oid, name FROM slipstream.list_dependent_names($3::text::regclass, $4) WHERE executing_role = ANY ($2)`, roles, group.catalog, group.storeOIDs)
+}
+
+// listGainingRoles takes roles of the primary, and returns roles of the store.
+func (f *additionFinder) listGainingRoles(ctx context.Context, grantees, holders []uint32) ([]uint32, error) {
+	const storeRolesSQL = `ARRAY(SELECT coalesce((SELECT store_oid FROM slipstream.object WHERE (class, oid, sub) = ('role', role_oid, 0)),
+		CASE WHEN role_oid < 16384 THEN role_oid ELSE 1 END) FROM unnest($%d::oid[]) role_oid)` // No role has the OID 1.
+	return queryValue[[]uint32](ctx, f.conn, fmt.Sprintf("SELECT slipstream.list_gaining_roles("+storeRolesSQL+", "+storeRolesSQL+")", 1, 2), grantees, holders)
+}
+
+// hasSameRolePrivileges compares two definitions of a role. The loss of a membership counts too, because it can lift a restrictive policy.
+func hasSameRolePrivileges(a, b *definition) bool {
+	listUsable := func(d *definition) []membership {
+		return slices.DeleteFunc(slices.Clone(d.Memberships), func(m membership) bool { return !m.Inherit && !m.Set })
+	}
+	return a.Superuser && b.Superuser || a.Superuser == b.Superuser && a.BypassRowSecurity == b.BypassRowSecurity && a.Name == b.Name && slices.Equal(listUsable(a), listUsable(b))
+}
+
+func (f *additionFinder) addRoleChanges(ctx context.Context) error {
+	var changedRoles []uint32
+	for _, o := range f.changed {
+		switch {
+		case o.previous == nil || o.Name == "":
+		case o.Class == classRole && !hasSameRolePrivileges(o.previous, &o.definition):
+			changedRoles = append(changedRoles, o.OID)
+		case o.Class == classDatabase && o.Owner != o.previous.Owner:
+			changedRoles = append(changedRoles, o.Owner)
+		}
+	}
+	if len(changedRoles) == 0 {
+		return nil
+	}
+	roles, err := f.listGainingRoles(ctx, changedRoles, nil)
+	if len(roles) == 0 {
+		return err
+	}
+	f.additions = append(f.additions, change.Addition{Names: []string{""}, Roles: roles})
+	return f.addSelected(ctx, nil, definerFunctionsSQL+` UNION ALL SELECT relnamespace, relname FROM pg_shdepend JOIN pg_class c ON c.oid = objid
+		WHERE refclassid = 'pg_authid'::regclass AND refobjid = ANY ($2) AND deptype = 'o' AND relkind = 'v' AND relowner = refobjid`, roles)
+}
