@@ -39,7 +39,10 @@ const refusedObjectsSQL = `
 	UNION ALL SELECT 'role', oid, true FROM slipstream.object JOIN slipstream.rejected_setting ON role_oid = store_oid WHERE class = 'role'`
 
 const (
-	deparseSQL = `SELECT coalesce(CASE class WHEN 'relation' THEN pg_get_viewdef(oid) WHEN 'function' THEN pg_get_function_sqlbody(oid)
+	deparseSQL = `SELECT coalesce(CASE class WHEN 'relation' THEN coalesce(pg_get_viewdef(oid), (
+			SELECT string_agg(pg_get_expr(adbin, adrelid), ', ' ORDER BY adnum) FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+			WHERE adrelid = o.oid AND attgenerated = 'v'))
+		WHEN 'function' THEN pg_get_function_sqlbody(oid)
 		ELSE (SELECT pg_get_expr(polqual, polrelid) FROM pg_policy p WHERE p.oid = o.oid) END, '')
 		FROM unnest($1::text[], $2::oid[]) WITH ORDINALITY o(class, oid, n) ORDER BY n`
 	// deparseBatchSize bounds the relations that deparsing locks at once.
@@ -48,7 +51,8 @@ const (
 )
 
 // unstableSyntax matches what can change when deparsed text is parsed and deparsed again: casts, aliases, parentheses and spaces.
-var unstableSyntax = regexp.MustCompile(`::("[^"]*"|[\w.]| (varying|precision|with(out)? time zone)|\(\d+(,-?\d+)?\)|\[\])+| AS ("[^"]*"|\w+)|\) ("[^"]*"|\w+)\([^()]*\)|[()\s]`)
+// Its first group matches a literal or a quoted name, which is kept.
+var unstableSyntax = regexp.MustCompile(`('[^']*'|"[^"]*")|::("[^"]*"|[\w.]| (varying|precision|with(out)? time zone)|\(\d+(,-?\d+)?\)|\[\])+| AS ("[^"]*"|\w+)|\) ("[^"]*"|\w+)\([^()]*\)|[()\s]`)
 
 // generatedAlias matches a qualifier that deparsing may have made from a table's name, which a store keeps after a rename.
 var generatedAlias = regexp.MustCompile(`((?:"[^"]*|\w+)_(\d+)"?)\.`)
@@ -57,7 +61,7 @@ func normalizeText(text string) string {
 	for _, match := range generatedAlias.FindAllStringSubmatch(text, -1) {
 		text = strings.NewReplacer(" "+match[1], " _"+match[2], "("+match[1], "(_"+match[2]).Replace(text)
 	}
-	return unstableSyntax.ReplaceAllString(text, "")
+	return unstableSyntax.ReplaceAllString(text, "$1")
 }
 
 // errCatalogChanged means that DDL coincided with the reading of a catalog.
@@ -234,7 +238,7 @@ func listDefinitionDifferences(primary, store *catalog) (differences []Definitio
 		for property, value := range actual.properties {
 			expectedValue := expected.properties[property]
 			// Each major version deparses in its own way.
-			isEqual := value == expectedValue || property == "text" && (primary.majorVersion != store.majorVersion ||
+			isEqual := value == expectedValue || strings.HasSuffix(" "+property, " text") && (primary.majorVersion != store.majorVersion ||
 				normalizeText(value) == normalizeText(expectedValue))
 			if !isEqual {
 				expectedValue, value = extractDifferingParts(expectedValue, value)

@@ -8,7 +8,7 @@ relation AS (SELECT c.*, format('relation %I.%I', nspname, relname) AS label FRO
     WHERE relkind NOT IN ('i', 'I')),
 database AS (SELECT * FROM pg_database WHERE datname = current_database()),
 object(class, oid, table_oid, label, owner_oid, acl, properties) AS (
-    SELECT 'database', 0::oid, 0::oid, 'the database' COLLATE "C", datdba, coalesce(datacl, acldefault('d', datdba)), '{}'::jsonb FROM database
+    SELECT 'database', 0::oid, 0::oid, 'the database' COLLATE "C", datdba, coalesce(datacl, acldefault('d', datdba)), jsonb_build_object('encoding', encoding) FROM database
     UNION ALL
     SELECT 'schema', oid, 0, format('schema %I', nspname), nspowner, coalesce(nspacl, acldefault('n', nspowner)), '{}' FROM namespace
     UNION ALL
@@ -23,6 +23,7 @@ object(class, oid, table_oid, label, owner_oid, acl, properties) AS (
             'columns', (SELECT string_agg(concat_ws(' ', quote_ident(attname), format_type(atttypid, atttypmod),
                     'COLLATE ' || nullif(nullif(attcollation, 0), 100)::regcollation::text), ', ' ORDER BY attnum)
                 FROM pg_attribute WHERE attrelid = oid AND attnum > 0 AND NOT attisdropped))
+        || CASE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = oid AND attgenerated = 'v' AND NOT attisdropped) THEN '{"parsed": true}'::jsonb ELSE '{}' END
     FROM relation
     UNION ALL
     SELECT 'relation', oid, oid, format('column %I of %s', attname, label), NULL, attacl, '{}'
@@ -34,7 +35,10 @@ object(class, oid, table_oid, label, owner_oid, acl, properties) AS (
     UNION ALL
     SELECT 'function', p.oid, 0, 'function ' || p.oid::regprocedure::text, proowner, coalesce(proacl, acldefault('f', proowner)),
         jsonb_build_object('source', prosrc, 'parsed', prosqlbody IS NOT NULL, 'result', prorettype::regtype, 'security definer', prosecdef,
-            'strict', proisstrict, 'volatility', provolatile, 'settings', proconfig)
+            'strict', proisstrict, 'volatility', provolatile, 'settings', proconfig, 'argument names', proargnames,
+            'default text', pg_get_expr(proargdefaults, 0), 'aggregate', (
+                SELECT concat_ws(', ', aggkind, aggtransfn::regprocedure, aggtranstype::regtype, quote_nullable(agginitval), aggfinalfn::regprocedure)
+                FROM pg_aggregate WHERE aggfnoid = p.oid))
     FROM pg_proc p JOIN namespace n ON n.oid = pronamespace WHERE (p.tableoid, p.oid) NOT IN (TABLE dependent)
     UNION ALL
     -- A store that lacks an extension has some of its functions as ordinary ones.
@@ -51,11 +55,25 @@ object(class, oid, table_oid, label, owner_oid, acl, properties) AS (
         'not null', typnotnull OR EXISTS (SELECT FROM pg_constraint WHERE contypid = t.oid AND conname = ' not null'),
         'constraints', ARRAY(SELECT conname FROM pg_constraint WHERE contypid = t.oid AND contype = 'c' AND conname <> ' not null' ORDER BY 1),
         'base type', format_type(nullif(typbasetype, 0), typtypmod), 'labels', ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder))
+        -- The store wraps a constraint's expression in a CASE, and can move it to a function (schema/domain.go).
+        || (SELECT coalesce(jsonb_object_agg(format('constraint %I text', conname), regexp_replace(expression, '\mvalue\M', 'VALUE', 'g')), '{}')
+            FROM pg_constraint c, regexp_replace(coalesce((SELECT pg_get_function_sqlbody(f.oid) FROM pg_depend JOIN pg_proc f ON (f.tableoid, f.oid) = (refclassid, refobjid)
+                    WHERE (classid, objid) = (c.tableoid, c.oid) AND pronamespace = 'slipstream'::regnamespace AND proname ~ '^check_\d+$'), pg_get_expr(conbin, 0)),
+                '^RETURN |^\s*CASE\s+WHEN \(SESSION_USER = ''slipstream_store''::name\) THEN true\s+ELSE (.*)END$', '\1') expression
+            WHERE contypid = t.oid AND contype = 'c' AND conname <> ' not null' AND expression !~ '\mslipstream\.')
     FROM pg_type t JOIN namespace n ON n.oid = typnamespace WHERE typtype IN ('e', 'd', 'r')
     UNION ALL
     SELECT 'configuration', c.oid, 0, format('text search configuration %I.%I', nspname, cfgname), NULL, NULL, jsonb_build_object('mappings', ARRAY(
         SELECT concat(maptokentype, ' ', mapdict::regdictionary) FROM pg_ts_config_map WHERE mapcfg = c.oid ORDER BY maptokentype, mapseqno))
     FROM pg_ts_config c JOIN namespace n ON n.oid = cfgnamespace
+    UNION ALL
+    SELECT 'dictionary', d.oid, 0, format('text search dictionary %I.%I', nspname, dictname), NULL, NULL, jsonb_build_object(
+        'template', (SELECT tmplname FROM pg_ts_template WHERE oid = dicttemplate), 'options', ARRAY(SELECT string_to_table(dictinitoption, ', ') ORDER BY 1))
+    FROM pg_ts_dict d JOIN namespace n ON n.oid = dictnamespace
+    UNION ALL
+    SELECT 'collation', c.oid, 0, format('collation %I.%I', nspname, collname), NULL, NULL, jsonb_build_object('provider', collprovider,
+        'deterministic', collisdeterministic, 'locale', CASE collprovider WHEN 'c' THEN concat(collcollate, ' ', collctype) END)
+    FROM pg_collation c JOIN namespace n ON n.oid = collnamespace WHERE collencoding IN (-1, (SELECT encoding FROM database))
     UNION ALL
     -- The store represents a superuser, and a membership in one, by other means.
     SELECT 'role', oid, 0, format('role %I', name), NULL, NULL, jsonb_build_object('login', rolcanlogin, 'valid until', rolvaliduntil,

@@ -1,6 +1,11 @@
 package verify
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"slipstream/internal/testsupport"
+)
 
 func TestNormalizedTextIgnoresOnlyAliases(t *testing.T) {
 	const original = "SELECT (a_1.id)::text FROM s.a a_1, s.f() f(id, x)"
@@ -14,5 +19,15 @@ func TestNormalizedTextIgnoresOnlyAliases(t *testing.T) {
 		if actual := normalizeText(text) == normalizeText(original); actual != isEqual {
 			t.Errorf("%s: equality is %t, expected %t", text, actual, isEqual)
 		}
+	}
+}
+
+func TestNormalizedTextKeepsGroupingAndCasts(t *testing.T) {
+	for first, second := range map[string]string{"((a + b) * c)": "(a + (b * c))", "(a)::integer": "(a)::numeric"} {
+		var err error
+		if normalizeText(first) == normalizeText(second) {
+			err = fmt.Errorf("%s and %s count as equal", first, second)
+		}
+		testsupport.ExpectKnownIssue(t, "verify misses some differences", "count as equal", err)
 	}
 }
