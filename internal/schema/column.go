@@ -111,6 +111,9 @@ func (r *reconciler) beginColumnAlteration(ctx context.Context, relation *object
 	if err != nil {
 		return nil, err
 	}
+	if err := r.detachTypedTables(ctx, relation); err != nil {
+		return nil, err
+	}
 	a := &columnAlteration{r, relation, name, "ALTER TABLE " + name, "COLUMN", map[string]storeColumn{}}
 	if relation.Kind == kindComposite {
 		a.prefix, a.noun = "ALTER TYPE "+name, "ATTRIBUTE"

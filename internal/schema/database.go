@@ -3,6 +3,7 @@ package schema
 import (
 	"context"
 	"fmt"
+	"regexp"
 
 	"github.com/jackc/pgx/v5"
 
@@ -62,4 +63,23 @@ func (d Database) Create(ctx context.Context, store *pgx.Conn) error {
 			d.Name, d.Encoding, d.Collate, err)
 	}
 	return nil
+}
+
+var asciiNamePattern = regexp.MustCompile(`^[ -~]+$`)
+
+// checkDatabaseName fails if the primary's database was renamed, because a database in use cannot be. At the start it finds
+// a rename that an earlier release has ignored. Only ASCII names are certain to have the same bytes in both shared catalogs.
+func (r *reconciler) checkDatabaseName(ctx context.Context) (err error) {
+	database := r.findChangedDatabase()
+	if database == nil || database.previous == nil {
+		return nil
+	}
+	oldName := database.previous.Name
+	if r.isStarting() && asciiNamePattern.MatchString(oldName) {
+		oldName, err = queryValue[string](ctx, r.conn, "SELECT current_database()::text")
+	}
+	if err != nil || oldName == database.Name || oldName == "" {
+		return err
+	}
+	return fmt.Errorf("%w: the primary's database %q was renamed to %q", ErrReseed, oldName, database.Name)
 }

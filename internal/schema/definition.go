@@ -48,6 +48,8 @@ type definition struct {
 	MemberDigests []string
 	// Expressions is the select list of all that an index or a partition key evaluates.
 	Expressions string
+	// Multirange names a range's multirange type. The fields for its constructors are not decoded here.
+	Multirange rangePart
 	// Bound is a link's partition bound, or empty for plain inheritance.
 	Bound string
 	// Reason says why a table is not published.
@@ -89,6 +91,8 @@ type relationDefinition struct {
 	// RowWriter is the xmin of a materialized view's row of pg_class, which every refresh writes.
 	RowWriter     uint32
 	IsUnpopulated bool
+	// OfType is the composite type of a typed table, as a relation, or 0.
+	OfType uint32
 }
 
 // columnDefinition also gives the base type of a domain and the subtype of a range.

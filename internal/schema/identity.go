@@ -57,6 +57,9 @@ func (r *reconciler) getStoreIdentity(ctx context.Context, o *object) (string, e
 	if err != nil || identity == "" {
 		return "", err
 	}
+	if objectType == "aggregate" { // That keyword would need (*) for an empty list of arguments.
+		objectType = "routine"
+	}
 	return strings.ToUpper(strings.TrimPrefix(objectType, "composite ")) + " " + identity, nil
 }
 
@@ -93,6 +96,9 @@ func (r *reconciler) finishCreation(ctx context.Context, o *object) error {
 	if err := r.setOwner(ctx, o); err != nil {
 		return err
 	}
+	if err := cmp.Or(r.renameRangeParts(ctx, o), r.restoreTypeModifiers(ctx, o)); err != nil {
+		return err
+	}
 	if o.Class == classRelation {
 		if err := r.finishRelation(ctx, o); err != nil {
 			return err
@@ -124,7 +130,7 @@ func (r *reconciler) setOwner(ctx context.Context, o *object) error {
 
 // alterIdentity follows a change of name, schema or owner.
 func (r *reconciler) alterIdentity(ctx context.Context, o *object) error {
-	if o.Name == o.previous.Name && o.Schema == o.previous.Schema && o.Owner == o.previous.Owner && !o.IsExcluded {
+	if !o.isRenamed() && o.Owner == o.previous.Owner && !o.IsExcluded {
 		return nil
 	}
 	if err := r.recordTypeRename(ctx, o); err != nil {
@@ -137,6 +143,21 @@ func (r *reconciler) alterIdentity(ctx context.Context, o *object) error {
 	if err := r.prepareChange(ctx, o); err != nil {
 		return err
 	}
+	if o.isRenamed() {
+		if err := r.runWithIndexTexts(ctx, o, func() error { return r.alterQualifiedName(ctx, o) }); err != nil {
+			return err
+		}
+	}
+	if o.Owner != o.previous.Owner {
+		return r.setOwner(ctx, o)
+	}
+	return nil
+}
+
+// isRenamed reports whether an existing object has a new name or schema.
+func (o *object) isRenamed() bool { return o.Name != o.previous.Name || o.Schema != o.previous.Schema }
+
+func (r *reconciler) alterQualifiedName(ctx context.Context, o *object) error {
 	if o.Name != o.previous.Name {
 		if err := r.renameObject(ctx, o); err != nil {
 			return err
@@ -150,9 +171,6 @@ func (r *reconciler) alterIdentity(ctx context.Context, o *object) error {
 		if err := r.execOn(ctx, "ALTER", o, "SET SCHEMA "+schema); err != nil {
 			return err
 		}
-	}
-	if o.Owner != o.previous.Owner {
-		return r.setOwner(ctx, o)
 	}
 	return nil
 }
@@ -183,10 +201,13 @@ RETURNING id`
 // recordTypeRename increases the Revision of each table for which renaming o changes how its own name, or a column's type,
 // collation or equality operator, is written.
 func (r *reconciler) recordTypeRename(ctx context.Context, o *object) error {
-	if o.Name == o.previous.Name && o.Schema == o.previous.Schema ||
-		!slices.Contains([]class{classSchema, classExtension, classCollation, classType, classRelation}, o.Class) {
+	if !o.isRenamed() || !slices.Contains([]class{classSchema, classExtension, classCollation, classType, classRelation}, o.Class) {
 		return nil
 	}
+	return r.reviseDependentTables(ctx, o)
+}
+
+func (r *reconciler) reviseDependentTables(ctx context.Context, o *object) error {
 	ids, err := queryRows(ctx, r.conn, pgx.RowTo[change.TableID], reviseDependentTablesSQL, systemCatalogs[o.Class].table, o.storeOID)
 	r.revisedTables = append(r.revisedTables, ids...)
 	return err

@@ -20,6 +20,10 @@ const (
 	retiredIndexPrefix  = "slipstream_drop_"
 )
 
+// AnalyzeCommand starts an ANALYZE that runs in an implicit transaction block. Outside a block it would
+// clear relhasindex of a partitioned table, because the store's indexes of such a table are not live.
+const AnalyzeCommand = "SELECT; ANALYZE"
+
 // storeIndex is an index as the store has it. The store finds a described index by its name.
 type storeIndex struct {
 	OID        uint32

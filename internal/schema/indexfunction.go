@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"slipstream/internal/sqltext"
@@ -51,7 +52,7 @@ func (r *reconciler) dropOutdatedIndexes(ctx context.Context) error {
 	isAffected = isAffected || r.canChangeResolution() || r.isStarting() // An earlier release can have accepted more functions.
 	changedFunctions := []uint32{}
 	for _, o := range slices.Concat(r.changed, r.dropped) {
-		if o.Class == classFunction && (o.previous == nil || o.Create != o.previous.Create) {
+		if o.Class == classFunction && (o.previous == nil || o.hasNewBody()) {
 			changedFunctions = append(changedFunctions, o.storeOID)
 		}
 	}
@@ -66,6 +67,14 @@ func (r *reconciler) dropOutdatedIndexes(ctx context.Context) error {
 		return err
 	}
 	return r.discardIndexes(ctx, "SELECT slipstream.list_outdated_indexes($1)", append(changedFunctions, reboundFunctions...))
+}
+
+// functionNamePattern matches the statement that creates a function, up to its list of parameters.
+var functionNamePattern = regexp.MustCompile(`^(?:"[^"]*"|[^"(])*`)
+
+// hasNewBody reports whether the statement of an existing function has changed in more than its name.
+func (o *object) hasNewBody() bool {
+	return functionNamePattern.ReplaceAllString(o.Create, "") != functionNamePattern.ReplaceAllString(o.previous.Create, "")
 }
 
 // hasNewRoleSchema reports whether a role has got the name of a schema, to which $user in a search path can then resolve.

@@ -205,9 +205,10 @@ func (m *maintainer) maintainIndexes(ctx context.Context, s session) error {
 
 // completeIndex runs both steps of buildIndex, each only if the store still lacks the index.
 func (m *maintainer) completeIndex(ctx context.Context, s session, oid uint32) error {
-	for range 2 {
+	for step := range 2 {
 		pending, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[pendingIndex], pendingIndexesSQL+" AND i.oid = $1", oid)
-		if len(pending) == 0 {
+		// A build can have run on a table that took the name meanwhile. The next search drops its result.
+		if len(pending) == 0 || step > 0 && pending[0].Built == "" {
 			return err
 		}
 		if err := m.buildIndex(ctx, s, pending[0]); err != nil {

@@ -143,7 +143,7 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 		r.add(o)
 	}
 	isWritten := e.Mode == modeSet || e.Mode == modePatch
-	if !isWritten && !r.payload.includes(o.writer) || e.IsRepeated && o.IsChecked {
+	if !isWritten && !r.payload.includes(o.writer) || e.IsRepeated && o.IsChecked && !o.isIncompleteAggregate() {
 		return nil
 	}
 	merged := e.merged

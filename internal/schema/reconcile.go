@@ -132,10 +132,11 @@ func (r *reconciler) touchTable(oid uint32) *tableChange {
 
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
-		r.checkStoreVersion, r.recordIndexedFunctions, r.reconcileRoles, r.removeForeignKeys, r.updateExtensions, r.dropObjects, r.checkRewrittenTables, r.reconcileObjects,
+		r.checkStoreVersion, r.checkDatabaseName, r.dropDisplacedObjects, r.recordIndexedFunctions, r.reconcileRoles,
+		r.removeForeignKeys, r.updateExtensions, r.dropObjects, r.retryFailedLinks, r.checkRewrittenTables, r.reconcileObjects,
 		r.dropOutdatedIndexes, r.followRowTypeChanges, r.discardIndexesOfEarlierRelease,
 		r.reconcileGrants, r.reconcileDomainNullability, r.checkScriptRelations,
-		r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.reconcileStatistics,
+		r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.attachTypedTables, r.reconcileStatistics,
 		r.reconcileConfiguration, r.reconcileBuiltinPrivileges, r.dropRetiredRoles, r.save, r.reconcileProxyRoles,
 		r.reconcileLoginTriggers, r.finishExclusion,
 	} {
@@ -264,12 +265,6 @@ func (r *reconciler) reconcileWork(ctx context.Context, work []*object) error {
 		}
 		work = failed
 	}
-	// A script creates tables together with views that group by their primary keys.
-	if len(work) > 0 && len(r.scripts.adoptable) > 0 && !r.isSeeding {
-		if err := r.reconcileTables(ctx); err != nil {
-			return err
-		}
-	}
 	for _, o := range work {
 		if _, err := reconcileNext(o, true); err != nil {
 			return err
@@ -363,11 +358,11 @@ func (r *reconciler) alterObject(ctx context.Context, o *object) error {
 	case classRelation:
 		err = r.alterRelation(ctx, o)
 	case classType:
-		err = r.alterLabels(ctx, o)
+		err = cmp.Or(r.alterLabels(ctx, o), r.renameRangeParts(ctx, o))
 	default:
 		err = r.alterStandalone(ctx, o)
 	}
-	if err != nil {
+	if err = cmp.Or(err, r.restoreTypeModifiers(ctx, o)); err != nil {
 		return err
 	}
 	return r.reconcilePrivileges(ctx, o, o.previous)

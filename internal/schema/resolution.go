@@ -124,7 +124,8 @@ func (r *reconciler) execAndCheck(ctx context.Context, o *object, statement stri
 			continue
 		}
 		run := func() error {
-			if err := r.exec(ctx, "%s", candidate.formatStatement(statement)); err != nil {
+			parse := func() error { return r.exec(ctx, "%s", candidate.formatStatement(statement)) }
+			if err := r.runWithDeclaredKeys(ctx, o.Bindings, statement, parse); err != nil {
 				return err
 			}
 			return check()

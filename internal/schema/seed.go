@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/change"
 	"slipstream/internal/schema/script"
 )
 
@@ -43,8 +44,14 @@ func CreateObjects(ctx context.Context, source, store *pgx.Conn, options Options
 	if err := setDefaultCompression(ctx, r.session); err != nil {
 		return SeedPlan{}, err
 	}
-	tables, err := LoadTables(ctx, store)
-	return SeedPlan{Tables: tables, IndexStatements: r.indexStatements}, err
+	plan := SeedPlan{IndexStatements: r.indexStatements}
+	for _, o := range r.changed {
+		if o.Class == classRelation && o.Member && o.isLeaf() {
+			plan.ExtensionTables = append(plan.ExtensionTables, change.TableID(o.OID))
+		}
+	}
+	plan.Tables, err = LoadTables(ctx, store)
+	return plan, err
 }
 
 func readDescriptions(ctx context.Context, source *pgx.Conn) ([]entry, error) {

@@ -189,7 +189,7 @@ func FillLookupIndex(ctx context.Context, store *pgx.Conn, table Table) error {
 
 // analyzeInstalledTables precedes any index build, because the planner needs the statistics at once.
 func analyzeInstalledTables(ctx context.Context, s session) error {
-	return processInstalledTables(ctx, s, false, "ANALYZE", "UPDATE slipstream.installed_table SET is_analyzed = true")
+	return processInstalledTables(ctx, s, false, AnalyzeCommand, "UPDATE slipstream.installed_table SET is_analyzed = true")
 }
 
 func vacuumInstalledTables(ctx context.Context, s session) error {

@@ -77,4 +77,6 @@ type SeedPlan struct {
 	// IndexStatements are run on the store, in any order, after the table's rows are copied.
 	// FinishSeed deals with an index whose error satisfies IsDefinitionFailure.
 	IndexStatements map[change.TableID][]string
+	// ExtensionTables are copied first, because their extension's input functions and index functions can read them.
+	ExtensionTables []change.TableID
 }

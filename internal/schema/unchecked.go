@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -39,6 +40,13 @@ func markChecked(entries []entry) error {
 // wasUnchecked reports whether the store's object was created without a comparison of its bindings.
 func (o *object) wasUnchecked() bool { return o.previous != nil && !o.previous.IsChecked }
 
+// movingAggregateClause is in the statement of every aggregate, unless an earlier release has left out its moving-aggregate mode.
+const movingAggregateClause = "MFINALFUNC_MODIFY"
+
+func (o *object) isIncompleteAggregate() bool {
+	return o.Class == classFunction && o.Kind == "a" && !strings.Contains(o.Create, movingAggregateClause)
+}
+
 // RequestUncheckedDefinitions has the primary describe again the objects that the store has not compared with its bindings:
 // those that release d656498 created, and those whose schema was renamed during deparsing. The descriptions arrive
 // through the change log, and Apply creates the objects again. It returns when ctx ends.
@@ -61,6 +69,8 @@ func (d *descriptionRequester) requestDueObjects(ctx context.Context, s session)
 		WHERE slipstream.is_unchecked(class, definition)
 		UNION SELECT class, oid, 0 FROM slipstream.object
 		WHERE class = 'extension' AND NOT definition ? 'memberDigests' OR class = 'type' AND definition ->> 'kind' = 'd' AND NOT definition ? 'notNull'
+			OR class = 'type' AND definition ->> 'kind' = 'r' AND NOT definition ? 'multirange'
+			OR class = 'function' AND definition ->> 'kind' = 'a' AND strpos(definition ->> 'create', '`+movingAggregateClause+`') = 0
 		ORDER BY oid`)
 	if len(unchecked) == 0 {
 		clear(d.dueTimes)

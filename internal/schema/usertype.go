@@ -16,8 +16,10 @@ func (r *reconciler) resolveReference(ctx context.Context, target reference) (st
 		return target.SQL, nil
 	}
 	o, err := r.find(ctx, objectKey{Class: target.Class, OID: target.OID})
-	if o == nil {
-		return target.SQL, err
+	if err != nil {
+		return "", err
+	} else if o == nil {
+		return r.omitRejectedModifier(ctx, target)
 	}
 	if o.storeOID == 0 || o.failure != "" && o.Kind != kindView {
 		return "", unsupportedError(fmt.Sprintf("%s is not replicated: %s", target.SQL, o.failure))

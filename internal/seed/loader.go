@@ -39,6 +39,7 @@ type loader struct {
 	snapshot        *scan.Snapshot
 	isFromPrimary   bool
 	indexStatements map[change.TableID][]string
+	extensionTables []change.TableID
 	// isLive means that apply is running on the store, and may rename a table at any time.
 	isLive bool
 	// sourceOIDs is set with isLive. It reveals a name that means another table on the source.
@@ -89,9 +90,11 @@ func (l *loader) load(ctx context.Context, tables []schema.Table) (changed []sch
 			if loads, err = l.prepareTables(ctx, tables); err != nil {
 				return err
 			}
-			for remaining := loads; len(remaining) > 0; remaining = resetAbortedLoads(remaining) {
-				if err := l.copyRanges(ctx, remaining, copied); err != nil {
-					return err
+			for _, remaining := range l.splitIntoPhases(loads) {
+				for ; len(remaining) > 0; remaining = resetAbortedLoads(remaining) {
+					if err := l.copyRanges(ctx, remaining, copied); err != nil {
+						return err
+					}
 				}
 			}
 			l.config.Progress.setPhase(phaseIndexing)
@@ -108,6 +111,19 @@ func (l *loader) load(ctx context.Context, tables []schema.Table) (changed []sch
 		}
 	}
 	return changed, nil
+}
+
+// splitIntoPhases returns the loads of extensionTables, and then the others.
+func (l *loader) splitIntoPhases(loads []*tableLoad) [2][]*tableLoad {
+	var members, others []*tableLoad
+	for _, load := range loads {
+		if slices.Contains(l.extensionTables, load.ID) {
+			members = append(members, load)
+		} else {
+			others = append(others, load)
+		}
+	}
+	return [2][]*tableLoad{members, others}
 }
 
 func (l *loader) connectStore(ctx context.Context) (*pgx.Conn, error) {

@@ -76,7 +76,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 			return &source{snapshot: snapshot}, err
 		},
 		openPeer: func(ctx context.Context, address string) (*source, error) {
-			snapshot, err := scan.OpenPeer(ctx, config.PrimaryDSN, address, config.MinimumPosition)
+			snapshot, err := openSeedPeer(ctx, config, address)
 			return &source{snapshot: snapshot}, err
 		},
 	}
@@ -96,6 +96,36 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		}
 		config.Logger.Warn("repeating the seed", "source", opened.name, "reason", err)
 	}
+}
+
+const majorVersionSQL = "SELECT pg_catalog.current_setting('server_version_num')::integer / 10000"
+
+// openSeedPeer takes the snapshot of a peer that can also supply definitions.
+func openSeedPeer(ctx context.Context, config Config, address string) (*scan.Snapshot, error) {
+	var storeVersion int
+	if err := useStore(ctx, config, maintenanceDatabase, func(store *pgx.Conn) error { return store.QueryRow(ctx, majorVersionSQL).Scan(&storeVersion) }); err != nil {
+		return nil, err
+	}
+	snapshot, err := scan.OpenPeer(ctx, config.PrimaryDSN, address, config.MinimumPosition)
+	if err != nil {
+		return nil, err
+	}
+	if err := snapshot.RunMonitored(ctx, func(ctx context.Context) error {
+		return snapshot.QueryCatalog(ctx, func(peer *pgx.Conn) error { return checkPeerVersion(ctx, peer, storeVersion) })
+	}); err != nil {
+		snapshot.Close()
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// checkPeerVersion rejects a peer of a later major version, which deparses definitions with syntax that the store lacks.
+func checkPeerVersion(ctx context.Context, peer *pgx.Conn, storeVersion int) error {
+	var peerVersion int
+	if err := peer.QueryRow(ctx, majorVersionSQL).Scan(&peerVersion); err != nil || peerVersion <= storeVersion {
+		return err
+	}
+	return fmt.Errorf("its PostgreSQL %d is newer than this replica's %d", peerVersion, storeVersion)
 }
 
 // seedFrom closes snapshot.
@@ -132,7 +162,8 @@ func seedFrom(ctx context.Context, config Config, sourceName string, snapshot *s
 			tables = append(tables, table)
 		}
 	}
-	loader := &loader{config: config, database: database.Name, snapshot: snapshot, isFromPrimary: sourceName == primarySourceName, indexStatements: plan.IndexStatements}
+	loader := &loader{config: config, database: database.Name, snapshot: snapshot, isFromPrimary: sourceName == primarySourceName,
+		indexStatements: plan.IndexStatements, extensionTables: plan.ExtensionTables}
 	changed, err := loader.load(ctx, tables)
 	if err != nil {
 		return Result{}, fmt.Errorf("copy from the %s: %w", sourceName, err)
@@ -183,7 +214,7 @@ func analyzeParents(ctx context.Context, store *pgx.Conn) error {
 		return err
 	}
 	for _, name := range names {
-		if _, err := store.Exec(ctx, "ANALYZE "+name); schema.IgnoreRowFailure(err) != nil {
+		if _, err := store.Exec(ctx, schema.AnalyzeCommand+" "+name); schema.IgnoreRowFailure(err) != nil {
 			return err
 		}
 	}

@@ -61,6 +61,21 @@ BEGIN
     END IF;
 END $$;
 
+-- Inserts the row of a primary key or unique constraint, without dependencies, and returns its OID.
+CREATE OR REPLACE FUNCTION slipstream.insert_key_constraint(table_oid oid, index_oid oid, constraint_name name, constraint_type text, key_columns int2[])
+RETURNS oid LANGUAGE plpgsql AS $$
+DECLARE
+    constraint_oid oid := pg_nextoid('pg_constraint', 'oid', 'pg_constraint_oid_index');
+BEGIN
+    INSERT INTO pg_constraint SELECT * FROM jsonb_populate_record(NULL::pg_constraint, jsonb_build_object(
+        'oid', constraint_oid, 'conname', constraint_name, 'connamespace', (SELECT relnamespace FROM pg_class WHERE oid = table_oid), 'contype', constraint_type,
+        'conrelid', table_oid, 'conindid', index_oid, 'conkey', key_columns)
+        || '{"condeferrable": false, "condeferred": false, "conenforced": true, "convalidated": true, "contypid": 0,
+             "conparentid": 0, "confrelid": 0, "confupdtype": " ", "confdeltype": " ", "confmatchtype": " ",
+             "conislocal": true, "coninhcount": 0, "connoinherit": true, "conperiod": false}');
+    RETURN constraint_oid;
+END $$;
+
 -- Sets what an index enforces and which constraint it shows as, without rebuilding it. The
 -- primary has already verified the rows. The constraint depends on the index, so it goes with it.
 CREATE OR REPLACE FUNCTION slipstream.set_index_role(index_oid oid, is_unique boolean, constraint_type text) RETURNS void LANGUAGE plpgsql AS $$
@@ -87,13 +102,7 @@ BEGIN
         DELETE FROM pg_depend WHERE classid = 'pg_constraint'::regclass AND objid = existing.oid;
         DELETE FROM pg_depend WHERE refclassid = 'pg_constraint'::regclass AND refobjid = existing.oid;
     ELSIF constraint_type <> '' THEN
-        constraint_oid := pg_nextoid('pg_constraint', 'oid', 'pg_constraint_oid_index');
-        INSERT INTO pg_constraint SELECT * FROM jsonb_populate_record(NULL::pg_constraint, jsonb_build_object(
-            'oid', constraint_oid, 'conname', c.relname, 'connamespace', c.relnamespace, 'contype', constraint_type,
-            'conrelid', i.indrelid, 'conindid', index_oid, 'conkey', (i.indkey::int2[])[0:i.indnkeyatts - 1])
-            || '{"condeferrable": false, "condeferred": false, "conenforced": true, "convalidated": true, "contypid": 0,
-                 "conparentid": 0, "confrelid": 0, "confupdtype": " ", "confdeltype": " ", "confmatchtype": " ",
-                 "conislocal": true, "coninhcount": 0, "connoinherit": true, "conperiod": false}');
+        constraint_oid := slipstream.insert_key_constraint(i.indrelid, index_oid, c.relname, constraint_type, (i.indkey::int2[])[0:i.indnkeyatts - 1]);
         INSERT INTO pg_depend VALUES ('pg_constraint'::regclass, constraint_oid, 0, 'pg_class'::regclass, index_oid, 0, 'a');
     END IF;
 END $$;

@@ -22,7 +22,7 @@ const (
 const listOutdatedParentsSQL = `
 WITH RECURSIVE descendant(parent, oid) AS (
 	SELECT inhparent, inhrelid FROM pg_inherits UNION SELECT parent, inhrelid FROM descendant JOIN pg_inherits ON inhparent = oid)
-SELECT concat('ANALYZE (SKIP_LOCKED) ', CASE WHEN current_setting('server_version_num')::int >= 180000 THEN 'ONLY ' END, p.oid::regclass)
+SELECT concat('` + schema.AnalyzeCommand + ` (SKIP_LOCKED) ', CASE WHEN current_setting('server_version_num')::int >= 180000 THEN 'ONLY ' END, p.oid::regclass)
 FROM descendant d JOIN pg_class p ON p.oid = parent JOIN pg_class c ON c.oid = d.oid
 WHERE c.relkind = 'r' AND c.reltuples > 0 AND current_setting('autovacuum')::bool
 GROUP BY p.oid, p.relkind, p.reltuples

@@ -87,6 +87,10 @@ BEGIN
                     'type', CASE typtype WHEN 'd' THEN jsonb_build_object('id', typbasetype::bigint, 'modifier', typtypmod) END)),
                 jsonb_build_object('owner', typowner::bigint)
             FROM pg_type WHERE typtype IN ('e', 'd', 'r')
+        UNION ALL SELECT 'type', tableoid, xmin, (SELECT rngtypid FROM pg_range WHERE rngmultitypid = oid), 0::bigint, 0::oid,
+                (SELECT r.typnamespace FROM pg_range JOIN pg_type r ON r.oid = rngtypid WHERE rngmultitypid = m.oid),
+                jsonb_build_object('multirange', jsonb_build_object('name', typname, 'schema', typnamespace::bigint)), NULL::jsonb
+            FROM pg_type m WHERE typtype = 'm'
         UNION ALL SELECT 'label', tableoid, xmin, oid, 0::bigint, enumtypid, (SELECT typnamespace FROM pg_type WHERE oid = enumtypid),
                 jsonb_build_object('name', enumlabel, 'sequence', enumsortorder), NULL::jsonb
             FROM pg_enum

@@ -40,6 +40,13 @@ CREATE OR REPLACE FUNCTION slipstream.describe_bindings(catalog regclass, object
         'majorVersion', current_setting('server_version_num')::integer / 10000)
 $$;
 
+CREATE OR REPLACE FUNCTION slipstream.describe_view_query(view_oid oid, own_only boolean) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT jsonb_build_object('query', slipstream.deparse_view(view_oid), 'version', slipstream.hash_text(ev_action))
+            || slipstream.describe_bindings('pg_class', view_oid, 0)
+        FROM pg_rewrite WHERE ev_class = view_oid AND rulename = '_RETURN' AND (NOT own_only OR slipstream.is_own(xmin)));
+END $$;
+
 -- Relations with their columns and inheritance links.
 CREATE OR REPLACE FUNCTION slipstream.describe_relations(oids oid[], own_only boolean) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -48,12 +55,10 @@ BEGIN
         || jsonb_build_object('kind', relkind, 'privileges', slipstream.describe_privileges(relacl),
             'member', CASE relkind WHEN 'c' THEN slipstream.is_extension_member('pg_type', reltype) ELSE slipstream.is_extension_member('pg_class', c.oid) END,
             'isPreexisting', own_only AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1 AND NOT slipstream.is_own(xmin) OFFSET 0),
-            'rowSecurity', relrowsecurity, 'forceRowSecurity', relforcerowsecurity)
+            'rowSecurity', relrowsecurity, 'forceRowSecurity', relforcerowsecurity,
+            'ofType', CASE WHEN reloftype <> 0 THEN (SELECT typrelid::bigint FROM pg_type WHERE oid = reloftype) END)
         || CASE relkind
-        WHEN 'v' THEN jsonb_build_object('options', reloptions) || coalesce((
-            SELECT jsonb_build_object('query', slipstream.deparse_view(c.oid), 'version', slipstream.hash_text(ev_action))
-                || slipstream.describe_bindings('pg_class', c.oid, 0) FROM pg_rewrite w
-            WHERE ev_class = c.oid AND rulename = '_RETURN' AND (NOT own_only OR slipstream.is_own(w.xmin))), '{}')
+        WHEN 'v' THEN jsonb_build_object('options', reloptions) || coalesce(slipstream.describe_view_query(c.oid, own_only), '{}')
         WHEN 'p' THEN (
             SELECT slipstream.describe_bindings('pg_class', c.oid, 0) || jsonb_build_object(
                 'partitionKey', slipstream.deparse_partition_key(c.oid), 'expressions', slipstream.deparse_expression(partexprs, c.oid),
@@ -67,6 +72,10 @@ BEGIN
             FROM pg_sequence s WHERE seqrelid = c.oid)
         ELSE '{}' END)
     FROM pg_class c WHERE c.oid = ANY (oids) AND (NOT own_only OR slipstream.is_own(c.xmin));
+
+    RETURN QUERY -- CREATE OR REPLACE RULE "_RETURN" writes only pg_rewrite.
+    SELECT slipstream.make_entry('patch', 'relation', c.oid, 0, 0::oid, definition) FROM pg_class c, slipstream.describe_view_query(c.oid, true) definition
+    WHERE own_only AND c.oid = ANY (oids) AND relkind = 'v' AND NOT slipstream.is_own(c.xmin) AND definition IS NOT NULL;
 
     RETURN QUERY
     SELECT slipstream.make_entry('set', 'column', attrelid, attnum, attrelid, jsonb_build_object(
@@ -180,6 +189,7 @@ BEGIN
                 'collation', slipstream.refer_to_collation(typcollation), 'notNull', typnotnull)
             WHEN 'r' THEN (SELECT jsonb_build_object('type', slipstream.refer_to_type(rngsubtype, -1),
                 'collation', slipstream.refer_to_collation(rngcollation), 'parameters', slipstream.get_range_parameters(t.oid))
+                    || slipstream.describe_range_parts(t.oid, own_only)
                 FROM pg_range WHERE rngtypid = t.oid)
             ELSE '{}' END)
         FROM pg_type t WHERE t.oid = ANY (oids) AND typtype IN ('e', 'd', 'r') AND slipstream.is_user_object(t.oid, typnamespace)
@@ -225,6 +235,7 @@ BEGIN
             || slipstream.describe_bindings(catalog, o.oid, 0)
             || jsonb_build_object('create', slipstream.get_create_statement(class, o.oid),
                 'version', CASE class WHEN 'configuration' THEN slipstream.hash_mappings(o.oid) END,
+                'signature', CASE class WHEN 'operator' THEN o.oid::regoperator::text END,
                 'member', is_member OR class = 'collation' AND schema_oid = 11, 'parameters', CASE class
                 WHEN 'operator' THEN (SELECT format('(%s) RETURNS %s', concat_ws(', ', nullif(oprleft, 0)::regtype, oprright::regtype), oprresult::regtype)
                     FROM pg_operator WHERE oid = o.oid)

@@ -26,7 +26,7 @@ LANGUAGE sql STABLE SET enable_seqscan = on AS $$
     WITH written(catalog, oid) AS (
         SELECT DISTINCT catalog, oid FROM (
             SELECT tableoid, oid, xmin FROM pg_class UNION ALL SELECT 'pg_class'::regclass::oid, attrelid, xmin FROM pg_attribute
-            UNION ALL SELECT 'pg_class'::regclass::oid, indrelid, xmin FROM pg_index
+            UNION ALL SELECT 'pg_class'::regclass::oid, indrelid, xmin FROM pg_index UNION ALL SELECT 'pg_class'::regclass::oid, ev_class, xmin FROM pg_rewrite
             UNION ALL SELECT tableoid, oid, xmin FROM pg_type UNION ALL SELECT 'pg_type'::regclass::oid, enumtypid, xmin FROM pg_enum
             UNION ALL SELECT tableoid, oid, xmin FROM pg_constraint WHERE contypid <> 0
             UNION ALL SELECT tableoid, oid, xmin FROM pg_policy UNION ALL SELECT tableoid, oid, xmin FROM pg_proc

@@ -141,7 +141,7 @@ BEGIN
         UNION SELECT d.refclassid, d.refobjid FROM command c, LATERAL (
                 SELECT * FROM pg_depend WHERE classid = c.classid AND objid = c.objid OFFSET 0) d
             WHERE c.classid = 'pg_extension'::regclass
-        UNION SELECT * FROM slipstream.list_written_objects() WHERE tag IN ('CREATE EXTENSION', 'ALTER EXTENSION')
+        UNION SELECT * FROM slipstream.list_written_objects() WHERE tag IN ('CREATE EXTENSION', 'ALTER EXTENSION') AND EXISTS (TABLE command)
         UNION SELECT 'pg_ts_config'::regclass::oid, objid FROM command WHERE classid = 'pg_ts_config_map'::regclass) touched;
     IF oids IS NULL AND tag <> 'CREATE SCHEMA' THEN
         excluded_tables := CASE WHEN tag = 'ALTER TABLE' THEN slipstream.list_tables_altered_by_script() END;
@@ -178,6 +178,13 @@ BEGIN
         excluded_tables := ARRAY(SELECT DISTINCT objid FROM pg_event_trigger_ddl_commands() WHERE CASE
             WHEN object_type = 'table' AND schema_name IN ('pg_catalog', 'information_schema', 'slipstream')
                 AND object_identity NOT IN ('slipstream.heartbeat', 'slipstream.schema_change') THEN slipstream.is_published_in_snapshot(objid) END);
+    END IF;
+    IF tag IN ('ALTER TYPE', 'ALTER FUNCTION', 'ALTER ROUTINE', 'ALTER EXTENSION') THEN
+        entries := entries || ARRAY(SELECT slipstream.capture_range_parts(oids));
+    END IF;
+    IF tag IN ('CREATE TABLE', 'CREATE FOREIGN TABLE', 'CREATE SCHEMA') THEN -- LIKE copies comments.
+        entries := entries || ARRAY(SELECT slipstream.describe_comments(ARRAY[objoid], objsubid) FROM pg_description
+            WHERE objoid = ANY (relations) AND classoid = 'pg_class'::regclass AND slipstream.filter_relations(ARRAY[objoid], 'rpf') <> '{}');
     END IF;
     IF tag IN ('CREATE OPERATOR CLASS', 'CREATE CAST') THEN
         rechecked_tables := slipstream.find_all_type_users(ARRAY(

@@ -43,11 +43,15 @@ BEGIN
         RETURN (SELECT format('CREATE OR REPLACE AGGREGATE %s.%I(%s) (%s)', pronamespace::regnamespace, proname,
             coalesce(nullif(pg_get_function_arguments(p.oid), ''), '*'), concat_ws(', ',
                 'SFUNC = ' || aggtransfn::text, 'STYPE = ' || aggtranstype::regtype::text,
-                'INITCOND = ' || quote_literal(agginitval),
+                'SSPACE = ' || aggtransspace::text, 'INITCOND = ' || quote_literal(agginitval),
                 'FINALFUNC = ' || nullif(aggfinalfn::text, '-'), CASE WHEN aggfinalextra THEN 'FINALFUNC_EXTRA' END,
                 'FINALFUNC_MODIFY = ' || CASE aggfinalmodify WHEN 'r' THEN 'READ_ONLY' WHEN 's' THEN 'SHAREABLE' ELSE 'READ_WRITE' END,
                 'COMBINEFUNC = ' || nullif(aggcombinefn::text, '-'),
                 'SERIALFUNC = ' || nullif(aggserialfn::text, '-'), 'DESERIALFUNC = ' || nullif(aggdeserialfn::text, '-'),
+                'MSFUNC = ' || nullif(aggmtransfn::text, '-'), 'MINVFUNC = ' || nullif(aggminvtransfn::text, '-'),
+                'MSTYPE = ' || nullif(aggmtranstype, 0)::regtype::text, 'MSSPACE = ' || aggmtransspace::text, 'MINITCOND = ' || quote_literal(aggminitval),
+                'MFINALFUNC = ' || nullif(aggmfinalfn::text, '-'), CASE WHEN aggmfinalextra THEN 'MFINALFUNC_EXTRA' END,
+                'MFINALFUNC_MODIFY = ' || CASE aggmfinalmodify WHEN 'r' THEN 'READ_ONLY' WHEN 's' THEN 'SHAREABLE' ELSE 'READ_WRITE' END,
                 'PARALLEL = ' || CASE proparallel WHEN 's' THEN 'SAFE' WHEN 'r' THEN 'RESTRICTED' ELSE 'UNSAFE' END,
                 CASE aggkind WHEN 'h' THEN 'HYPOTHETICAL' END))
             FROM pg_aggregate JOIN pg_proc p ON p.oid = aggfnoid WHERE p.oid = object_oid);
@@ -88,4 +92,15 @@ CREATE OR REPLACE FUNCTION slipstream.get_range_parameters(type_oid oid) RETURNS
     SELECT concat_ws(', ', (SELECT format('SUBTYPE_OPCLASS = %s.%I', opcnamespace::regnamespace, opcname) FROM pg_opclass WHERE oid = rngsubopc),
         'MULTIRANGE_TYPE_NAME = ' || rngmultitypid::regtype::text, 'CANONICAL = ' || nullif(rngcanonical::text, '-'))
     FROM pg_range WHERE rngtypid = type_oid
+$$;
+
+-- The multirange type and the constructors of a range type, each with the field of the range's description that names it.
+CREATE OR REPLACE FUNCTION slipstream.list_range_parts(range_oid oid)
+RETURNS TABLE (field text, catalog oid, part_oid oid, part_name name, schema_oid oid, row_xmin xid) LANGUAGE sql STABLE AS $$
+    SELECT 'multirange', t.tableoid, t.oid, typname, typnamespace, t.xmin FROM pg_range JOIN pg_type t ON t.oid = rngmultitypid WHERE rngtypid = range_oid
+    UNION ALL
+    SELECT prosrc, p.tableoid, p.oid, proname, pronamespace, p.xmin FROM pg_range, LATERAL (
+            SELECT * FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (ARRAY[rngtypid, rngmultitypid]) OFFSET 0) d
+        JOIN pg_proc p ON p.oid = objid
+    WHERE rngtypid = range_oid AND classid = 'pg_proc'::regclass AND deptype = 'i'
 $$;
