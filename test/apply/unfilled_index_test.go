@@ -15,7 +15,8 @@ func TestIndexesOfChangingKeysAreComplete(t *testing.T) {
 		checksStorage("former_key", "CREATE TABLE large (id int PRIMARY KEY, code int NOT NULL, note text); INSERT INTO large SELECT n, n, repeat('x', 1900) FROM generate_series(1, 18000) n",
 			`CREATE UNIQUE INDEX by_code ON large (code); ALTER TABLE large REPLICA IDENTITY USING INDEX by_code;
 			ALTER TABLE large DROP CONSTRAINT large_pkey, ADD PRIMARY KEY (id, code); ALTER TABLE large REPLICA IDENTITY DEFAULT`),
-		{"new_collation", `CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+		{"new_collation", `DO $$ BEGIN CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+			EXCEPTION WHEN feature_not_supported THEN CREATE COLLATION caseless FROM "C"; END $$;
 			CREATE TABLE port (code text COLLATE caseless PRIMARY KEY, fee int); INSERT INTO port VALUES ('a', 1)`, func(s *scenario) {
 			s.mayCopyTables = true
 			s.exec(`ALTER TABLE port ALTER code TYPE text COLLATE "C", ALTER fee TYPE bigint; INSERT INTO port VALUES ('A', 2);
