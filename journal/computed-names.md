@@ -13,4 +13,5 @@ If the code also sets `client_min_messages`, any changed name is a conflict, and
 
 **Tests.** `TestChangedDefinitionWithAComputedNameEndsItsReaders`, `TestComputedTransactionColumnIsRefused`.
 
-**Cost.** Each computed statement is printed twice.
+**Cost.** Each computed statement is printed twice. A call with one `EXECUTE` took 0.57 ms instead of 0.24 ms, and one with 100 took 3.3 ms instead of 0.95 ms
+(best of 8 runs of 100, one client, a loaded machine).

@@ -12,4 +12,5 @@ PostgreSQL 15 committed a write. The unnamed statement did the same after a refu
 
 **Test.** `TestReplacedStatementReadsAPublishedSnapshot`.
 
-**Cost.** One more Parse for each such Bind, and one more local round trip to commit a `SELECT set_config(...)`.
+**Cost.** One more Parse for each such Bind, and one more local round trip to commit a `SELECT set_config(...)`, which took 0.20 ms instead of 0.08 ms
+(best of 8 runs of 100, one client, a loaded machine).

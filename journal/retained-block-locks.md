@@ -10,4 +10,4 @@ Found by an independent tester (a model). DDL on one table cancelled an autocomm
 
 **Test.** `TestQueryHoldsNoLockOfAnEarlierTransaction`.
 
-**Cost.** A session that alternates between different short queries imports a snapshot for each.
+**Cost.** A session that alternates between different short queries imports a snapshot for each. A pair took 173 µs instead of 141 µs (best of 8 runs of 100, one client, a loaded machine).

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,16 +39,7 @@ func (s *session) prepareAnalysis(prepared *preparedStatement, queue func(separa
 		}
 		return
 	}
-	if !s.readSettings() {
-		return
-	}
-	demands := newQueryDemands()
-	demands.isAnalysis, demands.possible = true, latestDemand
-	if current := s.block.Load(); current.hasTransactionSnapshot() {
-		demands.analysisRefusal = current.lease.CheckDemand(s.getDemand(snapshot.AnyStaleness), s.getStatementStart())
-	} else {
-		demands.analysisRefusal = s.waitForDemand(s.getDemand(s.server.DefaultMaxStaleness()))
-	}
+	demands := s.waitForDefinitions()
 	if s.hasError || !s.ensureBlock() {
 		return
 	}
@@ -57,6 +49,43 @@ func (s *session) prepareAnalysis(prepared *preparedStatement, queue func(separa
 	}
 	queue(analysis{s.server.config.Publisher.CatalogRevision(), s.getStatementStart()})
 	b.requests[len(b.requests)-1].demands = demands
+}
+
+// waitForDefinitions precedes a request that reads definitions but no rows, and returns its demands.
+func (s *session) waitForDefinitions() *queryDemands {
+	if !s.readSettings() {
+		return nil
+	}
+	demands := newQueryDemands()
+	demands.isAnalysis, demands.possible = true, latestDemand
+	if current := s.block.Load(); current.hasTransactionSnapshot() {
+		demands.analysisRefusal = current.lease.CheckDemand(s.getDemand(snapshot.AnyStaleness), s.getStatementStart())
+	} else {
+		demands.analysisRefusal = s.waitForDemand(s.getDemand(s.server.DefaultMaxStaleness()))
+	}
+	return demands
+}
+
+// catalogSettings holds the settings whose values the store looks up in its catalog. SET SESSION AUTHORIZATION reads as "authorization".
+var catalogSettings = strings.Fields("role authorization session_authorization default_text_search_config")
+
+// prepareCatalogSettings treats a Setting like an analysis if it assigns one of catalogSettings.
+func (s *session) prepareCatalogSettings(assignments []statement.Assignment) bool {
+	if slices.ContainsFunc(assignments, func(assignment statement.Assignment) bool {
+		return !assignment.IsReset && slices.Contains(catalogSettings, statement.LowerASCII(assignment.Name.Value))
+	}) {
+		s.backend.demands = s.waitForDefinitions()
+		s.isRoleUnchecked = s.isRoleUnchecked || !s.hasError && s.backend.demands.analysisRefusal != nil
+	}
+	return !s.hasError
+}
+
+// queueRoleCheck follows the import of a snapshot. It fails the group if the session may not have its unchecked role.
+func (s *session) queueRoleCheck() {
+	if s.isRoleUnchecked {
+		s.backend.queueRowQuery("SELECT pg_catalog.set_config('role', slipstream.current_setting('role', false), true)",
+			func([]string) { s.isRoleUnchecked = false })
+	}
 }
 
 // recordAnalysis keeps what checkParameterTypes needs of a separately parsed statement.

@@ -23,9 +23,7 @@ const (
 	beginStagingSQL = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY"
 )
 
-var verifySQL = "SELECT pg_catalog.pg_current_xact_id_if_assigned(), slipstream.current_setting('transaction_read_only', false), " +
-	"slipstream.current_setting('transaction_isolation', false), slipstream.current_setting('" +
-	strings.Join(settingNames[:], "', false), slipstream.current_setting('") + "', false), (" + heldCursorsSQL + ")"
+var verifySQL = "SELECT * FROM slipstream.describe_transaction('" + strings.Join(settingNames[:], "', '") + "')"
 
 // block is a read-only transaction block in a session's backend. A reading block has imported the
 // snapshot of its lease. A staging block has no lease, and runs only statements that read no data.
@@ -255,6 +253,7 @@ func (s *session) beginRead(demand snapshot.Demand) {
 	if s.openReadingBlock(next, next.lease.SnapshotID()); !s.hasError {
 		s.attempt.begin(&s.backend, prologue)
 		s.acceptDemands()
+		s.queueRoleCheck()
 	}
 }
 
@@ -364,6 +363,8 @@ func (s *session) importClientSnapshot(snapshotID string) {
 		return
 	}
 	s.openReadingBlock(next, snapshotID)
+	// Guards run only in planning, and the session's plans may be from a newer snapshot.
+	s.backend.queueCommand(command{sql: "DISCARD PLANS"}, responseDiscard)
 	if !s.drain() {
 		s.rollbackBlock()
 	}

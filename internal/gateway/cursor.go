@@ -8,10 +8,6 @@ import (
 	"slipstream/internal/gateway/statement"
 )
 
-// heldCursorsSQL identifies WITH HOLD cursors by name and creation time. It returns one list.
-const heldCursorsSQL = `SELECT pg_catalog.string_agg(pg_catalog.md5(pg_catalog.concat(pg_catalog.md5(pg_catalog.timestamptz_send(creation_time)), name)), ' ')
-	FROM pg_catalog.pg_cursor() WHERE is_holdable`
-
 // materializeCursor runs after the rewritten DECLARE has been queued.
 //
 // COMMIT runs the query of each new WITH HOLD cursor, after all checks of the gateway. So the gateway rewrites
@@ -21,7 +17,7 @@ func (s *session) materializeCursor(declaration *statement.Statement) {
 	b.queueCommand(command{sql: "MOVE ALL IN " + declaration.HeldCursor}, responseForwardNotices)
 	b.queueCommand(command{sql: "MOVE ABSOLUTE 0 IN " + declaration.HeldCursor}, responseDiscard)
 	s.queueSnapshotCheck()
-	lookup := command{heldCursorsSQL + " AND pg_catalog.texteqname(name, $1)", noParameterTypes, encodeSingleArgument(declaration.Name)}
+	lookup := command{"SELECT slipstream.list_held_cursors($1)", noParameterTypes, encodeSingleArgument(declaration.Name)}
 	b.queueCommand(lookup, responseDiscard).consume = func(body []byte) {
 		if s.materializedCursors == nil {
 			s.materializedCursors = map[string]string{}
@@ -40,7 +36,7 @@ func (s *session) isHeldCursor(name string) bool {
 	return false
 }
 
-// checkHeldCursors reports whether every cursor in a result of heldCursorsSQL is materialized.
+// checkHeldCursors reports whether every cursor in a result of slipstream.list_held_cursors is materialized.
 func (s *session) checkHeldCursors(list string) bool {
 	existing := strings.Fields(list)
 	maps.DeleteFunc(s.materializedCursors, func(cursor, _ string) bool { return !slices.Contains(existing, cursor) })

@@ -2,7 +2,7 @@
 -- the built-in functions. The replica's own superuser sessions still see an ordinary server.
 CREATE OR REPLACE FUNCTION pg_catalog.pg_is_in_recovery() RETURNS boolean
 LANGUAGE sql VOLATILE PARALLEL SAFE
-AS $$SELECT pg_catalog.current_setting('is_superuser') OPERATOR(pg_catalog.<>) 'on'$$;
+AS $$SELECT slipstream.current_setting('is_superuser', false) OPERATOR(pg_catalog.<>) 'on'$$;
 
 DO $install$
 DECLARE
@@ -29,6 +29,29 @@ BEGIN
     END LOOP;
 END
 $install$;
+
+-- Identifies the WITH HOLD cursor cursor_name, or all of them for NULL, by name and creation time.
+CREATE OR REPLACE FUNCTION slipstream.list_held_cursors(cursor_name name) RETURNS text
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT string_agg(md5(concat(md5(timestamptz_send(creation_time)), name)), ' ')
+        FROM pg_cursor() WHERE is_holdable AND (name = cursor_name) IS NOT FALSE);
+END $$;
+
+-- The state that the gateway verifies. It does not depend on the client's privileges on built-in objects.
+CREATE OR REPLACE FUNCTION slipstream.describe_transaction(VARIADIC setting_names text[], OUT transaction_id text, OUT read_only text,
+    OUT isolation text, OUT setting_1 text, OUT setting_2 text, OUT setting_3 text, OUT setting_4 text, OUT held_cursors text)
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    transaction_id := pg_current_xact_id_if_assigned();
+    read_only := slipstream.current_setting('transaction_read_only', false);
+    isolation := slipstream.current_setting('transaction_isolation', false);
+    setting_1 := slipstream.current_setting(setting_names[1], false);
+    setting_2 := slipstream.current_setting(setting_names[2], false);
+    setting_3 := slipstream.current_setting(setting_names[3], false);
+    setting_4 := slipstream.current_setting(setting_names[4], false);
+    held_cursors := slipstream.list_held_cursors(NULL);
+END $$;
 
 -- Until slipstream.end_trace, makes the backend send the gateway each new query tree and plan, and each LISTEN and NOTIFY.
 -- It keeps them out of the store's log.
@@ -70,8 +93,6 @@ END $$;
 
 -- The planner reduces a call with a constant name to the built-in function or to a constant.
 -- A slipstream.max_staleness that nobody has stated ends with a space.
-CREATE OR REPLACE FUNCTION slipstream.current_setting(text, boolean) RETURNS text
-LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'show_config_by_name_missing_ok';
 CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text, boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
 RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on'
     WHEN $1 OPERATOR(pg_catalog.=) 'slipstream.max_staleness' THEN pg_catalog.rtrim(slipstream.current_setting($1, $2))

@@ -162,3 +162,28 @@ func TestFailedParseIsRepeatedOnTheNewestDefinitions(t *testing.T) {
 	client.expectGroup("I", &pgproto3.Parse{Name: "first", Query: readCounter}, &pgproto3.Parse{Name: "second", Query: "SELECT '{1}'::late[]"})
 	client.expect("EXECUTE first; EXECUTE second", "1 {1} I")
 }
+
+func TestSetRoleMeetsTheDemand(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	client := r.connect(longWaitKeywords, "slipstream.max_staleness=0")
+	r.expectAfterCommit(client, "CREATE ROLE tenant ROLE reader", "I", &pgproto3.Query{String: "SET ROLE tenant; RESET ROLE"})
+	r.expectAfterCommit(client, "CREATE ROLE auditor ROLE reader", "auditor I",
+		append(makeExtendedQuery("SELECT set_config($1, $2, true)", "role", "auditor"), &pgproto3.Sync{})...)
+	r.expectAfterCommit(client, "REVOKE tenant FROM reader", "!42501 I", &pgproto3.Query{String: "SET ROLE tenant"})
+
+	r.isPartitioned.Store(true)
+	client.expect("SET slipstream.wait_timeout = 0; SET ROLE auditor", "I")
+	client.expect("SET ROLE missing", "!72000 I")
+	r.define("REVOKE auditor FROM reader")
+	r.isPartitioned.Store(false)
+	client.expect("RESET slipstream.wait_timeout; COMMIT; SELECT", "!42501 I")
+	client.expect("RESET ROLE; "+readCounter, "1 I")
+}
+
+func TestSessionDemandUnderALocalValueAppliesAfterTheCommit(t *testing.T) {
+	t.Parallel()
+	client := startReplica(t).connect(noWaitKeywords)
+	client.expect("DO $$ BEGIN SET slipstream.min_lsn = 'F/0'; SET LOCAL slipstream.min_lsn = '0/0'; END $$", "I")
+	client.expect(readCounter, "!72000 I")
+}

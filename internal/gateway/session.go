@@ -57,10 +57,12 @@ type session struct {
 	attempt     readAttempt
 	settings    sessionSettings
 	dialect     statement.Dialect
-	// materializedCursors holds the names of the WITH HOLD cursors, by their element in heldCursorsSQL.
+	// materializedCursors holds the names of the WITH HOLD cursors, by their element in slipstream.list_held_cursors.
 	materializedCursors map[string]string
 	// areStatementsOutdated is set until refreshStatements has run.
 	areStatementsOutdated bool
+	// isRoleUnchecked is set if the role may have been assigned on definitions that missed the demand.
+	isRoleUnchecked bool
 	// definitionIndex is the one that findTraits has used last.
 	definitionIndex    *traitIndex
 	parameters         []reportedParameter

@@ -3,10 +3,14 @@
 -- The server calls a built-in function by its OID without reading pg_proc, so a new body would have no effect. The original
 -- is renamed, and a new function takes its name and its callers. The replica's own superuser sessions still get the original.
 
+-- The built-in function, which install.sql replaces and the primary may revoke.
+CREATE OR REPLACE FUNCTION slipstream.current_setting(text, boolean) RETURNS text
+LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'show_config_by_name_missing_ok';
+
 CREATE OR REPLACE FUNCTION slipstream.get_replica_state(field_name text) RETURNS text
 LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    replica_state jsonb := nullif(current_setting('slipstream_gateway.replica_state', true), '');
+    replica_state jsonb := nullif(slipstream.current_setting('slipstream_gateway.replica_state', true), '');
 BEGIN
     IF replica_state IS NULL THEN
         PERFORM slipstream.raise_refusal('feature_not_supported', 'a replica cannot report its replication state to a function call whose name is computed', false);
@@ -18,7 +22,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.get_client_info(process_id int) RETURNS jsonb
 LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN (SELECT nullif(pg_read_file(concat(current_setting('unix_socket_directories'), '/client.', process_id), 0, 1024, true), '')::jsonb
+    RETURN (SELECT nullif(pg_read_file(concat(slipstream.current_setting('unix_socket_directories', false), '/client.', process_id), 0, 1024, true), '')::jsonb
     FROM slipstream_builtin_pg_stat_get_activity(process_id) a JOIN pg_authid r ON r.oid = a.usesysid
     WHERE NOT rolsuper AND (pg_has_role(session_user, r.oid, 'MEMBER') OR pg_has_role(session_user, 'pg_read_all_stats', 'MEMBER')));
 END $$;
@@ -90,7 +94,7 @@ BEGIN
                 WHERE oid = 'pg_catalog.pg_stat_get_activity(int)'::regprocedure AND number > pronargs)),
             -- pg_dump 18 reads all sequences in one query, and then fails on the NULL of each one that it has to dump.
             ('pg_get_sequence_data', $$SELECT NULL::bigint, slipstream.refuse(reason)
-                FROM unnest('{sequence values are not replicated}'::text[]) reason WHERE current_setting('application_name') <> 'pg_dump'$$),
+                FROM unnest('{sequence values are not replicated}'::text[]) reason WHERE slipstream.current_setting('application_name', false) <> 'pg_dump'$$),
             ('pg_control_system', $$
                 SELECT c.pg_control_version, c.catalog_version_no,
                     (SELECT (system_id - CASE WHEN system_id >= 2::numeric ^ 63 THEN 2::numeric ^ 64 ELSE 0 END)::bigint
@@ -131,7 +135,7 @@ BEGIN
                 replace(pg_get_function_arguments(original.oid), 'pid integer, OUT datid', 'integer, OUT datid'), pg_get_function_result(original.oid),
                 CASE WHEN original.provolatile <> 'v' OR replaced.name = 'pg_sequence_last_value' THEN 'STABLE' END,
                 CASE WHEN original.proisstrict THEN 'STRICT' END,
-                format($$BEGIN IF current_setting('is_superuser') = 'on' THEN %s; ELSE %s; END IF; END$$,
+                format($$BEGIN IF slipstream.current_setting('is_superuser', false) = 'on' THEN %s; ELSE %s; END IF; END$$,
                     format(return_format, format('SELECT * FROM %I(%s)', 'slipstream_builtin_' || replaced.name,
                         (SELECT string_agg(concat('$', number), ', ') FROM generate_series(1, original.pronargs) number))),
                     -- A standby raises the errors about recovery too, so a function may catch them.

@@ -92,7 +92,7 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 		return
 	}
 	defer s.finishStatement()
-	if !s.prepareStatement(next) {
+	if next.Kind == statement.Setting && !s.prepareCatalogSettings(assignments) || !s.prepareStatement(next) {
 		return
 	}
 	effects := s.findLastingEffects(next, s.block.Load().latestTraits)
@@ -315,7 +315,11 @@ func (s *session) queueCommit() {
 	if current.isUnverified = current.isUnverified || current.needsCommitCheck; !s.verifyBlock() {
 		return
 	}
-	if s.block.Load().traits&(usesNotifications|computesSQL) != 0 {
+	found := s.block.Load().traits
+	if found&changesSettings != 0 {
+		s.transaction.changedSettings = true // A local value can hide the session's new one from verifyBlock.
+	}
+	if found&(usesNotifications|computesSQL) != 0 {
 		s.backend.queueBoundaryCommand("UNLISTEN *") // A function can hide its LISTEN from the trace.
 	}
 	s.backend.queueBoundaryCommand("COMMIT")

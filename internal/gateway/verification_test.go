@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -91,4 +92,24 @@ func TestResetOfTheIsolationLevelSendsNoRows(t *testing.T) {
 	} {
 		r.connect(noWaitKeywords).expectInBothProtocols(sql, "!25001 I", "!0A000 I", "!22012 I")
 	}
+}
+
+func TestImportedSnapshotUsesNoEarlierPlan(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	// Like a guard, this function reads the snapshot while a query is planned.
+	r.define("CREATE FUNCTION read_in_planner() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN (TABLE counter); END'")
+	snapshotID := strings.TrimSuffix(r.connect(noWaitKeywords).query("BEGIN; SELECT pg_export_snapshot()"), " T")
+	r.define("UPDATE counter SET value = 2")
+	importer := r.connect(noWaitKeywords)
+	importer.expect("PREPARE cached AS SELECT read_in_planner(); EXECUTE cached", "2 I")
+	importer.expect("BEGIN; SET TRANSACTION SNAPSHOT '"+snapshotID+"'; EXECUTE cached", "1 T")
+}
+
+func TestChecksNeedNoPrivilegeOnBuiltinFunctions(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.define("REVOKE EXECUTE ON FUNCTION current_setting(text), pg_current_xact_id_if_assigned, pg_cursor, md5(text) FROM PUBLIC")
+	r.connect(noWaitKeywords).expect(
+		"DECLARE held CURSOR WITH HOLD FOR SELECT pg_is_in_recovery(), count(*) > 0 FROM pg_stat_activity; COMMIT; FETCH held", "t t I")
 }
