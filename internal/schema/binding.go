@@ -8,6 +8,9 @@ import (
 	"strings"
 )
 
+// classConstants is that of a binding whose Name is a hash of the definition's xml constants.
+const classConstants class = "constants"
+
 // binding is an object that a name in a definition has resolved to. script/sql/bindings.sql lists them.
 type binding struct {
 	objectKey
@@ -42,7 +45,9 @@ func (b binding) String() string {
 
 // isCompared is false for the bindings that only record a name. A cast's text does not fix which types its nodes record,
 // and a cast that differs calls another function. A schema is the object's own, which a view can leave without new bindings.
-func (b binding) isCompared() bool { return !b.IsType && b.Class != classSchema }
+func (b binding) isCompared() bool {
+	return !b.IsType && b.Class != classSchema && b.Class != classConstants
+}
 
 // bindingIdentity is equal for a binding of the primary and for the store's counterpart. An object that the store
 // has created is identified by its OID. The others, of initdb and of extensions, are identified by their names.
@@ -88,6 +93,10 @@ func (c *catalog) checkBindings(ctx context.Context, o *object, systemCatalog st
 	var storeBindings []binding
 	if err = cmp.Or(err, decodeJSON(encoded, &storeBindings)); err != nil {
 		return err
+	}
+	// Earlier releases describe no constants, so the store may have that binding alone.
+	if slices.ContainsFunc(o.Bindings, func(b binding) bool { return b.Class == classConstants && !slices.Contains(storeBindings, b) }) {
+		return unsupportedError("the primary cannot give the exact text of an xml constant in it; cast that constant from text")
 	}
 	expected, isCreated, err := c.identifyPrimaryBindings(ctx, o.Bindings)
 	if err != nil {

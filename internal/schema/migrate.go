@@ -31,6 +31,7 @@ const (
 var storeFunctionScripts = []string{
 	"store_functions",
 	"store_change_guard", "store_additions", "store_encoding",
+	"xml_constants",
 	"deparse",
 	"bindings",
 	"store_export",

@@ -85,7 +85,8 @@ BEGIN
         'notNull', attnotnull AND NOT EXISTS (
             SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated OFFSET 0),
         'compression', attcompression, 'generated', attgenerated, 'default', slipstream.deparse_expression(d.adbin, attrelid), 'defaultOID', d.oid::bigint,
-        'missingValue', CASE WHEN own_only AND atthasmissing THEN attmissingval::text END,
+        -- A store copies the table if this is no valid array.
+        'missingValue', CASE WHEN own_only AND atthasmissing THEN CASE WHEN slipstream.holds_xml(atttypid) THEN 'inexact' ELSE attmissingval::text END END,
         'bindings', CASE WHEN attgenerated <> '' OR NOT starts_with(d.adbin::text, '{CONST ') OR atttypid >= 16384
             THEN slipstream.list_bindings('pg_class', attrelid, attnum) END,
         'statisticsTarget', nullif(attstattarget, -1)::text,

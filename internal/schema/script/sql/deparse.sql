@@ -2,10 +2,13 @@
 -- It quotes all identifiers, because the store's version can have more keywords.
 
 CREATE OR REPLACE FUNCTION slipstream.deparse_expression(tree pg_node_tree, table_oid oid) RETURNS text
-LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS 'BEGIN RETURN pg_get_expr(tree, table_oid); END';
+LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS 'BEGIN RETURN slipstream.restore_xml_constants(pg_get_expr(tree, table_oid), tree); END';
 
 CREATE OR REPLACE FUNCTION slipstream.deparse_view(view_oid oid) RETURNS text
-LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS 'BEGIN RETURN pg_get_viewdef(view_oid); END';
+LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS $$
+BEGIN
+    RETURN slipstream.restore_xml_constants(pg_get_viewdef(view_oid), (SELECT ev_action FROM pg_rewrite WHERE ev_class = view_oid AND rulename = '_RETURN'));
+END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.deparse_partition_key(table_oid oid) RETURNS text
 LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS 'BEGIN RETURN pg_get_partkeydef(table_oid); END';
@@ -14,7 +17,7 @@ LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS 'BEGIN RETURN p
 CREATE OR REPLACE FUNCTION slipstream.get_index_body(index_oid oid, table_oid oid) RETURNS text
 LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS $$
 DECLARE
-    statement text := pg_get_indexdef(index_oid);
+    statement text := slipstream.restore_xml_constants(pg_get_indexdef(index_oid), (SELECT concat(indexprs, indpred) FROM pg_index WHERE indexrelid = index_oid));
     marker text := ' ' || table_oid::regclass::text || ' USING ';
 BEGIN
     statement := substr(statement, strpos(statement, ' INDEX ') + length(' INDEX ')
@@ -38,7 +41,7 @@ BEGIN
     CASE class
     WHEN 'function' THEN
         IF NOT EXISTS (SELECT FROM pg_aggregate WHERE aggfnoid = object_oid) THEN
-            RETURN pg_get_functiondef(object_oid);
+            RETURN slipstream.restore_xml_constants(pg_get_functiondef(object_oid), (SELECT concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid = object_oid));
         END IF;
         RETURN (SELECT format('CREATE OR REPLACE AGGREGATE %s.%I(%s) (%s)', pronamespace::regnamespace, proname,
             coalesce(nullif(pg_get_function_arguments(p.oid), ''), '*'), concat_ws(', ',
