@@ -22,8 +22,9 @@ type format struct {
 // Directory is a locked data directory.
 type Directory struct {
 	// Path is absolute.
-	Path string
-	lock *os.File
+	Path   string
+	lock   *os.File
+	format format
 }
 
 // Open creates the directory if necessary and locks it until Close or the exit of the process.
@@ -50,7 +51,7 @@ func Open(path, kind string, formatVersion int) (*Directory, error) {
 		_ = lock.Close()
 		return nil, fmt.Errorf("data directory %s: %w", path, err)
 	}
-	return &Directory{Path: path, lock: lock}, nil
+	return &Directory{Path: path, lock: lock, format: format{kind, formatVersion}}, nil
 }
 
 func checkFormat(path string, expected format) error {
@@ -81,6 +82,22 @@ func checkFormat(path string, expected format) error {
 		return fmt.Errorf("has format version %d, but this release reads version %d", actual.Version, expected.Version)
 	}
 	return nil
+}
+
+// RestoreFormat writes format.json again if the directory has been emptied since Open, which would otherwise refuse it next time.
+func (d *Directory) RestoreFormat() error {
+	return RestoreJSON(filepath.Join(d.Path, formatFileName), d.format)
+}
+
+// RestoreJSON is WriteJSON for a file that does not exist, and otherwise does nothing. It also creates the file's directory.
+func RestoreJSON(path string, value any) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return WriteJSON(path, value)
 }
 
 // Close releases the lock.

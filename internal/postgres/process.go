@@ -25,7 +25,9 @@ const (
 	// exitStatusTimeout bounds the wait for the exit status of a killed postmaster, which a tracer can withhold.
 	exitStatusTimeout = time.Second
 	pollInterval      = 20 * time.Millisecond
-	maximumLogBytes   = 16 << 20
+	// promotionRetryInterval follows a request for promotion that has found a startup process.
+	promotionRetryInterval = time.Second
+	maximumLogBytes        = 16 << 20
 )
 
 // Start starts the server and waits until it accepts connections. It first ends any server that
@@ -68,8 +70,11 @@ func (s *Server) Start(ctx context.Context) error {
 		defer stopPrefault()
 		go s.prefaultSharedMemory(prefaultCtx)
 	}
-	for !s.isReady() {
-		if needsPromotion {
+	for nextRequestTime := time.Now(); !s.isReady(); {
+		if needsPromotion && !time.Now().Before(nextRequestTime) {
+			if s.FindBackgroundProcess("startup") != 0 { // Each request wakes that process, which would hide its hang.
+				nextRequestTime = time.Now().Add(promotionRetryInterval)
+			}
 			if err := s.requestPromotion(); err != nil {
 				s.Kill()
 				return fmt.Errorf("end the recovery of %s: %w", s.DataDirectory(), err)
@@ -99,7 +104,7 @@ func (s *Server) isReady() bool {
 // ended. Their process id may belong to a zombie or, after a reboot, to another program.
 func (s *Server) prepareFiles() error {
 	hostRules := fmt.Sprintf("local all,replication all trust\nhost all,replication all all %s\n", cmp.Or(s.config.HostAuthentication, "scram-sha-256"))
-	if err := errors.Join(s.WriteConfiguration(nil), s.replaceFile("pg_hba.conf", hostRules)); err != nil {
+	if err := errors.Join(s.createPrivateDirectory(s.SocketDirectory()), s.WriteConfiguration(nil), s.replaceFile("pg_hba.conf", hostRules)); err != nil {
 		return err
 	}
 	for _, path := range []string{filepath.Join(s.DataDirectory(), "postmaster.pid"), s.SocketPath() + ".lock"} {
@@ -238,6 +243,15 @@ func (s *Server) ListRunningProcesses() []int {
 		postmaster := s.PID()
 		return slices.Concat([]int{postmaster}, listChildren(postmaster), s.listProgramProcesses())
 	}
+}
+
+// ListStartProcesses returns the ids of the processes that Start waits for. It keeps waking the postmaster, so that
+// counts only while there is no startup process.
+func (s *Server) ListStartProcesses() []int {
+	if startup := s.FindBackgroundProcess("startup"); startup != 0 {
+		return []int{startup, s.FindBackgroundProcess("checkpointer")}
+	}
+	return s.ListRunningProcesses()
 }
 
 // listChildren requires a process with one thread.

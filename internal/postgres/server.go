@@ -80,7 +80,7 @@ func Open(config Config) (*Server, error) {
 	server := &Server{config: config, credential: credential, exited: make(chan struct{})}
 	close(server.exited)
 	for _, path := range []string{config.Directory, filepath.Join(config.Directory, "socket")} {
-		if err := errors.Join(os.MkdirAll(path, 0o700), os.Chmod(path, 0o700), server.changeOwner(path)); err != nil {
+		if err := server.createPrivateDirectory(path); err != nil {
 			return nil, fmt.Errorf("create the PostgreSQL directory: %w", err)
 		}
 	}
@@ -109,6 +109,10 @@ func findCredential() (*syscall.Credential, error) {
 	userID, userErr := strconv.ParseUint(account.Uid, 10, 32)
 	groupID, groupErr := strconv.ParseUint(account.Gid, 10, 32)
 	return &syscall.Credential{Uid: uint32(userID), Gid: uint32(groupID)}, errors.Join(userErr, groupErr)
+}
+
+func (s *Server) createPrivateDirectory(path string) error {
+	return errors.Join(os.MkdirAll(path, 0o700), os.Chmod(path, 0o700), s.changeOwner(path))
 }
 
 func (s *Server) changeOwner(path string) error {

@@ -26,6 +26,9 @@ const (
 // CodeUndefinedFile is the SQLSTATE for a WAL segment or a history file that the primary does not have.
 const CodeUndefinedFile = "58P01"
 
+// IsConnectionLimit reports whether the primary has refused a connection because of a limit such as max_wal_senders.
+func IsConnectionLimit(err error) bool { return HasErrorCode(err, codeTooManyConnections) }
+
 // HasErrorCode reports whether err wraps a server error with one of the SQLSTATE codes or two-character classes.
 func HasErrorCode(err error, codes ...string) bool {
 	var serverErr *pgconn.PgError

@@ -38,6 +38,10 @@ const (
 
 // runApply recovers the running store and applies the log to it until something fails.
 func (s *supervisor) runApply(ctx context.Context, database string) error {
+	// Its files are unlinked, so a clean-up of empty directories can have removed it.
+	if err := os.MkdirAll(s.getSpillDirectory(), 0o700); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	applyStore, start, err := s.openStore(ctx, database)
 	if err != nil {
@@ -200,7 +204,9 @@ func (s *supervisor) flushCommits(ctx context.Context, conn *pgx.Conn, engine *a
 	defer markFile.Close()
 	return notify.RepeatPeriodically(ctx, flushPeriod, func() error {
 		committed := engine.GetCommitted()
-		if err := flushes.timeFlush(func() error { return flusher.Flush(ctx, committed) }); err != nil {
+		if err := flushes.timeFlush(func() error {
+			return s.guardFlush(ctx, conn, func(ctx context.Context) error { return flusher.Flush(ctx, committed) })
+		}); err != nil {
 			return err
 		}
 		durable, err := s.medium.RecordFlush(ctx, conn, committed)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -12,13 +13,14 @@ import (
 	"slipstream/internal/store"
 	"slipstream/internal/store/checkpoint"
 	"slipstream/internal/store/vacuum"
+	"slipstream/internal/watchdog"
 )
 
 const housekeepingRetryDelay = 200 * time.Millisecond
 
 // runHousekeeping runs a task beside apply, on a new connection after each error. Such an error says nothing about
 // the store's rows: apply terminates a session that blocks it, and DDL can drop what a query has just listed.
-// So it returns only when ctx ends, the store is damaged or the disk is full.
+// So it returns only when ctx ends, the store is damaged or stalls, or the disk is full.
 func (n *node) runHousekeeping(ctx context.Context, database, description string, task func(*pgx.Conn) error) error {
 	var failures errorlog.Limiter
 	for {
@@ -26,7 +28,7 @@ func (n *node) runHousekeeping(ctx context.Context, database, description string
 		if err == nil {
 			return nil
 		}
-		if err = fmt.Errorf("%s: %w", description, err); store.IsDamaged(err) || store.IsDiskFull(err) {
+		if err = fmt.Errorf("%s: %w", description, err); store.IsDamaged(err) || store.IsDiskFull(err) || errors.Is(err, watchdog.ErrStalled) {
 			return err
 		}
 		if !notify.Sleep(ctx, housekeepingRetryDelay) {

@@ -114,6 +114,8 @@ type node struct {
 	schemaProblems    []string
 	isCopyingTables   bool
 	tableCopyError    error
+	// connectionError is set while the store refuses connections for a reason that no restart removes.
+	connectionError error
 }
 
 // Run runs a replica until ctx ends. It returns an error only if the configuration cannot work.
@@ -127,6 +129,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer directory.Close()
+	defer func() { _ = directory.RestoreFormat() }()
 	n := &node{config: config, logger: cmp.Or(config.Logger, slog.Default()), directory: directory.Path, tableCopyRequests: make(chan struct{}, 1)}
 	if n.timelines, err = primary.OpenTimelineGuard(config.PrimaryDSN, n.directory); err != nil {
 		return err
@@ -191,9 +194,6 @@ func Run(ctx context.Context, config Config) error {
 func (n *node) openStore() (err error) {
 	if n.readerPassword, err = readReaderPassword(n.config.ReaderPasswordFile); err != nil {
 		return configerror.Wrap(err)
-	}
-	if err := os.MkdirAll(n.getSpillDirectory(), 0o700); err != nil {
-		return err
 	}
 	installation, err := n.findInstallation()
 	if err != nil {

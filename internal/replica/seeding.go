@@ -48,7 +48,7 @@ func (s *supervisor) seedStore(ctx context.Context) error {
 	if err := s.server.OverrideSettings(nil); err != nil {
 		return err
 	}
-	if err := s.server.Start(ctx); err != nil {
+	if err := s.startServer(ctx, s.server); err != nil {
 		return err
 	}
 	return s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.saveSeed(ctx, result) })

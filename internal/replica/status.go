@@ -41,7 +41,7 @@ func (n *node) checkReady(runCtx context.Context) error {
 	if runCtx.Err() != nil {
 		return errors.New("the replica is shutting down")
 	}
-	if isFresh(n.publisher.GetStatus(), n.gateway.DefaultMaxStaleness()) {
+	if isFresh(n.publisher.GetStatus(), n.gateway.DefaultMaxStaleness()) && n.getConnectionError() == nil {
 		return nil
 	}
 	return n.describeState()
@@ -102,7 +102,9 @@ func (n *node) getStatus() admin.ReplicaStatus {
 	if connection.Connected {
 		status.RelayAddress = connection.Address
 	}
-	switch {
+	switch connectionErr := n.getConnectionError(); {
+	case connectionErr != nil && status.State != admin.ReplicaDiskFull:
+		status.State, status.Reason, status.NextAction = admin.ReplicaFailed, connectionErr.Error(), nextActions[admin.ReplicaFailed]
 	case isFresh(published, gateway.DefaultMaxStaleness):
 		status.State, status.Reason, status.NextAction = admin.ReplicaServing, "", ""
 	case status.State == admin.ReplicaDiskFull && n.isDiskFull():

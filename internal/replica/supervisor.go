@@ -200,7 +200,8 @@ func (n *node) isStoreRunning() bool {
 	}
 }
 
-// runWhileStoreRuns cancels run and withdraws the snapshots if the store's server exits. It also cancels run if the store has to move.
+// runWhileStoreRuns cancels run and withdraws the snapshots if the store's server exits. It also cancels run
+// if the store has to move, and kills a store that accepts no connections.
 func (n *node) runWhileStoreRuns(ctx context.Context, run func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -212,8 +213,21 @@ func (n *node) runWhileStoreRuns(ctx context.Context, run func(context.Context) 
 		case <-ctx.Done():
 		}
 	}()
+	probeResult := make(chan error, 1)
+	go func() {
+		err := n.probeConnections(ctx)
+		if err != nil {
+			cancel(err)
+			n.killStore(err)
+		}
+		probeResult <- err
+	}()
 	err := n.medium.Monitor(ctx, n.isRestartCostly, run)
-	if !n.isStoreRunning() {
+	cancel(nil)
+	if probeErr := <-probeResult; probeErr != nil {
+		n.withdraw(admin.ReplicaStarting, probeErr.Error())
+		return probeErr
+	} else if !n.isStoreRunning() {
 		n.withdraw(admin.ReplicaStarting, errStoreExited.Error())
 		if errors.Is(err, context.Canceled) {
 			err = errStoreExited
@@ -242,14 +256,14 @@ func (n *node) startStore(ctx context.Context, beforeRestore func() error) error
 	if err := n.fileGuard.InspectFiles(ctx); err != nil {
 		return err
 	}
-	if err = n.server.Start(ctx); err == nil || ctx.Err() != nil || store.IsDiskFull(err) || n.isDiskFull() {
+	if err = n.startServer(ctx, n.server); err == nil || ctx.Err() != nil || store.IsDiskFull(err) || n.isDiskFull() {
 		return err
 	}
 	if probeErr := n.probeEmptyStore(ctx); probeErr != nil {
 		return probeErr
 	}
 	// The first failure may have been a crash during recovery.
-	if err = n.server.Start(ctx); err != nil && ctx.Err() == nil && !store.IsDiskFull(err) {
+	if err = n.startServer(ctx, n.server); err != nil && ctx.Err() == nil && !store.IsDiskFull(err) {
 		return fmt.Errorf("%w: %w", store.ErrDamaged, err)
 	}
 	return err
@@ -280,7 +294,7 @@ func (n *node) startEmptyStore(ctx context.Context, server *postgres.Server) (er
 			err = n.medium.PlaceEmptyStore(ctx)
 		}
 		if err == nil {
-			err = server.Start(ctx)
+			err = n.startServer(ctx, server)
 		}
 		if err == nil || ctx.Err() != nil || store.IsDiskFull(err) || n.isDiskFull() {
 			return err

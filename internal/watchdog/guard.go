@@ -20,7 +20,7 @@ const (
 // If one hangs, it cancels run and calls killStore, which also ends waits that have another context. It replaces config.Subject.
 func GuardProcesses(ctx context.Context, config Config, killStore func(), run func(context.Context) error) error {
 	config.Subject = &processScan{inspector: config.Inspector, suspects: map[ProcessID]int{}}
-	return guard(ctx, config, killStore, run)
+	return guard(ctx, config.runWatchdog, killStore, run)
 }
 
 // GuardStep calls run, which waits for nothing but the store. So it has stalled if neither it nor any process of the store works.
@@ -28,15 +28,17 @@ func GuardProcesses(ctx context.Context, config Config, killStore func(), run fu
 func GuardStep(ctx context.Context, config Config, description string, run func(context.Context) error) error {
 	subject := step{config.Inspector, NewTaskID(), description}
 	config.Subject = subject
-	return guard(ctx, config, func() {}, func(ctx context.Context) error { return subject.task.Run(ctx, run) })
+	return guard(ctx, config.runWatchdog, func() {}, func(ctx context.Context) error { return subject.task.Run(ctx, run) })
 }
 
-// guard cancels run and calls onStall if the watchdog detects a stall, and then returns the watchdog's error.
-func guard(ctx context.Context, config Config, onStall func(), run func(context.Context) error) error {
+func (c Config) runWatchdog(ctx context.Context) error { return Run(ctx, c) }
+
+// guard cancels run and calls onStall if watch detects a stall, and then returns the error of watch.
+func guard(ctx context.Context, watch func(context.Context) error, onStall func(), run func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	result := make(chan error, 1)
 	go func() {
-		err := Run(ctx, config)
+		err := watch(ctx)
 		if cancel(err); errors.Is(err, ErrStalled) {
 			onStall()
 		}

@@ -167,9 +167,13 @@ func (w *watchdog) checkProgress(ctx context.Context) error {
 		return fmt.Errorf("%w: process %d has been %s for %s", ErrHung, hung.Process, hung.Cause, time.Duration(suspendedPeriods)*period)
 	case idlePeriods >= stallPeriods:
 		w.recordResolution("rolling back all uncommitted work", w.Subject.DescribeWaits())
-		return fmt.Errorf("%w: no progress for %s in: %s", ErrStalled, stallPeriods*period, longest.Description)
+		return newStallError(StallTimeout, longest.Description)
 	}
 	return nil
+}
+
+func newStallError(timeout time.Duration, description string) error {
+	return fmt.Errorf("%w: no progress for %s in: %s", ErrStalled, timeout, description)
 }
 
 // observeWaits returns the wait with the most idle periods, and whether one has spent the latest period waiting for processes that did not run.

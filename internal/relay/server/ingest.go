@@ -63,6 +63,9 @@ func (n *node) ingest(ctx context.Context) error {
 
 // repairLog makes the log directory usable again after cause has ended a feed.
 func (n *node) repairLog(ctx context.Context, cause error) error {
+	if err := n.restoreFormat(); err != nil {
+		return err
+	}
 	logger := n.config.Logger
 	var fork forkError
 	switch {

@@ -79,6 +79,8 @@ type node struct {
 	server       *server
 	admin        *admin.Server
 	counters     counters
+	// restoreFormat precedes each new log, because the data directory may have been emptied.
+	restoreFormat func() error
 
 	mutex sync.Mutex
 	feed  *feed // nil while no log is open
@@ -109,6 +111,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer directory.Close()
+	n.restoreFormat = directory.RestoreFormat
+	defer func() { _ = directory.RestoreFormat() }() // Hint files can have been written since.
 	if len(config.Upstreams) > 0 {
 		n.server.upstream = newUpstreamOrigin(n.config, n.admin.URL())
 		n.origin = n.server.upstream
@@ -122,7 +126,7 @@ func Run(ctx context.Context, config Config) error {
 func newNode(config Config) (*node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.RetentionBytes = cmp.Or(config.RetentionBytes, changelog.DefaultRetentionBytes)
-	n := &node{config: config, logDirectory: getLogDirectory(config.DataDirectory), phase: admin.RelayStarting}
+	n := &node{config: config, logDirectory: getLogDirectory(config.DataDirectory), phase: admin.RelayStarting, restoreFormat: func() error { return nil }}
 	listener, token, err := config.Security.Listen(config.ListenAddress)
 	if _, isSocketErr := errors.AsType[*net.OpError](err); isSocketErr {
 		return nil, err

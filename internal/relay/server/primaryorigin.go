@@ -178,7 +178,7 @@ func (o *primaryOrigin) Initialize(ctx context.Context) (change.History, change.
 		}
 		o.fallbackReason = ""
 	}
-	if err := errors.Join(o.capture.repair(ctx), o.forgetWatermark()); err != nil {
+	if err := errors.Join(o.capture.repair(ctx), o.forgetWatermark(), datadir.RestoreJSON(filepath.Join(o.directory, identityFileName), o.identity)); err != nil {
 		return change.History{}, 0, err
 	}
 	if err := o.avoidUsedSlot(ctx); err != nil {

@@ -43,7 +43,7 @@ const (
 	startTimeout = 15 * time.Second
 	// slotCreationLogDelay is after how long Initialize says what it waits for.
 	slotCreationLogDelay = 3 * time.Second
-	// maxDecodingFailures is the number of equal internal errors of the walsender after which its slot is given up.
+	// maxDecodingFailures is the number of equal internal errors or missing files of the walsender after which its slot is given up.
 	maxDecodingFailures = 3
 
 	internalErrorCode = "XX000"
@@ -135,7 +135,7 @@ func (s *logicalSource) Run(ctx context.Context, history change.History, after c
 		result, err := s.replicate(ctx, &delivered, true, sink)
 		// A transaction with an oversized row may still abort, and a connection without streaming then skips it.
 		if !isCausedByStaleCatalog(err) && !schema.IsOversizedRow(err) {
-			return err
+			return s.classifyFailure(delivered, err)
 		}
 		if result.hasPassedRollbacks && (!isRetry || delivered.position >= result.flushPosition) {
 			s.config.Logger.Warn("pgoutput reconnects to decode the open transactions again", "reason", err)
@@ -155,7 +155,9 @@ func (s *logicalSource) classifyFailure(delivered progress, err error) error {
 		return fmt.Errorf("%w: pgoutput cannot send a row above 1 GiB in the transaction after %s, which the WAL decoder could pass: %w", change.ErrGap, delivered.position, err)
 	}
 	serverErr, isServerErr := errors.AsType[*pgconn.PgError](err)
-	if !isServerErr || serverErr.Code != internalErrorCode {
+	// A missing library is no property of the slot.
+	isFileMissing := isServerErr && serverErr.Code == primary.CodeUndefinedFile && serverErr.File != "dfmgr.c"
+	if !isFileMissing && !primary.HasErrorCode(err, internalErrorCode) {
 		return err
 	}
 	if failure := (decodingFailure{delivered, serverErr.Message}); failure != s.failure {
@@ -163,6 +165,8 @@ func (s *logicalSource) classifyFailure(delivered progress, err error) error {
 	}
 	if s.failureCount++; s.failureCount < maxDecodingFailures {
 		return err
+	} else if isFileMissing {
+		return fmt.Errorf("%w: replication slot %s needs a file that the primary has lost: %w", change.ErrGap, s.config.SlotName, err)
 	}
 	return fmt.Errorf("%w: the primary failed %d times to decode the transaction after %s; install its newest minor release: %w",
 		change.ErrGap, s.failureCount, delivered.position, err)

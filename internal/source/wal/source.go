@@ -99,10 +99,16 @@ func (s *physicalSource) decodeStream(ctx context.Context, history change.Histor
 	observer := &commitObserver{Sink: sink, lastCommit: after}
 	assembler := s.config.NewAssembler(ctx, observer)
 	var d *decoder
-	if isContinued {
-		d, err = s.continueDecoder(ctx, point, after, assembler, resumable)
-	} else {
-		d, err = s.restartDecoder(ctx, from, point, after, assembler)
+	createDecoder := func() (err error) {
+		if isContinued {
+			d, err = s.continueDecoder(ctx, point, after, assembler, resumable)
+		} else {
+			d, err = s.restartDecoder(ctx, from, point, after, assembler)
+		}
+		return err
+	}
+	if err = createDecoder(); primary.IsConnectionLimit(err) {
+		err = s.runDisconnected(ctx, live, createDecoder)
 	}
 	if err != nil {
 		return err
@@ -176,7 +182,7 @@ func (s *physicalSource) continueDecoder(ctx context.Context, point *resumePoint
 }
 
 func (s *physicalSource) connect(ctx context.Context) (*stream, error) {
-	conn, err := primary.ConnectReplication(ctx, s.config.PrimaryDSN, false)
+	conn, err := s.connectWALSender(ctx)
 	if err != nil {
 		return nil, err
 	}

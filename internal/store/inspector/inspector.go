@@ -43,8 +43,17 @@ func readWaitChannel(id watchdog.ProcessID) string {
 }
 
 // ListProcesses implements watchdog.Inspector.
-func (i Inspector) ListProcesses() (ids []watchdog.ProcessID) {
-	for _, pid := range i.server.ListRunningProcesses() {
+func (i Inspector) ListProcesses() []watchdog.ProcessID {
+	return convertProcessIDs(i.server.ListRunningProcesses())
+}
+
+// ListStartProcesses returns the processes that the server's start waits for.
+func (i Inspector) ListStartProcesses() []watchdog.ProcessID {
+	return convertProcessIDs(i.server.ListStartProcesses())
+}
+
+func convertProcessIDs(pids []int) (ids []watchdog.ProcessID) {
+	for _, pid := range pids {
 		ids = append(ids, watchdog.ProcessID(pid))
 	}
 	return ids
