@@ -45,3 +45,22 @@ func TestSetupIgnoresUnloadedSettings(t *testing.T) {
 		t.Errorf("the captured settings are %s, expected %s", actual, expected)
 	}
 }
+
+func TestReassignmentInTheCreatingTransaction(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE ROLE migrator LOGIN; GRANT CREATE ON SCHEMA public TO migrator")
+	p.pollSQL = "SELECT slipstream.capture_access(false)" // It precedes each heartbeat, and the audit does not.
+	p.run("BEGIN; SET LOCAL ROLE migrator; CREATE TABLE t (id int PRIMARY KEY); RESET ROLE; REASSIGN OWNED BY migrator TO postgres; COMMIT")
+	checkError(t, p.openStore("migrator"), "TABLE t", "permission denied")
+}
+
+func TestOtherRolesCannotWriteCaptureTables(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, "CREATE ROLE loader IN ROLE pg_write_all_data")
+	p.exec("SET ROLE loader")
+	checkError(t, p.primary, "UPDATE slipstream.watermark SET counter = 0", "permission denied")
+	checkError(t, p.primary, "INSERT INTO slipstream.heartbeat (relay, nonce) VALUES ('other', gen_random_uuid())", "permission denied")
+	for _, table := range []string{"heartbeat", "watermark", "capture_state", "installation", "capture_gap", "server_configuration", "deferred_table"} {
+		checkError(t, p.primary, "DELETE FROM slipstream."+table, "permission denied")
+	}
+}

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -101,6 +102,16 @@ func (w UndescribedWrites) EncodeCommit(xid uint32) (scopes []capture.Scope, enc
 	return scopes, encodeEvents(entries...)
 }
 
+// CanResumeSnapshots reports whether a payload from the primary's WAL has an entry of classCaptured.
+func CanResumeSnapshots(payload []byte) bool {
+	return bytes.Contains(payload, []byte(`"class": "`+classCaptured+`"`))
+}
+
+// IsCompleteCapture reports whether that entry says that the capture includes every earlier commit.
+func IsCompleteCapture(payload []byte) bool {
+	return bytes.Contains(payload, []byte(`"isComplete": true`))
+}
+
 // SnapshotControl keeps readers from seeing the store while it lacks the changes of an undescribed commit, and from using additions on older snapshots.
 type SnapshotControl interface {
 	RecordAdditions([]change.Addition)
@@ -110,7 +121,11 @@ type SnapshotControl interface {
 
 // recordUndescribedCommit takes an entry of classUndescribed or classCaptured, whose OID is the transaction's ID.
 func (r *reconciler) recordUndescribedCommit(ctx context.Context, e *entry) error {
-	var commit struct{ Scope capture.Scope }
+	var commit struct {
+		Scope capture.Scope
+		// IsComplete is set if the capture includes every earlier commit.
+		IsComplete bool
+	}
 	if err := decodeJSON(e.Definition.encode(), &commit); err != nil || r.options.Snapshots == nil {
 		return err
 	}
@@ -118,9 +133,9 @@ func (r *reconciler) recordUndescribedCommit(ctx context.Context, e *entry) erro
 		r.options.Snapshots.Suspend()
 	}
 	isCaptured, err := queryValue[bool](ctx, r.conn, `UPDATE slipstream.audit_state SET uncaptured_xids = (
-		SELECT CASE WHEN $1 THEN uncaptured_xids || commit WHEN uncaptured_xids @> commit THEN uncaptured_xids - $2::text ELSE uncaptured_xids END
+		SELECT CASE WHEN $1 THEN uncaptured_xids || commit WHEN $4 OR uncaptured_xids @> commit THEN uncaptured_xids - $2::text ELSE uncaptured_xids END
 		FROM jsonb_build_object($2::text, $3::bigint) commit)
-		RETURNING uncaptured_xids = '{}'`, e.Class == classUndescribed, commit.Scope, e.OID)
+		RETURNING uncaptured_xids = '{}'`, e.Class == classUndescribed, commit.Scope, e.OID, commit.IsComplete)
 	if isCaptured {
 		r.options.Snapshots.Resume()
 	}

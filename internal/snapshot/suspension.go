@@ -11,15 +11,15 @@ type suspension struct {
 	endPosition change.Position
 }
 
-// Suspend holds new leases and makes Publish do nothing, because the store lacks a part of a commit that a relay has yet to
+// Suspend makes Publish do nothing, because the store lacks a part of a commit that a relay has yet to
 // capture. That lasts until Resume. It also ends at a heartbeat that is requested later, because a relay captures everything before it writes one.
 func (p *Publisher) Suspend() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.suspension = suspension{startedAt: Now()}
-	// The newest snapshot would see the old rows with the privileges that arrive meanwhile.
+	// The newest snapshot stays readable: RecordAdditions keeps it from the privileges that arrive meanwhile.
 	next := *p.state.Load()
-	next.hasBarrier, next.reason = true, suspensionReason
+	next.reason = suspensionReason
 	p.replaceState(next)
 	p.demandHeartbeat()
 }

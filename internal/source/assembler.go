@@ -48,6 +48,7 @@ type transaction struct {
 	sealed, open batch
 	runs         runStack
 	hasHeartbeat bool
+	hasRows      bool
 	nonce        change.Nonce
 	// wasChecked is set if the open batch has existed since the latest check.
 	wasChecked bool
@@ -73,6 +74,9 @@ type Assembler struct {
 	transactions map[uint32]*transaction
 	// completePayload is nil or Config.CompletePayload.
 	completePayload func([]byte) ([]byte, error)
+	// checker is nil or Config.CommitChecker, and checkCommit calls it.
+	checker     CommitChecker
+	checkCommit func(xid uint32) []byte
 	// recent caches the latest lookup in transactions.
 	recent *transaction
 	pool   []*transaction
@@ -104,6 +108,7 @@ func (a *Assembler) AddChange(top, sub uint32, c *change.Change) error {
 		c = &change.Change{Op: change.OpSchema, Payload: payload}
 	}
 	t := a.openTransaction(top)
+	t.hasRows = t.hasRows || c.Op != change.OpSchema
 	xidOffset := sub - top
 	beginsSubtransaction := xidOffset > t.runs.last.xidOffset
 	if xidOffset != t.runs.last.xidOffset {
@@ -211,6 +216,16 @@ func (a *Assembler) Commit(top uint32, position change.Position, commitTime chan
 		return nil
 	}
 	defer a.closeTransaction(t)
+	if a.checker != nil && t.hasRows && t.hasChanges() && a.checker.NeedsCheck(top) {
+		if err := a.sink.Flush(); err != nil {
+			return err
+		}
+		if payload := a.checkCommit(top); payload != nil {
+			if err := a.AddChange(top, top, &change.Change{Op: change.OpSchema, Payload: payload}); err != nil {
+				return err
+			}
+		}
+	}
 	switch {
 	case t.emitted > 0:
 		if err := a.emitFinalChunks(t); err != nil {

@@ -67,6 +67,14 @@ type Source interface {
 	Confirm(durable change.Position)
 }
 
+// CommitChecker examines each transaction that has changed rows before its commit is appended.
+type CommitChecker interface {
+	// NeedsCheck does not block.
+	NeedsCheck(xid uint32) bool
+	// CheckCommit returns the payload of a schema change to add to the transaction, or nil.
+	CheckCommit(ctx context.Context, xid uint32) []byte
+}
+
 // Config configures a Source.
 type Config struct {
 	PrimaryDSN string
@@ -79,6 +87,8 @@ type Config struct {
 	// ReportUndescribed, unless it is nil, makes the WAL source mark each commit that has changed
 	// a catalog without a description. It is called before that commit is appended, and must not block.
 	ReportUndescribed func(scope capture.Scope, xid uint32)
+	// CommitChecker is optional.
+	CommitChecker CommitChecker
 	// LogsLoads makes the WAL source add the rows of rewrites and of new tables without a key, which pgoutput omits.
 	LogsLoads bool
 }
@@ -86,6 +96,7 @@ type Config struct {
 // NewAssembler returns an Assembler that appends its records to sink, and calls CompletePayload with ctx.
 func (c Config) NewAssembler(ctx context.Context, sink Sink) *Assembler {
 	a := NewAssembler(sink)
+	a.checker, a.checkCommit = c.CommitChecker, func(xid uint32) []byte { return c.CommitChecker.CheckCommit(ctx, xid) }
 	if c.CompletePayload != nil {
 		a.completePayload = func(payload []byte) ([]byte, error) { return c.CompletePayload(ctx, payload) }
 	}

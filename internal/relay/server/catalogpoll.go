@@ -25,6 +25,8 @@ const (
 	migrationAuditCostFactor = 10
 	// maxAccessInterval bounds the time between two exhaustive captures of roles, which auditCostFactor also determines.
 	maxAccessInterval = 10 * time.Second
+	// lockingCaptureDelay is the time for which role changes can keep replicas from publishing, before a capture makes them wait.
+	lockingCaptureDelay = 250 * time.Millisecond
 	// maxAwaitedCommits bounds the transactions whose visibility one capture waits for.
 	maxAwaitedCommits = 1024
 	auditTimeout      = 5 * time.Minute
@@ -33,8 +35,9 @@ const (
 // catalogPoller captures the catalog changes that fire no event trigger, and allows a heartbeat only once they are captured.
 type catalogPoller struct {
 	config Config
-	// secretsSession belongs to the goroutine that decodes.
+	// secretsSession and roles, which is nil on the WAL source, belong to the goroutine that decodes.
 	secretsSession *primary.Session
+	roles          *roleChecker
 	// isAccessCurrent is set while the latest exhaustive capture of roles and settings has succeeded.
 	isAccessCurrent atomic.Bool
 	// hasRepeatedAccess is set once this process has sent all roles. An older relay can have omitted their passwords.
@@ -58,6 +61,8 @@ type commitQueue struct {
 	// xids are the latest of those that have not been captured.
 	xids                         []uint32
 	reportedCount, capturedCount int
+	// A series of commits ends with a pause of lockingCaptureDelay. lockTime is that of its start or of its last capture with locks.
+	seriesStartTime, lastReportTime, lockTime time.Time
 }
 
 func newCatalogPoller(config Config) *catalogPoller {
@@ -80,11 +85,16 @@ func (p *catalogPoller) addCommit(scope capture.Scope, xid uint32) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	queue := p.uncaptured[scope]
+	now := time.Now()
+	if len(queue.xids) == 0 && now.Sub(queue.lastReportTime) > lockingCaptureDelay {
+		queue.seriesStartTime, queue.lockTime = now, now
+	}
+	queue.lastReportTime = now
 	queue.xids = append(queue.xids[max(len(queue.xids)+1-maxAwaitedCommits, 0):], xid)
 	queue.reportedCount++
 	if scope == capture.ScopeObjects {
 		notify.Wake(p.auditWakeups)
-	} else if p.heartbeats != nil {
+	} else if p.heartbeats != nil && now.Sub(queue.seriesStartTime) < lockingCaptureDelay { // Later ones wait for a periodic heartbeat.
 		p.heartbeats.request(true)
 	}
 }
@@ -101,21 +111,30 @@ func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scop
 	queue := p.uncaptured[scope]
 	p.mutex.Lock()
 	xids, reportedCount := queue.xids, queue.reportedCount
+	needsLocks := scope == capture.ScopeAccess && time.Since(queue.lockTime) > lockingCaptureDelay
 	p.mutex.Unlock()
 	if len(xids) == 0 {
 		return poll()
 	}
-	if err := capture.RecordCommits(ctx, conn, scope, xids); err != nil {
+	record := capture.RecordCommits
+	if needsLocks {
+		record = capture.RecordCommitsWithLocks
+	}
+	if err := record(ctx, conn, scope, xids); err != nil {
 		return err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if queue.lastReportTime = time.Now(); needsLocks { // A slow capture is no pause.
+		queue.lockTime = queue.lastReportTime
+	}
 	queue.xids, queue.capturedCount = queue.xids[max(len(queue.xids)-(queue.reportedCount-reportedCount), 0):], reportedCount
 	return nil
 }
 
 // addSecrets is source.Config.CompletePayload.
 func (p *catalogPoller) addSecrets(ctx context.Context, payload []byte) (completed []byte, err error) {
+	p.roles.observePayload(payload)
 	if !schema.LacksSecrets(payload) {
 		return payload, nil
 	}

@@ -51,8 +51,17 @@ func AuditCatalogs(ctx context.Context, primary *pgx.Conn) (hasFoundChanges bool
 
 // RecordCommits captures what undescribed commits have changed in scope, and tells replicas so. xids are in commit order.
 func RecordCommits(ctx context.Context, primary *pgx.Conn, scope Scope, xids []uint32) error {
+	return recordCommits(ctx, primary, "capture_commits", scope, xids)
+}
+
+// RecordCommitsWithLocks is RecordCommits for ScopeAccess that, if it can, delays further role changes until it has committed.
+func RecordCommitsWithLocks(ctx context.Context, primary *pgx.Conn, scope Scope, xids []uint32) error {
+	return recordCommits(ctx, primary, "capture_commits_with_locks", scope, xids)
+}
+
+func recordCommits(ctx context.Context, primary *pgx.Conn, function string, scope Scope, xids []uint32) error {
 	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(xids), "[]"), " ", ",")
-	return callCaptureFunction(ctx, primary, "capture a catalog change that fired no event trigger", fmt.Sprintf("capture_commits('%s', '{%s}')", scope, list))
+	return callCaptureFunction(ctx, primary, "capture a catalog change that fired no event trigger", fmt.Sprintf("%s('%s', '{%s}')", function, scope, list))
 }
 
 func callCaptureFunction(ctx context.Context, primary *pgx.Conn, purpose, call string) error {

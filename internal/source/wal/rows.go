@@ -199,6 +199,7 @@ func (d *decoder) emitRow(t *transaction, record *xlog.Record, table *catalog.Ta
 				return nil
 			}
 			t.undescribed.RemoveDescribed(definition.Data())
+			d.monitor.roleChanges.observePayload(t.xid, definition.Data())
 			if err := d.addPayload(t, record, definition.Data()); err != nil {
 				return err
 			}

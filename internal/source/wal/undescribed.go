@@ -38,6 +38,7 @@ type catalogMonitor struct {
 	dependencyFile uint32
 	// ignoredTuples are temporary functions, and chunks of the TOAST tables that FindSystemCatalog takes for pg_proc.
 	ignoredTuples map[tupleAddress]bool
+	roleChanges   roleChangeSeries
 }
 
 func (t *transaction) addWrite(write schema.CatalogWrite, xid uint32) {
@@ -146,11 +147,14 @@ func (t *transaction) isUndescribed() bool {
 
 // markUndescribedCommit adds a change to t, which commits at position, if it has changed a catalog without a description.
 func (d *decoder) markUndescribedCommit(t *transaction, position change.Position) error {
+	if d.monitor.roleChanges.isIncompleteCapture(t.xid) {
+		t.addWrite(schema.CatalogWrite{Catalog: schema.SharedCatalogs}, t.xid)
+	}
 	if len(t.undescribed) == 0 || d.monitor.report == nil || position <= d.after {
 		return nil
 	}
 	scopes, payload := t.undescribed.EncodeCommit(t.xid)
-	if len(scopes) == 0 {
+	if len(scopes) == 0 || len(scopes) == 1 && scopes[0] == capture.ScopeAccess && !d.monitor.roleChanges.needsMark(d.completion.Time) {
 		return nil
 	}
 	for _, scope := range scopes {

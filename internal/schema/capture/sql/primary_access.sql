@@ -58,6 +58,25 @@ CREATE OR REPLACE FUNCTION slipstream.repeat_access() RETURNS void LANGUAGE sql 
     SELECT slipstream.capture_access(false);
 $$;
 
+-- capture_commits for a series of role changes without a pause. With these locks none commits between the capture's snapshot
+-- and its commit, so replicas then have a state of the primary. The locks delay neither logins nor other DDL.
+CREATE OR REPLACE FUNCTION slipstream.capture_commits_with_locks(scope text, xids xid[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '500ms' AS $$
+DECLARE
+    has_locks boolean := true;
+BEGIN
+    PERFORM FROM slipstream.capture_state FOR UPDATE;
+    BEGIN
+        SET LOCAL lock_timeout = '50ms';
+        LOCK TABLE pg_authid, pg_auth_members, pg_database, pg_db_role_setting IN SHARE MODE;
+    EXCEPTION WHEN lock_not_available OR deadlock_detected OR insufficient_privilege THEN
+        has_locks := false;
+    END;
+    PERFORM slipstream.capture_commits(scope, xids);
+    PERFORM slipstream.emit_payload(pg_current_snapshot(),
+        ARRAY[slipstream.make_entry('event', 'captured', 0::oid, 0, 0::oid, jsonb_build_object('scope', scope, 'isComplete', true))]) WHERE has_locks;
+END $$;
+
 -- A cheap value that changes with every statement that can change the result of describe_access, even if a later one undoes it.
 CREATE OR REPLACE FUNCTION slipstream.hash_access_rows() RETURNS numeric LANGUAGE plpgsql STABLE AS $$
 DECLARE

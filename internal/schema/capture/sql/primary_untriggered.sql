@@ -8,7 +8,8 @@ BEGIN
     END IF;
 END $$;
 
--- Temporary objects are left out, because they would change it all the time.
+-- Temporary objects are left out, because they would change it all the time. pg_shdepend omits the objects of
+-- built-in roles, so their row versions reveal one that was created or altered, and then reassigned to such a role, between two calls.
 CREATE OR REPLACE FUNCTION slipstream.hash_ownership() RETURNS numeric LANGUAGE plpgsql STABLE AS $$
 DECLARE
     database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
@@ -18,7 +19,12 @@ BEGIN
             SELECT d.objid FROM pg_namespace n, LATERAL (
                 SELECT objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = n.oid OFFSET 0) d
             WHERE nspname LIKE 'pg\_temp\_%')
-          AND classid <> 'pg_largeobject'::regclass);
+          AND classid <> 'pg_largeobject'::regclass)
+        + (SELECT coalesce(sum(hashint8extended(oid::bigint, xmin::text::bigint)), 0) FROM (
+            SELECT oid, xmin, relowner, relnamespace FROM pg_class WHERE relkind NOT IN ('i', 'I', 't')
+            UNION ALL SELECT oid, xmin, proowner, pronamespace FROM pg_proc
+            UNION ALL SELECT oid, xmin, nspowner, oid FROM pg_namespace) o(oid, xmin, owner_oid, schema_oid)
+        WHERE oid >= 16384 AND owner_oid < 16384 AND schema_oid NOT IN (SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_(toast_)?temp_'));
 END $$;
 
 -- When it returns, every change that was visible at its start is in this transaction's payload or in a committed one.

@@ -1,0 +1,134 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/datadir"
+	"slipstream/internal/errorlog"
+	"slipstream/internal/notify"
+	"slipstream/internal/schema"
+	"slipstream/internal/schema/capture"
+)
+
+const (
+	roleHashFileName = "role-hash.json"
+	// The time between two checks is roleCheckCostFactor times the duration of one, within these bounds.
+	minRoleCheckInterval = 10 * time.Millisecond
+	maxRoleCheckInterval = 100 * time.Millisecond
+	roleCheckCostFactor  = 4
+	// roleCheckRetryInterval is the time after a failed check for which all commits count as following a role change.
+	roleCheckRetryInterval = time.Second
+	// roleHashSaveDelay lets the commits that precede a hash reach the disk first.
+	roleHashSaveDelay = 2 * time.Second
+)
+
+// roleChecker is the source.CommitChecker of pgoutput, which does not show role changes. It compares the roles in a snapshot that
+// includes a commit with those in the previous one. If they differ, it marks the commit as undescribed, as the WAL source would.
+// One snapshot covers all commits that it sees. The methods other than those of the interface accept a nil receiver.
+type roleChecker struct {
+	poller   *catalogPoller
+	hashPath string
+	failures errorlog.Limiter
+
+	roles       capture.RoleSnapshot
+	hasSnapshot bool
+	// hasChanged is set if roles differs from the previous snapshot. needsMark is set while replicas could publish a commit that it covers.
+	hasChanged, needsMark    bool
+	nextCheckTime, retryTime time.Time
+	savedHash                string
+	unchangedSince           time.Time
+}
+
+func newRoleChecker(poller *catalogPoller, hashPath string) *roleChecker {
+	hash := datadir.ReadHint[string](hashPath)
+	return &roleChecker{poller: poller, hashPath: hashPath, roles: capture.RoleSnapshot{Hash: hash}, savedHash: hash}
+}
+
+// startLog precedes the creation of a slot.
+func (c *roleChecker) startLog(ctx context.Context) {
+	if c != nil {
+		c.readSnapshot(ctx, 0)
+		c.hasSnapshot, c.hasChanged, c.needsMark = false, false, false
+		c.retryTime, c.savedHash = time.Time{}, c.roles.Hash
+		datadir.WriteHint(c.hashPath, c.savedHash)
+	}
+}
+
+// forgetSnapshot follows the end of a connection. The next one can be to another server.
+func (c *roleChecker) forgetSnapshot() {
+	if c == nil {
+		return
+	}
+	if c.hasSnapshot, c.retryTime = false, (time.Time{}); c.hasChanged {
+		c.roles.Hash = ""
+	}
+}
+
+// observePayload notes a capture, which ends the effect of a mark although it can precede the role change.
+func (c *roleChecker) observePayload(payload []byte) {
+	if c != nil && c.hasChanged && schema.CanResumeSnapshots(payload) {
+		c.needsMark = true
+	}
+}
+
+func (c *roleChecker) isCovered(xid uint32) bool {
+	if !c.hasSnapshot {
+		return time.Now().Before(c.retryTime)
+	}
+	return int32(xid-c.roles.NextXID) < 0 && !slices.Contains(c.roles.RunningXIDs, xid)
+}
+
+// NeedsCheck implements source.CommitChecker.
+func (c *roleChecker) NeedsCheck(xid uint32) bool { return c.needsMark || !c.isCovered(xid) }
+
+// CheckCommit implements source.CommitChecker.
+func (c *roleChecker) CheckCommit(ctx context.Context, xid uint32) []byte {
+	if !c.isCovered(xid) {
+		notify.Sleep(ctx, time.Until(c.nextCheckTime))
+		c.readSnapshot(ctx, xid)
+		c.saveHash()
+	}
+	if !c.needsMark {
+		return nil
+	}
+	c.needsMark = false
+	c.poller.addCommit(capture.ScopeAccess, xid)
+	_, payload := schema.UndescribedWrites{{Catalog: schema.SharedCatalogs}: xid}.EncodeCommit(xid)
+	return payload
+}
+
+// readSnapshot takes a failure for a change, so that the log continues while the primary accepts only replication connections.
+func (c *roleChecker) readSnapshot(ctx context.Context, xid uint32) {
+	startTime, previousHash := time.Now(), c.roles.Hash
+	// A relay that stops must not leave its last commit marked.
+	err := c.poller.secretsSession.Run(context.WithoutCancel(ctx), heartbeatTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
+		c.roles, err = capture.ReadRoleSnapshot(ctx, conn, 0)
+		if c.hasSnapshot = true; err == nil && xid != 0 && !c.isCovered(xid) {
+			c.roles, err = capture.ReadRoleSnapshot(ctx, conn, xid)
+		}
+		return err
+	})
+	if err != nil {
+		c.failures.Warn(c.poller.config.Logger, "cannot check for role changes: replicas publish later commits after the next capture", err)
+		c.hasSnapshot, c.roles, c.retryTime = false, capture.RoleSnapshot{}, time.Now().Add(roleCheckRetryInterval)
+	}
+	c.hasChanged = c.roles.Hash == "" || c.roles.Hash != previousHash
+	c.needsMark = c.hasChanged
+	c.nextCheckTime = time.Now().Add(min(max(roleCheckCostFactor*time.Since(startTime), minRoleCheckInterval), maxRoleCheckInterval))
+}
+
+func (c *roleChecker) saveHash() {
+	switch {
+	case c.hasChanged:
+		c.unchangedSince = time.Time{}
+	case c.unchangedSince.IsZero():
+		c.unchangedSince = time.Now()
+	case c.savedHash != c.roles.Hash && time.Since(c.unchangedSince) > roleHashSaveDelay:
+		c.savedHash = c.roles.Hash
+		datadir.WriteHint(c.hashPath, c.savedHash)
+	}
+}

@@ -1,0 +1,55 @@
+package capture
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// RoleSnapshot identifies the roles that a snapshot of the primary sees.
+type RoleSnapshot struct {
+	// Hash changes with a role, a membership, the database's owner, and the set of roles that own objects, from
+	// which REASSIGN OWNED removes one. It is empty if the roles are unknown.
+	Hash        string
+	NextXID     uint32
+	RunningXIDs []uint32
+}
+
+// roleSnapshotSQL needs no object of set-up, because an upgraded relay streams before that. %s selects a text for each role.
+const roleSnapshotSQL = `
+SELECT (SELECT sum(hashtextextended(version COLLATE "C", 0))::text FROM (%s
+        UNION ALL SELECT concat_ws(' ', roleid, member, xmin) FROM pg_auth_members
+        UNION ALL SELECT concat_ws(' ', 'database', xmin, ARRAY(SELECT DISTINCT refobjid FROM pg_shdepend
+            WHERE dbid = d.oid AND deptype = 'o' AND classid = ANY ('{pg_class,pg_proc,pg_namespace}'::regclass[]::oid[]) AND objid NOT IN (
+                SELECT t.objid FROM pg_namespace n, LATERAL (SELECT objid FROM pg_depend WHERE refclassid = n.tableoid AND refobjid = n.oid OFFSET 0) t
+                WHERE nspname LIKE 'pg\_temp\_%%') ORDER BY 1))
+        FROM pg_database d WHERE datname = current_database()) v(version)),
+    pg_snapshot_xmax(s)::xid, ARRAY(SELECT pg_snapshot_xip(s)::xid) FROM pg_current_snapshot() s`
+
+const writesRolesSQL = `WITH held AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
+SELECT EXISTS (SELECT FROM held WHERE mode = 'RowExclusiveLock' AND relation = ANY ('{pg_authid,pg_auth_members,pg_database}'::regclass[]::oid[])
+    AND virtualtransaction = ANY (ARRAY(SELECT virtualtransaction FROM held WHERE transactionid = $1::xid)))`
+
+// ReadRoleSnapshot takes a snapshot. invisibleXID, unless it is 0, has its commit record but may not be visible yet,
+// as while it waits for a synchronous standby. If it is still changing a role, Hash is empty.
+func ReadRoleSnapshot(ctx context.Context, primary *pgx.Conn, invisibleXID uint32) (snapshot RoleSnapshot, _ error) {
+	var writesRoles bool
+	if invisibleXID != 0 {
+		// A transaction releases its locks after it has become visible.
+		if err := primary.QueryRow(ctx, writesRolesSQL, invisibleXID).Scan(&writesRoles); err != nil {
+			return snapshot, fmt.Errorf("read the locks of transaction %d: %w", invisibleXID, err)
+		}
+	}
+	rolesSQL := "SELECT concat_ws(' ', oid, rolname, rolsuper, rolinherit, rolbypassrls) FROM pg_roles"
+	if primary.PgConn().ParameterStatus("is_superuser") == "on" { // A row version also reveals a change that was undone.
+		rolesSQL = "SELECT concat_ws(' ', oid, xmin) FROM pg_authid"
+	}
+	if err := primary.QueryRow(ctx, fmt.Sprintf(roleSnapshotSQL, rolesSQL)).Scan(&snapshot.Hash, &snapshot.NextXID, &snapshot.RunningXIDs); err != nil {
+		return snapshot, fmt.Errorf("read the versions of the roles: %w", err)
+	}
+	if writesRoles {
+		snapshot.Hash = ""
+	}
+	return snapshot, nil
+}
