@@ -35,10 +35,13 @@ func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Con
 	go func() {
 		defer close(guardsDone)
 		var foreignKeySchedule searchSchedule
+		isRetried := map[extensionFailure]bool{}
 		var guardSchedule catalogscan.Schedule // Each sequence has a guard.
 		repeatTask(ctx, connect, logger, func(ctx context.Context, s session) error {
 			return errors.Join(setDefaultCompression(ctx, s), s.exec(ctx, "SELECT slipstream.drop_retired_files()"), addForeignKeys(ctx, s, &foreignKeySchedule),
-				guardSchedule.RunIfDue(ctx, s.conn, func() error { return errors.Join(removeGuards(ctx, s), removeChangeGuards(ctx, s)) }))
+				guardSchedule.RunIfDue(ctx, s.conn, func() error {
+					return errors.Join(removeGuards(ctx, s), removeChangeGuards(ctx, s), retryExtensionFailures(ctx, s, options, isRetried))
+				}))
 		})
 	}()
 	repeatTask(ctx, connect, logger, func(ctx context.Context, s session) error {

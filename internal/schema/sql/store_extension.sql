@@ -105,3 +105,44 @@ BEGIN
         END IF;
     END LOOP;
 END $$;
+
+-- An extension's immutable SQL function can name its members without a schema, which apply's search path does not find. This gives such a function,
+-- and those that it calls, a parsed body beside its source, if the extensions' schemas resolve the names to no user-defined code.
+CREATE OR REPLACE FUNCTION slipstream.bind_function_body(function_oid oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    p pg_proc;
+    search_path text;
+    probe text := 'slipstream.bound_function_' || pg_backend_pid()::text;
+    callees oid[];
+BEGIN
+    SELECT * INTO p FROM pg_proc WHERE oid = function_oid AND provolatile = 'i' AND prosqlbody IS NULL AND proconfig IS NULL
+        AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql');
+    SELECT 'pg_catalog, ' || string_agg(extnamespace::regnamespace::text, ', ' ORDER BY e.oid DESC) || ', pg_temp' INTO search_path
+    FROM pg_depend d JOIN pg_extension e ON e.oid = d.refobjid OR e.oid IN (SELECT refobjid FROM pg_depend WHERE classid = d.refclassid AND objid = d.refobjid)
+    WHERE d.classid = 'pg_proc'::regclass AND d.objid = p.oid AND d.deptype = 'e';
+    IF search_path IS NULL OR slipstream.parse_function_body(p, 'pg_catalog, pg_temp') IS DISTINCT FROM '' THEN
+        RETURN;
+    END IF;
+    EXECUTE format(E'SET LOCAL search_path = %s; CREATE FUNCTION %s(%s) RETURNS %s BEGIN ATOMIC %s\n; END; SET LOCAL search_path = pg_catalog, pg_temp',
+        search_path, probe, pg_get_function_identity_arguments(p.oid), pg_get_function_result(p.oid), p.prosrc);
+    SELECT * INTO p FROM pg_proc WHERE oid = probe::regproc;
+    callees := ARRAY(SELECT DISTINCT parts[1]::oid FROM regexp_matches(p.prosqlbody::text, ' :(?:op)?funcid (\d+)', 'g') parts);
+    IF slipstream.find_user_function('pg_proc', p.oid) IS NOT NULL OR p.prosqlbody::text ~ ' :relid [1-9]'
+            OR EXISTS (SELECT FROM unnest(callees) callee WHERE slipstream.is_function_denied(callee)) THEN
+        RAISE feature_not_supported;
+    END IF;
+    EXECUTE 'DROP FUNCTION ' || probe;
+    UPDATE pg_proc SET prosqlbody = p.prosqlbody WHERE oid = function_oid;
+    PERFORM slipstream.bind_function_body(callee) FROM unnest(callees) callee WHERE callee >= 16384;
+EXCEPTION WHEN syntax_error_or_access_rule_violation OR feature_not_supported THEN
+    NULL; -- The expression that calls the function fails with its own error.
+END $$;
+
+-- Follows a script, which can have replaced what those bodies refer to.
+CREATE OR REPLACE FUNCTION slipstream.rebind_function_bodies() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    functions oid[] := ARRAY(SELECT oid FROM pg_proc WHERE oid >= 16384 AND prosqlbody IS NOT NULL AND prosrc <> '');
+BEGIN
+    UPDATE pg_proc SET prosqlbody = NULL WHERE oid = ANY (functions);
+    PERFORM slipstream.bind_function_body(oid) FROM unnest(functions) oid;
+END $$;

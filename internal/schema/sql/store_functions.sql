@@ -132,6 +132,7 @@ DECLARE
     probe text := 'slipstream.expression_probe_' || pg_backend_pid()::text;
     function_name text;
     redefined_name text;
+    callees oid[];
 BEGIN
     BEGIN
         EXECUTE format('SET LOCAL search_path = %s; CREATE VIEW %s AS SELECT ROW(%s) IS NULL FROM %s; SET LOCAL search_path = pg_catalog, pg_temp',
@@ -139,9 +140,8 @@ BEGIN
         function_name := (SELECT CASE WHEN allows_pure_functions THEN slipstream.find_impure_function(tableoid, oid)
             ELSE slipstream.find_user_function(tableoid, oid) END FROM pg_rewrite WHERE ev_class = probe::regclass);
         -- pg_depend omits built-in functions. One that the primary has redefined has this list of privileges.
-        redefined_name := (SELECT p.oid::regprocedure::text
-            FROM pg_rewrite, regexp_matches(ev_action::text, ':(?:op)?funcid (\d+)', 'g') m, pg_proc p
-            WHERE ev_class = probe::regclass AND p.oid = m[1]::oid AND proacl = ARRAY[makeaclitem(proowner, proowner, 'EXECUTE', true)] LIMIT 1);
+        callees := ARRAY(SELECT DISTINCT m[1]::oid FROM pg_rewrite, regexp_matches(ev_action::text, ':(?:op)?funcid (\d+)', 'g') m WHERE ev_class = probe::regclass ORDER BY 1);
+        redefined_name := (SELECT oid::regprocedure::text FROM pg_proc WHERE oid = ANY (callees) AND proacl = ARRAY[makeaclitem(proowner, proowner, 'EXECUTE', true)] LIMIT 1);
         RAISE SQLSTATE 'SS001';
     EXCEPTION WHEN SQLSTATE 'SS001' THEN
         IF function_name IS NOT NULL THEN
@@ -150,6 +150,7 @@ BEGIN
             RAISE feature_not_supported USING MESSAGE = format('it calls %s, which the primary has redefined', redefined_name);
         END IF;
     END;
+    PERFORM slipstream.bind_function_body(callee) FROM unnest(callees) callee WHERE callee >= 16384;
 END $$;
 
 -- Raises the error of a domain's NOT NULL constraint. See domain.go.

@@ -9,7 +9,7 @@ BEGIN
     SELECT classid, objid, left(encode(sha256(convert_to(concat(definition, ARRAY(
         SELECT (SELECT typname FROM pg_type WHERE oid = type_oid) FROM unnest(types) type_oid)), getdatabaseencoding())), 'hex'), 16)
     FROM (SELECT * FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND refobjid = extension_oid AND deptype = 'e' OFFSET 0) d, LATERAL (
-        SELECT concat_ws(' | ', proname, prosrc, probin, replace(pg_get_function_sqlbody(oid), qualifier, ''), proisstrict, prosecdef),
+        SELECT concat_ws(' | ', proname, prosrc, probin, CASE prosrc WHEN '' THEN replace(pg_get_function_sqlbody(oid), qualifier, '') END, proisstrict, prosecdef),
                 array_append(proargtypes::oid[], prorettype)
             FROM pg_proc WHERE classid = 'pg_proc'::regclass AND oid = objid
         UNION ALL SELECT oprname::text COLLATE "C", ARRAY[oprleft, oprright, oprresult] FROM pg_operator WHERE classid = 'pg_operator'::regclass AND oid = objid
