@@ -89,6 +89,8 @@ type Config struct {
 	ReportUndescribed func(scope capture.Scope, xid uint32)
 	// CommitChecker is optional.
 	CommitChecker CommitChecker
+	// Summarize, unless it is nil, lets pgoutput pass a transaction that the primary fails to decode.
+	Summarize SummarizeFunc
 	// LogsLoads makes the WAL source add the rows of rewrites and of new tables without a key, which pgoutput omits.
 	LogsLoads bool
 }

@@ -190,6 +190,10 @@ func (d *decoder) decodeCommit(top uint32, input *cursor) error {
 	if err := input.checkEnd(); err != nil {
 		return err
 	}
+	return d.commit(top, commitLSN, position, commitTime)
+}
+
+func (d *decoder) commit(top uint32, commitLSN, position change.Position, commitTime change.CommitTime) error {
 	if position <= d.position {
 		return fmt.Errorf("%w: transaction %d commits at the earlier position %s", errProtocol, top, position)
 	}

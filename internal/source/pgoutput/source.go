@@ -61,6 +61,8 @@ type logicalSource struct {
 	// catalog holds the schema changes through catalogEnd, so that a reconnection does not forget them.
 	catalog    *catalogHistory
 	catalogEnd progress
+	// summarized is the commit that the previous connection has replaced by a source.Summary, if any.
+	summarized progress
 	// adoptedAt is the result of the latest Initialize that took over a slot.
 	adoptedAt change.Position
 }
@@ -179,7 +181,7 @@ func isCausedByStaleCatalog(err error) bool {
 }
 
 // replicate runs one connection, and advances delivered. Without streaming it returns errEndReached
-// after the first commit that is not older than the connection.
+// after the first commit that is not older than the connection, or that the primary fails to decode.
 func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isStreaming bool, sink source.Sink) (result connectionResult, err error) {
 	after := delivered.position
 	conn, lineage, err := s.connect(ctx)
@@ -214,11 +216,12 @@ func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isSt
 	defer socket.Close()
 	context.AfterFunc(groupCtx, func() { _ = socket.Close() })
 
-	assembler := s.config.NewAssembler(groupCtx, sink)
+	assembler := s.config.NewAssembler(ctx, sink)
 	// A slot that has passed the last commit proves that the primary has it. Otherwise the commit is decoded
 	// again, and the slot stays until a later one is durable.
-	start := after
-	if last := source.GetLastCommit(sink); last.Time != 0 && last.Position == after && confirmed <= last.Previous {
+	start, isSummarized := after, s.summarized == progress{lineage.History, after}
+	s.summarized = progress{}
+	if last := source.GetLastCommit(sink); !isSummarized && last.Time != 0 && last.Position == after && confirmed <= last.Previous {
 		start, confirmed = last.Previous, after
 		assembler.ExpectRepeatedCommit(last)
 	}
@@ -246,7 +249,9 @@ func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isSt
 		}
 		return fmt.Errorf("read replication slot %s: %w", s.config.SlotName, receiver.run(decoder))
 	})
-	err = group.Wait()
+	if err = group.Wait(); !isStreaming {
+		err = s.replaceUndecodableTransaction(ctx, decoder, lineage.History, err)
+	}
 	*delivered = progress{lineage.History, max(decoder.position, after)}
 	s.catalogEnd = *delivered
 	result = connectionResult{server.flushPosition, decoder.rollbackLSN != 0 && decoder.position > decoder.rollbackLSN}

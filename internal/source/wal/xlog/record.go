@@ -91,7 +91,7 @@ func (r *Record) isRelevant() bool {
 	case ManagerHeap, ManagerHeap2:
 		return r.TopXID != 0 || r.changesRows()
 	}
-	return r.TopXID != 0 || r.isRunningTransactions()
+	return r.TopXID != 0 || r.isRunningTransactions() || r.isLockList()
 }
 
 func (r *Record) newError(part string) error {

@@ -4,6 +4,9 @@ const (
 	infoRunningTransactions = 0x10
 	nextXIDOffset           = 12
 	oldestXIDOffset         = 16
+
+	infoLocks = 0x00
+	lockSize  = 12
 )
 
 // RunningTransactions is what the server logs at each checkpoint, and every 15 s while it writes WAL.
@@ -24,4 +27,17 @@ func (r *Record) FindRunningTransactions() (running RunningTransactions, found b
 		return running, false
 	}
 	return RunningTransactions{NextXID: native.Uint32(r.Main[nextXIDOffset:]), OldestXID: native.Uint32(r.Main[oldestXIDOffset:])}, true
+}
+
+func (r *Record) isLockList() bool { return r.Manager == ManagerStandby && r.Info == infoLocks }
+
+// ListLockedRelations returns the OIDs of the relations of database that the record locks in ACCESS EXCLUSIVE mode.
+func (r *Record) ListLockedRelations(database uint32) (oids []uint32) {
+	// A count precedes the locks. Each has a transaction, a database and a relation.
+	for offset := 4; r.isLockList() && offset+lockSize <= len(r.Main); offset += lockSize {
+		if native.Uint32(r.Main[offset+4:]) == database {
+			oids = append(oids, native.Uint32(r.Main[offset+8:]))
+		}
+	}
+	return oids
 }

@@ -1,0 +1,61 @@
+package pgoutput
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"slipstream/internal/change"
+	"slipstream/internal/primary"
+	"slipstream/internal/schema"
+	"slipstream/internal/source"
+)
+
+// duplicateFilePattern matches the error of PostgreSQL's bug 19555. The server does not translate it.
+var duplicateFilePattern = regexp.MustCompile(`^unexpected duplicate for tablespace \d+, relfile\w+ (\d+)$`)
+
+// replaceUndecodableTransaction returns errEndReached after it has delivered a source.Summary in place of
+// the transaction at which a walsender without streaming has failed with cause. For other errors it returns cause.
+func (s *logicalSource) replaceUndecodableTransaction(ctx context.Context, d *decoder, history change.History, cause error) error {
+	serverErr, isServerErr := errors.AsType[*pgconn.PgError](cause)
+	if !isServerErr || s.config.Summarize == nil || !duplicateFilePattern.MatchString(serverErr.Message) {
+		return cause
+	}
+	fileNumber, err := strconv.ParseUint(duplicateFilePattern.FindStringSubmatch(serverErr.Message)[1], 10, 32)
+	if err != nil {
+		return cause
+	}
+	summary, err := s.config.Summarize(ctx, s.config, d.position, uint32(fileNumber))
+	if primary.IsUnavailable(err) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w; cannot read that transaction from the WAL instead: %s", cause, err.Error())
+	}
+	s.config.Logger.Warn("pgoutput cannot decode a transaction, so replicas copy the tables that it has written", "position", summary.Position, "reason", cause)
+	if err := d.commitSummary(history, summary); err != nil {
+		return err
+	}
+	s.summarized = progress{history, summary.Position}
+	return errEndReached
+}
+
+// commitSummary discards what the walsender has sent of the transaction.
+func (d *decoder) commitSummary(history change.History, summary source.Summary) error {
+	if err := d.assembler.Reset(history); err != nil {
+		return err
+	}
+	d.top, d.impacts = summary.XID, nil
+	for _, payload := range summary.Payloads {
+		if err := d.addCatalogChange(d.top, &change.Change{Op: change.OpSchema, Payload: payload}, schema.FindImpact(payload)); err != nil {
+			return err
+		}
+	}
+	if err := d.commit(d.top, summary.CommitLSN, summary.Position, summary.Time); err != nil {
+		return err
+	}
+	return d.assembler.Flush()
+}
