@@ -122,7 +122,12 @@ func TestTypedTableKeepsItsType(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, `CREATE TYPE address AS (id int, city text); CREATE TABLE office OF address (PRIMARY KEY (id));
 		CREATE FUNCTION format_address(address) RETURNS text LANGUAGE sql AS 'SELECT upper($1.city)'`)
+	p.checkSameResult("SELECT format_address(office) FROM office")
+	// Release 76adb19 leaves this state, which the first statement repairs.
+	pgtest.Exec(t, p.store, "UPDATE pg_class SET reloftype = 0 WHERE relname = 'office'; UPDATE slipstream.object SET definition = definition - 'ofType'")
 	for _, statement := range []string{
+		"ALTER TABLE office OF address",
+		"ALTER TYPE address ALTER ATTRIBUTE id TYPE bigint CASCADE",
 		"INSERT INTO office VALUES (1, 'Oslo'); CREATE TABLE depot (id int PRIMARY KEY, city text); ALTER TABLE depot OF address",
 		"ALTER TYPE address ADD ATTRIBUTE code int CASCADE",
 		"ALTER TYPE address RENAME ATTRIBUTE code TO zip CASCADE",
