@@ -165,6 +165,8 @@ func (o *primaryOrigin) openSource() error {
 	if o.identity.Source == SourceWAL {
 		o.source = wal.New(config)
 	} else {
+		o.catalogs.roles = newRoleChecker(o.catalogs, filepath.Join(config.StateDirectory, roleHashFileName))
+		config.CommitChecker = o.catalogs.roles
 		o.source = pgoutput.New(config)
 	}
 	return os.MkdirAll(config.StateDirectory, 0o700)
@@ -184,12 +186,14 @@ func (o *primaryOrigin) Initialize(ctx context.Context) (change.History, change.
 	if err := o.avoidUsedSlot(ctx); err != nil {
 		return change.History{}, 0, err
 	}
+	o.catalogs.roles.startLog(ctx)
 	return o.source.Initialize(ctx)
 }
 
 // Run implements source.Source. With SourceAuto, WAL that cannot be decoded is a gap, after which pgoutput takes over.
 func (o *primaryOrigin) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
 	defer o.catalogs.secretsSession.Close()
+	defer o.catalogs.roles.forgetSnapshot()
 	err := o.capture.runSource(ctx, after, func(ctx context.Context) error { return o.source.Run(ctx, history, after, sink) })
 	if !errors.Is(err, wal.ErrUndecodable) {
 		return err

@@ -68,9 +68,13 @@ func (c *roleChecker) forgetSnapshot() {
 	}
 }
 
-// observePayload notes a capture, which ends the effect of a mark although it can precede the role change.
 func (c *roleChecker) observePayload(payload []byte) {
-	if c != nil && c.hasChanged && schema.CanResumeSnapshots(payload) {
+	switch {
+	case c == nil:
+	case schema.LacksSecrets(payload): // Replicas now have roles that no check may have seen, and a revocation can restore the earlier hash.
+		c.hasChanged, c.needsMark, c.roles.Hash, c.savedHash = true, true, "", ""
+		datadir.WriteHint(c.hashPath, c.savedHash)
+	case c.hasChanged && schema.CanResumeSnapshots(payload): // It ends the effect of a mark, although it can precede the role change.
 		c.needsMark = true
 	}
 }

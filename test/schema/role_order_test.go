@@ -1,0 +1,46 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
+)
+
+func TestRoleChangesKeepCommitOrderOnPgoutput(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: payrollFixture})
+	checkNoSnapshotLeaks(t, c)
+	checkUndisturbed(t, c)
+}
+
+func TestReadsContinueDuringRoleChanges(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: payrollFixture})
+		var changeCount atomic.Int64
+		for index := range 2 {
+			conn := c.ConnectPrimary(t)
+			pgtest.Exec(t, conn, fmt.Sprintf("CREATE ROLE tenant_%d; CREATE ROLE group_%[1]d", index))
+			var isGranted bool
+			defer repeatInBackground(t, func(ctx context.Context) error {
+				statement := "GRANT group_%[1]d TO tenant_%[1]d"
+				if isGranted = !isGranted; !isGranted {
+					statement = "REVOKE group_%[1]d FROM tenant_%[1]d"
+				}
+				_, err := conn.Exec(ctx, fmt.Sprintf(statement+"; INSERT INTO salary VALUES (%[2]d)", index, changeCount.Add(1)))
+				return err
+			})()
+		}
+		for range 3 {
+			expected := changeCount.Load() + 200
+			pgtest.WaitUntil(t, "the roles change", func() bool { return changeCount.Load() > expected+2 })
+			if actual := queryAsAlice(t, c.Replicas[0].DSN(), demandFresh, fmt.Sprintf("SELECT count(*) > %d FROM salary", expected)); actual != "true" {
+				t.Fatalf("a fresh read gives %s, expected true", actual)
+			}
+		}
+	})
+}
