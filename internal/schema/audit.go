@@ -32,6 +32,9 @@ type columnStorage struct {
 	OtherFields string
 	// IsRebuilt is set by an audit if the writer of the row has also written those of the table's indexes.
 	IsRebuilt bool
+	// PrecedesRewrite is set by an audit if that writer has written the table's pg_class row later. A conversion
+	// clears atthasmissing before it rewrites the table, and the other commands afterwards.
+	PrecedesRewrite bool
 }
 
 func newUndescribedError(key objectKey, name, verb string) error {
@@ -184,8 +187,10 @@ func (r *reconciler) checkStorage(column *object, encoded json.RawMessage) error
 		return nil
 	}
 	column.dirty = true
+	isEqual := observed.OtherFields == stored.OtherFields ||
+		observed.PrecedesRewrite && strings.TrimPrefix(observed.OtherFields, "f") == strings.TrimPrefix(stored.OtherFields, "t")
 	// GRANT describes no storage.
-	if observed.IsRebuilt && observed.File != stored.File && observed.OtherFields == stored.OtherFields && observed.Xmin != uint32(column.writer) {
+	if observed.IsRebuilt && observed.File != stored.File && isEqual && observed.Xmin != uint32(column.writer) {
 		r.touchTable(column.OID).isRewritten = true
 	}
 	return nil

@@ -227,6 +227,7 @@ func TestUndescribedChangesGiveNoWrongAnswer(t *testing.T) {
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
 		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: payrollFixture + `
 			ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO alice; CREATE TYPE mood AS ENUM ('sad'); CREATE DOMAIN size AS int CHECK (VALUE > 0);
+			CREATE FUNCTION get_rate() RETURNS int LANGUAGE sql AS 'SELECT 1';
 			CREATE TABLE price (id int PRIMARY KEY, amount int); INSERT INTO price VALUES (1, 5), (2, 7);
 			ALTER TABLE price ENABLE ROW LEVEL SECURITY; CREATE POLICY first ON price USING (id = 1); CREATE POLICY second ON price USING (id = 2);
 			CREATE TABLE event (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE event_0 PARTITION OF event FOR VALUES FROM (0) TO (10)`})
@@ -237,6 +238,8 @@ func TestUndescribedChangesGiveNoWrongAnswer(t *testing.T) {
 			{"UPDATE pg_class SET relacl = relacl[1:1] WHERE relname = 'pg_am'", "SELECT count(*) FROM pg_am"},
 			{"UPDATE pg_proc SET proacl = '{postgres=X/postgres}' WHERE proname = 'initcap'", "SELECT initcap('a')"},
 			{"UPDATE pg_enum SET enumlabel = 'blue'; CREATE TABLE described (id int PRIMARY KEY)", "SELECT enum_range(NULL::mood)"},
+			{`UPDATE pg_proc SET prosrc = 'SELECT 2' WHERE proname = 'get_rate';
+				CREATE FUNCTION get_fee() RETURNS int LANGUAGE sql AS 'SELECT 3'`, "SELECT get_rate()"},
 		}
 		if pgtest.QueryValue[bool](t, primary, "SELECT current_setting('event_triggers', true) IS NOT NULL") {
 			steps = append(steps, [][2]string{
@@ -263,7 +266,7 @@ func TestUndescribedChangesGiveNoWrongAnswer(t *testing.T) {
 			}
 			pgtest.WaitUntil(t, "the replica follows "+sql, func() bool {
 				actual := queryAsAlice(t, c.Replicas[0].DSN(), demandFresh, query)
-				if source == "wal" && actual != expected && !strings.HasPrefix(actual, "SQLSTATE") {
+				if actual != expected && !strings.HasPrefix(actual, "SQLSTATE") {
 					t.Fatalf("after %s the replica returned %s, expected %s or a refusal", sql, actual, expected)
 				}
 				return actual == expected

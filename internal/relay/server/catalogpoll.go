@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -52,15 +53,18 @@ type catalogPoller struct {
 	mutex      sync.Mutex
 	heartbeats *heartbeatTracker
 	uncaptured map[capture.Scope]*commitQueue
-	hasAudited bool
-	auditErr   error
+	// catalogVersion is the latest result of capture.ProbeCatalogs.
+	catalogVersion string
+	// Audits are numbered as they start. A heartbeat waits until completedAudit has reached requiredAudit.
+	startedAudit, completedAudit, requiredAudit int
+	auditErr                                    error
 }
 
 // commitQueue holds the undescribed commits of one scope.
 type commitQueue struct {
 	// xids are the latest of those that have not been captured.
-	xids                         []uint32
-	reportedCount, capturedCount int
+	xids          []uint32
+	reportedCount int
 	// A series of commits ends with a pause of lockingCaptureDelay. lockTime is that of its start or of its last capture with locks.
 	seriesStartTime, lastReportTime, lockTime time.Time
 }
@@ -77,7 +81,14 @@ func (p *catalogPoller) startFeed(heartbeats *heartbeatTracker) {
 	p.isAccessCurrent.Store(false)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.heartbeats, p.hasAudited, p.auditErr = heartbeats, false, nil
+	p.heartbeats, p.auditErr = heartbeats, nil
+	p.requireAudit()
+}
+
+// requireAudit makes heartbeats wait for an audit that has not started yet. The caller holds the mutex.
+func (p *catalogPoller) requireAudit() {
+	p.requiredAudit = p.startedAudit + 1
+	notify.Wake(p.auditWakeups)
 }
 
 // addCommit is source.Config.ReportUndescribed.
@@ -93,7 +104,7 @@ func (p *catalogPoller) addCommit(scope capture.Scope, xid uint32) {
 	queue.xids = append(queue.xids[max(len(queue.xids)+1-maxAwaitedCommits, 0):], xid)
 	queue.reportedCount++
 	if scope == capture.ScopeObjects {
-		notify.Wake(p.auditWakeups)
+		p.requireAudit()
 	} else if p.heartbeats != nil && now.Sub(queue.seriesStartTime) < lockingCaptureDelay { // Later ones wait for a periodic heartbeat.
 		p.heartbeats.request(true)
 	}
@@ -116,6 +127,10 @@ func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scop
 	if len(xids) == 0 {
 		return poll()
 	}
+	// A capture lets replicas publish the commits, which can have altered an event trigger.
+	if state, err := primary.ReadCaptureState(ctx, conn); err != nil || state.Interruption != nil {
+		return cmp.Or(err, state.Interruption)
+	}
 	record := capture.RecordCommits
 	if needsLocks {
 		record = capture.RecordCommitsWithLocks
@@ -128,7 +143,7 @@ func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scop
 	if queue.lastReportTime = time.Now(); needsLocks { // A slow capture is no pause.
 		queue.lockTime = queue.lastReportTime
 	}
-	queue.xids, queue.capturedCount = queue.xids[max(len(queue.xids)-(queue.reportedCount-reportedCount), 0):], reportedCount
+	queue.xids = queue.xids[max(len(queue.xids)-(queue.reportedCount-reportedCount), 0):]
 	return nil
 }
 
@@ -169,6 +184,9 @@ func (p *catalogPoller) pollAccessIfDue(ctx context.Context, conn *pgx.Conn) err
 
 // captureBeforeHeartbeat returns nil if a heartbeat may be written. If the source marks undescribed commits, an audit follows REASSIGN OWNED.
 func (p *catalogPoller) captureBeforeHeartbeat(ctx context.Context, conn *pgx.Conn, marksCommits bool) error {
+	if err := p.compareCatalogs(ctx, conn, marksCommits); err != nil {
+		return err
+	}
 	if !p.isAccessCurrent.Load() {
 		if err := p.pollAccess(ctx, conn); err != nil {
 			return err
@@ -185,15 +203,29 @@ func (p *catalogPoller) captureBeforeHeartbeat(ctx context.Context, conn *pgx.Co
 	return p.waitForAudit(ctx)
 }
 
-// waitForAudit returns the result of an audit that covers the commits that have been reported so far, or an earlier failure.
-func (p *catalogPoller) waitForAudit(ctx context.Context) (auditErr error) {
-	queue := p.uncaptured[capture.ScopeObjects]
+// compareCatalogs requires an audit if a catalog row has been written since the previous call, with or without an event trigger.
+func (p *catalogPoller) compareCatalogs(ctx context.Context, conn *pgx.Conn, marksCommits bool) error {
+	version, err := capture.ProbeCatalogs(ctx, conn)
 	p.mutex.Lock()
-	reportedCount := queue.reportedCount
+	defer p.mutex.Unlock()
+	if err == nil && version != p.catalogVersion {
+		p.catalogVersion = version
+		if !marksCommits {
+			p.isAccessCurrent.Store(false) // Only the exhaustive capture has the privileges on built-in objects.
+		}
+		p.requireAudit()
+	}
+	return err
+}
+
+// waitForAudit returns the result of the audit that is required at present, or an earlier failure.
+func (p *catalogPoller) waitForAudit(ctx context.Context) (auditErr error) {
+	p.mutex.Lock()
+	requiredAudit := p.requiredAudit
 	p.mutex.Unlock()
 	if err := p.auditSignal.WaitUntil(ctx, &p.mutex, func() bool {
 		auditErr = p.auditErr
-		return auditErr != nil || p.hasAudited && queue.capturedCount >= reportedCount
+		return auditErr != nil || p.completedAudit >= requiredAudit
 	}); err != nil {
 		return fmt.Errorf("wait for the audit of the catalogs: %w", err)
 	}
@@ -204,7 +236,14 @@ func (p *catalogPoller) waitForAudit(ctx context.Context) (auditErr error) {
 func (p *catalogPoller) runAudits(ctx context.Context, guard *captureGuard) {
 	session := primary.NewPeriodicSession(p.config.PrimaryDSN)
 	defer session.Close()
-	for ctx.Err() == nil {
+	for isFirst := true; ctx.Err() == nil; isFirst = false {
+		p.mutex.Lock()
+		p.startedAudit++
+		select {
+		case <-p.auditWakeups: // This audit serves the request that left the wakeup.
+		default:
+		}
+		p.mutex.Unlock()
 		startTime, hasFoundChanges := time.Now(), false
 		err := guard.runQuery(ctx, session, auditTimeout, func(ctx context.Context, conn *pgx.Conn) error {
 			return p.captureCommits(ctx, conn, capture.ScopeObjects, func() (err error) {
@@ -217,14 +256,14 @@ func (p *catalogPoller) runAudits(ctx context.Context, guard *captureGuard) {
 		interval := minAuditInterval
 		if err != nil {
 			interval = relay.RetryInterval
-		} else if p.hasAudited {
+		} else if !isFirst {
 			factor := time.Duration(auditCostFactor)
 			if hasFoundChanges {
 				factor = migrationAuditCostFactor
 			}
 			interval = min(max(factor*time.Since(startTime), minAuditInterval), maxAuditInterval)
 		}
-		p.hasAudited, p.auditErr = true, err
+		p.completedAudit, p.auditErr = p.startedAudit, err
 		p.mutex.Unlock()
 		p.auditSignal.Broadcast()
 		select {

@@ -49,6 +49,15 @@ func AuditCatalogs(ctx context.Context, primary *pgx.Conn) (hasFoundChanges bool
 	return runCaptureTransaction(ctx, primary, "audit the catalogs", "audit_catalogs(false)")
 }
 
+// ProbeCatalogs returns a value that changes with every committed write to a catalog row that AuditCatalogs reads, and with the connection.
+// Temporary tables and functions do not change it.
+func ProbeCatalogs(ctx context.Context, primary *pgx.Conn) (version string, _ error) {
+	if err := primary.QueryRow(ctx, "SELECT slipstream.probe_catalogs()").Scan(&version); err != nil {
+		return "", fmt.Errorf("probe the catalogs: %w", err)
+	}
+	return version, nil
+}
+
 // RecordCommits captures what undescribed commits have changed in scope, and tells replicas so. xids are in commit order.
 func RecordCommits(ctx context.Context, primary *pgx.Conn, scope Scope, xids []uint32) error {
 	return recordCommits(ctx, primary, "capture_commits", scope, xids)

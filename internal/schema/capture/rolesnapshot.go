@@ -10,7 +10,7 @@ import (
 // RoleSnapshot identifies the roles that a snapshot of the primary sees.
 type RoleSnapshot struct {
 	// Hash changes with a role, a membership, the database's owner, and the set of roles that own objects, from
-	// which REASSIGN OWNED removes one. It is empty if the roles are unknown.
+	// which REASSIGN OWNED removes one. So it does with Slipstream's event triggers. It is empty if the roles are unknown.
 	Hash        string
 	NextXID     uint32
 	RunningXIDs []uint32
@@ -20,6 +20,7 @@ type RoleSnapshot struct {
 const roleSnapshotSQL = `
 SELECT (SELECT sum(hashtextextended(version COLLATE "C", 0))::text FROM (%s
         UNION ALL SELECT concat_ws(' ', roleid, member, xmin) FROM pg_auth_members
+        UNION ALL SELECT concat_ws(' ', oid, xmin) FROM pg_event_trigger WHERE starts_with(evtname, '0_slipstream_')
         UNION ALL SELECT concat_ws(' ', 'database', xmin, ARRAY(SELECT DISTINCT refobjid FROM pg_shdepend
             WHERE dbid = d.oid AND deptype = 'o' AND classid = ANY ('{pg_class,pg_proc,pg_namespace}'::regclass[]::oid[]) AND objid NOT IN (
                 SELECT t.objid FROM pg_namespace n, LATERAL (SELECT objid FROM pg_depend WHERE refclassid = n.tableoid AND refobjid = n.oid OFFSET 0) t
@@ -28,7 +29,7 @@ SELECT (SELECT sum(hashtextextended(version COLLATE "C", 0))::text FROM (%s
     pg_snapshot_xmax(s)::xid, ARRAY(SELECT pg_snapshot_xip(s)::xid) FROM pg_current_snapshot() s`
 
 const writesRolesSQL = `WITH held AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
-SELECT EXISTS (SELECT FROM held WHERE mode = 'RowExclusiveLock' AND relation = ANY ('{pg_authid,pg_auth_members,pg_database}'::regclass[]::oid[])
+SELECT EXISTS (SELECT FROM held WHERE mode = 'RowExclusiveLock' AND relation = ANY ('{pg_authid,pg_auth_members,pg_database,pg_event_trigger}'::regclass[]::oid[])
     AND virtualtransaction = ANY (ARRAY(SELECT virtualtransaction FROM held WHERE transactionid = $1::xid)))`
 
 // ReadRoleSnapshot takes a snapshot. invisibleXID, unless it is 0, has its commit record but may not be visible yet,

@@ -29,6 +29,11 @@ BEGIN
     RETURN ARRAY(SELECT slipstream.describe_relations(ARRAY[table_oid], false) UNION ALL SELECT slipstream.describe_replication(ARRAY[table_oid]));
 END $$;
 
+-- Rows stay recent while an older transaction is open. Earlier audits have described the rows of these writers.
+CREATE OR REPLACE FUNCTION slipstream.list_audited_writers(maximum_age integer) RETURNS SETOF xid LANGUAGE sql STABLE AS $$
+    SELECT writer::xid FROM slipstream.capture_state, jsonb_array_elements_text(audited_hashes -> 'xids') writer WHERE age(writer::xid) <= maximum_age
+$$;
+
 -- See auditedRow in audit.go. It compares only the fields that an event trigger reports whenever DDL changes them.
 CREATE OR REPLACE FUNCTION slipstream.describe_recent_rows(maximum_age integer) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -63,7 +68,8 @@ BEGIN
                 jsonb_build_object('privileges', slipstream.describe_privileges(attacl),
                     'storage', slipstream.describe_storage(attrelid, xmin, atthasmissing, attinhcount, attacl) || jsonb_build_object('isRebuilt', coalesce(
                         (SELECT bool_or((SELECT xmin FROM pg_class WHERE oid = indexrelid) = a.xmin) FROM pg_index WHERE indrelid = attrelid),
-                        (SELECT xmin = a.xmin FROM pg_class WHERE oid = attrelid))))
+                        (SELECT xmin = a.xmin FROM pg_class WHERE oid = attrelid)),
+                        'precedesRewrite', (SELECT xmin = a.xmin AND cmin::text::bigint > a.cmin::text::bigint FROM pg_class WHERE oid = attrelid)))
             FROM pg_attribute a WHERE attnum > 0
         UNION ALL SELECT 'link', tableoid, xmin, inhrelid, inhparent::bigint, inhparent,
                 (SELECT relnamespace FROM pg_class WHERE oid = inhrelid AND relkind NOT IN ('i', 'I')),
@@ -115,6 +121,7 @@ BEGIN
                 UNION ALL SELECT tableoid, xmin, oid, cfgname, cfgnamespace, '{}'::jsonb FROM pg_ts_config) o(catalog, row_xmin, oid, name, schema_oid, other_fields)
     ) o(class, catalog, row_xmin, oid, sub, parent, schema_oid, compared, copied)
     WHERE age(row_xmin) BETWEEN -134217728 AND maximum_age AND (oid >= 16384 OR oid = 2200) AND CASE WHEN age(row_xmin) > maximum_age THEN false
+        WHEN row_xmin IN (SELECT slipstream.list_audited_writers(maximum_age)) THEN false
         WHEN class IN ('function', 'type', 'label', 'extension', 'cast') THEN slipstream.is_user_object(oid, schema_oid)
         ELSE slipstream.is_user_schema(schema_oid) END;
 
@@ -152,15 +159,18 @@ $$;
 CREATE OR REPLACE FUNCTION slipstream.audit_catalogs(is_exhaustive boolean DEFAULT false) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '100ms' SET max_parallel_workers_per_gather = 0 AS $$
 DECLARE
-    snapshot pg_snapshot := pg_current_snapshot();
     state slipstream.capture_state := (SELECT s FROM slipstream.capture_state s);
     maximum_age integer := age(state.audited_xid::xid);
-    recent_rows jsonb[] := ARRAY(SELECT slipstream.describe_recent_rows(maximum_age));
-    builtins jsonb[] := ARRAY(SELECT entry || '{"mode": "observe"}' FROM slipstream.describe_rewritten_builtins(
-        ARRAY(SELECT oid FROM pg_proc WHERE oid < 16384 AND age(xmin) BETWEEN -134217728 AND maximum_age), false) entry);
+    snapshot pg_snapshot;
+    recent_rows jsonb[];
+    builtins jsonb[];
     hashes jsonb;
     lists jsonb[];
 BEGIN
+    SELECT pg_current_snapshot(), ARRAY(SELECT slipstream.describe_recent_rows(maximum_age)),
+        ARRAY(SELECT entry || '{"mode": "observe"}' FROM slipstream.describe_rewritten_builtins(
+            ARRAY(SELECT oid FROM pg_proc WHERE oid < 16384 AND age(xmin) BETWEEN -134217728 AND maximum_age), false) entry)
+    INTO snapshot, recent_rows, builtins;
     IF EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
             WHERE pubname = ANY ('{/* publications */}') AND CASE WHEN age(r.xmin) <= maximum_age THEN jsonb_strip_nulls(to_jsonb(r)) ?| '{prqual,prattrs}' END) THEN
         PERFORM slipstream.report_gap('publication slipstream has a row filter or a column list');
@@ -178,8 +188,9 @@ BEGIN
         LEFT JOIN (SELECT class, array_agg(key), sum(hashint8extended(key, key)) FROM slipstream.list_object_keys() GROUP BY class) l(class, keys, keys_hash) USING (class),
         LATERAL (SELECT coalesce(keys_hash, 0) + coalesce(pg_stat_get_tuples_deleted(counted_catalog), 0)
             + CASE class WHEN 'relation' THEN pg_stat_get_tuples_deleted('pg_rewrite'::regclass) ELSE 0 END) h(hash);
-    -- The same rows stay recent while an older transaction is open.
-    hashes := hashes || (SELECT jsonb_build_object('rows', sum(jsonb_hash_extended(entry, 0))) FROM unnest(recent_rows || builtins) entry);
+    hashes := hashes || jsonb_build_object('rows', (SELECT sum(jsonb_hash_extended(entry, 0)) FROM unnest(recent_rows || builtins) entry),
+        'xids', ARRAY(SELECT slipstream.list_audited_writers(maximum_age)::text
+            UNION SELECT entry #>> '{definition,xmin}' FROM unnest(recent_rows) entry WHERE entry -> 'definition' ? 'xmin' ORDER BY 1));
     IF hashes -> 'rows' = state.audited_hashes -> 'rows' THEN
         recent_rows := '{}';
     END IF;

@@ -1,0 +1,49 @@
+-- pgoutput shows no catalog write, and the WAL decoder can take one for part of a later command.
+-- So a relay probes the catalogs before each heartbeat, and audits them if they have changed.
+
+-- The planner evaluates an IMMUTABLE function, so a prepared statement returns another value only after it has been invalidated.
+CREATE OR REPLACE FUNCTION slipstream.get_plan_id() RETURNS uuid LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN gen_random_uuid(); END';
+
+-- Changes with each write to a permanent relation's rows in pg_class, pg_attribute and pg_index, and with all DDL on it. Those catalogs
+-- are too large to hash. But PostgreSQL then invalidates every statement that has the relation's OID as a constant, and such a statement locks nothing.
+-- Schema 99 is pg_toast.
+CREATE OR REPLACE FUNCTION slipstream.probe_relations() RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    previous text := current_setting('slipstream.relation_probe', true);
+    plan_id uuid;
+    oids oid[];
+BEGIN
+    IF previous <> '' THEN
+        EXECUTE 'EXECUTE slipstream_relation_probe' INTO plan_id;
+        IF previous = concat(plan_id, (SELECT count(*) FROM pg_class WHERE relnamespace <> 99 AND relpersistence <> 't')) THEN
+            RETURN previous;
+        END IF;
+    END IF;
+    IF EXISTS (SELECT FROM pg_prepared_statements WHERE name = 'slipstream_relation_probe') THEN
+        DEALLOCATE slipstream_relation_probe;
+    END IF;
+    oids := ARRAY(SELECT oid FROM pg_class WHERE relnamespace <> 99 AND relpersistence <> 't');
+    EXECUTE format('PREPARE slipstream_relation_probe AS SELECT slipstream.get_plan_id() WHERE ARRAY[''%s'']::oid[] IS NOT NULL', array_to_string(oids, ''','''));
+    EXECUTE 'EXECUTE slipstream_relation_probe' INTO plan_id;
+    RETURN set_config('slipstream.relation_probe', concat(plan_id, cardinality(oids)), false);
+EXCEPTION WHEN invalid_sql_statement_name THEN -- A failed call has deallocated the statement, and its rollback has restored the setting.
+    PERFORM set_config('slipstream.relation_probe', '', false);
+    RETURN slipstream.probe_relations();
+END $$;
+
+-- See ProbeCatalogs in poll.go. An xid has no cheap cast to a number, so it hashes the distance from transaction 3.
+CREATE OR REPLACE FUNCTION slipstream.probe_catalogs() RETURNS text LANGUAGE plpgsql /* fixed settings */ SET max_parallel_workers_per_gather = 0 AS $$
+DECLARE
+    base_age bigint := age('3'::xid);
+    temporary_schemas oid[] := ARRAY(SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp_'));
+BEGIN
+    RETURN concat_ws(' ', slipstream.probe_relations(), (SELECT sum(hashtidextended(ctid, age(xmin) - base_age)) FROM (
+        SELECT ctid, xmin FROM pg_proc WHERE pronamespace <> ALL (temporary_schemas)
+        UNION ALL SELECT ctid, xmin FROM pg_type WHERE typtype IN ('e', 'd', 'r')
+        UNION ALL SELECT ctid, xmin FROM pg_constraint WHERE contypid >= 16384
+        UNION ALL SELECT ctid, xmin FROM pg_operator WHERE oid >= 16384 UNION ALL SELECT ctid, xmin FROM pg_collation WHERE oid >= 16384
+        UNION ALL SELECT ctid, xmin FROM pg_namespace UNION ALL SELECT ctid, xmin FROM pg_rewrite UNION ALL SELECT ctid, xmin FROM pg_inherits
+        UNION ALL SELECT ctid, xmin FROM pg_policy UNION ALL SELECT ctid, xmin FROM pg_publication_rel UNION ALL SELECT ctid, xmin FROM pg_enum
+        UNION ALL SELECT ctid, xmin FROM pg_extension UNION ALL SELECT ctid, xmin FROM pg_cast UNION ALL SELECT ctid, xmin FROM pg_ts_dict
+        UNION ALL SELECT ctid, xmin FROM pg_ts_config UNION ALL SELECT ctid, xmin FROM pg_ts_config_map) r WHERE xmin <> '1'));
+END $$;

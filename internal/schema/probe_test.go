@@ -1,0 +1,76 @@
+package schema
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/capture"
+)
+
+func TestProbeChangesWithEachCatalogWrite(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, "CREATE TABLE t (id int PRIMARY KEY, a varchar(5)); CREATE TYPE e AS ENUM ('a'); CREATE POLICY y ON t USING (true)")
+	p.exec("ALTER SYSTEM SET autovacuum = off")
+	p.primaryServer.Stop() // A vacuum's statistics change the probe too.
+	p.must(p.primaryServer.Start(t.Context()))
+	p.primary = p.primaryServer.Open(t)
+	relay := p.primaryServer.Open(t)
+	previous, err := capture.ProbeCatalogs(t.Context(), relay)
+	p.must(err)
+	for _, step := range []struct {
+		sql       string
+		isChanged bool
+	}{
+		{"INSERT INTO t VALUES (1)", false},
+		{"UPDATE pg_attribute SET atttypmod = 20 WHERE attrelid = 't'::regclass AND attname = 'a'", true},
+		{"UPDATE pg_index SET indisprimary = false WHERE indrelid = 't'::regclass", true},
+		{"EXPLAIN ANALYZE CREATE TABLE u AS SELECT 1 AS b", true},
+		{"UPDATE pg_attribute SET attname = 'c' WHERE attrelid = 'u'::regclass AND attname = 'b'", true},
+		{"UPDATE pg_class SET relacl = NULL WHERE relname = 'pg_am'", true},
+		{"UPDATE pg_enum SET enumlabel = 'b'", true},
+		{"DELETE FROM pg_policy", true},
+		{"CREATE TEMP TABLE first ()", true}, // It creates a schema.
+		{"CREATE TEMP TABLE second (id serial PRIMARY KEY, a text); CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1; DROP TABLE first", false},
+		{"BEGIN; ALTER TABLE t ADD b int", false},
+		{"COMMIT", true},
+	} {
+		p.exec(step.sql)
+		version, err := capture.ProbeCatalogs(t.Context(), relay)
+		if p.must(err); (version != previous) != step.isChanged {
+			t.Errorf("the probe went from %s to %s after %s, expected a change: %t", previous, version, step.sql, step.isChanged)
+		}
+		previous = version
+	}
+}
+
+func TestAuditSendsARowOnceBesideAnOpenTransaction(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "SELECT")
+	pgtest.Exec(t, p.primaryServer.Open(t), "BEGIN; SELECT pg_current_xact_id()")
+	p.run("CREATE TABLE earlier_table (id int PRIMARY KEY)")
+	p.payloads = nil
+	p.run("CREATE TABLE later_table (id int PRIMARY KEY)")
+	if bytes.Contains(slices.Concat(p.payloads...), []byte("earlier_table")) {
+		t.Error("the second audit has described earlier_table again")
+	}
+}
+
+func TestAuditFindsConversionOfAColumnWithAMissingValue(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1)")
+	for sql, expectedCount := range map[string]int{"ALTER TABLE t ALTER a TYPE int USING a * 2": 1, "CLUSTER t USING t_pkey": 0, "VACUUM FULL t": 0} {
+		p.run("ALTER TABLE t DROP IF EXISTS a, ADD a int DEFAULT 5")
+		if expectedCount > 0 {
+			p.execWithoutTriggers(sql)
+		} else {
+			p.exec(sql)
+		}
+		p.run("SELECT")
+		if copied := p.copyTables(); len(copied) != expectedCount {
+			t.Errorf("%s: copied %q, expected %d tables", sql, copied, expectedCount)
+		}
+		p.checkMatch()
+	}
+}
