@@ -11,4 +11,10 @@ Independent testers (models) listed six, after two submissions had failed in CI.
 | `TestShadowTables` | It failed only in a build with a cutoff for overloaded replicas, with "tables had to catch up". | That build was discarded. Without it the test passed 3 of 3 runs with the race detector on one shared core. |
 | `TestWatchdogJudgesSuspendedProcess` | Suspected by reading. It runs on `synctest`'s virtual clock, so the machine's speed has no effect. | None. It passed 300 of 300 runs. |
 
+A seventh showed in a CI run: the tests of `internal/apply` crashed inside the race detector, and did so again in 3 of 76 runs on 32 threads.
+Go's runtime gives all timers of a `synctest` bubble one detector context, and two threads can use it at once. With the detector, that package now runs on one thread, where it still finds races.
+CI runs it a second time on all CPUs without the detector. Avoiding tickers was rejected, because any channel timer that has expired takes that path.
+
+`TestTableCopyNeverWritesTheTableThatTakesItsName` began to fail when two copies could run at once: it waited for the session name of only the first.
+
 The first four causes were found by reading, and the failures were not provoked again. The fixes cost nothing in the product.

@@ -39,6 +39,8 @@ type pair struct {
 	payloads [][]byte
 	// pollSQL, unless it is empty, replaces the poll of this release's relay.
 	pollSQL string
+	// hasOlderSlot makes the log omit the staging publications.
+	hasOlderSlot bool
 	// observeStore, unless it is nil, is called at the start and at the end of each replayed transaction.
 	observeStore func()
 }
@@ -219,7 +221,8 @@ func (p *pair) replay() error {
 func (p *pair) replayLog() error {
 	ctx := p.t.Context()
 	messages, err := queryRows(ctx, p.primary, pgx.RowTo[[]byte],
-		"SELECT data FROM pg_logical_slot_get_binary_changes('test', NULL, NULL, 'proto_version', '1', 'publication_names', $1)", strings.Join(capture.PublicationNames, ","))
+		"SELECT data FROM pg_logical_slot_get_binary_changes('test', NULL, NULL, 'proto_version', '1', 'publication_names', $1)",
+		choose(p.hasOlderSlot, capture.PublicationName, strings.Join(capture.PublicationNames, ",")))
 	p.must(err)
 	observeStore := choose(p.observeStore != nil, p.observeStore, func() {})
 	relations := map[uint32]*pglogrepl.RelationMessage{}

@@ -32,6 +32,8 @@ func TestReleasedCaptureIsUpgraded(t *testing.T) {
 		CREATE TABLE slipstream.watermark (relay text PRIMARY KEY, id uuid NOT NULL DEFAULT gen_random_uuid(), counter bigint NOT NULL DEFAULT 0);` + releasedSQL)
 	p.exec("SELECT pg_drop_replication_slot('test')")
 	p.exec("SELECT pg_create_logical_replication_slot('test', 'pgoutput')")
+	p.exec("SELECT pg_create_logical_replication_slot('slipstream_older', 'pgoutput')")
+	p.hasOlderSlot = true
 	p.seed(p.primary)
 	p.pollSQL = "SELECT slipstream.capture_untriggered(); SELECT slipstream.audit_catalogs()"
 

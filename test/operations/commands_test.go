@@ -62,18 +62,18 @@ func TestNodeLifecycle(t *testing.T) {
 		}
 		defer listener.Close()
 		for _, role := range [][]string{{"relay"}, {"replica", "--relay", relay.ListenAddress}} {
-			expectFailure := func(text string, arguments ...string) {
+			expectFailure := func(status int, text string, arguments ...string) {
 				t.Helper()
 				expectOutput(t, slices.Concat(role, []string{"--primary-file", dsnPath, "--data-dir", t.TempDir(),
-					"--listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:0"}, arguments), 1, text)
+					"--listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:0"}, arguments), status, text)
 			}
-			expectFailure("address already in use", "--listen", listener.Addr().String())
-			expectFailure("address already in use", "--admin-listen", listener.Addr().String())
+			expectFailure(1, "address already in use", "--listen", listener.Addr().String())
+			expectFailure(1, "address already in use", "--admin-listen", listener.Addr().String())
 			if role[0] == "relay" {
-				expectFailure("locked by another", "--data-dir", relay.DataDirectory)
+				expectFailure(1, "locked by another", "--data-dir", relay.DataDirectory)
 			} else {
-				expectFailure("locked by another", "--data-dir", replica.DataDirectory)
-				expectFailure("/nonexistent", "--pg-bin", "/nonexistent")
+				expectFailure(1, "locked by another", "--data-dir", replica.DataDirectory)
+				expectFailure(2, "/nonexistent", "--pg-bin", "/nonexistent")
 			}
 		}
 	})

@@ -166,7 +166,7 @@ func pauseCatchUp(t *testing.T, c *clustertest.Cluster) *pgx.Conn {
 	testsupport.RequireNoError(t, relay.Signal(syscall.SIGSTOP))
 	pgtest.Exec(t, blocker, "COMMIT")
 	pgtest.WaitUntil(t, "the catch-up has loaded the catalog", func() bool {
-		return pgtest.QueryValue[bool](t, blocker, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'slipstream-apply-auxiliary' AND query = 'COMMIT')")
+		return pgtest.QueryValue[bool](t, blocker, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name ~ '^slipstream-apply-(auxiliary|slot-)' AND query = 'COMMIT')")
 	})
 	pgtest.Exec(t, blocker, "BEGIN; LOCK TABLE account IN SHARE MODE")
 	testsupport.RequireNoError(t, relay.Signal(syscall.SIGCONT))
