@@ -10,6 +10,10 @@ race with maintenance gives such errors too, and one missing row says nothing ab
 - A missing row or a duplicate key is tried once more, and then its table is copied.
 - The same in a second table, before the next seed or restart, counts against the whole store, which seeds. It could be a lost history that went unnoticed.
 
+**Corrected.** Tests, benchmarks and the fault checker had noticed a divergence only by its seed, so the first version hid it from them.
+The status now has `repair_count`, and all three fail on a repair. `TestUnexpectedSeedFailsRun` needs more damage for its seed,
+and its former damage is that of `TestUnexpectedRepairFailsRun`.
+
 **Test.** `TestDifferingRowsCostOneTableAndThenASeed`.
 
 **Cost.** A necessary seed starts two attempts later.

@@ -53,6 +53,10 @@ type ReplicaStatus struct {
 	// SeedCount counts the seeds that this process has started, and SeedReason explains the latest.
 	SeedCount  uint64 `json:"seed_count"`
 	SeedReason string `json:"seed_reason,omitempty"`
+	// RepairCount counts the failures of committed work that this process has answered with a retry, an index
+	// build or a table copy instead of a seed. RepairReason is the latest.
+	RepairCount  uint64 `json:"repair_count"`
+	RepairReason string `json:"repair_reason,omitempty"`
 
 	Streams []StreamStatus `json:"streams"`
 	// WaitGraph has one line per current wait; StallGraph is the graph of the latest stall.

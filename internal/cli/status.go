@@ -156,6 +156,9 @@ func listReplicaNotes(status admin.ReplicaStatus) []string {
 	if status.TableCopy != nil {
 		notes = append(notes, "copying tables "+formatProgress(status.TableCopy))
 	}
+	if status.RepairCount > 0 {
+		notes = append(notes, fmt.Sprintf("apply has failed %d times and resumed without a seed, last for: %s", status.RepairCount, status.RepairReason))
+	}
 	if status.TableCopyError != "" {
 		notes = append(notes, "the latest table copy failed and is repeated: "+status.TableCopyError)
 	}

@@ -54,6 +54,8 @@ var statusMetrics = []statusMetric{
 		func(status *admin.ReplicaStatus) uint64 { return status.WatchdogResolutions }),
 	newStatusMetric("seeds_total", "Seeds that this process started.", prometheus.CounterValue,
 		func(status *admin.ReplicaStatus) uint64 { return status.SeedCount }),
+	newStatusMetric("repairs_total", "Failures of committed work after which apply resumed without a seed.", prometheus.CounterValue,
+		func(status *admin.ReplicaStatus) uint64 { return status.RepairCount }),
 }
 
 // statusCollector exposes the status document as metrics.

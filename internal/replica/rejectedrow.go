@@ -58,6 +58,23 @@ func (r *rejectedRowState) countFailure(table change.TableID) int {
 	return r.failureCounts[table]
 }
 
+// recordRepair reports the first of the failures at one position that can mean a defect or a wrong row. The later ones have the same cause.
+func (n *node) recordRepair(err error) {
+	n.logger.Warn("the store has rejected committed work; trying to repair that without a seed", "error", err)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.repairCount, n.repairReason = n.repairCount+1, err.Error()
+}
+
+// countApplyFailure reports whether err, which concerns no single table, has recurred too often.
+func (s *supervisor) countApplyFailure(err error) bool {
+	failureCount := s.rejectedRow.countFailure(0)
+	if failureCount == 1 {
+		s.recordRepair(err)
+	}
+	return failureCount >= maxApplyAttempts
+}
+
 // recordRejectedRow reports whether err is a failure of one table that the next run of apply resolves, or may not have.
 // Rows that differ from the primary's in a second table are evidence against the whole store. Readers continue meanwhile.
 func (s *supervisor) recordRejectedRow(err error) bool {
@@ -70,7 +87,7 @@ func (s *supervisor) recordRejectedRow(err error) bool {
 	s.setPhase(admin.ReplicaStarting, err.Error())
 	failureCount := state.countFailure(rejected.Table)
 	if failureCount == 1 && !rejected.IsConclusive() {
-		s.logger.Warn("the store has rejected a row; repeating the write", "error", err)
+		s.recordRepair(err)
 		return true
 	}
 	isDivergence := errors.Is(err, rowset.ErrMismatch) || rejected.IsDuplicateKey()

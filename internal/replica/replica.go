@@ -110,6 +110,8 @@ type node struct {
 	phaseReason       string
 	seedCount         uint64
 	seedReason        string
+	repairCount       uint64
+	repairReason      string
 	unavailableTables []admin.TableStatus
 	schemaProblems    []string
 	isCopyingTables   bool

@@ -64,7 +64,7 @@ func (n *node) getStatus() admin.ReplicaStatus {
 	n.mutex.Lock()
 	status.State, status.Reason, status.Database = n.phase, n.phaseReason, n.database
 	status.SeedCount, status.SeedReason, status.UnavailableTables = n.seedCount, n.seedReason, n.unavailableTables
-	status.SchemaProblems = n.schemaProblems
+	status.SchemaProblems, status.RepairCount, status.RepairReason = n.schemaProblems, n.repairCount, n.repairReason
 	if n.isCopyingTables {
 		status.TableCopy = new(n.seedProgress.Get())
 	}

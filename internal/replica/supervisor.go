@@ -181,7 +181,7 @@ func (s *supervisor) countPermanentFailure(err error) bool {
 	if !store.IsPermanent(err) || store.IsDamaged(err) {
 		return store.IsPermanent(err)
 	} else if !errors.As(err, &setUpError{}) {
-		return s.rejectedRow.countFailure(0) >= maxApplyAttempts
+		return s.countApplyFailure(err)
 	}
 	s.setUpFailureCount++
 	return s.setUpFailureCount >= maxSetUpAttempts

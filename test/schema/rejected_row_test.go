@@ -20,7 +20,7 @@ func TestValueThatCannotBeReceivedCostsAtMostItsTable(t *testing.T) {
 	t.Parallel()
 	const emptyQuery, lateTime = "plainto_tsquery('english', 'the')", "'294276-12-31 23:59:59.999999'"
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
-		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: `CREATE TABLE unrelated (id int PRIMARY KEY);
+		c := clustertest.Start(t, clustertest.Options{AllowsRepairs: true, Source: source, Fixture: `CREATE TABLE unrelated (id int PRIMARY KEY);
 			CREATE TABLE search (id int PRIMARY KEY, query tsquery, queries tsquery[]); INSERT INTO search VALUES (1, ` + emptyQuery + `);
 			CREATE TABLE seeded_vector (id int PRIMARY KEY, value int2vector); INSERT INTO seeded_vector VALUES (1, '');
 			CREATE TABLE seeded_time (id int PRIMARY KEY, value timestamp(0)); INSERT INTO seeded_time VALUES (1, ` + lateTime + `);
@@ -59,6 +59,7 @@ func TestValueThatCannotBeReceivedCostsAtMostItsTable(t *testing.T) {
 func TestFailingExpressionCostsOnlyItsIndexOrStatistics(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{
+		AllowsRepairs: true,
 		Fixture: `CREATE TABLE measured (id int PRIMARY KEY, code text) PARTITION BY RANGE (id); CREATE TABLE measured_rest PARTITION OF measured DEFAULT;
 			CREATE STATISTICS of_parent ON (code::int) FROM measured; CREATE STATISTICS of_partition ON (code::int) FROM measured_rest;
 			INSERT INTO measured VALUES (1, 'text');
@@ -99,7 +100,7 @@ func TestFailingExpressionCostsOnlyItsIndexOrStatistics(t *testing.T) {
 
 func TestDifferingRowsCostOneTableAndThenASeed(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE TABLE first (id int PRIMARY KEY); INSERT INTO first VALUES (1), (2); CREATE TABLE second (id int PRIMARY KEY)`})
+	c := clustertest.Start(t, clustertest.Options{AllowsRepairs: true, Fixture: `CREATE TABLE first (id int PRIMARY KEY); INSERT INTO first VALUES (1), (2); CREATE TABLE second (id int PRIMARY KEY)`})
 	store := c.ConnectStore(t, 0)
 	// A sequence is not rolled back, so only one commit fails.
 	pgtest.Exec(t, store, `CREATE SEQUENCE slipstream.attempt; CREATE FUNCTION slipstream.fail_once() RETURNS trigger LANGUAGE plpgsql
@@ -113,6 +114,9 @@ func TestDifferingRowsCostOneTableAndThenASeed(t *testing.T) {
 	c.ExecPrimary(t, "DELETE FROM first WHERE id = 1")
 	c.CompareTables(t)
 	checkUndisturbed(t, c)
+	if status := c.GetReplicaStatus(t, 0); status.RepairCount < 2 {
+		t.Errorf("repair_count is %d (%s); expected at least 2", status.RepairCount, status.RepairReason)
+	}
 
 	pgtest.Exec(t, store, "INSERT INTO public.second VALUES (1)")
 	c.ExecPrimary(t, "INSERT INTO second VALUES (1)")

@@ -50,6 +50,8 @@ type Options struct {
 	Executable string
 	// SkipReadyWait makes Start return as soon as the processes exist.
 	SkipReadyWait bool
+	// AllowsRepairs lets a replica recover without a seed from committed work that its store rejects. That could hide a defect.
+	AllowsRepairs bool
 }
 
 // Cluster is a running cluster that is removed when its test ends.
@@ -127,6 +129,9 @@ func Start(t testing.TB, options Options) *Cluster {
 		if err := c.Kill(); err != nil {
 			t.Error(err)
 		}
+		if !options.AllowsRepairs {
+			c.checkNoRepair(t)
+		}
 		c.inspectLogs(t)
 	})
 	if !options.SkipReadyWait {
@@ -156,6 +161,17 @@ func (c *Cluster) inspectLogs(t testing.TB) {
 		for _, path := range paths {
 			name, _ := filepath.Rel(c.Directory, path)
 			t.Logf("end of %s:\n%s", name, cluster.ReadLogTail(path, logTailBytes))
+		}
+	}
+}
+
+// checkNoRepair tolerates the attempts that precede a seed, which tests count themselves.
+func (c *Cluster) checkNoRepair(t testing.TB) {
+	for _, node := range c.Replicas {
+		log, _ := os.ReadFile(node.LogPath())
+		if offset := bytes.LastIndex(log, []byte("the store has rejected committed work")); offset > bytes.LastIndex(log, []byte("the replica has to seed")) {
+			line, _, _ := bytes.Cut(log[offset:], []byte("\n"))
+			t.Errorf("%s reported: %s", node.Name, line)
 		}
 	}
 }

@@ -156,22 +156,31 @@ func TestExistingDeploymentShowsPauseAndDamage(t *testing.T) {
 }
 
 func TestUnexpectedSeedFailsRun(t *testing.T) {
+	// The missing rows restart apply, which then finds a definition that no table copy repairs.
+	checkDamageFailsRun(t, "DELETE FROM freight.customer; UPDATE slipstream.table_state SET layout = 1", "replica-0 seeded again")
+}
+
+func TestUnexpectedRepairFailsRun(t *testing.T) {
+	checkDamageFailsRun(t, "DELETE FROM freight.customer", "replica-0 needed a repair")
+}
+
+func checkDamageFailsRun(t *testing.T, damageSQL, expectedFailure string) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{})
+	c := clustertest.Start(t, clustertest.Options{AllowsRepairs: true})
 	if err := c.WriteManifest(); err != nil {
 		t.Fatal(err)
 	}
 	options := newSmallOptions(t, "moderate")
 	options.ManifestPath, options.ClientCount = c.Directory, 0
 	store := c.ConnectStore(t, 0)
-	deleteCustomers := sync.OnceFunc(func() {
-		if _, err := store.Exec(t.Context(), "DELETE FROM freight.customer"); err != nil {
+	damageStore := sync.OnceFunc(func() {
+		if _, err := store.Exec(t.Context(), damageSQL); err != nil {
 			t.Error(err)
 		}
 	})
-	result := runScenario(t, options, Observer{OnProgress: func(Progress) { deleteCustomers() }})
-	if report := strings.Join(result.Failures, "\n"); !strings.Contains(report, "replica-0 seeded again") {
-		t.Errorf("the failures do not name the seed:\n%s", report)
+	result := runScenario(t, options, Observer{OnProgress: func(Progress) { damageStore() }})
+	if report := strings.Join(result.Failures, "\n"); !strings.Contains(report, expectedFailure) {
+		t.Errorf("the failures lack %q:\n%s", expectedFailure, report)
 	}
 }
 

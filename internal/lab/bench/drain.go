@@ -83,6 +83,8 @@ func (r *run) drainBacklog(unit string, write func(count *atomic.Int64) error) e
 	status, err := admin.GetStatus[admin.ReplicaStatus](r.ctx, replica.AdminURL())
 	if err == nil && status.SeedCount > 0 {
 		err = fmt.Errorf("%s seeded again instead of draining the backlog: %s", replica.Name, status.SeedReason)
+	} else if err == nil && status.RepairCount > 0 {
+		err = fmt.Errorf("%s needed a repair: %s", replica.Name, status.RepairReason)
 	}
 	return err
 }

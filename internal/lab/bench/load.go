@@ -143,13 +143,16 @@ func (l *loadRun) startObservers() (stop func()) {
 	}
 }
 
-// refreshStatus also fails the run if the replica has begun a seed since its previous status: no scenario destroys data.
+// refreshStatus also fails the run if the replica has begun a seed or a repair since its previous status: no scenario destroys data.
 func (l *loadRun) refreshStatus(ctx context.Context, index int) {
 	if adminURL := l.targets[index].adminURL; adminURL != "" {
 		if status, err := admin.GetStatus[admin.ReplicaStatus](ctx, adminURL); err == nil {
 			previous := l.statuses[index].Swap(&status)
 			if previous.State != "" && status.SeedCount > previous.SeedCount {
 				l.addFailure("%s seeded again: %s", l.targets[index].name, status.SeedReason)
+			}
+			if previous.State != "" && status.RepairCount > previous.RepairCount {
+				l.addFailure("%s needed a repair: %s", l.targets[index].name, status.RepairReason)
 			}
 		}
 	}

@@ -76,6 +76,8 @@ func (m *monitor) readStatus(ctx context.Context, sample *checker.Sample) error 
 	sample.Healthy, sample.Relay = status.State == admin.ReplicaServing, m.relayNames[status.RelayAddress]
 	if sample.Seeding = status.State == admin.ReplicaSeeding || status.SeedCount > previous.SeedCount; sample.Seeding {
 		sample.Reason = cmp.Or(status.SeedReason, status.Reason)
+	} else if status.RepairCount > previous.RepairCount { // Like a seed, it needs a fault that destroys data.
+		sample.Seeding, sample.Reason = true, "a repair instead of a seed: "+status.RepairReason
 	}
 	sample.Restoring = status.State == admin.ReplicaStarting && status.StoreMedium.Kind == string(medium.Memory)
 	sample.Visible, sample.Durable = checker.LSN(status.VisibleLSN), checker.LSN(status.DurableLSN)
