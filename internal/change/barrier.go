@@ -22,4 +22,6 @@ type Addition struct {
 	Schema string
 	// Roles, unless it is nil, holds the store's OIDs of the only roles that are affected, in ascending order.
 	Roles []uint32
+	// HasTables is set if a name can be that of a table without a guard.
+	HasTables bool
 }

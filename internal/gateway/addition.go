@@ -21,14 +21,14 @@ type sessionResolution struct {
 type laterChanges struct {
 	// additions are those that its queries could not use so far.
 	additions []change.Addition
-	// hasBarrier is set if there are other changes too, and hasNewPrivileges if the session's role has gained one.
+	// hasBarrier is set if there are other changes too, and hasNewPrivileges if it can use an addition with HasTables.
 	hasBarrier, hasNewPrivileges bool
 }
 
 // noteResolutionChanges records a statement that is about to run with assignments.
 func (s *session) noteResolutionChanges(next *statement.Statement, assignments []statement.Assignment) {
 	r := &s.login.resolution
-	if next.Kind == statement.Query && len(assignments) == 0 && s.block.Load().latestTraits&changesSettings != 0 {
+	if next.Kind == statement.Query && s.block.Load().latestTraits&changesSettings != 0 && (len(assignments) == 0 || s.hidesAssignments(next)) {
 		r.hasUnknownSchemas, r.hasSetRole = true, true
 	}
 	for _, assignment := range assignments {
@@ -46,6 +46,13 @@ func (s *session) noteResolutionChanges(next *statement.Statement, assignments [
 			r.schemaWords[word] = true
 		}
 	}
+}
+
+// hidesAssignments reports whether query can change a setting by other means than its own calls of set_config.
+func (s *session) hidesAssignments(query *statement.Statement) bool {
+	setConfig := getNameWord("set_config")
+	otherWords := slices.DeleteFunc(slices.Clone(query.Words), func(word statement.Word) bool { return word == setConfig })
+	return query.Command == statement.CommandDo || query.HidesNames || s.definitionIndex.getTraits(otherWords)&changesSettings != 0
 }
 
 // addReachableAdditions adds to the block's changed names those of the additions that apply to the session and to queries with words.
@@ -72,7 +79,7 @@ func (s *session) addReachableAdditions(current *block, graph definitionGraph, w
 		if !canUseSchema[added.Schema] {
 			return false
 		}
-		current.hasNewPrivileges = current.hasNewPrivileges || added.Roles != nil
+		current.hasNewPrivileges = current.hasNewPrivileges || added.HasTables
 		for _, name := range added.Names {
 			current.addChangedName(name)
 		}

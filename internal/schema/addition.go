@@ -15,7 +15,7 @@ import (
 // although the primary did not have it at that position.
 
 // selectAdditionsSQL groups the rows (schema_oid, name) of the query %s into values of change.Addition, with the Roles $1.
-const selectAdditionsSQL = `SELECT array_agg(DISTINCT name::text), slipstream.get_explicit_schema((SELECT nspname FROM pg_namespace WHERE oid = schema_oid)), $1::oid[]
+const selectAdditionsSQL = `SELECT array_agg(DISTINCT name::text), slipstream.get_explicit_schema((SELECT nspname FROM pg_namespace WHERE oid = schema_oid)), $1::oid[], $1 IS NOT NULL
 	FROM (%s) n(schema_oid, name) WHERE schema_oid <> 'slipstream'::regnamespace GROUP BY schema_oid`
 
 // additionFinder collects the additions of one reconciliation.
@@ -50,11 +50,12 @@ func (f *additionFinder) addSelected(ctx context.Context, roles []uint32, query 
 // addNames adds the names that have a new meaning. A table's guard does not cover the relation to which its former name now resolves.
 func (f *additionFinder) addNames(ctx context.Context) error {
 	var named []*definition
+	var formerNames []string
 	for _, o := range slices.Concat(f.changed, f.dropped) {
 		switch {
 		case o.previous != nil:
 			if o.Class == classRelation && o.creator != f.payload.XID && (o.isDropped || o.Name != o.previous.Name || o.Schema != o.previous.Schema) {
-				named = append(named, o.previous)
+				named, formerNames = append(named, o.previous), append(formerNames, o.previous.Name)
 			} else if o.creator == f.payload.XID && (o.Class == classFunction || o.Class == classRelation && o.Kind == kindView) {
 				named = append(named, &o.definition) // excludeReaders skips its rename.
 			}
@@ -76,7 +77,13 @@ func (f *additionFinder) addNames(ctx context.Context) error {
 		}
 		schemaOIDs[index], names[index] = cmp.Or(schema, &object{}).storeOID, d.Name
 	}
-	return f.addSelected(ctx, nil, "SELECT * FROM unnest($2::oid[], $3::text[])", schemaOIDs, names)
+	hasTables, err := queryValue[bool](ctx, f.conn, "SELECT EXISTS (SELECT FROM pg_class WHERE relname = ANY ($1::name[]) AND relkind IN ('r', 'p'))", formerNames)
+	firstIndex := len(f.additions)
+	err = cmp.Or(err, f.addSelected(ctx, nil, "SELECT * FROM unnest($2::oid[], $3::text[])", schemaOIDs, names))
+	for index := firstIndex; index < len(f.additions); index++ {
+		f.additions[index].HasTables = hasTables
+	}
+	return err
 }
 
 // addUnnamedDefinitions adds the users of the types of each new cast or operator, and each new type that can hide another one.

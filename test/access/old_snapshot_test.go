@@ -14,12 +14,13 @@ func TestOlderSnapshotsCannotUseAdditions(t *testing.T) {
 	t.Parallel()
 	fixture := `CREATE ROLE alice LOGIN PASSWORD 'secret'; CREATE ROLE staff; CREATE ROLE author; CREATE SCHEMA closed; CREATE SCHEMA tenant;
 		GRANT USAGE ON SCHEMA tenant TO PUBLIC; CREATE TYPE mood AS ENUM ('glad');`
-	for _, table := range []string{"open", "tenant.open", "closed.open", "secured", "a", "b", "c", "d", "e", "f", "g"} {
+	for _, table := range []string{"open", "tenant.open", "closed.open", "secured", "a", "b", "c", "d", "e", "f", "g", "tenant.f", "tenant.note"} {
 		fixture += "CREATE TABLE " + table + " (id int PRIMARY KEY); INSERT INTO " + table + " VALUES (1);"
 	}
 	c := startCluster(t, clustertest.Options{Fixture: fixture + `
 		GRANT SELECT ON open, tenant.open, closed.open, secured TO alice; GRANT SELECT ON f TO staff; ALTER TABLE secured ENABLE ROW LEVEL SECURITY;
-		CREATE VIEW report AS TABLE e; ALTER VIEW report OWNER TO author; GRANT SELECT ON report TO alice; CREATE FUNCTION price(numeric) RETURNS int RETURN 1`})
+		CREATE VIEW report AS TABLE e; ALTER VIEW report OWNER TO author; GRANT SELECT ON report TO alice; CREATE FUNCTION price(numeric) RETURNS int RETURN 1;
+		CREATE FUNCTION use_schema(name text) RETURNS text RETURN set_config('search_path', name, false)`})
 	alice := formatLogin("alice")
 	const conflict = "40001..."
 	for _, step := range []struct{ change, login, query, expected string }{
@@ -40,6 +41,8 @@ func TestOlderSnapshotsCannotUseAdditions(t *testing.T) {
 		{"CREATE VIEW tenant.b AS SELECT 2", "", "SET LOCAL search_path = tenant, public; TABLE b", conflict},
 		{"CREATE OPERATOR + (FUNCTION = int4mi, LEFTARG = int, RIGHTARG = int)", "", "SELECT 1 + 1", conflict},
 		{"CREATE CAST (mood AS int) WITH INOUT", "", "SELECT NULL::mood::int", conflict},
+		{"GRANT SELECT ON tenant.note TO alice", alice, "SELECT use_schema('ten' || 'ant'), set_config('app.id', '1', false); TABLE note", conflict},
+		{"DROP TABLE tenant.f", "&search_path=tenant,public", "SELECT query_to_xml('TABLE ' || chr(102), true, true, '')", conflict},
 		{"ALTER TABLE tenant.open RENAME TO former", formatLogin("alice", "search_path", "tenant,public"), "TABLE open", conflict},
 	} {
 		reader, err := pgconn.Connect(t.Context(), c.replicaDSN+step.login)

@@ -100,6 +100,8 @@ CREATE OR REPLACE FUNCTION slipstream.is_quoted_token(token text, written_tokens
     WHERE replace(written, '"', '') = encode(slipstream.get_text_bytes(token), 'escape')
 $$;
 
+DROP FUNCTION IF EXISTS slipstream.describe_host_rule_tokens(text[], text);
+
 CREATE OR REPLACE FUNCTION slipstream.describe_host_rule_tokens(tokens text[], written_tokens text[]) RETURNS jsonb LANGUAGE sql STABLE AS $$
     SELECT jsonb_agg(jsonb_build_object('text', token, 'isLiteral', CASE WHEN token LIKE '/%'
         THEN current_setting('server_version_num')::integer < 160000 ELSE slipstream.is_quoted_token(token, written_tokens) END))
