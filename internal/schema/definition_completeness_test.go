@@ -128,7 +128,7 @@ func TestTypedTableKeepsItsType(t *testing.T) {
 	for _, statement := range []string{
 		"ALTER TABLE office OF address",
 		"ALTER TYPE address ALTER ATTRIBUTE id TYPE bigint CASCADE",
-		"INSERT INTO office VALUES (1, 'Oslo'); CREATE TABLE depot (id int PRIMARY KEY, city text); ALTER TABLE depot OF address",
+		"INSERT INTO office VALUES (1, 'Oslo'); CREATE TABLE depot (id bigint PRIMARY KEY, city text); ALTER TABLE depot OF address",
 		"ALTER TYPE address ADD ATTRIBUTE code int CASCADE",
 		"ALTER TYPE address RENAME ATTRIBUTE code TO zip CASCADE",
 		"ALTER TYPE address DROP ATTRIBUTE zip CASCADE",
