@@ -4,8 +4,10 @@
 
 **Cause.** Two tables had no guarding `CHECK`, and a `CHECK` does not apply to `DELETE`.
 
-**Fix.** Each table that has committed rows has a statement trigger whose condition calls a function that only Slipstream's role may execute. Set-up does not wait
+**Fix.** Each table that has committed rows has a statement trigger that rejects every role but its owner. Set-up does not wait
 for a user's transaction that has written `deferred_table`; the next set-up creates that trigger.
+
+**Failed attempt.** The first trigger called `require_capture_role`. After a `REVOKE` from Slipstream's own role, the heartbeat then named that function and not the altered object.
 
 **Test.** `TestOtherRolesCannotWriteCaptureTables`.
 

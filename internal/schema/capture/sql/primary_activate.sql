@@ -1,4 +1,10 @@
 -- The last script of set-up. It removes other roles' privileges, creates the publication and the event triggers, and records the result.
+
+CREATE OR REPLACE FUNCTION slipstream.reject_write() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE 'permission denied for table slipstream.%: only Slipstream''s role can write it', tg_table_name USING ERRCODE = 'insufficient_privilege';
+END $$;
+
 DO $activate$
 DECLARE
     tables constant oid[] := '{/* installed tables */}'::regclass[];
@@ -23,9 +29,9 @@ BEGIN
                 WHEN (current_setting(''search_path'') = '''') EXECUTE FUNCTION slipstream.discard_restored_row()', name)
             FROM unnest('{heartbeat,watermark,capture_state,installation,capture_gap,server_configuration}'::text[]) name
             WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass('slipstream.' || name) AND tgname = 'discard_restored_row')
-        -- The condition fails for members of pg_write_all_data. The other tables have no committed rows. A user's transaction can hold deferred_table for long.
+        -- This rejects members of pg_write_all_data. The other tables have no committed rows. A user's transaction can hold deferred_table for long.
         UNION ALL SELECT format('CREATE TRIGGER require_capture_role BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
-                FOR EACH STATEMENT WHEN (NOT slipstream.require_capture_role()) EXECUTE FUNCTION slipstream.discard_restored_row()', guarded)
+                FOR EACH STATEMENT WHEN (NOT has_table_privilege(%1$L::regclass, ''INSERT WITH GRANT OPTION'')) EXECUTE FUNCTION slipstream.reject_write()', guarded)
             FROM unnest('{heartbeat,watermark,capture_state,installation,capture_gap,server_configuration,deferred_table}'::text[]) name, to_regclass('slipstream.' || name) guarded
             WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = guarded AND tgname = 'require_capture_role')
               AND NOT (name = 'deferred_table' AND EXISTS (SELECT FROM pg_locks WHERE relation = guarded AND mode <> 'AccessShareLock' AND pid IS DISTINCT FROM pg_backend_pid()))
