@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"slices"
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
@@ -80,4 +81,13 @@ func TestInvalidBytesCostOnlyTheirObject(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestDroppedDomainConstraintAffectsOnlyItsUsers(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE DOMAIN d AS int CONSTRAINT positive CHECK (VALUE > 0); CREATE VIEW v AS SELECT 1::d::int AS n")
+	p.run("ALTER DOMAIN d DROP CONSTRAINT positive")
+	if scope := p.barrierScope; scope.IsGlobal || !slices.Contains(scope.Names, "d") || !slices.Contains(scope.Names, "v") {
+		t.Errorf("the barrier has the scope %v, expected the names d and v", scope)
+	}
 }

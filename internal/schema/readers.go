@@ -36,9 +36,22 @@ func (r *reconciler) excludeReaders(ctx context.Context, o *object) error {
 			r.changedNames = append(r.changedNames, o.previous.Name)
 		}
 		return r.barrier(ctx, change.BarrierScope{})
+	case o.Class == classCheck:
+		domain, err := r.findCreated(ctx, classType, o.parent)
+		if domain == nil {
+			return err // The domain's own drop excludes its readers.
+		}
+		return r.excludeTypeUsers(ctx, []uint32{domain.storeOID})
 	default:
 		return r.excludeAllReaders(ctx)
 	}
+}
+
+// excludeTypeUsers excludes the readers that can reach one of the store's types, or an object that depends on it.
+func (r *reconciler) excludeTypeUsers(ctx context.Context, typeOIDs []uint32) error {
+	names, err := queryRows(ctx, r.conn, pgx.RowTo[string], "SELECT DISTINCT name::text FROM slipstream.list_dependent_names('pg_type', $1)", typeOIDs)
+	r.changedNames = append(r.changedNames, names...)
+	return errors.Join(err, r.barrier(ctx, change.BarrierScope{}))
 }
 
 func (r *reconciler) excludeTableReaders(ctx context.Context, storeOID uint32) error {
