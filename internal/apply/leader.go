@@ -116,6 +116,7 @@ func (e *Engine) commitTransaction(ctx context.Context, position change.Position
 		e.runLocked(func() { sessions = slices.Concat([]Session{e.workerSessions[work.Decider]}, sessions) })
 	}
 	writer := e.newSerialWriter(sessions[0], position)
+	writer.deferred.isEnabled = e.shared.MayOmitRows(position)
 	decision := commit.Decision{History: e.history, Position: position, CommitTime: commitTime, PreparedIDs: work.PreparedIDs, Pending: work.Pending}
 	if err := e.callStore("commit a transaction", sessions, func() error {
 		if work.Pending != nil && len(work.PreparedIDs) == 0 {
@@ -129,7 +130,7 @@ func (e *Engine) commitTransaction(ctx context.Context, position change.Position
 	}); err != nil {
 		return err
 	}
-	backlog := Backlog{History: e.history, Position: position, Changes: writer.held.prependTo(work.Postponed), Close: func() {}}
+	backlog := Backlog{History: e.history, Position: position, Changes: writer.deferred.prependTo(writer.held.blocks.prependTo(work.Postponed)), Close: func() {}}
 	if sealed != nil {
 		backlog.Close = sealed.Close
 		e.runLocked(func() {

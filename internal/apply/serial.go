@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +26,7 @@ type serialWriter struct {
 	builder, writtenBuilder *rowset.Builder
 	write                   errgroup.Group
 	mergedBytes             int
+	mergedWeight            rowset.Weight
 
 	// loadedCatalog is nil until a schema change has replaced catalog.
 	catalog, loadedCatalog rowset.Catalog
@@ -35,6 +37,7 @@ type serialWriter struct {
 
 	position change.Position
 	held     heldRows
+	deferred deferredRows
 	// catchUpTables have had an action that can leave them behind.
 	catchUpTables []change.TableID
 }
@@ -56,7 +59,7 @@ func (w *serialWriter) applyBlocks(ctx context.Context, blocks commit.Blocks) er
 			return cmp.Or(w.write.Wait(), err)
 		}
 	}
-	for _, step := range []func(context.Context) error{w.flushRows, w.checkHeldRows, w.suspendUnindexedTables, w.reloadCatalog} {
+	for _, step := range []func(context.Context) error{w.flushRows, w.checkHeldRows, w.suspendUnindexedTables, w.suspendDeferredTables, w.reloadCatalog} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -75,7 +78,7 @@ func (w *serialWriter) applyChange(ctx context.Context, next *change.Change) err
 		if err := w.flushRows(ctx); err != nil {
 			return err
 		}
-	} else if w.mergedBytes >= serialFlushBytes {
+	} else if w.mergedBytes >= serialFlushBytes || w.deferred.isEnabled && w.mergedWeight >= serialFlushWeight {
 		if err := w.startWrite(ctx); err != nil {
 			return err
 		}
@@ -96,11 +99,15 @@ func (w *serialWriter) applyChange(ctx context.Context, next *change.Change) err
 		if w.held.tables[table.ID] != nil {
 			w.held.tables[table.ID] = nil
 		}
+		delete(w.deferred.tables, table.ID)
 		return w.session.Truncate(ctx, table, barrier)
 	} else if table.LacksIndex {
 		w.held.addRow(table, next)
 		return nil
+	} else if w.deferred.tryAddRow(table, next) {
+		return nil
 	}
+	w.mergedWeight += rowset.EstimateWorstChangeWeight(table, next)
 	w.mergedBytes += len(next.Old) + len(next.New) + recordOverheadBytes
 	return w.builder.Add(next)
 }
@@ -110,6 +117,9 @@ func (w *serialWriter) changeSchema(ctx context.Context, payload []byte, barrier
 	if err != nil {
 		return err
 	} else if action == nil {
+		if err := w.checkDeferredRows(ctx, payload); err != nil {
+			return err
+		}
 		return w.session.ChangeSchema(ctx, payload, barrier)
 	}
 	if action.CatchUpFrom != 0 {
@@ -123,6 +133,8 @@ func (w *serialWriter) changeSchema(ctx context.Context, payload []byte, barrier
 func (w *serialWriter) applyAction(ctx context.Context, action change.TableAction) error {
 	if w.isCatalogStale = true; action.CatchUpFrom != 0 {
 		w.catchUpTables = append(w.catchUpTables, action.Table)
+	} else if action.LacksRows {
+		delete(w.deferred.tables, action.Table)
 	}
 	defer crashpoint.Pass(crashpoint.AfterTableAction)
 	return w.session.ApplyTableAction(ctx, action, w.engine.config.Publisher.BeginBarrier)
@@ -137,9 +149,10 @@ func (w *serialWriter) startWrite(ctx context.Context) error {
 	written := w.builder
 	w.write.Go(func() error {
 		defer written.Reset(nil, rowset.Whole)
+		defer func(startTime time.Time) { w.deferred.writeDuration.Add(int64(time.Since(startTime))) }(time.Now())
 		return w.session.Apply(ctx, operations)
 	})
-	w.builder, w.writtenBuilder, w.mergedBytes = w.writtenBuilder, written, 0
+	w.builder, w.writtenBuilder, w.mergedBytes, w.mergedWeight = w.writtenBuilder, written, 0, 0
 	w.builder.Reset(w.catalog, rowset.Whole)
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 
 // heldRows are the row changes that a serialWriter omits because their tables have rowset.Table.LacksIndex. They join the commit's backlog.
 type heldRows struct {
-	blocks [][]byte
+	blocks rowBlocks
 	// tables has the definition that each table's rows need, or nil if a truncation has followed them.
 	tables map[change.TableID]*rowset.Table
 }
@@ -19,19 +19,27 @@ func (h *heldRows) addRow(table *rowset.Table, row *change.Change) {
 	if _, isKnown := h.tables[table.ID]; !isKnown {
 		h.tables[table.ID] = table
 	}
-	if count := len(h.blocks); count == 0 || len(h.blocks[count-1]) >= serialFlushBytes {
-		h.blocks = append(h.blocks, nil)
+	h.blocks = h.blocks.appendRow(row)
+}
+
+// rowBlocks are encoded row changes.
+type rowBlocks [][]byte
+
+func (b rowBlocks) appendRow(row *change.Change) rowBlocks {
+	if len(b) == 0 || len(b[len(b)-1]) >= serialFlushBytes {
+		b = append(b, nil)
 	}
-	h.blocks[len(h.blocks)-1] = row.AppendTo(h.blocks[len(h.blocks)-1])
+	b[len(b)-1] = row.AppendTo(b[len(b)-1])
+	return b
 }
 
 // prependTo returns the rows, followed by later. Like that, the result is nil without a row.
-func (h *heldRows) prependTo(later commit.Blocks) commit.Blocks {
-	if len(h.blocks) == 0 {
+func (b rowBlocks) prependTo(later commit.Blocks) commit.Blocks {
+	if len(b) == 0 {
 		return later
 	}
 	return func(yield func([]byte, error) bool) {
-		for _, block := range h.blocks {
+		for _, block := range b {
 			if !yield(block, nil) {
 				return
 			}

@@ -349,7 +349,15 @@ func (a *columnAlteration) changeType(ctx context.Context, column *object) error
 	if !a.relation.isTable() {
 		return a.exec(ctx, "%s", statement)
 	}
-	if err := a.dropLocalIndexes(ctx, a.relation, column.Name); err != nil {
+	var newType *string
+	if column.failure == "" && column.Collation.ID == column.previous.Collation.ID {
+		typeName, err := a.resolveReference(ctx, column.Type)
+		if err != nil {
+			return err
+		}
+		newType = &typeName
+	}
+	if err := a.dropLocalIndexes(ctx, a.relation, column.Name, newType); err != nil {
 		return err
 	}
 	if existing.IsGenerated {

@@ -15,6 +15,8 @@ import (
 const (
 	// inlineIndexBytes is the largest table on which apply builds a non-key index itself.
 	inlineIndexBytes = 1 << 20
+	// costlyIndexFactor divides that limit for an index with expressions, or with another method than B-tree.
+	costlyIndexFactor = 4
 	// Indexes with these name prefixes are being built, or wait to be dropped, in the background.
 	buildingIndexPrefix = "slipstream_build_"
 	retiredIndexPrefix  = "slipstream_drop_"
@@ -130,13 +132,20 @@ func (r *reconciler) changeIndexRole(ctx context.Context, table *object, index s
 }
 
 func (r *reconciler) createMissingIndexes(ctx context.Context, table *object, name string, missing []*object, keyIndex *object, isPlanned bool) error {
-	size, err := queryValue[int64](ctx, r.conn, "SELECT pg_relation_size($1::oid)", table.storeOID)
+	isEmpty, err := queryValue[bool](ctx, r.conn, "SELECT pg_relation_size($1::oid) = 0", table.storeOID)
 	if err != nil {
 		return err
 	}
 	for _, index := range missing {
 		index.setFailure("")
-		if size <= inlineIndexBytes || index == keyIndex {
+		isInline := isEmpty || index == keyIndex
+		if !isInline {
+			costFactor := choose(index.Expressions == "" && index.isBtree(), 1, costlyIndexFactor)
+			if isInline, err = queryValue[bool](ctx, r.conn, "SELECT slipstream.reserve_index_build($1, $2, $3)", table.storeOID, costFactor, inlineIndexBytes); err != nil {
+				return err
+			}
+		}
+		if isInline {
 			if err := r.createIndex(ctx, table, name, index, index == keyIndex, isPlanned); err != nil {
 				return fmt.Errorf("create index %q: %w", index.Name, err)
 			}
@@ -177,9 +186,11 @@ func (r *reconciler) createIndex(ctx context.Context, table *object, tableName s
 	return err
 }
 
+func (o *object) isBtree() bool { return strings.HasPrefix(o.Body, `USING "btree" `) }
+
 // isPlainBtree reports whether the index has only columns, and built-in operator classes and collations, so that it needs no trial.
 func (o *object) isPlainBtree() bool {
-	return o.Expressions == "" && strings.HasPrefix(o.Body, `USING "btree" `) && !strings.Contains(o.Body, `"."`) && !strings.Contains(o.Body, " COLLATE ")
+	return o.Expressions == "" && o.isBtree() && !strings.Contains(o.Body, `"."`) && !strings.Contains(o.Body, " COLLATE ")
 }
 
 func describeUserFunction(name string) error {
@@ -234,10 +245,22 @@ func (r *reconciler) dropIndex(ctx context.Context, table, index *object) error 
 	return r.retireIndex(ctx, actual.OID)
 }
 
+// listRebuiltIndexesSQL returns those of the indexes $4 for which ALTER COLUMN TYPE would read the rows of the table $1. Its column
+// $2 gets the type $3, which is NULL for a new collation. An index of plain columns survives if its operator class stays.
+const listRebuiltIndexesSQL = `
+WITH RECURSIVE altered AS (SELECT attnum, atttypid FROM pg_attribute WHERE attrelid = $1 AND attname = $2),
+base AS (
+	SELECT oid, typbasetype, typcategory FROM pg_type WHERE oid = ANY (ARRAY[(SELECT atttypid FROM altered), to_regtype($3)::oid])
+	UNION SELECT t.* FROM base, LATERAL (SELECT oid, typbasetype, typcategory FROM pg_type WHERE oid = base.typbasetype OFFSET 0) t)
+SELECT indexrelid FROM pg_index, altered WHERE indexrelid = ANY ($4) AND pg_relation_size($1) > 0
+	AND (indexprs IS NOT NULL OR indpred IS NOT NULL OR NOT indisvalid OR attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1]) AND ($3 IS NULL OR to_regtype($3) <> atttypid AND (
+		SELECT count(DISTINCT CASE oid WHEN 'varchar'::regtype THEN 'text'::regtype::oid WHEN 'cidr'::regtype THEN 'inet'::regtype::oid ELSE oid END) > 1
+			OR bool_or(typcategory IN ('A', 'C', 'E', 'R')) FROM base WHERE typbasetype = 0)))`
+
 // dropLocalIndexes drops the indexes that ALTER COLUMN TYPE must not rebuild, on the table and its
-// descendants: those on the column that are partitioned or can need a search path, and those that the primary lacks.
-// They are created again later.
-func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object, columnName string) error {
+// descendants: those on the column that are partitioned, can need a search path or would read rows, and those that the primary lacks.
+// They are created again later. newType is nil if the collation changes.
+func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object, columnName string, newType *string) error {
 	existing, err := r.loadIndexes(ctx, table.storeOID)
 	if err != nil {
 		return err
@@ -266,12 +289,21 @@ func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object, column
 			return err
 		}
 	}
+	rebuilt, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], listRebuiltIndexesSQL, table.storeOID, columnName, newType, affected)
+	for _, oid := range rebuilt {
+		if err == nil {
+			err = r.discardIndex(ctx, change.TableID(table.OID), oid)
+		}
+	}
+	if err != nil {
+		return err
+	}
 	r.touchTable(table.OID).isAltered = true
 	links, err := r.listChildren(ctx, table.OID, classLink)
 	for _, link := range links {
 		child, findError := r.findCreated(ctx, classRelation, link.OID)
 		if err = cmp.Or(err, findError); child != nil && err == nil {
-			err = r.dropLocalIndexes(ctx, child, columnName)
+			err = r.dropLocalIndexes(ctx, child, columnName, newType)
 		}
 	}
 	return err

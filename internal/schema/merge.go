@@ -78,13 +78,20 @@ func (r *reconciler) decodeEntries(entries []entry) error {
 
 // decodeMerged returns o's definition with the added fields. The result is &o.definition if it has them already.
 func (o *object) decodeMerged(added fields) (*definition, error) {
-	for name, value := range added {
-		if !bytes.Equal(o.fields[name], value) {
-			merged, err := mergeFields(o.fields, added).decode()
-			return &merged, err
+	if o.fields.includes(added) {
+		return &o.definition, nil
+	}
+	merged, err := mergeFields(o.fields, added).decode()
+	return &merged, err
+}
+
+func (f fields) includes(other fields) bool {
+	for name, value := range other {
+		if !bytes.Equal(f[name], value) {
+			return false
 		}
 	}
-	return &o.definition, nil
+	return true
 }
 
 func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
@@ -152,6 +159,9 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 			return err
 		}
 	}
+	if merged == &o.definition && r.isReconciled(o) {
+		return nil
+	}
 	isChanged := o.previous == nil || !reflect.DeepEqual(&o.definition, merged)
 	if version := e.Definition["version"]; o.Class == classReplication && bytes.HasPrefix(version, []byte(`"`)) && !bytes.Equal(version, o.fields["version"]) {
 		o.dirty, o.writer = true, max(r.payload.XID, e.Writer) // The table has moved from a staging publication, which only audits notice.
@@ -179,6 +189,22 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 		r.touchTable(o.OID).isRepublished = true
 	}
 	return nil
+}
+
+// isReconciled reports whether an earlier payload of this transaction has done all that an unchanged description of o asks for. Each
+// command describes all the partitions, columns and labels of its object that the transaction has written, which would take quadratic time.
+func (r *reconciler) isReconciled(o *object) bool {
+	if o.previous == nil || o.failure != "" || o.Member || o.writer == 0 || o.writer != r.payload.XID {
+		return false
+	}
+	switch o.Class {
+	case classRelation:
+		return o.Kind != kindView && o.Kind != kindMaterializedView
+	case classColumn, classLink, classIndex, classLabel:
+		return true
+	default:
+		return false
+	}
 }
 
 func (r *reconciler) markDropped(o *object) {

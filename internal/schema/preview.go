@@ -42,6 +42,15 @@ func (p *Preview) findDraft(oid uint32) *tableDraft {
 	return &tableDraft{entries: map[objectKey]entry{}}
 }
 
+// hasEntry reports whether e describes a column or an index as the transaction's earlier schema changes have.
+func (p *Preview) hasEntry(e entry) bool {
+	if e.Class != classColumn && e.Class != classIndex {
+		return false
+	}
+	earlier, isFound := p.findDraft(e.Parent).entries[e.key()]
+	return isFound && earlier.Mode == e.Mode && earlier.Definition.includes(e.Definition)
+}
+
 func (p *Preview) editDraft(oid uint32) *tableDraft {
 	if p.tables[oid] == nil {
 		earlier := p.findDraft(oid)
@@ -113,6 +122,7 @@ func (b *previewBuilder) addEffect(kind change.EffectKind, oid uint32) {
 
 func (b *previewBuilder) addEntries(ctx context.Context, entries []entry) error {
 	comparedClasses := []class{classColumn, classReplication, classLabel, classDictionary, classConfiguration, classExtension}
+	entries = slices.DeleteFunc(entries, b.earlier.hasEntry)
 	var oids []uint32
 	for index := range entries {
 		if slices.Contains(comparedClasses, entries[index].Class) {

@@ -62,6 +62,8 @@ func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableA
 		} else if failure != "" {
 			return RequestCopy(ctx, store, action.Table, "its rows could not be applied before their commit: "+failure)
 		}
+	}
+	if i.hasExchangedFiles {
 		// In the subtransaction that has created the table's earlier files, TRUNCATE would empty the new ones irreversibly.
 		if err := i.exec(ctx, "SAVEPOINT installed"); err != nil {
 			return err
@@ -81,6 +83,7 @@ type shadowInstaller struct {
 	prepareTable func(Table) error
 	// lacksIndexEntries is set if the index that apply needs is left to FillLookupIndex.
 	lacksIndexEntries bool
+	hasExchangedFiles bool
 }
 
 // completesTable reports whether the action has all that a table which is not ready lacks.
@@ -124,6 +127,7 @@ func (i *shadowInstaller) replaceRows(ctx context.Context) error {
 	case size <= inlineIndexBytes: // Readers on older snapshots survive this.
 		return i.exec(ctx, "SELECT slipstream.insert_shadow_rows(%d, %d)", i.table.StoreOID, shadowOID)
 	}
+	i.hasExchangedFiles = true
 	return i.exchangeFiles(ctx, shadowOID)
 }
 

@@ -50,6 +50,14 @@ func EstimateChangeWeight(table *Table, changed *change.Change) Weight {
 	return table.EstimateWeight(getCostKind(table, changed), 1, len(changed.New))
 }
 
+// EstimateWorstChangeWeight is EstimateChangeWeight with the suspicion that a table which has not been written yet has a slow index.
+func EstimateWorstChangeWeight(table *Table, changed *change.Change) Weight {
+	if table.costs[getCostKind(table, changed)].isUnknown() {
+		return unmeasuredFactor * EstimateChangeWeight(table, changed)
+	}
+	return EstimateChangeWeight(table, changed)
+}
+
 func getCostKind(table *Table, changed *change.Change) Kind {
 	switch {
 	case changed.Op == change.OpInsert:

@@ -123,8 +123,11 @@ func (s *Stream) isLast(key pendingKey) bool {
 }
 
 // mayOmitRows reports whether a table can catch up with the sealed stream.
-func (s *Stream) mayOmitRows() bool {
-	return s.shared.MaxPendingChanges > 0 && s.position > s.shared.ReplayEnd
+func (s *Stream) mayOmitRows() bool { return s.shared.MayOmitRows(s.position) }
+
+// MayOmitRows reports whether a table can catch up with the commit at position.
+func (l *Limits) MayOmitRows(position change.Position) bool {
+	return l.MaxPendingChanges > 0 && position > l.ReplayEnd
 }
 
 func (s *Stream) planPending() *pendingPlan {

@@ -114,6 +114,8 @@ func (c *chunkRouter) routeCatalogChange(next *change.Change) error {
 			return err
 		}
 		effects, c.previews = previewed, append(c.previews, chunkPreview{c.sequence, preview})
+	} else if state := c.editTable(next.Table); state.mode == shadowed && !state.isLoad {
+		state.mode = emptied // The truncation discards the shadow table's rows. Only a load has to be installed, to make its table ready.
 	}
 	for _, effect := range effects {
 		c.applyEffect(effect)
@@ -236,6 +238,8 @@ func (c *chunkRouter) createShadow(id change.TableID, state *tableState) (err er
 		if request.DistinctColumnCount, err = c.countDistinctColumns(id); err != nil {
 			return err
 		}
+	} else if isTruncated, err := c.isTruncatedInChunk(id); isTruncated || err != nil {
+		return err // So few rows cost less at the commit than a shadow table does.
 	}
 	if state.shadow, err = c.planner.CreateShadow(request); err == nil {
 		c.shadows = append(c.shadows, Shadow{state.shadow, pendingKey{id, rowRun{state.version, state.generation + 1}, true}})
@@ -243,6 +247,15 @@ func (c *chunkRouter) createShadow(id change.TableID, state *tableState) (err er
 		return nil
 	}
 	return err
+}
+
+// isTruncatedInChunk reports whether the rest of the present chunk has a truncation of the table.
+func (c *chunkRouter) isTruncatedInChunk(id change.TableID) (isTruncated bool, err error) {
+	err = c.task.Stream.storage.visitChunk(c.sequence, func(offset int, next *change.Change) error {
+		isTruncated = isTruncated || offset > c.offset && next.Op == change.OpTruncate && next.Table == id
+		return nil
+	})
+	return isTruncated, err
 }
 
 // countDistinctColumns returns ShadowRequest.DistinctColumnCount for the rest of the present chunk.

@@ -1,6 +1,31 @@
 -- These functions keep the time that apply spends on a table's DDL independent of the table's size.
 
-CREATE OR REPLACE FUNCTION slipstream.is_large(relation_oid oid) RETURNS boolean LANGUAGE sql AS 'SELECT pg_relation_size(relation_oid) > 32 << 20';
+-- The size of the tables that this transaction has read to build the indexes of a kind, which is 'lookup' or 'other'.
+CREATE OR REPLACE FUNCTION slipstream.get_indexed_bytes(kind text) RETURNS bigint LANGUAGE sql AS $$
+    SELECT coalesce(nullif(current_setting('slipstream_apply.indexed_bytes_' || kind, true), ''), '0')::bigint
+$$;
+
+CREATE OR REPLACE FUNCTION slipstream.add_indexed_bytes(kind text, byte_count bigint) RETURNS void LANGUAGE sql AS $$
+    SELECT set_config('slipstream_apply.indexed_bytes_' || kind, (slipstream.get_indexed_bytes(kind) + byte_count)::text, true)
+$$;
+
+-- The limit falls once the transaction has built many lookup indexes, as for the partitions of one table.
+CREATE OR REPLACE FUNCTION slipstream.is_large(relation_oid oid) RETURNS boolean LANGUAGE sql AS $$
+    SELECT pg_table_size(relation_oid) > CASE WHEN slipstream.get_indexed_bytes('lookup') < 64 << 20 THEN 32 << 20 ELSE 1 << 20 END
+$$;
+
+-- Whether this transaction may build an index other than a lookup index. The table's size counts cost_factor times against
+-- max_table_bytes, and all such builds together against eight times that.
+CREATE OR REPLACE FUNCTION slipstream.reserve_index_build(table_oid oid, cost_factor integer, max_table_bytes bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    byte_count bigint := CASE WHEN pg_relation_size(table_oid) > 0 THEN pg_table_size(table_oid) * cost_factor ELSE 0 END;
+BEGIN
+    IF byte_count > least(max_table_bytes, 8 * max_table_bytes - slipstream.get_indexed_bytes('other')) THEN
+        RETURN false;
+    END IF;
+    PERFORM slipstream.add_indexed_bytes('other', byte_count);
+    RETURN true;
+END $$;
 
 -- Runs a statement while the tables and their partitions have an empty file.
 CREATE OR REPLACE FUNCTION slipstream.execute_without_rows(statement text, tables regclass[]) RETURNS void LANGUAGE plpgsql AS $$
@@ -45,6 +70,7 @@ BEGIN
         PERFORM slipstream.record_unfilled_index(index_oid) FROM slipstream.list_empty_lookup_indexes(table_oid) index_oid;
     ELSE
         EXECUTE statement;
+        PERFORM slipstream.add_indexed_bytes('lookup', pg_table_size(table_oid));
     END IF;
 END $$;
 
@@ -64,7 +90,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.retire_files(table_oid oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     heaps oid[] := (SELECT ARRAY[oid, reltoastrelid] FROM pg_class WHERE oid = table_oid);
-    large_oids oid[] := ARRAY(SELECT oid FROM unnest(heaps || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = ANY (heaps))) oid WHERE slipstream.is_large(oid));
+    large_oids oid[] := ARRAY(SELECT oid FROM unnest(heaps || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = ANY (heaps))) oid WHERE pg_relation_size(oid) > 32 << 20);
     large_oid oid;
     holder text;
 BEGIN
