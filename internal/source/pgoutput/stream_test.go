@@ -334,6 +334,21 @@ func TestStreamWithoutRollbackIsNotDecodedAgain(t *testing.T) {
 
 // A rolled-back version of a pg_class row is vacuumed, and the same transaction reuses its item pointer. Decoding then takes the
 // new version for as old as the discarded one, and finds two rows with one relfilenode (PostgreSQL's bug 19555).
+func (h *harness) commitUndecodableTransaction() {
+	const pointerSQL = "SELECT ctid::text FROM pg_class WHERE relname = 'renamed'"
+	writer := h.server.Open(h.T)
+	for isReused := false; !isReused; {
+		h.exec("VACUUM (INDEX_CLEANUP on) pg_class")
+		pgtest.Exec(h.T, writer, "ROLLBACK; BEGIN; SAVEPOINT a; ALTER TABLE target RENAME TO renamed")
+		discarded := pgtest.QueryValue[string](h.T, writer, pointerSQL)
+		pgtest.Exec(h.T, writer, "ROLLBACK TO a")
+		h.exec("VACUUM (INDEX_CLEANUP on) pg_class")
+		pgtest.Exec(h.T, writer, "COMMENT ON TABLE items IS 'a later command'; INSERT INTO target VALUES (1); ALTER TABLE target RENAME TO renamed")
+		isReused = pgtest.QueryValue[string](h.T, writer, pointerSQL) == discarded
+	}
+	pgtest.Exec(h.T, writer, "COMMIT")
+}
+
 func TestRepeatedDecodingErrorIsAGap(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, itemsDDL+"; CREATE TABLE target (id int PRIMARY KEY)")
@@ -341,18 +356,7 @@ func TestRepeatedDecodingErrorIsAGap(t *testing.T) {
 	if version := pgtest.QueryValue[int](t, h.conn, "SELECT current_setting('server_version_num')::int"); version >= firstFixedVersions[version/10000] {
 		t.Skipf("version %d has the fix", version)
 	}
-	const pointerSQL = "SELECT ctid::text FROM pg_class WHERE relname = 'renamed'"
-	writer := h.server.Open(t)
-	for isReused := false; !isReused; {
-		h.exec("VACUUM (INDEX_CLEANUP on) pg_class")
-		pgtest.Exec(t, writer, "ROLLBACK; BEGIN; SAVEPOINT a; ALTER TABLE target RENAME TO renamed")
-		discarded := pgtest.QueryValue[string](t, writer, pointerSQL)
-		pgtest.Exec(t, writer, "ROLLBACK TO a")
-		h.exec("VACUUM (INDEX_CLEANUP on) pg_class")
-		pgtest.Exec(t, writer, "COMMENT ON TABLE items IS 'a later command'; INSERT INTO target VALUES (1); ALTER TABLE target RENAME TO renamed")
-		isReused = pgtest.QueryValue[string](t, writer, pointerSQL) == discarded
-	}
-	pgtest.Exec(t, writer, "COMMIT")
+	h.commitUndecodableTransaction()
 	for count := 1; count <= maxDecodingFailures; count++ {
 		h.start()
 		pgtest.WaitUntil(t, "the source stops", func() bool { return len(h.done) > 0 })
