@@ -51,6 +51,9 @@ func (r *reconciler) dropObject(ctx context.Context, o *object) error {
 	if o.Class == classStatistics { // reconcileStatistics drops it.
 		return nil
 	}
+	if o.Class == classOperatorClass {
+		return r.dropPlaceholderOperatorClass(ctx, o)
+	}
 	if o.Class == classCheck {
 		_, err := r.dropCheck(ctx, o)
 		return err

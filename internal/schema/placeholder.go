@@ -27,6 +27,8 @@ func (r *reconciler) createPlaceholder(ctx context.Context, o *object) error {
 		return r.createPlaceholderFunction(ctx, o)
 	case classOperator:
 		return r.createPlaceholderOperator(ctx, o)
+	case classOperatorClass:
+		return r.createPlaceholderOperatorClass(ctx, o)
 	case classCast:
 		return r.createPlaceholderCast(ctx, o)
 	}

@@ -149,7 +149,7 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 
 // creationOrder lets most objects follow their dependencies. reconcileObjects retries the rest.
 var creationOrder = []class{classDatabase, classSchema, classExtension, classCollation, classDictionary, classConfiguration,
-	classType, classFunction, classBuiltin, classCast, classOperator, classRelation, classLink, classCheck, classPolicy, classComment}
+	classType, classFunction, classBuiltin, classCast, classOperator, classRelation, classLink, classCheck, classPolicy, classComment, classOperatorClass}
 
 // listWork returns the changed objects in creationOrder. A changed column or label stands for its parent.
 func (r *reconciler) listWork(ctx context.Context) ([]*object, error) {
@@ -326,6 +326,8 @@ func (r *reconciler) createObject(ctx context.Context, o *object, isFinal bool) 
 		return r.createPolicy(ctx, o)
 	case classCheck:
 		return r.createCheck(ctx, o)
+	case classOperatorClass:
+		return errDefaultOperatorClass
 	case classCast:
 		return r.createCast(ctx, o)
 	case classComment:

@@ -108,7 +108,7 @@ CREATE OR REPLACE FUNCTION slipstream.get_class(catalog oid) RETURNS text LANGUA
         WHEN 'pg_operator'::regclass THEN 'operator' WHEN 'pg_collation'::regclass THEN 'collation'
         WHEN 'pg_ts_dict'::regclass THEN 'dictionary' WHEN 'pg_ts_config'::regclass THEN 'configuration'
         WHEN 'pg_cast'::regclass THEN 'cast' WHEN 'pg_constraint'::regclass THEN 'check'
-        WHEN 'pg_statistic_ext'::regclass THEN 'statistics' END
+        WHEN 'pg_statistic_ext'::regclass THEN 'statistics' WHEN 'pg_opclass'::regclass THEN 'opclass' END
 $$;
 
 -- One entry of a payload. See the entry type in payload.go for the modes.

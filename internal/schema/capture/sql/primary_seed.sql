@@ -46,7 +46,7 @@ BEGIN
     FROM (SELECT tableoid, oid FROM pg_namespace UNION ALL SELECT tableoid, oid FROM pg_extension UNION ALL SELECT tableoid, oid FROM pg_type
         UNION ALL SELECT tableoid, oid FROM pg_proc UNION ALL SELECT tableoid, oid FROM pg_policy UNION ALL SELECT tableoid, oid FROM pg_operator
         UNION ALL SELECT tableoid, oid FROM pg_collation UNION ALL SELECT tableoid, oid FROM pg_ts_dict
-        UNION ALL SELECT tableoid, oid FROM pg_ts_config UNION ALL SELECT tableoid, oid FROM pg_cast) o
+        UNION ALL SELECT tableoid, oid FROM pg_ts_config UNION ALL SELECT tableoid, oid FROM pg_cast UNION ALL SELECT tableoid, oid FROM pg_opclass) o
     WHERE oid >= 16384 OR oid = 2200 OR tableoid IN ('pg_ts_dict'::regclass, 'pg_ts_config'::regclass)
     GROUP BY tableoid, CASE WHEN tableoid IN ('pg_proc'::regclass, 'pg_policy'::regclass) THEN oid::bigint / 256 END;
     RETURN QUERY SELECT slipstream.describe_rewritten_builtins(ARRAY(SELECT oid FROM pg_proc), false);

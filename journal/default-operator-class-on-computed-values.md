@@ -1,0 +1,13 @@
+# A default operator class was ignored for computed values
+
+**Found by** reading, in [earlier work](schema-casts.md). A replica sorted values of a composite type in the built-in order, although the primary has a user-defined default operator class for it.
+
+**Cause.** Stores leave such classes out. Tables with such a column are refused, but values can come from a cast or a function, and the built-in class then takes over without an error.
+
+**Fix.** The primary describes the default B-tree and hash classes of users' types. A store creates a default class whose functions raise an error with the reason.
+
+**Test.** `TestDefaultOperatorClassRefusesSortsOfComputedValues` gets no error without the fix.
+
+**Cost.** Such sorts and groupings now fail. A store that predates the fix learns of a class when that is created again, or at its next seed.
+
+**Still open.** A default class for `varchar` or a built-in array or range type. A placeholder would also fail the store's own statements.
