@@ -4,7 +4,9 @@
 
 **Cause.** Stores leave such classes out. Tables with such a column are refused, but values can come from a cast or a function, and the built-in class then takes over without an error.
 
-**Fix.** The primary describes the default B-tree and hash classes of users' types. A store creates a default class whose functions raise an error with the reason.
+**Fix.** The primary describes the default B-tree classes of users' types. A store creates a default class whose functions raise an error with the reason.
+
+**Wrong guess:** that hash classes need a placeholder too. Grouping takes its equality from the B-tree class, and ignored that placeholder.
 
 **Test.** `TestDefaultOperatorClassRefusesSortsOfComputedValues` gets no error without the fix.
 

@@ -5,8 +5,8 @@ import (
 	"fmt"
 )
 
-// classOperatorClass is that of a default operator class for a user's type that a built-in class would otherwise sort or hash.
-// Its Kind is the access method. The store has only a placeholder, which the description's storeOID does not record.
+// classOperatorClass is that of a default B-tree operator class for a user's type that a built-in class would otherwise sort.
+// The store has only a placeholder, which the description's storeOID does not record.
 const classOperatorClass class = "opclass"
 
 const errDefaultOperatorClass = unsupportedError("replicas cannot sort or group by a user-defined default operator class; put it in an extension")
@@ -18,24 +18,22 @@ func (r *reconciler) createPlaceholderOperatorClass(ctx context.Context, o *obje
 	if err != nil {
 		return err
 	}
-	name, isHash := getRefusalFunctionName(o), o.Kind == "hash"
-	support := name + "(" + typeName + choose(isHash, "", ", "+typeName) + ")"
+	name := getRefusalFunctionName(o)
+	support := fmt.Sprintf("%s(%s, %[2]s)", name, typeName)
 	if err := r.exec(ctx, "CREATE FUNCTION %[1]s RETURNS integer %[2]s; CREATE FUNCTION %[3]s_operator(%[4]s, %[4]s) RETURNS boolean %[2]s",
 		support, formatRefusalBody(o), name, typeName); err != nil {
 		return err
 	}
 	members := "FUNCTION 1 " + support
-	for index, operator := range choose(isHash, []string{"=="}, []string{"<", "<=", "=", ">=", ">"}) {
-		if err := r.exec(ctx, "CREATE OPERATOR slipstream.%s (FUNCTION = %s_operator, LEFTARG = %[3]s, RIGHTARG = %[3]s, HASHES = %t)",
-			operator, name, typeName, isHash); err != nil {
+	for index, operator := range []string{"<", "<=", "=", ">=", ">"} {
+		if err := r.exec(ctx, "CREATE OPERATOR slipstream.%s (FUNCTION = %s_operator, LEFTARG = %[3]s, RIGHTARG = %[3]s)", operator, name, typeName); err != nil {
 			return err
 		}
 		members += fmt.Sprintf(", OPERATOR %d slipstream.%s", index+1, operator)
 	}
-	return r.exec(ctx, "CREATE OPERATOR CLASS %s DEFAULT FOR TYPE %s USING %s AS %s", name, typeName, quoteIdentifier(o.Kind), members)
+	return r.exec(ctx, "CREATE OPERATOR CLASS %s DEFAULT FOR TYPE %s USING btree AS %s", name, typeName, members)
 }
 
 func (r *reconciler) dropPlaceholderOperatorClass(ctx context.Context, o *object) error {
-	return r.exec(ctx, "DROP OPERATOR FAMILY IF EXISTS %[1]s USING %[2]s CASCADE; DROP FUNCTION IF EXISTS %[1]s, %[1]s_operator CASCADE",
-		getRefusalFunctionName(o), quoteIdentifier(o.Kind))
+	return r.exec(ctx, "DROP OPERATOR FAMILY IF EXISTS %[1]s USING btree CASCADE; DROP FUNCTION IF EXISTS %[1]s, %[1]s_operator CASCADE", getRefusalFunctionName(o))
 }

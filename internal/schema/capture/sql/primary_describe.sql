@@ -224,9 +224,9 @@ BEGIN
           AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_cast'::regclass AND objid = k.oid AND deptype IN ('e', 'i') OFFSET 0)
           AND NOT EXISTS (SELECT FROM pg_type WHERE oid = ANY (ARRAY[castsource, casttarget]) AND typnamespace::regnamespace::text ~ '^pg_temp_' OFFSET 0);
     WHEN 'opclass' THEN RETURN QUERY
-        SELECT slipstream.make_entry('set', class, c.oid, 0, 0::oid, jsonb_build_object('name', opcname, 'kind', amname, 'type', slipstream.refer_to_type(opcintype, -1)))
+        SELECT slipstream.make_entry('set', class, c.oid, 0, 0::oid, jsonb_build_object('name', opcname, 'type', slipstream.refer_to_type(opcintype, -1)))
         FROM pg_opclass c JOIN pg_am m ON m.oid = opcmethod JOIN pg_type t ON t.oid = opcintype
-        WHERE c.oid = ANY (oids) AND opcdefault AND amname IN ('btree', 'hash') AND (typtype <> 'b' OR typelem <> 0 AND typlen = -1)
+        WHERE c.oid = ANY (oids) AND opcdefault AND amname = 'btree' AND (typtype <> 'b' OR typelem <> 0 AND typlen = -1)
           AND slipstream.is_user_object(t.oid, typnamespace) AND NOT slipstream.is_extension_member('pg_opclass', c.oid) AND (NOT own_only OR slipstream.is_own(c.xmin));
     WHEN 'policy' THEN RETURN QUERY
         SELECT slipstream.make_entry('set', class, oid, 0, polrelid, jsonb_build_object('name', polname, 'kind', polcmd,
