@@ -17,4 +17,4 @@ Names without a schema: a new tenant's schema would end the readers of every oth
 **Cost.** `CREATE` and `GRANT` can now end a reader, also one that has the name only as a column's, and a role's change ends that role's running queries.
 A superuser's session counts as having any role once it may have used `SET ROLE`. Each such change costs apply up to three queries for each group of objects.
 
-**What remains.** A constraint that is added to a domain, and the members of a new extension, apply to older snapshots.
+**What remains.** The members of a new extension apply to older snapshots, and so does a domain's new constraint in a statement that does not reach the domain's name.

@@ -7,8 +7,9 @@ the next `GRANT` forced a seed. With the same membership, row-level security on 
 The update of the proxies' policies raised the global barrier.
 
 **Fix.** The copy skips empty lists, `write_acl` writes an item without privileges for one, and migration 045 repairs the lists that exist. A proxy's policy
-excludes only the readers of its table. The tester saw the same barrier for `ALTER DOMAIN ... DROP CONSTRAINT`, which now excludes only the domain's users.
+excludes only the readers of its table. The tester saw the same barrier for `ALTER DOMAIN ... DROP CONSTRAINT`, which now excludes only the domain's users,
+and for a new column of a table whose row type a view selects, which excludes only that view's.
 
-**Tests.** `TestProxiesAffectOnlyTheirTables`, `TestDroppedDomainConstraintAffectsOnlyItsUsers`.
+**Tests.** `TestProxiesAffectOnlyTheirTables`, `TestDroppedDomainConstraintAffectsOnlyItsUsers`, `TestRowTypeInAViewAffectsOnlyThatView`.
 
 **Cost.** None known.

@@ -62,6 +62,12 @@ func (f *additionFinder) addNames(ctx context.Context) error {
 		case o.Member:
 		case o.Class == classFunction, o.Class == classRelation && o.Kind == kindView, slices.Contains([]class{classCollation, classDictionary, classConfiguration}, o.Class):
 			named = append(named, &o.definition)
+		case o.Class == classCheck:
+			if domain, err := f.findCreated(ctx, classType, o.parent); err != nil {
+				return err
+			} else if domain != nil && domain.creator != f.payload.XID {
+				named = append(named, &domain.definition)
+			}
 		case o.Class == classLabel:
 			named = append(named, &definition{Name: "enum_range"}, &definition{Name: "enum_first"}, &definition{Name: "enum_last"})
 		}

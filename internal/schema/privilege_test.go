@@ -91,3 +91,12 @@ func TestDroppedDomainConstraintAffectsOnlyItsUsers(t *testing.T) {
 		t.Errorf("the barrier has the scope %v, expected the names d and v", scope)
 	}
 }
+
+func TestRowTypeInAViewAffectsOnlyThatView(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); CREATE VIEW v AS SELECT t FROM t")
+	p.run("ALTER TABLE t ADD note text")
+	if scope := p.barrierScope; scope.IsGlobal || !slices.Contains(scope.Names, "v") {
+		t.Errorf("the barrier has the scope %v, expected the name v", scope)
+	}
+}

@@ -115,13 +115,31 @@ func (r *reconciler) finishExclusion(ctx context.Context) error {
 		if err != nil {
 			return err
 		} else if isColumnType {
-			return r.excludeAllReaders(ctx)
+			if err := r.excludeRowTypeUsers(ctx); err != nil || r.barrier == nil {
+				return err
+			}
 		}
 	}
 	if err := r.recordAdditions(ctx); err != nil || len(r.changedNames) == 0 {
 		return err
 	}
 	return r.barrier(ctx, change.BarrierScope{Names: r.changedNames})
+}
+
+// excludeRowTypeUsers excludes all readers, unless only views have the row types of the guarded tables.
+func (r *reconciler) excludeRowTypeUsers(ctx context.Context) error {
+	var typeOIDs []uint32
+	var hasOnlyViews bool
+	if err := r.conn.QueryRow(ctx, `SELECT array_agg(DISTINCT t.oid),
+			bool_and(classid = 'pg_class'::regclass AND (SELECT relkind = 'v' FROM pg_class WHERE oid = objid)) IS TRUE
+		FROM pg_class c JOIN pg_type t ON t.oid = reltype JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = ANY (ARRAY[t.oid, typarray])
+		WHERE c.oid = ANY ($1) AND classid IN ('pg_class'::regclass, 'pg_type'::regclass) AND deptype = 'n'`,
+		slices.Collect(maps.Keys(r.guardedTables))).Scan(&typeOIDs, &hasOnlyViews); err != nil {
+		return err
+	} else if hasOnlyViews {
+		return r.excludeTypeUsers(ctx, typeOIDs)
+	}
+	return r.excludeAllReaders(ctx)
 }
 
 // removeChangeGuards drops the change guards that every snapshot passes.

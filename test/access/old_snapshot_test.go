@@ -13,7 +13,7 @@ import (
 func TestOlderSnapshotsCannotUseAdditions(t *testing.T) {
 	t.Parallel()
 	fixture := `CREATE ROLE alice LOGIN PASSWORD 'secret'; CREATE ROLE staff; CREATE ROLE author; CREATE SCHEMA closed; CREATE SCHEMA tenant;
-		GRANT USAGE ON SCHEMA tenant TO PUBLIC; CREATE TYPE mood AS ENUM ('glad');`
+		GRANT USAGE ON SCHEMA tenant TO PUBLIC; CREATE TYPE mood AS ENUM ('glad'); CREATE DOMAIN amount AS int;`
 	for _, table := range []string{"open", "tenant.open", "closed.open", "secured", "a", "b", "c", "d", "e", "f", "g", "tenant.f", "tenant.note"} {
 		fixture += "CREATE TABLE " + table + " (id int PRIMARY KEY); INSERT INTO " + table + " VALUES (1);"
 	}
@@ -40,6 +40,7 @@ func TestOlderSnapshotsCannotUseAdditions(t *testing.T) {
 		{"CREATE VIEW tenant.a AS SELECT 2", "", "TABLE a", "1"},
 		{"CREATE VIEW tenant.b AS SELECT 2", "", "SET LOCAL search_path = tenant, public; TABLE b", conflict},
 		{"CREATE OPERATOR + (FUNCTION = int4mi, LEFTARG = int, RIGHTARG = int)", "", "SELECT 1 + 1", conflict},
+		{"ALTER DOMAIN amount ADD CHECK (VALUE > 0)", "", "SELECT 0::amount", conflict},
 		{"CREATE CAST (mood AS int) WITH INOUT", "", "SELECT NULL::mood::int", conflict},
 		{"GRANT SELECT ON tenant.note TO alice", alice, "SELECT use_schema('ten' || 'ant'), set_config('app.id', '1', false); TABLE note", conflict},
 		{"DROP TABLE tenant.f", "&search_path=tenant,public", "SELECT query_to_xml('TABLE ' || chr(102), true, true, '')", conflict},
