@@ -9,6 +9,7 @@ import (
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed/scan"
+	"slipstream/internal/testsupport"
 )
 
 // callbackWriter discards its data.
@@ -51,4 +52,6 @@ func TestScanSurvivesGrantsButNotAnExchangeOfSchemas(t *testing.T) {
 	if err := readTable(callbackWriter(sync.OnceFunc(exchangeSchemas))); !errors.Is(err, scan.ErrTableChanged) {
 		t.Errorf("the read between two exchanges has the error %v; expected ErrTableChanged", err)
 	}
+	pgtest.Exec(t, f.conn, "ALTER TABLE a.item ADD note text")
+	testsupport.ExpectKnownIssue(t, "Frequent DDL keeps a table's copy from finishing", "altered or dropped during the scan", readTable(io.Discard))
 }
