@@ -19,8 +19,10 @@ Relays of earlier releases read only one publication, and pgoutput fails on a pu
 **Wrong turns.** A table for that state would have made a running relay of the last release see an alteration, so it is in columns of `capture_state`.
 The move changes the OID that audits compare. The store saved that field only together with another change, so the first build seeded at the next audit.
 Saving it always then showed that a transaction with an old snapshot reported an outdated OID. It now reads the latest one.
+An independent tester (a model) then found two more. A missing slot counted as a retired relay, so after a failover in mid-upgrade an old relay lost deletes. Only a declaration counts now.
+And a job could lock a staging publication that still had tables, so empty ones come first.
 
-**Tests.** `TestOpenTransactionDelaysNoOtherTable`, `TestStagingPublicationsAwaitTheReadersOfOlderSlots`.
+**Tests.** `TestTransactionPrefersAnEmptyStagingPublication`, `TestOpenTransactionDelaysNoOtherTable`, `TestStagingPublicationsAwaitTheReadersOfOlderSlots`.
 
 **Cost.** 16 more publications. A transaction that creates tables reads `pg_locks` twice, runs two more `ALTER PUBLICATION` commands and writes one more schema change.
 

@@ -9,3 +9,5 @@ An independent tester (a model) restored a dump with `--section` in three runs, 
 **Test.** `TestRestoresSucceedAndReachReplicas`.
 
 **Cost.** Replicas seed after each of the two repairs.
+
+**What remains.** With `--jobs`, the section can begin with a trigger or a publication, and fails. `TestStatementsThatStillFailOnThePrimary` shows it.

@@ -6,6 +6,8 @@ The documents already admitted the same for a comment between the keywords, and 
 **Cause.** The trigger finds the table in the text of the running statements. It also matched the template, failed on the name `%I`, and its handler rolled back the right match.
 
 **Fix.** A name that does not parse is skipped. The text is searched with and without comments. A running `SECURITY DEFINER` function of the table's owner counts as the owner.
+Another tester (a model) added `ONLY (t)` and statements without spaces, and found that the first filter for comments matched any line that began with `expression`, which doubled a long migration's time.
+A name with a semicolon still fails.
 
 **Test.** `TestSetUnloggedSucceeds`.
 

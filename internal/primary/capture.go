@@ -62,7 +62,9 @@ const findRestoreSQL = `
 	SELECT coalesce(min(format('%s (process %s)', application_name, pid)), '') FROM pg_stat_activity
 	WHERE datname = current_database() AND (application_name = 'pg_restore'
 	    OR application_name = 'psql' AND (state = 'active' OR state_change > now() - interval '1 s')
-	       AND query ~ '^((DROP|CREATE|ALTER|COMMENT|GRANT|REVOKE|REFRESH|SECURITY|SET default_\w+|SET SESSION AUTHORIZATION) |SELECT (\* FROM )?pg_catalog\.|INSERT INTO ("[^"]*"|[^\s"])+\.|COPY \S+\..* FROM stdin;)')`
+	       AND (query ~ '^((DROP|CREATE|ALTER|COMMENT|GRANT|REVOKE|SECURITY|SET default_\w+|SET SESSION AUTHORIZATION) |SELECT (\* FROM )?pg_catalog\.|COPY \S+\..* FROM stdin;)'
+	           -- Ordinary jobs insert too. A restore does so before it has created any key.
+	           OR starts_with(query, 'INSERT INTO ') AND EXISTS (SELECT FROM pg_tables WHERE (schemaname, tablename) = ('slipstream', 'heartbeat') AND NOT hasindexes)))`
 
 // FindRestore names a session that seems to be restoring a dump into the database, or returns "". The dump contains
 // the objects of set-up, so the restore would fail if a relay created them first.

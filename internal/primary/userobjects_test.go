@@ -42,15 +42,19 @@ func TestFindRestoreRecognizesEachKindOfStatement(t *testing.T) {
 	t.Parallel()
 	server := pgtest.StartPrimary(t, nil)
 	observer, restore := server.Open(t), server.Open(t)
-	pgtest.Exec(t, restore, "SET application_name = psql; CREATE TABLE public.item (id int)")
-	for _, sql := range []string{"INSERT INTO public.item VALUES (1);", "SELECT * FROM pg_catalog.abs((TABLE public.item));", "REFRESH MATERIALIZED VIEW public.item;"} {
+	pgtest.Exec(t, restore, "SET application_name = psql; CREATE TABLE public.item (id int); CREATE SCHEMA slipstream; CREATE TABLE slipstream.heartbeat (relay text)")
+	for index, sql := range []string{"INSERT INTO public.item VALUES (1);", "SELECT * FROM pg_catalog.abs((TABLE public.item));", "INSERT INTO public.item VALUES (2);"} {
+		isRestore := index < 2
+		if !isRestore { // A restore adds the keys after all rows.
+			pgtest.Exec(t, observer, "ALTER TABLE slipstream.heartbeat ADD PRIMARY KEY (relay)")
+		}
 		pgtest.Exec(t, observer, "BEGIN; LOCK public.item")
 		result := restore.PgConn().Exec(t.Context(), sql)
 		pgtest.WaitUntil(t, "the statement waits", func() bool {
 			return pgtest.QueryValue[bool](t, observer, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND pid = $1)", restore.PgConn().PID())
 		})
-		if session, err := FindRestore(t.Context(), observer); session == "" {
-			t.Errorf("%s: FindRestore found no session, with the error %v", sql, err)
+		if session, err := FindRestore(t.Context(), observer); err != nil || (session != "") != isRestore {
+			t.Errorf("%s: FindRestore returned %q, %v; expected a session: %t", sql, session, err, isRestore)
 		}
 		pgtest.Exec(t, observer, "COMMIT")
 		_ = result.Close() // Only its text matters.

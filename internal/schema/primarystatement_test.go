@@ -5,6 +5,7 @@ import (
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/capture"
+	"slipstream/internal/testsupport"
 )
 
 func TestIdentityIndexIsDroppedConcurrentlyWithoutARelay(t *testing.T) {
@@ -34,9 +35,12 @@ func TestSetUnloggedSucceeds(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, `CREATE ROLE alice; CREATE TABLE commented (id int PRIMARY KEY); CREATE TABLE delegated (id int PRIMARY KEY);
 		CREATE TABLE formatted (id int PRIMARY KEY); CREATE TABLE concatenated (id int PRIMARY KEY);
+		CREATE TABLE enclosed (id int PRIMARY KEY); CREATE TABLE dense (id int PRIMARY KEY);
 		CREATE FUNCTION unlog() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN ALTER TABLE delegated SET UNLOGGED; END'`)
 	for table, sql := range map[string]string{
 		"commented":    "ALTER /* a; /* nested */ */ TABLE -- b\n commented SET/**/UNLOGGED",
+		"enclosed":     "ALTER TABLE IF EXISTS ONLY (public.enclosed) SET UNLOGGED",
+		"dense":        `alter table"dense"set unlogged`,
 		"delegated":    "SET SESSION AUTHORIZATION alice; SELECT unlog(); RESET SESSION AUTHORIZATION",
 		"formatted":    "DO $$ BEGIN EXECUTE format('ALTER TABLE %I.%I SET UNLOGGED', 'public', 'formatted'); END $$",
 		"concatenated": "DO $$ DECLARE n text := 'concatenated'; BEGIN EXECUTE 'ALTER TABLE ' || n || ' SET UNLOGGED'; END $$",
@@ -78,11 +82,42 @@ func TestStagingPublicationsAwaitTheReadersOfOlderSlots(t *testing.T) {
 	if pgtest.QueryValue[bool](t, p.primary, enableSQL) || isStaged() {
 		t.Error("a staging publication is used while a slot is older than it")
 	}
+	p.exec("SELECT pg_copy_logical_replication_slot('slipstream_older', 'saved'), pg_drop_replication_slot('slipstream_older')")
+	if isStaged() {
+		t.Error("a staging publication is used while an older relay lacks its slot, as after a failover")
+	}
+	p.exec("SELECT pg_copy_logical_replication_slot('saved', 'slipstream_older')")
 	pgtest.WaitUntil(t, "the slot has passed the creation of the publications", func() bool {
 		p.exec("CHECKPOINT; SELECT pg_replication_slot_advance('slipstream_older', pg_current_wal_lsn())")
 		return pgtest.QueryValue[bool](t, p.primary, enableSQL)
 	})
 	if actual, expected := isStaged(), p.getPrimaryVersion() >= 15; actual != expected {
 		t.Errorf("isStaged = %t, expected %t", actual, expected)
+	}
+}
+
+func TestTransactionPrefersAnEmptyStagingPublication(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, "")
+	p.exec("BEGIN; CREATE TABLE unmoved (id int PRIMARY KEY); SET TRANSACTION READ ONLY; COMMIT")
+	pgtest.Exec(t, p.primaryServer.Open(t), "BEGIN; CREATE TABLE job (id int PRIMARY KEY)")
+	pgtest.WaitUntil(t, "a poll has moved the committed table", func() bool {
+		p.must(capture.UpdateDeferredTables(t.Context(), p.primary))
+		return pgtest.QueryValue[bool](t, p.primary, "SELECT pubname = 'slipstream' FROM pg_publication_tables WHERE tablename = 'unmoved'")
+	})
+}
+
+func TestStatementsThatStillFailOnThePrimary(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, `CREATE TYPE state AS ENUM ('a'); CREATE TABLE "a;b" (state state PRIMARY KEY)`)
+	for sql, symptom := range map[string]string{
+		"BEGIN; ALTER TYPE state RENAME VALUE 'a' TO 'b'; SET TRANSACTION READ ONLY; COMMIT": "read-only transaction",
+		`ALTER TABLE "a;b" SET UNLOGGED`: "part of a publication",
+		// A parallel restore of the section post-data can begin with this statement.
+		`SET search_path = '';
+CREATE TRIGGER discard_restored_row BEFORE INSERT ON slipstream.heartbeat FOR EACH ROW EXECUTE FUNCTION slipstream.discard_restored_row();`: "already exists",
+	} {
+		_, err := p.primaryServer.Open(t).Exec(t.Context(), sql)
+		testsupport.ExpectKnownIssue(t, "A few statements fail on the primary", symptom, err)
 	}
 }

@@ -9,7 +9,7 @@ BEGIN
         ALTER TABLE slipstream.capture_state
             ADD staging_xid xid8, -- It has created the staging publications.
             ADD staging_versions text, -- See installed_objects.sql.
-            ADD older_slots name[]; -- Their relays may not read the staging publications, so none is used while such a slot exists.
+            ADD older_slots name[]; -- Their relays may not read the staging publications, so none is used until this is empty.
     END IF;
 END $$;
 
@@ -52,16 +52,17 @@ CREATE OR REPLACE FUNCTION slipstream.stage_table(table_oid oid) RETURNS void LA
 DECLARE
     publication name := nullif(current_setting('slipstream.staging_publication', true), '');
 BEGIN
-    IF current_setting('server_version_num')::integer < 150000 OR NOT EXISTS (SELECT FROM slipstream.capture_state
-        WHERE CASE WHEN older_slots = '{}' THEN true ELSE NOT older_slots && ARRAY(SELECT slot_name FROM pg_replication_slots) END)
-    THEN
+    IF current_setting('server_version_num')::integer < 150000 OR NOT EXISTS (SELECT FROM slipstream.capture_state WHERE older_slots = '{}') THEN
         PERFORM slipstream.set_published(table_oid, true);
         RETURN;
     ELSIF publication = ANY ('{/* staging publications */}') THEN
         PERFORM slipstream.alter_publication(publication, 'ADD', ARRAY[table_oid]);
         RETURN;
     END IF;
-    FOREACH publication IN ARRAY '{/* staging publications */}'::name[] LOOP
+    -- The lock would keep a publication's earlier tables from being moved or unpublished.
+    FOR publication IN SELECT name FROM unnest('{/* staging publications */}'::name[]) WITH ORDINALITY s(name, n)
+        ORDER BY EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = name OFFSET 0), n
+    LOOP
         IF slipstream.try_alter_publication(publication, 'ADD', ARRAY[table_oid]) THEN
             PERFORM set_config('slipstream.staging_publication', publication, true);
             PERFORM slipstream.schedule_commit_call('slipstream.move_staged_tables(true)', 0);

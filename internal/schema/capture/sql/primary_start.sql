@@ -55,7 +55,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.unpublish_altered_tables(user_search_path text) RETURNS void
 LANGUAGE plpgsql /* fixed settings */ SET client_min_messages = error AS $$
 DECLARE
-    identifier constant text := '(?:"(?:[^"]|"")+"|[^\s".;*]+)';
+    identifier constant text := '(?:"(?:[^"]|"")+"|[^\s".;*()]+)';
     statements text := slipstream.get_running_statements();
     uncommented text;
     parts text[];
@@ -64,13 +64,13 @@ DECLARE
     is_taking_command_lock boolean := false;
     user_lock_timeout text := current_setting('lock_timeout');
 BEGIN
-    IF statements !~* '(SET\s|\*/|\n)\s*(UNLOGGED|EXPRESSION)' THEN
+    IF statements !~* 'SET(\s|/\*.*\*/|--[^\n]*\n)+(UNLOGGED|EXPRESSION)' THEN
         RETURN;
     END IF;
     -- What looks like a comment can be a part of a literal or a name, so the original text is searched too.
     uncommented := nullif(slipstream.remove_comments(statements), statements);
     FOR parts IN SELECT regexp_matches(statement, format(
-            'ALTER\s+TABLE\s+(?:IF\s+EXISTS\s+)?(?:ONLY\s+)?(%1$s(?:\s*\.\s*%1$s){0,2})[\s*](.*\W)?SET\s+(UNLOGGED|EXPRESSION)', identifier), 'i')
+            'ALTER\s+TABLE\M\s*(?:IF\s+EXISTS\M\s*)?(?:ONLY\M[\s(]*)?(%1$s(?:\s*\.\s*%1$s){0,2})(?:[\s*)]|(?<="))(.*\W)?SET\s+(UNLOGGED|EXPRESSION)', identifier), 'i')
         FROM regexp_split_to_table(concat_ws(';', statements, uncommented), ';|\nSQL statement') statement WHERE statement ~* 'SET\s+(UNLOGGED|EXPRESSION)'
     LOOP
         BEGIN
