@@ -1,6 +1,6 @@
 # Journal
 
-One file for each design decision: the problem, the options with their numbers, and what failed. The entries describe the
+One file for each design decision and each [bug](#bugs): the problem, the options with their numbers, and what failed. The entries describe the
 code when the decision was made, and many timings come from a busy machine. [docs/](../README.md#documentation) describes the present.
 
 | Area | Entry |
@@ -83,3 +83,159 @@ code when the decision was made, and many timings come from a busy machine. [doc
 | | [An independent check after the rewrite of apply](independent-check.md) |
 | | [Repeated runs under CPU contention, and a review of the newest code](soak-tests.md) |
 | | [The gateway tests' time, and the delay of a revocation](gateway-test-time.md) |
+
+## Bugs
+
+- [`durable_lsn` fell to 0/0 after a crash](durable-position-after-crash.md)
+- [`status` called the new primary a ready standby](promoted-host-in-status.md)
+- [A background build ran on the table that had taken the name](index-build-on-renamed-table.md)
+- [A base image kept a zeroed page](damage-in-image.md)
+- [A box with inverted corners had another value on replicas](inverted-box.md)
+- [A cached plan missed a partition's guard](cached-plan-misses-guard.md)
+- [A cancel request was lost between statements](lost-cancel-request.md)
+- [A catch-up waited for the copy of another table](catch-up-behind-copy.md)
+- [A change without event triggers left old answers fresh](untriggered-change-served-as-fresh.md)
+- [A client logged in with another role's password in a LATIN1 database](login-name-encoding.md)
+- [A composite type that changed beside an uncommitted user gave wrong values](row-type-change-beside-new-user.md)
+- [A concurrent refresh during a copy was lost with relays of both sources](refresh-during-copy-with-mixed-sources.md)
+- [A default operator class was ignored for computed values](default-operator-class-on-computed-values.md)
+- [A delete during a load was lost](delete-during-load.md)
+- [A domain's constraint ran without a snapshot or verification](user-type-in-setting.md)
+- [A failing image counted as healthy](failing-image-reported-healthy.md)
+- [A file that SET TABLESPACE had copied was taken for a load](tablespace-move-taken-for-load.md)
+- [A first query with large messages was not repeated](large-first-query.md)
+- [A function's demand was guessed from words](function-demand-by-words.md)
+- [A function's error came from a snapshot that missed its demand](error-from-stale-snapshot.md)
+- [A function's repeated `min_lsn` was not confirmed](min-lsn-reassigned-in-function.md)
+- [A generated column on `ll_to_earth` refused its table](extension-function-needs-search-path.md)
+- [A geography column with another SRID than 4326 was refused](type-modifier-needs-extension-table.md)
+- [A GRANT on a built-in function forced a seed](grant-on-replaced-builtin.md)
+- [A keyless table was scanned once for each deleted row](keyless-row-lookup.md)
+- [A later demand counted from the wrong time](later-demand.md)
+- [A local value hid a session's new demand](session-demand-under-local-value.md)
+- [A loop of TRUNCATE and INSERT stalled all tables](truncate-loop.md)
+- [A member of pg_write_all_data made every replica seed](writes-to-capture-tables.md)
+- [A misconfiguration deleted an intact store](misconfiguration-deleted-store.md)
+- [A new grant or definition applied to an older snapshot](additions-on-old-snapshots.md)
+- [A new type of a generated column made replicas compute its old values again](generated-column-type-change.md)
+- [A node did not recover from the removal of its own directories](removed-directories.md)
+- [A password change between two relays' upgrades never reached replicas](password-change-during-upgrade.md)
+- [A pgoutput relay retried for good if its slot's WAL was missing](missing-wal-on-pgoutput.md)
+- [A portal of SHOW was lost at the first query](lost-settings-portal.md)
+- [A prepared label rename blocked writers](prepared-label-rename.md)
+- [A Query after a failed Execute got a ReadyForQuery](query-after-failed-execute.md)
+- [A query held the locks of an earlier transaction](retained-block-locks.md)
+- [A relay acknowledged synchronous commits](synchronous-acknowledgment.md)
+- [A relay repaired in the middle of a restore](restore-with-inserts.md)
+- [A relay's restart beside a gap caused a seed](gap-during-relay-restart.md)
+- [A rename during a seed left tables refused](rename-during-seed.md)
+- [A renamed database kept its old name on replicas](renamed-database.md)
+- [A replaced `_RETURN` rule was not captured](replaced-view-rule.md)
+- [A replica forgot that its store was wrong](forgotten-wrong-store.md)
+- [A replica's login rules differed from the primary's](host-rule-differences.md)
+- [A restart lost a requested resync](resync-lost-in-memory.md)
+- [A restore by sections failed](restore-by-sections.md)
+- [A restored primary went unnoticed](restored-primary.md)
+- [A revoked built-in function failed unrelated queries](verification-privileges.md)
+- [A running relay's slot was dropped or taken](slot-ownership.md)
+- [A savepoint in another database stopped a new decoder](savepoint-in-other-database.md)
+- [A second crash destroyed a store in memory](second-crash-in-memory.md)
+- [A seed from a peer of a newer version lost views](seed-from-newer-peer.md)
+- [A seed made a migration the victim of a deadlock](seed-deadlocks-migration.md)
+- [A separate Parse used stale definitions](separate-parse.md)
+- [A statement ran without a published snapshot](replaced-prepared-statement.md)
+- [A statistics expression that fails for one row stopped every seed](failing-statistics-expressions.md)
+- [A store of an older major version than the primary served wrong values](store-older-than-primary.md)
+- [A store that hung asleep or refused connections was never restarted](unresponsive-store.md)
+- [A stream missed a CLUSTER, and no Stream Abort showed it](stale-catalog-without-stream-abort.md)
+- [A stream of transaction 0 started a new log](stream-of-transaction-zero.md)
+- [A superuser's function with a privileged `SET` clause failed](function-with-superuser-setting.md)
+- [A superuser's member broke an empty ACL, and made policies end all readers](proxy-side-effects.md)
+- [A table's owner ran code as the primary's superuser](owner-code-on-primary.md)
+- [A terminated session kept its connection](unwatched-sockets.md)
+- [A text search change beside a writer gave a wrong generated value](text-search-change-beside-writer.md)
+- [A typed table lost its type](typed-table.md)
+- [A view that grouped by a new primary key was refused permanently](grouping-by-unbuilt-key.md)
+- [A WITH HOLD cursor escaped all checks](held-cursor-checks.md)
+- [ADD COLUMN of a domain filled old rows differently on replicas](domain-column-in-old-rows.md)
+- [Aggregates lost their moving-aggregate mode](moving-aggregate.md)
+- [ALTER DATABASE ... SET role stopped the relay](database-role-default.md)
+- [Altering a composite type that a foreign table used forced a seed](row-type-in-foreign-table.md)
+- [An aggregate of `(*)` was missing on replicas](aggregate-without-arguments.md)
+- [An edit that the primary had not loaded was followed](unloaded-settings.md)
+- [An enum that one transaction created, extended and used forced a seed](new-label-of-new-enum.md)
+- [An exception handler hid a guard's error](caught-guard-error.md)
+- [An extension's script was described before it had finished](extension-script-described-too-early.md)
+- [An imported snapshot bypassed a guard](imported-snapshot-plan.md)
+- [An index on a part of a composite key made apply quadratic](composite-key-lookup.md)
+- [An index that only the store evaluates forced a seed](failing-index-expressions.md)
+- [An index that was left to a catch-up was never filled](unfilled-key-indexes.md)
+- [An object was lost if it reused the name of one that was dropped without capture](name-reused-after-uncaptured-drop.md)
+- [An old default kept the labels and attributes of the relay's first start](old-default-with-changed-type.md)
+- [An open transaction locked the publication](publication-lock.md)
+- [An owner's code ran in the store, as its superuser or with write access](owner-code-in-store.md)
+- [An xml constant lost its declaration](xml-constants.md)
+- [ANALYZE hid the indexes of partitioned tables](analyze-hid-partitioned-indexes.md)
+- [Apply kept the table definitions of a replaced store](definitions-of-replaced-store.md)
+- [Bad values gave exit status 1](exit-status-of-bad-values.md)
+- [Comments that `LIKE` copied were not captured](comments-copied-by-like.md)
+- [Commits after a change of an event trigger were visible](commits-after-event-trigger-change.md)
+- [Computed SQL escaped the checks by name](computed-names.md)
+- [Continuous role changes blocked all reads](continuous-role-changes.md)
+- [Definitions that could not be loaded stopped all reads](definition-load.md)
+- [DROP INDEX CONCURRENTLY needed a relay](concurrent-identity-index-drop.md)
+- [Equal rows of a keyless table counted as different if an array once had a NULL](keyless-array-flags.md)
+- [Excluded tables stayed readable](table-pattern-spelling.md)
+- [Following relays followed each other for good](relay-cycle.md)
+- [Grants on a schema restarted its tables' copies without end](grants-during-copy.md)
+- [Idle timeouts ended a busy session](idle-timeouts.md)
+- [Index builds inside a commit stalled all tables](index-builds-in-a-commit.md)
+- [Indexes kept their entries after the definitions that they compute had changed](outdated-index-entries.md)
+- [INSERT ... ON CONFLICT lost its row when an index expression wrote](nested-speculative-inserts.md)
+- [Invalid bytes in a catalog stopped all replicas](invalid-catalog-bytes.md)
+- [LISTEN and NOTIFY worked inside DO and functions](notify-inside-code.md)
+- [ltree and cube as pg_upgrade leaves them forced a seed at each write](types-without-binary-format.md)
+- [Many commands on one object in one transaction took quadratic time](repeated-descriptions.md)
+- [Memberships of and in built-in roles failed open](builtin-role-memberships.md)
+- [More generated columns depended on their writer's settings](setting-dependent-generated-columns.md)
+- [Most errors of apply started a seed at once](apply-error-retries.md)
+- [Multirange types and range constructors had wrong names](renamed-range-parts.md)
+- [Nodes returned to a former primary](former-primary.md)
+- [Objects failed permanently if they arrived before an extension's rows](failures-before-extension-table-is-copied.md)
+- [On pgoutput, a revoked role read rows that were written later](role-order-on-pgoutput.md)
+- [One idle reader kept a table unreadable for all](reader-blocks-catch-up.md)
+- [One lost file discarded an intact image](lost-file-discarded-image.md)
+- [One value that the store cannot receive stopped the whole replica](unreceivable-values.md)
+- [Operator commands missed replicas that were not subscribed](replicas-missing-from-commands.md)
+- [Pending rows with a costly index stalled all tables](slow-pending-rows.md)
+- [PostGIS values changed on their way to a replica](postgis-values.md)
+- [Postponed rows passed a change of a type that their transaction had created](type-change-in-creating-transaction.md)
+- [preflight passed a primary that cannot work](preflight-omissions.md)
+- [resync failed while the replica built an index of its table](resync-beside-index-build.md)
+- [resync made a table unreadable everywhere](resync-after-unfinished-replica.md)
+- [Rolled-back DDL made pgoutput start a new log](undecodable-transaction.md)
+- [Rows that waited for a new key index passed a change of their types](held-rows-and-type-changes.md)
+- [Running large queries disconnected other sessions](large-message-budget.md)
+- [SET ROLE ignored the demand](set-role-demand.md)
+- [SET UNLOGGED failed on the primary](set-unlogged-statements.md)
+- [Set-up and teardown dropped users' data](users-objects-in-own-schema.md)
+- [SJIS hid names from the gateway](multibyte-client-encoding.md)
+- [Some key types and collations made each update force a seed](key-comparison-types.md)
+- [Teardown left the publication](teardown-without-schema.md)
+- [Tests that failed now and then](flaky-tests.md)
+- [The fallback for equal keys divided a shadow table's rows in two ways](equal-keys-beside-shadow-table.md)
+- [The gateway misjudged whether max_staleness was stated](stated-staleness.md)
+- [The gateway repeated or continued work that no rollback undoes](lasting-effects.md)
+- [The reader's password showed in pg_stat_statements](reader-password-in-statistics.md)
+- [The rename of a function made replicas lose its indexes](index-text-after-rename.md)
+- [The shadow table of a rewrite compared keys with their old collation](shadow-table-with-old-collation.md)
+- [The WAL decoder needed two walsenders](second-walsender.md)
+- [The watchdog never ended a busy statement](row-statement-limit.md)
+- [The word "prepare" exhausted a session limit](word-prepare.md)
+- [Three kinds of REVOKE were not followed](unfollowed-revocations.md)
+- [Transient settings were reported to the client](transient-parameter-status.md)
+- [Unpublished rows preceded the error of an isolation reset](rows-before-snapshot-check.md)
+- [VACUUM FULL of a catalog beside a savepoint stopped the decoder](catalog-rewrite-beside-savepoint.md)
+- [verify passed on differing definitions](verify-definition-details.md)
+- [verify waited for an engine that had ended](verify-after-apply-restart.md)
+- [What the fixes after 76adb19 cost on the main path](cost-of-fixes.md)
