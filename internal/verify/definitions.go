@@ -57,7 +57,18 @@ var unstableSyntax = regexp.MustCompile(`('[^']*'|"[^"]*")|::("[^"]*"|[\w.]| (va
 // generatedAlias matches a qualifier that deparsing may have made from a table's name, which a store keeps after a rename.
 var generatedAlias = regexp.MustCompile(`((?:"[^"]*|\w+)_(\d+)"?)\.`)
 
+// implicitJoinCondition is deparsed for an outer NATURAL JOIN without common columns. Parsing makes it an ordinary constant.
+const implicitJoinCondition = " ON TRUE"
+
+var quotedTextOrImplicitJoinCondition = regexp.MustCompile(`'[^']*'|"[^"]*"|` + implicitJoinCondition)
+
 func normalizeText(text string) string {
+	text = quotedTextOrImplicitJoinCondition.ReplaceAllStringFunc(text, func(match string) string {
+		if match == implicitJoinCondition {
+			return " ON (true)"
+		}
+		return match
+	})
 	for _, match := range generatedAlias.FindAllStringSubmatch(text, -1) {
 		text = strings.NewReplacer(" "+match[1], " _"+match[2], "("+match[1], "(_"+match[2]).Replace(text)
 	}

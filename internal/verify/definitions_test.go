@@ -22,6 +22,15 @@ func TestNormalizedTextIgnoresOnlyAliases(t *testing.T) {
 	}
 }
 
+func TestNormalizedTextAcceptsNaturalJoinWithoutCommonColumns(t *testing.T) {
+	if primary, store := normalizeText("FROM (a LEFT JOIN b ON TRUE)"), normalizeText("FROM (a LEFT JOIN b ON (true))"); primary != store {
+		t.Errorf("%s and %s differ", primary, store)
+	}
+	if normalizeText("' ON TRUE'") == normalizeText("' ON (true)'") {
+		t.Error("two different literals count as equal")
+	}
+}
+
 func TestNormalizedTextKeepsGroupingAndCasts(t *testing.T) {
 	for first, second := range map[string]string{"((a + b) * c)": "(a + (b * c))", "(a)::integer": "(a)::numeric"} {
 		var err error
