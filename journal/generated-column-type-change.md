@@ -11,5 +11,6 @@ makes a table ready that was refused for them.
 
 **Tests.** `TestRowsDoNotPassTypeChanges` (`generated_*`) and `TestTypeChangesCopyOnlyAffectedTables` (`generated_*`).
 
-**Cost.** Widening a generated `varchar(n)` copies its table, because the old type can have cut trailing spaces. A table that has rounded values is refused
+**Cost.** Widening a generated `varchar(n)` copies its table if a value has n characters, because the old type can have cut trailing spaces.
+A table above 32 MiB is copied without that search, which would delay apply. A table that has rounded values is refused
 until they are computed again on the primary.

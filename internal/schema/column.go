@@ -333,7 +333,13 @@ func (a *columnAlteration) changeType(ctx context.Context, column *object) error
 			return err
 		}
 	}
-	if column.Generated == "s" && a.relation.isLeaf() && !column.keepsGeneratedValues() { // The copy compares the values.
+	var mayChangeValues bool
+	if column.Generated == "s" && a.relation.isLeaf() {
+		if mayChangeValues, err = a.mayChangeGeneratedValues(ctx, a.relation, column); err != nil {
+			return err
+		}
+	}
+	if mayChangeValues { // The copy compares the values.
 		needsCopy, err := a.discardRows(ctx, a.relation)
 		if touched := a.touchTable(a.relation.OID); err != nil {
 			return err

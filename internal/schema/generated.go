@@ -2,6 +2,7 @@ package schema
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -77,6 +78,27 @@ func (r *reconciler) mayHaveRows(ctx context.Context, table *object) (bool, erro
 		return false, err
 	}
 	return queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM ONLY "+name+")")
+}
+
+// mayChangeGeneratedValues reports whether the new type of a generated column can compute other values than the leaf table has.
+// varchar(n) cuts trailing spaces only from values that then have n characters. A large table is not searched for one, because apply would wait.
+func (r *reconciler) mayChangeGeneratedValues(ctx context.Context, table, column *object) (bool, error) {
+	before, after := column.previous.Type, column.Type
+	isWiderVarchar := before.ID == pgtype.VarcharOID && (after.ID == pgtype.VarcharOID || after.ID == pgtype.TextOID) &&
+		(after.Modifier == -1 || after.Modifier > before.Modifier)
+	if keepsValues := column.keepsGeneratedValues(); keepsValues || !isWiderVarchar {
+		return !keepsValues, nil
+	}
+	if status, err := r.loadStatus(ctx, table); err != nil || status.State != TableReady {
+		return true, err
+	}
+	name, err := r.getRelationName(ctx, table.storeOID)
+	if err != nil {
+		return false, err
+	}
+	const headerBytes = 4 // The modifier of varchar includes them.
+	return queryValue[bool](ctx, r.conn, fmt.Sprintf("SELECT CASE WHEN slipstream.is_large($1) THEN true ELSE EXISTS (SELECT FROM ONLY %s WHERE length(%s::text) = $2) END",
+		name, quoteIdentifier(column.Name)), table.storeOID, before.Modifier-headerBytes)
 }
 
 // keepsGeneratedValues reports whether the column's new type computes what converting the values of its previous type gives.

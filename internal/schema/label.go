@@ -52,7 +52,9 @@ func (r *reconciler) checkOverlappedRename(ctx context.Context, label *object) e
 	}
 	for _, o := range r.changed {
 		isPartOfUser := slices.Contains(users.relations, o.parent)
-		if o.Bound != "" && isPartOfUser || r.hasConstant(o, users, "'") {
+		if isInBound, err := r.hasValueInBound(ctx, o, users); err != nil {
+			return err
+		} else if isInBound || r.hasConstant(o, users, "'") {
 			return fmt.Errorf("%w: %s %q may name an enum value by the label that it had before a concurrent rename to %q",
 				ErrReseed, o.objectKey, o.Name, label.Name)
 		}
@@ -61,6 +63,21 @@ func (r *reconciler) checkOverlappedRename(ctx context.Context, label *object) e
 		}
 	}
 	return nil
+}
+
+// hasValueInBound reports whether o is a partition's link whose bound can have a value of one of the types.
+// A bound does not name the types of its literals, so this looks for them in the columns and expressions of the partition key.
+func (r *reconciler) hasValueInBound(ctx context.Context, o *object, users typeUsers) (bool, error) {
+	if !strings.Contains(o.Bound, "'") || !slices.Contains(users.relations, o.parent) {
+		return false, nil
+	}
+	parent, err := r.findCreated(ctx, classRelation, o.parent)
+	if parent == nil {
+		return true, err
+	}
+	return queryValue[bool](ctx, r.conn, `SELECT NOT EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = $1
+		AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = partrelid AND attnum = ANY (partattrs) AND atttypid = ANY ($2::oid[]))
+		AND NOT EXISTS (SELECT FROM unnest($2::oid[]) type_oid WHERE partexprs::text ~ (' ' || type_oid::text || '[ }]')))`, parent.storeOID, users.typeOIDs)
 }
 
 // hasConstant reports whether o's SQL text has a constant of one of the types, by its present name or by that in o's bindings.

@@ -126,9 +126,11 @@ func (r *reconciler) checkOverlappedRowTypeChange(ctx context.Context, relation 
 	}
 	for _, o := range r.changed {
 		isPartOfUser := o.parent != relation.OID && slices.Contains(users.relations, o.parent)
-		hasValue := o.Bound != "" && isPartOfUser || r.hasConstant(o, users, "'", ")")
+		isInBound, err := r.hasValueInBound(ctx, o, users)
 		switch {
-		case !hasValue:
+		case err != nil:
+			return err
+		case !isInBound && !r.hasConstant(o, users, "'", ")"):
 		case o.Class == classColumn && o.Generated == "":
 			o.Default, o.fields["default"] = "", []byte("null") // A default is only for display.
 		case o.Class == classRelation && o.Kind == kindView:

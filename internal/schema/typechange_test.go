@@ -19,6 +19,7 @@ const (
 	typeChangeFixture = `CREATE TYPE price AS (net int, gross int); CREATE DOMAIN quantity AS int; CREATE TEXT SEARCH CONFIGURATION site (COPY = english);
 		CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);`
 	replaceAttribute = "ALTER TYPE price DROP ATTRIBUTE net, ADD ATTRIBUTE discount int"
+	renameLabel      = "ALTER TYPE state RENAME VALUE 'open' TO 'active'"
 	alterMapping     = "ALTER TEXT SEARCH CONFIGURATION site ALTER MAPPING FOR asciiword WITH simple"
 )
 
@@ -37,6 +38,7 @@ func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
 	const (
 		createInvoice = "CREATE TABLE u (id int PRIMARY KEY, total price); INSERT INTO u VALUES (1, (100, 119))"
 		createArticle = "CREATE TABLE u (body text PRIMARY KEY, words tsvector GENERATED ALWAYS AS (to_tsvector('site', body)) STORED)"
+		createLabel   = "CREATE TABLE u (name text PRIMARY KEY, label varchar(3) GENERATED ALWAYS AS (upper(name)) STORED); INSERT INTO u VALUES "
 		createTax     = "CREATE TABLE u (net numeric PRIMARY KEY, tax numeric(10,2) GENERATED ALWAYS AS (net * 2) STORED); INSERT INTO u VALUES (1.25)"
 	)
 	p := startPair(t, "CREATE FOREIGN DATA WRAPPER archive; CREATE SERVER archive FOREIGN DATA WRAPPER archive")
@@ -45,6 +47,10 @@ func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
 		{"nested_type", "CREATE DOMAIN prices AS price[]; CREATE TYPE offer AS (id int); CREATE TABLE u (id int PRIMARY KEY, offer offer)",
 			`ALTER TYPE offer ADD ATTRIBUTE prices prices; INSERT INTO u VALUES (1, (1, '{"(1,2)"}'))`, "ALTER TYPE price ADD ATTRIBUTE tax int", []string{"u"}},
 		{"row_type", "", "CREATE TABLE u (id int PRIMARY KEY, old t); INSERT INTO u VALUES (1, ROW(1))", "ALTER TABLE t ADD note text", []string{"u"}},
+		{"partition_beside_attribute", "CREATE TABLE u (region text PRIMARY KEY, total price) PARTITION BY LIST (region)",
+			"CREATE TABLE u1 (LIKE u INCLUDING ALL); ALTER TABLE u ATTACH PARTITION u1 FOR VALUES IN ('north'); INSERT INTO u VALUES ('north', (100, 119))", replaceAttribute, []string{"u1"}},
+		{"partition_beside_label", "CREATE TYPE state AS ENUM ('open'); CREATE TABLE u (region text, state state) PARTITION BY LIST (lower(region))",
+			"CREATE TABLE u1 (LIKE u, PRIMARY KEY (region)); ALTER TABLE u ATTACH PARTITION u1 FOR VALUES IN ('north')", renameLabel, []string{"u1"}},
 		{"no_overlap", createInvoice, "", replaceAttribute, nil},
 		{"domain_constraint", "CREATE TABLE child (PRIMARY KEY (id)) INHERITS (t); INSERT INTO child VALUES (2)",
 			"ALTER TABLE t ADD pallets quantity DEFAULT 5", "ALTER DOMAIN quantity ADD CHECK (VALUE > 0)", []string{"child", "t"}},
@@ -56,6 +62,8 @@ func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
 		{"text_search_before_rows", "", createArticle + ";" + alterMapping + "; INSERT INTO u VALUES ('running')", "", nil},
 		{"generated_rounding", createTax, "ALTER TABLE u ALTER tax TYPE numeric", "", []string{"u"}},
 		{"generated_same_scale", createTax, "ALTER TABLE u ALTER tax TYPE numeric(12,2)", "", nil},
+		{"generated_wider_varchar", createLabel + "('ab')", "ALTER TABLE u ALTER label TYPE varchar(9); ALTER TABLE u ALTER label TYPE text", "", nil},
+		{"generated_cut_spaces", createLabel + "('ab   ')", "ALTER TABLE u ALTER label TYPE varchar(9); UPDATE u SET name = name", "", []string{"u"}},
 		{"foreign_table", "CREATE FOREIGN TABLE archived (total price, old t[]) SERVER archive",
 			"ALTER TYPE price ALTER ATTRIBUTE net TYPE bigint; ALTER TABLE t ALTER id TYPE bigint", "", []string{"t"}},
 	}
@@ -100,5 +108,16 @@ func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
 	p.checkSameResult("SELECT v::text FROM in_view.v")
 	if err := p.runTypeChange(typeChangeCase{name: "in_policy", first: "CREATE POLICY own ON t USING (to_json('(1,2)'::price) IS NULL)", second: replaceAttribute}); !errors.Is(err, ErrReseed) {
 		t.Errorf("a policy with a value of the earlier type gave the error %v, expected ErrReseed", err)
+	}
+	for name, key := range map[string]string{"in_key_column": "state", "in_key_expression": "coalesce(state, fallback)"} {
+		p.seed(p.primary)
+		if err := p.runTypeChange(typeChangeCase{
+			name:    name,
+			fixture: "CREATE TYPE state AS ENUM ('open', 'held'); CREATE TABLE u (state state, fallback state) PARTITION BY LIST (" + key + ")",
+			first:   "CREATE TABLE u1 (LIKE u); ALTER TABLE u ATTACH PARTITION u1 FOR VALUES IN ('open')",
+			second:  renameLabel + "; ALTER TYPE state RENAME VALUE 'held' TO 'open'",
+		}); !errors.Is(err, ErrReseed) {
+			t.Errorf("%s: a bound with an earlier label gave the error %v, expected ErrReseed", name, err)
+		}
 	}
 }
