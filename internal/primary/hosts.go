@@ -55,7 +55,7 @@ func connectToPrimary[Conn connection](ctx context.Context, config *pgx.ConnConf
 			if err := config.ValidateConnect(ctx, conn); err != nil {
 				return err
 			}
-			return guard.admitConnection(ctx, conn, config.RuntimeParams["replication"] != "")
+			return guard.admitConnection(ctx, conn, h.address, config.RuntimeParams["replication"] != "")
 		}
 	}
 	last, hasConnected := guard.getLastPrimary()

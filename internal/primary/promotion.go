@@ -79,7 +79,7 @@ func (m *PromotionMonitor) runProber(ctx context.Context, prober *roleProber) {
 			if history, err = queryTimeline(ctx, conn.PgConn(), readTimelineSQL); err != nil || history.Timeline == 0 {
 				return err
 			}
-			return m.guard.AdmitHistory(history)
+			return m.guard.AdmitSource(prober.host.address, history)
 		})
 		if ctx.Err() != nil {
 			return

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -33,42 +34,60 @@ type TimelineGuard struct {
 type timelineState struct {
 	// Timelines is keyed by system id.
 	Timelines map[uint64]uint32 `json:"timelines"`
+	// Sources has the addresses of the hosts and relays that have reported each of Timelines, and storedDataSource.
+	Sources map[uint64][]string `json:"sources"`
 	// Address is that of the last primary. It decides between two standbys whose promotions have chosen the same timeline.
 	Address string `json:"address,omitempty"`
 }
 
-// timelineGuards maps the result of joinAddresses to a *TimelineGuard.
+// storedDataSource stands in Sources for the node's own store or log.
+const storedDataSource = "stored data"
+
+// timelineGuards maps the comma-separated addresses of a DSN to a *TimelineGuard.
 var timelineGuards sync.Map
 
-func joinAddresses(hosts []host) string {
-	var addresses []string
+func listAddresses(hosts []host) (addresses []string) {
 	for _, h := range hosts {
 		addresses = append(addresses, h.address)
 	}
-	return strings.Join(addresses, ",")
+	return addresses
 }
 
 func getTimelineGuard(hosts []host) *TimelineGuard {
-	guard, _ := timelineGuards.LoadOrStore(joinAddresses(hosts), &TimelineGuard{})
+	guard, _ := timelineGuards.LoadOrStore(strings.Join(listAddresses(hosts), ","), &TimelineGuard{})
 	return guard.(*TimelineGuard)
 }
 
 // OpenTimelineGuard returns the guard of dsn, whose state it loads from and from now on saves in a node's data directory.
-func OpenTimelineGuard(dsn, directory string) (*TimelineGuard, error) {
+// It forgets a timeline that only servers outside dsn and relayAddresses have reported: those can belong to a promoted clone.
+func OpenTimelineGuard(dsn, directory string, relayAddresses ...string) (*TimelineGuard, error) {
 	config, err := parseDSN(dsn)
 	if err != nil {
 		return nil, err
 	}
-	g := getTimelineGuard(splitHosts(config))
+	hosts := splitHosts(config)
+	g := getTimelineGuard(hosts)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.path = filepath.Join(directory, timelineFileName)
 	g.state = datadir.ReadHint[timelineState](g.path)
+	configured := slices.Concat(listAddresses(hosts), relayAddresses, []string{storedDataSource})
+	for systemID, sources := range g.state.Sources {
+		if !slices.ContainsFunc(sources, func(source string) bool { return slices.Contains(configured, source) }) {
+			delete(g.state.Timelines, systemID)
+			delete(g.state.Sources, systemID)
+		}
+	}
 	return g, nil
 }
 
-// AdmitHistory records the timeline of history, or returns an error that wraps change.ErrFormerPrimary.
+// AdmitHistory is AdmitSource for the history of the node's own store or log.
 func (g *TimelineGuard) AdmitHistory(history change.History) error {
+	return g.AdmitSource(storedDataSource, history)
+}
+
+// AdmitSource records that the host or relay at address is on the timeline of history, or returns an error that wraps change.ErrFormerPrimary.
+func (g *TimelineGuard) AdmitSource(address string, history change.History) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	latest := g.state.Timelines[history.SystemID]
@@ -77,6 +96,13 @@ func (g *TimelineGuard) AdmitHistory(history change.History) error {
 			g.state.Timelines = map[uint64]uint32{}
 		}
 		g.state.Timelines[history.SystemID], g.isUnsaved = history.Timeline, true
+		delete(g.state.Sources, history.SystemID)
+	}
+	if sources := g.state.Sources[history.SystemID]; history.Timeline >= latest && !slices.Contains(sources, address) {
+		if g.state.Sources == nil {
+			g.state.Sources = map[uint64][]string{}
+		}
+		g.state.Sources[history.SystemID], g.isUnsaved = append(sources, address), true
 	}
 	g.saveState()
 	return history.CheckTimeline(change.History{SystemID: history.SystemID, Timeline: latest})
@@ -105,8 +131,8 @@ func (g *TimelineGuard) setLastPrimary(address string) {
 // timelineCheckKey is the key of a connection's custom data under which admitConnection leaves a func() error.
 const timelineCheckKey = "slipstream.timeline_check"
 
-// admitConnection is AdmitHistory for the server of conn. A role that cannot read the timeline is left to Preflight.
-func (g *TimelineGuard) admitConnection(ctx context.Context, conn *pgconn.PgConn, isReplication bool) error {
+// admitConnection is AdmitSource for the server of conn. A role that cannot read the timeline is left to Preflight.
+func (g *TimelineGuard) admitConnection(ctx context.Context, conn *pgconn.PgConn, address string, isReplication bool) error {
 	command := readTimelineSQL
 	if isReplication {
 		command = identifySystemCommand
@@ -117,7 +143,7 @@ func (g *TimelineGuard) admitConnection(ctx context.Context, conn *pgconn.PgConn
 	} else if err != nil {
 		return err
 	}
-	check := func() error { return g.AdmitHistory(history) }
+	check := func() error { return g.AdmitSource(address, history) }
 	conn.CustomData()[timelineCheckKey] = check
 	return check()
 }

@@ -29,8 +29,8 @@ type ClientConfig struct {
 	Logger                         *slog.Logger
 	// IsRelay is that of wire.Hello.
 	IsRelay bool
-	// AdmitHistory, if set, is called with the history of each relay that accepts a connection. Its error rejects that relay.
-	AdmitHistory func(change.History) error
+	// AdmitHistory, if set, is called with the address and history of each relay that accepts a connection. Its error rejects that relay.
+	AdmitHistory func(address string, history change.History) error
 	// CommitTime is that of the commit after which a Subscription starts, or zero.
 	CommitTime change.CommitTime
 	// LastHeartbeatPath, if set, is a file with which the subscriber's next Subscription notices a restored primary.
@@ -114,7 +114,7 @@ func (c ClientConfig) connect(ctx context.Context, address string, hello wire.He
 		err = context.Cause(ctx)
 	}
 	if err == nil && c.AdmitHistory != nil {
-		err = c.AdmitHistory(conn.reply.Lineage.History)
+		err = c.AdmitHistory(address, conn.reply.Lineage.History)
 	}
 	if err != nil {
 		conn.close()

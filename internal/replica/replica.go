@@ -133,7 +133,7 @@ func Run(ctx context.Context, config Config) error {
 	defer directory.Close()
 	defer func() { _ = directory.RestoreFormat() }()
 	n := &node{config: config, logger: cmp.Or(config.Logger, slog.Default()), directory: directory.Path, tableCopyRequests: make(chan struct{}, 1)}
-	if n.timelines, err = primary.OpenTimelineGuard(config.PrimaryDSN, n.directory); err != nil {
+	if n.timelines, err = primary.OpenTimelineGuard(config.PrimaryDSN, n.directory, config.RelayAddresses...); err != nil {
 		return err
 	}
 	if err := n.openStore(); err != nil {
@@ -281,6 +281,6 @@ func (n *node) connectExporter(ctx context.Context) (*pgconn.PgConn, error) {
 func (n *node) newRelayConfig() relay.ClientConfig {
 	return relay.ClientConfig{
 		Addresses: n.config.RelayAddresses, Security: n.config.RelaySecurity, Name: "replica " + n.gateway.Address(),
-		GatewayAddress: n.gateway.Address(), AdminURL: n.adminURL, Logger: n.logger, AdmitHistory: n.timelines.AdmitHistory,
+		GatewayAddress: n.gateway.Address(), AdminURL: n.adminURL, Logger: n.logger, AdmitHistory: n.timelines.AdmitSource,
 	}
 }

@@ -17,7 +17,7 @@ import (
 const seedSourceTimeout = 5 * time.Second
 
 // checkSeedSource returns why a seed could not replace the intact store at present. A relay of another
-// database is a mistake in the configuration, unless --primary names that database too.
+// database is a mistake in the configuration, unless --primary names that database too. So is one of a promoted clone.
 func (s *supervisor) checkSeedSource(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, seedSourceTimeout)
 	defer cancel()
@@ -26,11 +26,17 @@ func (s *supervisor) checkSeedSource(ctx context.Context) error {
 		return fmt.Errorf("no relay at %v is streaming from the present primary: %w", s.config.RelayAddresses, err)
 	}
 	hold.Close()
-	if s.history == (change.History{}) || checkSameDatabase(s.history, hold.History) == nil {
+	isSameDatabase := checkSameDatabase(s.history, hold.History) == nil
+	if s.history == (change.History{}) || isSameDatabase && s.history.Timeline == hold.History.Timeline {
 		return nil
 	}
 	history, err := primary.FetchHistory(ctx, s.config.PrimaryDSN)
-	if err != nil {
+	switch {
+	case errors.Is(err, change.ErrFormerPrimary): // Hold has reported the relay's timeline to the guard.
+		return fmt.Errorf("the relay is on timeline %d, but no host of --primary is; correct --relay or --primary", hold.History.Timeline)
+	case isSameDatabase: // After a failover, a peer can supply the seed while the primary is unreachable.
+		return nil
+	case err != nil:
 		return fmt.Errorf("compare the relay's database with that of --primary: %w", err)
 	}
 	return checkSameDatabase(history, hold.History)
