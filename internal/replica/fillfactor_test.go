@@ -25,7 +25,15 @@ func TestLoadedTableHasRoomUntilItGrows(t *testing.T) {
 	}
 	c.ExecPrimary(t, "INSERT INTO small SELECT generate_series(1, 300)")
 	for _, table := range []string{`"loaded; table"`, "appended", "large"} {
-		c.ExecPrimary(t, "INSERT INTO "+table+" SELECT generate_series(1, 40000), 'x'")
+		// A stream that no worker has begun by its commit joins a batch, and then counts as no load.
+		loader := c.ConnectPrimary(t)
+		pgtest.Exec(t, loader, "BEGIN; INSERT INTO "+table+" SELECT generate_series(1, 40000), 'x'")
+		pgtest.WaitUntil(t, "a worker has begun the stream", func() bool {
+			streams := c.GetReplicaStatus(t, 0).Streams
+			return len(streams) == 1 && streams[0].AppliedChanges > 0
+		})
+		pgtest.Exec(t, loader, "COMMIT")
+		c.WaitUntilCaughtUp(t)
 	}
 	waitForRoom("appended,large,loaded; table")
 

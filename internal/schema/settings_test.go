@@ -22,7 +22,7 @@ func TestHiddenServerConfigurationIsReadOrReported(t *testing.T) {
 	}
 
 	p.exec(`GRANT USAGE ON SCHEMA slipstream TO managed; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA slipstream TO managed;
-		GRANT ALL ON slipstream.server_configuration TO managed; DELETE FROM slipstream.server_configuration`)
+		GRANT ALL ON slipstream.server_configuration TO managed WITH GRANT OPTION; DELETE FROM slipstream.server_configuration`)
 	managed, err := p.connect(p.primaryServer.TCPDSN(), "managed")
 	p.must(err)
 	pgtest.Exec(t, managed, "SELECT slipstream.refresh_server_configuration(true)")

@@ -124,7 +124,9 @@ func (o *InsertObserver) resetFillfactors(ctx context.Context, conn *pgx.Conn) e
 		}
 	}
 	o.appendedRows = appendedRows
-	clear(o.loads)
+	if len(o.wakeups) == 0 { // Otherwise lowerFillfactors has not seen them all.
+		clear(o.loads)
+	}
 	o.mutex.Unlock()
 	for _, name := range releasedNames {
 		if err := ignoreRefusal(resetFillfactor(ctx, conn, name)); err != nil {
