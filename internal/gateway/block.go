@@ -169,19 +169,30 @@ func (s *session) canReuseBlock(retained *block, query *statement.Statement) boo
 func (s *session) checkEffects(query *statement.Statement) {
 	defer s.releaseCompletion()
 	previous := s.settings.demand
-	if !s.verifyBlock() || s.setsOnlySession(query) {
+	if !s.verifyBlock() {
 		return
 	}
-	s.requireErasedDemand(previous)
+	setsOnlySession := s.setsOnlySession(query)
+	if !setsOnlySession {
+		s.requireErasedDemand(previous)
+	}
 	if s.attempt.state == attemptRepeatable && s.block.Load().lease.CheckDemand(s.getDemand(snapshot.AnyStaleness), s.getStatementStart()) != nil {
-		if !s.repeatAttempt(s.getDemand(s.server.DefaultMaxStaleness()), nil) || !s.finishVerification() {
+		demand := s.getDemand(s.server.DefaultMaxStaleness())
+		var wait func()
+		if stated := demand; setsOnlySession { // Only the transaction's later queries need the demand, so a timeout is no error.
+			demand.MaxStaleness, demand.MinPosition = snapshot.AnyStaleness, 0
+			wait = func() { _ = s.waitForDemand(stated) }
+		}
+		if !s.repeatAttempt(demand, wait) || !s.finishVerification() {
 			return
 		}
 	}
 	if found := s.block.Load().latestTraits; found&changesSettings != 0 && found&namesMinLSN != 0 {
 		s.settings.minPositionStatedAt = snapshot.Now() // A function can have assigned an equal value from another timeline.
 	}
-	if demand := s.getDemand(snapshot.AnyStaleness); s.confirmMinPosition(&demand) {
+	if setsOnlySession {
+		s.acceptDemands()
+	} else if demand := s.getDemand(snapshot.AnyStaleness); s.confirmMinPosition(&demand) {
 		s.checkLaterDemand(s.block.Load())
 	}
 }

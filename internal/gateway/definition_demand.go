@@ -17,6 +17,8 @@ type definitionDemand struct {
 	demand snapshot.Demand
 	// functionOIDs lists, with commas, the functions that have it in a SET clause. It is empty if their code assigns it.
 	functionOIDs string
+	// isTraceable is set if only calls of set_config assign it.
+	isTraceable bool
 }
 
 func (d definitionDemand) isInClause() bool { return d.functionOIDs != "" }
@@ -44,6 +46,8 @@ func parseClauseDemand(clauses [][]byte) snapshot.Demand {
 var demandSettingPattern = regexp.MustCompile(
 	`(?i)(current_setting\s*\(\s*'slipstream\.)?\b(max_staleness|min_lsn)\b['"]?(?:(?:\s*[,=]|\s+to\b)\s*(?:'([^'%]*)'|(\d+|off))\s*(?:[,;]|$))?`)
 
+var demandCallPattern = regexp.MustCompile(`(?i)\bset_config\s*\(\s*'slipstream\.(max_staleness|min_lsn)'`)
+
 // findAssignedDemand returns the most that the source of a definition can assign.
 func findAssignedDemand(source string) snapshot.Demand {
 	demand := noDemand
@@ -67,10 +71,10 @@ func (i *traitIndex) addDemands(bodies map[definitionVersion]definitionBody) map
 	byVersion := map[definitionVersion]traits{}
 	for _, version := range slices.SortedFunc(maps.Keys(bodies), func(a, b definitionVersion) int { return cmp.Compare(a.OID, b.OID) }) {
 		if demand := bodies[version].clauseDemand; demand != noDemand {
-			byVersion[version] |= i.addDemand(definitionDemand{demand, strconv.FormatUint(uint64(version.OID), 10)})
+			byVersion[version] |= i.addDemand(definitionDemand{demand: demand, functionOIDs: strconv.FormatUint(uint64(version.OID), 10)})
 		}
 		if demand := bodies[version].assignedDemand; demand != noDemand {
-			byVersion[version] |= i.addDemand(definitionDemand{demand: demand})
+			byVersion[version] |= i.addDemand(definitionDemand{demand: demand, isTraceable: bodies[version].isDemandTraceable})
 		}
 	}
 	return byVersion
@@ -78,16 +82,19 @@ func (i *traitIndex) addDemands(bodies map[definitionVersion]definitionBody) map
 
 func (i *traitIndex) addDemand(added definitionDemand) traits {
 	demandIndex := slices.IndexFunc(i.demands, func(entry definitionDemand) bool {
-		return entry.demand == added.demand && entry.isInClause() == added.isInClause()
+		return entry.demand == added.demand && entry.isInClause() == added.isInClause() && entry.isTraceable == added.isTraceable
 	})
 	if demandIndex < 0 {
 		if len(i.demands) < maxDemandCount {
-			i.demands = append(i.demands, definitionDemand{demand: noDemand})
+			i.demands = append(i.demands, definitionDemand{demand: noDemand, isTraceable: true})
 		}
 		demandIndex = len(i.demands) - 1
 	}
 	entry := &i.demands[demandIndex]
 	entry.demand.Raise(added.demand)
+	if entry.isTraceable = entry.isTraceable && added.isTraceable; entry.isTraceable {
+		i.traceableDemands |= firstCalledDemand << demandIndex
+	}
 	entry.functionOIDs = strings.Trim(entry.functionOIDs+","+added.functionOIDs, ",")
 	return changesSettings | (firstNamedDemand|firstCalledDemand)<<demandIndex
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -70,15 +71,19 @@ const describeDefinitionsSQL = `
 var sourceTraits = makeTraitIndex(map[traits]string{
 	changesSettings:                     "set reset",
 	changesSettings | computesSQL:       "execute",
-	changesSettings | preparesStatement: "prepare deallocate",
 	changesSettings | usesNotifications: "listen notify",
-	movesCursor:                         "fetch move close",
 })
 
 // inlineCodeTraits replaces sourcePatterns for a DO block or a call of set_config, of which only the words are kept.
 var inlineCodeTraits = makeTraitIndex(map[traits]string{hidesTrace: "client_min_messages", hidesCalls: "exception"})
 
 var escapedNamePattern = regexp.MustCompile(`(?i)\bu&"`)
+
+// The source of a stored query tree has only the words of describeDefinitionsSQL, and so never matches codePattern.
+var (
+	codePattern        = regexp.MustCompile(`(?i)\b(begin|select)\b`)
+	relationUsePattern = regexp.MustCompile(`(?i)(from|table|copy|execute)\b|'|\$\w*\$`)
+)
 
 // sourcePatterns holds the traits that a single word of a function's source or SET clauses would give too often.
 var sourcePatterns = map[traits]*regexp.Regexp{
@@ -100,16 +105,26 @@ type definitionBody struct {
 	words          []statement.Word
 	referencedOIDs []uint32
 	isFunction     bool
+	// readsNoRelation is set if its own code names no relation, and has no string that can become SQL.
+	readsNoRelation bool
 	// setsOnlySession is the result of statement.SetsOnlySession.
 	setsOnlySession bool
 	// clauseDemand is from the SET clauses of a function, and assignedDemand from its code.
 	clauseDemand, assignedDemand snapshot.Demand
+	// isDemandTraceable is set if only calls of set_config assign assignedDemand.
+	isDemandTraceable bool
 }
 
 // inspectSource derives the traits and demands of a user's definition.
 func (b *definitionBody) inspectSource(source string, clauses [][]byte) {
-	b.traits |= sourceTraits.getTraits(b.words)
+	commands := statement.FindPossibleCommands(b.words)
+	if isOtherLanguage := strings.HasSuffix(source, " execute"); commands != 0 && !isOtherLanguage { // See describeDefinitionsSQL.
+		commands = statement.FindCommands(source, statement.Dialect{})
+	}
+	b.traits |= sourceTraits.getTraits(b.words) | getCommandTraits(commands)
+	b.readsNoRelation = codePattern.MatchString(source) && !relationUsePattern.MatchString(source)
 	b.clauseDemand, b.assignedDemand = parseClauseDemand(clauses), findAssignedDemand(source)
+	b.isDemandTraceable = b.assignedDemand != noDemand && findAssignedDemand(demandCallPattern.ReplaceAllString(source, "slipstream ")) == noDemand
 	b.setsOnlySession = b.clauseDemand == noDemand && statement.SetsOnlySession(source)
 	text := source + " " + string(bytes.Join(clauses, []byte(" ")))
 	for trait, pattern := range sourcePatterns {
@@ -250,7 +265,11 @@ func buildTraitIndex(bodies map[definitionVersion]definitionBody) *traitIndex {
 	for isChanged := true; isChanged; {
 		isChanged = false
 		for version, body := range bodies {
-			found := byOwner[version.OwnerOID] | body.traits | demandsByVersion[version] | index.getTraits(body.words)
+			found := index.getTraits(body.words)
+			if body.readsNoRelation && found&computesSQL == 0 && !index.hasDefinitionWithTrait(body.words, readsUnreplicatedData) {
+				found &^= readsUnreplicatedData
+			}
+			found |= byOwner[version.OwnerOID] | body.traits | demandsByVersion[version]
 			for _, oid := range body.referencedOIDs {
 				found |= byOwner[oid]
 			}

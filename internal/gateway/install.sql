@@ -53,12 +53,12 @@ BEGIN
     held_cursors := slipstream.list_held_cursors(NULL);
 END $$;
 
--- Until slipstream.end_trace, makes the backend send the gateway each new query tree and plan, and each LISTEN and NOTIFY.
--- It keeps them out of the store's log.
+-- Until slipstream.end_trace, makes the backend send the gateway each new query tree, and each LISTEN and NOTIFY.
+-- It keeps them out of the store's log. Plans are not printed, because they contain the values of parameters.
 CREATE OR REPLACE FUNCTION slipstream.trace_plans() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF current_setting('trace_notify') = 'off' OR current_setting('client_min_messages') <> 'debug1' THEN
-        PERFORM set_config('slipstream_gateway.client_min_messages', current_setting('client_min_messages'), true);
+    IF current_setting('trace_notify') = 'off' OR slipstream.current_setting('client_min_messages', false) <> 'debug1' THEN
+        PERFORM set_config('slipstream_gateway.client_min_messages', slipstream.current_setting('client_min_messages', false), true);
     END IF;
     SET LOCAL log_min_messages = fatal;
     SET LOCAL client_min_messages = debug1;
@@ -66,17 +66,15 @@ BEGIN
         coalesce(array_position('{log,notice,warning,error}'::text[], current_setting('slipstream_gateway.client_min_messages', true)), 0);
     SET LOCAL trace_notify = on;
     SET LOCAL debug_pretty_print = off;
-    SET LOCAL debug_print_plan = on;
     SET LOCAL debug_print_rewritten = on;
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.end_trace() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     SET LOCAL debug_print_rewritten = off;
-    SET LOCAL debug_print_plan = off;
     SET LOCAL trace_notify = off;
     SET LOCAL log_min_messages TO DEFAULT;
-    IF current_setting('client_min_messages') = 'debug1' THEN
+    IF slipstream.current_setting('client_min_messages', false) = 'debug1' THEN
         PERFORM set_config('client_min_messages', nullif(current_setting('slipstream_gateway.client_min_messages', true), ''), true);
     END IF;
 END $$;
@@ -91,14 +89,23 @@ BEGIN
         FROM unnest(function_oids) function_oid);
 END $$;
 
+-- Returns client_min_messages without the effect of slipstream.trace_plans.
+CREATE OR REPLACE FUNCTION slipstream.get_message_level() RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
+RETURN CASE WHEN slipstream.current_setting('trace_notify', false) OPERATOR(pg_catalog.=) 'on'
+        AND slipstream.current_setting('client_min_messages', false) OPERATOR(pg_catalog.=) 'debug1'
+    THEN slipstream.current_setting('slipstream_gateway.client_min_messages', true)
+    ELSE slipstream.current_setting('client_min_messages', false) END;
+
 -- The planner reduces a call with a constant name to the built-in function or to a constant.
 -- A slipstream.max_staleness that nobody has stated ends with a space.
 CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text, boolean) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
 RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on'
+    WHEN $1 OPERATOR(pg_catalog.=) 'client_min_messages' THEN slipstream.get_message_level()
     WHEN $1 OPERATOR(pg_catalog.=) 'slipstream.max_staleness' THEN pg_catalog.rtrim(slipstream.current_setting($1, $2))
     ELSE slipstream.current_setting($1, $2) END;
 CREATE OR REPLACE FUNCTION pg_catalog.current_setting(text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE COST 1
 RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on'
+    WHEN $1 OPERATOR(pg_catalog.=) 'client_min_messages' THEN slipstream.get_message_level()
     WHEN $1 OPERATOR(pg_catalog.=) 'slipstream.max_staleness' THEN pg_catalog.rtrim(slipstream.current_setting($1, false))
     ELSE slipstream.current_setting($1, false) END;
 

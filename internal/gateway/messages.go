@@ -286,6 +286,7 @@ func (s *session) addArgumentWords(bound portal, arguments []byte) *preparedStat
 	extended := *bound.prepared
 	if extended.Assignments = bound.assignments; found&computesSQL != 0 || namesDemandSetting(words) {
 		extended.Words = slices.Concat(extended.Words, words)
+		extended.CodeCommands |= statement.FindPossibleCommands(words)
 	}
 	return &extended
 }

@@ -38,7 +38,7 @@ type planTrace struct {
 
 var noticeSeverities = []string{"DEBUG", "LOG", "NOTICE", "WARNING"}
 
-// queuePlanTracing makes the store report the statement's new query trees and plans, and its LISTEN and NOTIFY commands. Nothing else
+// queuePlanTracing makes the store report the statement's new query trees, and its LISTEN and NOTIFY commands. Nothing else
 // tells a system column from an alias or a variable of the same name, in functions too, or shows the objects of computed SQL.
 func (s *session) queuePlanTracing(found traits) {
 	if found&readsUnreplicatedData != 0 && found&hidesTrace != 0 {
@@ -70,9 +70,12 @@ func (s *session) consumeTraceNotice(body []byte, size int) (isConsumed bool) {
 		return string(severity) == expectedSeverity && bytes.HasPrefix(message, []byte(prefix))
 	}
 	switch {
-	case matches("LOG", "plan:"), matches("LOG", "rewritten parse tree:"), matches("LOG", " :primaryHasLargeObjects "):
+	case matches("LOG", "rewritten parse tree:"), matches("LOG", " :primaryHasLargeObjects "):
 		scanner := planScanner{planTrace: s.planTrace, noteDefinition: s.noteTracedDefinition}
 		s.consumeResponse(size, scanner.scan)
+		if demands := s.backend.demands; demands != nil && scanner.hasSetConfig {
+			demands.hasTracedSetConfig = true
+		}
 		if s.planTrace = scanner.planTrace; scanner.refusal != nil {
 			s.planTrace.mayCacheRefusedPlan = true
 			s.fail(scanner.refusal)
@@ -87,12 +90,13 @@ func (s *session) consumeTraceNotice(body []byte, size int) (isConsumed bool) {
 	return true
 }
 
-// planScanner finds ":relid OID ... :selectedCols (b MEMBER ...)" in the text of a plan, in constant memory.
+// planScanner finds ":relid OID ... :selectedCols (b MEMBER ...)" in the text of a query tree, in constant memory.
 // It also reads the notice of slipstream.trace_plans, which precedes the plans.
 type planScanner struct {
 	planTrace
 	token, field []byte
 	relationOID  uint32
+	hasSetConfig bool
 	// noteDefinition is optional, and receives the OID of each view and function that is not built in.
 	noteDefinition func(oid uint32)
 	// refusal is set if the plan reads a transaction ID of a user table's row, a catalog that lacks large objects, or a repeatable sample.
@@ -113,6 +117,7 @@ func (p *planScanner) finishToken() {
 	// A member is an attribute number plus 7.
 	const cmaxMember, xminMember = 2, 5
 	const largeObjectOID, largeObjectMetadataOID = 2613, 2995
+	const setConfigOID = 2078
 	token := p.token
 	p.token = p.token[:0]
 	switch {
@@ -134,6 +139,7 @@ func (p *planScanner) finishToken() {
 	case ":hiddenSeverityCount":
 		p.hiddenSeverityCount = min(int(number), len(noticeSeverities))
 	case ":funcid", ":opfuncid", ":aggfnoid", ":winfnoid":
+		p.hasSetConfig = p.hasSetConfig || number == setConfigOID
 		p.addDefinition(uint32(number))
 	case ":relid":
 		if p.relationOID = uint32(number); p.primaryHasLargeObjects && (number == largeObjectOID || number == largeObjectMetadataOID) {

@@ -29,14 +29,17 @@ type queryDemands struct {
 	expected snapshot.Demand
 	// afterError is what its snapshot must meet if it fails. An error erases the counters and the assigned settings.
 	afterError snapshot.Demand
+	// untraceable is the part of afterError that it can assign without a call of set_config in its trace.
+	untraceable snapshot.Demand
 	// possible is the most that it can demand.
 	possible snapshot.Demand
 
 	// counted holds the demands whose functions' counters were read before the statement, and callCounters the values.
-	counted      []definitionDemand
-	callCounters []string
-	isRepeated   bool
-	mayHideCalls bool // the statement has the trait hidesCalls
+	counted            []definitionDemand
+	callCounters       []string
+	isRepeated         bool
+	mayHideCalls       bool // the statement has the trait hidesCalls
+	hasTracedSetConfig bool
 
 	// isAnalysis is set if the statement is only parsed or described. analysisRefusal is then why the store misses its demand, or nil.
 	isAnalysis      bool
@@ -44,13 +47,14 @@ type queryDemands struct {
 }
 
 func newQueryDemands() *queryDemands {
-	return &queryDemands{required: noDemand, expected: noDemand, afterError: noDemand, possible: noDemand}
+	return &queryDemands{required: noDemand, expected: noDemand, afterError: noDemand, untraceable: noDemand, possible: noDemand}
 }
 
 // addQuery raises the demands by those of a query with the traits found.
 func (d *queryDemands) addQuery(query *statement.Statement, found traits, index *traitIndex) {
 	if d.addTraits(found, index); namesDemandSetting(query.Words) {
-		d.afterError.Raise(findVisibleDemand(query.Assignments))
+		d.untraceable.Raise(findVisibleDemand(query.Assignments))
+		d.afterError.Raise(d.untraceable)
 		d.possible.Raise(d.afterError)
 	}
 }
@@ -72,6 +76,9 @@ func (d *queryDemands) addTraits(found traits, index *traitIndex) {
 		isCalled := found&(firstCalledDemand<<demandIndex) != 0 || isNamed && found&computesSQL != 0
 		if isNamed || isCalled || found&computesSQL != 0 {
 			d.possible.Raise(entry.demand)
+		}
+		if isCalled && !entry.isTraceable {
+			d.untraceable.Raise(entry.demand)
 		}
 		if isCalled {
 			if d.afterError.Raise(entry.demand); entry.functionOIDs != "" {
@@ -246,8 +253,12 @@ func (s *session) requireErasedDemand(previous snapshot.Demand) {
 	if demands == nil || !demands.mayHideCalls || current.MaxStaleness != previous.MaxStaleness || current.MinPosition != previous.MinPosition {
 		return
 	}
+	erased := demands.afterError
+	if isTraceComplete := s.block.Load().latestTraits&(hasUnknownPlan|computesSQL|hidesTrace) == hasUnknownPlan; isTraceComplete && !demands.hasTracedSetConfig {
+		erased = demands.untraceable
+	}
 	if mayRepeatAssignment := current.MinPosition != 0; !mayRepeatAssignment || s.attempt.state == attemptRepeatable {
-		demands.required.Raise(demands.afterError)
+		demands.required.Raise(erased)
 	}
 }
 

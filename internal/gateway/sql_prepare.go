@@ -11,7 +11,8 @@ const listStatementsSQL = "SELECT name, from_sql, CASE WHEN from_sql THEN statem
 
 // makeSQLStatement returns the record of a statement that PREPARE created.
 func makeSQLStatement(words []statement.Word, hidesNames bool) *preparedStatement {
-	return &preparedStatement{Statement: statement.Statement{Kind: statement.Query, HasEffects: true, Words: words, HidesNames: hidesNames}}
+	return &preparedStatement{Statement: statement.Statement{Kind: statement.Query, HasEffects: true, Words: words, HidesNames: hidesNames,
+		CodeCommands: statement.FindPossibleCommands(words)}}
 }
 
 // recordSQLStatement leaves the statement unknown if the registry is full.
@@ -63,6 +64,7 @@ func (s *session) resolveExecute(query *statement.Statement) *statement.Statemen
 	}
 	resolved, executed := *query, s.findStatement([]byte(truncateName(query.Name)))
 	resolved.Words = slices.Concat(query.Words, executed.Words)
+	resolved.CodeCommands |= executed.CodeCommands
 	resolved.HidesNames = query.HidesNames || executed.HidesNames
 	if executed.Command != statement.CommandOther {
 		resolved.Command, resolved.HidesNames = statement.CommandDo, true

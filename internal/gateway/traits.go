@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 
 	"slipstream/internal/gateway/statement"
 )
@@ -25,9 +26,11 @@ const (
 	// preparesStatement is set if a function or DO block may run PREPARE or DEALLOCATE, and movesCursor if it may run FETCH, MOVE or CLOSE.
 	preparesStatement
 	movesCursor
+	// runsCommandDirectly is set unless all those commands are in string constants, which only computed SQL can run.
+	runsCommandDirectly
 	// computesSQL is set if it may run SQL whose words are unknown.
 	computesSQL
-	// hasUnknownPlan is set if the store may have cached a plan of such SQL.
+	// hasUnknownPlan is set if the store may have cached a plan that the trace has to show.
 	hasUnknownPlan
 	// usesNotifications is set if it may run LISTEN or NOTIFY.
 	usesNotifications
@@ -58,7 +61,9 @@ type traitIndex struct {
 	// global holds the traits of operators, casts and other definitions that a statement can use without a word.
 	global  traits
 	demands []definitionDemand
-	graph   definitionGraph
+	// traceableDemands holds the bits of calledDemands whose elements of demands have isTraceable.
+	traceableDemands traits
+	graph            definitionGraph
 }
 
 var builtinTraits = makeTraitIndex(map[traits]string{
@@ -75,8 +80,8 @@ var builtinTraits = makeTraitIndex(map[traits]string{
 	computesSQL | changesSettings: `query_to_xml query_to_xmlschema query_to_xml_and_xmlschema table_to_xml table_to_xml_and_xmlschema
 		schema_to_xml schema_to_xml_and_xmlschema database_to_xml database_to_xml_and_xmlschema ts_stat ts_rewrite
 		crosstab crosstab_hash connectby xpath_table`,
-	movesCursor | changesSettings: "cursor_to_xml",
-	namesIsolationLevel:           "transaction_isolation",
+	movesCursor | runsCommandDirectly | changesSettings: "cursor_to_xml",
+	namesIsolationLevel: "transaction_isolation",
 })
 
 func makeTraitIndex(wordLists map[traits]string) *traitIndex {
@@ -95,6 +100,28 @@ func (i *traitIndex) getTraits(words []statement.Word) traits {
 		found |= i.byWord[word]
 	}
 	return found
+}
+
+// hasDefinitionWithTrait reports whether words get trait from a definition, and not only as built-in names.
+func (i *traitIndex) hasDefinitionWithTrait(words []statement.Word, trait traits) bool {
+	return i.global&trait != 0 ||
+		slices.ContainsFunc(words, func(word statement.Word) bool { return i.byWord[word]&trait != 0 && i.graph.byWord[word] != nil })
+}
+
+func getCommandTraits(commands statement.CodeCommands) (found traits) {
+	for command, trait := range commandTraits {
+		if commands&command != 0 {
+			found |= trait
+		}
+	}
+	return found
+}
+
+var commandTraits = map[statement.CodeCommands]traits{
+	statement.PreparesStatement: preparesStatement | changesSettings,
+	statement.MovesCursor:       movesCursor,
+	statement.RunsDirectly:      runsCommandDirectly,
+	statement.ExecutesStatement: hasUnknownPlan,
 }
 
 // loadDefinitionIndex updates s.definitionIndex. After a schema change it waits for the new definitions.
@@ -124,13 +151,32 @@ func (s *session) findTraits(query *statement.Statement) traits {
 		found |= computesSQL | changesSettings | hasUnknownPlan
 	}
 	if query.Command == statement.CommandDo || found&computesSQL != 0 {
-		found |= sourceTraits.getTraits(query.Words)
+		found |= sourceTraits.getTraits(query.Words) | getCommandTraits(query.CodeCommands)
 	}
 	if query.Command == statement.CommandDo || len(query.Assignments) > 0 {
 		found |= inlineCodeTraits.getTraits(query.Words)
 	}
+	if found&computesSQL == 0 {
+		found = s.definitionIndex.refineStaticTraits(query, found)
+	}
 	if current := s.block.Load(); query.Command == statement.CommandFetch && current.hasTransactionSnapshot() {
 		found |= current.traits // Any earlier query may have opened the cursor.
+	}
+	return found
+}
+
+// refineStaticTraits adjusts the traits found of a query that computes no SQL.
+func (i *traitIndex) refineStaticTraits(query *statement.Statement, found traits) traits {
+	if found &^= hasUnknownPlan; found&runsCommandDirectly == 0 {
+		found &^= preparesStatement | movesCursor
+	}
+	// PL/pgSQL analyzes a statement when it first reaches it. So a trace without cached plans shows whether set_config can have run.
+	if found&(hidesCalls|hidesTrace) == hidesCalls && found&i.traceableDemands != 0 {
+		found |= hasUnknownPlan
+	}
+	// The store reports the query's own tree before any function runs.
+	if found&readsUnreplicatedData != 0 && query.Command != statement.CommandDo && !i.hasDefinitionWithTrait(query.Words, readsUnreplicatedData) {
+		found &^= hidesTrace
 	}
 	return found
 }

@@ -76,6 +76,8 @@ type Statement struct {
 	TakesNoSnapshot bool
 	// Words holds the words of a Query.
 	Words []Word
+	// CodeCommands is the result of FindCommands for a Query.
+	CodeCommands CodeCommands
 	// HidesNames is set for a Query that may spell a name with escapes, so that Words lacks it.
 	HidesNames bool
 	// IdentifierHash is equal for two queries with the same sequence of identifiers and keywords.
@@ -148,6 +150,9 @@ func (s *Scanner) Next() Statement {
 	}
 	if statement.Kind == Query {
 		statement.Words = CompactWords(AppendWords(make([]Word, 0, 16), s.masked[offset:s.current.offset]))
+		if FindPossibleCommands(statement.Words) != 0 {
+			statement.CodeCommands = FindCommands(s.input[offset:s.current.offset], s.dialect)
+		}
 	}
 	return statement
 }
@@ -158,6 +163,7 @@ func (s *Statement) ConvertToQuery() {
 	s.SoleCall, s.SetsOnlySession = 0, false
 	if !wasQuery {
 		s.Kind, s.Name, s.Words = Query, "", CompactWords(AppendWords(nil, s.Text))
+		s.CodeCommands = FindPossibleCommands(s.Words)
 	}
 	s.HasEffects, s.HidesNames, s.TakesNoSnapshot, s.IsRepeatable = true, s.HidesNames || !wasQuery, false, false
 }

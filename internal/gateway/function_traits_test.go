@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"slipstream/internal/testsupport"
+)
+
+func TestTransactionMeetsTheSessionDemandOfItsFirstCall(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.define("CREATE FUNCTION require_latest() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET slipstream.max_staleness = 0; END'")
+	for _, sql := range []string{"SELECT require_latest()", "DO 'BEGIN SET slipstream.max_staleness = 0; END'"} {
+		client := r.connect(longWaitKeywords)
+		client.expect("BEGIN; "+sql, " T", "T")
+		client.expect(readCounter, "1 T")
+	}
+	r.connect(longWaitKeywords).expectPipeline([]string{"DO 'BEGIN SET slipstream.max_staleness = 0; END'", readCounter}, "1 I")
+}
+
+func TestWordThatIsNoCommandAllowsRepetition(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.define(`CREATE FUNCTION get_price() RETURNS int LANGUAGE plpgsql AS $$ BEGIN -- prepare the report
+			SET LOCAL slipstream.max_staleness = 0; RAISE DEBUG 'prepare the report';
+			RETURN (SELECT close FROM counter quote (close) FETCH FIRST 1 ROW ONLY); END $$;
+		CREATE FUNCTION run_latest(sql text, OUT result int) LANGUAGE plpgsql AS $$ BEGIN /* prepare the query */
+			SET LOCAL slipstream.max_staleness = 0; EXECUTE sql INTO result; END $$`)
+	client := r.connect(longWaitKeywords)
+	client.expect("DECLARE unrelated CURSOR WITH HOLD FOR SELECT 7", "I")
+	for _, sql := range []string{"SELECT get_price()", "SELECT run_latest('SELECT value AS close FROM counter')"} {
+		for _, messages := range listProtocolForms(sql) {
+			r.expectNextCounter(client, " I", messages...)
+		}
+	}
+	client.expect("FETCH unrelated", "7 I")
+	client.expect("SELECT WHERE run_latest('FETCH unrelated') < 0", "!72000 I")
+}
+
+func TestHandlerRequiresOnlyADemandThatWasAssigned(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.define(`CREATE FUNCTION find_item(lsn text, id int, OUT result int) LANGUAGE plpgsql AS $$ BEGIN
+		IF lsn IS NOT NULL THEN PERFORM set_config('slipstream.min_lsn', lsn, true); END IF;
+		IF id = 3 THEN lsn := set_config('slipstream.max_staleness', '0', true); END IF;
+		SELECT value INTO STRICT result FROM counter WHERE value = id; EXCEPTION WHEN no_data_found THEN result := 0; END $$`)
+	r.isPartitioned.Store(true)
+	client := r.connect(noWaitKeywords)
+	for range 4 { // The store caches a generic plan after five executions.
+		for _, prefix := range []string{"", "SELECT ; "} {
+			client.expectInBothProtocols(prefix+"SELECT find_item(NULL, 1)", "1 I")
+			client.expectInBothProtocols(prefix+"SELECT find_item(NULL, 2)", "0 I")
+			client.expectInBothProtocols(prefix+"SELECT WHERE find_item('F/0', 2) < 0", "!72000 I")
+			client.expectInBothProtocols(prefix+"SELECT WHERE find_item(NULL, 3) < 0", "!72000 I")
+		}
+	}
+}
+
+func TestQuietFunctionIsRefusedOnlyIfItCanReadASystemColumn(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.define(`CREATE FUNCTION get_width(xmin int, xmax int) RETURNS int LANGUAGE plpgsql SET client_min_messages = warning AS 'BEGIN RETURN xmax - xmin; END';
+		CREATE FUNCTION get_one() RETURNS int LANGUAGE sql IMMUTABLE SET client_min_messages = warning AS 'SELECT 1';
+		CREATE FUNCTION get_version() RETURNS xid SET client_min_messages = warning RETURN (SELECT xmin FROM counter)`)
+	client := r.connect(noWaitKeywords)
+	for sql, expected := range map[string]string{
+		"SELECT get_width(1, 3)":                           "2",
+		"SELECT get_one() AS xmin":                         "1",
+		"SELECT get_one() WHERE 'a repeatable task' <> ''": "1",
+		"SELECT get_one(), xmin FROM counter":              "!55000",
+		"SELECT get_version()":                             "!55000",
+	} {
+		client.expectInBothProtocols(sql, expected+" I")
+	}
+}
+
+func TestTraceKeepsTheMessageLevelOfTheSession(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.define(runQuerySQL)
+	client := r.connect(noWaitKeywords)
+	client.expectInBothProtocols("SELECT current_setting('client_min_messages'), run_query('SELECT 1')", "notice 1 I")
+	client.expect(`DO $$ DECLARE previous text := current_setting('client_min_messages');
+		BEGIN SET client_min_messages = error; EXECUTE 'SELECT 1'; PERFORM set_config('client_min_messages', previous, false); END $$`, "I")
+	client.expect("SHOW client_min_messages", "notice I")
+}
+
+func TestTraceOmitsTheValuesOfParameters(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.define(runQuerySQL)
+	config, traceSize := r.admin.Config().Config.Copy(), 0
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { traceSize += len(notice.Detail) }
+	conn, err := pgconn.ConnectConfig(t.Context(), config)
+	testsupport.RequireNoError(t, err)
+	const valueSize = 200_000
+	_, err = conn.Exec(t.Context(), "SET app.value = '"+strings.Repeat("x", valueSize)+"'").ReadAll()
+	testsupport.RequireNoError(t, err)
+	_, err = conn.Exec(t.Context(), "SELECT slipstream.trace_plans(); DO $$ BEGIN EXECUTE 'SELECT $1' USING current_setting('app.value'); END $$").ReadAll()
+	if err != nil || traceSize == 0 || traceSize >= valueSize {
+		t.Errorf("got a trace of %d bytes and error %v, expected a trace below the parameter's %d bytes", traceSize, err, valueSize)
+	}
+	testsupport.RequireNoError(t, conn.Close(t.Context()))
+
+	// The query tree of a prepared statement precedes the trace.
+	client := r.connect(noWaitKeywords)
+	client.expectGroup("I", &pgproto3.Parse{Name: "parsed", Query: "SELECT xmin FROM counter"})
+	client.expect("SELECT run_query('EXECUTE parsed')", "!55000 I")
+}
