@@ -3,6 +3,7 @@ package bench
 import (
 	"encoding/json"
 	"encoding/xml"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -155,13 +156,15 @@ func TestExistingDeploymentShowsPauseAndDamage(t *testing.T) {
 	}
 }
 
+const deleteCustomersSQL = "DELETE FROM freight.customer WHERE ctid IN (SELECT ctid FROM freight.customer FOR UPDATE SKIP LOCKED)"
+
 func TestUnexpectedSeedFailsRun(t *testing.T) {
 	// The missing rows restart apply, which then finds a definition that no table copy repairs.
-	checkDamageFailsRun(t, "DELETE FROM freight.customer; UPDATE slipstream.table_state SET layout = 1", "replica-0 seeded again")
+	checkDamageFailsRun(t, deleteCustomersSQL+"; UPDATE slipstream.table_state SET layout = 1", "replica-0 seeded again")
 }
 
 func TestUnexpectedRepairFailsRun(t *testing.T) {
-	checkDamageFailsRun(t, "DELETE FROM freight.customer", "replica-0 needed a repair")
+	checkDamageFailsRun(t, deleteCustomersSQL, "replica-0 needed a repair")
 }
 
 func checkDamageFailsRun(t *testing.T, damageSQL, expectedFailure string) {
@@ -174,7 +177,10 @@ func checkDamageFailsRun(t *testing.T, damageSQL, expectedFailure string) {
 	options.ManifestPath, options.ClientCount = c.Directory, 0
 	store := c.ConnectStore(t, 0)
 	damageStore := sync.OnceFunc(func() {
-		if _, err := store.Exec(t.Context(), damageSQL); err != nil {
+		// A running replica terminates a session whose row locks block apply.
+		stopErr := c.Replicas[0].Signal(syscall.SIGSTOP)
+		_, damageErr := store.Exec(t.Context(), damageSQL)
+		if err := errors.Join(stopErr, damageErr, c.Replicas[0].Signal(syscall.SIGCONT)); err != nil {
 			t.Error(err)
 		}
 	})

@@ -61,7 +61,7 @@ BEGIN
     END IF;
     -- The lock would keep a publication's earlier tables from being moved or unpublished.
     FOR publication IN SELECT name FROM unnest('{/* staging publications */}'::name[]) WITH ORDINALITY s(name, n)
-        ORDER BY EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = name OFFSET 0), n
+        ORDER BY EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = name) OFFSET 0), n
     LOOP
         IF slipstream.try_alter_publication(publication, 'ADD', ARRAY[table_oid]) THEN
             PERFORM set_config('slipstream.staging_publication', publication, true);
@@ -73,10 +73,10 @@ BEGIN
 END $$;
 
 -- Each move takes a lock, so the limit keeps it from filling the server's lock table.
-CREATE OR REPLACE FUNCTION slipstream.list_staged_tables(is_own_only boolean) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION slipstream.list_staged_tables(is_own_only boolean) RETURNS jsonb LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
 BEGIN
     RETURN (SELECT coalesce(jsonb_agg(staged), '[]') FROM (
-        SELECT prrelid AS table_oid, pubname FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid
+        SELECT prrelid AS table_oid, pubname FROM pg_publication p, LATERAL (SELECT xmin, prrelid FROM pg_publication_rel WHERE prpubid = p.oid OFFSET 0) r
         WHERE pubname = ANY ('{/* staging publications */}') AND (NOT is_own_only OR slipstream.is_own(r.xmin))
           AND pg_has_role((SELECT relowner FROM pg_class WHERE oid = prrelid), 'USAGE') LIMIT 200) staged);
 END $$;
