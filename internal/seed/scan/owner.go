@@ -27,12 +27,14 @@ BEGIN ATOMIC SELECT * FROM pg_temp.slipstream_range; END;
 ALTER FUNCTION pg_temp.slipstream_read_range() OWNER TO %[2]s`
 
 // ownerSQL selects the version of a table, its owner, whether that role has this session's privileges, and whether
-// one of the expressions that the planner evaluates depends on a function, operator or type that a user has defined.
+// one of the expressions that the planner evaluates depends on a function, operator or type that a user has defined. An enum has no code.
 const ownerSQL = `
 SELECT ` + versionExpression + `, relowner::regrole::text, pg_get_userbyid(relowner) = current_user OR (SELECT rolsuper FROM pg_roles WHERE oid = relowner), EXISTS (
     SELECT FROM (SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = c.oid
         UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext WHERE stxrelid = c.oid) o(classid, objid) JOIN pg_depend d USING (classid, objid)
     WHERE d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass)
+      AND NOT EXISTS (SELECT FROM pg_type t WHERE d.refclassid = t.tableoid AND t.oid = d.refobjid
+          AND 'e' IN (t.typtype, (SELECT element.typtype FROM pg_type element WHERE element.oid = t.typelem AND element.typarray = t.oid)))
       AND NOT EXISTS (SELECT FROM pg_depend e WHERE e.classid = d.refclassid AND e.objid = d.refobjid AND e.deptype = 'e'))
 FROM pg_class c WHERE c.oid = $1`
 

@@ -2,7 +2,9 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -64,7 +66,9 @@ const describeSQL = `
 SELECT c.oid, ` + versionExpression + `, n.xmin::text, columns.types, columns.base_types, columns.has_binary_format,
     ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' ORDER BY attnum),
     pg_stat_get_tuples_inserted(c.oid), pg_stat_get_tuples_updated(c.oid), greatest(pg_stat_get_live_tuples(c.oid), c.reltuples::int8),
-    current_setting('block_size')::int8, c.reltoastrelid, c.relkind = 'm'
+    current_setting('block_size')::int8, c.reltoastrelid, c.relkind = 'm',
+    EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR indpred IS NOT NULL)
+        UNION ALL SELECT FROM pg_statistic_ext WHERE stxrelid = c.oid AND stxexprs IS NOT NULL)
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
     SELECT array_agg(a.atttypid ORDER BY ordinal) AS types, array_agg((
         WITH RECURSIVE base(oid, depth) AS (
@@ -92,12 +96,13 @@ func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, erro
 	statistics := &described.Statistics
 	var blockSize int64
 	var toastOID uint32
+	var hasExpressions bool
 	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
 	defer cancel()
 	err := r.runAndUnlock(ctx, described, false, func() error {
 		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
 			&described.SourceOID, &described.version, &described.schemaVersion, &described.ColumnTypes, &described.baseTypes, &described.HasBinaryFormat, &described.GeneratedColumns,
-			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID, &described.isMaterializedView); err != nil {
+			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID, &described.isMaterializedView, &hasExpressions); err != nil {
 			return err
 		}
 		return r.conn.QueryRow(ctx, `SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_relation_size($1::oid), 0) + coalesce(pg_relation_size($2::oid), 0)`,
@@ -107,6 +112,15 @@ func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, erro
 		return nil, fmt.Errorf("describe table %s: %w", described.QualifiedName(), err)
 	}
 	described.Ranges = divideBlocks(statistics.HeapBytes/blockSize, statistics.TotalBytes)
+	if r.snapshot.isPrimary && hasExpressions && len(described.Ranges) > 1 && !described.isMaterializedView {
+		// An empty range tests whether the owner can plan the expressions. A single range is read without the planner.
+		err := r.CopyRange(ctx, described, BlockRange{First: 1, End: 1}, described.ColumnList(), false, io.Discard)
+		if schema.IsDefinitionFailure(err) {
+			described.Ranges = divideBlocks(1, statistics.TotalBytes)
+		} else if err != nil && !errors.Is(err, ErrTableChanged) {
+			return nil, err
+		}
+	}
 	return described, nil
 }
 
