@@ -14,11 +14,12 @@ func TestOlderSnapshotsCannotUseAdditions(t *testing.T) {
 	t.Parallel()
 	fixture := `CREATE ROLE alice LOGIN PASSWORD 'secret'; CREATE ROLE staff; CREATE ROLE author; CREATE SCHEMA closed; CREATE SCHEMA tenant;
 		GRANT USAGE ON SCHEMA tenant TO PUBLIC; CREATE TYPE mood AS ENUM ('glad'); CREATE DOMAIN amount AS int;`
-	for _, table := range []string{"open", "tenant.open", "closed.open", "secured", "a", "b", "c", "d", "e", "f", "g", "tenant.f", "tenant.note"} {
+	for _, table := range []string{"open", "tenant.open", "closed.open", "secured", "a", "b", "c", "d", "e", "f", "g", "h", "i", "tenant.f", "tenant.note"} {
 		fixture += "CREATE TABLE " + table + " (id int PRIMARY KEY); INSERT INTO " + table + " VALUES (1);"
 	}
 	c := startCluster(t, clustertest.Options{Fixture: fixture + `
 		GRANT SELECT ON open, tenant.open, closed.open, secured TO alice; GRANT SELECT ON f TO staff; ALTER TABLE secured ENABLE ROW LEVEL SECURITY;
+		CREATE ROLE bob LOGIN PASSWORD 'secret' IN ROLE pg_write_all_data; DO $$ BEGIN EXECUTE format('ALTER DATABASE %I OWNER TO bob', current_database()); END $$;
 		CREATE VIEW report AS TABLE e; ALTER VIEW report OWNER TO author; GRANT SELECT ON report TO alice; CREATE FUNCTION price(numeric) RETURNS int RETURN 1;
 		CREATE FUNCTION use_schema(name text) RETURNS text RETURN set_config('search_path', name, false)`})
 	alice := formatLogin("alice")
@@ -29,6 +30,8 @@ func TestOlderSnapshotsCannotUseAdditions(t *testing.T) {
 		{"GRANT SELECT ON b TO alice", alice, "TABLE open", "1"},
 		{"GRANT SELECT ON b TO staff", "", "TABLE b; SELECT pg_get_viewdef('report') <> ''", "1|t"},
 		{"GRANT SELECT ON g TO staff", "", "SET LOCAL ROLE staff; TABLE g", conflict},
+		{"GRANT SELECT ON h TO pg_database_owner", formatLogin("bob"), "TABLE h", conflict},
+		{"GRANT SELECT ON i TO pg_write_all_data", formatLogin("bob"), "TABLE i", conflict},
 		{"GRANT SELECT (id) ON c TO alice", alice, "TABLE c", conflict},
 		{"GRANT SELECT ON d TO alice", alice, "SELECT query_to_xml('TABLE ' || chr(100), true, true, '')", conflict},
 		{"GRANT SELECT ON e TO author", alice, "TABLE report", conflict},

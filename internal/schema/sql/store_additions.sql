@@ -5,6 +5,8 @@ CREATE OR REPLACE FUNCTION slipstream.list_gaining_roles(grantees oid[], holders
 BEGIN
     RETURN ARRAY(WITH RECURSIVE descendant(oid) AS (
             SELECT unnest(CASE WHEN 0 = ANY (grantees) THEN ARRAY(SELECT oid FROM pg_authid) ELSE grantees END)
+            UNION SELECT datdba FROM pg_database WHERE datname = current_database() AND 'pg_database_owner'::regrole::oid = ANY (grantees)
+            UNION SELECT proxy FROM slipstream.list_proxy_roles() WHERE original = ANY (grantees)
             UNION SELECT member FROM descendant JOIN pg_auth_members ON roleid = descendant.oid AND member <> 'slipstream_role_all'::regrole)
         SELECT oid FROM descendant WHERE NOT EXISTS (SELECT FROM unnest(holders) holder WHERE holder = 0 OR slipstream.has_role(oid, holder, 'USAGE')) ORDER BY 1);
 END $$;
