@@ -5,7 +5,7 @@ CREATE OR REPLACE FUNCTION slipstream.check_setting(name text, value text) RETUR
 BEGIN
     IF value IS NULL THEN
         RETURN format('the primary''s server setting %s cannot be read: Slipstream''s role or connection overrides it and may not read pg_file_settings, '
-            || 'or its file has been edited since the primary''s last reload, or its encoding is invalid', name);
+            || 'or its file has been edited since the primary''s last reload (then reload the primary), or its encoding is invalid', name);
     ELSIF (slipstream.is_result_setting(name) OR name LIKE '%.%') AND name NOT IN ('default_text_search_config', 'search_path') THEN
         PERFORM set_config(name, value, true);
         RAISE SQLSTATE 'SS001';
