@@ -30,10 +30,11 @@ SELECT (SELECT sum(hashtextextended(version COLLATE "C", 0))::text FROM (%s
 
 const writesRolesSQL = `WITH held AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
 SELECT EXISTS (SELECT FROM held WHERE mode = 'RowExclusiveLock' AND relation = ANY ('{pg_authid,pg_auth_members,pg_database,pg_event_trigger}'::regclass[]::oid[])
-    AND virtualtransaction = ANY (ARRAY(SELECT virtualtransaction FROM held WHERE transactionid = $1::xid)))`
+    AND (virtualtransaction = ANY (ARRAY(SELECT virtualtransaction FROM held WHERE transactionid = $1::xid))
+        OR pid = ANY (ARRAY(SELECT a.pid FROM pg_stat_activity a WHERE wait_event = 'SyncRep'))))`
 
 // ReadRoleSnapshot takes a snapshot. invisibleXID, unless it is 0, has its commit record but may not be visible yet,
-// as while it waits for a synchronous standby. If it is still changing a role, Hash is empty.
+// as while it waits for a synchronous standby. If it, or another transaction in that wait, is still changing a role, Hash is empty.
 func ReadRoleSnapshot(ctx context.Context, primary *pgx.Conn, invisibleXID uint32) (snapshot RoleSnapshot, _ error) {
 	var writesRoles bool
 	if invisibleXID != 0 {

@@ -63,15 +63,25 @@ $$;
 CREATE OR REPLACE FUNCTION slipstream.capture_commits_with_locks(scope text, xids xid[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '500ms' AS $$
 DECLARE
-    has_locks boolean := true;
+    catalogs text[] := '{pg_authid,pg_auth_members,pg_database,pg_db_role_setting}';
+    has_locks boolean := false;
+    deadline timestamptz;
 BEGIN
     PERFORM FROM slipstream.capture_state FOR UPDATE;
-    BEGIN
-        SET LOCAL lock_timeout = '50ms';
-        LOCK TABLE pg_authid, pg_auth_members, pg_database, pg_db_role_setting IN SHARE MODE;
-    EXCEPTION WHEN lock_not_available OR deadlock_detected OR insufficient_privilege THEN
-        has_locks := false;
-    END;
+    deadline := clock_timestamp() + interval '50 ms';
+    -- A wait for one catalog while another is locked could complete a deadlock. So each attempt waits only for its first, in rotation.
+    FOR attempt IN 0..99 LOOP
+        BEGIN
+            SET LOCAL lock_timeout = '50ms';
+            EXECUTE format('LOCK TABLE %s IN SHARE MODE; LOCK TABLE %s IN SHARE MODE NOWAIT', catalogs[attempt % cardinality(catalogs) + 1], array_to_string(catalogs, ', '));
+            has_locks := true;
+        EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+            NULL;
+        WHEN insufficient_privilege THEN
+            EXIT;
+        END;
+        EXIT WHEN has_locks OR clock_timestamp() > deadline;
+    END LOOP;
     PERFORM slipstream.capture_commits(scope, xids);
     PERFORM slipstream.emit_payload(pg_current_snapshot(),
         ARRAY[slipstream.make_entry('event', 'captured', 0::oid, 0, 0::oid, jsonb_build_object('scope', scope, 'isComplete', true))]) WHERE has_locks;
