@@ -82,9 +82,22 @@ type storedRow struct {
 // load returns the stored objects that match the condition and have not been dropped. It locks
 // their rows, which excludes a background index build from finishing meanwhile.
 func (c *catalog) load(ctx context.Context, condition string, arguments ...any) ([]*object, error) {
-	rows, err := queryRows(ctx, c.conn, pgx.RowToStructByPos[storedRow], `
-		SELECT class, oid, sub, parent, definition::text, store_oid, error, writer::text::bigint, creator::text::bigint
-		FROM slipstream.object WHERE `+condition+choose(c.isReadOnly, "", " FOR UPDATE"), arguments...)
+	return c.loadRows(ctx, c.formatLoadQuery(condition), arguments...)
+}
+
+// loadEach is load with one lookup for each row of source, a FROM item. No object may match two of its rows.
+// A condition on ctid would not do: it misses a row that another transaction updates before it is locked.
+func (c *catalog) loadEach(ctx context.Context, source, condition string, arguments ...any) ([]*object, error) {
+	return c.loadRows(ctx, "SELECT found.* FROM "+source+", LATERAL ("+c.formatLoadQuery(condition+" OFFSET 0")+") found", arguments...)
+}
+
+func (c *catalog) formatLoadQuery(condition string) string {
+	return `SELECT class, oid, sub, parent, definition::text, store_oid, error, writer::text::bigint, creator::text::bigint
+		FROM slipstream.object WHERE ` + condition + choose(c.isReadOnly, "", " FOR UPDATE")
+}
+
+func (c *catalog) loadRows(ctx context.Context, query string, arguments ...any) ([]*object, error) {
+	rows, err := queryRows(ctx, c.conn, pgx.RowToStructByPos[storedRow], query, arguments...)
 	objects := make([]*object, len(rows))
 	if err = cmp.Or(err, runInParallel(len(rows), func(index int) (err error) {
 		if objects[index] = c.objects[rows[index].objectKey]; objects[index] == nil {
@@ -140,8 +153,7 @@ func (c *catalog) loadKeys(ctx context.Context, keys ...objectKey) error {
 	if len(oids) == 0 {
 		return nil
 	}
-	_, err := c.load(ctx, `ctid = ANY (ARRAY(SELECT (SELECT ctid FROM slipstream.object WHERE (class, oid, sub) = (k.class, k.oid, k.sub))
-		FROM unnest($1::text[], $2::oid[], $3::bigint[]) k(class, oid, sub)))`, classes, oids, subs)
+	_, err := c.loadEach(ctx, "unnest($1::text[], $2::oid[], $3::bigint[]) k(class, oid, sub)", "(class, oid, sub) = (k.class, k.oid, k.sub)", classes, oids, subs)
 	return err
 }
 

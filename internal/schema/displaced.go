@@ -46,7 +46,7 @@ func (r *reconciler) dropDisplacedObjects(ctx context.Context) error {
 	if len(names) == 0 {
 		return nil
 	}
-	holders, err := r.load(ctx, isNameHolderSQL, names, scopes)
+	holders, err := r.loadEach(ctx, "(SELECT DISTINCT * FROM unnest($1::text[], $2::oid[]) n(name, scope)) n", isNameHolderSQL, names, scopes)
 	for _, holder := range holders {
 		name, err := r.getScopedName(ctx, holder)
 		for _, successor := range successors[name] {
@@ -74,12 +74,11 @@ func (r *reconciler) getScopedName(ctx context.Context, o *object) (objectName, 
 	return objectName{o.Name, o.Schema}, nil
 }
 
-// isNameHolderSQL selects the descriptions for which getScopedName returns one of the names $1 with its scope in $2.
-const isNameHolderSQL = `ctid = ANY (ARRAY(SELECT h.ctid FROM unnest($1::text[], $2::oid[]) n(name, scope), LATERAL (
-	SELECT ctid FROM slipstream.object h WHERE sub = 0 AND definition ->> 'name' = name AND scope::text = CASE class
+// isNameHolderSQL selects the descriptions for which getScopedName returns the outer query's name and scope.
+const isNameHolderSQL = `sub = 0 AND definition ->> 'name' = name AND scope::text = CASE class
 		WHEN 'extension' THEN '0' WHEN 'policy' THEN parent::text
-		WHEN 'index' THEN (SELECT definition ->> 'schema' FROM slipstream.object WHERE class = 'relation' AND oid = h.parent AND sub = 0)
-		ELSE coalesce(definition ->> 'schema', '0') END OFFSET 0) h))`
+		WHEN 'index' THEN (SELECT definition ->> 'schema' FROM slipstream.object t WHERE class = 'relation' AND oid = object.parent AND sub = 0)
+		ELSE coalesce(definition ->> 'schema', '0') END`
 
 // displaceHolder takes two objects with the same scoped name.
 func (r *reconciler) displaceHolder(ctx context.Context, holder, successor *object) error {

@@ -16,11 +16,7 @@ func TestGrantOnBuiltinFunctionsNeedsNoSeed(t *testing.T) {
 	c.checkSeedCount(1)
 
 	// A seed of release 76adb19 left this state.
-	store := c.ConnectStore(t, 0)
-	pgtest.WaitUntil(t, "the store has the function's description", func() bool {
-		return pgtest.QueryValue[bool](t, store, "SELECT EXISTS (SELECT FROM slipstream.object WHERE class = 'builtin' AND oid = 'pg_has_role(oid, text)'::regprocedure)")
-	})
-	pgtest.Exec(t, store, `SELECT slipstream.deny_function('pg_has_role(oid, text)'::regprocedure);
+	pgtest.Exec(t, c.ConnectStore(t, 0), `SELECT slipstream.deny_function('pg_has_role(oid, text)'::regprocedure);
 		UPDATE slipstream.object SET error = 'redefined' WHERE class = 'builtin' AND oid = 'pg_has_role(oid, text)'::regprocedure`)
 	c.restartReplica()
 	c.checkBoth(formatLogin("app"), query, "t")
