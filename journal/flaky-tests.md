@@ -18,5 +18,6 @@ CI runs it a second time on all CPUs without the detector. Avoiding tickers was 
 `TestTableCopyNeverWritesTheTableThatTakesItsName` began to fail when two copies could run at once: it waited for the session name of only the first.
 `TestLoadedTableHasRoomUntilItGrows` failed once on busy CPUs. By reading, a stream that no worker has begun by its commit counts as no load, so the test now waits for the worker. A periodic review could also forget a load before it was handled.
 `TestUnexpectedSeedFailsRun` deleted rows on a store under load, and apply once terminated that session as a blocker. The test now pauses the replica for the delete.
+`TestLaggingReplicaReleasesTheSnapshotOfACopy` failed once because its paused relay still sent a commit, as the logs' times show. `SIGSTOP` takes effect only when the receiving thread runs, so `Node.Signal` now waits for that, in every test.
 
 The first four causes were found by reading, and the failures were not provoked again. The fixes cost nothing in the product.

@@ -101,13 +101,30 @@ func (n *Node) Exited() <-chan struct{} { return n.getProcess().exited }
 // IsRunning reports whether the node's process exists. A paused process counts as running.
 func (n *Node) IsRunning() bool { return n.getProcess().isRunning() }
 
-// Signal sends a signal to the node's process, and not to its store.
+// Signal sends a signal to the node's process, and not to its store. It waits for the effect of SIGSTOP.
 func (n *Node) Signal(signal syscall.Signal) error {
 	run := n.getProcess()
 	if !run.isRunning() {
 		return fmt.Errorf("signal %s: %w", n.Name, os.ErrProcessDone)
 	}
-	return run.Signal(signal)
+	if err := run.Signal(signal); err != nil || signal != syscall.SIGSTOP {
+		return err
+	}
+	// All threads keep running until the one that receives the signal gets a CPU.
+	for deadline := time.Now().Add(stopTimeout); run.isRunning() && !run.hasStoppedThread(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%s did not stop within %s of SIGSTOP", n.Name, stopTimeout)
+		}
+	}
+	return nil
+}
+
+func (p *process) hasStoppedThread() bool {
+	threads, _ := procfs.AllThreads(p.Pid) // Fails if it has just exited.
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && strings.EqualFold(stat.State, "T")
+	})
 }
 
 // Stop sends SIGTERM and waits for the exit. It returns an error if the exit is not clean, and
