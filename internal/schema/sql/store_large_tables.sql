@@ -10,8 +10,12 @@ CREATE OR REPLACE FUNCTION slipstream.add_indexed_bytes(kind text, byte_count bi
 $$;
 
 -- The limit falls once the transaction has built many lookup indexes, as for the partitions of one table.
+CREATE OR REPLACE FUNCTION slipstream.get_lookup_build_limit() RETURNS integer LANGUAGE sql AS $$
+    SELECT CASE WHEN slipstream.get_indexed_bytes('lookup') < 64 << 20 THEN 32 << 20 ELSE 1 << 20 END
+$$;
+
 CREATE OR REPLACE FUNCTION slipstream.is_large(relation_oid oid) RETURNS boolean LANGUAGE sql AS $$
-    SELECT pg_table_size(relation_oid) > CASE WHEN slipstream.get_indexed_bytes('lookup') < 64 << 20 THEN 32 << 20 ELSE 1 << 20 END
+    SELECT pg_table_size(relation_oid) > slipstream.get_lookup_build_limit()
 $$;
 
 -- Whether this transaction may build an index other than a lookup index. The table's size counts cost_factor times against
@@ -67,7 +71,18 @@ CREATE OR REPLACE FUNCTION slipstream.create_lookup_index(statement text, table_
 BEGIN
     IF slipstream.is_large(table_oid) THEN
         PERFORM slipstream.execute_without_rows(statement, ARRAY[table_oid::regclass]);
-        PERFORM slipstream.record_unfilled_index(index_oid) FROM slipstream.list_empty_lookup_indexes(table_oid) index_oid;
+        -- An index on fixed-length columns reads no TOAST. After an unfilled index of this transaction, apply may have deferred rows.
+        IF pg_relation_size(table_oid) <= slipstream.get_lookup_build_limit()
+            AND NOT EXISTS (SELECT FROM slipstream.unfilled_index WHERE age(xmin) <= 0)
+            AND NOT EXISTS (SELECT FROM slipstream.list_empty_lookup_indexes(table_oid) index_oid JOIN pg_index ON indexrelid = index_oid
+                WHERE indexprs IS NOT NULL OR indpred IS NOT NULL
+                    OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_oid AND attnum = ANY (indkey) AND attlen < 0))
+        THEN
+            PERFORM slipstream.fill_lookup_index(table_oid);
+            PERFORM slipstream.add_indexed_bytes('lookup', pg_relation_size(table_oid));
+        ELSE
+            PERFORM slipstream.record_unfilled_index(index_oid) FROM slipstream.list_empty_lookup_indexes(table_oid) index_oid;
+        END IF;
     ELSE
         EXECUTE statement;
         PERFORM slipstream.add_indexed_bytes('lookup', pg_table_size(table_oid));
