@@ -32,8 +32,8 @@ type columnStorage struct {
 	OtherFields string
 	// IsRebuilt is set by an audit if the writer of the row has also written those of the table's indexes.
 	IsRebuilt bool
-	// PrecedesRewrite is set by an audit if that writer has written the table's pg_class row later. A conversion
-	// clears atthasmissing before it rewrites the table, and the other commands afterwards.
+	// PrecedesRewrite is set by an audit if that writer has written the table's pg_class row later, and no index's earlier.
+	// A conversion clears atthasmissing before it rewrites the table, and the other commands afterwards.
 	PrecedesRewrite bool
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 )
 
 // The store builds an index from its stored text at any later time, but the primary does not describe an index again when an object
@@ -13,24 +14,61 @@ import (
 // runWithIndexTexts runs rename, which changes o's name or schema, and updates the text of the indexes that name o.
 func (r *reconciler) runWithIndexTexts(ctx context.Context, o *object, rename func() error) error {
 	indexes, err := r.loadIndexesNaming(ctx, o)
-	var parsed []*object
-	for _, index := range indexes {
-		failure, err := r.attempt(ctx, func() error { return r.createIndexProbe(ctx, index) })
+	if err != nil {
+		return err
+	}
+	probes, err := r.groupIndexTexts(ctx, indexes)
+	var parsed []*indexProbe
+	for _, probe := range probes {
+		failure, err := r.attempt(ctx, func() error { return r.createIndexProbe(ctx, probe.table, probe.indexes[0]) })
 		if err != nil {
 			return err
 		} else if failure == "" {
-			parsed = append(parsed, index)
+			parsed = append(parsed, probe)
 		}
 	}
 	if err == nil {
 		err = rename()
 	}
-	for _, index := range parsed {
+	for _, probe := range parsed {
 		if err == nil {
-			err = r.deparseIndexProbe(ctx, index)
+			err = r.deparseIndexProbe(ctx, probe.indexes)
 		}
 	}
 	return err
+}
+
+// indexProbe has indexes with equal text and bindings on tables with equal columns, such as partitions. table is that of the first.
+type indexProbe struct {
+	table   *object
+	indexes []*object
+}
+
+// groupIndexTexts omits the indexes whose table the store lacks, and those whose text the payload replaces.
+func (r *reconciler) groupIndexTexts(ctx context.Context, indexes []*object) ([]*indexProbe, error) {
+	var probes []*indexProbe
+	probesByKey := map[string]*indexProbe{}
+	for _, index := range indexes {
+		table, err := r.findCreated(ctx, classRelation, index.parent)
+		if err != nil {
+			return nil, err
+		} else if table == nil || index.received["body"] != nil {
+			continue
+		}
+		columns, err := queryValue[string](ctx, r.conn, `SELECT ARRAY(SELECT (attname, atttypid, atttypmod, attcollation)::text
+			FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum)::text`, table.storeOID)
+		if err != nil {
+			return nil, err
+		}
+		bindings := slices.DeleteFunc(slices.Clone(index.Bindings), func(b binding) bool { return b.Class == classColumn && b.OID == table.OID })
+		key := fmt.Sprintf("%q %q %q %#v", index.Body, index.Expressions, columns, bindings)
+		if probesByKey[key] == nil {
+			probesByKey[key] = &indexProbe{table: table}
+			probes = append(probes, probesByKey[key])
+		}
+		probesByKey[key].indexes = append(probesByKey[key].indexes, index)
+	}
+	return probes, nil
 }
 
 // loadIndexesNaming returns at least the indexes whose stored text names o. Operator classes and the collations of columns have no bindings.
@@ -46,11 +84,7 @@ func (r *reconciler) loadIndexesNaming(ctx context.Context, o *object) ([]*objec
 
 func getIndexProbeName(index *object) string { return fmt.Sprint("slipstream.index_probe_", index.OID) }
 
-func (r *reconciler) createIndexProbe(ctx context.Context, index *object) error {
-	table, err := r.findCreated(ctx, classRelation, index.parent)
-	if table == nil || index.received["body"] != nil {
-		return cmp.Or[error](err, unsupportedError("its stored text is not needed"))
-	}
+func (r *reconciler) createIndexProbe(ctx context.Context, table, index *object) error {
 	tableName, err := r.getRelationName(ctx, table.storeOID)
 	if err != nil {
 		return err
@@ -67,16 +101,20 @@ func (r *reconciler) createIndexProbe(ctx context.Context, index *object) error 
 	})
 }
 
-func (r *reconciler) deparseIndexProbe(ctx context.Context, index *object) error {
-	probe := getIndexProbeName(index)
+func (r *reconciler) deparseIndexProbe(ctx context.Context, indexes []*object) error {
+	probe := getIndexProbeName(indexes[0])
 	encoded, err := queryValue[[]byte](ctx, r.conn, `SELECT jsonb_build_object('body', slipstream.get_index_body(indexrelid, indrelid),
 		'expressions', slipstream.get_index_expressions(i))::text FROM pg_index i WHERE indrelid = $1::text::regclass`, probe)
 	var text fields
 	if err = cmp.Or(err, decodeJSON(encoded, &text)); err != nil {
 		return err
 	}
-	maps.Copy(index.fields, text)
-	index.definition, err = index.fields.decode()
-	index.dirty = true
-	return cmp.Or(err, r.exec(ctx, "DROP TABLE %s", probe))
+	for _, index := range indexes {
+		maps.Copy(index.fields, text)
+		if index.definition, err = index.fields.decode(); err != nil {
+			return err
+		}
+		index.dirty = true
+	}
+	return r.exec(ctx, "DROP TABLE %s", probe)
 }

@@ -69,8 +69,10 @@ BEGIN
                     'storage', slipstream.describe_storage(attrelid, xmin, atthasmissing, attinhcount, attacl) || jsonb_build_object('isRebuilt', coalesce(
                         (SELECT bool_or((SELECT xmin FROM pg_class WHERE oid = indexrelid) = a.xmin) FROM pg_index WHERE indrelid = attrelid),
                         (SELECT xmin = a.xmin FROM pg_class WHERE oid = attrelid)),
-                        'precedesRewrite', (SELECT xmin = a.xmin AND cmin::text::bigint > a.cmin::text::bigint FROM pg_class WHERE oid = attrelid)))
-            FROM pg_attribute a WHERE attnum > 0
+                        'precedesRewrite', (SELECT xmin = a.xmin AND cmin::text::bigint > a.cmin::text::bigint FROM pg_class WHERE oid = attrelid)
+                            AND (SELECT bool_or((SELECT xmin = a.xmin AND cmin::text::bigint < a.cmin::text::bigint FROM pg_class WHERE oid = indexrelid))
+                                FROM pg_index WHERE indrelid = attrelid) IS NOT TRUE))
+            FROM pg_attribute a WHERE attnum > 0 AND attrelid NOT IN (SELECT oid FROM pg_class WHERE relpersistence = 't')
         UNION ALL SELECT 'link', tableoid, xmin, inhrelid, inhparent::bigint, inhparent,
                 (SELECT relnamespace FROM pg_class WHERE oid = inhrelid AND relkind NOT IN ('i', 'I')),
                 jsonb_build_object('version', slipstream.hash_bound(inhrelid)), NULL::jsonb
@@ -103,7 +105,7 @@ BEGIN
         -- OIDs 12 and 13 are the languages internal and C.
         UNION ALL SELECT 'function', tableoid, xmin, oid, 0::bigint, 0::oid, pronamespace, jsonb_build_object('name', proname, 'schema', pronamespace::bigint)
                     || CASE WHEN slipstream.is_extension_member('pg_proc', oid) THEN '{}' ELSE jsonb_build_object('version', slipstream.hash_function(pg_proc),
-                        'source', CASE WHEN prolang NOT IN (12, 13) THEN prosrc END) END,
+                        'source', CASE WHEN prolang NOT IN (12, 13) THEN prosrc END) || slipstream.describe_aggregate_version(oid) END,
                 jsonb_build_object('owner', proowner::bigint, 'privileges', slipstream.describe_privileges(proacl))
             FROM pg_proc
         UNION ALL SELECT 'extension', tableoid, xmin, oid, 0::bigint, 0::oid, extnamespace,

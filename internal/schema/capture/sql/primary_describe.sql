@@ -206,7 +206,7 @@ BEGIN
     WHEN 'function' THEN RETURN QUERY
         -- An extension's function is described only to carry privileges that differ from the default, or the owner that it runs as.
         SELECT slipstream.make_entry('set', class, p.oid, 0, 0::oid, slipstream.describe_name(proname, pronamespace, proowner)
-            || slipstream.describe_bindings('pg_proc', p.oid, 0)
+            || slipstream.describe_bindings('pg_proc', p.oid, 0) || slipstream.describe_aggregate_version(p.oid)
             || jsonb_build_object('privileges', slipstream.describe_privileges(proacl), 'member', is_member,
                 'signature', p.oid::regprocedure::text, 'create', slipstream.get_create_statement(class, p.oid),
                 'kind', prokind, 'version', slipstream.hash_function(p),

@@ -37,5 +37,9 @@ CREATE OR REPLACE FUNCTION slipstream.describe_xml_constants(tree text) RETURNS 
 BEGIN
     RETURN to_jsonb(ARRAY(
         SELECT jsonb_build_object('class', 'constants', 'name', encode(sha256(string_agg(DISTINCT sha256(content), '' ORDER BY sha256(content))), 'hex'))
-        FROM slipstream.list_xml_constants(tree) HAVING bool_or(position('<?xml' IN content) > 0 OR position(decode('0a', 'hex') IN content) > 0)));
+        -- The header of a composite value or an array has a type's OID, which differs on a store.
+        FROM (SELECT CASE (SELECT typcategory FROM pg_type WHERE oid = type_oid)
+                WHEN 'C' THEN overlay(content PLACING int4send(0) FROM 5) WHEN 'A' THEN overlay(content PLACING int4send(0) FROM 9) ELSE content END
+            FROM slipstream.list_xml_constants(tree)) c(content)
+        HAVING bool_or(position('<?xml' IN content) > 0 OR position(decode('0a', 'hex') IN content) > 0)));
 END $$;
