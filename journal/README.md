@@ -92,10 +92,12 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A base image kept a zeroed page](damage-in-image.md)
 - [A box with inverted corners had another value on replicas](inverted-box.md)
 - [A cached plan missed a partition's guard](cached-plan-misses-guard.md)
+- [A call that set a session's demand failed its transaction](session-demand-of-first-call.md)
 - [A cancel request was lost between statements](lost-cancel-request.md)
 - [A catch-up waited for the copy of another table](catch-up-behind-copy.md)
 - [A change without event triggers left old answers fresh](untriggered-change-served-as-fresh.md)
 - [A client logged in with another role's password in a LATIN1 database](login-name-encoding.md)
+- [A composite constant with xml was refused](xml-in-composite-constant.md)
 - [A composite type that changed beside an uncommitted user gave wrong values](row-type-change-beside-new-user.md)
 - [A concurrent refresh during a copy was lost with relays of both sources](refresh-during-copy-with-mixed-sources.md)
 - [A default operator class was ignored for computed values](default-operator-class-on-computed-values.md)
@@ -104,12 +106,15 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A failing image counted as healthy](failing-image-reported-healthy.md)
 - [A file that SET TABLESPACE had copied was taken for a load](tablespace-move-taken-for-load.md)
 - [A first query with large messages was not repeated](large-first-query.md)
+- [A function that sets client_min_messages was refused beside the word xmin](quiet-function-beside-xmin.md)
+- [A function with a handler was refused for a demand that it did not make](untaken-demand-beside-handler.md)
 - [A function's demand was guessed from words](function-demand-by-words.md)
 - [A function's error came from a snapshot that missed its demand](error-from-stale-snapshot.md)
 - [A function's repeated `min_lsn` was not confirmed](min-lsn-reassigned-in-function.md)
 - [A generated column on `ll_to_earth` refused its table](extension-function-needs-search-path.md)
 - [A geography column with another SRID than 4326 was refused](type-modifier-needs-extension-table.md)
 - [A GRANT on a built-in function forced a seed](grant-on-replaced-builtin.md)
+- [A grant to a built-in role applied to an older snapshot](grant-to-builtin-role.md)
 - [A keyless table was scanned once for each deleted row](keyless-row-lookup.md)
 - [A later demand counted from the wrong time](later-demand.md)
 - [A local value hid a session's new demand](session-demand-under-local-value.md)
@@ -117,6 +122,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A member of pg_write_all_data made every replica seed](writes-to-capture-tables.md)
 - [A misconfiguration deleted an intact store](misconfiguration-deleted-store.md)
 - [A new grant or definition applied to an older snapshot](additions-on-old-snapshots.md)
+- [A new partition beside a change of a type forced a seed](partition-beside-type-change.md)
 - [A new type of a generated column made replicas compute its old values again](generated-column-type-change.md)
 - [A node did not recover from the removal of its own directories](removed-directories.md)
 - [A password change between two relays' upgrades never reached replicas](password-change-during-upgrade.md)
@@ -129,6 +135,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A relay repaired in the middle of a restore](restore-with-inserts.md)
 - [A relay's restart beside a gap caused a seed](gap-during-relay-restart.md)
 - [A rename during a seed left tables refused](rename-during-seed.md)
+- [A rename stalled apply if many indexes named the object](rename-with-many-indexes.md)
 - [A renamed database kept its old name on replicas](renamed-database.md)
 - [A replaced `_RETURN` rule was not captured](replaced-view-rule.md)
 - [A replica forgot that its store was wrong](forgotten-wrong-store.md)
@@ -136,10 +143,13 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A restart lost a requested resync](resync-lost-in-memory.md)
 - [A restore by sections failed](restore-by-sections.md)
 - [A restored primary went unnoticed](restored-primary.md)
+- [A REVOKE that awaited a synchronous standby was reordered](revoke-awaiting-standby.md)
 - [A revoked built-in function failed unrelated queries](verification-privileges.md)
 - [A running relay's slot was dropped or taken](slot-ownership.md)
 - [A savepoint in another database stopped a new decoder](savepoint-in-other-database.md)
+- [A schema change missed a description that another session was updating](description-missed-during-update.md)
 - [A second crash destroyed a store in memory](second-crash-in-memory.md)
+- [A seed failed if a table's owner could not plan its index](owner-cannot-plan.md)
 - [A seed from a peer of a newer version lost views](seed-from-newer-peer.md)
 - [A seed made a migration the victim of a deadlock](seed-deadlocks-migration.md)
 - [A separate Parse used stale definitions](separate-parse.md)
@@ -157,19 +167,23 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A typed table lost its type](typed-table.md)
 - [A view that grouped by a new primary key was refused permanently](grouping-by-unbuilt-key.md)
 - [A WITH HOLD cursor escaped all checks](held-cursor-checks.md)
+- [A word in a comment prevented the repetition of a query](words-taken-for-commands.md)
 - [ADD COLUMN of a domain filled old rows differently on replicas](domain-column-in-old-rows.md)
 - [Aggregates lost their moving-aggregate mode](moving-aggregate.md)
 - [ALTER DATABASE ... SET role stopped the relay](database-role-default.md)
 - [Altering a composite type that a foreign table used forced a seed](row-type-in-foreign-table.md)
 - [An aggregate of `(*)` was missing on replicas](aggregate-without-arguments.md)
+- [An aggregate replaced without event triggers kept its definition](aggregate-replaced-without-triggers.md)
 - [An edit that the primary had not loaded was followed](unloaded-settings.md)
 - [An enum that one transaction created, extended and used forced a seed](new-label-of-new-enum.md)
 - [An exception handler hid a guard's error](caught-guard-error.md)
 - [An extension's script was described before it had finished](extension-script-described-too-early.md)
 - [An imported snapshot bypassed a guard](imported-snapshot-plan.md)
 - [An index on a part of a composite key made apply quadratic](composite-key-lookup.md)
+- [An index on an enum value prevented seeds without a superuser](enum-as-user-code.md)
 - [An index that only the store evaluates forced a seed](failing-index-expressions.md)
 - [An index that was left to a catch-up was never filled](unfilled-key-indexes.md)
+- [An integer key on a table with much TOAST led to a copy](key-on-toasted-table.md)
 - [An object was lost if it reused the name of one that was dropped without capture](name-reused-after-uncaptured-drop.md)
 - [An old default kept the labels and attributes of the relay's first start](old-default-with-changed-type.md)
 - [An open transaction locked the publication](publication-lock.md)
@@ -178,6 +192,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [ANALYZE hid the indexes of partitioned tables](analyze-hid-partitioned-indexes.md)
 - [Apply kept the table definitions of a replaced store](definitions-of-replaced-store.md)
 - [Bad values gave exit status 1](exit-status-of-bad-values.md)
+- [CLUSTER and GRANT in one transaction caused a copy](cluster-then-grant.md)
 - [Comments that `LIKE` copied were not captured](comments-copied-by-like.md)
 - [Commits after a change of an event trigger were visible](commits-after-event-trigger-change.md)
 - [Computed SQL escaped the checks by name](computed-names.md)
@@ -205,6 +220,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [On pgoutput, a revoked role read rows that were written later](role-order-on-pgoutput.md)
 - [One idle reader kept a table unreadable for all](reader-blocks-catch-up.md)
 - [One lost file discarded an intact image](lost-file-discarded-image.md)
+- [One start with an address of a promoted clone disabled a replica for good](promoted-clone.md)
 - [One value that the store cannot receive stopped the whole replica](unreceivable-values.md)
 - [Operator commands missed replicas that were not subscribed](replicas-missing-from-commands.md)
 - [Pending rows with a costly index stalled all tables](slow-pending-rows.md)
@@ -222,13 +238,18 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [SJIS hid names from the gateway](multibyte-client-encoding.md)
 - [Some key types and collations made each update force a seed](key-comparison-types.md)
 - [Teardown left the publication](teardown-without-schema.md)
+- [Temporary tables delayed heartbeats](audit-of-temporary-columns.md)
 - [Tests that failed now and then](flaky-tests.md)
+- [The capture's locks made a user's write a deadlock victim](role-catalog-deadlock.md)
 - [The fallback for equal keys divided a shadow table's rows in two ways](equal-keys-beside-shadow-table.md)
 - [The gateway misjudged whether max_staleness was stated](stated-staleness.md)
 - [The gateway repeated or continued work that no rollback undoes](lasting-effects.md)
+- [The limit on row statements cancelled a backlog of small commits](row-limit-for-batches.md)
 - [The reader's password showed in pg_stat_statements](reader-password-in-statistics.md)
 - [The rename of a function made replicas lose its indexes](index-text-after-rename.md)
 - [The shadow table of a rewrite compared keys with their old collation](shadow-table-with-old-collation.md)
+- [The trace slowed EXECUTE with large values](trace-of-large-parameters.md)
+- [The trace's message level stayed in the session](trace-message-level.md)
 - [The WAL decoder needed two walsenders](second-walsender.md)
 - [The watchdog never ended a busy statement](row-statement-limit.md)
 - [The word "prepare" exhausted a session limit](word-prepare.md)
@@ -237,5 +258,6 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Unpublished rows preceded the error of an isolation reset](rows-before-snapshot-check.md)
 - [VACUUM FULL of a catalog beside a savepoint stopped the decoder](catalog-rewrite-beside-savepoint.md)
 - [verify passed on differing definitions](verify-definition-details.md)
+- [verify reported a view with an outer NATURAL JOIN](verify-natural-join.md)
 - [verify waited for an engine that had ended](verify-after-apply-restart.md)
 - [What the fixes after 76adb19 cost on the main path](cost-of-fixes.md)
