@@ -174,8 +174,9 @@ func (i *traitIndex) refineStaticTraits(query *statement.Statement, found traits
 	if found&(hidesCalls|hidesTrace) == hidesCalls && found&i.traceableDemands != 0 {
 		found |= hasUnknownPlan
 	}
-	// The store reports the query's own tree before any function runs.
-	if found&readsUnreplicatedData != 0 && query.Command != statement.CommandDo && !i.hasDefinitionWithTrait(query.Words, readsUnreplicatedData) {
+	// The store reports the query's own tree before any function runs, except that EXECUTE first evaluates its arguments.
+	if found&readsUnreplicatedData != 0 && query.Command != statement.CommandDo && query.Command != statement.CommandExecute &&
+		!i.hasDefinitionWithTrait(query.Words, readsUnreplicatedData) {
 		found &^= hidesTrace
 	}
 	return found
