@@ -11,6 +11,7 @@ makes a table ready that was refused for them.
 
 **Tests.** `TestRowsDoNotPassTypeChanges` (`generated_*`) and `TestTypeChangesCopyOnlyAffectedTables` (`generated_*`).
 
-**Cost.** Widening a generated `varchar(n)` copies its table if a value has n characters, because the old type can have cut trailing spaces.
+**Cost.** Widening a generated `varchar(n)` copies its table if the expression gives more than n characters for a row, because the old type has then cut trailing spaces.
+The first fix copied it for any value of n characters, which a tester reported as needless (`generated_full_varchar`).
 A table above 32 MiB is copied without that search, which would delay apply. A table that has rounded values is refused
 until they are computed again on the primary.

@@ -13,5 +13,5 @@ Any other definition with one makes replicas seed, as for enums.
 
 **Tests.** `TestTypeChangesCopyOnlyAffectedTables`, and `composite_during_load` and `composite_during_reload` of `TestRowsDoNotPassTypeChanges`.
 
-**Cost.** Once a composite type has been altered, each load of a table that contains it is copied from the primary or a peer, where it caught up from the log.
+**Cost.** Once a composite type had been altered, each load of a table that contains it was copied, until a [later fix](load-after-composite-change.md).
 Each schema change runs more queries. Replaying 300 `ADD COLUMN` commits took 1.57 s instead of 1.30 s (one run each, on a busy machine, with this round's other changes).

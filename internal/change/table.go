@@ -29,6 +29,8 @@ type TableEffect struct {
 	Table TableID
 	// Key is set with LoadEnded. It has the indexes of the key columns in a tuple.
 	Key []int
+	// HasCheckedRowTypes is set with LoadBegun if the source ends the load only while its row types are unchanged.
+	HasCheckedRowTypes bool
 }
 
 // TableAction is a step that a replica adds to the pending changes of a transaction. No log has one.
@@ -37,6 +39,8 @@ type TableAction struct {
 	// ReplacesRows gives the table the rows of the shadow table Shadow, or no rows if that is empty. IsLoad is set if they follow LoadBegun.
 	ReplacesRows, IsLoad bool
 	Shadow               string
+	// HasCheckedRowTypes is that of the load's TableEffect.
+	HasCheckedRowTypes bool `json:",omitempty"`
 	// LacksRows is set if the commit omits later row changes of the table.
 	LacksRows bool
 	// CatchUpFrom, unless it is zero, is the position of the commit. The table may then catch up from there, where it would otherwise be copied.

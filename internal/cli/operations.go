@@ -29,8 +29,8 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify [TABLE...] {--admin-url URL | --data-dir DIR}",
 		Short: "Compare replicas with the primary, and name the keys and definitions that differ",
 		Long: `Compares each replica's rows, definitions, access rules and settings with the primary's at one position, while both
-keep running. It reads the tables on the primary once for each replica. The exit status is 1 if anything that readers can
-use differs or could not be compared, or if a named table is not replicated.`,
+keep running. It reads the tables on the primary once for each replica, and again to name the keys of one that differs.
+The exit status is 1 if anything that readers can use differs or could not be compared, or if a named table is not replicated.`,
 	})
 }
 

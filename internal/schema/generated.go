@@ -81,7 +81,7 @@ func (r *reconciler) mayHaveRows(ctx context.Context, table *object) (bool, erro
 }
 
 // mayChangeGeneratedValues reports whether the new type of a generated column can compute other values than the leaf table has.
-// varchar(n) cuts trailing spaces only from values that then have n characters. A large table is not searched for one, because apply would wait.
+// varchar(n) cuts trailing spaces only from results that have more than n characters. A large table is not searched for one, because apply would wait.
 func (r *reconciler) mayChangeGeneratedValues(ctx context.Context, table, column *object) (bool, error) {
 	before, after := column.previous.Type, column.Type
 	isWiderVarchar := before.ID == pgtype.VarcharOID && (after.ID == pgtype.VarcharOID || after.ID == pgtype.TextOID) &&
@@ -96,9 +96,21 @@ func (r *reconciler) mayChangeGeneratedValues(ctx context.Context, table, column
 	if err != nil {
 		return false, err
 	}
+	// Deparsing omits the implicit cast to the column's type.
+	expressions, err := queryRows(ctx, r.conn, pgx.RowTo[string],
+		"SELECT pg_get_expr(adbin, adrelid) FROM "+storedExpressionsSQL+" WHERE adrelid = $1 AND attname = $2", table.storeOID, column.Name)
+	if len(expressions) == 0 {
+		return true, err
+	}
 	const headerBytes = 4 // The modifier of varchar includes them.
-	return queryValue[bool](ctx, r.conn, fmt.Sprintf("SELECT CASE WHEN slipstream.is_large($1) THEN true ELSE EXISTS (SELECT FROM ONLY %s WHERE length(%s::text) = $2) END",
-		name, quoteIdentifier(column.Name)), table.storeOID, before.Modifier-headerBytes)
+	var hasCutValue bool
+	failure, err := r.attempt(ctx, func() (err error) {
+		hasCutValue, err = queryValue[bool](ctx, r.conn, fmt.Sprintf(`SELECT CASE WHEN slipstream.is_large($1) THEN true
+			ELSE EXISTS (SELECT FROM ONLY %s WHERE CASE WHEN length(%s::text) = $2 THEN length((%s)::varchar) > $2 END) END`,
+			name, quoteIdentifier(column.Name), expressions[0]), table.storeOID, before.Modifier-headerBytes)
+		return err
+	})
+	return hasCutValue || failure != "", err
 }
 
 // keepsGeneratedValues reports whether the column's new type computes what converting the values of its previous type gives.

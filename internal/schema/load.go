@@ -19,13 +19,17 @@ type LoadColumn struct {
 	// TypeID is an OID of the primary, and TypeSchema and TypeName name that type.
 	TypeID               uint32
 	TypeSchema, TypeName string
+	// RowTypeDigest changes with the attributes of the row types that the type contains, and the source then does not confirm the load.
+	// It is zero if there are none, and from a relay of release 76adb19.
+	RowTypeDigest uint32 `json:",omitempty"`
 }
 
 // EncodeLoadBegin returns the Payload of the change.OpSchema that precedes the first row of a load.
 func EncodeLoadBegin(table change.TableID, columns []LoadColumn) []byte {
 	widened := make([]LoadColumn, len(columns))
 	for index, column := range columns {
-		widened[index] = LoadColumn{column.Number, sqltext.WidenBytes(column.Name), column.TypeID, sqltext.WidenBytes(column.TypeSchema), sqltext.WidenBytes(column.TypeName)}
+		column.Name, column.TypeSchema, column.TypeName = sqltext.WidenBytes(column.Name), sqltext.WidenBytes(column.TypeSchema), sqltext.WidenBytes(column.TypeName)
+		widened[index] = column
 	}
 	encoded, _ := json.Marshal(widened) // It has no field that can fail.
 	return encodeEvents(encodeEvent(classLoad, uint32(table), fields{"loadColumns": narrowText(string(encoded))}))

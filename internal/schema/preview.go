@@ -171,7 +171,8 @@ func (b *previewBuilder) addEntry(ctx context.Context, e *entry) error {
 		b.addEffect(change.TableEmptied, e.OID)
 	case classLoad:
 		b.editDraft(e.OID).loadColumns = described.LoadColumns
-		b.addEffect(change.LoadBegun, e.OID)
+		b.effects = append(b.effects, change.TableEffect{Kind: change.LoadBegun, Table: change.TableID(e.OID),
+			HasCheckedRowTypes: slices.ContainsFunc(described.LoadColumns, func(column LoadColumn) bool { return column.RowTypeDigest != 0 })})
 	case classLoaded:
 		return b.endLoad(ctx, e.OID)
 	case classIndex:

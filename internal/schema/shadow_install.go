@@ -99,10 +99,11 @@ func (i *shadowInstaller) completesTable(ctx context.Context) (bool, error) {
 		WHERE label.class = 'label' AND label.writer <> label.creator AND enum.store_oid IN (TABLE contained)
 	) AND NOT EXISTS (
 		SELECT FROM slipstream.object WHERE `+typeWriterSQL+` > 0 AND CASE class
-			WHEN 'relation' THEN store_oid = ANY (ARRAY(SELECT typrelid FROM pg_type JOIN contained USING (oid)))
+			WHEN 'relation' THEN $3 AND store_oid = ANY (ARRAY(SELECT typrelid FROM pg_type JOIN contained USING (oid)))
 			ELSE NOT $2 AND EXISTS (SELECT FROM `+storedExpressionsSQL+`
 				WHERE adrelid = $1 AND slipstream.uses_text_search(adbin::text, slipstream.add_text_search_users(ARRAY[store_oid]))) END)`,
-		i.table.StoreOID, i.action.IsLoad && !i.action.LacksRows) // The shadow table of a load has the primary's generated values.
+		i.table.StoreOID, i.action.IsLoad && !i.action.LacksRows, // The shadow table of a load has the primary's generated values.
+		i.action.IsLoad && !i.action.HasCheckedRowTypes) // typechange.go covers the rows of a table that is already described.
 }
 
 func (i *shadowInstaller) replaceRows(ctx context.Context) error {

@@ -63,6 +63,7 @@ func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
 		{"generated_rounding", createTax, "ALTER TABLE u ALTER tax TYPE numeric", "", []string{"u"}},
 		{"generated_same_scale", createTax, "ALTER TABLE u ALTER tax TYPE numeric(12,2)", "", nil},
 		{"generated_wider_varchar", createLabel + "('ab')", "ALTER TABLE u ALTER label TYPE varchar(9); ALTER TABLE u ALTER label TYPE text", "", nil},
+		{"generated_full_varchar", createLabel + "('abc'), ('ab ')", "ALTER TABLE u ALTER label TYPE varchar(9)", "", nil},
 		{"generated_cut_spaces", createLabel + "('ab   ')", "ALTER TABLE u ALTER label TYPE varchar(9); UPDATE u SET name = name", "", []string{"u"}},
 		{"foreign_table", "CREATE FOREIGN TABLE archived (total price, old t[]) SERVER archive",
 			"ALTER TYPE price ALTER ATTRIBUTE net TYPE bigint; ALTER TABLE t ALTER id TYPE bigint", "", []string{"t"}},

@@ -22,10 +22,11 @@ const (
 	filledRowIndex
 )
 
-// describeRowIndexSQL returns the columns of the index $1, and whether its table $2 is large in every transaction, as slipstream.is_large defines it.
+// describeRowIndexSQL returns the columns of the index $1, and whether its table $2 can be large in any transaction, as slipstream.is_large defines it.
+// A new index of such a table can stay empty, which makes the table unreadable.
 const describeRowIndexSQL = `
 SELECT ARRAY(SELECT attname::text FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
-	WHERE classid = 'pg_class'::regclass AND objid = to_regclass($1)), CASE WHEN $2::oid <> 0 THEN pg_table_size($2) > 32 << 20 ELSE false END`
+	WHERE classid = 'pg_class'::regclass AND objid = to_regclass($1)), CASE WHEN $2::oid <> 0 THEN pg_table_size($2) > 1 << 20 ELSE false END`
 
 // updateRowIndex keeps an index on the hash of a keyless table's rows. Without it, each deleted or updated row would cost
 // a scan of the table. A large table keeps an index that lacks its newer columns.

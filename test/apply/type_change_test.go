@@ -50,6 +50,18 @@ func TestRowsDoNotPassTypeChanges(t *testing.T) {
 			s.exec(replaceAttribute)
 			continueLoad("ALTER TABLE loaded ADD PRIMARY KEY (id); COMMIT")
 		}},
+		{"nested_composite_during_load", createPrice + "CREATE DOMAIN prices AS price[]; CREATE TYPE offer AS (prices prices)", func(s *scenario) {
+			s.mayCopyTables = true
+			continueLoad := s.begin("CREATE TABLE loaded AS SELECT 1 AS id, ROW(ARRAY[(100, 119)::price])::offer AS offer")
+			s.exec(replaceAttribute)
+			continueLoad("ALTER TABLE loaded ADD PRIMARY KEY (id); COMMIT")
+		}},
+		{"composite_after_load", createPrice + "CREATE TABLE rewritten (id int PRIMARY KEY, total price); INSERT INTO rewritten VALUES (1, (100, 119))", func(s *scenario) {
+			s.mayCopyTables = true
+			continueLoad := s.begin("CREATE TABLE loaded AS TABLE rewritten; ALTER TABLE loaded ADD PRIMARY KEY (id); ALTER TABLE rewritten ALTER id TYPE bigint")
+			s.exec(replaceAttribute)
+			continueLoad("COMMIT")
+		}},
 		{"text_search_during_load", createConfiguration + "CREATE INDEX ON items (to_tsvector('site', body))", func(s *scenario) {
 			s.mayCopyTables = true
 			continueLoad := s.begin("TRUNCATE items; INSERT INTO items SELECT id, 'running dogs ' || id FROM generate_series(1, 30000) id;" + pad)

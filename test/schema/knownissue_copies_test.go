@@ -31,7 +31,7 @@ func TestKnownNeedlessCopies(t *testing.T) {
 		}
 		return nil
 	}
-	testsupport.ExpectKnownIssue(t, issue, "tag was copied", checkNoCopy("tag", "ALTER TABLE tag ALTER label TYPE varchar(9)"))
+	testsupport.RequireNoError(t, checkNoCopy("tag", "ALTER TABLE tag ALTER label TYPE varchar(9)"))
 	testsupport.RequireNoError(t, checkNoCopy("tag", "ALTER TABLE tag ALTER label TYPE varchar(10)"))
 	if c.GetRelayStatus(t, 0).Source == "wal" { // Only the WAL decoder delivers the rows of a load without a key.
 		const loadSQL = `TRUNCATE loaded; ALTER TABLE loaded DROP CONSTRAINT loaded_pkey;
@@ -39,7 +39,7 @@ func TestKnownNeedlessCopies(t *testing.T) {
 		testsupport.RequireNoError(t, checkNoCopy("loaded", loadSQL))
 		c.ExecPrimary(t, "ALTER TYPE pair DROP ATTRIBUTE b, ADD ATTRIBUTE c int")
 		c.CompareTables(t)
-		testsupport.ExpectKnownIssue(t, issue, "loaded was copied", checkNoCopy("loaded", loadSQL))
+		testsupport.RequireNoError(t, checkNoCopy("loaded", loadSQL))
 	}
 	for id := range 2 {
 		testsupport.ExpectKnownIssue(t, issue, "signature was copied", checkNoCopy("signature", fmt.Sprintf("INSERT INTO signature VALUES (%d, '')", id)))

@@ -62,7 +62,8 @@ type tableState struct {
 	// shadow can be nil for a load, all of whose rows then overflow.
 	shadow *rowset.Table
 	// isLoad is set from change.LoadBegun on, and isLoading until change.LoadEnded.
-	isLoad, isLoading bool
+	isLoad, isLoading  bool
+	hasCheckedRowTypes bool
 	// An overflow is the pending rows of a shadowed table, which the commit always omits. overflows is set if every further row joins it.
 	overflows, hasOverflow bool
 }
@@ -74,7 +75,7 @@ type rowRun struct {
 }
 
 func (t *tableState) getInstallation(id change.TableID) (action change.TableAction, isNeeded bool) {
-	action = change.TableAction{Table: id, ReplacesRows: true, IsLoad: t.isLoad}
+	action = change.TableAction{Table: id, ReplacesRows: true, IsLoad: t.isLoad, HasCheckedRowTypes: t.hasCheckedRowTypes}
 	if t.shadow != nil {
 		action.Shadow = t.shadow.Name
 	}
@@ -139,7 +140,7 @@ func (c *chunkRouter) applyEffect(effect change.TableEffect) {
 		c.beginRun(id, emptied)
 	case change.LoadBegun:
 		begun := c.beginRun(id, emptied)
-		begun.isLoad, begun.isLoading = true, true
+		begun.isLoad, begun.isLoading, begun.hasCheckedRowTypes = true, true, effect.HasCheckedRowTypes
 	case change.LoadEnded:
 		if state.isLoading {
 			// Without a key, the shadow table of a load may have no index to find rows.

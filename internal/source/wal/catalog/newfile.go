@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 
 	"slipstream/internal/change"
@@ -34,7 +35,7 @@ func (v *view) findLoadTarget(class *row) *LoadTarget {
 		if column.IsOmitted {
 			continue
 		}
-		described := schema.LoadColumn{Number: int64(index + 1), Name: column.Name, TypeID: column.TypeOID}
+		described := schema.LoadColumn{Number: int64(index + 1), Name: column.Name, TypeID: column.TypeOID, RowTypeDigest: v.digestRowTypes(column.TypeOID)}
 		for columnType := range v.findRows(typeOID, column.TypeOID) {
 			for namespace := range v.findRows(namespaceOID, v.getOID(columnType, typeNamespace)) {
 				described.TypeSchema, described.TypeName = v.getName(namespace, namespaceName), v.getName(columnType, typeName)
@@ -46,6 +47,25 @@ func (v *view) findLoadTarget(class *row) *LoadTarget {
 		return nil
 	}
 	return target
+}
+
+// digestRowTypes returns schema.LoadColumn.RowTypeDigest for the type oid.
+func (v *view) digestRowTypes(oid uint32) (digest uint32) {
+	if oid < change.FirstUserOID {
+		return 0
+	}
+	for r := range v.findRows(typeOID, oid) {
+		digest += v.digestRowTypes(cmp.Or(v.getOID(r, typeBase), v.getOID(r, typeElement)))
+		for attribute := range v.findRows(attributeRelation, v.getOID(r, typeRelation)) {
+			digest += crc32.ChecksumIEEE(attribute.Data[:v.fixedSizes[pgAttribute]]) + v.digestRowTypes(v.getOID(attribute, attributeType))
+		}
+	}
+	for _, key := range []field{rangeType, rangeMultirange} {
+		for r := range v.findRows(key, oid) {
+			digest += v.digestRowTypes(v.getOID(r, rangeSubtype))
+		}
+	}
+	return digest
 }
 
 // hasCopiedFile returns HasCopiedFile for updated, which replaces the pg_class row old and has not been added yet.
