@@ -28,7 +28,8 @@ const InexactLayout Layout = 0
 type InexactRowError struct{ Table TableID }
 
 func (InexactRowError) Error() string {
-	return "the source pgoutput changes the declarations of xml values; use the source wal, or store them as text"
+	return "the source pgoutput changes the declarations of xml values, and PostGIS points with NaN coordinates; " +
+		"use the source wal or the type text for xml, and NULL or POINT EMPTY for such a point"
 }
 
 // HashLayout returns the layout of columns with these names and these type OIDs of the primary.

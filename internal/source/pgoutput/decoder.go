@@ -29,6 +29,8 @@ type primaryInspector interface {
 	isOrphaned(xid uint32) (bool, error)
 	// containsRowType reports whether the values of one of the types can contain a composite value.
 	containsRowType(typeOIDs []uint32) (bool, error)
+	// readStoredRows returns the new heap tuples of the WAL record at lsn, or nil if the primary does not provide it.
+	readStoredRows(lsn change.Position) ([]byte, error)
 }
 
 type decoderState string
@@ -77,14 +79,19 @@ type decoder struct {
 	relationSequence uint64
 	xmlTypes         xmlTypeSet
 
-	row    change.Change
-	values []change.Value
+	// copyRequests has those of checkPoints since the latest commit.
+	copyRequests map[copyRequest]bool
+
+	messageLSN change.Position
+	row        change.Change
+	values     []change.Value
 }
 
 func newDecoder(assembler *source.Assembler, checker primaryInspector, after change.Position, history *catalogHistory) *decoder {
 	return &decoder{
 		assembler: assembler, checker: checker, position: after, snapshots: snapshotTracker{primary: checker, history: history, start: after}, endPosition: math.MaxUint64,
 		state: stateIdle, streams: map[uint32]*stream{}, relations: relationMap{}, xmlTypes: xmlTypeSet{pgtype.XMLOID: true, pgtype.XMLArrayOID: true},
+		copyRequests: map[copyRequest]bool{},
 	}
 }
 
@@ -92,6 +99,7 @@ func newDecoder(assembler *source.Assembler, checker primaryInspector, after cha
 func (d *decoder) decode(message []byte, lsn change.Position) error {
 	input := cursor{rest: message}
 	kind := input.readByte()
+	d.messageLSN = lsn
 	var err error
 	switch {
 	case d.state == stateIdle:
@@ -203,6 +211,7 @@ func (d *decoder) commit(top uint32, commitLSN, position change.Position, commit
 		impacts = committed.impacts
 	}
 	d.impacts = nil
+	clear(d.copyRequests)
 	if err := d.snapshots.observeCommit(commitLSN, impacts); err != nil {
 		return err
 	}
@@ -325,6 +334,9 @@ func (d *decoder) addUserRow(table *relation, sub uint32) (err error) {
 		if slices.ContainsFunc(table.xmlColumns, func(index int) bool { return !d.values[index].IsNull() && !d.values[index].IsUnchanged() }) {
 			d.row.Layout = change.InexactLayout
 		}
+	}
+	if err := d.checkPoints(table, sub); err != nil {
+		return err
 	}
 	return d.assembler.AddChange(d.top, sub, &d.row)
 }

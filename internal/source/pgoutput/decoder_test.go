@@ -29,6 +29,8 @@ func (oddAbortChecker) findAborted(xids iter.Seq[uint32]) (map[uint32]bool, erro
 
 func (oddAbortChecker) isOrphaned(uint32) (bool, error) { return false, nil }
 
+func (oddAbortChecker) readStoredRows(change.Position) ([]byte, error) { return nil, nil }
+
 func (oddAbortChecker) containsRowType([]uint32) (bool, error) { return false, nil }
 
 // encodeFields concatenates big-endian integers and raw strings.

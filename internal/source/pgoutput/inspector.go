@@ -49,6 +49,7 @@ type inspector struct {
 	server  serverState
 	// walSenderPID is the process id of the replication connection's backend.
 	walSenderPID uint32
+	wal          walWindow
 }
 
 // findAborted implements primaryInspector.

@@ -26,8 +26,9 @@ type relation struct {
 	layout      change.Layout
 	columnCount int
 	role        relationRole
-	// userTypes are the OIDs of the column types that are not built in.
-	userTypes []uint32
+	// userTypes are the OIDs of the column types that are not built in, and userTypeColumns the indexes of those columns.
+	userTypes       []uint32
+	userTypeColumns []int
 	// xmlColumns are the indexes of the columns whose values pgoutput changes.
 	xmlColumns []int
 	// payloadColumn is the index of the heartbeat's nonce or of the schema change's definition.
@@ -63,6 +64,9 @@ func (c *cursor) readRelation(xmlTypes xmlTypeSet) (*relation, error) {
 		c.readByte() // flags
 		names[index], typeOIDs[index] = c.readString(), c.readUint32()
 		c.readUint32() // type modifier
+		if typeOIDs[index] >= change.FirstUserOID {
+			r.userTypeColumns = append(r.userTypeColumns, index)
+		}
 		if xmlTypes[typeOIDs[index]] {
 			r.xmlColumns = append(r.xmlColumns, index)
 		}

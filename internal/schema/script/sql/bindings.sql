@@ -72,6 +72,19 @@ BEGIN
             SELECT refobjid FROM pg_depend WHERE classid = catalog AND objid = object_oid AND deptype = 'e')) END));
 END $$;
 
+-- A list with one binding if a constant of the tree has a PostGIS point with NaN coordinates, which is deparsed as POINT EMPTY (internal/postgis).
+CREATE OR REPLACE FUNCTION slipstream.describe_nan_points(tree text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF strpos(tree, ' 1 0 0 0 1 0 0 0 ') > 0 THEN
+        IF EXISTS (SELECT FROM pg_extension WHERE extname = 'postgis')
+            AND tree ~ ':consttype [0-9]{5,} [^]}]* 1 0 0 0 1 0 0 0(( -?[0-9]+){6} (-8|248) (127|-1|255)){2} '
+        THEN
+            RETURN '[{"class": "constants", "name": "NaN point"}]';
+        END IF;
+    END IF;
+    RETURN '[]';
+END $$;
+
 -- The bindings of a view, a partition key, an index, a column, or an object of another catalog.
 CREATE OR REPLACE FUNCTION slipstream.list_bindings(object_catalog regclass, own_oid oid, own_attribute_number integer) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
@@ -113,5 +126,5 @@ BEGIN
         -- Before version 16, a view refers to itself.
         WHERE (catalog, object_oid, attribute_number) <> (object_catalog::oid, own_oid, 0)
         GROUP BY catalog, object_oid, attribute_number ORDER BY catalog, object_oid, attribute_number OFFSET 0) b(binding, use_count)
-        WHERE binding IS NOT NULL) || slipstream.describe_xml_constants(tree);
+        WHERE binding IS NOT NULL) || slipstream.describe_xml_constants(tree) || slipstream.describe_nan_points(tree);
 END $$;

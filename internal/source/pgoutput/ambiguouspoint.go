@@ -1,0 +1,112 @@
+package pgoutput
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+	"slipstream/internal/postgis"
+	"slipstream/internal/schema"
+	"slipstream/internal/source/wal/xlog"
+)
+
+// maxUncompressedRowBytes is half of the stored size from which PostgreSQL compresses a row's values.
+const maxUncompressedRowBytes = 1000
+
+// readWALSQL returns up to 64 KiB of the flushed WAL from position $1 on, within one segment. The slot retains that segment.
+const readWALSQL = `
+SELECT current_setting('server_version_num')::int / 10000, segment_size, pg_read_binary_file('pg_wal/' || pg_walfile_name(start + 1::numeric),
+    ((start - '0/0'::pg_lsn) % segment_size)::int8, least(pg_current_wal_flush_lsn() - start, 65536)::int8, true)
+FROM CAST($1::text AS pg_lsn) start, pg_size_bytes(current_setting('wal_segment_size')) segment_size`
+
+const canReadWALSQL = "SELECT has_function_privilege('pg_catalog.pg_read_binary_file(text, int8, int8, boolean)', 'EXECUTE')"
+
+var errWALUnreadable = errors.New("the WAL segment is missing, or the role may not read it")
+
+// walWindow caches a result of readWALSQL.
+type walWindow struct {
+	format xlog.Format
+	start  change.Position
+	data   []byte
+}
+
+// copyRequest identifies a table whose copy a transaction or subtransaction has requested.
+type copyRequest struct {
+	table change.TableID
+	xid   uint32
+}
+
+// checkPoints handles the PostGIS points in d.row.New that pgoutput sends alike, whether they are empty or have NaN coordinates.
+// A store takes both for empty. So the row is inexact if its WAL record has such coordinates, and its table is copied if the record does not tell.
+func (d *decoder) checkPoints(table *relation, sub uint32) (err error) {
+	request := copyRequest{table.id, sub}
+	if len(table.userTypes) == 0 || !postgis.HasAmbiguousPoint(d.row.New) || d.copyRequests[request] {
+		return nil
+	}
+	if d.values, err = d.row.New.Split(d.values[:0]); err != nil {
+		return err
+	}
+	var singleCount, nestedCount int
+	for _, index := range table.userTypeColumns {
+		switch value := d.values[index]; {
+		case !postgis.HasAmbiguousPoint(value):
+		case postgis.IsSinglePoint(value.Data()):
+			singleCount++
+		default:
+			nestedCount++
+		}
+	}
+	if singleCount+nestedCount == 0 {
+		return nil
+	}
+	stored, err := d.checker.readStoredRows(d.messageLSN)
+	isEachSingleEmpty := postgis.CountStoredEmptyPoints(stored) >= singleCount
+	switch {
+	case err != nil:
+		return err
+	case postgis.HasStoredNaNPoint(stored, nestedCount > 0):
+		d.row.Layout = change.InexactLayout
+	case stored == nil || !isEachSingleEmpty || nestedCount > 0 && len(d.row.New) > maxUncompressedRowBytes:
+		d.copyRequests[request] = true
+		return d.assembler.AddChange(d.top, sub, &change.Change{Op: change.OpSchema, Payload: schema.EncodeCopyRequest(table.id)})
+	}
+	return nil
+}
+
+// readStoredRows implements primaryInspector.
+func (i *inspector) readStoredRows(lsn change.Position) ([]byte, error) {
+	var record *xlog.Record
+	_, err := i.readWAL(lsn) // It sets the format.
+	if err == nil {
+		record, err = xlog.ReadRecord(i.wal.format, lsn, i.readWAL)
+	}
+	switch {
+	case errors.Is(err, errWALUnreadable) || errors.Is(err, xlog.ErrMalformed) || err == nil && len(record.Blocks) == 0:
+		return nil, nil
+	case err != nil:
+		return nil, fmt.Errorf("read the WAL record at %s: %w", lsn, err)
+	}
+	return record.Blocks[0].Data, nil
+}
+
+func (i *inspector) readWAL(start change.Position) ([]byte, error) {
+	if start < i.wal.start || start >= i.wal.start+change.Position(len(i.wal.data)) {
+		i.wal = walWindow{start: start}
+		if err := i.session.Run(i.ctx, queryTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+			var canRead bool
+			if err := conn.QueryRow(ctx, canReadWALSQL).Scan(&canRead); !canRead {
+				return err
+			}
+			return conn.QueryRow(ctx, readWALSQL, start.String()).Scan(&i.wal.format.MajorVersion, &i.wal.format.SegmentSize, &i.wal.data)
+		}); err != nil {
+			return nil, err
+		}
+	}
+	if len(i.wal.data) == 0 {
+		return nil, errWALUnreadable
+	}
+	return i.wal.data[start-i.wal.start:], nil
+}
