@@ -13,4 +13,4 @@ that names a schema on which the owner had no `USAGE`. Every seed failed with "p
 
 **Cost.** One empty read for each large table with expressions. An affected table is read by one connection, under one lock.
 
-**What remains.** A read that needs a query still fails until the owner gets the privilege: a materialized view, a table with an `xml` or stored generated column, and `verify` where it converts a column.
+**What remained.** A read that needs a query: see [unreadable-table](unreadable-table.md).

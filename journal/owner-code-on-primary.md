@@ -17,5 +17,4 @@ privilege: inlining an ordinary indexed function then fails on its schema.
 
 **Cost.** Each 16 MiB of an ordinary role's table takes four rolled-back DDL commands and a transaction ID, and is materialized once. The time was not measured.
 
-**What remains.** If Slipstream's role is no superuser and cannot create the function, the scan falls back on the catalog check, with its race, and fails for a table with
-user code. A role that can rename two schemas can swap them between the owner's lookup and the read of a superuser's table in one of them.
+**What remained.** Two races: see [scan-races](scan-races.md).

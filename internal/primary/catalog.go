@@ -57,7 +57,7 @@ var catalogChecks = []struct {
 		       format('ALTER ROLE %I BYPASSRLS;', current_user)
 		` + userTablesSQL + ` AND pg_has_role(c.relowner, 'USAGE') AND row_security_active(c.oid)`},
 	{SeverityWarning, `
-		SELECT format('role %I does not bypass row-level security, so seeds and verify fail once a table has FORCE ROW LEVEL SECURITY', current_user),
+		SELECT format('role %I does not bypass row-level security, so a table with FORCE ROW LEVEL SECURITY cannot be copied or verified', current_user),
 		       format('ALTER ROLE %I BYPASSRLS;', current_user)
 		FROM pg_roles WHERE rolname = current_user AND NOT rolsuper AND NOT rolbypassrls`},
 	{SeverityWarning, `

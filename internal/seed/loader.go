@@ -337,14 +337,17 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 	if isRejectedValue(err) {
 		err = l.repeatRejectedRange(ctx, reader, store, task, err)
 	}
+	if err == nil {
+		err = addGeneratedValues(ctx, reader, task)
+	}
 	switch {
 	case err == nil:
-		return addGeneratedValues(ctx, reader, task)
+		return nil
 	case schema.IsOversizedRow(err):
 		return l.refuseTable(ctx, store, table, "a row is too large to be copied: "+err.Error())
 	case schema.IsPartitionViolation(err):
 		return l.refuseTable(ctx, store, table, "this replica assigns a row to another partition, as it can with another version of glibc or ICU: "+err.Error())
-	case !isRejectedValue(err) && !isUnsendableValue(err) || !l.isFromPrimary:
+	case !isRejectedValue(err) && !isUnsendableValue(err) && !errors.Is(err, scan.ErrTableUnreadable) || !l.isFromPrimary:
 		return err // The attempt after a peer's failure reads the primary.
 	}
 	// A concurrent ALTER TYPE explains the failure, and does not outlast the snapshot.
@@ -353,6 +356,9 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 	}
 	if isRejectedValue(err) {
 		return l.refuseTable(ctx, store, table, "PostgreSQL cannot receive one of its values: "+err.Error())
+	}
+	if errors.Is(err, scan.ErrTableUnreadable) {
+		return l.refuseTable(ctx, store, table, err.Error()+"; correct that, and then run slipstream resync")
 	}
 	return l.refuseTable(ctx, store, table, "the primary cannot send its rows: "+err.Error())
 }

@@ -342,16 +342,14 @@ func TestPartitionedTablesAreAnalyzed(t *testing.T) {
 	}
 }
 
-func TestRowSecurityFailsTheSeed(t *testing.T) {
+func TestRowSecurityFailsTheCopyOfItsTable(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, `CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1), (2);
 		ALTER TABLE item ENABLE ROW LEVEL SECURITY; CREATE POLICY only_one ON item USING (id = 1);
 		CREATE ROLE restricted LOGIN REPLICATION IN ROLE pg_read_all_data`, nil)
 	pgtest.Exec(t, f.conn, "GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA slipstream TO restricted")
 	f.config.PrimaryDSN = strings.Replace(f.config.PrimaryDSN, "postgres@", "restricted@", 1)
-	if _, err := Run(t.Context(), f.config); err == nil || !strings.Contains(err.Error(), "row-level security") {
-		t.Errorf("the seed returned %v, expected an error about row-level security", err)
-	}
+	f.runSeedWithUnreadableTables(t, map[string]string{"item": "row-level security"})
 }
 
 func TestUnusablePeerFallsBackToPrimary(t *testing.T) {

@@ -88,6 +88,8 @@ func (c *comparer) compareTable(ctx context.Context, table schema.Table, changes
 	switch {
 	case errors.Is(err, scan.ErrTableChanged):
 		return TableResult{Outcome: OutcomeUnverified, Reason: scan.ErrTableChanged.Error()}, nil
+	case errors.Is(err, scan.ErrTableUnreadable):
+		return TableResult{Outcome: OutcomeUnverified, Reason: err.Error()}, nil
 	case errors.Is(err, pgx.ErrNoRows):
 		return TableResult{Outcome: OutcomeDifferent, Reason: "the primary has no table of this name"}, nil
 	}

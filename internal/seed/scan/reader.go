@@ -19,6 +19,9 @@ const inactivityTimeout = 2 * time.Minute
 // snapshot was taken, so that its rows can no longer be read from that snapshot.
 var ErrTableChanged = errors.New("the table was truncated, altered or dropped during the scan")
 
+// ErrTableUnreadable means that the primary fails the read of one table, until its privileges or its indexes change.
+var ErrTableUnreadable = errors.New("the primary fails the query on this table")
+
 // Reader is one connection inside a snapshot. It is not safe for concurrent use.
 type Reader struct {
 	snapshot *Snapshot
@@ -52,9 +55,9 @@ func (r *Reader) Close() { r.close() }
 // usually from table.FormatSelectList, and its columns have distinct names. It returns an error that wraps ErrTableChanged if the output is
 // not the snapshot's.
 func (r *Reader) CopyRange(ctx context.Context, table *Table, blocks BlockRange, selectList string, isBinary bool, output io.Writer) error {
-	condition := fmt.Sprintf("ctid >= '(%d,0)'", blocks.First)
+	condition := fmt.Sprintf("ctid >= '(%d,0)'::tid", blocks.First)
 	if blocks.End > 0 {
-		condition += fmt.Sprintf(" AND ctid < '(%d,0)'", blocks.End)
+		condition += fmt.Sprintf(" AND ctid < '(%d,0)'::tid", blocks.End)
 	}
 	query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE %s", selectList, table.QualifiedName(), condition)
 
@@ -80,6 +83,9 @@ func (r *Reader) CopyRange(ctx context.Context, table *Table, blocks BlockRange,
 		}
 		return err
 	})
+	if r.snapshot.isPrimary {
+		err = classifyReadError(table, err)
+	}
 	if err != nil {
 		return fmt.Errorf("read table %s from block %d: %w", table.QualifiedName(), blocks.First, err)
 	}

@@ -43,6 +43,8 @@ type Table struct {
 	// schemaVersion is the xmin of the schema's row.
 	schemaVersion      string
 	isMaterializedView bool
+	// hasExpressions is set if an index or a statistics object has one.
+	hasExpressions bool
 	// baseTypes are ColumnTypes without their domains.
 	baseTypes []uint32
 }
@@ -96,13 +98,12 @@ func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, erro
 	statistics := &described.Statistics
 	var blockSize int64
 	var toastOID uint32
-	var hasExpressions bool
 	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
 	defer cancel()
 	err := r.runAndUnlock(ctx, described, false, func() error {
 		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
 			&described.SourceOID, &described.version, &described.schemaVersion, &described.ColumnTypes, &described.baseTypes, &described.HasBinaryFormat, &described.GeneratedColumns,
-			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID, &described.isMaterializedView, &hasExpressions); err != nil {
+			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID, &described.isMaterializedView, &described.hasExpressions); err != nil {
 			return err
 		}
 		return r.conn.QueryRow(ctx, `SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_relation_size($1::oid), 0) + coalesce(pg_relation_size($2::oid), 0)`,
@@ -112,10 +113,10 @@ func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, erro
 		return nil, fmt.Errorf("describe table %s: %w", described.QualifiedName(), err)
 	}
 	described.Ranges = divideBlocks(statistics.HeapBytes/blockSize, statistics.TotalBytes)
-	if r.snapshot.isPrimary && hasExpressions && len(described.Ranges) > 1 && !described.isMaterializedView {
+	if r.snapshot.isPrimary && described.hasExpressions && len(described.Ranges) > 1 && !described.isMaterializedView {
 		// An empty range tests whether the owner can plan the expressions. A single range is read without the planner.
 		err := r.CopyRange(ctx, described, BlockRange{First: 1, End: 1}, described.ColumnList(), false, io.Discard)
-		if schema.IsDefinitionFailure(err) {
+		if errors.Is(err, ErrTableUnreadable) || schema.IsDefinitionFailure(err) {
 			described.Ranges = divideBlocks(1, statistics.TotalBytes)
 		} else if err != nil && !errors.Is(err, ErrTableChanged) {
 			return nil, err
