@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -49,31 +48,6 @@ const (
 	deparseBatchSize = 20
 	maxShownBytes    = 200
 )
-
-// unstableSyntax matches what can change when deparsed text is parsed and deparsed again: casts, aliases, parentheses and spaces.
-// Its first group matches a literal or a quoted name, which is kept.
-var unstableSyntax = regexp.MustCompile(`('[^']*'|"[^"]*")|::("[^"]*"|[\w.]| (varying|precision|with(out)? time zone)|\(\d+(,-?\d+)?\)|\[\])+| AS ("[^"]*"|\w+)|\) ("[^"]*"|\w+)\([^()]*\)|[()\s]`)
-
-// generatedAlias matches a qualifier that deparsing may have made from a table's name, which a store keeps after a rename.
-var generatedAlias = regexp.MustCompile(`((?:"[^"]*|\w+)_(\d+)"?)\.`)
-
-// implicitJoinCondition is deparsed for an outer NATURAL JOIN without common columns. Parsing makes it an ordinary constant.
-const implicitJoinCondition = " ON TRUE"
-
-var quotedTextOrImplicitJoinCondition = regexp.MustCompile(`'[^']*'|"[^"]*"|` + implicitJoinCondition)
-
-func normalizeText(text string) string {
-	text = quotedTextOrImplicitJoinCondition.ReplaceAllStringFunc(text, func(match string) string {
-		if match == implicitJoinCondition {
-			return " ON (true)"
-		}
-		return match
-	})
-	for _, match := range generatedAlias.FindAllStringSubmatch(text, -1) {
-		text = strings.NewReplacer(" "+match[1], " _"+match[2], "("+match[1], "(_"+match[2]).Replace(text)
-	}
-	return unstableSyntax.ReplaceAllString(text, "$1")
-}
 
 // errCatalogChanged means that DDL coincided with the reading of a catalog.
 var errCatalogChanged = errors.New("an object was locked or dropped while its definition was read")

@@ -1,10 +1,9 @@
 package verify
 
 import (
-	"fmt"
 	"testing"
 
-	"slipstream/internal/testsupport"
+	"slipstream/internal/postgres/pgtest"
 )
 
 func TestNormalizedTextIgnoresOnlyAliases(t *testing.T) {
@@ -32,11 +31,27 @@ func TestNormalizedTextAcceptsNaturalJoinWithoutCommonColumns(t *testing.T) {
 }
 
 func TestNormalizedTextKeepsGroupingAndCasts(t *testing.T) {
-	for first, second := range map[string]string{"((a + b) * c)": "(a + (b * c))", "(a)::integer": "(a)::numeric"} {
-		var err error
+	for first, second := range map[string]string{
+		"((a + b) * c)": "(a + (b * c))", "(a)::integer": "(a)::numeric", "((a OR b) AND c)": "(a OR (b AND c))", "(a)::numeric(9,2)": "(a)::numeric(9,1)",
+		"(ARRAY[a, b])::text[]": "ARRAY[(a)::text, (b)::name]", "((a)::t OPERATOR(s.=) b)": "((a)::t OPERATOR(s.<>) b)", "f(g(a), b)": "f(g(a, b))",
+	} {
 		if normalizeText(first) == normalizeText(second) {
-			err = fmt.Errorf("%s and %s count as equal", first, second)
+			t.Errorf("%s and %s count as equal", first, second)
 		}
-		testsupport.ExpectKnownIssue(t, "verify misses some differences", "count as equal", err)
+	}
+}
+
+func TestNormalizedTextSurvivesParsing(t *testing.T) {
+	t.Parallel()
+	conn := pgtest.Start(t, nil).Open(t)
+	pgtest.Exec(t, conn, `CREATE VIEW unstable AS SELECT v IN ('a', 'b,]') AS listed, n BETWEEN 1 AND 2 AND v > '' AS inside, n NOT BETWEEN 1 AND 2 OR v > '' AS outside,
+		n IN (n, n + 1, n + 2) AS compared, -1::int AS negated, -0::int AS zero, -2.5::numeric AS fraction, 1.5 > ALL (ARRAY[[n, NULL], [-3, 4]]) AS nested
+		FROM (VALUES ('a'::varchar(3), 1)) t(v, n)`)
+	for _, original := range pgtest.QueryValue[[]string](t, conn, "SELECT array_agg(definition) FROM pg_views WHERE schemaname <> 'pg_catalog'") {
+		pgtest.Exec(t, conn, "DROP VIEW IF EXISTS parsed; CREATE VIEW parsed AS "+original)
+		if expected, actual := normalizeText(original), normalizeText(pgtest.QueryValue[string](t, conn, "SELECT pg_get_viewdef('parsed')")); actual != expected {
+			expected, actual = extractDifferingParts(expected, actual)
+			t.Errorf("the parsed text is %s, expected %s", actual, expected)
+		}
 	}
 }
