@@ -14,5 +14,5 @@ that the same transaction has written, in apply and in the preview. Views are ex
 
 **Test.** `TestCommandsOfOneTransactionAreReconciledOnce`.
 
-**Open.** The descriptions of columns and labels still repeat, and have to be parsed: 300 `ADD COLUMN` commands took 4.5 s on the primary and 4.8 s on the replica.
+**Open.** The descriptions of columns and labels still repeated, until a [later fix](descriptions-by-command.md).
 DDL is still applied serially, so enough commands in one transaction exceed any bound. 1,000 separate `ADD COLUMN` commits left the replica 5.2 s behind, and 3,000 `DROP ROLE` commits 0.4 s.

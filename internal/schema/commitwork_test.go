@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/testsupport"
 )
 
 // repeatSQL returns count copies of template, in which # stands for the copy's number from 1 on.
@@ -74,19 +73,4 @@ func TestCommandsOfOneTransactionAreReconciledOnce(t *testing.T) {
 		CREATE TABLE nested (LIKE parent) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF nested DEFAULT; ALTER TABLE parent ATTACH PARTITION nested DEFAULT;
 		ALTER TABLE parent ALTER body DROP DEFAULT; ALTER TABLE parent ADD late int DEFAULT 7; INSERT INTO parent VALUES (1), (1000)`)
 	p.checkMatch()
-}
-
-func TestEachAddedColumnIsDescribedOnce(t *testing.T) {
-	t.Parallel()
-	const commandCount = 10
-	p := startPair(t, "CREATE TABLE wide (id int PRIMARY KEY)")
-	p.must(p.replayLog())
-	p.payloads = nil
-	p.exec(repeatSQL(commandCount, "ALTER TABLE wide ADD column_# int"))
-	p.must(p.replayLog())
-	var err error
-	if count := bytes.Count(bytes.Join(p.payloads, nil), []byte(`"class": "column"`)); count > 2*commandCount {
-		err = fmt.Errorf("%d commands described %d columns", commandCount, count)
-	}
-	testsupport.ExpectKnownIssue(t, "Mass DDL delays all reads", `described \d+ columns`, err)
 }

@@ -159,7 +159,7 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 			return err
 		}
 	}
-	if merged == &o.definition && r.isReconciled(o) {
+	if merged == &o.definition && r.isReconciled(o, e) {
 		return nil
 	}
 	isChanged := o.previous == nil || !reflect.DeepEqual(&o.definition, merged)
@@ -191,11 +191,14 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 	return nil
 }
 
-// isReconciled reports whether an earlier payload of this transaction has done all that an unchanged description of o asks for. Each
-// command describes all the partitions, columns and labels of its object that the transaction has written, which would take quadratic time.
-func (r *reconciler) isReconciled(o *object) bool {
+// isReconciled reports whether an earlier payload of this transaction has done all that an unchanged description of o in e asks for. A command
+// can describe again what the transaction's earlier ones have written, which would take quadratic time.
+func (r *reconciler) isReconciled(o *object, e *entry) bool {
 	if o.previous == nil || o.failure != "" || o.Member || o.writer == 0 || o.writer != r.payload.XID {
 		return false
+	}
+	if e.Mode == modePatch && e.Definition["privileges"] != nil {
+		return true
 	}
 	switch o.Class {
 	case classRelation:

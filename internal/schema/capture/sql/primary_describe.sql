@@ -49,7 +49,20 @@ END $$;
 
 -- Relations with their columns and inheritance links.
 CREATE OR REPLACE FUNCTION slipstream.describe_relations(oids oid[], own_only boolean) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    first_command bigint := slipstream.get_first_command();
 BEGIN
+    -- A relation in a system schema was not described, and validating NOT NULL writes only the constraint.
+    IF first_command > 0 AND EXISTS (SELECT FROM (
+            SELECT xmin, xmax, cmin FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = ANY (oids) AND objsubid = 0
+            UNION ALL SELECT xmin, xmax, cmin FROM pg_constraint k WHERE conrelid = ANY (oids) AND contype = 'n'
+                AND CASE WHEN slipstream.is_own_since(xmin, xmax, cmin, first_command) THEN NOT (SELECT slipstream.is_own_since(xmin, xmax, cmin, first_command)
+                    FROM pg_attribute WHERE attrelid = conrelid AND attnum = conkey[1]) END OFFSET 0) written
+        WHERE slipstream.is_own_since(xmin, xmax, cmin, first_command))
+    THEN
+        first_command := 0;
+    END IF;
+
     RETURN QUERY
     SELECT slipstream.make_entry('set', 'relation', c.oid, 0, 0::oid, slipstream.describe_name(relname, relnamespace, relowner)
         || jsonb_build_object('kind', relkind, 'privileges', slipstream.describe_privileges(relacl),
@@ -95,7 +108,7 @@ BEGIN
         'privileges', slipstream.describe_privileges(attacl)))
     FROM pg_attribute a LEFT JOIN LATERAL (
         SELECT oid, adbin FROM pg_attrdef WHERE atthasdef AND adrelid = attrelid AND adnum = attnum OFFSET 0) d ON true
-    WHERE attrelid = ANY (oids) AND attnum > 0 AND NOT attisdropped AND (NOT own_only OR slipstream.is_own(a.xmin));
+    WHERE attrelid = ANY (oids) AND attnum > 0 AND NOT attisdropped AND (NOT own_only OR slipstream.is_own_since(a.xmin, a.xmax, a.cmin, first_command));
 
     RETURN QUERY
     SELECT slipstream.make_entry('set', 'link', inhrelid, inhparent::bigint, inhparent, jsonb_build_object('sequence', inhseqno,
@@ -128,6 +141,8 @@ $$;
 -- All indexes, statistics objects and foreign keys of tables, and the list that lets the store find indexes and links that are gone.
 -- PostgreSQL replaces indexes and removes links without reporting them to an event trigger.
 CREATE OR REPLACE FUNCTION slipstream.describe_indexes(oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    described_indexes oid[] := slipstream.list_described_indexes(oids);
 BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('observe', 'members', t.oid, 0, 0::oid, jsonb_build_object(
@@ -156,7 +171,7 @@ BEGIN
             'constraint', (SELECT contype FROM pg_constraint WHERE conrelid = indrelid AND conindid = c.oid
                 AND contype IN ('p', 'u') AND NOT indisexclusion)))
     FROM pg_index i JOIN pg_class c ON c.oid = indexrelid
-    WHERE indrelid = ANY (oids) AND (indisvalid OR relkind = 'I');
+    WHERE indrelid = ANY (oids) AND indexrelid <> ALL (described_indexes) AND (indisvalid OR relkind = 'I');
 
     RETURN QUERY
     SELECT slipstream.make_entry(CASE WHEN slipstream.is_own(xmin) THEN 'set' ELSE 'observe' END, 'statistics', oid, 0, stxrelid,
@@ -197,7 +212,7 @@ BEGIN
           AND (NOT own_only OR slipstream.is_own(t.xmin))
         UNION ALL
         SELECT slipstream.make_entry('set', 'label', oid, 0, enumtypid, jsonb_build_object('name', enumlabel, 'sequence', enumsortorder))
-        FROM pg_enum WHERE enumtypid = ANY (oids) AND (NOT own_only OR slipstream.is_own(xmin))
+        FROM pg_enum WHERE enumtypid = ANY (oids) AND (NOT own_only OR slipstream.is_own_since(xmin, xmax, cmin, (SELECT slipstream.get_first_command())))
         UNION ALL
         SELECT slipstream.describe_domain_checks(ARRAY(SELECT oid FROM pg_constraint WHERE contypid = ANY (oids)), own_only);
     WHEN 'statistics' THEN RETURN QUERY
@@ -289,15 +304,16 @@ CREATE OR REPLACE FUNCTION slipstream.describe_access_changes(mode text, classes
 LANGUAGE sql STABLE SET enable_seqscan = on AS $$
     SELECT slipstream.make_entry(mode, class, oid, sub, 0::oid,
         jsonb_build_object('owner', owner_oid::bigint, 'privileges', slipstream.describe_privileges(acl)))
-    FROM (SELECT 'relation', xmin, oid, 0, relowner, relacl FROM pg_class
+    FROM (SELECT 'relation', xmin, xmax, cmin, oid, 0, relowner, relacl FROM pg_class
             WHERE 'relation' = ANY (classes) AND relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't'
-        UNION ALL SELECT 'column', xmin, attrelid, attnum, 0, attacl FROM pg_attribute
+        UNION ALL SELECT 'column', xmin, xmax, cmin, attrelid, attnum, 0, attacl FROM pg_attribute
             WHERE 'column' = ANY (classes) AND attnum > 0 AND (mode = 'patch' OR attacl IS NOT NULL)
-        UNION ALL SELECT 'function', xmin, oid, 0, proowner, proacl FROM pg_proc WHERE 'function' = ANY (classes)
-        UNION ALL SELECT 'schema', xmin, oid, 0, nspowner, nspacl FROM pg_namespace WHERE 'schema' = ANY (classes)
-        UNION ALL SELECT 'type', xmin, oid, 0, typowner, NULL FROM pg_type WHERE 'type' = ANY (classes) AND typtype IN ('e', 'd', 'r')
-    ) o(class, row_xmin, oid, sub, owner_oid, acl)
-    WHERE age(row_xmin) <= maximum_age AND (oid >= 16384 OR oid = 2200) AND (mode <> 'patch' OR slipstream.is_own(row_xmin))
+        UNION ALL SELECT 'function', xmin, xmax, cmin, oid, 0, proowner, proacl FROM pg_proc WHERE 'function' = ANY (classes)
+        UNION ALL SELECT 'schema', xmin, xmax, cmin, oid, 0, nspowner, nspacl FROM pg_namespace WHERE 'schema' = ANY (classes)
+        UNION ALL SELECT 'type', xmin, xmax, cmin, oid, 0, typowner, NULL FROM pg_type WHERE 'type' = ANY (classes) AND typtype IN ('e', 'd', 'r')
+    ) o(class, row_xmin, row_xmax, row_cmin, oid, sub, owner_oid, acl)
+    WHERE age(row_xmin) <= maximum_age AND (oid >= 16384 OR oid = 2200)
+      AND (mode <> 'patch' OR slipstream.is_own_since(row_xmin, row_xmax, row_cmin, (SELECT slipstream.get_first_command())))
     UNION ALL SELECT slipstream.capture_builtin_privileges(classes) WHERE mode = 'patch'
 $$;
 

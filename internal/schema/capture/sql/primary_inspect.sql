@@ -1,20 +1,10 @@
 -- Finds and describes the objects that a command touched. These functions run below read_catalogs, so they are STABLE.
 
--- Whether this transaction wrote a visible row with a command ID of at least first_command. With an xmax, cmin can be a combo command ID.
-CREATE OR REPLACE FUNCTION slipstream.is_own_since(row_xmin xid, row_xmax xid, row_cmin cid, first_command bigint) RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT CASE WHEN row_xmax = '0' AND row_cmin::text::bigint < first_command THEN false ELSE slipstream.is_own(row_xmin) END
-$$;
-
 -- The given relations, plus those that a command on them, or on the given types, can have changed.
-CREATE OR REPLACE FUNCTION slipstream.expand_command_relations(relations oid[], types oid[], tag text) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION slipstream.expand_relations_since(relations oid[], types oid[], first_command bigint) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
 DECLARE
     written oid[];
-    first_command bigint := 0;
 BEGIN
-    -- What precedes a table's latest new partition belongs to earlier commands. Describing it again at each ATTACH PARTITION would take quadratic time.
-    IF tag = 'ALTER TABLE' AND cardinality(relations) = 1 AND (SELECT relkind = 'p' FROM pg_class WHERE oid = relations[1]) THEN
-        SELECT coalesce(max(cmin::text::bigint), 0) INTO first_command FROM pg_inherits WHERE inhparent = relations[1] AND xmax = '0' AND slipstream.is_own(xmin);
-    END IF;
     -- Descendants, typed tables and owned sequences.
     WITH RECURSIVE related(oid) AS (
         SELECT unnest(relations)
@@ -29,6 +19,7 @@ BEGIN
     SELECT array_agg(c.oid) INTO written FROM related c WHERE c.oid <> ALL (array_remove(relations, NULL))
       AND (EXISTS (SELECT FROM pg_class WHERE oid = c.oid AND slipstream.is_own_since(xmin, xmax, cmin, first_command) OFFSET 0)
         OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND slipstream.is_own_since(xmin, xmax, cmin, first_command) OFFSET 0)
+        OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'n' AND slipstream.is_own_since(xmin, xmax, cmin, first_command) OFFSET 0)
         OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND slipstream.is_own_since(xmin, xmax, cmin, first_command) OFFSET 0));
     IF written IS NOT NULL THEN
         -- GRANT writes rows of a relation that it does not lock. Such a relation is not this command's, and can change at any time.
@@ -37,9 +28,9 @@ BEGIN
     RETURN slipstream.filter_relations(relations || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types)), 'rpvmfSc');
 END $$;
 
--- expand_command_relations for any number of commands.
+-- expand_relations_since for any number of commands.
 CREATE OR REPLACE FUNCTION slipstream.expand_relations(relations oid[], types oid[]) RETURNS oid[] LANGUAGE sql STABLE AS $$
-    SELECT slipstream.expand_command_relations(relations, types, NULL)
+    SELECT slipstream.expand_relations_since(relations, types, 0)
 $$;
 
 -- Casts and operator classes affect the eligibility of the tables that use their types, which can be built in.
@@ -101,7 +92,8 @@ BEGIN
     RETURN QUERY SELECT slipstream.describe_access_changes('patch', classes, 0);
     IF 'function' = ANY (classes) THEN
         RETURN QUERY SELECT slipstream.capture_altered_objects('function', ARRAY(SELECT oid FROM pg_proc
-            WHERE oid >= 16384 AND slipstream.is_own(xmin) AND slipstream.is_extension_member('pg_proc', oid)));
+            WHERE oid >= 16384 AND CASE WHEN slipstream.is_own_since(xmin, xmax, cmin, (SELECT slipstream.get_first_command()))
+                THEN slipstream.is_extension_member('pg_proc', oid) END));
     END IF;
 END $$;
 
@@ -244,7 +236,7 @@ BEGIN
         SELECT * INTO entries, relations, types, rechecked_tables, excluded_tables FROM slipstream.inspect_commands(tag);
     END IF;
     IF cardinality(relations || types) > 0 THEN
-        relations := slipstream.expand_command_relations(coalesce(relations, '{}'), types, tag);
+        relations := slipstream.expand_relations_since(coalesce(relations, '{}'), types, slipstream.get_first_command());
     END IF;
 END $$;
 

@@ -105,12 +105,14 @@ BEGIN
     ELSIF tg_tag OPERATOR(pg_catalog.=) 'ALTER PUBLICATION' THEN
         PERFORM slipstream.unpublish_added_tables();
     ELSIF tg_tag OPERATOR(pg_catalog.=) ANY ('{GRANT,REVOKE}') THEN
-        PERFORM slipstream.prepare_grant();
+        -- Without a marker, the description also covers an earlier REASSIGN OWNED, which a relay would capture only after the commit.
+        PERFORM slipstream.prepare_grant(), slipstream.mark_command_start(32);
     ELSIF tg_tag OPERATOR(pg_catalog.=) 'CREATE SCHEMA' THEN
         PERFORM slipstream.uninstall_for_restore(pg_catalog.current_setting('search_path'));
     ELSE
         PERFORM slipstream.unpublish_altered_tables(pg_catalog.current_setting('search_path'));
         PERFORM slipstream.prepare_detach(), slipstream.prepare_post_data(pg_catalog.current_setting('search_path'));
+        PERFORM slipstream.mark_command_start(0);
     END IF;
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN -- A relay repairs the missing or altered object.
     RAISE LOG 'slipstream could not prepare for %: %', tg_tag, sqlerrm;

@@ -68,6 +68,7 @@ BEGIN
         RETURN;
     END IF;
     BEGIN
+        PERFORM slipstream.publish_first_command(tg_event, tg_tag);
         SELECT * INTO snapshot, entries, relations, types, rechecked_tables, excluded_tables
         FROM jsonb_to_record(slipstream.read_catalogs(format('slipstream.inspect_event(%L, %L)', tg_event, tg_tag)))
             AS result(snapshot pg_snapshot, entries jsonb[], relations oid[], types oid[], rechecked_tables oid[], excluded_tables oid[]);
