@@ -12,4 +12,5 @@
 
 **Cost.** Such sorts and groupings now fail. A store that predates the fix learns of a class when that is created again, or at its next seed.
 
-**Still open.** A default class for `varchar` or a built-in array or range type. A placeholder would also fail the store's own statements.
+**Built-in types** came later: `varchar`, `cidr`, and arrays and ranges. Their placeholder would also fail the store's own statements, so it keeps the built-in order in the superuser's sessions.
+Test: `TestDefaultOperatorClassOfBuiltinTypeRefusesSorts`.

@@ -3,9 +3,12 @@ package schema
 import (
 	"context"
 	"fmt"
+
+	"slipstream/internal/change"
+	"slipstream/internal/sqltext"
 )
 
-// classOperatorClass is that of a default B-tree operator class for a user's type that a built-in class would otherwise sort.
+// classOperatorClass is that of a default B-tree operator class for a type that a built-in class would otherwise sort.
 // The store has only a placeholder, which the description's storeOID does not record.
 const classOperatorClass class = "opclass"
 
@@ -20,13 +23,15 @@ func (r *reconciler) createPlaceholderOperatorClass(ctx context.Context, o *obje
 	}
 	name := getRefusalFunctionName(o)
 	support := fmt.Sprintf("%s(%s, %[2]s)", name, typeName)
-	if err := r.exec(ctx, "CREATE FUNCTION %[1]s RETURNS integer %[2]s; CREATE FUNCTION %[3]s_operator(%[4]s, %[4]s) RETURNS boolean %[2]s",
-		support, formatRefusalBody(o), name, typeName); err != nil {
+	if err := r.exec(ctx, "CREATE FUNCTION %s RETURNS integer %s", support,
+		formatComparisonBody(o, "CASE WHEN $1 OPERATOR(pg_catalog.<) $2 THEN -1 WHEN $1 OPERATOR(pg_catalog.>) $2 THEN 1 ELSE 0 END")); err != nil {
 		return err
 	}
 	members := "FUNCTION 1 " + support
 	for index, operator := range []string{"<", "<=", "=", ">=", ">"} {
-		if err := r.exec(ctx, "CREATE OPERATOR slipstream.%s (FUNCTION = %s_operator, LEFTARG = %[3]s, RIGHTARG = %[3]s)", operator, name, typeName); err != nil {
+		if err := r.exec(ctx, `CREATE FUNCTION %[2]s_%[3]d(%[4]s, %[4]s) RETURNS boolean %[5]s;
+			CREATE OPERATOR slipstream.%[1]s (FUNCTION = %[2]s_%[3]d, LEFTARG = %[4]s, RIGHTARG = %[4]s)`,
+			operator, name, index+1, typeName, formatComparisonBody(o, "$1 OPERATOR(pg_catalog."+operator+") $2")); err != nil {
 			return err
 		}
 		members += fmt.Sprintf(", OPERATOR %d slipstream.%s", index+1, operator)
@@ -35,5 +40,15 @@ func (r *reconciler) createPlaceholderOperatorClass(ctx context.Context, o *obje
 }
 
 func (r *reconciler) dropPlaceholderOperatorClass(ctx context.Context, o *object) error {
-	return r.exec(ctx, "DROP OPERATOR FAMILY IF EXISTS %[1]s USING btree CASCADE; DROP FUNCTION IF EXISTS %[1]s, %[1]s_operator CASCADE", getRefusalFunctionName(o))
+	return r.exec(ctx, `DROP OPERATOR FAMILY IF EXISTS %[1]s USING btree CASCADE;
+		DROP FUNCTION IF EXISTS %[1]s, %[1]s_1, %[1]s_2, %[1]s_3, %[1]s_4, %[1]s_5 CASCADE`, getRefusalFunctionName(o))
+}
+
+// formatComparisonBody is formatRefusalBody, except that Slipstream's own statements, which sort built-in types, get builtinExpression.
+func formatComparisonBody(o *object, builtinExpression string) string {
+	if o.Type.ID >= change.FirstUserOID {
+		return formatRefusalBody(o)
+	}
+	return "LANGUAGE plpgsql AS " + sqltext.QuoteLiteral(
+		"BEGIN IF SESSION_USER OPERATOR(pg_catalog.=) 'slipstream_store' THEN RETURN "+builtinExpression+"; END IF; "+formatRefusal(o)+"; END")
 }

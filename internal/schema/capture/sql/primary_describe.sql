@@ -99,7 +99,10 @@ BEGIN
             SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated OFFSET 0),
         'compression', attcompression, 'generated', attgenerated, 'default', slipstream.deparse_expression(d.adbin, attrelid), 'defaultOID', d.oid::bigint,
         -- A store copies the table if this is no valid array.
-        'missingValue', CASE WHEN own_only AND atthasmissing THEN CASE WHEN slipstream.holds_xml(atttypid) THEN 'inexact' ELSE attmissingval::text END END,
+        'missingValue', CASE WHEN own_only AND atthasmissing THEN CASE WHEN slipstream.holds_xml(atttypid) THEN 'inexact'
+            -- PostGIS prints a point with NaN coordinates like POINT EMPTY (internal/postgis). An array of one empty point has at most 40 bytes.
+            WHEN atttypid >= 16384 AND pg_column_size(attmissingval) > 40
+                AND attmissingval::text ~ '01010000[0-9A-F]0([0-9A-F]{8})?([0-9A-F]{12}F[0-9A-F][7F]F){2}' THEN 'inexact' ELSE attmissingval::text END END,
         'bindings', CASE WHEN attgenerated <> '' OR NOT starts_with(d.adbin::text, '{CONST ') OR atttypid >= 16384
             THEN slipstream.list_bindings('pg_class', attrelid, attnum) END,
         'statisticsTarget', nullif(attstattarget, -1)::text,
@@ -241,8 +244,9 @@ BEGIN
     WHEN 'opclass' THEN RETURN QUERY
         SELECT slipstream.make_entry('set', class, c.oid, 0, 0::oid, jsonb_build_object('name', opcname, 'type', slipstream.refer_to_type(opcintype, -1)))
         FROM pg_opclass c JOIN pg_am m ON m.oid = opcmethod JOIN pg_type t ON t.oid = opcintype
-        WHERE c.oid = ANY (oids) AND opcdefault AND amname = 'btree' AND (typtype <> 'b' OR typelem <> 0 AND typlen = -1)
-          AND slipstream.is_user_object(t.oid, typnamespace) AND NOT slipstream.is_extension_member('pg_opclass', c.oid) AND (NOT own_only OR slipstream.is_own(c.xmin));
+        WHERE c.oid = ANY (oids) AND opcdefault AND amname = 'btree' AND (typtype <> 'b' OR typelem <> 0 AND typlen = -1 OR t.oid IN ('varchar'::regtype, 'cidr'::regtype))
+          AND (t.oid < 16384 OR slipstream.is_user_object(t.oid, typnamespace)) AND c.oid >= 16384
+          AND NOT slipstream.is_extension_member('pg_opclass', c.oid) AND (NOT own_only OR slipstream.is_own(c.xmin));
     WHEN 'policy' THEN RETURN QUERY
         SELECT slipstream.make_entry('set', class, oid, 0, polrelid, jsonb_build_object('name', polname, 'kind', polcmd,
             'permissive', polpermissive, 'roles', polroles::bigint[], 'version', slipstream.hash_text(pg_policy::text),
