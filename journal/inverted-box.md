@@ -9,7 +9,10 @@ would have left readers' binary parameters unordered.
 
 The value of an added column's old rows travels as text. The table is now copied if that value, of any type, has another text after the store has read it.
 
-**Still open.** A copy reads a table as text if one of its columns has no binary format, and then still reorders a box. So does a constant in a definition.
+A copy reads a table as text if one of its columns has no binary format, or a receive function rejects a value. That still reordered a box, and regrouped a `tsquery`.
+Such a range is now copied one column at a time, those two types in the binary format. That reads it once for each column, and a seed does not freeze its rows.
+
+**Wrong guess:** that a constant in a definition has the same problem. A stored constant comes from the input function, so its corners are ordered on the primary too.
 
 **Tests.** `TestInvertedBoxesKeepTheirCorners`, for a seed, the log, an array and a reader's parameter; `TestValuesThatTheirInputFunctionsChange`.
 

@@ -11,9 +11,10 @@ import (
 	"slipstream/internal/seed/scan"
 )
 
-// copyRangeByColumn copies rows that exceed the 1 GiB which PostgreSQL allows for a message or for a row in memory.
+// copyRangeByColumn copies rows that exceed the 1 GiB which PostgreSQL allows for a message or for a row in memory,
+// and rows whose columns need different formats. Without allowsBinary, only the columns with inexact text use the binary format.
 // Each column goes to a temporary table first, so the final insert sees only pointers to the large values.
-func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask) error {
+func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask, allowsBinary bool) error {
 	table := task.table
 	// A failure outside a transaction leaves temporary tables.
 	if _, err := store.Exec(ctx, "DISCARD TEMP"); err != nil {
@@ -26,7 +27,8 @@ func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, sto
 			staging, selectList, table.QualifiedName())); err != nil {
 			return fmt.Errorf("create a temporary table for column %q of %s: %w", column, table.QualifiedName(), err)
 		}
-		if _, err := transferRows(ctx, reader, newRowCopier(store), task, "ctid, "+table.FormatValue(index), staging, table.CanCopyAsBinary(index)); err != nil {
+		isBinary := table.CanCopyAsBinary(index) && (allowsBinary || table.HasInexactText[index])
+		if _, err := transferRows(ctx, reader, newRowCopier(store), task, "ctid, "+table.FormatValue(index), staging, isBinary); err != nil {
 			return err
 		}
 		values = append(values, "(SELECT value FROM "+staging+" WHERE source_tid = copied.source_tid)")

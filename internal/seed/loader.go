@@ -52,6 +52,8 @@ type tableLoad struct {
 	isChanged       atomic.Bool
 	// generatedSum is the result of formatGeneratedSum on the source, for the ranges that have been copied.
 	generatedSum atomic.Uint64
+	// mayHaveNaNPoint is set once a copied row can have a point for which scan.Reader.HasNaNPoint holds.
+	mayHaveNaNPoint, hasNaNPoint atomic.Bool
 	// frozen is nil if each range commits by itself.
 	frozen *frozenWriter
 	// needsRetry is set once frozen has rolled back for a row that needs copyRange's special treatment.
@@ -185,7 +187,8 @@ func (l *loader) prepareTables(ctx context.Context, tables []schema.Table) ([]*t
 		if err := load.runUnlessChanged(func() error { return l.prepareTable(ctx, store, load.Table) }); err != nil {
 			return nil, fmt.Errorf("prepare table %s: %w", load.QualifiedName(), err)
 		}
-		if !l.isLive && load.Statistics.TotalBytes >= minFrozenBytes {
+		_, isBinary := load.FormatSelectList()
+		if !l.isLive && load.Statistics.TotalBytes >= minFrozenBytes && (isBinary || !slices.Contains(load.HasInexactText, true)) {
 			load.frozen = &frozenWriter{connect: l.connectStore, tableName: load.QualifiedName()}
 		}
 		totalBytes += load.Statistics.TotalBytes
@@ -302,7 +305,12 @@ func (l *loader) finishCopy(ctx context.Context, store *pgx.Conn, table *tableLo
 			return fmt.Errorf("commit the rows of table %s: %w", table.QualifiedName(), err)
 		}
 	}
-	if err := table.runUnlessChanged(func() error { return l.checkGeneratedValues(ctx, store, table) }); err != nil {
+	if err := table.runUnlessChanged(func() error {
+		if table.hasNaNPoint.Load() {
+			return l.refuseTable(ctx, store, table.Table, nanPointReason)
+		}
+		return l.checkGeneratedValues(ctx, store, table)
+	}); err != nil {
 		return err
 	}
 	copied <- table
@@ -332,13 +340,13 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 		return nil
 	}
 	if schema.IsOversizedRow(err) {
-		err = l.writeTable(ctx, store, table, func() error { return l.copyRangeByColumn(ctx, reader, store, task) })
+		err = l.writeTable(ctx, store, table, func() error { return l.copyRangeByColumn(ctx, reader, store, task, true) })
 	}
 	if isRejectedValue(err) {
 		err = l.repeatRejectedRange(ctx, reader, store, task, err)
 	}
 	if err == nil {
-		err = addGeneratedValues(ctx, reader, task)
+		err = cmp.Or(searchNaNPoints(ctx, reader, task), addGeneratedValues(ctx, reader, task))
 	}
 	switch {
 	case err == nil:
@@ -412,11 +420,14 @@ func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, store 
 		target += " (" + table.ColumnList() + ")"
 	}
 	selectList, isBinary := table.FormatSelectList()
+	if isBinary = isBinary && allowsBinary; !isBinary && slices.Contains(table.HasInexactText, true) {
+		return l.copyRangeByColumn(ctx, reader, store, task, allowsBinary)
+	}
 	copyRows := newRowCopier(store)
 	if table.frozen != nil {
 		copyRows = table.frozen.copyRows
 	}
-	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, target, isBinary && allowsBinary)
+	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, target, isBinary)
 	if err == nil {
 		l.config.Progress.addCopied(task.blocks.Bytes, rowCount)
 	}
@@ -442,7 +453,7 @@ func transferRows(ctx context.Context, reader *scan.Reader, copyRows rowCopier, 
 	pipe := newBufferedPipe()
 	readResult := make(chan error, 1)
 	go func() {
-		err := reader.CopyRange(ctx, table.Table, task.blocks, selectList, isBinary, pipe)
+		err := reader.CopyRange(ctx, table.Table, task.blocks, selectList, isBinary, io.MultiWriter(pointDetector{table, isBinary}, pipe))
 		pipe.closeWrite(err)
 		readResult <- err
 	}()

@@ -34,6 +34,8 @@ type Table struct {
 	ColumnTypes []uint32
 	// HasBinaryFormat is false for each of Columns whose type can only be sent as text.
 	HasBinaryFormat []bool
+	// HasInexactText is set for each of Columns that holds a box, whose input function orders the corners, or a tsquery, whose text lacks parentheses.
+	HasInexactText []bool
 	// GeneratedColumns are the quoted names of the stored generated columns.
 	GeneratedColumns []string
 	// Ranges cover the table, in physical order. There is at least one.
@@ -65,7 +67,7 @@ const versionExpression = `concat_ws('/', c.relfilenode, c.relnamespace, quote_i
 // describeSQL reads no table and takes no lock that outlives it. A type has a binary format if it
 // and every type that it contains has send and receive functions.
 const describeSQL = `
-SELECT c.oid, ` + versionExpression + `, n.xmin::text, columns.types, columns.base_types, columns.has_binary_format,
+SELECT c.oid, ` + versionExpression + `, n.xmin::text, columns.types, columns.base_types, columns.has_binary_format, columns.has_inexact_text,
     ARRAY(SELECT '"' || replace(attname, '"', '""') || '"' FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' ORDER BY attnum),
     pg_stat_get_tuples_inserted(c.oid), pg_stat_get_tuples_updated(c.oid), greatest(pg_stat_get_live_tuples(c.oid), c.reltuples::int8),
     current_setting('block_size')::int8, c.reltoastrelid, c.relkind = 'm',
@@ -76,7 +78,8 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
         WITH RECURSIVE base(oid, depth) AS (
             SELECT a.atttypid, 0 UNION ALL SELECT (SELECT typbasetype FROM pg_type t WHERE t.oid = base.oid), depth + 1 FROM base WHERE oid <> 0)
         SELECT oid FROM base WHERE oid <> 0 ORDER BY depth DESC LIMIT 1
-    ) ORDER BY ordinal) AS base_types, array_agg(NOT EXISTS (
+    ) ORDER BY ordinal) AS base_types, array_agg(is_binary ORDER BY ordinal) AS has_binary_format, array_agg(is_inexact ORDER BY ordinal) AS has_inexact_text
+    FROM unnest($3::text[]) WITH ORDINALITY AS listed(name, ordinal) JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = listed.name::name, LATERAL (
         WITH RECURSIVE contained(oid) AS (
             SELECT a.atttypid
             UNION
@@ -84,9 +87,8 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, LATERAL (
                 VALUES (t.typbasetype), (t.typelem)
                 UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
                 UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) part(oid))
-        SELECT FROM contained WHERE (SELECT t.typsend::oid = 0 OR t.typreceive::oid = 0 FROM pg_type t WHERE t.oid = contained.oid)
-    ) ORDER BY ordinal) AS has_binary_format
-    FROM unnest($3::text[]) WITH ORDINALITY AS listed(name, ordinal) JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = listed.name::name
+        SELECT bool_and((SELECT t.typsend::oid <> 0 AND t.typreceive::oid <> 0 FROM pg_type t WHERE t.oid = contained.oid)),
+            bool_or(oid IN ('box'::regtype, 'tsquery'::regtype)) FROM contained) formats(is_binary, is_inexact)
 ) columns
 WHERE n.nspname = $1::text::name AND c.relname = $2::text::name`
 
@@ -102,7 +104,8 @@ func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, erro
 	defer cancel()
 	err := r.runAndUnlock(ctx, described, false, func() error {
 		if err := r.conn.QueryRow(ctx, describeSQL, table.Schema, table.Name, table.Columns).Scan(
-			&described.SourceOID, &described.version, &described.schemaVersion, &described.ColumnTypes, &described.baseTypes, &described.HasBinaryFormat, &described.GeneratedColumns,
+			&described.SourceOID, &described.version, &described.schemaVersion, &described.ColumnTypes, &described.baseTypes, &described.HasBinaryFormat,
+			&described.HasInexactText, &described.GeneratedColumns,
 			&statistics.InsertedRows, &statistics.UpdatedRows, &statistics.LiveRows, &blockSize, &toastOID, &described.isMaterializedView, &described.hasExpressions); err != nil {
 			return err
 		}

@@ -1,0 +1,85 @@
+package schema
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
+)
+
+// pointContainers are expressions that contain the point %s.
+var pointContainers = []string{
+	"%s", "ST_SetSRID(ST_Force4D(%s), 4326)", "%s::geography", "%s::position_domain", "ARRAY[%s]", "ROW(1, ARRAY[%s::position_domain])::route", "ST_Collect(ST_MakePoint(1, 1), %s)",
+}
+
+// TestPostGISPointsAreExactOrRefused checks nothing unless the PostgreSQL installation has PostGIS.
+func TestPostGISPointsAreExactOrRefused(t *testing.T) {
+	t.Parallel()
+	const nanPoint, emptyPoint, reason = "ST_MakePoint('NaN', 'NaN')", "'POINT EMPTY'::geometry", "with NaN coordinates"
+	if !pgtest.QueryValue[bool](t, pgtest.Start(t, nil).Open(t), "SELECT EXISTS (SELECT FROM pg_available_extensions WHERE name = 'postgis')") {
+		return
+	}
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", AllowsRepairs: true, Fixture: `
+		CREATE EXTENSION postgis; CREATE DOMAIN position_domain AS geometry; CREATE TYPE route AS (id int, stops position_domain[]);
+		CREATE TABLE sensor (id int PRIMARY KEY, region int, latitude float8, longitude float8, location geometry, note text)`})
+	primary := c.ConnectPrimary(t)
+	runScript := func(script string) {
+		pgtest.Exec(t, primary, script)
+		c.WaitUntilCaughtUp(t)
+	}
+	checkSameResult := func(query string) {
+		t.Helper()
+		if expected, actual := pgtest.QueryValue[string](t, primary, query), pgtest.QueryValue[string](t, connectReplica(t, c), query); actual != expected {
+			t.Errorf("%s returned %s, expected %s", query, actual, expected)
+		}
+	}
+	checkPointRefused := func(table string) {
+		t.Helper()
+		reader := connectReplica(t, c)
+		pgtest.WaitUntil(t, table+" is refused for its point", func() bool {
+			_, err := reader.Exec(t.Context(), "TABLE "+table)
+			if err == nil {
+				t.Fatalf("%s is readable, expected a refusal", table)
+			}
+			return strings.Contains(err.Error(), reason)
+		})
+	}
+	for index, container := range pointContainers {
+		runScript(fmt.Sprintf(`CREATE TABLE logged_%[1]d AS SELECT 1 AS id, %[2]s AS value; ALTER TABLE logged_%[1]d ADD PRIMARY KEY (id);
+			CREATE TABLE copied_%[1]d AS SELECT 2 AS id, %[3]s AS value; ALTER TABLE copied_%[1]d ADD PRIMARY KEY (id)`,
+			index, fmt.Sprintf(container, emptyPoint), fmt.Sprintf(container, nanPoint)))
+		checkPointRefused(fmt.Sprint("copied_", index))
+	}
+
+	const generationsSQL = "SELECT sum(generation)::int FROM slipstream.table_state"
+	store := c.ConnectStore(t, 0)
+	expectedGenerations := pgtest.QueryValue[int](t, store, generationsSQL)
+	for index := range pointContainers {
+		runScript(fmt.Sprintf("UPDATE logged_%d SET id = 3", index))
+		checkSameResult(fmt.Sprintf("SELECT t::text FROM logged_%d t", index))
+	}
+	// The first four columns of row 1 resemble a stored point. The WAL of these rows exceeds a segment.
+	runScript("INSERT INTO sensor SELECT id, 1, 'NaN', 'NaN', 'POINT EMPTY', repeat('x', 1500) FROM generate_series(1, 12000) id ON CONFLICT DO NOTHING")
+	_, err := primary.PgConn().CopyFrom(t.Context(), strings.NewReader("-1\tPOINT EMPTY\n-2\tPOINT Z EMPTY\n"), "COPY sensor (id, location) FROM STDIN")
+	testsupport.RequireNoError(t, err)
+	runScript("ALTER TABLE sensor ADD origin geometry DEFAULT 'POINT EMPTY'; CREATE VIEW empty_constant AS SELECT ST_AsText(" + emptyPoint + ")")
+	checkSameResult("SELECT count(*)::text FROM sensor WHERE ST_IsEmpty(location) AND ST_IsEmpty(origin)")
+	checkSameResult("TABLE empty_constant")
+	if actual := pgtest.QueryValue[int](t, store, generationsSQL); actual != expectedGenerations {
+		t.Errorf("an empty point had a table copied: the sum of generations is %d, expected %d", actual, expectedGenerations)
+	}
+
+	for index := range pointContainers {
+		runScript(fmt.Sprintf("INSERT INTO logged_%d TABLE copied_%[1]d", index))
+		checkPointRefused(fmt.Sprint("logged_", index))
+	}
+	runScript(`CREATE TABLE compressed (id int PRIMARY KEY, value geometry); CREATE VIEW nan_constant AS SELECT 'POINT(NaN NaN)'::geometry;
+		ALTER TABLE sensor ADD target geometry DEFAULT ` + nanPoint)
+	runScript("INSERT INTO compressed SELECT 1, ST_Collect(" + nanPoint + ") FROM generate_series(1, 1000)")
+	for _, relation := range []string{"compressed", "nan_constant", "sensor"} {
+		checkPointRefused(relation)
+	}
+}
