@@ -50,6 +50,8 @@ type ReplicaStatus struct {
 	// SpeculativeRollbacks counts the times that a stream gave way after an error or a lock wait.
 	SpeculativeRollbacks uint64 `json:"speculative_rollbacks"`
 	WatchdogResolutions  uint64 `json:"watchdog_resolutions"`
+	// ReaderDeadlocks counts the deadlocks between a reader and apply that the store's detector has ended.
+	ReaderDeadlocks uint64 `json:"reader_deadlocks"`
 	// SeedCount counts the seeds that this process has started, and SeedReason explains the latest.
 	SeedCount  uint64 `json:"seed_count"`
 	SeedReason string `json:"seed_reason,omitempty"`

@@ -247,9 +247,8 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 		message, _ := findErrorField(body, 'M')
 		s.fail(&sqlError{codeSerializationFailure, fmt.Sprintf("could not import the published snapshot: %s", message), "Retry the transaction."})
 	}
-	if string(code) == codeDeadlockDetected && !s.hasError { // Readers' locks conflict only with those of a schema change.
-		s.attempt.conflict = conflictSchemaChange
-		s.fail(errBlockingLock)
+	if string(code) == codeDeadlockDetected {
+		s.reportDeadlock(body)
 	}
 	if message, _ := findErrorField(body, 'M'); postgres.IsCatalogRace(string(code), string(message)) && !s.hasError {
 		s.attempt.conflict = conflictSchemaChange

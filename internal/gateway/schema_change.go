@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -49,6 +50,21 @@ func (s *Server) InterruptReader(processID uint32) bool {
 		blocking.Interrupt(errBlockingLock)
 	}
 	return true
+}
+
+// GetDeadlockCount returns the number of deadlocks that the store has reported to readers.
+func (s *Server) GetDeadlockCount() uint64 { return s.deadlockCount.Load() }
+
+// reportDeadlock answers the store's error as a conflict with a schema change, whose locks alone conflict with readers'.
+// InterruptReader should have come first, so the deadlock is counted and its cycle logged.
+func (s *session) reportDeadlock(errorBody []byte) {
+	cycle, _ := findErrorField(errorBody, 'D')
+	s.server.deadlockCount.Add(1)
+	s.server.failures.Warn(s.server.config.Logger, "a reader deadlocked with apply", errors.New(string(cycle)))
+	if !s.hasError {
+		s.attempt.conflict = conflictSchemaChange
+		s.fail(errBlockingLock)
+	}
 }
 
 // nameUsage holds the words of a block's queries, for the comparison with the names that change later.

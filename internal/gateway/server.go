@@ -120,6 +120,7 @@ type Server struct {
 	largeAttempts          *semaphore.Weighted
 	sockets                *semaphore.Weighted
 	loginCount             atomic.Int64
+	deadlockCount          atomic.Uint64
 	// goroutines covers the sessions and the backend terminations that they start.
 	goroutines sync.WaitGroup
 

@@ -59,7 +59,7 @@ func (n *node) getStatus() admin.ReplicaStatus {
 		Role: "replica", GatewayAddress: n.gateway.Address(), VisibleLSN: published.Position, DurableLSN: n.getDurablePosition(),
 		AppliedTransactions: n.counters.Transactions.Load(), AppliedRows: n.counters.Changes.Load(), SpilledBytes: n.counters.SpilledBytes.Load(),
 		SpeculativeRollbacks: n.counters.SpeculativeRollbacks.Load(), WatchdogResolutions: n.counters.Watchdog.Resolutions.Load(),
-		Streams: []admin.StreamStatus{}, WaitGraph: []string{}, StoreMedium: n.medium.GetStatus(),
+		Streams: []admin.StreamStatus{}, WaitGraph: []string{}, StoreMedium: n.medium.GetStatus(), ReaderDeadlocks: n.gateway.GetDeadlockCount(),
 	}
 	n.mutex.Lock()
 	status.State, status.Reason, status.Database = n.phase, n.phaseReason, n.database
