@@ -26,21 +26,33 @@ var resolvedClasses = []class{classSchema, classExtension, classType, classFunct
 
 // buildCheckedIndex runs createIndexConcurrently if the index's expressions may run in apply.
 func (s session) buildCheckedIndex(ctx context.Context, index pendingIndex) error {
-	// With a user's schema in the search path, apply could add an overload between this check and the build.
-	check := func(allowed userCode) error {
-		return s.checkResolvedExpressions(ctx, resolution{}, index.Expressions, index.TableName, allowed)
+	operators, err := s.findIndexResolution(ctx, index.OID)
+	if err != nil {
+		return err
 	}
-	err := check(noUserCode)
-	if describeFailure(err) != "" {
+	check := func(allowed userCode) error {
+		return s.checkResolvedExpressions(ctx, operators, index.Expressions, index.TableName, allowed)
+	}
+	// With a user's schema in the search path, apply could add an overload between a check and the build.
+	if err = check(noUserCode); describeFailure(err) != "" || len(operators.operatorSchemas) > 0 {
 		// Either the check follows the commit of dropOutdatedIndexes, or that ends this session.
 		if err = s.exec(ctx, "SET application_name = %s", sqltext.QuoteLiteral(functionIndexBuilder)); err == nil {
 			err = cmp.Or(s.exec(ctx, "SELECT FROM slipstream.catalog_version FOR UPDATE"), check(pureFunctions))
 		}
 	}
 	if err == nil {
-		err = s.createIndexConcurrently(ctx, fmt.Sprint(buildingIndexPrefix, index.OID), index.TableName, index.Body)
+		err = s.createIndexConcurrently(ctx, fmt.Sprint(buildingIndexPrefix, index.OID), index.TableName, index.Body, operators)
 	}
 	return cmp.Or(err, s.exec(ctx, "RESET application_name"))
+}
+
+func (s session) findIndexResolution(ctx context.Context, oid uint32) (resolution, error) {
+	descriptions := newCatalog(s.conn)
+	index, err := descriptions.find(ctx, objectKey{Class: classIndex, OID: oid})
+	if index == nil {
+		return resolution{}, err
+	}
+	return descriptions.findTableResolution(ctx, index.Bindings)
 }
 
 // dropOutdatedIndexes precedes reconcileTables, which creates them again.

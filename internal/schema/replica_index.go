@@ -168,7 +168,7 @@ func buildReplicaIndex(ctx context.Context, s session, index replicaIndex, table
 		return describeUserFunction(userFunction)
 	}
 	buildName := fmt.Sprintf("%s%08x_%d", buildingIndexPrefix, uint32(xxh3.HashString(index.marker)), tableOID)
-	if err := s.createIndexConcurrently(ctx, buildName, tableName, body); err != nil {
+	if err := s.createIndexConcurrently(ctx, buildName, tableName, body, resolution{}); err != nil {
 		return err
 	}
 	return pgx.BeginFunc(ctx, s.conn, func(pgx.Tx) error {

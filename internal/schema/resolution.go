@@ -94,14 +94,21 @@ func (r *reconciler) checkExpressions(ctx context.Context, expressions, fromClau
 	return r.checkResolvedExpressions(ctx, r.resolution, expressions, fromClause, noUserCode)
 }
 
-// runWithResolution runs action with the resolution for a table's expressions. One suffices, because they cannot
+// findTableResolution returns the resolution for a table's expressions. One suffices, because they cannot
 // contain a join, and their text shows each cast to the operand types of another operator.
-func (r *reconciler) runWithResolution(ctx context.Context, bindings []binding, action func() error) error {
-	resolutions, err := r.listResolutions(ctx, bindings)
+func (c *catalog) findTableResolution(ctx context.Context, bindings []binding) (resolution, error) {
+	resolutions, err := c.listResolutions(ctx, bindings)
 	if err != nil {
+		return resolution{}, err
+	}
+	return resolution{resolutions[0].operatorSchemas, true}, nil
+}
+
+// runWithResolution runs action with the resolution of findTableResolution.
+func (r *reconciler) runWithResolution(ctx context.Context, bindings []binding, action func() error) (err error) {
+	if r.resolution, err = r.findTableResolution(ctx, bindings); err != nil {
 		return err
 	}
-	r.resolution = resolution{resolutions[0].operatorSchemas, true}
 	defer func() { r.resolution = resolution{} }()
 	return action()
 }

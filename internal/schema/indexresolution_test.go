@@ -1,0 +1,18 @@
+package schema
+
+import "testing"
+
+func TestBackgroundIndexFindsOperatorsThatItsTextCannotName(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE SCHEMA tree; CREATE EXTENSION citext; CREATE EXTENSION ltree SCHEMA tree;
+		CREATE TABLE t (id int PRIMARY KEY, name citext, path tree.ltree); INSERT INTO t SELECT n, 'Alice', 'top' FROM generate_series(1, 40000) n`)
+	p.run(`SET search_path = public, tree; CREATE INDEX by_case ON t (id) WHERE CASE name WHEN 'alice' THEN true ELSE false END;
+		CREATE INDEX by_distinct ON t (id) WHERE name IS DISTINCT FROM 'ALICE'; CREATE INDEX by_nullif ON t (NULLIF(path, 'top')); RESET search_path`)
+	p.waitForIndexes("t_pkey")
+	p.startMaintenance()
+	p.waitForStore(`SELECT bool_and(error <> '' OR to_regclass('public.' || (definition ->> 'name')) IS NOT NULL) FROM slipstream.object WHERE class = 'index'`)
+	if problems, err := ListProblems(t.Context(), p.store); err != nil || len(problems) > 0 {
+		t.Fatalf("problems = %q, error = %v; expected none", problems, err)
+	}
+	p.checkMatch()
+}
