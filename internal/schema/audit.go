@@ -47,7 +47,7 @@ func newUndescribedError(key objectKey, name, verb string) error {
 const removeMatchingEntriesSQL = `
 SELECT jsonb_build_object('isDeparsed', audit -> 'isDeparsed', 'entries', ARRAY(
 	SELECT e FROM jsonb_array_elements(audit -> 'entries') e WHERE NOT coalesce((
-		SELECT bool_and(CASE jsonb_typeof(value) WHEN 'object' THEN stored @> (value - '{isRebuilt,file}'::text[]) ELSE stored = value END)
+		SELECT bool_and(CASE jsonb_typeof(value) WHEN 'object' THEN stored @> (value - '{isRebuilt,precedesRewrite,file}'::text[]) ELSE stored = value END)
 		FROM slipstream.object, jsonb_each(e #> '{definition,compared}' || coalesce(nullif(e #> '{definition,copied}', 'null'), '{}')),
 			LATERAL (SELECT coalesce(definition -> key, 'null')) s(stored)
 		WHERE class = e ->> 'class' AND oid = (e -> 'oid')::bigint::oid AND sub = (e -> 'sub')::bigint), false)))::text

@@ -8,12 +8,14 @@ import (
 	"slipstream/internal/testsupport"
 )
 
+const temporaryColumnsSQL = `DO $$ BEGIN FOR i IN 1..20 LOOP
+		EXECUTE format('CREATE TEMP TABLE scratch_%s (%s)', i, (SELECT string_agg('c' || n || ' int', ',') FROM generate_series(1, 1000) n));
+	END LOOP; END $$`
+
 func TestAuditLooksUpNoColumnOfATemporaryTable(t *testing.T) {
 	t.Parallel()
 	p := startPrimary(t, "")
-	p.exec(`DO $$ BEGIN FOR i IN 1..20 LOOP
-		EXECUTE format('CREATE TEMP TABLE scratch_%s (%s)', i, (SELECT string_agg('c' || n || ' int', ',') FROM generate_series(1, 1000) n));
-	END LOOP; END $$`)
+	p.exec(temporaryColumnsSQL)
 	const scanCountSQL = "SELECT pg_stat_get_xact_numscans('pg_class_oid_index'::regclass) + pg_stat_get_xact_numscans('pg_class'::regclass)"
 	p.exec("BEGIN")
 	initialCount := pgtest.QueryValue[int64](t, p.primary, scanCountSQL)

@@ -107,6 +107,11 @@ func CanResumeSnapshots(payload []byte) bool {
 	return bytes.Contains(payload, []byte(`"class": "`+classCaptured+`"`))
 }
 
+// CapturesCommit reports whether that entry names the transaction xid and scope.
+func CapturesCommit(payload []byte, scope capture.Scope, xid uint32) bool {
+	return bytes.Contains(payload, fmt.Appendf(nil, `"oid": %d,`, xid)) && bytes.Contains(payload, fmt.Appendf(nil, `"scope": %q`, scope))
+}
+
 // IsCompleteCapture reports whether that entry says that the capture includes every earlier commit.
 func IsCompleteCapture(payload []byte) bool {
 	return bytes.Contains(payload, []byte(`"isComplete": true`))

@@ -1,12 +1,10 @@
 package schema
 
 import (
-	"errors"
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/testsupport"
 )
 
 const (
@@ -30,25 +28,33 @@ func TestCommitAfterADisabledEventTriggerStaysInvisible(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRowsPrecedeTheAuditOnPgoutput(t *testing.T) {
+func TestRowsFollowTheAuditOnPgoutput(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: payrollFixture})
 	blocker := c.ConnectPrimary(t)
-	var err error
-	// The relay can suspect a role change at a commit, which then stays invisible.
-	for attempt := 0; attempt < 10 && err == nil; attempt++ {
-		c.ExecPrimary(t, "UPDATE pg_class SET relacl = '{payroll=r/postgres}' WHERE relname = 'salary'; DELETE FROM salary WHERE id = 1")
+	waitForAudits := func() {
+		c.WaitUntilCaughtUp(t) // The relay has marked the earlier commits, so its next heartbeat follows their audit.
 		c.WaitUntilCaughtUp(t)
+	}
+	for range 3 {
+		waitForAudits()
+		c.ExecPrimary(t, "GRANT SELECT ON salary TO payroll; DELETE FROM salary WHERE id = 1")
+		waitForAudits()
 		suspectedCount := c.GetRelayStatus(t, 0).UndescribedCommits
 		pgtest.Exec(t, blocker, "BEGIN; SELECT FROM slipstream.capture_state FOR UPDATE") // It delays the audit.
 		c.ExecPrimary(t, "UPDATE pg_class SET relacl = NULL WHERE relname = 'salary'; INSERT INTO salary VALUES (1)")
-		pgtest.WaitUntil(t, "the commit is visible or suspected", func() bool {
-			if queryAsAlice(t, c.Replicas[0].DSN(), acceptStale, countSalaries) == "2" {
-				err = errors.New("alice has read 2 rows")
+		readSalaries := func() string {
+			result := queryAsAlice(t, c.Replicas[0].DSN(), acceptStale, countSalaries)
+			if result == "2" {
+				t.Fatal("alice has read the row that committed with her revocation")
 			}
-			return err != nil || c.GetRelayStatus(t, 0).UndescribedCommits > suspectedCount
+			return result
+		}
+		pgtest.WaitUntil(t, "the relay suspects the commit", func() bool {
+			readSalaries()
+			return c.GetRelayStatus(t, 0).UndescribedCommits > suspectedCount
 		})
 		pgtest.Exec(t, blocker, "ROLLBACK")
+		pgtest.WaitUntil(t, "the replica denies the read", func() bool { return readSalaries() == "SQLSTATE 42501" })
 	}
-	testsupport.ExpectKnownIssue(t, "On pgoutput, rows can precede a catalog change that fired no event trigger", "read 2 rows", err)
 }

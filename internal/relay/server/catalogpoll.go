@@ -182,7 +182,7 @@ func (p *catalogPoller) pollAccessIfDue(ctx context.Context, conn *pgx.Conn) err
 	return err
 }
 
-// captureBeforeHeartbeat returns nil if a heartbeat may be written. If the source marks undescribed commits, an audit follows REASSIGN OWNED.
+// captureBeforeHeartbeat returns nil if a heartbeat may follow waitForAudit. If the source marks undescribed commits, an audit follows REASSIGN OWNED.
 func (p *catalogPoller) captureBeforeHeartbeat(ctx context.Context, conn *pgx.Conn, marksCommits bool) error {
 	if err := p.compareCatalogs(ctx, conn, marksCommits); err != nil {
 		return err
@@ -192,15 +192,12 @@ func (p *catalogPoller) captureBeforeHeartbeat(ctx context.Context, conn *pgx.Co
 			return err
 		}
 	}
-	if err := p.captureCommits(ctx, conn, capture.ScopeAccess, func() error {
+	return p.captureCommits(ctx, conn, capture.ScopeAccess, func() error {
 		if marksCommits {
 			return capture.RecordRolesAndSettings(ctx, conn)
 		}
 		return capture.RecordAccess(ctx, conn, false)
-	}); err != nil {
-		return err
-	}
-	return p.waitForAudit(ctx)
+	})
 }
 
 // compareCatalogs requires an audit if a catalog row has been written since the previous call, with or without an event trigger.
@@ -219,17 +216,24 @@ func (p *catalogPoller) compareCatalogs(ctx context.Context, conn *pgx.Conn, mar
 }
 
 // waitForAudit returns the result of the audit that is required at present, or an earlier failure.
-func (p *catalogPoller) waitForAudit(ctx context.Context) (auditErr error) {
+// An audit can take longer than heartbeatTimeout. After each such period it calls reportDelay, whose error ends the wait.
+func (p *catalogPoller) waitForAudit(ctx context.Context, reportDelay func(error) error) (auditErr error) {
 	p.mutex.Lock()
 	requiredAudit := p.requiredAudit
 	p.mutex.Unlock()
-	if err := p.auditSignal.WaitUntil(ctx, &p.mutex, func() bool {
-		auditErr = p.auditErr
-		return auditErr != nil || p.completedAudit >= requiredAudit
-	}); err != nil {
-		return fmt.Errorf("wait for the audit of the catalogs: %w", err)
+	for {
+		waitCtx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+		err := p.auditSignal.WaitUntil(waitCtx, &p.mutex, func() bool {
+			auditErr = p.auditErr
+			return auditErr != nil || p.completedAudit >= requiredAudit
+		})
+		if cancel(); err == nil || ctx.Err() != nil {
+			return cmp.Or(err, auditErr)
+		}
+		if err := reportDelay(fmt.Errorf("the audit of the catalogs has taken more than %s", heartbeatTimeout)); err != nil {
+			return err
+		}
 	}
-	return auditErr
 }
 
 // runAudits audits the catalogs periodically and after each undescribed commit, until ctx ends.

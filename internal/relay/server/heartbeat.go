@@ -112,6 +112,12 @@ func (t *heartbeatTracker) getWriteError() error {
 	return t.writeErr
 }
 
+func (t *heartbeatTracker) setWriteError(err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.writeErr = err
+}
+
 // observeNonce ignores the heartbeats of other relays and of earlier processes.
 func (t *heartbeatTracker) observeNonce(nonce change.Nonce, position change.Position) {
 	t.mutex.Lock()
@@ -176,9 +182,7 @@ func (t *heartbeatTracker) run(ctx context.Context, logger *slog.Logger, pacing 
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		err := write(ctx, t.startWrite())
-		t.mutex.Lock()
-		t.writeErr = err
-		t.mutex.Unlock()
+		t.setWriteError(err)
 		if err != nil {
 			if notify.Sleep(ctx, relay.RetryInterval) {
 				failures.Warn(logger, "cannot write a heartbeat", err)

@@ -242,14 +242,31 @@ func (o *primaryOrigin) runBackground(ctx context.Context, f *feed) {
 			return err
 		}
 		f.counters.heartbeats.Add(1)
+		if err := o.capture.runQuery(ctx, session, heartbeatTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+			return explainCaptureError(ctx, conn, o.catalogs.captureBeforeHeartbeat(ctx, conn, f.marksRoleChanges))
+		}); err != nil {
+			return err
+		}
+		auditErr := o.catalogs.waitForAudit(ctx, func(delay error) error {
+			f.heartbeats.setWriteError(delay)
+			return o.checkPromotions(ctx, f)
+		})
 		return o.capture.runQuery(ctx, session, heartbeatTimeout, func(ctx context.Context, conn *pgx.Conn) error {
-			if err := o.catalogs.captureBeforeHeartbeat(ctx, conn, f.marksRoleChanges); err != nil {
-				state, _ := primary.ReadCaptureState(ctx, conn) // An altered object can be the cause, and must stop the source now.
-				return cmp.Or(state.Interruption, err)
+			if auditErr != nil {
+				return explainCaptureError(ctx, conn, auditErr)
 			}
 			return primary.WriteHeartbeat(ctx, conn, o.getIdentity().ID, write.nonce)
 		})
 	})
+}
+
+// explainCaptureError replaces err by the interruption of capture, if both exist. An altered object must stop the source now.
+func explainCaptureError(ctx context.Context, conn *pgx.Conn, err error) error {
+	if err == nil {
+		return nil
+	}
+	state, _ := primary.ReadCaptureState(ctx, conn)
+	return cmp.Or(state.Interruption, err)
 }
 
 // checkPromotions stops the source if it streams from a former primary, whose heartbeat would prove nothing.

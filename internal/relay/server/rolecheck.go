@@ -28,11 +28,12 @@ const (
 
 // roleChecker is the source.CommitChecker of pgoutput, which does not show role changes. It compares the roles in a snapshot that
 // includes a commit with those in the previous one. If they differ, it marks the commit as undescribed, as the WAL source would.
-// One snapshot covers all commits that it sees. The methods other than those of the interface accept a nil receiver.
+// It does the same for the other catalogs. One snapshot covers all commits that it sees. The methods other than those of the interface accept a nil receiver.
 type roleChecker struct {
 	poller   *catalogPoller
 	hashPath string
 	failures errorlog.Limiter
+	catalogs catalogChecker
 
 	roles       capture.RoleSnapshot
 	hasSnapshot bool
@@ -52,7 +53,7 @@ func newRoleChecker(poller *catalogPoller, hashPath string) *roleChecker {
 func (c *roleChecker) startLog(ctx context.Context) {
 	if c != nil {
 		c.readSnapshot(ctx, 0)
-		c.hasSnapshot, c.hasChanged, c.needsMark = false, false, false
+		c.hasSnapshot, c.hasChanged, c.catalogs.hasChanged, c.needsMark = false, false, false, false
 		c.retryTime, c.savedHash = time.Time{}, c.roles.Hash
 		datadir.WriteHint(c.hashPath, c.savedHash)
 	}
@@ -63,6 +64,7 @@ func (c *roleChecker) forgetSnapshot() {
 	if c == nil {
 		return
 	}
+	c.catalogs = catalogChecker{}
 	if c.hasSnapshot, c.retryTime = false, (time.Time{}); c.hasChanged {
 		c.roles.Hash = ""
 	}
@@ -74,8 +76,9 @@ func (c *roleChecker) observePayload(payload []byte) {
 	case schema.LacksSecrets(payload): // Replicas now have roles that no check may have seen, and a revocation can restore the earlier hash.
 		c.hasChanged, c.needsMark, c.roles.Hash, c.savedHash = true, true, "", ""
 		datadir.WriteHint(c.hashPath, c.savedHash)
-	case c.hasChanged && schema.CanResumeSnapshots(payload): // It ends the effect of a mark, although it can precede the role change.
-		c.needsMark = true
+	case schema.CanResumeSnapshots(payload): // It ends the effect of a mark, although it can precede the change.
+		c.needsMark = c.hasChanged || c.catalogs.hasChanged
+		c.catalogs.observeCapture(payload)
 	}
 }
 
@@ -100,8 +103,17 @@ func (c *roleChecker) CheckCommit(ctx context.Context, xid uint32) []byte {
 		return nil
 	}
 	c.needsMark = false
-	c.poller.addCommit(capture.ScopeAccess, xid)
-	_, payload := schema.UndescribedWrites{{Catalog: schema.SharedCatalogs}: xid}.EncodeCommit(xid)
+	writes := schema.UndescribedWrites{}
+	if c.hasChanged {
+		writes[schema.CatalogWrite{Catalog: schema.SharedCatalogs}] = xid
+	}
+	if c.catalogs.hasChanged {
+		writes[schema.CatalogWrite{Catalog: "pg_class"}], c.catalogs.markedXID = xid, xid
+	}
+	scopes, payload := writes.EncodeCommit(xid)
+	for _, scope := range scopes {
+		c.poller.addCommit(scope, xid)
+	}
 	return payload
 }
 
@@ -119,9 +131,12 @@ func (c *roleChecker) readSnapshot(ctx context.Context, xid uint32) {
 	if err != nil {
 		c.failures.Warn(c.poller.config.Logger, "cannot check for role changes: replicas publish later commits after the next capture", err)
 		c.hasSnapshot, c.roles, c.retryTime = false, capture.RoleSnapshot{}, time.Now().Add(roleCheckRetryInterval)
+		c.catalogs.recordVersion("", time.Now())
+	} else {
+		c.catalogs.probeCatalogs(context.WithoutCancel(ctx), c.poller.secretsSession)
 	}
 	c.hasChanged = c.roles.Hash == "" || c.roles.Hash != previousHash
-	c.needsMark = c.hasChanged
+	c.needsMark = c.hasChanged || c.catalogs.hasChanged
 	c.nextCheckTime = time.Now().Add(min(max(roleCheckCostFactor*time.Since(startTime), minRoleCheckInterval), maxRoleCheckInterval))
 }
 

@@ -72,7 +72,9 @@ BEGIN
                         'precedesRewrite', (SELECT xmin = a.xmin AND cmin::text::bigint > a.cmin::text::bigint FROM pg_class WHERE oid = attrelid)
                             AND (SELECT bool_or((SELECT xmin = a.xmin AND cmin::text::bigint < a.cmin::text::bigint FROM pg_class WHERE oid = indexrelid))
                                 FROM pg_index WHERE indrelid = attrelid) IS NOT TRUE))
-            FROM pg_attribute a WHERE attnum > 0 AND attrelid NOT IN (SELECT oid FROM pg_class WHERE relpersistence = 't')
+            -- Temporary tables can bloat pg_attribute to any size, so this reads it through its index.
+            FROM (SELECT oid AS relation_oid FROM pg_class WHERE oid >= 16384 AND relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't') r,
+                LATERAL (SELECT tableoid, xmin, cmin, * FROM pg_attribute WHERE attrelid = relation_oid AND attnum > 0 AND age(xmin) <= maximum_age OFFSET 0) a
         UNION ALL SELECT 'link', tableoid, xmin, inhrelid, inhparent::bigint, inhparent,
                 (SELECT relnamespace FROM pg_class WHERE oid = inhrelid AND relkind NOT IN ('i', 'I')),
                 jsonb_build_object('version', slipstream.hash_bound(inhrelid)), NULL::jsonb

@@ -1,0 +1,20 @@
+# On pgoutput, rows preceded a catalog write
+
+**Found by** [earlier work](untriggered-change-served-as-fresh.md). A read without a freshness demand got the row that had committed with a direct revocation of its privilege.
+
+**Cause.** Only heartbeats waited for the probe of the catalogs.
+
+**Fix.** The [check for role changes](role-order-on-pgoutput.md) also probes the catalogs (`catalogcheck.go`). After a change it marks the commit, and replicas publish nothing until the audit.
+
+| Option | Verdict |
+|---|---|
+| Mark after every change | The probe also changes with DDL, `TRUNCATE` and `ANALYZE`. By reading, replicas would never publish while those outpace the audits. |
+| Mark only if a row's writer has sent no description | Not built. `TRUNCATE` sends none, and pgoutput does not name a small transaction's subtransactions. |
+| Hold the commit back until the audit | The audit arrives through the same stream. |
+| Pause the marks once they have suspended replicas for 0.5 s | Chosen. |
+
+**Test.** `TestRowsFollowTheAuditOnPgoutput` fails without the fix.
+
+**Cost.** A probe in each check, and an exhaustive audit after DDL and after each connection. A relay's backlog becomes visible only at its end. Throughput was not measured.
+
+**Still open.** A write during such a pause (`TestCatalogMarksPauseWhileChangesOutpaceAudits`), or one whose commit is not yet visible at the check, waits for the next check or heartbeat.
