@@ -10,11 +10,9 @@ A source finds the log's last commit on the primary before it delivers another, 
 The WAL decoder saves a checkpoint only after a later commit, so that it always reads the last one again. A seed, which ends at no commit, saves a heartbeat that follows its snapshot.
 
 **A trap.** Relays do not log exactly the same commits: a stream that was wholly rolled back, and an undescribed catalog write on wal, can be missing from another relay.
-A check of those would seed replicas at a change of relay. They have no time, and the two hints still cover them until the next commit.
+A check of those would seed replicas at a change of relay. The first fix gave them no time, which [left a gap](restore-after-optional-commit.md).
 
-**What remains, by reading.** A seed has no such heartbeat if every relay stops between its start and its snapshot. A restore to a point in that interval, before a relay returns, is not noticed.
-
-**Tests.** `TestRestoredPrimaryIsNoticedByTheLastCommit`, `TestBothSourcesCompareTheTimeOfTheLastCommit`, `TestStreamWithoutChangesHasNoCommitTime`.
+**Tests.** `TestRestoredPrimaryIsNoticedByTheLastCommit`, `TestBothSourcesCompareTheTimeOfTheLastCommit`, `TestStreamWithoutChangesIsOptional`.
 
 **Cost.** The log has version 2, with 8 more bytes for each commit before compression, and a relay refuses subscribers of earlier releases.
 pgoutput decodes one commit again at a reconnection. The WAL decoder's slot advances one heartbeat later.

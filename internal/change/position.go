@@ -26,8 +26,25 @@ var ErrRestored = fmt.Errorf("%w: the primary was restored to an earlier state o
 var ErrFormerPrimary = errors.New("the timeline is that of a former primary")
 
 // CommitTime is the timestamp in a commit's WAL record, in microseconds since 2000. It distinguishes commits that have the same
-// position before and after a restore of the primary. It is zero if it is unknown, or if another relay's log can lack the commit.
+// position before and after a restore of the primary. It is zero if it is unknown.
+//
+// It is negative for an optional commit, which has no rows or definitions and can be missing from another relay's log.
+// A log then has the negated time of that commit, and a subscriber that of the last commit that is not optional.
 type CommitTime int64
+
+// IsOptional reports whether t belongs to an optional commit.
+func (t CommitTime) IsOptional() bool { return t < 0 }
+
+// Advance returns the time of a subscriber that had t and receives a commit with the time logged.
+func (t CommitTime) Advance(logged CommitTime) CommitTime {
+	if logged.IsOptional() {
+		return -t.GetTimestamp()
+	}
+	return logged
+}
+
+// GetTimestamp returns t without its sign.
+func (t CommitTime) GetTimestamp() CommitTime { return max(t, -t) }
 
 // NewLostCommitError returns the error for a primary that no longer has the commit at position.
 func NewLostCommitError(position Position) error {

@@ -17,10 +17,47 @@ type Commit struct {
 	// Stream is zero unless it commits a stream, and Nonce unless it is a heartbeat.
 	Stream change.StreamID
 	Nonce  change.Nonce
+	// LastRequired is the last commit before an optional one that is not optional, if the log retains it.
+	LastRequired *Commit
+}
+
+// GetSubscriberTime returns the time that a subscriber presents after c.
+func (c Commit) GetSubscriberTime() change.CommitTime {
+	if c.LastRequired != nil {
+		return -c.LastRequired.Time
+	}
+	return max(c.Time, 0)
 }
 
 // FindCommit returns the published commit at position. The error wraps change.ErrGap unless the log starts before position.
 func (l *Log) FindCommit(position change.Position) (Commit, error) {
+	commit, err := l.readCommit(position)
+	if err != nil || commit.Position == 0 {
+		return Commit{}, err
+	}
+	if commit.Time.IsOptional() {
+		if required, err := l.FindRequiredCommit(commit.Previous); err == nil {
+			commit.LastRequired = &required
+		} else if !errors.Is(err, change.ErrGap) {
+			return Commit{}, err
+		}
+	}
+	return commit, nil
+}
+
+// FindRequiredCommit returns the last commit through position that is not optional. The error wraps change.ErrGap if the log retains none.
+func (l *Log) FindRequiredCommit(position change.Position) (Commit, error) {
+	for {
+		commit, err := l.readCommit(position)
+		if err != nil || commit.Position != 0 && !commit.Time.IsOptional() {
+			return commit, err
+		}
+		position = commit.Previous
+	}
+}
+
+// readCommit sets only Previous if the log has no commit at position.
+func (l *Log) readCommit(position change.Position) (Commit, error) {
 	l.mutex.Lock()
 	start, end := l.index.getStart(), l.index.end
 	if position <= start.Position {
@@ -47,9 +84,11 @@ func (l *Log) FindCommit(position change.Position) (Commit, error) {
 		if record.Position == position {
 			return Commit{Position: position, Previous: previous, Time: record.CommitTime, Stream: record.Stream, Nonce: record.Nonce}, nil
 		}
-		previous = max(previous, record.Position)
+		if record.Position < position {
+			previous = max(previous, record.Position)
+		}
 	}
-	return Commit{}, decodeErr
+	return Commit{Previous: previous}, decodeErr
 }
 
 // FindLastCommit publishes the appended records, and returns the last commit if the log retains one.

@@ -118,6 +118,8 @@ type Subscription struct {
 	position, replayEnd change.Position
 	// records precede those of the next frames.
 	records []change.Record
+	// commitTime is that of the last returned commit.
+	commitTime change.CommitTime
 }
 
 // Subscribe is relay.Subscribe for a store at position. The error wraps store.ErrDamaged if the store cannot regain its durable position.
@@ -126,13 +128,13 @@ func (m *Medium) Subscribe(config relay.ClientConfig, history change.History, po
 	if err != nil {
 		return nil, err
 	}
-	s := &Subscription{position: position, replayEnd: end.Position}
+	s := &Subscription{position: position, replayEnd: end.Position, commitTime: config.CommitTime}
 	if position < end.Position {
 		last, err := m.log.FindCommit(end.Position)
 		if err != nil {
 			return nil, err
 		}
-		config.CommitTime = last.Time
+		config.CommitTime = last.GetSubscriberTime()
 		if s.replay, err = m.log.OpenCursor(position); err != nil {
 			return nil, err
 		}
@@ -147,7 +149,19 @@ func (m *Medium) Subscribe(config relay.ClientConfig, history change.History, po
 }
 
 // Next is relay.Subscription.Next. The relay begins with a reset, and sends the streams that are open at the end of the replay again.
+// The commit times are a subscriber's, which the store saves.
 func (s *Subscription) Next(ctx context.Context) ([]change.Record, error) {
+	records, err := s.readRecords(ctx)
+	for index := range records {
+		if record := &records[index]; record.IsCommit() {
+			s.commitTime = s.commitTime.Advance(record.CommitTime)
+			record.CommitTime = s.commitTime
+		}
+	}
+	return records, err
+}
+
+func (s *Subscription) readRecords(ctx context.Context) ([]change.Record, error) {
 	if s.replay != nil {
 		return s.readReplay(ctx)
 	}

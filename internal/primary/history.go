@@ -12,6 +12,9 @@ import (
 	"slipstream/internal/change"
 )
 
+// StartTimeSQL returns a value that changes at each start of the server, and so at each restore.
+const StartTimeSQL = "SELECT pg_catalog.pg_postmaster_start_time()"
+
 // ReadHistory returns the primary's system id, database OID and timeline, and the positions at
 // which it left its earlier timelines. conn must come from ConnectReplication.
 func ReadHistory(ctx context.Context, conn *pgconn.PgConn) (change.Lineage, error) {

@@ -138,15 +138,16 @@ func (s *Subscription) enqueueRecords(frame changelog.Frame, records []change.Re
 		progress.History = records[0].History
 	}
 	for index := range records {
-		if record := &records[index]; record.Kind == change.KindHeartbeat {
+		record := &records[index]
+		if record.IsCommit() && record.Position > progress.After {
+			progress.After, progress.CommitTime = record.Position, progress.CommitTime.Advance(record.CommitTime)
+		}
+		if record.Kind == change.KindHeartbeat {
 			progress.LastHeartbeat = wire.Heartbeat{History: progress.History, Position: record.Position, Nonce: record.Nonce}
 		}
 	}
 	if frame.Position() > progress.After {
 		progress.After, progress.CommitTime = frame.Position(), 0
-		if len(records) > 0 {
-			progress.CommitTime = records[len(records)-1].CommitTime
-		}
 	}
 	s.queue = append(s.queue, records...)
 	if len(records) > 0 {

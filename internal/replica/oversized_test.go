@@ -17,8 +17,11 @@ func TestRowAboveOneGibibyteIsReplicated(t *testing.T) {
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
 		c := clustertest.Start(t, clustertest.Options{
 			Source: source, Executable: clustertest.BuildStaticExecutable(t), // The race detector would multiply the memory.
-			PrimarySettings: map[string]string{"default_toast_compression": "lz4"},
-			Fixture: `CREATE TABLE booking (id int PRIMARY KEY);
+			Fixture: `DO $$ BEGIN
+					EXECUTE format('ALTER DATABASE %I SET default_toast_compression = lz4; SET default_toast_compression = lz4', current_database());
+				EXCEPTION WHEN invalid_parameter_value THEN NULL; -- A build without lz4 only takes longer.
+				END $$;
+				CREATE TABLE booking (id int PRIMARY KEY);
 				CREATE TABLE file (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, a text NOT NULL, "b; %s" text, c text, value text);
 				INSERT INTO file (a) VALUES (repeat('0123456789', 27000000)), ('small')`,
 		})

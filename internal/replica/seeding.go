@@ -8,11 +8,11 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/apply/commit"
-	"slipstream/internal/change"
 	"slipstream/internal/datadir"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed"
+	"slipstream/internal/seed/scan"
 	"slipstream/internal/store"
 	"slipstream/internal/store/fileguard"
 	"slipstream/internal/store/fillfactor"
@@ -76,21 +76,23 @@ func (s *supervisor) fillStore(ctx context.Context, result *seed.Result) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var heartbeat *seedHeartbeat
-	config.AdmitSnapshot = func(history change.History, position change.Position) error {
-		heartbeat = s.requestSeedHeartbeat(ctx, history, position)
-		return checkSameDatabase(history, hold.History)
+	config.AdmitSnapshot = func(snapshot *scan.Snapshot) error {
+		heartbeat = s.requestSeedHeartbeat(ctx, snapshot)
+		return checkSameDatabase(snapshot.History, hold.History)
 	}
 	if *result, err = seed.Run(ctx, config); err != nil {
 		return err
 	}
+	s.setPhase(admin.ReplicaSeeding, fmt.Sprintf("%v; waiting for a heartbeat after the snapshot from a relay at %v", s.seedCause, s.config.RelayAddresses))
 	if err := heartbeat.saveTo(s.getLastHeartbeatPath()); err != nil {
 		return err
 	}
+	s.setPhase(admin.ReplicaSeeding, s.seedCause.Error())
 	return s.useDatabase(ctx, result.Database, func(conn *pgx.Conn) error {
 		if err := headroom.FinishLoad(ctx, conn); err != nil {
 			return err
 		}
-		if err := store.Install(ctx, conn, commit.Decision{History: result.History, Position: result.Position}); err != nil {
+		if err := store.Install(ctx, conn, commit.Decision{History: result.History, Position: result.Position, CommitTime: result.CommitTime}); err != nil {
 			return err
 		}
 		// Unlike the checkpoint of the shutdown that follows, this one has no timeout.

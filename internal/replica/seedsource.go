@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"slipstream/internal/change"
 	"slipstream/internal/datadir"
+	"slipstream/internal/notify"
 	"slipstream/internal/primary"
 	"slipstream/internal/relay"
 	"slipstream/internal/relay/wire"
+	"slipstream/internal/seed/scan"
 )
 
 // seedSourceTimeout bounds each wait of this file for a relay or the primary.
@@ -50,32 +54,55 @@ func checkSameDatabase(source, relayed change.History) error {
 		source.SystemID, source.DatabaseOID, relayed.SystemID, relayed.DatabaseOID)
 }
 
-// seedHeartbeat obtains a heartbeat that follows a seed's snapshot. The seeded store has no commit time,
+// seedHeartbeat obtains a heartbeat that follows a seed's snapshot. A snapshot of the primary has no commit time,
 // so only that heartbeat reveals a restore of the primary before the store's first commit.
 type seedHeartbeat struct {
-	cancel    context.CancelFunc
-	result    chan error
-	heartbeat wire.Heartbeat
+	cancel     context.CancelFunc
+	result     chan error
+	heartbeat  wire.Heartbeat
+	isRequired bool
 }
 
-func (n *node) requestSeedHeartbeat(ctx context.Context, history change.History, position change.Position) *seedHeartbeat {
+func (n *node) requestSeedHeartbeat(ctx context.Context, snapshot *scan.Snapshot) *seedHeartbeat {
 	ctx, cancel := context.WithCancel(ctx)
-	h := &seedHeartbeat{cancel: cancel, result: make(chan error, 1)}
+	h := &seedHeartbeat{cancel: cancel, result: make(chan error, 1), isRequired: !snapshot.PrimaryStartTime.IsZero()}
 	go func() {
 		var err error
-		h.heartbeat, err = n.newAuxiliaryRelayConfig("seed").AwaitHeartbeat(ctx, history, position)
+		if h.heartbeat, err = n.newAuxiliaryRelayConfig("seed").AwaitHeartbeat(ctx, snapshot.History, snapshot.Position); err == nil && h.isRequired {
+			err = n.checkPrimaryStartTime(ctx, snapshot.PrimaryStartTime)
+		}
 		h.result <- err
 	}()
 	return h
 }
 
-// saveTo fails if the primary has lost the snapshot. It saves nothing if no relay has sent the heartbeat in time.
+// checkPrimaryStartTime waits for the primary, and fails if it has started again.
+func (n *node) checkPrimaryStartTime(ctx context.Context, expected time.Time) error {
+	session := primary.NewSession(n.config.PrimaryDSN)
+	defer session.Close()
+	var actual time.Time
+	for session.Run(ctx, seedSourceTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, primary.StartTimeSQL).Scan(&actual)
+	}) != nil {
+		if !notify.Sleep(ctx, time.Second) {
+			return ctx.Err()
+		}
+	}
+	if !actual.Equal(expected) {
+		return fmt.Errorf("the primary started again at %s, before a relay had passed the seed's snapshot, and can have lost commits of it", actual.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// saveTo fails if the primary can have lost the snapshot. It saves nothing for a peer's snapshot if no relay sends the heartbeat in time.
 func (h *seedHeartbeat) saveTo(path string) error {
-	defer time.AfterFunc(seedSourceTimeout, h.cancel).Stop()
+	if !h.isRequired {
+		defer time.AfterFunc(seedSourceTimeout, h.cancel).Stop()
+	}
 	switch err := <-h.result; {
 	case err == nil:
 		return datadir.WriteJSON(path, h.heartbeat)
-	case errors.Is(err, change.ErrHistory):
+	case h.isRequired || errors.Is(err, change.ErrHistory):
 		return err
 	}
 	return nil

@@ -41,7 +41,7 @@ type Config struct {
 	// LocateSnapshot, if set, spares the wait for the primary's open write transactions.
 	LocateSnapshot scan.Locator
 	// AdmitSnapshot, if set, is called by Run before it copies a snapshot. Its error ends the seed.
-	AdmitSnapshot func(change.History, change.Position) error
+	AdmitSnapshot func(*scan.Snapshot) error
 	// PrepareTable, if set, is called for each table while it is empty, one call at a time.
 	PrepareTable func(ctx context.Context, store *pgx.Conn, table schema.Table, statistics TableStatistics) error
 	// Progress and Logger are optional.
@@ -63,6 +63,8 @@ type Result struct {
 	Database string
 	History  change.History
 	Position change.Position
+	// CommitTime is zero unless a peer has supplied it.
+	CommitTime change.CommitTime
 }
 
 // Run creates the primary's database on a freshly initialized store, with its schema, rows, indexes
@@ -133,7 +135,7 @@ func seedFrom(ctx context.Context, config Config, sourceName string, snapshot *s
 	started := time.Now()
 	defer snapshot.Close()
 	if config.AdmitSnapshot != nil {
-		if err := config.AdmitSnapshot(snapshot.History, snapshot.Position); err != nil {
+		if err := config.AdmitSnapshot(snapshot); err != nil {
 			return Result{}, err
 		}
 	}
@@ -177,7 +179,7 @@ func seedFrom(ctx context.Context, config Config, sourceName string, snapshot *s
 	progress := config.Progress.Get()
 	config.Logger.Info("seeded", "source", sourceName, "tables", len(tables), "rows", progress.CopiedRows,
 		"bytes", progress.CopiedBytes, "duration", time.Since(started).Round(time.Millisecond))
-	return Result{Database: database.Name, History: snapshot.History, Position: snapshot.Position}, nil
+	return Result{Database: database.Name, History: snapshot.History, Position: snapshot.Position, CommitTime: snapshot.CommitTime}, nil
 }
 
 func createDatabase(ctx context.Context, config Config, snapshot *scan.Snapshot) (database schema.Database, err error) {

@@ -85,6 +85,8 @@ type Assembler struct {
 	lastCheck     time.Time
 	// repeated is the argument of ExpectRepeatedCommit until that commit has arrived.
 	repeated changelog.Commit
+	// repeatedEnd is the position through which the sink has every commit.
+	repeatedEnd change.Position
 	// record is reused, because an argument of an interface method escapes to the heap.
 	record change.Record
 }
@@ -191,16 +193,24 @@ func (a *Assembler) SetHeartbeat(top uint32, nonce change.Nonce) {
 	t.hasHeartbeat, t.nonce = true, nonce
 }
 
-// ExpectRepeatedCommit announces that the next commit is one that the sink has already. It is not emitted,
-// and any other makes Commit return an error that wraps change.ErrRestored.
-func (a *Assembler) ExpectRepeatedCommit(commit changelog.Commit) { a.repeated = commit }
+// HasChanges reports whether top has a change that no abort has removed.
+func (a *Assembler) HasChanges(top uint32) bool {
+	t := a.transactions[top]
+	return t != nil && t.hasChanges()
+}
+
+// ExpectRepeatedCommit announces that the sink already has the commits through end, and that all are optional except the first,
+// commit, which may be zero. They are not emitted, and any other makes Commit return an error that wraps change.ErrRestored.
+func (a *Assembler) ExpectRepeatedCommit(commit changelog.Commit, end change.Position) {
+	a.repeated, a.repeatedEnd = commit, end
+}
 
 func (a *Assembler) skipRepeatedCommit(top uint32, position change.Position, commitTime change.CommitTime) error {
 	switch t := a.transactions[top]; {
 	case position == a.repeated.Position && commitTime == a.repeated.Time:
 		a.repeated = changelog.Commit{}
-	case position >= a.repeated.Position || t != nil && (t.hasChanges() || t.hasHeartbeat):
-		return change.NewLostCommitError(a.repeated.Position)
+	case a.repeated.Position != 0 && position >= a.repeated.Position || t != nil && (t.hasChanges() || t.hasHeartbeat):
+		return change.NewLostCommitError(a.repeatedEnd)
 	}
 	return a.Abort(top)
 }
@@ -208,7 +218,7 @@ func (a *Assembler) skipRepeatedCommit(top uint32, position change.Position, com
 // Commit ends the transaction top. It emits nothing for one without changes or a heartbeat.
 // A position is emitted once, so a transaction that has both is not a heartbeat.
 func (a *Assembler) Commit(top uint32, position change.Position, commitTime change.CommitTime) error {
-	if a.repeated.Position != 0 {
+	if a.repeated.Position != 0 || position <= a.repeatedEnd {
 		return a.skipRepeatedCommit(top, position, commitTime)
 	}
 	t := a.transactions[top]
@@ -232,7 +242,7 @@ func (a *Assembler) Commit(top uint32, position change.Position, commitTime chan
 			return err
 		}
 		if !t.hasChanges() { // A relay that had emitted no chunk before the rollback logs no commit.
-			commitTime = 0
+			commitTime = -commitTime.GetTimestamp()
 		}
 		return a.emit(change.Record{Kind: change.KindStreamCommit, Stream: change.StreamID(top), Position: position, CommitTime: commitTime})
 	case t.sealed.count() > 0:

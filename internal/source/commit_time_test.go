@@ -8,9 +8,9 @@ import (
 )
 
 // Another relay can lack the commit of a stream whose changes were all rolled back, and must not take that for a restored primary.
-func TestStreamWithoutChangesHasNoCommitTime(t *testing.T) {
+func TestStreamWithoutChangesIsOptional(t *testing.T) {
 	const top, sub, commitTime = 10, 11, 77
-	for firstWriter, expected := range map[uint32]change.CommitTime{top: commitTime, sub: 0} {
+	for firstWriter, expected := range map[uint32]change.CommitTime{top: commitTime, sub: -commitTime} {
 		recorder := &sourcetest.Recorder{}
 		assembler := NewAssembler(recorder)
 		assembler.limits.chunkChanges = 1

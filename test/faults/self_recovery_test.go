@@ -142,7 +142,11 @@ func TestRelayReconnectsWithOneFreeWALSender(t *testing.T) {
 
 func TestRelayStartsAgainAfterItsDirectoryWasEmptiedWhileItRan(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{ReplicaCount: -1})
+	clustertest.ForEachSource(t, testEmptiedRelayDirectory)
+}
+
+func testEmptiedRelayDirectory(t *testing.T, source string) {
+	c := clustertest.Start(t, clustertest.Options{Source: source, ReplicaCount: -1})
 	relay, destination := c.Relays[0], t.TempDir()
 	entries, err := os.ReadDir(relay.DataDirectory)
 	testsupport.RequireNoError(t, errors.Join(err, relay.Signal(syscall.SIGSTOP)))
@@ -152,8 +156,10 @@ func TestRelayStartsAgainAfterItsDirectoryWasEmptiedWhileItRan(t *testing.T) {
 		}
 	}
 	testsupport.RequireNoError(t, relay.Signal(syscall.SIGCONT))
-	pgtest.WaitUntil(t, "the relay has a new log", func() bool {
-		entries, _ := os.ReadDir(filepath.Join(relay.DataDirectory, "log"))
+	// A pgoutput relay saves no checkpoint, and so notices the loss only at the end of its segment.
+	refilled := map[string]string{"wal": "log", "pgoutput": "."}[source]
+	pgtest.WaitUntil(t, "the relay has written to "+refilled, func() bool {
+		entries, _ := os.ReadDir(filepath.Join(relay.DataDirectory, refilled))
 		return len(entries) > 0
 	})
 	relay.Kill()

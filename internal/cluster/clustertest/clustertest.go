@@ -17,7 +17,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
 	"slipstream/internal/medium"
-	"slipstream/internal/postgres"
+	"slipstream/internal/postgres/pgtest"
 )
 
 // Timeout bounds each wait of this package. It allows for the race detector on two busy cores.
@@ -64,8 +64,8 @@ func ForEachSource(t *testing.T, test func(t *testing.T, source string)) {
 	for _, source := range []string{"pgoutput", "wal"} {
 		t.Run(source, func(t *testing.T) {
 			t.Parallel()
-			if installation, err := postgres.Find(""); err == nil && source == "wal" && installation.MajorVersion < 15 {
-				t.Skipf("the WAL decoder does not support PostgreSQL %d", installation.MajorVersion)
+			if source == "wal" {
+				pgtest.RequireWALDecoder(t)
 			}
 			test(t, source)
 		})
@@ -91,6 +91,9 @@ func GetSmallPrimarySettings(settings map[string]string) map[string]string {
 // race or a panic in any node fails it, and a failed test prints the end of every log.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	if options.Source == "wal" {
+		pgtest.RequireWALDecoder(t)
+	}
 	executable := options.Executable
 	if executable == "" {
 		executable = BuildExecutable(t)

@@ -1,6 +1,8 @@
 package pgtest
 
 import (
+	"errors"
+	"io/fs"
 	"testing"
 
 	"slipstream/internal/subprocess"
@@ -18,7 +20,9 @@ func HangProcess(t testing.TB, pid int) {
 		}
 	}()
 	t.Cleanup(func() { <-done })
-	if err := <-attached; err != nil {
+	if err := <-attached; errors.Is(err, fs.ErrPermission) {
 		t.Skipf("ptrace of process %d: %v", pid, err)
+	} else if err != nil {
+		t.Fatalf("ptrace of process %d: %v", pid, err)
 	}
 }

@@ -123,12 +123,18 @@ func (f *feed) openCursor(ctx context.Context, hello *wire.Hello) (*changelog.Cu
 		}
 	}
 	if heartbeat.Position != 0 {
-		if err := f.checkCommit(heartbeat.Position, func(logged changelog.Commit) bool { return logged.Nonce == heartbeat.Nonce }); err != nil {
+		if err := checkCommit(f.log.FindCommit, heartbeat.Position, func(logged changelog.Commit) bool { return logged.Nonce == heartbeat.Nonce }); err != nil {
 			return nil, nil, err
 		}
 	}
 	if hello.CommitTime != 0 {
-		if err := f.checkCommit(hello.After, func(logged changelog.Commit) bool { return logged.Time == hello.CommitTime || logged.Time == 0 }); err != nil {
+		find := f.log.FindCommit
+		if hello.CommitTime.IsOptional() {
+			find = f.log.FindRequiredCommit
+		}
+		if err := checkCommit(find, hello.After, func(logged changelog.Commit) bool {
+			return logged.Time.GetTimestamp() == hello.CommitTime.GetTimestamp() || logged.Time == 0
+		}); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -146,9 +152,9 @@ func (f *feed) openCursor(ctx context.Context, hello *wire.Hello) (*changelog.Cu
 	return cursor, reply, nil
 }
 
-// checkCommit returns an error that wraps change.ErrRestored if the log covers position, and has no commit there that isSame accepts.
-func (f *feed) checkCommit(position change.Position, isSame func(changelog.Commit) bool) error {
-	switch logged, err := f.log.FindCommit(position); {
+// checkCommit returns an error that wraps change.ErrRestored if the log covers position, and find returns no commit that isSame accepts.
+func checkCommit(find func(change.Position) (changelog.Commit, error), position change.Position, isSame func(changelog.Commit) bool) error {
+	switch logged, err := find(position); {
 	case errors.Is(err, change.ErrGap):
 		return nil
 	case err != nil:

@@ -15,7 +15,6 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/change"
-	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/relay"
 	"slipstream/internal/testsupport"
@@ -48,7 +47,7 @@ func forEachSource(t *testing.T, test func(*testing.T, *primaryFixture)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if name == SourceWAL {
-				skipWithoutWALDecoder(t)
+				pgtest.RequireWALDecoder(t)
 			}
 			test(t, newPrimaryFixture(t, name))
 		})
@@ -208,7 +207,7 @@ func TestLostSlotOrEmptyDiskIsAGapAndLeavesOneSlot(t *testing.T) {
 
 func TestSourceChoiceIsKeptUntilAnotherIsNamed(t *testing.T) {
 	t.Parallel()
-	skipWithoutWALDecoder(t)
+	pgtest.RequireWALDecoder(t)
 	f := newPrimaryFixture(t, SourceAuto)
 	for _, step := range [][2]string{{SourceAuto, SourceWAL}, {SourcePgoutput, SourcePgoutput}, {SourceAuto, SourcePgoutput}, {SourceWAL, SourceWAL}} {
 		f.stop()
@@ -225,7 +224,7 @@ func TestSourceChoiceIsKeptUntilAnotherIsNamed(t *testing.T) {
 
 func TestUndecodableValueStopsTheWALSourceAndAutoFallsBack(t *testing.T) {
 	t.Parallel()
-	skipWithoutWALDecoder(t)
+	pgtest.RequireWALDecoder(t)
 	f := newPrimaryFixture(t, SourceWAL)
 	subscriber := f.subscribe()
 	f.exec("CREATE TABLE paths (id int PRIMARY KEY, path jsonpath)")
@@ -256,17 +255,9 @@ func TestFirstStartOnAnUnsuitablePrimaryNamesTheProblem(t *testing.T) {
 	}
 }
 
-func skipWithoutWALDecoder(t *testing.T) {
-	installation, err := postgres.Find("")
-	testsupport.RequireNoError(t, err)
-	if installation.MajorVersion < 15 {
-		t.Skip("the WAL decoder needs PostgreSQL 15 or later")
-	}
-}
-
 func TestRestartLateInALargeTransactionDoesNotLogItAgain(t *testing.T) {
 	t.Parallel()
-	skipWithoutWALDecoder(t)
+	pgtest.RequireWALDecoder(t)
 	f := newPrimaryFixture(t, SourceWAL)
 	subscriber, large := f.subscribe(), f.primary.Open(t)
 	pgtest.Exec(t, large, "BEGIN; INSERT INTO items SELECT generate_series(1000, 100000)")

@@ -106,7 +106,7 @@ func (o *upstreamOrigin) Initialize(ctx context.Context) (change.History, change
 // Run implements source.Source.
 func (o *upstreamOrigin) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
 	config := o.config
-	config.CommitTime = source.GetLastCommit(sink).Time
+	config.CommitTime = source.GetLastCommit(sink).GetSubscriberTime()
 	subscription := relay.Subscribe(config, history, after)
 	o.setSubscription(subscription, after)
 	defer o.setSubscription(nil, 0)

@@ -16,6 +16,10 @@ import (
 
 const peerConnectTimeout = 5 * time.Second
 
+// A peer that has yet to be upgraded lacks the column commit_time.
+const peerProgressSQL = `SELECT position::text, system_id, database_oid, timeline, coalesce((pg_catalog.to_jsonb(p) ->> 'commit_time')::bigint, 0)
+FROM slipstream.progress p ORDER BY p.position DESC LIMIT 1`
+
 // OpenPeer takes the published snapshot of the replica whose gateway is at address. It logs in
 // with the credentials of primaryDSN. The snapshot is fresh and not before minimum.
 func OpenPeer(ctx context.Context, primaryDSN, address string, minimum change.Position) (_ *Snapshot, err error) {
@@ -34,8 +38,7 @@ func OpenPeer(ctx context.Context, primaryDSN, address string, minimum change.Po
 	}
 	var position string
 	history := &snapshot.History
-	if err := snapshot.exporter.queryRow(ctx, []any{&position, &history.SystemID, &history.DatabaseOID, &history.Timeline},
-		"SELECT position::text, system_id, database_oid, timeline FROM slipstream.progress p ORDER BY p.position DESC LIMIT 1"); err != nil {
+	if err := snapshot.exporter.queryRow(ctx, []any{&position, &history.SystemID, &history.DatabaseOID, &history.Timeline, &snapshot.CommitTime}, peerProgressSQL); err != nil {
 		return nil, fmt.Errorf("read the peer's position: %w", err)
 	}
 	if snapshot.Position, err = change.ParsePosition(position); err != nil {

@@ -99,6 +99,9 @@ func openPrimary(ctx context.Context, dsn string, reportWait func(string), openV
 			return err
 		}
 		snapshot.exporter, snapshot.History, snapshot.Position = opened.exporter, opened.history, opened.position
+		if err := snapshot.exporter.queryRow(ctx, []any{&snapshot.PrimaryStartTime}, primary.StartTimeSQL); err != nil {
+			return err
+		}
 		return snapshot.export(ctx)
 	})
 	if err != nil {

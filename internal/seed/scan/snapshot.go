@@ -28,6 +28,10 @@ const beginSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 type Snapshot struct {
 	History  change.History
 	Position change.Position
+	// CommitTime is that of a peer's last commit.
+	CommitTime change.CommitTime
+	// PrimaryStartTime is zero unless the snapshot is the primary's.
+	PrimaryStartTime time.Time
 
 	connect ConnectFunc
 	// isPrimary is false for a store, whose indexes and statistics objects have only checked expressions.

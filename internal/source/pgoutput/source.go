@@ -30,6 +30,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/change"
+	"slipstream/internal/changelog"
 	"slipstream/internal/primary"
 	"slipstream/internal/schema"
 	"slipstream/internal/source"
@@ -222,8 +223,10 @@ func (s *logicalSource) replicate(ctx context.Context, delivered *progress, isSt
 	start, isSummarized := after, s.summarized == progress{lineage.History, after}
 	s.summarized = progress{}
 	if last := source.GetLastCommit(sink); !isSummarized && last.Time != 0 && last.Position == after && confirmed <= last.Previous {
-		start, confirmed = last.Previous, after
-		assembler.ExpectRepeatedCommit(last)
+		var repeated changelog.Commit
+		start, repeated = findRepeatedCommit(last, confirmed)
+		confirmed = after
+		assembler.ExpectRepeatedCommit(repeated, after)
 	}
 	if s.catalog == nil || s.catalogEnd != (progress{lineage.History, after}) {
 		s.catalog = newCatalogHistory(start)
@@ -305,4 +308,19 @@ func (s *logicalSource) prepare(ctx context.Context, conn *pgconn.PgConn, after 
 		return server, 0, fmt.Errorf("set logical_decoding_work_mem: %w", err)
 	}
 	return server, confirmed, conn.SyncConn(ctx)
+}
+
+// findRepeatedCommit returns the position from which the log's end is decoded again, and the commit that must arrive first, if any.
+// The walsender can omit an optional commit, so the one before it is compared.
+func findRepeatedCommit(last changelog.Commit, confirmed change.Position) (change.Position, changelog.Commit) {
+	switch required := last.LastRequired; {
+	case !last.Time.IsOptional():
+		return last.Previous, last
+	case required == nil:
+		return last.Previous, changelog.Commit{}
+	case required.Time != 0 && confirmed <= required.Previous:
+		return required.Previous, *required
+	default:
+		return max(confirmed, required.Position), changelog.Commit{}
+	}
 }

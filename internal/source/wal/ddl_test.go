@@ -185,6 +185,7 @@ func TestDroppedPublicationIsAGap(t *testing.T) {
 
 func TestEventTriggersOfSetupEqualPgoutput(t *testing.T) {
 	t.Parallel()
+	pgtest.RequireWALDecoder(t)
 	server := pgtest.StartPrimary(t, nil)
 	f := &fixture{t: t, server: server, dsn: server.TCPDSN(), conn: server.Open(t)}
 	f.exec("CREATE TABLE items (id int PRIMARY KEY)")

@@ -223,8 +223,8 @@ func (d *decoder) commit(t *transaction, record *xlog.Record) error {
 		}
 	}
 	commitTime := d.completion.Time
-	if t.isUndescribed() { // The log of a pgoutput relay can lack this commit.
-		commitTime = 0
+	if t.isUndescribed() && !d.assembler.HasChanges(t.xid) { // The log of a pgoutput relay lacks this commit.
+		commitTime = -commitTime
 	}
 	if err := d.markUndescribedCommit(t, record.End); err != nil {
 		return err

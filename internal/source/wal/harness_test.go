@@ -185,6 +185,7 @@ type fixture struct {
 
 func newFixture(t testing.TB, settings map[string]string, initdbArguments ...string) *fixture {
 	t.Helper()
+	pgtest.RequireWALDecoder(t)
 	server := pgtest.StartPrimary(t, settings, initdbArguments...)
 	f := &fixture{t: t, server: server, dsn: server.TCPDSN(), conn: server.Open(t)}
 	f.exec(setupSQL)

@@ -8,6 +8,7 @@ import (
 	"slipstream/internal/changelog"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/source"
+	"slipstream/internal/source/pgoutput"
 )
 
 // logSink is a source.LogSink.
@@ -26,12 +27,6 @@ func TestBothSourcesCompareTheTimeOfTheLastCommit(t *testing.T) {
 	f.startReference()
 	f.logical.stop()
 	f.decoder = newFollower(t, f.newSource())
-	begin := func(followed *follower, last changelog.Commit) {
-		pgtest.WaitUntil(t, "the logical slot is free", func() bool {
-			return !pgtest.QueryValue[bool](t, f.conn, "SELECT active FROM pg_replication_slots WHERE slot_name = 'slipstream_logical'")
-		})
-		followed.beginWithSink(logSink{followed.recorder, last})
-	}
 	const insertSQL = "INSERT INTO item DEFAULT VALUES"
 	for _, statements := range [][]string{
 		{insertSQL},
@@ -40,7 +35,7 @@ func TestBothSourcesCompareTheTimeOfTheLastCommit(t *testing.T) {
 		{"SELECT pg_replication_origin_session_setup('upstream')", "SELECT pg_replication_origin_xact_setup('1/1', '2020-01-01');" + insertSQL, "SELECT pg_replication_origin_session_reset()"},
 	} {
 		for _, followed := range []*follower{f.logical, f.decoder} {
-			begin(followed, changelog.Commit{})
+			f.beginAfter(followed, changelog.Commit{})
 			earlier := followed.waitForNonce(f.writeHeartbeat())
 			f.exec(statements...)
 			followed.waitUntil("the commit arrives", func() bool { return len(followed.recorder.GetCommitted()) > len(earlier) })
@@ -48,7 +43,7 @@ func TestBothSourcesCompareTheTimeOfTheLastCommit(t *testing.T) {
 			delivered := followed.recorder.GetCommitted()[len(earlier)]
 			last := changelog.Commit{Position: delivered.Position, Previous: earlier[len(earlier)-1].Position, Time: delivered.Time + 1}
 
-			begin(followed, last)
+			f.beginAfter(followed, last)
 			f.writeHeartbeat()
 			waitUntilEndOrCommit(followed, last.Position)
 			if len(followed.result) == 0 || !errors.Is(followed.waitForError(), change.ErrRestored) || delivered.Time == 0 {
@@ -56,16 +51,56 @@ func TestBothSourcesCompareTheTimeOfTheLastCommit(t *testing.T) {
 			}
 
 			last.Time = delivered.Time
-			begin(followed, last)
+			f.beginAfter(followed, last)
 			followed.waitForNonce(f.writeHeartbeat())
 			followed.stop()
 		}
 	}
-	begin(f.logical, changelog.Commit{})
+	f.beginAfter(f.logical, changelog.Commit{})
 	f.decoder.begin()
 	f.expectChanges(2 * 20003)
 }
 
 func waitUntilEndOrCommit(followed *follower, after change.Position) {
 	pgtest.WaitUntil(followed.t, "Run returns or delivers a commit", func() bool { return len(followed.result) > 0 || followed.getPosition() > after })
+}
+
+func (f *fixture) beginAfter(followed *follower, last changelog.Commit) {
+	pgtest.WaitUntil(followed.t, "the logical slot is free", func() bool {
+		return !pgtest.QueryValue[bool](followed.t, f.conn, "SELECT active FROM pg_replication_slots WHERE slot_name = 'slipstream_logical'")
+	})
+	followed.beginWithSink(logSink{followed.recorder, last})
+}
+
+func TestBothSourcesNoticeARestoreAfterAnOptionalCommit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.exec("CREATE TABLE item (id serial PRIMARY KEY)", "CALL publish('item')")
+	f.logical = newFollower(t, pgoutput.New(source.Config{PrimaryDSN: f.dsn, SlotName: "slipstream_logical"}))
+	f.decoder = newFollower(t, f.newSource())
+	for _, followed := range []*follower{f.logical, f.decoder} {
+		f.beginAfter(followed, changelog.Commit{})
+		f.writeHeartbeat()
+		count := len(followed.waitForNonce(f.writeHeartbeat()))
+		f.exec("BEGIN", "SAVEPOINT undone", "INSERT INTO item SELECT FROM generate_series(1, 30000)", "SELECT pg_switch_wal()")
+		followed.waitUntil("a chunk arrives", func() bool { return followed.recorder.CountOpenChanges() > 0 })
+		f.exec("ROLLBACK TO undone", "COMMIT")
+		followed.waitUntil("the commit arrives", func() bool { return len(followed.recorder.GetCommitted()) > count })
+		followed.stop()
+		commits := followed.recorder.GetCommitted()[count-2:]
+		describeLast := func(timeError change.CommitTime) changelog.Commit {
+			return changelog.Commit{Position: commits[2].Position, Previous: commits[1].Position, Time: commits[2].Time + timeError,
+				LastRequired: &changelog.Commit{Position: commits[1].Position, Previous: commits[0].Position, Time: commits[1].Time + timeError}}
+		}
+
+		f.beginAfter(followed, describeLast(1))
+		f.writeHeartbeat()
+		waitUntilEndOrCommit(followed, commits[2].Position)
+		if len(followed.result) == 0 || !errors.Is(followed.waitForError(), change.ErrRestored) || !commits[2].Time.IsOptional() {
+			t.Fatalf("%T did not report a restored primary after the commit time %d", followed.source, commits[2].Time)
+		}
+		f.beginAfter(followed, describeLast(0))
+		followed.waitForNonce(f.writeHeartbeat())
+		followed.stop()
+	}
 }

@@ -67,7 +67,7 @@ func (s *physicalSource) Confirm(durable change.Position) { s.confirmed.Store(ui
 
 // Run implements source.Source.
 func (s *physicalSource) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
-	s.lastCommitTime = source.GetLastCommit(sink).Time
+	s.lastCommitTime = source.GetLastCommit(sink).Time.GetTimestamp()
 	err := s.decodeStream(ctx, history, after, sink)
 	return cmp.Or(ctx.Err(), err)
 }
