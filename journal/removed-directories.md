@@ -6,7 +6,8 @@
 
 **Cause.** `spill/`, `format.json` and `relay.json` were created only at the start of the process.
 
-**Fix.** Each run of apply creates `spill/`. A relay restores both files before it starts a new log, and each node restores `format.json` when it exits.
+**Fix.** Each run of apply creates `spill/`. A relay restores both files before it starts a new log, and each node restores `format.json` each second and when it exits.
+The first fix did so only at the exit. A run of the tests on PostgreSQL 14 showed that a killed pgoutput relay, which had started no new log, still refused its directory.
 
 **Tests.** `TestApplyContinuesAfterTheSpillDirectoryWasRemoved` and `TestRelayStartsAgainAfterItsDirectoryWasEmptiedWhileItRan`.
 

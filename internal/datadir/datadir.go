@@ -2,6 +2,7 @@
 package datadir
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,7 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
+	"time"
+
+	"slipstream/internal/notify"
 )
 
 const formatFileName = "format.json"
@@ -87,6 +92,24 @@ func checkFormat(path string, expected format) error {
 // RestoreFormat writes format.json again if the directory has been emptied since Open, which would otherwise refuse it next time.
 func (d *Directory) RestoreFormat() error {
 	return RestoreJSON(filepath.Join(d.Path, formatFileName), d.format)
+}
+
+// KeepFormat calls RestoreFormat each second and in stop, if the node has written other files since the directory was emptied.
+func (d *Directory) KeepFormat() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() {
+		for isRunning := true; isRunning; {
+			isRunning = notify.Sleep(ctx, time.Second)
+			if entries, _ := os.ReadDir(d.Path); len(entries) > 0 {
+				_ = d.RestoreFormat()
+			}
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
 }
 
 // RestoreJSON is WriteJSON for a file that does not exist, and otherwise does nothing. It also creates the file's directory.

@@ -131,7 +131,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer directory.Close()
-	defer func() { _ = directory.RestoreFormat() }()
+	defer directory.KeepFormat()()
 	n := &node{config: config, logger: cmp.Or(config.Logger, slog.Default()), directory: directory.Path, tableCopyRequests: make(chan struct{}, 1)}
 	if n.timelines, err = primary.OpenTimelineGuard(config.PrimaryDSN, n.directory, config.RelayAddresses...); err != nil {
 		return err

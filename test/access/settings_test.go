@@ -113,7 +113,7 @@ func TestSettingThatTheStoreCannotTakeIsAnError(t *testing.T) {
 func TestOtherCollationVersionIsReported(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clustertest.Options{})
-	if c.query(c.PrimaryDSN, "SELECT count(*) FROM pg_collation WHERE collprovider = 'i'") == "0" {
+	if c.query(c.PrimaryDSN, "SELECT count(*) FROM pg_collation WHERE collname = 'und-x-icu'") == "0" {
 		t.Skip("this build of PostgreSQL lacks ICU")
 	}
 	c.exec(`CREATE COLLATION other (PROVIDER = icu, LOCALE = 'und', VERSION = '1.2'); CREATE COLLATION same (PROVIDER = icu, LOCALE = 'und');

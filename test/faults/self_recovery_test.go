@@ -157,10 +157,10 @@ func testEmptiedRelayDirectory(t *testing.T, source string) {
 	}
 	testsupport.RequireNoError(t, relay.Signal(syscall.SIGCONT))
 	// A pgoutput relay saves no checkpoint, and so notices the loss only at the end of its segment.
-	refilled := map[string]string{"wal": "log", "pgoutput": "."}[source]
-	pgtest.WaitUntil(t, "the relay has written to "+refilled, func() bool {
-		entries, _ := os.ReadDir(filepath.Join(relay.DataDirectory, refilled))
-		return len(entries) > 0
+	pattern := map[string]string{"wal": "log/*", "pgoutput": "format.json"}[source]
+	pgtest.WaitUntil(t, "the relay has written "+pattern, func() bool {
+		paths, _ := filepath.Glob(filepath.Join(relay.DataDirectory, pattern))
+		return len(paths) > 0
 	})
 	relay.Kill()
 	testsupport.RequireNoError(t, relay.Start())

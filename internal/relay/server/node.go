@@ -112,7 +112,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer directory.Close()
 	n.restoreFormat = directory.RestoreFormat
-	defer func() { _ = directory.RestoreFormat() }() // Hint files can have been written since.
+	defer directory.KeepFormat()()
 	if len(config.Upstreams) > 0 {
 		n.server.upstream = newUpstreamOrigin(n.config, n.admin.URL())
 		n.origin = n.server.upstream
