@@ -20,6 +20,8 @@ const (
 	twoPhaseDecayBatches = 256
 	// maxBatchScaleFactor multiplies the batch interval and the rows of a session when no CPU time is idle.
 	maxBatchScaleFactor = 8
+	// slowBatchDuration is the time from which a batch may have revealed a slow table.
+	slowBatchDuration = time.Second
 )
 
 // batchWriter executes the plans of package batch. It keeps its memory from one batch to the next.
@@ -33,7 +35,12 @@ type batchWriter struct {
 	dependencies rowset.Dependencies
 	// twoPhaseDuration is a moving average of the commits on several sessions.
 	twoPhaseDuration time.Duration
+	// hasOutdatedSummaries concerns the commits that the leader has taken from the inbox, and hasNewEstimates those that are still in it.
+	hasOutdatedSummaries, hasNewEstimates bool
 }
+
+// invalidateSummaries follows an event after which the weights of all queued commits can be far too low.
+func (w *batchWriter) invalidateSummaries() { w.hasOutdatedSummaries, w.hasNewEstimates = true, true }
 
 // flushBatch applies, commits and publishes the open batch.
 func (e *Engine) flushBatch(ctx context.Context) error {
@@ -42,6 +49,7 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 		return nil
 	}
 	defer w.clearBatch()
+	startTime := time.Now()
 	w.history, w.catalog = e.history, e.shared.Catalog
 	w.twoPhaseDuration -= w.twoPhaseDuration / twoPhaseDecayBatches
 	plan := w.limits.PlanBatch(&w.Batch, e.estimateTwoPhaseDuration(), e.getBatchScaleFactor())
@@ -62,6 +70,9 @@ func (e *Engine) flushBatch(ctx context.Context) error {
 	}); err != nil {
 		e.beginUnit(unit{})
 		return fmt.Errorf("apply the commits after %s through %s: %w", e.shared.Committed, w.Position, err)
+	}
+	if time.Since(startTime) >= slowBatchDuration {
+		w.invalidateSummaries()
 	}
 	e.config.Counters.Transactions.Add(uint64(len(w.Commits)))
 	e.config.Counters.Changes.Add(uint64(w.Summary.ChangeCount))

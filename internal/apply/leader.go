@@ -51,6 +51,7 @@ func (e *Engine) runLeader(ctx context.Context) error {
 		}
 
 		pacer.RecordEvent(time.Duration(float64(e.config.BatchInterval) * e.getBatchScaleFactor()))
+		e.batch.hasOutdatedSummaries, e.batch.hasNewEstimates = e.batch.hasNewEstimates, false
 		for index := range commits {
 			if err := e.addCommit(ctx, &commits[index]); err != nil {
 				return err
@@ -75,7 +76,10 @@ func (e *Engine) runLeader(ctx context.Context) error {
 func (e *Engine) addCommit(ctx context.Context, next *queuedCommit) (err error) {
 	// Later transactions cannot join one that changes the catalog: a new enum label, for one, is usable only after its commit.
 	isAlone := next.stream != nil || next.summary.ChangesCatalog
-	if isAlone || next.history != e.history {
+	if !isAlone {
+		e.refreshSummary(next)
+	}
+	if isAlone || next.history != e.history || !e.batch.limits.HasRoom(&e.batch.Batch, next.summary) {
 		if err := e.flushBatch(ctx); err != nil {
 			return err
 		}
@@ -94,6 +98,14 @@ func (e *Engine) addCommit(ctx context.Context, next *queuedCommit) (err error) 
 		return fmt.Errorf("apply the commit at %s: %w", next.Position, err)
 	}
 	return nil
+}
+
+// refreshSummary estimates the weight of a queued commit again if the batches since its arrival may have corrected the measurements.
+func (e *Engine) refreshSummary(queued *queuedCommit) {
+	if queued.summary.HasUnmeasuredChanges() || e.batch.hasOutdatedSummaries {
+		queued.summary = rowset.Summary{}
+		_ = queued.summary.Add(queued.Changes, e.shared.Catalog) // The dispatcher has decoded them.
+	}
 }
 
 func (e *Engine) commitStream(ctx context.Context, sealed *stream.Stream, position change.Position, commitTime change.CommitTime) error {
@@ -156,6 +168,7 @@ func (e *Engine) finishUnit(ctx context.Context, position change.Position, catal
 		if previous := e.shared.Catalog; catalog != nil {
 			e.shared.Catalog = catalog
 			catalog.InvalidateMeasurements()
+			e.batch.invalidateSummaries()
 			for _, open := range e.streams {
 				open.CheckCatalog(previous)
 			}

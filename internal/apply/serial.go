@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -18,6 +19,11 @@ import (
 // serialFlushBytes bounds the row changes that a serialWriter merges before it writes them.
 const serialFlushBytes = 2 << 20
 
+// SchemaChangeJoiner is a Session that can apply consecutive schema changes with less work than ChangeSchema needs for each.
+type SchemaChangeJoiner interface {
+	ApplySchemaChanges(ctx context.Context, payloads [][]byte, barrier change.Barrier) error
+}
+
 // serialWriter applies committed row changes and catalog changes in their original order, on one session.
 type serialWriter struct {
 	engine  *Engine
@@ -27,6 +33,9 @@ type serialWriter struct {
 	write                   errgroup.Group
 	mergedBytes             int
 	mergedWeight            rowset.Weight
+	// queuedPayloads are the schema changes since the last other change. They have queuedBytes in all.
+	queuedPayloads [][]byte
+	queuedBytes    int
 
 	// loadedCatalog is nil until a schema change has replaced catalog.
 	catalog, loadedCatalog rowset.Catalog
@@ -59,7 +68,7 @@ func (w *serialWriter) applyBlocks(ctx context.Context, blocks commit.Blocks) er
 			return cmp.Or(w.write.Wait(), err)
 		}
 	}
-	for _, step := range []func(context.Context) error{w.flushRows, w.checkHeldRows, w.suspendUnindexedTables, w.suspendDeferredTables, w.reloadCatalog} {
+	for _, step := range []func(context.Context) error{w.flushSchemaChanges, w.flushRows, w.checkHeldRows, w.suspendUnindexedTables, w.suspendDeferredTables, w.reloadCatalog} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -87,6 +96,9 @@ func (w *serialWriter) applyChange(ctx context.Context, next *change.Change) err
 		w.isCatalogStale = true
 		w.table.Store(nil)
 		return w.changeSchema(ctx, next.Payload, barrier)
+	}
+	if err := w.flushSchemaChanges(ctx); err != nil {
+		return err
 	}
 	if err := w.reloadCatalog(ctx); err != nil {
 		return err
@@ -116,6 +128,17 @@ func (w *serialWriter) changeSchema(ctx context.Context, payload []byte, barrier
 	action, err := change.ParseTableAction(payload)
 	if err != nil {
 		return err
+	}
+	// checkDeferredRows needs the store as the earlier changes leave it.
+	if _, canJoin := w.session.(SchemaChangeJoiner); canJoin && action == nil && len(w.deferred.tables) == 0 {
+		w.queuedPayloads = append(w.queuedPayloads, bytes.Clone(payload))
+		if w.queuedBytes += len(payload); w.queuedBytes < serialFlushBytes {
+			return nil
+		}
+		return w.flushSchemaChanges(ctx)
+	}
+	if err := w.flushSchemaChanges(ctx); err != nil {
+		return err
 	} else if action == nil {
 		if err := w.checkDeferredRows(ctx, payload); err != nil {
 			return err
@@ -128,6 +151,15 @@ func (w *serialWriter) changeSchema(ctx context.Context, payload []byte, barrier
 		}
 	}
 	return w.applyAction(ctx, *action)
+}
+
+func (w *serialWriter) flushSchemaChanges(ctx context.Context) error {
+	payloads := w.queuedPayloads
+	if len(payloads) == 0 {
+		return nil
+	}
+	w.queuedPayloads, w.queuedBytes = nil, 0
+	return w.session.(SchemaChangeJoiner).ApplySchemaChanges(ctx, payloads, w.engine.config.Publisher.BeginBarrier)
 }
 
 func (w *serialWriter) applyAction(ctx context.Context, action change.TableAction) error {

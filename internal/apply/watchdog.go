@@ -22,8 +22,7 @@ func (e *Engine) runWatchdog(ctx context.Context) error {
 type RowWorkLimiter interface {
 	// LimitRowWork is called periodically while commits wait for the session. It reports whether it has cancelled
 	// the running call, which then fails and leaves the session broken. It must not wait for the store.
-	// commitCount is the number of the primary's transactions that are being applied together.
-	LimitRowWork(commitCount int) (hasCancelled bool)
+	LimitRowWork() (hasCancelled bool)
 }
 
 // limitAwaitedRowWork requires the mutex. The engine of a catch-up delays only its own tables, and so is exempt.
@@ -38,7 +37,7 @@ func (e *Engine) limitAwaitedRowWork() {
 		}
 	}
 	for _, session := range sessions {
-		if limiter, ok := session.(RowWorkLimiter); ok && limiter.LimitRowWork(len(e.unit.commits)) {
+		if limiter, ok := session.(RowWorkLimiter); ok && limiter.LimitRowWork() {
 			e.config.Counters.Watchdog.Resolutions.Add(1)
 			e.config.Logger.Error("the watchdog detected a stall", "action", "cancelling row statements that exceed their limit of CPU time", "session", session.ID())
 			return

@@ -36,14 +36,34 @@ const (
 	finalRecordTimeout     = 2 * time.Second
 )
 
-// runApply recovers the running store and applies the log to it until something fails.
+// runApply applies the log to the running store and copies tables, until something fails.
+// A rejected row ends only the engine, so that it does not cost the copies and catch-ups of other tables.
 func (s *supervisor) runApply(ctx context.Context, database string) error {
+	copier := &tableCopier{node: s.node, database: database, smallCopyRequests: make(chan struct{}, 1)}
+	defer copier.backlogs.discardBacklogs()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return copier.run(ctx) })
+	group.Go(func() error {
+		for isResumed := false; ; isResumed = true {
+			err := s.runEngine(ctx, copier, isResumed)
+			isStoreIntact := !store.IsEnvironmentFault(err) && !store.IsDamaged(err) && !errors.Is(err, schema.ErrReseed) && !store.IsDiskFull(err) && !s.isDiskFull()
+			if ctx.Err() != nil || !isStoreIntact || !s.recordRejectedRow(err) {
+				return err
+			}
+		}
+	})
+	return group.Wait()
+}
+
+// runEngine recovers the running store and applies the log to it until something fails. With isResumed, copier may be using the store.
+func (s *supervisor) runEngine(ctx context.Context, copier *tableCopier, isResumed bool) error {
+	database := copier.database
 	// Its files are unlinked, so a clean-up of empty directories can have removed it.
 	if err := os.MkdirAll(s.getSpillDirectory(), 0o700); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	applyStore, start, err := s.openStore(ctx, database)
+	applyStore, start, err := s.openStore(ctx, database, isResumed)
 	if err != nil {
 		return err
 	}
@@ -65,8 +85,6 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 	defer s.engine.Store(nil)
 	s.history = start.History
 
-	copier := &tableCopier{node: s.node, database: database}
-	defer copier.backlogs.discardBacklogs()
 	var engine *apply.Engine
 	startServices := func() {
 		s.subscription.Store(subscription)
@@ -89,8 +107,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 			group.Go(func() error { return s.runHousekeeping(ctx, database, description, task) })
 		}
 		group.Go(func() error { return s.runMaintenance(ctx) })
-		copier.engine = engine
-		group.Go(func() error { return copier.run(ctx) })
+		copier.leader.setEngine(engine)
 	}
 	engine = apply.New(apply.Config{
 		Store: applyStore, Log: log, Publisher: publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
@@ -119,13 +136,13 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 }
 
 // openStore ends the earlier apply sessions. If the store does not answer, it is killed, to be started again.
-func (s *supervisor) openStore(ctx context.Context, database string) (*store.Store, commit.Decision, error) {
+func (s *supervisor) openStore(ctx context.Context, database string, keepsCopies bool) (*store.Store, commit.Decision, error) {
 	recoveryCtx, cancel := context.WithTimeout(ctx, s.recoveryTimeout)
 	defer cancel()
 	var start commit.Decision
 	options := s.config.Schema
-	options.Snapshots = s.publisher
-	applyStore, err := store.Open(recoveryCtx, store.Config{Server: s.server, Database: database, Schema: options})
+	options.Snapshots, options.AlwaysCopiedTables = s.publisher, s.alwaysCopiedTables
+	applyStore, err := store.Open(recoveryCtx, store.Config{Server: s.server, Database: database, Schema: options, KeepsCopies: keepsCopies})
 	if err == nil {
 		if start, err = applyStore.ReadPosition(recoveryCtx); err == nil {
 			err = s.checkDurableMark(max(start.Position, s.medium.GetReplayEnd()))

@@ -28,24 +28,30 @@ const (
 	maxRunningBacklogs = 2
 )
 
+// queuedBacklog is the backlog of the tables whose schema.Table.Reason is reason.
+type queuedBacklog struct {
+	apply.Backlog
+	reason string
+}
+
 // backlogQueue passes backlogs from the engine to the table copier. A table whose backlog is lost is copied instead.
 type backlogQueue struct {
 	mutex    sync.Mutex
-	backlogs []apply.Backlog
-	// unfinished has the positions of the queued and of the running backlogs.
-	unfinished []change.Position
+	backlogs []queuedBacklog
+	// unfinished has the reasons of the queued and of the running backlogs.
+	unfinished []string
 	added      notify.Signal
 }
 
-func (q *backlogQueue) addBacklog(backlog apply.Backlog) {
+func (q *backlogQueue) addBacklog(backlog queuedBacklog) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.backlogs, q.unfinished = append(q.backlogs, backlog), append(q.unfinished, backlog.Position)
+	q.backlogs, q.unfinished = append(q.backlogs, backlog), append(q.unfinished, backlog.reason)
 	q.added.Broadcast()
 }
 
 // takeBacklog waits for the oldest backlog. The caller calls finishBacklog.
-func (q *backlogQueue) takeBacklog(ctx context.Context) (oldest apply.Backlog, err error) {
+func (q *backlogQueue) takeBacklog(ctx context.Context) (oldest queuedBacklog, err error) {
 	err = q.added.WaitUntil(ctx, &q.mutex, func() bool {
 		if len(q.backlogs) == 0 {
 			return false
@@ -57,18 +63,19 @@ func (q *backlogQueue) takeBacklog(ctx context.Context) (oldest apply.Backlog, e
 	return oldest, err
 }
 
-func (q *backlogQueue) finishBacklog(backlog apply.Backlog) {
+func (q *backlogQueue) finishBacklog(backlog queuedBacklog) {
 	backlog.Close()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.unfinished = slices.DeleteFunc(q.unfinished, func(position change.Position) bool { return position == backlog.Position })
+	index := slices.Index(q.unfinished, backlog.reason)
+	q.unfinished = slices.Delete(q.unfinished, index, index+1)
 }
 
 // hasBacklog reports whether an unfinished backlog will make the table ready.
 func (q *backlogQueue) hasBacklog(table schema.Table) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return slices.ContainsFunc(q.unfinished, func(position change.Position) bool { return table.Reason == schema.FormatCatchUpReason(position) })
+	return slices.Contains(q.unfinished, table.Reason)
 }
 
 // discardBacklogs follows the end of the engine and of the copier.
@@ -79,7 +86,9 @@ func (q *backlogQueue) discardBacklogs() {
 }
 
 // acceptBacklog is apply.Config.OnBacklog.
-func (c *tableCopier) acceptBacklog(backlog apply.Backlog) { c.backlogs.addBacklog(backlog) }
+func (c *tableCopier) acceptBacklog(backlog apply.Backlog) {
+	c.backlogs.addBacklog(queuedBacklog{backlog, schema.FormatCatchUpReason(backlog.Position)})
+}
 
 // applyBacklogs lets the tables catch up whose rows a commit has postponed. They need no copy, unless that fails. It returns like run.
 func (c *tableCopier) applyBacklogs(ctx context.Context, slot int) error {
@@ -100,10 +109,10 @@ func (c *tableCopier) applyBacklogs(ctx context.Context, slot int) error {
 	}
 }
 
-func (c *tableCopier) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog apply.Backlog, slot int) error {
+func (c *tableCopier) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog queuedBacklog, slot int) error {
 	startTime := time.Now()
 	tables, err := schema.LoadUnavailableTables(ctx, conn)
-	if tables = slices.DeleteFunc(tables, func(table schema.Table) bool { return table.Reason != schema.FormatCatchUpReason(backlog.Position) }); len(tables) == 0 {
+	if tables = slices.DeleteFunc(tables, func(table schema.Table) bool { return table.Reason != backlog.reason }); len(tables) == 0 {
 		return err
 	}
 	hold, err := relay.Hold(ctx, c.newAuxiliaryRelayConfig("table copy"))
@@ -126,7 +135,13 @@ func (c *tableCopier) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog 
 	if err := builds.Wait(); err != nil {
 		return err
 	}
-	if err := c.catchUp(ctx, guard, backlog, slot); err != nil {
+	// A slow table that rejoined the engine before its slow commit would stall it again.
+	for backlog.reason != schema.FormatCatchUpReason(backlog.Position) && !c.hasCommitsUntil(startTime) && time.Since(startTime) < freshnessTimeout {
+		if !notify.Sleep(ctx, tableStatePollPeriod) {
+			return ctx.Err()
+		}
+	}
+	if err := c.catchUp(ctx, guard, backlog.Backlog, slot); err != nil {
 		return err
 	}
 	c.logger.Info("tables have caught up with a large transaction", "tables", listTableNames(guard.tables), "duration", time.Since(startTime).Round(time.Millisecond))

@@ -30,7 +30,7 @@ const (
 
 var errHandoverTimeout = errors.New("the copied tables did not reach the replica's position in time")
 
-// catchUp applies the backlog of the guarded tables and their later changes, and hands the tables over to c.engine.
+// catchUp applies the backlog of the guarded tables and their later changes, and hands the tables over to c.leader.
 func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, backlog apply.Backlog, slot int) error {
 	config := store.Config{Server: c.server, Database: c.database, Schema: c.config.Schema, AuxiliarySlot: slot}
 	// Nothing commits after a schema change of the main engine has outdated its SQL. A statement that a rename has sent
@@ -72,7 +72,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, backl
 
 	for previousTime := time.Duration(0); ; {
 		startTime := time.Now()
-		if err := log.advanceTo(engineCtx, c.engine.GetCommitted()); err != nil {
+		if err := log.advanceTo(engineCtx, c.leader.GetCommitted()); err != nil {
 			return err
 		}
 		roundTime := time.Since(startTime)
@@ -80,7 +80,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, backl
 		if previousTime = roundTime; isConverging {
 			continue
 		}
-		err := runBetweenCommits(c.engine, func(position change.Position) error {
+		err := c.leader.runBetweenCommits(ctx, func(position change.Position) error {
 			handoverCtx, cancel := context.WithTimeoutCause(engineCtx, handoverTimeout, errHandoverTimeout)
 			defer cancel()
 			if err := log.advanceTo(handoverCtx, position); err != nil {

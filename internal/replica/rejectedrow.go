@@ -113,13 +113,15 @@ func (s *supervisor) resolveRejectedRow(ctx context.Context, start commit.Decisi
 		if err != nil {
 			return err
 		}
-		if alwaysCopied := &s.config.Schema.AlwaysCopiedTables; (len(tables) == 0 || tables[0].State != schema.TableReady) && !slices.Contains(*alwaysCopied, rejected.Table) {
+		if alwaysCopied := &s.alwaysCopiedTables; (len(tables) == 0 || tables[0].State != schema.TableReady) && !slices.Contains(*alwaysCopied, rejected.Table) {
 			*alwaysCopied = append(*alwaysCopied, rejected.Table)
 			return fmt.Errorf("apply starts again to copy table %d, which the failed transaction itself makes ready", rejected.Table)
 		}
 		needsCatchUp, err := schema.ResolveRejectedRow(ctx, conn, rejected, start.Position)
 		if needsCatchUp {
-			copier.acceptBacklog(apply.Backlog{History: start.History, Position: start.Position, Close: func() {}})
+			copier.backlogs.addBacklog(queuedBacklog{
+				apply.Backlog{History: start.History, Position: start.Position, Close: func() {}}, schema.FormatSlowTableReason(start.Position, rejected.Table),
+			})
 		}
 		if err == nil {
 			s.rejectedRow.unresolved = nil
@@ -130,9 +132,14 @@ func (s *supervisor) resolveRejectedRow(ctx context.Context, start commit.Decisi
 
 // isRejectedWritePending relies on the order of commits: a heartbeat that was requested after the failure follows the failed write.
 func (s *supervisor) isRejectedWritePending() bool {
-	elapsed := time.Since(s.rejectedRow.failureTime)
-	status := s.publisher.GetStatus()
-	return !s.rejectedRow.failureTime.IsZero() && (!status.StalenessKnown || status.Staleness >= elapsed)
+	return !s.rejectedRow.failureTime.IsZero() && !s.hasCommitsUntil(s.rejectedRow.failureTime)
+}
+
+// hasCommitsUntil reports whether the published snapshot is known to have all that the primary committed before end.
+func (n *node) hasCommitsUntil(end time.Time) bool {
+	elapsed := time.Since(end)
+	status := n.publisher.GetStatus()
+	return status.StalenessKnown && status.Staleness < elapsed
 }
 
 // runMaintenance runs the schema's background work.

@@ -25,10 +25,14 @@ const (
 )
 
 // probeConnections keeps opening connections to the running store, because apply does not, and so stays fresh while every
-// client is refused. It returns nil when ctx ends, or an error that wraps watchdog.ErrStalled if the store has to restart.
+// client is refused. It also runs a sleepMonitor. It returns nil when ctx ends, or an error that wraps watchdog.ErrStalled if the store has to restart.
 func (n *node) probeConnections(ctx context.Context) error {
 	defer n.setConnectionError(nil)
+	sleeps := sleepMonitor{node: n}
 	for failureCount := 0; notify.Sleep(ctx, probePeriod); {
+		if err := sleeps.checkProcesses(); err != nil {
+			return err
+		}
 		err := n.probePostmaster(ctx)
 		if errors.Is(err, watchdog.ErrStalled) {
 			return err

@@ -52,6 +52,8 @@ type supervisor struct {
 	// handover has the open transactions whose prepared work the next run of apply continues.
 	handover    *apply.Handover
 	rejectedRow rejectedRowState
+	// alwaysCopiedTables is schema.Options.AlwaysCopiedTables.
+	alwaysCopiedTables []change.TableID
 	// setUpFailureCount counts the consecutive failures of setUpStore.
 	setUpFailureCount int
 	// recoveryTimeout doubles whenever it expires, so that a slow disk cannot prevent recovery for good.

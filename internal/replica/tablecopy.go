@@ -53,20 +53,27 @@ var errCopyOutdated = errors.New("a schema change has made the copy invalid")
 // A table for which a commit has postponed rows begins with step 3 (backlog.go), and waits for no copy.
 type tableCopier struct {
 	*node
-	engine   *apply.Engine
+	leader   leadingEngine
 	database string
 	backlogs backlogQueue
+	// smallCopyRequests wakes smallCopySlot.
+	smallCopyRequests chan struct{}
 	// slots are guarded by node.mutex.
 	slots [slotCount]slotState
-	// claimMutex serializes claimTables, which reads the store.
+	// claimMutex serializes claimTables, which reads the store, and guards sizes.
 	claimMutex sync.Mutex
+	sizes      sizeClassifier
 }
 
-// Each goroutine of a tableCopier has a store.Config.AuxiliarySlot. The first ones copy, and the others apply backlogs.
+// Each goroutine of a tableCopier has a store.Config.AuxiliarySlot. The first ones and the last one copy, and the others apply backlogs.
 const (
 	// maxRunningCopies lets a copy run beside a long one.
 	maxRunningCopies = 2
-	slotCount        = maxRunningCopies + maxRunningBacklogs
+	// smallCopySlot copies only small tables, while the other copying slots are taken.
+	smallCopySlot = maxRunningCopies + maxRunningBacklogs
+	slotCount     = smallCopySlot + 1
+	// smallCopyOpenTime is the least time for which a copy of small tables waits for a source. A large table can keep requesting a slot.
+	smallCopyOpenTime = 5 * time.Second
 )
 
 // slotState is the state of one goroutine of a tableCopier.
@@ -93,7 +100,9 @@ func (c *tableCopier) watchTableStates(ctx context.Context, conn *pgx.Conn) erro
 		}
 		tables, err := c.listUnclaimedTables(ctx, conn)
 		if len(tables) > 0 {
-			c.requestTableCopy()
+			if c.requestTableCopy(); !c.hasFreeCopySlot() {
+				notify.Wake(c.smallCopyRequests)
+			}
 		}
 		return err
 	})
@@ -131,11 +140,14 @@ func (c *tableCopier) isClaimed(table schema.Table) bool {
 
 // run copies tables and applies backlogs until ctx ends, or until a failure needsApplyRestart.
 func (c *tableCopier) run(ctx context.Context) error {
+	if _, err := c.leader.waitForSuccessor(ctx, nil); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for slot := range slotCount {
 		group.Go(func() error {
 			defer c.updateSlot(slot, func(state *slotState) { *state = slotState{} })
-			if slot < maxRunningCopies {
+			if slot < maxRunningCopies || slot == smallCopySlot {
 				return c.runCopies(ctx, slot)
 			}
 			return c.applyBacklogs(ctx, slot)
@@ -151,12 +163,8 @@ func needsApplyRestart(err error) bool {
 
 func (c *tableCopier) runCopies(ctx context.Context, slot int) error {
 	for failureCount, isIdle := 0, true; ctx.Err() == nil; {
-		if isIdle {
-			select {
-			case <-ctx.Done():
-				return ctx.Err()
-			case <-c.tableCopyRequests:
-			}
+		if isIdle && !c.waitForWork(ctx, slot) {
+			return ctx.Err()
 		}
 		c.waitUntilFresh(ctx)
 		isIdle = false
@@ -185,6 +193,27 @@ func (c *tableCopier) runCopies(ctx context.Context, slot int) error {
 	return ctx.Err()
 }
 
+// waitForWork returns false when ctx ends.
+func (c *tableCopier) waitForWork(ctx context.Context, slot int) bool {
+	requests := c.tableCopyRequests
+	if slot == smallCopySlot {
+		requests = c.smallCopyRequests
+	}
+	select {
+	case <-ctx.Done():
+		return false
+	case <-requests:
+		return true
+	}
+}
+
+// hasFreeCopySlot ignores smallCopySlot.
+func (c *tableCopier) hasFreeCopySlot() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(c.slots[:maxRunningCopies], func(state slotState) bool { return len(state.tables) == 0 })
+}
+
 // listUnclaimedTables returns the tables in schema.TableCopying for which no backlog is queued or running, and that no slot copies.
 func (c *tableCopier) listUnclaimedTables(ctx context.Context, conn *pgx.Conn) ([]schema.Table, error) {
 	tables, err := schema.LoadUnavailableTables(ctx, conn)
@@ -200,7 +229,7 @@ func (c *tableCopier) listTablesToCopy(ctx context.Context, conn *pgx.Conn) ([]s
 		return earlier, err
 	}
 	// The engine hands a backlog over only after its commit.
-	if err := runBetweenCommits(c.engine, func(change.Position) error { return nil }); err != nil {
+	if err := c.leader.runBetweenCommits(ctx, func(change.Position) error { return nil }); err != nil {
 		return nil, err
 	}
 	earlier = slices.DeleteFunc(earlier, c.backlogs.hasBacklog)
@@ -216,6 +245,8 @@ type copyAttempt struct {
 	tables []schema.Table
 	// isConcurrent is set if another slot has tables. The status shows the progress of that one.
 	isConcurrent, prefersPrimary bool
+	// minOpenTime is the time for which openSourceUntilRequest ignores requests.
+	minOpenTime time.Duration
 }
 
 // claimTables replaces the tables of a slot that has had failureCount consecutive failures.
@@ -224,6 +255,13 @@ func (c *tableCopier) claimTables(ctx context.Context, conn *pgx.Conn, slot, fai
 	defer c.claimMutex.Unlock()
 	c.updateSlot(slot, func(state *slotState) { state.tables = nil })
 	tables, err := c.listTablesToCopy(ctx, conn)
+	var minOpenTime time.Duration
+	// The tables of one attempt become ready together, so the small ones get their own. After failures, each table gets its turn below.
+	if slot == smallCopySlot || len(tables) > 1 && failureCount <= 1 {
+		if small := c.sizes.selectSmallTables(ctx, c.config.PrimaryDSN, tables); slot == smallCopySlot || len(small) > 0 {
+			tables, minOpenTime = small, smallCopyOpenTime
+		}
+	}
 	if len(tables) == 0 {
 		return copyAttempt{}, err
 	}
@@ -232,7 +270,7 @@ func (c *tableCopier) claimTables(ctx context.Context, conn *pgx.Conn, slot, fai
 		tables = tables[failureCount/2%len(tables):][:1]
 	}
 	// A peer that fails in mid-copy must not prevent the copy for good.
-	attempt := copyAttempt{slot: slot, tables: tables, isConcurrent: len(c.listClaimedTables()) > 0, prefersPrimary: failureCount%2 == 1}
+	attempt := copyAttempt{slot: slot, tables: tables, isConcurrent: len(c.listClaimedTables()) > 0, prefersPrimary: failureCount%2 == 1, minOpenTime: minOpenTime}
 	c.updateSlot(slot, func(state *slotState) { state.isBusy, state.tables = true, tables })
 	return attempt, c.listUnavailableTables(ctx, conn)
 }
@@ -246,6 +284,9 @@ func (c *tableCopier) openSourceUntilRequest(ctx context.Context, hold *relay.Re
 	openCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
+		if !notify.Sleep(openCtx, attempt.minOpenTime) {
+			return
+		}
 		select {
 		case <-c.tableCopyRequests: // watchTableStates repeats the request.
 			cancel()
@@ -275,7 +316,7 @@ func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, attempt co
 	if source.IsFromPrimary() {
 		timeout = primarySnapshotTimeout
 	}
-	if err := waitUntilCommitted(ctx, c.engine, source.Position, timeout); err != nil {
+	if err := waitUntilCommitted(ctx, &c.leader, source.Position, timeout); err != nil {
 		return err
 	}
 	guard, err := newDefinitionGuard(ctx, conn, source.Tables)
@@ -308,7 +349,7 @@ func (c *tableCopier) openSource(ctx context.Context, hold *relay.RetentionHold,
 	if !slices.ContainsFunc(tables, func(table schema.Table) bool { return table.Reason == resyncReason }) {
 		config.ListPeers = func(ctx context.Context) []string { return c.listPeers(ctx, hold.History) }
 		// GetCommitted can still precede the schema change that made the copy necessary.
-		if err := runBetweenCommits(c.engine, func(position change.Position) error {
+		if err := c.leader.runBetweenCommits(ctx, func(position change.Position) error {
 			config.MinimumPosition = max(hold.CompleteFrom, position)
 			return nil
 		}); err != nil {
@@ -331,7 +372,7 @@ func (c *tableCopier) waitUntilFresh(ctx context.Context) {
 	}
 }
 
-func waitUntilCommitted(ctx context.Context, engine *apply.Engine, position change.Position, timeout time.Duration) error {
+func waitUntilCommitted(ctx context.Context, engine interface{ GetCommitted() change.Position }, position change.Position, timeout time.Duration) error {
 	for deadline := time.Now().Add(timeout); engine.GetCommitted() < position; time.Sleep(positionPollPeriod) {
 		if ctx.Err() != nil {
 			return ctx.Err()

@@ -18,23 +18,34 @@ import (
 // that is unsafe for readers on older snapshots. An error that the change's content causes wraps
 // ErrReseed. The result includes every table whose result of LoadTables has changed.
 func Apply(ctx context.Context, store *pgx.Conn, payload []byte, options Options, barrier change.Barrier) ([]change.TableID, error) {
-	parsed, err := parsePayload(payload)
-	if err != nil {
-		return nil, err
+	return ApplyAll(ctx, store, [][]byte{payload}, options, barrier)
+}
+
+// ApplyAll is Apply for consecutive schema changes of one transaction.
+func ApplyAll(ctx context.Context, store *pgx.Conn, encoded [][]byte, options Options, barrier change.Barrier) (changedTables []change.TableID, err error) {
+	payloads := make([]*payload, len(encoded))
+	for index := range encoded {
+		if payloads[index], err = parsePayload(encoded[index]); err != nil {
+			return nil, err
+		} else if err := markChecked(payloads[index].Entries); err != nil {
+			return nil, err
+		}
 	}
-	r := newReconciler(store, options)
-	r.payload, r.barrier = parsed, barrier
-	err = r.applyPayload(ctx)
-	return r.listChangedTables(), err
+	for joinedCount := 0; len(payloads) > 0 && err == nil; payloads = payloads[joinedCount:] {
+		if _, err := store.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")+formatLookupSettings("SET LOCAL ")); err != nil {
+			return changedTables, err
+		}
+		r := newReconciler(store, options)
+		r.barrier = barrier
+		if r.payload, joinedCount, err = joinAdditions(ctx, store, payloads); err == nil {
+			err = r.applyPayload(ctx)
+		}
+		changedTables = append(changedTables, r.listChangedTables()...)
+	}
+	return changedTables, err
 }
 
 func (r *reconciler) applyPayload(ctx context.Context) error {
-	if _, err := r.conn.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")+formatLookupSettings("SET LOCAL ")); err != nil {
-		return err
-	}
-	if err := markChecked(r.payload.Entries); err != nil {
-		return err
-	}
 	if err := r.discardOutdatedPasswords(ctx, r.payload.Entries); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package schema
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
@@ -12,6 +13,12 @@ import (
 // ErrSlowRows is the cause of a RejectedRowError for rows that all other tables have waited too long for.
 var ErrSlowRows = errors.New("writing the table's rows exceeded the limit of CPU time inside a commit")
 
+// FormatSlowTableReason returns the Reason of a table that lacks only the commits after position because of ErrSlowRows.
+// It differs from that of any other table, whose catch-up from the same position can be running or have failed.
+func FormatSlowTableReason(position change.Position, id change.TableID) string {
+	return fmt.Sprintf("%s, after slow writes to table %d", FormatCatchUpReason(position), id)
+}
+
 // suspendSlowTable lets a table catch up from the store's position, and reports whether it can. It is copied
 // instead if the commit at that position has pending changes, which it would miss.
 func (s session) suspendSlowTable(ctx context.Context, id change.TableID, position change.Position) (canCatchUp bool, err error) {
@@ -20,11 +27,7 @@ func (s session) suspendSlowTable(ctx context.Context, id change.TableID, positi
 	if err != nil {
 		return false, err
 	}
-	// A table whose catch-up from the same position has ended with apply lacks rows, and must not join this one.
-	if _, err := s.conn.Exec(ctx, "UPDATE slipstream.table_state SET reason = $2 WHERE reason = $1", FormatCatchUpReason(position), "its catch-up was interrupted"); err != nil {
-		return false, err
-	}
-	if err := RequestCopy(ctx, s.conn, id, choose(canCatchUp, FormatCatchUpReason(position), ErrSlowRows.Error())); err != nil {
+	if err := RequestCopy(ctx, s.conn, id, choose(canCatchUp, FormatSlowTableReason(position, id), ErrSlowRows.Error())); err != nil {
 		return false, err
 	}
 	// The row index of a large keyless table can lack newer columns. The catch-up builds a complete one.

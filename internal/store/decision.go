@@ -45,7 +45,8 @@ func (s *session) RollBackPrepared(ctx context.Context, id commit.PreparedID) er
 
 // ListPrepared of the main store includes the transactions of the auxiliary one, whose name extends its own.
 func (s *session) ListPrepared(ctx context.Context) ([]commit.PreparedID, error) {
-	rows, _ := s.conn.Query(ctx, "SELECT gid FROM pg_prepared_xacts WHERE starts_with(gid, $1)", s.store.name) // CollectRows returns the error.
+	rows, _ := s.conn.Query(ctx, "SELECT gid FROM pg_prepared_xacts WHERE starts_with(gid, $1) AND NOT gid ^@ ANY ($2)",
+		s.store.name, s.store.listSparedPrefixes()) // CollectRows returns the error.
 	return pgx.CollectRows(rows, pgx.RowTo[commit.PreparedID])
 }
 

@@ -10,7 +10,11 @@ import (
 	"slipstream/internal/apply/rowset"
 )
 
-const tsqueryOID = 3615
+const (
+	tsqueryOID = 3615
+	// maxSurplusCandidates bounds the identical rows that a delete compares beyond those that it needs.
+	maxSurplusCandidates = 256
+)
 
 // hasPlainType reports whether the type has a built-in hash function, and one image for each value of the primary.
 func (c column) hasPlainType() bool {
@@ -32,7 +36,8 @@ func (c column) isHashable() bool { return c.IsBinary && c.InnerKind != "c" && !
 
 // buildKeylessDelete compares binary images, because some types have no equality and others
 // equate different values. Among identical rows it prefers one that no other transaction has
-// deleted, and then the newest, which is the transaction's own if it has one.
+// deleted, and then the newest, which is the transaction's own if it has one. That only avoids lock
+// conflicts, so it need not hold among more than maxSurplusCandidates.
 func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
 	values := d.addAllColumns(built, 0)
 	count := built.addColumn(bigintColumn, countValueIndex)
@@ -56,13 +61,18 @@ func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
 			count, strings.Join(d.listComparableValues(values), ", "), source)
 		count = "source.total"
 	}
+	candidates := fmt.Sprintf("ONLY %s AS candidate WHERE %s", d.name, condition)
+	if !slices.ContainsFunc(d.columns, column.hasInexactText) { // Otherwise the order also chooses between different values.
+		candidates = fmt.Sprintf(`ONLY %s AS candidate WHERE candidate.ctid = ANY (ARRAY(
+			SELECT candidate.ctid FROM %s AND candidate.xmax = '0' UNION ALL SELECT candidate.ctid FROM %[2]s AND candidate.xmax <> '0' LIMIT %s + %d))`,
+			d.name, candidates, count, maxSurplusCandidates)
+	}
 	built.description = "DELETE from " + d.name
 	built.sql = fmt.Sprintf(`
 		DELETE FROM ONLY %s WHERE ctid = ANY (ARRAY(
 			SELECT chosen.ctid FROM %s, LATERAL (
-				SELECT candidate.ctid FROM ONLY %[1]s AS candidate WHERE %[3]s
-				ORDER BY %s LIMIT %s) AS chosen))`,
-		d.name, source, condition, order, count)
+				SELECT candidate.ctid FROM %s ORDER BY %s LIMIT %s) AS chosen))`,
+		d.name, source, candidates, order, count)
 }
 
 // formatSharedScan returns the condition that finds a row's candidates if the row index lacks columns, so that any number of different

@@ -81,7 +81,8 @@ func (s *Store) terminateEarlierSessions(ctx context.Context) error {
 		var remaining int
 		if err := s.control.QueryRow(ctx, `
 			SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
-			WHERE starts_with(application_name, $1) AND usename = current_user AND pid <> pg_backend_pid()`, s.name).Scan(&remaining); err != nil {
+			WHERE starts_with(application_name, $1) AND NOT application_name ^@ ANY ($2) AND usename = current_user AND pid <> pg_backend_pid()`,
+			s.name, s.listSparedPrefixes()).Scan(&remaining); err != nil {
 			return err
 		}
 		if remaining == 0 {

@@ -15,9 +15,6 @@ import (
 const (
 	rowWorkBaseLimit    = 4 * time.Second
 	rowWorkLimitPerByte = 100 * time.Nanosecond
-	// A backlog of small commits forms batches whose cost is high although no commit is slow. Each further commit raises the limit.
-	rowWorkLimitPerCommit = 100 * time.Millisecond
-	maxBatchAllowance     = 26 * time.Second
 	// cancellationLimit is the further CPU time after which a backend that ignores the cancellation is abandoned.
 	cancellationLimit = time.Second
 )
@@ -63,27 +60,22 @@ func (w *rowWork) end() (cancelled change.TableID) {
 	return cancelled
 }
 
-func computeBatchAllowance(commitCount int) time.Duration {
-	return min(time.Duration(max(commitCount-1, 0))*rowWorkLimitPerCommit, maxBatchAllowance)
-}
-
 // LimitRowWork implements apply.RowWorkLimiter. The session's call then fails with schema.ErrSlowRows.
-func (s *session) LimitRowWork(commitCount int) (hasCancelled bool) {
+func (s *session) LimitRowWork() (hasCancelled bool) {
 	w := &s.pipeline.rowWork
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.table == 0 {
 		return false
 	}
-	limit := w.limit + computeBatchAllowance(commitCount)
 	switch cpuTime := inspector.MeasureCPUTime(s.ID()); {
 	case !w.isObserved:
 		w.startTime, w.isObserved = cpuTime, true
-	case !w.isCancelled && cpuTime-w.startTime > limit:
+	case !w.isCancelled && cpuTime-w.startTime > w.limit:
 		w.isCancelled = true
 		_ = syscall.Kill(int(s.ID()), syscall.SIGINT) // Without the signal, cancellationLimit applies.
 		return true
-	case cpuTime-w.startTime > limit+cancellationLimit:
+	case cpuTime-w.startTime > w.limit+cancellationLimit:
 		_ = s.conn.PgConn().Conn().Close() // Recovery terminates the backend, or else restarts the store.
 	}
 	return false

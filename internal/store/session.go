@@ -256,13 +256,18 @@ func (s *session) Truncate(ctx context.Context, table *rowset.Table, barrier cha
 }
 
 func (s *session) ChangeSchema(ctx context.Context, payload []byte, barrier change.Barrier) error {
+	return s.ApplySchemaChanges(ctx, [][]byte{payload}, barrier)
+}
+
+// ApplySchemaChanges implements apply.SchemaChangeJoiner.
+func (s *session) ApplySchemaChanges(ctx context.Context, payloads [][]byte, barrier change.Barrier) error {
 	if s.store.isAuxiliary() {
 		return nil
 	}
 	if err := s.beginCatalogWork(); err != nil {
 		return err
 	}
-	ids, err := schema.Apply(ctx, s.conn, payload, s.store.config.Schema, barrier)
+	ids, err := schema.ApplyAll(ctx, s.conn, payloads, s.store.config.Schema, barrier)
 	s.changedTables = append(s.changedTables, ids...)
 	return err
 }

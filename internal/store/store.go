@@ -46,6 +46,8 @@ type Config struct {
 	AuxiliaryTables []change.TableID
 	// AuxiliarySlot, from 0 to 9, differs between the auxiliary stores that are open at once. Each ends only the earlier work of its own slot.
 	AuxiliarySlot int
+	// KeepsCopies spares the sessions and prepared transactions of table copies and auxiliary stores, which are still running.
+	KeepsCopies bool
 	// BeforeCommit, if set, runs after a transaction's last write. Its error prevents the commit,
 	// and so that of the prepared transactions which the transaction decides.
 	BeforeCommit func() error
@@ -123,6 +125,14 @@ func (s *Store) Close() {
 
 // GetInsertObserver returns the observer of the sessions' inserts.
 func (s *Store) GetInsertObserver() *fillfactor.InsertObserver { return s.inserts }
+
+// listSparedPrefixes returns the beginnings of the names that start with s.name and belong to no earlier incarnation.
+func (s *Store) listSparedPrefixes() []string {
+	if !s.config.KeepsCopies {
+		return []string{}
+	}
+	return []string{auxiliaryApplicationName, slotApplicationName, copyApplicationName}
+}
 
 func (s *Store) isAuxiliary() bool { return s.config.AuxiliaryTables != nil }
 

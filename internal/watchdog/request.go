@@ -32,7 +32,7 @@ func GuardRequest(ctx context.Context, config Config, request Request, run func(
 			if time.Duration(idle.periods)*period < request.IdleTimeout {
 				return nil
 			}
-			w.recordResolution("cancelling a request to the store", []string{"supervisor -> store: " + request.Description})
+			w.RecordResolution("cancelling a request to the store", []string{"supervisor -> store: " + request.Description})
 			return newStallError(request.IdleTimeout, request.Description)
 		})
 	}

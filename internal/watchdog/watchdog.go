@@ -163,10 +163,10 @@ func (w *watchdog) checkProgress(ctx context.Context) error {
 	isDelayUseful := w.Recovery != nil && w.prepareRecovery(ctx, suspendedPeriods, idlePeriods)
 	switch {
 	case suspendedPeriods >= maxHungPeriods, suspendedPeriods >= hungPeriods && !isDelayUseful:
-		w.recordResolution("restarting the store", w.Subject.DescribeWaits())
+		w.RecordResolution("restarting the store", w.Subject.DescribeWaits())
 		return fmt.Errorf("%w: process %d has been %s for %s", ErrHung, hung.Process, hung.Cause, time.Duration(suspendedPeriods)*period)
 	case idlePeriods >= stallPeriods:
-		w.recordResolution("rolling back all uncommitted work", w.Subject.DescribeWaits())
+		w.RecordResolution("rolling back all uncommitted work", w.Subject.DescribeWaits())
 		return newStallError(StallTimeout, longest.Description)
 	}
 	return nil
@@ -227,7 +227,7 @@ func (w *watchdog) resumeStopped() bool {
 	graph := w.Subject.DescribeWaits()
 	count := w.Inspector.ResumeStopped()
 	if count > 0 {
-		w.recordResolution(fmt.Sprintf("continued %d stopped processes of the store", count), graph)
+		w.RecordResolution(fmt.Sprintf("continued %d stopped processes of the store", count), graph)
 		clear(w.waits)
 	}
 	return count > 0
@@ -259,8 +259,9 @@ func (w *watchdog) prepareRecovery(ctx context.Context, suspendedPeriods, idlePe
 	return isDelayUseful
 }
 
-func (w *watchdog) recordResolution(action string, graph []string) {
-	w.Counters.StallGraph.Store(&graph)
-	w.Counters.Resolutions.Add(1)
-	w.Logger.Error("the watchdog detected a stall", "action", action, "wait_graph", graph)
+// RecordResolution counts and logs the action that resolves a stall with this wait-for graph.
+func (c Config) RecordResolution(action string, graph []string) {
+	c.Counters.StallGraph.Store(&graph)
+	c.Counters.Resolutions.Add(1)
+	c.Logger.Error("the watchdog detected a stall", "action", action, "wait_graph", graph)
 }

@@ -23,6 +23,11 @@ const (
 	// insertDiscount is the cost of an insert relative to that of another change with the same weight.
 	insertDiscount     = 2.0 / 3
 	sampledCommitCount = 1000
+
+	// maxSessionWeight takes a session about 1 s, a quarter of the limit at which the watchdog cancels it.
+	maxSessionWeight = 100_000
+	// maxUnmeasuredWeight stays below that limit even at 10 ms for each row, as with a large HNSW index.
+	maxUnmeasuredWeight = 320
 )
 
 // Batch is consecutive small transactions that become visible together.
@@ -127,6 +132,19 @@ func NewLimits(processorCount int) Limits {
 		InsertSessionWeight: 100, MaxInsertSessions: min(processorCount/2, maxInsertSessions), MinSharedInsertWeight: 2000,
 		MinPartitionedWeight: 40_000, MaxPartitions: min(max(processorCount, 2), MaxSessions),
 	}
+}
+
+// HasRoom reports whether a batch is expected to end within about a second with a further commit, which summary describes.
+func (l Limits) HasRoom(extended *Batch, summary rowset.Summary) bool {
+	if len(extended.Commits) == 0 || summary.ChangeCount == 0 {
+		return true
+	}
+	summary.Merge(extended.Summary)
+	maxWeight := rowset.Weight(maxSessionWeight)
+	if !summary.NeedsWhole {
+		maxWeight *= rowset.Weight(l.MaxSlices)
+	}
+	return summary.Weight <= maxWeight && summary.GetUnmeasuredWeight() <= maxUnmeasuredWeight
 }
 
 // Plan is the number of a batch's sessions of each kind. It has either partitions, or slices and sessions for early inserts.

@@ -74,6 +74,9 @@ func (s *Summary) HasBulkChanges(id change.TableID) bool { return s.bulkTables&n
 // HasUnmeasuredChanges reports whether Weight rests on no measurement for some change.
 func (s *Summary) HasUnmeasuredChanges() bool { return s.unmeasuredWeight > 0 }
 
+// GetUnmeasuredWeight returns the part of Weight that rests on no measurement.
+func (s *Summary) GetUnmeasuredWeight() Weight { return s.unmeasuredWeight }
+
 // EstimateWorstWeight is Weight with the suspicion that a table which has not been written yet has a slow index.
 func (s *Summary) EstimateWorstWeight() Weight {
 	if s.unmeasuredWeight < minUnmeasuredWeight {

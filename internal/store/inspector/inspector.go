@@ -98,15 +98,24 @@ func (i Inspector) ReadSuspension(id watchdog.ProcessID) (suspension watchdog.Su
 	default:
 		return suspension, false
 	}
+	tracer, sleepCount, isRunning := readStatus(id)
+	if !isRunning {
+		return watchdog.Suspension{}, false
+	}
+	suspension.Process, suspension.SleepCount = id, sleepCount
+	return suspension, readProcess(tracer).isBusy()
+}
+
+// readStatus returns the tracer of a process, or 0, and its count of voluntary context switches.
+func readStatus(id watchdog.ProcessID) (_ watchdog.ProcessID, sleepCount uint64, isRunning bool) {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", id))
 	match := suspensionPattern.FindStringSubmatch(string(status))
 	if match == nil {
-		return watchdog.Suspension{}, false
+		return 0, 0, false
 	}
 	tracer, _ := strconv.Atoi(match[1]) // The pattern admits only digits.
-	suspension.Process = id
-	suspension.SleepCount, _ = strconv.ParseUint(match[2], 10, 64)
-	return suspension, readProcess(watchdog.ProcessID(tracer)).isBusy()
+	sleepCount, _ = strconv.ParseUint(match[2], 10, 64)
+	return watchdog.ProcessID(tracer), sleepCount, true
 }
 
 // ResumeStopped implements watchdog.Inspector.

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"slipstream/internal/apply"
+	"slipstream/internal/change"
+	"slipstream/internal/notify"
+)
+
+// leadingEngine is the engine that applies the log, as a tableCopier sees it across the restarts that follow rejected rows.
+// The store keeps running during those, so the position never decreases.
+type leadingEngine struct {
+	mutex    sync.Mutex
+	engine   *apply.Engine
+	replaced notify.Signal
+}
+
+func (l *leadingEngine) setEngine(engine *apply.Engine) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.engine = engine
+	l.replaced.Broadcast()
+}
+
+// waitForSuccessor returns the latest engine, once that is not previous.
+func (l *leadingEngine) waitForSuccessor(ctx context.Context, previous *apply.Engine) (latest *apply.Engine, err error) {
+	err = l.replaced.WaitUntil(ctx, &l.mutex, func() bool {
+		latest = l.engine
+		return latest != previous
+	})
+	return latest, err
+}
+
+// GetCommitted follows the first setEngine.
+func (l *leadingEngine) GetCommitted() change.Position {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.engine.GetCommitted()
+}
+
+// runBetweenCommits calls run at most once, on the first engine that gets to it.
+func (l *leadingEngine) runBetweenCommits(ctx context.Context, run func(change.Position) error) (err error) {
+	for engine := (*apply.Engine)(nil); ; {
+		if engine, err = l.waitForSuccessor(ctx, engine); err != nil {
+			return err
+		}
+		runErr := apply.ErrStopped
+		_ = runBetweenCommits(engine, func(position change.Position) error { // It can return ErrStopped after the call.
+			runErr = run(position)
+			return runErr
+		})
+		if !errors.Is(runErr, apply.ErrStopped) {
+			return runErr
+		}
+	}
+}

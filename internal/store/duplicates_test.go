@@ -1,0 +1,29 @@
+package store
+
+import (
+	"testing"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/change"
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema"
+)
+
+func TestKeylessDeleteReadsFewIdenticalRows(t *testing.T) {
+	const rowCount, deletedCount = 20000, 100
+	f, ctx := newLookupFixture(t), t.Context()
+	pgtest.Exec(t, f.conn, "CREATE TABLE looked_up AS SELECT text 'equal' AS body FROM generate_series(1, 20000)")
+	catalog, described := rowset.Catalog{}, schema.Table{
+		ID: 1, StoreOID: pgtest.QueryValue[uint32](t, f.conn, "SELECT 'looked_up'::regclass::oid"), Schema: "public", Name: "looked_up", Columns: []string{"body"},
+	}
+	f.require(f.writer.defineTables(ctx, []schema.Table{described}, filledRowIndex, catalog))
+	f.require(f.writer.runCommand(ctx, "COMMIT; SET lock_timeout = '30s'"))
+	pgtest.Exec(t, f.conn, "BEGIN; DELETE FROM looked_up WHERE ctid < '(5,0)'") // The delete must not wait for these rows.
+	f.require(f.writer.Apply(ctx, []rowset.Operation{{
+		Table: catalog[1], Kind: rowset.Delete, Rows: []rowset.Row{{Values: change.Tuple{}.AppendData([]byte("equal")), Count: deletedCount}},
+	}}))
+	const readCountSQL = "SELECT pg_stat_get_xact_tuples_returned(indexrelid) FROM pg_index WHERE indrelid = $1"
+	if readCount := pgtest.QueryValue[int](t, f.writer.conn, readCountSQL, described.StoreOID); readCount > rowCount/10 {
+		t.Errorf("the delete of %d among %d identical rows has read %d", deletedCount, rowCount, readCount)
+	}
+}
