@@ -9,7 +9,7 @@ And the check before a seed asked `--primary` only about a relay of another data
 **Fix.** The file lists the hosts and relays that reported each timeline. A starting node forgets a timeline if none of them is still configured,
 unless its own store or log has been on it. A replica keeps its store if its relay is on a later timeline than the primary that `--primary` reaches.
 
-**Considered and dropped.** Keeping the store also while `--primary` is unreachable. That would block a seed from a peer after a real failover.
+**Considered and dropped.** Keeping the store whenever `--primary` is unreachable. That would block a seed from a peer after a real failover, so it is kept only if no peer exists either.
 
 **Tests.** `TestRelayOfAPromotedCloneKeepsTheStore`, `TestTimelineOfAnUnconfiguredSourceIsForgotten`.
 

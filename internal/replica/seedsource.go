@@ -35,10 +35,12 @@ func (s *supervisor) checkSeedSource(ctx context.Context) error {
 		return nil
 	}
 	history, err := primary.FetchHistory(ctx, s.config.PrimaryDSN)
+	peerCtx, cancelPeers := context.WithTimeout(context.WithoutCancel(ctx), seedSourceTimeout) // A silent primary has used up ctx.
+	defer cancelPeers()
 	switch {
 	case errors.Is(err, change.ErrFormerPrimary): // Hold has reported the relay's timeline to the guard.
 		return fmt.Errorf("the relay is on timeline %d, but no host of --primary is; correct --relay or --primary", hold.History.Timeline)
-	case isSameDatabase: // After a failover, a peer can supply the seed while the primary is unreachable.
+	case isSameDatabase && (err == nil || len(s.listPeers(peerCtx, hold.History)) > 0): // After a failover, a peer can supply the seed while the primary is unreachable.
 		return nil
 	case err != nil:
 		return fmt.Errorf("compare the relay's database with that of --primary: %w", err)

@@ -20,14 +20,20 @@ func TestRelayOfAPromotedCloneKeepsTheStore(t *testing.T) {
 	replica := c.Replicas[0]
 	config := replica.NodeConfig
 	replica.RelayAddresses = []string{cloneRelay.ListenAddress}
-	testsupport.RequireNoError(t, replica.Restart())
-	pgtest.WaitUntil(t, "the replica reports the relay's timeline", func() bool {
-		log, _ := os.ReadFile(replica.LogPath())
-		if strings.Count(string(log), "has to seed") > 1 {
-			t.Fatalf("the replica discards its store:\n%s", log)
-		}
-		return strings.Contains(string(log), "no host of --primary")
-	})
+	for dsn, expected := range map[string]string{
+		production.TCPDSN():                      "no host of --primary",
+		pgtest.FormatDSN(pgtest.FindFreePort(t)): "with that of --primary",
+	} {
+		replica.PrimaryDSN = dsn
+		testsupport.RequireNoError(t, replica.Restart())
+		pgtest.WaitUntil(t, "the replica logs "+expected, func() bool {
+			log, _ := os.ReadFile(replica.LogPath())
+			if strings.Count(string(log), "has to seed") > 1 {
+				t.Fatalf("the replica discards its store:\n%s", log)
+			}
+			return strings.Contains(string(log), expected)
+		})
+	}
 	replica.NodeConfig = config
 	testsupport.RequireNoError(t, replica.Restart())
 	c.CompareTables(t)
