@@ -22,6 +22,12 @@ type Addition struct {
 	Schema string
 	// Roles, unless it is nil, holds the store's OIDs of the only roles that are affected, in ascending order.
 	Roles []uint32
-	// HasTables is set if a name can be that of a table without a guard.
-	HasTables bool
+	// MemberRoles, in ascending order, are affected too after SET ROLE.
+	MemberRoles []uint32
+	// DefinerNames are those of the functions that run as one of Roles. Their callers are affected too.
+	DefinerNames []string
+	// ObjectOIDs are the store's tables and built-in functions with those names. Computed SQL reveals only their OIDs.
+	ObjectOIDs []uint32
+	// IsRowType is set if Names are those of tables, and affect only the statements that use them as types.
+	IsRowType bool
 }

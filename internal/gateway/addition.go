@@ -21,8 +21,47 @@ type sessionResolution struct {
 type laterChanges struct {
 	// additions are those that its queries could not use so far.
 	additions []change.Addition
-	// hasBarrier is set if there are other changes too, and hasNewPrivileges if it can use an addition with HasTables.
-	hasBarrier, hasNewPrivileges bool
+	// hasBarrier is set if there are other changes too.
+	hasBarrier bool
+	// tracedOIDs holds the relations and functions that its computed SQL has used, and addedOIDs the ObjectOIDs of the additions that apply to it.
+	tracedOIDs, addedOIDs map[uint32]bool
+}
+
+func addToSet[Element comparable](set *map[Element]bool, element Element) {
+	if *set == nil {
+		*set = map[Element]bool{}
+	}
+	(*set)[element] = true
+}
+
+// noteTracedObject records a relation or function of a query tree in the current block.
+func (s *session) noteTracedObject(oid uint32) {
+	current := s.block.Load()
+	if current.traits&computesSQL == 0 {
+		return
+	}
+	if addToSet(&current.tracedOIDs, oid); current.addedOIDs[oid] {
+		current.addChangedName("")
+	}
+	if nodes := s.definitionIndex.graph.byOwner[oid]; len(nodes) > 0 {
+		current.addEarlierWord(nodes[0].nameMark)
+	}
+}
+
+// applyAddition makes the block conflict with each use of added.
+func (b *block) applyAddition(added change.Addition) {
+	for _, name := range added.Names {
+		mark := getNameMark(name)
+		if word, size := statement.HashLeadingRun(name); added.IsRowType && size == len(name) {
+			mark = word.ToType()
+		}
+		addToSet(&b.changedWords, mark)
+	}
+	for _, oid := range added.ObjectOIDs {
+		if addToSet(&b.addedOIDs, oid); b.tracedOIDs[oid] {
+			b.addChangedName("")
+		}
+	}
 }
 
 // noteResolutionChanges records a statement that is about to run with assignments.
@@ -65,11 +104,19 @@ func (s *session) addReachableAdditions(current *block, graph definitionGraph, w
 	for _, value := range s.login.parameters {
 		loginWords = statement.AppendWords(loginWords, value)
 	}
-	canHaveAnyRole := s.login.policy.IsSuperuser && (r.hasSetRole || slices.Contains(s.login.listStatedSettings(), "role"))
+	hasSetRole := r.hasSetRole || slices.Contains(s.login.listStatedSettings(), "role")
 	canUseSchema := map[string]bool{"": true}
 	current.additions = slices.DeleteFunc(current.additions, func(added change.Addition) bool {
-		if _, hasRole := slices.BinarySearch(added.Roles, s.login.roleOID); added.Roles != nil && !hasRole && !canHaveAnyRole {
-			return !s.login.policy.IsSuperuser
+		_, hasRole := slices.BinarySearch(added.Roles, s.login.roleOID)
+		_, isMember := slices.BinarySearch(added.MemberRoles, s.login.roleOID)
+		if isAffected := added.Roles == nil || hasRole || hasSetRole && (isMember || s.login.policy.IsSuperuser); !isAffected {
+			var definerWords map[statement.Word]bool
+			for _, name := range added.DefinerNames {
+				addToSet(&definerWords, getNameWord(name))
+			}
+			if !graph.canReach(words, definerWords) {
+				return !s.login.policy.IsSuperuser && !isMember && definerWords == nil
+			}
 		}
 		if _, isKnown := canUseSchema[added.Schema]; !isKnown {
 			word := getNameWord(added.Schema)
@@ -79,10 +126,7 @@ func (s *session) addReachableAdditions(current *block, graph definitionGraph, w
 		if !canUseSchema[added.Schema] {
 			return false
 		}
-		current.hasNewPrivileges = current.hasNewPrivileges || added.HasTables
-		for _, name := range added.Names {
-			current.addChangedName(name)
-		}
+		current.applyAddition(added)
 		return true
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
 )
 
@@ -81,7 +80,9 @@ func TestComputedNamesThatEscapeTheChecks(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
 	r.define(runQuerySQL + `CREATE FUNCTION run_quietly(prefix text, suffix text) RETURNS text SET client_min_messages = error RETURN run_query(prefix, suffix);
-		CREATE FUNCTION reset_computed() RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'RESET trans' || 'action_isolation'; RETURN (TABLE counter); END $$`)
+		CREATE FUNCTION reset_computed() RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'RESET trans' || 'action_isolation'; RETURN (TABLE counter); END $$;
+		CREATE FUNCTION reset_by_call(name text) RETURNS int LANGUAGE plpgsql SET client_min_messages = error
+			AS 'BEGIN PERFORM set_config(name, NULL, true); RETURN (TABLE counter); END'`)
 	r.exec("UPDATE counter SET value = 2")
 	client := r.connect(noWaitKeywords)
 	checkNoRow := func(sql string) error {
@@ -92,10 +93,6 @@ func TestComputedNamesThatEscapeTheChecks(t *testing.T) {
 	}
 	testsupport.ExpectKnownIssue(t, "A function that raises client_min_messages hides a computed xmin", "got the row",
 		checkNoRow("SELECT run_quietly('SELECT x', 'min FROM counter')"))
-	err := checkNoRow("SELECT reset_computed(), repeat('x', 2000000)")
-	if pgtest.QueryValue[int](t, r.admin, "SELECT current_setting('server_version_num')::int / 10000") < firstVersionWithoutReset {
-		testsupport.ExpectKnownIssue(t, "Rows precede the error of a computed isolation reset", `got the row "2 `, err)
-	} else {
-		testsupport.RequireNoError(t, err)
-	}
+	testsupport.RequireNoError(t, checkNoRow("SELECT reset_computed(), repeat('x', 2000000)"))
+	testsupport.RequireNoError(t, checkNoRow("SELECT reset_by_call('trans' || 'action_isolation'), repeat('x', 2000000)"))
 }

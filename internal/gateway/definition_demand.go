@@ -92,9 +92,7 @@ func (i *traitIndex) addDemand(added definitionDemand) traits {
 	}
 	entry := &i.demands[demandIndex]
 	entry.demand.Raise(added.demand)
-	if entry.isTraceable = entry.isTraceable && added.isTraceable; entry.isTraceable {
-		i.traceableDemands |= firstCalledDemand << demandIndex
-	}
+	entry.isTraceable = entry.isTraceable && added.isTraceable
 	entry.functionOIDs = strings.Trim(entry.functionOIDs+","+added.functionOIDs, ",")
 	return changesSettings | (firstNamedDemand|firstCalledDemand)<<demandIndex
 }

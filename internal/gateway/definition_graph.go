@@ -1,6 +1,11 @@
 package gateway
 
-import "slipstream/internal/gateway/statement"
+import (
+	"slices"
+	"strings"
+
+	"slipstream/internal/gateway/statement"
+)
 
 // implicitWord stands for the name of a definition that a statement can use without a word.
 const implicitWord statement.Word = 0
@@ -13,6 +18,21 @@ func getNameWord(name string) statement.Word {
 	return implicitWord
 }
 
+// commonReservedWords are reserved in every version of PostgreSQL.
+var commonReservedWords = strings.Fields("all case check column default desc end from group limit offset order select table to user when where")
+
+// getNameMark is getNameWord, but more selective for a name that needs quotes or has no word.
+func getNameMark(name string) statement.Word {
+	word := getNameWord(name)
+	switch leading, size := statement.HashLeadingRun(name); {
+	case size > 0 && (name[0] <= '9' || name != statement.LowerASCII(name) || strings.ContainsAny(name, " -") || slices.Contains(commonReservedWords, name)):
+		return leading.ToQuoted()
+	case word == implicitWord && name != "" && name[0] >= 0x80:
+		return statement.NonASCIIMark
+	}
+	return word
+}
+
 // definitionGraph holds the store's definitions by their name's word and by their owner's OID.
 type definitionGraph struct {
 	byWord  map[statement.Word][]*definitionNode
@@ -20,14 +40,14 @@ type definitionGraph struct {
 }
 
 type definitionNode struct {
-	nameWord statement.Word
+	nameWord, nameMark statement.Word
 	definitionBody
 }
 
 func buildDefinitionGraph(bodies map[definitionVersion]definitionBody) definitionGraph {
 	graph := definitionGraph{map[statement.Word][]*definitionNode{}, map[uint32][]*definitionNode{}}
 	for version, body := range bodies {
-		node := &definitionNode{getNameWord(version.Name), body}
+		node := &definitionNode{getNameWord(version.Name), getNameMark(version.Name), body}
 		graph.byWord[node.nameWord] = append(graph.byWord[node.nameWord], node)
 		graph.byOwner[version.OwnerOID] = append(graph.byOwner[version.OwnerOID], node)
 	}
@@ -53,6 +73,11 @@ func (g definitionGraph) canReach(words []statement.Word, targets map[statement.
 			pending = append(pending, g.byWord[word]...)
 		}
 		for _, oid := range node.referencedOIDs {
+			if slices.ContainsFunc(g.byOwner[oid], func(referenced *definitionNode) bool {
+				return targets[referenced.nameMark] && referenced.nameMark != node.nameMark // A view depends on itself.
+			}) {
+				return true
+			}
 			pending = append(pending, g.byOwner[oid]...)
 		}
 	}

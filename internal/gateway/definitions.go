@@ -62,8 +62,7 @@ const describeDefinitionsSQL = `
 		(SELECT 'execute' FROM pg_language WHERE oid = prolang AND lanname NOT IN ('c', 'internal', 'sql', 'plpgsql'))), getdatabaseencoding()),
 		ARRAY(SELECT DISTINCT refobjid FROM pg_depend WHERE classid = catalog AND objid = definition.oid),
 		ARRAY(SELECT convert_to(clause, getdatabaseencoding()) FROM unnest(proconfig) clause),
-		prolang IS NOT NULL, proparallel IS NOT DISTINCT FROM 's', pronamespace IS NOT DISTINCT FROM 'slipstream'::regnamespace,
-		EXISTS (SELECT FROM pg_language l WHERE l.oid = prolang AND lanname = 'plpgsql')
+		prolang IS NOT NULL, proparallel IS NOT DISTINCT FROM 's', pronamespace IS NOT DISTINCT FROM 'slipstream'::regnamespace
 	FROM ` + definitionsSQL + `
 	LEFT JOIN LATERAL (SELECT proconfig, prolang, proparallel, pronamespace FROM pg_proc p WHERE p.oid = definition.oid OFFSET 0) p ON true
 	WHERE oid = ANY ($1)`
@@ -234,18 +233,18 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 		missing[version.OID] = version
 	}
 	var oid uint32
-	var isMutable, isFunction, isParallelSafe, isOwn, isPLpgSQL bool
+	var isMutable, isFunction, isParallelSafe, isOwn bool
 	var source []byte
 	var referencedOIDs []uint32
 	var clauses [][]byte
 	rows, _ := conn.Query(ctx, describeDefinitionsSQL, slices.Collect(maps.Keys(missing))) // ForEachRow returns the error.
-	_, err := pgx.ForEachRow(rows, []any{&oid, &isMutable, &source, &referencedOIDs, &clauses, &isFunction, &isParallelSafe, &isOwn, &isPLpgSQL}, func() error {
-		body := definitionBody{words: statement.CompactWords(statement.AppendWords(nil, source)), referencedOIDs: slices.Clone(referencedOIDs)}
+	_, err := pgx.ForEachRow(rows, []any{&oid, &isMutable, &source, &referencedOIDs, &clauses, &isFunction, &isParallelSafe, &isOwn}, func() error {
+		words := statement.AppendNameMarks(statement.AppendWords(nil, source), string(source))
+		body := definitionBody{words: statement.CompactWords(words), referencedOIDs: slices.Clone(referencedOIDs)}
 		if body.isFunction, body.clauseDemand, body.assignedDemand = isFunction, noDemand, noDemand; isOwn {
 			body.traits = sourceTraits.getTraits(body.words) & changesSettings
 		} else {
 			body.inspectSource(string(source), clauses)
-			body.isDemandTraceable = body.isDemandTraceable && isPLpgSQL // The trace omits an inlined SQL function.
 		}
 		if isParallelSafe && body.clauseDemand != noDemand {
 			body.traits |= hidesCalls

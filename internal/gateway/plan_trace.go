@@ -71,10 +71,10 @@ func (s *session) consumeTraceNotice(body []byte, size int) (isConsumed bool) {
 	}
 	switch {
 	case matches("LOG", "rewritten parse tree:"), matches("LOG", " :primaryHasLargeObjects "):
-		scanner := planScanner{planTrace: s.planTrace, noteDefinition: s.noteTracedDefinition}
+		scanner := planScanner{planTrace: s.planTrace, noteDefinition: s.noteTracedDefinition, noteObject: s.noteTracedObject}
 		s.consumeResponse(size, scanner.scan)
-		if demands := s.backend.demands; demands != nil && scanner.hasSetConfig {
-			demands.hasTracedSetConfig = true
+		if scanner.resetsIsolation && s.checksSnapshot {
+			s.fail(errIsolationChanged)
 		}
 		if s.planTrace = scanner.planTrace; scanner.refusal != nil {
 			s.planTrace.mayCacheRefusedPlan = true
@@ -96,9 +96,12 @@ type planScanner struct {
 	planTrace
 	token, field []byte
 	relationOID  uint32
-	hasSetConfig bool
+	// resetsIsolation is set if the notice's context, which quotes the running commands, has RESET before a name of the isolation level.
+	isUtility, followsReset, resetsIsolation bool
 	// noteDefinition is optional, and receives the OID of each view and function that is not built in.
 	noteDefinition func(oid uint32)
+	// noteObject is optional, and receives the OID of every relation and function.
+	noteObject func(oid uint32)
 	// refusal is set if the plan reads a transaction ID of a user table's row, a catalog that lacks large objects, or a repeatable sample.
 	refusal *sqlError
 }
@@ -117,7 +120,6 @@ func (p *planScanner) finishToken() {
 	// A member is an attribute number plus 7.
 	const cmaxMember, xminMember = 2, 5
 	const largeObjectOID, largeObjectMetadataOID = 2613, 2995
-	const setConfigOID = 2078
 	token := p.token
 	p.token = p.token[:0]
 	switch {
@@ -129,6 +131,12 @@ func (p *planScanner) finishToken() {
 		p.refusal = errRepeatableSample
 	case token[0] == 'v' && string(p.field) == ":relkind":
 		p.addDefinition(p.relationOID)
+	case string(p.field) == ":utilityStmt":
+		p.isUtility = p.isUtility || token[0] != '<'
+	case p.isUtility:
+		lowered := bytes.ToLower(token)
+		p.resetsIsolation = p.resetsIsolation || p.followsReset && bytes.Contains(lowered, []byte("isolation")) && !bytes.ContainsRune(lowered, '.')
+		p.followsReset = bytes.HasSuffix(lowered, []byte("reset")) || p.followsReset && string(lowered) == "transaction"
 	}
 	if token[0] < '0' || token[0] > '9' {
 		return
@@ -139,9 +147,10 @@ func (p *planScanner) finishToken() {
 	case ":hiddenSeverityCount":
 		p.hiddenSeverityCount = min(int(number), len(noticeSeverities))
 	case ":funcid", ":opfuncid", ":aggfnoid", ":winfnoid":
-		p.hasSetConfig = p.hasSetConfig || number == setConfigOID
 		p.addDefinition(uint32(number))
+		p.addObject(uint32(number))
 	case ":relid":
+		p.addObject(uint32(number))
 		if p.relationOID = uint32(number); p.primaryHasLargeObjects && (number == largeObjectOID || number == largeObjectMetadataOID) {
 			p.refusal = errLargeObjects
 		}
@@ -149,6 +158,12 @@ func (p *planScanner) finishToken() {
 		if p.relationOID >= change.FirstUserOID && number >= cmaxMember && number <= xminMember {
 			p.refusal = errTransactionColumn
 		}
+	}
+}
+
+func (p *planScanner) addObject(oid uint32) {
+	if p.noteObject != nil {
+		p.noteObject(oid)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"regexp"
 	"slices"
 	"strings"
@@ -29,17 +30,20 @@ type queryDemands struct {
 	expected snapshot.Demand
 	// afterError is what its snapshot must meet if it fails. An error erases the counters and the assigned settings.
 	afterError snapshot.Demand
-	// untraceable is the part of afterError that it can assign without a call of set_config in its trace.
+	// untraceable is the part of afterError that it can assign without a call of set_config.
 	untraceable snapshot.Demand
+	// assigned is what its calls of set_config have demanded so far.
+	assigned snapshot.Demand
 	// possible is the most that it can demand.
 	possible snapshot.Demand
 
 	// counted holds the demands whose functions' counters were read before the statement, and callCounters the values.
-	counted            []definitionDemand
-	callCounters       []string
-	isRepeated         bool
-	mayHideCalls       bool // the statement has the trait hidesCalls
-	hasTracedSetConfig bool
+	counted      []definitionDemand
+	callCounters []string
+	isRepeated   bool
+	mayHideCalls bool // the statement has the trait hidesCalls
+	// calledEntries has a bit for each element of traitIndex.demands that it appears to assign.
+	calledEntries uint32
 
 	// isAnalysis is set if the statement is only parsed or described. analysisRefusal is then why the store misses its demand, or nil.
 	isAnalysis      bool
@@ -47,7 +51,7 @@ type queryDemands struct {
 }
 
 func newQueryDemands() *queryDemands {
-	return &queryDemands{required: noDemand, expected: noDemand, afterError: noDemand, untraceable: noDemand, possible: noDemand}
+	return &queryDemands{required: noDemand, expected: noDemand, afterError: noDemand, untraceable: noDemand, assigned: noDemand, possible: noDemand}
 }
 
 // addQuery raises the demands by those of a query with the traits found.
@@ -77,8 +81,10 @@ func (d *queryDemands) addTraits(found traits, index *traitIndex) {
 		if isNamed || isCalled || found&computesSQL != 0 {
 			d.possible.Raise(entry.demand)
 		}
-		if isCalled && !entry.isTraceable {
-			d.untraceable.Raise(entry.demand)
+		if isCalled && !entry.isInClause() {
+			if d.calledEntries |= 1 << demandIndex; !entry.isTraceable {
+				d.untraceable.Raise(entry.demand)
+			}
 		}
 		if isCalled {
 			if d.afterError.Raise(entry.demand); entry.functionOIDs != "" {
@@ -246,19 +252,20 @@ func (s *session) setsOnlySession(query *statement.Statement) bool {
 		!slices.ContainsFunc(overloads, func(node *definitionNode) bool { return !node.setsOnlySession })
 }
 
-// requireErasedDemand follows a statement that began with the demand previous. If it left that unchanged,
-// a caught error may have erased its assignment.
+// requireErasedDemand follows a statement that began with the demand previous. A caught error or a later assignment
+// may have erased one of its demands. The store reports those of set_config, but not those of SET.
 func (s *session) requireErasedDemand(previous snapshot.Demand) {
 	demands, current := s.backend.demands, s.settings.demand
-	if demands == nil || !demands.mayHideCalls || current.MaxStaleness != previous.MaxStaleness || current.MinPosition != previous.MinPosition {
+	if demands == nil {
 		return
 	}
-	erased := demands.afterError
-	if isTraceComplete := s.block.Load().latestTraits&(hasUnknownPlan|computesSQL|hidesTrace) == hasUnknownPlan; isTraceComplete && !demands.hasTracedSetConfig {
-		erased = demands.untraceable
-	}
-	if mayRepeatAssignment := current.MinPosition != 0; !mayRepeatAssignment || s.attempt.state == attemptRepeatable {
-		demands.required.Raise(erased)
+	demands.required.Raise(demands.assigned)
+	hasSeveralEntries, hasNewPosition := bits.OnesCount32(demands.calledEntries) > 1, current.MinPosition != previous.MinPosition
+	mayBeCaught := demands.mayHideCalls && !hasNewPosition
+	mayBeReplaced := hasSeveralEntries && (hasNewPosition || current.MaxStaleness != previous.MaxStaleness)
+	mayRepeatAssignment := current.MinPosition != 0 && s.block.Load().latestTraits&namesMinLSN != 0
+	if (mayBeCaught || mayBeReplaced) && (!mayRepeatAssignment || s.attempt.state == attemptRepeatable) {
+		demands.required.Raise(demands.untraceable)
 	}
 }
 

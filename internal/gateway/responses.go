@@ -113,7 +113,7 @@ func (s *session) relayResponse(index int) int {
 			b.values = appendRowValues(b.values, body)
 		}
 		if isForwarded && responseType == 'D' && pending.returnsSettings && size == len(prefix) {
-			s.clientOutput, isForwarded = appendSettingsRow(s.clientOutput, body), false
+			s.clientOutput, isForwarded = appendSettingsRow(s.clientOutput, body, s.server.DefaultMaxStaleness()), false
 		}
 		if isForwarded && s.isCompletionBeforeCheck(index, responseType) {
 			s.withheldCompletion, isForwarded = append(s.withheldCompletion[:0], prefix...), false
@@ -208,7 +208,7 @@ func (s *session) consumeResponse(size int, consume func(piece []byte)) bool {
 
 // relayNotice sends a notice at once, unless its statement may have to run again or be discarded. body may be a prefix.
 func (s *session) relayNotice(pending *request, body []byte, size int) {
-	if s.consumeRefusalNotice(body, size) || s.consumeTraceNotice(body, size) {
+	if s.consumeRefusalNotice(body, size) || s.consumeAssignmentNotice(pending, body, size) || s.consumeTraceNotice(body, size) {
 		return
 	}
 	isForwarded := pending.mode != responseDiscard && !s.hasError

@@ -157,9 +157,7 @@ func (s *session) checkChangedNames() {
 	}
 	s.addReachableAdditions(current, index.graph, words)
 	current.areNamesChecked = true
-	// The trace of computed SQL has no tables.
-	hasUnknownNames := current.hasNewPrivileges && current.latestTraits&computesSQL != 0 || current.usesUnknownDefinition ||
-		current.latestTraits&(computesSQL|hidesTrace) == computesSQL|hidesTrace
+	hasUnknownNames := current.usesUnknownDefinition || current.latestTraits&(computesSQL|hidesTrace) == computesSQL|hidesTrace
 	if current.readsDefinitions && current.hasBarrier || hasUnknownNames && len(current.changedWords) > 0 || index.graph.canReach(words, current.changedWords) {
 		current.interrupt(errChangedDefinition, conflictSchemaChange)
 	}

@@ -88,7 +88,7 @@ func (s *session) getDemand(defaultMaxStaleness time.Duration) snapshot.Demand {
 }
 
 // appendSettingsRow appends the DataRow of a Setting or Session, whose body is given, with unstatedStaleness as clients see it.
-func appendSettingsRow(output, body []byte) []byte {
+func appendSettingsRow(output, body []byte, defaultMaxStaleness time.Duration) []byte {
 	encodeValue := func(value string) string { return encodeUint32(uint32(len(value))) + value }
-	return appendMessage(output, 'D', strings.ReplaceAll(string(body), encodeValue(unstatedStaleness), encodeValue(DefaultMaxStaleness.String())))
+	return appendMessage(output, 'D', strings.ReplaceAll(string(body), encodeValue(unstatedStaleness), encodeValue(FormatMaxStaleness(defaultMaxStaleness))))
 }

@@ -35,7 +35,7 @@ func (s *session) refreshStatements() bool {
 	s.backend.queueRowQuery(listStatementsSQL, func(values []string) {
 		name, isFromSQL, text := values[0], values[1] == "t", values[2]
 		if isFromSQL {
-			existing[name] = makeSQLStatement(s.dialect.ListWords(text), escapedNamePattern.MatchString(text))
+			existing[name] = makeSQLStatement(statement.AppendNameMarks(s.dialect.ListWords(text), text), escapedNamePattern.MatchString(text))
 		} else if parsed := s.statements.entries[name]; parsed != nil {
 			existing[name] = parsed
 		}

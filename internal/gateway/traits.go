@@ -61,9 +61,7 @@ type traitIndex struct {
 	// global holds the traits of operators, casts and other definitions that a statement can use without a word.
 	global  traits
 	demands []definitionDemand
-	// traceableDemands holds the bits of calledDemands whose elements of demands have isTraceable.
-	traceableDemands traits
-	graph            definitionGraph
+	graph   definitionGraph
 }
 
 var builtinTraits = makeTraitIndex(map[traits]string{
@@ -169,10 +167,6 @@ func (s *session) findTraits(query *statement.Statement) traits {
 func (i *traitIndex) refineStaticTraits(query *statement.Statement, found traits) traits {
 	if found &^= hasUnknownPlan; found&runsCommandDirectly == 0 {
 		found &^= preparesStatement | movesCursor
-	}
-	// PL/pgSQL analyzes a statement when it first reaches it. So a trace without cached plans shows whether set_config can have run.
-	if found&(hidesCalls|hidesTrace) == hidesCalls && found&i.traceableDemands != 0 {
-		found |= hasUnknownPlan
 	}
 	// The store reports the query's own tree before any function runs, except that EXECUTE first evaluates its arguments.
 	if found&readsUnreplicatedData != 0 && query.Command != statement.CommandDo && query.Command != statement.CommandExecute &&

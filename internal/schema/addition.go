@@ -15,8 +15,10 @@ import (
 // although the primary did not have it at that position.
 
 // selectAdditionsSQL groups the rows (schema_oid, name) of the query %s into values of change.Addition, with the Roles $1.
-const selectAdditionsSQL = `SELECT array_agg(DISTINCT name::text), slipstream.get_explicit_schema((SELECT nspname FROM pg_namespace WHERE oid = schema_oid)), $1::oid[], $1 IS NOT NULL
-	FROM (%s) n(schema_oid, name) WHERE schema_oid <> 'slipstream'::regnamespace GROUP BY schema_oid`
+const selectAdditionsSQL = `SELECT names, slipstream.get_explicit_schema((SELECT nspname FROM pg_namespace WHERE oid = schema_oid)) AS schema, $1::oid[] AS roles,
+		ARRAY(SELECT oid FROM pg_class WHERE relname = ANY (names::name[]) AND relnamespace = schema_oid) AS object_oids
+	FROM (SELECT schema_oid, array_agg(DISTINCT name::text) AS names FROM (%s) n(schema_oid, name)
+		WHERE schema_oid <> 'slipstream'::regnamespace GROUP BY schema_oid) grouped`
 
 // additionFinder collects the additions of one reconciliation.
 type additionFinder struct {
@@ -29,7 +31,9 @@ func (r *reconciler) recordAdditions(ctx context.Context) error {
 		return nil
 	}
 	f := additionFinder{reconciler: r}
-	for _, step := range []func(context.Context) error{f.addNames, f.addUnnamedDefinitions, f.addGrants, f.addRoleChanges} {
+	for _, step := range []func(context.Context) error{
+		f.addNames, f.addRowTypes, f.addUnnamedDefinitions, f.addExtensionMembers, f.addGrants, f.addBuiltinGrants, f.addRoleChanges,
+	} {
 		if err := step(ctx); err != nil {
 			return fmt.Errorf("find the new definitions and privileges: %w", err)
 		}
@@ -42,7 +46,7 @@ func (r *reconciler) recordAdditions(ctx context.Context) error {
 
 // addSelected adds the names that query selects for roles. Its arguments start at $2.
 func (f *additionFinder) addSelected(ctx context.Context, roles []uint32, query string, arguments ...any) error {
-	selected, err := queryRows(ctx, f.conn, pgx.RowToStructByPos[change.Addition], fmt.Sprintf(selectAdditionsSQL, query), append([]any{roles}, arguments...)...)
+	selected, err := queryRows(ctx, f.conn, pgx.RowToStructByNameLax[change.Addition], fmt.Sprintf(selectAdditionsSQL, query), append([]any{roles}, arguments...)...)
 	f.additions = append(f.additions, selected...)
 	return err
 }
@@ -51,10 +55,13 @@ func (f *additionFinder) addSelected(ctx context.Context, roles []uint32, query 
 func (f *additionFinder) addNames(ctx context.Context) error {
 	var named []*definition
 	var formerNames []string
+	for _, child := range f.newChildren {
+		named = append(named, &child.definition)
+	}
 	for _, o := range slices.Concat(f.changed, f.dropped) {
 		switch {
 		case o.previous != nil:
-			if o.Class == classRelation && o.creator != f.payload.XID && (o.isDropped || o.Name != o.previous.Name || o.Schema != o.previous.Schema) {
+			if (o.Class == classRelation || o.Class == classFunction) && o.creator != f.payload.XID && (o.isDropped || o.Name != o.previous.Name || o.Schema != o.previous.Schema) {
 				named, formerNames = append(named, o.previous), append(formerNames, o.previous.Name)
 			} else if o.creator == f.payload.XID && (o.Class == classFunction || o.Class == classRelation && o.Kind == kindView) {
 				named = append(named, &o.definition) // excludeReaders skips its rename.
@@ -83,13 +90,83 @@ func (f *additionFinder) addNames(ctx context.Context) error {
 		}
 		schemaOIDs[index], names[index] = cmp.Or(schema, &object{}).storeOID, d.Name
 	}
-	hasTables, err := queryValue[bool](ctx, f.conn, "SELECT EXISTS (SELECT FROM pg_class WHERE relname = ANY ($1::name[]) AND relkind IN ('r', 'p'))", formerNames)
+	uncoveredOIDs, err := queryValue[[]uint32](ctx, f.conn, `SELECT ARRAY(SELECT oid FROM pg_class WHERE relname = ANY ($1::name[])
+		UNION ALL SELECT oid FROM pg_proc WHERE proname = ANY ($1::name[]))`, formerNames)
 	firstIndex := len(f.additions)
 	err = cmp.Or(err, f.addSelected(ctx, nil, "SELECT * FROM unnest($2::oid[], $3::text[])", schemaOIDs, names))
 	for index := firstIndex; index < len(f.additions); index++ {
-		f.additions[index].HasTables = hasTables
+		f.additions[index].ObjectOIDs = append(f.additions[index].ObjectOIDs, uncoveredOIDs...)
 	}
 	return err
+}
+
+// addRowTypes adds the row types of the guarded tables whose columns have changed, and the functions that take or return them. A guard covers only scans.
+func (f *additionFinder) addRowTypes(ctx context.Context) error {
+	var tableOIDs []uint32
+	for _, o := range slices.Concat(f.changed, f.dropped) {
+		if o.Class != classColumn {
+			continue
+		}
+		if table := f.objects[objectKey{Class: classRelation, OID: o.OID}]; table != nil && f.guardedTables[table.storeOID] {
+			tableOIDs = append(tableOIDs, table.storeOID)
+		}
+	}
+	if len(tableOIDs) == 0 {
+		return nil
+	}
+	firstIndex := len(f.additions)
+	err := f.addSelected(ctx, nil, "SELECT relnamespace, relname FROM pg_class WHERE oid = ANY ($2)", tableOIDs)
+	for index := firstIndex; index < len(f.additions); index++ {
+		f.additions[index].IsRowType, f.additions[index].ObjectOIDs = true, nil
+	}
+	return cmp.Or(err, f.addSelected(ctx, nil, `SELECT pronamespace, proname FROM pg_proc WHERE oid = ANY (ARRAY(SELECT objid FROM pg_depend
+		WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (ARRAY(SELECT reltype FROM pg_class WHERE oid = ANY ($2))) AND classid::int = 'pg_proc'::regclass::int))`, tableOIDs))
+}
+
+// extensionNamesSQL selects the functions and relations of the extension $2. The empty name stands for a cast between
+// other types, and for an operator on other types that takes precedence over a polymorphic one, as those of intarray do.
+const extensionNamesSQL = `
+WITH member AS MATERIALIZED (SELECT array_agg(objid) AS oids FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND refobjid = $2 AND deptype = 'e')
+SELECT pronamespace, proname FROM member, pg_proc WHERE oid = ANY (oids) AND NOT proargtypes::oid[] && oids
+UNION ALL SELECT relnamespace, relname FROM member, pg_class WHERE oid = ANY (oids) AND relkind = 'v'
+UNION ALL SELECT 0, '' FROM member, pg_cast WHERE oid = ANY (oids) AND NOT ARRAY[castsource, casttarget] && oids
+UNION ALL SELECT 0, '' FROM member, pg_operator o WHERE oid = ANY (oids) AND NOT ARRAY[oprleft, oprright] && oids
+    AND (SELECT typcategory = 'A' FROM pg_type WHERE oid = o.oprleft)
+    AND EXISTS (SELECT FROM pg_operator WHERE oprname = o.oprname AND oprleft IN ('anyarray'::regtype, 'anycompatiblearray'::regtype))`
+
+func (f *additionFinder) addExtensionMembers(ctx context.Context) (err error) {
+	for _, o := range f.changed {
+		if err == nil && o.Class == classExtension && o.previous == nil && o.storeOID != 0 {
+			err = f.addSelected(ctx, nil, extensionNamesSQL, o.storeOID)
+		}
+	}
+	return err
+}
+
+// addBuiltinGrants adds the built-in relations and functions whose privileges have changed.
+func (f *additionFinder) addBuiltinGrants(context.Context) error {
+	var names []string
+	addDifference := func(listed, others []builtinObject) {
+		isUnchanged := map[string]bool{}
+		for _, builtin := range others {
+			isUnchanged[fmt.Sprint(builtin)] = true
+		}
+		for _, builtin := range listed {
+			if builtin.Class != classType && !isUnchanged[fmt.Sprint(builtin)] {
+				names = append(names, builtin.Name)
+			}
+		}
+	}
+	for _, o := range f.changed {
+		if o.Class == classBuiltinPrivileges && o.previous != nil {
+			addDifference(o.BuiltinObjects, o.previous.BuiltinObjects)
+			addDifference(o.previous.BuiltinObjects, o.BuiltinObjects)
+		}
+	}
+	if len(names) > 0 {
+		f.additions = append(f.additions, change.Addition{Names: names})
+	}
+	return nil
 }
 
 // addUnnamedDefinitions adds the users of the types of each new cast or operator, and each new type that can hide another one.
@@ -103,7 +180,9 @@ func (f *additionFinder) addUnnamedDefinitions(ctx context.Context) (err error) 
 		case o.Class == classCast:
 			err = f.addSelected(ctx, nil, fmt.Sprintf(typeUsersSQL, "SELECT ARRAY[castsource, casttarget] FROM pg_cast WHERE oid = $2"), o.storeOID)
 		case o.Class == classOperator:
-			err = f.addSelected(ctx, nil, fmt.Sprintf(typeUsersSQL, "SELECT ARRAY[oprleft, oprright] FROM pg_operator WHERE oid = $2"), o.storeOID)
+			// An operator with a new symbol changes the meaning of no valid statement.
+			err = f.addSelected(ctx, nil, fmt.Sprintf(typeUsersSQL, "SELECT ARRAY[oprleft, oprright] FROM pg_operator WHERE oid = $2")+
+				" AND EXISTS (SELECT FROM pg_operator WHERE oid <> $2 AND oprname = (SELECT oprname FROM pg_operator WHERE oid = $2))", o.storeOID)
 		case o.Class == classType:
 			err = f.addSelected(ctx, nil, `SELECT typnamespace, typname FROM pg_type t
 				WHERE oid = $2 AND EXISTS (SELECT FROM pg_type WHERE typname = t.typname AND oid <> t.oid)`, o.storeOID)
@@ -125,6 +204,37 @@ func listReadingRoles(objectClass class, d *definition) (roles []uint32) {
 	return roles
 }
 
+// committedReaders holds the results of listReadingRoles from before the transaction xid, for the objects that it has changed.
+type committedReaders struct {
+	xid      uint64
+	byObject map[objectKey][]uint32
+}
+
+// listCommittedReaders disregards the earlier commands of the transaction, so that a REVOKE and a GRANT of one privilege add nothing.
+func (f *additionFinder) listCommittedReaders(o *object) []uint32 {
+	const dataKey = "slipstream.committed_readers"
+	connectionData := f.conn.PgConn().CustomData()
+	readers, _ := connectionData[dataKey].(*committedReaders)
+	if readers == nil || readers.xid != f.payload.XID || readers.xid == 0 {
+		readers = &committedReaders{f.payload.XID, map[objectKey][]uint32{}}
+		connectionData[dataKey] = readers
+	}
+	if _, isKnown := readers.byObject[o.objectKey]; !isKnown {
+		readers.byObject[o.objectKey] = listReadingRoles(o.Class, o.previous)
+	}
+	return readers.byObject[o.objectKey]
+}
+
+// addUncoveredNames adds, for those of formerHolders that have lost USAGE on schema, its names that another schema has too. Their search path now skips it.
+func (f *additionFinder) addUncoveredNames(ctx context.Context, schema *object, formerHolders []uint32) error {
+	roles, err := f.listGainingRoles(ctx, formerHolders, listReadingRoles(classSchema, &schema.definition))
+	if len(roles) == 0 {
+		return err
+	}
+	return f.addSelected(ctx, roles, `SELECT schema_oid, name FROM slipstream.list_dependent_names('pg_namespace', ARRAY[$2::oid]) WHERE schema_oid = $2
+		AND (EXISTS (SELECT FROM pg_class WHERE relname = name AND relnamespace <> $2) OR EXISTS (SELECT FROM pg_proc WHERE proname = name AND pronamespace <> $2))`, schema.storeOID)
+}
+
 // grantGroup holds the objects of one catalog that grantees can now read, and holders could before.
 type grantGroup struct {
 	catalog                      string
@@ -137,8 +247,13 @@ func (f *additionFinder) addGrants(ctx context.Context) (err error) {
 		if o.previous == nil || o.creator == f.payload.XID || !slices.Contains([]class{classRelation, classColumn, classFunction, classSchema}, o.Class) {
 			continue
 		}
-		group := grantGroup{holders: listReadingRoles(o.Class, o.previous)}
+		group := grantGroup{holders: f.listCommittedReaders(o)}
 		group.grantees = slices.DeleteFunc(listReadingRoles(o.Class, &o.definition), func(role uint32) bool { return slices.Contains(group.holders, role) })
+		if o.Class == classSchema {
+			if err := f.addUncoveredNames(ctx, o, group.holders); err != nil {
+				return err
+			}
+		}
 		if len(group.grantees) == 0 {
 			continue
 		}
@@ -148,7 +263,7 @@ func (f *additionFinder) addGrants(ctx context.Context) (err error) {
 			} else if o == nil || o.previous == nil {
 				continue
 			}
-			group.holders = append(group.holders, listReadingRoles(o.Class, o.previous)...)
+			group.holders = slices.Concat(group.holders, f.listCommittedReaders(o))
 		}
 		group.catalog = systemCatalogs[o.Class].table
 		key := fmt.Sprint(group)
@@ -175,11 +290,21 @@ func (f *additionFinder) addGrantGroup(ctx context.Context, group *grantGroup) e
 	if len(roles) == 0 {
 		return err
 	}
-	if err := f.addSelected(ctx, roles, "SELECT schema_oid, name FROM slipstream.list_dependent_names($2::text::regclass, $3)", group.catalog, group.storeOIDs); err != nil {
+	var memberRoles []uint32
+	var definerNames []string
+	if err := f.conn.QueryRow(ctx, "SELECT slipstream.list_gaining_roles($2, $1), ARRAY(SELECT DISTINCT proname::text FROM ("+definerFunctionsSQL+") definer)",
+		[]uint32{}, roles).Scan(&memberRoles, &definerNames); err != nil {
 		return err
 	}
-	return f.addSelected(ctx, nil, definerFunctionsSQL+`
-		UNION ALL SELECT schema_oid, name FROM slipstream.list_dependent_names($3::text::regclass, $4) WHERE executing_role = ANY ($2)`, roles, group.catalog, group.storeOIDs)
+	const dependentsSQL = "SELECT schema_oid, name FROM slipstream.list_dependent_names($2::text::regclass, $3)"
+	firstIndex := len(f.additions)
+	if err := f.addSelected(ctx, roles, dependentsSQL, group.catalog, group.storeOIDs); err != nil {
+		return err
+	}
+	for index := firstIndex; index < len(f.additions); index++ {
+		f.additions[index].MemberRoles, f.additions[index].DefinerNames = memberRoles, definerNames
+	}
+	return f.addSelected(ctx, nil, dependentsSQL+" WHERE executing_role = ANY ($4)", group.catalog, group.storeOIDs, roles)
 }
 
 // listGainingRoles takes roles of the primary, and returns roles of the store.

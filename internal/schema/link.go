@@ -33,6 +33,13 @@ func (r *reconciler) createLink(ctx context.Context, link *object) error {
 	if err != nil {
 		return err
 	}
+	// With a default partition, the new bounds would exclude rows that an older snapshot has there.
+	if r.barrier != nil && r.options.Snapshots != nil && child.creator == r.payload.XID && (len(defaults) == 0 || link.Bound == "DEFAULT") {
+		if r.newChildren == nil {
+			r.newChildren = map[uint32]*object{}
+		}
+		r.newChildren[child.OID] = child
+	}
 	var childName, parentName string
 	if err := r.conn.QueryRow(ctx, "SELECT $1::oid::regclass::text, $2::oid::regclass::text", child.storeOID, parent.storeOID).Scan(&childName, &parentName); err != nil {
 		return err

@@ -21,6 +21,8 @@ type readerExclusion struct {
 	// guardedTables holds OIDs of the store.
 	guardedTables map[uint32]bool
 	changedNames  []string
+	// newChildren holds, by OID, the new tables that older snapshots may scan through a parent, where they find no rows.
+	newChildren map[uint32]*object
 }
 
 // excludeReaders precedes a change of o that the readers on older snapshots must not see.

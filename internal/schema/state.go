@@ -269,10 +269,11 @@ func (r *reconciler) reconcileTable(ctx context.Context, table *object) error {
 			return err
 		}
 	}
-	if err := r.saveTable(ctx, table, &parts, isSelected, status); err != nil || !isRestarted || r.isSeeding && status.State == TableReady {
+	isNewChild := r.newChildren[table.OID] != nil && status.State == TableReady
+	if err := r.saveTable(ctx, table, &parts, isSelected, status); err != nil || !isRestarted && !isNewChild || r.isSeeding && status.State == TableReady {
 		return err
 	}
-	_, err = r.conn.Exec(ctx, "SELECT slipstream.install_guard($1, $2)", table.storeOID, status.Generation)
+	_, err = r.conn.Exec(ctx, "SELECT slipstream.install_guard($1, $2)", table.storeOID, choose(isNewChild, -status.Generation, status.Generation))
 	return err
 }
 

@@ -149,7 +149,8 @@ func (s *Scanner) Next() Statement {
 		statement.Text = s.input[offset:s.current.offset]
 	}
 	if statement.Kind == Query {
-		statement.Words = CompactWords(AppendWords(make([]Word, 0, 16), s.masked[offset:s.current.offset]))
+		text := s.masked[offset:s.current.offset]
+		statement.Words = CompactWords(AppendNameMarks(AppendWords(make([]Word, 0, 16), text), text))
 		if FindPossibleCommands(statement.Words) != 0 {
 			statement.CodeCommands = FindCommands(s.input[offset:s.current.offset], s.dialect)
 		}
@@ -162,7 +163,7 @@ func (s *Statement) ConvertToQuery() {
 	wasQuery := s.Kind == Query
 	s.SoleCall, s.SetsOnlySession = 0, false
 	if !wasQuery {
-		s.Kind, s.Name, s.Words = Query, "", CompactWords(AppendWords(nil, s.Text))
+		s.Kind, s.Name, s.Words = Query, "", CompactWords(AppendNameMarks(AppendWords(nil, s.Text), s.Text))
 		s.CodeCommands = FindPossibleCommands(s.Words)
 	}
 	s.HasEffects, s.HidesNames, s.TakesNoSnapshot, s.IsRepeatable = true, s.HidesNames || !wasQuery, false, false

@@ -14,14 +14,10 @@ func (w Word) ToCall() Word { return ^w }
 // AppendWords appends the words of text, including those in strings and comments. A text that contains
 // an identifier in any quoting style has the identifier's first word.
 func AppendWords[Text string | []byte](words []Word, text Text) []Word {
-	const fnvOffsetBasis, fnvPrime = 2166136261, 16777619
 	for index := 0; index < len(text); index++ {
-		start, hash := index, Word(fnvOffsetBasis)
-		for ; index < len(text) && text[index] < 0x80 && (isLetter(text[index]) || isDigit(text[index])); index++ {
-			if index-start < maxWordSize {
-				hash = (hash ^ Word(lowerByte(text[index]))) * fnvPrime
-			}
-		}
+		start := index
+		hash, size := HashLeadingRun(text[start:])
+		index += size
 		if index > start && !isDigit(text[start]) {
 			if words = append(words, hash); startsWithParenthesis(text[index:]) {
 				words = append(words, hash.ToCall())

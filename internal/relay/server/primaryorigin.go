@@ -295,6 +295,7 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 	session := primary.NewPeriodicSession(o.config.PrimaryDSN)
 	defer session.Close()
 	var failures errorlog.Limiter
+	var settingsReader primary.LoadedSettingsReader
 	for isClaimed := false; ctx.Err() == nil; {
 		err := o.capture.runQuery(ctx, session, pollTimeout, func(ctx context.Context, conn *pgx.Conn) error {
 			if err := o.capture.checkObjects(ctx, conn); err != nil {
@@ -311,7 +312,8 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 					return err
 				}
 			}
-			return errors.Join(o.catalogs.pollAccessIfDue(ctx, conn), capture.UpdateDeferredTables(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn))
+			return errors.Join(settingsReader.CorrectSettings(ctx, conn, o.config.PrimaryDSN), o.catalogs.pollAccessIfDue(ctx, conn),
+				capture.UpdateDeferredTables(ctx, conn), o.measureSlot(ctx, conn), o.advanceWatermark(ctx, conn))
 		})
 		if notify.Sleep(ctx, pollInterval) && err != nil {
 			failures.Warn(o.config.Logger, "cannot poll the primary for role changes, deferred tables and slot retention", err)

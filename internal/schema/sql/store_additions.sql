@@ -17,11 +17,11 @@ LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN QUERY WITH RECURSIVE dependent(catalog_oid, object_oid) AS (
         SELECT catalog::oid, unnest(oids)
-        UNION SELECT classid, objid FROM dependent, LATERAL (SELECT * FROM pg_depend WHERE refclassid = catalog_oid AND refobjid = object_oid OFFSET 0) d)
+        UNION SELECT d.* FROM dependent, LATERAL (SELECT classid, objid FROM pg_depend WHERE refclassid = catalog_oid AND refobjid = object_oid
+            UNION ALL SELECT 'pg_class'::regclass::oid, polrelid FROM pg_policy WHERE catalog_oid = 'pg_policy'::regclass AND oid = object_oid OFFSET 0) d)
     SELECT named.* FROM dependent, LATERAL (
         SELECT relnamespace, relname, CASE catalog_oid WHEN 'pg_rewrite'::regclass THEN relowner END FROM pg_class WHERE relkind NOT IN ('i', 'I', 't') AND oid = CASE catalog_oid
-            WHEN 'pg_class'::regclass THEN object_oid WHEN 'pg_rewrite'::regclass THEN (SELECT ev_class FROM pg_rewrite WHERE oid = object_oid)
-            WHEN 'pg_policy'::regclass THEN (SELECT polrelid FROM pg_policy WHERE oid = object_oid) END
+            WHEN 'pg_class'::regclass THEN object_oid WHEN 'pg_rewrite'::regclass THEN (SELECT ev_class FROM pg_rewrite WHERE oid = object_oid) END
         UNION ALL SELECT pronamespace, proname, NULL FROM pg_proc WHERE catalog_oid = 'pg_proc'::regclass AND oid = object_oid
         UNION ALL SELECT typnamespace, typname, NULL FROM pg_type WHERE catalog_oid = 'pg_type'::regclass AND oid = object_oid OFFSET 0) named;
 END $$;

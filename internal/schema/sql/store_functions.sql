@@ -20,6 +20,7 @@ END $$;
 -- A guard is an extended statistics object on a call of this function. The planner folds the
 -- call for every plan that scans the table, and the function reads with the query's snapshot.
 -- So it fails unless that snapshot holds the table's rows, of this generation or a later one.
+-- A negated generation also admits the snapshots that precede the table, unless its file is from a shadow table, whose rows they may see.
 CREATE OR REPLACE FUNCTION slipstream.check_guard(table_oid oid, minimum_generation bigint) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -32,7 +33,9 @@ BEGIN
     IF minimum_generation IS NULL THEN
         PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state',
             format('%s is not replicated: an extension''s script created it, and the primary does not have it in that form', table_oid::regclass), false);
-    ELSIF NOT FOUND OR t.generation < minimum_generation THEN
+    ELSIF NOT FOUND AND minimum_generation < 0 AND coalesce(pg_relation_filenode(table_oid), table_oid) = table_oid THEN
+        RETURN true;
+    ELSIF NOT FOUND OR t.generation < abs(minimum_generation) THEN
         PERFORM slipstream.raise_refusal('serialization_failure', format('%s was created or replaced after this transaction''s snapshot', table_oid::regclass), true);
     ELSIF t.state <> 'ready' THEN
         PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state', format('%s is %s: %s', table_oid::regclass,

@@ -16,6 +16,7 @@ LANGUAGE sql STABLE AS $$
     UNION ALL SELECT 'column', c.oid, attnum::integer, relnamespace, relname, attname::text COLLATE "default", relowner, attacl, NULL
     FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
     UNION ALL SELECT 'function', oid, 0, pronamespace, proname, oidvectortypes(proargtypes), proowner, proacl, acldefault('f', proowner) FROM pg_proc
+    UNION ALL SELECT 'type', oid, 0, typnamespace, typname, '', typowner, typacl, acldefault('T', typowner) FROM pg_type
     UNION ALL SELECT 'language', oid, 0, 11::oid, lanname, '', lanowner, lanacl, acldefault('l', lanowner) FROM pg_language
 $$;
 
@@ -25,6 +26,7 @@ BEGIN
         acl := ARRAY[slipstream.make_acl_item(10, 10, '{}')];
     END IF;
     CASE class
+    WHEN 'type' THEN UPDATE pg_type SET typacl = acl WHERE oid = object_oid;
     WHEN 'language' THEN UPDATE pg_language SET lanacl = acl WHERE oid = object_oid;
     WHEN 'database' THEN UPDATE pg_database SET datacl = acl WHERE oid = object_oid;
     WHEN 'schema' THEN UPDATE pg_namespace SET nspacl = acl WHERE oid = object_oid;
@@ -57,7 +59,7 @@ BEGIN
             ARRAY(SELECT item FROM unnest(o.own_acl) item WHERE o.owner_oid IN (SELECT grantee FROM aclexplode(ARRAY[item]))) || ARRAY(
             SELECT slipstream.make_acl_item(role_oid, o.owner_oid, array_agg(privilege)) FROM (
                 SELECT CASE role WHEN 'PUBLIC' THEN 0 ELSE role::regrole::oid END, privilege FROM unnest(roles, privileges) p(role, privilege)
-                UNION SELECT 'slipstream_superusers'::regrole, CASE o.class WHEN 'language' THEN 'USAGE' ELSE 'EXECUTE' END) granted(role_oid, privilege)
+                UNION SELECT 'slipstream_superusers'::regrole, CASE WHEN o.class IN ('language', 'type') THEN 'USAGE' ELSE 'EXECUTE' END) granted(role_oid, privilege)
             WHERE privilege = 'SELECT' OR EXISTS (SELECT FROM aclexplode(nullif(o.own_acl, '{}'))
                 WHERE privilege_type = privilege AND (grantee IN (0, role_oid) OR grantee = 'pg_monitor'::regrole))
             GROUP BY role_oid ORDER BY role_oid));
@@ -69,12 +71,13 @@ CREATE OR REPLACE FUNCTION slipstream.get_original_function(p pg_proc) RETURNS p
 DECLARE
     symbol text := CASE p.proname WHEN 'pg_is_in_recovery' THEN p.proname::text WHEN 'pg_last_wal_replay_lsn' THEN p.proname::text
         WHEN 'current_setting' THEN 'show_config_by_name' || repeat('_missing_ok', p.pronargs - 1)
+        WHEN 'set_config' THEN 'set_config_by_name'
         WHEN 'age' THEN CASE oidvectortypes(p.proargtypes) WHEN 'xid' THEN 'xid_age' END
         WHEN 'row_security_active' THEN concat(p.proname, CASE oidvectortypes(p.proargtypes) WHEN 'text' THEN '_name' END)
         WHEN 'pg_has_role' THEN 'pg_has_role_' || replace(replace(replace(oidvectortypes(p.proargtypes), ', text', ''), 'oid', 'id'), ', ', '_') END;
 BEGIN
     IF p.oid < 16384 AND symbol IS NOT NULL THEN
-        SELECT oid, symbol, NULL, true INTO p.prolang, p.prosrc, p.prosqlbody, p.proisstrict FROM pg_language WHERE lanname = 'internal';
+        SELECT oid, symbol, NULL, p.proname <> 'set_config' INTO p.prolang, p.prosrc, p.prosqlbody, p.proisstrict FROM pg_language WHERE lanname = 'internal';
     END IF;
     RETURN p;
 END $$;

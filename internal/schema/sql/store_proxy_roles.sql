@@ -145,8 +145,8 @@ DECLARE
 BEGIN
     SELECT array_agg(proxy), array_agg(CASE WHEN proxy <> ALL (obsolete_proxies) THEN original END) INTO proxies, originals FROM slipstream.list_proxy_roles();
     PERFORM slipstream.write_acl(class, object_oid, sub, expected)
-    FROM (SELECT *, coalesce(acl, default_acl) AS present FROM slipstream.list_acls()
-        WHERE (object_oids IS NULL OR class IN ('database', 'schema') OR object_oid = ANY (object_oids)) AND cardinality(coalesce(acl, default_acl)) > 0 OFFSET 0) o,
+    FROM (SELECT *, coalesce(acl, default_acl) AS present FROM slipstream.list_acls() WHERE class <> 'type'
+        AND (object_oids IS NULL OR class IN ('database', 'schema') OR object_oid = ANY (object_oids)) AND cardinality(coalesce(acl, default_acl)) > 0 OFFSET 0) o,
     LATERAL (SELECT ARRAY(SELECT item FROM unnest(present) item WHERE NOT EXISTS (SELECT FROM aclexplode(ARRAY[item]) WHERE grantee = ANY (proxies)))
         || ARRAY(SELECT slipstream.make_acl_item(proxy, owner_oid, array_agg(privilege_type))
             FROM aclexplode(present) JOIN unnest(proxies, originals) p(proxy, original) ON original = grantee GROUP BY proxy ORDER BY proxy) OFFSET 0) e(expected)

@@ -1,5 +1,5 @@
 -- Describes the privileges on the objects that initdb creates, and on those that have no description of their own:
--- languages, the constructors of ranges, and extensions' functions in pg_catalog.
+-- languages, the constructors of ranges, and extensions' functions in pg_catalog. It also has the privileges on all types.
 
 -- The explicit access control lists of those objects, in the given classes of description. sub is an attribute number.
 CREATE OR REPLACE FUNCTION slipstream.list_builtin_acls(classes text[])
@@ -16,6 +16,8 @@ LANGUAGE sql STABLE AS $$
         WHEN pronamespace = 11 AND slipstream.is_extension_member('pg_proc', oid) THEN true
         -- OID 12 is the language internal.
         ELSE prolang = 12 AND prosrc ~ '^(multi)?range_constructor' AND slipstream.is_user_object(oid, pronamespace) END
+    UNION ALL SELECT 'type', tableoid, oid, 0, xmin, typowner, typacl, typnamespace, typname, '' FROM pg_type
+    WHERE 'type' = ANY (classes) AND CASE WHEN typacl IS NOT NULL THEN oid < 16384 OR slipstream.is_user_object(oid, typnamespace) END
     UNION ALL SELECT 'language', tableoid, oid, 0, xmin, lanowner, lanacl, 11, lanname, '' FROM pg_language WHERE 'language' = ANY (classes) AND lanacl IS NOT NULL
 $$;
 
@@ -25,7 +27,7 @@ BEGIN
     RETURN slipstream.make_entry(mode, 'builtinPrivileges', 0::oid, 0, 0::oid, jsonb_build_object('name', 'pg_catalog', 'builtinObjects', ARRAY(
         SELECT jsonb_build_object('class', class, 'schema', schema_oid::regnamespace::text, 'name', name, 'detail', detail,
             'privileges', slipstream.describe_privileges(acl))
-        FROM slipstream.list_builtin_acls('{schema,relation,column,function,language}')
+        FROM slipstream.list_builtin_acls('{schema,relation,column,function,language,type}')
         LEFT JOIN pg_init_privs ON objoid = object_oid AND classoid = catalog AND objsubid = sub
         WHERE CASE WHEN initprivs IS NOT NULL THEN NOT (acl @> initprivs AND acl <@ initprivs)
             WHEN schema_oid <> 11 AND class = 'schema' THEN acl <> acldefault('n', owner_oid) || makeaclitem(0, owner_oid, 'USAGE', false)

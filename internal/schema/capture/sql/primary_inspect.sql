@@ -84,7 +84,8 @@ CREATE OR REPLACE FUNCTION slipstream.capture_privileges(object_type text) RETUR
 DECLARE
     classes text[] := CASE WHEN object_type IN ('TABLE', 'SEQUENCE') THEN '{relation}' WHEN object_type = 'SCHEMA' THEN '{schema}'
         WHEN object_type IN ('FUNCTION', 'PROCEDURE', 'ROUTINE') THEN '{function}'
-        WHEN object_type = 'LANGUAGE' THEN '{language}' WHEN object_type = 'ANY' THEN '{relation,function,schema,language}' ELSE '{}' END;
+        WHEN object_type = 'LANGUAGE' THEN '{language}' WHEN object_type IN ('TYPE', 'DOMAIN') THEN '{type}'
+        WHEN object_type = 'ANY' THEN '{relation,function,schema,language,type}' ELSE '{}' END;
 BEGIN
     IF 'relation' = ANY (classes) AND slipstream.has_updated('pg_attribute') THEN
         classes := classes || 'column'::text;
@@ -203,6 +204,9 @@ BEGIN
     END IF;
     IF tag IN ('CREATE EXTENSION', 'ALTER EXTENSION') OR tag = 'CREATE TYPE' AND EXISTS (SELECT FROM pg_range WHERE rngtypid = ANY (types)) THEN
         entries := entries || ARRAY(SELECT slipstream.capture_builtin_privileges('{function}')); -- ALTER DEFAULT PRIVILEGES applies to their functions.
+    END IF;
+    IF types <> '{}' THEN
+        entries := entries || ARRAY(SELECT slipstream.capture_builtin_privileges('{type}') WHERE EXISTS (SELECT FROM pg_type WHERE oid = ANY (types) AND typacl IS NOT NULL));
     END IF;
     IF tag = 'CREATE SCHEMA' THEN -- It can contain GRANT.
         entries := entries || ARRAY(SELECT slipstream.capture_privileges(object_type)

@@ -1,0 +1,30 @@
+package gateway
+
+import "slipstream/internal/gateway/statement"
+
+// codeAssignmentNotice is the SQLSTATE of the notice of slipstream.report_assignment.
+const codeAssignmentNotice = "SS0A1"
+
+// consumeAssignmentNotice handles a notice of size bytes if it announces a call of set_config. body may be a prefix.
+func (s *session) consumeAssignmentNotice(pending *request, body []byte, size int) (isConsumed bool) {
+	if code, _ := findErrorField(body, 'C'); string(code) != codeAssignmentNotice {
+		return false
+	}
+	message, _ := findErrorField(body, 'M')
+	value, _ := findErrorField(body, 'D')
+	nullCount, _ := findErrorField(body, 'H')
+	name, isReset := statement.LowerASCII(string(message)), string(nullCount) == "1"
+	switch nameErr := checkSettingName(name); {
+	case pending.mode == responseDiscard:
+	case nameErr != nil:
+		s.fail(nameErr)
+	case isReset && statement.IsTransactionMode(name) && s.checksSnapshot:
+		s.fail(errIsolationChanged)
+	case !isReset && pending.demands != nil:
+		pending.demands.assigned.Raise(parseDemand(name, string(value)))
+		pending.demands.afterError.Raise(pending.demands.assigned)
+		pending.demands.possible.Raise(pending.demands.assigned)
+	}
+	s.transferResponse(size, false)
+	return true
+}

@@ -1,0 +1,61 @@
+package statement
+
+import "strings"
+
+// NonASCIIMark is the mark of a text with a character outside ASCII.
+const NonASCIIMark Word = 1
+
+// ToQuoted returns the mark of a text in which w follows a double quote or a period, where even a reserved word is an identifier.
+func (w Word) ToQuoted() Word { return w ^ 0x55555555 }
+
+// ToType returns the mark of a text in which w stands where a type's name can.
+func (w Word) ToType() Word { return w ^ 0x33333333 }
+
+// HashLeadingRun returns the hash and the size of the run of ASCII letters, digits and underscores with which text starts.
+func HashLeadingRun[Text string | []byte](text Text) (hash Word, size int) {
+	const fnvOffsetBasis, fnvPrime = 2166136261, 16777619
+	for hash = fnvOffsetBasis; size < len(text) && text[size] < 0x80 && (isLetter(text[size]) || isDigit(text[size])); size++ {
+		if size < maxWordSize {
+			hash = (hash ^ Word(lowerByte(text[size]))) * fnvPrime
+		}
+	}
+	return hash, size
+}
+
+var asWord, _ = HashLeadingRun("as")
+
+// AppendNameMarks appends the marks of text, which tell some uses of a name from a keyword or a column with the same word.
+func AppendNameMarks(words []Word, text string) []Word {
+	var previous Word
+	var separator byte // the last character since the previous run, other than white space and double quotes
+	var followsCastOperator, followsAs, hasNonASCII bool
+	for index := 0; index < len(text); {
+		word, size := HashLeadingRun(text[index:])
+		if size == 0 {
+			if character := text[index]; character > ' ' && character != '"' {
+				separator, hasNonASCII = character, hasNonASCII || character >= 0x80
+			}
+			index++
+			continue
+		}
+		if separator == '.' || index > 0 && text[index-1] == '"' {
+			words = append(words, word.ToQuoted())
+		}
+		if separator != '.' {
+			followsCastOperator, followsAs = separator == ':', previous == asWord
+		}
+		index += size
+		switch rest := strings.TrimLeft(text[index:], "\" \t\r\n"); {
+		case strings.HasPrefix(rest, "%"): // table%ROWTYPE or table.column%TYPE
+			words = append(words, word.ToType(), previous.ToType())
+		case followsCastOperator, followsAs && strings.HasPrefix(rest, ")"),
+			strings.HasPrefix(rest, ";"), strings.HasPrefix(rest, ":="), strings.HasPrefix(rest, "[]"):
+			words = append(words, word.ToType())
+		}
+		previous, separator = word, 0
+	}
+	if hasNonASCII {
+		words = append(words, NonASCIIMark)
+	}
+	return words
+}
