@@ -22,12 +22,8 @@ func (l *login) listStatedSettings() []string {
 	for name := range l.parameters {
 		names = append(names, name)
 	}
-	for option := range strings.FieldsSeq(statement.LowerASCII(l.parameters["options"])) {
-		name, _, _ := strings.Cut(option, "=")
-		for _, flag := range []string{"--", "-c"} {
-			name = strings.TrimPrefix(name, flag)
-		}
-		names = append(names, strings.ReplaceAll(name, "-", "_"))
+	for _, name := range listOptionSettings(l.parameters["options"]) {
+		names = append(names, statement.LowerASCII(name))
 	}
 	return names
 }

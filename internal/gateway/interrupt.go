@@ -76,7 +76,9 @@ func (s *session) handleInterruption() {
 		return
 	}
 	s.rollbackBlock()
-	if t := &s.transaction; !current.isRetained {
+	// A staging block has no snapshot, and the next one repeats its settings.
+	isReplaceable := current.lease == nil && !current.hasNamedPortal && current.interruption.Load().conflict != conflictNone
+	if t := &s.transaction; !current.isRetained && (!isReplaceable || s.hasError || t.isFailed) {
 		t.prologue, t.hasSavepoint, t.changedSettings = nil, false, true
 		if !s.hasError && !t.isFailed {
 			t.interruption = cause

@@ -98,7 +98,7 @@ func (s *session) executeSimpleStatement(next *statement.Statement, positionOffs
 		replay.sql = next.Text
 	}
 	s.executeStatement(next, next.Assignments, replay, func() {
-		if s.queueSimpleQuery(next.Text, positionOffset); isLast && s.reservedBytes > 0 {
+		if s.queueSimpleQuery(next, positionOffset); isLast && s.reservedBytes > 0 {
 			next.Text, next.Name, s.isLargeMessageQueued = "", strings.Clone(next.Name), true
 		}
 	})
@@ -106,9 +106,9 @@ func (s *session) executeSimpleStatement(next *statement.Statement, positionOffs
 
 // queueSimpleQuery sends one statement. If it contains a semicolon it goes through Parse, which
 // refuses a second statement, in case the store ends a string or comment elsewhere than the scanner.
-func (s *session) queueSimpleQuery(sql string, positionOffset int) {
-	b := &s.backend
-	if !strings.Contains(sql, ";") {
+func (s *session) queueSimpleQuery(next *statement.Statement, positionOffset int) {
+	b, sql := &s.backend, next.Text
+	if !strings.Contains(sql, ";") || needsSimpleProtocol(next) && !strings.ContainsFunc(sql, dependsOnDialect) {
 		b.queue('Q', responseForward, sql, terminator).positionOffset = positionOffset
 		return
 	}
@@ -117,6 +117,15 @@ func (s *session) queueSimpleQuery(sql string, positionOffset int) {
 	b.queue('D', responseForwardRows, "P", terminator)
 	b.queue('E', responseForward, terminator, noRowLimit)
 }
+
+var genericPlanWord = statement.AppendWords(nil, "generic_plan")[0]
+
+// needsSimpleProtocol reports whether a Bind could override a binary cursor's format, or lack arguments.
+func needsSimpleProtocol(next *statement.Statement) bool {
+	return next.Command == statement.CommandFetch || slices.Contains(next.Words, genericPlanWord)
+}
+
+func dependsOnDialect(character rune) bool { return character == '\\' || character >= utf8.RuneSelf }
 
 func (s *session) handleParse(message []byte, fields *fieldReader) {
 	name, sql := fields.readName(), fields.readCString()

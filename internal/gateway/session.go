@@ -92,6 +92,7 @@ type session struct {
 	idleTime time.Duration
 	// previousSnapshotID is the snapshot of the latest transaction that could have retained its block.
 	previousSnapshotID                 string
+	earlierExchangeCount               uint64 // exchangeCount at the start of the current group
 	acceptedAt, answeredAt             time.Time
 	idleDeadline, largeMessageDeadline time.Time
 
@@ -141,7 +142,7 @@ func (s *session) relayMessages() (shouldMove bool) {
 			return shouldMove
 		}
 		if !s.isInGroup {
-			s.isInGroup, s.idleTime = true, time.Since(s.answeredAt)
+			s.isInGroup, s.idleTime, s.earlierExchangeCount = true, time.Since(s.answeredAt), s.exchangeCount.Load()
 			s.isCanceled.Store(false)
 			s.clearCancelRequest()
 			s.mayReuseBlock = s.block.Load() != nil && isSingleExecution(message, s.clientReader.unread())
@@ -304,6 +305,7 @@ func (s *session) finishGroup() {
 	} else {
 		s.endTransaction(true)
 	}
+	s.restartIdleTimer()
 	if isOpen := s.block.Load() != nil; isOpen == (s.backend.status == 'I') {
 		s.abort(newError(codeInternalError, "the store's transaction status is %q, but the gateway's transaction block is open: %t", s.backend.status, isOpen))
 	}
@@ -318,6 +320,21 @@ func (s *session) finishGroup() {
 	s.reportParameters()
 	s.clientOutput = appendMessage(s.clientOutput, 'Z', s.transaction.getStatus())
 	s.flushClient()
+}
+
+// restartIdleTimer makes the backend start the timeout that applies to the client, also after a group that the gateway has answered alone.
+func (s *session) restartIdleTimer() {
+	switch t := &s.transaction; {
+	case t.isFailed && s.block.Load() == nil && !t.hasSavepoint:
+		s.backend.queueBoundaryCommand(beginStagingSQL)
+		s.replaceBlock(&block{session: s})
+		if s.drain(); s.backend.status != 'T' {
+			s.rollbackBlock()
+		}
+	case s.exchangeCount.Load() == s.earlierExchangeCount:
+		s.backend.queue('S', responseDiscard)
+		s.drain()
+	}
 }
 
 // fail sends err after the responses to all earlier messages, unless one of them is an error.

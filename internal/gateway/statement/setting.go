@@ -128,16 +128,16 @@ func (s *Scanner) classifySettingsSelect() (Statement, bool) {
 		if !ok {
 			return Statement{}, false
 		}
-		if lookahead.acceptWords("as") {
-			if !lookahead.current.isIdentifier() {
-				return Statement{}, false
-			}
+		if hasAs := lookahead.acceptWords("as"); lookahead.current.isIdentifier() {
 			lookahead.advance()
+		} else if hasAs {
+			return Statement{}, false
 		}
 		calls = append(calls, "pg_catalog."+qualifyCastTypes(s.input[start:lookahead.previousEnd], s.dialect))
 	}
 	statement.Text = "SELECT " + strings.Join(calls, ", ")
-	if !lookahead.current.endsStatement() || strings.Contains(statement.Text, `\`) {
+	// Only a backslash before a quote can make the store end a string elsewhere than the scanner.
+	if !lookahead.current.endsStatement() || strings.Contains(statement.Text, `\'`) {
 		return Statement{}, false
 	}
 	*s = lookahead
@@ -179,7 +179,7 @@ func (s *Scanner) acceptOperands() (arguments [3]argument, ok bool) {
 		return arguments, false
 	}
 	for index := range arguments {
-		next, ok := s.acceptOperand()
+		next, ok := s.acceptOperand(index == 1)
 		if !ok || !s.current.isSymbol(',') && !s.current.isSymbol(')') {
 			return arguments, false
 		}
@@ -193,7 +193,8 @@ func (s *Scanner) acceptOperands() (arguments [3]argument, ok bool) {
 }
 
 // acceptOperand allows parentheses and casts, which drivers add when they inline a parameter.
-func (s *Scanner) acceptOperand() (operand argument, ok bool) {
+// With isValue it also accepts a constant that it cannot decode.
+func (s *Scanner) acceptOperand(isValue bool) (operand argument, ok bool) {
 	depth := 0
 	for s.acceptSymbol('(') {
 		depth++
@@ -205,6 +206,7 @@ func (s *Scanner) acceptOperand() (operand argument, ok bool) {
 		operand.isNull = true
 	case isDecoded && (s.current.kind == tokenString || s.current.isWord("true") || s.current.isWord("false")):
 		operand.Operand = makeConstant(value)
+	case isValue && (s.current.kind == tokenString || s.current.kind == tokenNumber):
 	default:
 		return operand, false
 	}
