@@ -7,8 +7,8 @@ import (
 	"slipstream/internal/gateway/statement"
 )
 
-// lastingEffects describes what a statement does that no rollback undoes: it creates or drops a prepared statement, or
-// moves or closes a WITH HOLD cursor. Such a statement is never repeated, and never follows an error of the gateway's own.
+// lastingEffects describes what a statement does that no rollback undoes: it creates or drops a prepared statement, moves or closes
+// a WITH HOLD cursor, uses dblink, or draws from a seeded generator. Such a statement is never repeated, and never follows an error of the gateway's own.
 type lastingEffects struct {
 	isPossible bool
 	// statementName is the statement that PREPARE creates, and cursorNames holds the cursors that may move.
@@ -16,7 +16,20 @@ type lastingEffects struct {
 	cursorNames   []string
 }
 
+var (
+	setSeedWord = statement.AppendWords(nil, "setseed")[0]
+	randomWords = statement.AppendWords(nil, "random random_normal")
+)
+
+// drawsSeededNumbers reports whether next names a function of a generator that it or an earlier statement has seeded.
+func (s *session) drawsSeededNumbers(next *statement.Statement) bool {
+	s.hasRandomSeed = s.hasRandomSeed || slices.Contains(next.Words, setSeedWord) ||
+		slices.ContainsFunc(next.Assignments, func(assignment statement.Assignment) bool { return assignment.Name.Value == "seed" })
+	return s.hasRandomSeed && slices.ContainsFunc(next.Words, func(word statement.Word) bool { return slices.Contains(randomWords, word) })
+}
+
 func (s *session) findLastingEffects(next *statement.Statement, found traits) (effects lastingEffects) {
+	effects.isPossible = s.drawsSeededNumbers(next)
 	switch name := truncateName(next.Name); {
 	case next.Kind != statement.Query:
 		return lastingEffects{isPossible: next.Kind == statement.Session && !next.IsRepeatable}

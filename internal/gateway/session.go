@@ -92,6 +92,7 @@ type session struct {
 	idleTime time.Duration
 	// previousSnapshotID is the snapshot of the latest transaction that could have retained its block.
 	previousSnapshotID                 string
+	hasRandomSeed                      bool
 	earlierExchangeCount               uint64 // exchangeCount at the start of the current group
 	acceptedAt, answeredAt             time.Time
 	idleDeadline, largeMessageDeadline time.Time

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -66,4 +67,18 @@ func TestSettingsWithEscapesTakeNoSnapshot(t *testing.T) {
 	client := r.connect("slipstream.wait_timeout=0")
 	client.expect(`SELECT set_config('a.b', 'Ren\u00e9', false)`, `Ren\u00e9 I`)
 	client.expect(`SELECT set_config('a.b', 42::text, false) alias`, "42 I")
+}
+
+func TestQueryWithEffectsOutsideItsTransactionRunsOnce(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.define(`CREATE FUNCTION start_sequence() RETURNS void LANGUAGE sql AS 'SELECT setseed(0.5)';
+		CREATE FUNCTION dblink_fetch() RETURNS float8 LANGUAGE sql AS 'SELECT random()'`)
+	for start, call := range map[string]string{"SET seed = 0.5": "random()", "SELECT start_sequence()": "dblink_fetch()"} {
+		client := r.connect(longWaitKeywords)
+		first := client.query(start + "; SELECT " + call)
+		client.query(start)
+		client.expect("SELECT "+call+" FROM set_config('slipstream.max_staleness', lower('0'), true)", strings.TrimSpace(first), "!72000 I",
+			strings.TrimSuffix(strings.TrimSpace(first), "I")+"!72000 I")
+	}
 }

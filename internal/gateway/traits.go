@@ -79,6 +79,9 @@ var builtinTraits = makeTraitIndex(map[traits]string{
 		schema_to_xml schema_to_xml_and_xmlschema database_to_xml database_to_xml_and_xmlschema ts_stat ts_rewrite
 		crosstab crosstab_hash connectby xpath_table`,
 	movesCursor | runsCommandDirectly | changesSettings: "cursor_to_xml",
+	// A rollback undoes their effects as little as it does PREPARE.
+	preparesStatement | runsCommandDirectly | changesSettings: `dblink dblink_exec dblink_connect dblink_connect_u dblink_disconnect
+		dblink_open dblink_fetch dblink_close dblink_send_query dblink_get_result dblink_get_notify`,
 	namesIsolationLevel: "transaction_isolation",
 })
 
