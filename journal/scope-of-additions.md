@@ -4,7 +4,7 @@
 
 - any `GRANT` to their role, if they used dynamic SQL, or to the owner of a `SECURITY DEFINER` function that they called;
 - a new view `"2026_sales"`, or a grant on `"Order"` if they had `ORDER BY`;
-- `REVOKE ALL` and `GRANT` of the same privilege in one transaction, or an operator with a new symbol.
+- `REVOKE ALL` and `GRANT` of the same privilege in one transaction, an operator with a new symbol, or `DROP SCHEMA` of another tenant.
 
 **Causes.** The trace's tables were ignored. A definer function counted as using every object. A name counted as its first word, or as all words if it had none.
 A grant was compared with the previous command, not with the previous commit.

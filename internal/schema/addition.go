@@ -82,18 +82,28 @@ func (f *additionFinder) addNames(ctx context.Context) error {
 	if len(named) == 0 {
 		return nil
 	}
-	schemaOIDs, names := make([]uint32, len(named)), make([]string, len(named))
-	for index, d := range named {
+	var schemaOIDs []uint32
+	var names []string
+	namesByDroppedSchema := map[string][]string{}
+	for _, d := range named {
 		schema, err := f.findCreated(ctx, classSchema, d.Schema)
 		if err != nil {
 			return err
 		}
-		schemaOIDs[index], names[index] = cmp.Or(schema, &object{}).storeOID, d.Name
+		if dropped := f.objects[objectKey{Class: classSchema, OID: d.Schema}]; dropped != nil && dropped.isDropped {
+			namesByDroppedSchema[dropped.Name] = append(namesByDroppedSchema[dropped.Name], d.Name)
+		} else {
+			schemaOIDs, names = append(schemaOIDs, cmp.Or(schema, &object{}).storeOID), append(names, d.Name)
+		}
 	}
 	uncoveredOIDs, err := queryValue[[]uint32](ctx, f.conn, `SELECT ARRAY(SELECT oid FROM pg_class WHERE relname = ANY ($1::name[])
 		UNION ALL SELECT oid FROM pg_proc WHERE proname = ANY ($1::name[]))`, formerNames)
 	firstIndex := len(f.additions)
 	err = cmp.Or(err, f.addSelected(ctx, nil, "SELECT * FROM unnest($2::oid[], $3::text[])", schemaOIDs, names))
+	for schemaName, droppedNames := range namesByDroppedSchema {
+		explicitName, lookupErr := queryValue[string](ctx, f.conn, "SELECT slipstream.get_explicit_schema($1)", schemaName)
+		f.additions, err = append(f.additions, change.Addition{Names: droppedNames, Schema: explicitName}), cmp.Or(err, lookupErr)
+	}
 	for index := firstIndex; index < len(f.additions); index++ {
 		f.additions[index].ObjectOIDs = append(f.additions[index].ObjectOIDs, uncoveredOIDs...)
 	}

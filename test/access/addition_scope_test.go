@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -13,8 +14,8 @@ import (
 
 func TestChangesEndOnlyTheReadersThatCanUseThem(t *testing.T) {
 	t.Parallel()
-	fixture := "CREATE ROLE analyst; CREATE ROLE author; CREATE ROLE alice LOGIN PASSWORD 'secret' IN ROLE analyst; CREATE SCHEMA first;"
-	for _, table := range []string{"item", "first.item", "a", "b", "c", "d", "e", "shape", "price", "allowed", "secured", `"Order"`, `"order"`, "ancestor"} {
+	fixture := "CREATE ROLE analyst; CREATE ROLE author; CREATE ROLE alice LOGIN PASSWORD 'secret' IN ROLE analyst; CREATE SCHEMA first; CREATE SCHEMA second;"
+	for _, table := range []string{"item", "first.item", "second.item", "a", "b", "c", "d", "e", "shape", "price", "allowed", "secured", `"Order"`, `"order"`, "ancestor"} {
 		fixture += "CREATE TABLE " + table + " (id int PRIMARY KEY); INSERT INTO " + table + " VALUES (1);"
 	}
 	for _, parent := range []string{"booking", "rotated", "split"} {
@@ -22,7 +23,7 @@ func TestChangesEndOnlyTheReadersThatCanUseThem(t *testing.T) {
 			CREATE TABLE %[1]s_1 PARTITION OF %[1]s FOR VALUES IN (1); INSERT INTO %[1]s VALUES (1);`, parent)
 	}
 	c := startCluster(t, clustertest.Options{Fixture: fixture + `
-		CREATE TABLE split_default PARTITION OF split DEFAULT; INSERT INTO split VALUES (2);
+		CREATE TABLE split_default PARTITION OF split DEFAULT; INSERT INTO split VALUES (2); CREATE TYPE mood AS ENUM ();
 		GRANT SELECT ON item, first.item, secured TO PUBLIC; GRANT SELECT ON d, e TO alice; GRANT USAGE ON SCHEMA first TO alice;
 		CREATE FUNCTION run(sql text, OUT result text) LANGUAGE plpgsql AS 'BEGIN EXECUTE sql INTO result; END';
 		CREATE FUNCTION read_item() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'TABLE item'; ALTER FUNCTION read_item OWNER TO author;
@@ -31,6 +32,15 @@ func TestChangesEndOnlyTheReadersThatCanUseThem(t *testing.T) {
 		CREATE FUNCTION upper(varchar) RETURNS text RETURN $1; REVOKE EXECUTE ON FUNCTION initcap FROM PUBLIC;
 		ALTER TABLE secured ENABLE ROW LEVEL SECURITY; CREATE POLICY listed ON secured USING (id IN (TABLE allowed));
 		CREATE VIEW shown AS TABLE secured; ALTER VIEW shown OWNER TO author; GRANT SELECT ON shown TO PUBLIC`})
+	queryAfterChange := func(change, login, query string) string {
+		reader, err := pgconn.Connect(t.Context(), c.replicaDSN+login)
+		testsupport.RequireNoError(t, err)
+		defer func() { testsupport.RequireNoError(t, reader.Close(context.Background())) }()
+		c.querySession(reader, "BEGIN; SELECT 1")
+		c.exec(change)
+		c.checkReplica("", "SELECT 1", "1")
+		return c.querySession(reader, query)
+	}
 	alice := formatLogin("alice")
 	const conflict, orderedQuery = "40001...", "SELECT id AS shape FROM item ORDER BY id"
 	for _, step := range []struct{ change, login, query, expected string }{
@@ -43,6 +53,8 @@ func TestChangesEndOnlyTheReadersThatCanUseThem(t *testing.T) {
 		{"GRANT SELECT ON allowed TO author", alice, "TABLE shown", conflict},
 		{"GRANT EXECUTE ON FUNCTION initcap TO PUBLIC", alice, "SELECT initcap('x')", conflict},
 		{"REVOKE USAGE ON SCHEMA first FROM alice", formatLogin("alice", "search_path", "first,public"), "TABLE item", conflict},
+		{"DROP SCHEMA first CASCADE", "", "TABLE item", "1"},
+		{"DROP SCHEMA second CASCADE", "&search_path=second,public", "TABLE item", conflict},
 		{"DROP FUNCTION upper(varchar)", "", "SELECT run('SELECT up' || 'per(''x''::varchar)')", conflict},
 		{`GRANT SELECT ON "Order", "order" TO alice; CREATE VIEW "2026_sales" AS SELECT; CREATE VIEW "отчёт" AS SELECT`, alice, orderedQuery, "1"},
 		{`CREATE VIEW "2027_sales" AS SELECT 1`, "", `TABLE "2027_sales"`, conflict},
@@ -66,15 +78,14 @@ func TestChangesEndOnlyTheReadersThatCanUseThem(t *testing.T) {
 		{"DROP TABLE rotated_1; CREATE TABLE rotated_2 PARTITION OF rotated FOR VALUES IN (1)", "", "SELECT * FROM rotated WHERE id = 1", conflict},
 		{"DELETE FROM split WHERE id = 2; CREATE TABLE split_2 PARTITION OF split FOR VALUES IN (2)", "", "SELECT * FROM split WHERE id = 2", conflict},
 	} {
-		reader, err := pgconn.Connect(t.Context(), c.replicaDSN+step.login)
-		testsupport.RequireNoError(t, err)
-		c.querySession(reader, "BEGIN; SELECT 1")
-		c.exec(step.change)
-		c.checkReplica("", "SELECT 1", "1")
-		if actual := c.querySession(reader, step.query); !matchResult(actual, step.expected) {
+		if actual := queryAfterChange(step.change, step.login, step.query); !matchResult(actual, step.expected) {
 			t.Errorf("after %s: %s: got %q, expected %q", step.change, step.query, actual, step.expected)
 		}
-		testsupport.RequireNoError(t, reader.Close(context.Background()))
 	}
+	var checkErr error
+	if actual := queryAfterChange("ALTER TYPE mood ADD VALUE 'glad'", "", "SELECT 'glad'::mood"); actual == "glad" {
+		checkErr = errors.New("an older snapshot accepts the new label")
+	}
+	testsupport.ExpectKnownIssue(t, "An older snapshot accepts a new enum label", "accepts the new label", checkErr)
 	c.checkSeedCount(1)
 }
