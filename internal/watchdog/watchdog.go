@@ -89,6 +89,8 @@ type Counters struct {
 	Resolutions atomic.Uint64
 	// StallGraph is the wait-for graph of the latest stall.
 	StallGraph atomic.Pointer[[]string]
+	// latestHang keeps nested watchdogs from counting one hang twice.
+	latestHang atomic.Pointer[Suspension]
 }
 
 // Config describes one watchdog. Recovery is optional.
@@ -163,7 +165,9 @@ func (w *watchdog) checkProgress(ctx context.Context) error {
 	isDelayUseful := w.Recovery != nil && w.prepareRecovery(ctx, suspendedPeriods, idlePeriods)
 	switch {
 	case suspendedPeriods >= maxHungPeriods, suspendedPeriods >= hungPeriods && !isDelayUseful:
-		w.RecordResolution("restarting the store", w.Subject.DescribeWaits())
+		if previous := w.Counters.latestHang.Swap(&hung); previous == nil || *previous != hung {
+			w.RecordResolution("restarting the store", w.Subject.DescribeWaits())
+		}
 		return fmt.Errorf("%w: process %d has been %s for %s", ErrHung, hung.Process, hung.Cause, time.Duration(suspendedPeriods)*period)
 	case idlePeriods >= stallPeriods:
 		w.RecordResolution("rolling back all uncommitted work", w.Subject.DescribeWaits())

@@ -77,3 +77,20 @@ func TestCopyFinishesAfterItsProcessHangsAsleep(t *testing.T) {
 		t.Errorf("the replica has seeded again: %s", status.SeedReason)
 	}
 }
+
+func TestCopyIgnoresAnOpenChangeOfAnotherType(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE TYPE state AS ENUM ('open'); CREATE TYPE pair AS (a int); CREATE TYPE mood AS ENUM ('good');
+		CREATE TABLE labeled AS SELECT 1 AS id, '{open}'::state[] AS states; CREATE TABLE paired AS SELECT 1 AS id, ROW(1)::pair AS pair;
+		CREATE TABLE unrelated AS SELECT 1 AS id, 'good'::mood AS mood`})
+	reader, migration := connectReplica(t, c), c.ConnectPrimary(t)
+	pgtest.Exec(t, reader, "SET slipstream.wait_timeout = '100ms'")
+	pgtest.Exec(t, migration, "BEGIN; ALTER TYPE state RENAME VALUE 'open' TO 'new'")
+	c.ExecPrimary(t, "ALTER TABLE unrelated ADD PRIMARY KEY (id); ALTER TABLE labeled ADD PRIMARY KEY (id); ALTER TABLE paired ADD PRIMARY KEY (id)")
+	waitForReplica(t, reader, "SELECT count(*) = 1 FROM unrelated, paired")
+	if state := pgtest.QueryValue[string](t, c.ConnectStore(t, 0), "SELECT state FROM slipstream.table_state WHERE store_oid = 'public.labeled'::regclass"); state != "copying" {
+		t.Errorf("the table with the changed type is %s; expected copying", state)
+	}
+	pgtest.Exec(t, migration, "COMMIT")
+	c.CompareTables(t)
+}

@@ -25,11 +25,20 @@ const (
 type LogFilter func(ctx context.Context, history change.History, after, through change.Position, tables []change.TableID) ([]change.TableID, error)
 
 // writerLocksSQL selects the locks l under which a transaction can change the tables t in the array %[1]s.
-// Each is held until the commit is visible. A change of a type locks no table but slipstream.type_change.
+// Each is held until the commit is visible. A change of a type locks no table but slipstream.type_change. That lock counts if
+// the table contains an enum with an updated label, or a row type that the same transaction locks.
 const writerLocksSQL = `
 FROM unnest('%[1]s'::oid[]) t(oid) JOIN pg_locks l ON l.relation IN (t.oid, 'slipstream.type_change'::regclass)
 WHERE l.locktype = 'relation' AND l.granted AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())
-  AND l.mode IN ('RowExclusiveLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')`
+  AND l.mode IN ('RowExclusiveLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
+  AND (l.relation = t.oid OR EXISTS (
+    WITH RECURSIVE contained(oid) AS (
+        SELECT atttypid FROM pg_attribute WHERE attrelid = t.oid
+        UNION SELECT unnest(ARRAY[typelem, typbasetype] || ARRAY(SELECT rngsubtype FROM pg_range WHERE y.oid IN (rngtypid, rngmultitypid))
+            || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid))
+        FROM contained c, LATERAL (SELECT * FROM pg_type WHERE oid = c.oid OFFSET 0) y)
+    SELECT FROM contained c WHERE EXISTS (SELECT FROM pg_enum WHERE enumtypid = c.oid AND xmax <> '0')
+        OR (SELECT typrelid FROM pg_type WHERE oid = c.oid) IN (SELECT relation FROM pg_locks WHERE virtualtransaction = l.virtualtransaction)))`
 
 // attemptSQL takes a snapshot between two positions, and lists the tables that a commit before the first can still
 // be changing. A client that is idle in its transaction, or waits for a lock, has not written a commit record.
