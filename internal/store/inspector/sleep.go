@@ -8,8 +8,8 @@ import (
 )
 
 // normalWaitPattern matches the wait channels of PostgreSQL's waits for a latch, a socket or a lightweight lock,
-// those of interruptible waits for a disk, and one that the kernel does not disclose.
-var normalWaitPattern = regexp.MustCompile(`^0?$|epoll|ep_poll|futex|io_cqring|io_uring|fuse|request_wait_answer|rpc_|nfs`)
+// those of interruptible waits for a disk or a child process, and one that the kernel does not disclose.
+var normalWaitPattern = regexp.MustCompile(`^0?$|epoll|ep_poll|futex|io_cqring|io_uring|fuse|request_wait_answer|rpc_|nfs|do_wait$|kernel_wait`)
 
 // Sleep is a period in which a process has not run. Two observations are equal only if it has not run between them.
 type Sleep struct {
