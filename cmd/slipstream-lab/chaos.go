@@ -55,7 +55,7 @@ func newChaosCommand() *cobra.Command {
 	flags.DurationVar(&options.WarmUp, "warm-up", 10*time.Second, "time under load before the first fault")
 	flags.IntVar(&options.RelayCount, "relays", 2, "number of relays")
 	flags.IntVar(&options.FollowingRelayCount, "following-relays", 0, "how many of the relays follow the others; every second replica lists only those")
-	flags.BoolVar(&options.HasStandby, "standby", false, "give the primary a physical standby, which adds switchovers and failovers")
+	flags.BoolVar(&options.HasStandby, "standby", false, "give the primary a physical standby, which adds switchovers, failovers and restores")
 	flags.StringVar(&options.PreviousExecutable, "upgrade-from", "", "the slipstream program of the previous release, which the nodes run until they are upgraded under load")
 	flags.IntVar(&options.ReplicaCount, "replicas", 4, "number of replicas")
 	flags.StringVar(&options.Source, "source", "auto", "the relays' source: auto, wal or pgoutput")
@@ -128,6 +128,7 @@ func addChaosLoadFlags(command *cobra.Command, options *chaos.Options) {
 	flags.DurationVar(&options.RecoveryTimeout, "recovery-timeout", chaos.DefaultRecoveryTimeout,
 		"raise to continue after a late recovery, which remains a violation")
 	flags.Int64Var(&options.JobRowCount, "job-rows", chaos.DefaultJobRowCount, "rows of each bulk job with DDL; 0 omits the jobs")
+	flags.StringVar(&options.JobPattern, "jobs", "", "kinds of job as a glob pattern, such as '*-during-load'; the report lists them (default all)")
 	flags.DurationVar(&options.JobPause, "job-pause", 2*time.Second, "time between two bulk jobs")
 	flags.BoolVar(&options.OmitRewrites, "omit-rewrites", false, "omit the DDL after which replicas copy a table again")
 	flags.BoolVar(&options.Overloaded, "overloaded", false, "the load exceeds the deployment's capacity: do not wait for recoveries, and report delays without judging them")

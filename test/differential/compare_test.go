@@ -33,23 +33,37 @@ type reader struct {
 	conn   *pgconn.PgConn
 }
 
-func (r *reader) runQuery(ctx context.Context, sql string) answer {
+func (r *reader) connect(ctx context.Context) (err error) {
 	if r.conn == nil || r.conn.IsClosed() {
-		conn, err := pgconn.ConnectConfig(ctx, r.config)
-		if err != nil {
-			return answer{err: err}
-		}
-		r.conn = conn
+		r.conn, err = pgconn.ConnectConfig(ctx, r.config)
 	}
-	results, err := r.conn.Exec(ctx, "BEGIN; "+sql).ReadAll()
+	return err
+}
+
+func (r *reader) runQuery(ctx context.Context, sql string) answer {
+	if err := r.connect(ctx); err != nil {
+		return answer{err: err}
+	}
+	return r.runAndRollBack(ctx, "BEGIN; "+sql)
+}
+
+func (r *reader) runAndRollBack(ctx context.Context, sql string) answer {
+	results, err := r.conn.Exec(ctx, sql).ReadAll()
 	if err := errors.Join(err, r.conn.Exec(ctx, "ROLLBACK").Close()); err != nil {
 		return answer{err: err}
 	}
-	last, lines := results[len(results)-1], []string{""}
-	for _, field := range last.FieldDescriptions {
+	return newAnswer(results[len(results)-1])
+}
+
+func newAnswer(result *pgconn.Result) answer {
+	if result.Err != nil {
+		return answer{err: result.Err}
+	}
+	lines := []string{""}
+	for _, field := range result.FieldDescriptions {
 		lines[0] += field.Name + "|"
 	}
-	for _, row := range last.Rows {
+	for _, row := range result.Rows {
 		var line string
 		for _, value := range row {
 			if value == nil {
@@ -64,10 +78,14 @@ func (r *reader) runQuery(ctx context.Context, sql string) answer {
 	return answer{lines: lines}
 }
 
-// runQueryWithRetries repeats a query while the replica gives an error that clients are told to retry.
 func (r *reader) runQueryWithRetries(ctx context.Context, sql string) answer {
+	return readWithRetries(ctx, func() answer { return r.runQuery(ctx, sql) })
+}
+
+// readWithRetries repeats read while the replica gives an error that clients are told to retry.
+func readWithRetries(ctx context.Context, read func() answer) answer {
 	for deadline := time.Now().Add(clustertest.Timeout); ; {
-		result := r.runQuery(ctx, sql)
+		result := read()
 		state := pgtest.GetSQLState(result.err)
 		isTemporary := slices.Contains([]string{"72000", "40001", "57P01", "57P03"}, state) || state == refusalSQLState && strings.Contains(result.err.Error(), "being copied")
 		if !isTemporary || time.Now().After(deadline) || !notify.Sleep(ctx, 20*time.Millisecond) {

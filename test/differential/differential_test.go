@@ -5,14 +5,13 @@ import (
 	"flag"
 	"fmt"
 	"os/exec"
-	"regexp"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/cluster/clustertest"
-	"slipstream/internal/testsupport"
 )
 
 const (
@@ -24,12 +23,13 @@ const (
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "seed of the first episode")
 	seedCount = flag.Uint64("seeds", 2, "number of episodes on each source")
+	hasFaults = flag.Bool("faults", false, "kill relays, replicas and stores between the statements")
 )
 
-// expectedProblemPattern matches an index that calls a user's function, also a renamed one, and a view that PostgreSQL deparses ambiguously.
-var expectedProblemPattern = regexp.MustCompile(`apply runs no user-defined code$|^index .*: function .*\(text\) does not exist$|is ambiguous$`)
+func TestReplicasAnswerAsStandby(t *testing.T) { runEpisodes(t, (*episode).run) }
 
-func TestReplicasAnswerAsStandby(t *testing.T) {
+// runEpisodes calls run with an episode of each source and seed, and bounds their refusals.
+func runEpisodes(t *testing.T, run func(*episode)) {
 	var mutex sync.Mutex
 	var total tally
 	t.Cleanup(func() {
@@ -44,7 +44,7 @@ func TestReplicasAnswerAsStandby(t *testing.T) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				e := startEpisode(t, source, seed)
-				e.run()
+				run(e)
 				for reason, count := range e.refusalReasons {
 					t.Logf("refused %d times: %s", count, reason)
 				}
@@ -68,8 +68,7 @@ func (e *episode) run() {
 	for range 1 + e.random.IntN(3) {
 		e.runRound()
 	}
-	_, err := e.cluster.AddRelay()
-	testsupport.RequireNoError(e.T, err)
+	e.addRelay()
 	e.addReplica()
 	e.compareServers()
 	for round := range roundCount {
@@ -79,9 +78,14 @@ func (e *episode) run() {
 			e.addReplica()
 		}
 	}
+	e.verifyReplicas()
+}
+
+// verifyReplicas accepts no missing object but an index that calls a user's function.
+func (e *episode) verifyReplicas() {
 	for index := range e.cluster.Replicas {
 		for _, problem := range e.cluster.GetReplicaStatus(e.T, index).SchemaProblems {
-			if !expectedProblemPattern.MatchString(problem) {
+			if !strings.HasSuffix(problem, "apply runs no user-defined code") {
 				e.Errorf("replica %d lacks %s", index, problem)
 			}
 		}

@@ -45,6 +45,10 @@ type episode struct {
 	writer  *pgx.Conn
 	// script has the statements that the primary accepted.
 	script []string
+	// faultRandom is separate from the generator's, so a seed has the same statements with and without faults.
+	faultRandom *rand.Rand
+	// expectedSeedCounts has, for each replica, the number of seeds of its present process.
+	expectedSeedCounts []uint64
 }
 
 func startEpisode(t *testing.T, source string, seed uint64) *episode {
@@ -52,7 +56,7 @@ func startEpisode(t *testing.T, source string, seed uint64) *episode {
 		Source: source, RelayCount: -1, ReplicaCount: -1, Fixture: fixtureSQL, PrimarySettings: map[string]string{"logical_decoding_work_mem": "64kB", "jit": "off"},
 	})
 	e := &episode{T: t, generator: generator{random: rand.New(rand.NewPCG(seed, 0))},
-		tally: tally{refusalReasons: map[string]int{}}, cluster: c, writer: c.ConnectPrimary(t)}
+		tally: tally{refusalReasons: map[string]int{}}, cluster: c, writer: c.ConnectPrimary(t), faultRandom: rand.New(rand.NewPCG(seed, 1))}
 	// The writer's own values keep the server's changing settings out of the generator's catalog queries.
 	pgtest.Exec(t, e.writer, "SET quote_all_identifiers = off; SET statement_timeout = '1min'")
 	settings := pgtest.QueryValue[map[string]string](t, e.writer, "SELECT json_object_agg(name, current_setting(name)) FROM pg_settings WHERE name = ANY ($1)", []string{
@@ -77,8 +81,14 @@ func startEpisode(t *testing.T, source string, seed uint64) *episode {
 	return e
 }
 
-// runStatement runs the first of a template's expansions that the primary accepts.
 func (e *episode) runStatement(template string) {
+	if e.tryStatement(template) {
+		e.catalog = loadCatalog(e.T, e.writer)
+	}
+}
+
+// tryStatement runs the first of a template's expansions that the primary accepts, and reports whether there was one.
+func (e *episode) tryStatement(template string) bool {
 	for range 10 {
 		sql := e.expandTemplate(template)
 		isInTransaction := e.writer.PgConn().TxStatus() == 'T'
@@ -90,8 +100,8 @@ func (e *episode) runStatement(template string) {
 			if isInTransaction {
 				pgtest.Exec(e.T, e.writer, "RELEASE statement")
 			}
-			e.script, e.catalog = append(e.script, sql), loadCatalog(e.T, e.writer)
-			return
+			e.script = append(e.script, sql)
+			return true
 		}
 		if serverError, ok := errors.AsType[*pgconn.PgError](err); !ok || captureErrorPattern.MatchString(serverError.Message+serverError.Detail+serverError.Where) {
 			e.Fatalf("Slipstream made a statement fail on the primary: %s: %v", sql, err)
@@ -100,6 +110,7 @@ func (e *episode) runStatement(template string) {
 			pgtest.Exec(e.T, e.writer, "ROLLBACK TO statement; RELEASE statement")
 		}
 	}
+	return false
 }
 
 func (e *episode) runControlStatement(sql string) {
@@ -110,6 +121,9 @@ func (e *episode) runControlStatement(sql string) {
 // runRound runs single statements and transactions with savepoints, and sometimes changes a server setting.
 func (e *episode) runRound() {
 	for range transactionsInRound {
+		if *hasFaults && len(e.cluster.Replicas) > 0 && e.faultRandom.IntN(6) == 0 {
+			e.injectFault()
+		}
 		if e.random.IntN(3) > 0 {
 			e.runStatement("{statement}")
 			continue
@@ -128,6 +142,27 @@ func (e *episode) runRound() {
 	}
 }
 
+// injectFault kills a node, a store or both. It does not wait for the recovery.
+func (e *episode) injectFault() {
+	index := e.faultRandom.IntN(len(e.cluster.Replicas))
+	node, killsNode, killsStore := e.cluster.Replicas[index], e.faultRandom.IntN(2) == 0, e.faultRandom.IntN(2) == 0
+	if killsNode {
+		e.expectedSeedCounts[index] = 0
+	} else if !killsStore {
+		node, killsNode = e.cluster.Relays[0], true
+	}
+	e.script = append(e.script, fmt.Sprintf("-- Kill of %s: %t; of its store: %t", node.Name, killsNode, killsStore))
+	if killsNode {
+		node.Kill()
+	}
+	if killsStore {
+		testsupport.RequireNoError(e.T, node.KillStore())
+	}
+	if killsNode {
+		testsupport.RequireNoError(e.T, node.Start())
+	}
+}
+
 // changeServerSetting configures the standby as the primary, as its operator would. A reload has no position in the commit order, so it waits for each server.
 func (e *episode) changeServerSetting() {
 	setting := draw(&e.generator, settings[:slices.IndexFunc(settings, func(setting [2]string) bool { return setting[0] == "search_path" })])
@@ -143,8 +178,13 @@ func (e *episode) changeServerSetting() {
 	}
 }
 
+func (e *episode) addRelay() {
+	_, err := e.cluster.AddRelay()
+	testsupport.RequireNoError(e.T, err)
+}
+
 func (e *episode) addReplica() {
-	e.script = append(e.script, "-- A replica attaches")
+	e.script, e.expectedSeedCounts = append(e.script, "-- A replica attaches"), append(e.expectedSeedCounts, 1)
 	_, err := e.cluster.AddReplica()
 	testsupport.RequireNoError(e.T, err)
 	e.cluster.AwaitReady(e.T)
@@ -159,9 +199,13 @@ func (e *episode) newReader(dsn, role string) *reader {
 	return &reader{config: config}
 }
 
-// compareServers runs the same queries on the standby and on each replica, as each role, after the primary's last commit.
-func (e *episode) compareServers() {
-	e.script = append(e.script, "-- The servers are compared")
+func (e *episode) newStandbyReader(role string) *reader {
+	standby := e.newReader(e.cluster.PrimaryDSN, role)
+	standby.config.Port = uint16(e.standby.Port())
+	return standby
+}
+
+func (e *episode) waitForServers() {
 	position := pgtest.QueryValue[string](e.T, e.writer, "SELECT pg_current_wal_flush_lsn()::text")
 	standby := clustertest.Connect(e.T, e.standby.DSN(cluster.Database))
 	defer standby.Close(e.Context())
@@ -169,6 +213,12 @@ func (e *episode) compareServers() {
 		return pgtest.QueryValue[bool](e.T, standby, "SELECT pg_last_wal_replay_lsn() >= $1::text::pg_lsn", position)
 	})
 	e.cluster.WaitUntilCaughtUp(e.T)
+}
+
+// compareServers runs the same queries on the standby and on each replica, as each role, after the primary's last commit.
+func (e *episode) compareServers() {
+	e.script = append(e.script, "-- The servers are compared")
+	e.waitForServers()
 	for _, role := range roleNames {
 		var queries []string
 		for _, relation := range e.Relations {
@@ -179,19 +229,24 @@ func (e *episode) compareServers() {
 		}
 		e.compareQueries(role, queries)
 	}
-	for index := range e.cluster.Replicas {
-		if status := e.cluster.GetReplicaStatus(e.T, index); status.SeedCount != 1 {
-			e.Errorf("replica %d has seeded %d times: %s", index, status.SeedCount, status.SeedReason)
-		}
-	}
+	e.checkSeedCounts()
 	if e.Failed() {
 		e.FailNow()
 	}
 }
 
+// checkSeedCounts reports each further seed once.
+func (e *episode) checkSeedCounts() {
+	for index := range e.cluster.Replicas {
+		if status := e.cluster.GetReplicaStatus(e.T, index); status.SeedCount != e.expectedSeedCounts[index] {
+			e.Errorf("replica %d has seeded %d times: %s", index, status.SeedCount, status.SeedReason)
+			e.expectedSeedCounts[index] = status.SeedCount
+		}
+	}
+}
+
 func (e *episode) compareQueries(role string, queries []string) {
-	standby := e.newReader(e.cluster.PrimaryDSN, role)
-	standby.config.Port = uint16(e.standby.Port())
+	standby := e.newStandbyReader(role)
 	defer standby.close()
 	var expected []answer
 	for _, query := range queries {
@@ -200,11 +255,24 @@ func (e *episode) compareQueries(role string, queries []string) {
 	for _, node := range e.cluster.Replicas {
 		replica := e.newReader(node.DSN(), role)
 		for index, query := range queries {
-			if difference := e.addComparison(expected[index], replica.runQueryWithRetries(e.Context(), query)); difference != "" {
+			actual := replica.runQueryWithRetries(e.Context(), query)
+			if difference := e.addComparison(expected[index], actual); difference != "" && !e.isAnswerOfOtherPlan(role, query, actual) {
 				e.Errorf("%s differs for %s: %.1000s: %s", node.Name, role, query, difference)
 				break
 			}
 		}
 		replica.close()
 	}
+}
+
+// isAnswerOfOtherPlan reports whether the standby gives exactly this answer with other scans. Statistics differ between
+// the servers, and the plan decides on which rows a condition is evaluated, and so whether it fails.
+func (e *episode) isAnswerOfOtherPlan(role, query string, actual answer) bool {
+	return slices.ContainsFunc([]string{"-c enable_seqscan=off", "-c enable_indexscan=off -c enable_bitmapscan=off"}, func(options string) bool {
+		standby := e.newStandbyReader(role)
+		defer standby.close()
+		standby.config.RuntimeParams["options"] = options
+		other := standby.runQueryWithRetries(e.Context(), query)
+		return fmt.Sprint(other.err) == fmt.Sprint(actual.err) && slices.Equal(other.lines, actual.lines)
+	})
 }

@@ -55,6 +55,9 @@ func (g *generator) expandPlaceholder(placeholder string) string {
 	}
 	columns := g.relation.Columns
 	switch placeholder {
+	case "migrated":
+		g.relation = g.Relations[slices.IndexFunc(g.Relations, func(r relation) bool { return r.Name == migratedName })]
+		fallthrough
 	case "same":
 		return g.relation.Name
 	case "bare":

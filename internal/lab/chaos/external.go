@@ -22,7 +22,7 @@ const maxFaultFileBytes = 16 << 20
 // Observe runs the load against the deployment in manifest for duration and then until every node has
 // caught up, and records the history. The primary's database must be a scratch one: Observe creates its tables there.
 func Observe(ctx context.Context, options Options, manifest cluster.Manifest, duration time.Duration) error {
-	options.RelayCount, options.ReplicaCount, options.Source = len(manifest.Relays), len(manifest.Replicas), "external"
+	options.RelayCount, options.ReplicaCount, options.Source = len(manifest.Relays), len(manifest.Replicas), checker.ExternalSource
 	recording, err := options.startRecording()
 	if err != nil {
 		return err

@@ -40,6 +40,8 @@ type faultKind struct {
 	needsFreight bool
 	// interruptsRecovery marks the kinds that can hit a node in any state, and so serve as follow-ups.
 	interruptsRecovery bool
+	// isExclusive marks the kinds that share their round with no other fault.
+	isExclusive bool
 }
 
 var faultKinds = slices.Concat([]faultKind{
@@ -51,9 +53,9 @@ var faultKinds = slices.Concat([]faultKind{
 	{name: "replica-old-disk", role: cluster.RoleReplica, inject: restoreOldDisk, losesData: true},
 	{name: "replica-damaged-disk", role: cluster.RoleReplica, inject: damageDisk, losesData: true},
 	{name: "replica-full-disk", role: cluster.RoleReplica, inject: exhaustDisk, needsTmpfs: true, interruptsRecovery: true},
-	{name: "store-kill", role: cluster.RoleReplica, inject: killStore, interruptsRecovery: true},
+	{name: "store-kill", role: cluster.RoleReplica, inject: killStore, stallsApply: true, interruptsRecovery: true},
 	{name: "store-pause", role: cluster.RoleReplica, inject: pauseStore, interruptsRecovery: true},
-	{name: "backend-kill", role: cluster.RoleReplica, inject: killBackend, interruptsRecovery: true},
+	{name: "backend-kill", role: cluster.RoleReplica, inject: killBackend, stallsApply: true, interruptsRecovery: true},
 	{name: "backend-pause", role: cluster.RoleReplica, inject: pauseBackend, stallsApply: true},
 	{name: "backend-hang", role: cluster.RoleReplica, inject: hangBackend, stallsApply: true},
 	{name: "backend-hang-at-commit", role: cluster.RoleReplica, inject: hangAtCommit, stallsApply: true, needsFreight: true},
@@ -73,6 +75,8 @@ var faultKinds = slices.Concat([]faultKind{
 	{name: "primary-partition", role: rolePrimary, inject: partitionNode},
 	{name: "primary-switchover", role: rolePrimary, inject: switchOver, needsStandby: true},
 	{name: "primary-failover", role: rolePrimary, inject: failOver, needsStandby: true, losesData: true},
+	{name: "primary-restore", role: rolePrimary, inject: restorePrimary, needsStandby: true, losesData: true},
+	{name: "primary-return", role: rolePrimary, inject: returnFormerPrimary, needsStandby: true, isExclusive: true},
 }, listCrashPointFaults(), listMemoryFaults())
 
 func listCrashPointFaults() (kinds []faultKind) {

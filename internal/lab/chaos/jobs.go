@@ -1,8 +1,10 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +26,8 @@ const (
 	// firstJobWriterIndex is above the index of every other writer and reader.
 	firstJobWriterIndex = 1000
 	jobTimeout          = 10 * time.Minute
+
+	labelViewSQL = "CREATE VIEW label_constant AS SELECT id, label::text::bigint AS value, NULL::text AS payload FROM labeled"
 )
 
 var jobSchemaSQL = fmt.Sprintf(`
@@ -33,7 +37,14 @@ CREATE TABLE archive (LIKE line INCLUDING ALL) PARTITION BY RANGE (id);
 CREATE FUNCTION get_constant() RETURNS bigint STABLE LANGUAGE sql RETURN 0;
 CREATE VIEW function_constant AS SELECT 0::bigint AS id, get_constant() AS value, NULL::text AS payload;
 CREATE MATERIALIZED VIEW summary AS SELECT * FROM archive WHERE id %% %d = 0;
-CREATE UNIQUE INDEX ON summary (id);`, checker.SummaryStep)
+CREATE UNIQUE INDEX ON summary (id);
+CREATE TABLE entry (LIKE line, invoice_id bigint DEFAULT 0, PRIMARY KEY (invoice_id, id));
+CREATE INDEX ON entry (invoice_id);
+CREATE TABLE audit_log (kind text DEFAULT 'change', body json);
+ALTER TABLE audit_log REPLICA IDENTITY FULL;
+CREATE VIEW audit AS SELECT (body ->> 0)::bigint AS id, (body ->> 1)::bigint AS value, NULL::text AS payload FROM audit_log;
+CREATE TYPE label AS ENUM ('0');
+CREATE TABLE labeled (id bigint PRIMARY KEY, label label);`, checker.SummaryStep)
 
 // jobs has one transaction for each way in which applications combine DDL with many rows. Each is valid in any state that the others leave.
 var jobs = []writerProfile{
@@ -122,6 +133,25 @@ var jobs = []writerProfile{
 	}},
 	{kind: "refresh", generate: func(g *generator) { g.refreshSummary("") }},
 	{kind: "refresh-concurrently", generate: func(g *generator) { g.refreshSummary("CONCURRENTLY") }},
+	{kind: "delete-during-load", breaksPreviousRelease: true, causesCopy: true, generate: func(g *generator) {
+		g.computeLines(checker.Update, "CREATE TABLE line_new AS SELECT id, %s AS value, payload FROM line")
+		first := g.random.Int64N(g.jobRowCount)
+		g.addStatement(checker.Delete, checker.Line, first, first+9, func(int64) string {
+			return fmt.Sprintf("DELETE FROM line_new WHERE id BETWEEN %d AND %d", first, first+9)
+		})
+		g.addSchemaChange("ALTER TABLE line_new ADD PRIMARY KEY (id)")
+		g.swapLines()
+	}},
+	{kind: "type-change-during-load", breaksPreviousRelease: true, causesCopy: true, generate: func(g *generator) {
+		g.addSchemaChange("DROP VIEW label_constant; ALTER TYPE label RENAME TO old_label; CREATE TYPE label AS ENUM ('-1', '-2'); " +
+			"ALTER TABLE labeled ALTER label TYPE label USING '-1'; DROP TYPE old_label; " + labelViewSQL)
+		g.addStatement(checker.Define, checker.LabelConstant, 0, 0, func(value int64) string {
+			return fmt.Sprintf("ALTER TYPE label RENAME VALUE '-1' TO '%d'; ALTER TYPE label RENAME VALUE '-2' TO '-1'", value)
+		})
+	}},
+	// The statistics say that invoice_id is unique, while all rows have the same.
+	{kind: "composite-key-update", breaksPreviousRelease: true, setupSQL: "UPDATE entry SET invoice_id = 0", generate: (*generator).spreadEntries},
+	{kind: "keyless-reload", breaksPreviousRelease: true, generate: func(g *generator) { g.reloadAudit(g.jobRowCount / 4) }},
 	{kind: "medium", count: mediumWriterCount, generate: func(g *generator) {
 		rowCount := g.jobRowCount / mediumWriterCount
 		first := (g.firstPrivateID/privateRangeSize - firstJobWriterIndex) * rowCount
@@ -138,7 +168,7 @@ var followUpProfile = writerProfile{kind: "job-follow-up", generate: func(g *gen
 }}
 
 // definitionProfile replaces a view and a function together with a row change.
-var definitionProfile = writerProfile{kind: "definition", count: 1, meanPause: 2 * time.Second, generate: func(g *generator) {
+var definitionProfile = writerProfile{kind: "definition", count: 1, createsFunction: true, meanPause: 2 * time.Second, generate: func(g *generator) {
 	g.defineConstant([]checker.Table{checker.ViewConstant, checker.FunctionConstant}[g.random.IntN(2)])
 	g.changeRandomRow(checker.Update, checker.Account, accountRowCount)
 	g.abort = g.drawBool(0.15)
@@ -175,6 +205,32 @@ func (g *generator) reloadLines(rowCount int64) {
 	g.addChange(checker.SetPayload, checker.Line, 0, toastedRowCount-1)
 }
 
+// spreadEntries gives each entry a new value and an invoice of its own.
+func (g *generator) spreadEntries() {
+	g.addStatement(checker.Update, checker.Entry, 0, g.jobRowCount-1, func(argument int64) string {
+		return "UPDATE entry SET invoice_id = id, value = " + formatNewValue(argument)
+	})
+}
+
+// reloadAudit replaces the rows from the id first on.
+func (g *generator) reloadAudit(first int64) {
+	last := g.jobRowCount - 1
+	g.addChange(checker.Delete, checker.Audit, first, last)
+	g.addStatement(checker.Insert, checker.Audit, first, last, func(value int64) string {
+		return fmt.Sprintf("INSERT INTO audit_log (body) SELECT json_build_array(generate_series(%d, %d), %d)", first, last, value)
+	})
+}
+
+func (g *generator) fillShapeTables() {
+	g.addStatement(checker.Insert, checker.Entry, 0, g.jobRowCount-1, func(value int64) string {
+		return fmt.Sprintf("INSERT INTO entry (id, invoice_id, value) SELECT id, id, %d FROM generate_series(0, %d) id", value, g.jobRowCount-1)
+	})
+	g.reloadAudit(0)
+	g.addStatement(checker.Define, checker.LabelConstant, 0, 0, func(value int64) string {
+		return fmt.Sprintf("ALTER TYPE label RENAME VALUE '0' TO '%d'; INSERT INTO labeled VALUES (0, '%[1]d'); %s", value, labelViewSQL)
+	})
+}
+
 func (g *generator) refreshSummary(option string) {
 	g.changeFewRows(checker.Archive, 0, 2*g.jobRowCount-1)
 	g.addStatement(checker.Refresh, checker.Summary, 0, 0, func(int64) string { return "REFRESH MATERIALIZED VIEW " + option + " summary" })
@@ -208,6 +264,13 @@ func combineJobs(parts []writerProfile) writerProfile {
 	}}
 }
 
+func selectJobs(options Options) []writerProfile {
+	return slices.DeleteFunc(slices.Clone(jobs), func(job writerProfile) bool {
+		matches, _ := path.Match(cmp.Or(options.JobPattern, "*"), job.kind)
+		return !matches || job.causesCopy && options.OmitRewrites || job.breaksPreviousRelease && options.PreviousExecutable != ""
+	})
+}
+
 // runJobs runs every job in a random order, again and again, until ctx ends. It finishes the one that is open then.
 func (r *recording) runJobs(ctx context.Context) {
 	var writers []*writer
@@ -217,8 +280,8 @@ func (r *recording) runJobs(ctx context.Context) {
 	}
 	// The history has the errors of writes.
 	writeContext, first := context.WithoutCancel(ctx), writers[0]
-	selected := slices.DeleteFunc(slices.Clone(jobs), func(job writerProfile) bool { return job.causesCopy && r.options.OmitRewrites })
-	selected = append(selected, slices.Repeat([]writerProfile{combineJobs(selected)}, combinedJobCount)...)
+	selected := selectJobs(r.options)
+	selected = append(selected, slices.Repeat([]writerProfile{combineJobs(selected)}, min(combinedJobCount, len(selected)-1))...)
 	for {
 		for _, index := range first.generator.random.Perm(len(selected)) {
 			for deadline := time.Now().Add(r.options.JobPause); time.Now().Before(deadline) && notify.Sleep(ctx, retryInterval); {

@@ -82,6 +82,7 @@ func (m *monitor) readStatus(ctx context.Context, sample *checker.Sample) error 
 	sample.Restoring = status.State == admin.ReplicaStarting && status.StoreMedium.Kind == string(medium.Memory)
 	sample.Visible, sample.Durable = checker.LSN(status.VisibleLSN), checker.LSN(status.DurableLSN)
 	sample.WatchdogResolutions, sample.SpilledBytes = int64(status.WatchdogResolutions), int64(status.SpilledBytes)
+	sample.ReaderDeadlocks = int64(status.ReaderDeadlocks)
 	return nil
 }
 

@@ -44,6 +44,11 @@ type readRequest struct {
 	// explicit uses a transaction block with one query for each table, and not a single query.
 	explicit   bool
 	useIndexes bool
+	// usesNewFunction prepares a query that calls the function which after created.
+	usesNewFunction bool
+	// usesHeldCursor reads through a WITH HOLD cursor, whose query runs at the commit of an explicit transaction.
+	// With demandsInQuery, that query demands maxStaleness, and the session nothing.
+	usesHeldCursor, demandsInQuery bool
 	// pause follows the first query of an explicit transaction.
 	pause time.Duration
 }
@@ -55,6 +60,8 @@ type reader struct {
 	recorder *recorder
 	// jobRowCount is set for a reader of the jobs' tables.
 	jobRowCount int64
+	// readsPreviousRelease omits the reads that the previous release answers wrongly.
+	readsPreviousRelease bool
 }
 
 // drawJobTables returns some relations of the jobs, in a random order. The share of complete scans falls with their cost.
@@ -89,6 +96,13 @@ func (r *reader) run(ctx context.Context, random *rand.Rand, meanPause time.Dura
 		if random.IntN(40) == 0 {
 			request.pause = time.Duration(random.Int64N(int64(3 * time.Second)))
 		}
+		switch choice, created := random.IntN(10), log.latestFunction.Load(); {
+		case r.readsPreviousRelease:
+		case choice < 2:
+			request.usesHeldCursor, request.demandsInQuery, request.explicit = true, choice == 0, true
+		case choice == 2 && created != nil:
+			request.usesNewFunction, request.after = true, created
+		}
 		if read := r.read(ctx, request); read.Failure != nil {
 			notify.Sleep(ctx, retryInterval)
 		}
@@ -104,7 +118,7 @@ func (r *reader) read(parent context.Context, request readRequest) checker.Read 
 		return table == checker.Scratch || slices.Contains(checker.JobTables, table)
 	})
 	if request.after != nil {
-		read.MinLSN, read.AfterTransaction = request.after.minLSN, request.after.transactionID
+		read.MinLSN, read.AfterTransaction, read.UsesNewFunction = request.after.minLSN, request.after.transactionID, request.usesNewFunction
 	}
 	conn, err := r.connect(ctx)
 	if err == nil {
@@ -123,24 +137,50 @@ func (r *reader) sendQueries(ctx context.Context, conn *pgx.Conn, request readRe
 		return err
 	}
 	read.Start = r.recorder.now()
+	positionSQL := replicaPositionSQL
+	if request.usesNewFunction {
+		positionSQL = fmt.Sprintf("%s(%s)", formatFunctionName(read.AfterTransaction), positionSQL)
+	}
+	if request.usesHeldCursor {
+		return fetchFromHeldCursor(ctx, conn, request, read)
+	}
 	if !request.explicit {
-		return queryDigests(ctx, conn, replicaPositionSQL, request.tables, read)
+		return queryDigests(ctx, conn, positionSQL, request.tables, read)
 	}
 	for index := range request.tables {
-		// Only the first query reports the position, so a later one that sees another snapshot is found.
-		positionSQL := "NULL"
-		if index == 0 {
-			positionSQL = replicaPositionSQL
-		}
 		if err := queryDigests(ctx, conn, positionSQL, request.tables[index:index+1], read); err != nil {
 			return err
 		}
 		if index == 0 {
 			notify.Sleep(ctx, request.pause)
 		}
+		// Only the first query reports the position, so a later one that sees another snapshot is found.
+		positionSQL = "NULL"
 	}
 	_, err := conn.Exec(ctx, "COMMIT")
 	return err
+}
+
+func fetchFromHeldCursor(ctx context.Context, conn *pgx.Conn, request readRequest, read *checker.Read) error {
+	sql := "CLOSE ALL; DECLARE digests CURSOR WITH HOLD FOR " + formatDigestQuery(replicaPositionSQL, request.tables)
+	if request.demandsInQuery {
+		sql += fmt.Sprintf(" WHERE demand_staleness('%s')", formatStaleness(request.maxStaleness))
+	}
+	if _, err := conn.Exec(ctx, sql); err != nil {
+		return err
+	}
+	notify.Sleep(ctx, request.pause)
+	if _, err := conn.Exec(ctx, "COMMIT"); err != nil {
+		return err
+	}
+	return scanDigests(conn.QueryRow(ctx, "FETCH digests", pgx.QueryExecModeExec), request.tables, read)
+}
+
+func formatStaleness(maxStaleness time.Duration) string {
+	if maxStaleness == 0 {
+		return "off"
+	}
+	return fmt.Sprintf("%dms", maxStaleness.Milliseconds())
 }
 
 func formatSettings(request readRequest, minLSN checker.LSN) string {
@@ -148,8 +188,8 @@ func formatSettings(request readRequest, minLSN checker.LSN) string {
 	if request.explicit {
 		sql, set = "BEGIN; ", "SET LOCAL"
 	}
-	if request.maxStaleness > 0 {
-		maxStaleness = fmt.Sprintf("%dms", request.maxStaleness.Milliseconds())
+	if !request.demandsInQuery {
+		maxStaleness = formatStaleness(request.maxStaleness)
 	}
 	return sql + fmt.Sprintf("%[1]s slipstream.max_staleness = '%[2]s'; %[1]s slipstream.min_lsn = '%[3]s'; "+
 		"%[1]s slipstream.wait_timeout = '%[4]dms'; %[1]s enable_seqscan = %[5]t; %[1]s jit = off",
@@ -158,9 +198,10 @@ func formatSettings(request readRequest, minLSN checker.LSN) string {
 
 // queryDigests reads a position and the digests of tables in one query, and adds them to read.
 func queryDigests(ctx context.Context, conn *pgx.Conn, positionSQL string, tables []checker.Table, read *checker.Read) error {
-	var position *string
-	digests := make([]checker.Digest, len(tables))
-	destinations := []any{&position}
+	return scanDigests(conn.QueryRow(ctx, formatDigestQuery(positionSQL, tables)), tables, read)
+}
+
+func formatDigestQuery(positionSQL string, tables []checker.Table) string {
 	var subqueries []string
 	for index, table := range tables {
 		name, isSample := strings.CutSuffix(string(table), checker.SampleSuffix)
@@ -169,10 +210,18 @@ func queryDigests(ctx context.Context, conn *pgx.Conn, positionSQL string, table
 			condition = fmt.Sprintf("id = ANY (ARRAY(SELECT generate_series(0, max(id), %d) FROM %s))", checker.SampleStep, name)
 		}
 		subqueries = append(subqueries, fmt.Sprintf("(SELECT count(*), coalesce(sum(%s), 0)::bigint FROM %s WHERE %s) t%d", checker.RowHashSQL, name, condition, index))
+	}
+	return fmt.Sprintf("SELECT (%s)::text, * FROM %s", positionSQL, strings.Join(subqueries, ", "))
+}
+
+func scanDigests(row pgx.Row, tables []checker.Table, read *checker.Read) error {
+	var position *string
+	digests := make([]checker.Digest, len(tables))
+	destinations := []any{&position}
+	for index := range tables {
 		destinations = append(destinations, &digests[index].RowCount, &digests[index].HashSum)
 	}
-	sql := fmt.Sprintf("SELECT (%s)::text, * FROM %s", positionSQL, strings.Join(subqueries, ", "))
-	err := conn.QueryRow(ctx, sql).Scan(destinations...)
+	err := row.Scan(destinations...)
 	if err != nil {
 		return err
 	}

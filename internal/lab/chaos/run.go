@@ -36,6 +36,8 @@ type Options struct {
 	// JobRowCount, unless zero, is the size of the bulk jobs with DDL, and JobPause the time between two of them.
 	JobRowCount int64
 	JobPause    time.Duration
+	// JobPattern is a glob pattern of the kinds of job. The default is all kinds.
+	JobPattern string
 	// Overloaded declares that the deployment cannot sustain the load. Faults do not wait for recoveries, and delays are not judged.
 	Overloaded bool
 	// OmitRewrites leaves out the DDL after which replicas copy a table again.
@@ -50,7 +52,7 @@ type Options struct {
 	FaultCount                               int
 	// FollowingRelayCount of the relays follow the others. Every second replica then lists only those.
 	FollowingRelayCount int
-	// HasStandby gives the primary a physical standby, which switchovers and failovers need.
+	// HasStandby gives the primary a physical standby, which promotions and restores need.
 	HasStandby bool
 	// PreviousExecutable, if set, is the previous release. The nodes start with it, and are upgraded before the first round.
 	PreviousExecutable string
@@ -101,6 +103,9 @@ func (o Options) startRecording() (*recording, error) {
 	}
 	if o.JobRowCount != 0 && o.JobRowCount < minJobRowCount {
 		return nil, fmt.Errorf("the row count of jobs is %d, expected 0 or at least %d", o.JobRowCount, minJobRowCount)
+	}
+	if len(selectJobs(o)) == 0 {
+		return nil, fmt.Errorf("no kind of job that the other options permit matches %q", o.JobPattern)
 	}
 	if o.Freight != nil {
 		if err := o.Freight.validate(); err != nil {

@@ -55,7 +55,7 @@ func selectFaultKinds(options Options) ([]*faultKind, error) {
 			}
 		}
 		if len(selected) == count {
-			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v; full disks need --tmpfs, the kinds from replica-lost-memory on need --store-medium memory, promotions need --standby, and backend-hang-at-commit, crash-after-slice and crash-after-early-inserts need --full-load", pattern, ListFaultKinds())
+			return nil, fmt.Errorf("no fault kind matches %q; the kinds are %v; full disks need --tmpfs, the kinds from replica-lost-memory on need --store-medium memory, promotions and restores need --standby, and backend-hang-at-commit, crash-after-slice and crash-after-early-inserts need --full-load", pattern, ListFaultKinds())
 		}
 	}
 	return selected, nil
@@ -91,7 +91,7 @@ func buildSchedule(options Options) ([]round, error) {
 			if len(undrawn[role]) == 0 {
 				undrawn[role] = slices.DeleteFunc(slices.Clone(kinds), func(kind *faultKind) bool { return kind.role != role })
 			}
-			if len(undrawn[role]) == 0 || remaining == 0 {
+			if len(undrawn[role]) == 0 || remaining == 0 || len(faults) > 0 && faults[0].kind.isExclusive {
 				return
 			}
 			index := random.IntN(len(undrawn[role]))

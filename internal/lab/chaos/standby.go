@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ const (
 	// maxLossDuration is the longest time for which a primary commits without its standby before a failover.
 	maxLossDuration     = 2 * time.Second
 	standbyReadyTimeout = 3 * time.Minute
+	// formerPrimaryDuration is the shortest time for which only a former primary answers. It exceeds a relay's delay before it reconnects.
+	formerPrimaryDuration = 3 * time.Second
 	// firstStandbyDecodingVersion is the first major version with logical slots on standbys.
 	firstStandbyDecodingVersion = 16
 )
@@ -121,13 +124,13 @@ func (d *deployment) startStandby(ctx context.Context, needsBackup bool) error {
 }
 
 // waitUntilStandbyIsReady waits until each relay that reads the primary has its slot on the standby, as an operator would.
-// If a relay can have none, the fault loses data.
+// It then starts the fault. If a relay can have no such slot, the fault loses data.
 func (i *injection) waitUntilStandbyIsReady() error {
 	d := i.deployment
 	ctx, cancel := context.WithTimeout(i.ctx, standbyReadyTimeout)
 	defer cancel()
 	isReady := func(standby admin.StandbyStatus) bool { return standby.Ready }
-	return retryUntilSuccess(ctx, func() error {
+	err := retryUntilSuccess(ctx, func() error {
 		for _, relay := range d.Relays[:d.options.RelayCount-d.options.FollowingRelayCount] {
 			status, err := admin.GetStatus[admin.RelayStatus](ctx, relay.AdminURL())
 			if status.Source == "pgoutput" && d.Installation.MajorVersion < firstStandbyDecodingVersion {
@@ -138,42 +141,116 @@ func (i *injection) waitUntilStandbyIsReady() error {
 		}
 		return nil
 	})
+	if i.fault.Start = d.recording.now(); err != nil {
+		i.fault.Kind = ""
+	}
+	return err
 }
 
-// switchOver follows the documented procedure. A fast shutdown sends all WAL to the standby and to the oracle's slot.
 func switchOver(i *injection) error {
-	d := i.deployment
-	if err := i.waitUntilStandbyIsReady(); err != nil {
-		i.fault.Kind = ""
+	if err := i.promoteAfterShutdown(); err != nil {
 		return err
 	}
-	i.fault.Start = d.recording.now()
+	return i.restartStandby(false)
+}
+
+// promoteAfterShutdown follows the documented procedure. A fast shutdown sends all WAL to the standby and to the oracle's slot.
+func (i *injection) promoteAfterShutdown() error {
+	d := i.deployment
+	if err := i.waitUntilStandbyIsReady(); err != nil {
+		return err
+	}
 	err := execute(i.ctx, d.Primary, "CHECKPOINT")
 	d.Primary.Stop()
-	return errors.Join(err, i.promoteStandby(0))
+	return errors.Join(err, i.replacePrimary(0, d.standby.server.Promote))
+}
+
+// returnFormerPrimary starts the old primary again after a switchover, as its machine's boot would.
+// The new one then restarts, so that only the former primary answers. These are two faults.
+func returnFormerPrimary(i *injection) error {
+	d, restart := i.deployment, i.fault
+	i.fault.Kind = "primary-switchover"
+	if err := i.promoteAfterShutdown(); err != nil {
+		return err
+	}
+	i.recordFault()
+	if err := cmp.Or(d.waitUntilRecovered(i.ctx), d.standby.server.Start(i.ctx)); err != nil {
+		return err
+	}
+	restart.Start = d.recording.now()
+	i.fault = restart
+	d.Primary.Stop()
+	notify.Sleep(i.ctx, i.duration+formerPrimaryDuration)
+	if err := d.Primary.Start(context.WithoutCancel(i.ctx)); err != nil {
+		return err
+	}
+	i.recordFault()
+	err := d.waitUntilRecovered(i.ctx)
+	d.standby.server.Kill()
+	return errors.Join(err, i.restartStandby(true))
 }
 
 // failOver lets the primary commit without its standby, half of the time, and then makes it vanish.
-func failOver(i *injection) (err error) {
+func failOver(i *injection) error {
 	d := i.deployment
 	if i.fault.LosesCommits = true; i.drawBool() {
 		i.fault.Detail = "the standby lags"
-		if err := execute(i.ctx, d.standby.server, "ALTER SYSTEM SET primary_conninfo = ''", "SELECT pg_reload_conf()"); err != nil {
+		if err := i.commitWithoutStandby(min(i.duration, maxLossDuration)); err != nil {
 			return err
 		}
-		notify.Sleep(i.ctx, min(i.duration, maxLossDuration))
 	}
 	// For the nodes the primary ends here. It runs until the oracle has every commit that they or the standby can have.
-	links := d.listLinksTo(d.Primary)
+	heal := cutLinks(d.listLinksTo(d.Primary))
+	lostEnd, err := d.completeCommitOrder(i.ctx)
+	d.Primary.Kill()
+	heal()
+	if err := errors.Join(err, i.replacePrimary(lostEnd, d.standby.server.Promote)); err != nil {
+		return err
+	}
+	return i.restartStandby(true)
+}
+
+// restorePrimary replaces the primary with a copy of its disk that lacks the last commits, and keeps the timeline.
+// The standby's directory serves as that copy. Nodes reach it only once it has reused the lost positions.
+func restorePrimary(i *injection) error {
+	d, restored := i.deployment, i.deployment.standby.server
+	if err := i.waitUntilStandbyIsReady(); err != nil {
+		return err
+	}
+	i.fault.LosesCommits = true
+	if err := i.commitWithoutStandby(min(i.duration/4, maxLossDuration)); err != nil {
+		return err
+	}
+	heal := cutLinks(slices.Concat(d.listLinksTo(d.Primary), d.listLinksTo(restored)))
+	lostEnd, err := d.completeCommitOrder(i.ctx)
+	d.Primary.Kill()
+	restored.Kill()
+	err = errors.Join(err, os.Remove(filepath.Join(restored.DataDirectory(), "standby.signal")), i.replacePrimary(lostEnd, restored.Start))
+	if err == nil {
+		err = d.waitForCommitOrder(i.ctx, lostEnd)
+	}
+	if heal(); err != nil {
+		return err
+	}
+	return i.restartStandby(true)
+}
+
+func (i *injection) commitWithoutStandby(duration time.Duration) error {
+	err := execute(i.ctx, i.deployment.standby.server, "ALTER SYSTEM SET primary_conninfo = ''", "SELECT pg_reload_conf()")
+	notify.Sleep(i.ctx, duration)
+	return err
+}
+
+// cutLinks cuts links until heal is called, after which their connections do not resume.
+func cutLinks(links []link) (heal func()) {
 	for _, link := range links {
 		link.cut()
 	}
-	lostEnd, err := d.completeCommitOrder(i.ctx)
-	d.Primary.Kill()
-	for _, link := range links {
-		link.heal(true)
+	return func() {
+		for _, link := range links {
+			link.heal(true)
+		}
 	}
-	return errors.Join(err, i.promoteStandby(lostEnd))
 }
 
 // completeCommitOrder disconnects the standby, and waits until the oracle has passed the primary's present position, which it returns.
@@ -187,24 +264,30 @@ func (d *deployment) completeCommitOrder(ctx context.Context) (position checker.
 			position, err = queryLSN(ctx, conn, primaryPositionSQL)
 			return err
 		}))
-	return position, errors.Join(err, retryUntilSuccess(ctx, func() error {
+	return position, errors.Join(err, d.waitForCommitOrder(ctx, position))
+}
+
+func (d *deployment) waitForCommitOrder(ctx context.Context, position checker.LSN) error {
+	ctx, cancel := context.WithTimeout(ctx, standbyReadyTimeout)
+	defer cancel()
+	return retryUntilSuccess(ctx, func() error {
 		if checker.LSN(d.recording.commitOrder.position.Load()) < position {
 			return fmt.Errorf("slot %s has not reached %s", oracleSlotName, position)
 		}
 		return nil
-	}))
+	})
 }
 
-// promoteStandby replaces the stopped primary, ends the fault, and makes the old primary the standby.
+// replacePrimary replaces the stopped primary with the standby, which endRecovery makes writable.
 // Writers reach the new primary only after it has the oracle's slot. lostEnd is 0 if the standby lacks nothing.
-func (i *injection) promoteStandby(lostEnd checker.LSN) error {
+func (i *injection) replacePrimary(lostEnd checker.LSN, endRecovery func(context.Context) error) error {
 	d := i.deployment
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(i.ctx), startTimeout)
 	defer cancel()
 	d.Primary, d.standby.server = d.standby.server, d.Primary
 	promotion := checker.Promotion{Start: i.fault.Start, LostEnd: lostEnd}
 	err := errors.Join(
-		d.Primary.Promote(ctx),
+		endRecovery(ctx),
 		execute(ctx, d.Primary, "SELECT pg_create_logical_replication_slot('"+oracleSlotName+"', 'pgoutput')"),
 		useServer(ctx, d.Primary, func(conn *pgx.Conn) (err error) {
 			promotion.Fork, err = queryLSN(ctx, conn, "pg_last_wal_replay_lsn()")
@@ -215,11 +298,15 @@ func (i *injection) promoteStandby(lostEnd checker.LSN) error {
 	}
 	promotion.End = d.recording.now()
 	d.recording.commitOrder.beginTimeline(promotion)
-	if err := d.admitWriters(); err != nil {
-		return err
-	}
+	return d.admitWriters()
+}
+
+// restartStandby ends the fault, and makes the stopped former primary the standby.
+func (i *injection) restartStandby(needsBackup bool) error {
 	i.recordFault()
-	return d.startStandby(ctx, lostEnd != 0)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(i.ctx), startTimeout)
+	defer cancel()
+	return i.deployment.startStandby(ctx, needsBackup)
 }
 
 func (s *standby) close(logPath string) error {

@@ -33,7 +33,8 @@ func buildSchemaSQL() string {
 		}
 		fmt.Fprintf(&sql, "CREATE TABLE %s (id bigint %s, value bigint NOT NULL, payload text);\n", table, key)
 	}
-	return sql.String() + "ALTER TABLE keyless REPLICA IDENTITY FULL; CREATE INDEX ON account (value);"
+	return sql.String() + `ALTER TABLE keyless REPLICA IDENTITY FULL; CREATE INDEX ON account (value);
+		CREATE FUNCTION demand_staleness(bound text) RETURNS boolean LANGUAGE sql RETURN set_config('slipstream.max_staleness', bound, true) IS NOT NULL;`
 }
 
 // step is a statement to send, or a pause inside the transaction.
@@ -112,9 +113,11 @@ func (g *generator) insertClaim() {
 	g.steps[len(g.steps)-1].recoverTo = savepoint
 }
 
-func (g *generator) addSchemaChange(sql string) {
-	g.steps = append(g.steps, step{operation: checker.Operation{Kind: checker.SchemaChange, Table: checker.Scratch}, sql: sql})
+func newSchemaChange(sql string) step {
+	return step{operation: checker.Operation{Kind: checker.SchemaChange, Table: checker.Scratch}, sql: sql}
 }
+
+func (g *generator) addSchemaChange(sql string) { g.steps = append(g.steps, newSchemaChange(sql)) }
 
 // writerProfile is one kind of writer.
 type writerProfile struct {
@@ -126,6 +129,10 @@ type writerProfile struct {
 	isJob       bool
 	// causesCopy marks a job after which replicas can have to copy a table.
 	causesCopy bool
+	// breaksPreviousRelease marks a job that the previous release applies wrongly or too slowly.
+	breaksPreviousRelease bool
+	// createsFunction adds a function with a new name to each transaction: see formatFunctionName.
+	createsFunction bool
 	// setupSQL runs in a transaction of its own before a job.
 	setupSQL string
 }
@@ -147,6 +154,7 @@ func generateInitialRows(g *generator) {
 		g.reloadLines(g.jobRowCount)
 		g.defineConstant(checker.ViewConstant)
 		g.defineConstant(checker.FunctionConstant)
+		g.fillShapeTables()
 	}
 }
 

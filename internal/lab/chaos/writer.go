@@ -32,6 +32,8 @@ type write struct {
 type writeLog struct {
 	lastTransactionID atomic.Int64
 	latest            atomic.Pointer[write]
+	// latestFunction is the latest write that created a function.
+	latestFunction atomic.Pointer[write]
 }
 
 // writer runs one generator's scripts on the primary and records them.
@@ -86,6 +88,10 @@ func (w *writer) write(ctx context.Context, profile writerProfile) error {
 		ID: w.log.lastTransactionID.Add(1), Kind: script.kind, IsJob: profile.isJob, Start: w.recorder.now(),
 		Outcome: checker.Aborted, Asynchronous: script.asynchronous, MayConflict: script.mayConflict,
 	}
+	if profile.createsFunction {
+		sql := fmt.Sprintf("CREATE FUNCTION %s(lsn pg_lsn) RETURNS pg_lsn LANGUAGE sql RETURN lsn", formatFunctionName(transaction.ID))
+		script.steps = append(script.steps, newSchemaChange(sql))
+	}
 	err = w.sendSteps(ctx, conn, script, &transaction)
 	if err == nil && !script.abort {
 		transaction.Outcome = checker.Unknown
@@ -101,10 +107,16 @@ func (w *writer) write(ctx context.Context, profile writerProfile) error {
 	}
 	minLSN, err := queryLSN(ctx, conn, primaryPositionSQL)
 	if err == nil {
-		w.log.latest.Store(&write{transaction.ID, transaction.Start, minLSN})
+		acknowledged := &write{transaction.ID, transaction.Start, minLSN}
+		if w.log.latest.Store(acknowledged); profile.createsFunction {
+			w.log.latestFunction.Store(acknowledged)
+		}
 	}
 	return err
 }
+
+// formatFunctionName names the identity function that a transaction creates.
+func formatFunctionName(transactionID int64) string { return fmt.Sprint("identity_", transactionID) }
 
 func (w *writer) sendSteps(ctx context.Context, conn *pgx.Conn, script script, transaction *checker.Transaction) error {
 	// The advisory lock orders this transaction after the writer's previous one, whose outcome may be

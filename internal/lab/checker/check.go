@@ -56,7 +56,8 @@ func Check(recorded *History) (*Report, error) {
 	report.Violations = slices.Concat(
 		lostViolations,
 		checkPrefix(history, oracle),
-		checkReadErrors(history, episodes),
+		checkReadErrors(history, oracle, episodes),
+		checkReaderDeadlocks(history, episodes),
 		checkDurability(history, episodes),
 		checkLiveness(history, oracle, episodes, report),
 		checkFreshness(history, oracle),

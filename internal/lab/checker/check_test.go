@@ -106,6 +106,24 @@ func (h *History) failRead(second int, sqlState string) *Read {
 	return read
 }
 
+func (h *History) failExternalRead(second int, sqlState string) {
+	h.Run.Source = ExternalSource
+	h.failRead(second, sqlState)
+}
+
+func (h *History) missNewFunction(second int, transactionID int64) {
+	read := h.failRead(second, "42883")
+	read.UsesNewFunction, read.AfterTransaction = true, transactionID
+}
+
+// seedAfterLostSlot makes the replica seed in second 10+duration. One of its relays has lost its slot, and the other has secondFault until then.
+func (h *History) seedAfterLostSlot(secondFault Fault, duration int) {
+	h.addSecondRelay(1)
+	h.addFault(Fault{Node: relay, LosesData: true}, 10, float64(11+duration))
+	h.addFault(secondFault, 10, float64(11+duration))
+	h.replicaSampleAt(10 + duration).Seeding = true
+}
+
 func (h *History) restartReplica(second int) {
 	for ; second <= lastSecond; second++ {
 		h.replicaSampleAt(second).Incarnation++
@@ -223,6 +241,10 @@ func TestCheck(t *testing.T) {
 			h.addFault(Fault{Node: replica}, 15, 18)
 			h.replicaSampleAt(17).Seeding = true
 		}},
+		{"seed although the second relay is healthy", Durability, func(_ *testing.T, h *History) { h.seedAfterLostSlot(Fault{Node: replica}, 5) }},
+		{"seed after the second relay was down for 25 s", Durability, func(_ *testing.T, h *History) { h.seedAfterLostSlot(Fault{Node: secondRelay}, 25) }},
+		{"seed after the second relay was down for 30 s", accepted, func(_ *testing.T, h *History) { h.seedAfterLostSlot(Fault{Node: secondRelay}, 30) }},
+		{"seed after both relays lost data", accepted, func(_ *testing.T, h *History) { h.seedAfterLostSlot(Fault{Node: secondRelay, LosesData: true}, 5) }},
 		{"seed after a relay has recovered from a lost slot", Durability, func(_ *testing.T, h *History) {
 			h.addFault(Fault{Node: relay, LosesData: true}, 9.6, 9.7)
 			h.addFault(Fault{Node: replica}, 15, 18)
@@ -345,8 +367,13 @@ func TestCheck(t *testing.T) {
 		{"DDL ends a reader of its table", accepted, func(_ *testing.T, h *History) { h.failRead(11, "40001").HasDDLTables = true }},
 		{"DDL ends a reader of other tables", ReadErrors, func(_ *testing.T, h *History) { h.failRead(11, "40001") }},
 		{"reader deadlocks with DDL", ReadErrors, func(_ *testing.T, h *History) { h.failRead(11, "40P01").HasDDLTables = true }},
-		{"refusal before the first answer", accepted, func(_ *testing.T, h *History) { h.failRead(1, "57P03") }},
-		{"refusal after the first answer", ReadErrors, func(_ *testing.T, h *History) { h.failRead(2, "57P03") }},
+		{"reader deadlocks, and the gateway repeats its query", ReadErrors, func(_ *testing.T, h *History) { h.replicaSampleAt(lastSecond).ReaderDeadlocks = 1 }},
+		{"refusal before the first answer", ReadErrors, func(_ *testing.T, h *History) { h.failRead(1, "57P03") }},
+		{"external replica in its first seed", accepted, func(_ *testing.T, h *History) { h.failExternalRead(1, "57P03") }},
+		{"external replica refuses after its first answer", ReadErrors, func(_ *testing.T, h *History) { h.failExternalRead(2, "57P03") }},
+		{"external replica fails before its first answer", ReadErrors, func(_ *testing.T, h *History) { h.failExternalRead(1, "XX000") }},
+		{"external replica lacks a table before its first answer", Prefix, func(_ *testing.T, h *History) { h.failExternalRead(1, "42P01") }},
+		{"function of the demanded write is missing", Prefix, func(_ *testing.T, h *History) { h.missNewFunction(11, 10) }},
 		{"connection lost without a fault", ReadErrors, func(_ *testing.T, h *History) { h.failRead(11, "") }},
 		{"job's table unreadable for 50 s", accepted, func(_ *testing.T, h *History) { h.addJobReads(20, 70) }},
 		{"job's table unreadable for 70 s", Liveness, func(_ *testing.T, h *History) { h.addJobReads(20, 90) }},
@@ -410,6 +437,12 @@ func TestCheck(t *testing.T) {
 			h.addFault(Fault{Node: relay}, 100, 135)
 			h.PrimarySamples[150].Slots[0].Restart = positionAt(10)
 		}},
+		{"relay with a physical slot is 20 s behind", PrimarySafety, func(_ *testing.T, h *History) {
+			h.freezeRelay(131, 151)
+			h.PrimarySamples[150].Slots[0].Confirmed = 0
+		}},
+		{"slot retains 44 s of WAL", accepted, func(_ *testing.T, h *History) { h.PrimarySamples[150].Slots[0].Restart = positionAt(107) }},
+		{"slot retains 46 s of WAL", PrimarySafety, func(_ *testing.T, h *History) { h.PrimarySamples[150].Slots[0].Restart = positionAt(105) }},
 		{"slot retains WAL", PrimarySafety, func(_ *testing.T, h *History) { h.PrimarySamples[150].Slots[0].Restart = positionAt(10) }},
 	})
 }

@@ -3,7 +3,11 @@ package checker
 import (
 	"slices"
 	"sort"
+	"time"
 )
+
+// unreachableRelayBound is how long a node waits for an unreachable relay after another has reported a gap.
+const unreachableRelayBound = 30 * time.Second
 
 // checkDurability checks P2 for each replica:
 //   - the reported durable position never decreases;
@@ -24,7 +28,7 @@ func checkDurability(history *History, episodes map[string][]episode) []Violatio
 			}
 		}
 		violations = append(violations, checkDurablePositions(node, samples, history.listReads(node), losses)...)
-		violations = append(violations, checkSeeds(node, samples, episodes, history.Run.Relays, diskFaults)...)
+		violations = append(violations, checkSeeds(history, node, samples, episodes, diskFaults)...)
 	}
 	return violations
 }
@@ -85,23 +89,40 @@ func listSeeds(samples []Sample) []Sample {
 	return seeds
 }
 
-func checkSeeds(node string, samples []Sample, episodes map[string][]episode, relays []string, diskFaults []Fault) []Violation {
+func checkSeeds(history *History, node string, samples []Sample, episodes map[string][]episode, diskFaults []Fault) []Violation {
 	var violations violationList
 	var previousSeed Time
 	for _, seed := range listSeeds(samples) {
 		// Damage to the replica's own disk may be found long after the fault.
 		justified := overlapsAny(diskFaults, previousSeed, seed.End)
 		if during := findEpisode(episodes[node], seed.End); during != nil {
-			// A relay's loss lasts until that relay has recovered. It justifies a seed only if no relay stayed healthy.
-			hasHealthyRelay := slices.ContainsFunc(relays, func(relay string) bool {
-				return !overlapsEpisode(episodes, []string{relay}, during.start, seed.End, acceptEveryEpisode)
-			})
-			justified = justified || during.losesData() || !hasHealthyRelay && overlapsEpisode(episodes, relays, during.start, seed.End, (*episode).losesData)
+			justified = justified || history.mayLackCommits(node, episodes, period{during.start, seed.End})
 		}
 		if !justified {
-			violations.add(Durability, node, seed.End, "seeded again although no fault destroyed data: %s", seed.Reason)
+			violations.add(Durability, node, seed.End, "seeded again although no fault destroyed data that it needed: %s", seed.Reason)
 		}
 		previousSeed = seed.End
 	}
 	return violations
+}
+
+// mayLackCommits reports whether faults within a period can have destroyed commits that node needs: its own or the primary's data,
+// or that of each of its relays, unless that relay was down for unreachableRelayBound. A loss lasts until its node has recovered.
+func (h *History) mayLackCommits(node string, episodes map[string][]episode, within period) bool {
+	hasEpisode := func(node string, keep func(*episode) bool) bool {
+		return overlapsEpisode(episodes, []string{node}, within.start, within.end, keep)
+	}
+	isDirectLoss := func(fault Fault) bool { return fault.LosesData && (fault.Node == node || fault.Node == PrimaryNode) }
+	if hasEpisode(node, func(e *episode) bool { return slices.ContainsFunc(e.faults, isDirectLoss) }) {
+		return true
+	}
+	hasGap := false
+	for _, relay := range h.listUpstreams(node) {
+		if h.mayLackCommits(relay, episodes, within) {
+			hasGap = true
+		} else if !hasEpisode(relay, func(e *episode) bool { return min(e.recovered, within.end)-e.start >= unreachableRelayBound }) {
+			return false
+		}
+	}
+	return hasGap
 }

@@ -8,7 +8,7 @@ import (
 // checkReadErrors checks the reasons for which reads failed:
 //   - P1: no relation, column or function is ever missing, as no committed state lacks one;
 //   - without a fault, a read fails only because the replica is stale, or because of DDL on a relation that it reads.
-func checkReadErrors(history *History, episodes map[string][]episode) []Violation {
+func checkReadErrors(history *History, oracle *oracle, episodes map[string][]episode) []Violation {
 	var violations violationList
 	for _, node := range history.Run.Replicas {
 		damages, faults := listDamagePeriods(history, node), history.listFaultsAffecting(node)
@@ -19,9 +19,9 @@ func checkReadErrors(history *History, episodes map[string][]episode) []Violatio
 				upgradeEnd = episode.recovered
 			}
 		}
-		// Until its first answer, a replica can still be seeding or lack the workload's tables.
-		reads := history.listReads(node)
-		for _, read := range reads[slices.IndexFunc(reads, func(read Read) bool { return read.Failure == nil })+1:] {
+		mayBeInFirstSeed := history.Run.Source == ExternalSource
+		for _, read := range history.listReads(node) {
+			mayBeInFirstSeed = mayBeInFirstSeed && read.Failure != nil
 			if read.Failure == nil || slices.ContainsFunc(damages, func(damage period) bool { return damage.contains(read.End) }) {
 				continue
 			}
@@ -29,11 +29,27 @@ func checkReadErrors(history *History, episodes map[string][]episode) []Violatio
 			// A session learns of the loss of its connection only at its next read.
 			isLostConnection := (code == "" || strings.HasPrefix(code, "57P")) && overlapsAny(faults, 0, read.End)
 			switch {
+			case code == "57P03" && mayBeInFirstSeed:
+			case code == "42883" && read.UsesNewFunction && oracle.positions[read.AfterTransaction] == 0: // The primary has lost that commit.
 			case slices.Contains([]string{"42P01", "42703", "42883"}, code):
 				violations.add(Prefix, node, read.End, "a read found no such object: %s", read.Failure.Message)
 			case code == "72000" || (code == "40001" || code == "55000") && read.HasDDLTables || isLostConnection:
 			case read.Start > upgradeEnd && !overlapsEpisode(episodes, []string{node}, read.Start, read.End, acceptEveryEpisode):
 				violations.add(ReadErrors, node, read.End, "a read failed without a fault or DDL on its tables: %s", read.Failure.Message)
+			}
+		}
+	}
+	return violations
+}
+
+// checkReaderDeadlocks checks that no reader deadlocks with apply without a fault.
+// A read cannot show that: the gateway reports a deadlock as 40001, or repeats the query.
+func checkReaderDeadlocks(history *History, episodes map[string][]episode) []Violation {
+	var violations violationList
+	for _, node := range history.Run.Replicas {
+		for _, sample := range listIncrements(history.listSamples(node), func(sample Sample) int64 { return sample.ReaderDeadlocks }) {
+			if !overlapsEpisode(episodes, []string{node}, sample.Start, sample.End, acceptEveryEpisode) {
+				violations.add(ReadErrors, node, sample.End, "a reader deadlocked with apply without a fault")
 			}
 		}
 	}

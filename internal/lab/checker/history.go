@@ -31,6 +31,9 @@ func (l LSN) String() string { return fmt.Sprintf("%X/%X", uint32(l>>32), uint32
 // PrimaryNode is the node name of the primary in reads and faults.
 const PrimaryNode = "primary"
 
+// ExternalSource is the Run.Source of a deployment that the recording did not start.
+const ExternalSource = "external"
+
 // Run describes the deployment that a history was recorded from.
 type Run struct {
 	FormatVersion int          `json:"format_version"`
@@ -101,6 +104,8 @@ type Read struct {
 	// MinLSN is the demanded slipstream.min_lsn, taken after AfterTransaction was acknowledged.
 	MinLSN           LSN   `json:"min_lsn,omitempty"`
 	AfterTransaction int64 `json:"after_transaction,omitempty"`
+	// UsesNewFunction is set if the read calls a function that AfterTransaction created.
+	UsesNewFunction bool `json:"uses_new_function,omitempty"`
 	// Position and Digests hold whatever was received, also when a later statement failed.
 	Position LSN              `json:"position,omitempty"`
 	Digests  map[Table]Digest `json:"digests,omitempty"`
@@ -138,6 +143,7 @@ type Sample struct {
 	Durable             LSN    `json:"durable,omitempty"`
 	WatchdogResolutions int64  `json:"watchdog_resolutions,omitempty"`
 	SpilledBytes        int64  `json:"spilled_bytes,omitempty"`
+	ReaderDeadlocks     int64  `json:"reader_deadlocks,omitempty"`
 }
 
 // Slot is a relay's replication slot as the primary reports it.
@@ -168,7 +174,7 @@ type Fault struct {
 	End    Time   `json:"end"`
 	// LosesData marks faults that destroy a disk or a slot, after which a replica may seed again.
 	LosesData bool `json:"loses_data,omitempty"`
-	// StallsApply marks faults that the replica must overcome within StallBound, before they are healed.
+	// StallsApply marks faults that the replica must overcome within StallBound of their start.
 	StallsApply bool `json:"stalls_apply,omitempty"`
 	// LosesCommits marks a promotion of a standby that may lack commits. It implies LosesData.
 	LosesCommits bool `json:"loses_commits,omitempty"`

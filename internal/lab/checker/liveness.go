@@ -78,10 +78,14 @@ func describeStates(samples []Sample, start, end Time) string {
 	return strings.Join(states, ", ")
 }
 
-// listWatchdogResolutions returns, for each increment of the counter, the sample that shows it.
-// Its Start is moved back to the previous sample, so that it spans the time of the increment.
 func listWatchdogResolutions(samples []Sample) []Sample {
-	var resolutions []Sample
+	return listIncrements(samples, func(sample Sample) int64 { return sample.WatchdogResolutions })
+}
+
+// listIncrements returns, for each increment of a counter, the sample that shows it.
+// Its Start is moved back to the previous sample, so that it spans the time of the increment.
+func listIncrements(samples []Sample, getCounter func(Sample) int64) []Sample {
+	var increments []Sample
 	var previous Sample
 	for _, sample := range samples {
 		if !sample.Reachable {
@@ -89,10 +93,10 @@ func listWatchdogResolutions(samples []Sample) []Sample {
 		}
 		spanning := sample
 		spanning.Start = previous.Start
-		for range sample.WatchdogResolutions - previous.WatchdogResolutions {
-			resolutions = append(resolutions, spanning)
+		for range getCounter(sample) - getCounter(previous) {
+			increments = append(increments, spanning)
 		}
 		previous = sample
 	}
-	return resolutions
+	return increments
 }

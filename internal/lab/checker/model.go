@@ -36,6 +36,12 @@ const (
 	// ViewConstant and FunctionConstant are views of one row, whose value is part of the view's or of a function's definition.
 	ViewConstant     Table = "view_constant"
 	FunctionConstant Table = "function_constant"
+	// Entry has a composite key, and an index on a part of it.
+	Entry Table = "entry"
+	// Audit is a view of a keyless table whose rows differ only in a json column.
+	Audit Table = "audit"
+	// LabelConstant is a view of one row, whose value is an enum label.
+	LabelConstant Table = "label_constant"
 	// The samples are the rows whose id is a multiple of SampleStep. They are cheap to read at any size.
 	LineSample    = Line + SampleSuffix
 	ArchiveSample = Archive + SampleSuffix
@@ -49,7 +55,9 @@ const (
 var (
 	// Tables lists the tables of every run, and JobTables the further relations of a run with jobs.
 	Tables    = []Table{Account, Booking, Claim, Document, Keyless, Ledger, Batch, Scratch}
-	JobTables = slices.Concat(SmallJobTables, []Table{Line, Archive, Summary, SummarySample})
+	JobTables = slices.Concat(SmallJobTables, []Table{Line, Archive, Summary, SummarySample}, ShapeTables)
+	// ShapeTables are the relations of the jobs whose keys or column types differ from the others'.
+	ShapeTables = []Table{Entry, Audit, LabelConstant}
 	// SmallJobTables covers every relation of the jobs at a low cost, except Summary, which the previous release lacks.
 	SmallJobTables = []Table{LineSample, ArchiveSample, Staging, ViewConstant, FunctionConstant}
 

@@ -11,11 +11,12 @@ const (
 	snapshotBound = 10 * time.Second
 	// confirmBound is the longest that a healthy relay may leave flushed WAL unconfirmed.
 	confirmBound = 15 * time.Second
-	// releaseBound is the longest that a healthy relay may retain WAL. PostgreSQL moves a logical
-	// slot's restart_lsn only at running-transactions records, which it writes every 15 s.
+	// runningRecordInterval is the time between two running-transactions records. A slot's restart_lsn moves only to such a record.
+	runningRecordInterval = 15 * time.Second
+	// releaseBound limits the retained WAL also where getReleaseTime does not: soon after a fault, and between long transactions.
 	releaseBound = 90 * time.Second
 	// restartSlack is how long before its oldest open transaction a slot's restart_lsn can be: two such records.
-	restartSlack = 30 * time.Second
+	restartSlack = 2 * runningRecordInterval
 	// recoveredReleaseBound is the time after a relay's recovery from which releaseBound applies again: one such record, and a margin.
 	recoveredReleaseBound = 20 * time.Second
 )
@@ -75,11 +76,50 @@ func (h *History) listLongTransactions() (periods []period) {
 	return periods
 }
 
+// listTransactionPeriods returns the periods of the transactions that can matter to a slot.
+func (h *History) listTransactionPeriods() []period {
+	periods := h.listLongTransactions()
+	for _, transaction := range h.Transactions {
+		if !transaction.IsJob && transaction.End-transaction.Start > time.Second {
+			periods = append(periods, period{transaction.Start, transaction.End})
+		}
+	}
+	return periods
+}
+
+// getReleaseTime returns the time whose WAL a slot has released by `at`, if it is at most confirmBound behind: it has passed
+// a running-transactions record, and needs the WAL from the record before the oldest transaction that was open then.
+func getReleaseTime(transactions []period, at Time) Time {
+	at -= confirmBound
+	for range 2 {
+		oldestStart := at
+		for _, open := range transactions {
+			if open.contains(at) {
+				oldestStart = min(oldestStart, open.start)
+			}
+		}
+		at = oldestStart - runningRecordInterval
+	}
+	return at
+}
+
+// findDurablePosition returns the position in the first of a relay's samples that began after at, or 0.
+func findDurablePosition(samples []Sample, at Time) LSN {
+	if index := sort.Search(len(samples), func(index int) bool { return samples[index].Start >= at }); index < len(samples) {
+		return samples[index].Durable
+	}
+	return 0
+}
+
 // checkSlots checks the part of P5 on slots: none holds back vacuum of user tables, and each advances
 // whatever happens to replicas, readers and other relays. It counts the judged samples in report.
 func checkSlots(history *History, episodes map[string][]episode, report *Report) []Violation {
 	var violations violationList
 	samples, longTransactions := history.PrimarySamples, history.listLongTransactions()
+	transactions, relaySamples := history.listTransactionPeriods(), map[string][]Sample{}
+	for _, relay := range history.Run.Relays {
+		relaySamples[relay] = history.listSamples(relay)
+	}
 	owners := map[string][]string{}
 	for _, sample := range history.Samples {
 		if sample.Slot != "" && !slices.Contains(owners[sample.Slot], sample.Node) {
@@ -103,6 +143,7 @@ func checkSlots(history *History, episodes map[string][]episode, report *Report)
 				retainedAge = max(retainedAge, sample.Time-open.start+restartSlack)
 			}
 		}
+		releaseTime := getReleaseTime(transactions, sample.Time)
 		for _, slot := range sample.Slots {
 			relays := owners[slot.Name]
 			if relays == nil {
@@ -115,11 +156,18 @@ func checkSlots(history *History, episodes map[string][]episode, report *Report)
 			if slot.HoldsXmin {
 				violations.add(PrimarySafety, PrimaryNode, sample.Time, "slot %s holds an xmin", slot.Name)
 			}
+			if slot.Confirmed == 0 && len(relays) == 1 { // A physical slot has no confirmed position.
+				slot.Confirmed = findDurablePosition(relaySamples[relays[0]], sample.Time)
+			}
 			if earlier, isFound := findSampleBefore(sample, confirmBound); isFound && slot.Confirmed != 0 && isHealthySince(earlier.Time) && slot.Confirmed < earlier.Flushed {
 				violations.addDelay(PrimarySafety, PrimaryNode, sample.Time, "slot %s has confirmed %s, but %s was flushed %s earlier",
 					slot.Name, slot.Confirmed, earlier.Flushed, sample.Time-earlier.Time)
 			}
-			earlier, isFound := findSampleBefore(sample, retainedAge)
+			age := retainedAge
+			if isHealthySince(releaseTime) {
+				age = min(age, sample.Time-releaseTime)
+			}
+			earlier, isFound := findSampleBefore(sample, age)
 			if !isFound || slot.Restart == 0 || !isHealthySince(sample.Time-recoveredReleaseBound) {
 				continue
 			}

@@ -6,9 +6,10 @@ import (
 	"time"
 )
 
+const lostID = 1000
+
 // buildFailoverHistory adds a transaction that commits after that of second 10, and that a failover loses.
 func buildFailoverHistory(t *testing.T) *History {
-	const lostID = 1000
 	h := buildHistory(t)
 	h.Transactions = append(h.Transactions, Transaction{
 		ID: lostID, Start: seconds(10.2), End: seconds(10.3), Outcome: Committed, Operations: []Operation{{Kind: Insert, Table: Claim, RowCount: 1}},
@@ -40,6 +41,7 @@ func TestCheckFailover(t *testing.T) {
 			read := h.serveLostState(11, 0)
 			read.MinLSN, read.AfterTransaction = positionAt(11), 11
 		}},
+		{"function of a lost commit is missing", accepted, func(_ *testing.T, h *History) { h.missNewFunction(15, lostID) }},
 		{"new commits on top of a lost one", Prefix, func(_ *testing.T, h *History) { h.readAt(15).Digests[Claim] = Digest{RowCount: 1} }},
 		{"lost durable position and a seed", accepted, func(_ *testing.T, h *History) {
 			h.replicaSampleAt(10).Durable, h.replicaSampleAt(11).Seeding = positionAt(20), true
