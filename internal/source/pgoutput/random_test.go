@@ -85,6 +85,9 @@ func TestRandomSavepointsAgainstDDL(t *testing.T) {
 			for _, session := range w.sessions {
 				w.endTransaction(session, true)
 			}
+			for _, index := range w.random.Perm(len(dependentWrites)) {
+				w.runDependentRound(dependentWrites[index])
+			}
 			w.catchUp()
 			w.assertChangesMatch()
 			t.Logf("%d row changes, %d connections", len(w.expected), w.recorder.CountRecords(change.KindReset))
@@ -110,6 +113,54 @@ func (w *randomWorkload) runRound() {
 			w.tryStatement(w.conn, w.drawDDL())
 		}
 	}
+}
+
+// dependentWrite is a write whose decoding depends on DDL of another object than its table, or on the writer's own DDL.
+type dependentWrite struct {
+	setUp, ddl, ownDDL, table string
+	// isSpilled makes a new connection spill the savepoint, so that the server sends no Stream Abort.
+	isSpilled bool
+}
+
+// dependentWrites are too rare among independent draws, so each has a round of its own.
+var dependentWrites = []dependentWrite{
+	{ddl: "DO $$ BEGIN EXECUTE format('ALTER TYPE state RENAME VALUE %L TO %L', enum_first(NULL::state), 'last'); END $$", table: "t2"},
+	{ddl: "ALTER TYPE pair ADD ATTRIBUTE last int", table: "t3"},
+	{setUp: "ALTER TABLE t4 REPLICA IDENTITY NOTHING", ddl: "ALTER TABLE t4 REPLICA IDENTITY FULL", table: "t4"},
+	{setUp: "CREATE TABLE part (id int PRIMARY KEY)", ddl: "ALTER TABLE part ADD last int", ownDDL: "ALTER TABLE t1 ADD part part DEFAULT '(1,2)'", table: "t1"},
+	{ddl: "CLUSTER t2 USING t2_pkey", ownDDL: "ALTER TABLE t2 ADD last int DEFAULT 7", table: "t2"},
+	{ddl: "CLUSTER t0 USING t0_pkey", ownDDL: "ALTER TABLE t0 ADD last int DEFAULT 7", table: "t0", isSpilled: true},
+}
+
+func (w *randomWorkload) runDependentRound(write dependentWrite) {
+	s := w.sessions[w.random.IntN(len(w.sessions))]
+	w.exec("RESET lock_timeout;" + write.setUp)
+	resume := w.suspendWALSender()
+	if write.isSpilled {
+		resume()
+		resume = w.start
+	}
+	defer resume()
+	pgtest.Exec(w.T, s.conn, "RESET lock_timeout; BEGIN")
+	w.writeRows(s, "bulk", bulkInsertSQL)
+	w.addSavepoint(s)
+	if write.isSpilled {
+		for range 8 { // The server reads 4,096 spilled changes at a time.
+			w.writeRows(s, "bulk", bulkInsertSQL)
+		}
+		w.writeRows(s, "uncached", insertSQL)
+		w.catchUp()
+		w.stop()
+		w.exec(write.ddl)
+	} else {
+		w.writeRows(s, "uncached", insertSQL)
+		w.exec(write.ddl)
+		w.writeRows(s, "bulk", bulkInsertSQL)
+	}
+	w.rollBackTo(s, 0)
+	pgtest.Exec(w.T, s.conn, write.ownDDL)
+	w.writeRows(s, write.table, insertSQL)
+	w.endTransaction(s, true)
 }
 
 // suspendWALSender waits until a streaming walsender has caught up, and stops it until resume is called.
