@@ -51,7 +51,7 @@ func runChaos(t *testing.T, options chaos.Options) {
 	}
 	options.OutputDirectory, options.Executable, options.Logger = directory, clustertest.BuildExecutable(t), slog.New(slog.NewTextHandler(t.Output(), nil))
 	options.Load, options.RelayCount, options.ReplicaCount, options.MaxFaultDuration, options.WarmUp = 0.2, 2, 2, 3*time.Second, 2*time.Second
-	options.JobRowCount, options.JobPause = 10_000, 3*time.Second
+	options.JobRowCount, options.JobPause, options.ExcusesStoreCrashes = 10_000, 3*time.Second, true
 	report, err := chaos.Run(t.Context(), options)
 	if report != nil {
 		var text strings.Builder

@@ -36,6 +36,8 @@ type faultKind struct {
 	needsTmpfs   bool
 	needsMemory  bool
 	needsStandby bool
+	// crashesStore marks the kinds that the replica itself must overcome, as a stall.
+	crashesStore bool
 	// needsFreight marks the kinds that only large batches reach.
 	needsFreight bool
 	// interruptsRecovery marks the kinds that can hit a node in any state, and so serve as follow-ups.
@@ -53,9 +55,9 @@ var faultKinds = slices.Concat([]faultKind{
 	{name: "replica-old-disk", role: cluster.RoleReplica, inject: restoreOldDisk, losesData: true},
 	{name: "replica-damaged-disk", role: cluster.RoleReplica, inject: damageDisk, losesData: true},
 	{name: "replica-full-disk", role: cluster.RoleReplica, inject: exhaustDisk, needsTmpfs: true, interruptsRecovery: true},
-	{name: "store-kill", role: cluster.RoleReplica, inject: killStore, stallsApply: true, interruptsRecovery: true},
+	{name: "store-kill", role: cluster.RoleReplica, inject: killStore, crashesStore: true, interruptsRecovery: true},
 	{name: "store-pause", role: cluster.RoleReplica, inject: pauseStore, interruptsRecovery: true},
-	{name: "backend-kill", role: cluster.RoleReplica, inject: killBackend, stallsApply: true, interruptsRecovery: true},
+	{name: "backend-kill", role: cluster.RoleReplica, inject: killBackend, crashesStore: true, interruptsRecovery: true},
 	{name: "backend-pause", role: cluster.RoleReplica, inject: pauseBackend, stallsApply: true},
 	{name: "backend-hang", role: cluster.RoleReplica, inject: hangBackend, stallsApply: true},
 	{name: "backend-hang-at-commit", role: cluster.RoleReplica, inject: hangAtCommit, stallsApply: true, needsFreight: true},

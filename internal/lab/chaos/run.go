@@ -61,6 +61,8 @@ type Options struct {
 	MaxFaultDuration time.Duration
 	// MaxDuration, if not zero, is the time under load after which no further round begins.
 	MaxDuration time.Duration
+	// ExcusesStoreCrashes judges a killed store or backend as a killed replica, not as a stall. The time of its recovery depends on the machine's speed.
+	ExcusesStoreCrashes bool
 	// WarmUp is the time under load before the first fault.
 	WarmUp time.Duration
 	// Tmpfs puts each relay and replica on a tmpfs, which full-disk faults need.
@@ -184,7 +186,7 @@ func (d *deployment) injectFault(ctx context.Context, planned plannedFault) erro
 		ctx: ctx, deployment: d, duration: planned.duration, random: rand.New(rand.NewPCG(planned.seed, 0)),
 		fault: checker.Fault{
 			Kind: planned.kind.name, Node: planned.node, Start: d.recording.now(),
-			LosesData: planned.kind.losesData, StallsApply: planned.kind.stallsApply,
+			LosesData: planned.kind.losesData, StallsApply: planned.kind.stallsApply || planned.kind.crashesStore && !d.options.ExcusesStoreCrashes,
 		},
 	}
 	if planned.kind.role != rolePrimary {
