@@ -8,8 +8,8 @@ replaced that of a requested copy, after which the load cancelled the copy.
 
 **Fix.** The store records the transaction that last changed each row type, in a field that peers pass on. Whichever of two overlapping transactions arrives second has the affected
 tables copied. That needs nothing new from the primary, so it works with older relays. The reason of such a copy now stays, and no load completes a table that contains a row type which was ever altered:
-a load's rows can precede the change although all its descriptions follow it. A default with a value of the old type is left out. A view with one is refused until the primary has described it again, which the replica requests.
-Any other definition with one makes replicas seed, as for enums.
+a load's rows can precede the change although all its descriptions follow it. A default with a value of the old type is left out. A view, policy or function with one is refused until the primary has described it again, which the replica requests.
+Any other definition with one, such as an index or a partition bound, makes replicas seed, as for enums: the primary cannot repeat its description.
 
 **Tests.** `TestTypeChangesCopyOnlyAffectedTables`, and `composite_during_load` and `composite_during_reload` of `TestRowsDoNotPassTypeChanges`.
 

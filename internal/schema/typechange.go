@@ -133,8 +133,8 @@ func (r *reconciler) checkOverlappedRowTypeChange(ctx context.Context, relation 
 		case !isInBound && !r.hasConstant(o, users, "'", ")"):
 		case o.Class == classColumn && o.Generated == "":
 			o.Default, o.fields["default"] = "", []byte("null") // A default is only for display.
-		case o.Class == classRelation && o.Kind == kindView:
-			if err := r.requestViewDescription(ctx, o); err != nil {
+		case o.Class == classRelation && o.Kind == kindView, o.Class == classPolicy, o.Class == classFunction && o.Kind != "a" && !o.Member:
+			if err := r.requestDescription(ctx, o); err != nil {
 				return err
 			}
 		default:
@@ -150,15 +150,26 @@ func (r *reconciler) checkOverlappedRowTypeChange(ctx context.Context, relation 
 	return nil
 }
 
-// requestViewDescription refuses a view whose query the payload has brought, until RequestUncheckedDefinitions has had it described again.
-func (r *reconciler) requestViewDescription(ctx context.Context, view *object) error {
-	name, err := r.getQualifiedName(ctx, view)
-	if err != nil || view.received["query"] == nil {
+// requestDescription refuses a view, policy or function whose text the payload has brought, until RequestUncheckedDefinitions has had it described again.
+func (r *reconciler) requestDescription(ctx context.Context, o *object) error {
+	if !slices.ContainsFunc([]string{"query", "using", "check", "create"}, func(field string) bool { return o.received[field] != nil }) {
+		return nil
+	}
+	o.fields["isChecked"] = []byte("false")
+	o.setFailure("a type in its definition was altered concurrently, and the replica is waiting for its present text")
+	switch {
+	case o.Class == classPolicy:
+		return r.createPlaceholderPolicy(ctx, o)
+	case o.Class == classFunction && o.storeOID == 0:
+		return nil
+	case o.Class == classFunction:
+		return r.replaceFunctionByPlaceholder(ctx, o)
+	}
+	name, err := r.getQualifiedName(ctx, o)
+	if err != nil {
 		return err
 	}
-	view.fields["isChecked"] = []byte("false")
-	view.setFailure("a type in its query was altered concurrently, and the replica is waiting for its present text")
-	return r.replaceViewByPlaceholder(ctx, view, name)
+	return r.replaceViewByPlaceholder(ctx, o, name)
 }
 
 // canAddTypeUser reports whether o's change can give its parent replicated values of a type that it lacked.

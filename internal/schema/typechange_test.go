@@ -107,9 +107,16 @@ func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
 	}
 	p.run("SELECT slipstream.repeat_descriptions(ARRAY['in_view.v'::regclass], NULL, NULL)")
 	p.checkSameResult("SELECT v::text FROM in_view.v")
-	if err := p.runTypeChange(typeChangeCase{name: "in_policy", first: "CREATE POLICY own ON t USING (to_json('(1,2)'::price) IS NULL)", second: replaceAttribute}); !errors.Is(err, ErrReseed) {
-		t.Errorf("a policy with a value of the earlier type gave the error %v, expected ErrReseed", err)
+	p.must(p.runTypeChange(typeChangeCase{name: "in_policy", second: replaceAttribute,
+		first: "CREATE POLICY own ON t USING (to_json('(1,2)'::price) IS NULL); CREATE FUNCTION f(p price DEFAULT '(3,4)') RETURNS json RETURN to_json(ARRAY[p, '(1,2)'])"}))
+	const policySQL = "SELECT qual FROM pg_policies WHERE policyname = 'own'"
+	if condition := p.queryLines(p.store, policySQL)[0]; !strings.Contains(condition, "altered concurrently") {
+		t.Errorf("the policy has the condition %s, expected a refusal", condition)
 	}
+	p.checkRefused("SELECT in_policy.f()", "altered concurrently")
+	p.run("SELECT slipstream.repeat_descriptions(NULL, ARRAY['in_policy.f'::regproc], ARRAY(SELECT oid FROM pg_policy))")
+	p.checkSameResult(policySQL)
+	p.checkSameResult("SELECT in_policy.f()::text")
 	for name, key := range map[string]string{"in_key_column": "state", "in_key_expression": "coalesce(state, fallback)"} {
 		p.seed(p.primary)
 		if err := p.runTypeChange(typeChangeCase{
