@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/sqltext"
 )
 
 func findColumnFailure(columns []*object) string {
@@ -385,8 +387,9 @@ func (a *columnAlteration) changeType(ctx context.Context, column *object) error
 
 // changeExpression follows SET EXPRESSION, which exists from version 17.
 func (a *columnAlteration) changeExpression(ctx context.Context, column *object) error {
+	isGenerated := a.existing[column.Name].IsGenerated
 	if column.previous == nil || column.Generated == "" || column.DefaultOID == column.previous.DefaultOID ||
-		!a.existing[column.Name].IsGenerated || a.getMajorVersion() < 17 {
+		!isGenerated && !strings.HasPrefix(column.failure, "its generation expression") || a.getMajorVersion() < 17 {
 		return nil
 	}
 	if column.Generated == "s" && column.Default == column.previous.Default && !column.hasSameType(&column.previous.columnDefinition) &&
@@ -397,6 +400,12 @@ func (a *columnAlteration) changeExpression(ctx context.Context, column *object)
 	generation, err := a.formatGeneration(ctx, a.relation, column, a.formatFromClause(), true)
 	if generation == "" {
 		return err
+	}
+	if !isGenerated { // The store has refused the previous expression. SET EXPRESSION needs one to replace.
+		if err := a.exec(ctx, "ALTER TABLE ONLY %[1]s ALTER COLUMN %[2]s SET DEFAULT (NULL::%[1]s).%[2]s; UPDATE pg_attribute SET attgenerated = %[3]s WHERE attrelid = %d AND attname = %s",
+			a.name, quoteIdentifier(column.Name), sqltext.QuoteLiteral(column.Generated), a.relation.storeOID, sqltext.QuoteLiteral(column.Name)); err != nil {
+			return err
+		}
 	}
 	return a.execDeparsed(ctx, "ALTER TABLE ONLY %s ALTER COLUMN %s SET EXPRESSION AS (%s)", a.name, quoteIdentifier(column.Name), column.Default)
 }
@@ -413,6 +422,14 @@ func (r *reconciler) dropColumn(ctx context.Context, relation, column *object) e
 	}
 	if _, exists := a.existing[column.Name]; !exists {
 		return nil
+	}
+	// The same command can have dropped an expression that read the column, whose own column must survive the cascade.
+	siblings, err := r.listChildren(ctx, relation.OID, classColumn)
+	for index := 0; index < len(siblings) && err == nil; index++ {
+		err = a.dropExpression(ctx, siblings[index])
+	}
+	if err != nil {
+		return err
 	}
 	if relation.Kind == kindTable { // Each inheritance child that loses the column has its own entry.
 		a.prefix = "ALTER TABLE ONLY " + a.name
