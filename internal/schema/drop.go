@@ -22,6 +22,11 @@ func (r *reconciler) dropObjects(ctx context.Context) error {
 				return err
 			}
 		}
+		if o.Class == classRelation && o.isTable() || o.Class == classLink {
+			if err := r.invalidateDefaultPartitions(ctx, o); err != nil {
+				return err
+			}
+		}
 		if o.Class == classColumn {
 			table, err := r.findCreated(ctx, classRelation, o.parent)
 			if table != nil {
@@ -45,6 +50,15 @@ func (r *reconciler) dropObjects(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// invalidateDefaultPartitions precedes the drop of a partition or of its link. PostgreSQL then invalidates the cached
+// constraint of the default partition, but not those of its descendants, which would reject the rows that they now receive.
+func (s session) invalidateDefaultPartitions(ctx context.Context, dropped *object) error {
+	_, err := s.conn.Exec(ctx, `UPDATE pg_class SET relispartition = true WHERE oid = ANY (ARRAY(SELECT relid FROM pg_partition_tree((
+		SELECT c.oid FROM pg_partitioned_table JOIN pg_class c ON c.oid = partdefid AND relkind = 'p' WHERE partrelid = (SELECT inhparent FROM pg_inherits
+			WHERE inhrelid = (SELECT store_oid FROM slipstream.object WHERE class = 'relation' AND oid = $1 AND sub = 0) AND inhseqno = 1))) WHERE level > 0))`, dropped.OID)
+	return err
 }
 
 func (r *reconciler) dropObject(ctx context.Context, o *object) error {

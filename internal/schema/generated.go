@@ -16,19 +16,23 @@ import (
 // storedExpressionsSQL has a row for each stored generated column of the store.
 const storedExpressionsSQL = "pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum AND attgenerated = 's'"
 
+// generationDependencySQL names what keeps the store from computing such a column, or is NULL. A column of time zones is taken to have their full names.
+const generationDependencySQL = `coalesce('the setting ' || slipstream.find_setting_dependency(adbin::text) || ' of the session that writes it',
+	slipstream.find_input_dependency(adbin::text, false))`
+
 // findGenerationRefusal returns why the store cannot compute one of the table's generated columns, or "".
 func (r *reconciler) findGenerationRefusal(ctx context.Context, table *object, columns []*object) (string, error) {
 	if !slices.ContainsFunc(columns, func(column *object) bool { return column.Generated == "s" }) {
 		return "", nil
 	}
 	return queryValue[string](ctx, r.conn, `
-		SELECT coalesce(min(format('its generated column %I depends on the setting %s of the session that writes it', attname, setting)), '')
-		FROM `+storedExpressionsSQL+`, slipstream.find_setting_dependency(adbin::text) setting WHERE adrelid = $1 AND setting IS NOT NULL`, table.storeOID)
+		SELECT coalesce(min(format('its generated column %I depends on %s', attname, dependency)), '')
+		FROM `+storedExpressionsSQL+", "+generationDependencySQL+" dependency WHERE adrelid = $1 AND dependency IS NOT NULL", table.storeOID)
 }
 
-// touchSettingDependentTables finds the tables that release d656498 has not refused, and findGenerationRefusal does.
+// touchSettingDependentTables finds the tables that findGenerationRefusal refuses, which an earlier release or other settings may have allowed.
 func (r *reconciler) touchSettingDependentTables(ctx context.Context) error {
-	ids, err := r.listTablesByExpression(ctx, "slipstream.find_setting_dependency(adbin::text) IS NOT NULL")
+	ids, err := r.listTablesByExpression(ctx, generationDependencySQL+" IS NOT NULL")
 	for _, id := range ids {
 		r.touchTable(id)
 	}

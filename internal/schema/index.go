@@ -163,6 +163,7 @@ func (r *reconciler) createIndex(ctx context.Context, table *object, tableName s
 	if isKey && r.payload.XID != 0 {
 		statement, r.touchTable(table.OID).isAltered = FormatLookupIndexCreation(statement, table.storeOID), true
 	}
+	var hasBuildFailed bool
 	failure, err := choose(isPlanned, r.attemptAndRollBack, r.attempt)(ctx, func() error {
 		return r.runWithResolution(ctx, index.Bindings, func() error {
 			if err := r.checkResolvedExpressions(ctx, r.resolution, index.Expressions, tableName, pureFunctions); err != nil {
@@ -170,6 +171,7 @@ func (r *reconciler) createIndex(ctx context.Context, table *object, tableName s
 			}
 			statement = r.resolution.formatStatement(statement)
 			if err := r.exec(ctx, "%s", statement); err != nil || index.Bindings == nil {
+				hasBuildFailed = err != nil
 				return err
 			}
 			existing, err := r.loadIndexes(ctx, table.storeOID)
@@ -179,6 +181,12 @@ func (r *reconciler) createIndex(ctx context.Context, table *object, tableName s
 			return r.checkBindings(ctx, index, "pg_class", existing[index.Name].OID, 0)
 		})
 	})
+	if hasBuildFailed && err == nil && !isKey && !isPlanned {
+		// This build also evaluates the deleted rows that a snapshot retains. That of RunMaintenance does not.
+		if hasRows, err := queryValue[bool](ctx, r.conn, "SELECT pg_relation_size($1::oid) > 0", table.storeOID); err != nil || hasRows {
+			return err
+		}
+	}
 	if index.setFailure(failure); isPlanned && failure == "" {
 		id := change.TableID(table.OID)
 		r.indexStatements[id] = append(r.indexStatements[id], statement)

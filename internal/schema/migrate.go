@@ -39,7 +39,7 @@ var storeFunctionScripts = []string{
 	"extension_members",
 	"store_extension",
 	"store_generated", "store_box",
-	"store_index_build", "store_index_functions", "store_outdated",
+	"store_index_build", "store_index_functions", "store_outdated", "store_input_settings",
 	"store_shadow", "store_large_tables",
 }
 

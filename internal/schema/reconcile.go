@@ -143,7 +143,7 @@ func (r *reconciler) touchTable(oid uint32) *tableChange {
 
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
-		r.checkStoreVersion, r.checkDatabaseName, r.dropDisplacedObjects, r.recordIndexedFunctions, r.reconcileRoles,
+		r.checkStoreVersion, r.checkDatabaseName, r.dropDisplacedObjects, r.followInputSettings, r.recordIndexedFunctions, r.reconcileRoles,
 		r.removeForeignKeys, r.updateExtensions, r.dropObjects, r.retryFailedLinks, r.checkRewrittenTables, r.reconcileObjects,
 		r.dropOutdatedIndexes, r.followRowTypeChanges, r.discardIndexesOfEarlierRelease,
 		r.reconcileGrants, r.reconcileDomainNullability, r.checkScriptRelations,

@@ -40,6 +40,10 @@ var ineligibleTables = map[string]struct{ sql, reason string }{
 		CREATE TABLE p PARTITION OF t (PRIMARY KEY (a)) DEFAULT`, "user-defined code"},
 	"enum_hash": {`CREATE TYPE e AS ENUM ('x'); CREATE TABLE t (a int, k e) PARTITION BY HASH (k);
 		CREATE TABLE p PARTITION OF t (PRIMARY KEY (a)) FOR VALUES WITH (MODULUS 1, REMAINDER 0)`, "hash-partitioned by an enum"},
+	"nested_enum_hash": {`CREATE TYPE e AS ENUM ('x'); CREATE TYPE c AS (labels e[]); CREATE TABLE t (a int, k c) PARTITION BY HASH (k);
+		CREATE TABLE p PARTITION OF t (PRIMARY KEY (a)) FOR VALUES WITH (MODULUS 1, REMAINDER 0)`, "hash-partitioned by an enum"},
+	"enum_expression_hash": {`CREATE TYPE e AS ENUM ('x'); CREATE TABLE t (a int, k e) PARTITION BY HASH ((ARRAY[k]));
+		CREATE TABLE p PARTITION OF t (PRIMARY KEY (a)) FOR VALUES WITH (MODULUS 1, REMAINDER 0)`, "hash-partitioned by an enum"},
 	"operator_class": {`CREATE TYPE c AS (n int); CREATE TABLE t (a int PRIMARY KEY, b c[]); CREATE FUNCTION compare(c, c) RETURNS int RETURN 0;
 		CREATE OPERATOR CLASS c_ops DEFAULT FOR TYPE c USING btree AS FUNCTION 1 compare(c, c)`, "user-defined operator class"},
 	"ambiguous_key": {`CREATE TYPE e AS ENUM ('x'); CREATE TABLE t (a int, k e DEFAULT 'x', PRIMARY KEY (a, k)); CREATE CAST (e AS text) WITH INOUT AS IMPLICIT`,

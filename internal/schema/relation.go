@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -15,6 +16,16 @@ func (o *object) isTable() bool {
 func (o *object) isLeaf() bool {
 	return o.Kind == kindTable || o.Kind == kindMaterializedView || o.Kind == kindForeignTable
 }
+
+const errHashedEnum = unsupportedError("it is hash-partitioned by an enum, whose hash values differ between servers")
+
+// hashesNestedEnumSQL tests whether the hash partition key of table $1 can have an array, a row or a range that contains an enum.
+const hashesNestedEnumSQL = `
+SELECT EXISTS (SELECT FROM pg_partitioned_table, unnest(partattrs::int2[], partclass::oid[]) part(number, class_oid), slipstream.expand_types(ARRAY(
+		SELECT atttypid FROM pg_attribute WHERE attrelid = partrelid AND attnum = number
+		UNION SELECT unnest(slipstream.list_tree_types(partexprs::text)) WHERE number = 0)) contained
+	WHERE partrelid = $1 AND partstrat = 'h' AND contained.typtype = 'e'
+		AND (SELECT typtype FROM pg_opclass c JOIN pg_type t ON t.oid = opcintype WHERE c.oid = class_oid) = 'p')`
 
 // createRelation creates the relation. With isFinal, a column that the store cannot represent
 // gets a placeholder.
@@ -42,7 +53,7 @@ func (r *reconciler) createRelation(ctx context.Context, o *object, isFinal bool
 		return r.exec(ctx, "CREATE TYPE %s AS (%s)", name, strings.Join(clauses, ", "))
 	case kindPartitioned:
 		if o.HashesOIDs {
-			return unsupportedError("it is hash-partitioned by an enum, whose hash values differ between servers")
+			return errHashedEnum
 		}
 		if err := r.checkExpressions(ctx, o.Expressions, sampleRow); err != nil {
 			return prefixFailure("its partition key: ", err)
@@ -105,6 +116,9 @@ func (r *reconciler) checkPartitionKey(ctx context.Context, table *object) error
 	// A placeholder is an ordinary table.
 	if hasKey, err := queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = $1)", table.storeOID); !hasKey {
 		return err
+	}
+	if hashesEnum, err := queryValue[bool](ctx, r.conn, hashesNestedEnumSQL, table.storeOID); err != nil || hashesEnum {
+		return cmp.Or[error](err, errHashedEnum)
 	}
 	return prefixFailure("its partition key: ", r.checkObjectBindings(ctx, table))
 }

@@ -15,11 +15,15 @@ var pointContainers = []string{
 	"%s", "ST_SetSRID(ST_Force4D(%s), 4326)", "%s::geography", "%s::position_domain", "ARRAY[%s]", "ROW(1, ARRAY[%s::position_domain])::route", "ST_Collect(ST_MakePoint(1, 1), %s)",
 }
 
-// TestPostGISPointsAreExactOrRefused checks nothing unless the PostgreSQL installation has PostGIS.
+// hasPostGIS reports whether the PostgreSQL installation has it. The tests of this file check nothing otherwise.
+func hasPostGIS(t *testing.T) bool {
+	return pgtest.QueryValue[bool](t, pgtest.Start(t, nil).Open(t), "SELECT EXISTS (SELECT FROM pg_available_extensions WHERE name = 'postgis')")
+}
+
 func TestPostGISPointsAreExactOrRefused(t *testing.T) {
 	t.Parallel()
 	const nanPoint, emptyPoint, reason = "ST_MakePoint('NaN', 'NaN')", "'POINT EMPTY'::geometry", "with NaN coordinates"
-	if !pgtest.QueryValue[bool](t, pgtest.Start(t, nil).Open(t), "SELECT EXISTS (SELECT FROM pg_available_extensions WHERE name = 'postgis')") {
+	if !hasPostGIS(t) {
 		return
 	}
 	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", AllowsRepairs: true, Fixture: `
@@ -82,4 +86,24 @@ func TestPostGISPointsAreExactOrRefused(t *testing.T) {
 	for _, relation := range []string{"compressed", "nan_constant", "sensor"} {
 		checkPointRefused(relation)
 	}
+}
+
+func TestPostGISKnownIssueOfRedefinedReferenceSystem(t *testing.T) {
+	t.Parallel()
+	if !hasPostGIS(t) {
+		return
+	}
+	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: `
+		CREATE EXTENSION postgis; INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (900001, '+proj=utm +zone=31 +datum=WGS84');
+		CREATE TABLE depot (id int PRIMARY KEY, location geometry); INSERT INTO depot VALUES (1, 'SRID=4326;POINT(9 0)');
+		CREATE INDEX ON depot USING gist (ST_Transform(location, 900001))`})
+	pgtest.Exec(t, c.ConnectPrimary(t), "UPDATE spatial_ref_sys SET proj4text = '+proj=utm +zone=32 +datum=WGS84' WHERE srid = 900001; REINDEX TABLE depot")
+	c.WaitUntilCaughtUp(t)
+	reader := connectReplica(t, c)
+	pgtest.Exec(t, reader, "SET enable_seqscan = off")
+	var err error
+	if count := pgtest.QueryValue[int](t, reader, "SELECT count(*) FROM depot WHERE ST_Transform(location, 900001) && ST_MakeEnvelope(499000, -10, 501000, 10, 900001)"); count != 1 {
+		err = fmt.Errorf("the index finds %d rows, expected 1", count)
+	}
+	testsupport.ExpectKnownIssue(t, "A redefined spatial reference system", "finds 0 rows", err)
 }

@@ -136,12 +136,14 @@ DECLARE
     function_name text;
     redefined_name text;
     callees oid[];
+    dependency text;
 BEGIN
     BEGIN
         EXECUTE format('SET LOCAL search_path = %s; CREATE VIEW %s AS SELECT ROW(%s) IS NULL FROM %s; SET LOCAL search_path = pg_catalog, pg_temp',
             search_path, probe, expressions, from_clause);
         function_name := (SELECT CASE WHEN allows_pure_functions THEN slipstream.find_impure_function(tableoid, oid)
             ELSE slipstream.find_user_function(tableoid, oid) END FROM pg_rewrite WHERE ev_class = probe::regclass);
+        dependency := (SELECT slipstream.find_input_dependency(ev_action::text) FROM pg_rewrite WHERE ev_class = probe::regclass AND allows_pure_functions);
         -- pg_depend omits built-in functions. One that the primary has redefined has this list of privileges.
         callees := ARRAY(SELECT DISTINCT m[1]::oid FROM pg_rewrite, regexp_matches(ev_action::text, ':(?:op)?funcid (\d+)', 'g') m WHERE ev_class = probe::regclass ORDER BY 1);
         redefined_name := (SELECT oid::regprocedure::text FROM pg_proc WHERE oid = ANY (callees) AND proacl = ARRAY[makeaclitem(proowner, proowner, 'EXECUTE', true)] LIMIT 1);
@@ -151,8 +153,14 @@ BEGIN
             RAISE feature_not_supported USING MESSAGE = format('it calls %s, and apply runs no user-defined code', function_name);
         ELSIF redefined_name IS NOT NULL THEN
             RAISE feature_not_supported USING MESSAGE = format('it calls %s, which the primary has redefined', redefined_name);
+        ELSIF dependency IS NOT NULL THEN
+            RAISE feature_not_supported USING MESSAGE = 'it depends on ' || dependency;
         END IF;
     END;
+    -- A session's cached plan of a function keeps the names and constants that it has resolved, whatever has changed since.
+    IF allows_pure_functions AND EXISTS (SELECT FROM pg_proc WHERE oid = ANY (callees) AND oid >= 16384 AND probin IS NULL) THEN
+        PERFORM slipstream.invalidate_plans((4294967295 - pg_backend_pid())::oid);
+    END IF;
     PERFORM slipstream.bind_function_body(callee) FROM unnest(callees) callee WHERE callee >= 16384;
 END $$;
 

@@ -93,6 +93,9 @@ BEGIN
             OR p.prosqlbody IS NULL AND NOT slipstream.is_parsed_alike(p, search_path, tree) OR slipstream.has_implicit_code(p, tree, types) THEN
         RETURN NULL;
     END IF;
+    IF p.prosqlbody IS NULL AND NOT slipstream.is_parsed_alike_in_sessions(p, search_path, tree) OR slipstream.find_input_dependency(tree) IS NOT NULL THEN
+        RETURN NULL;
+    END IF;
     has_only_plain_types := types <@ ARRAY(SELECT unnest(ARRAY[oid, typarray]) FROM pg_type WHERE oid = ANY (
         '{text,varchar,bpchar,name,unknown,int2,int4,int8,numeric,bool,uuid,json,jsonb,inet,tsvector,regconfig,regdictionary}'::regtype[]::oid[]));
     IF NOT has_only_plain_types AND tree ~ '\{COERCEVIAIO ' THEN

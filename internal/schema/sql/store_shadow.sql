@@ -1,13 +1,18 @@
 -- Moves the rows of a shadow table into the table that it stands for. See shadow_install.go.
 
--- The types of a table's columns, at any depth.
-CREATE OR REPLACE FUNCTION slipstream.list_contained_types(table_oid oid) RETURNS TABLE (oid oid, typtype "char") LANGUAGE sql STABLE AS $$
+-- The types and those that they contain, at any depth.
+CREATE OR REPLACE FUNCTION slipstream.expand_types(types oid[]) RETURNS TABLE (oid oid, typtype "char") LANGUAGE sql STABLE AS $$
     WITH RECURSIVE contained(oid) AS (
-        SELECT atttypid FROM pg_attribute WHERE attrelid = table_oid
+        SELECT unnest(types)
         UNION SELECT unnest(ARRAY[typelem, typbasetype] || ARRAY(SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid))
             || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid))
         FROM contained c, LATERAL (SELECT * FROM pg_type WHERE oid = c.oid OFFSET 0) t)
     SELECT oid, typtype FROM pg_type WHERE oid = ANY (ARRAY(TABLE contained))
+$$;
+
+-- expand_types of a table's columns.
+CREATE OR REPLACE FUNCTION slipstream.list_contained_types(table_oid oid) RETURNS TABLE (oid oid, typtype "char") LANGUAGE sql STABLE AS $$
+    SELECT * FROM slipstream.expand_types(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = table_oid))
 $$;
 
 -- Whether a tuple of the shadow table is the same row in the other one. The primary has computed the generated values of a load.

@@ -1,0 +1,95 @@
+-- Finds the expressions that mean something else under one of the primary's settings than in apply's sessions (inputsetting.go).
+
+-- The time zone abbreviations that have another offset under one of those settings. From version 18, TimeZone defines some.
+CREATE OR REPLACE FUNCTION slipstream.list_ambiguous_zones() RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+    setting slipstream.input_setting;
+    own_offsets jsonb := (SELECT jsonb_object_agg(abbrev, extract(epoch FROM utc_offset)) FROM pg_timezone_abbrevs);
+    zones text[] := '{}';
+BEGIN
+    FOR setting IN SELECT * FROM slipstream.input_setting WHERE name IN ('timezone', 'timezone_abbreviations') LOOP
+        BEGIN
+            PERFORM set_config(setting.name, setting.value, true);
+            zones := zones || ARRAY(SELECT abbrev FROM pg_timezone_abbrevs WHERE extract(epoch FROM utc_offset) <> (own_offsets -> abbrev)::numeric);
+            RAISE SQLSTATE 'SS001';
+        EXCEPTION WHEN SQLSTATE 'SS001' OR invalid_parameter_value THEN
+        END;
+    END LOOP;
+    RETURN zones;
+END $$;
+
+-- Whether an expression can pass one of those to a function that takes a time zone. Without includes_variables, only a constant counts.
+CREATE OR REPLACE FUNCTION slipstream.uses_ambiguous_zone(tree text, includes_variables boolean) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    -- The zone is the first argument of timezone, and the last one of the others.
+    has_only_constants boolean := (
+        SELECT bool_and(CASE proname WHEN 'timezone' THEN parts[2] = 'CONST' ELSE tree ~ ':consttype 25 [^{}]*\}\) :location' END)
+        FROM regexp_matches(tree, ' :funcid (\d+) [^{}]*\(\{(\w+)', 'g') parts, LATERAL (SELECT * FROM pg_proc WHERE oid = parts[1]::oid OFFSET 0) p
+        WHERE p.oid < 16384 AND prosrc ~ '_zone$');
+    zones text[];
+BEGIN
+    IF has_only_constants IS NULL THEN
+        RETURN false;
+    END IF;
+    zones := slipstream.list_ambiguous_zones();
+    -- Nearly every zone has its own local mean time, which no column of zone names holds.
+    RETURN includes_variables AND NOT has_only_constants AND array_remove(zones, 'LMT') <> '{}' OR zones && ARRAY(
+        SELECT (SELECT upper(string_agg(chr(code::integer), '') COLLATE "C") FROM string_to_table(trim(parts[1]), ' ') code)
+        FROM regexp_matches(tree, ':consttype 25 [^{}]*\[ \S+ 0 0 0((?: (?:[6-9]\d|1[01]\d|12[0-2])){1,10}) \]', 'g') parts);
+END $$;
+
+-- Whether tree, the result of parse_function_body for a body that is a string, is also the result in a session with other settings.
+-- Drivers set the time zone and the date style themselves, so no constant may depend on those.
+CREATE OR REPLACE FUNCTION slipstream.is_parsed_alike_in_sessions(p pg_proc, search_path text, tree text) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    constant_settings text[] := ARRAY(
+        SELECT slipstream.find_output_setting(type_oid) FROM (SELECT DISTINCT parts[1]::oid FROM regexp_matches(tree, ' :consttype (\d+)', 'g') parts) t(type_oid));
+    has_times boolean := constant_settings && '{TimeZone,DateStyle}' OR tree ~ ' :consttype (1083|1183|1266|1270) ';
+    setting slipstream.input_setting;
+    is_alike boolean := NOT (has_times AND p.prosrc ~* '''[^'']*\m(now|today|tomorrow|yesterday)\M');
+BEGIN
+    FOR setting IN
+        SELECT * FROM slipstream.input_setting WHERE value <> current_setting(name) AND (has_times OR name !~ '^(timezone|datestyle)')
+        UNION SELECT * FROM (VALUES ('timezone', 'Asia/Kolkata'), ('datestyle', 'ISO, DMY'), ('datestyle', 'ISO, MDY')) v WHERE has_times
+    LOOP
+        BEGIN
+            PERFORM set_config(setting.name, setting.value, true);
+            is_alike := is_alike AND slipstream.parse_function_body(p, search_path) = tree IS TRUE;
+            RAISE SQLSTATE 'SS001';
+        EXCEPTION WHEN SQLSTATE 'SS001' OR invalid_parameter_value THEN
+        END;
+    END LOOP;
+    RETURN is_alike;
+END $$;
+
+-- What makes apply compute another result for an expression than the primary's writer, or NULL. includes_variables is that of uses_ambiguous_zone.
+CREATE OR REPLACE FUNCTION slipstream.find_input_dependency(tree text, includes_variables boolean DEFAULT true) RETURNS text LANGUAGE plpgsql STRICT AS $$
+DECLARE
+    -- PostgreSQL takes JSON_VALUE and hstore's populate_record for immutable, although they call these types' input functions.
+    input_types oid[];
+    hashes_containers boolean;
+BEGIN
+    IF slipstream.uses_ambiguous_zone(tree, includes_variables) THEN
+        RETURN 'a time zone abbreviation that the primary''s TimeZone or timezone_abbreviations redefines';
+    END IF;
+    SELECT array_agg(parts[2]::oid) FILTER (WHERE prosrc = 'hstore_populate_record'), bool_or(prosrc ~ '^hash(enum|_(record|array|range|multirange))')
+    INTO input_types, hashes_containers
+    FROM regexp_matches(tree, ' :funcid (\d+) :funcresulttype (\d+)', 'g') parts, LATERAL (SELECT prosrc FROM pg_proc WHERE oid = parts[1]::oid OFFSET 0) p;
+    input_types := input_types || ARRAY(SELECT parts[1]::oid FROM regexp_matches(tree, '\{JSONRETURNING :format \{[^{}]*\} :typid (\d+)', 'g') parts);
+    IF hashes_containers AND 'e' IN (SELECT typtype FROM slipstream.expand_types(slipstream.list_tree_types(tree))) THEN
+        RETURN 'the hash of an enum, which differs between servers';
+    ELSIF input_types = '{}' THEN
+        RETURN NULL;
+    ELSIF 'd' IN (SELECT typtype FROM slipstream.expand_types(input_types)) THEN
+        RETURN 'the constraints of a domain, which apply does not check';
+    ELSIF 'e' IN (SELECT typtype FROM slipstream.expand_types(input_types)) THEN
+        RETURN 'the present labels of an enum';
+    END IF;
+    RETURN (SELECT 'the setting ' || min(name) FROM unnest(input_types) type_oid, slipstream.find_output_setting(type_oid) name
+        WHERE name NOT IN ('extra_float_digits', 'bytea_output'));
+END $$;
+
+-- The types of an expression and of its parts.
+CREATE OR REPLACE FUNCTION slipstream.list_tree_types(tree text) RETURNS oid[] LANGUAGE sql IMMUTABLE AS $$
+    SELECT ARRAY(SELECT DISTINCT parts[1]::oid FROM regexp_matches(tree, ' :\w*type(?:id)? (\d+)', 'g') parts)
+$$;
