@@ -13,6 +13,16 @@ That is what one `ALTER TABLE` with several clauses sends. Any other entry, a ro
 
 **Test.** `TestConsecutiveAdditionsAreReconciledTogether`.
 
-**Cost.** Up to three more lookups for a schema change that another one follows directly.
+**Cost.** Up to three more lookups for a schema change that another one follows directly. The two loops then delayed the replica by 0.8 and 3.1 s.
 
-**Open.** Other DDL is applied one command at a time, at 5 to 20 ms each on a loaded machine. Enough commands in one transaction exceed any bound.
+**Open.** Other DDL is applied one command at a time, so enough commands in one transaction exceed any bound. On four heavily shared CPUs, with every statement of the store logged, 600 iterations took:
+
+| Loop | Primary | Replica |
+|---|---|---|
+| `CREATE FUNCTION`, `REVOKE` | 6 s | 15 s |
+| `CREATE TABLE AS`, `DROP TABLE` | 6 s | 18 s |
+| `CREATE TABLE ... PARTITION OF` | 7 s | 21 s |
+| `REFRESH MATERIALIZED VIEW` | 8 s | 49 s |
+
+No statement dominates. Only with `REFRESH` did most of the costly ones slow down in the second half, presumably on the versions of the same catalog rows.
+The work cannot leave the commit: a later snapshot must have all of its definitions, and applying them earlier would lock out readers for a transaction that may abort.

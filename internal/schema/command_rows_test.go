@@ -2,9 +2,11 @@ package schema
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 func TestCommandDescribesOnlyItsOwnRows(t *testing.T) {
@@ -50,4 +52,19 @@ func TestCommandDescribesOnlyItsOwnRows(t *testing.T) {
 			RETURN true; END $$;
 		ALTER TABLE item ADD third int DEFAULT 3, ADD CONSTRAINT forging CHECK (forge_marker()); ALTER TABLE wide ALTER hidden DROP DEFAULT`)
 	p.checkMatch()
+}
+
+func TestEachAddedAttributeIsDescribedOnce(t *testing.T) {
+	t.Parallel()
+	const commandCount = 10
+	p := startPair(t, "CREATE TYPE wide AS ()")
+	p.must(p.replayLog())
+	p.payloads = nil
+	p.exec(repeatSQL(commandCount, "ALTER TYPE wide ADD ATTRIBUTE attribute_# int"))
+	p.must(p.replayLog())
+	var err error
+	if count := bytes.Count(bytes.Join(p.payloads, nil), []byte(`"class": "column"`)); count > 2*commandCount {
+		err = fmt.Errorf("%d commands described %d attributes", commandCount, count)
+	}
+	testsupport.ExpectKnownIssue(t, "Mass DDL delays all reads", `described \d+ attributes`, err)
 }
