@@ -143,8 +143,10 @@ var jobs = []writerProfile{
 		g.swapLines()
 	}},
 	{kind: "type-change-during-load", breaksPreviousRelease: true, causesCopy: true, generate: func(g *generator) {
-		g.addSchemaChange("DROP VIEW label_constant; ALTER TYPE label RENAME TO old_label; CREATE TYPE label AS ENUM ('-1', '-2'); " +
-			"ALTER TABLE labeled ALTER label TYPE label USING '-1'; DROP TYPE old_label; " + labelViewSQL)
+		g.addStatement(checker.TypeChange, checker.LabelConstant, 0, 0, func(int64) string {
+			return "DROP VIEW label_constant; ALTER TYPE label RENAME TO old_label; CREATE TYPE label AS ENUM ('-1', '-2'); " +
+				"ALTER TABLE labeled ALTER label TYPE label USING '-1'; DROP TYPE old_label; " + labelViewSQL
+		})
 		g.addStatement(checker.Define, checker.LabelConstant, 0, 0, func(value int64) string {
 			return fmt.Sprintf("ALTER TYPE label RENAME VALUE '-1' TO '%d'; ALTER TYPE label RENAME VALUE '-2' TO '-1'", value)
 		})

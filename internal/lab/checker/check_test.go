@@ -111,6 +111,12 @@ func (h *History) failExternalRead(second int, sqlState string) {
 	h.failRead(second, sqlState)
 }
 
+func (h *History) failReadAfterTypeChange(readSecond, changeSecond int) {
+	transaction := &h.Transactions[changeSecond-1]
+	transaction.Operations = append(transaction.Operations, Operation{Kind: TypeChange, Table: LabelConstant})
+	h.failRead(readSecond, "40001")
+}
+
 func (h *History) missNewFunction(second int, transactionID int64) {
 	read := h.failRead(second, "42883")
 	read.UsesNewFunction, read.AfterTransaction = true, transactionID
@@ -366,6 +372,8 @@ func TestCheck(t *testing.T) {
 		}},
 		{"DDL ends a reader of its table", accepted, func(_ *testing.T, h *History) { h.failRead(11, "40001").HasDDLTables = true }},
 		{"DDL ends a reader of other tables", ReadErrors, func(_ *testing.T, h *History) { h.failRead(11, "40001") }},
+		{"type change ends an older reader", accepted, func(_ *testing.T, h *History) { h.failReadAfterTypeChange(11, 11) }},
+		{"type change ends a later reader", ReadErrors, func(_ *testing.T, h *History) { h.failReadAfterTypeChange(12, 11) }},
 		{"reader deadlocks with DDL", ReadErrors, func(_ *testing.T, h *History) { h.failRead(11, "40P01").HasDDLTables = true }},
 		{"reader deadlocks, and the gateway repeats its query", ReadErrors, func(_ *testing.T, h *History) { h.replicaSampleAt(lastSecond).ReaderDeadlocks = 1 }},
 		{"refusal before the first answer", ReadErrors, func(_ *testing.T, h *History) { h.failRead(1, "57P03") }},

@@ -7,7 +7,7 @@ import (
 
 // checkReadErrors checks the reasons for which reads failed:
 //   - P1: no relation, column or function is ever missing, as no committed state lacks one;
-//   - without a fault, a read fails only because the replica is stale, or because of DDL on a relation that it reads.
+//   - without a fault, a read fails only because the replica is stale, or because of DDL on a relation that it reads, or of a TypeChange.
 func checkReadErrors(history *History, oracle *oracle, episodes map[string][]episode) []Violation {
 	var violations violationList
 	for _, node := range history.Run.Replicas {
@@ -19,6 +19,7 @@ func checkReadErrors(history *History, oracle *oracle, episodes map[string][]epi
 				upgradeEnd = episode.recovered
 			}
 		}
+		typeChanges := listTypeChangePeriods(history, oracle, node)
 		mayBeInFirstSeed := history.Run.Source == ExternalSource
 		for _, read := range history.listReads(node) {
 			mayBeInFirstSeed = mayBeInFirstSeed && read.Failure != nil
@@ -34,6 +35,7 @@ func checkReadErrors(history *History, oracle *oracle, episodes map[string][]epi
 			case slices.Contains([]string{"42P01", "42703", "42883"}, code):
 				violations.add(Prefix, node, read.End, "a read found no such object: %s", read.Failure.Message)
 			case code == "72000" || (code == "40001" || code == "55000") && read.HasDDLTables || isLostConnection:
+			case code == "40001" && slices.ContainsFunc(typeChanges, func(p period) bool { return p.start <= read.End && read.Start <= p.end }):
 			case read.Start > upgradeEnd && !overlapsEpisode(episodes, []string{node}, read.Start, read.End, acceptEveryEpisode):
 				violations.add(ReadErrors, node, read.End, "a read failed without a fault or DDL on its tables: %s", read.Failure.Message)
 			}
@@ -54,6 +56,23 @@ func checkReaderDeadlocks(history *History, episodes map[string][]episode) []Vio
 		}
 	}
 	return violations
+}
+
+// listTypeChangePeriods returns the periods from the start of each committed TypeChange until node showed it.
+func listTypeChangePeriods(history *History, oracle *oracle, node string) (periods []period) {
+	samples := history.listSamples(node)
+	for _, transaction := range history.Transactions {
+		position := oracle.positions[transaction.ID]
+		if position == 0 || !transaction.hasOperation(TypeChange) {
+			continue
+		}
+		end := never
+		if index := slices.IndexFunc(samples, func(sample Sample) bool { return sample.End > transaction.Start && sample.Visible >= position }); index >= 0 {
+			end = samples[index].End
+		}
+		periods = append(periods, period{transaction.Start, end})
+	}
+	return periods
 }
 
 // listDamagePeriods returns the periods from each fault of a replica's disk until it had noticed the damage, which its next seed shows.

@@ -84,6 +84,10 @@ type Transaction struct {
 	Failure     *Failure `json:"failure,omitempty"`
 }
 
+func (t Transaction) hasOperation(kind OperationKind) bool {
+	return slices.ContainsFunc(t.Operations, func(operation Operation) bool { return operation.Kind == kind })
+}
+
 // Commit is a transaction's end LSN according to logical decoding.
 type Commit struct {
 	TransactionID int64 `json:"transaction_id"`

@@ -82,6 +82,7 @@ const (
 	Savepoint    OperationKind = "savepoint"   // Argument is the savepoint's number
 	RollbackTo   OperationKind = "rollback_to" // Argument is the savepoint's number
 	SchemaChange OperationKind = "schema_change"
+	TypeChange   OperationKind = "type_change" // a SchemaChange that ends every older reader
 )
 
 // Constants of the update function and of the row hash.
@@ -208,7 +209,7 @@ func (m model) applyOperation(operation Operation) error {
 	switch {
 	case table == nil:
 		return fmt.Errorf("unknown table %q", operation.Table)
-	case operation.Kind == SchemaChange:
+	case operation.Kind == SchemaChange || operation.Kind == TypeChange:
 		return nil
 	case operation.Kind == Truncate:
 		*table = modelTable{rows: map[int64]row{}}

@@ -38,9 +38,7 @@ func checkPrimarySafety(history *History, episodes map[string][]episode) []Viola
 		}
 	}
 
-	copyRequests := filter(history.Transactions, func(transaction Transaction) bool {
-		return slices.ContainsFunc(transaction.Operations, func(operation Operation) bool { return operation.Kind == Rewrite })
-	})
+	copyRequests := filter(history.Transactions, func(transaction Transaction) bool { return transaction.hasOperation(Rewrite) })
 	for _, sample := range history.PrimarySamples {
 		if sample.SynchronousStandbys > 0 {
 			violations.add(PrimarySafety, PrimaryNode, sample.Time, "%d connections are synchronous standbys", sample.SynchronousStandbys)
