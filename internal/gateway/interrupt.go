@@ -77,7 +77,7 @@ func (s *session) handleInterruption() {
 	}
 	s.rollbackBlock()
 	// A staging block has no snapshot, and the next one repeats its settings.
-	isReplaceable := current.lease == nil && !current.hasNamedPortal && current.interruption.Load().conflict != conflictNone
+	isReplaceable := current.lease == nil && !current.hasNamedPortal && cause == errBlockingLock
 	if t := &s.transaction; !current.isRetained && (!isReplaceable || s.hasError || t.isFailed) {
 		t.prologue, t.hasSavepoint, t.changedSettings = nil, false, true
 		if !s.hasError && !t.isFailed {

@@ -50,7 +50,7 @@ func TestSchemaChangeSparesAFlushedParse(t *testing.T) {
 		t.Fatal(err)
 	}
 	current := &r.server.findSession(client.conn.PID()).block
-	current.Load().interrupt(errChangedDefinition, conflictSchemaChange)
+	r.server.InterruptReader(client.conn.PID())
 	pgtest.WaitUntil(t, "the block has ended", func() bool { return current.Load() == nil })
 	client.expectGroup("1 I", &pgproto3.Bind{PreparedStatement: "early"}, &pgproto3.Execute{})
 }
