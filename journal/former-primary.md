@@ -17,6 +17,6 @@ but also a virtual address that returns to the former primary.
 
 **Cost.** One more connection for each listed host. Each heartbeat waits for a round trip to the standbys, and 250 ms once when one falls silent.
 A silent host delays a process's first connection by 1 s. A deliberate return to an earlier timeline needs empty data directories.
-Between two primaries on the same timeline number, a node only prefers the one that it used last (`TestTimelineAndLastPrimarySurviveARestart`).
+Between two primaries on the same timeline number, a node prefers the one that it used last (`TestTimelineAndLastPrimarySurviveARestart`), which [was not enough](former-primary-on-equal-timeline.md).
 A promotion of a host that the relay cannot reach is noticed only when it answers again (`TestUnreachablePromotedHostIsNoticed`).
 No fix exists: the relay receives the same messages as with a standby that is merely down, so a refusal would turn each standby's maintenance into an outage of all replicas.

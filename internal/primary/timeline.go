@@ -28,6 +28,7 @@ type TimelineGuard struct {
 	// path is empty unless OpenTimelineGuard has been called. isUnsaved is set while the file is outdated.
 	path      string
 	isUnsaved bool
+	hostSuccession
 }
 
 // timelineState is the content of a guard's file.
@@ -38,6 +39,9 @@ type timelineState struct {
 	Sources map[uint64][]string `json:"sources"`
 	// Address is that of the last primary. It decides between two standbys whose promotions have chosen the same timeline.
 	Address string `json:"address,omitempty"`
+	// FollowedHost has replaced FormerHosts on its timeline. Only a relay has them.
+	FollowedHost followedHost   `json:"followed_host,omitzero"`
+	FormerHosts  []followedHost `json:"former_hosts,omitempty"`
 }
 
 // storedDataSource stands in Sources for the node's own store or log.
@@ -72,6 +76,9 @@ func OpenTimelineGuard(dsn, directory string, relayAddresses ...string) (*Timeli
 	g.path = filepath.Join(directory, timelineFileName)
 	g.state = datadir.ReadHint[timelineState](g.path)
 	configured := slices.Concat(listAddresses(hosts), relayAddresses, []string{storedDataSource})
+	if !slices.Contains(configured, g.state.FollowedHost.Address) {
+		g.state.FollowedHost, g.state.FormerHosts = followedHost{}, nil
+	}
 	for systemID, sources := range g.state.Sources {
 		if !slices.ContainsFunc(sources, func(source string) bool { return slices.Contains(configured, source) }) {
 			delete(g.state.Timelines, systemID)
@@ -143,9 +150,18 @@ func (g *TimelineGuard) admitConnection(ctx context.Context, conn *pgconn.PgConn
 	} else if err != nil {
 		return err
 	}
-	check := func() error { return g.AdmitSource(address, history) }
+	candidate := followedHost{address, history.SystemID, history.Timeline}
+	check := func() error {
+		if err := g.AdmitSource(address, history); err != nil {
+			return err
+		}
+		return g.admitHost(candidate)
+	}
 	conn.CustomData()[timelineCheckKey] = check
-	return check()
+	if err = check(); err == nil && isReplication {
+		g.setReplicatingHost(candidate)
+	}
+	return err
 }
 
 // isOnFormerPrimary reports whether a later timeline has become known since conn was opened.

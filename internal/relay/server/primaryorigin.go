@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -19,6 +20,7 @@ import (
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
+	"slipstream/internal/relay"
 	"slipstream/internal/schema/capture"
 	"slipstream/internal/source"
 	"slipstream/internal/source/pgoutput"
@@ -47,6 +49,9 @@ type primaryOrigin struct {
 	standbys   standbyMonitor
 	timelines  *primary.TimelineGuard
 	promotions *primary.PromotionMonitor
+
+	// sourceStart is the position after which the latest Run delivers commits. It is nil while the next one is prepared.
+	sourceStart atomic.Pointer[change.Position]
 
 	watermarkFileMutex sync.Mutex
 
@@ -194,9 +199,10 @@ func (o *primaryOrigin) Initialize(ctx context.Context) (change.History, change.
 func (o *primaryOrigin) Run(ctx context.Context, history change.History, after change.Position, sink source.Sink) error {
 	defer o.catalogs.secretsSession.Close()
 	defer o.catalogs.roles.forgetSnapshot()
+	o.sourceStart.Store(&after)
 	err := o.capture.runSource(ctx, after, func(ctx context.Context) error { return o.source.Run(ctx, history, after, sink) })
 	if !errors.Is(err, wal.ErrUndecodable) {
-		return err
+		return o.excludeFormerHost(err)
 	}
 	if o.config.Source != SourceAuto {
 		return fmt.Errorf("%w; restart the relay with source %s, after which replicas seed again", err, SourcePgoutput)
@@ -206,9 +212,24 @@ func (o *primaryOrigin) Run(ctx context.Context, history change.History, after c
 }
 
 // Confirm implements source.Source.
-func (o *primaryOrigin) Confirm(durable change.Position) { o.source.Confirm(durable) }
+func (o *primaryOrigin) Confirm(durable change.Position) {
+	if start := o.sourceStart.Load(); start != nil && durable > *start {
+		o.timelines.ConfirmFollowedHost()
+	}
+	o.source.Confirm(durable)
+}
 
-func (o *primaryOrigin) readLineage(ctx context.Context) (change.Lineage, error) {
+// excludeFormerHost keeps a host that the relay has left from causing a new log.
+func (o *primaryOrigin) excludeFormerHost(err error) error {
+	if !relay.NeedsSeed(err) {
+		return err
+	}
+	return cmp.Or(o.timelines.RejectFormerHost(), err)
+}
+
+func (o *primaryOrigin) readLineage(ctx context.Context) (_ change.Lineage, err error) {
+	o.sourceStart.Store(nil)
+	defer func() { err = o.excludeFormerHost(err) }()
 	if err := o.capture.repair(ctx); err != nil {
 		return change.Lineage{}, err
 	}

@@ -1,0 +1,48 @@
+package faults_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
+)
+
+func TestRelayDoesNotReturnToAFormerPrimaryOfTheSameTimeline(t *testing.T) {
+	t.Parallel()
+	c := startFailoverCluster(t, "")
+	relay := c.Relays[0]
+	c.CompareTables(t)
+	testsupport.RequireNoError(t, relay.Stop())
+	c.stopStandby(t)
+	c.primary.Stop()
+	testsupport.RequireNoError(t, os.Remove(filepath.Join(c.standby.DataDirectory(), "standby.signal")))
+	testsupport.RequireNoError(t, c.standby.Start(t.Context()))
+	testsupport.RequireNoError(t, relay.Start())
+	c.PrimaryDSN = c.standby.TCPDSN()
+	c.insertRows(t, "new", 10)
+	c.requireRestoredRows(t)
+	visible := c.GetReplicaStatus(t, 0).VisibleLSN
+	pgtest.WaitUntil(t, "the relay's log is durable", func() bool { return c.GetRelayStatus(t, 0).DurableLSN >= visible })
+
+	seedCount := c.GetReplicaStatus(t, 0).SeedCount
+	testsupport.RequireNoError(t, relay.Stop())
+	c.standby.Stop()
+	testsupport.RequireNoError(t, c.primary.Start(t.Context()))
+	testsupport.RequireNoError(t, relay.Start())
+	pgtest.WaitUntil(t, "the relay refuses the former primary", func() bool {
+		status := c.GetRelayStatus(t, 0)
+		if status.LogRestarts > 0 {
+			t.Fatalf("the relay has discarded its log: %s", status.LogRestartReason)
+		}
+		return strings.Contains(status.Reason, "which replaced it")
+	})
+	testsupport.RequireNoError(t, c.standby.Start(t.Context()))
+	c.insertRows(t, "new", 10)
+	c.CompareTables(t)
+	if status := c.GetReplicaStatus(t, 0); status.SeedCount != seedCount {
+		t.Fatalf("the replica seeded again: %s", status.SeedReason)
+	}
+}
