@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/semaphore"
 
+	"slipstream/internal/postgres"
 	"slipstream/internal/schema"
 )
 
@@ -179,7 +180,7 @@ func (c *catalog) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config, err := pgx.ParseConfig("host=/store sslmode=disable target_session_attrs=any")
+	config, err := postgres.ParseTrustedDSN("host=/store sslmode=disable target_session_attrs=any")
 	if err != nil {
 		return err
 	}

@@ -160,9 +160,18 @@ func (s *Server) DSN(database string) string {
 	return "postgres:///" + url.PathEscape(database) + "?" + parameters.Encode()
 }
 
+// ParseTrustedDSN parses the DSN of a socket without authentication. It ignores the variables that demand some, which are meant for the primary.
+func ParseTrustedDSN(dsn string) (*pgx.ConnConfig, error) {
+	config, err := pgx.ParseConfig(dsn)
+	if err == nil {
+		config.RequireAuth, config.ChannelBinding = "", "disable"
+	}
+	return config, err
+}
+
 // Connect opens a superuser connection with the given session parameters.
 func (s *Server) Connect(ctx context.Context, database string, parameters map[string]string) (*pgx.Conn, error) {
-	config, err := pgx.ParseConfig(s.DSN(database))
+	config, err := ParseTrustedDSN(s.DSN(database))
 	if err != nil {
 		return nil, err
 	}

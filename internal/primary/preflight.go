@@ -89,6 +89,17 @@ func checkSlots(ctx context.Context, conn *pgx.Conn, report *Report) error {
 		}
 	}
 
+	// A new relay can take over an inactive slot, and wait for a temporary one.
+	var limit, usedCount int
+	if err := conn.QueryRow(ctx, `SELECT current_setting('max_replication_slots')::int, count(*) FROM pg_replication_slots
+		WHERE NOT temporary AND (active OR NOT starts_with(slot_name, $1))`, SlotPrefix).Scan(&limit, &usedCount); err != nil {
+		return err
+	}
+	if usedCount >= limit && report.Err() == nil {
+		report.addProblem(SeverityError, fmt.Sprintf("ALTER SYSTEM SET max_replication_slots = %d; then restart the primary.", usedCount+10),
+			"max_replication_slots is %d and all are in use, so none is left for a further relay or a seeding replica", limit)
+	}
+
 	rows, _ := conn.Query(ctx, `
 		SELECT slot_name::text, coalesce(pg_size_pretty(pg_current_wal_lsn() - restart_lsn), '0 bytes')
 		FROM pg_replication_slots WHERE starts_with(slot_name, $1) AND NOT active ORDER BY slot_name`, SlotPrefix)

@@ -134,7 +134,8 @@ func TestTeardownKeepsTheSlotsOfOtherDatabases(t *testing.T) {
 	t.Parallel()
 	server := pgtest.StartPrimary(t, nil)
 	conn, otherDSN := server.Open(t), server.TCPDSN()+"&dbname=other"
-	pgtest.Exec(t, conn, "CREATE DATABASE other")
+	pgtest.Exec(t, conn, "CREATE DATABASE other IS_TEMPLATE true")
+	pgtest.Exec(t, conn, "UPDATE pg_database SET datconnlimit = -2, datistemplate = false WHERE datname = 'template1'")
 	testsupport.RequireNoError(t, errors.Join(Setup(t.Context(), server.TCPDSN()), Setup(t.Context(), otherDSN)))
 	other, err := Connect(t.Context(), otherDSN)
 	testsupport.RequireNoError(t, err)

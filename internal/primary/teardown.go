@@ -141,7 +141,8 @@ func listOwnSlots(ctx context.Context, conn *pgx.Conn) ([]slotEntry, error) {
 
 // listForeignSlotClaims is listSlotClaims for the other databases that the role can read.
 func listForeignSlotClaims(ctx context.Context, conn *pgx.Conn) ([]slotClaim, error) {
-	rows, _ := conn.Query(ctx, "SELECT datname::text FROM pg_database WHERE datallowconn AND NOT datistemplate AND datname <> current_database()")
+	// A connection limit of -2 marks the remains of an interrupted DROP DATABASE.
+	rows, _ := conn.Query(ctx, "SELECT datname::text FROM pg_database WHERE datallowconn AND datconnlimit <> -2 AND datname <> current_database()")
 	databases, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, err

@@ -93,6 +93,19 @@ func (g *TimelineGuard) AdmitHistory(history change.History) error {
 	return g.AdmitSource(storedDataSource, history)
 }
 
+// AdmitRelay is AdmitSource for a relay. One that has gone back, as after a start with a clone's DSN, no longer vouches for the later timeline.
+func (g *TimelineGuard) AdmitRelay(address string, history change.History) error {
+	g.mutex.Lock()
+	if sources := g.state.Sources[history.SystemID]; history.Timeline < g.state.Timelines[history.SystemID] && slices.Contains(sources, address) {
+		g.state.Sources[history.SystemID], g.isUnsaved = slices.DeleteFunc(sources, func(source string) bool { return source == address }), true
+		if len(sources) == 1 {
+			delete(g.state.Timelines, history.SystemID)
+		}
+	}
+	g.mutex.Unlock()
+	return g.AdmitSource(address, history)
+}
+
 // AdmitSource records that the host or relay at address is on the timeline of history, or returns an error that wraps change.ErrFormerPrimary.
 func (g *TimelineGuard) AdmitSource(address string, history change.History) error {
 	g.mutex.Lock()

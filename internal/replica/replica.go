@@ -281,6 +281,6 @@ func (n *node) connectExporter(ctx context.Context) (*pgconn.PgConn, error) {
 func (n *node) newRelayConfig() relay.ClientConfig {
 	return relay.ClientConfig{
 		Addresses: n.config.RelayAddresses, Security: n.config.RelaySecurity, Name: "replica " + n.gateway.Address(),
-		GatewayAddress: n.gateway.Address(), AdminURL: n.adminURL, Logger: n.logger, AdmitHistory: n.timelines.AdmitSource,
+		GatewayAddress: n.gateway.Address(), AdminURL: n.adminURL, Logger: n.logger, AdmitHistory: n.timelines.AdmitRelay,
 	}
 }

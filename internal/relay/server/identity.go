@@ -16,6 +16,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/changelog"
+	"slipstream/internal/datadir"
 	"slipstream/internal/primary"
 	"slipstream/internal/source/wal"
 )
@@ -28,6 +30,8 @@ type identity struct {
 	// Source is SourceWAL or SourcePgoutput, and empty before the first start.
 	Source       string `json:"source"`
 	SourceReason string `json:"source_reason"`
+	// Database is the name of the database that the relay last connected to.
+	Database string `json:"database,omitempty"`
 }
 
 var idPattern = regexp.MustCompile(`^[0-9a-f]{12}$`)
@@ -94,4 +98,26 @@ func chooseSource(ctx context.Context, configured, dsn string) (name, reason str
 		return SourcePgoutput, err.Error(), nil
 	}
 	return SourceWAL, "the primary supports the WAL decoder", nil
+}
+
+// checkDatabase refuses a DSN that has changed to another database of the server, while that of the log still exists.
+func (o *primaryOrigin) checkDatabase(ctx context.Context, conn *pgx.Conn) error {
+	updated := o.getIdentity()
+	previousName := updated.Database
+	if err := conn.QueryRow(ctx, "SELECT current_database()::text").Scan(&updated.Database); err != nil || updated.Database == previousName {
+		return err
+	}
+	if checkpoint, err := changelog.ReadCheckpoint(getLogDirectory(o.directory)); err == nil && previousName != "" {
+		var isOther bool
+		if err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_database WHERE oid = $1 AND datname = $2)", checkpoint.History.DatabaseOID, previousName).Scan(&isOther); err != nil {
+			return err
+		} else if isOther {
+			return fmt.Errorf("--primary names database %q, but the relay's log is of database %q; correct --primary, or empty the data directory", updated.Database, previousName)
+		}
+	}
+	o.mutex.Lock()
+	o.identity = updated
+	o.mutex.Unlock()
+	_ = datadir.WriteJSON(filepath.Join(o.directory, identityFileName), updated) // A full disk must not keep the relay from connecting.
+	return nil
 }

@@ -230,13 +230,17 @@ func (o *primaryOrigin) excludeFormerHost(err error) error {
 func (o *primaryOrigin) readLineage(ctx context.Context) (_ change.Lineage, err error) {
 	o.sourceStart.Store(nil)
 	defer func() { err = o.excludeFormerHost(err) }()
+	session := primary.NewSession(o.config.PrimaryDSN)
+	defer session.Close()
+	err = session.Run(ctx, lineageTimeout, o.checkDatabase)
+	if session.Close(); err != nil {
+		return change.Lineage{}, err
+	}
 	if err := o.capture.repair(ctx); err != nil {
 		return change.Lineage{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, lineageTimeout)
 	defer cancel()
-	session := primary.NewSession(o.config.PrimaryDSN)
-	defer session.Close()
 	if err := session.Run(ctx, lineageTimeout, o.advanceWatermark); err != nil {
 		return change.Lineage{}, err
 	}

@@ -127,11 +127,21 @@ func (s *Snapshot) waitForSlotView(ctx context.Context, dsn, awaitedEvent string
 	}
 }
 
+// listAdmissionLocksSQL returns the first $2 keys of class $1, without those that an ordinary role holds. Any role can take an advisory lock.
+const listAdmissionLocksSQL = `WITH held AS (
+	SELECT objid::bigint AS key FROM pg_locks l WHERE locktype = 'advisory' AND classid = $1::int4::oid AND objsubid = 2 AND NOT EXISTS (
+		SELECT FROM pg_stat_get_activity(l.pid) a JOIN pg_roles r ON r.oid = a.usesysid WHERE a.pid = l.pid AND (rolsuper OR rolreplication OR rolname = session_user)))
+SELECT ARRAY(SELECT n FROM generate_series(0, $2::int4 + (SELECT count(*)::int4 FROM held)) n WHERE n NOT IN (TABLE held) ORDER BY n LIMIT $2::int4)`
+
 // acquireAdmission takes one of the advisory locks that limit concurrent scans. It polls, because
 // a session that waits for a lock holds a snapshot, which would hold back vacuum.
 func (s *Snapshot) acquireAdmission(ctx context.Context, reportWait func(string)) error {
 	for {
-		for index := range MaxPrimaryScans {
+		var indexes []int32
+		if err := s.observer.queryRow(ctx, []any{&indexes}, listAdmissionLocksSQL, AdvisoryLockClass, MaxPrimaryScans); err != nil {
+			return fmt.Errorf("list the scan locks on the primary: %w", err)
+		}
+		for _, index := range indexes {
 			var acquired bool
 			if err := s.observer.queryRow(ctx, []any{&acquired}, "SELECT pg_try_advisory_lock($1::int4, $2::int4)", AdvisoryLockClass, index); err != nil {
 				return fmt.Errorf("acquire a scan lock on the primary: %w", err)
