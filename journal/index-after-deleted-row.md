@@ -1,6 +1,6 @@
 # A deleted row kept an index from being replicated
 
-Found by an independent tester (a model). After `TRUNCATE`, an index on `reference::int` was missing on replicas for good, because an earlier row had no integer.
+Found by an independent tester (a model). After a `DELETE` or `TRUNCATE`, an index on `reference::int` was missing on replicas for good, because an earlier row had no integer.
 
 **Cause.** Apply builds a small table's index in its transaction. Such a build also evaluates the deleted rows that a published snapshot retains, and its failure was final.
 

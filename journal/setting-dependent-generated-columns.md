@@ -12,6 +12,8 @@ A replica checks its existing tables when it starts.
 **Still open.** A store computes generated values, so another version of a library, of Unicode or of the time zone rules can give other ones. Each copy and `verify` find that.
 Carrying the values would end the class, but pgoutput sends them only from PostgreSQL 18 on ([values-and-verify](values-and-verify.md)).
 
+Refusing by version was rejected: a store cannot learn the primary's time zone rules, and another glibc would refuse every `lower(name)`.
+
 **Test.** `TestOnlySettingDependentGeneratedColumnsAreRefused`, which also has expressions that must stay replicated.
 
 **Cost.** Such tables are now refused, even if all their writers have the default settings.

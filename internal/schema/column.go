@@ -392,8 +392,7 @@ func (a *columnAlteration) changeExpression(ctx context.Context, column *object)
 		!isGenerated && !strings.HasPrefix(column.failure, "its generation expression") || a.getMajorVersion() < 17 {
 		return nil
 	}
-	if column.Generated == "s" && column.Default == column.previous.Default && !column.hasSameType(&column.previous.columnDefinition) &&
-		reflect.DeepEqual(column.Bindings, column.previous.Bindings) {
+	if column.Generated == "s" && column.Default == column.previous.Default && reflect.DeepEqual(column.Bindings, column.previous.Bindings) {
 		return nil // ALTER COLUMN TYPE has given the expression a new OID, and SET EXPRESSION would rewrite the table.
 	}
 	column.setFailure("")

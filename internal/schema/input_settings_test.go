@@ -5,6 +5,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 func (p *pair) checkStoreIndexes(expected ...string) {
@@ -55,6 +58,13 @@ func TestAmbiguousTimeZonesAreNotEvaluated(t *testing.T) {
 		p.checkSameResult("SELECT count(*)::text FROM utc, named, variable")
 		p.must(ApplyOptions(t.Context(), p.store, p.options))
 	}
+	pgtest.Exec(t, p.primaryServer.Open(t), "INSERT INTO variable VALUES (1, '2020-01-01 00:00+00', 'IST')")
+	p.must(p.replay())
+	var err error
+	if actual := pgtest.QueryValue[string](t, p.reader, "SELECT local::time::text FROM variable"); actual != "05:30:00" {
+		err = fmt.Errorf("the generated time is %s, expected 05:30:00", actual)
+	}
+	testsupport.ExpectKnownIssue(t, "A time zone abbreviation that only a row or a session reveals", "is 02:00:00", err)
 }
 
 func TestExpressionsThatApplyComputesDifferentlyAreNotEvaluated(t *testing.T) {

@@ -25,6 +25,7 @@ var ineligibleTables = map[string]struct{ sql, reason string }{
 	"lost_index": {`CREATE TABLE t (a int NOT NULL); CREATE UNIQUE INDEX i ON t (a); ALTER TABLE t REPLICA IDENTITY USING INDEX i; DROP INDEX i`,
 		"index is missing"},
 	"nothing":        {`CREATE TABLE t (a int PRIMARY KEY); ALTER TABLE t REPLICA IDENTITY NOTHING`, "NOTHING"},
+	"shortened_text": {`CREATE EXTENSION isn; CREATE TABLE t (a int PRIMARY KEY, b issn)`, "whose text is rounded"},
 	"rounded_text":   {`CREATE EXTENSION seg; CREATE TABLE t (a int PRIMARY KEY, b seg)`, "whose text is rounded"},
 	"generated_full": {`CREATE TABLE t (a int, g int GENERATED ALWAYS AS (a) STORED); ALTER TABLE t REPLICA IDENTITY FULL`, "generated columns"},
 	"generated_key":  {`CREATE TABLE t (a int, g int GENERATED ALWAYS AS (a) STORED PRIMARY KEY)`, "generated column"},

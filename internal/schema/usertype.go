@@ -121,7 +121,9 @@ func (r *reconciler) alterLabels(ctx context.Context, enum *object) error {
 			err = r.addLabel(ctx, enum, label.Name, position)
 		} else if label.Name != label.previous.Name {
 			if err = cmp.Or(r.excludeReaders(ctx, enum), r.restartCopies(ctx)); err == nil {
-				err = r.execOn(ctx, "ALTER", enum, "RENAME VALUE "+sqltext.QuoteLiteral(label.previous.Name)+" TO "+sqltext.QuoteLiteral(label.Name))
+				err = r.runWithIndexTexts(ctx, enum, func() error {
+					return r.execOn(ctx, "ALTER", enum, "RENAME VALUE "+sqltext.QuoteLiteral(label.previous.Name)+" TO "+sqltext.QuoteLiteral(label.Name))
+				})
 			}
 		}
 		if err != nil {

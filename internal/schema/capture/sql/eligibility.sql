@@ -73,7 +73,7 @@ LEFT JOIN LATERAL (
             SELECT opcintype FROM pg_catalog.pg_opclass o WHERE o.oid >= 16384 AND opcdefault AND opcmethod IN (403, 405) AND NOT EXISTS (
                 SELECT FROM pg_catalog.pg_depend WHERE classid = 'pg_catalog.pg_opclass'::regclass AND objid = o.oid AND deptype = 'e' OFFSET 0)))
             THEN 'which a user-defined operator class sorts or groups'
-        WHEN t.typtype = 'b' AND t.typname IN ('seg', 'box2d', 'box3d', 'spheroid') AND t.typsend = 0
+        WHEN t.typtype = 'b' AND t.typname IN ('seg', 'box2d', 'box3d', 'spheroid', 'issn') AND t.typsend = 0
             THEN 'which has no binary format, and whose text is rounded'
         WHEN is_nested AND t.oid = 'pg_catalog.xml'::regtype THEN 'which a seed cannot read exactly inside another type than xml[]'
         WHEN is_nested AND (t.typsend = 0 OR t.typreceive = 0) OR t.typsend <> 0 AND t.typreceive = 0
