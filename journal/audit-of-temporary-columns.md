@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Test.** `TestAuditLooksUpNoColumnOfATemporaryTable` fails without the fix.
 
-**Limits and cost.** Audits longer than the heartbeat's timeout of 3 s still prevent heartbeats while the catalogs keep changing.
+**Limits and cost.** Audits longer than the heartbeat's timeout of 3 s still prevented heartbeats, until [a later fix](slow-audit-blocks-heartbeats.md).

@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Test.** `TestCommandAfterClusterCausesNoCopy` fails without the fix.
 
-**Limits and cost.** By reading, the audit misses a conversion of such a column without event triggers if its transaction writes the column's row again. A further GRANT used to reveal that.
+**Limits and cost.** By reading, the audit misses a conversion of such a column without event triggers if its transaction writes the column's row again. A further GRANT used to reveal that. [A later fix](hidden-rewrite.md) narrows this.

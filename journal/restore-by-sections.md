@@ -10,4 +10,5 @@ An independent tester (a model) restored a dump with `--section` in three runs, 
 
 **Cost.** Replicas seed after each of the two repairs.
 
-**What remains.** With `--jobs`, the section can begin with a trigger or a publication, and fails. `TestStatementsThatStillFailOnThePrimary` shows it.
+**With `--jobs`**, another tester (a model) found that the section can begin with a trigger or a publication. Those statements now do the same. Each job first drops the event triggers, so only one job drops anything.
+It retries its locks, which other jobs' captures hold. `TestParallelRestoreCanBeginWithAnyObject` fails without that fix.

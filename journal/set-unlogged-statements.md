@@ -7,7 +7,7 @@ The documents already admitted the same for a comment between the keywords, and 
 
 **Fix.** A name that does not parse is skipped. The text is searched with and without comments. A running `SECURITY DEFINER` function of the table's owner counts as the owner.
 Another tester (a model) added `ONLY (t)` and statements without spaces, and found that the first filter for comments matched any line that began with `expression`, which doubled a long migration's time.
-A name with a semicolon still fails.
+A semicolon in a name or a literal split the statement, so the text is now also split with regard to quotes.
 
 **Test.** `TestSetUnloggedSucceeds`.
 

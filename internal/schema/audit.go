@@ -30,7 +30,9 @@ type auditedRow struct {
 type columnStorage struct {
 	Xmin, File  uint32
 	OtherFields string
-	// IsRebuilt is set by an audit if the writer of the row has also written those of the table's indexes.
+	// TOAST and Default are the OIDs of the TOAST table and of the column's default, or 0. Of those commands, only a conversion replaces them.
+	TOAST, Default uint32
+	// IsRebuilt is set by an audit if the writer of the row, or a later one, has also written those of the table's indexes.
 	IsRebuilt bool
 	// PrecedesRewrite is set by an audit if that writer has written the table's pg_class row later, and no index's earlier.
 	// A conversion clears atthasmissing before it rewrites the table, and the other commands afterwards.
@@ -174,26 +176,31 @@ func containsFields(stored, observed fields) bool {
 
 // checkStorage has the column's table copied if its values were converted.
 func (r *reconciler) checkStorage(column *object, encoded json.RawMessage) error {
-	var stored, observed columnStorage
-	if err := json.Unmarshal(encoded, &observed); err != nil {
+	var observed columnStorage
+	stored, err := column.decodeStorage()
+	if err = cmp.Or(err, json.Unmarshal(encoded, &observed)); err != nil || observed.Xmin == stored.Xmin {
 		return err
 	}
-	if previous := column.fields["storage"]; previous != nil {
-		if err := json.Unmarshal(previous, &stored); err != nil {
-			return err
-		}
-	}
-	if observed.Xmin == stored.Xmin {
-		return nil
-	}
 	column.dirty = true
-	isEqual := observed.OtherFields == stored.OtherFields ||
-		observed.PrecedesRewrite && strings.TrimPrefix(observed.OtherFields, "f") == strings.TrimPrefix(stored.OtherFields, "t")
-	// GRANT describes no storage.
-	if observed.IsRebuilt && observed.File != stored.File && isEqual && observed.Xmin != uint32(column.writer) {
+	if observed.isConvertedSince(stored, column.writer) {
 		r.touchTable(column.OID).isRewritten = true
 	}
 	return nil
+}
+
+func (o *object) decodeStorage() (storage columnStorage, err error) {
+	if encoded := o.fields["storage"]; encoded != nil {
+		err = json.Unmarshal(encoded, &storage)
+	}
+	return storage, err
+}
+
+// isConvertedSince compares s with the description that the transaction writer has last changed. An earlier release's GRANT describes no storage.
+func (s columnStorage) isConvertedSince(stored columnStorage, writer uint64) bool {
+	hasNewParts := s.TOAST != 0 && stored.TOAST != 0 && s.TOAST != stored.TOAST || stored.Default != 0 && s.Default != stored.Default
+	hasLostMissingValue := strings.TrimPrefix(s.OtherFields, "f") == strings.TrimPrefix(stored.OtherFields, "t")
+	isEqual := s.OtherFields == stored.OtherFields || hasLostMissingValue && (s.PrecedesRewrite || hasNewParts)
+	return s.IsRebuilt && s.File != stored.File && isEqual && s.Xmin != stored.Xmin && s.Xmin != uint32(writer)
 }
 
 // checkInventory takes an entry of classInventory, and drops the objects that it does not list.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/testsupport"
 )
 
 const temporaryColumnsSQL = `DO $$ BEGIN FOR i IN 1..20 LOOP
@@ -57,16 +56,4 @@ func TestAuditFindsAReplacedAggregate(t *testing.T) {
 	if err := p.replay(); !errors.Is(err, ErrReseed) {
 		t.Errorf("replay returned %v, expected ErrReseed", err)
 	}
-}
-
-func TestAuditFindsAConversionBeforeAnotherCommand(t *testing.T) {
-	t.Parallel()
-	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1)")
-	p.execWithoutTriggers("ALTER TABLE t ALTER a TYPE int USING a * 100")
-	p.run("VACUUM FULL t")
-	var err error
-	if len(p.copyTables()) == 0 {
-		err = errors.New("table t was not copied")
-	}
-	testsupport.ExpectKnownIssue(t, "On pgoutput, a second command can hide a rewrite that fired no event trigger", "was not copied", err)
 }

@@ -153,6 +153,11 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 	if !isWritten && !r.payload.includes(o.writer) || e.IsRepeated && o.IsChecked && !o.isIncompleteAggregate() {
 		return nil
 	}
+	if e.Earlier != nil && o.previous != nil {
+		if err := r.checkEarlierVersion(o, e.Earlier); err != nil {
+			return err
+		}
+	}
 	merged := e.merged
 	if merged == nil {
 		if merged, err = o.decodeMerged(e.Definition); err != nil {

@@ -126,6 +126,8 @@ type entry struct {
 	IsUnlocked bool
 	// IsRepeated is set if the entry has an unchanged definition, which a replica has requested.
 	IsRepeated bool
+	// Earlier can be set by an event trigger for a column or a materialized view.
+	Earlier *earlierVersion
 	// Writer is set by a seeding peer.
 	Writer uint64 `json:",string"`
 

@@ -36,10 +36,13 @@ func TestSetUnloggedSucceeds(t *testing.T) {
 	p := startPair(t, `CREATE ROLE alice; CREATE TABLE commented (id int PRIMARY KEY); CREATE TABLE delegated (id int PRIMARY KEY);
 		CREATE TABLE formatted (id int PRIMARY KEY); CREATE TABLE concatenated (id int PRIMARY KEY);
 		CREATE TABLE enclosed (id int PRIMARY KEY); CREATE TABLE dense (id int PRIMARY KEY);
+		CREATE TABLE "a;b" (id int PRIMARY KEY); CREATE TABLE literal (id text PRIMARY KEY);
 		CREATE FUNCTION unlog() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN ALTER TABLE delegated SET UNLOGGED; END'`)
 	for table, sql := range map[string]string{
 		"commented":    "ALTER /* a; /* nested */ */ TABLE -- b\n commented SET/**/UNLOGGED",
 		"enclosed":     "ALTER TABLE IF EXISTS ONLY (public.enclosed) SET UNLOGGED",
+		`"a;b"`:        `ALTER TABLE "a;b" SET UNLOGGED`,
+		"literal":      "ALTER TABLE literal ALTER id SET DEFAULT ';', SET UNLOGGED",
 		"dense":        `alter table"dense"set unlogged`,
 		"delegated":    "SET SESSION AUTHORIZATION alice; SELECT unlog(); RESET SESSION AUTHORIZATION",
 		"formatted":    "DO $$ BEGIN EXECUTE format('ALTER TABLE %I.%I SET UNLOGGED', 'public', 'formatted'); END $$",
@@ -107,17 +110,34 @@ func TestTransactionPrefersAnEmptyStagingPublication(t *testing.T) {
 	})
 }
 
-func TestStatementsThatStillFailOnThePrimary(t *testing.T) {
+func TestReadOnlyCommitOfATypeChangeSucceeds(t *testing.T) {
 	t.Parallel()
-	p := startPrimary(t, `CREATE TYPE state AS ENUM ('a'); CREATE TABLE "a;b" (state state PRIMARY KEY)`)
-	for sql, symptom := range map[string]string{
-		"BEGIN; ALTER TYPE state RENAME VALUE 'a' TO 'b'; SET TRANSACTION READ ONLY; COMMIT": "read-only transaction",
-		`ALTER TABLE "a;b" SET UNLOGGED`: "part of a publication",
-		// A parallel restore of the section post-data can begin with this statement.
-		`SET search_path = '';
-CREATE TRIGGER discard_restored_row BEFORE INSERT ON slipstream.heartbeat FOR EACH ROW EXECUTE FUNCTION slipstream.discard_restored_row();`: "already exists",
-	} {
-		_, err := p.primaryServer.Open(t).Exec(t.Context(), sql)
-		testsupport.ExpectKnownIssue(t, "A few statements fail on the primary", symptom, err)
+	p := startPair(t, `CREATE TYPE state AS ENUM ('a'); CREATE TYPE pair AS (a int);
+		CREATE TABLE booking (state state PRIMARY KEY, value pair); INSERT INTO booking VALUES ('a', '(1)')`)
+	const commitSQL = "; SET TRANSACTION READ ONLY; COMMIT"
+	p.run("BEGIN; ALTER TYPE state RENAME VALUE 'a' TO 'b'" + commitSQL)
+	p.run("BEGIN ISOLATION LEVEL SERIALIZABLE; ALTER TYPE state RENAME VALUE 'b' TO 'c'; ALTER TYPE pair ADD ATTRIBUTE b int" + commitSQL)
+	p.checkMatch()
+
+	pgtest.Exec(t, p.primaryServer.Open(t), "BEGIN; DELETE FROM booking")
+	_, err := p.primary.Exec(t.Context(), "BEGIN; ALTER TYPE state RENAME VALUE 'c' TO 'd'"+commitSQL)
+	testsupport.ExpectKnownIssue(t, "A few statements fail on the primary", "read-only transaction", err)
+}
+
+func TestParallelRestoreCanBeginWithAnyObject(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, "")
+	restore := p.primaryServer.Open(t)
+	pgtest.Exec(t, restore, "SELECT set_config('search_path', '', false)")
+	statements := []string{
+		"CREATE TRIGGER discard_restored_row BEFORE INSERT ON slipstream.heartbeat FOR EACH ROW EXECUTE FUNCTION slipstream.discard_restored_row();",
+		"CREATE PUBLICATION slipstream WITH (publish = 'insert, update, delete, truncate');",
+		"ALTER TABLE ONLY slipstream.heartbeat\n    ADD CONSTRAINT heartbeat_pkey PRIMARY KEY (relay);",
+	}
+	for firstIndex := range statements {
+		for offset := range statements {
+			pgtest.Exec(t, restore, statements[(firstIndex+offset)%len(statements)])
+		}
+		p.exec(capture.InstallSQL())
 	}
 }

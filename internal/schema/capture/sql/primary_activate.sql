@@ -70,7 +70,7 @@ BEGIN
                 (SELECT 'WHEN TAG IN (' || string_agg(quote_literal(tag), ', ') || ')' FROM unnest(tags) tag), handler) END,
             CASE WHEN event IS NOT NULL THEN format('ALTER EVENT TRIGGER %I ENABLE ALWAYS', name) END)
         FROM (SELECT '0_slipstream_' || event, * FROM (
-            VALUES ('ddl_command_start', 'slipstream.prepare_command'::regproc, '{ALTER TABLE,DROP INDEX,ALTER PUBLICATION,CREATE SCHEMA,GRANT,REVOKE}'::text[])
+            VALUES ('ddl_command_start', 'slipstream.prepare_command'::regproc, '{ALTER TABLE,DROP INDEX,ALTER PUBLICATION,CREATE SCHEMA,CREATE TRIGGER,CREATE PUBLICATION,GRANT,REVOKE}'::text[])
             UNION ALL SELECT unnest('{ddl_command_end,sql_drop,table_rewrite}'::text[]), 'slipstream.capture_event', NULL) t(event)
         ) expected(name, event, handler, tags)
         FULL JOIN (SELECT * FROM pg_event_trigger WHERE starts_with(evtname, '0_slipstream_')) e ON evtname::text = name,

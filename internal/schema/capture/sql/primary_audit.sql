@@ -66,9 +66,7 @@ BEGIN
                     'notNull', nullif(attnotnull, true), 'generated', attgenerated,
                     'defaultOID', (SELECT oid::bigint FROM pg_attrdef WHERE attgenerated <> '' AND adrelid = attrelid AND adnum = attnum))),
                 jsonb_build_object('privileges', slipstream.describe_privileges(attacl),
-                    'storage', slipstream.describe_storage(attrelid, xmin, atthasmissing, attinhcount, attacl) || jsonb_build_object('isRebuilt', coalesce(
-                        (SELECT bool_or((SELECT xmin FROM pg_class WHERE oid = indexrelid) = a.xmin) FROM pg_index WHERE indrelid = attrelid),
-                        (SELECT xmin = a.xmin FROM pg_class WHERE oid = attrelid)),
+                    'storage', slipstream.describe_column_storage(attrelid, attnum) || jsonb_build_object('isRebuilt', slipstream.is_rebuilt_since(attrelid, xmin),
                         'precedesRewrite', (SELECT xmin = a.xmin AND cmin::text::bigint > a.cmin::text::bigint FROM pg_class WHERE oid = attrelid)
                             AND (SELECT bool_or((SELECT xmin = a.xmin AND cmin::text::bigint < a.cmin::text::bigint FROM pg_class WHERE oid = indexrelid))
                                 FROM pg_index WHERE indrelid = attrelid) IS NOT TRUE))

@@ -107,7 +107,7 @@ BEGIN
             THEN slipstream.list_bindings('pg_class', attrelid, attnum) END,
         'statisticsTarget', nullif(attstattarget, -1)::text,
         'options', (SELECT array_agg(o) FROM unnest(attoptions) o WHERE starts_with(o, 'n_distinct')),
-        'storage', slipstream.describe_storage(attrelid, a.xmin, atthasmissing, attinhcount, attacl),
+        'storage', slipstream.describe_column_storage(attrelid, attnum),
         'privileges', slipstream.describe_privileges(attacl)))
     FROM pg_attribute a LEFT JOIN LATERAL (
         SELECT oid, adbin FROM pg_attrdef WHERE atthasdef AND adrelid = attrelid AND adnum = attnum OFFSET 0) d ON true
@@ -307,7 +307,8 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.describe_access_changes(mode text, classes text[], maximum_age integer) RETURNS SETOF jsonb
 LANGUAGE sql STABLE SET enable_seqscan = on AS $$
     SELECT slipstream.make_entry(mode, class, oid, sub, 0::oid,
-        jsonb_build_object('owner', owner_oid::bigint, 'privileges', slipstream.describe_privileges(acl)))
+        jsonb_build_object('owner', owner_oid::bigint, 'privileges', slipstream.describe_privileges(acl))
+            || CASE WHEN mode = 'patch' AND class = 'column' THEN jsonb_build_object('storage', slipstream.describe_column_storage(oid, sub)) ELSE '{}' END)
     FROM (SELECT 'relation', xmin, xmax, cmin, oid, 0, relowner, relacl FROM pg_class
             WHERE 'relation' = ANY (classes) AND relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't'
         UNION ALL SELECT 'column', xmin, xmax, cmin, attrelid, attnum, 0, attacl FROM pg_attribute

@@ -39,26 +39,39 @@ EXCEPTION WHEN OTHERS THEN
 END $function$;
 
 -- Between the sections of a restore, a relay completes the objects that the last section is about to create. This drops them again.
+-- Of the jobs of a parallel restore, only one can drop the event triggers. The others then fail to, and drop nothing.
 CREATE OR REPLACE FUNCTION slipstream.prepare_post_data(user_search_path text) RETURNS void
-LANGUAGE plpgsql /* fixed settings */ SET client_min_messages = error AS $$
+LANGUAGE plpgsql /* fixed settings */ SET client_min_messages = error SET lock_timeout = '100ms' AS $$
 DECLARE
     statement text;
 BEGIN
-    IF user_search_path <> '' OR NOT EXISTS (SELECT FROM pg_constraint JOIN pg_namespace n ON n.oid = connamespace
-        WHERE nspname = 'slipstream' AND pg_has_role(session_user, nspowner, 'MEMBER')
-          AND conname = substring(current_query() FROM '(?n)^ALTER TABLE ONLY "?slipstream"?\.\S+\s+ADD CONSTRAINT "?(\w+)'))
-    THEN
+    IF user_search_path <> '' OR strpos(current_query(), 'slipstream') = 0
+            OR NOT pg_has_role(session_user, (SELECT nspowner FROM pg_namespace WHERE nspname = 'slipstream'), 'MEMBER') THEN
         RETURN;
     END IF;
-    FOR statement IN
-        SELECT format('DROP EVENT TRIGGER %I', evtname) FROM pg_event_trigger WHERE starts_with(evtname, '0_slipstream_')
-        UNION ALL VALUES ('DROP PUBLICATION IF EXISTS /* publications */')
-        UNION ALL SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger
-            WHERE tgrelid = ANY ('{/* installed tables */}'::text::regclass[]::oid[]) AND NOT tgisinternal
-        UNION ALL SELECT format('ALTER TABLE %s DROP CONSTRAINT %I CASCADE', conrelid::regclass, conname) FROM pg_constraint
-            WHERE conrelid = ANY ('{/* installed tables */}'::text::regclass[]::oid[]) AND contype = 'p'
-    LOOP
-        EXECUTE statement;
+    FOR attempt IN 1..600 LOOP
+        BEGIN
+            FOR statement IN SELECT * FROM (
+                    SELECT format('DROP EVENT TRIGGER %I', evtname) FROM pg_event_trigger WHERE starts_with(evtname, '0_slipstream_')
+                    UNION ALL VALUES ('DROP PUBLICATION IF EXISTS /* publications */')
+                    UNION ALL SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger
+                        WHERE tgrelid = ANY ('{/* installed tables */}'::text::regclass[]::oid[]) AND NOT tgisinternal
+                    UNION ALL SELECT format('ALTER TABLE %s DROP CONSTRAINT %I CASCADE', conrelid::regclass, conname) FROM pg_constraint
+                        WHERE conrelid = ANY ('{/* installed tables */}'::text::regclass[]::oid[]) AND contype = 'p') drops
+                WHERE EXISTS (SELECT FROM pg_event_trigger WHERE starts_with(evtname, '0_slipstream_')) AND EXISTS (
+                    SELECT FROM pg_constraint WHERE connamespace = to_regnamespace('slipstream')
+                        AND conname = substring(current_query() FROM '(?n)^ALTER TABLE ONLY "?slipstream"?\.\S+\s+ADD CONSTRAINT "?(\w+)')
+                    UNION ALL SELECT FROM pg_trigger, regexp_match(current_query(), '(?n)^CREATE (?:CONSTRAINT )?TRIGGER "?(\w+)"? [A-Z ]+ ON ("?slipstream"?\.\S+)') parts
+                        WHERE tgname = parts[1] AND tgrelid = to_regclass(parts[2])
+                    UNION ALL SELECT FROM pg_publication WHERE pubname = ANY ('{/* publications */}')
+                        AND pubname = substring(current_query() FROM '(?n)^CREATE PUBLICATION "?(\w+)"? '))
+            LOOP
+                EXECUTE statement;
+            END LOOP;
+            RETURN;
+        EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+            PERFORM pg_sleep(0.01);
+        END;
     END LOOP;
 EXCEPTION WHEN OTHERS THEN
     RAISE LOG 'slipstream could not prepare for a restore: %', sqlerrm;

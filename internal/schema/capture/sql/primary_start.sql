@@ -71,7 +71,11 @@ BEGIN
     uncommented := nullif(slipstream.remove_comments(statements), statements);
     FOR parts IN SELECT regexp_matches(statement, format(
             'ALTER\s+TABLE\M\s*(?:IF\s+EXISTS\M\s*)?(?:ONLY\M[\s(]*)?(%1$s(?:\s*\.\s*%1$s){0,2})(?:[\s*)]|(?<="))(.*\W)?SET\s+(UNLOGGED|EXPRESSION)', identifier), 'i')
-        FROM regexp_split_to_table(concat_ws(';', statements, uncommented), ';|\nSQL statement') statement WHERE statement ~* 'SET\s+(UNLOGGED|EXPRESSION)'
+        FROM (SELECT regexp_split_to_table(concat_ws(';', statements, uncommented), ';|\nSQL statement')
+            -- A semicolon can be a part of a name or a literal.
+            UNION ALL SELECT command[1] FROM regexp_matches(concat_ws(';', statements, uncommented), 'ALTER\s+TABLE\M(?:"[^"\n]*"|''[^'']*''|[^;"''])*', 'gi') command
+                WHERE strpos(command[1], ';') > 0) s(statement)
+        WHERE statement ~* 'SET\s+(UNLOGGED|EXPRESSION)'
     LOOP
         BEGIN
             table_oid := slipstream.resolve_relation(parts[1], user_search_path);
@@ -109,6 +113,8 @@ BEGIN
         PERFORM slipstream.prepare_grant(), slipstream.mark_command_start(32);
     ELSIF tg_tag OPERATOR(pg_catalog.=) 'CREATE SCHEMA' THEN
         PERFORM slipstream.uninstall_for_restore(pg_catalog.current_setting('search_path'));
+    ELSIF tg_tag OPERATOR(pg_catalog.=) ANY ('{CREATE TRIGGER,CREATE PUBLICATION}') THEN
+        PERFORM slipstream.prepare_post_data(pg_catalog.current_setting('search_path'));
     ELSE
         PERFORM slipstream.unpublish_altered_tables(pg_catalog.current_setting('search_path'));
         PERFORM slipstream.prepare_detach(), slipstream.prepare_post_data(pg_catalog.current_setting('search_path'));

@@ -38,8 +38,9 @@ BEGIN
     END LOOP;
 END $$;
 
+-- It is STABLE so that add_earlier_version sees the catalogs as they were before the command. The other functions that it calls must be VOLATILE.
 CREATE OR REPLACE FUNCTION slipstream.capture_event() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */
+LANGUAGE plpgsql STABLE SECURITY DEFINER /* fixed settings */
 SET lock_timeout = '700ms' SET client_min_messages = error SET plan_cache_mode = force_generic_plan SET enable_seqscan = off
 SET enable_indexscan = on SET enable_nestloop = on SET enable_tidscan = on SET enable_hashjoin = off SET enable_mergejoin = off
 AS $$
@@ -92,7 +93,7 @@ BEGIN
                 entries := refresh_entries || entries;
             END IF;
         END IF;
-        PERFORM slipstream.emit_payload(snapshot, ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' <> 'audit'));
+        PERFORM slipstream.emit_payload(snapshot, ARRAY(SELECT slipstream.add_earlier_version(entry) FROM unnest(entries) entry WHERE entry ->> 'class' <> 'audit'));
         -- These must hold at the commit, so their snapshot includes every transaction.
         PERFORM slipstream.emit_payload('9223372036854775807:9223372036854775807:', ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' = 'audit'));
         IF exclusive_views <> '{}' THEN

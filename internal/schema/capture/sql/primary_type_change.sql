@@ -36,10 +36,15 @@ BEGIN
             AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND slipstream.is_own(xmin) OFFSET 0)));
 END $$;
 
+CREATE OR REPLACE FUNCTION slipstream.make_relabel_entries(enums oid[], awaited_tables oid[]) RETURNS jsonb[] LANGUAGE sql STABLE AS $$
+    SELECT ARRAY(SELECT slipstream.make_entry('event', 'relabel', oid, 0, 0::oid, jsonb_build_object('tables', awaited_tables::bigint[])) FROM unnest(enums) oid)
+$$;
+
 CREATE OR REPLACE FUNCTION slipstream.schedule_wait_for_type_users(tables oid[], enums oid[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     IF cardinality(tables || enums) > 0 THEN
         LOCK TABLE slipstream.type_change IN ROW EXCLUSIVE MODE;
+        PERFORM slipstream.emit_payload(pg_current_snapshot(), slipstream.make_relabel_entries(enums, tables)); -- The commit can be read-only.
         PERFORM slipstream.schedule_commit_call(format('slipstream.lock_type_users(%L, %L)', tables, enums), 0);
     END IF;
 END $$;
@@ -51,10 +56,14 @@ DECLARE
     tables oid[];
     entries jsonb[];
 BEGIN
+    IF current_setting('transaction_read_only')::boolean THEN -- It cannot report a busy table, so it waits longer.
+        PERFORM slipstream.lock_table(oid, 'SHARE', deadline + interval '700 ms' - clock_timestamp(), 'queue if safe')
+        FROM unnest(known_tables) oid WHERE pg_relation_filenode(oid) IS NOT NULL;
+        RETURN;
+    END IF;
     tables := ARRAY(SELECT jsonb_array_elements_text(slipstream.read_catalogs(
         format('slipstream.filter_relations(%L::oid[] || slipstream.find_type_users(%L), ''rm'')', known_tables, enums)))::oid);
-    entries := ARRAY(SELECT slipstream.make_entry('event', 'relabel', oid, 0, 0::oid, jsonb_build_object('tables', tables::bigint[]))
-        FROM unnest(enums) oid);
+    entries := slipstream.make_relabel_entries(enums, tables);
     FOREACH table_oid IN ARRAY tables LOOP
         BEGIN
             IF slipstream.is_being_prepared() THEN -- The lock would block writers until COMMIT PREPARED.

@@ -28,3 +28,42 @@ RETURNS jsonb LANGUAGE sql STABLE AS $$
     SELECT jsonb_build_object('xmin', row_xmin::text::bigint, 'file', pg_relation_filenode(table_oid)::bigint,
         'otherFields', concat_ws(' ', has_missing, inheritance_count, hash_array(acl)))
 $$;
+
+CREATE OR REPLACE FUNCTION slipstream.describe_column_storage(table_oid oid, column_number integer) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT slipstream.describe_storage(attrelid, xmin, atthasmissing, attinhcount, attacl) || jsonb_build_object(
+            'toast', (SELECT reltoastrelid::bigint FROM pg_class WHERE oid = attrelid),
+            'default', (SELECT oid::bigint FROM pg_attrdef WHERE atthasdef AND adrelid = attrelid AND adnum = attnum))
+        FROM pg_attribute WHERE attrelid = table_oid AND attnum = column_number);
+END $$;
+
+-- See IsRebuilt in audit.go.
+CREATE OR REPLACE FUNCTION slipstream.is_rebuilt_since(table_oid oid, writer xid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT bool_or(xmin = writer AND oid <> table_oid) OR bool_and(age(xmin) <= age(writer))
+        FROM pg_class WHERE oid = ANY (table_oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = table_oid)));
+END $$;
+
+-- Adds an earlierVersion (hiddenrewrite.go) to an entry. The caller's snapshot is that of the start of the command.
+CREATE OR REPLACE FUNCTION slipstream.add_earlier_version(entry jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    table_oid oid := entry ->> 'oid';
+    earlier jsonb;
+    row_xmax xid;
+BEGIN
+    IF entry ->> 'class' = 'column' THEN
+        SELECT slipstream.describe_column_storage(attrelid, attnum) || jsonb_build_object('isRebuilt', slipstream.is_rebuilt_since(attrelid, xmin)), xmax
+        INTO earlier, row_xmax FROM pg_attribute WHERE attrelid = table_oid AND attnum = (entry -> 'sub')::integer;
+    ELSIF entry ->> 'class' = 'relation' THEN
+        SELECT jsonb_build_object('xmin', xmin::text::bigint), xmax INTO earlier, row_xmax FROM pg_class WHERE oid = table_oid AND relkind = 'm';
+    END IF;
+    IF earlier IS NULL THEN
+        RETURN entry;
+    ELSIF NOT slipstream.is_superseded(row_xmax) THEN
+        RETURN entry || jsonb_build_object('earlier', earlier);
+    ELSIF starts_with(earlier ->> 'otherFields', 't') -- VACUUM FULL replaces the row of a column with a missing value.
+            OR pg_relation_filenode(table_oid) IS NOT DISTINCT FROM (SELECT nullif(relfilenode, 0) FROM pg_class WHERE oid = table_oid) THEN
+        RETURN entry;
+    END IF;
+    RETURN entry || jsonb_build_object('earlier', earlier || '{"isRewrittenSince": true}');
+END $$;

@@ -1,0 +1,78 @@
+package schema
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
+)
+
+const (
+	rewriteFixture = `CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1); CREATE MATERIALIZED VIEW m AS SELECT random()`
+	conversionSQL  = "ALTER TABLE t ALTER a TYPE int USING a + 1"
+)
+
+func (p *pair) checkCopiedTables(sql string, expected ...string) {
+	p.t.Helper()
+	p.run(sql)
+	if copied := p.copyTables(); !slices.Equal(copied, expected) {
+		p.t.Errorf("%s: copied %q, expected %q", sql, copied, expected)
+	}
+}
+
+func TestAuditFindsAConversionBeforeAnotherCommand(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, rewriteFixture)
+	for _, sql := range []string{
+		"VACUUM FULL t", "REINDEX TABLE t", "CLUSTER t USING t_pkey", "ALTER TABLE t ALTER a SET STATISTICS 5", "GRANT SELECT (a) ON t TO PUBLIC",
+		"BEGIN; SAVEPOINT s; GRANT SELECT (a) ON t TO PUBLIC; REINDEX TABLE t; COMMIT",
+		"BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE t RENAME a TO b; ALTER TABLE t RENAME b TO a; COMMIT",
+		"DO $$ BEGIN ALTER TABLE t ALTER a SET DEFAULT 1; END $$",
+	} {
+		p.execWithoutTriggers(conversionSQL)
+		p.checkCopiedTables(sql, "t")
+		p.exec("VACUUM FULL t")
+		p.checkCopiedTables(sql)
+	}
+	for _, sql := range []string{"ALTER MATERIALIZED VIEW m SET (fillfactor = 70)", "GRANT SELECT ON m TO PUBLIC"} {
+		p.execWithoutTriggers("REFRESH MATERIALIZED VIEW m")
+		p.checkCopiedTables(sql, "m")
+		p.checkCopiedTables(sql)
+	}
+
+	blocker := *p
+	blocker.primary = p.primaryServer.Open(t)
+	blocker.exec("BEGIN")
+	blocker.execWithoutTriggers(conversionSQL)
+	waiting := p.primary.PgConn().Exec(t.Context(), "ALTER TABLE t ALTER a SET STATISTICS 6")
+	pgtest.WaitUntil(t, "the second command waits", func() bool {
+		return pgtest.QueryValue[bool](t, blocker.primary, "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 't'::regclass AND NOT granted)")
+	})
+	blocker.exec("COMMIT")
+	p.must(waiting.Close())
+	p.checkCopiedTables("SELECT", "t")
+}
+
+func TestAuditFindsAConversionOfAMissingValue(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, rewriteFixture)
+	const addColumnSQL, dropDefaultSQL = "ALTER TABLE t DROP a, ADD a int DEFAULT 5;", "ALTER TABLE t ALTER a DROP DEFAULT;"
+	checkConversion := func(setupSQL string) error {
+		p.checkCopiedTables(setupSQL)
+		p.exec("VACUUM FULL t")
+		p.checkCopiedTables("ALTER TABLE t ALTER a SET STATISTICS 5")
+		p.checkCopiedTables(setupSQL)
+		p.execWithoutTriggers(conversionSQL + "; ALTER TABLE t ALTER a SET STATISTICS 5")
+		if p.run("SELECT"); len(p.copyTables()) == 0 {
+			return errors.New("table t was not copied")
+		}
+		return nil
+	}
+	p.must(checkConversion(addColumnSQL))
+	testsupport.ExpectKnownIssue(t, "On pgoutput, a second command can hide a rewrite that fired no event trigger", "was not copied",
+		checkConversion(addColumnSQL+dropDefaultSQL))
+	p.run("ALTER TABLE t ADD note text")
+	p.must(checkConversion(addColumnSQL + dropDefaultSQL))
+}
