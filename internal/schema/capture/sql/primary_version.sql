@@ -29,12 +29,13 @@ RETURNS jsonb LANGUAGE sql STABLE AS $$
         'otherFields', concat_ws(' ', has_missing, inheritance_count, hash_array(acl)))
 $$;
 
+-- Above READ COMMITTED, the snapshot of add_earlier_version can see two versions of a row.
 CREATE OR REPLACE FUNCTION slipstream.describe_column_storage(table_oid oid, column_number integer) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (SELECT slipstream.describe_storage(attrelid, xmin, atthasmissing, attinhcount, attacl) || jsonb_build_object(
-            'toast', (SELECT reltoastrelid::bigint FROM pg_class WHERE oid = attrelid),
-            'default', (SELECT oid::bigint FROM pg_attrdef WHERE atthasdef AND adrelid = attrelid AND adnum = attnum))
-        FROM pg_attribute WHERE attrelid = table_oid AND attnum = column_number);
+            'toast', (SELECT max(reltoastrelid::bigint) FROM pg_class WHERE oid = attrelid),
+            'default', (SELECT max(oid::bigint) FROM pg_attrdef WHERE atthasdef AND adrelid = attrelid AND adnum = attnum))
+        FROM pg_attribute WHERE attrelid = table_oid AND attnum = column_number ORDER BY slipstream.is_own(xmin) DESC LIMIT 1);
 END $$;
 
 -- See IsRebuilt in audit.go.
@@ -53,16 +54,17 @@ DECLARE
 BEGIN
     IF entry ->> 'class' = 'column' THEN
         SELECT slipstream.describe_column_storage(attrelid, attnum) || jsonb_build_object('isRebuilt', slipstream.is_rebuilt_since(attrelid, xmin)), xmax
-        INTO earlier, row_xmax FROM pg_attribute WHERE attrelid = table_oid AND attnum = (entry -> 'sub')::integer;
+        INTO earlier, row_xmax FROM pg_attribute WHERE attrelid = table_oid AND attnum = (entry -> 'sub')::integer ORDER BY slipstream.is_own(xmin) DESC;
     ELSIF entry ->> 'class' = 'relation' THEN
-        SELECT jsonb_build_object('xmin', xmin::text::bigint), xmax INTO earlier, row_xmax FROM pg_class WHERE oid = table_oid AND relkind = 'm';
+        SELECT jsonb_build_object('xmin', xmin::text::bigint), xmax INTO earlier, row_xmax
+        FROM pg_class WHERE oid = table_oid AND relkind = 'm' ORDER BY slipstream.is_own(xmin) DESC;
     END IF;
     IF earlier IS NULL THEN
         RETURN entry;
     ELSIF NOT slipstream.is_superseded(row_xmax) THEN
         RETURN entry || jsonb_build_object('earlier', earlier);
     ELSIF starts_with(earlier ->> 'otherFields', 't') -- VACUUM FULL replaces the row of a column with a missing value.
-            OR pg_relation_filenode(table_oid) IS NOT DISTINCT FROM (SELECT nullif(relfilenode, 0) FROM pg_class WHERE oid = table_oid) THEN
+            OR coalesce(pg_relation_filenode(table_oid), 0) IN (SELECT relfilenode FROM pg_class WHERE oid = table_oid) THEN
         RETURN entry;
     END IF;
     RETURN entry || jsonb_build_object('earlier', earlier || '{"isRewrittenSince": true}');
