@@ -61,7 +61,7 @@ BEGIN
     END IF;
     IF earlier IS NULL THEN
         RETURN entry;
-    ELSIF NOT slipstream.is_superseded(row_xmax) THEN
+    ELSIF slipstream.get_xid_status(nullif(row_xmax, '0')) IS DISTINCT FROM 'committed' THEN
         RETURN entry || jsonb_build_object('earlier', earlier);
     ELSIF starts_with(earlier ->> 'otherFields', 't') -- VACUUM FULL replaces the row of a column with a missing value.
             OR coalesce(pg_relation_filenode(table_oid), 0) IN (SELECT relfilenode FROM pg_class WHERE oid = table_oid) THEN
