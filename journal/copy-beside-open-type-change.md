@@ -8,6 +8,6 @@
 
 **Fix.** That lock counts only for a table that contains, at any depth, an enum with an updated label or a row type that the same transaction locks.
 
-**Test.** `TestCopyIgnoresAnOpenChangeOfAnotherType`.
+**Test.** `TestCopyIgnoresAnOpenChangeOfAnotherType`. `TestTableSnapshotWaitsForEarlierWritersAndTypeChanges` expected the wait for an unused enum, so its table now has a column of that type.
 
 **Cost.** One recursive catalog query for each table and attempt, only while such a transaction is open.

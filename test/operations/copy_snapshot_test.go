@@ -140,7 +140,7 @@ func checkSnapshotPositions(t *testing.T, openSnapshot snapshotOpener, snapshotC
 
 func TestTableSnapshotWaitsForEarlierWritersAndTypeChanges(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{ReplicaCount: -1, Fixture: eventFixture + "; CREATE TYPE mood AS ENUM ('sad')"})
+	c := clustertest.Start(t, clustertest.Options{ReplicaCount: -1, Fixture: eventFixture + "; CREATE TYPE mood AS ENUM ('sad'); ALTER TABLE event_0 ADD moods mood[]"})
 	observer, writer := c.ConnectPrimary(t), c.ConnectPrimary(t)
 	table := pgtest.QueryValue[change.TableID](t, observer, "SELECT 'event_0'::regclass::int8")
 	pgtest.Exec(t, c.ConnectPrimary(t), "BEGIN; INSERT INTO unrelated DEFAULT VALUES")
