@@ -81,10 +81,11 @@ func startEpisode(t *testing.T, source string, seed uint64) *episode {
 	return e
 }
 
-func (e *episode) runStatement(template string) {
-	if e.tryStatement(template) {
+func (e *episode) runStatement(template string) (isAccepted bool) {
+	if isAccepted = e.tryStatement(template); isAccepted {
 		e.catalog = loadCatalog(e.T, e.writer)
 	}
+	return isAccepted
 }
 
 // tryStatement runs the first of a template's expansions that the primary accepts, and reports whether there was one.

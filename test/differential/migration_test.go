@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"slices"
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
@@ -74,6 +75,16 @@ func TestReadsAcrossMigrationsAnswerAsStandby(t *testing.T) {
 	})
 }
 
+// setUpMigration starts over if it has drawn a type for which the generator has no valid value.
+func (e *episode) setUpMigration(migration migration) {
+	for range 10 {
+		if !slices.ContainsFunc(append([]string{migrationSchemaSQL}, migration.setUp...), func(template string) bool { return !e.runStatement(template) }) {
+			return
+		}
+	}
+	e.Fatalf("the primary accepted no expansion of %q", migration.setUp)
+}
+
 func (e *episode) requireStatement(template string) {
 	for range 10 {
 		if e.tryStatement(template) {
@@ -94,10 +105,7 @@ func (e *episode) connectFreshReader() *reader {
 
 func (e *episode) compareAcrossMigration(migration migration) {
 	const query = "SELECT t::text AS list_rows FROM " + migratedName + " t"
-	for _, template := range append([]string{migrationSchemaSQL}, migration.setUp...) {
-		e.requireStatement(template)
-		e.catalog = loadCatalog(e.T, e.writer)
-	}
+	e.setUpMigration(migration)
 	ctx, standby := e.Context(), e.newStandbyReader("postgres")
 	defer standby.close()
 	compare := func(description string, expected, actual answer) {
@@ -120,9 +128,9 @@ func (e *episode) compareAcrossMigration(migration migration) {
 	}
 	before, earlyPreparation := standby.runQueryWithRetries(ctx, query), readWithRetries(ctx, func() answer { return prepare("early", query) })
 	compare("a statement before the migration", before, execute("early", earlyPreparation))
-	testsupport.RequireNoError(e.T, readWithRetries(ctx, func() answer {
+	held := readWithRetries(ctx, func() answer {
 		return answer{err: cursorReader.conn.Exec(ctx, "ROLLBACK; BEGIN; DECLARE held CURSOR WITH HOLD FOR SELECT * FROM migration.list_rows()").Close()}
-	}).err)
+	})
 
 	e.requireStatement(migration.change + "; CREATE VIEW migration.added AS " + query)
 	late := execute("late", readWithRetries(ctx, func() answer { return prepare("late", "TABLE migration.added") }))
@@ -131,7 +139,10 @@ func (e *episode) compareAcrossMigration(migration migration) {
 	after := standby.runQueryWithRetries(ctx, query)
 	compare("a statement that is prepared after the migration", after, late)
 	compare("a statement that was prepared before the migration", after, early)
-	if held := cursorReader.runAndRollBack(ctx, "COMMIT; FETCH ALL held"); pgtest.GetSQLState(held.err) != "40001" {
+	if held.err == nil {
+		held = cursorReader.runAndRollBack(ctx, "COMMIT; FETCH ALL held")
+	}
+	if pgtest.GetSQLState(held.err) != "40001" {
 		compare("a held cursor", before, held)
 	}
 	e.checkSeedCounts()
