@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"slipstream/internal/admin"
 )
@@ -67,10 +68,15 @@ func (s Security) Listen(address string) (net.Listener, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	// The files are read for each connection, so that a renewed certificate needs no restart.
+	// The files are read for each connection, so that a renewed certificate needs no restart. Invalid files keep the last valid one in use.
+	var lastValid atomic.Pointer[tls.Certificate]
 	loadCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		certificate, err := tls.LoadX509KeyPair(s.TLSCertFile, s.TLSKeyFile)
-		return &certificate, err
+		if certificate, err := tls.LoadX509KeyPair(s.TLSCertFile, s.TLSKeyFile); err == nil {
+			lastValid.Store(&certificate)
+		} else if lastValid.Load() == nil {
+			return nil, err
+		}
+		return lastValid.Load(), nil
 	}
 	if s.TLSCertFile != "" {
 		if _, err := loadCertificate(nil); err != nil {

@@ -3,6 +3,7 @@ package schema
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -80,6 +81,8 @@ func (r *reconciler) hasValueInBound(ctx context.Context, o *object, users typeU
 		AND NOT EXISTS (SELECT FROM unnest($2::oid[]) type_oid WHERE partexprs::text ~ (' ' || type_oid::text || '[ }]')))`, parent.storeOID, users.typeOIDs)
 }
 
+var nameEndPattern = regexp.MustCompile(`^(\W|$)`)
+
 // hasConstant reports whether o's SQL text has a constant of one of the types, by its present name or by that in o's bindings.
 // terminators are the characters with which such a value can end.
 func (r *reconciler) hasConstant(o *object, users typeUsers, terminators ...string) bool {
@@ -92,7 +95,9 @@ func (r *reconciler) hasConstant(o *object, users typeUsers, terminators ...stri
 	removeQuotes := strings.NewReplacer(`"`, "").Replace
 	text := removeQuotes(strings.Join([]string{o.Query, o.Default, o.Create, o.Body, o.Using, o.Check, o.PartitionKey}, " "))
 	return slices.ContainsFunc(names, func(name string) bool {
-		return slices.ContainsFunc(terminators, func(terminator string) bool { return strings.Contains(text, terminator+"::"+removeQuotes(name)) })
+		return slices.ContainsFunc(terminators, func(terminator string) bool {
+			return slices.ContainsFunc(strings.Split(text, terminator+"::"+removeQuotes(name))[1:], nameEndPattern.MatchString)
+		})
 	})
 }
 

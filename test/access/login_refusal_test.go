@@ -37,6 +37,7 @@ func TestLoginsThatThePrimaryRefuses(t *testing.T) {
 		{"host all \\\n\"all\" all md5", noEntry},
 		{`host all all "all" md5`, noEntry},
 		{"host all \"all\", all all reject\nhost all all all md5", rejected},
+		{`host all "all",other all md5`, noEntry},
 		{"host all andr\xe9 all md5", "1"},
 	} {
 		c.writePrimaryFile("pg_hba.conf", baseRules+rules.text+"\n")

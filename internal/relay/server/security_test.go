@@ -91,3 +91,12 @@ func TestInvalidConfigurationIsRefused(t *testing.T) {
 		t.Errorf("client without a token: %v", err)
 	}
 }
+
+func TestInvalidCertificateKeepsTheLastOne(t *testing.T) {
+	t.Parallel()
+	security := newSecurity(t)
+	relayNode := startRelay(t, newFakePrimary(1), Config{Security: security})
+	testsupport.RequireNoError(t, os.Truncate(security.TLSKeyFile, 0))
+	_, err := relay.ClientConfig{Security: security}.SendRequest(testsupport.NewContext(t), relayNode.address, wire.Hello{Purpose: wire.PurposeHold})
+	testsupport.RequireNoError(t, err)
+}

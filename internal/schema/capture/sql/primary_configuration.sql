@@ -83,7 +83,7 @@ DECLARE
     token text;
     included_path text;
 BEGIN
-    FOR token IN SELECT parts[1] FROM regexp_matches(list, '#.*|(?:"[^"]*"?|[^\s",#])+', 'g') parts LOOP
+    FOR token IN SELECT parts[1] FROM regexp_matches(list, '#.*|(?:"[^"]*(?:"|$)|[^\s",#])+', 'g') parts LOOP
         IF token LIKE '@_%' THEN
             included_path := CASE WHEN token LIKE '@/%' THEN '' ELSE substring(path FROM '^.*/') END
                 || convert_from(decode(replace(substr(token, 2), '"', ''), 'escape'), getdatabaseencoding());
