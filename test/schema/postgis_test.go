@@ -15,17 +15,17 @@ var pointContainers = []string{
 	"%s", "ST_SetSRID(ST_Force4D(%s), 4326)", "%s::geography", "%s::position_domain", "ARRAY[%s]", "ROW(1, ARRAY[%s::position_domain])::route", "ST_Collect(ST_MakePoint(1, 1), %s)",
 }
 
-// hasPostGIS reports whether the PostgreSQL installation has it. The tests of this file check nothing otherwise.
-func hasPostGIS(t *testing.T) bool {
-	return pgtest.QueryValue[bool](t, pgtest.Start(t, nil).Open(t), "SELECT EXISTS (SELECT FROM pg_available_extensions WHERE name = 'postgis')")
+// requirePostGIS skips the test if the installation lacks it. .ci/run has a step with one that has it.
+func requirePostGIS(t *testing.T) {
+	if !pgtest.QueryValue[bool](t, pgtest.Start(t, nil).Open(t), "SELECT EXISTS (SELECT FROM pg_available_extensions WHERE name = 'postgis')") {
+		t.Skip("this PostgreSQL lacks PostGIS")
+	}
 }
 
 func TestPostGISPointsAreExactOrRefused(t *testing.T) {
 	t.Parallel()
 	const nanPoint, emptyPoint, reason = "ST_MakePoint('NaN', 'NaN')", "'POINT EMPTY'::geometry", "with NaN coordinates"
-	if !hasPostGIS(t) {
-		return
-	}
+	requirePostGIS(t)
 	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", AllowsRepairs: true, Fixture: `
 		CREATE EXTENSION postgis; CREATE DOMAIN position_domain AS geometry; CREATE TYPE route AS (id int, stops position_domain[]);
 		CREATE TABLE sensor (id int PRIMARY KEY, region int, latitude float8, longitude float8, location geometry, note text)`})
@@ -90,9 +90,7 @@ func TestPostGISPointsAreExactOrRefused(t *testing.T) {
 
 func TestPostGISKnownIssueOfRedefinedReferenceSystem(t *testing.T) {
 	t.Parallel()
-	if !hasPostGIS(t) {
-		return
-	}
+	requirePostGIS(t)
 	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: `
 		CREATE EXTENSION postgis; INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (900001, '+proj=utm +zone=31 +datum=WGS84');
 		CREATE TABLE depot (id int PRIMARY KEY, location geometry); INSERT INTO depot VALUES (1, 'SRID=4326;POINT(9 0)');
