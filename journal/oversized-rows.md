@@ -17,4 +17,8 @@ A wrong guess: a test of the last resort used a compressible value in a column w
 pgoutput offers no way past the transaction that tells which tables it wrote: a publication is read as of the WAL position, and a later start position omits the whole transaction.
 Copying every table is a seed, so the relay reports a gap. It first decodes without streaming, because the transaction may abort.
 
+That seed was later counted as a bug. The relay now reads the transaction from the physical WAL, like [an undecodable one](undecodable-transaction.md), and requests copies of its tables.
+The `Begin` message before the error identifies it. Test: `TestRowAboveTheMessageLimitBecomesACopyRequest`. The gap remains on PostgreSQL 14 and without a physical replication connection.
+The copy itself stays: no statement of the store can receive such a row.
+
 Not tried: a single value whose binary form exceeds 1 GiB, such as a very large array. By reading, its table is refused.

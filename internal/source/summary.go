@@ -16,6 +16,9 @@ type Summary struct {
 	Payloads [][]byte
 }
 
-// SummarizeFunc returns the Summary of the first transaction that commits after after and has changed a row in the file
-// with the relfilenode fileNumber. The logical slot config.SlotName must retain its WAL.
-type SummarizeFunc func(ctx context.Context, config Config, after change.Position, fileNumber uint32) (Summary, error)
+// SummaryTarget identifies a transaction by its top-level ID, or by the relfilenode of a file in which it has changed a row. The other field is zero.
+type SummaryTarget struct{ XID, FileNumber uint32 }
+
+// SummarizeFunc returns the Summary of the first transaction that commits after after and matches target.
+// The logical slot config.SlotName must retain its WAL.
+type SummarizeFunc func(ctx context.Context, config Config, after change.Position, target SummaryTarget) (Summary, error)

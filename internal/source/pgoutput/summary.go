@@ -21,15 +21,11 @@ var duplicateFilePattern = regexp.MustCompile(`^unexpected duplicate for tablesp
 // replaceUndecodableTransaction returns errEndReached after it has delivered a source.Summary in place of
 // the transaction at which a walsender without streaming has failed with cause. For other errors it returns cause.
 func (s *logicalSource) replaceUndecodableTransaction(ctx context.Context, d *decoder, history change.History, cause error) error {
-	serverErr, isServerErr := errors.AsType[*pgconn.PgError](cause)
-	if !isServerErr || s.config.Summarize == nil || !duplicateFilePattern.MatchString(serverErr.Message) {
+	target := d.identifyFailedTransaction(cause)
+	if s.config.Summarize == nil || target == (source.SummaryTarget{}) {
 		return cause
 	}
-	fileNumber, err := strconv.ParseUint(duplicateFilePattern.FindStringSubmatch(serverErr.Message)[1], 10, 32)
-	if err != nil {
-		return cause
-	}
-	summary, err := s.config.Summarize(ctx, s.config, d.position, uint32(fileNumber))
+	summary, err := s.config.Summarize(ctx, s.config, d.position, target)
 	if primary.IsUnavailable(err) {
 		return err
 	} else if err != nil {
@@ -41,6 +37,18 @@ func (s *logicalSource) replaceUndecodableTransaction(ctx context.Context, d *de
 	}
 	s.summarized = progress{history, summary.Position}
 	return errEndReached
+}
+
+// identifyFailedTransaction returns the zero value unless cause says that the walsender cannot send one transaction.
+func (d *decoder) identifyFailedTransaction(cause error) (target source.SummaryTarget) {
+	if schema.IsOversizedRow(cause) && d.state == stateInTransaction {
+		target.XID = d.top
+	} else if serverErr, isServerErr := errors.AsType[*pgconn.PgError](cause); isServerErr && duplicateFilePattern.MatchString(serverErr.Message) {
+		if fileNumber, err := strconv.ParseUint(duplicateFilePattern.FindStringSubmatch(serverErr.Message)[1], 10, 32); err == nil {
+			target.FileNumber = uint32(fileNumber)
+		}
+	}
+	return target
 }
 
 // commitSummary discards what the walsender has sent of the transaction.

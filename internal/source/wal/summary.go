@@ -56,10 +56,10 @@ type summarizedTransaction struct {
 
 // summarizer reads the WAL without a historic catalog, so it decodes only the rows of slipstream.schema_change.
 type summarizer struct {
-	format     xlog.Format
-	database   uint32
-	after      change.Position
-	fileNumber uint32
+	format   xlog.Format
+	database uint32
+	after    change.Position
+	target   source.SummaryTarget
 	// The WAL from start to end has the transaction, and every commit that tablesByFile reflects.
 	start, end change.Position
 	// tablesByFile has each present relfilenode, with the users' tables that have it.
@@ -77,8 +77,8 @@ type summarizer struct {
 }
 
 // Summarize is a source.SummarizeFunc. It needs a physical replication connection, but no physical slot and no supported types.
-func Summarize(ctx context.Context, config source.Config, after change.Position, fileNumber uint32) (source.Summary, error) {
-	s := &summarizer{after: after, fileNumber: fileNumber, transactions: map[uint32]*summarizedTransaction{}, lockedOIDs: map[uint32]bool{}}
+func Summarize(ctx context.Context, config source.Config, after change.Position, target source.SummaryTarget) (source.Summary, error) {
+	s := &summarizer{after: after, target: target, transactions: map[uint32]*summarizedTransaction{}, lockedOIDs: map[uint32]bool{}}
 	if err := s.readState(ctx, config); err != nil {
 		return source.Summary{}, err
 	}
@@ -167,7 +167,7 @@ func (s *summarizer) scanHeap(record *xlog.Record) error {
 		t.err = cmp.Or(t.err, t.toast.AddChunk(heap.New[0].Tuple))
 	case file == s.schemaChangeFile && isInsert:
 		t.err = cmp.Or(t.err, t.addSchemaChange(record.XID, heap.New[0].Tuple))
-	case heap.IsLogical && !heap.IsTOASTChunk, file == s.fileNumber:
+	case heap.IsLogical && !heap.IsTOASTChunk, file == s.target.FileNumber:
 		t.addStep(summaryStep{xid: record.XID, fileNumber: file})
 	}
 	return nil
@@ -210,7 +210,9 @@ func (s *summarizer) scanCompletion(record *xlog.Record) error {
 	if s.steps == nil {
 		// A commit record lists only the subtransactions that were not rolled back.
 		steps := slices.DeleteFunc(t.steps, func(step summaryStep) bool { return !hasEnded[step.xid] })
-		if t.err != nil || !slices.ContainsFunc(steps, func(step summaryStep) bool { return step.fileNumber == s.fileNumber }) {
+		if t.err != nil || !slices.ContainsFunc(steps, func(step summaryStep) bool {
+			return step.fileNumber != 0 && (step.fileNumber == s.target.FileNumber || completion.XID == s.target.XID)
+		}) {
 			return t.err
 		}
 		s.steps, s.summary = steps, source.Summary{XID: completion.XID, CommitLSN: record.Start, Position: record.End, Time: completion.Time}
@@ -229,7 +231,7 @@ func (s *summarizer) hasUnknownFile(step summaryStep) bool {
 
 func (s *summarizer) buildSummary() (source.Summary, error) {
 	if s.steps == nil {
-		return source.Summary{}, fmt.Errorf("no transaction that commits between %s and %s has changed relfilenode %d", s.after, s.end, s.fileNumber)
+		return source.Summary{}, fmt.Errorf("no transaction that commits between %s and %s matches %+v", s.after, s.end, s.target)
 	}
 	isRequested := map[uint32]bool{}
 	for _, step := range s.steps {
