@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/snapshot"
 )
@@ -21,21 +22,48 @@ const (
 var errOutdatedParameterTypes = &sqlError{codeSnapshotTooOld,
 	"the replica refuses the read: the statement's parameter types come from definitions that miss the demand", "Prepare the statement again."}
 
-// analysis identifies the definitions from which the store inferred a statement's parameter types. They never change afterwards.
+// analysis identifies the definitions from which the store inferred a statement's parameter types, or on which it allowed
+// a role. The store never repeats either.
 type analysis struct {
 	catalogRevision uint64
-	// startedAt is zero if the types are known to be the primary's.
+	// startedAt is zero if the definitions are known to have been the primary's.
 	startedAt snapshot.Instant
+	// minPosition is a demand that they have met.
+	minPosition change.Position
+}
+
+// makeAnalysis describes the newest definitions. meetsDemand is set if they meet the session's demand.
+func (s *session) makeAnalysis(meetsDemand bool) analysis {
+	made := analysis{catalogRevision: s.server.config.Publisher.CatalogRevision(), startedAt: s.getStatementStart()}
+	if meetsDemand {
+		made.minPosition = s.settings.demand.MinPosition
+	}
+	return made
+}
+
+// isAnalysisOutdated reports whether the definitions of earlier miss the present demand and have been replaced.
+func (s *session) isAnalysisOutdated(earlier *analysis) bool {
+	publisher := s.server.config.Publisher
+	if earlier.startedAt == 0 || earlier.catalogRevision == publisher.CatalogRevision() {
+		return false
+	}
+	freshAsOf, isKnown := publisher.GetCatalogFreshness(earlier.catalogRevision)
+	if !isKnown || freshAsOf >= earlier.startedAt {
+		earlier.startedAt = 0
+		return false
+	}
+	demand := s.getDemand(s.server.DefaultMaxStaleness())
+	return demand.MinPosition > earlier.minPosition || earlier.startedAt.Sub(freshAsOf) > demand.MaxStaleness
 }
 
 // prepareAnalysis opens the block in which the store parses or describes a statement, and calls queue.
 // That is not yet the transaction's first query, unless a Bind is known to follow.
 //
 // It waits for the session's demand. After a timeout the analysis still runs, but its errors become refusals.
-func (s *session) prepareAnalysis(prepared *preparedStatement, queue func(separate analysis)) {
+func (s *session) prepareAnalysis(prepared *preparedStatement, queue func(analysis)) {
 	if !prepared.Kind.IsForwarded() || prepared.Kind != statement.Query || s.isBindNext() {
 		if !prepared.Kind.IsForwarded() || s.prepareStatement(&prepared.Statement) {
-			queue(analysis{})
+			queue(s.makeAnalysis(true))
 		}
 		return
 	}
@@ -47,7 +75,7 @@ func (s *session) prepareAnalysis(prepared *preparedStatement, queue func(separa
 	if current.isUnverified = true; current.lease == nil && s.attempt.state != attemptQueued {
 		s.attempt.begin(b, s.transaction.prologue)
 	}
-	queue(analysis{s.server.config.Publisher.CatalogRevision(), s.getStatementStart()})
+	queue(s.makeAnalysis(demands.analysisRefusal == nil))
 	b.requests[len(b.requests)-1].demands = demands
 }
 
@@ -62,6 +90,7 @@ func (s *session) waitForDefinitions() *queryDemands {
 		demands.analysisRefusal = current.lease.CheckDemand(s.getDemand(snapshot.AnyStaleness), s.getStatementStart())
 	} else {
 		demands.analysisRefusal = s.waitForDemand(s.getDemand(s.server.DefaultMaxStaleness()))
+		s.refreshCatalogCaches()
 	}
 	return demands
 }
@@ -74,57 +103,55 @@ func (s *session) prepareCatalogSettings(assignments []statement.Assignment) boo
 	if slices.ContainsFunc(assignments, func(assignment statement.Assignment) bool {
 		return !assignment.IsReset && slices.Contains(catalogSettings, statement.LowerASCII(assignment.Name.Value))
 	}) {
-		s.backend.demands = s.waitForDefinitions()
-		s.isRoleUnchecked = s.isRoleUnchecked || !s.hasError && s.backend.demands.analysisRefusal != nil
+		if s.backend.demands = s.waitForDefinitions(); !s.hasError {
+			s.isRoleUnchecked = s.isRoleUnchecked || s.backend.demands.analysisRefusal != nil || s.isAnalysisOutdated(&s.roleAnalysis)
+			s.roleAnalysis = s.makeAnalysis(!s.isRoleUnchecked)
+		}
 	}
 	return !s.hasError
 }
 
-// queueRoleCheck follows the import of a snapshot. It fails the group if the session may not have its unchecked role.
+// queueRoleCheck precedes a query in a reading block. It fails the group if the session may not have a role that it got on definitions that miss the demand.
 func (s *session) queueRoleCheck() {
-	if s.isRoleUnchecked {
+	if !s.hasError && (s.isRoleUnchecked || s.isAnalysisOutdated(&s.roleAnalysis)) {
+		catalogRevision := s.block.Load().catalogRevision
 		s.backend.queueRowQuery("SELECT pg_catalog.set_config('role', slipstream.current_setting('role', false), true)",
-			func([]string) { s.isRoleUnchecked = false })
+			func([]string) { s.isRoleUnchecked, s.roleAnalysis.catalogRevision = false, catalogRevision })
 	}
 }
 
-// recordAnalysis keeps what checkParameterTypes needs of a separately parsed statement.
-func (s *session) recordAnalysis(prepared *preparedStatement, separate analysis, text string, parameterTypes []byte) {
-	if separate.startedAt == 0 || !strings.Contains(text, "$") {
+// recordAnalysis keeps what checkParameterTypes needs of a query.
+func (s *session) recordAnalysis(prepared *preparedStatement, parsed analysis, text string, parameterTypes []byte) {
+	if prepared.Kind != statement.Query || prepared.Command == statement.CommandPrepare || !strings.Contains(text, "$") {
 		return
 	}
-	if prepared.analysis = separate; s.statements.size+len(text) <= maxAnalysisTextSize {
+	if prepared.analysis = parsed; s.statements.size+len(text) <= maxAnalysisTextSize {
 		prepared.Text, prepared.parameterTypes = strings.Clone(text), string(parameterTypes)
 	}
 }
 
-// checkParameterTypes precedes a Bind. If the statement was parsed on definitions that miss the present demand
-// and have been replaced, it fails the group unless the new ones give the same parameter types.
+// checkParameterTypes precedes a Bind or EXECUTE. If the statement's analysis is outdated,
+// it fails the group unless the new definitions give the same parameter types.
 func (s *session) checkParameterTypes(name string, prepared *preparedStatement) bool {
-	parsed, publisher := &prepared.analysis, s.server.config.Publisher
-	if parsed.startedAt == 0 {
+	if !s.isAnalysisOutdated(&prepared.analysis) {
 		return true
 	}
-	catalogRevision := publisher.CatalogRevision()
-	freshAsOf, isKnown := publisher.GetCatalogFreshness(parsed.catalogRevision)
-	if !isKnown || freshAsOf >= parsed.startedAt {
-		parsed.startedAt = 0
-		return true
-	}
-	demand := s.getDemand(s.server.DefaultMaxStaleness())
-	if catalogRevision == parsed.catalogRevision || demand.MinPosition == 0 && parsed.startedAt.Sub(freshAsOf) <= demand.MaxStaleness {
-		return true
-	}
-	if prepared.Text == "" {
+	b, catalogRevision := &s.backend, s.server.config.Publisher.CatalogRevision()
+	switch {
+	case prepared.Text == "":
 		return s.check(errOutdatedParameterTypes)
+	case prepared.isFromSQL:
+		b.queue('C', responseDiscard, "S", comparisonStatement, terminator)
+		b.queueCommand(command{sql: `PREPARE "` + comparisonStatement + `" ` + prepared.Text}, responseDiscard)
+	default:
+		b.queuePrepare(comparisonStatement, prepared.Text, prepared.parameterTypes)
 	}
 	var currentTypes []byte
-	b := &s.backend
-	b.queuePrepare(commandStatement, prepared.Text, prepared.parameterTypes)
-	b.queue('D', responseDiscard, "S", commandStatement, terminator).consume = func(body []byte) { currentTypes = body }
+	b.queue('D', responseDiscard, "S", comparisonStatement, terminator).consume = func(body []byte) { currentTypes = body }
+	b.queue('C', responseDiscard, "S", comparisonStatement, terminator)
 	b.queue('D', responseDiscard, "S", name, terminator).consume = func(body []byte) {
 		if bytes.Equal(body, currentTypes) {
-			parsed.catalogRevision = catalogRevision
+			prepared.analysis.catalogRevision = catalogRevision
 		} else {
 			s.fail(errOutdatedParameterTypes)
 		}

@@ -8,9 +8,10 @@ import (
 // Names of the prepared statements and the portal that the gateway creates in a session's backend.
 // The unnamed statement is never used, because a client may keep its own across transactions.
 const (
-	reservedPrefix   = "slipstream gateway "
-	commandStatement = reservedPrefix + "command"
-	commandPortal    = reservedPrefix + "portal"
+	reservedPrefix      = "slipstream gateway "
+	commandStatement    = reservedPrefix + "command"
+	comparisonStatement = reservedPrefix + "comparison"
+	commandPortal       = reservedPrefix + "portal"
 )
 
 // responseMode says what happens to the response to a request. Errors always reach the client.

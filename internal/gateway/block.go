@@ -36,6 +36,8 @@ type block struct {
 
 	// isImportable is set on a staging block that has taken no snapshot, and so can become the reading block.
 	isImportable bool
+	// catalogRevision is the newest one whose invalidation messages the backend is known to have read.
+	catalogRevision uint64
 	// isShared is set if the snapshot comes from another session's transaction.
 	isShared bool
 	// isRetained is set while the block outlives the client's transaction, to save the next one an import.
@@ -125,10 +127,11 @@ func (s *session) prepareRead(next *statement.Statement) bool {
 		s.beginRead(demand)
 	case !current.isRetained:
 		s.checkLaterDemand(current)
+		s.queueRoleCheck()
 	case s.canReuseBlock(current, next) && current.lease.Renew(demand):
 		current.isRetained = false
 		s.server.metrics.reusedSnapshots.Inc()
-		s.acceptDemands()
+		s.beginAttempt(nil)
 	default:
 		s.beginRead(demand)
 	}
@@ -262,9 +265,28 @@ func (s *session) beginRead(demand snapshot.Demand) {
 	}
 	prologue := s.transaction.prologue
 	if s.openReadingBlock(next, next.lease.SnapshotID()); !s.hasError {
-		s.attempt.begin(&s.backend, prologue)
-		s.acceptDemands()
-		s.queueRoleCheck()
+		s.beginAttempt(prologue)
+	}
+}
+
+// beginAttempt follows the choice of the transaction's snapshot.
+func (s *session) beginAttempt(prologue []command) {
+	s.attempt.begin(&s.backend, prologue)
+	s.acceptDemands()
+	s.queueRoleCheck()
+}
+
+// refreshCatalogCaches makes a staging block see the definitions that were published after it began. A backend reads invalidation
+// messages only at the start of a transaction and at a new lock. The commands take no snapshot and keep no lock.
+func (s *session) refreshCatalogCaches() {
+	current, catalogRevision := s.block.Load(), s.server.config.Publisher.CatalogRevision()
+	if current == nil || current.lease != nil || current.catalogRevision == catalogRevision || s.hasError {
+		return
+	}
+	current.catalogRevision = catalogRevision
+	const savepoint = `SAVEPOINT "` + reservedPrefix + `refresh"`
+	for _, sql := range []string{savepoint, "LOCK slipstream.progress IN ACCESS SHARE MODE", "ROLLBACK TO " + savepoint, "RELEASE " + savepoint} {
+		s.backend.queueCommand(command{sql: sql}, responseDiscard)
 	}
 }
 
@@ -310,6 +332,7 @@ func (s *session) openReadingBlock(next *block, snapshotID string) {
 	case current == nil:
 		b.queueBoundary(boundaryBegin)
 	case current.isImportable:
+		s.refreshCatalogCaches()
 	case current.lease != nil:
 		b.queueBoundary(boundaryRestart)
 	default:
@@ -481,7 +504,7 @@ func (s *session) releaseBlock() { s.replaceBlock(nil) }
 func (s *session) replaceBlock(next *block) {
 	s.attempt.state = attemptFinal
 	if next != nil {
-		next.startedAt = time.Now()
+		next.startedAt, next.catalogRevision = time.Now(), s.server.config.Publisher.CatalogRevision()
 	}
 	s.poller.Lock(&s.mutex)
 	previous := s.block.Swap(next)

@@ -25,6 +25,7 @@ const (
 	codeInvalidCatalogName           = "3D000"
 	codeSerializationFailure         = "40001"
 	codeDeadlockDetected             = "40P01"
+	codeInsufficientPrivilege        = "42501"
 	codeSyntaxError                  = "42601"
 	codeUndefinedObject              = "42704"
 	codeReservedName                 = "42939"

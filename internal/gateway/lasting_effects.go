@@ -8,12 +8,14 @@ import (
 )
 
 // lastingEffects describes what a statement does that no rollback undoes: it creates or drops a prepared statement, moves or closes
-// a WITH HOLD cursor, uses dblink, or draws from a seeded generator. Such a statement is never repeated, and never follows an error of the gateway's own.
+// a cursor that outlives the rollback, uses dblink, or draws from a seeded generator. Such a statement is never repeated, and never follows an error of the gateway's own.
 type lastingEffects struct {
 	isPossible bool
 	// statementName is the statement that PREPARE creates, and cursorNames holds the cursors that may move.
 	statementName string
 	cursorNames   []string
+	// movesAnyCursor is set if it may also move any cursor that ROLLBACK TO SAVEPOINT leaves open.
+	movesAnyCursor bool
 }
 
 var (
@@ -40,7 +42,9 @@ func (s *session) findLastingEffects(next *statement.Statement, found traits) (e
 	case next.Command == statement.CommandFetch && s.isHeldCursor(name):
 		effects.cursorNames = []string{name}
 	case next.Command == statement.CommandFetch && name == "", found&movesCursor != 0:
-		effects.cursorNames = slices.Collect(maps.Values(s.materializedCursors))
+		effects.cursorNames, effects.movesAnyCursor = slices.Collect(maps.Values(s.materializedCursors)), s.transaction.hasSavepoint
+	case next.Command == statement.CommandFetch && s.transaction.hasSavepoint:
+		effects.cursorNames = []string{name}
 	}
 	effects.isPossible = effects.isPossible || found&preparesStatement != 0 || len(effects.cursorNames) > 0
 	return effects
@@ -52,18 +56,31 @@ func (s *session) finishEarlierExecutions() bool {
 	return !slices.ContainsFunc(s.backend.requests, request.isClientExecution) || s.drain()
 }
 
-// discardLastingEffects follows a statement. After an error that asks for a retry, that retry must
+// hasGatewayError reports whether the group has an error that asks for a retry, or of which the store does not know.
+func (s *session) hasGatewayError() bool {
+	return s.hasError && (s.errorCode == codeSerializationFailure || s.errorCode == codeSnapshotTooOld || s.backend.status == 'T')
+}
+
+// discardLastingEffects follows a statement. After an error of the gateway, a retry must
 // not find its own prepared statement, or continue after rows that the client has not received.
 func (s *session) discardLastingEffects(effects lastingEffects) {
-	if !s.hasError || s.errorCode != codeSerializationFailure && s.errorCode != codeSnapshotTooOld {
+	if !s.hasGatewayError() {
 		return
 	}
 	if effects.statementName != "" {
 		s.closeStatement(effects.statementName)
 	}
 	for _, name := range effects.cursorNames {
-		s.backend.queue('C', responseDiscard, "P", name, terminator)
+		s.closePortal(name)
 	}
+	if effects.movesAnyCursor && s.backend.status == 'T' {
+		s.backend.queueCommand(command{sql: "CLOSE ALL"}, responseDiscard)
+	}
+}
+
+func (s *session) closePortal(name string) {
+	s.backend.queue('C', responseDiscard, "P", name, terminator)
+	s.portals.remove(name)
 }
 
 // closeUnreportedStatements queues the removal of the statements that the store parsed after an error of the gateway's own.

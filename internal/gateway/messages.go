@@ -334,6 +334,7 @@ func (s *session) handleExecute(message []byte, fields *fieldReader) {
 	if executed.fetchedRowCount > 0 {
 		replay = command{} // The first Execute has made the assignments.
 	}
+	isQueued := false
 	s.executeStatement(&prepared.Statement, executed.assignments, replay, func() {
 		if prepared.Kind != statement.Query {
 			if s.restorePortal(string(name)); rowLimit <= 0 {
@@ -343,7 +344,11 @@ func (s *session) handleExecute(message []byte, fields *fieldReader) {
 			s.portals.set(string(name), executed)
 		}
 		s.backend.forward(message)
+		isQueued = true
 	})
+	if isQueued && s.transaction.hasSavepoint && s.hasGatewayError() {
+		s.closePortal(string(name)) // The store has not marked it as failed.
+	}
 }
 
 // restorePortal opens the portal of a Setting or Session again, at its position, if an earlier block of the transaction had it.

@@ -17,10 +17,12 @@ type preparedStatement struct {
 	// parameterTypes is the end of the Parse message, if Text is kept.
 	parameterTypes string
 	analysis       analysis
+	// isFromSQL is set if PREPARE created the statement. Text, if it is kept, is then what follows the name.
+	isFromSQL bool
 }
 
 func (p *preparedStatement) getSize() int {
-	return entrySize + len(p.Text) + 4*len(p.Words) + len(p.Name) + len(p.CopyTable) + len(p.parameterTypes) + measureAssignments(p.Assignments)
+	return entrySize + len(p.Text) + 4*len(p.Words) + len(p.Name) + len(p.CopyTable) + len(p.Definition) + len(p.parameterTypes) + measureAssignments(p.Assignments)
 }
 
 // portal is what the gateway remembers of a client's Bind.

@@ -255,6 +255,7 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 		s.fail(errChangedDefinition)
 	}
 	s.noteGuardError(code, body)
+	s.checkPrivilegeError(string(code))
 	if constraint, _ := findErrorField(body, 'n'); pending.demands != nil && string(constraint) != guardConstraint && !s.hasError {
 		s.checkFailedQuery(pending.demands, string(code), body)
 	}

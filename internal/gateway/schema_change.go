@@ -183,6 +183,15 @@ func (s *session) noteGuardError(code, body []byte) {
 	}
 }
 
+// checkPrivilegeError takes a denied privilege for a conflict while the store lacks a part of a commit. It may have that
+// commit's REVOKE, but not yet the membership that replaces the privilege.
+func (s *session) checkPrivilegeError(code string) {
+	if code == codeInsufficientPrivilege && !s.hasError && s.block.Load().hasTransactionSnapshot() && s.server.config.Publisher.GetStatus().IsSuspended {
+		s.attempt.conflict = conflictSchemaChange
+		s.fail(errChangedDefinition)
+	}
+}
+
 // consumeRefusalNotice fails the group if a notice of size bytes announces a refusal of the store,
 // because a function can catch the error that follows. body may be a prefix.
 func (s *session) consumeRefusalNotice(body []byte, size int) (isConsumed bool) {

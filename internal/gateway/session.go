@@ -63,6 +63,8 @@ type session struct {
 	areStatementsOutdated bool
 	// isRoleUnchecked is set if the role may have been assigned on definitions that missed the demand.
 	isRoleUnchecked bool
+	// roleAnalysis belongs to the latest statement that may have assigned the role.
+	roleAnalysis analysis
 	// definitionIndex is the one that findTraits has used last.
 	definitionIndex    *traitIndex
 	parameters         []reportedParameter

@@ -12,7 +12,7 @@ const listStatementsSQL = "SELECT name, from_sql, CASE WHEN from_sql THEN statem
 // makeSQLStatement returns the record of a statement that PREPARE created.
 func makeSQLStatement(words []statement.Word, hidesNames bool) *preparedStatement {
 	return &preparedStatement{Statement: statement.Statement{Kind: statement.Query, HasEffects: true, Words: words, HidesNames: hidesNames,
-		CodeCommands: statement.FindPossibleCommands(words)}}
+		CodeCommands: statement.FindPossibleCommands(words)}, isFromSQL: true}
 }
 
 // recordSQLStatement leaves the statement unknown if the registry is full.

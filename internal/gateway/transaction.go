@@ -100,6 +100,9 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 	if (effects.isPossible || t.hasSavepoint) && !s.finishEarlierExecutions() || effects.isPossible && !s.checkInterruption() {
 		return
 	}
+	if name := truncateName(next.Name); next.Command == statement.CommandExecute && !s.checkParameterTypes(name, s.findStatement([]byte(name))) {
+		return
+	}
 	t.hasStatement = true
 	if next.CopyTable != "" {
 		// COPY of a table bypasses the planner, which is where unreadable tables raise their error.
@@ -151,12 +154,15 @@ func (s *session) finishQuery(query *statement.Statement, effects lastingEffects
 	if current.latestTraits&preparesStatement != 0 || isPrepare && query.Name == "" {
 		s.areStatementsOutdated = true
 	}
+	parsed := s.makeAnalysis(true)
 	s.checkEffects(query)
 	s.discardLastingEffects(effects)
 	switch {
 	case s.hasError || query.Name == "":
 	case isPrepare:
-		s.recordSQLStatement(query.Name, makeSQLStatement(query.Words, query.HidesNames))
+		prepared := makeSQLStatement(query.Words, query.HidesNames)
+		s.recordAnalysis(prepared, parsed, query.Definition, nil)
+		s.recordSQLStatement(query.Name, prepared)
 	case query.Command == statement.CommandDeclare:
 		s.portals.remove(truncateName(query.Name))
 	}

@@ -92,6 +92,8 @@ type Statement struct {
 	CopyTable string
 	// HeldCursor is the name, as written, of a WITH HOLD cursor whose declaration was rewritten.
 	HeldCursor string
+	// Definition is what follows the name in PREPARE, if it may have parameters.
+	Definition string
 	// Assignments lists the settings that the statement visibly changes.
 	Assignments []Assignment
 
@@ -206,7 +208,7 @@ func (s *Scanner) classify() Statement {
 		if lookahead := *s; lookahead.acceptWords("transaction") && !lookahead.current.isWord("as") && !lookahead.current.isSymbol('(') {
 			return refuseWrite("PREPARE TRANSACTION")
 		}
-		return s.scanNamedCommand(CommandPrepare)
+		return s.classifyPrepare()
 	case "copy":
 		return s.classifyCopy()
 	case "lock":
@@ -258,6 +260,18 @@ func (s *Scanner) scanNamedCommand(command Command) Statement {
 		name = ""
 	}
 	return s.scanQuery(Statement{Command: command, HasEffects: true, Name: name})
+}
+
+// classifyPrepare reads what follows PREPARE.
+func (s *Scanner) classifyPrepare() Statement {
+	afterName := *s
+	afterName.advance()
+	statement := s.scanNamedCommand(CommandPrepare)
+	s.skipStatement()
+	if definition := s.input[min(afterName.current.offset, s.current.offset):s.current.offset]; strings.Contains(definition, "$") {
+		statement.Definition = strings.Clone(definition)
+	}
+	return statement
 }
 
 // classifyExplain reads what follows EXPLAIN.
