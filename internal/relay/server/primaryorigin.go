@@ -312,10 +312,17 @@ func (o *primaryOrigin) checkPromotions(ctx context.Context, f *feed) error {
 func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 	// After a restart, set-up only brings the objects up to date, so streaming does not wait for its locks.
 	if !o.isChecked {
-		err := errors.Join(o.checkPrimary(ctx), primary.Setup(ctx, o.config.PrimaryDSN))
-		if o.isChecked = ctx.Err() == nil; o.isChecked && err != nil {
+		checkErr := o.checkPrimary(ctx)
+		setupErr := primary.Setup(ctx, o.config.PrimaryDSN)
+		if err := errors.Join(checkErr, setupErr); err != nil && ctx.Err() == nil {
 			o.config.Logger.Warn("cannot check or set up the primary: continuing with the earlier set-up", "error", err)
 		}
+		var retries sync.WaitGroup
+		defer retries.Wait()
+		retries.Go(func() {
+			retrySetup(ctx, o.config, setupErr)
+			o.isChecked = ctx.Err() == nil
+		})
 	}
 	session := primary.NewPeriodicSession(o.config.PrimaryDSN)
 	defer session.Close()
