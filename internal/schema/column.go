@@ -61,9 +61,23 @@ func (r *reconciler) formatGeneration(ctx context.Context, table, column *object
 		if err != nil {
 			return err
 		}
-		return prefixFailure("its generation expression: ", r.checkExpressions(ctx, "("+column.Default+")::"+columnType, fromClause))
+		if err = r.checkExpressions(ctx, "("+column.Default+")::"+columnType, fromClause); err == nil {
+			err = r.checkJSONConstructors(ctx, column, columnType, fromClause)
+		}
+		return prefixFailure("its generation expression: ", err)
 	})
 	return choose(isOK, " GENERATED ALWAYS AS ("+column.Default+") "+choose(column.Generated == "s", "STORED", "VIRTUAL"), ""), err
+}
+
+// checkJSONConstructors fails unless the store accepts the column's generation expression as immutable. A constructor such as
+// JSON_ARRAY calls its arguments' casts to json without a recorded dependency, and no cast of a user is immutable on the store.
+func (r *reconciler) checkJSONConstructors(ctx context.Context, column *object, columnType, fromClause string) error {
+	if !strings.Contains(column.Default, "JSON_") {
+		return nil
+	}
+	return r.execDeparsed(ctx, `CREATE TABLE %[1]s AS SELECT * FROM %[2]s WITH NO DATA;
+		ALTER TABLE %[1]s ADD slipstream_probe %[3]s GENERATED ALWAYS AS (%[4]s) STORED; DROP TABLE %[1]s`,
+		fmt.Sprint("slipstream.generation_probe_", column.OID), fromClause, columnType, column.Default)
 }
 
 // formatColumns returns the column clauses of CREATE TABLE, and a FROM clause with the same columns.
