@@ -114,8 +114,7 @@ func (r *reconciler) releaseMembers(ctx context.Context, extension *object) erro
 // listDifferingMembers returns the store's members that have none of the digests. It returns none for nil digests.
 func (r *reconciler) listDifferingMembers(ctx context.Context, extension *object, digests []string) ([]extensionMember, error) {
 	return queryRows(ctx, r.conn, pgx.RowToStructByPos[extensionMember], `
-		SELECT member_oid, pg_describe_object(catalog, member_oid, 0) FROM slipstream.digest_extension_members($1)
-		WHERE digest <> ALL ($2) ORDER BY 1`, extension.storeOID, digests)
+		SELECT member_oid, pg_describe_object(catalog, member_oid, 0) FROM slipstream.list_other_members($1, $2) ORDER BY 1`, extension.storeOID, digests)
 }
 
 // finishExtensions follows the scripts of a change, and precedes the objects that can use their results.

@@ -89,12 +89,19 @@ BEGIN
       AND (probin ~ '/pg_(surgery|background)$' OR prosrc = 'pg_truncate_visibility_map' OR prosecdef AND pronamespace = 'pg_catalog'::regnamespace);
 END $$;
 
--- Makes the members of an extension unusable that have none of the primary's digests.
+-- The members of an extension that have none of the primary's digests, whichever release has computed those.
+CREATE OR REPLACE FUNCTION slipstream.list_other_members(extension_oid oid, digests text[]) RETURNS TABLE (catalog oid, member_oid oid) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY SELECT m.catalog, m.member_oid FROM slipstream.digest_extension_members(extension_oid, false) m WHERE digest <> ALL (digests)
+        INTERSECT SELECT m.catalog, m.member_oid FROM slipstream.digest_extension_members(extension_oid, true) m WHERE digest <> ALL (digests);
+END $$;
+
+-- Makes those members unusable.
 CREATE OR REPLACE FUNCTION slipstream.refuse_other_members(extension_oid oid, digests text[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     member record;
 BEGIN
-    FOR member IN SELECT * FROM slipstream.digest_extension_members(extension_oid) WHERE digest <> ALL (digests) LOOP
+    FOR member IN SELECT * FROM slipstream.list_other_members(extension_oid, digests) ORDER BY member_oid LOOP
         IF member.catalog = 'pg_proc'::regclass THEN
             PERFORM slipstream.deny_function(member.member_oid);
         ELSIF member.catalog = 'pg_operator'::regclass THEN
