@@ -35,6 +35,7 @@ object(class, oid, table_oid, label, owner_oid, acl, properties) AS (
     UNION ALL
     SELECT 'function', p.oid, 0, 'function ' || p.oid::regprocedure::text, proowner, coalesce(proacl, acldefault('f', proowner)),
         jsonb_build_object('source', prosrc, 'parsed', prosqlbody IS NOT NULL, 'result', prorettype::regtype, 'security definer', prosecdef,
+            'leakproof', proleakproof, 'parallel', proparallel, 'returns set', proretset, 'argument modes', proargmodes,
             'strict', proisstrict, 'volatility', provolatile, 'settings', proconfig, 'argument names', proargnames,
             'default text', pg_get_expr(proargdefaults, 0), 'aggregate', (
                 SELECT concat_ws(', ', aggkind, aggtransfn::regprocedure, aggtranstype::regtype, quote_nullable(agginitval), aggfinalfn::regprocedure)
@@ -79,9 +80,14 @@ object(class, oid, table_oid, label, owner_oid, acl, properties) AS (
     SELECT 'role', oid, 0, format('role %I', name), NULL, NULL, jsonb_build_object('login', rolcanlogin, 'valid until', rolvaliduntil,
         'inherit', rolinherit OR rolsuper, 'bypass row security', rolbypassrls OR rolsuper, 'connection limit', CASE WHEN rolsuper THEN -1 ELSE rolconnlimit END,
         'memberships', ARRAY( -- On the store, the members of a built-in role have its memberships directly.
-            WITH RECURSIVE granted(oid) AS (SELECT roleid FROM pg_auth_members WHERE member = r.oid
-                UNION SELECT roleid FROM granted JOIN pg_auth_members ON member = granted.oid AND member BETWEEN 11 AND 16383)
-            SELECT g.name FROM granted JOIN role g USING (oid) WHERE g.name <> ALL ($1) AND (g.name !~ '^pg_' OR g.name = 'pg_read_all_data') ORDER BY 1),
+            WITH RECURSIVE granted(oid, inherits, can_set) AS (SELECT r.oid, true, true
+                -- The options exist from version 16.
+                UNION SELECT roleid, inherits AND coalesce((to_jsonb(m) -> 'inherit_option')::boolean, r.rolinherit),
+                    can_set AND (to_jsonb(m) -> 'set_option')::boolean IS NOT FALSE
+                FROM granted JOIN pg_auth_members m ON member = granted.oid AND (member = r.oid OR member BETWEEN 11 AND 16383))
+            SELECT concat(g.name, CASE WHEN NOT bool_or(inherits) AND r.rolname::text <> ALL ($1) THEN ' without INHERIT' END, CASE WHEN NOT bool_or(can_set) THEN ' without SET' END)
+            FROM granted JOIN role g USING (oid) WHERE oid <> r.oid AND g.name <> ALL ($1) AND (g.name !~ '^pg_' OR g.name = 'pg_read_all_data')
+            GROUP BY g.name ORDER BY g.name),
         'settings', (SELECT jsonb_object_agg(key, substr(setting, length(key) + 2) ORDER BY setrole, setdatabase)
             FROM pg_db_role_setting, unnest(setconfig) setting, lower(split_part(setting, '=', 1)) key
             WHERE rolcanlogin AND slipstream.is_result_setting(key) AND setrole IN (0, r.oid) AND setdatabase IN (0, (SELECT oid FROM database))
