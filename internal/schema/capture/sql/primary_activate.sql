@@ -74,7 +74,10 @@ BEGIN
             UNION ALL SELECT unnest('{ddl_command_end,sql_drop,table_rewrite}'::text[]), 'slipstream.capture_event', NULL) t(event)
         ) expected(name, event, handler, tags)
         FULL JOIN (SELECT * FROM pg_event_trigger WHERE starts_with(evtname, '0_slipstream_')) e ON evtname::text = name,
-        LATERAL (SELECT (evtevent::text, evtfoid, evttags) IS NOT DISTINCT FROM (event, handler::oid, tags)) r(is_right)
+        -- Only a superuser is certain to be able to replace an earlier release's trigger, which lacks two tags that only a parallel restore needs.
+        LATERAL (SELECT (evtevent::text, evtfoid) IS NOT DISTINCT FROM (event, handler::oid) AND (evttags IS NOT DISTINCT FROM tags
+            OR NOT current_setting('is_superuser')::boolean
+                AND evttags IS NOT DISTINCT FROM array_remove(array_remove(tags, 'CREATE TRIGGER'), 'CREATE PUBLICATION'))) r(is_right)
         WHERE NOT is_right OR alteration IS NOT NULL
     LOOP
         EXECUTE statement;
