@@ -1,9 +1,14 @@
 package primary
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
 )
@@ -81,4 +86,41 @@ func (g *TimelineGuard) RejectFormerHost() error {
 	}
 	g.revisited, g.rejectionTimes[former] = followedHost{}, time.Now()
 	return g.newFormerHostError(former)
+}
+
+// CheckSinglePrimary fails if two servers of dsn are primaries of one timeline. A scan could not tell which of them the relays follow.
+func CheckSinglePrimary(ctx context.Context, dsn string) error {
+	config, err := parseDSN(dsn)
+	if err != nil {
+		return err
+	}
+	hosts := splitHosts(config)
+	if len(hosts) < 2 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	histories, startTimes := make([]change.History, len(hosts)), make([]time.Time, len(hosts))
+	var group sync.WaitGroup
+	for index, h := range hosts {
+		group.Go(func() {
+			session := newHostSession(h)
+			defer session.Close()
+			_ = session.Run(ctx, surveyTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) { // A silent host is no primary.
+				if err = conn.QueryRow(ctx, StartTimeSQL).Scan(&startTimes[index]); err == nil {
+					histories[index], err = queryTimeline(ctx, conn.PgConn(), readTimelineSQL)
+				}
+				return err
+			})
+		})
+	}
+	group.Wait()
+	latest := slices.MaxFunc(histories, func(a, b change.History) int { return cmp.Compare(a.Timeline, b.Timeline) })
+	first := slices.Index(histories, latest)
+	for index, history := range histories {
+		if history.Timeline != 0 && history == latest && !startTimes[index].Equal(startTimes[first]) {
+			return fmt.Errorf("%s and %s are both primaries of timeline %d; stop the former one", hosts[first].address, hosts[index].address, latest.Timeline)
+		}
+	}
+	return nil
 }

@@ -44,9 +44,8 @@ func TestRowAboveOneGibibyteIsReplicated(t *testing.T) {
 		waitUntilEqual()
 		c.ExecPrimary(t, "UPDATE file SET c = 'changed'")
 		waitUntilEqual()
-		// pgoutput cannot pass the transaction at all.
-		if count, expected := c.GetReplicaStatus(t, 0).SeedCount, map[string]uint64{"wal": 1, "pgoutput": 2}[source]; count != expected {
-			t.Errorf("%d seeds; expected %d", count, expected)
+		if count := c.GetReplicaStatus(t, 0).SeedCount; count != 1 {
+			t.Errorf("%d seeds; expected 1", count)
 		}
 	})
 }

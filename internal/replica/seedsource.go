@@ -30,6 +30,9 @@ func (s *supervisor) checkSeedSource(ctx context.Context) error {
 		return fmt.Errorf("no relay at %v is streaming from the present primary: %w", s.config.RelayAddresses, err)
 	}
 	hold.Close()
+	if err := primary.CheckSinglePrimary(ctx, s.config.PrimaryDSN); err != nil {
+		return err
+	}
 	isSameDatabase := checkSameDatabase(s.history, hold.History) == nil
 	if s.history == (change.History{}) || isSameDatabase && s.history.Timeline == hold.History.Timeline {
 		return nil

@@ -1,11 +1,13 @@
 package faults_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"slipstream/internal/admin"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
 )
@@ -45,4 +47,14 @@ func TestRelayDoesNotReturnToAFormerPrimaryOfTheSameTimeline(t *testing.T) {
 	if status := c.GetReplicaStatus(t, 0); status.SeedCount != seedCount {
 		t.Fatalf("the replica seeded again: %s", status.SeedReason)
 	}
+
+	replica := c.Replicas[0]
+	testsupport.RequireNoError(t, errors.Join(replica.Stop(), os.RemoveAll(replica.DataDirectory), replica.Start()))
+	pgtest.WaitUntil(t, "an empty replica refuses to choose a primary", func() bool {
+		status := c.GetReplicaStatus(t, 0)
+		if status.State == admin.ReplicaServing {
+			t.Fatal("the replica has seeded")
+		}
+		return strings.Contains(status.Reason, "are both primaries")
+	})
 }

@@ -90,6 +90,9 @@ func openPrimary(ctx context.Context, dsn string, reportWait func(string), openV
 	}
 	defer snapshot.closeOnError(&err)
 	snapshot.isPrimary = true
+	if err := primary.CheckSinglePrimary(ctx, dsn); err != nil {
+		return nil, err
+	}
 	if err := snapshot.acquireAdmission(ctx, reportWait); err != nil {
 		return nil, err
 	}
