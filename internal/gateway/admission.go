@@ -39,7 +39,7 @@ type loginPolicy struct {
 // rejectedSetting is a setting of the primary that the store cannot take.
 type rejectedSetting struct{ Name, Reason string }
 
-// selectMethod returns how the client has to authenticate, or why it may not.
+// selectMethod returns the method of the client's host rule, or why the client may not log in.
 func (s *session) selectMethod(database string) (hba.Method, *sqlError) {
 	const hint = "A replica applies the primary's pg_hba.conf, unless it is started with --hba-file."
 	var rules []hba.Rule
@@ -77,9 +77,6 @@ func (s *session) selectMethod(database string) (hba.Method, *sqlError) {
 		refusal = fmt.Sprintf("a replica cannot perform the %s authentication that line %d of pg_hba.conf requires", rule.Method, rule.LineNumber)
 	case rule.NeedsCertificate:
 		refusal = fmt.Sprintf("a replica cannot verify the client certificate that line %d of pg_hba.conf requires", rule.LineNumber)
-	case rule.Method == hba.MethodTrust && !isOwnFile:
-		// The primary trusts its own machine or network. The same addresses mean other clients here.
-		return hba.MethodMD5, nil
 	default:
 		return rule.Method, nil
 	}

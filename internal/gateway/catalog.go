@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/semaphore"
 
+	"slipstream/internal/hba"
 	"slipstream/internal/postgres"
 	"slipstream/internal/schema"
 )
@@ -37,6 +38,8 @@ type login struct {
 	storeStartedAt time.Time
 	// verifier is empty if no password can authenticate the role.
 	verifier string
+	// ruleMethod is the authentication method of the host rule that admitted the client.
+	ruleMethod hba.Method
 	// settingNames lists the settings for which the role or database has a default.
 	settingNames []string
 	// parameters are the client's startup parameters, by lower-case name.
@@ -158,7 +161,11 @@ func ignoreNoRows(err error) error {
 
 // run calls query with the connection, and once more if the store had closed it.
 func (c *catalog) run(query func(context.Context, *pgx.Conn) error) error {
-	ctx, cancel := context.WithTimeout(context.Background(), catalogTimeout)
+	return c.runWithTimeout(catalogTimeout, query)
+}
+
+func (c *catalog) runWithTimeout(timeout time.Duration, query func(context.Context, *pgx.Conn) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	if err := c.lock.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("wait for the gateway's connection to the store: %w", err)

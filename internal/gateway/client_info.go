@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"slipstream/internal/hba"
 )
 
 // The store sees only a Unix socket, so slipstream.get_client_info reads each session's addresses from a file beside that
@@ -16,17 +18,18 @@ const clientFilePrefix = "client."
 
 // clientInfo has the names of the columns of pg_stat_get_activity, where they exist.
 type clientInfo struct {
-	ClientAddress net.IP `json:"client_addr"`
-	ClientPort    int    `json:"client_port"`
-	ServerAddress net.IP `json:"server_addr"`
-	ServerPort    int    `json:"server_port"`
-	UsesTLS       bool   `json:"ssl"`
-	TLSVersion    string `json:"sslversion,omitempty"`
-	TLSCipher     string `json:"sslcipher,omitempty"`
+	ClientAddress net.IP     `json:"client_addr"`
+	ClientPort    int        `json:"client_port"`
+	ServerAddress net.IP     `json:"server_addr"`
+	ServerPort    int        `json:"server_port"`
+	UsesTLS       bool       `json:"ssl"`
+	TLSVersion    string     `json:"sslversion,omitempty"`
+	TLSCipher     string     `json:"sslcipher,omitempty"`
+	RuleMethod    hba.Method `json:"auth_method"`
 }
 
 func (s *session) encodeClientInfo() []byte {
-	var info clientInfo
+	info := clientInfo{RuleMethod: s.login.ruleMethod}
 	if address, ok := s.socket.RemoteAddr().(*net.TCPAddr); ok {
 		info.ClientAddress, info.ClientPort = address.IP, address.Port
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/semaphore"
@@ -21,7 +22,7 @@ import (
 // CatalogVersionQuery is the value of snapshot.Config.CatalogVersionQuery that the gateway needs.
 const CatalogVersionQuery = "SELECT version FROM slipstream.catalog_version"
 
-// definitionBatchSize keeps each run of describeDefinitionsSQL well within catalogTimeout.
+// definitionBatchSize keeps each run of describeDefinitionsSQL well within catalogTimeout, unless the definitions are huge.
 const definitionBatchSize = 64
 
 // definitionsSQL selects everything that is not built in and can run code for a query. An owner is the
@@ -49,22 +50,28 @@ const listDefinitionsSQL = "SELECT oid, xmin, owner, convert_to(name, getdatabas
 
 // pg_depend omits built-in objects. Those with traits are set_config, the functions that run SQL, those of standby_functions.sql,
 // the catalogs of large objects, and one view. A tree has a constant as decimal bytes; the pattern matches "slipstream." and "transaction_".
-// Any word of another procedural language can run SQL.
+// Any word of another procedural language can run SQL. Regular expressions are slow on a large tree, so they get only its parts that can match.
 const describeDefinitionsSQL = `
 	SELECT oid, is_mutable, convert_to(concat_ws(' ', source,
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
-		 FROM regexp_matches(tree, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (2613|2995|', 'pg_stat_wal_receiver'::regclass::oid, ') '), 'g') m),
-		CASE WHEN tree ~ ':varattno -[2-5] ' THEN 'xmin' END,
-		CASE WHEN tree ~ ':vartype 28 ' AND tree ~ ':relid (1[0-5]|[1-9])[0-9]{3} ' THEN 'relfrozenxid' END,
+		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (2613|2995|', 'pg_stat_wal_receiver'::regclass::oid, ') '), 'g') m),
+		CASE WHEN excerpt ~ ':varattno -[2-5] ' THEN 'xmin' END,
+		CASE WHEN excerpt ~ ':vartype 28 ' AND excerpt ~ ':relid (1[0-5]|[1-9])[0-9]{3} ' THEN 'relfrozenxid' END,
 		(SELECT string_agg((SELECT string_agg(chr(code::int), '') FROM string_to_table(m[1], ' ') code), ' ')
-		 FROM regexp_matches(tree, '(?:115 108 105 112 115 116 114 101 97 109 46|116 114 97 110 115 97 99 116 105 111 110 95)(?: (?:9[5-9]|1[01][0-9]|12[0-2])\M)+', 'g') m
-		 WHERE tree ~ ':funcid 2078 '),
+		 FROM regexp_matches(excerpt, '(?:115 108 105 112 115 116 114 101 97 109 46|116 114 97 110 115 97 99 116 105 111 110 95)(?: (?:9[5-9]|1[01][0-9]|12[0-2])\M)+', 'g') m
+		 WHERE excerpt ~ ':funcid 2078 '),
 		(SELECT 'execute' FROM pg_language WHERE oid = prolang AND lanname NOT IN ('c', 'internal', 'sql', 'plpgsql'))), getdatabaseencoding()),
 		ARRAY(SELECT DISTINCT refobjid FROM pg_depend WHERE classid = catalog AND objid = definition.oid),
 		ARRAY(SELECT convert_to(clause, getdatabaseencoding()) FROM unnest(proconfig) clause),
 		prolang IS NOT NULL, proparallel IS NOT DISTINCT FROM 's', pronamespace IS NOT DISTINCT FROM 'slipstream'::regnamespace
 	FROM ` + definitionsSQL + `
-	LEFT JOIN LATERAL (SELECT proconfig, prolang, proparallel, pronamespace FROM pg_proc p WHERE p.oid = definition.oid OFFSET 0) p ON true
+	LEFT JOIN LATERAL (SELECT proconfig, prolang, proparallel, pronamespace FROM pg_proc p WHERE p.oid = definition.oid OFFSET 0) p ON true,
+	LATERAL (SELECT CASE WHEN octet_length(tree) <= 65536 THEN tree ELSE (
+		SELECT string_agg(marker || substr(piece, 1, size), '|')
+		FROM (SELECT tree || '' OFFSET 0) detoasted(large_tree), (VALUES (':funcid ', 12), (':relid ', 12), (':varattno -', 2), (':vartype 28 ', 0),
+				('115 108 105 112 115 116 114 101 97 109 46', 256), ('116 114 97 110 115 97 99 116 105 111 110 95', 256)) m(marker, size),
+			string_to_table(CASE WHEN strpos(large_tree, marker) > 0 THEN large_tree END, marker) WITH ORDINALITY pieces(piece, number)
+		WHERE number > 1) END OFFSET 0) e(excerpt)
 	WHERE oid = ANY ($1)`
 
 // sourceTraits holds the words that have further traits in the source of a function.
@@ -148,10 +155,12 @@ type definitionCache struct {
 	conn     *pgx.Conn
 	versions []definitionVersion
 	bodies   map[definitionVersion]definitionBody
+	// batchTimeout doubles whenever a batch exceeds it, so that definitions of any size are loaded.
+	batchTimeout time.Duration
 }
 
 func newDefinitionCache(source *catalog) *definitionCache {
-	return &definitionCache{catalog: source, lock: semaphore.NewWeighted(1)}
+	return &definitionCache{catalog: source, lock: semaphore.NewWeighted(1), batchTimeout: catalogTimeout}
 }
 
 // getIndex returns nil unless the definitions of catalogRevision are loaded.
@@ -180,7 +189,11 @@ func (c *definitionCache) loadIndex(ctx context.Context, catalogRevision uint64)
 		return isLoaded
 	})
 	for batch := range slices.Chunk(missing, definitionBatchSize) {
-		if err := c.catalog.run(func(ctx context.Context, conn *pgx.Conn) error { return c.loadBodies(ctx, conn, batch) }); err != nil {
+		startedAt := time.Now()
+		if err := c.catalog.runWithTimeout(c.batchTimeout, func(ctx context.Context, conn *pgx.Conn) error { return c.loadBodies(ctx, conn, batch) }); err != nil {
+			if time.Since(startedAt) >= c.batchTimeout {
+				c.batchTimeout *= 2
+			}
 			return nil, describeLoadFailure(err)
 		}
 		if len(batch) == definitionBatchSize && ctx.Err() != nil {
@@ -197,7 +210,7 @@ func (c *definitionCache) loadIndex(ctx context.Context, catalogRevision uint64)
 		}
 		index, c.bodies = buildTraitIndex(bodies), bodies
 	}
-	c.versions = versions
+	c.versions, c.batchTimeout = versions, catalogTimeout
 	c.current.Store(&revisionedIndex{index, catalogRevision})
 	return index, nil
 }

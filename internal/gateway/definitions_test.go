@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -43,5 +45,24 @@ func TestDefinitionsAreLoadedInBatchesAndAsBytes(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	if index.getTraits(statement.AppendWords(nil, "fee_1"))&readsUnreplicatedData == 0 {
 		t.Error("the index lacks the traits of a function of the first batch")
+	}
+}
+
+func TestDefinitionsAreLoadedAfterTimeouts(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.exec(fmt.Sprintf(`CREATE VIEW large AS SELECT '%s' AS padding, xmin AS version, set_config('slipstream.min_lsn', '0/1', true), pg_last_wal_receive_lsn() FROM counter`,
+		strings.Repeat("x", 1<<20)))
+	source := newCatalog(r.server.config.Store)
+	defer source.close()
+	cache := newDefinitionCache(source)
+	cache.batchTimeout = time.Millisecond
+	pgtest.WaitUntil(t, "the definitions are loaded", func() bool {
+		_, err := cache.loadIndex(t.Context(), 1)
+		return err == nil
+	})
+	const expected = readsUnreplicatedData | changesSettings | namesMinLSN | readsReplicaState
+	if found := cache.getIndex(1).getTraits(statement.AppendWords(nil, "large")); found&expected != expected {
+		t.Errorf("the large view has the traits %b, expected at least %b", found, expected)
 	}
 }

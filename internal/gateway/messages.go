@@ -143,7 +143,7 @@ func (s *session) handleParse(message []byte, fields *fieldReader) {
 	// The entry must not keep the whole message alive.
 	text := prepared.Text
 	prepared.Text, prepared.Name = "", strings.Clone(prepared.Name)
-	if prepared.Kind != statement.Query || prepared.HeldCursor != "" {
+	if prepared.Kind != statement.Query || prepared.HeldCursor != "" || prepared.Command == statement.CommandFetch || prepared.Command == statement.CommandPrepare && len(text) <= largeMessageSize {
 		prepared.Text, prepared.parameterTypes = strings.Clone(text), string(fields.rest)
 	}
 	if !s.check(s.statements.checkCapacity(prepared)) || !s.admitStatement(&prepared.Statement) {
@@ -179,12 +179,15 @@ func (s *session) inspectParameterTypes(parsed *statement.Statement, parameterTy
 }
 
 // isBindNext reports whether the next buffered message other than Describe is a Bind.
-func (s *session) isBindNext() bool {
+func (s *session) isBindNext() bool { return bytes.HasPrefix(s.peekAfterDescribe(), []byte("B")) }
+
+// peekAfterDescribe returns the client's buffered input without a leading Describe.
+func (s *session) peekAfterDescribe() []byte {
 	unread := s.clientReader.unread()
 	if len(unread) >= headerSize && unread[0] == 'D' {
 		unread = unread[min(getMessageSize(unread), len(unread)):]
 	}
-	return len(unread) > 0 && unread[0] == 'B'
+	return unread
 }
 
 // isSingleExecution reports whether message and those in unread are a complete group with one Bind,
@@ -262,6 +265,11 @@ func (s *session) handleBind(message []byte, fields *fieldReader) {
 		s.fail(errInFailedTransaction)
 	case !prepared.Kind.IsForwarded():
 		s.reply('2')
+	case s.canBindWithoutSnapshot(prepared, portalName):
+		if s.prepareWithoutSnapshot(&prepared.Statement) {
+			s.backend.queuePrepare(commandStatement, prepared.Text, noParameterTypes) // See queueTrustedStatement.
+			s.backend.queue('B', responseForward, string(portalName), terminator, commandStatement, terminator, string(fields.rest))
+		}
 	case !s.check(checkAssignments(bound.assignments)) || !s.prepareStatement(&bound.prepared.Statement):
 	case prepared.Kind != statement.Query:
 		bound.block = s.block.Load()

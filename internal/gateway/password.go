@@ -41,6 +41,9 @@ var (
 // checkPassword applies the host rules, and authenticates the client against its role's verifier.
 func (s *session) checkPassword(database string) bool {
 	method, refusal := s.selectMethod(database)
+	if s.login.ruleMethod = method; method == hba.MethodTrust && s.server.hostRules == nil {
+		method = hba.MethodMD5 // The primary trusts its own machine or network. The same addresses mean other clients here.
+	}
 	var isCorrect bool
 	if refusal != nil {
 		s.server.metrics.failedLogins.Inc()

@@ -46,3 +46,22 @@ func TestQueryOnARetainedBlockIsRepeated(t *testing.T) {
 		return readCounterMetric(t, r.server.metrics.reusedSnapshots) > 0
 	})
 }
+
+func TestFirstQueryIsRepeatedIfItsFunctionGainsATrait(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	const defineFunction = "CREATE OR REPLACE FUNCTION get_total(OUT total text) LANGUAGE plpgsql AS $$ BEGIN %s INTO total; END $$"
+	client := r.connect(longWaitKeywords)
+	for code, expected := range map[string]string{
+		"EXECUTE 'SELECT 2'":                        "2 I",
+		"SELECT set_config('app.total', '3', true)": "3 I",
+		"SELECT pg_last_wal_receive_lsn() IS NULL":  "false I",
+		"EXECUTE 'SELECT xm' || 'in FROM counter'":  "!55000 I",
+	} {
+		for _, messages := range listProtocolForms("SELECT get_total()") {
+			r.define(fmt.Sprintf(defineFunction, "SELECT 1"))
+			r.beginNamedBarrier("get_total")
+			r.expectAfterCommit(client, fmt.Sprintf(defineFunction, code), expected, messages...)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 
 	"slipstream/internal/gateway/statement"
@@ -148,6 +149,9 @@ func (s *session) repeatAttempt(demand snapshot.Demand, wait func()) bool {
 			s.setStatement(repeated.statementName, repeated.nextStatement)
 		}
 	}
+	if previous.preparedTraits&tracedTraits == 0 {
+		s.finishPlanTracing() // addGainedTraits may have started a trace.
+	}
 	return true
 }
 
@@ -168,11 +172,35 @@ func (s *session) reopenBlock(previous *block, demand snapshot.Demand) bool {
 	// The recorded requests lack what the new definitions may need.
 	query := &statement.Statement{Words: current.latestWords}
 	found := s.findTraits(query)
-	if current.traits |= found; found&^(previous.traits|dependsOnTransaction|demandTraits) != 0 || s.hasError {
+	hasGainedTraits := found&^(previous.traits|dependsOnTransaction|demandTraits) != 0
+	if current.traits |= found; s.hasError || hasGainedTraits && !s.addGainedTraits(query, found) {
 		return s.check(errChangedDefinition)
 	}
 	if demands := s.noteQueryDemands(query, found); demands != nil && !slices.Equal(demands.counted, s.definitionIndex.demands) {
 		demands.required.Raise(demands.expected)
 	}
 	return true
+}
+
+// addGainedTraits precedes the repetition of a query whose new definitions have the traits found. It reports false
+// if they imply lasting effects, or if the attempt is too large for a trace or does not end with the verification of checkEffects.
+func (s *session) addGainedTraits(query *statement.Statement, found traits) bool {
+	a, current := &s.attempt, s.block.Load()
+	if found&(preparesStatement|movesCursor) != 0 || len(a.output) > maxQueuedBytes ||
+		!slices.ContainsFunc(a.requests, func(sent request) bool { return sent.precedesDemandCheck }) {
+		return false
+	}
+	current.latestTraits |= found
+	current.readsDefinitions = current.readsDefinitions || found&readsDefinitions != 0
+	s.noteResolutionChanges(query, nil)
+	if demands := s.noteQueryDemands(query, found); demands != nil {
+		if !slices.Equal(demands.counted, s.definitionIndex.demands) {
+			demands.required.Raise(demands.possible)
+		}
+		for index := range a.requests {
+			a.requests[index].demands = cmp.Or(a.requests[index].demands, demands)
+		}
+	}
+	s.prepareForTraits(found)
+	return !s.hasError
 }

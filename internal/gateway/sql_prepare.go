@@ -15,6 +15,12 @@ func makeSQLStatement(words []statement.Word, hidesNames bool) *preparedStatemen
 		CodeCommands: statement.FindPossibleCommands(words)}, isFromSQL: true}
 }
 
+func (s *session) recordPrepareCommand(prepare *statement.Statement, parsed analysis) {
+	prepared := makeSQLStatement(prepare.Words, prepare.HidesNames)
+	s.recordAnalysis(prepared, parsed, prepare.Definition, nil)
+	s.recordSQLStatement(prepare.Name, prepared)
+}
+
 // recordSQLStatement leaves the statement unknown if the registry is full.
 func (s *session) recordSQLStatement(name string, prepared *preparedStatement) {
 	name = strings.Clone(truncateName(name))

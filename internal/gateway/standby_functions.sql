@@ -18,13 +18,32 @@ BEGIN
     RETURN replica_state ->> field_name;
 END $$;
 
--- What client_info.go has recorded about a session, or NULL. As in pg_stat_activity, another role's session needs a privilege.
-CREATE OR REPLACE FUNCTION slipstream.get_client_info(process_id int) RETURNS jsonb
-LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- What client_info.go has recorded about a session, or NULL.
+CREATE OR REPLACE FUNCTION slipstream.read_client_file(process_id int) RETURNS jsonb
+LANGUAGE plpgsql STABLE STRICT PARALLEL RESTRICTED SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN (SELECT nullif(pg_read_file(concat(slipstream.current_setting('unix_socket_directories', false), '/client.', process_id), 0, 1024, true), '')::jsonb
     FROM slipstream_builtin_pg_stat_get_activity(process_id) a JOIN pg_authid r ON r.oid = a.usesysid
-    WHERE NOT rolsuper AND (pg_has_role(session_user, r.oid, 'MEMBER') OR pg_has_role(session_user, 'pg_read_all_stats', 'MEMBER')));
+    WHERE NOT rolsuper);
+END $$;
+REVOKE EXECUTE ON FUNCTION slipstream.read_client_file FROM PUBLIC;
+
+-- Returns process_id, or NULL if it is another session whose details pg_stat_activity hides from the current role.
+CREATE OR REPLACE FUNCTION slipstream.check_client_access(state int, process_id int) RETURNS int
+LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF process_id = pg_backend_pid() THEN
+        RETURN process_id;
+    END IF;
+    RETURN (SELECT pid FROM slipstream_builtin_pg_stat_get_activity(process_id) WHERE pid = process_id AND client_port IS NOT NULL);
+END $$;
+
+-- An aggregate runs its functions as the caller, but needs only its owner's privilege on them.
+CREATE OR REPLACE AGGREGATE slipstream.read_accessible_client(int) (SFUNC = slipstream.check_client_access, STYPE = int, FINALFUNC = slipstream.read_client_file);
+CREATE OR REPLACE FUNCTION slipstream.get_client_info(process_id int) RETURNS jsonb
+LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT slipstream.read_accessible_client(process_id));
 END $$;
 
 -- Returns process_id. The store does not know which of its roles are superusers of the primary.
@@ -80,6 +99,7 @@ BEGIN
                     WHERE pg_has_role('pg_read_all_stats', 'USAGE')) details ON true$$),
             ('pg_cancel_backend', 'SELECT slipstream.cancel_backend($1)'),
             ('pg_terminate_backend', 'SELECT slipstream.terminate_backend($2) WITHIN GROUP (ORDER BY $1)'),
+            ('system_user', $$SELECT nullif(slipstream.get_client_info(pg_backend_pid()) ->> 'auth_method', 'trust') || ':' || session_user$$),
             ('inet_client_addr', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'client_addr')::inet$$),
             ('inet_client_port', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'client_port')::int$$),
             ('inet_server_addr', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'server_addr')::inet$$),
@@ -170,7 +190,7 @@ $install$;
 
 DROP FUNCTION pg_temp.make_node_tree(text);
 
--- Clients may not call the originals. An aggregate runs its functions as the caller, but needs only its owner's privilege on them.
+-- Clients may call the originals only through these aggregates.
 CREATE OR REPLACE AGGREGATE slipstream.cancel_backend(int)
     (SFUNC = slipstream.check_cancel_target, STYPE = int, FINALFUNC = pg_catalog.slipstream_builtin_pg_cancel_backend);
 CREATE OR REPLACE AGGREGATE slipstream.terminate_backend(bigint ORDER BY int)

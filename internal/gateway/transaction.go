@@ -92,6 +92,10 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 		return
 	}
 	defer s.finishStatement()
+	if s.needsNoSnapshot(next) {
+		s.executeWithoutSnapshot(next, queue)
+		return
+	}
 	if next.Kind == statement.Setting && !s.prepareCatalogSettings(assignments) || !s.prepareStatement(next) {
 		return
 	}
@@ -160,9 +164,7 @@ func (s *session) finishQuery(query *statement.Statement, effects lastingEffects
 	switch {
 	case s.hasError || query.Name == "":
 	case isPrepare:
-		prepared := makeSQLStatement(query.Words, query.HidesNames)
-		s.recordAnalysis(prepared, parsed, query.Definition, nil)
-		s.recordSQLStatement(query.Name, prepared)
+		s.recordPrepareCommand(query, parsed)
 	case query.Command == statement.CommandDeclare:
 		s.portals.remove(truncateName(query.Name))
 	}

@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"bytes"
+
+	"slipstream/internal/gateway/statement"
+)
+
+// needsNoSnapshot reports whether a Query runs in a staging block, and so is not the transaction's first query.
+func (s *session) needsNoSnapshot(next *statement.Statement) bool {
+	return s.evaluatesNothing(next) && next.Name != "" && !s.block.Load().hasTransactionSnapshot()
+}
+
+// prepareWithoutSnapshot opens the block for such a statement. PREPARE waits like a Parse, once for all its messages.
+func (s *session) prepareWithoutSnapshot(next *statement.Statement) bool {
+	if next.Command == statement.CommandPrepare && s.backend.demands == nil {
+		s.backend.demands = s.waitForDefinitions()
+	}
+	return !s.hasError && s.ensureBlock()
+}
+
+// canBindWithoutSnapshot requires that the portal is run to its end at once, because it does not outlive the staging block.
+// A parameter's type could run a function.
+func (s *session) canBindWithoutSnapshot(prepared *preparedStatement, portalName []byte) bool {
+	return s.needsNoSnapshot(&prepared.Statement) && prepared.parameterTypes == noParameterTypes &&
+		bytes.HasPrefix(s.peekAfterDescribe(), appendMessage(nil, 'E', string(portalName), terminator, noRowLimit))
+}
+
+// executeWithoutSnapshot is executeStatement for such a statement.
+func (s *session) executeWithoutSnapshot(next *statement.Statement, queue func()) {
+	if !s.prepareWithoutSnapshot(next) || !s.checkInterruption() {
+		return
+	}
+	b, effects, isPrepare := &s.backend, s.findLastingEffects(next, 0), next.Command == statement.CommandPrepare
+	var parsed analysis
+	if s.transaction.hasStatement = true; isPrepare {
+		parsed, s.block.Load().isUnverified = s.makeAnalysis(b.demands.analysisRefusal == nil), true
+	}
+	queue()
+	b.requests[len(b.requests)-1].hasLastingEffects = true
+	if b.forgetBoundaries(); s.drain() && isPrepare {
+		s.recordPrepareCommand(next, parsed)
+	}
+	s.discardLastingEffects(effects)
+}
