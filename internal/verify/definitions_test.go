@@ -30,6 +30,12 @@ func TestNormalizedTextAcceptsNaturalJoinWithoutCommonColumns(t *testing.T) {
 	}
 }
 
+func TestNormalizedTextAcceptsReplacedSystemUser(t *testing.T) {
+	if primary, store := normalizeText("(name = SYSTEM_USER)"), normalizeText(`(name = "system_user"())`); primary != store {
+		t.Errorf("%s and %s differ", primary, store)
+	}
+}
+
 func TestNormalizedTextKeepsGroupingAndCasts(t *testing.T) {
 	for first, second := range map[string]string{
 		"((a + b) * c)": "(a + (b * c))", "(a)::integer": "(a)::numeric", "((a OR b) AND c)": "(a OR (b AND c))", "(a)::numeric(9,2)": "(a)::numeric(9,1)",

@@ -30,6 +30,8 @@ var textRules = []struct {
 	{compileRule(`\(- (0[.0]*)\)`), "$2"},
 	// An outer NATURAL JOIN without common columns has no condition, and parsing gives it an ordinary constant.
 	{compileRule(` ON TRUE`), " ON (true)"},
+	// A store has replaced this built-in function, which thereby loses its SQL syntax.
+	{compileRule(`"system_user"\(\)`), "SYSTEM_USER"},
 	// Aliases. The first rule keeps a qualified operator from being taken for one.
 	{compileRule(` OPERATOR\(`), " OPERATOR ("},
 	{compileRule(` AS ` + namePattern), ""},
