@@ -1,6 +1,7 @@
 package medium
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -165,12 +166,19 @@ func (s *Subscription) readRecords(ctx context.Context) ([]change.Record, error)
 	if s.replay != nil {
 		return s.readReplay(ctx)
 	}
+	if s.destination == nil {
+		return s.Subscription.Next(ctx)
+	}
+	// A corrupt log has to be replaced even if no relay sends frames.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.destination.Context(), cancel)()
 	records, frames, err := s.NextWithFrames(ctx)
-	if err == nil && s.destination != nil {
+	if err == nil {
 		err = s.destination.AppendFrames(ctx, frames)
 	}
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(s.destination.Context()), err)
 	}
 	return records, nil
 }

@@ -14,6 +14,7 @@
 package medium
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -128,10 +129,9 @@ func (m *Medium) runLocked(run func()) {
 
 func (m *Medium) getImagePath() string { return filepath.Join(m.directory, "image") }
 
-// Close closes the log and deletes the files in memory. The store must have stopped.
+// Close closes the log and deletes the files in memory, after a move to disk if they are the only copy. The store must have stopped.
 func (m *Medium) Close() error {
-	m.closeLog()
-	return m.removeFiles()
+	return errors.Join(m.preserveOnlyCopy(context.Background()), m.removeFiles())
 }
 
 // GetStatus returns the medium's part of the replica's status.

@@ -48,7 +48,10 @@ func (m *Medium) IsMisplaced() bool {
 	return m.files != nil && !m.belongsInMemory() || m.areFilesLost()
 }
 
-func (m *Medium) areFilesLost() bool { return m.isDamaged || m.files != nil && !m.files.hasStore() }
+func (m *Medium) areFilesLost() bool {
+	_, linkErr := os.Lstat(m.server.DataDirectory())
+	return m.isDamaged || m.files != nil && (!m.files.hasStore() || errors.Is(linkErr, fs.ErrNotExist))
+}
 
 func (m *Medium) keepOnDisk(reason string) {
 	m.logger.Warn("the store does not fit in memory and is kept on disk", "reason", reason)
@@ -86,6 +89,9 @@ func (m *Medium) HandleFailure(err error) bool {
 // PlaceFiles puts the files of the stopped store on their medium. If they are lost, it calls beforeRestore
 // and restores the image. The error wraps store.ErrDamaged if the store has to be seeded.
 func (m *Medium) PlaceFiles(ctx context.Context, beforeRestore func() error) error {
+	if err := m.updateOwner(); err != nil {
+		return err
+	}
 	if err := m.removeLostFiles(ctx); err != nil {
 		return err
 	}
@@ -119,6 +125,15 @@ func (m *Medium) PlaceFiles(ctx context.Context, beforeRestore func() error) err
 	return os.RemoveAll(m.getStagingPath())
 }
 
+// updateOwner follows postgres.Server.RestoreDirectory.
+func (m *Medium) updateOwner() error {
+	present, err := findOwner(m.getStorePath())
+	if err == nil {
+		m.owner = present
+	}
+	return err
+}
+
 // removeLostFiles leaves no data directory unless the present one is usable.
 func (m *Medium) removeLostFiles(ctx context.Context) (err error) {
 	if !m.areFilesLost() {
@@ -142,7 +157,7 @@ func (m *Medium) removeLostFiles(ctx context.Context) (err error) {
 func (m *Medium) PlaceEmptyStore(ctx context.Context) error {
 	m.runLocked(func() { m.replayEnd, m.isDamaged = 0, false })
 	clear(m.damageCounts)
-	if err := errors.Join(m.removeFiles(), m.discardImage(), m.removeDiskCopies()); err != nil || !m.belongsInMemory() {
+	if err := errors.Join(m.updateOwner(), m.removeFiles(), m.discardImage(), m.removeDiskCopies()); err != nil || !m.belongsInMemory() {
 		return err
 	}
 	return errors.Join(m.moveToMemory(ctx), m.removeDiskCopies())

@@ -101,9 +101,10 @@ func (m *Medium) WriteImages(ctx context.Context, conn *pgx.Conn, changeCount *a
 			if err := m.schedule.sampleWork(ctx, conn, changeCount.Load()); err != nil {
 				return err
 			}
+			m.checkDiskFiles()
 			sampleTime = time.Now()
 		}
-		if m.IsReplaying() || !m.IsImageRequired() && !m.schedule.isDue() {
+		if m.IsReplaying() || m.log.Context().Err() != nil || !m.IsImageRequired() && !m.schedule.isDue() {
 			return nil
 		}
 		priority, releaseLock := normalPriority, func() {}

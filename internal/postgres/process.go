@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -51,14 +52,15 @@ func (s *Server) Start(ctx context.Context) error {
 		return err
 	}
 	defer logFile.Close()
+	logOffset, _ := logFile.Seek(0, io.SeekEnd) // It is zero unless the log is a regular file.
 
-	command := s.NewCommand(context.WithoutCancel(ctx), "postgres", "-D", ChildDirectory+"/data", "-c", "cluster_name="+s.clusterName)
+	command := s.NewCommand(context.WithoutCancel(ctx), "postgres", "-D", ChildDirectory+"/data", "-c", "cluster_name="+s.getClusterName())
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr.Pdeathsig = syscall.SIGINT
 	exited := make(chan struct{})
 	markExited := sync.OnceFunc(func() { close(exited) })
-	// The log has the reason for an exit.
-	if err := subprocess.Start(command, func(error) { markExited() }); err != nil {
+	exitResult := make(chan error, 1)
+	if err := subprocess.Start(command, func(err error) { exitResult <- err; markExited() }); err != nil {
 		return fmt.Errorf("start PostgreSQL: %w", err)
 	}
 	s.mutex.Lock()
@@ -83,7 +85,12 @@ func (s *Server) Start(ctx context.Context) error {
 		select {
 		case <-exited:
 			log, _ := os.ReadFile(s.LogPath())
-			return fmt.Errorf("PostgreSQL in %s exited during start-up: %s", s.config.Directory, getLastLines(log))
+			log = log[min(int(logOffset), len(log)):]
+			failure := fmt.Errorf("PostgreSQL in %s exited during start-up: %s", s.config.Directory, getLastLines(log))
+			if len(exitResult) == 0 { // Kill has not waited for the exit status.
+				return fmt.Errorf("%w: %w", ErrInterrupted, failure)
+			}
+			return markInterruption(failure, <-exitResult, log)
 		case <-ctx.Done():
 			s.Kill()
 			return context.Cause(ctx)
@@ -194,7 +201,7 @@ func (s *Server) FindProcesses() (postmaster int, children []int) {
 		switch {
 		case s.hasTitle(commandLine, ""):
 			children = append(children, pid)
-		case !bytes.Contains(commandLine, []byte("\x00cluster_name="+s.clusterName+"\x00")):
+		case !bytes.Contains(commandLine, []byte("\x00cluster_name="+s.getClusterName()+"\x00")):
 		case postmaster == 0:
 			postmaster = pid
 		default: // A backend that has not set its title yet.
@@ -210,7 +217,7 @@ func readCommandLine(pid int) []byte {
 	return commandLine
 }
 
-func (s *Server) formatTitle(text string) string { return "postgres: " + s.clusterName + ": " + text }
+func (s *Server) formatTitle(text string) string { return "postgres: " + s.getClusterName() + ": " + text }
 
 func (s *Server) hasTitle(commandLine []byte, prefix string) bool {
 	return bytes.HasPrefix(commandLine, []byte(s.formatTitle(prefix)))

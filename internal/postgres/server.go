@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/jackc/pgx/v5"
@@ -55,7 +56,7 @@ type Server struct {
 	directory  *os.File
 	credential *syscall.Credential // nil unless this process runs as root
 	// clusterName appears in the title of each of the server's processes and identifies them.
-	clusterName string
+	clusterName atomic.Pointer[string]
 	// programs has the process ids of RunProgram as its keys.
 	programs sync.Map
 
@@ -79,20 +80,48 @@ func Open(config Config) (*Server, error) {
 	}
 	server := &Server{config: config, credential: credential, exited: make(chan struct{})}
 	close(server.exited)
-	for _, path := range []string{config.Directory, filepath.Join(config.Directory, "socket")} {
-		if err := server.createPrivateDirectory(path); err != nil {
+	if server.directory, err = server.openDirectory(); err != nil {
+		return nil, err
+	}
+	return server, nil
+}
+
+// openDirectory creates Config.Directory if necessary, and derives the cluster name from it.
+func (s *Server) openDirectory() (*os.File, error) {
+	for _, path := range []string{s.config.Directory, filepath.Join(s.config.Directory, "socket")} {
+		if err := s.createPrivateDirectory(path); err != nil {
 			return nil, fmt.Errorf("create the PostgreSQL directory: %w", err)
 		}
 	}
 	var status syscall.Stat_t
-	if err := syscall.Stat(config.Directory, &status); err != nil {
-		return nil, fmt.Errorf("stat %s: %w", config.Directory, err)
+	if err := syscall.Stat(s.config.Directory, &status); err != nil {
+		return nil, fmt.Errorf("stat %s: %w", s.config.Directory, err)
 	}
-	server.clusterName = fmt.Sprintf("slipstream-%x-%x", status.Dev, status.Ino)
-	if server.directory, err = os.Open(config.Directory); err != nil {
-		return nil, err
+	s.clusterName.Store(new(fmt.Sprintf("slipstream-%x-%x", status.Dev, status.Ino)))
+	return os.Open(s.config.Directory)
+}
+
+func (s *Server) getClusterName() string { return *s.clusterName.Load() }
+
+// RestoreDirectory does nothing unless Config.Directory has been removed or replaced since Open.
+// Then it kills the server and opens the directory again. SocketDirectory stays valid.
+func (s *Server) RestoreDirectory() error {
+	opened, err := s.directory.Stat()
+	if err != nil {
+		return err
 	}
-	return server, nil
+	if present, err := os.Stat(s.config.Directory); err == nil && os.SameFile(opened, present) {
+		return nil
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.Kill()
+	directory, err := s.openDirectory()
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return syscall.Dup3(int(directory.Fd()), int(s.directory.Fd()), syscall.O_CLOEXEC)
 }
 
 // findCredential returns the unprivileged account that a root process runs PostgreSQL as.
@@ -211,6 +240,9 @@ func (s *Server) ReadDataVersion() (int, error) {
 // directory appears atomically, but is on disk only after Sync.
 func (s *Server) Initialize(ctx context.Context) error {
 	s.Kill()
+	if err := s.RestoreDirectory(); err != nil {
+		return err
+	}
 	// A killed parent can leave an initdb running, so each attempt has its own directory.
 	abandoned, _ := fs.Glob(os.DirFS(s.config.Directory), "data.*") // Fails only for a malformed pattern.
 	for _, path := range abandoned {
@@ -229,7 +261,7 @@ func (s *Server) Initialize(ctx context.Context) error {
 		"--auth", "trust", "--encoding", "UTF8", "--locale", "C", "--no-sync",
 	}, s.config.InitdbArguments...)
 	if output, err := s.RunProgram(ctx, "initdb", arguments...); err != nil {
-		return fmt.Errorf("initdb in %s: %w: %s", s.config.Directory, err, getLastLines(output))
+		return markInterruption(fmt.Errorf("initdb in %s: %w: %s", s.config.Directory, err, getLastLines(output)), err, output)
 	}
 	return os.Rename(staging, s.DataDirectory())
 }

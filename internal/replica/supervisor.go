@@ -108,6 +108,9 @@ func (b *retryBackoff) computeNextDelay(err error, attemptDuration time.Duration
 }
 
 func (s *supervisor) runOnce(ctx context.Context) error {
+	if err := s.server.RestoreDirectory(); err != nil {
+		return err
+	}
 	if s.seedCause != nil {
 		if err := s.seedStore(ctx); err != nil {
 			return fmt.Errorf("seed: %w", err)
@@ -258,17 +261,22 @@ func (n *node) startStore(ctx context.Context, beforeRestore func() error) error
 	if err := n.fileGuard.InspectFiles(ctx); err != nil {
 		return err
 	}
-	if err = n.startServer(ctx, n.server); err == nil || ctx.Err() != nil || store.IsDiskFull(err) || n.isDiskFull() {
+	if err = n.startServer(ctx, n.server); !n.isStartRejected(ctx, err) {
 		return err
 	}
 	if probeErr := n.probeEmptyStore(ctx); probeErr != nil {
 		return probeErr
 	}
 	// The first failure may have been a crash during recovery.
-	if err = n.startServer(ctx, n.server); err != nil && ctx.Err() == nil && !store.IsDiskFull(err) {
+	if err = n.startServer(ctx, n.server); n.isStartRejected(ctx, err) {
 		return fmt.Errorf("%w: %w", store.ErrDamaged, err)
 	}
 	return err
+}
+
+// isStartRejected reports whether err, the result of a start, is evidence against the data or the settings.
+func (n *node) isStartRejected(ctx context.Context, err error) bool {
+	return err != nil && ctx.Err() == nil && !errors.Is(err, postgres.ErrInterrupted) && !store.IsDiskFull(err) && !n.isDiskFull()
 }
 
 func (n *node) probeEmptyStore(ctx context.Context) error {
@@ -298,7 +306,7 @@ func (n *node) startEmptyStore(ctx context.Context, server *postgres.Server) (er
 		if err == nil {
 			err = n.startServer(ctx, server)
 		}
-		if err == nil || ctx.Err() != nil || store.IsDiskFull(err) || n.isDiskFull() {
+		if !n.isStartRejected(ctx, err) {
 			return err
 		}
 	}

@@ -18,6 +18,9 @@ CREATE TABLE slipstream.pending (sequence bigint GENERATED ALWAYS AS IDENTITY PR
 	WITH (vacuum_truncate = off, toast.vacuum_truncate = off);
 ALTER TABLE slipstream.pending ALTER changes SET STORAGE EXTERNAL, ENABLE ROW LEVEL SECURITY`
 
+// transactionIDSeparator precedes the 64-bit transaction ID at the end of a commit.PreparedID. Those of earlier releases have none.
+const transactionIDSeparator = ":xid="
+
 var (
 	savePendingStatement = &statement{
 		sql: "INSERT INTO slipstream.pending (changes) VALUES ($1)", parameterTypes: []uint32{pgtype.ByteaOID}, description: "record pending changes",
@@ -32,7 +35,30 @@ func (s *session) Prepare(ctx context.Context) (commit.PreparedID, error) {
 		// PREPARE TRANSACTION would roll back and report success.
 		return "", fmt.Errorf("cannot prepare %s: the transaction has failed", id)
 	}
-	return commit.PreparedID(id), s.runInTransaction(ctx, "PREPARE TRANSACTION "+sqltext.QuoteLiteral(id))
+	sql := "SELECT pg_catalog.pg_current_xact_id()"
+	if !s.isInTransaction() {
+		sql = "BEGIN; " + sql
+	}
+	results, err := s.conn.PgConn().Exec(ctx, sql).ReadAll()
+	if err != nil {
+		return "", fmt.Errorf("read the transaction ID of %s: %w", id, err)
+	}
+	id += transactionIDSeparator + string(results[len(results)-1].Rows[0][0])
+	return commit.PreparedID(id), s.runCommand(ctx, "PREPARE TRANSACTION "+sqltext.QuoteLiteral(id))
+}
+
+// checkDecidedTransactions returns an error that wraps ErrDamaged unless each of ids is prepared or committed.
+// The server takes a transaction whose file in pg_twophase is lost for aborted.
+func (s *session) checkDecidedTransactions(ctx context.Context, ids []commit.PreparedID) error {
+	rows, _ := s.conn.Query(ctx, `
+		SELECT id FROM unnest($1::text[]) id
+		WHERE id NOT IN (SELECT gid FROM pg_prepared_xacts) AND pg_xact_status(nullif(split_part(id, $2, 2), '')::xid8) <> 'committed'`,
+		ids, transactionIDSeparator) // CollectRows returns the error.
+	lostIDs, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if len(lostIDs) > 0 {
+		return fmt.Errorf("%w: the transactions %q of its latest commit are neither prepared nor committed", ErrDamaged, lostIDs)
+	}
+	return err
 }
 
 func (s *session) CommitPrepared(ctx context.Context, id commit.PreparedID) error {
@@ -92,6 +118,9 @@ func (s *session) ReadDecision(ctx context.Context) (decision commit.Decision, e
 		return decision, nil
 	}
 	if decision, err = readProgress(ctx, s.conn); err != nil {
+		return decision, err
+	}
+	if err := s.checkDecidedTransactions(ctx, decision.PreparedIDs); err != nil {
 		return decision, err
 	}
 	rows, _ := s.conn.Query(ctx, "SELECT sequence FROM slipstream.pending ORDER BY sequence") // CollectRows returns the error.

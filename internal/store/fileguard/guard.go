@@ -19,7 +19,7 @@ import (
 	"slipstream/internal/store"
 )
 
-// Guard detects relation files that were truncated or removed, and pages that were zeroed.
+// Guard detects files of relations and of pg_xact that were truncated or removed, and pages that were zeroed.
 // PostgreSQL reads both as a table with fewer rows, and no page checksum fails.
 //
 // Call InspectFiles before the server starts, CheckRelations after it has recovered, and then
@@ -155,6 +155,9 @@ func (g *Guard) RecordSizes(ctx context.Context, conn *pgx.Conn) error {
 }
 
 func (g *Guard) updateRecord(ctx context.Context, conn *pgx.Conn) error {
+	if err := g.checkCommitLog(ctx, conn); err != nil {
+		return err
+	}
 	var redoLSN, insertLSN pglogrepl.LSN
 	var flush walLocation
 	var checkpointTime time.Time

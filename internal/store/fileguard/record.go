@@ -118,7 +118,8 @@ type guardRecord struct {
 	// Files is keyed by the path in the data directory.
 	Files map[string]*fileRecord `json:"files"`
 	// Losses is the result of InspectFiles. It is stored because recovery can extend a short file with empty pages.
-	Losses map[string]pageLoss `json:"losses,omitempty"`
+	Losses    map[string]pageLoss `json:"losses,omitempty"`
+	CommitLog commitLogRecord     `json:"commit_log"`
 }
 
 // recordFile is a guardRecord with its location on disk.
