@@ -164,6 +164,7 @@ func (c *checkpointer) saveCheckpoints(ctx context.Context, completeFrom change.
 			}
 		}
 		completeFrom = next.CompleteFrom
+		c.source.retainCheckpoint()
 		cost, err := c.checkpoints.save(next, next.Position)
 		if err == nil {
 			c.retainedPosition.Store(max(c.retainedPosition.Load(), uint64(next.getRetainedPosition())))

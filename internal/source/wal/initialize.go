@@ -87,7 +87,7 @@ func (s *physicalSource) createCheckpoint(ctx context.Context) (*checkpoint, err
 
 func (s *physicalSource) removeState() error {
 	s.confirmed.Store(0)
-	for _, path := range []string{s.resumePointPath, s.checkpointPath} {
+	for _, path := range append(s.listGenerationPaths(), s.resumePointPath, s.checkpointPath) {
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -42,6 +42,7 @@ const (
 type physicalSource struct {
 	config                            source.Config
 	checkpointPath, resumePointPath   string
+	retainedCheckpointCount           uint
 	checkpointInterval, streamTimeout time.Duration
 	// resumeDistance is the WAL for which a checkpoint may stay unsettled before resume points are taken.
 	resumeDistance change.Position
@@ -210,7 +211,7 @@ func (s *physicalSource) findCheckpoint(ctx context.Context, lineage change.Line
 	if after > slot.end {
 		return nil, retainedWAL{}, fmt.Errorf("%w: the log ends at %s, but the primary's WAL ends at %s", change.ErrHistory, after, slot.end)
 	}
-	from, err := loadCheckpoint(s.checkpointPath)
+	from, err := s.selectCheckpoint(lineage, after)
 	switch {
 	case err != nil:
 	case from.CompleteFrom > after:
