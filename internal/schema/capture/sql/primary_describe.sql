@@ -11,6 +11,17 @@ BEGIN
         'grantable', is_grantable)), '[]') FROM aclexplode(acl));
 END $$;
 
+-- Whether a type's values can be converted to the binary format without a failure and without users' code.
+CREATE OR REPLACE FUNCTION slipstream.has_builtin_send(type_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE STRICT AS $$
+BEGIN
+    IF type_oid = 0 THEN
+        RETURN true;
+    END IF;
+    RETURN (SELECT typsend::oid BETWEEN 1 AND 16383 AND typtype NOT IN ('r', 'm')
+        AND slipstream.has_builtin_send(typbasetype) AND slipstream.has_builtin_send(typelem)
+        AND false NOT IN (SELECT slipstream.has_builtin_send(atttypid) FROM pg_attribute WHERE attrelid = typrelid) FROM pg_type WHERE oid = type_oid);
+END $$;
+
 -- A reference to a type. The store resolves it by OID if it has that object, and else by name.
 CREATE OR REPLACE FUNCTION slipstream.refer_to_type(type_oid oid, modifier integer) RETURNS jsonb LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
@@ -102,7 +113,13 @@ BEGIN
         'missingValue', CASE WHEN own_only AND atthasmissing THEN CASE WHEN slipstream.holds_xml(atttypid) THEN 'inexact'
             -- PostGIS prints a point with NaN coordinates like POINT EMPTY (internal/postgis). An array of one empty point has at most 40 bytes.
             WHEN atttypid >= 16384 AND pg_column_size(attmissingval) > 40
-                AND attmissingval::text ~ '01010000[0-9A-F]0([0-9A-F]{8})?([0-9A-F]{12}F[0-9A-F][7F]F){2}' THEN 'inexact' ELSE attmissingval::text END END,
+                AND attmissingval::text ~ '01010000[0-9A-F]0([0-9A-F]{8})?([0-9A-F]{12}F[0-9A-F][7F]F){2}' THEN 'inexact'
+            -- The text of a floating-point NaN lacks its sign.
+            WHEN attmissingval::text LIKE '%NaN%' AND slipstream.has_builtin_send(atttypid) THEN CASE
+                WHEN encode(anyarray_send(attmissingval), 'hex') !~ '^(..)*(fff8000000000000|ffc00000)' THEN attmissingval::text
+                WHEN attmissingval::text = '{NaN}' AND encode(anyarray_send(attmissingval), 'hex') ~ '(fff8000000000000|ffc00000)$' THEN '{-NaN}'
+                ELSE 'inexact' END
+            ELSE attmissingval::text END END,
         'bindings', CASE WHEN attgenerated <> '' OR NOT starts_with(d.adbin::text, '{CONST ') OR atttypid >= 16384
             THEN slipstream.list_bindings('pg_class', attrelid, attnum) END,
         'statisticsTarget', nullif(attstattarget, -1)::text,
