@@ -217,7 +217,9 @@ func readCommandLine(pid int) []byte {
 	return commandLine
 }
 
-func (s *Server) formatTitle(text string) string { return "postgres: " + s.getClusterName() + ": " + text }
+func (s *Server) formatTitle(text string) string {
+	return "postgres: " + s.getClusterName() + ": " + text
+}
 
 func (s *Server) hasTitle(commandLine []byte, prefix string) bool {
 	return bytes.HasPrefix(commandLine, []byte(s.formatTitle(prefix)))
