@@ -14,6 +14,9 @@ import (
 // saveCostRatio limits the saving of each kind of state to about 2% of one core when the catalog is large.
 const saveCostRatio = 50
 
+// maxSaveIntervalFactor overrides saveCostRatio, because the slot retains WAL until the next checkpoint.
+const maxSaveIntervalFactor = 5
+
 const confirmPollInterval = 50 * time.Millisecond
 
 // saver passes states from the decoding goroutine to one that saves them, one at a time.
@@ -36,7 +39,7 @@ func (s *saver[State]) run(ctx context.Context, interval time.Duration, save fun
 			if err != nil {
 				return err
 			}
-			notify.Sleep(ctx, min(max(interval, saveCostRatio*cost), 15*interval))
+			notify.Sleep(ctx, min(max(interval, saveCostRatio*cost), maxSaveIntervalFactor*interval))
 			s.isDue.Store(true)
 		}
 	}
