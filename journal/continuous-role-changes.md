@@ -14,6 +14,6 @@ logs one mark for each capture during a series, and the relay captures at the he
 
 **Cost.** During a series, changes of roles and databases wait for one capture about four times a second.
 
-**What remains.** A role that is no superuser cannot take the locks, and neither can a capture beside an open transaction that has changed a role. Replicas then go stale until the series pauses.
+**What remains.** A role that is no superuser cannot take the locks. Replicas then go stale until the series pauses.
 From PostgreSQL 17, `pg_maintain` suffices (`TestCaptureWithoutSuperuserDelaysRoleChanges`). Publishing without the locks was rejected: rows that commit between the capture's
 snapshot and its commit would be readable by a role that was revoked before them.

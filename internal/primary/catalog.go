@@ -68,7 +68,8 @@ var catalogChecks = []struct {
 		SELECT format('schema slipstream exists and belongs to role %I, which could forge heartbeats', r.rolname),
 		       'ALTER SCHEMA slipstream RENAME TO another_name;'
 		FROM pg_namespace n JOIN pg_roles r ON r.oid = n.nspowner
-		WHERE n.nspname = 'slipstream' AND r.rolname <> current_user AND NOT r.rolsuper`},
+		WHERE n.nspname = 'slipstream' AND r.rolname <> current_user AND NOT r.rolsuper
+		  AND NOT (pg_has_role(r.oid, 'USAGE') AND ` + capture.IsRestoredSchemaSQL() + ")"},
 	{SeverityError, `
 		SELECT 'schema slipstream has objects that set-up did not create', 'ALTER SCHEMA slipstream RENAME TO another_name;'
 		WHERE ` + capture.HasForeignSchemaSQL()},

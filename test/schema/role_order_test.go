@@ -19,8 +19,19 @@ func TestRoleChangesKeepCommitOrderOnPgoutput(t *testing.T) {
 
 func TestReadsContinueDuringRoleChanges(t *testing.T) {
 	t.Parallel()
+	checkReadsDuringRoleChanges(t, "SELECT")
+}
+
+func TestReadsContinueDuringRoleChangesBesideOpenOne(t *testing.T) {
+	t.Parallel()
+	checkReadsDuringRoleChanges(t, "BEGIN; CREATE ROLE migrated IN ROLE pg_monitor")
+}
+
+// checkReadsDuringRoleChanges runs openingSQL in a session of the primary that then stays idle.
+func checkReadsDuringRoleChanges(t *testing.T, openingSQL string) {
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
 		c := clustertest.Start(t, clustertest.Options{Source: source, Fixture: payrollFixture})
+		pgtest.Exec(t, c.ConnectPrimary(t), openingSQL)
 		var changeCount atomic.Int64
 		for index := range 2 {
 			conn := c.ConnectPrimary(t)

@@ -65,7 +65,8 @@ type commitQueue struct {
 	// xids are the latest of those that have not been captured.
 	xids          []uint32
 	reportedCount int
-	// A series of commits ends with a pause of lockingCaptureDelay. lockTime is that of its start or of its last capture with locks.
+	// A series of commits ends with a pause of lockingCaptureDelay. lockTime is that of its start, of its last capture with locks,
+	// or of the end of pauseRoleChanges.
 	seriesStartTime, lastReportTime, lockTime time.Time
 }
 
@@ -105,7 +106,7 @@ func (p *catalogPoller) addCommit(scope capture.Scope, xid uint32) {
 	queue.reportedCount++
 	if scope == capture.ScopeObjects {
 		p.requireAudit()
-	} else if p.heartbeats != nil && now.Sub(queue.seriesStartTime) < lockingCaptureDelay { // Later ones wait for a periodic heartbeat.
+	} else if p.heartbeats != nil && (now.Sub(queue.seriesStartTime) < lockingCaptureDelay || now.Before(queue.lockTime)) { // Later ones wait for a periodic heartbeat.
 		p.heartbeats.request(true)
 	}
 }
@@ -131,17 +132,23 @@ func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scop
 	if state, err := primary.ReadCaptureState(ctx, conn); err != nil || state.Interruption != nil {
 		return cmp.Or(err, state.Interruption)
 	}
-	record := capture.RecordCommits
+	var err error
+	startTime, isBlocked := time.Now(), false
 	if needsLocks {
-		record = capture.RecordCommitsWithLocks
+		isBlocked, err = capture.RecordCommitsWithLocks(ctx, conn, scope, xids)
+	} else {
+		err = capture.RecordCommits(ctx, conn, scope, xids)
 	}
-	if err := record(ctx, conn, scope, xids); err != nil {
+	if err != nil {
 		return err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if queue.lastReportTime = time.Now(); needsLocks { // A slow capture is no pause.
 		queue.lockTime = queue.lastReportTime
+	}
+	if isBlocked {
+		p.pauseRoleChanges(ctx, queue, time.Since(startTime))
 	}
 	queue.xids = queue.xids[max(len(queue.xids)-(queue.reportedCount-reportedCount), 0):]
 	return nil

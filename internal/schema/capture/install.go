@@ -17,6 +17,7 @@ var sqlFiles embed.FS
 func readSQL(names ...string) string {
 	publications, staging := strings.Join(PublicationNames, ", "), strings.Join(listStagingPublications(), ", ")
 	return strings.NewReplacer("/* publications */", publications, "/* staging publications */", staging,
+		"/* access catalogs */", strings.Join(AccessCatalogs, ","),
 		"/* publication oids */", "ARRAY(SELECT oid FROM pg_catalog.pg_publication WHERE pubname = ANY ('{"+publications+"}'))",
 		"/* staging versions */", "SELECT ARRAY(SELECT (oid, xmin) FROM pg_publication WHERE pubname = ANY ('{"+staging+"}') ORDER BY oid)::text",
 	).Replace(strings.ReplaceAll(script.Read(sqlFiles, names...), "/* eligibility query */", script.Read(sqlFiles, "eligibility")))
@@ -26,8 +27,9 @@ func readSQL(names ...string) string {
 var primaryScripts = []string{
 	"primary_prepare", "primary_common", "primary_command", "primary_lock", "primary_snapshot", "primary_commit", "xml_constants", "deparse", "bindings",
 	"extension_members", "primary_extension", "primary_domain", "primary_range", "primary_version",
-	"settings", "primary_configuration", "primary_builtin_privileges",
-	"primary_describe", "primary_repeat", "primary_seed", "primary_materialized_view", "primary_publication", "primary_staging", "primary_type_change", "primary_grant", "primary_inspect", "primary_trigger",
+	"settings", "primary_role_settings", "primary_configuration", "primary_builtin_privileges",
+	"primary_describe", "primary_repeat", "primary_seed", "primary_materialized_view", "primary_publication", "primary_staging", "primary_type_change", "primary_grant", "primary_inspect",
+	"primary_unreported", "primary_trigger",
 	"primary_concurrent", "primary_guard", "primary_restore", "primary_start", "primary_access", "primary_untriggered", "primary_audit", "primary_probe", "primary_activate",
 }
 

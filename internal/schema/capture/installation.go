@@ -30,6 +30,7 @@ func expandInstallation(script string) string {
 	for _, placeholder := range [][2]string{
 		{"/* uninstall */", readSQL("primary_uninstall")},
 		{"/* has foreign schema */", readSQL("has_foreign_schema")},
+		{"/* is restored schema */", IsRestoredSchemaSQL()},
 		{"/* find alteration */", readSQL("find_alteration")},
 		{"/* installed objects */", readSQL("installed_objects")},
 		{"/* installed tables */", listInstalledTables()},
@@ -43,6 +44,9 @@ func expandInstallation(script string) string {
 
 // HasForeignSchemaSQL returns a condition that holds if the schema slipstream is a user's. It does not need InstallSQL.
 func HasForeignSchemaSQL() string { return expandInstallation("/* has foreign schema */") }
+
+// IsRestoredSchemaSQL returns a condition on the row n of pg_namespace, under which InstallSQL replaces another role's schema slipstream.
+func IsRestoredSchemaSQL() string { return readSQL("is_restored_schema") }
 
 // StateSQL returns a query on the primary with one row. Its column interruption says why a commit in the query's snapshot
 // may not have been captured, and is NULL otherwise. is_modified says that one of set-up's objects has changed, if only harmlessly.

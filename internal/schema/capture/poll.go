@@ -2,10 +2,13 @@ package capture
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 // Several relays may call the functions of this file concurrently.
@@ -19,6 +22,14 @@ const (
 	ScopeAccess Scope = "access"
 	// ScopeObjects has the catalogs that AuditCatalogs reads.
 	ScopeObjects Scope = "objects"
+)
+
+// AccessCatalogs are those of ScopeAccess.
+var AccessCatalogs = []string{"pg_authid", "pg_auth_members", "pg_database", "pg_db_role_setting"}
+
+const (
+	hasWrittenSQL        = "pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
+	codeLockNotAvailable = "55P03"
 )
 
 // RecordAccess records the changes that fire no event trigger: roles, passwords, memberships, the database's privileges
@@ -46,7 +57,7 @@ func UpdateDeferredTables(ctx context.Context, primary *pgx.Conn) error {
 // AuditCatalogs sends replicas the catalog rows that were written since the last call, so that they notice
 // a write that fired no event trigger. It scans the largest catalogs.
 func AuditCatalogs(ctx context.Context, primary *pgx.Conn) (hasFoundChanges bool, _ error) {
-	return runCaptureTransaction(ctx, primary, "audit the catalogs", "audit_catalogs(false)")
+	return runCaptureTransaction(ctx, primary, "audit the catalogs", "audit_catalogs(false)", hasWrittenSQL)
 }
 
 // ProbeCatalogs returns a value that changes with every committed write to a catalog row that AuditCatalogs reads, and with the connection.
@@ -60,29 +71,43 @@ func ProbeCatalogs(ctx context.Context, primary *pgx.Conn) (version string, _ er
 
 // RecordCommits captures what undescribed commits have changed in scope, and tells replicas so. xids are in commit order.
 func RecordCommits(ctx context.Context, primary *pgx.Conn, scope Scope, xids []uint32) error {
-	return recordCommits(ctx, primary, "capture_commits", scope, xids)
+	_, err := recordCommits(ctx, primary, "capture_commits", scope, xids)
+	return err
 }
 
 // RecordCommitsWithLocks is RecordCommits for ScopeAccess that, if it can, delays further role changes until it has committed.
-func RecordCommitsWithLocks(ctx context.Context, primary *pgx.Conn, scope Scope, xids []uint32) error {
+// isBlocked is set if another transaction has prevented that.
+func RecordCommitsWithLocks(ctx context.Context, primary *pgx.Conn, scope Scope, xids []uint32) (isBlocked bool, _ error) {
 	return recordCommits(ctx, primary, "capture_commits_with_locks", scope, xids)
 }
 
-func recordCommits(ctx context.Context, primary *pgx.Conn, function string, scope Scope, xids []uint32) error {
+func recordCommits(ctx context.Context, primary *pgx.Conn, function string, scope Scope, xids []uint32) (isBlocked bool, _ error) {
 	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(xids), "[]"), " ", ",")
-	return callCaptureFunction(ctx, primary, "capture a catalog change that fired no event trigger", fmt.Sprintf("%s('%s', '{%s}')", function, scope, list))
+	return runCaptureTransaction(ctx, primary, "capture a catalog change that fired no event trigger", fmt.Sprintf("%s('%s', '{%s}')", function, scope, list),
+		"pg_catalog.current_setting('slipstream.has_role_locks', true) = 'f'")
+}
+
+// DelayWriters makes the transactions that have not written one of AccessCatalogs yet wait for duration before they do.
+// A request for a lock has that effect even while it is not granted.
+func DelayWriters(ctx context.Context, primary *pgx.Conn, catalog string, duration time.Duration) error {
+	_, err := primary.PgConn().Exec(ctx, fmt.Sprintf(`SET LOCAL lock_timeout = %[1]d; LOCK TABLE pg_catalog.%[2]s IN SHARE MODE;
+		SELECT pg_catalog.pg_sleep_until(pg_catalog.now() + interval '%[1]d ms')`, max(duration.Milliseconds(), 1), catalog)).ReadAll()
+	if failure, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && failure.Code == codeLockNotAvailable {
+		return nil
+	}
+	return err
 }
 
 func callCaptureFunction(ctx context.Context, primary *pgx.Conn, purpose, call string) error {
-	_, err := runCaptureTransaction(ctx, primary, purpose, call)
+	_, err := runCaptureTransaction(ctx, primary, purpose, call, "false")
 	return err
 }
 
 // runCaptureTransaction sends a whole transaction in one message, so that a paused relay holds no lock. The
-// transaction does not wait for a synchronous standby either.
-func runCaptureTransaction(ctx context.Context, primary *pgx.Conn, purpose, call string) (hasWritten bool, _ error) {
+// transaction does not wait for a synchronous standby either. It evaluates condition after call.
+func runCaptureTransaction(ctx context.Context, primary *pgx.Conn, purpose, call, condition string) (isTrue bool, _ error) {
 	results, err := primary.PgConn().Exec(ctx, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; SET LOCAL synchronous_commit = local; SELECT slipstream."+
-		call+"; SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL").ReadAll()
+		call+"; SELECT WHERE "+condition).ReadAll()
 	if err != nil {
 		return false, fmt.Errorf("%s: %w", purpose, err)
 	}

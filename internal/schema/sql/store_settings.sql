@@ -6,6 +6,8 @@ BEGIN
     IF value IS NULL THEN
         RETURN format('the primary''s server setting %s cannot be read: Slipstream''s role or connection overrides it and may not read pg_file_settings, '
             || 'or its file has been edited since the primary''s last reload (then reload the primary), or its encoding is invalid', name);
+    ELSIF name = 'slipstream.oversized_settings' THEN
+        RETURN format('the settings of the role and of the database have %s bytes, and replicas follow at most 2 MiB for one role and 32 MiB for all', value);
     ELSIF (slipstream.is_result_setting(name) OR name LIKE '%.%') AND name NOT IN ('default_text_search_config', 'search_path') THEN
         PERFORM set_config(name, value, true);
         RAISE SQLSTATE 'SS001';

@@ -5,6 +5,7 @@ CREATE OR REPLACE FUNCTION slipstream.describe_access() RETURNS SETOF jsonb LANG
 DECLARE
     database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
     row_versions jsonb;
+    role_settings jsonb := (SELECT jsonb_object_agg(role_oid, settings) FROM slipstream.list_role_settings(ARRAY(SELECT oid FROM pg_roles WHERE rolcanlogin)));
 BEGIN
     -- The row version reveals a new password.
     IF has_table_privilege('pg_authid', 'SELECT') THEN
@@ -26,10 +27,7 @@ BEGIN
             WHERE member_oid <> 0 AND NOT (member_oid = 'pg_monitor'::regrole
                 AND role_oid = ANY ('{pg_read_all_settings,pg_read_all_stats,pg_stat_scan_tables}'::regrole[]::oid[]))
             GROUP BY role_oid ORDER BY role_oid),
-        -- In ascending order of precedence.
-        'settings', ARRAY(
-            SELECT setting FROM pg_db_role_setting, unnest(setconfig) WITH ORDINALITY s(setting, n)
-            WHERE setrole IN (0, r.oid) AND setdatabase IN (0, database_oid) AND r.rolcanlogin ORDER BY setrole, setdatabase, n))
+        'settings', coalesce(role_settings -> r.oid::text, '[]'))
         || coalesce(row_versions -> r.oid::text, '{}'))
     FROM pg_roles r WHERE rolname !~ '^pg_' ORDER BY r.oid;
     RETURN QUERY
@@ -47,7 +45,9 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.describe_secrets() RETURNS SETOF jsonb LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ AS $$
 BEGIN
     IF has_table_privilege('pg_authid', 'SELECT') THEN
-        RETURN QUERY SELECT slipstream.make_entry('patch', 'role', oid, 0, 0::oid, jsonb_build_object('password', rolpassword))
+        -- Before version 18 a verifier can have any size, but a login cannot read one that exceeds a page.
+        RETURN QUERY SELECT slipstream.make_entry('patch', 'role', oid, 0, 0::oid,
+            jsonb_build_object('password', CASE WHEN octet_length(rolpassword) <= 8192 THEN rolpassword END))
         FROM pg_authid WHERE rolname !~ '^pg_' ORDER BY oid;
     END IF;
 END $$;
@@ -63,8 +63,8 @@ $$;
 CREATE OR REPLACE FUNCTION slipstream.capture_commits_with_locks(scope text, xids xid[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '500ms' AS $$
 DECLARE
-    catalogs text[] := '{pg_authid,pg_auth_members,pg_database,pg_db_role_setting}';
-    has_locks boolean := false;
+    catalogs text[] := '{/* access catalogs */}';
+    has_locks boolean; -- It stays NULL without the privilege.
     deadline timestamptz;
 BEGIN
     PERFORM FROM slipstream.capture_state FOR UPDATE;
@@ -76,12 +76,13 @@ BEGIN
             EXECUTE format('LOCK TABLE %s IN SHARE MODE; LOCK TABLE %s IN SHARE MODE NOWAIT', catalogs[attempt % cardinality(catalogs) + 1], array_to_string(catalogs, ', '));
             has_locks := true;
         EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
-            NULL;
+            has_locks := false;
         WHEN insufficient_privilege THEN
             EXIT;
         END;
         EXIT WHEN has_locks OR clock_timestamp() > deadline;
     END LOOP;
+    PERFORM set_config('slipstream.has_role_locks', concat(has_locks), true);
     PERFORM slipstream.capture_commits(scope, xids);
     PERFORM slipstream.emit_payload(pg_current_snapshot(),
         ARRAY[slipstream.make_entry('event', 'captured', 0::oid, 0, 0::oid, jsonb_build_object('scope', scope, 'isComplete', true))]) WHERE has_locks;

@@ -22,7 +22,8 @@ END $$;
 -- EXPLAIN ANALYZE CREATE TABLE AS. Describing it needs no lock.
 CREATE OR REPLACE FUNCTION slipstream.describe_bare_table(table_oid oid) RETURNS jsonb[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    IF NOT EXISTS (SELECT FROM pg_class WHERE oid = table_oid AND relkind IN ('r', 'm') AND relreplident = 'd' AND NOT relhasindex)
+    IF NOT EXISTS (SELECT FROM pg_class WHERE oid = table_oid AND relkind IN ('r', 'm') AND relreplident = 'd')
+            OR EXISTS (SELECT FROM pg_index WHERE indrelid = table_oid AND indisvalid)
             OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = table_oid) OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = table_oid) THEN
         RETURN NULL;
     END IF;

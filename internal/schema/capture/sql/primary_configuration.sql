@@ -204,8 +204,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.describe_configuration() RETURNS jsonb LANGUAGE plpgsql STABLE SECURITY DEFINER /* fixed settings */ AS $$
 BEGIN
     RETURN (SELECT jsonb_build_object('connectionLimit', datconnlimit, 'refusesConnections', NOT datallowconn,
-        'settings', ARRAY(SELECT setting FROM pg_db_role_setting, unnest(setconfig) WITH ORDINALITY s(setting, n)
-            WHERE setrole = 0 AND setdatabase IN (0, d.oid) ORDER BY setdatabase, n),
+        'settings', (SELECT settings FROM slipstream.list_role_settings('{0}')),
         'monitorRoles', ARRAY(SELECT DISTINCT roleid::bigint FROM pg_auth_members m WHERE member = 'pg_monitor'::regrole AND roleid < 16384
             AND (to_jsonb(m) -> 'inherit_option')::boolean IS NOT FALSE ORDER BY 1),
         'majorVersion', current_setting('server_version_num')::integer / 10000,

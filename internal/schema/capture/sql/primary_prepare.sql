@@ -13,8 +13,16 @@ BEGIN
     WHERE n.nspname = 'slipstream' AND r.rolname <> current_user AND NOT r.rolsuper;
     IF FOUND AND NOT EXISTS (SELECT FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
             WHERE starts_with(evtname, '0_slipstream_') AND pronamespace = to_regnamespace('slipstream')) THEN
-        RAISE EXCEPTION 'schema slipstream exists and belongs to role %, which is neither % nor a superuser', schema_owner, current_user
-            USING ERRCODE = 'duplicate_schema', HINT = 'Rename or drop that schema.';
+        BEGIN -- A restore by that role has created the objects, so none is kept.
+            IF NOT (SELECT /* is restored schema */ FROM pg_namespace n WHERE nspname = 'slipstream') THEN
+                RAISE dependent_objects_still_exist;
+            END IF;
+            /* uninstall */
+            DROP SCHEMA slipstream;
+        EXCEPTION WHEN dependent_objects_still_exist OR syntax_error_or_access_rule_violation THEN
+            RAISE EXCEPTION 'schema slipstream exists and belongs to role %, which is neither % nor a superuser', schema_owner, current_user
+                USING ERRCODE = 'duplicate_schema', HINT = 'Rename or drop that schema.';
+        END;
     ELSIF FOUND THEN -- Only a superuser can create an event trigger, so set-up has created the schema.
         ALTER SCHEMA slipstream OWNER TO CURRENT_USER;
     ELSIF /* has foreign schema */ THEN

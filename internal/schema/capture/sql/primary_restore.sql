@@ -15,7 +15,7 @@ BEGIN
     END IF;
     FOREACH table_oid IN ARRAY slipstream.filter_relations(ARRAY(SELECT to_regclass(parts[1])::oid
         FROM pg_publication, regexp_matches(current_query(), 'ALTER PUBLICATION "?slipstream(?:_staging_\d+)?"? ADD TABLE ONLY ((?:"[^"]*"|[^\s";])+)', 'g') parts
-        WHERE pubname = 'slipstream' AND pg_has_role(session_user, pubowner, 'MEMBER')), 'r')
+        WHERE pubname = 'slipstream' AND pg_has_role(slipstream.get_session_role(), pubowner, 'MEMBER')), 'r')
     LOOP
         -- This is the command's own lock. It keeps a relay from publishing the table first.
         EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', table_oid::regclass);
@@ -30,7 +30,7 @@ CREATE OR REPLACE FUNCTION slipstream.uninstall_for_restore(user_search_path tex
 LANGUAGE plpgsql /* fixed settings */ SET client_min_messages = error AS $function$
 BEGIN
     IF user_search_path = '' AND current_query() ~ '(?n)^CREATE SCHEMA "?slipstream"?;'
-            AND pg_has_role(session_user, (SELECT nspowner FROM pg_namespace WHERE nspname = 'slipstream'), 'MEMBER') THEN
+            AND pg_has_role(slipstream.get_session_role(), (SELECT nspowner FROM pg_namespace WHERE nspname = 'slipstream'), 'MEMBER') THEN
         /* uninstall */
         DROP SCHEMA slipstream;
     END IF;
@@ -46,7 +46,7 @@ DECLARE
     statement text;
 BEGIN
     IF user_search_path <> '' OR strpos(current_query(), 'slipstream') = 0
-            OR NOT pg_has_role(session_user, (SELECT nspowner FROM pg_namespace WHERE nspname = 'slipstream'), 'MEMBER') THEN
+            OR NOT pg_has_role(slipstream.get_session_role(), (SELECT nspowner FROM pg_namespace WHERE nspname = 'slipstream'), 'MEMBER') THEN
         RETURN;
     END IF;
     FOR attempt IN 1..600 LOOP

@@ -74,6 +74,10 @@ BEGIN
         FROM jsonb_to_record(slipstream.read_catalogs(format('slipstream.inspect_event(%L, %L)', tg_event, tg_tag)))
             AS result(snapshot pg_snapshot, entries jsonb[], relations oid[], types oid[], rechecked_tables oid[], excluded_tables oid[]);
         PERFORM slipstream.set_published(oid, false) FROM unnest(excluded_tables) oid;
+        IF (relations <> '{}' OR entries <> '{}' AND tg_event = 'ddl_command_end') AND tg_tag !~ 'EXTENSION|GRANT|REVOKE' THEN
+            PERFORM slipstream.emit_payload(snapshot, ARRAY(SELECT jsonb_array_elements(
+                slipstream.read_catalogs(format('slipstream.inspect_unreported_relations(%L, %L, %L)', tg_event, tg_tag, relations)))));
+        END IF;
         IF cardinality(relations || types) > 0 THEN
             SELECT * INTO inspected FROM jsonb_to_record(slipstream.read_catalogs(format('slipstream.inspect_relations(%L, %L)', relations, types)))
                 AS result(entries jsonb[], tables oid[], enums oid[], type_users oid[]);
