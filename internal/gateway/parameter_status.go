@@ -28,7 +28,7 @@ func (s *session) noteParameterStatus(body []byte) {
 	case "server_version":
 		var majorVersion int
 		_, _ = fmt.Sscanf(value, "%d", &majorVersion)
-		s.checksSnapshot = majorVersion < firstVersionWithoutReset
+		s.checksSnapshot, s.hasTransactionTimeout = majorVersion < firstVersionWithoutReset, majorVersion >= 17
 	}
 	if index := slices.IndexFunc(s.parameters, func(known reportedParameter) bool { return known.name == name }); index >= 0 {
 		s.parameters[index].value = value

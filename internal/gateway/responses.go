@@ -211,7 +211,7 @@ func (s *session) relayNotice(pending *request, body []byte, size int) {
 	if s.consumeRefusalNotice(body, size) || s.consumeAssignmentNotice(pending, body, size) || s.consumeTraceNotice(body, size) {
 		return
 	}
-	isForwarded := pending.mode != responseDiscard && !s.hasError
+	isForwarded := pending.mode != responseDiscard && s.checkInterruption()
 	s.transferResponse(size, isForwarded)
 	lease := s.block.Load().getLease()
 	mayRepeat := s.attempt.state == attemptRepeatable && lease != nil &&

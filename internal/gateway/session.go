@@ -69,6 +69,8 @@ type session struct {
 	definitionIndex    *traitIndex
 	parameters         []reportedParameter
 	hasParameterReport bool
+	// hasTransactionTimeout is set on stores that know that setting.
+	hasTransactionTimeout bool
 	// checksSnapshot is set on stores that need queueSnapshotCheck.
 	checksSnapshot  bool
 	uncheckedResult uncheckedResult
@@ -330,6 +332,9 @@ func (s *session) restartIdleTimer() {
 	switch t := &s.transaction; {
 	case t.isFailed && s.block.Load() == nil && !t.hasSavepoint:
 		s.backend.queueBoundaryCommand(beginStagingSQL)
+		if s.hasTransactionTimeout {
+			s.backend.queueBoundaryCommand("SET LOCAL transaction_timeout = 0") // PostgreSQL stops that timer at the error.
+		}
 		s.replaceBlock(&block{session: s})
 		if s.drain(); s.backend.status != 'T' {
 			s.rollbackBlock()

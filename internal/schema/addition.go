@@ -63,8 +63,8 @@ func (f *additionFinder) addNames(ctx context.Context) error {
 		case o.previous != nil:
 			if (o.Class == classRelation || o.Class == classFunction) && o.creator != f.payload.XID && (o.isDropped || o.Name != o.previous.Name || o.Schema != o.previous.Schema) {
 				named, formerNames = append(named, o.previous), append(formerNames, o.previous.Name)
-			} else if o.creator == f.payload.XID && (o.Class == classFunction || o.Class == classRelation && o.Kind == kindView) {
-				named = append(named, &o.definition) // excludeReaders skips its rename.
+			} else if o.creator == f.payload.XID && (o.Class == classFunction || o.Class == classRelation && (o.Kind == kindView || o.Name != o.previous.Name)) {
+				named = append(named, &o.definition) // excludeReaders skips its rename, and a new child's guard admits older snapshots.
 			}
 		case o.Member:
 		case o.Class == classFunction, o.Class == classRelation && o.Kind == kindView, slices.Contains([]class{classCollation, classDictionary, classConfiguration}, o.Class):

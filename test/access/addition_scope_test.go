@@ -74,6 +74,7 @@ func TestChangesEndOnlyTheReadersThatCanUseThem(t *testing.T) {
 		{"CREATE TABLE booking_5 (id int NOT NULL); INSERT INTO booking_5 VALUES (5); ALTER TABLE booking ATTACH PARTITION booking_5 FOR VALUES IN (5)",
 			"", "TABLE booking_5", conflict},
 		{"CREATE TABLE booking_6 (LIKE booking INCLUDING ALL); ALTER TABLE booking ATTACH PARTITION booking_6 FOR VALUES IN (6)", "", "SELECT min(id) FROM booking WHERE id <> 5", "1"},
+		{"CREATE TABLE staging PARTITION OF booking FOR VALUES IN (7); INSERT INTO staging VALUES (7); ALTER TABLE staging RENAME TO booking_7", "", "TABLE booking_7", conflict},
 		{"CREATE TABLE heir (PRIMARY KEY (id)) INHERITS (ancestor); INSERT INTO heir VALUES (2)", "", "SELECT sum(id) FROM ancestor", "1"},
 		{"DROP TABLE rotated_1; CREATE TABLE rotated_2 PARTITION OF rotated FOR VALUES IN (1)", "", "SELECT * FROM rotated WHERE id = 1", conflict},
 		{"DELETE FROM split WHERE id = 2; CREATE TABLE split_2 PARTITION OF split FOR VALUES IN (2)", "", "SELECT * FROM split WHERE id = 2", conflict},

@@ -1,6 +1,9 @@
 package statement
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+)
 
 // NonASCIIMark is the mark of a text with a character outside ASCII.
 const NonASCIIMark Word = 1
@@ -22,18 +25,27 @@ func HashLeadingRun[Text string | []byte](text Text) (hash Word, size int) {
 	return hash, size
 }
 
-var asWord, _ = HashLeadingRun("as")
+var (
+	asWord, _      = HashLeadingRun("as")
+	castWord, _    = HashLeadingRun("cast")
+	declareWord, _ = HashLeadingRun("declare")
+	beginWord, _   = HashLeadingRun("begin")
+
+	typeSuffixPattern = regexp.MustCompile(`^(?i)%\s*((row)?type\b|/\*|--)`)
+)
 
 // AppendNameMarks appends the marks of text, which tell some uses of a name from a keyword or a column with the same word.
 func AppendNameMarks(words []Word, text string) []Word {
 	var previous Word
 	var separator byte // the last character since the previous run, other than white space and double quotes
-	var followsCastOperator, followsAs, hasNonASCII bool
+	var isDoubleColon, followsCastOperator, followsAs, hasCast, hasDeclare, hasNonASCII bool
+	var declaredTypes []Word // These count only if a BEGIN follows.
 	for index := 0; index < len(text); {
 		word, size := HashLeadingRun(text[index:])
 		if size == 0 {
 			if character := text[index]; character > ' ' && character != '"' {
 				separator, hasNonASCII = character, hasNonASCII || character >= 0x80
+				isDoubleColon = strings.HasSuffix(text[:index+1], "::")
 			}
 			index++
 			continue
@@ -42,15 +54,19 @@ func AppendNameMarks(words []Word, text string) []Word {
 			words = append(words, word.ToQuoted())
 		}
 		if separator != '.' {
-			followsCastOperator, followsAs = separator == ':', previous == asWord
+			followsCastOperator, followsAs = separator == ':' && isDoubleColon, previous == asWord
 		}
 		index += size
 		switch rest := strings.TrimLeft(text[index:], "\" \t\r\n"); {
-		case strings.HasPrefix(rest, "%"): // table%ROWTYPE or table.column%TYPE
+		case strings.HasPrefix(rest, "%") && typeSuffixPattern.MatchString(rest): // table%ROWTYPE or table.column%TYPE
 			words = append(words, word.ToType(), previous.ToType())
-		case followsCastOperator, followsAs && strings.HasPrefix(rest, ")"),
-			strings.HasPrefix(rest, ";"), strings.HasPrefix(rest, ":="), strings.HasPrefix(rest, "[]"):
+		case followsCastOperator, hasCast && followsAs && strings.HasPrefix(rest, ")"), strings.HasPrefix(rest, ":="), strings.HasPrefix(rest, "[]"):
 			words = append(words, word.ToType())
+		case hasDeclare && strings.HasPrefix(rest, ";"):
+			declaredTypes = append(declaredTypes, word.ToType())
+		}
+		if hasCast, hasDeclare = hasCast || word == castWord, hasDeclare || word == declareWord; word == beginWord {
+			words, declaredTypes = append(words, declaredTypes...), nil
 		}
 		previous, separator = word, 0
 	}
