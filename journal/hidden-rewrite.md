@@ -14,6 +14,8 @@ and the replica audits that (`hiddenrewrite.go`). For a column with a missing va
 
 **Tests.** `TestAuditFindsAConversionBeforeAnotherCommand` and `TestAuditFindsAConversionOfAMissingValue` fail without the fix.
 
+**Mistake.** The first version kept its locks on the catalogs, so an open migration blocked `VACUUM FULL pg_class` (`TestOpenMigrationKeepsNoLockOnCatalogs`).
+
 **Cost.** A few index lookups for each described column, which were not timed. Any other write of a column's row without event triggers causes a copy if `VACUUM FULL` follows before the audit.
 
 **Still open.** A column with a missing value and no default, in a table without a TOAST table. By reading, also a second command without event triggers that changes the column's privileges.

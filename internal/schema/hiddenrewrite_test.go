@@ -76,3 +76,10 @@ func TestAuditFindsAConversionOfAMissingValue(t *testing.T) {
 	p.run("ALTER TABLE t ADD note text")
 	p.must(checkConversion(addColumnSQL + dropDefaultSQL))
 }
+
+func TestOpenMigrationKeepsNoLockOnCatalogs(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, rewriteFixture)
+	p.exec("BEGIN; ALTER TABLE t ALTER a SET STATISTICS 5")
+	pgtest.Exec(t, p.primaryServer.Open(t), "BEGIN; LOCK pg_class NOWAIT; COMMIT")
+}

@@ -38,7 +38,14 @@ BEGIN
     END LOOP;
 END $$;
 
--- It is STABLE so that add_earlier_version sees the catalogs as they were before the command. The other functions that it calls must be VOLATILE.
+-- add_earlier_version without its locks on the catalogs, which would block their VACUUM FULL until the user's transaction ends.
+CREATE OR REPLACE FUNCTION slipstream.complete_entry(entry jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN CASE WHEN entry ->> 'class' IN ('column', 'relation')
+        THEN slipstream.evaluate_call(format('slipstream.add_earlier_version(%L)', entry - 'definition')) || entry ELSE entry END;
+END $$;
+
+-- It is STABLE so that complete_entry sees the catalogs as they were before the command. The other functions that it calls must be VOLATILE.
 CREATE OR REPLACE FUNCTION slipstream.capture_event() RETURNS event_trigger
 LANGUAGE plpgsql STABLE SECURITY DEFINER /* fixed settings */
 SET lock_timeout = '700ms' SET client_min_messages = error SET plan_cache_mode = force_generic_plan SET enable_seqscan = off
@@ -97,7 +104,7 @@ BEGIN
                 entries := refresh_entries || entries;
             END IF;
         END IF;
-        PERFORM slipstream.emit_payload(snapshot, ARRAY(SELECT slipstream.add_earlier_version(entry) FROM unnest(entries) entry WHERE entry ->> 'class' <> 'audit'));
+        PERFORM slipstream.emit_payload(snapshot, ARRAY(SELECT slipstream.complete_entry(entry) FROM unnest(entries) entry WHERE entry ->> 'class' <> 'audit'));
         -- These must hold at the commit, so their snapshot includes every transaction.
         PERFORM slipstream.emit_payload('9223372036854775807:9223372036854775807:', ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' = 'audit'));
         IF exclusive_views <> '{}' THEN
