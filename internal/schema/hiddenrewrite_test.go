@@ -81,5 +81,8 @@ func TestOpenMigrationKeepsNoLockOnCatalogs(t *testing.T) {
 	t.Parallel()
 	p := startPrimary(t, rewriteFixture)
 	p.exec("BEGIN; ALTER TABLE t ALTER a SET STATISTICS 5")
-	pgtest.Exec(t, p.primaryServer.Open(t), "BEGIN; LOCK pg_class NOWAIT; COMMIT")
+	const hasLockSQL = "SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'pg_class'::regclass AND pid = $1)"
+	if pgtest.QueryValue[bool](t, p.primaryServer.Open(t), hasLockSQL, int(p.primary.PgConn().PID())) {
+		t.Error("the open transaction has a lock on pg_class")
+	}
 }
