@@ -24,6 +24,11 @@ type SchemaChangeJoiner interface {
 	ApplySchemaChanges(ctx context.Context, payloads [][]byte, barrier change.Barrier) error
 }
 
+// CopyTruncator is a Session that can make a table ready which is truncated while it is being copied.
+type CopyTruncator interface {
+	EndTruncatedCopy(ctx context.Context, table change.TableID, barrier change.Barrier) (hasEnded bool, _ error)
+}
+
 // serialWriter applies committed row changes and catalog changes in their original order, on one session.
 type serialWriter struct {
 	engine  *Engine
@@ -104,7 +109,11 @@ func (w *serialWriter) applyChange(ctx context.Context, next *change.Change) err
 		return err
 	}
 	table := w.catalog[next.Table]
-	if table == nil {
+	if truncator, canEnd := w.session.(CopyTruncator); table == nil && next.Op == change.OpTruncate && canEnd {
+		hasEnded, err := truncator.EndTruncatedCopy(ctx, next.Table, barrier)
+		w.isCatalogStale = hasEnded
+		return err
+	} else if table == nil {
 		return nil
 	}
 	if w.table.Store(table); next.Op == change.OpTruncate {

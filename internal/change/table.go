@@ -21,6 +21,8 @@ const (
 	LoadBegun
 	// LoadEnded means that the table is described, and has exactly the rows since LoadBegun.
 	LoadEnded
+	// TableDropped means that the table no longer exists.
+	TableDropped
 )
 
 // TableEffect is one effect of a schema change.

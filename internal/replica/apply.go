@@ -142,7 +142,7 @@ func (s *supervisor) openStore(ctx context.Context, database string, keepsCopies
 	var start commit.Decision
 	options := s.config.Schema
 	options.Snapshots, options.AlwaysCopiedTables = s.publisher, s.alwaysCopiedTables
-	applyStore, err := store.Open(recoveryCtx, store.Config{Server: s.server, Database: database, Schema: options, KeepsCopies: keepsCopies})
+	applyStore, err := store.Open(recoveryCtx, store.Config{Server: s.server, Database: database, Schema: options, KeepsCopies: keepsCopies, SlowRowsTime: s.rejectedRow.slowRowsTime})
 	if err == nil {
 		if start, err = applyStore.ReadPosition(recoveryCtx); err == nil {
 			err = s.checkDurableMark(max(start.Position, s.medium.GetReplayEnd()))

@@ -35,6 +35,8 @@ type rejectedRowState struct {
 	unresolved *schema.RejectedRowError
 	// failureTime is set until apply has passed that write. An index that was built earlier would fail it again.
 	failureTime time.Time
+	// slowRowsTime is that of the latest schema.ErrSlowRows.
+	slowRowsTime time.Time
 	// failureCounts are those since apply has reached position, by table. The key 0 counts the failures without a table.
 	failureCounts map[change.TableID]int
 	position      change.Position
@@ -99,6 +101,9 @@ func (s *supervisor) recordRejectedRow(err error) bool {
 	}
 	s.logger.Warn("an index or a table of the store has rejected a row; resuming without that index or table", "error", err)
 	state.unresolved, state.failureTime = rejected, time.Now()
+	if errors.Is(err, schema.ErrSlowRows) {
+		state.slowRowsTime = state.failureTime
+	}
 	return true
 }
 

@@ -167,6 +167,10 @@ func (b *previewBuilder) addEntry(ctx context.Context, e *entry) error {
 	switch stored := b.stored.objects[e.key()]; e.Class {
 	case classRewrite, classBusy:
 		b.addEffect(change.TableRedefined, e.OID)
+	case classRelation:
+		if e.Mode == modeDrop {
+			b.addEffect(change.TableDropped, e.OID)
+		}
 	case classEmpty:
 		b.addEffect(change.TableEmptied, e.OID)
 	case classLoad:

@@ -35,6 +35,9 @@ func ApplyAll(ctx context.Context, store *pgx.Conn, encoded [][]byte, options Op
 		if _, err := store.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")+formatLookupSettings("SET LOCAL ")); err != nil {
 			return changedTables, err
 		}
+		if joinedCount, err = countSupersededPayloads(ctx, store, payloads); joinedCount > 0 || err != nil {
+			continue
+		}
 		r := newReconciler(store, options)
 		r.barrier = barrier
 		if r.payload, joinedCount, err = joinAdditions(ctx, store, payloads); err == nil {

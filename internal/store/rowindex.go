@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/schema"
 )
@@ -38,14 +39,16 @@ func (s *session) updateRowIndex(ctx context.Context, table schema.Table, defini
 	name := fmt.Sprint(schema.RowIndexPrefix, table.StoreOID)
 	qualifiedName := pgx.Identifier{table.Schema, name}.Sanitize()
 	var indexedNames []string
-	var isLarge bool
+	var isLarge pgtype.Bool
 	if err := s.conn.QueryRow(ctx, describeRowIndexSQL, qualifiedName, keylessOID).Scan(&indexedNames, &isLarge); err != nil {
 		return err
+	} else if !isLarge.Valid { // The main engine can drop a table of an auxiliary store.
+		return fmt.Errorf("%w: table %s has been dropped", schema.ErrOutdatedCopy, table.FormatName())
 	}
 	indexedCount := 0
 	for index, candidate := range definition.columns {
 		isIndexed := slices.Contains(indexedNames, candidate.Name)
-		if keylessOID == 0 || !candidate.isHashable() || len(definition.hashedColumns) == maxHashedColumns || isLarge && len(indexedNames) > 0 && !isIndexed {
+		if keylessOID == 0 || !candidate.isHashable() || len(definition.hashedColumns) == maxHashedColumns || isLarge.Bool && len(indexedNames) > 0 && !isIndexed {
 			continue
 		}
 		if definition.hashedColumns = append(definition.hashedColumns, index); isIndexed {

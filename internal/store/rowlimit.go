@@ -15,6 +15,9 @@ import (
 const (
 	rowWorkBaseLimit    = 4 * time.Second
 	rowWorkLimitPerByte = 100 * time.Nanosecond
+	// rowWorkRepeatedLimit replaces rowWorkBaseLimit for repeatedLimitPeriod after a cancellation, because one commit can have many slow tables.
+	rowWorkRepeatedLimit = 300 * time.Millisecond
+	repeatedLimitPeriod  = 5 * time.Second
 	// cancellationLimit is the further CPU time after which a backend that ignores the cancellation is abandoned.
 	cancellationLimit = time.Second
 )
@@ -71,6 +74,9 @@ func (s *session) LimitRowWork() (hasCancelled bool) {
 	switch cpuTime := inspector.MeasureCPUTime(s.ID()); {
 	case !w.isObserved:
 		w.startTime, w.isObserved = cpuTime, true
+		if time.Since(s.store.config.SlowRowsTime) < repeatedLimitPeriod {
+			w.limit -= rowWorkBaseLimit - rowWorkRepeatedLimit
+		}
 	case !w.isCancelled && cpuTime-w.startTime > w.limit:
 		w.isCancelled = true
 		_ = syscall.Kill(int(s.ID()), syscall.SIGINT) // Without the signal, cancellationLimit applies.

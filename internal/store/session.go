@@ -272,6 +272,19 @@ func (s *session) ApplySchemaChanges(ctx context.Context, payloads [][]byte, bar
 	return err
 }
 
+// EndTruncatedCopy implements apply.CopyTruncator.
+func (s *session) EndTruncatedCopy(ctx context.Context, table change.TableID, barrier change.Barrier) (hasEnded bool, _ error) {
+	if s.store.isAuxiliary() {
+		return false, nil
+	}
+	if err := s.beginCatalogWork(); err != nil {
+		return false, err
+	}
+	ids, err := schema.EndTruncatedCopy(ctx, s.conn, table, s.store.config.Schema, barrier)
+	s.changedTables = append(s.changedTables, ids...)
+	return len(ids) > 0, err
+}
+
 func (s *session) SetSavepoint(ctx context.Context, number int) error {
 	return s.runInTransaction(ctx, fmt.Sprintf("SAVEPOINT chunk_%d", number))
 }

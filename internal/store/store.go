@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"maps"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -48,6 +49,8 @@ type Config struct {
 	AuxiliarySlot int
 	// KeepsCopies spares the sessions and prepared transactions of table copies and auxiliary stores, which are still running.
 	KeepsCopies bool
+	// SlowRowsTime is when an earlier Store has last failed with schema.ErrSlowRows, or zero.
+	SlowRowsTime time.Time
 	// BeforeCommit, if set, runs after a transaction's last write. Its error prevents the commit,
 	// and so that of the prepared transactions which the transaction decides.
 	BeforeCommit func() error

@@ -33,6 +33,8 @@ type pendingBlock struct {
 	// A block with one of these has no entry. The key of an installation is that of its table's overflow.
 	workerRows   *workerRows
 	installation *change.TableAction
+	// hasLoadedRows is that of the installed tableState.
+	hasLoadedRows bool
 }
 
 // pendingWriter collects the pending changes of one chunk. It keeps its memory for the next.
@@ -68,9 +70,9 @@ func (w *pendingWriter) addCatalogChange(encoded []byte) {
 	w.buffers[index] = append(w.buffers[index], encoded...)
 }
 
-func (w *pendingWriter) addInstallation(key pendingKey, action change.TableAction) {
+func (w *pendingWriter) addInstallation(key pendingKey, action change.TableAction, hasLoadedRows bool) {
 	index := w.addBlock(key)
-	w.blocks[index].installation = &action
+	w.blocks[index].installation, w.blocks[index].hasLoadedRows = &action, hasLoadedRows
 }
 
 func (w *pendingWriter) addRow(key pendingKey, row *change.Change) {
@@ -102,6 +104,7 @@ type pendingPlan struct {
 	blocks []pendingBlock
 	// treatments has an entry for each generation of a table with pending rows other than an overflow. Its keys have no version.
 	treatments map[pendingKey]*treatment
+	superseded supersededRuns
 }
 
 type treatment struct {
@@ -132,6 +135,7 @@ func (l *Limits) MayOmitRows(position change.Position) bool {
 
 func (s *Stream) planPending() *pendingPlan {
 	p := &pendingPlan{stream: s, blocks: s.listUnappliedBlocks(), treatments: map[pendingKey]*treatment{}}
+	p.superseded = s.router.findSupersededRuns(p.blocks)
 	for _, block := range p.blocks {
 		p.addWeight(block.pendingKey, block.weight)
 		for _, tally := range block.workerRows.listTallies() {
@@ -147,7 +151,7 @@ func (s *Stream) planPending() *pendingPlan {
 }
 
 func (p *pendingPlan) addWeight(key pendingKey, weight uint64) {
-	if key.id == 0 || key.isOverflow {
+	if key.id == 0 || key.isOverflow || p.superseded.containsRun(key) {
 		return
 	}
 	generation := key.getGeneration()
@@ -199,6 +203,7 @@ func (p *pendingPlan) listBlocks() (pending, postponed commit.Blocks) {
 	// selectList returns the list for the next rows with key, and requests the action that their omission needs.
 	selectList := func(key pendingKey) *[]blockReader {
 		switch planned := p.treatments[key.getGeneration()]; {
+		case p.superseded.containsRun(key):
 		case key.isOverflow:
 			if hasOverflow[key] = true; p.stream.isLast(key) {
 				return &omitted
@@ -218,6 +223,7 @@ func (p *pendingPlan) listBlocks() (pending, postponed commit.Blocks) {
 	}
 	for _, block := range p.blocks {
 		switch {
+		case p.superseded.containsRun(block.pendingKey):
 		case block.installation != nil:
 			action := *block.installation
 			action.LacksRows = hasOverflow[block.pendingKey]

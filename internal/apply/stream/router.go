@@ -204,6 +204,8 @@ type chunkRouter struct {
 	routed           route
 	// recent caches the table of the previous row change, unless its id is zero.
 	recent tableRoute
+	// previewedChanges caches the results of previewChange by offset.
+	previewedChanges map[int]previewedChange
 }
 
 func (c *chunkRouter) routeChange(next *change.Change) (target destination, err error) {

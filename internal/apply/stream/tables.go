@@ -66,6 +66,11 @@ type tableState struct {
 	hasCheckedRowTypes bool
 	// An overflow is the pending rows of a shadowed table, which the commit always omits. overflows is set if every further row joins it.
 	overflows, hasOverflow bool
+	// hasLoadedRows is set if a row has preceded change.LoadEnded. The table is then not ready until an installation.
+	hasLoadedRows bool
+	// emptiedVersion is the first version that has begun without rows, and truncatedVersion that of the latest change.TableEmptied. Both can be zero.
+	emptiedVersion, truncatedVersion int
+	isDropped                        bool
 }
 
 // rowRun identifies the rows of a table between two changes of its definition or storage.
@@ -110,11 +115,11 @@ func (t *Task) findTable(id change.TableID) *rowset.Table {
 func (c *chunkRouter) routeCatalogChange(next *change.Change) error {
 	effects := []change.TableEffect{{Kind: change.TableEmptied, Table: next.Table}}
 	if next.Op == change.OpSchema {
-		preview, previewed, err := c.planner.PreviewSchemaChange(c.getPreview(), next.Payload)
+		previewed, err := c.previewChange(c.getPreview(), c.offset, next.Payload)
 		if err != nil {
 			return err
 		}
-		effects, c.previews = previewed, append(c.previews, chunkPreview{c.sequence, preview})
+		effects, c.previews = previewed.effects, append(c.previews, chunkPreview{c.sequence, previewed.preview})
 	} else if state := c.editTable(next.Table); state.mode == shadowed && !state.isLoad {
 		state.mode = emptied // The truncation discards the shadow table's rows. Only a load has to be installed, to make its table ready.
 	}
@@ -137,7 +142,8 @@ func (c *chunkRouter) applyEffect(effect change.TableEffect) {
 			}
 		}
 	case change.TableEmptied:
-		c.beginRun(id, emptied)
+		begun := c.beginRun(id, emptied)
+		begun.truncatedVersion = begun.version
 	case change.LoadBegun:
 		begun := c.beginRun(id, emptied)
 		begun.isLoad, begun.isLoading, begun.hasCheckedRowTypes = true, true, effect.HasCheckedRowTypes
@@ -148,6 +154,11 @@ func (c *chunkRouter) applyEffect(effect change.TableEffect) {
 				slices.EqualFunc(state.shadow.Key, effect.Key, func(column rowset.KeyColumn, index int) bool { return column.Index == index })
 			ended := c.editTable(id)
 			ended.isLoading, ended.overflows = false, state.overflows || !hasKey
+			ended.hasLoadedRows = state.mode == shadowed
+		}
+	case change.TableDropped:
+		if state.emptiedVersion > 0 {
+			c.beginRun(id, redefined).isDropped = true
 		}
 	}
 }
@@ -155,9 +166,13 @@ func (c *chunkRouter) applyEffect(effect change.TableEffect) {
 func (c *chunkRouter) beginRun(id change.TableID, mode tableMode) *tableState {
 	state := c.editTable(id)
 	if action, isNeeded := state.getInstallation(id); isNeeded {
-		c.pending.addInstallation(pendingKey{id, state.rowRun, true}, action)
+		c.pending.addInstallation(pendingKey{id, state.rowRun, true}, action, state.hasLoadedRows)
 	}
-	*state = tableState{sequence: c.sequence, mode: mode, rowRun: rowRun{state.version + 1, state.generation}}
+	*state = tableState{sequence: c.sequence, mode: mode, rowRun: rowRun{state.version + 1, state.generation},
+		emptiedVersion: state.emptiedVersion, truncatedVersion: state.truncatedVersion, isDropped: state.isDropped}
+	if mode == emptied && state.emptiedVersion == 0 {
+		state.emptiedVersion = state.version
+	}
 	return state
 }
 
@@ -234,13 +249,14 @@ func (c *chunkRouter) updateShadow(next *change.Change, isAllowed bool) error {
 }
 
 func (c *chunkRouter) createShadow(id change.TableID, state *tableState) (err error) {
+	if isDiscarded, err := c.isDiscardedInChunk(id, state.isLoad); isDiscarded || err != nil {
+		return err // So few rows cost less at the commit than a shadow table does.
+	}
 	request := ShadowRequest{Preview: c.getPreview(), Table: id, ShadowID: firstShadowID + change.TableID(len(c.shadows)), IsLoad: state.isLoad}
 	if state.isLoad {
 		if request.DistinctColumnCount, err = c.countDistinctColumns(id); err != nil {
 			return err
 		}
-	} else if isTruncated, err := c.isTruncatedInChunk(id); isTruncated || err != nil {
-		return err // So few rows cost less at the commit than a shadow table does.
 	}
 	if state.shadow, err = c.planner.CreateShadow(request); err == nil {
 		c.shadows = append(c.shadows, Shadow{state.shadow, pendingKey{id, rowRun{state.version, state.generation + 1}, true}})
@@ -248,15 +264,6 @@ func (c *chunkRouter) createShadow(id change.TableID, state *tableState) (err er
 		return nil
 	}
 	return err
-}
-
-// isTruncatedInChunk reports whether the rest of the present chunk has a truncation of the table.
-func (c *chunkRouter) isTruncatedInChunk(id change.TableID) (isTruncated bool, err error) {
-	err = c.task.Stream.storage.visitChunk(c.sequence, func(offset int, next *change.Change) error {
-		isTruncated = isTruncated || offset > c.offset && next.Op == change.OpTruncate && next.Table == id
-		return nil
-	})
-	return isTruncated, err
 }
 
 // countDistinctColumns returns ShadowRequest.DistinctColumnCount for the rest of the present chunk.

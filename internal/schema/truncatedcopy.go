@@ -1,0 +1,25 @@
+package schema
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+)
+
+// EndTruncatedCopy makes a table in TableCopying ready, because the primary has truncated it. It runs inside the apply transaction, and returns what Apply does.
+//
+// It leaves alone a table that is catching up or too slow for a commit, and one whose further rows the log may lack or have
+// in an outdated format: that is possible if the present transaction has requested the copy, and with two of the reasons.
+func EndTruncatedCopy(ctx context.Context, store *pgx.Conn, id change.TableID, options Options, barrier change.Barrier) ([]change.TableID, error) {
+	canEnd, err := queryValue[bool](ctx, store, `SELECT EXISTS (SELECT FROM slipstream.table_state
+		WHERE id = $1 AND is_leaf AND state = 'copying' AND reason <> ALL ($2) AND NOT starts_with(reason, $3) AND id <> ALL (coalesce($4::oid[], '{}'))
+			AND age(xmin) > age(pg_current_xact_id()::xid))`,
+		uint32(id), []string{busyReason, outdatedValuesReason, ErrSlowRows.Error()}, catchUpReasonPrefix, options.AlwaysCopiedTables)
+	if !canEnd {
+		return nil, err
+	}
+	// classRewrite discards the copied rows before the missing indexes are built.
+	return Apply(ctx, store, encodeEvents(encodeEvent(classRewrite, uint32(id), nil), encodeEvent(classEmpty, uint32(id), nil)), options, barrier)
+}
