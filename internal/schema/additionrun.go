@@ -18,6 +18,8 @@ type additionRun struct {
 	entryIndexes map[objectKey]int
 	// typeWriters are the recent transactions that have changed the format of a type's values.
 	typeWriters []uint64
+	// columnTables is the result of listColumnTables for each payload that has columns.
+	columnTables []uint32
 }
 
 // joinAdditions returns one payload with the effect of the first joinedCount of payloads, at least one, on the store's present state.
@@ -45,7 +47,9 @@ func joinAdditions(ctx context.Context, store *pgx.Conn, payloads []*payload) (_
 		} else if !run.canJoin(next, stored) {
 			break
 		}
-		run.addEntries(next.Entries)
+		if run.addEntries(next.Entries); run.columnTables == nil {
+			run.columnTables = next.listColumnTables()
+		}
 		joinedCount++
 	}
 	return choose(joinedCount > 1, run.joined, first), max(joinedCount, 1), nil
@@ -62,7 +66,22 @@ func (p *payload) mayOnlyAdd() bool {
 	})
 }
 
+// listColumnTables returns the sorted OIDs of the relations whose columns p describes.
+func (p *payload) listColumnTables() (oids []uint32) {
+	for index := range p.Entries {
+		if e := &p.Entries[index]; e.Class == classColumn {
+			oids = append(oids, e.OID)
+		}
+	}
+	slices.Sort(oids)
+	return slices.Compact(oids)
+}
+
 func (a *additionRun) canJoin(next *payload, stored *catalog) bool {
+	// A reconciliation adds all columns of one table, also to its children, before those of the next. That would reorder a child's columns.
+	if tables := next.listColumnTables(); tables != nil && a.columnTables != nil && !slices.Equal(tables, a.columnTables) {
+		return false
+	}
 	return next.XID == a.joined.XID && next.mayOnlyAdd() &&
 		!slices.ContainsFunc(a.typeWriters, func(xid uint64) bool { return next.includes(xid) != a.joined.includes(xid) }) &&
 		!slices.ContainsFunc(next.Entries, func(e entry) bool { return !a.isNewOrUnchanged(&e, stored.objects[e.key()]) })

@@ -61,6 +61,12 @@ BEGIN
             WHERE enumtypid = ANY (ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands())) AND xmax = '0' ORDER BY cmin::text::bigint DESC OFFSET 0) label
         WHERE slipstream.is_own(xmin) LIMIT 1;
     END IF;
+    -- Such an event trigger can run a command while the rows of an outer one are still undescribed.
+    IF first_command IS NOT NULL AND EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled <> 'D' AND NOT starts_with(evtname, '0_slipstream_')
+        AND (evtevent IN ('sql_drop', 'table_rewrite') OR evtevent = 'ddl_command_end' AND evtname < '0_slipstream_'))
+    THEN
+        first_command := 0;
+    END IF;
     PERFORM set_config('slipstream.first_command', coalesce(first_command, 0)::text, true);
 EXCEPTION WHEN OTHERS THEN -- The setting is no address, or the command has altered deferred_table.
     PERFORM set_config('slipstream.first_command', '0', true);
