@@ -61,7 +61,7 @@ var addedClasses = []class{classColumn, classIndex, classLabel}
 // mayOnlyAdd reports whether p has only the kinds of entry that ADD COLUMN, CREATE INDEX and ADD VALUE emit.
 func (p *payload) mayOnlyAdd() bool {
 	return !slices.ContainsFunc(p.Entries, func(e entry) bool {
-		isAllowed := e.Mode == modeObserve || e.Mode == modeSet && (e.Class == classRelation || e.Class == classType || slices.Contains(addedClasses, e.Class))
+		isAllowed := e.Mode == modeObserve || e.Class == classRelabel || e.Mode == modeSet && (e.Class == classRelation || e.Class == classType || slices.Contains(addedClasses, e.Class))
 		return !isAllowed
 	})
 }
@@ -82,6 +82,15 @@ func (a *additionRun) canJoin(next *payload, stored *catalog) bool {
 	if tables := next.listColumnTables(); tables != nil && a.columnTables != nil && !slices.Equal(tables, a.columnTables) {
 		return false
 	}
+	// ADD VALUE emits classRelabel once it has renumbered the labels. That entry lists the enum's users, which must not change within the run.
+	isRelabel := func(e entry) bool { return e.Class == classRelabel }
+	mayAddUser := func(e entry) bool { return !isRelabel(e) && e.Class != classLabel && e.Class != classType }
+	hasEntry := func(matches func(entry) bool) bool {
+		return slices.ContainsFunc(next.Entries, matches) || slices.ContainsFunc(a.joined.Entries, matches)
+	}
+	if hasEntry(isRelabel) && hasEntry(mayAddUser) {
+		return false
+	}
 	return next.XID == a.joined.XID && next.mayOnlyAdd() &&
 		!slices.ContainsFunc(a.typeWriters, func(xid uint64) bool { return next.includes(xid) != a.joined.includes(xid) }) &&
 		!slices.ContainsFunc(next.Entries, func(e entry) bool { return !a.isNewOrUnchanged(&e, stored.objects[e.key()]) })
@@ -97,7 +106,7 @@ func (a *additionRun) isNewOrUnchanged(e *entry, stored *object) bool {
 	case isJoined:
 		return a.joined.Entries[index].Mode == e.Mode && a.joined.Entries[index].Definition.includes(e.Definition)
 	case stored == nil:
-		return e.Class == classMembers || e.Mode == modeSet && slices.Contains(addedClasses, e.Class)
+		return e.Class == classMembers || e.Class == classRelabel || e.Mode == modeSet && slices.Contains(addedClasses, e.Class)
 	}
 	// The equal text of a view can name other objects.
 	return stored.fields.includes(e.Definition) && stored.Kind != kindView && stored.Kind != kindMaterializedView
