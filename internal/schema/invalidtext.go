@@ -14,6 +14,19 @@ const errInvalidBytes = unsupportedError("its definition has bytes that are inva
 
 func hasInvalidBytes(text string) bool { return strings.Contains(text, invalidBytesPrefix) }
 
+// oversizedText replaces the text of a definition that is too large for a payload.
+const oversizedText = invalidBytesPrefix + "]"
+
+// checkDefinitionText fails if the primary has replaced a part of text.
+func checkDefinitionText(text string) error {
+	if strings.Contains(text, oversizedText) {
+		return unsupportedError("its definition exceeds 32 MiB, or 160 MiB in parsed form")
+	} else if hasInvalidBytes(text) {
+		return errInvalidBytes
+	}
+	return nil
+}
+
 // hasInvalidName reports whether a copy could not name the table or one of its columns on the primary.
 func (c *catalog) hasInvalidName(ctx context.Context, table *object, columns []*object) (bool, error) {
 	schema, err := c.find(ctx, objectKey{Class: classSchema, OID: table.Schema})

@@ -29,9 +29,5 @@ func TestOversizedSettingsRefuseOnlyTheirRoles(t *testing.T) {
 	checkRefusedRoles()
 	setText("ROLE ALL", "3000000")
 	checkRefusedRoles("large", "small")
-	for _, payload := range p.payloads {
-		if len(payload) > 1<<20 {
-			t.Fatalf("a payload has %d bytes, expected at most 1 MiB", len(payload))
-		}
-	}
+	p.checkSmallPayloads()
 }

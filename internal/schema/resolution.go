@@ -115,8 +115,8 @@ func (r *reconciler) runWithResolution(ctx context.Context, bindings []binding, 
 
 // execAndCheck runs o's statement with the first resolution after which check succeeds.
 func (r *reconciler) execAndCheck(ctx context.Context, o *object, statement string, check func() error) error {
-	if hasInvalidBytes(statement) {
-		return errInvalidBytes
+	if err := checkDefinitionText(statement); err != nil {
+		return err
 	}
 	if !o.hasStringBody() && slices.Contains(repeatableSamplePattern.FindAllString(statement, -1), repeatableSampleText) {
 		return unsupportedError("TABLESAMPLE with REPEATABLE selects rows by their pages, which differ from the primary's")

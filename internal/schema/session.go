@@ -100,8 +100,8 @@ func (s session) checkResolvedExpressions(ctx context.Context, operators resolut
 	if expressions == "" {
 		return nil
 	}
-	if hasInvalidBytes(expressions) {
-		return errInvalidBytes
+	if err := checkDefinitionText(expressions); err != nil {
+		return err
 	}
 	_, err := s.conn.Exec(ctx, "SELECT slipstream.check_expressions($1, $2, $3, $4)",
 		operators.rewriteOperators(expressions), fromClause, operators.formatSearchPath(), allowed)

@@ -106,7 +106,8 @@ BEGIN
         -- OIDs 12 and 13 are the languages internal and C.
         UNION ALL SELECT 'function', tableoid, xmin, oid, 0::bigint, 0::oid, pronamespace, jsonb_build_object('name', proname, 'schema', pronamespace::bigint)
                     || CASE WHEN slipstream.is_extension_member('pg_proc', oid) THEN '{}' ELSE jsonb_build_object('version', slipstream.hash_function(pg_proc),
-                        'source', CASE WHEN prolang NOT IN (12, 13) THEN prosrc END) || slipstream.describe_aggregate_version(oid) END,
+                        'source', CASE WHEN prolang NOT IN (12, 13) AND octet_length(concat(prosrc, proconfig, prosqlbody, proargdefaults)) <= 1 << 20 THEN prosrc END)
+                        || slipstream.describe_aggregate_version(oid) END,
                 jsonb_build_object('owner', proowner::bigint, 'privileges', slipstream.describe_privileges(proacl))
             FROM pg_proc
         UNION ALL SELECT 'extension', tableoid, xmin, oid, 0::bigint, 0::oid, extnamespace,
@@ -203,7 +204,8 @@ BEGIN
     UPDATE slipstream.capture_state SET audited_xid = pg_snapshot_xmin(snapshot), audited_hashes = hashes,
         first_audit_xid = least(first_audit_xid, pg_current_xact_id());
     PERFORM slipstream.emit_payload(snapshot, ARRAY[slipstream.make_entry('event', 'audit', 0::oid, 0, 0::oid, jsonb_build_object('entries', jsonb_agg(entry)))])
-    FROM unnest(recent_rows) WITH ORDINALITY e(entry, n) GROUP BY n / 10000;
+    FROM (SELECT *, sum(pg_column_size(entry)) OVER (ORDER BY n) AS end_offset FROM unnest(recent_rows) WITH ORDINALITY e(entry, n)) sized
+    GROUP BY n / 10000, end_offset >> 26;
     PERFORM slipstream.emit_payload(snapshot, lists || builtins);
 END $$;
 

@@ -69,7 +69,7 @@ DECLARE
     relations oid[] := ARRAY(SELECT DISTINCT parts[1]::oid FROM (
             SELECT prosqlbody::text FROM pg_proc WHERE class = 'function' AND oid = ANY (oids) AND slipstream.is_own(xmin)
             UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy WHERE class = 'policy' AND oid = ANY (oids) AND slipstream.is_own(xmin)
-        ) o(tree), regexp_matches(tree, ' :relid ([1-9]\d*) ', 'g') parts);
+        ) o(tree), regexp_matches(tree, ' :relid ([1-9]\d*) ', 'g') parts WHERE NOT slipstream.is_oversized(NULL, tree));
 BEGIN
     PERFORM slipstream.lock_for_deparsing(relations || ARRAY(
         SELECT polrelid FROM pg_policy WHERE class = 'policy' AND oid = ANY (oids) AND slipstream.is_own(xmin)));

@@ -2,7 +2,8 @@
 -- they need no lock on a user's table, and stay the same when another object is renamed.
 
 CREATE OR REPLACE FUNCTION slipstream.hash_function(function_row pg_proc) RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT slipstream.hash_text((to_jsonb(function_row) - '{proname,pronamespace,proowner,proacl,prosupport}'::text[])::text)
+    SELECT CASE WHEN slipstream.is_oversized(concat(function_row.prosrc, function_row.proconfig), concat(function_row.prosqlbody, function_row.proargdefaults)) THEN 'oversized'
+        ELSE slipstream.hash_text((to_jsonb(function_row) - '{proname,pronamespace,proowner,proacl,prosupport}'::text[])::text) END
 $$;
 
 -- Empty unless function_oid is an aggregate. It hashes OIDs, because the text of a regproc changes with a rename.

@@ -112,6 +112,9 @@ BEGIN
             SELECT concat(indexprs, indpred), indrelid INTO tree, table_oid FROM pg_index WHERE indexrelid = own_oid;
         END IF;
     END IF;
+    IF slipstream.is_oversized(NULL, tree) THEN
+        tree := NULL;
+    END IF;
     RETURN (SELECT coalesce(jsonb_agg(CASE WHEN use_count > 0 THEN binding || jsonb_build_object('useCount', use_count) ELSE binding END), '[]') FROM (
         SELECT slipstream.describe_binding(catalog, object_oid, attribute_number), sum(use_count) FROM (
             SELECT * FROM slipstream.list_tree_references(tree, table_oid)

@@ -1,13 +1,24 @@
 -- Deparsing that the primary uses to describe objects, and a store to describe them to a peer.
 -- It quotes all identifiers, because the store's version can have more keywords.
 
+-- A payload holds 256 MiB, and any role can write a larger definition. A node tree has up to 5 characters for a byte of a constant.
+CREATE OR REPLACE FUNCTION slipstream.is_oversized(content text, tree text) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
+    SELECT (octet_length(content) > 32 << 20 OR octet_length(tree) > 160 << 20) IS TRUE
+$$;
+
+-- The text for a store, or oversizedText of invalidtext.go.
+CREATE OR REPLACE FUNCTION slipstream.finish_deparsing(deparsed text, tree text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN CASE WHEN slipstream.is_oversized(deparsed, tree) THEN chr(26) || '[]' ELSE slipstream.restore_xml_constants(deparsed, tree) END;
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.deparse_expression(tree pg_node_tree, table_oid oid) RETURNS text
-LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS 'BEGIN RETURN slipstream.restore_xml_constants(pg_get_expr(tree, table_oid), tree); END';
+LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS 'BEGIN RETURN slipstream.finish_deparsing(pg_get_expr(tree, table_oid), tree); END';
 
 CREATE OR REPLACE FUNCTION slipstream.deparse_view(view_oid oid) RETURNS text
 LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS $$
 BEGIN
-    RETURN slipstream.restore_xml_constants(pg_get_viewdef(view_oid), (SELECT ev_action FROM pg_rewrite WHERE ev_class = view_oid AND rulename = '_RETURN'));
+    RETURN slipstream.finish_deparsing(pg_get_viewdef(view_oid), (SELECT ev_action FROM pg_rewrite WHERE ev_class = view_oid AND rulename = '_RETURN'));
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.deparse_partition_key(table_oid oid) RETURNS text
@@ -41,7 +52,7 @@ BEGIN
     CASE class
     WHEN 'function' THEN
         IF NOT EXISTS (SELECT FROM pg_aggregate WHERE aggfnoid = object_oid) THEN
-            RETURN slipstream.restore_xml_constants(pg_get_functiondef(object_oid), (SELECT concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid = object_oid));
+            RETURN slipstream.finish_deparsing(pg_get_functiondef(object_oid), (SELECT concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid = object_oid));
         END IF;
         RETURN (SELECT format('CREATE OR REPLACE AGGREGATE %s.%I(%s) (%s)', pronamespace::regnamespace, proname,
             coalesce(nullif(pg_get_function_arguments(p.oid), ''), '*'), concat_ws(', ',
