@@ -11,7 +11,8 @@ That is what one `ALTER TABLE` with several clauses sends. Any other entry, a ro
 
 **Rejected.** Joining all kinds of change: the order of renames and drops matters. A cache of decoded descriptions leaves the quadratic reads.
 
-**Test.** `TestConsecutiveAdditionsAreReconciledTogether`.
+**Tests.** `TestConsecutiveAdditionsAreReconciledTogether`, `TestJoinedAdditionsMatchThePrimary`. The first counted on a whole cluster at first, and failed under load:
+a relay closes chunks by time, and only the payloads of one chunk are joined.
 
 **Cost.** Up to three more lookups for a schema change that another one follows directly. The two loops then delayed the replica by 0.8 and 3.1 s.
 

@@ -38,7 +38,7 @@ func TestOpenTransactionDelaysNoOtherTable(t *testing.T) {
 		}
 		pgtest.Exec(t, job, "ROLLBACK")
 		pgtest.WaitUntil(t, "the relay has moved the tables", func() bool { return pgtest.QueryValue[int](t, migration, countStagedSQL) == 0 })
-		pgtest.Exec(t, migration, "UPDATE rebill SET id = 6; SELECT slipstream.audit_catalogs(true)")
+		pgtest.Exec(t, migration, "UPDATE rebill SET id = 6; SELECT FROM slipstream.capture_state FOR UPDATE; SELECT slipstream.audit_catalogs(true)")
 		c.CompareTables(t)
 		log, err := os.ReadFile(c.Replicas[0].LogPath())
 		testsupport.RequireNoError(t, err)

@@ -23,23 +23,17 @@ func TestFirstBatchOfABacklogIsSmall(t *testing.T) {
 	}
 }
 
-func TestConsecutiveAdditionsAreReconciledTogether(t *testing.T) {
+func TestJoinedAdditionsMatchThePrimary(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE TYPE mood AS ENUM ('last'); CREATE TABLE wide (id int PRIMARY KEY, a int, b int, mood mood);
 		CREATE TABLE parent (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE child PARTITION OF parent DEFAULT;
 		INSERT INTO wide VALUES (1, 2, 3); INSERT INTO parent VALUES (1)`})
-	store := c.ConnectStore(t, 0)
 	for _, template := range []string{
 		"ALTER TABLE wide ADD column_# int DEFAULT #", "ALTER TABLE parent ADD column_# text DEFAULT '#'",
 		"CREATE INDEX ON wide (a) WHERE column_# > 0", "ALTER TYPE mood ADD VALUE '#' BEFORE 'last'",
 	} {
-		const versionSQL = "SELECT version FROM slipstream.catalog_version"
-		earlierVersion := pgtest.QueryValue[int](t, store, versionSQL)
 		c.ExecPrimary(t, "DO $$ BEGIN FOR number IN 1 .. 40 LOOP EXECUTE replace($sql$"+template+"$sql$, '#', number::text); END LOOP; END $$")
 		c.WaitUntilCaughtUp(t)
-		if count := pgtest.QueryValue[int](t, store, versionSQL) - earlierVersion; count > 10 {
-			t.Errorf("40 times %s took %d reconciliations", template, count)
-		}
 	}
 	c.ExecPrimary(t, `ALTER TABLE wide ADD c int DEFAULT 4; ALTER TABLE wide ADD d int DEFAULT 5; ALTER TABLE wide ALTER c SET DEFAULT 6;
 		ALTER TABLE wide RENAME a TO e; ALTER TABLE wide RENAME b TO a; ALTER TABLE wide ADD b int; ALTER TABLE wide ADD f int;

@@ -84,7 +84,7 @@ func TestRegressionScripts(t *testing.T) {
 	seedCount := uint64(1)
 	for index, scripts := range groups[*regressFirst:] {
 		runScripts(t, primary, scripts)
-		c.ExecPrimary(t, "SELECT slipstream.audit_catalogs()")
+		c.ExecPrimary(t, "SELECT FROM slipstream.capture_state FOR UPDATE; SELECT slipstream.audit_catalogs()")
 		compareRelations(t, c, outcomes)
 		status := c.GetReplicaStatus(t, 0)
 		t.Logf("group %d (%d scripts from %s): %d undescribed commits, %d seeds; %s",

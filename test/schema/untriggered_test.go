@@ -308,7 +308,7 @@ func TestHarmlessCatalogWritesSuspendNothing(t *testing.T) {
 		"REVOKE ALL ON TYPE e FROM PUBLIC", "DROP TYPE r, e CASCADE; DROP TABLE p; DROP POLICY y ON t; DROP EXTENSION citext",
 	} {
 		pgtest.Exec(t, primary, sql)
-		pgtest.Exec(t, primary, "SELECT slipstream.audit_catalogs()")
+		pgtest.Exec(t, primary, "SELECT FROM slipstream.capture_state FOR UPDATE; SELECT slipstream.audit_catalogs()")
 		c.WaitUntilCaughtUp(t)
 		if count := c.GetRelayStatus(t, 0).UndescribedCommits; count != commitCount {
 			t.Errorf("%s counts as %d undescribed commits, expected 0", sql, count-commitCount)
