@@ -9,15 +9,16 @@ import (
 
 func TestSupersededCommandsAreNotReconciled(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE TABLE item (id serial PRIMARY KEY); INSERT INTO item DEFAULT VALUES;
-		CREATE MATERIALIZED VIEW summary AS SELECT count(*) FROM item; CREATE TABLE padding (id serial PRIMARY KEY, body text)`})
+	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE TABLE item (id serial PRIMARY KEY); INSERT INTO item SELECT generate_series(1, 41);
+		CREATE MATERIALIZED VIEW summary AS SELECT count(*), current_setting('test.number', true) AS number FROM item;
+		CREATE TABLE padding (id serial PRIMARY KEY, body text)`})
 	store, reader := c.ConnectStore(t, 0), connectReplica(t, c)
 	// paddingSQL makes a transaction a stream.
 	const paddingSQL = "INSERT INTO padding (body) SELECT repeat('x', 500) FROM generate_series(1, 5000);"
 	for _, body := range []string{
 		"CREATE TABLE staging AS SELECT generate_series(1, 20); DROP TABLE staging",
 		"CREATE TABLE staging (id serial PRIMARY KEY, note text); INSERT INTO staging SELECT generate_series(1, 20); CREATE INDEX ON staging (note); DROP TABLE staging",
-		"INSERT INTO item DEFAULT VALUES; REFRESH MATERIALIZED VIEW summary",
+		"PERFORM set_config('test.number', number::text, true); REFRESH MATERIALIZED VIEW summary",
 	} {
 		const versionSQL = "SELECT version FROM slipstream.catalog_version"
 		earlierVersion := pgtest.QueryValue[int](t, store, versionSQL)
@@ -27,7 +28,7 @@ func TestSupersededCommandsAreNotReconciled(t *testing.T) {
 			t.Errorf("40 times %s took %d reconciliations", body, count)
 		}
 	}
-	waitForReplica(t, reader, "SELECT count = 41 FROM summary")
+	waitForReplica(t, reader, "SELECT number IS NOT DISTINCT FROM '40' FROM summary")
 
 	t.Log("a drop or a load that is rolled back supersedes nothing")
 	c.ExecPrimary(t, "BEGIN;"+paddingSQL+`CREATE TABLE kept (id int PRIMARY KEY); INSERT INTO kept VALUES (1), (2);
@@ -49,7 +50,7 @@ func TestTruncateEndsACopy(t *testing.T) {
 		CREATE TABLE large AS TABLE small; CREATE INDEX large_note ON large (note)`})
 	store, reader := c.ConnectStore(t, 0), connectReplica(t, c)
 	// No copy finishes while this session has the lock.
-	const waitSQL = "PERFORM pg_advisory_xact_lock_shared(1) WHERE current_setting('application_name') <> 'slipstream-apply'"
+	const waitSQL = "PERFORM pg_advisory_xact_lock_shared(1) WHERE NEW.id = 0"
 	pgtest.Exec(t, store, "SELECT pg_advisory_lock(1);"+formatInsertTrigger("small", waitSQL)+formatInsertTrigger("large", waitSQL))
 	pgtest.Exec(t, reader, "SET slipstream.wait_timeout = '100ms'")
 	for table, rowCount := range map[string]string{"small": "3", "large": "30000"} {
