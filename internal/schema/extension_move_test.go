@@ -15,6 +15,9 @@ func TestExtensionAndItsPrerequisiteMoveApart(t *testing.T) {
 		t.Errorf("%d members differ from the digests of the previous release, expected 0", count)
 	}
 	p.run(`CREATE SCHEMA shapes; ALTER EXTENSION cube SET SCHEMA shapes; ALTER FUNCTION "geo (1)".ll_to_earth COST 5`)
+	const setPathSQL = `SET search_path = "geo (1)", shapes` // Version 1.1 needs it.
+	p.exec(setPathSQL)
+	pgtest.Exec(t, p.reader, setPathSQL)
 	p.checkSameResult(`SELECT "geo (1)".ll_to_earth(60, 10)::text`)
 	p.checkNoObjectFailed()
 }
