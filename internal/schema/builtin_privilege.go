@@ -32,6 +32,7 @@ func (r *reconciler) reconcileBuiltinPrivileges(ctx context.Context) error {
 	if err := r.exec(ctx, "SELECT slipstream.restore_builtin_privileges()"); err != nil {
 		return err
 	}
+	types := []typeGrantees{}
 	for _, builtin := range described.BuiltinObjects {
 		var roles, privileges []string
 		for _, granted := range builtin.Privileges {
@@ -41,12 +42,22 @@ func (r *reconciler) reconcileBuiltinPrivileges(ctx context.Context) error {
 			}
 			roles, privileges = append(roles, role), append(privileges, granted.Privilege)
 		}
-		if _, err := r.conn.Exec(ctx, "SELECT slipstream.set_builtin_privileges($1, $2, $3, $4, $5, $6)",
+		if builtin.Class == classType {
+			types = append(types, typeGrantees{builtin.Schema, builtin.Name, roles})
+		} else if _, err := r.conn.Exec(ctx, "SELECT slipstream.set_builtin_privileges($1, $2, $3, $4, $5, $6)",
 			builtin.Class, builtin.Schema, builtin.Name, builtin.Detail, roles, privileges); err != nil {
 			return fmt.Errorf("set the privileges on %s %s.%s: %w", builtin.Class, builtin.Schema, builtin.Name, err)
 		}
 	}
-	return nil
+	_, err = r.conn.Exec(ctx, "SELECT slipstream.set_type_privileges($1)", types)
+	return err
+}
+
+// typeGrantees is an element of the argument of slipstream.set_type_privileges.
+type typeGrantees struct {
+	Schema string   `json:"schema_name"`
+	Name   string   `json:"type_name"`
+	Roles  []string `json:"roles"`
 }
 
 func (r *reconciler) hasBuiltinPrivilegeWork() bool {

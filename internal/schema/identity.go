@@ -140,7 +140,7 @@ func (r *reconciler) alterIdentity(ctx context.Context, o *object) error {
 		return err
 	}
 	r.isSelectionStale = true
-	if err := r.prepareChange(ctx, o); err != nil {
+	if err := r.prepareIdentityChange(ctx, o); err != nil {
 		return err
 	}
 	if o.isRenamed() {
@@ -152,6 +152,19 @@ func (r *reconciler) alterIdentity(ctx context.Context, o *object) error {
 		return r.setOwner(ctx, o)
 	}
 	return nil
+}
+
+// prepareIdentityChange is prepareChange for alterIdentity. It spares the readers that cannot notice the change.
+func (r *reconciler) prepareIdentityChange(ctx context.Context, o *object) error {
+	switch {
+	case r.barrier == nil || o.creator == r.payload.XID || o.IsExcluded:
+	case !o.isRenamed() && slices.Contains([]class{classSchema, classType, classCollation, classOperator, classDictionary, classConfiguration}, o.Class):
+		return r.barrier(ctx, change.BarrierScope{}) // Their owner matters to a read only through USAGE on a schema, which addGrants covers.
+	case o.Class == classType:
+		r.changedNames = append(r.changedNames, o.Name, "_"+o.Name, o.previous.Name)
+		return r.excludeTypeUsers(ctx, []uint32{o.storeOID})
+	}
+	return r.prepareChange(ctx, o)
 }
 
 // isRenamed reports whether an existing object has a new name or schema.

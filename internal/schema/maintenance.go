@@ -82,6 +82,7 @@ func removeGuards(ctx context.Context, s session) error {
 	const removable = `
 		SELECT store_oid FROM pg_statistic_ext JOIN slipstream.table_state t ON store_oid = stxrelid
 		WHERE stxnamespace = 'pg_catalog'::regnamespace AND starts_with(stxname, 'slipstream_guard_') AND state = 'ready'
+		  AND store_oid NOT IN (SELECT parent_oid FROM slipstream.list_misrouting_tables())
 		  AND age(t.xmin) > (SELECT max(age(backend_xmin)) FROM pg_stat_activity)`
 	oids, err := queryRows(ctx, s.conn, pgx.RowTo[uint32], removable)
 	for _, oid := range oids {

@@ -58,6 +58,19 @@ func IsPartitionViolation(err error) bool {
 	return ok && serverError.Routine == "ExecPartitionCheckEmitError"
 }
 
+// PartitionViolationPrefix starts the reason of a partition after such an error. slipstream.list_misrouting_tables matches it.
+const PartitionViolationPrefix = "this replica assigns a row to another partition, as it can with another version of glibc or ICU: "
+
+// guardMisroutingTables makes reads of such a partition's ancestors fail until it is ready, dropped or detached.
+func (s session) guardMisroutingTables(ctx context.Context) error {
+	return s.exec(ctx, `DO $$ DECLARE parent regclass; BEGIN
+		FOR parent IN SELECT DISTINCT parent_oid FROM slipstream.list_misrouting_tables() ORDER BY 1 LOOP
+			EXECUTE format('LOCK ONLY %%s IN SHARE UPDATE EXCLUSIVE MODE', parent);
+			PERFORM slipstream.install_guard(store_oid, generation) FROM slipstream.table_state WHERE store_oid = parent;
+		END LOOP;
+	END $$`)
+}
+
 // IsOversizedRow reports whether err is a server's rejection of a row or a value for its size.
 func IsOversizedRow(err error) bool {
 	serverError, ok := errors.AsType[*pgconn.PgError](err)
@@ -149,6 +162,9 @@ func (s session) resolveRejectedRow(ctx context.Context, rejected *RejectedRowEr
 	if errors.As(rejected, &change.InexactRowError{}) {
 		return s.refuseTable(ctx, rejected.Table, rejected.Error())
 	}
+	if IsPartitionViolation(rejected) {
+		return cmp.Or(RequestCopy(ctx, s.conn, rejected.Table, PartitionViolationPrefix+rejected.Error()), s.guardMisroutingTables(ctx))
+	}
 	reason := rejected.Error()
 	if cause, isServerError := errors.AsType[*pgconn.PgError](rejected); isServerError && !rejected.IsDuplicateKey() {
 		if isRetired, err := s.retireSuspectIndexes(ctx, rejected.Table, cause); isRetired || err != nil {
@@ -227,6 +243,11 @@ func (s session) refuseTable(ctx context.Context, id change.TableID, reason stri
 		SELECT store_oid::regclass::text FROM refused, slipstream.install_guard(store_oid, generation)`, uint32(id), reason)
 	if len(names) == 0 {
 		return err
+	}
+	if strings.HasPrefix(reason, PartitionViolationPrefix) {
+		if err := s.guardMisroutingTables(ctx); err != nil {
+			return err
+		}
 	}
 	return s.exec(ctx, "TRUNCATE ONLY %s", names[0])
 }

@@ -100,6 +100,11 @@ func (r *reconciler) checkRewrittenTables(ctx context.Context) error {
 }
 
 func (r *reconciler) reconcileTables(ctx context.Context) error {
+	if r.isStarting() { // Release 76adb19 guarded only the partition.
+		if err := r.guardMisroutingTables(ctx); err != nil {
+			return err
+		}
+	}
 	var tables []*object
 	for _, oid := range slices.Sorted(maps.Keys(r.tables)) {
 		table, err := r.findCreated(ctx, classRelation, oid)
@@ -206,6 +211,8 @@ func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus
 		return old.State, old.Reason // With one of the next reasons, a load would cancel the copy.
 	case old.State == TableUnreplicated && strings.HasPrefix(old.Reason, GeneratedMismatchPrefix):
 		return TableCopying, outdatedValuesReason
+	case strings.HasPrefix(old.Reason, PartitionViolationPrefix):
+		return TableCopying, old.Reason // Its ancestors stay refused during the copy.
 	case old.State == "":
 		return TableCopying, unloggedRowsReason
 	case table.Kind == kindMaterializedView && touched.isRepublished:

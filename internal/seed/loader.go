@@ -354,7 +354,7 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 	case schema.IsOversizedRow(err):
 		return l.refuseTable(ctx, store, table, "a row is too large to be copied: "+err.Error())
 	case schema.IsPartitionViolation(err):
-		return l.refuseTable(ctx, store, table, "this replica assigns a row to another partition, as it can with another version of glibc or ICU: "+err.Error())
+		return l.refuseTable(ctx, store, table, schema.PartitionViolationPrefix+err.Error())
 	case !isRejectedValue(err) && !isUnsendableValue(err) && !errors.Is(err, scan.ErrTableUnreadable) || !l.isFromPrimary:
 		return err // The attempt after a peer's failure reads the primary.
 	}

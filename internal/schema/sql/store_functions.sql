@@ -17,6 +17,12 @@ BEGIN
     PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state', reason, false);
 END $$;
 
+-- The ancestors of each partition that lacks its rows for PartitionViolationPrefix (rejectedrow.go). Pruning can skip that partition's own guard.
+CREATE OR REPLACE FUNCTION slipstream.list_misrouting_tables() RETURNS TABLE (parent_oid oid, violation text) LANGUAGE sql STABLE AS $$
+    SELECT relid::oid, reason FROM slipstream.table_state, pg_partition_ancestors(store_oid)
+    WHERE is_leaf AND state <> 'ready' AND starts_with(reason, 'this replica assigns a row to another partition') AND relid <> store_oid
+$$;
+
 -- A guard is an extended statistics object on a call of this function. The planner folds the
 -- call for every plan that scans the table, and the function reads with the query's snapshot.
 -- So it fails unless that snapshot holds the table's rows, of this generation or a later one.
@@ -40,6 +46,9 @@ BEGIN
     ELSIF t.state <> 'ready' THEN
         PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state', format('%s is %s: %s', table_oid::regclass,
             CASE t.state WHEN 'copying' THEN 'being copied to this replica' ELSE 'not replicated' END, t.reason), t.state = 'copying');
+    ELSIF NOT t.is_leaf THEN
+        PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state', format('%s is not replicated: %s', table_oid::regclass, violation), false)
+        FROM slipstream.list_misrouting_tables() WHERE parent_oid = table_oid;
     END IF;
     RETURN true;
 END $$;

@@ -6,16 +6,21 @@ DECLARE
     setting slipstream.input_setting;
     own_offsets jsonb := (SELECT jsonb_object_agg(abbrev, extract(epoch FROM utc_offset)) FROM pg_timezone_abbrevs);
     zones text[] := '{}';
+    samples jsonb := '[]';
 BEGIN
     FOR setting IN SELECT * FROM slipstream.input_setting WHERE name IN ('timezone', 'timezone_abbreviations') LOOP
         BEGIN
             PERFORM set_config(setting.name, setting.value, true);
             zones := zones || ARRAY(SELECT abbrev FROM pg_timezone_abbrevs WHERE extract(epoch FROM utc_offset) <> (own_offsets -> abbrev)::numeric);
+            -- That view has only the present offsets. These are the first times, of two a year, at which the zone had each earlier one.
+            samples := samples || to_jsonb(ARRAY(SELECT jsonb_build_object('abbrev', abbrev, 'moment', min(moment), 'local_time', timezone(abbrev, min(moment)))
+                FROM generate_series(timestamptz '1900-01-15 00:00+00', now(), '6 months') moment, to_char(moment, 'TZ') abbrev
+                WHERE own_offsets ? abbrev GROUP BY abbrev, extract(timezone FROM moment)));
             RAISE SQLSTATE 'SS001';
         EXCEPTION WHEN SQLSTATE 'SS001' OR invalid_parameter_value THEN
         END;
     END LOOP;
-    RETURN zones;
+    RETURN zones || ARRAY(SELECT abbrev FROM jsonb_to_recordset(samples) s(abbrev text, moment timestamptz, local_time timestamp) WHERE timezone(abbrev, moment) <> local_time);
 END $$;
 
 -- Whether an expression can pass one of those to a function that takes a time zone. Without includes_variables, only a constant counts.
@@ -35,7 +40,7 @@ BEGIN
     -- Nearly every zone has its own local mean time, which no column of zone names holds.
     RETURN includes_variables AND NOT has_only_constants AND array_remove(zones, 'LMT') <> '{}' OR zones && ARRAY(
         SELECT (SELECT upper(string_agg(chr(code::integer), '') COLLATE "C") FROM string_to_table(trim(parts[1]), ' ') code)
-        FROM regexp_matches(tree, ':consttype 25 [^{}]*\[ \S+ 0 0 0((?: (?:[6-9]\d|1[01]\d|12[0-2])){1,10}) \]', 'g') parts);
+        FROM regexp_matches(tree, ':consttype (?:19|25|1042|1043) [^{}]*\[(?: \S+ 0 0 0)?((?: (?:[6-9]\d|1[01]\d|12[0-2])){1,10})(?: 0| 32)* \]', 'g') parts);
 END $$;
 
 -- Whether tree, the result of parse_function_body for a body that is a string, is also the result in a session with other settings.
@@ -84,6 +89,8 @@ BEGIN
         RETURN 'the constraints of a domain, which apply does not check';
     ELSIF 'e' IN (SELECT typtype FROM slipstream.expand_types(input_types)) THEN
         RETURN 'the present labels of an enum';
+    ELSIF 'timetz'::regtype IN (SELECT oid FROM slipstream.expand_types(input_types)) THEN -- Only its input depends on a setting.
+        RETURN 'the setting TimeZone';
     END IF;
     RETURN (SELECT 'the setting ' || min(name) FROM unnest(input_types) type_oid, slipstream.find_output_setting(type_oid) name
         WHERE name NOT IN ('extra_float_digits', 'bytea_output'));

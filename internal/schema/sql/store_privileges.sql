@@ -66,6 +66,19 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Restricts USAGE on the listed types to their roles, and lifts the earlier restrictions of all others. It writes only the rows that differ.
+CREATE OR REPLACE FUNCTION slipstream.set_type_privileges(types jsonb) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM slipstream.write_acl('type', oid, 0, acl) FROM (
+        SELECT t.oid, ARRAY(SELECT makeaclitem(role_oid, typowner, 'USAGE', false) FROM (
+            SELECT CASE role WHEN 'PUBLIC' THEN 0 ELSE role::regrole::oid END FROM unnest(roles) role
+            UNION SELECT 'slipstream_superusers'::regrole::oid) granted(role_oid) ORDER BY role_oid) AS acl
+        FROM jsonb_to_recordset(types) listed(schema_name text, type_name name, roles text[]),
+            LATERAL (SELECT oid, typowner FROM pg_type WHERE typname = type_name AND typnamespace = to_regnamespace(schema_name) OFFSET 0) t) expected
+    FULL JOIN (SELECT oid, typacl FROM pg_type WHERE typacl IS NOT NULL AND typacl @> makeaclitem('slipstream_superusers'::regrole, typowner, 'USAGE', false)) actual USING (oid)
+    WHERE acl IS DISTINCT FROM typacl;
+END $$;
+
 -- The row p of pg_proc as initdb has created it, if the store has replaced that function in place.
 CREATE OR REPLACE FUNCTION slipstream.get_original_function(p pg_proc) RETURNS pg_proc LANGUAGE plpgsql STABLE AS $$
 DECLARE

@@ -1,5 +1,5 @@
 -- Describes the privileges on the objects that initdb creates, and on those that have no description of their own:
--- languages, the constructors of ranges, and extensions' functions in pg_catalog. It also has the privileges on all types.
+-- languages, the constructors of ranges, and extensions' functions in pg_catalog. It also has the privileges on the types that PUBLIC may not use.
 
 -- The explicit access control lists of those objects, in the given classes of description. sub is an attribute number.
 CREATE OR REPLACE FUNCTION slipstream.list_builtin_acls(classes text[])
@@ -29,7 +29,8 @@ BEGIN
             'privileges', slipstream.describe_privileges(acl))
         FROM slipstream.list_builtin_acls('{schema,relation,column,function,language,type}')
         LEFT JOIN pg_init_privs ON objoid = object_oid AND classoid = catalog AND objsubid = sub
-        WHERE CASE WHEN initprivs IS NOT NULL THEN NOT (acl @> initprivs AND acl <@ initprivs)
+        WHERE CASE WHEN class = 'type' THEN NOT acl @> makeaclitem(0, owner_oid, 'USAGE', false)
+            WHEN initprivs IS NOT NULL THEN NOT (acl @> initprivs AND acl <@ initprivs)
             WHEN schema_oid <> 11 AND class = 'schema' THEN acl <> acldefault('n', owner_oid) || makeaclitem(0, owner_oid, 'USAGE', false)
             WHEN schema_oid <> 11 AND class = 'relation' THEN acl <> acldefault('r', owner_oid) || makeaclitem(0, owner_oid, 'SELECT', false)
             ELSE true END
