@@ -10,7 +10,7 @@ Renaming or moving a type other than a composite or range ends only the readers 
 **Why the same rule is wrong for the rest.** Each has a reader that it affects although no name in the reader's text shows that:
 - A schema's rename changes what `TABLE item` means through `search_path`.
 - A dropped cast or operator, also an extension's, changes how `a = b` resolves. An altered text search configuration changes `to_tsvector($1)` through a setting.
-- A label's rename or a composite's change alters the output of values that a running statement or open cursor already holds. Those lock no type, and names are checked only between statements.
+- A label's rename or a composite's change alters the output of values that a reader has reached through computed SQL. It holds no lock on the type, and its text names none of the type's users.
 
 This shows that narrowing by names would give wrong answers, and not that no fix exists. One needs to know the catalog entries that each running statement has used; that was not attempted. A retryable `40001` is the milder failure.
 

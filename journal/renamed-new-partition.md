@@ -6,5 +6,6 @@ Found by an independent tester (a model). One transaction created a partition, f
 A new child's guard admits older snapshots, so that its parent stays readable. Only its name makes them conflict, and the rename recorded no new one.
 
 `addNames` now records the new name of every relation that its creating transaction renames.
+The rename of a new schema had the same effect. `addRenamedSchemas` records its objects (`TestRenamesAndOwnerChangesEndOnlyAffectedReaders`).
 
 Test: a step of `TestChangesEndOnlyTheReadersThatCanUseThem`. Cost: older transactions that use that word get 40001.

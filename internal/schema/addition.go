@@ -32,7 +32,7 @@ func (r *reconciler) recordAdditions(ctx context.Context) error {
 	}
 	f := additionFinder{reconciler: r}
 	for _, step := range []func(context.Context) error{
-		f.addNames, f.addRowTypes, f.addUnnamedDefinitions, f.addExtensionMembers, f.addGrants, f.addBuiltinGrants, f.addRoleChanges,
+		f.addNames, f.addRenamedSchemas, f.addRowTypes, f.addUnnamedDefinitions, f.addExtensionMembers, f.addGrants, f.addBuiltinGrants, f.addRoleChanges,
 	} {
 		if err := step(ctx); err != nil {
 			return fmt.Errorf("find the new definitions and privileges: %w", err)
@@ -106,6 +106,16 @@ func (f *additionFinder) addNames(ctx context.Context) error {
 	}
 	for index := firstIndex; index < len(f.additions); index++ {
 		f.additions[index].ObjectOIDs = append(f.additions[index].ObjectOIDs, uncoveredOIDs...)
+	}
+	return err
+}
+
+// addRenamedSchemas adds the objects of each schema that its creating transaction renames. Their earlier additions have its former name.
+func (f *additionFinder) addRenamedSchemas(ctx context.Context) (err error) {
+	for _, o := range f.changed {
+		if err == nil && o.Class == classSchema && o.previous != nil && o.creator == f.payload.XID && o.isRenamed() {
+			err = f.addSelected(ctx, nil, "SELECT schema_oid, name FROM slipstream.list_dependent_names('pg_namespace', ARRAY[$2::oid]) WHERE schema_oid = $2", o.storeOID)
+		}
 	}
 	return err
 }

@@ -9,7 +9,7 @@ func TestOtherFormsOfTimeZoneDependencyAreNotEvaluated(t *testing.T) {
 		CREATE TABLE b (LIKE t, PRIMARY KEY (id), local timestamp GENERATED ALWAYS AS (moment AT TIME ZONE coalesce(padded, 'IST')) STORED);
 		CREATE TABLE c (LIKE t, PRIMARY KEY (id), local timestamp GENERATED ALWAYS AS (moment AT TIME ZONE coalesce(label, 'IST')) STORED);
 		CREATE INDEX by_kst ON t ((moment AT TIME ZONE 'KST')); CREATE INDEX by_zone ON t ((moment AT TIME ZONE zone))`)
-	for _, zone := range []string{"America/Los_Angeles", "Europe/Berlin", "Asia/Tokyo"} {
+	for _, zone := range []string{"America/New_York", "Europe/Berlin", "Asia/Tokyo"} {
 		p.setDatabaseDefault("TimeZone = '" + zone + "'")
 	}
 	if p.getPrimaryVersion() >= 17 {
