@@ -14,3 +14,5 @@ one on `sql_drop` or `table_rewrite`, or one on `ddl_command_end` whose name sor
 **Test.** `TestAddedColumnsKeepTheirOrder`.
 
 **Cost.** With such a trigger, loops of DDL on one object repeat their descriptions, as in the previous release.
+
+**Open.** A column that is added under `event_triggers = off` causes a seed, even if a later command of its transaction alters the same table. The previous release described it then.

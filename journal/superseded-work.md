@@ -20,7 +20,7 @@ The presumed cause is the transaction's own dead rows in `pg_index`.
 
 **Cost.** One lookup for each skipped drop.
 
-**Open.** Other DDL is applied one command at a time, and so are those loops if they also contain other DDL. 1,000 iterations took:
+**Open.** Other DDL is applied one command at a time, and so are those loops if they also contain other DDL, or rows of other tables that are left to the commit. 1,000 iterations took:
 
 | Loop | Primary | Replica |
 |---|---|---|

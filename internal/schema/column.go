@@ -414,6 +414,11 @@ func (a *columnAlteration) changeExpression(ctx context.Context, column *object)
 	if generation == "" {
 		return err
 	}
+	if a.relation.Kind == kindPartitioned && column.Generated == "s" { // SET EXPRESSION would rebuild its indexes as live ones, and attach those of the partitions.
+		if err := a.dropLocalIndexes(ctx, a.relation, column.Name, nil); err != nil {
+			return err
+		}
+	}
 	if !isGenerated { // The store has refused the previous expression. SET EXPRESSION needs one to replace.
 		if err := a.exec(ctx, "ALTER TABLE ONLY %[1]s ALTER COLUMN %[2]s SET DEFAULT (NULL::%[1]s).%[2]s; UPDATE pg_attribute SET attgenerated = %[3]s WHERE attrelid = %d AND attname = %s",
 			a.name, quoteIdentifier(column.Name), sqltext.QuoteLiteral(column.Generated), a.relation.storeOID, sqltext.QuoteLiteral(column.Name)); err != nil {

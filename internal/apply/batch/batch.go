@@ -180,6 +180,13 @@ func (b *Batch) MergeCommits(builder *rowset.Builder, catalog rowset.Catalog, co
 		}
 	}
 	operations := builder.Finish()
+	if b.Summary.HasUnmeasuredChanges() {
+		encoded := make([][]byte, len(commits))
+		for index := range commits {
+			encoded[index] = commits[index].Changes
+		}
+		catalog.RecordMergedKinds(encoded, operations)
+	}
 	for index := range operations {
 		operations[index].IsRecurring = !b.Summary.HasBulkChanges(operations[index].Table.ID)
 	}

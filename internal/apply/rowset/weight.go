@@ -3,6 +3,8 @@ package rowset
 import (
 	"sync/atomic"
 	"time"
+
+	"slipstream/internal/change"
 )
 
 // Weight is the estimated time that the store needs for changes, as a number of ordinary row changes. No change weighs less than 1.
@@ -19,6 +21,8 @@ const (
 	minUnmeasuredWeight, unmeasuredFactor = 256, 64
 	// factorScale is the fixed-point scale of a costEstimate.
 	factorScale = 256
+	// mergedAway is the costEstimate.latest of a kind of change that has merged into other kinds, so that the store cannot measure it.
+	mergedAway = -1
 )
 
 // costEstimate is how many times longer than unitDuration one kind of operation takes on one table, as a slow index or
@@ -37,10 +41,29 @@ func (c *costEstimate) isUnknown() bool { return c.latest.Load() == 0 && c.getFa
 
 func (c *costEstimate) addMeasurement(factor float64) {
 	measured := int64(max(factor, 1) * factorScale)
-	if previous := c.latest.Swap(measured); previous != 0 {
+	if previous := c.latest.Swap(measured); previous > 0 {
 		measured = min(measured, previous)
 	}
 	c.factor.Store(measured)
+}
+
+// RecordMergedKinds takes encoded changes and the operations that they have merged into. A kind of change
+// without an operation no longer counts as unmeasured, which would keep every later batch small.
+func (c Catalog) RecordMergedKinds(encoded [][]byte, operations []Operation) {
+	isWritten := map[*costEstimate]bool{}
+	for index := range operations {
+		isWritten[&operations[index].Table.costs[operations[index].Kind]] = true
+	}
+	for _, changes := range encoded {
+		_ = change.VisitChanges(changes, func(merged *change.Change) error { // A Builder has decoded them.
+			if table := c[merged.Table]; table != nil {
+				if cost := &table.costs[getCostKind(table, merged)]; !isWritten[cost] {
+					cost.latest.CompareAndSwap(0, mergedAway)
+				}
+			}
+			return nil
+		})
+	}
 }
 
 // InvalidateMeasurements follows a schema change, which may have added a slow index.
