@@ -240,7 +240,7 @@ BEGIN
         SELECT slipstream.make_entry('patch', class, oid, 0, stxrelid, slipstream.describe_statistics_row(s)) FROM pg_statistic_ext s WHERE oid = ANY (oids);
     WHEN 'check' THEN RETURN QUERY SELECT slipstream.describe_domain_checks(oids, own_only);
     WHEN 'function' THEN RETURN QUERY
-        -- An extension's function is described only to carry privileges that differ from the default, or the owner that it runs as.
+        -- A function of an extension's script is described only to carry privileges that differ from the default, or the owner that it runs as.
         SELECT slipstream.make_entry('set', class, p.oid, 0, 0::oid, slipstream.describe_name(proname, pronamespace, proowner)
             || slipstream.describe_bindings('pg_proc', p.oid, 0) || slipstream.describe_aggregate_version(p.oid)
             || jsonb_build_object('privileges', slipstream.describe_privileges(proacl), 'member', is_member,
@@ -249,7 +249,7 @@ BEGIN
                 'parameters', '(' || pg_get_function_arguments(p.oid) || ')' || coalesce(' RETURNS ' || pg_get_function_result(p.oid), '')))
         FROM pg_proc p, slipstream.is_extension_member('pg_proc', p.oid) is_member
         WHERE p.oid = ANY (oids) AND slipstream.is_user_object(p.oid, pronamespace) AND (NOT own_only OR slipstream.is_own(p.xmin))
-          AND (NOT is_member OR (proacl IS NOT NULL OR prosecdef) AND pronamespace <> 11)
+          AND (NOT is_member OR (proacl IS NOT NULL OR prosecdef OR slipstream.may_be_user_function(p.oid)) AND pronamespace <> 11)
           AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'i' OFFSET 0);
     WHEN 'cast' THEN RETURN QUERY
         SELECT slipstream.make_entry('set', class, k.oid, 0, 0::oid, jsonb_build_object(
@@ -290,7 +290,8 @@ BEGIN
             UNION ALL SELECT tableoid, xmin, oid, cfgname, cfgnamespace, cfgowner FROM pg_ts_config WHERE class = 'configuration'
         ) o(catalog, row_xmin, oid, name, schema_oid, owner_oid), LATERAL (SELECT o.oid < 16384 OR slipstream.is_extension_member(catalog, o.oid)) m(is_member)
         WHERE o.oid = ANY (oids) AND (schema_oid = 11 OR slipstream.is_user_schema(schema_oid))
-          AND (NOT own_only OR class = 'configuration' OR slipstream.is_own(row_xmin)) AND (NOT is_member OR class IN ('dictionary', 'configuration'));
+          AND (NOT own_only OR class = 'configuration' OR slipstream.is_own(row_xmin)) AND (NOT is_member OR class IN ('dictionary', 'configuration')
+            OR class = 'operator' AND schema_oid <> 11 AND slipstream.may_be_user_function((SELECT oprcode FROM pg_operator WHERE oid = o.oid)));
     END CASE;
 END $$;
 

@@ -9,6 +9,15 @@ BEGIN
             FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND refobjid = extension_oid AND deptype = 'e' ORDER BY 1));
 END $$;
 
+-- Whether a function outside pg_catalog that is not written in C can come from no script. A script records the membership and the other dependencies
+-- in one command, and ALTER EXTENSION ADD does not. This is also true of some scripts' functions, as after pg_upgrade: a store adopts those.
+CREATE OR REPLACE FUNCTION slipstream.may_be_user_function(function_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_proc WHERE oid = function_oid AND pronamespace <> 11 AND (prolang NOT IN (12, 13) OR prokind = 'a'))
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = function_oid
+            GROUP BY xmin::text, cmin::text HAVING bool_or(deptype = 'e') AND bool_or(deptype = 'n'));
+END $$;
+
 -- The members of the extensions that the objects are or belong to. They can change without a write to pg_extension.
 CREATE OR REPLACE FUNCTION slipstream.refresh_extension_members(catalogs oid[], oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
