@@ -250,6 +250,9 @@ func (n *node) inspectStore(ctx context.Context, conn *pgx.Conn) error {
 		if err := store.CheckPages(ctx, conn); err != nil {
 			return err
 		}
+		if err := schema.CheckDatabaseName(ctx, conn); err != nil {
+			return err
+		}
 		if err := schedule.RunIfDue(ctx, conn, func() error {
 			return errors.Join(fillfactor.AdaptTables(ctx, conn), fillfactor.DisableTruncation(ctx, conn))
 		}); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
+	"slipstream/internal/schema"
 	"slipstream/internal/store"
 	"slipstream/internal/store/checkpoint"
 	"slipstream/internal/store/vacuum"
@@ -20,7 +21,7 @@ const housekeepingRetryDelay = 200 * time.Millisecond
 
 // runHousekeeping runs a task beside apply, on a new connection after each error. Such an error says nothing about
 // the store's rows: apply terminates a session that blocks it, and DDL can drop what a query has just listed.
-// So it returns only when ctx ends, the store is damaged or stalls, or the disk is full.
+// So it returns only when ctx ends, the store is damaged or stalls, the disk is full, or the database was renamed.
 func (n *node) runHousekeeping(ctx context.Context, database, description string, task func(*pgx.Conn) error) error {
 	var failures errorlog.Limiter
 	for {
@@ -28,7 +29,8 @@ func (n *node) runHousekeeping(ctx context.Context, database, description string
 		if err == nil {
 			return nil
 		}
-		if err = fmt.Errorf("%s: %w", description, err); store.IsDamaged(err) || store.IsDiskFull(err) || errors.Is(err, watchdog.ErrStalled) {
+		if err = fmt.Errorf("%s: %w", description, err); store.IsDamaged(err) || store.IsDiskFull(err) || errors.Is(err, watchdog.ErrStalled) ||
+			errors.Is(err, schema.ErrDatabaseRenamed) || errors.Is(err, schema.ErrReseed) {
 			return err
 		}
 		if !notify.Sleep(ctx, housekeepingRetryDelay) {

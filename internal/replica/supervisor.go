@@ -129,7 +129,8 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.runApply(ctx, state.Database) })
+	err = s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.runApply(ctx, state.Database) })
+	return s.followDatabaseRename(ctx, state, err)
 }
 
 func (s *supervisor) handleFailure(ctx context.Context, err error) {

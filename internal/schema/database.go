@@ -2,6 +2,7 @@ package schema
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 
@@ -9,6 +10,9 @@ import (
 
 	"slipstream/internal/sqltext"
 )
+
+// MaintenanceDatabase is a database of every store that is never the replicated one.
+const MaintenanceDatabase = "template1"
 
 // Database holds the properties of a database that are fixed at its creation.
 type Database struct {
@@ -67,19 +71,52 @@ func (d Database) Create(ctx context.Context, store *pgx.Conn) error {
 
 var asciiNamePattern = regexp.MustCompile(`^[ -~]+$`)
 
-// checkDatabaseName fails if the primary's database was renamed, because a database in use cannot be. At the start it finds
-// a rename that an earlier release has ignored. Only ASCII names are certain to have the same bytes in both shared catalogs.
-func (r *reconciler) checkDatabaseName(ctx context.Context) (err error) {
+// ErrDatabaseRenamed means that the store's database does not have its described name. RenameDatabase resolves it.
+var ErrDatabaseRenamed = errors.New("the store has to rename its database")
+
+const describedNameSQL = "(SELECT definition ->> 'name' FROM slipstream.object WHERE class = 'database' AND oid = 0)"
+
+// checkDatabaseName lets a change commit a new name that the store can take, which CheckDatabaseName then reports.
+func (r *reconciler) checkDatabaseName(ctx context.Context) error {
 	database := r.findChangedDatabase()
-	if database == nil || database.previous == nil {
+	switch {
+	case database == nil || database.previous == nil:
+		return nil
+	case r.isStarting():
+		return CheckDatabaseName(ctx, r.conn)
+	case database.previous.Name == database.Name, database.previous.Name == "", asciiNamePattern.MatchString(database.Name):
 		return nil
 	}
-	oldName := database.previous.Name
-	if r.isStarting() && asciiNamePattern.MatchString(oldName) {
-		oldName, err = queryValue[string](ctx, r.conn, "SELECT current_database()::text")
-	}
-	if err != nil || oldName == database.Name || oldName == "" {
+	return newRenameError(ErrReseed, database.previous.Name, database.Name)
+}
+
+// CheckDatabaseName returns ErrDatabaseRenamed if the described name is not that of the store's database, or ErrReseed if another
+// database has it. It compares only ASCII names, because only those are certain to have the same bytes in both shared catalogs.
+func CheckDatabaseName(ctx context.Context, store *pgx.Conn) error {
+	var oldName, newName string
+	var isNameUsed bool
+	err := store.QueryRow(ctx, `SELECT current_database()::text, name, EXISTS (SELECT FROM pg_database WHERE datname = name)
+		FROM `+describedNameSQL+` described(name) WHERE name <> current_database() AND name ~ $1`, asciiNamePattern.String()).Scan(&oldName, &newName, &isNameUsed)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: the primary's database %q was renamed to %q", ErrReseed, oldName, database.Name)
+	return newRenameError(choose(isNameUsed, ErrReseed, ErrDatabaseRenamed), oldName, newName)
+}
+
+func newRenameError(cause error, oldName, newName string) error {
+	return fmt.Errorf("%w: the primary's database %q was renamed to %q", cause, oldName, newName)
+}
+
+// RenameDatabase gives the database that store is connected to its described name. ALTER DATABASE
+// would need every session and prepared transaction of the database to end.
+func RenameDatabase(ctx context.Context, store *pgx.Conn) error {
+	_, err := store.Exec(ctx, "UPDATE pg_database SET datname = "+describedNameSQL+" WHERE datname = current_database()")
+	return err
+}
+
+// FindDatabaseName returns the name of the database that Database.Create has created on the store, or "" unless there is exactly one.
+func FindDatabaseName(ctx context.Context, store *pgx.Conn) (string, error) {
+	return queryValue[string](ctx, store, "SELECT CASE count(*) WHEN 1 THEN min(datname::text) ELSE '' END FROM pg_database WHERE oid >= $1", firstUnstableOID)
 }

@@ -157,15 +157,15 @@ func TestFunctionWithSuperuserSetting(t *testing.T) {
 	p.checkRefused("SET session_preload_libraries = ''", "permission denied")
 }
 
-func TestRenamedDatabaseNeedsSeed(t *testing.T) {
+func TestDatabaseNameThatStoreCannotTakeNeedsSeed(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "")
-	p.exec("UPDATE pg_database SET datname = 'freight' WHERE datname = current_database()") // ALTER DATABASE needs all sessions to end.
+	p.exec("UPDATE pg_database SET datname = 'frächt' WHERE datname = current_database()") // ALTER DATABASE needs all sessions to end.
 	if err := p.replay(); !errors.Is(err, ErrReseed) {
 		t.Errorf("the rename returned %v, expected ErrReseed", err)
 	}
-	// Earlier releases stored the new name and went on.
-	pgtest.Exec(t, p.store, `UPDATE slipstream.object SET definition = definition || '{"name": "freight"}' WHERE class = 'database'`)
+	// Another database of the store has this name.
+	pgtest.Exec(t, p.store, `UPDATE slipstream.object SET definition = definition || '{"name": "template0"}' WHERE class = 'database'`)
 	if err := ApplyOptions(t.Context(), p.store, p.options); !errors.Is(err, ErrReseed) {
 		t.Errorf("ApplyOptions returned %v, expected ErrReseed", err)
 	}

@@ -17,11 +17,8 @@ import (
 	"slipstream/internal/seed/scan"
 )
 
-const (
-	maintenanceDatabase = "template1"
-	// maxPeerFailures is the number of copies from peers that may fail before a seed prefers the primary.
-	maxPeerFailures = 2
-)
+// maxPeerFailures is the number of copies from peers that may fail before a seed prefers the primary.
+const maxPeerFailures = 2
 
 // TableStatistics describes a table on the server that it is copied from.
 type TableStatistics = scan.Statistics
@@ -105,7 +102,7 @@ const majorVersionSQL = "SELECT pg_catalog.current_setting('server_version_num')
 // openSeedPeer takes the snapshot of a peer that can also supply definitions.
 func openSeedPeer(ctx context.Context, config Config, address string) (*scan.Snapshot, error) {
 	var storeVersion int
-	if err := useStore(ctx, config, maintenanceDatabase, func(store *pgx.Conn) error { return store.QueryRow(ctx, majorVersionSQL).Scan(&storeVersion) }); err != nil {
+	if err := useStore(ctx, config, schema.MaintenanceDatabase, func(store *pgx.Conn) error { return store.QueryRow(ctx, majorVersionSQL).Scan(&storeVersion) }); err != nil {
 		return nil, err
 	}
 	snapshot, err := scan.OpenPeer(ctx, config.PrimaryDSN, address, config.MinimumPosition)
@@ -189,7 +186,7 @@ func createDatabase(ctx context.Context, config Config, snapshot *scan.Snapshot)
 	}); err != nil {
 		return schema.Database{}, err
 	}
-	return database, useStore(ctx, config, maintenanceDatabase, func(store *pgx.Conn) error { return database.Create(ctx, store) })
+	return database, useStore(ctx, config, schema.MaintenanceDatabase, func(store *pgx.Conn) error { return database.Create(ctx, store) })
 }
 
 func finishSeed(ctx context.Context, config Config, store *pgx.Conn, changed []schema.Table) error {
