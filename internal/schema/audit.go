@@ -30,6 +30,8 @@ type auditedRow struct {
 type columnStorage struct {
 	Xmin, File  uint32
 	OtherFields string
+	// Cmin tells apart the versions that one transaction has written. It is nil if the row has an xmax, because an update overwrites it.
+	Cmin *uint32
 	// TOAST and Default are the OIDs of the TOAST table and of the column's default, or 0. Of those commands, only a conversion replaces them.
 	TOAST, Default uint32
 	// IsRebuilt is set by an audit if the writer of the row, or a later one, has also written those of the table's indexes.
@@ -178,7 +180,7 @@ func containsFields(stored, observed fields) bool {
 func (r *reconciler) checkStorage(column *object, encoded json.RawMessage) error {
 	var observed columnStorage
 	stored, err := column.decodeStorage()
-	if err = cmp.Or(err, json.Unmarshal(encoded, &observed)); err != nil || observed.Xmin == stored.Xmin {
+	if err = cmp.Or(err, json.Unmarshal(encoded, &observed)); err != nil || observed.Xmin == stored.Xmin && !observed.isFromLaterCommand(stored) {
 		return err
 	}
 	column.dirty = true
@@ -200,7 +202,12 @@ func (s columnStorage) isConvertedSince(stored columnStorage, writer uint64) boo
 	hasNewParts := s.TOAST != 0 && stored.TOAST != 0 && s.TOAST != stored.TOAST || stored.Default != 0 && s.Default != stored.Default
 	hasLostMissingValue := strings.TrimPrefix(s.OtherFields, "f") == strings.TrimPrefix(stored.OtherFields, "t")
 	isEqual := s.OtherFields == stored.OtherFields || hasLostMissingValue && (s.PrecedesRewrite || hasNewParts)
-	return s.IsRebuilt && s.File != stored.File && isEqual && s.Xmin != stored.Xmin && s.Xmin != uint32(writer)
+	return s.IsRebuilt && s.File != stored.File && isEqual && (s.Xmin != stored.Xmin && s.Xmin != uint32(writer) || s.isFromLaterCommand(stored))
+}
+
+// isFromLaterCommand reports whether the transaction that wrote the stored version has replaced it with s.
+func (s columnStorage) isFromLaterCommand(stored columnStorage) bool {
+	return s.Xmin == stored.Xmin && s.Cmin != nil && stored.Cmin != nil && *s.Cmin > *stored.Cmin
 }
 
 // checkInventory takes an entry of classInventory, and drops the objects that it does not list.

@@ -86,3 +86,16 @@ func TestOpenMigrationKeepsNoLockOnCatalogs(t *testing.T) {
 		t.Error("the open transaction has a lock on pg_class")
 	}
 }
+
+func TestAuditFindsAConversionAfterACommandOfItsTransaction(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, rewriteFixture)
+	for _, sql := range []string{"ALTER TABLE t ALTER a SET DEFAULT 1", "ALTER TABLE t DROP a, ADD a int", "ALTER TABLE t DROP a, ADD a int DEFAULT 5"} {
+		p.exec("BEGIN; " + sql)
+		p.execWithoutTriggers(conversionSQL)
+		p.checkCopiedTables("COMMIT", "t")
+		p.checkCopiedTables(sql + "; CLUSTER t USING t_pkey; GRANT SELECT ON t TO PUBLIC")
+		p.exec(sql + "; CLUSTER t USING t_pkey")
+		p.checkCopiedTables("BEGIN; ALTER TABLE t ALTER id SET STATISTICS 5; ALTER TABLE t ALTER a SET STATISTICS 5; ROLLBACK")
+	}
+}
