@@ -165,7 +165,7 @@ func (r *reconciler) createIndex(ctx context.Context, table *object, tableName s
 	}
 	var hasBuildFailed bool
 	failure, err := choose(isPlanned, r.attemptAndRollBack, r.attempt)(ctx, func() error {
-		return r.runWithResolution(ctx, index.Bindings, func() error {
+		return r.runWithResolution(ctx, listUnnamedOperators(index.Bindings, index.Expressions), func() error {
 			if err := r.checkResolvedExpressions(ctx, r.resolution, index.Expressions, tableName, pureFunctions); err != nil {
 				return err
 			}

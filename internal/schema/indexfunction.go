@@ -52,7 +52,7 @@ func (s session) findIndexResolution(ctx context.Context, oid uint32) (resolutio
 	if index == nil {
 		return resolution{}, err
 	}
-	return descriptions.findTableResolution(ctx, index.Bindings)
+	return descriptions.findTableResolution(ctx, listUnnamedOperators(index.Bindings, index.Expressions))
 }
 
 // dropOutdatedIndexes precedes reconcileTables, which creates them again.

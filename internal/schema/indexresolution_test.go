@@ -16,3 +16,15 @@ func TestBackgroundIndexFindsOperatorsThatItsTextCannotName(t *testing.T) {
 	}
 	p.checkMatch()
 }
+
+func TestIndexThatNamesItsOperatorsIgnoresOverloads(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE EXTENSION citext; CREATE FUNCTION public.cardinality(int[]) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 0; END';
+		CREATE TABLE large (id int PRIMARY KEY, name citext, tags int[]); CREATE TABLE small (LIKE large INCLUDING ALL);
+		INSERT INTO large SELECT n, 'Alice', '{1}' FROM generate_series(1, 40000) n`)
+	p.run(`CREATE INDEX ON large (pg_catalog.cardinality(tags)) WHERE name = 'alice'; CREATE INDEX ON small (pg_catalog.cardinality(tags)) WHERE name = 'alice';
+		CREATE INDEX ON large (NULLIF(name, 'bob')) WHERE name = 'alice'`)
+	p.startMaintenance()
+	p.waitForStore(`SELECT bool_and(error <> '' OR to_regclass('public.' || (definition ->> 'name')) IS NOT NULL) FROM slipstream.object WHERE class = 'index'`)
+	p.checkNoObjectFailed()
+}

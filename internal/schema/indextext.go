@@ -93,7 +93,7 @@ func (r *reconciler) createIndexProbe(ctx context.Context, table, index *object)
 	if err := r.exec(ctx, "CREATE TABLE %s (LIKE %s)", probe, tableName); err != nil {
 		return err
 	}
-	return r.runWithResolution(ctx, index.Bindings, func() error {
+	return r.runWithResolution(ctx, listUnnamedOperators(index.Bindings, index.Expressions), func() error {
 		if err := r.checkResolvedExpressions(ctx, r.resolution, index.Expressions, probe, pureFunctions); err != nil {
 			return err
 		}

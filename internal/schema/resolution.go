@@ -104,6 +104,23 @@ func (c *catalog) findTableResolution(ctx context.Context, bindings []binding) (
 	return resolution{resolutions[0].operatorSchemas, true}, nil
 }
 
+// listUnnamedOperators returns the bindings from which an index gets its resolution: none if the text of its expressions qualifies
+// every call of an operator outside pg_catalog. That schema could otherwise capture a built-in name with a closer overload.
+func listUnnamedOperators(bindings []binding, expressions string) []binding {
+	var unnamedCount int
+	for _, b := range bindings {
+		if b.canNeedSearchPath() {
+			unnamedCount += b.UseCount
+		}
+	}
+	for _, token := range qualifiedOperatorPattern.FindAllString(expressions, -1) {
+		if token[0] == 'O' && token != "OPERATOR(pg_catalog." {
+			unnamedCount--
+		}
+	}
+	return choose(unnamedCount == 0, nil, bindings)
+}
+
 // runWithResolution runs action with the resolution of findTableResolution.
 func (r *reconciler) runWithResolution(ctx context.Context, bindings []binding, action func() error) (err error) {
 	if r.resolution, err = r.findTableResolution(ctx, bindings); err != nil {

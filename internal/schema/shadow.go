@@ -250,7 +250,7 @@ func (b *shadowBuilder) createIndexes(ctx context.Context) error {
 
 func (b *shadowBuilder) tryIndex(ctx context.Context, index predictedIndex, isUnique bool) (failure string, _ error) {
 	return b.attempt(ctx, func() error {
-		return b.runWithResolution(ctx, index.bindings, func() error {
+		return b.runWithResolution(ctx, listUnnamedOperators(index.bindings, index.Expressions), func() error {
 			if err := b.checkExpressions(ctx, index.Expressions, b.shadow.QualifiedName()); err != nil {
 				return err
 			}
