@@ -9,7 +9,7 @@ transaction. Any subtransaction's abort cleared it, and any nested insert, confi
 **Fix.** A transaction has a stack of such rows, each with its file and subtransaction. A confirmation or cancellation ends only a row of its own file, and an abort
 only those of its subtransaction. A confirmation without a row is no error: a table can be published between the two records, and is then copied.
 
-PostgreSQL's own decoding fails on nested speculative inserts, so replicas on pgoutput still seed after one.
+PostgreSQL's own decoding fails on nested speculative inserts, so replicas on pgoutput [copy the tables](decoding-error-after-begin.md) after one.
 
 **Test.** `TestNoRowChangeIsLostInDecoding`: `nested_abort` and `nested_upsert`.
 

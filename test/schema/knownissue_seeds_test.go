@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
 )
 
@@ -16,11 +17,23 @@ func TestNestedUpsertOnPgoutputNeedsNoSeed(t *testing.T) {
 		CREATE FUNCTION upsert_id(int) RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.logged VALUES ($1) ON CONFLICT DO NOTHING; END';
 		CREATE FUNCTION log_id(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM public.upsert_id($1); RETURN 0; END';
 		CREATE INDEX ON item (log_id(id))`})
-	c.ExecPrimary(t, "INSERT INTO item VALUES (1) ON CONFLICT DO NOTHING")
-	c.CompareTables(t)
-	var checkErr error
-	if status := c.GetReplicaStatus(t, 0); status.SeedCount != 1 {
-		checkErr = fmt.Errorf("%d seeds (%s), expected 1", status.SeedCount, status.SeedReason)
+	checkUpsert := func(id int) error {
+		c.ExecPrimary(t, "INSERT INTO item VALUES ($1) ON CONFLICT DO NOTHING", id)
+		c.CompareTables(t)
+		if status := c.GetReplicaStatus(t, 0); status.SeedCount != 1 {
+			return fmt.Errorf("%d seeds (%s), expected 1", status.SeedCount, status.SeedReason)
+		}
+		return nil
+	}
+	testsupport.RequireNoError(t, checkUpsert(1))
+
+	// The nested insert now writes an unpublished table. From version 15, the walsender then fails before its Begin message.
+	c.ExecPrimary(t, `CREATE TABLE information_schema.logged (id int PRIMARY KEY); CREATE OR REPLACE FUNCTION upsert_id(int) RETURNS void LANGUAGE plpgsql
+		AS 'BEGIN INSERT INTO information_schema.logged VALUES ($1) ON CONFLICT DO NOTHING; END'`)
+	checkErr := checkUpsert(2)
+	if pgtest.QueryValue[int](t, c.ConnectPrimary(t), "SELECT current_setting('server_version_num')::int") < 150000 {
+		testsupport.RequireNoError(t, checkErr)
+		return
 	}
 	testsupport.ExpectKnownIssue(t, "pgoutput decodes open transactions again, or cannot decode one", `\d+ seeds`, checkErr)
 }

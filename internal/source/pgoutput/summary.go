@@ -41,12 +41,12 @@ func (s *logicalSource) replaceUndecodableTransaction(ctx context.Context, d *de
 
 // identifyFailedTransaction returns the zero value unless cause says that the walsender cannot send one transaction.
 func (d *decoder) identifyFailedTransaction(cause error) (target source.SummaryTarget) {
-	if schema.IsOversizedRow(cause) && d.state == stateInTransaction {
-		target.XID = d.top
-	} else if serverErr, isServerErr := errors.AsType[*pgconn.PgError](cause); isServerErr && duplicateFilePattern.MatchString(serverErr.Message) {
+	if serverErr, isServerErr := errors.AsType[*pgconn.PgError](cause); isServerErr && duplicateFilePattern.MatchString(serverErr.Message) {
 		if fileNumber, err := strconv.ParseUint(duplicateFilePattern.FindStringSubmatch(serverErr.Message)[1], 10, 32); err == nil {
 			target.FileNumber = uint32(fileNumber)
 		}
+	} else if d.state == stateInTransaction && (schema.IsOversizedRow(cause) || primary.HasErrorCode(cause, internalErrorCode)) {
+		target.XID = d.top
 	}
 	return target
 }
