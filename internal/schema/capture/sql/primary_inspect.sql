@@ -29,9 +29,10 @@ BEGIN
 END $$;
 
 -- expand_relations_since for any number of commands.
-CREATE OR REPLACE FUNCTION slipstream.expand_relations(relations oid[], types oid[]) RETURNS oid[] LANGUAGE sql STABLE AS $$
-    SELECT slipstream.expand_relations_since(relations, types, 0)
-$$;
+CREATE OR REPLACE FUNCTION slipstream.expand_relations(relations oid[], types oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN slipstream.expand_relations_since(relations, types, 0);
+END $$;
 
 -- Casts and operator classes affect the eligibility of the tables that use their types, which can be built in.
 CREATE OR REPLACE FUNCTION slipstream.find_all_type_users(types oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$

@@ -12,9 +12,10 @@ BEGIN
         WHERE prrelid = table_oid AND pubname = ANY ('{/* publications */}'));
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.is_published_in_snapshot(table_oid oid) RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT slipstream.list_publications_in_snapshot(table_oid) <> '{}'
-$$;
+CREATE OR REPLACE FUNCTION slipstream.is_published_in_snapshot(table_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN slipstream.list_publications_in_snapshot(table_oid) <> '{}';
+END $$;
 
 -- For callers that cannot use read_catalogs, which writes. This is not limited by the transaction's snapshot.
 CREATE OR REPLACE FUNCTION slipstream.list_publications(table_oid oid) RETURNS name[] LANGUAGE plpgsql AS $$
@@ -38,9 +39,10 @@ BEGIN
     RETURN publications;
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.is_published(table_oid oid) RETURNS boolean LANGUAGE sql AS $$
-    SELECT slipstream.list_publications(table_oid) <> '{}'
-$$;
+CREATE OR REPLACE FUNCTION slipstream.is_published(table_oid oid) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN slipstream.list_publications(table_oid) <> '{}';
+END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.execute_without_triggers(statement text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE

@@ -21,6 +21,7 @@ BEGIN
     ) member(definition, types);
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.digest_extension_members(extension_oid oid) RETURNS TABLE (catalog oid, member_oid oid, digest text) LANGUAGE sql STABLE AS $$
-    SELECT * FROM slipstream.digest_extension_members(extension_oid, false)
-$$;
+CREATE OR REPLACE FUNCTION slipstream.digest_extension_members(extension_oid oid) RETURNS TABLE (catalog oid, member_oid oid, digest text) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY SELECT * FROM slipstream.digest_extension_members(extension_oid, false);
+END $$;
