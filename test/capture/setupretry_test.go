@@ -1,6 +1,8 @@
 package capture
 
 import (
+	"io"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -25,4 +27,29 @@ func TestSetupIsRepeatedAfterALockConflict(t *testing.T) {
 	pgtest.Exec(t, blocker, "ROLLBACK")
 	pgtest.WaitUntil(t, "the relay has repeated the set-up", func() bool { return pgtest.QueryValue[string](t, blocker, writerSQL) != initialWriter })
 	c.CompareTables(t)
+}
+
+func TestRelayIsNotReadyWithoutSetupOrHeartbeat(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{ReplicaCount: -1})
+	testsupport.RequireNoError(t, c.Relays[0].Stop())
+	blocker := c.ConnectPrimary(t)
+	pgtest.Exec(t, blocker, "BEGIN; LOCK slipstream.installation, slipstream.heartbeat IN SHARE MODE")
+	testsupport.RequireNoError(t, c.Relays[0].Start())
+	pgtest.WaitUntil(t, "/readyz names the set-up", func() bool {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.Relays[0].AdminURL()+"/readyz", nil)
+		testsupport.RequireNoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		if response.StatusCode == http.StatusOK {
+			t.Fatal("/readyz has succeeded before the set-up and the first heartbeat")
+		}
+		body, _ := io.ReadAll(response.Body)
+		return strings.Contains(string(body), "pg_dump")
+	})
+	pgtest.Exec(t, blocker, "ROLLBACK")
+	c.AwaitReady(t)
 }

@@ -50,6 +50,9 @@ type primaryOrigin struct {
 	timelines  *primary.TimelineGuard
 	promotions *primary.PromotionMonitor
 
+	// isSetupSettled is set once the set-up is no longer attempted, or a heartbeat has shown that the earlier one suffices.
+	isSetupSettled atomic.Bool
+
 	// sourceStart is the position after which the latest Run delivers commits. It is nil while the next one is prepared.
 	sourceStart atomic.Pointer[change.Position]
 
@@ -280,7 +283,11 @@ func (o *primaryOrigin) runBackground(ctx context.Context, f *feed) {
 			if auditErr != nil {
 				return explainCaptureError(ctx, conn, auditErr)
 			}
-			return primary.WriteHeartbeat(ctx, conn, o.getIdentity().ID, write.nonce)
+			err := primary.WriteHeartbeat(ctx, conn, o.getIdentity().ID, write.nonce)
+			if err == nil {
+				o.isSetupSettled.Store(true)
+			}
+			return err
 		})
 	})
 }
@@ -321,8 +328,12 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 		defer retries.Wait()
 		retries.Go(func() {
 			retrySetup(ctx, o.config, setupErr)
-			o.isChecked = ctx.Err() == nil
+			if o.isChecked = ctx.Err() == nil; o.isChecked {
+				o.isSetupSettled.Store(true)
+			}
 		})
+	} else {
+		o.isSetupSettled.Store(true)
 	}
 	session := primary.NewPeriodicSession(o.config.PrimaryDSN)
 	defer session.Close()

@@ -32,7 +32,11 @@ func (n *node) getStreamingFeed() (*feed, error) {
 }
 
 func (n *node) checkReady() error {
-	if status := n.getStatus(); status.State != admin.RelayStreaming {
+	status := n.getStatus()
+	if origin, isPrimary := n.origin.(*primaryOrigin); isPrimary && !origin.isSetupSettled.Load() &&
+		(status.State == admin.RelayStreaming || status.State == admin.RelayLagging) {
+		return errSetupPending
+	} else if status.State != admin.RelayStreaming {
 		return fmt.Errorf("%s: %s", status.State, status.Reason)
 	}
 	return nil
