@@ -9,6 +9,9 @@ The guard now requires every segment from the oldest `datfrozenxid` to the last 
 of the statuses before that checkpoint's oldest active transaction, which are durable and final. A rule without a record, that no full page is zero,
 would be wrong: the subtransactions of one open transaction can fill a page with zeros.
 
+A second tester (a model) found that a shutdown checkpoint names no oldest transaction, so its statuses had no checksum. They are now final from the next start on,
+unless a transaction was prepared (`TestFileGuardChecksTheStatusesOfAShutdownCheckpoint`). Damage to them before that start is still missed.
+
 Tests: `TestFileGuardChecksTheCommitLog`, and `TestFileGuardAcceptsTruncationOfTheCommitLogByVacuum` against false reports.
 Cost: each check runs one more query, and reads the changed segments and one other, of 256 KiB each. `sizes.json` has a new optional field.
 

@@ -46,6 +46,9 @@ func (g *Guard) checkCommitLog(ctx context.Context, conn *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
+	if bounds.finalEnd == 0 && g.hadNoOpenTransaction && !g.isChecked {
+		bounds.finalEnd = bounds.writtenEnd
+	}
 	record := &g.record.CommitLog
 	if record.Segments == nil {
 		record.Segments = map[int64]commitLogSegment{}

@@ -79,3 +79,18 @@ func TestFileGuardAcceptsTruncationOfTheCommitLogByVacuum(t *testing.T) {
 	f.exec("CHECKPOINT")
 	f.recordSizes()
 }
+
+func TestFileGuardChecksTheStatusesOfAShutdownCheckpoint(t *testing.T) {
+	t.Parallel()
+	f := newGuardFixture(t, startGuardedServer(t))
+	f.exec(consumeXIDsSQL)
+	f.server.Stop()
+	f.startServer()
+	f.require(f.guard.CheckRelations(t.Context(), f.conn))
+	f.server.Kill()
+	f.require(zeroPage(filepath.Join(f.server.DataDirectory(), "pg_xact/0000"), 1))
+	f.startServer()
+	if err := f.guard.CheckRelations(t.Context(), f.conn); !errors.Is(err, store.ErrDamaged) {
+		t.Errorf("got %v, expected store.ErrDamaged", err)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -35,6 +36,8 @@ type Guard struct {
 	// recoveryStart is where the redo of the server's latest start began.
 	recoveryStart walLocation
 	wasShutDown   bool
+	// hadNoOpenTransaction is set if the server was shut down without a prepared transaction.
+	hadNoOpenTransaction bool
 	// scrubQueue holds the paths that the current pass of ScrubPages has yet to finish, and
 	// scrubPage the index of the next page in the first of them.
 	scrubQueue []string
@@ -84,7 +87,7 @@ func (g *Guard) readControlFile(ctx context.Context) (redo walLocation, isShutDo
 
 // InspectFiles compares the files of the stopped server with the record, and stores the result for CheckRelations.
 func (g *Guard) InspectFiles(ctx context.Context) error {
-	g.isChecked, g.scrubQueue, g.scrubPage = false, nil, 0
+	g.isChecked, g.hadNoOpenTransaction, g.scrubQueue, g.scrubPage = false, false, nil, 0
 	if err := g.record.read(); err != nil || len(g.record.Files) == 0 {
 		return err
 	}
@@ -93,6 +96,8 @@ func (g *Guard) InspectFiles(ctx context.Context) error {
 		return err
 	}
 	g.recoveryStart, g.wasShutDown = redo, isShutDown
+	prepared, err := os.ReadDir(g.getFilePath("pg_twophase"))
+	g.hadNoOpenTransaction = isShutDown && err == nil && len(prepared) == 0
 	losses := map[string]pageLoss{}
 	for path, file := range g.record.Files {
 		if file.applyCheckpoint(redo.LSN); !isShutDown {
