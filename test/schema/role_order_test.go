@@ -46,6 +46,12 @@ func checkReadsDuringRoleChanges(t *testing.T, openingSQL string) {
 				return err
 			})()
 		}
+		if openingSQL != "SELECT" { // On a slow machine the series also has pauses of its own.
+			observer := c.ConnectPrimary(t)
+			pgtest.WaitUntil(t, "the relay pauses the role changes", func() bool {
+				return pgtest.QueryValue[bool](t, observer, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE query ~ 'pg_sleep_until' AND pid <> pg_backend_pid())")
+			})
+		}
 		for range 3 {
 			expected := changeCount.Load() + 200
 			pgtest.WaitUntil(t, "the roles change", func() bool { return changeCount.Load() > expected+2 })
