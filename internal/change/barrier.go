@@ -18,6 +18,8 @@ type Barrier func(context.Context, BarrierScope) error
 type Addition struct {
 	// Names are the unqualified names through which a statement can use it. An empty name stands for all.
 	Names []string
+	// IsRevocation is set if Roles lose a privilege instead. That counts only if snapshots are suspended before the next one: a missing membership may replace it.
+	IsRevocation bool
 	// Schema, unless it is empty, has those names, and is in a search path only if the session has put it there.
 	Schema string
 	// Roles, unless it is nil, holds the store's OIDs of the only roles that are affected, in ascending order.

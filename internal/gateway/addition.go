@@ -69,10 +69,14 @@ func (s *session) noteResolutionChanges(next *statement.Statement, assignments [
 	r := &s.login.resolution
 	if next.Kind == statement.Query && s.block.Load().latestTraits&changesSettings != 0 && (len(assignments) == 0 || s.hidesAssignments(next)) {
 		r.hasUnknownSchemas, r.hasSetRole = true, true
+		s.noteRoleAssignment(s.block.Load().catalogRevision)
 	}
 	for _, assignment := range assignments {
 		name := statement.LowerASCII(assignment.Name.Value)
 		setsRole := !assignment.Name.IsKnown || slices.Contains([]string{"role", "session", "authorization", "session_authorization"}, name)
+		if setsRole && next.Kind == statement.Query {
+			s.noteRoleAssignment(s.block.Load().catalogRevision)
+		}
 		if r.hasSetRole = r.hasSetRole || setsRole; !setsRole && name != "search_path" && name != "schema" || r.hasUnknownSchemas {
 			continue
 		}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"strings"
 	"time"
@@ -91,9 +92,26 @@ func (s *session) waitForDefinitions() *queryDemands {
 		demands.analysisRefusal = current.lease.CheckDemand(s.getDemand(snapshot.AnyStaleness), s.getStatementStart())
 	} else {
 		demands.analysisRefusal = s.waitForDemand(s.getDemand(s.server.DefaultMaxStaleness()))
+		s.waitForMemberships()
 		s.refreshCatalogCaches()
 	}
 	return demands
+}
+
+// waitForMemberships waits while the store has a commit's REVOKE, but may lack the membership that replaces the privilege.
+func (s *session) waitForMemberships() {
+	publisher := s.server.config.Publisher
+	if s.hasError || !publisher.HasIncompleteRevocation() {
+		return
+	}
+	if s.releaseLocks(); !s.drain() {
+		return
+	}
+	startedAt, timeout := time.Now(), s.getDemand(snapshot.AnyStaleness).WaitTimeout-s.waitedTime
+	if err := s.runWait(func(ctx context.Context) error { return publisher.WaitForCompleteRevocations(ctx, timeout) }); err != nil {
+		s.fail(convertError(err))
+	}
+	s.waitedTime += time.Since(startedAt)
 }
 
 // catalogSettings holds the settings whose values the store looks up in its catalog. SET SESSION AUTHORIZATION reads as "authorization".
@@ -105,11 +123,22 @@ func (s *session) prepareCatalogSettings(assignments []statement.Assignment) boo
 		return !assignment.IsReset && slices.Contains(catalogSettings, statement.LowerASCII(assignment.Name.Value))
 	}) {
 		if s.backend.demands = s.waitForDefinitions(); !s.hasError {
-			s.isRoleUnchecked = s.isRoleUnchecked || s.backend.demands.analysisRefusal != nil || s.isAnalysisOutdated(&s.roleAnalysis)
-			s.roleAnalysis = s.makeAnalysis(!s.isRoleUnchecked)
+			s.isRoleUnchecked = s.isRoleUnchecked || s.backend.demands.analysisRefusal != nil
+			s.noteRoleAssignment(s.server.config.Publisher.CatalogRevision())
 		}
 	}
 	return !s.hasError
+}
+
+// noteRoleAssignment records a statement that may assign the role on catalogRevision. It may also leave an earlier role in place.
+func (s *session) noteRoleAssignment(catalogRevision uint64) {
+	s.isRoleUnchecked = s.isRoleUnchecked || s.isAnalysisOutdated(&s.roleAnalysis)
+	merged := s.makeAnalysis(!s.isRoleUnchecked)
+	merged.catalogRevision = catalogRevision
+	if earlier := s.roleAnalysis; earlier.startedAt != 0 {
+		merged.catalogRevision, merged.minPosition = min(catalogRevision, earlier.catalogRevision), min(merged.minPosition, earlier.minPosition)
+	}
+	s.roleAnalysis = merged
 }
 
 // queueRoleCheck precedes a query in a reading block. It fails the group if the session may not have a role that it got on definitions that miss the demand.

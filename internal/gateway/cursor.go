@@ -36,6 +36,17 @@ func (s *session) isHeldCursor(name string) bool {
 	return false
 }
 
+// verifyFetchedCursor updates materializedCursors before a FETCH, if the block may have given the name of a closed one to another portal.
+func (s *session) verifyFetchedCursor(next *statement.Statement) bool {
+	current := s.block.Load()
+	if next.Command != statement.CommandFetch || current == nil || current.isRetained || !s.isHeldCursor(next.Name) {
+		return true
+	}
+	_, isBound := s.portals.entries[truncateName(next.Name)]
+	current.isUnverified = current.isUnverified || isBound
+	return s.verifyBlock()
+}
+
 // checkHeldCursors reports whether every cursor in a result of slipstream.list_held_cursors is materialized.
 func (s *session) checkHeldCursors(list string) bool {
 	existing := strings.Fields(list)

@@ -48,7 +48,7 @@ func measureAssignments(assignments []statement.Assignment) (size int) {
 }
 
 // unknownStatement stands for a statement that the registry lacks.
-var unknownStatement = makeSQLStatement(nil, true)
+var unknownStatement = makeSQLStatement(nil, 0, true)
 
 func truncateName(name string) string { return name[:min(len(name), maxNameSize)] }
 

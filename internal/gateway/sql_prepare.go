@@ -10,13 +10,13 @@ import (
 const listStatementsSQL = "SELECT name, from_sql, CASE WHEN from_sql THEN statement END FROM pg_catalog.pg_prepared_statement()"
 
 // makeSQLStatement returns the record of a statement that PREPARE created.
-func makeSQLStatement(words []statement.Word, hidesNames bool) *preparedStatement {
+func makeSQLStatement(words []statement.Word, commands statement.CodeCommands, hidesNames bool) *preparedStatement {
 	return &preparedStatement{Statement: statement.Statement{Kind: statement.Query, HasEffects: true, Words: words, HidesNames: hidesNames,
-		CodeCommands: statement.FindPossibleCommands(words)}, isFromSQL: true}
+		CodeCommands: commands}, isFromSQL: true}
 }
 
 func (s *session) recordPrepareCommand(prepare *statement.Statement, parsed analysis) {
-	prepared := makeSQLStatement(prepare.Words, prepare.HidesNames)
+	prepared := makeSQLStatement(prepare.Words, prepare.CodeCommands, prepare.HidesNames)
 	s.recordAnalysis(prepared, parsed, prepare.Definition, nil)
 	s.recordSQLStatement(prepare.Name, prepared)
 }
@@ -41,7 +41,7 @@ func (s *session) refreshStatements() bool {
 	s.backend.queueRowQuery(listStatementsSQL, func(values []string) {
 		name, isFromSQL, text := values[0], values[1] == "t", values[2]
 		if isFromSQL {
-			existing[name] = makeSQLStatement(statement.AppendNameMarks(s.dialect.ListWords(text), text), escapedNamePattern.MatchString(text))
+			existing[name] = makeSQLStatement(statement.AppendNameMarks(s.dialect.ListWords(text), text), s.dialect.FindPreparedCommands(text), escapedNamePattern.MatchString(text))
 		} else if parsed := s.statements.entries[name]; parsed != nil {
 			existing[name] = parsed
 		}

@@ -46,6 +46,13 @@ BEGIN
     RETURN (SELECT slipstream.read_accessible_client(process_id));
 END $$;
 
+-- That of the caller's own session. A parallel worker has no file, and only the session's user could see its leader.
+CREATE OR REPLACE FUNCTION slipstream.get_authentication_method() RETURNS text
+LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN slipstream.read_client_file(coalesce((SELECT leader_pid FROM slipstream_builtin_pg_stat_get_activity(pg_backend_pid())), pg_backend_pid())) ->> 'auth_method';
+END $$;
+
 -- Returns process_id. The store does not know which of its roles are superusers of the primary.
 CREATE OR REPLACE FUNCTION slipstream.check_signal_target(process_id int, signaling_function text) RETURNS int
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -99,7 +106,7 @@ BEGIN
                     WHERE pg_has_role('pg_read_all_stats', 'USAGE')) details ON true$$),
             ('pg_cancel_backend', 'SELECT slipstream.cancel_backend($1)'),
             ('pg_terminate_backend', 'SELECT slipstream.terminate_backend($2) WITHIN GROUP (ORDER BY $1)'),
-            ('system_user', $$SELECT nullif(slipstream.get_client_info(pg_backend_pid()) ->> 'auth_method', 'trust') || ':' || session_user$$),
+            ('system_user', $$SELECT nullif(slipstream.get_authentication_method(), 'trust') || ':' || session_user$$),
             ('inet_client_addr', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'client_addr')::inet$$),
             ('inet_client_port', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'client_port')::int$$),
             ('inet_server_addr', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'server_addr')::inet$$),

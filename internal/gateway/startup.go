@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/snapshot"
 )
 
 const (
@@ -58,6 +59,9 @@ func (s *session) authenticate(ctx context.Context) bool {
 	}
 	parameters["user"] = name
 	s.login.name, s.login.parameters, s.login.store = name, parameters, store
+	if slices.Contains(s.login.listStatedSettings(), "role") {
+		s.roleAnalysis = analysis{catalogRevision: s.server.config.Publisher.CatalogRevision(), startedAt: snapshot.Now()}
+	}
 	if s.fatalError == nil && s.checkPassword(database) && database != store.Database {
 		s.abort(newError(codeInvalidCatalogName, "database %q does not exist: this replica serves %q", database, store.Database))
 	}

@@ -92,6 +92,9 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 		return
 	}
 	defer s.finishStatement()
+	if !s.verifyFetchedCursor(next) {
+		return
+	}
 	if s.needsNoSnapshot(next) {
 		s.executeWithoutSnapshot(next, queue)
 		return

@@ -32,7 +32,7 @@ func (r *reconciler) recordAdditions(ctx context.Context) error {
 	}
 	f := additionFinder{reconciler: r}
 	for _, step := range []func(context.Context) error{
-		f.addNames, f.addRenamedSchemas, f.addRowTypes, f.addUnnamedDefinitions, f.addExtensionMembers, f.addGrants, f.addBuiltinGrants, f.addRoleChanges,
+		f.addNames, f.addRenamedSchemas, f.addRowTypes, f.addUnnamedDefinitions, f.addExtensionMembers, f.addGrants, f.addRevocations, f.addBuiltinGrants, f.addRoleChanges,
 	} {
 		if err := step(ctx); err != nil {
 			return fmt.Errorf("find the new definitions and privileges: %w", err)
@@ -261,10 +261,51 @@ type grantGroup struct {
 	grantees, holders, storeOIDs []uint32
 }
 
+// addObject adds o to the element of groups that has g's catalog and roles.
+func (g grantGroup) addObject(groups map[string]*grantGroup, o *object) {
+	key := fmt.Sprint(g)
+	groups[key] = cmp.Or(groups[key], &g)
+	groups[key].storeOIDs = append(groups[key].storeOIDs, o.storeOID)
+}
+
+// addRevocations is addGrants in reverse: the grantees of its groups are the former holders.
+func (f *additionFinder) addRevocations(ctx context.Context) (err error) {
+	groups := map[string]*grantGroup{}
+	for _, o := range f.changed {
+		if !f.hasCommittedPrivileges(o) {
+			continue
+		}
+		group := grantGroup{holders: listReadingRoles(o.Class, &o.definition)}
+		group.grantees = slices.DeleteFunc(listReadingRoles(o.Class, o.previous), func(role uint32) bool { return slices.Contains(group.holders, role) })
+		if len(group.grantees) > 0 && o.Class == classColumn {
+			if o, err = f.findCreated(ctx, classRelation, o.OID); err != nil {
+				return err
+			}
+		}
+		if len(group.grantees) > 0 && o != nil {
+			group.catalog = systemCatalogs[o.Class].table
+			group.addObject(groups, o)
+		}
+	}
+	firstIndex := len(f.additions)
+	for _, group := range groups {
+		err = cmp.Or(err, f.addGrantGroup(ctx, group))
+	}
+	for index := firstIndex; index < len(f.additions); index++ {
+		f.additions[index].IsRevocation = true
+	}
+	return err
+}
+
+// hasCommittedPrivileges reports whether o is from an earlier transaction, and a read needs a privilege on it.
+func (f *additionFinder) hasCommittedPrivileges(o *object) bool {
+	return o.previous != nil && o.creator != f.payload.XID && slices.Contains([]class{classRelation, classColumn, classFunction, classSchema}, o.Class)
+}
+
 func (f *additionFinder) addGrants(ctx context.Context) (err error) {
 	groups := map[string]*grantGroup{}
 	for _, o := range f.changed {
-		if o.previous == nil || o.creator == f.payload.XID || !slices.Contains([]class{classRelation, classColumn, classFunction, classSchema}, o.Class) {
+		if !f.hasCommittedPrivileges(o) {
 			continue
 		}
 		group := grantGroup{holders: f.listCommittedReaders(o)}
@@ -286,9 +327,7 @@ func (f *additionFinder) addGrants(ctx context.Context) (err error) {
 			group.holders = slices.Concat(group.holders, f.listCommittedReaders(o))
 		}
 		group.catalog = systemCatalogs[o.Class].table
-		key := fmt.Sprint(group)
-		groups[key] = cmp.Or(groups[key], &group)
-		groups[key].storeOIDs = append(groups[key].storeOIDs, o.storeOID)
+		group.addObject(groups, o)
 	}
 	for _, group := range groups {
 		if err := f.addGrantGroup(ctx, group); err != nil {

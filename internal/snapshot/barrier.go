@@ -73,7 +73,18 @@ func (p *Publisher) recordBarrier(scope change.BarrierScope) <-chan struct{} {
 func (p *Publisher) RecordAdditions(additions []change.Addition) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.appendBarrierRecord(&barrierRecord{additions: additions})
+	var effective []change.Addition
+	for _, added := range additions {
+		if added.IsRevocation {
+			p.revocations = append(p.revocations, added)
+		} else {
+			effective = append(effective, added)
+		}
+	}
+	if len(effective) > 0 {
+		p.appendBarrierRecord(&barrierRecord{additions: effective})
+	}
+	p.announceRevocations()
 }
 
 // appendBarrierRecord requires mutex.

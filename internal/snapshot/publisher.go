@@ -70,7 +70,9 @@ type state struct {
 	confirmed  confirmation
 	hasBarrier bool // a global one
 	reason     string
-	replaced   chan struct{}
+	// hasIncompleteRevocation is set by announceRevocations.
+	hasIncompleteRevocation bool
+	replaced                chan struct{}
 }
 
 // waitForReplacement returns nil after the next change of state or after timeout, or the cause of the end of ctx.
@@ -96,6 +98,8 @@ type Publisher struct {
 	confirmations   confirmationQueue
 	lastBarrier     *barrierRecord
 	suspension      suspension
+	// revocations are those since the newest snapshot of which leases have not learned.
+	revocations []change.Addition
 	// catalogHistory holds the last freshAsOf of each superseded catalog revision, as a ring buffer.
 	catalogHistory [catalogHistorySize]Instant
 	leases         map[*Lease]struct{}
@@ -155,7 +159,7 @@ func (p *Publisher) Publish(ctx context.Context, position change.Position) error
 		p.catalogHistory[p.catalogRevision.Load()%catalogHistorySize] = previous.freshAsOf
 		p.catalogRevision.Add(1)
 	}
-	exported.lastBarrier = p.lastBarrier
+	exported.lastBarrier, p.revocations = p.lastBarrier, nil
 	next := state{snapshot: exported, position: position, freshAsOf: previous.freshAsOf, confirmed: previous.confirmed}
 	if previous.snapshot == nil || position < previous.position {
 		// Earlier confirmations may refer to another history of the primary.

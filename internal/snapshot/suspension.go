@@ -1,6 +1,11 @@
 package snapshot
 
-import "slipstream/internal/change"
+import (
+	"context"
+	"time"
+
+	"slipstream/internal/change"
+)
 
 const suspensionReason = "the replica waits for a relay to capture a role change or another catalog change that fired no event trigger"
 
@@ -21,7 +26,29 @@ func (p *Publisher) Suspend() {
 	next := *p.state.Load()
 	next.reason = suspensionReason
 	p.replaceState(next)
+	p.announceRevocations()
 	p.demandHeartbeat()
+}
+
+// announceRevocations treats the revocations as additions if there has been a suspension since the newest snapshot. It requires mutex.
+func (p *Publisher) announceRevocations() {
+	if next := *p.state.Load(); next.reason == suspensionReason && len(p.revocations) > 0 {
+		p.appendBarrierRecord(&barrierRecord{additions: p.revocations})
+		p.revocations, next.hasIncompleteRevocation = nil, true
+		p.replaceState(next)
+	}
+}
+
+// HasIncompleteRevocation reports whether the store may have a REVOKE without the role changes of its commit.
+func (p *Publisher) HasIncompleteRevocation() bool { return p.state.Load().hasIncompleteRevocation }
+
+// WaitForCompleteRevocations returns nil when HasIncompleteRevocation is false or after timeout, or the cause of the end of ctx.
+func (p *Publisher) WaitForCompleteRevocations(ctx context.Context, timeout time.Duration) (err error) {
+	deadline := time.Now().Add(timeout)
+	for current := p.state.Load(); err == nil && current.hasIncompleteRevocation && time.Now().Before(deadline); current = p.state.Load() {
+		err = current.waitForReplacement(ctx, time.Until(deadline))
+	}
+	return err
 }
 
 // Resume makes the next Publish effective.

@@ -37,6 +37,15 @@ func FindPossibleCommands(words []Word) (found CodeCommands) {
 	return found
 }
 
+// FindPreparedCommands is FindPossibleCommands for the statement that a PREPARE in text creates. That keyword itself does not count.
+func (d Dialect) FindPreparedCommands(text string) CodeCommands {
+	words := AppendWords(nil, d.Encoding.maskTrailBytes(text))
+	if index := slices.Index(words, prepareWords[0]); index >= 0 {
+		words = slices.Delete(words, index, index+1)
+	}
+	return FindPossibleCommands(words)
+}
+
 // FindCommands returns the commands of code. It ignores comments, and words that start no statement.
 func FindCommands(code string, dialect Dialect) CodeCommands {
 	return findCommands(code, dialect, false, 0)

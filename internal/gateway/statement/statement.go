@@ -153,7 +153,9 @@ func (s *Scanner) Next() Statement {
 	if statement.Kind == Query {
 		text := s.masked[offset:s.current.offset]
 		statement.Words = CompactWords(AppendNameMarks(AppendWords(make([]Word, 0, 16), text), text))
-		if FindPossibleCommands(statement.Words) != 0 {
+		if statement.Command == CommandPrepare {
+			statement.CodeCommands = s.dialect.FindPreparedCommands(s.input[offset:s.current.offset])
+		} else if FindPossibleCommands(statement.Words) != 0 {
 			statement.CodeCommands = FindCommands(s.input[offset:s.current.offset], s.dialect)
 		}
 	}
