@@ -85,3 +85,18 @@ func TestLaterDemandChecksARoleOfAnyOrigin(t *testing.T) {
 		client.expect(fmt.Sprintf("SELECT 1 -- %v", step), "!42501 I")
 	}
 }
+
+func TestFetchInAFunctionHasTheDemandsOfItsCursor(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.define(`CREATE FUNCTION read_fresh() RETURNS int LANGUAGE plpgsql SET slipstream.max_staleness = 0 AS $$BEGIN RETURN (TABLE counter); END$$;
+		CREATE FUNCTION fetch_row(c refcursor, OUT result int) LANGUAGE plpgsql AS $$BEGIN FETCH c INTO result; END$$`)
+	client := r.connect(longWaitKeywords)
+	for _, sql := range []string{"SELECT WHERE fetch_row('c') IS NULL", "SELECT WHERE cursor_to_xml('c', 1, true, true, '') IS NULL", "DO $$BEGIN EXECUTE 'MO' || 'VE c'; END$$"} {
+		client.expect("BEGIN; SELECT 1", "1 T")
+		client.expect("DECLARE c CURSOR FOR SELECT read_fresh() FROM generate_series(1, 3) ORDER BY 1; SAVEPOINT first", "T")
+		client.expect(sql, "!72000 E")
+		client.expect("ROLLBACK TO first; FETCH c", "!34000 E")
+		client.expect("ROLLBACK", "I")
+	}
+}

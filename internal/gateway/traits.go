@@ -162,6 +162,8 @@ func (s *session) findTraits(query *statement.Statement) traits {
 	}
 	if current := s.block.Load(); query.Command == statement.CommandFetch && current.hasTransactionSnapshot() {
 		found |= current.traits // Any earlier query may have opened the cursor.
+	} else if found&movesCursor != 0 && current.hasTransactionSnapshot() {
+		found |= current.traits & (demandTraits | changesSettings)
 	}
 	return found
 }
