@@ -162,6 +162,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 // exits first, while its children are stopped, so that Kill need not wait for that.
 func (s *Server) Kill() {
 	killedPostmaster, children := s.FindProcesses()
+	s.killedChildren.Store(&children)
 	signalProcesses(children, syscall.SIGSTOP)
 	s.mutex.Lock()
 	process, exited, markExited := s.process, s.exited, s.markExited
@@ -186,6 +187,12 @@ func (s *Server) Kill() {
 		time.Sleep(pollInterval)
 	}
 	s.removeSharedMemory(killedPostmaster)
+}
+
+// IsStoppedByKill reports whether Kill has stopped the process, and therefore also ends it.
+func (s *Server) IsStoppedByKill(pid int) bool {
+	children := s.killedChildren.Load()
+	return children != nil && slices.Contains(*children, pid)
 }
 
 // FindProcesses returns the process ids of the server on this directory, whoever started it.

@@ -59,6 +59,8 @@ type Server struct {
 	clusterName atomic.Pointer[string]
 	// programs has the process ids of RunProgram as its keys.
 	programs sync.Map
+	// killedChildren has the process ids that the latest Kill has stopped.
+	killedChildren atomic.Pointer[[]int]
 
 	// settingsMutex guards postgresql.conf, and the arguments of WriteConfiguration and OverrideSettings.
 	settingsMutex            sync.Mutex

@@ -399,6 +399,18 @@ func (a *columnAlteration) changeType(ctx context.Context, column *object) error
 	return a.exec(ctx, "%s USING %s::%s", statement, name, columnType)
 }
 
+// keepsExpression reports whether the store already has the expression of a stored generated column. The previous text does not prove that,
+// because its names can belong to other columns or labels by now. Nor does the store's text disprove it, because parsing can change it.
+// Rows then decide: the table has been emptied if the primary ran SET EXPRESSION.
+func (a *columnAlteration) keepsExpression(ctx context.Context, column *object) (bool, error) {
+	if column.Generated != "s" || column.Default != column.previous.Default || !reflect.DeepEqual(column.Bindings, column.previous.Bindings) {
+		return false, nil
+	}
+	return queryValue[bool](ctx, a.conn, "SELECT $3 IN (SELECT slipstream.deparse_expression(adbin, adrelid) FROM "+storedExpressionsSQL+
+		" WHERE adrelid = $1 AND attname = $2) OR EXISTS (SELECT FROM ONLY "+a.name+")",
+		a.relation.storeOID, column.Name, column.Default)
+}
+
 // changeExpression follows SET EXPRESSION, which exists from version 17.
 func (a *columnAlteration) changeExpression(ctx context.Context, column *object) error {
 	isGenerated := a.existing[column.Name].IsGenerated
@@ -406,8 +418,8 @@ func (a *columnAlteration) changeExpression(ctx context.Context, column *object)
 		!isGenerated && !strings.HasPrefix(column.failure, "its generation expression") || a.getMajorVersion() < 17 {
 		return nil
 	}
-	if column.Generated == "s" && column.Default == column.previous.Default && reflect.DeepEqual(column.Bindings, column.previous.Bindings) {
-		return nil // ALTER COLUMN TYPE has given the expression a new OID, and SET EXPRESSION would rewrite the table.
+	if isKept, err := a.keepsExpression(ctx, column); isKept || err != nil {
+		return err // ALTER COLUMN TYPE has given the expression a new OID, and SET EXPRESSION would rewrite the table.
 	}
 	column.setFailure("")
 	generation, err := a.formatGeneration(ctx, a.relation, column, a.formatFromClause(), true)

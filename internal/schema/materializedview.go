@@ -54,7 +54,7 @@ func (r *reconciler) markMaterializedView(ctx context.Context, o *object) error 
 	return r.exec(ctx, "UPDATE pg_class SET relreplident = '%s' WHERE oid = %d", choose(o.IsUnpopulated, "i", "f"), o.storeOID)
 }
 
-// checkRowWriter has a materialized view copied if an audit has found a RowWriter that no event trigger has reported. GRANT describes none.
+// checkRowWriter has a materialized view copied if an audit has found a RowWriter that no event trigger has reported. The GRANT of an earlier release describes none.
 func (r *reconciler) checkRowWriter(view *object, observed []byte) {
 	if observed != nil && string(observed) != fmt.Sprint(view.RowWriter) && string(observed) != fmt.Sprint(uint32(view.writer)) {
 		r.touchTable(view.OID).isRepublished = true

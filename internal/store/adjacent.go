@@ -25,7 +25,8 @@ func (s *session) canScanKeys(operation *rowset.Operation) bool {
 		return false
 	}
 	key := definition.columns[definition.key[0]]
-	if key.Type != pgtype.Int4OID && key.Type != pgtype.Int8OID || key.Operators[equalStrategy] != "OPERATOR(pg_catalog.=)" {
+	if key.Type != pgtype.Int4OID && key.Type != pgtype.Int8OID ||
+		key.Operators[equalStrategy] != "OPERATOR(pg_catalog.=)" || key.Cast != "::"+key.TypeName {
 		return false
 	}
 	closeCount := 0

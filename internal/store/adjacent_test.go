@@ -53,3 +53,24 @@ func TestUpdateAndDeleteOfAdjacentKeys(t *testing.T) {
 		t.Errorf("update of a missing row: error = %v", err)
 	}
 }
+
+func TestAdjacentKeysUseAnIndexOfAnotherType(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	pgtest.Exec(t, f.conn, `CREATE TABLE account (id int NOT NULL, value int); CREATE UNIQUE INDEX ON account (id oid_ops);
+		INSERT INTO account SELECT generate_series(0, 9999), -1`)
+	writer := f.writeParts(ctx, 1)[0]
+	operation := rowset.Operation{Table: f.defineAccountTable(writer).newTable(1)}
+	for index := range uint32(minKeyScanRows) {
+		key := change.Tuple{}.AppendData(binary.BigEndian.AppendUint32(nil, index))
+		operation.Rows = append(operation.Rows, rowset.Row{Key: key, Values: slices.Concat(key, key)})
+	}
+	for _, operation.Kind = range []rowset.Kind{rowset.Update, rowset.Delete} {
+		f.require(writer.Apply(ctx, []rowset.Operation{operation}))
+	}
+	var readCount int
+	f.require(writer.conn.QueryRow(ctx,
+		"SELECT sum(pg_stat_get_xact_tuples_returned(oid))::int FROM unnest('{public.account,public.account_id_idx}'::regclass[]) oid").Scan(&readCount))
+	if expected := 4 * minKeyScanRows; readCount > expected {
+		t.Errorf("%d rows and index entries were read; expected at most %d", readCount, expected)
+	}
+}

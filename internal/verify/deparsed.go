@@ -124,9 +124,19 @@ func castElements(expression []term, cast string) []term {
 	}
 }
 
+// trimElementCasts removes the brackets from the casts of an ARRAY constructor's elements, because castElements cannot tell which elements are arrays.
+func trimElementCasts(elements []term) {
+	for index := range elements {
+		elements[index].token = strings.TrimSuffix(elements[index].token, "[]")
+	}
+}
+
 func writeTerms(output *strings.Builder, terms []term) {
 	for _, current := range terms {
 		output.WriteString(current.token + " ")
+		if current.token == "[" {
+			trimElementCasts(current.children)
+		}
 		if current.token == "(" || current.token == "[" {
 			writeTerms(output, current.children)
 			output.WriteString(") ")

@@ -88,7 +88,7 @@ var suspensionPattern = regexp.MustCompile(`(?s)\nTracerPid:\s+(\d+).*\nvoluntar
 // ReadSuspension implements watchdog.Inspector.
 func (i Inspector) ReadSuspension(id watchdog.ProcessID) (suspension watchdog.Suspension, isTracerBusy bool) {
 	switch state := readProcess(id).State; {
-	case state == "T":
+	case state == "T" && !i.server.IsStoppedByKill(int(id)):
 		suspension.Cause = "stopped by a signal"
 	case state == "t":
 		suspension.Cause = "stopped by a tracer"
@@ -121,7 +121,7 @@ func readStatus(id watchdog.ProcessID) (_ watchdog.ProcessID, sleepCount uint64,
 // ResumeStopped implements watchdog.Inspector.
 func (i Inspector) ResumeStopped() (count int) {
 	for _, id := range i.ListProcesses() {
-		if readProcess(id).State == "T" && syscall.Kill(int(id), syscall.SIGCONT) == nil {
+		if readProcess(id).State == "T" && !i.server.IsStoppedByKill(int(id)) && syscall.Kill(int(id), syscall.SIGCONT) == nil {
 			count++
 		}
 	}

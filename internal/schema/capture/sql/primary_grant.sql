@@ -34,7 +34,8 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.describe_granted_relations() RETURNS jsonb[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (SELECT ARRAY(
-            SELECT slipstream.make_entry('patch', 'relation', oid, 0, 0::oid, jsonb_build_object('owner', relowner::bigint, 'privileges', slipstream.describe_privileges(relacl)))
+            SELECT slipstream.make_entry('patch', 'relation', oid, 0, 0::oid, jsonb_build_object('owner', relowner::bigint, 'privileges', slipstream.describe_privileges(relacl))
+                || CASE relkind WHEN 'm' THEN jsonb_build_object('rowWriter', xmin::text::bigint) ELSE '{}' END)
             FROM pg_class WHERE ctid = ANY (written) AND relpersistence <> 't')
         FROM jsonb_to_record(nullif(current_setting('slipstream.before_grant', true), '')::jsonb) earlier(names name[], schema_names name[], write_count bigint, locations tid[]),
             slipstream.inspect_named_relations(earlier.names, earlier.schema_names) present,
