@@ -1,0 +1,16 @@
+# The documents contradicted each other
+
+**Found by** an independent tester (a model), who listed ten contradictions. This is how each was settled.
+
+| Contradiction | Outcome |
+|---|---|
+| A store in memory reported `durable_lsn` 0/0 after a crash. | [Fixed](durable-position-after-crash.md). |
+| DDL ends only the readers of its object, but some DDL ends all. | Open for types, as a known issue. A move to disk restarts the store's server, which no session can outlive. |
+| Switchovers and upgrades need no seed, but some do. | PostgreSQL 14 and 15 cannot create a logical slot on a standby, so pgoutput has nothing to continue from. The upgrade seeds only for generated values that an earlier release stored wrongly. The promise now says so. |
+| Only pgoutput answers wrongly after a catalog write, but wal left a case to the audit. | The README no longer says "only". The remaining cases are known issues. |
+| Unknown versions are refused, but an old replica connected to a newer relay. | [Fixed](restored-primary.md): a relay refuses it. |
+| A superuser is required, but another role suffices. | The README was wrong. |
+| A restored disk copy is detected, but only if a heartbeat was lost. | [Fixed](restore-after-optional-commit.md). |
+| Whatever is missing gives `55000`, but an extension's functions are denied or absent. | Each of those is an error and no wrong answer, and `status` has the reason. The page now names the exception. Placeholders for the functions of an extension that cannot be installed were not tried. |
+| Readers never block apply, but DDL waits 200 ms for them. | The wait spares short queries a `40001`, and is a tenth of the bound on staleness. The README now states it. |
+| `verify` reads a table once, or twice. | The help text was wrong. |
