@@ -8,7 +8,7 @@
 
 **Fix.** Apply makes the table empty and ready at the truncation, which invalidates the running copy.
 It does not if the table is catching up, if the same transaction has requested the copy, or if the reason is a slow, rejected or oversized row or a changed type or definition:
-the rows after the truncation could then be missing or fail again.
+the rows after the truncation could then be missing or fail again. After a seed or `resync` it takes [a second truncation](truncate-after-replaced-reason.md).
 
 **Test.** `TestTruncateEndsACopy`.
 

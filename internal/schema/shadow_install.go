@@ -16,7 +16,7 @@ import (
 // RowIndexPrefix starts the name of the index through which apply finds the rows of a keyless table.
 const RowIndexPrefix = "slipstream_row_"
 
-// Reasons for TableCopying. A load has the rows that the first four lack.
+// Reasons for TableCopying.
 const (
 	unloggedRowsReason   = "it was created with rows that were not logged"
 	republishedReason    = "it has just become replicable"
@@ -26,7 +26,11 @@ const (
 	busyReason           = "a type of its columns changed while it was being written, or a row exceeded 1000 MiB"
 	outdatedValuesReason = "a definition that its key or its generated columns depend on has changed"
 	catchUpReasonPrefix  = "it is catching up with the large transaction at "
+	truncatedReason      = "it was truncated during its copy"
 )
+
+// unloggedReasons are those for which a load has the missing rows. None of them replaces busyReason or outdatedValuesReason.
+var unloggedReasons = []string{unloggedRowsReason, republishedReason, refreshedReason, rewrittenReason}
 
 // GeneratedMismatchPrefix starts the Reason of a table that is refused because the store computes other generated values than the primary has.
 const GeneratedMismatchPrefix = "the primary's values of its generated columns"
@@ -89,7 +93,7 @@ type shadowInstaller struct {
 // completesTable reports whether the action has all that a table which is not ready lacks.
 func (i *shadowInstaller) completesTable(ctx context.Context) (bool, error) {
 	reason := i.table.Reason
-	isUnlogged := i.action.IsLoad && slices.Contains([]string{unloggedRowsReason, republishedReason, refreshedReason, rewrittenReason}, reason)
+	isUnlogged := i.action.IsLoad && slices.Contains(unloggedReasons, reason)
 	if !i.action.ReplacesRows || i.table.State != TableCopying || !isUnlogged && reason != omittedRowsReason {
 		return false, nil
 	}

@@ -217,6 +217,8 @@ func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus
 		return TableCopying, unloggedRowsReason
 	case table.Kind == kindMaterializedView && touched.isRepublished:
 		return TableCopying, refreshedReason
+	case old.State == TableUnreplicated && r.isStarting(): // An open transaction can have rows whose busyReason was ignored.
+		return TableCopying, "it has become replicable at this replica's start"
 	case old.State == TableUnreplicated, touched.isRepublished:
 		return TableCopying, republishedReason
 	case touched.isWrittenByScript:

@@ -2,6 +2,8 @@ package schema
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -12,12 +14,18 @@ import (
 //
 // It leaves alone a table that is catching up or too slow for a commit, and one whose further rows the log may lack or have
 // in an outdated format: that is possible if the present transaction has requested the copy, and with two of the reasons.
+// A seed or RequestCopy can have replaced one of those while the truncating transaction was open. Then only a later transaction
+// ends the copy, because that has locked the table after this one's commit.
 func EndTruncatedCopy(ctx context.Context, store *pgx.Conn, id change.TableID, options Options, barrier change.Barrier) ([]change.TableID, error) {
-	canEnd, err := queryValue[bool](ctx, store, `SELECT EXISTS (SELECT FROM slipstream.table_state
+	reasons, err := queryRows(ctx, store, pgx.RowTo[string], `SELECT reason FROM slipstream.table_state
 		WHERE id = $1 AND is_leaf AND state = 'copying' AND reason <> ALL ($2) AND NOT starts_with(reason, $3) AND id <> ALL (coalesce($4::oid[], '{}'))
-			AND age(xmin) > age(pg_current_xact_id()::xid))`,
+			AND age(xmin) > age(pg_current_xact_id()::xid)`,
 		uint32(id), []string{busyReason, outdatedValuesReason, ErrSlowRows.Error()}, catchUpReasonPrefix, options.AlwaysCopiedTables)
-	if !canEnd {
+	if len(reasons) == 0 || strings.HasPrefix(reasons[0], PartitionViolationPrefix) { // That reason keeps the ancestors refused.
+		return nil, err
+	}
+	if reasons[0] != truncatedReason && !slices.Contains(unloggedReasons, reasons[0]) {
+		_, err := store.Exec(ctx, "UPDATE slipstream.table_state SET reason = $3 WHERE id = $1 AND reason = $2", uint32(id), reasons[0], truncatedReason)
 		return nil, err
 	}
 	// classRewrite discards the copied rows before the missing indexes are built.
