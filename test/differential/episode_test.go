@@ -257,7 +257,8 @@ func (e *episode) compareQueries(role string, queries []string) {
 		replica := e.newReader(node.DSN(), role)
 		for index, query := range queries {
 			actual := replica.runQueryWithRetries(e.Context(), query)
-			if difference := e.addComparison(expected[index], actual); difference != "" && !e.isAnswerOfOtherPlan(role, query, actual) {
+			hasOneError := (expected[index].err == nil) != (actual.err == nil)
+			if difference := e.addComparison(expected[index], actual); difference != "" && (!hasOneError || !e.isAnswerOfOtherPlan(role, query, actual)) {
 				e.Errorf("%s differs for %s: %.1000s: %s", node.Name, role, query, difference)
 				break
 			}
