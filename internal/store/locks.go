@@ -2,10 +2,14 @@ package store
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/apply"
+	"slipstream/internal/schema"
 )
 
 // listLockWaitsSQL leaves out the locks that are released within a statement, such as relation
@@ -15,10 +19,30 @@ const listLockWaitsSQL = `
 SELECT pid, unnest(array_replace(pg_blocking_pids(pid), 0, $1)) FROM pg_stat_get_activity(NULL)
 WHERE wait_event_type = 'Lock' AND wait_event IN ('transactionid', 'tuple', 'relation', 'object', 'virtualxid', 'advisory')`
 
-// ListLockWaits implements apply.Store.
+// deadlockTimeout lets a prepared transaction commit that does not depend on the waiting session.
+const deadlockTimeout = 200 * time.Millisecond
+
+// hasDeadlockSQL finds a session of the store named $1 that has waited for $2 behind a foreign one, which waits for a prepared transaction of that store.
+const hasDeadlockSQL = `
+WITH locks AS MATERIALIZED (TABLE pg_locks), own AS (SELECT pid FROM pg_stat_get_activity(NULL) WHERE application_name = $1 AND usesysid = current_user::regrole)
+SELECT EXISTS (SELECT FROM own JOIN locks waiting USING (pid), locks queued JOIN locks held USING (relation)
+	WHERE now() - waiting.waitstart > $2 AND NOT queued.granted AND queued.pid = ANY (pg_blocking_pids(waiting.pid)) AND queued.pid NOT IN (TABLE own)
+		AND held.pid IS NULL AND held.virtualtransaction IN (
+			SELECT virtualtransaction FROM locks JOIN pg_prepared_xact() ON transaction = transactionid WHERE granted AND starts_with(gid, $1)))`
+
+// ListLockWaits implements apply.Store. An auxiliary store fails if it is deadlocked with a schema change:
+// the main engine cannot roll back its prepared transactions, and the server sees no cycle.
 func (s *Store) ListLockWaits(ctx context.Context) ([]apply.LockWait, error) {
 	rows, _ := s.control.Query(ctx, listLockWaitsSQL, apply.PreparedHolder) // CollectRows returns the error.
-	return pgx.CollectRows(rows, pgx.RowToStructByPos[apply.LockWait])
+	waits, err := pgx.CollectRows(rows, pgx.RowToStructByPos[apply.LockWait])
+	if !s.isAuxiliary() || !slices.ContainsFunc(waits, func(wait apply.LockWait) bool { return wait.Holder == apply.PreparedHolder }) {
+		return waits, err
+	}
+	var hasDeadlock bool
+	if err := s.control.QueryRow(ctx, hasDeadlockSQL, s.name, deadlockTimeout).Scan(&hasDeadlock); !hasDeadlock {
+		return waits, err
+	}
+	return nil, fmt.Errorf("%w: it is deadlocked with a schema change", schema.ErrOutdatedCopy)
 }
 
 // Interrupt implements apply.Store.
