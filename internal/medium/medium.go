@@ -131,7 +131,10 @@ func (m *Medium) getImagePath() string { return filepath.Join(m.directory, "imag
 
 // Close closes the log and deletes the files in memory, after a move to disk if they are the only copy. The store must have stopped.
 func (m *Medium) Close() error {
-	return errors.Join(m.preserveOnlyCopy(context.Background()), m.removeFiles())
+	if err := m.preserveOnlyCopy(context.Background()); err != nil {
+		return err
+	}
+	return m.removeFiles()
 }
 
 // GetStatus returns the medium's part of the replica's status.

@@ -238,6 +238,8 @@ func (n *node) runWhileStoreRuns(ctx context.Context, run func(context.Context) 
 		if errors.Is(err, context.Canceled) {
 			err = errStoreExited
 		}
+	} else if _, socketErr := os.Stat(n.server.SocketPath()); errors.Is(err, fs.ErrNotExist) && errors.Is(socketErr, fs.ErrNotExist) {
+		n.killStore(err) // Each attempt would fail before the first probe.
 	}
 	return err
 }

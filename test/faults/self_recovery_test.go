@@ -41,6 +41,11 @@ func TestReplicaRecoversFromAnUnresponsiveStoreWithoutASeed(t *testing.T) {
 		{"the removal of the socket's directory", func() {
 			testsupport.RequireNoError(t, os.RemoveAll(filepath.Join(replica.StoreDirectory(), "socket")))
 		}},
+		{"that removal beside a failure of apply", func() {
+			store := c.ConnectStore(t, 0)
+			testsupport.RequireNoError(t, os.RemoveAll(filepath.Join(replica.StoreDirectory(), "socket")))
+			_, _ = store.Exec(t.Context(), "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name LIKE 'slipstream-%'") // The probe can be first.
+		}},
 		{"a smart shutdown", func() { testsupport.RequireNoError(t, syscall.Kill(before.StorePID, syscall.SIGTERM)) }},
 		{"a hang of the postmaster", func() {
 			replaceWithFIFO(t, filepath.Join(replica.StoreDirectory(), "data/pg_hba.conf")) // The next start replaces it.

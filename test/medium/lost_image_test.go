@@ -1,8 +1,11 @@
 package medium
 
 import (
+	"errors"
 	"os"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"slipstream/internal/admin"
 	"slipstream/internal/medium"
@@ -38,4 +41,18 @@ func TestStopKeepsFilesThatTheImageCannotRestore(t *testing.T) {
 		c.requireNoError(c.replica.Restart())
 		c.requireState(medium.Memory, 0)
 	}
+}
+
+func TestStopKeepsFilesThatCannotMoveToDisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "auto")
+	c.writeRows()
+	c.waitUntilDurable()
+	file, err := os.OpenFile(c.listFiles("memory/image/[0-9a-f]*")[0], os.O_WRONLY, 0)
+	c.requireNoError(err)
+	_, err = file.WriteString("damage")
+	c.requireNoError(errors.Join(err, file.Close(), unix.Prlimit(c.replica.PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 4096, Max: 4096}, nil)))
+	_ = c.replica.Stop() // It can report the failed move.
+	c.requireNoError(c.replica.Start())
+	c.requireState(medium.Memory, 0)
 }
