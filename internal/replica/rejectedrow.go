@@ -27,6 +27,8 @@ const (
 	// maxRejections exceeds the steps that one table can need at one position: a plain retry, three kinds of suspect index,
 	// first without and then with those of the primary, and a copy.
 	maxRejections = 10
+	// reducedLimitSpan bounds the time for which store.Config.SlowRowsTime can cause a cancellation, even on a busy machine.
+	reducedLimitSpan = 15 * time.Second
 )
 
 // rejectedRowState carries the failures of apply from one of its runs to the next.
@@ -35,8 +37,9 @@ type rejectedRowState struct {
 	unresolved *schema.RejectedRowError
 	// failureTime is set until apply has passed that write. An index that was built earlier would fail it again.
 	failureTime time.Time
-	// slowRowsTime is that of the latest schema.ErrSlowRows.
-	slowRowsTime time.Time
+	// slowRowsTime is the next store.Config.SlowRowsTime, and slowRowsPosition the position of the latest schema.ErrSlowRows.
+	slowRowsTime     time.Time
+	slowRowsPosition change.Position
 	// failureCounts are those since apply has reached position, by table. The key 0 counts the failures without a table.
 	failureCounts map[change.TableID]int
 	position      change.Position
@@ -49,6 +52,14 @@ func (r *rejectedRowState) recordPosition(position change.Position) {
 	if position != r.position {
 		r.position, r.failureCounts = position, nil
 	}
+}
+
+// recordSlowRows reduces the limit of row work, unless the reduced limit may have cancelled a later commit. Steady load would otherwise keep renewing it.
+func (r *rejectedRowState) recordSlowRows(failureTime time.Time) {
+	if r.position != r.slowRowsPosition && failureTime.Sub(r.slowRowsTime) < reducedLimitSpan {
+		failureTime = time.Time{}
+	}
+	r.slowRowsTime, r.slowRowsPosition = failureTime, r.position
 }
 
 // countFailure returns the number of the table's failures at the present position, including this one.
@@ -102,7 +113,7 @@ func (s *supervisor) recordRejectedRow(err error) bool {
 	s.logger.Warn("an index or a table of the store has rejected a row; resuming without that index or table", "error", err)
 	state.unresolved, state.failureTime = rejected, time.Now()
 	if errors.Is(err, schema.ErrSlowRows) {
-		state.slowRowsTime = state.failureTime
+		state.recordSlowRows(state.failureTime)
 	}
 	return true
 }
