@@ -102,6 +102,17 @@ func (w UndescribedWrites) EncodeCommit(xid uint32) (scopes []capture.Scope, enc
 	return scopes, encodeEvents(entries...)
 }
 
+// ChangesPrivileges reports whether a payload describes a GRANT or REVOKE on a relation, column, function or schema.
+func ChangesPrivileges(encoded []byte) bool {
+	if !bytes.Contains(encoded, []byte(`"patch"`)) || !bytes.Contains(encoded, []byte(`"privileges"`)) {
+		return false
+	}
+	p, err := parsePayload(encoded)
+	return err == nil && slices.ContainsFunc(p.Entries, func(e entry) bool {
+		return e.Mode == modePatch && e.Class != classRole && e.Class != classDatabase && e.Definition["privileges"] != nil
+	})
+}
+
 // CanResumeSnapshots reports whether a payload from the primary's WAL has an entry of classCaptured.
 func CanResumeSnapshots(payload []byte) bool {
 	return bytes.Contains(payload, []byte(`"class": "`+classCaptured+`"`))

@@ -48,7 +48,7 @@ type transaction struct {
 	sealed, open batch
 	runs         runStack
 	hasHeartbeat bool
-	hasRows      bool
+	needsCheck   bool
 	nonce        change.Nonce
 	// wasChecked is set if the open batch has existed since the latest check.
 	wasChecked bool
@@ -110,7 +110,7 @@ func (a *Assembler) AddChange(top, sub uint32, c *change.Change) error {
 		c = &change.Change{Op: change.OpSchema, Payload: payload}
 	}
 	t := a.openTransaction(top)
-	t.hasRows = t.hasRows || c.Op != change.OpSchema
+	t.needsCheck = t.needsCheck || c.Op != change.OpSchema || a.checker != nil && a.checker.IsCheckedPayload(c.Payload)
 	xidOffset := sub - top
 	beginsSubtransaction := xidOffset > t.runs.last.xidOffset
 	if xidOffset != t.runs.last.xidOffset {
@@ -226,7 +226,7 @@ func (a *Assembler) Commit(top uint32, position change.Position, commitTime chan
 		return nil
 	}
 	defer a.closeTransaction(t)
-	if a.checker != nil && t.hasRows && t.hasChanges() && a.checker.NeedsCheck(top) {
+	if a.checker != nil && t.needsCheck && t.hasChanges() && a.checker.NeedsCheck(top) {
 		if err := a.sink.Flush(); err != nil {
 			return err
 		}

@@ -69,6 +69,8 @@ type Source interface {
 
 // CommitChecker examines each transaction that has changed rows before its commit is appended.
 type CommitChecker interface {
+	// IsCheckedPayload reports whether a schema change counts as a change of rows.
+	IsCheckedPayload(payload []byte) bool
 	// NeedsCheck does not block.
 	NeedsCheck(xid uint32) bool
 	// CheckCommit returns the payload of a schema change to add to the transaction, or nil.

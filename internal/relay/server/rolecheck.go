@@ -89,6 +89,9 @@ func (c *roleChecker) isCovered(xid uint32) bool {
 	return int32(xid-c.roles.NextXID) < 0 && !slices.Contains(c.roles.RunningXIDs, xid)
 }
 
+// IsCheckedPayload implements source.CommitChecker. A membership can replace a revoked privilege.
+func (c *roleChecker) IsCheckedPayload(payload []byte) bool { return schema.ChangesPrivileges(payload) }
+
 // NeedsCheck implements source.CommitChecker.
 func (c *roleChecker) NeedsCheck(xid uint32) bool { return c.needsMark || !c.isCovered(xid) }
 
