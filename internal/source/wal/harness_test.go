@@ -263,9 +263,15 @@ func (f *fixture) compare() int {
 
 func (f *fixture) compareFollower(decoder *follower, nonce change.Nonce) int {
 	f.t.Helper()
+	return f.compareCommits(decoder, nonce, f.logical.waitForNonce(nonce))
+}
+
+// compareCommits requires that the commits of decoder begin with reference.
+func (f *fixture) compareCommits(decoder *follower, nonce change.Nonce, reference []sourcetest.Transaction) int {
+	f.t.Helper()
 	isEarlier := func(c sourcetest.Transaction) bool { return c.Position <= max(decoder.start, f.logical.start) }
 	actual := slices.DeleteFunc(slices.Clone(decoder.waitForNonce(nonce)), isEarlier)
-	expected := slices.DeleteFunc(slices.Clone(f.logical.waitForNonce(nonce)), isEarlier)
+	expected := slices.DeleteFunc(slices.Clone(reference), isEarlier)
 	// Whether a transaction whose changes were all rolled back is delivered depends on the chunk boundaries.
 	isEmpty := func(c sourcetest.Transaction) bool { return len(c.Changes) == 0 && c.Nonce == change.Nonce{} }
 	actual, expected = slices.DeleteFunc(actual, isEmpty), slices.DeleteFunc(expected, isEmpty)

@@ -22,6 +22,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/source/sourcetest"
 	"slipstream/internal/testsupport"
 )
 
@@ -226,6 +227,7 @@ func TestRandomWorkloadEqualsPgoutputAndTables(t *testing.T) {
 	}
 	nonce := f.writeHeartbeat()
 	f.logical.begin()
+	f.replaceFailedReference(nonce)
 	for index, decoder := range decoders {
 		if positions := f.findWrongLayouts(decoder, nonce); len(positions) > 0 {
 			t.Fatalf("decoder %d delivered wrong layouts in the commits at %v", index, positions)
@@ -238,6 +240,23 @@ func TestRandomWorkloadEqualsPgoutputAndTables(t *testing.T) {
 	for number := range randomTableCount {
 		f.compareTable(fmt.Sprint("table_", number))
 	}
+}
+
+// replaceFailedReference handles an internal error of PostgreSQL's own decoding, which is a known issue of pgoutput.
+// The first decoder must equal the commits before that error, and then serves as the reference of the others.
+func (f *fixture) replaceFailedReference(nonce change.Nonce) {
+	pgtest.WaitUntil(f.t, "pgoutput fails or delivers the heartbeat", func() bool {
+		return len(f.logical.result) > 0 || slices.ContainsFunc(f.logical.recorder.GetCommitted(), func(c sourcetest.Transaction) bool { return c.Nonce == nonce })
+	})
+	if len(f.logical.result) == 0 {
+		return
+	}
+	err := f.logical.waitForError()
+	if pgtest.GetSQLState(err) != "XX000" {
+		f.t.Fatalf("pgoutput failed: %v", err)
+	}
+	f.t.Logf("PostgreSQL failed to decode after %d equal changes: %v", f.compareCommits(f.decoder, nonce, f.logical.recorder.GetCommitted()), err)
+	f.logical = f.decoder
 }
 
 // findWrongLayouts returns the commits with a row whose layout is not the one that its statement logged.
