@@ -16,5 +16,7 @@
 **Test.** `TestRowsFollowTheAuditOnPgoutput` fails without the fix.
 
 **Cost.** A probe in each check, and an exhaustive audit after DDL and after each connection. A relay's backlog becomes visible only at its end. Throughput was not measured.
+An independent tester (a model) measured staleness under 20 `GRANT` and `REVOKE` statements a second, on four shared CPUs. With 3,000 tables its median rose from 13 ms on 76adb19 to 163 ms.
+With 10,000 it rose from 26 to 360 ms, and its maximum to 1.2 s. `TRUNCATE` and `ANALYZE` cost about as much. No read was refused.
 
 **Still open.** A write during such a pause (`TestCatalogMarksPauseWhileChangesOutpaceAudits`), or one whose commit is not yet visible at the check, waits for the next check or heartbeat.
