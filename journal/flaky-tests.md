@@ -23,4 +23,4 @@ CI runs it a second time on all CPUs without the detector. Avoiding tickers was 
 The first four causes were found by reading, and the failures were not provoked again. The fixes cost nothing in the product.
 
 **`TestRandomWorkloadEqualsPgoutputAndTables`** failed once because its oracle did: PostgreSQL 18's walsender raised `could not open relation with OID`, also without streaming.
-Two runs with the same seed passed, as the interleaving differs. After such an error the test now compares the commits before it with pgoutput, and all of them with the logged layouts, the final tables and the other decoders.
+Two runs with the same seed passed, as the interleaving differs. After that one error the test now compares the commits before it with pgoutput, and all of them with the logged layouts, the final tables and the other decoders.

@@ -252,7 +252,7 @@ func (f *fixture) replaceFailedReference(nonce change.Nonce) {
 		return
 	}
 	err := f.logical.waitForError()
-	if pgtest.GetSQLState(err) != "XX000" {
+	if pgtest.GetSQLState(err) != "XX000" || !strings.Contains(err.Error(), "could not open relation with OID") {
 		f.t.Fatalf("pgoutput failed: %v", err)
 	}
 	f.t.Logf("PostgreSQL failed to decode after %d equal changes: %v", f.compareCommits(f.decoder, nonce, f.logical.recorder.GetCommitted()), err)
