@@ -8,4 +8,4 @@
 
 **Test.** `TestOrdinaryRoleCannotHoldTheAdmissionLocks`.
 
-**Cost.** One read of `pg_locks` for each attempt. If such a role releases its keys during scans, more than four can run for a while.
+**Cost.** One read of `pg_locks` for each attempt. The first version [admitted too many scans](fifth-scan.md).

@@ -19,7 +19,7 @@ import (
 const (
 	// MaxPrimaryScans is the number of scans that a primary serves at once, across the fleet.
 	MaxPrimaryScans = 4
-	// AdvisoryLockClass is "slsd" in ASCII. The second key of a scan's lock is below MaxPrimaryScans.
+	// AdvisoryLockClass is "slsd" in ASCII. It is the first key of a scan's lock.
 	AdvisoryLockClass = 0x736c7364
 
 	admissionPollInterval = 50 * time.Millisecond
@@ -130,11 +130,17 @@ func (s *Snapshot) waitForSlotView(ctx context.Context, dsn, awaitedEvent string
 	}
 }
 
-// listAdmissionLocksSQL returns the first $2 keys of class $1, without those that an ordinary role holds. Any role can take an advisory lock.
+// listAdmissionLocksSQL returns $2 keys of class $1: those that scans hold, and then the lowest free ones. Any role can take an
+// advisory lock, so it skips the keys of ordinary roles and prepared transactions. pg_locks and the activity are read at
+// different times: a holder that has just connected or exited has no activity, and counts as a scan.
 const listAdmissionLocksSQL = `WITH held AS (
-	SELECT objid::bigint AS key FROM pg_locks l WHERE locktype = 'advisory' AND classid = $1::int4::oid AND objsubid = 2 AND NOT EXISTS (
-		SELECT FROM pg_stat_get_activity(l.pid) a JOIN pg_roles r ON r.oid = a.usesysid WHERE a.pid = l.pid AND (rolsuper OR rolreplication OR rolname = session_user)))
-SELECT ARRAY(SELECT n FROM generate_series(0, $2::int4 + (SELECT count(*)::int4 FROM held)) n WHERE n NOT IN (TABLE held) ORDER BY n LIMIT $2::int4)`
+	SELECT objid::bigint AS key, bool_or(l.pid IS NULL OR EXISTS (
+		SELECT FROM pg_stat_get_activity(l.pid) a LEFT JOIN pg_roles r ON r.oid = a.usesysid
+		WHERE a.pid = l.pid AND a.usesysid IS NOT NULL AND (rolsuper OR rolreplication OR rolname = session_user) IS NOT TRUE)) AS is_foreign
+	FROM pg_locks l WHERE locktype = 'advisory' AND classid = $1::int4::oid AND objsubid = 2
+		AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) GROUP BY 1)
+SELECT ARRAY(SELECT key::oid::int4 FROM generate_series(0, $2::int4 + (SELECT count(*) FROM held)) key FULL JOIN held USING (key)
+	WHERE is_foreign IS NOT TRUE ORDER BY is_foreign NULLS LAST, key::bigint LIMIT $2::int4)`
 
 // acquireAdmission takes one of the advisory locks that limit concurrent scans. It polls, because
 // a session that waits for a lock holds a snapshot, which would hold back vacuum.
