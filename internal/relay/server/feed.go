@@ -41,7 +41,18 @@ type feed struct {
 type logRestart struct {
 	position change.Position
 	reason   string
+	// lost is set if the primary had lost the end of the discarded log.
+	lost lostLogError
 }
+
+// lostLogError means that the primary no longer has the end of a log, although it is still on that timeline.
+type lostLogError struct {
+	error
+	history change.History
+	end     change.Position
+}
+
+func (e lostLogError) Unwrap() error { return e.error }
 
 // counters are totals over the life of the process.
 type counters struct {
@@ -143,6 +154,10 @@ func (f *feed) openCursor(ctx context.Context, hello *wire.Hello) (*changelog.Cu
 	if reply.IsResumed = err == nil; !reply.IsResumed {
 		if cursor, err = f.log.OpenCursor(hello.After); err != nil {
 			if hello.After < f.restart.position {
+				// After a gap the client would wait for another relay, whose log is lost as well.
+				if lost := f.restart.lost; hello.History == lost.history && hello.After <= lost.end {
+					err = fmt.Errorf("%w: the log that contained position %s cannot continue", change.ErrHistory, hello.After)
+				}
 				err = fmt.Errorf("%w; the relay started a new log after this error: %s", err, f.restart.reason)
 			}
 			return nil, nil, err

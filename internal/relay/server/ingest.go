@@ -87,7 +87,8 @@ func (n *node) repairLog(ctx context.Context, cause error) error {
 	if !errors.Is(cause, changelog.ErrMissing) {
 		logger.Error("the log cannot continue: starting a new one, and replicas that no other relay covers seed again", "reason", cause)
 		n.counters.logRestarts.Add(1)
-		n.setRestart(logRestart{reason: cause.Error()})
+		lost, _ := errors.AsType[lostLogError](cause)
+		n.setRestart(logRestart{reason: cause.Error(), lost: lost})
 		notify.Sleep(ctx, relay.RetryInterval)
 	}
 	n.setPhase(admin.RelayInitializing, nil)
@@ -100,7 +101,7 @@ func (n *node) repairLog(ctx context.Context, cause error) error {
 		return fmt.Errorf("initialize the source: %w", err)
 	}
 	if n.restart.reason != "" {
-		n.setRestart(logRestart{position, n.restart.reason})
+		n.setRestart(logRestart{position, n.restart.reason, n.restart.lost})
 	}
 	logger.Info("starting a new log", "position", position, "timeline", history.Timeline)
 	return changelog.Create(n.logDirectory, history, position)
@@ -198,6 +199,10 @@ func (n *node) runSource(ctx context.Context, f *feed) error {
 		}
 		if current.History != lineage.History {
 			return errLineageChanged
+		}
+		if history == lineage.History {
+			_, end := f.log.GetAppended()
+			return lostLogError{err, history, end}
 		}
 	}
 	if err == nil {

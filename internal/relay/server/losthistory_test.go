@@ -41,3 +41,19 @@ func TestRelayOfAFormerPrimaryCausesNoSeed(t *testing.T) {
 		return err != nil && strings.Contains(err.Error(), "former primary")
 	})
 }
+
+// A gap would make the subscriber wait 30 s for its other relays.
+func TestLogOfARestoredPrimaryIsRefusedAsLostHistory(t *testing.T) {
+	t.Parallel()
+	primary := newFakePrimary(1)
+	relayNode := startRelay(t, primary, Config{})
+	lost := primary.writeCommits(3, 10)
+	relayNode.waitUntilDurable(lost)
+	relayNode.stop()
+	primary.update(func() { relayNode.origin.lostPosition = lost })
+	restored := primary.writeCommits(3, 10)
+	primary.writeCommits(3, 10)
+	relayNode.start()
+	subscribeTo(t, lost, relayNode).requireFinalError(change.ErrHistory)
+	subscribeTo(t, restored, relayNode).requireFinalError(change.ErrGap)
+}
