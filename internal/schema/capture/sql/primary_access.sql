@@ -44,6 +44,7 @@ END $$;
 -- The fields of describe_access that must stay out of the WAL. A relay reads them when it decodes the others (secrets.go).
 CREATE OR REPLACE FUNCTION slipstream.describe_secrets() RETURNS SETOF jsonb LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ AS $$
 BEGIN
+    PERFORM slipstream.reject_public_call('slipstream.describe_secrets()');
     IF has_table_privilege('pg_authid', 'SELECT') THEN
         -- Before version 18 a verifier can have any size, but a login cannot read one that exceeds a page.
         RETURN QUERY SELECT slipstream.make_entry('patch', 'role', oid, 0, 0::oid,

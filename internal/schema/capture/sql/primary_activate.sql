@@ -39,6 +39,12 @@ BEGIN
         EXECUTE statement;
     END LOOP;
     PERFORM slipstream.enable_triggers();
+    -- pg_dump locks and reads every table.
+    IF NOT has_schema_privilege('pg_database_owner', 'slipstream', 'USAGE')
+            OR false IN (SELECT has_table_privilege('pg_database_owner', table_oid, 'SELECT') FROM unnest(tables) table_oid) THEN
+        GRANT USAGE ON SCHEMA slipstream TO pg_database_owner;
+        GRANT SELECT ON /* installed tables */ TO pg_database_owner;
+    END IF;
 
     INSERT INTO slipstream.capture_state (ownership_hash, oldest_xid)
     SELECT slipstream.hash_ownership(), pg_snapshot_xmin(snapshot) WHERE NOT EXISTS (SELECT FROM slipstream.capture_state);

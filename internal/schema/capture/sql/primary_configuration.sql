@@ -6,8 +6,48 @@ CREATE TABLE IF NOT EXISTS slipstream.server_configuration (
     started_at timestamptz NOT NULL,
     loaded_at timestamptz NOT NULL,
     settings jsonb NOT NULL, -- values by lower-case name; null if a value cannot be determined
-    host_rules jsonb NOT NULL
+    host_rules jsonb NOT NULL -- the result of store_host_rules
 );
+
+-- The database's owner can read Slipstream's tables, because pg_dump fails otherwise. So the rules of pg_hba.conf are in a schema that
+-- pg_dump omits, which needs a superuser. Row security overrides default privileges. A restart, which can empty the table, also reads the file.
+DO $$
+BEGIN
+    IF current_setting('is_superuser')::boolean AND to_regnamespace('information_schema') IS NOT NULL
+            AND to_regclass('information_schema.slipstream_host_rules') IS NULL THEN
+        CREATE UNLOGGED TABLE information_schema.slipstream_host_rules (host_rules jsonb NOT NULL);
+        ALTER TABLE information_schema.slipstream_host_rules ENABLE ROW LEVEL SECURITY;
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.has_host_rules_table() RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT EXISTS (SELECT FROM pg_class JOIN pg_roles r ON r.oid = relowner
+        WHERE relname = 'slipstream_host_rules' AND relnamespace = to_regnamespace('information_schema') AND rolsuper AND pg_has_role(relowner, 'USAGE'))
+$$;
+
+-- Returns a value that the database's owner may read. The salt keeps that role from testing guesses against the hash.
+CREATE OR REPLACE FUNCTION slipstream.store_host_rules(rules jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT slipstream.has_host_rules_table() THEN
+        RETURN rules;
+    END IF;
+    rules := rules || jsonb_build_object('salt', gen_random_uuid());
+    DELETE FROM information_schema.slipstream_host_rules;
+    INSERT INTO information_schema.slipstream_host_rules VALUES (rules);
+    RETURN jsonb_build_object('hash', slipstream.hash_text(rules::text));
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.load_host_rules(stored jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    rules jsonb;
+BEGIN
+    IF stored IS NULL OR NOT stored ? 'hash' THEN
+        RETURN stored;
+    ELSIF slipstream.has_host_rules_table() THEN
+        SELECT host_rules - 'salt' INTO rules FROM information_schema.slipstream_host_rules WHERE slipstream.hash_text(host_rules::text) = stored ->> 'hash';
+    END IF;
+    RETURN coalesce(rules, '{"failure": "table information_schema.slipstream_host_rules has lost its rules"}');
+END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.is_edited_since_load(path text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
@@ -170,9 +210,12 @@ END $$;
 -- An idle session reloads only at its next statement, and so can load later edits. A new one inherits the server's values and load time.
 CREATE OR REPLACE FUNCTION slipstream.refresh_server_configuration(retries_unknown boolean) RETURNS void LANGUAGE plpgsql /* fixed settings */ AS $$
 DECLARE
-    stored slipstream.server_configuration := (SELECT c FROM slipstream.server_configuration c);
-    present slipstream.server_configuration := stored;
+    stored slipstream.server_configuration;
+    present slipstream.server_configuration;
+    has_exposed_rules boolean := retries_unknown AND slipstream.has_host_rules_table() AND (SELECT NOT host_rules ? 'hash' FROM slipstream.server_configuration);
 BEGIN
+    SELECT id, started_at, loaded_at, settings, slipstream.load_host_rules(host_rules) INTO stored FROM slipstream.server_configuration;
+    present := stored;
     IF stored.started_at IS DISTINCT FROM pg_postmaster_start_time() OR stored.loaded_at < pg_conf_load_time() THEN
         IF current_setting('slipstream.can_reconnect', true) = 'on' AND pg_conf_load_time() > (SELECT backend_start FROM pg_stat_get_activity(pg_backend_pid())) THEN
             RAISE SQLSTATE 'SS002' USING MESSAGE = 'slipstream replaces this session after a reload of the configuration';
@@ -187,10 +230,13 @@ BEGIN
             present.host_rules := slipstream.read_host_rules(NULL);
         END IF;
     END IF;
-    IF present IS DISTINCT FROM stored THEN
+    IF present IS DISTINCT FROM stored OR has_exposed_rules THEN
         INSERT INTO slipstream.server_configuration AS c SELECT present.* ON CONFLICT (id) DO UPDATE
         SET (started_at, loaded_at, settings, host_rules) = (present.started_at, present.loaded_at, present.settings, present.host_rules)
         WHERE c.started_at <> present.started_at OR c.loaded_at <= present.loaded_at;
+        IF FOUND THEN -- The row's lock serializes relays.
+            UPDATE slipstream.server_configuration SET host_rules = slipstream.store_host_rules(host_rules);
+        END IF;
     END IF;
 END $$;
 
@@ -200,9 +246,18 @@ BEGIN
     RETURN (SELECT oid FROM pg_largeobject_metadata ORDER BY oid LIMIT 1) IS NOT NULL;
 END $$;
 
+-- A restore grants the database's owner USAGE on the schema before it revokes EXECUTE from PUBLIC.
+CREATE OR REPLACE FUNCTION slipstream.reject_public_call(called regprocedure) RETURNS void LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF has_function_privilege('public', called, 'EXECUTE') AND NOT pg_has_role(session_user, current_user, 'MEMBER') THEN
+        RAISE insufficient_privilege USING MESSAGE = format('permission denied for function %s while PUBLIC can execute it', called);
+    END IF;
+END $$;
+
 -- Fields of the database's description.
 CREATE OR REPLACE FUNCTION slipstream.describe_configuration() RETURNS jsonb LANGUAGE plpgsql STABLE SECURITY DEFINER /* fixed settings */ AS $$
 BEGIN
+    PERFORM slipstream.reject_public_call('slipstream.describe_configuration()');
     RETURN (SELECT jsonb_build_object('connectionLimit', datconnlimit, 'refusesConnections', NOT datallowconn,
         'settings', (SELECT settings FROM slipstream.list_role_settings('{0}')),
         'monitorRoles', ARRAY(SELECT DISTINCT roleid::bigint FROM pg_auth_members m WHERE member = 'pg_monitor'::regrole AND roleid < 16384
@@ -212,7 +267,7 @@ BEGIN
         'loginTriggers', ARRAY(SELECT jsonb_build_object('name', evtname, 'function', evtfoid::bigint) FROM pg_event_trigger
             WHERE evtevent = 'login' AND evtenabled IN ('O', 'A') ORDER BY evtname))
         FROM pg_database d WHERE datname = current_database())
-    || coalesce((SELECT jsonb_build_object('hostRules', host_rules,
+    || coalesce((SELECT jsonb_build_object('hostRules', slipstream.load_host_rules(host_rules),
         'serverSettings', ARRAY(SELECT jsonb_build_object('name', key, 'value', value) FROM jsonb_each(settings))) FROM slipstream.server_configuration), '{}');
 END $$;
 

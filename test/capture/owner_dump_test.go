@@ -1,0 +1,63 @@
+package capture
+
+import (
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/primary"
+	"slipstream/internal/testsupport"
+)
+
+func TestOwnerDumpsDatabaseAfterSetup(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartPrimary(t, nil)
+	conn, ownerDSN := server.Open(t), server.TCPDSN()+"&user=shop&password=secret"
+	pgtest.Exec(t, conn, `CREATE ROLE shop LOGIN PASSWORD 'secret'; CREATE TABLE item (id int PRIMARY KEY); ALTER TABLE item OWNER TO shop;
+		ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO shop; ALTER DEFAULT PRIVILEGES GRANT ALL ON FUNCTIONS TO shop; ALTER DATABASE `+pgtest.Database+" OWNER TO shop")
+	secretPattern := regexp.MustCompile(`"lineNumber": \d|SCRAM-SHA-256\$`)
+	for _, sql := range []string{
+		"SELECT",
+		"UPDATE slipstream.server_configuration SET host_rules = slipstream.read_host_rules(NULL); DROP TABLE information_schema.slipstream_host_rules", // An earlier release.
+		"TRUNCATE information_schema.slipstream_host_rules",
+		`ALTER EVENT TRIGGER "0_slipstream_sql_drop" DISABLE`,
+		"DROP TABLE slipstream.watermark",
+	} {
+		pgtest.Exec(t, conn, sql)
+		testsupport.RequireNoError(t, primary.Setup(t.Context(), server.TCPDSN()))
+		output, err := exec.CommandContext(t.Context(), server.Installation().GetProgramPath("pg_dump"), ownerDSN).CombinedOutput()
+		if err != nil {
+			t.Fatalf("after %s, pg_dump failed: %v: %.1000s", sql, err, output)
+		}
+		if secret := secretPattern.Find(output); secret != nil {
+			t.Errorf("after %s, the dump contains %s", sql, secret)
+		}
+		if !pgtest.QueryValue[bool](t, conn, "SELECT slipstream.describe_configuration() -> 'hostRules' = slipstream.read_host_rules(NULL)") {
+			t.Errorf("after %s, the description lacks the rules of pg_hba.conf", sql)
+		}
+	}
+
+	owner, err := pgx.Connect(t.Context(), ownerDSN)
+	testsupport.RequireNoError(t, err)
+	defer primary.Close(owner)
+	if pgtest.QueryValue[bool](t, owner, `SELECT EXISTS (TABLE information_schema.slipstream_host_rules)
+		OR EXISTS (SELECT FROM pg_proc WHERE pronamespace = 'slipstream'::regnamespace AND has_function_privilege(oid, 'EXECUTE'))`) {
+		t.Error("the owner can read the rules of pg_hba.conf or execute a function of Slipstream")
+	}
+	pgtest.Exec(t, conn, "GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA slipstream TO PUBLIC") // As during a restore.
+	for _, sql := range []string{"SELECT slipstream.describe_secrets()", "SELECT slipstream.describe_configuration()", "DELETE FROM slipstream.heartbeat"} {
+		if _, err := owner.Exec(t.Context(), sql); err == nil || !strings.Contains(err.Error(), "permission denied") {
+			t.Errorf("%s: err = %v, expected permission denied", sql, err)
+		}
+	}
+
+	_, err = primary.Teardown(t.Context(), server.TCPDSN())
+	testsupport.RequireNoError(t, err)
+	if pgtest.QueryValue[bool](t, conn, "SELECT EXISTS (SELECT FROM pg_class WHERE relname ~ 'slipstream')") {
+		t.Error("teardown has left a table")
+	}
+}
