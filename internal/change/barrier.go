@@ -18,13 +18,13 @@ type Barrier func(context.Context, BarrierScope) error
 type Addition struct {
 	// Names are the unqualified names through which a statement can use it. An empty name stands for all.
 	Names []string
-	// IsRevocation is set if Roles lose a privilege instead. That counts only if snapshots are suspended before the next one: a missing membership may replace it.
+	// IsRevocation is set if Roles lose a privilege instead. That counts only if snapshots are suspended for role changes before the next one: a missing membership may replace it.
 	IsRevocation bool
 	// Schema, unless it is empty, has those names, and is in a search path only if the session has put it there.
 	Schema string
 	// Roles, unless it is nil, holds the store's OIDs of the only roles that are affected, in ascending order.
 	Roles []uint32
-	// MemberRoles, in ascending order, are affected too after SET ROLE.
+	// MemberRoles, in ascending order, are affected too if their session may have one of Roles.
 	MemberRoles []uint32
 	// DefinerNames are those of the functions that run as one of Roles. Their callers are affected too.
 	DefinerNames []string
@@ -32,4 +32,6 @@ type Addition struct {
 	ObjectOIDs []uint32
 	// IsRowType is set if Names are those of tables, and affect only the statements that use them as types.
 	IsRowType bool
+	// IsImplicit is set if Names only lead to a changed object. Computed SQL, an earlier cursor and a failed lookup can use it without a trace.
+	IsImplicit bool
 }

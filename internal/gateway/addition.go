@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"strconv"
 
 	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
@@ -15,6 +16,50 @@ type sessionResolution struct {
 	// schemaWords holds the words of the assigned values, unless hasUnknownSchemas is set. A role's name is the schema $user.
 	schemaWords                   map[statement.Word]bool
 	hasUnknownSchemas, hasSetRole bool
+	// roleOID is the result of the latest queueRoleLookup, or 0 if the role may have changed since. roleVersion counts those changes.
+	roleOID     uint32
+	roleVersion uint64
+}
+
+func (r *sessionResolution) invalidateRole() { r.roleOID, r.roleVersion = 0, r.roleVersion+1 }
+
+// roleUsage holds the roles with which a block's queries have started.
+type roleUsage struct {
+	roleOIDs map[uint32]bool
+	// hasLoginRole is set if a query has preceded the session's first assignment of the role, and hasUnknownRole if a query may have assigned it.
+	hasLoginRole, hasUnknownRole bool
+}
+
+// queueRoleLookup precedes a query in the current block, and records the role with which it starts.
+func (s *session) queueRoleLookup() {
+	r := &s.login.resolution
+	addRole := func(oid uint32) {
+		current := s.block.Load()
+		addToSet(&current.roleOIDs, oid)
+		current.areNamesChecked = false
+	}
+	if version := r.roleVersion; r.roleOID != 0 {
+		addRole(r.roleOID)
+	} else if !r.hasSetRole {
+		s.block.Load().hasLoginRole = true
+	} else if !s.block.Load().hasUnknownRole {
+		s.backend.queueRowQuery("SELECT slipstream.get_role_oid(current_user)", func(values []string) {
+			oid, _ := strconv.ParseUint(values[0], 10, 32)
+			if addRole(uint32(oid)); version == r.roleVersion {
+				r.roleOID = uint32(oid)
+			}
+		})
+	}
+}
+
+// usesAnyRole reports whether a query has started with one of the roles, which are in ascending order.
+func (u *roleUsage) usesAnyRole(roleOIDs []uint32) bool {
+	for oid := range u.roleOIDs {
+		if _, isListed := slices.BinarySearch(roleOIDs, oid); isListed {
+			return true
+		}
+	}
+	return false
 }
 
 // laterChanges is what a block knows of the additions since its snapshot.
@@ -23,6 +68,8 @@ type laterChanges struct {
 	additions []change.Addition
 	// hasBarrier is set if there are other changes too.
 	hasBarrier bool
+	// hasImplicitChange is set if an addition has IsImplicit.
+	hasImplicitChange bool
 	// tracedOIDs holds the relations and functions that its computed SQL has used, and addedOIDs the ObjectOIDs of the additions that apply to it.
 	tracedOIDs, addedOIDs map[uint32]bool
 }
@@ -68,16 +115,16 @@ func (b *block) applyAddition(added change.Addition) {
 func (s *session) noteResolutionChanges(next *statement.Statement, assignments []statement.Assignment) {
 	r := &s.login.resolution
 	if next.Kind == statement.Query && s.block.Load().latestTraits&changesSettings != 0 && (len(assignments) == 0 || s.hidesAssignments(next)) {
-		r.hasUnknownSchemas, r.hasSetRole = true, true
-		s.noteRoleAssignment(s.block.Load().catalogRevision)
+		r.hasUnknownSchemas = true
+		s.noteRoleChange(next)
 	}
 	for _, assignment := range assignments {
 		name := statement.LowerASCII(assignment.Name.Value)
 		setsRole := !assignment.Name.IsKnown || slices.Contains([]string{"role", "session", "authorization", "session_authorization"}, name)
-		if setsRole && next.Kind == statement.Query {
-			s.noteRoleAssignment(s.block.Load().catalogRevision)
+		if setsRole {
+			s.noteRoleChange(next)
 		}
-		if r.hasSetRole = r.hasSetRole || setsRole; !setsRole && name != "search_path" && name != "schema" || r.hasUnknownSchemas {
+		if !setsRole && name != "search_path" && name != "schema" || r.hasUnknownSchemas {
 			continue
 		}
 		if r.schemaWords == nil {
@@ -88,6 +135,16 @@ func (s *session) noteResolutionChanges(next *statement.Statement, assignments [
 		for _, word := range words[:min(len(words), maxSchemaWordCount)] {
 			r.schemaWords[word] = true
 		}
+	}
+}
+
+// noteRoleChange records a statement that may assign or reset the role.
+func (s *session) noteRoleChange(next *statement.Statement) {
+	s.login.resolution.hasSetRole = true
+	s.login.resolution.invalidateRole()
+	if current := s.block.Load(); next.Kind == statement.Query {
+		current.hasUnknownRole = true
+		s.noteRoleAssignment(current.catalogRevision)
 	}
 }
 
@@ -108,12 +165,12 @@ func (s *session) addReachableAdditions(current *block, graph definitionGraph, w
 	for _, value := range s.login.parameters {
 		loginWords = statement.AppendWords(loginWords, value)
 	}
-	hasSetRole := r.hasSetRole || slices.Contains(s.login.listStatedSettings(), "role")
 	canUseSchema := map[string]bool{"": true}
 	current.additions = slices.DeleteFunc(current.additions, func(added change.Addition) bool {
 		_, hasRole := slices.BinarySearch(added.Roles, s.login.roleOID)
 		_, isMember := slices.BinarySearch(added.MemberRoles, s.login.roleOID)
-		if isAffected := added.Roles == nil || hasRole || hasSetRole && (isMember || s.login.policy.IsSuperuser); !isAffected {
+		hasRole = hasRole && (current.hasLoginRole || added.MemberRoles == nil) // A change of the login role also decides what SET ROLE accepts.
+		if isAffected := added.Roles == nil || hasRole || current.usesAnyRole(added.Roles) || current.hasUnknownRole && (isMember || s.login.policy.IsSuperuser); !isAffected {
 			var definerWords map[statement.Word]bool
 			for _, name := range added.DefinerNames {
 				addToSet(&definerWords, getNameWord(name))

@@ -52,6 +52,7 @@ type block struct {
 // blockUsage is what the requests in a block imply.
 type blockUsage struct {
 	nameUsage
+	roleUsage
 	// traits is the union of the traits of its queries, and latestTraits holds those of the latest one.
 	traits, latestTraits traits
 	// preparedTraits holds those for which prepareForTraits has run in the current statement.
@@ -147,6 +148,7 @@ func (s *session) prepareQuery(next *statement.Statement) bool {
 	}
 	current.traits |= current.latestTraits
 	s.noteQueryWords(next)
+	s.queueRoleLookup()
 	if demands := s.noteQueryDemands(next, current.latestTraits); demands != nil {
 		s.acceptDemands()
 		s.beginCallCounting(demands)

@@ -30,6 +30,9 @@ func getNameMark(name string) statement.Word {
 	case word == implicitWord && name != "" && name[0] >= 0x80:
 		return statement.NonASCIIMark
 	}
+	if mark, hasSymbol := statement.GetSymbolMark(name); hasSymbol && word == implicitWord {
+		return mark
+	}
 	return word
 }
 

@@ -38,6 +38,10 @@ BEGIN
         FROM pg_cursor() WHERE is_holdable AND (name = cursor_name) IS NOT FALSE);
 END $$;
 
+-- It reads the newest catalog, as current_user does.
+CREATE OR REPLACE FUNCTION slipstream.get_role_oid(role_name name) RETURNS oid
+LANGUAGE plpgsql STABLE SECURITY DEFINER AS 'BEGIN RETURN pg_catalog.quote_ident(role_name)::pg_catalog.regrole; END';
+
 -- The state that the gateway verifies. It does not depend on the client's privileges on built-in objects.
 CREATE OR REPLACE FUNCTION slipstream.describe_transaction(VARIADIC setting_names text[], OUT transaction_id text, OUT read_only text,
     OUT isolation text, OUT setting_1 text, OUT setting_2 text, OUT setting_3 text, OUT setting_4 text, OUT held_cursors text)

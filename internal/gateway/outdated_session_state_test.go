@@ -46,7 +46,7 @@ func TestRevocationWaitsForTheRestOfItsCommit(t *testing.T) {
 	}
 	for sql, expected := range map[string]string{privilegeSQL: "t I", "PREPARE listing AS TABLE item": "I"} {
 		revokePrivilege()
-		r.publisher.Suspend()
+		r.publisher.Suspend(true)
 		r.exec("REVOKE USAGE ON SCHEMA public FROM PUBLIC")
 		r.publisher.Resume()
 		r.expectAfterCommit(client, "GRANT USAGE ON SCHEMA public TO PUBLIC", expected, &pgproto3.Query{String: sql})

@@ -15,7 +15,7 @@ func TestPrivilegeErrorWaitsForTheRestOfItsCommit(t *testing.T) {
 	r.define("CREATE TABLE item AS SELECT 7")
 	client, older := r.connect(longWaitKeywords), r.connect(longWaitKeywords)
 	older.expect("BEGIN; SELECT", "T")
-	r.publisher.Suspend()
+	r.publisher.Suspend(true)
 	r.exec("REVOKE SELECT ON item FROM reader")
 	older.expect("TABLE item", "!40001 E")
 	r.publisher.Resume()

@@ -3,10 +3,12 @@ package gateway
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/snapshot"
 )
@@ -72,6 +74,10 @@ type nameUsage struct {
 	latestWords []statement.Word
 	// earlierWords holds those words of the earlier queries that name a definition. A cursor can still use it.
 	earlierWords map[statement.Word]bool
+	// cursorWords holds all words of the queries that may have opened a cursor themselves.
+	cursorWords map[statement.Word]bool
+	// hasFailedLookup is set by an error of class 42.
+	hasFailedLookup bool
 	// readsDefinitions is set if a query since the backend was last idle has that trait.
 	readsDefinitions bool
 	// usesUnknownDefinition is set if computed SQL used a view or function that is newer than the published definitions.
@@ -90,6 +96,11 @@ func (s *session) noteQueryWords(query *statement.Statement) {
 	for _, word := range current.latestWords {
 		if s.definitionIndex.graph.byWord[word] != nil {
 			current.addEarlierWord(word)
+		}
+	}
+	if query.Command == statement.CommandDeclare || query.Command == statement.CommandDo {
+		for _, word := range query.Words {
+			addToSet(&current.cursorWords, word)
 		}
 	}
 	current.readsDefinitions = current.latestTraits&readsDefinitions != 0 || current.readsDefinitions && len(s.backend.requests) > 0
@@ -128,8 +139,9 @@ func (s *session) noteTracedDefinition(oid uint32) {
 
 // noteComputedNameError takes a failed lookup in computed SQL, which leaves no trace, for the use of an unknown definition.
 func (s *session) noteComputedNameError(code string) {
-	if current := s.block.Load(); current != nil && current.latestTraits&computesSQL != 0 && strings.HasPrefix(code, "42") {
-		current.usesUnknownDefinition, current.areNamesChecked = true, false
+	if current := s.block.Load(); current != nil && strings.HasPrefix(code, "42") {
+		current.hasFailedLookup, current.areNamesChecked = true, false
+		current.usesUnknownDefinition = current.usesUnknownDefinition || current.latestTraits&computesSQL != 0
 	}
 }
 
@@ -146,6 +158,7 @@ func (s *session) checkChangedNames() {
 	additions, hasBarrier := current.lease.TakeAdditions()
 	if hasBarrier && !current.hasBarrier || len(additions) > 0 {
 		current.additions, current.hasBarrier, current.areNamesChecked = append(current.additions, additions...), current.hasBarrier || hasBarrier, false
+		current.hasImplicitChange = current.hasImplicitChange || slices.ContainsFunc(additions, func(added change.Addition) bool { return added.IsImplicit })
 	}
 	index := s.server.definitions.getIndex(0)
 	if current.areNamesChecked || index == nil {
@@ -154,6 +167,11 @@ func (s *session) checkChangedNames() {
 	words := slices.Clone(current.latestWords)
 	for word := range current.earlierWords {
 		words = append(words, word)
+	}
+	if current.hasImplicitChange {
+		if words = slices.AppendSeq(words, maps.Keys(current.cursorWords)); current.traits&computesSQL != 0 || current.hasFailedLookup {
+			current.addChangedName("")
+		}
 	}
 	s.addReachableAdditions(current, index.graph, words)
 	current.areNamesChecked = true

@@ -60,6 +60,7 @@ func (s *session) authenticate(ctx context.Context) bool {
 	parameters["user"] = name
 	s.login.name, s.login.parameters, s.login.store = name, parameters, store
 	if slices.Contains(s.login.listStatedSettings(), "role") {
+		s.login.resolution.hasSetRole = true
 		s.roleAnalysis = analysis{catalogRevision: s.server.config.Publisher.CatalogRevision(), startedAt: snapshot.Now()}
 	}
 	if s.fatalError == nil && s.checkPassword(database) && database != store.Database {

@@ -257,6 +257,9 @@ func (s *session) executeSavepoint(next *statement.Statement) {
 	if next.Kind == statement.RollbackToSavepoint && t.changedSettings {
 		s.settings.isCurrent = false
 	}
+	if next.Kind == statement.RollbackToSavepoint {
+		s.login.resolution.invalidateRole()
+	}
 	s.extendPrologue(executed)
 }
 
@@ -269,6 +272,7 @@ func (s *session) discardAll() {
 	s.backend.queueBoundaryCommand("DISCARD ALL")
 	s.backend.forgetBoundaries()
 	s.settings.isCurrent = false
+	s.login.resolution.invalidateRole()
 	if s.drain() {
 		s.forgetNamedStatements()
 	}
@@ -313,6 +317,9 @@ func (s *session) endTransaction(commit bool) {
 	}
 	if t.changedSettings {
 		s.settings.isCurrent = false
+	}
+	if t.needsCommit {
+		s.login.resolution.invalidateRole()
 	}
 	*t = transaction{}
 	s.portals.removeAll()

@@ -30,9 +30,10 @@ func (r *reconciler) recordAdditions(ctx context.Context) error {
 	if r.options.Snapshots == nil {
 		return nil
 	}
-	f := additionFinder{reconciler: r}
+	f := additionFinder{r, r.formerUsers}
 	for _, step := range []func(context.Context) error{
 		f.addNames, f.addRenamedSchemas, f.addRowTypes, f.addUnnamedDefinitions, f.addExtensionMembers, f.addGrants, f.addRevocations, f.addBuiltinGrants, f.addRoleChanges,
+		f.addImplicitChanges,
 	} {
 		if err := step(ctx); err != nil {
 			return fmt.Errorf("find the new definitions and privileges: %w", err)
@@ -49,6 +50,21 @@ func (f *additionFinder) addSelected(ctx context.Context, roles []uint32, query 
 	selected, err := queryRows(ctx, f.conn, pgx.RowToStructByNameLax[change.Addition], fmt.Sprintf(selectAdditionsSQL, query), append([]any{roles}, arguments...)...)
 	f.additions = append(f.additions, selected...)
 	return err
+}
+
+// addUsers adds the names through which a statement can now use an object of implicitChanges.
+func (f *additionFinder) addUsers(ctx context.Context, storeOID uint32) error {
+	return f.addSelected(ctx, nil, "SELECT * FROM slipstream.list_using_names($2::text::regclass, $3)", f.implicitChanges[storeOID], storeOID)
+}
+
+func (f *additionFinder) addImplicitChanges(ctx context.Context) error {
+	for storeOID := range f.implicitChanges {
+		f.additions = append(f.additions, change.Addition{IsImplicit: true})
+		if err := f.addUsers(ctx, storeOID); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addNames adds the names that have a new meaning. A table's guard does not cover the relation to which its former name now resolves.
@@ -337,8 +353,8 @@ func (f *additionFinder) addGrants(ctx context.Context) (err error) {
 	return nil
 }
 
-// definerFunctionsSQL selects the functions that run as one of the roles $2. Their bodies can use any object.
-const definerFunctionsSQL = "SELECT pronamespace, proname FROM pg_proc WHERE oid >= 16384 AND prosecdef AND proowner = ANY ($2)"
+// definerFunctionsSQL selects the functions that can run as one of the roles $2. Their bodies can use any object.
+const definerFunctionsSQL = "SELECT pronamespace, proname FROM pg_proc WHERE oid >= 16384 AND (prosecdef AND proowner = ANY ($2) OR proconfig::text ~* '[{,\"]role=')"
 
 func (f *additionFinder) addGrantGroup(ctx context.Context, group *grantGroup) error {
 	const readAllDataOID = 6181

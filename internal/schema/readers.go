@@ -21,6 +21,9 @@ type readerExclusion struct {
 	// guardedTables holds OIDs of the store.
 	guardedTables map[uint32]bool
 	changedNames  []string
+	// implicitChanges holds the catalog of each object of excludeImplicitUsers, by its OID in the store. formerUsers are its users before the change.
+	implicitChanges map[uint32]string
+	formerUsers     []change.Addition
 	// newChildren holds, by OID, the new tables that older snapshots may scan through a parent, where they find no rows.
 	newChildren map[uint32]*object
 }
@@ -44,9 +47,27 @@ func (r *reconciler) excludeReaders(ctx context.Context, o *object) error {
 			return err // The domain's own drop excludes its readers.
 		}
 		return r.excludeTypeUsers(ctx, []uint32{domain.storeOID})
+	case systemCatalogs[o.Class].table != "":
+		return r.excludeImplicitUsers(ctx, o)
 	default:
 		return r.excludeAllReaders(ctx)
 	}
+}
+
+// excludeImplicitUsers precedes a change of an object that a statement can use without its name.
+func (r *reconciler) excludeImplicitUsers(ctx context.Context, o *object) error {
+	if r.barrier == nil || r.implicitChanges[o.storeOID] != "" {
+		return nil
+	} else if r.options.Snapshots == nil {
+		return r.excludeAllReaders(ctx)
+	} else if r.implicitChanges == nil {
+		r.implicitChanges = map[uint32]string{}
+	}
+	r.implicitChanges[o.storeOID] = systemCatalogs[o.Class].table
+	f := additionFinder{r, r.formerUsers}
+	err := f.addUsers(ctx, o.storeOID)
+	r.formerUsers = f.additions
+	return errors.Join(err, r.barrier(ctx, change.BarrierScope{}))
 }
 
 // excludeTypeUsers excludes the readers that can reach one of the store's types, or an object that depends on it.
@@ -128,7 +149,7 @@ func (r *reconciler) finishExclusion(ctx context.Context) error {
 	return r.barrier(ctx, change.BarrierScope{Names: r.changedNames})
 }
 
-// excludeRowTypeUsers excludes all readers, unless only views have the row types of the guarded tables.
+// excludeRowTypeUsers excludes the readers of the relations and types that contain the row types of the guarded tables.
 func (r *reconciler) excludeRowTypeUsers(ctx context.Context) error {
 	var typeOIDs []uint32
 	var hasOnlyViews bool
@@ -141,7 +162,12 @@ func (r *reconciler) excludeRowTypeUsers(ctx context.Context) error {
 	} else if hasOnlyViews {
 		return r.excludeTypeUsers(ctx, typeOIDs)
 	}
-	return r.excludeAllReaders(ctx)
+	for _, oid := range typeOIDs {
+		if err := r.excludeImplicitUsers(ctx, &object{objectKey: objectKey{Class: classType}, storeOID: oid}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // removeChangeGuards drops the change guards that every snapshot passes.

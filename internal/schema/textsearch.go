@@ -15,11 +15,8 @@ func (r *reconciler) reconcileTextSearch(ctx context.Context, o *object) error {
 	if err != nil || isEqual {
 		return err
 	}
-	changed := o
-	if o.Member { // Readers know it even if its first description arrives now.
-		changed = &object{}
-	}
-	if err := r.excludeReaders(ctx, changed); err != nil {
+	// Readers know a member even if its first description arrives now.
+	if err := choose(o.Member, r.excludeImplicitUsers, r.excludeReaders)(ctx, o); err != nil {
 		return err
 	}
 	if err := r.invalidateTextSearchUsers(ctx, o); err != nil {

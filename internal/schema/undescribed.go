@@ -131,7 +131,7 @@ func IsCompleteCapture(payload []byte) bool {
 // SnapshotControl keeps readers from seeing the store while it lacks the changes of an undescribed commit, and from using additions on older snapshots.
 type SnapshotControl interface {
 	RecordAdditions([]change.Addition)
-	Suspend()
+	Suspend(lacksRoleChanges bool)
 	Resume()
 }
 
@@ -146,7 +146,7 @@ func (r *reconciler) recordUndescribedCommit(ctx context.Context, e *entry) erro
 		return err
 	}
 	if e.Class == classUndescribed {
-		r.options.Snapshots.Suspend()
+		r.options.Snapshots.Suspend(commit.Scope == capture.ScopeAccess)
 	}
 	isCaptured, err := queryValue[bool](ctx, r.conn, `UPDATE slipstream.audit_state SET uncaptured_xids = (
 		SELECT CASE WHEN $1 THEN uncaptured_xids || commit WHEN $4 OR uncaptured_xids @> commit THEN uncaptured_xids - $2::text ELSE uncaptured_xids END
@@ -165,7 +165,8 @@ func RestoreSuspension(ctx context.Context, store *pgx.Conn, snapshots SnapshotC
 		return err
 	}
 	if len(state.UncapturedXIDs) > 0 {
-		snapshots.Suspend()
+		_, lacksRoleChanges := state.UncapturedXIDs[capture.ScopeAccess]
+		snapshots.Suspend(lacksRoleChanges)
 	} else {
 		snapshots.Resume()
 	}

@@ -70,9 +70,9 @@ type state struct {
 	confirmed  confirmation
 	hasBarrier bool // a global one
 	reason     string
-	// hasIncompleteRevocation is set by announceRevocations.
-	hasIncompleteRevocation bool
-	replaced                chan struct{}
+	// lacksRoleChanges is set by Suspend, and hasIncompleteRevocation by announceRevocations.
+	lacksRoleChanges, hasIncompleteRevocation bool
+	replaced                                  chan struct{}
 }
 
 // waitForReplacement returns nil after the next change of state or after timeout, or the cause of the end of ctx.

@@ -18,21 +18,22 @@ type suspension struct {
 
 // Suspend makes Publish do nothing, because the store lacks a part of a commit that a relay has yet to
 // capture. That lasts until Resume. It also ends at a heartbeat that is requested later, because a relay captures everything before it writes one.
-func (p *Publisher) Suspend() {
+// lacksRoleChanges is set if that part can have changed a role.
+func (p *Publisher) Suspend(lacksRoleChanges bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.suspension = suspension{startedAt: Now()}
 	// The newest snapshot stays readable: RecordAdditions keeps it from the privileges that arrive meanwhile.
 	next := *p.state.Load()
-	next.reason = suspensionReason
+	next.reason, next.lacksRoleChanges = suspensionReason, next.lacksRoleChanges || lacksRoleChanges
 	p.replaceState(next)
 	p.announceRevocations()
 	p.demandHeartbeat()
 }
 
-// announceRevocations treats the revocations as additions if there has been a suspension since the newest snapshot. It requires mutex.
+// announceRevocations treats the revocations as additions if there has been a suspension for role changes since the newest snapshot. It requires mutex.
 func (p *Publisher) announceRevocations() {
-	if next := *p.state.Load(); next.reason == suspensionReason && len(p.revocations) > 0 {
+	if next := *p.state.Load(); next.lacksRoleChanges && len(p.revocations) > 0 {
 		p.appendBarrierRecord(&barrierRecord{additions: p.revocations})
 		p.revocations, next.hasIncompleteRevocation = nil, true
 		p.replaceState(next)

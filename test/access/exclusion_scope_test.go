@@ -1,7 +1,6 @@
 package access
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -36,31 +35,10 @@ func TestRenamesAndOwnerChangesEndOnlyAffectedReaders(t *testing.T) {
 		{"ALTER TYPE temper RENAME TO humor", "", "SELECT 'glad'::temper", conflict},
 		{"ALTER TYPE humor RENAME TO mood", "", "SELECT 'glad'::mood", conflict},
 		{"ALTER TYPE mood SET SCHEMA live", "", "SELECT pg_typeof(state) FROM person", conflict},
+		{"ALTER SCHEMA live RENAME TO retired", "", "TABLE item", "1"},
 	} {
 		if actual := queryAfterChange(step.change, step.login, step.query); !matchResult(actual, step.expected) {
 			t.Errorf("after %s: %s: got %q, expected %q", step.change, step.query, actual, step.expected)
 		}
 	}
-	var checkErr error
-	if actual := queryAfterChange("ALTER SCHEMA live RENAME TO retired", "", "TABLE item"); actual != "1" {
-		checkErr = errors.New(actual)
-	}
-	testsupport.ExpectKnownIssue(t, "Some DDL ends every running transaction", "40001", checkErr)
-}
-
-func TestGrantToAnotherRoleOfTheLoginEndsNoReader(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, clustertest.Options{Fixture: `CREATE ROLE alice LOGIN NOINHERIT PASSWORD 'secret'; CREATE ROLE tenant_a ROLE alice; CREATE ROLE tenant_b ROLE alice;
-		CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1); GRANT SELECT ON item TO tenant_a`})
-	reader, err := pgconn.Connect(t.Context(), c.replicaDSN+formatLogin("alice"))
-	testsupport.RequireNoError(t, err)
-	defer func() { testsupport.RequireNoError(t, reader.Close(t.Context())) }()
-	c.querySession(reader, "BEGIN; SET LOCAL ROLE tenant_a; TABLE item")
-	c.exec("GRANT SELECT ON item TO tenant_b")
-	c.checkReplica("", "SELECT 1", "1")
-	var checkErr error
-	if actual := c.querySession(reader, "TABLE item"); actual != "1" {
-		checkErr = errors.New(actual)
-	}
-	testsupport.ExpectKnownIssue(t, "A privilege of one role ends the transactions of a pool's other roles", "40001", checkErr)
 }

@@ -21,6 +21,5 @@ func TestKnownRefusalsOfValidReads(t *testing.T) {
 	pgtest.Exec(t, reader, "BEGIN; TABLE price")
 	pgtest.Exec(t, c.ConnectPrimary(t), "ALTER TYPE state RENAME VALUE 'open' TO 'new'")
 	c.WaitUntilCaughtUp(t)
-	_, err = reader.Exec(t.Context(), "TABLE price")
-	testsupport.ExpectKnownIssue(t, "A change of a type ends unrelated readers", "snapshot was revoked.*40001", err)
+	pgtest.Exec(t, reader, "TABLE price")
 }

@@ -8,6 +8,17 @@ import (
 // NonASCIIMark is the mark of a text with a character outside ASCII.
 const NonASCIIMark Word = 1
 
+// markedSymbols are the operator characters that no keyword stands for, as LIKE does for ~~ and IN for =.
+const markedSymbols = "+-*/%^&|#@?`"
+
+// GetSymbolMark returns a mark of every text that contains name, if name has one of markedSymbols.
+func GetSymbolMark(name string) (mark Word, ok bool) {
+	if index := strings.IndexAny(name, markedSymbols); index >= 0 {
+		return Word(name[index]), true
+	}
+	return 0, false
+}
+
 // ToQuoted returns the mark of a text in which w follows a double quote or a period, where even a reserved word is an identifier.
 func (w Word) ToQuoted() Word { return w ^ 0x55555555 }
 
@@ -39,6 +50,7 @@ func AppendNameMarks(words []Word, text string) []Word {
 	var previous Word
 	var separator byte // the last character since the previous run, other than white space and double quotes
 	var isDoubleColon, followsCastOperator, followsAs, hasCast, hasDeclare, hasNonASCII bool
+	var hasSymbol [len(markedSymbols)]bool
 	var declaredTypes []Word // These count only if a BEGIN follows.
 	for index := 0; index < len(text); {
 		word, size := HashLeadingRun(text[index:])
@@ -46,6 +58,9 @@ func AppendNameMarks(words []Word, text string) []Word {
 			if character := text[index]; character > ' ' && character != '"' {
 				separator, hasNonASCII = character, hasNonASCII || character >= 0x80
 				isDoubleColon = strings.HasSuffix(text[:index+1], "::")
+				if symbolIndex := strings.IndexByte(markedSymbols, character); symbolIndex >= 0 && !hasSymbol[symbolIndex] {
+					words, hasSymbol[symbolIndex] = append(words, Word(character)), true
+				}
 			}
 			index++
 			continue

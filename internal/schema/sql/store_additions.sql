@@ -18,12 +18,64 @@ BEGIN
     RETURN QUERY WITH RECURSIVE dependent(catalog_oid, object_oid) AS (
         SELECT catalog::oid, unnest(oids)
         UNION SELECT d.* FROM dependent, LATERAL (SELECT classid, objid FROM pg_depend WHERE refclassid = catalog_oid AND refobjid = object_oid
-            UNION ALL SELECT 'pg_class'::regclass::oid, polrelid FROM pg_policy WHERE catalog_oid = 'pg_policy'::regclass AND oid = object_oid OFFSET 0) d)
+            UNION ALL SELECT 'pg_class'::regclass::oid, polrelid FROM pg_policy WHERE catalog_oid = 'pg_policy'::regclass AND oid = object_oid
+            UNION ALL SELECT 'pg_class'::regclass::oid, ev_class FROM pg_rewrite WHERE catalog_oid = 'pg_rewrite'::regclass AND oid = object_oid
+            UNION ALL SELECT 'pg_class'::regclass::oid, adrelid FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum, attgenerated) = (adrelid, adnum, 'v')
+                WHERE catalog_oid = 'pg_attrdef'::regclass AND oid = object_oid
+            UNION ALL SELECT 'pg_type'::regclass::oid, contypid FROM pg_constraint WHERE catalog_oid = 'pg_constraint'::regclass AND oid = object_oid AND contypid <> 0 OFFSET 0) d)
     SELECT named.* FROM dependent, LATERAL (
         SELECT relnamespace, relname, CASE catalog_oid WHEN 'pg_rewrite'::regclass THEN relowner END FROM pg_class WHERE relkind NOT IN ('i', 'I', 't') AND oid = CASE catalog_oid
             WHEN 'pg_class'::regclass THEN object_oid WHEN 'pg_rewrite'::regclass THEN (SELECT ev_class FROM pg_rewrite WHERE oid = object_oid) END
         UNION ALL SELECT pronamespace, proname, NULL FROM pg_proc WHERE catalog_oid = 'pg_proc'::regclass AND oid = object_oid
         UNION ALL SELECT typnamespace, typname, NULL FROM pg_type WHERE catalog_oid = 'pg_type'::regclass AND oid = object_oid OFFSET 0) named;
+END $$;
+
+-- The given functions, and the definitions that call one of them. pg_depend omits the calls of built-in functions.
+CREATE OR REPLACE FUNCTION slipstream.list_calling_names(function_oids oid[]) RETURNS TABLE (schema_oid oid, name name) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY SELECT 0::oid, proname FROM pg_proc WHERE oid = ANY (function_oids)
+    UNION ALL SELECT 0::oid, oprname FROM pg_operator WHERE oprcode::oid = ANY (function_oids)
+    UNION ALL SELECT d.schema_oid, d.name FROM (
+        SELECT tableoid, oid, ev_action::text FROM pg_rewrite WHERE oid >= 16384 UNION ALL SELECT tableoid, oid, polqual::text FROM pg_policy
+        UNION ALL SELECT tableoid, oid, concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384
+        UNION ALL SELECT tableoid, oid, conbin::text FROM pg_constraint WHERE contypid >= 16384 UNION ALL SELECT tableoid, oid, adbin::text FROM pg_attrdef
+    ) caller(catalog, oid, tree), slipstream.list_dependent_names(catalog, ARRAY[oid]) d
+    WHERE tree ~ ('funcid (' || array_to_string(function_oids, '|') || ') ');
+END $$;
+
+-- The names through which a statement can use an object, also without naming the object itself. The empty name stands for all statements.
+-- An operator or a cast needs none if a statement can only fail without it.
+CREATE OR REPLACE FUNCTION slipstream.list_using_names(catalog regclass, object_oid oid) RETURNS TABLE (schema_oid oid, name name) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    parts oid[] := object_oid || ARRAY(SELECT objid FROM pg_depend
+        WHERE catalog IN ('pg_namespace'::regclass, 'pg_extension'::regclass) AND refclassid = catalog AND refobjid = object_oid);
+    types oid[] := ARRAY(SELECT reltype FROM pg_class WHERE tableoid = catalog AND oid = object_oid
+        UNION SELECT unnest(ARRAY[oprleft, oprright]) FROM pg_operator WHERE oid = ANY (parts)
+        UNION SELECT unnest(ARRAY[castsource, casttarget]) FROM pg_cast WHERE oid = ANY (parts));
+BEGIN
+    RETURN QUERY SELECT d.schema_oid, d.name FROM slipstream.list_dependent_names(catalog, ARRAY[object_oid]) d
+    UNION ALL SELECT d.schema_oid, d.name FROM slipstream.list_dependent_names('pg_type', ARRAY(SELECT oid FROM unnest(types) oid WHERE oid >= 16384)) d
+    UNION ALL SELECT collnamespace, collname FROM pg_collation WHERE oid = ANY (parts)
+    UNION ALL SELECT oprnamespace, oprname FROM pg_operator o WHERE oid = ANY (parts) AND greatest(oprleft, oprright) < 16384
+        AND EXISTS (SELECT FROM pg_operator WHERE oprname = o.oprname AND oid <> ALL (parts))
+    -- A string has a cast through its text, and an array through its elements.
+    UNION ALL SELECT 0::oid, '' FROM pg_cast WHERE oid = ANY (parts) AND greatest(castsource, casttarget) < 16384
+        AND (castcontext = 'i' OR EXISTS (SELECT FROM pg_type WHERE oid IN (castsource, casttarget) AND typcategory IN ('S', 'A')));
+    IF catalog = 'pg_namespace'::regclass THEN
+        RETURN QUERY SELECT 0::oid, nspname FROM pg_namespace WHERE oid = object_oid
+        UNION ALL SELECT 0::oid, typname FROM pg_type WHERE oid < 16384 AND starts_with(typname, 'reg')
+        UNION ALL SELECT * FROM slipstream.list_calling_names(ARRAY(
+            SELECT oid FROM pg_proc WHERE oid < 16384 AND proname ~ '^(current_schema|to_reg|format_type|pg_identify_object|pg_describe_object)|_is_visible$'));
+    END IF;
+    IF EXISTS (SELECT FROM pg_ts_config WHERE oid = ANY (parts)) OR EXISTS (SELECT FROM pg_ts_dict WHERE oid = ANY (parts)) THEN
+        -- An extension that has a template, such as unaccent, can look up a dictionary in any of its functions.
+        RETURN QUERY SELECT * FROM slipstream.list_calling_names(ARRAY(
+            SELECT oid FROM pg_proc WHERE proname IN ('ts_match_tt', 'ts_match_tq') OR proname IN (
+                SELECT proname FROM pg_proc WHERE (proargtypes::oid[] || prorettype) && '{regconfig,regdictionary}'::regtype[]::oid[])
+            UNION SELECT member.objid FROM pg_depend template JOIN pg_depend member USING (refclassid, refobjid, deptype)
+                WHERE template.classid = 'pg_ts_template'::regclass AND deptype = 'e' AND member.classid = 'pg_proc'::regclass))
+        UNION ALL SELECT 0::oid, unnest('{regconfig,regdictionary}'::name[]);
+    END IF;
 END $$;
 
 -- The name of a schema, or '' if a default or a function can put it into a search path.
