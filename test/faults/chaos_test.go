@@ -52,12 +52,15 @@ func runChaos(t *testing.T, options chaos.Options) {
 	options.OutputDirectory, options.Executable, options.Logger = directory, clustertest.BuildExecutable(t), slog.New(slog.NewTextHandler(t.Output(), nil))
 	options.Load, options.RelayCount, options.ReplicaCount, options.MaxFaultDuration, options.WarmUp = 0.2, 2, 2, 3*time.Second, 2*time.Second
 	options.JobRowCount, options.JobPause, options.ExcusesStoreCrashes = 10_000, 3*time.Second, true
+	ignoresDelays := options.RecoveryTimeout != 0
+	// The checker bounds each recovery, so the run's own timeout only has to outlast the host stalls.
+	options.ExcusesHostStalls, options.RecoveryTimeout = true, clustertest.Timeout
 	report, err := chaos.Run(t.Context(), options)
 	if report != nil {
 		var text strings.Builder
 		report.Print(&text)
 		t.Log(text.String())
-		report.Violations = slices.DeleteFunc(report.Violations, func(violation checker.Violation) bool { return violation.IsDelay && options.RecoveryTimeout != 0 })
+		report.Violations = slices.DeleteFunc(report.Violations, func(violation checker.Violation) bool { return violation.IsDelay && ignoresDelays })
 	}
 	if err != nil || len(report.Violations) > 0 || report.FaultCount == 0 {
 		t.Fatalf("the run with seed %d failed (error: %v); its history and logs are in %s", options.Seed, err, directory)

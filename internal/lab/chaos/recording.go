@@ -96,6 +96,13 @@ func (r *recording) start(ctx context.Context, manifest cluster.Manifest) error 
 	writerContext, stopWriters := context.WithCancel(ctx)
 	r.stopObservers, r.stopWriters = stopObservers, stopWriters
 	r.observers.Go(func() { r.commitOrder.run(observerContext) })
+	if r.options.ExcusesHostStalls {
+		r.observers.Go(func() {
+			if err := r.recordHostStalls(observerContext); err != nil {
+				r.options.Logger.Warn("cannot record host stalls", "error", err)
+			}
+		})
+	}
 	for index, entry := range manifest.Relays {
 		r.relays = append(r.relays, &monitor{node: formatNodeName(cluster.RoleRelay, index), adminURL: entry.AdminURL, recorder: r.recorder})
 		relay := r.relays[index]

@@ -63,6 +63,8 @@ type Options struct {
 	MaxDuration time.Duration
 	// ExcusesStoreCrashes judges a killed store or backend as a killed replica, not as a stall. The time of its recovery depends on the machine's speed.
 	ExcusesStoreCrashes bool
+	// ExcusesHostStalls records checker.HostStall events. It suits a machine that other work can overload.
+	ExcusesHostStalls bool
 	// WarmUp is the time under load before the first fault.
 	WarmUp time.Duration
 	// Tmpfs puts each relay and replica on a tmpfs, which full-disk faults need.

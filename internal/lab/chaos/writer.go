@@ -94,7 +94,7 @@ func (w *writer) write(ctx context.Context, profile writerProfile) error {
 	}
 	err = w.sendSteps(ctx, conn, script, &transaction)
 	if err == nil && !script.abort {
-		transaction.Outcome = checker.Unknown
+		transaction.Outcome, transaction.CommitStart = checker.Unknown, w.recorder.now()
 		if _, err = conn.Exec(ctx, "COMMIT"); err == nil {
 			transaction.Outcome = checker.Committed
 		}

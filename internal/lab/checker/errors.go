@@ -58,7 +58,7 @@ func checkReaderDeadlocks(history *History, episodes map[string][]episode) []Vio
 	return violations
 }
 
-// listTypeChangePeriods returns the periods from the start of each committed TypeChange until node showed it.
+// listTypeChangePeriods returns the periods from the COMMIT statement of each committed TypeChange until node showed it.
 func listTypeChangePeriods(history *History, oracle *oracle, node string) (periods []period) {
 	samples := history.listSamples(node)
 	for _, transaction := range history.Transactions {
@@ -66,11 +66,11 @@ func listTypeChangePeriods(history *History, oracle *oracle, node string) (perio
 		if position == 0 || !transaction.hasOperation(TypeChange) {
 			continue
 		}
-		end := never
-		if index := slices.IndexFunc(samples, func(sample Sample) bool { return sample.End > transaction.Start && sample.Visible >= position }); index >= 0 {
+		start, end := max(transaction.Start, transaction.CommitStart), never
+		if index := slices.IndexFunc(samples, func(sample Sample) bool { return sample.End > start && sample.Visible >= position }); index >= 0 {
 			end = samples[index].End
 		}
-		periods = append(periods, period{transaction.Start, end})
+		periods = append(periods, period{start, end})
 	}
 	return periods
 }

@@ -23,6 +23,7 @@ type Event struct {
 	Fault         *Fault         `json:"fault,omitempty"`
 	Exit          *Exit          `json:"exit,omitempty"`
 	Promotion     *Promotion     `json:"promotion,omitempty"`
+	HostStall     *HostStall     `json:"host_stall,omitempty"`
 	LoadEnd       Time           `json:"load_end,omitempty"`
 
 	FreightWrite     *FreightWrite     `json:"freight_write,omitempty"`
@@ -59,6 +60,8 @@ func ReadHistory(reader io.Reader) (*History, error) {
 			history.Exits = append(history.Exits, *event.Exit)
 		case event.Promotion != nil:
 			history.Promotions = append(history.Promotions, *event.Promotion)
+		case event.HostStall != nil:
+			history.HostStalls = append(history.HostStalls, *event.HostStall)
 		case event.FreightWrite != nil:
 			history.FreightWrites = append(history.FreightWrites, *event.FreightWrite)
 		case event.FreightRead != nil:

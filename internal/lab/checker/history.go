@@ -75,6 +75,8 @@ type Transaction struct {
 	End        Time        `json:"end"`
 	Operations []Operation `json:"operations,omitempty"`
 	Outcome    Outcome     `json:"outcome"`
+	// CommitStart precedes the COMMIT statement. It is 0 if none was sent, and in the history of an earlier release.
+	CommitStart Time `json:"commit_start,omitempty"`
 	// Asynchronous transactions ran with synchronous_commit=off; a crash of the primary may lose them.
 	Asynchronous bool `json:"asynchronous,omitempty"`
 	// IsJob marks a part of a bulk job, which Kind names.
@@ -204,6 +206,7 @@ type History struct {
 	Faults         []Fault
 	Exits          []Exit
 	Promotions     []Promotion
+	HostStalls     []HostStall
 
 	FreightWrites    []FreightWrite
 	FreightReads     []FreightRead

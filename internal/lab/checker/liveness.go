@@ -25,7 +25,7 @@ func checkLiveness(history *History, oracle *oracle, episodes map[string][]episo
 	var violations violationList
 	for _, node := range slices.Concat(history.Run.Relays, history.Run.Replicas) {
 		for _, episode := range episodes[node] {
-			if episode.recovered-episode.healed <= RecoveryBound {
+			if history.getJudgedDuration(episode.healed, episode.recovered) <= RecoveryBound {
 				continue
 			}
 			fault, result := episode.getLastHealed(), "never"
@@ -39,10 +39,10 @@ func checkLiveness(history *History, oracle *oracle, episodes map[string][]episo
 	episodes = buildDirectEpisodes(history, oracle, episodes)
 	for _, node := range history.Run.Replicas {
 		for _, stall := range listStalls(history, oracle, node, episodes[node]) {
-			report.LongestStall = max(report.LongestStall, stall.end-stall.start)
-			if stall.end-stall.start > StallBound {
+			duration := history.getJudgedDuration(stall.start, stall.end)
+			if report.LongestStall = max(report.LongestStall, duration); duration > StallBound {
 				violations.addDelay(Liveness, node, stall.start, "the visible position stood at %s for %s, expected at most %s; states: %s",
-					stall.position, stall.end-stall.start, StallBound, describeStates(history.listSamples(node), stall.start, stall.end))
+					stall.position, duration, StallBound, describeStates(history.listSamples(node), stall.start, stall.end))
 			}
 		}
 		for _, sample := range listWatchdogResolutions(history.listSamples(node)) {

@@ -37,7 +37,7 @@ func checkOutages(history *History, episodes map[string][]episode, report *Repor
 		}
 		for _, whole := range history.listOutages(node) {
 			for _, outage := range whole.subtract(excused) {
-				duration := outage.end - outage.start
+				duration := history.getJudgedDuration(outage.start, outage.end)
 				if report.LongestOutage = max(report.LongestOutage, duration); duration > RecoveryBound {
 					violations.addDelay(Liveness, node, outage.start, "a large table was unreadable for %s, expected at most %s", duration, RecoveryBound)
 				}

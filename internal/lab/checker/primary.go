@@ -43,7 +43,7 @@ func checkPrimarySafety(history *History, episodes map[string][]episode) []Viola
 		if sample.SynchronousStandbys > 0 {
 			violations.add(PrimarySafety, PrimaryNode, sample.Time, "%d connections are synchronous standbys", sample.SynchronousStandbys)
 		}
-		if taken := sample.Time - sample.OldestSnapshotAge; sample.OldestSnapshotAge > snapshotBound {
+		if taken := sample.Time - sample.OldestSnapshotAge; history.getJudgedDuration(taken, sample.Time) > snapshotBound {
 			mayCopy := overlapsEpisode(episodes, history.Run.Replicas, taken, taken, (*episode).losesData) ||
 				slices.ContainsFunc(copyRequests, func(request Transaction) bool {
 					return request.Start <= taken && taken <= request.End+RecoveryBound
@@ -126,7 +126,7 @@ func checkSlots(history *History, episodes map[string][]episode, report *Report)
 	}
 	// findSampleBefore returns the last sample that is at least age older than sample.
 	findSampleBefore := func(sample PrimarySample, age time.Duration) (earlier PrimarySample, isFound bool) {
-		count := sort.Search(len(samples), func(index int) bool { return samples[index].Time > sample.Time-age })
+		count := sort.Search(len(samples), func(index int) bool { return history.getJudgedDuration(samples[index].Time, sample.Time) < age })
 		if count == 0 {
 			return PrimarySample{}, false
 		}

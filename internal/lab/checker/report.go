@@ -58,6 +58,8 @@ type Report struct {
 	// Delays are the missed bounds of an overloaded run.
 	Delays  []Violation     `json:"delays,omitempty"`
 	Freight *FreightSummary `json:"freight,omitempty"`
+	// HostStallTime is the sum of the host stalls under load.
+	HostStallTime time.Duration `json:"host_stall_time,omitempty"`
 	// LongestStall is the longest one to which StallBound applied.
 	LongestStall time.Duration `json:"longest_stall"`
 	// Hangs has each stall of apply that overlapped no other fault, in ascending order.
@@ -72,6 +74,7 @@ func buildReport(history *History, oracle *oracle, episodes map[string][]episode
 	report := &Report{
 		Run: history.Run, Duration: history.LoadEnd, FaultCount: len(history.Faults), Freight: summarizeFreight(history, episodes),
 		Transactions: map[Outcome]int{}, FailedReads: map[string]int{}, Faults: map[string]*FaultSummary{}, Jobs: map[string]int{},
+		HostStallTime: history.LoadEnd - history.getJudgedDuration(0, history.LoadEnd),
 	}
 	for _, transaction := range history.Transactions {
 		report.Transactions[transaction.Outcome]++
@@ -177,6 +180,9 @@ func (r *Report) Print(output io.Writer) {
 		fmt.Fprintf(output, "commits of jobs of %d rows: %v\n", r.Run.JobRowCount, r.Jobs)
 	}
 	fmt.Fprintf(output, "longest judged stall: %s; longest outage of a large table without a fault: %s\n", formatSeconds(r.LongestStall), formatSeconds(r.LongestOutage))
+	if r.HostStallTime > 0 {
+		fmt.Fprintf(output, "stalls of the machine, which no bound counts: %s\n", formatSeconds(r.HostStallTime))
+	}
 	fmt.Fprintf(output, "stall/outage of each single hang, in seconds: %v\n", r.Hangs)
 	fmt.Fprintf(output, "retained WAL: judged in %d of %d samples of slots\n", r.JudgedSlotSamples, r.SlotSamples)
 	fmt.Fprintf(output, "faults: %d; seeds: %d; watchdog_resolutions: %d; highest spilled_bytes: %d\n\n",
