@@ -227,14 +227,14 @@ func TestRandomWorkloadEqualsPgoutputAndTables(t *testing.T) {
 	}
 	nonce := f.writeHeartbeat()
 	f.logical.begin()
-	f.replaceFailedReference(nonce)
+	copiedChangeCount := f.completeReference(nonce)
 	for index, decoder := range decoders {
 		if positions := f.findWrongLayouts(decoder, nonce); len(positions) > 0 {
 			t.Fatalf("decoder %d delivered wrong layouts in the commits at %v", index, positions)
 		}
 		changeCount := f.compareFollower(decoder, nonce)
-		if t.Logf("decoder %d delivered %d changes and used %d resume points", index, changeCount, decoder.resumeCount.Load()); index == 0 && changeCount < 100 {
-			t.Fatal("the workload committed too few changes")
+		if t.Logf("decoder %d delivered %d changes and used %d resume points", index, changeCount, decoder.resumeCount.Load()); index == 0 && changeCount-copiedChangeCount < 100 {
+			t.Fatal("fewer than 100 changes were compared with pgoutput")
 		}
 	}
 	for number := range randomTableCount {
@@ -242,21 +242,32 @@ func TestRandomWorkloadEqualsPgoutputAndTables(t *testing.T) {
 	}
 }
 
-// replaceFailedReference handles an internal error of PostgreSQL's own decoding, which is a known issue of pgoutput.
-// The first decoder must equal the commits before that error, and then serves as the reference of the others.
-func (f *fixture) replaceFailedReference(nonce change.Nonce) {
-	pgtest.WaitUntil(f.t, "pgoutput fails or delivers the heartbeat", func() bool {
-		return len(f.logical.result) > 0 || slices.ContainsFunc(f.logical.recorder.GetCommitted(), func(c sourcetest.Transaction) bool { return c.Nonce == nonce })
-	})
-	if len(f.logical.result) == 0 {
-		return
+// maxUndecodableCommits is far above the number that the workload has by chance.
+const maxUndecodableCommits = 5
+
+// completeReference waits until pgoutput has delivered the heartbeat with nonce. PostgreSQL's own decoding fails at a few
+// commits, which is a known issue. The reference takes each of those from the first decoder, and continues after it.
+func (f *fixture) completeReference(nonce change.Nonce) (copiedChangeCount int) {
+	for failureCount := 1; ; failureCount++ {
+		pgtest.WaitUntil(f.t, "pgoutput fails or delivers the heartbeat", func() bool {
+			return len(f.logical.result) > 0 || slices.ContainsFunc(f.logical.recorder.GetCommitted(), func(c sourcetest.Transaction) bool { return c.Nonce == nonce })
+		})
+		if len(f.logical.result) == 0 {
+			return copiedChangeCount
+		}
+		err, commits := f.logical.waitForError(), f.decoder.waitForNonce(nonce)
+		index := slices.IndexFunc(commits, func(c sourcetest.Transaction) bool { return c.Position > f.logical.getPosition() && len(c.Changes) > 0 })
+		if pgtest.GetSQLState(err) != "XX000" || index < 0 || failureCount > maxUndecodableCommits {
+			f.t.Fatalf("failure %d of pgoutput: %v", failureCount, err)
+		}
+		record := change.Record{Kind: change.KindCommit, Position: commits[index].Position, CommitTime: commits[index].Time}
+		for _, copied := range commits[index].Changes {
+			record.Changes, copiedChangeCount = copied.AppendTo(record.Changes), copiedChangeCount+1
+		}
+		f.t.Logf("PostgreSQL failed to decode the commit at %s: %v", record.Position, err)
+		testsupport.RequireNoError(f.t, f.logical.Append(&record))
+		f.logical.begin()
 	}
-	err := f.logical.waitForError()
-	if pgtest.GetSQLState(err) != "XX000" || !strings.Contains(err.Error(), "could not open relation with OID") {
-		f.t.Fatalf("pgoutput failed: %v", err)
-	}
-	f.t.Logf("PostgreSQL failed to decode after %d equal changes: %v", f.compareCommits(f.decoder, nonce, f.logical.recorder.GetCommitted()), err)
-	f.logical = f.decoder
 }
 
 // findWrongLayouts returns the commits with a row whose layout is not the one that its statement logged.
