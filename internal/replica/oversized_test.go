@@ -60,7 +60,7 @@ func TestRowThatTheStoreRejectsForItsSizeCostsOnlyItsTable(t *testing.T) {
 		return len(tables) == 1 && tables[0].State == "unreplicated" && strings.Contains(tables[0].Reason, "row is too big")
 	})
 	c.WaitUntilCaughtUp(t)
-	reader := c.ConnectReplica(t, 0)
+	reader := c.ConnectReplicaWithLongWait(t, 0)
 	if _, err := reader.Exec(t.Context(), "TABLE file"); pgtest.GetSQLState(err) != "55000" || pgtest.QueryValue[int](t, reader, "SELECT count(*) FROM booking") != 1 {
 		t.Errorf("error = %v; expected a refusal of table file, and one booking", err)
 	}

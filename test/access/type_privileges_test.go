@@ -13,7 +13,7 @@ func TestReplicaFollowsPrivilegesOnTypes(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Fixture: `CREATE ROLE tenant; CREATE TYPE mood AS ENUM ('glad'); REVOKE USAGE ON TYPE mood FROM PUBLIC;
 		CREATE DOMAIN amount AS int; CREATE TABLE item (id int PRIMARY KEY); GRANT SELECT (tableoid) ON item TO tenant`})
-	reader := c.ConnectReplica(t, 0)
+	reader := c.ConnectReplicaWithLongWait(t, 0)
 	for _, step := range []struct {
 		change, typeName string
 		expected         bool

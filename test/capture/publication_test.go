@@ -33,7 +33,7 @@ func TestOpenTransactionDelaysNoOtherTable(t *testing.T) {
 		pgtest.Exec(t, migration, "COMMIT PREPARED 'job'")
 		pgtest.Exec(t, migration, "UPDATE booking SET day = 3 WHERE day = 2; UPDATE rebill SET id = 5")
 		c.WaitUntilCaughtUp(t)
-		if sum := pgtest.QueryValue[int](t, c.ConnectReplica(t, 0), "SELECT sum(day) + (TABLE rebill) FROM booking"); sum != 9 {
+		if sum := pgtest.QueryValue[int](t, c.ConnectReplicaWithLongWait(t, 0), "SELECT sum(day) + (TABLE rebill) FROM booking"); sum != 9 {
 			t.Errorf("the replica's sum is %d, expected 9", sum)
 		}
 		pgtest.Exec(t, job, "ROLLBACK")

@@ -123,7 +123,7 @@ func TestNodesStartWithoutDataBesideARunningRebill(t *testing.T) {
 		}
 		restartWithEmptyDisk(t, c.Replicas[0])
 		c.AwaitReady(t)
-		testsupport.RequireNoError(t, checkInvariant(c.ConnectReplica(t, 0)))
+		testsupport.RequireNoError(t, checkInvariant(c.ConnectReplicaWithLongWait(t, 0)))
 		expectOutput(t, []string{"verify", "--admin-url", c.Replicas[0].AdminURL()}, 0)
 		pgtest.Exec(t, observer, "SELECT nextval('stop_signal')")
 		testsupport.RequireNoError(t, <-rebillResult)

@@ -41,7 +41,7 @@ func TestPrimaryWithoutSuperuser(t *testing.T) {
 		SET ROLE migrator; CREATE TABLE report (id int PRIMARY KEY); INSERT INTO report VALUES (1); RESET ROLE`)
 	c.CompareTables(t, "cron.job", "public.report")
 	for table, owner := range map[string]string{"cron.job": "postgres", "report": "migrator"} {
-		_, err := c.ConnectReplica(t, 0).Exec(t.Context(), "TABLE "+table)
+		_, err := c.ConnectReplicaWithLongWait(t, 0).Exec(t.Context(), "TABLE "+table)
 		if pgtest.GetSQLState(err) != "55000" || !strings.Contains(err.Error(), "not a member of its owner "+owner) {
 			t.Errorf("reading %s returned %v, expected a refusal that names its owner", table, err)
 		}

@@ -81,7 +81,7 @@ func TestTableNamesMatchAsUsersTypeThem(t *testing.T) {
 		PrimaryDSN:       server.TCPDSN(),
 		ReplicaArguments: []string{"--exclude-table", "gehält*, spaced,PUBLIC.Folded", "--replica-index", "CREATE INDEX by_size ON aufträge (grösse)"},
 	})
-	reader := c.ConnectReplica(t, 0)
+	reader := c.ConnectReplicaWithLongWait(t, 0)
 	for _, table := range []string{`U&"geh\00e4lter"`, "spaced", "folded"} {
 		if _, err := reader.Exec(t.Context(), "TABLE "+table); pgtest.GetSQLState(err) != "55000" {
 			t.Errorf("TABLE %s returned %v, expected SQLSTATE 55000", table, err)

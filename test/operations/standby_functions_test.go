@@ -41,7 +41,7 @@ func TestBuiltinFunctionsGiveAStandbysAnswerOrTheReason(t *testing.T) {
 	pgtest.Exec(t, replica, "SELECT")
 	for option, expectedError := range map[string]bool{"--no-owner": true, "--no-blobs": false} {
 		output, err := exec.CommandContext(t.Context(), c.Installation.GetProgramPath("pg_dump"), option,
-			"--exclude-schema=slipstream", "--exclude-table-data=*_seq", c.Replicas[0].DSN()).CombinedOutput()
+			"--exclude-schema=slipstream", "--exclude-table-data=*_seq", c.Replicas[0].DSN()+clustertest.LongWaitParameter).CombinedOutput()
 		if (err != nil) != expectedError || strings.Contains(string(output), "large objects are not replicated") != expectedError {
 			t.Errorf("pg_dump %s returned %v, expected a refusal of large objects: %t\n%s", option, err, expectedError, output)
 		}

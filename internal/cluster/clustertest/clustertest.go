@@ -212,6 +212,15 @@ func (c *Cluster) ConnectReplica(t testing.TB, index int) *pgx.Conn {
 	return Connect(t, c.Replicas[index].DSN())
 }
 
+// LongWaitParameter follows a replica's DSN. A read then outlasts a pause of the machine, which makes the replica stale.
+const LongWaitParameter = "&options=-cslipstream.wait_timeout%3D1min"
+
+// ConnectReplicaWithLongWait is ConnectReplica with LongWaitParameter.
+func (c *Cluster) ConnectReplicaWithLongWait(t testing.TB, index int) *pgx.Conn {
+	t.Helper()
+	return Connect(t, c.Replicas[index].DSN()+LongWaitParameter)
+}
+
 // ConnectStore opens a superuser connection to a replica's store, past its gateway.
 func (c *Cluster) ConnectStore(t testing.TB, index int) *pgx.Conn {
 	t.Helper()
