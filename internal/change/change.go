@@ -32,6 +32,13 @@ func (InexactRowError) Error() string {
 		"use the source wal or the type text for xml, and NULL or POINT EMPTY for such a point"
 }
 
+// UnverifiedRowError is the result of applying a row for which the store may compute other generated values than the primary.
+type UnverifiedRowError struct{ Table TableID }
+
+func (UnverifiedRowError) Error() string {
+	return "a generated column depends on a character, word or time zone that the primary's libraries or settings can treat differently"
+}
+
 // HashLayout returns the layout of columns with these names and these type OIDs of the primary.
 func HashLayout(names []string, typeOIDs []uint32) Layout {
 	var encoded []byte

@@ -105,6 +105,8 @@ type columnDefinition struct {
 	Generated  string
 	Default    string
 	DefaultOID uint32
+	// LibraryDigests is the primary's result of slipstream.digest_libraries for a stored generated column.
+	LibraryDigests libraryDigests
 	// MissingValue is attmissingval: the value of rows that precede the column, as an array.
 	MissingValue string
 }

@@ -16,23 +16,27 @@ import (
 // storedExpressionsSQL has a row for each stored generated column of the store.
 const storedExpressionsSQL = "pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum AND attgenerated = 's'"
 
-// generationDependencySQL names what keeps the store from computing such a column, or is NULL. A column of time zones is taken to have their full names.
+// generationDependencySQL names what keeps the store from computing such a column, or is NULL. compareLibraries covers a column of time zones.
 const generationDependencySQL = `coalesce('the setting ' || slipstream.find_setting_dependency(adbin::text) || ' of the session that writes it',
 	slipstream.find_input_dependency(adbin::text, false))`
 
-// findGenerationRefusal returns why the store cannot compute one of the table's generated columns, or "".
-func (r *reconciler) findGenerationRefusal(ctx context.Context, table *object, columns []*object) (string, error) {
+// findGenerationRefusal returns why the store cannot compute one of the table's generated columns, or else "" and its RowCheck or nil.
+func (r *reconciler) findGenerationRefusal(ctx context.Context, table *object, columns []*object) (string, *RowCheck, error) {
 	if !slices.ContainsFunc(columns, func(column *object) bool { return column.Generated == "s" }) {
-		return "", nil
+		return "", nil, nil
 	}
-	return queryValue[string](ctx, r.conn, `
+	refusal, err := queryValue[string](ctx, r.conn, `
 		SELECT coalesce(min(format('its generated column %I depends on %s', attname, dependency)), '')
 		FROM `+storedExpressionsSQL+", "+generationDependencySQL+" dependency WHERE adrelid = $1 AND dependency IS NOT NULL", table.storeOID)
+	if refusal != "" || err != nil || !table.isLeaf() {
+		return refusal, nil, err
+	}
+	return r.compareLibraries(ctx, table, columns)
 }
 
-// touchSettingDependentTables finds the tables that findGenerationRefusal refuses, which an earlier release or other settings may have allowed.
+// touchSettingDependentTables finds the tables that findGenerationRefusal refuses or checks, which an earlier release, other settings or other libraries may have allowed.
 func (r *reconciler) touchSettingDependentTables(ctx context.Context) error {
-	ids, err := r.listTablesByExpression(ctx, generationDependencySQL+" IS NOT NULL")
+	ids, err := r.listTablesByExpression(ctx, generationDependencySQL+" IS NOT NULL OR "+mayNeedRowCheckSQL)
 	for _, id := range ids {
 		r.touchTable(id)
 	}
@@ -132,6 +136,6 @@ func (c *object) keepsGeneratedValues() bool {
 
 // listTablesByExpression returns the replicated tables that have a stored generated column whose pg_attrdef row matches condition.
 func (r *reconciler) listTablesByExpression(ctx context.Context, condition string, arguments ...any) ([]uint32, error) {
-	return queryRows(ctx, r.conn, pgx.RowTo[uint32], `SELECT id FROM (SELECT id, state, adrelid, adbin FROM `+storedExpressionsSQL+`
+	return queryRows(ctx, r.conn, pgx.RowTo[uint32], `SELECT id FROM (SELECT id, state, row_check, adrelid, attname, adbin FROM `+storedExpressionsSQL+`
 		JOIN slipstream.table_state ON store_oid = adrelid AND state <> 'unreplicated' OFFSET 0) e WHERE `+condition, arguments...)
 }

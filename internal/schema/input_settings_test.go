@@ -58,13 +58,19 @@ func TestAmbiguousTimeZonesAreNotEvaluated(t *testing.T) {
 		p.checkSameResult("SELECT count(*)::text FROM utc, named, variable")
 		p.must(ApplyOptions(t.Context(), p.store, p.options))
 	}
-	pgtest.Exec(t, p.primaryServer.Open(t), "INSERT INTO variable VALUES (1, '2020-01-01 00:00+00', 'IST')")
+	p.checkUnverifiedTexts("variable", []string{"IST", "ist"}, []string{"Asia/Istanbul", "Asia/Kolkata", "UTC"})
+}
+
+func TestKnownIssueOfAbbreviationOfOneSession(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, "CREATE TABLE variable (id int PRIMARY KEY, moment timestamptz, zone text, local timestamp GENERATED ALWAYS AS (moment AT TIME ZONE zone) STORED)")
+	pgtest.Exec(t, p.primaryServer.Open(t), "SET timezone_abbreviations = 'India'; INSERT INTO variable VALUES (1, '2020-01-01 00:00+00', 'IST')")
 	p.must(p.replay())
 	var err error
 	if actual := pgtest.QueryValue[string](t, p.reader, "SELECT local::time::text FROM variable"); actual != "05:30:00" {
 		err = fmt.Errorf("the generated time is %s, expected 05:30:00", actual)
 	}
-	testsupport.ExpectKnownIssue(t, "A time zone abbreviation that only a row or a session reveals", "is 02:00:00", err)
+	testsupport.ExpectKnownIssue(t, "A time zone abbreviation that only one session redefines", "is 02:00:00", err)
 }
 
 func TestExpressionsThatApplyComputesDifferentlyAreNotEvaluated(t *testing.T) {

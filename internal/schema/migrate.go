@@ -33,7 +33,7 @@ var storeFunctionScripts = []string{
 	"store_change_guard", "store_additions", "store_encoding",
 	"xml_constants",
 	"deparse",
-	"bindings",
+	"bindings", "expression_trees", "library_digests",
 	"store_export",
 	"settings", "store_settings", "store_login", "store_privileges", "store_proxy_roles",
 	"extension_members",

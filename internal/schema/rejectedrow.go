@@ -31,10 +31,13 @@ func NewRejectedRowError(table change.TableID, cause error) *RejectedRowError {
 func (e *RejectedRowError) Error() string { return e.cause.Error() }
 func (e *RejectedRowError) Unwrap() error { return e.cause }
 
-// AsRejectedRow returns the RejectedRowError that err wraps or, for a change.InexactRowError, stands for.
+// AsRejectedRow returns the RejectedRowError that err wraps or, for a change.InexactRowError or change.UnverifiedRowError, stands for.
 func AsRejectedRow(err error) (*RejectedRowError, bool) {
 	if inexact, ok := errors.AsType[change.InexactRowError](err); ok {
 		return &RejectedRowError{inexact.Table, inexact}, true
+	}
+	if unverified, ok := errors.AsType[change.UnverifiedRowError](err); ok {
+		return &RejectedRowError{unverified.Table, unverified}, true
 	}
 	return errors.AsType[*RejectedRowError](err)
 }
@@ -126,7 +129,8 @@ func ClassifyWriteError(table change.TableID, err error) error {
 
 // IsConclusive reports whether the error is known to recur. Any other can come from a cached definition that is outdated.
 func (e *RejectedRowError) IsConclusive() bool {
-	return errors.Is(e, ErrSlowRows) || IsRejectedEntry(e) || IsOversizedRow(e) || IsPartitionViolation(e) || errors.As(e, &change.InexactRowError{})
+	return errors.Is(e, ErrSlowRows) || IsRejectedEntry(e) || IsOversizedRow(e) || IsPartitionViolation(e) || errors.As(e, &change.InexactRowError{}) ||
+		errors.As(e, &change.UnverifiedRowError{})
 }
 
 // IsDuplicateKey reports whether the table already has a row with the written key.

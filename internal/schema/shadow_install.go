@@ -129,6 +129,8 @@ func (i *shadowInstaller) replaceRows(ctx context.Context) error {
 	switch {
 	case !hasSameColumns:
 		return unsupportedError("its columns differ from those of its shadow table")
+	case i.table.RowCheck != nil:
+		return unsupportedError("only a copy compares its generated values with the primary's")
 	case size <= inlineIndexBytes: // Readers on older snapshots survive this.
 		return i.exec(ctx, "SELECT slipstream.insert_shadow_rows(%d, %d)", i.table.StoreOID, shadowOID)
 	}

@@ -130,8 +130,9 @@ type tableParts struct {
 	// replication is nil for a relation that is not a leaf.
 	replication *object
 	keyIndex    *object
-	// generationRefusal is the result of findGenerationRefusal.
+	// generationRefusal and rowCheck are the results of findGenerationRefusal.
 	generationRefusal string
+	rowCheck          *RowCheck
 	// hasInvalidName is set if the name of the table, its schema or a column has invalid bytes.
 	hasInvalidName bool
 }
@@ -146,7 +147,7 @@ func (r *reconciler) loadParts(ctx context.Context, table *object) (parts tableP
 		return parts, err
 	}
 	parts.links = r.children[childrenKey{table.OID, classLink}]
-	if parts.generationRefusal, err = r.findGenerationRefusal(ctx, table, parts.columns); err != nil {
+	if parts.generationRefusal, parts.rowCheck, err = r.findGenerationRefusal(ctx, table, parts.columns); err != nil {
 		return parts, err
 	}
 	if parts.replication, err = r.find(ctx, objectKey{Class: classReplication, OID: table.OID}); parts.replication != nil {
@@ -250,6 +251,9 @@ func (r *reconciler) reconcileTable(ctx context.Context, table *object) error {
 			return err
 		}
 	}
+	if err := r.copyUncheckedRows(ctx, table, parts.rowCheck); err != nil {
+		return err
+	}
 	old, err := r.loadStatus(ctx, table)
 	if err != nil {
 		return err
@@ -313,10 +317,11 @@ func (r *reconciler) saveTable(ctx context.Context, table *object, parts *tableP
 	r.tables[table.OID].status = status
 	names, keyNames, layout := describeRows(parts.columns, key)
 	_, err := r.conn.Exec(ctx, `
-		INSERT INTO slipstream.table_state AS t VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, 0)
-		ON CONFLICT (id) DO UPDATE SET (is_selected, state, reason, generation, layout, columns, key_columns, revision)
-			= ($4, $5, $6, $7, $8, $9, $10, t.revision + $11::boolean::int)`,
+		INSERT INTO slipstream.table_state AS t (id, store_oid, is_leaf, is_selected, state, reason, generation, layout, columns, key_columns, revision, row_check)
+		VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, 0, $12)
+		ON CONFLICT (id) DO UPDATE SET (is_selected, state, reason, generation, layout, columns, key_columns, revision, row_check)
+			= ($4, $5, $6, $7, $8, $9, $10, t.revision + ($11 OR t.row_check IS DISTINCT FROM $12)::int, $12)`,
 		table.OID, table.storeOID, table.isLeaf(), isSelected, status.State, status.Reason, status.Generation,
-		int64(layout), names, keyNames, r.tables[table.OID].isAltered)
+		int64(layout), names, keyNames, r.tables[table.OID].isAltered, parts.rowCheck)
 	return err
 }

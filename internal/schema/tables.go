@@ -33,7 +33,8 @@ func HasCopyingTable(ctx context.Context, store *pgx.Conn) (bool, error) {
 
 func loadSelectedTables(ctx context.Context, store *pgx.Conn, condition string, arguments ...any) ([]Table, error) {
 	tables, err := queryRows(ctx, store, pgx.RowToStructByPos[Table], `
-		SELECT id::bigint, store_oid, nspname::text, relname::text, layout, columns, key_columns, state, reason, generation, revision
+		SELECT id::bigint, store_oid, nspname::text, relname::text, layout, columns, key_columns, state, reason, generation, revision,
+			pg_catalog.to_json(table_state) -> 'row_check' -- A peer of an earlier release lacks this column.
 		FROM slipstream.table_state,
 			LATERAL (SELECT relname, relnamespace FROM pg_catalog.pg_class WHERE oid = store_oid OFFSET 0) c,
 			LATERAL (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = relnamespace OFFSET 0) n

@@ -62,6 +62,8 @@ type Table struct {
 	Generation int64
 	// Revision increases whenever the table's name, columns or key, or the name of a type, may have changed.
 	Revision int64
+	// RowCheck is nil if the store computes the primary's generated values for every row.
+	RowCheck *RowCheck
 }
 
 // QualifiedName returns the table's name as SQL.

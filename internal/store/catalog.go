@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -30,6 +31,9 @@ type tableDefinition struct {
 	// hashedColumns are the indexes of those that the row index of a keyless table has.
 	hashedColumns []int
 	isShadow      bool
+	// checkedColumns and unverifiedText are those of rowset.Table.
+	checkedColumns []int
+	unverifiedText *regexp.Regexp
 	// copyStatement is nil if a column travels as text.
 	copyStatement *statement
 
@@ -257,7 +261,20 @@ func newTableDefinition(table schema.Table, available []column) (*tableDefinitio
 			sql: fmt.Sprintf("COPY %s %s FROM STDIN (FORMAT binary)", definition.name, columnList), description: "COPY into " + definition.name, table: table.ID,
 		}
 	}
-	return definition, nil
+	return definition, definition.compileRowCheck(table)
+}
+
+func (d *tableDefinition) compileRowCheck(table schema.Table) (err error) {
+	if table.RowCheck == nil {
+		return nil
+	}
+	for index, name := range table.Columns {
+		if slices.Contains(table.RowCheck.Columns, name) {
+			d.checkedColumns = append(d.checkedColumns, index)
+		}
+	}
+	d.unverifiedText, err = regexp.Compile(table.RowCheck.Pattern)
+	return err
 }
 
 func (d *tableDefinition) isCurrent(table schema.Table) bool {
@@ -265,7 +282,7 @@ func (d *tableDefinition) isCurrent(table schema.Table) bool {
 }
 
 func (d *tableDefinition) newTable(id change.TableID) *rowset.Table {
-	table := &rowset.Table{ID: id, Name: d.name, Layout: d.layout, ColumnCount: len(d.columns), Definition: d}
+	table := &rowset.Table{ID: id, Name: d.name, Layout: d.layout, ColumnCount: len(d.columns), CheckedColumns: d.checkedColumns, UnverifiedText: d.unverifiedText, Definition: d}
 	for _, index := range d.key {
 		table.Key = append(table.Key, rowset.KeyColumn{Index: index, Hashing: d.columns[index].getHashing()})
 	}

@@ -26,21 +26,15 @@ END $$;
 -- Whether an expression can pass one of those to a function that takes a time zone. Without includes_variables, only a constant counts.
 CREATE OR REPLACE FUNCTION slipstream.uses_ambiguous_zone(tree text, includes_variables boolean) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-    -- The zone is the first argument of timezone, and the last one of the others.
-    has_only_constants boolean := (
-        SELECT bool_and(CASE proname WHEN 'timezone' THEN parts[2] = 'CONST' ELSE tree ~ ':consttype 25 [^{}]*\}\) :location' END)
-        FROM regexp_matches(tree, ' :funcid (\d+) [^{}]*\(\{(\w+)', 'g') parts, LATERAL (SELECT * FROM pg_proc WHERE oid = parts[1]::oid OFFSET 0) p
-        WHERE p.oid < 16384 AND prosrc ~ '_zone$');
+    has_variable boolean := slipstream.has_variable_zone(tree);
     zones text[];
 BEGIN
-    IF has_only_constants IS NULL THEN
+    IF has_variable IS NULL THEN
         RETURN false;
     END IF;
     zones := slipstream.list_ambiguous_zones();
     -- Nearly every zone has its own local mean time, which no column of zone names holds.
-    RETURN includes_variables AND NOT has_only_constants AND array_remove(zones, 'LMT') <> '{}' OR zones && ARRAY(
-        SELECT (SELECT upper(string_agg(chr(code::integer), '') COLLATE "C") FROM string_to_table(trim(parts[1]), ' ') code)
-        FROM regexp_matches(tree, ':consttype (?:19|25|1042|1043) [^{}]*\[(?: \S+ 0 0 0)?((?: (?:[6-9]\d|1[01]\d|12[0-2])){1,10})(?: 0| 32)* \]', 'g') parts);
+    RETURN includes_variables AND has_variable AND array_remove(zones, 'LMT') <> '{}' OR zones && slipstream.list_zone_constants(tree);
 END $$;
 
 -- Whether tree, the result of parse_function_body for a body that is a string, is also the result in a session with other settings.

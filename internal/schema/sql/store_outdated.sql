@@ -15,29 +15,6 @@ BEGIN
         FROM regexp_matches(tree, ' :(?:op)?funcid (\d+)', 'g') parts WHERE parts[1]::oid >= 16384));
 END $$;
 
--- The text search dictionaries and configurations in objects, and those that use one of them.
-CREATE OR REPLACE FUNCTION slipstream.add_text_search_users(objects oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    -- A thesaurus names its subdictionary in an option.
-    objects := objects || ARRAY(SELECT thesaurus.oid FROM pg_ts_dict thesaurus, pg_ts_dict d
-        WHERE d.oid = ANY (objects) AND thesaurus.dictinitoption ~* 'dictionary' AND strpos(lower(thesaurus.dictinitoption), lower(d.dictname)) > 0);
-    RETURN objects || ARRAY(SELECT DISTINCT mapcfg FROM pg_ts_config_map WHERE mapdict = ANY (objects));
-END $$;
-
--- Whether an expression can use one of objects, which is a result of add_text_search_users.
-CREATE OR REPLACE FUNCTION slipstream.uses_text_search(tree text, objects oid[]) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    types text := format('(?:%s|%s|%s|%s)', 'regconfig'::regtype::oid, 'regdictionary'::regtype::oid, 'regconfig[]'::regtype::oid, 'regdictionary[]'::regtype::oid);
-BEGIN
-    RETURN tree ~ format(' :(var|funcresult|opresult|result|refres)type %s ', types)
-        -- The bytes of a constant are in little-endian order, and can be signed.
-        OR EXISTS (SELECT FROM regexp_matches(tree, format(' :consttype %s [^{}]* \[ (\S+) (\S+) (\S+) (\S+) ', types), 'g') bytes
-            WHERE (SELECT sum((bytes[n]::bigint & 255) << 8 * (n - 1)) FROM generate_series(1, 4) n)::bigint::oid = ANY (objects))
-        -- unaccent with one argument finds its dictionary by name.
-        OR EXISTS (SELECT FROM pg_ts_dict d, pg_proc p WHERE d.oid = ANY (objects) AND dictname = 'unaccent'
-            AND proname = 'unaccent' AND pronargs = 1 AND strpos(tree, format(' :funcid %s ', p.oid)) > 0);
-END $$;
-
 -- Whether an expression uses a whole value of one of types, and not only one of its fields.
 CREATE OR REPLACE FUNCTION slipstream.uses_whole_values(tree text, types oid[]) RETURNS boolean LANGUAGE sql STABLE AS $$
     SELECT regexp_replace(tree, '\{FIELDSELECT :arg \{VAR [^{}]*\}', '', 'g')

@@ -1,0 +1,122 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// The store computes generated values with its own libraries and time zone abbreviations. If the primary's differ in a way that
+// can affect any row, the table is refused. If they differ only for certain inputs, apply leaves a row with such an input to a copy,
+// which compares the generated values with the primary's.
+
+// libraryDigests is a result of slipstream.digest_libraries.
+type libraryDigests map[string]int64
+
+// RowCheck selects the rows whose generated values the store may compute differently: those in which one of Columns matches Pattern.
+type RowCheck struct {
+	Columns []string
+	// Pattern has the syntax of package regexp.
+	Pattern string
+}
+
+// inputPatterns match the inputs that a difference in the digest of that name can affect.
+var inputPatterns = map[string]string{
+	// The first class has the letters, marks and digits that Unicode 12 to 15 have added, and older letters whose case has changed since.
+	// The second has the characters that Unicode 15 lacks, outside the blocks of emoji.
+	"unicode": `[\x{19B}\x{264}\x{282}\x{295}\x{870}-\x{8D2}\x{B55}\x{C3C}\x{C5D}\x{CDD}\x{CF3}\x{D04}\x{D81}\x{E86}\x{E89}\x{E8C}\x{E8E}-\x{E93}\x{E98}\x{EA0}\x{EA8}\x{EA9}` +
+		`\x{EAC}\x{EBA}\x{ECE}\x{170D}-\x{171F}\x{180F}\x{1ABF}-\x{1AFF}\x{1B4C}\x{1CFA}\x{1D8E}\x{1DFA}\x{2C2F}\x{2C5F}\x{31BB}-\x{31BF}\x{4DB6}-\x{4DBF}\x{9FF0}-\x{9FFF}` +
+		`\x{A794}\x{A7BA}-\x{A7F6}\x{A82C}\x{AB66}-\x{AB69}\x{10570}-\x{107BF}\x{10E80}-\x{11FFF}\x{12F90}-\x{12FFF}\x{1342F}-\x{1345F}\x{16A70}-\x{1CFFF}` +
+		`\x{1DF00}-\x{1E94B}\x{1FBF0}-\x{1FBF9}\x{2A6D7}-\x{2A6DF}\x{2B735}-\x{2B73F}\x{30000}-\x{3FFFF}]|[^\P{Cn}\x{1F000}-\x{1FFFF}]`,
+	// PostgreSQL 18 stems "added" to "add", and earlier versions to "ad".
+	"english": `(?i:\b[aeo](bb|dd|ff|gg|mm|nn|pp|rr|tt)(ed|ing)(ly|s)?\b)`,
+}
+
+// generatedColumn is a stored generated column of the store.
+type generatedColumn struct {
+	Name    string
+	Digests libraryDigests
+	// AmbiguousZones are the abbreviations that the primary's settings redefine, if the column takes its time zone from another one.
+	AmbiguousZones []string
+	// TextInputs are the columns that it reads and that can hold text.
+	TextInputs []string
+}
+
+// Nearly every zone has its own local mean time, which no column of zone names holds.
+const listGeneratedColumnsSQL = `
+SELECT attname::text, slipstream.digest_libraries(adbin::text),
+	CASE WHEN slipstream.has_variable_zone(adbin::text) THEN array_remove(slipstream.list_ambiguous_zones(), 'LMT') END,
+	ARRAY(SELECT input.attname::text FROM regexp_matches(adbin::text, ' :varattno (\d+)', 'g') parts, pg_attribute input
+		WHERE input.attrelid = adrelid AND input.attnum = parts[1]::int2 AND EXISTS (SELECT FROM slipstream.expand_types(ARRAY[input.atttypid]) JOIN pg_type USING (oid)
+			WHERE typcategory IN ('S', 'E') OR typname IN ('json', 'jsonb', 'xml', 'hstore', 'ltree', 'tsvector')))
+FROM ` + storedExpressionsSQL + " WHERE adrelid = $1 ORDER BY attnum"
+
+// mayNeedRowCheckSQL is a condition of listTablesByExpression. It holds if compareLibraries has had a result, or can have one.
+const mayNeedRowCheckSQL = `(row_check IS NOT NULL OR slipstream.has_variable_zone(adbin::text) OR slipstream.digest_libraries(adbin::text) <> ANY (
+	SELECT definition -> 'libraryDigests' FROM slipstream.object WHERE class = 'column' AND oid = id AND definition ->> 'name' = attname::text))`
+
+// compareLibraries takes a table with stored generated columns, and returns why the store can compute none of its rows, or else its RowCheck or nil.
+func (r *reconciler) compareLibraries(ctx context.Context, table *object, columns []*object) (refusal string, _ *RowCheck, _ error) {
+	storeColumns, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[generatedColumn], listGeneratedColumnsSQL, table.storeOID)
+	primaryDigests := map[string]libraryDigests{}
+	for _, column := range columns {
+		primaryDigests[column.Name] = column.LibraryDigests
+	}
+	var patterns, inputs []string
+	for _, column := range storeColumns {
+		difference, columnPatterns := column.compareDigests(primaryDigests[column.Name])
+		if difference != "" {
+			return fmt.Sprintf("its generated column %s depends on %s; install the primary's version, and then run slipstream resync", quoteIdentifier(column.Name), difference), nil, nil
+		} else if len(columnPatterns) > 0 {
+			patterns, inputs = append(patterns, columnPatterns...), append(inputs, column.TextInputs...)
+		}
+	}
+	if len(inputs) == 0 {
+		return "", nil, err
+	}
+	slices.Sort(patterns)
+	slices.Sort(inputs)
+	return "", &RowCheck{slices.Compact(inputs), strings.Join(slices.Compact(patterns), "|")}, nil
+}
+
+// compareDigests returns a difference that can affect any input, or else the patterns of the inputs that can be affected.
+func (c generatedColumn) compareDigests(primaryDigests libraryDigests) (difference string, patterns []string) {
+	zones := c.AmbiguousZones
+	for _, name := range slices.Sorted(maps.Keys(c.Digests)) {
+		if digest, isDescribed := primaryDigests[name]; !isDescribed || digest == c.Digests[name] {
+			continue
+		}
+		if zone, isZone := strings.CutPrefix(name, "variable zone "); isZone {
+			zones = append(zones, zone)
+		} else if pattern := inputPatterns[name]; pattern != "" {
+			patterns = append(patterns, pattern)
+		} else {
+			difference = cmp.Or(difference, choose(name == "order", "a collation that sorts differently on the primary", "the time "+name+", which has other rules on the primary"))
+		}
+	}
+	for _, zone := range zones {
+		patterns = append(patterns, `(?i:\b`+regexp.QuoteMeta(zone)+`\b)`)
+	}
+	return difference, patterns
+}
+
+// copyUncheckedRows schedules a copy of a table whose rows have not passed check.
+func (r *reconciler) copyUncheckedRows(ctx context.Context, table *object, check *RowCheck) error {
+	if check == nil || table.previous == nil {
+		return nil
+	}
+	needsCopy, err := queryValue[bool](ctx, r.conn, "SELECT NOT EXISTS (SELECT FROM slipstream.table_state WHERE id = $1 AND row_check ->> 'Pattern' = $2)", table.OID, check.Pattern)
+	if needsCopy {
+		needsCopy, err = r.mayHaveRows(ctx, table)
+	}
+	if needsCopy {
+		r.touchTable(table.OID).hasOutdatedValues = true
+	}
+	return err
+}

@@ -1,0 +1,20 @@
+# Generated values differed under other libraries
+
+A known issue, from a developer (a model); an independent tester (a model) found the abbreviation. A store computes generated columns itself, so other time zone rules,
+another Unicode version or stemmer, or an `IST` in a column of zone names gave other values than the primary has. Only a copy or `verify` noticed.
+
+**Fix.** The primary describes each stored generated column with digests of how its functions behave on samples, and the store computes the same.
+If a constant zone's rules or the order of ASCII differ, the table is refused. Other differences give the table a pattern of the inputs that they can affect.
+Apply leaves a matching row to a copy, which compares the generated values. A replica checks the digests every minute, because a package update is in no log.
+
+**Rejected.** Refusing by version refuses every `lower(name)`. A `CHECK` constraint would have to survive all DDL.
+Carrying the values works only with the WAL decoder or PostgreSQL 18, and queries would still use the store's libraries.
+
+**Still open.** Samples cannot find every difference: they omit other stemmers than the English one, the order of other characters, zones before 1970 (2018 in a column), libm and extensions' libraries.
+An update shows after up to a minute. An abbreviation that only the writer's `SET` redefines has no fix on pgoutput before 18:
+two sessions with different values send identical messages, so only a copy for every row with an abbreviation could tell them apart.
+
+**Tests.** `TestGeneratedColumnsUnderOtherLibraries`, `TestRowWithRedefinedAbbreviationIsComparedWithThePrimary`.
+
+**Cost.** With equal libraries, the samples in each description, and a query on the primary every minute. Otherwise a regular expression for each row,
+and a copy after each matching row and each bulk load of such a table. Migration 155.

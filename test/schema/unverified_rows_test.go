@@ -1,0 +1,34 @@
+package schema
+
+import (
+	"testing"
+
+	"slipstream/internal/cluster/clustertest"
+	"slipstream/internal/postgres/pgtest"
+)
+
+func TestRowWithRedefinedAbbreviationIsComparedWithThePrimary(t *testing.T) {
+	t.Parallel()
+	const columns = " (id int PRIMARY KEY, moment timestamptz, zone text, local timestamp GENERATED ALWAYS AS (moment AT TIME ZONE zone) STORED);"
+	c := clustertest.Start(t, clustertest.Options{PrimarySettings: map[string]string{"timezone_abbreviations": "India"},
+		Fixture: "CREATE TABLE named" + columns + "CREATE TABLE abbreviated" + columns + "CREATE TABLE equal" + columns})
+	expectedGeneration := getGeneration(t, c, "named")
+	c.ExecPrimary(t, `INSERT INTO named VALUES (1, now(), 'Asia/Kolkata'); INSERT INTO abbreviated VALUES (1, now(), 'IST');
+		SET LOCAL timezone_abbreviations = 'Default'; INSERT INTO equal VALUES (1, now(), 'IST')`)
+	c.ExecPrimary(t, "CREATE TABLE loaded"+columns+"INSERT INTO loaded SELECT id, now(), 'IST' FROM generate_series(1, 20000) id")
+	waitForCopies(t, c)
+	reader := connectReplica(t, c)
+	for _, table := range []string{"abbreviated", "loaded"} {
+		checkRefused(t, reader, "TABLE "+table, "values of its generated columns")
+	}
+	const sql = "SELECT concat(named.local, equal.local) FROM named, equal"
+	if actual, expected := pgtest.QueryValue[string](t, reader, sql), pgtest.QueryValue[string](t, c.ConnectPrimary(t), sql); actual != expected {
+		t.Errorf("%s returned %s, expected %s", sql, actual, expected)
+	}
+	if actual := getGeneration(t, c, "named"); actual != expectedGeneration {
+		t.Errorf("the table with a full name has the generation %d, expected %d", actual, expectedGeneration)
+	}
+	if status := c.GetReplicaStatus(t, 0); status.SeedCount != 1 {
+		t.Errorf("the replica has seeded again: %s", status.SeedReason)
+	}
+}
