@@ -138,7 +138,7 @@ func (m *Medium) updateOwner() error {
 func (m *Medium) removeLostFiles(ctx context.Context) (err error) {
 	if !m.areFilesLost() {
 		if m.files == nil {
-			return nil
+			return zeroTornMapPages(ctx, m.server.DataDirectory())
 		}
 		err := verifyPages(ctx, m.files.path)
 		if !errors.Is(err, store.ErrDamaged) {
