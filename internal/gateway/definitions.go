@@ -25,6 +25,9 @@ const CatalogVersionQuery = "SELECT version FROM slipstream.catalog_version"
 // definitionBatchSize keeps each run of describeDefinitionsSQL well within catalogTimeout, unless the definitions are huge.
 const definitionBatchSize = 64
 
+// incompleteTableWord is the source that definitionsSQL gives each ancestor of an unreadable partition.
+const incompleteTableWord = "slipstream_incomplete_table"
+
 // definitionsSQL selects everything that is not built in and can run code for a query. An owner is the
 // relation, function or type that has the definition. An empty name means that a query needs no word to use it.
 const definitionsSQL = `(
@@ -43,6 +46,9 @@ const definitionsSQL = `(
 	SELECT c.tableoid, c.oid, c.xmin, c.oid, '', false, '', ''
 	FROM (SELECT tableoid, oid, xmin, oprcode::oid FROM pg_operator UNION ALL SELECT tableoid, oid, xmin, castfunc FROM pg_cast) c
 	JOIN pg_proc p ON p.oid = oprcode JOIN pg_language l ON l.oid = prolang WHERE c.oid >= 16384 AND lanname NOT IN ('c', 'internal')
+	UNION ALL
+	SELECT tableoid, oid, xmin, oid, relname, false, '', '` + incompleteTableWord + `' FROM pg_class
+	WHERE oid = ANY (ARRAY(SELECT relid FROM slipstream.table_state, pg_partition_ancestors(store_oid) WHERE is_leaf AND state <> 'ready' AND relid <> store_oid))
 ) definition`
 
 // Texts are read as bytes, because they may have no equivalent in the connection's encoding.

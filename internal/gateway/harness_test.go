@@ -34,6 +34,7 @@ const storeSQL = `
 	GRANT USAGE ON SCHEMA slipstream TO PUBLIC;
 	CREATE TABLE slipstream.progress AS SELECT '0/0'::pg_lsn AS position, 42::numeric AS system_id, 3::bigint AS timeline;
 	GRANT SELECT ON slipstream.progress TO PUBLIC;
+	CREATE TABLE slipstream.table_state (store_oid oid, is_leaf boolean, state text);
 	CREATE FUNCTION slipstream.position() RETURNS pg_lsn LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT position FROM slipstream.progress';
 	CREATE TABLE slipstream.rejected_setting (role_oid oid, name text, reason text);
 	CREATE FUNCTION slipstream.get_login_policy(oid) RETURNS jsonb RETURN jsonb '{}';

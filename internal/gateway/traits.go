@@ -40,6 +40,8 @@ const (
 	hidesTrace
 	// hidesCalls is set if the store may not count a call: in a parallel worker, or if a handler catches its error.
 	hidesCalls
+	// needsCustomPlan is set if it may read a table with an unreadable partition, whose guard every generic plan would evaluate.
+	needsCustomPlan
 	// firstNamedDemand and the next bits each stand for one element of traitIndex.demands that its words can reach.
 	firstNamedDemand
 	// firstCalledDemand is the same for paths on which a parenthesis follows the name of each function.
@@ -52,7 +54,7 @@ const (
 )
 
 // maxDemandCount fits into traits. Further demands are merged into the last.
-const maxDemandCount = 24
+const maxDemandCount = 23
 
 // traitIndex holds the traits that a word gives a statement.
 type traitIndex struct {
@@ -83,6 +85,7 @@ var builtinTraits = makeTraitIndex(map[traits]string{
 	preparesStatement | runsCommandDirectly | changesSettings: `dblink dblink_exec dblink_connect dblink_connect_u dblink_disconnect
 		dblink_open dblink_fetch dblink_close dblink_send_query dblink_get_result dblink_get_notify`,
 	namesIsolationLevel: "transaction_isolation",
+	needsCustomPlan:     incompleteTableWord,
 })
 
 func makeTraitIndex(wordLists map[traits]string) *traitIndex {
@@ -196,6 +199,9 @@ func (s *session) prepareForTraits(found traits) {
 	}
 	if added&readsStoreXIDs != 0 {
 		s.backend.queueCommand(command{sql: "SET LOCAL slipstream_gateway.reads_store_xids = on"}, responseDiscard)
+	}
+	if added&needsCustomPlan != 0 {
+		s.backend.queueCommand(command{sql: "SET LOCAL plan_cache_mode = force_custom_plan"}, responseDiscard)
 	}
 	if added&tracedTraits != 0 {
 		s.queuePlanTracing(found)

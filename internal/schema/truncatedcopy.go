@@ -17,6 +17,13 @@ import (
 // A seed or RequestCopy can have replaced one of those while the truncating transaction was open. Then only a later transaction
 // ends the copy, because that has locked the table after this one's commit.
 func EndTruncatedCopy(ctx context.Context, store *pgx.Conn, id change.TableID, options Options, barrier change.Barrier) ([]change.TableID, error) {
+	// A table that was refused for a row is copied again. An entry of classAbsent only makes Apply reconsider it.
+	const isRefusedSQL = "SELECT EXISTS (SELECT FROM slipstream.table_state WHERE id = $1 AND is_selected AND state = 'unreplicated')"
+	if isRefused, err := queryValue[bool](ctx, store, isRefusedSQL, uint32(id)); err != nil {
+		return nil, err
+	} else if isRefused {
+		return Apply(ctx, store, encodeEvents(encodeEvent(classAbsent, uint32(id), nil)), options, barrier)
+	}
 	reasons, err := queryRows(ctx, store, pgx.RowTo[string], `SELECT reason FROM slipstream.table_state
 		WHERE id = $1 AND is_leaf AND state = 'copying' AND reason <> ALL ($2) AND NOT starts_with(reason, $3) AND id <> ALL (coalesce($4::oid[], '{}'))
 			AND age(xmin) > age(pg_current_xact_id()::xid)`,

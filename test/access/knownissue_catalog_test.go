@@ -25,6 +25,4 @@ func TestKnownDifferencesInCatalogsAndGenericPlans(t *testing.T) {
 		}
 		testsupport.ExpectKnownIssue(t, "Three catalog facts differ from the primary's", "is false", checkErr)
 	}
-	_, err := reader.Exec(t.Context(), "SET plan_cache_mode = force_generic_plan; PREPARE listing AS SELECT FROM event WHERE tenant = $1; EXECUTE listing(1)")
-	testsupport.ExpectKnownIssue(t, "A generic plan is refused for a partition that it would skip", "event_2.*55000", err)
 }

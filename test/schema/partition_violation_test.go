@@ -18,11 +18,20 @@ func TestPartitionViolationRefusesAncestors(t *testing.T) {
 	const boundSQL = "ALTER TABLE public.word DETACH PARTITION public.early_word; ALTER TABLE public.word ATTACH PARTITION public.early_word FOR VALUES FROM ('a') TO "
 	const reason, lookupSQL = "assigns a row to another partition", "SELECT count(*) = 1 FROM word WHERE k = 'c'"
 	pgtest.Exec(t, store, boundSQL+"('b')")
-	c.ExecPrimary(t, "INSERT INTO word VALUES ('c')")
-	pgtest.WaitUntil(t, "the partition is refused", func() bool {
-		_, err := reader.Exec(t.Context(), "TABLE leaf")
-		return err != nil && strings.Contains(err.Error(), "is not replicated")
+	insertViolatingRow := func() {
+		c.ExecPrimary(t, "INSERT INTO word VALUES ('c')")
+		pgtest.WaitUntil(t, "the partition is refused", func() bool {
+			_, err := reader.Exec(t.Context(), "TABLE leaf")
+			return err != nil && strings.Contains(err.Error(), "is not replicated")
+		})
+	}
+	insertViolatingRow()
+	c.ExecPrimary(t, "TRUNCATE leaf")
+	pgtest.WaitUntil(t, "the parent is readable after TRUNCATE", func() bool {
+		_, err := reader.Exec(t.Context(), lookupSQL)
+		return err == nil
 	})
+	insertViolatingRow()
 	checkRefused(t, reader, lookupSQL, reason)
 	c.ExecPrimary(t, "CREATE TABLE later (id int PRIMARY KEY)")
 	c.WaitUntilCaughtUp(t)
