@@ -8,7 +8,7 @@ Found by an independent tester (a model). From its sixth execution on, a prepare
 
 **Not chosen.** Repeating the query after the refusal works only for a transaction's first query.
 
-**Test.** `TestPreparedQuerySkipsAnUnreplicatedPartition`.
+**Tests.** `TestPreparedQuerySkipsAnUnreplicatedPartition`, `TestCopyOfPartitionChangesTheCatalogVersion`.
 
 **Cost.** Such a transaction plans each execution, and `SHOW` reveals the setting. After a copy, that lasts until the next schema change. The trait's bit leaves 23 distinct demands in definitions instead of 24; further ones are merged.
 

@@ -17,3 +17,4 @@ uncertain values there. That also corrects an overridden parameter whose line wa
 **No fix exists** for an unloaded `pg_hba.conf`, or for a custom parameter whose line was deleted before any relay saw it. The loaded rules are a list in the server's memory
 that no function or view exposes: `pg_hba_file_rules` parses the file again. Logins from the relay's own address cannot reveal the rules for other addresses.
 A custom parameter can be read only by its name, which is then stored nowhere. A physical standby that is created at that moment copies the same files, and follows them too.
+An experiment on PostgreSQL 18 confirmed that: after an unloaded `reject` line and `pg_basebackup`, the primary admitted the role and the standby rejected it.

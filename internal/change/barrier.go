@@ -32,6 +32,8 @@ type Addition struct {
 	ObjectOIDs []uint32
 	// IsRowType is set if Names are those of tables, and affect only the statements that use them as types.
 	IsRowType bool
+	// Label is a new label of an enum. Only the statements that have all its words are affected.
+	Label string
 	// IsImplicit is set if Names only lead to a changed object. Computed SQL, an earlier cursor and a failed lookup can use it without a trace.
 	IsImplicit bool
 }

@@ -167,6 +167,9 @@ func (s *session) addReachableAdditions(current *block, graph definitionGraph, w
 	}
 	canUseSchema := map[string]bool{"": true}
 	current.additions = slices.DeleteFunc(current.additions, func(added change.Addition) bool {
+		if added.Label != "" && !graph.canReachText(words, added.Label) {
+			return false
+		}
 		_, hasRole := slices.BinarySearch(added.Roles, s.login.roleOID)
 		_, isMember := slices.BinarySearch(added.MemberRoles, s.login.roleOID)
 		hasRole = hasRole && (current.hasLoginRole || added.MemberRoles == nil) // A change of the login role also decides what SET ROLE accepts.

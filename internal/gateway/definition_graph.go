@@ -86,3 +86,9 @@ func (g definitionGraph) canReach(words []statement.Word, targets map[statement.
 	}
 	return false
 }
+
+// canReachText reports whether text has words, and a statement with words can reach each of them.
+func (g definitionGraph) canReachText(words []statement.Word, text string) bool {
+	required := statement.AppendWords(nil, text)
+	return len(required) > 0 && !slices.ContainsFunc(required, func(word statement.Word) bool { return !g.canReach(words, map[statement.Word]bool{word: true}) })
+}

@@ -213,6 +213,7 @@ func checkCopies(requested, present []schema.Table) (isComplete bool, err error)
 }
 
 func requestCopies(ctx context.Context, conn *pgx.Conn, tables []schema.Table, options schema.Options) error {
+	var ids []change.TableID
 	for _, table := range tables {
 		if table.State == schema.TableUnreplicated {
 			if refusal, err := schema.ReconsiderTable(ctx, conn, table.ID, options); err != nil {
@@ -221,9 +222,7 @@ func requestCopies(ctx context.Context, conn *pgx.Conn, tables []schema.Table, o
 				return fmt.Errorf("%w: table %s is not replicated: %s", operator.ErrInvalidRequest, table.FormatName(), refusal)
 			}
 		}
-		if err := schema.RequestCopy(ctx, conn, table.ID, resyncReason); err != nil {
-			return fmt.Errorf("request a copy of table %s: %w", table.FormatName(), err)
-		}
+		ids = append(ids, table.ID)
 	}
-	return nil
+	return schema.RequestCopies(ctx, conn, ids, resyncReason)
 }

@@ -33,7 +33,7 @@ func (r *reconciler) recordAdditions(ctx context.Context) error {
 	f := additionFinder{r, r.formerUsers}
 	for _, step := range []func(context.Context) error{
 		f.addNames, f.addRenamedSchemas, f.addRowTypes, f.addUnnamedDefinitions, f.addExtensionMembers, f.addGrants, f.addRevocations, f.addBuiltinGrants, f.addRoleChanges,
-		f.addImplicitChanges,
+		f.addLabels, f.addImplicitChanges,
 	} {
 		if err := step(ctx); err != nil {
 			return fmt.Errorf("find the new definitions and privileges: %w", err)
@@ -124,6 +124,24 @@ func (f *additionFinder) addNames(ctx context.Context) error {
 		f.additions[index].ObjectOIDs = append(f.additions[index].ObjectOIDs, uncoveredOIDs...)
 	}
 	return err
+}
+
+// addLabels adds the users of each older enum that has a new label.
+func (f *additionFinder) addLabels(ctx context.Context) error {
+	for _, o := range f.changed {
+		enum := f.objects[objectKey{Class: classType, OID: o.parent}]
+		if o.Class != classLabel || o.previous != nil || enum == nil || enum.creator == f.payload.XID {
+			continue
+		}
+		firstIndex := len(f.additions)
+		if err := f.addSelected(ctx, nil, "SELECT schema_oid, name FROM slipstream.list_dependent_names('pg_type', ARRAY[$2::oid])", enum.storeOID); err != nil {
+			return err
+		}
+		for index := firstIndex; index < len(f.additions); index++ {
+			f.additions[index].Label = o.Name
+		}
+	}
+	return nil
 }
 
 // addRenamedSchemas adds the objects of each schema that its creating transaction renames. Their earlier additions have its former name.

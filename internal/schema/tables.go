@@ -48,13 +48,21 @@ func loadSelectedTables(ctx context.Context, store *pgx.Conn, condition string, 
 // RequestCopy moves a table to TableCopying, or restarts its copy. From its commit on, no snapshot
 // can plan a read of the table before MarkReady. It leaves an unreplicated or unknown table alone.
 func RequestCopy(ctx context.Context, store *pgx.Conn, id change.TableID, reason string) error {
+	return RequestCopies(ctx, store, []change.TableID{id}, reason)
+}
+
+// RequestCopies is RequestCopy for several tables. Beside apply, it must be the last statement of its transaction.
+func RequestCopies(ctx context.Context, store *pgx.Conn, ids []change.TableID, reason string) error {
 	_, err := store.Exec(ctx, `
 		WITH requested AS (
 			UPDATE slipstream.table_state SET state = 'copying', reason = $2, generation = generation + 1
-			WHERE id = $1 AND is_leaf AND state <> 'unreplicated' RETURNING store_oid, generation)
-		SELECT slipstream.install_guard(store_oid, generation) FROM requested`, uint32(id), reason)
+			WHERE id = ANY ($1) AND is_leaf AND state <> 'unreplicated' RETURNING store_oid, generation),
+		-- This runs last, and tells the gateway of an unreadable partition. A wait for apply's lock could deadlock.
+		announced AS (UPDATE slipstream.catalog_version SET version = version + 1 WHERE CASE
+			WHEN EXISTS (SELECT FROM pg_inherits WHERE inhrelid = (SELECT store_oid FROM requested)) THEN EXISTS (SELECT FROM slipstream.catalog_version FOR UPDATE SKIP LOCKED) END)
+		SELECT slipstream.install_guard(store_oid, generation) FROM requested`, ids, reason)
 	if err != nil {
-		return fmt.Errorf("request a copy of table %d: %w", id, err)
+		return fmt.Errorf("request a copy of tables %d: %w", ids, err)
 	}
 	return nil
 }

@@ -84,7 +84,7 @@ func TestChangesEndOnlyTheReadersThatCanUseThem(t *testing.T) {
 		}
 	}
 	var checkErr error
-	if actual := queryAfterChange("ALTER TYPE mood ADD VALUE 'glad'", "", "SELECT 'glad'::mood"); actual == "glad" {
+	if actual := queryAfterChange("ALTER TYPE mood ADD VALUE 'glad'", "", "SELECT reverse('dalg')::mood"); actual == "glad" {
 		checkErr = errors.New("an older snapshot accepts the new label")
 	}
 	testsupport.ExpectKnownIssue(t, "An older snapshot accepts a new enum label", "accepts the new label", checkErr)

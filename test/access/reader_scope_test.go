@@ -83,6 +83,7 @@ func TestImplicitlyUsedObjectsEndOnlyTheirReaders(t *testing.T) {
 			"TABLE tenant.item", "TABLE outer_view", "SELECT 'glad'::tenant.mood", "SET search_path = tenant; TABLE item",
 			"BEGIN; DECLARE c CURSOR FOR TABLE tenant.item / FETCH c", "SELECT evaluate('meti.tnanet ELBAT')",
 		}},
+		{"ALTER TYPE tenant.mood ADD VALUE 'id'", []string{"SELECT 'id'::tenant.mood", "SELECT FROM tenant.item WHERE state < 'id'"}},
 		{"ALTER TYPE pair ADD ATTRIBUTE y int", []string{"TABLE shape", "SELECT (NULL::pair).*"}},
 		{"ALTER TABLE address ADD city text", []string{"TABLE shape"}},
 		{"ALTER TYPE pair RENAME TO couple", []string{"SELECT NULL::pair", "SELECT NULL::couple"}},
@@ -99,6 +100,7 @@ func TestImplicitlyUsedObjectsEndOnlyTheirReaders(t *testing.T) {
 	} {
 		c.checkConflicts("", step.change, step.affected, []string{"SELECT id::text FROM item WHERE id = 1", "BEGIN; DECLARE c CURSOR FOR TABLE item / FETCH c"})
 	}
+	c.checkConflicts("", "ALTER TYPE retired.mood ADD VALUE 'from afar'", nil, []string{"SELECT count(state) FROM retired.item"})
 	reader, err := pgconn.Connect(t.Context(), c.replicaDSN)
 	testsupport.RequireNoError(t, err)
 	defer reader.Close(context.WithoutCancel(t.Context()))
