@@ -18,4 +18,4 @@ and the replica audits that (`hiddenrewrite.go`). For a column with a missing va
 
 **Cost.** A few index lookups for each described column, which were not timed. Any other write of a column's row without event triggers causes a copy if `VACUUM FULL` follows before the audit.
 
-**Still open.** A column with a missing value and no default, in a table without a TOAST table. By reading, also a second command without event triggers that changes the column's privileges.
+[A later fix](conversion-before-untriggered-command.md) names what is still open.

@@ -34,12 +34,18 @@ type columnStorage struct {
 	Cmin *uint32
 	// TOAST and Default are the OIDs of the TOAST table and of the column's default, or 0. Of those commands, only a conversion replaces them.
 	TOAST, Default uint32
-	// IsRebuilt is set by an audit if the writer of the row, or a later one, has also written those of the table's indexes.
+	// Options is a hash of the fields that only DDL changes, or 0 if it is unknown.
+	Options int32
+	// IsRebuilt is set by an audit if the writer of the row, a later one, or one since the previous audit has also written those of the table's indexes.
 	IsRebuilt bool
 	// PrecedesRewrite is set by an audit if that writer has written the table's pg_class row later, and no index's earlier.
 	// A conversion clears atthasmissing before it rewrites the table, and the other commands afterwards.
 	PrecedesRewrite bool
 }
+
+// minClusterCommandID is a lower bound of the command ID with which VACUUM FULL and CLUSTER clear a missing value.
+// They have created, filled, swapped and dropped a transient table by then.
+const minClusterCommandID = 4
 
 func newUndescribedError(key objectKey, name, verb string) error {
 	return fmt.Errorf("%w: %s %q was %s on the primary without an event trigger, as by a direct write to a catalog or under event_triggers = off",
@@ -51,7 +57,8 @@ func newUndescribedError(key objectKey, name, verb string) error {
 const removeMatchingEntriesSQL = `
 SELECT jsonb_build_object('isDeparsed', audit -> 'isDeparsed', 'entries', ARRAY(
 	SELECT e FROM jsonb_array_elements(audit -> 'entries') e WHERE NOT coalesce((
-		SELECT bool_and(CASE jsonb_typeof(value) WHEN 'object' THEN stored @> (value - '{isRebuilt,precedesRewrite,file}'::text[]) ELSE stored = value END)
+		SELECT bool_and(CASE jsonb_typeof(value) WHEN 'object' THEN stored @> (value - '{isRebuilt,precedesRewrite}'::text[]
+			- CASE e #> '{definition,copied,privileges}' WHEN 'null' THEN 'file' ELSE '' END) ELSE stored = value END)
 		FROM slipstream.object, jsonb_each(e #> '{definition,compared}' || coalesce(nullif(e #> '{definition,copied}', 'null'), '{}')),
 			LATERAL (SELECT coalesce(definition -> key, 'null')) s(stored)
 		WHERE class = e ->> 'class' AND oid = (e -> 'oid')::bigint::oid AND sub = (e -> 'sub')::bigint), false)))::text
@@ -180,10 +187,10 @@ func containsFields(stored, observed fields) bool {
 func (r *reconciler) checkStorage(column *object, encoded json.RawMessage) error {
 	var observed columnStorage
 	stored, err := column.decodeStorage()
-	if err = cmp.Or(err, json.Unmarshal(encoded, &observed)); err != nil || observed.Xmin == stored.Xmin && !observed.isFromLaterCommand(stored) {
+	if err = cmp.Or(err, json.Unmarshal(encoded, &observed)); err != nil {
 		return err
 	}
-	column.dirty = true
+	column.dirty = column.dirty || observed.Xmin != stored.Xmin || observed.isFromLaterCommand(stored) || observed.File != stored.File
 	if observed.isConvertedSince(stored, column.writer) {
 		r.touchTable(column.OID).isRewritten = true
 	}
@@ -200,9 +207,19 @@ func (o *object) decodeStorage() (storage columnStorage, err error) {
 // isConvertedSince compares s with the description that the transaction writer has last changed. An earlier release's GRANT describes no storage.
 func (s columnStorage) isConvertedSince(stored columnStorage, writer uint64) bool {
 	hasNewParts := s.TOAST != 0 && stored.TOAST != 0 && s.TOAST != stored.TOAST || stored.Default != 0 && s.Default != stored.Default
-	hasLostMissingValue := strings.TrimPrefix(s.OtherFields, "f") == strings.TrimPrefix(stored.OtherFields, "t")
-	isEqual := s.OtherFields == stored.OtherFields || hasLostMissingValue && (s.PrecedesRewrite || hasNewParts)
-	return s.IsRebuilt && s.File != stored.File && isEqual && (s.Xmin != stored.Xmin && s.Xmin != uint32(writer) || s.isFromLaterCommand(stored))
+	hasNewOptions := stored.Options != 0 && s.Options != 0 && s.Options != stored.Options
+	hasMissingValue, parentCount := s.splitOtherFields()
+	hadMissingValue, storedParentCount := stored.splitOtherFields()
+	mayBeFromCluster := hadMissingValue && !hasMissingValue && !s.PrecedesRewrite && !hasNewParts && !hasNewOptions && (s.Cmin == nil || *s.Cmin >= minClusterCommandID)
+	isUnexplained := parentCount == storedParentCount && !mayBeFromCluster // DETACH PARTITION describes no column.
+	return s.IsRebuilt && s.File != stored.File && isUnexplained && (s.Xmin != stored.Xmin && s.Xmin != uint32(writer) || s.isFromLaterCommand(stored))
+}
+
+// splitOtherFields returns atthasmissing and attinhcount.
+func (s columnStorage) splitOtherFields() (hasMissingValue bool, parentCount string) {
+	flag, rest, _ := strings.Cut(s.OtherFields, " ")
+	parentCount, _, _ = strings.Cut(rest, " ")
+	return flag == "t", parentCount
 }
 
 // isFromLaterCommand reports whether the transaction that wrote the stored version has replaced it with s.

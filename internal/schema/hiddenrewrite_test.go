@@ -71,10 +71,35 @@ func TestAuditFindsAConversionOfAMissingValue(t *testing.T) {
 		return nil
 	}
 	p.must(checkConversion(addColumnSQL))
+	p.must(checkConversion(addColumnSQL + dropDefaultSQL))
+	checkConversionBeforeVacuum := func(earlierSQL string) error {
+		p.checkCopiedTables(addColumnSQL + dropDefaultSQL)
+		p.exec("VACUUM FULL t")
+		p.checkCopiedTables("VACUUM FULL t")
+		p.checkCopiedTables(addColumnSQL + dropDefaultSQL)
+		p.exec("SET LOCAL slipstream.is_scan = on;" + earlierSQL + conversionSQL) // Unlike execWithoutTriggers, the setting uses no command ID.
+		if p.run("VACUUM FULL t"); len(p.copyTables()) == 0 {
+			return errors.New("table t was not copied")
+		}
+		return nil
+	}
+	p.must(checkConversionBeforeVacuum(""))
 	testsupport.ExpectKnownIssue(t, "On pgoutput, a second command can hide a rewrite that fired no event trigger", "was not copied",
-		checkConversion(addColumnSQL+dropDefaultSQL))
+		checkConversionBeforeVacuum("CLUSTER t USING t_pkey;"))
 	p.run("ALTER TABLE t ADD note text")
 	p.must(checkConversion(addColumnSQL + dropDefaultSQL))
+}
+
+func TestAuditFindsAConversionBeforeAnotherUntriggeredCommand(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, rewriteFixture+"; CREATE ROLE first; CREATE ROLE second; ALTER TABLE t OWNER TO first; GRANT SELECT (a) ON t TO PUBLIC")
+	for _, sql := range []string{"REASSIGN OWNED BY first TO second", "GRANT UPDATE (a) ON t TO PUBLIC", "ALTER TABLE t ALTER a SET STATISTICS 5"} {
+		p.execWithoutTriggers(conversionSQL)
+		p.execWithoutTriggers(sql)
+		p.checkCopiedTables("SELECT -- after "+sql, "t")
+	}
+	p.checkCopiedTables("VACUUM FULL t")
+	p.checkCopiedTables("REASSIGN OWNED BY second TO first")
 }
 
 func TestOpenMigrationKeepsNoLockOnCatalogs(t *testing.T) {

@@ -132,6 +132,11 @@ func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
 	case table.Role == catalog.RoleInstallation:
 		clear(t.undescribed)
 		return nil
+	case table.Role == catalog.RoleCommandMarkers:
+		if _, data := d.findWholeTuple(record); string(data) == commandStartRow {
+			t.freezeWrites()
+		}
+		return nil
 	case heap.IsSpeculative:
 		t.checkError(record, d.convertRow(t.pushSpeculativeInsert(heap.Locator, record.XID), t, table, heap.New[0].Tuple))
 		return nil

@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"maps"
+	"math"
 
 	"slipstream/internal/change"
 	"slipstream/internal/schema"
@@ -23,6 +24,13 @@ const (
 
 	toastColumnCount        = 3
 	functionNamespaceOffset = 68
+)
+
+const (
+	// commandStartRow is the column data of the row that slipstream.log_command_start inserts.
+	commandStartRow = "\x00\x00\x00\x00"
+	// frozenSub is a schema.CatalogWrite.Sub that no description of a catalog row has.
+	frozenSub = math.MinInt32
 )
 
 type tupleAddress struct {
@@ -53,6 +61,20 @@ func (t *transaction) addWrite(write schema.CatalogWrite, xid uint32) {
 // dropWrites forgets the writes of the subtransaction xid and of its descendants.
 func (t *transaction) dropWrites(xid uint32) {
 	maps.DeleteFunc(t.undescribed, func(_ schema.CatalogWrite, writer uint32) bool { return !xlog.Precedes(writer, xid) })
+}
+
+// freezeWrites keeps the descriptions of later commands from removing the present writes.
+func (t *transaction) freezeWrites() {
+	for write, xid := range t.undescribed {
+		if write.Sub == frozenSub || !schema.IsAuditedCatalog(write.Catalog) {
+			continue
+		}
+		delete(t.undescribed, write)
+		write.Sub = frozenSub
+		if earlierXID, isKnown := t.undescribed[write]; !isKnown || xlog.Precedes(xid, earlierXID) {
+			t.undescribed[write] = xid
+		}
+	}
 }
 
 // monitorSharedCatalog examines d.heap, which changes a shared catalog.

@@ -72,18 +72,17 @@ BEGIN
     -- Triggers fire in the order of their names. These must precede a user's trigger that writes rows.
     FOR statement IN
         SELECT concat(CASE WHEN e.oid IS NOT NULL AND NOT is_right THEN format('DROP EVENT TRIGGER %I;', evtname) END,
-            CASE WHEN event IS NOT NULL AND NOT is_right THEN format('CREATE EVENT TRIGGER %I ON %s %s EXECUTE FUNCTION %s();', name, event,
-                (SELECT 'WHEN TAG IN (' || string_agg(quote_literal(tag), ', ') || ')' FROM unnest(tags) tag), handler) END,
+            CASE WHEN event IS NOT NULL AND NOT is_right THEN format('CREATE EVENT TRIGGER %I ON %s EXECUTE FUNCTION %s();', name, event, handler) END,
             CASE WHEN event IS NOT NULL THEN format('ALTER EVENT TRIGGER %I ENABLE ALWAYS', name) END)
         FROM (SELECT '0_slipstream_' || event, * FROM (
-            VALUES ('ddl_command_start', 'slipstream.prepare_command'::regproc, '{ALTER TABLE,DROP INDEX,ALTER PUBLICATION,CREATE SCHEMA,CREATE TRIGGER,CREATE PUBLICATION,GRANT,REVOKE}'::text[])
-            UNION ALL SELECT unnest('{ddl_command_end,sql_drop,table_rewrite}'::text[]), 'slipstream.capture_event', NULL) t(event)
-        ) expected(name, event, handler, tags)
+            VALUES ('ddl_command_start', 'slipstream.prepare_command'::regproc)
+            UNION ALL SELECT unnest('{ddl_command_end,sql_drop,table_rewrite}'::text[]), 'slipstream.capture_event') t(event)
+        ) expected(name, event, handler)
         FULL JOIN (SELECT * FROM pg_event_trigger WHERE starts_with(evtname, '0_slipstream_')) e ON evtname::text = name,
-        -- Only a superuser is certain to be able to replace an earlier release's trigger, which lacks two tags that only a parallel restore needs.
-        LATERAL (SELECT (evtevent::text, evtfoid) IS NOT DISTINCT FROM (event, handler::oid) AND (evttags IS NOT DISTINCT FROM tags
-            OR NOT current_setting('is_superuser')::boolean
-                AND evttags IS NOT DISTINCT FROM array_remove(array_remove(tags, 'CREATE TRIGGER'), 'CREATE PUBLICATION'))) r(is_right)
+        -- Only a superuser is certain to be able to replace an earlier release's trigger, whose tags suffice except for a parallel restore and log_command_start.
+        LATERAL (SELECT (evtevent::text, evtfoid) IS NOT DISTINCT FROM (event, handler::oid) AND (evttags IS NULL
+            OR NOT current_setting('is_superuser')::boolean AND event = 'ddl_command_start'
+                AND evttags @> '{ALTER TABLE,DROP INDEX,ALTER PUBLICATION,CREATE SCHEMA,GRANT,REVOKE}')) r(is_right)
         WHERE NOT is_right OR alteration IS NOT NULL
     LOOP
         EXECUTE statement;

@@ -60,20 +60,24 @@ BEGIN
         UNION ALL SELECT 'relation', tableoid, xmin, ev_class, 0::bigint, ev_class, (SELECT relnamespace FROM pg_class WHERE oid = ev_class AND relkind = 'v'),
                 jsonb_build_object('version', slipstream.hash_text(ev_action)), NULL::jsonb
             FROM pg_rewrite WHERE rulename = '_RETURN'
-        UNION ALL SELECT 'column', tableoid, xmin, attrelid, attnum::bigint, attrelid,
+        UNION ALL SELECT 'column', tableoid, writer, attrelid, attnum::bigint, attrelid,
                 (SELECT relnamespace FROM pg_class WHERE oid = attrelid AND relkind NOT IN ('i', 'I', 't')),
                 jsonb_strip_nulls(jsonb_build_object('name', attname, 'type', jsonb_build_object('id', atttypid::bigint, 'modifier', atttypmod),
                     'collation', CASE WHEN attcollation <> 0 THEN jsonb_build_object('id', attcollation::bigint) END,
                     'notNull', nullif(attnotnull, true), 'generated', attgenerated,
                     'defaultOID', (SELECT oid::bigint FROM pg_attrdef WHERE attgenerated <> '' AND adrelid = attrelid AND adnum = attnum))),
                 jsonb_build_object('privileges', slipstream.describe_privileges(attacl),
-                    'storage', slipstream.describe_column_storage(attrelid, attnum) || jsonb_build_object('isRebuilt', slipstream.is_rebuilt_since(attrelid, xmin),
+                    'storage', slipstream.describe_column_storage(attrelid, attnum) || jsonb_build_object('file', nullif(file, 0)::bigint,
+                        'isRebuilt', slipstream.is_rebuilt_since(attrelid, xmin) OR slipstream.is_rebuilt_since(attrelid, (SELECT audited_xid::xid FROM slipstream.capture_state)),
                         'precedesRewrite', (SELECT xmin = a.xmin AND cmin::text::bigint > a.cmin::text::bigint FROM pg_class WHERE oid = attrelid)
                             AND (SELECT bool_or((SELECT xmin = a.xmin AND cmin::text::bigint < a.cmin::text::bigint FROM pg_class WHERE oid = indexrelid))
                                 FROM pg_index WHERE indrelid = attrelid) IS NOT TRUE))
             -- Temporary tables can bloat pg_attribute to any size, so this reads it through its index.
-            FROM (SELECT oid AS relation_oid FROM pg_class WHERE oid >= 16384 AND relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't') r,
-                LATERAL (SELECT tableoid, xmin, cmin, * FROM pg_attribute WHERE attrelid = relation_oid AND attnum > 0 AND age(xmin) <= maximum_age OFFSET 0) a
+            -- REASSIGN OWNED writes the columns that have privileges, so replicas need the present file of those to tell it from a conversion.
+            FROM (SELECT oid, xmin, relfilenode FROM pg_class WHERE oid >= 16384 AND relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't') r(relation_oid, relation_xmin, file),
+                LATERAL (SELECT tableoid, xmin, cmin, * FROM pg_attribute WHERE attrelid = relation_oid AND attnum > 0
+                    AND (age(xmin) <= maximum_age OR attacl IS NOT NULL AND age(relation_xmin) <= maximum_age) OFFSET 0) a,
+                LATERAL (SELECT a.xmin UNION ALL SELECT relation_xmin WHERE attacl IS NOT NULL AND relation_xmin <> a.xmin) w(writer)
         UNION ALL SELECT 'link', tableoid, xmin, inhrelid, inhparent::bigint, inhparent,
                 (SELECT relnamespace FROM pg_class WHERE oid = inhrelid AND relkind NOT IN ('i', 'I')),
                 jsonb_build_object('version', slipstream.hash_bound(inhrelid)), NULL::jsonb

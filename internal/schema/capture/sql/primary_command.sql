@@ -11,6 +11,13 @@ CREATE OR REPLACE FUNCTION slipstream.get_first_command() RETURNS bigint LANGUAG
     SELECT coalesce(substring(current_setting('slipstream.first_command', true) FROM '^[0-9]{1,10}$')::bigint, 0)
 $$;
 
+-- get_first_command, or 0 early in a transaction, so that a command also describes the columns that earlier ones wrote without an event trigger.
+CREATE OR REPLACE FUNCTION slipstream.get_first_column_command() RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN CASE WHEN pg_stat_get_xact_tuples_inserted('slipstream.schema_change'::regclass) < 32 AND current_setting('track_counts')::boolean
+        THEN 0 ELSE slipstream.get_first_command() END;
+END $$;
+
 -- A number that is larger for a command that runs inside another one.
 CREATE OR REPLACE FUNCTION slipstream.measure_call_depth() RETURNS integer LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -18,6 +25,36 @@ DECLARE
 BEGIN
     GET DIAGNOSTICS context = PG_CONTEXT;
     RETURN cardinality(string_to_array(context, chr(10)));
+END $$;
+
+-- Adds difference to the number of commands that have started and not ended, and returns the earlier number.
+CREATE OR REPLACE FUNCTION slipstream.update_nesting_level(difference integer) RETURNS integer LANGUAGE plpgsql AS $$
+DECLARE
+    nesting_level integer := coalesce(substring(current_setting('slipstream.nesting_level', true) FROM '^[0-9]{1,9}$')::integer, 0);
+BEGIN
+    PERFORM set_config('slipstream.nesting_level', (nesting_level + difference)::text, true);
+    RETURN nesting_level;
+END $$;
+
+-- Tells the WAL decoder, by a row with the OID 0, that the next description explains no earlier catalog write (internal/source/wal/undescribed.go).
+-- Such a write needs a superuser, so other sessions avoid the cost.
+CREATE OR REPLACE FUNCTION slipstream.log_command_start() RETURNS void
+LANGUAGE plpgsql /* fixed settings */ SET enable_seqscan = off SET enable_tidscan = on AS $$
+DECLARE
+    user_lock_timeout text := current_setting('lock_timeout');
+    inserted tid;
+BEGIN
+    IF slipstream.update_nesting_level(1) > 0 OR pg_current_xact_id_if_assigned() IS NULL OR current_setting('transaction_read_only')::boolean
+            OR 'on' IN (current_setting('slipstream.is_own_command', true), current_setting('slipstream.is_scan', true))
+            OR NOT has_table_privilege(session_user, 'pg_class', 'UPDATE') THEN
+        RETURN;
+    END IF;
+    SET LOCAL lock_timeout = '100ms';
+    INSERT INTO slipstream.deferred_table VALUES (0) RETURNING ctid INTO inserted;
+    DELETE FROM slipstream.deferred_table WHERE ctid = inserted;
+    PERFORM set_config('lock_timeout', user_lock_timeout, true);
+EXCEPTION WHEN OTHERS THEN
+    RAISE LOG 'slipstream could not log the start of a command: %', sqlerrm;
 END $$;
 
 -- Writes a marker row at ddl_command_start, whose command ID precedes those of the command. A function that the command

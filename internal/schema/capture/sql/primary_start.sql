@@ -104,6 +104,7 @@ END $$;
 -- It has no search_path of its own, because it passes on the user's. Every name is qualified.
 CREATE OR REPLACE FUNCTION slipstream.prepare_command() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
+    PERFORM slipstream.log_command_start();
     IF tg_tag OPERATOR(pg_catalog.=) 'DROP INDEX' THEN
         PERFORM slipstream.prepare_index_drop();
     ELSIF tg_tag OPERATOR(pg_catalog.=) 'ALTER PUBLICATION' THEN
@@ -115,7 +116,7 @@ BEGIN
         PERFORM slipstream.uninstall_for_restore(pg_catalog.current_setting('search_path'));
     ELSIF tg_tag OPERATOR(pg_catalog.=) ANY ('{CREATE TRIGGER,CREATE PUBLICATION}') THEN
         PERFORM slipstream.prepare_post_data(pg_catalog.current_setting('search_path'));
-    ELSE
+    ELSIF tg_tag OPERATOR(pg_catalog.=) 'ALTER TABLE' THEN
         PERFORM slipstream.unpublish_altered_tables(pg_catalog.current_setting('search_path'));
         PERFORM slipstream.prepare_detach(), slipstream.prepare_post_data(pg_catalog.current_setting('search_path'));
         PERFORM slipstream.mark_command_start(0);

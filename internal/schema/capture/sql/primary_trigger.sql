@@ -62,6 +62,11 @@ DECLARE
     refresh_entries jsonb[];
     exclusive_views oid[];
 BEGIN
+    BEGIN
+        PERFORM slipstream.update_nesting_level(-1) WHERE tg_event = 'ddl_command_end';
+    EXCEPTION WHEN OTHERS THEN
+        NULL; -- guard_installation reports the altered function.
+    END;
     IF current_setting('slipstream.is_scan', true) = 'on' AND session_user = current_user THEN
         RETURN; -- A scan rolls back its temporary objects.
     END IF;

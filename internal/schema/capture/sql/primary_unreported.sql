@@ -39,6 +39,7 @@ BEGIN
                     UNION ALL SELECT xmin, xmax, cmin FROM pg_policy WHERE polrelid = c.oid
                     UNION ALL SELECT xmin, xmax, cmin FROM pg_inherits WHERE inhrelid = c.oid
                     UNION ALL SELECT xmin, xmax, cmin FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0
+                        AND slipstream.get_first_column_command() > 0 -- GRANT and REVOKE leave such rows too, so they count only in a long series of commands.
                         AND (attnotnull OR atthasdef OR attacl IS NULL AND NOT (a.xmin = creation.xmin AND a.cmin = creation.cmin)) OFFSET 0) part
                 WHERE NOT (array_position(relations, c.oid) IS NOT NULL OR tag = 'CREATE POLICY')
                     OR NOT slipstream.is_own_since(part.xmin, part.xmax, part.cmin, first_command)) END);

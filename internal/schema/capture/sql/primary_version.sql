@@ -34,6 +34,7 @@ $$;
 CREATE OR REPLACE FUNCTION slipstream.describe_column_storage(table_oid oid, column_number integer) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (SELECT slipstream.describe_storage(attrelid, xmin, atthasmissing, attinhcount, attacl) || jsonb_build_object(
+            'options', hashtext(concat_ws(' ', attstattarget, attstorage, attcompression, attoptions, attnotnull, atthasdef, attidentity) COLLATE "C"),
             'cmin', CASE xmax WHEN '0' THEN cmin::text::bigint END, 'toast', (SELECT max(reltoastrelid::bigint) FROM pg_class WHERE oid = attrelid),
             'default', (SELECT max(oid::bigint) FROM pg_attrdef WHERE atthasdef AND adrelid = attrelid AND adnum = attnum))
         FROM pg_attribute WHERE attrelid = table_oid AND attnum = column_number ORDER BY slipstream.is_own(xmin) DESC LIMIT 1);

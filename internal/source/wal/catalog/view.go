@@ -37,6 +37,8 @@ const (
 	RoleInstallation
 	// RoleMaterializedView is that of a relation which replicas follow although no publication can have it.
 	RoleMaterializedView
+	// RoleCommandMarkers is that of the table in which an event trigger logs the start of a command.
+	RoleCommandMarkers
 )
 
 // Table describes a relation at one point of a transaction. Only ID and Role are set unless it is published or a materialized view.
@@ -220,12 +222,18 @@ func (v *view) buildTable(class *row) (*Table, error) {
 		return table, err
 	case v.hasRow(classOID, v.getOID(class, classRewrite), v.isPublished):
 		return &Table{ID: change.TableID(v.getOID(class, classRewrite)), Role: RoleRewrite}, nil
-	case v.getName(class, className) == "installation" && v.hasRow(namespaceOID, v.getOID(class, classNamespace), func(namespace *row) bool {
-		return v.getName(namespace, namespaceName) == primary.SchemaName
-	}):
+	case v.isCaptureTable(class, "deferred_table"):
+		return &Table{ID: change.TableID(v.getOID(class, classOID)), Role: RoleCommandMarkers}, nil
+	case v.isCaptureTable(class, "installation"):
 		return &Table{ID: change.TableID(v.getOID(class, classOID)), Role: RoleInstallation}, nil
 	}
 	return &Table{ID: change.TableID(v.getOID(class, classOID))}, nil
+}
+
+func (v *view) isCaptureTable(class *row, name string) bool {
+	return v.getName(class, className) == name && v.hasRow(namespaceOID, v.getOID(class, classNamespace), func(namespace *row) bool {
+		return v.getName(namespace, namespaceName) == primary.SchemaName
+	})
 }
 
 func (v *view) describeTable(class *row) (*Table, error) {
