@@ -35,6 +35,13 @@ func (r *reconciler) createCast(ctx context.Context, cast *object) error {
 	if err != nil {
 		return err
 	}
+	if cast.Member { // The store's script has created it, unless it was added to the extension.
+		oid, err := queryValue[uint32](ctx, r.conn, `SELECT coalesce(max(objid), 0) FROM pg_cast k JOIN pg_depend ON classid = k.tableoid AND objid = k.oid AND deptype = 'e'
+			WHERE castsource = $1::text::regtype AND casttarget = $2::text::regtype`, types.source, types.target)
+		if cast.setStoreOID(oid); oid != 0 || err != nil {
+			return err
+		}
+	}
 	if cast.Function == 0 {
 		return r.defineCast(ctx, cast, types, choose(cast.Kind == "i", "WITH INOUT", "WITHOUT FUNCTION"))
 	}

@@ -69,7 +69,19 @@ func (d Database) Create(ctx context.Context, store *pgx.Conn) error {
 	return nil
 }
 
-var asciiNamePattern = regexp.MustCompile(`^[ -~]+$`)
+var (
+	asciiNamePattern = regexp.MustCompile(`^[ -~]+$`)
+	// validNamePattern excludes invalidBytesPrefix.
+	validNamePattern = regexp.MustCompile(`^[^\x1a]+$`)
+)
+
+// getDatabaseNamePattern matches the names that have the same bytes in both shared catalogs and in the replica's state file, which is UTF-8.
+func getDatabaseNamePattern(store *pgx.Conn) *regexp.Regexp {
+	return choose(store.PgConn().ParameterStatus("server_encoding") == "UTF8", validNamePattern, asciiNamePattern)
+}
+
+// firstUserOID is the first OID that initdb does not assign.
+const firstUserOID = 16384
 
 // ErrDatabaseRenamed means that the store's database does not have its described name. RenameDatabase resolves it.
 var ErrDatabaseRenamed = errors.New("the store has to rename its database")
@@ -84,19 +96,19 @@ func (r *reconciler) checkDatabaseName(ctx context.Context) error {
 		return nil
 	case r.isStarting():
 		return CheckDatabaseName(ctx, r.conn)
-	case database.previous.Name == database.Name, database.previous.Name == "", asciiNamePattern.MatchString(database.Name):
+	case database.previous.Name == database.Name, database.previous.Name == "", getDatabaseNamePattern(r.conn).MatchString(database.Name):
 		return nil
 	}
 	return newRenameError(ErrReseed, database.previous.Name, database.Name)
 }
 
-// CheckDatabaseName returns ErrDatabaseRenamed if the described name is not that of the store's database, or ErrReseed if another
-// database has it. It compares only ASCII names, because only those are certain to have the same bytes in both shared catalogs.
+// CheckDatabaseName returns ErrDatabaseRenamed if the described name is not that of the store's database, or ErrReseed if a
+// template has it. It compares only the names of getDatabaseNamePattern.
 func CheckDatabaseName(ctx context.Context, store *pgx.Conn) error {
 	var oldName, newName string
 	var isNameUsed bool
-	err := store.QueryRow(ctx, `SELECT current_database()::text, name, EXISTS (SELECT FROM pg_database WHERE datname = name)
-		FROM `+describedNameSQL+` described(name) WHERE name <> current_database() AND name ~ $1`, asciiNamePattern.String()).Scan(&oldName, &newName, &isNameUsed)
+	err := store.QueryRow(ctx, `SELECT current_database()::text, name, EXISTS (SELECT FROM pg_database WHERE datname = name AND datistemplate)
+		FROM `+describedNameSQL+` described(name) WHERE name <> current_database() AND name ~ $1`, getDatabaseNamePattern(store).String()).Scan(&oldName, &newName, &isNameUsed)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil
 	} else if err != nil {
@@ -110,13 +122,14 @@ func newRenameError(cause error, oldName, newName string) error {
 }
 
 // RenameDatabase gives the database that store is connected to its described name. ALTER DATABASE
-// would need every session and prepared transaction of the database to end.
+// would need every session and prepared transaction of the database to end. initdb's database "postgres" gives up its name.
 func RenameDatabase(ctx context.Context, store *pgx.Conn) error {
-	_, err := store.Exec(ctx, "UPDATE pg_database SET datname = "+describedNameSQL+" WHERE datname = current_database()")
+	_, err := store.Exec(ctx, fmt.Sprintf(`UPDATE pg_database SET datname = 'slipstream_unused_' || oid::text WHERE oid < %d AND datname = %s;
+		UPDATE pg_database SET datname = %[2]s WHERE datname = current_database()`, firstUserOID, describedNameSQL))
 	return err
 }
 
 // FindDatabaseName returns the name of the database that Database.Create has created on the store, or "" unless there is exactly one.
 func FindDatabaseName(ctx context.Context, store *pgx.Conn) (string, error) {
-	return queryValue[string](ctx, store, "SELECT CASE count(*) WHEN 1 THEN min(datname::text) ELSE '' END FROM pg_database WHERE oid >= $1", firstUnstableOID)
+	return queryValue[string](ctx, store, "SELECT CASE count(*) WHEN 1 THEN min(datname::text) ELSE '' END FROM pg_database WHERE oid >= $1", firstUserOID)
 }

@@ -159,7 +159,8 @@ func TestFunctionWithSuperuserSetting(t *testing.T) {
 
 func TestDatabaseNameThatStoreCannotTakeNeedsSeed(t *testing.T) {
 	t.Parallel()
-	p := startPair(t, "")
+	p := startPrimary(t, "", "--encoding=LATIN1", "--locale=C")
+	p.seed(p.primary)
 	p.exec("UPDATE pg_database SET datname = 'frächt' WHERE datname = current_database()") // ALTER DATABASE needs all sessions to end.
 	if err := p.replay(); !errors.Is(err, ErrReseed) {
 		t.Errorf("the rename returned %v, expected ErrReseed", err)

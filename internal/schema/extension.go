@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -81,7 +82,7 @@ func (r *reconciler) runUpdateScript(ctx context.Context, extension *object) err
 	if !hasScript {
 		return err
 	}
-	if err := r.excludeReaders(ctx, extension); err != nil {
+	if err := cmp.Or(r.excludeReaders(ctx, extension), r.setReferenceSystemTrigger(ctx, false)); err != nil {
 		return err
 	}
 	return r.runExtensionScript(ctx, func() error {
@@ -108,7 +109,12 @@ func (r *reconciler) releaseMembers(ctx context.Context, extension *object) erro
 			return err
 		}
 	}
-	return nil
+	for _, o := range r.changed {
+		if err == nil && o.Class == classFunction && o.storeOID == 0 && slices.Contains(released, o.OID) {
+			_, err = r.conn.Exec(ctx, "SELECT slipstream.release_function($1, to_regprocedure($2))", extension.storeOID, o.Signature)
+		}
+	}
+	return err
 }
 
 // listDifferingMembers returns the store's members that have none of the digests. It returns none for nil digests.
@@ -133,7 +139,11 @@ func (r *reconciler) finishExtensions(ctx context.Context) error {
 		SELECT slipstream.rebind_function_bodies()`); err != nil {
 		return err
 	}
-	return r.resetScriptRelations(ctx)
+	// After an update that is left to RunMaintenance, because the write that the trigger has rejected may follow.
+	if err := r.resetScriptRelations(ctx); err != nil || !slices.ContainsFunc(extensions, func(o *object) bool { return o.previous == nil && o.Name == "postgis" }) {
+		return err
+	}
+	return r.setReferenceSystemTrigger(ctx, true)
 }
 
 func (r *reconciler) refuseDifferingMembers(ctx context.Context, extension *object) error {

@@ -6,9 +6,9 @@ import (
 	"slipstream/internal/testsupport"
 )
 
-func TestKnownIssueRenamedDatabaseCausesSeed(t *testing.T) {
+func TestKnownIssueCastThatLeavesItsExtensionCausesSeed(t *testing.T) {
 	t.Parallel()
-	p := startPair(t, "")
-	p.exec("UPDATE pg_database SET datname = 'frächt' WHERE datname = current_database()") // ALTER DATABASE needs all sessions to end.
+	p := startPair(t, "CREATE EXTENSION citext")
+	p.exec("ALTER EXTENSION citext DROP CAST (boolean AS citext)")
 	testsupport.ExpectKnownIssue(t, "Needless seeds", ErrReseed.Error(), p.replay())
 }

@@ -55,7 +55,9 @@ func (r *reconciler) checkOverlappedRename(ctx context.Context, label *object) e
 		isPartOfUser := slices.Contains(users.relations, o.parent)
 		if isInBound, err := r.hasValueInBound(ctx, o, users); err != nil {
 			return err
-		} else if isInBound || r.hasConstant(o, users, "'") {
+		} else if hasConstant := r.hasConstant(o, users, "'"); hasConstant && o.Class == classIndex {
+			o.discardIndexText()
+		} else if isInBound || hasConstant {
 			return fmt.Errorf("%w: %s %q may name an enum value by the label that it had before a concurrent rename to %q",
 				ErrReseed, o.objectKey, o.Name, label.Name)
 		}

@@ -45,6 +45,9 @@ func RunMaintenance(ctx context.Context, connect func(context.Context) (*pgx.Con
 		})
 	}()
 	repeatTask(ctx, connect, logger, func(ctx context.Context, s session) error {
+		if err := runWithLockTimeout(ctx, s, func() error { return s.setReferenceSystemTrigger(ctx, true) }); err != nil {
+			return err
+		}
 		if err := m.loadReplicaIndexes(ctx, s, options); err != nil {
 			return err
 		}

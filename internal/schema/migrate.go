@@ -38,7 +38,7 @@ var storeFunctionScripts = []string{
 	"settings", "store_settings", "store_login", "store_privileges", "store_proxy_roles",
 	"extension_members",
 	"store_extension",
-	"store_generated", "store_box",
+	"store_generated", "store_reference_systems", "store_box",
 	"store_index_build", "store_index_functions", "store_outdated", "store_input_settings",
 	"store_shadow", "store_large_tables",
 }

@@ -31,13 +31,16 @@ func NewRejectedRowError(table change.TableID, cause error) *RejectedRowError {
 func (e *RejectedRowError) Error() string { return e.cause.Error() }
 func (e *RejectedRowError) Unwrap() error { return e.cause }
 
-// AsRejectedRow returns the RejectedRowError that err wraps or, for a change.InexactRowError or change.UnverifiedRowError, stands for.
+// AsRejectedRow returns the RejectedRowError that err wraps or stands for.
 func AsRejectedRow(err error) (*RejectedRowError, bool) {
 	if inexact, ok := errors.AsType[change.InexactRowError](err); ok {
 		return &RejectedRowError{inexact.Table, inexact}, true
 	}
 	if unverified, ok := errors.AsType[change.UnverifiedRowError](err); ok {
 		return &RejectedRowError{unverified.Table, unverified}, true
+	}
+	if table, ok := findRedefinedReferenceSystems(err); ok {
+		return &RejectedRowError{table, errRedefinedReferenceSystem}, true
 	}
 	return errors.AsType[*RejectedRowError](err)
 }
@@ -130,7 +133,7 @@ func ClassifyWriteError(table change.TableID, err error) error {
 // IsConclusive reports whether the error is known to recur. Any other can come from a cached definition that is outdated.
 func (e *RejectedRowError) IsConclusive() bool {
 	return errors.Is(e, ErrSlowRows) || IsRejectedEntry(e) || IsOversizedRow(e) || IsPartitionViolation(e) || errors.As(e, &change.InexactRowError{}) ||
-		errors.As(e, &change.UnverifiedRowError{})
+		errors.As(e, &change.UnverifiedRowError{}) || errors.Is(e, errRedefinedReferenceSystem)
 }
 
 // IsDuplicateKey reports whether the table already has a row with the written key.
@@ -165,6 +168,9 @@ func ResolveRejectedRow(ctx context.Context, store *pgx.Conn, rejected *Rejected
 func (s session) resolveRejectedRow(ctx context.Context, rejected *RejectedRowError) error {
 	if errors.As(rejected, &change.InexactRowError{}) {
 		return s.refuseTable(ctx, rejected.Table, rejected.Error())
+	}
+	if errors.Is(rejected, errRedefinedReferenceSystem) {
+		return s.discardReferenceSystemUsers(ctx)
 	}
 	if IsPartitionViolation(rejected) {
 		return cmp.Or(RequestCopy(ctx, s.conn, rejected.Table, PartitionViolationPrefix+rejected.Error()), s.guardMisroutingTables(ctx))

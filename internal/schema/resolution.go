@@ -132,6 +132,21 @@ func (r *reconciler) runWithResolution(ctx context.Context, bindings []binding, 
 
 // execAndCheck runs o's statement with the first resolution after which check succeeds.
 func (r *reconciler) execAndCheck(ctx context.Context, o *object, statement string, check func() error) error {
+	if o.hasStringBody() || !hasAliasList(statement) {
+		return r.execResolutions(ctx, o, statement, check)
+	}
+	failure, err := r.attempt(ctx, func() error { return r.execResolutions(ctx, o, statement, check) })
+	if failure == "" {
+		return err
+	}
+	completed, err := r.completeColumnAliases(ctx, statement)
+	if err != nil || completed == statement {
+		return cmp.Or[error](err, unsupportedError(failure))
+	}
+	return r.execResolutions(ctx, o, completed, check)
+}
+
+func (r *reconciler) execResolutions(ctx context.Context, o *object, statement string, check func() error) error {
 	if err := checkDefinitionText(statement); err != nil {
 		return err
 	}

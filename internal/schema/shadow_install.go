@@ -60,6 +60,9 @@ func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableA
 		}
 	}
 	if action.ReplacesRows {
+		if err := i.exec(ctx, "SELECT slipstream.check_reference_systems(%d) WHERE %t", i.table.StoreOID, i.table.State == TableReady); err != nil {
+			return err
+		}
 		failure, err := i.attempt(ctx, func() error { return i.replaceRows(ctx) })
 		if err != nil {
 			return fmt.Errorf("install the shadow table of %s: %w", i.table.FormatName(), err)

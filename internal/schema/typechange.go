@@ -133,6 +133,8 @@ func (r *reconciler) checkOverlappedRowTypeChange(ctx context.Context, relation 
 		case !isInBound && !r.hasConstant(o, users, "'", ")"):
 		case o.Class == classColumn && o.Generated == "":
 			o.Default, o.fields["default"] = "", []byte("null") // A default is only for display.
+		case o.Class == classIndex:
+			o.discardIndexText()
 		case o.Class == classRelation && o.Kind == kindView, o.Class == classPolicy, o.Class == classFunction && o.Kind != "a" && !o.Member:
 			if err := r.requestDescription(ctx, o); err != nil {
 				return err
@@ -148,6 +150,12 @@ func (r *reconciler) checkOverlappedRowTypeChange(ctx context.Context, relation 
 		}
 	}
 	return nil
+}
+
+// discardIndexText keeps the store and a seeding peer from building an index, until the primary describes it again.
+func (o *object) discardIndexText() {
+	o.Body, o.fields["body"], o.received = "", []byte("null"), nil
+	o.setFailure("a type of one of its constants was altered concurrently; create the index again")
 }
 
 // requestDescription refuses a view, policy or function whose text the payload has brought, until RequestUncheckedDefinitions has had it described again.

@@ -252,7 +252,7 @@ func (s *session) Truncate(ctx context.Context, table *rowset.Table, barrier cha
 	if err := barrier(ctx, change.BarrierScope{}); err != nil {
 		return err
 	}
-	return s.runCommand(ctx, fmt.Sprintf("SELECT slipstream.truncate_table(%d); SELECT slipstream.guard_change(%[1]d)", definition.storeOID))
+	return s.runCommand(ctx, fmt.Sprintf("SELECT slipstream.check_reference_systems(%d); SELECT slipstream.truncate_table(%[1]d); SELECT slipstream.guard_change(%[1]d)", definition.storeOID))
 }
 
 func (s *session) ChangeSchema(ctx context.Context, payload []byte, barrier change.Barrier) error {

@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"net/url"
+	"strings"
 	"testing"
 
 	"slipstream/internal/admin"
@@ -12,25 +14,32 @@ import (
 
 func TestRenamedDatabaseNeedsNoSeed(t *testing.T) {
 	t.Parallel()
-	for source, storeMedium := range map[string]medium.Kind{"auto": medium.Memory, "pgoutput": medium.Disk} {
-		t.Run(source, func(t *testing.T) {
+	for _, test := range []struct {
+		source, oldName, newName string
+		storeMedium              medium.Kind
+	}{{"auto", "postgres", "freight", medium.Memory}, {"pgoutput", "postgres", "frächt", medium.Disk}, {"pgoutput", "freight", "postgres", medium.Disk}} {
+		t.Run(test.newName, func(t *testing.T) {
 			t.Parallel()
-			server := pgtest.StartPrimary(t, nil)
-			c := clustertest.Start(t, clustertest.Options{PrimaryDSN: server.TCPDSN(), Source: source, StoreMedium: storeMedium})
+			server, oldName, newName := pgtest.StartPrimary(t, nil), test.oldName, test.newName
+			maintenance := clustertest.Connect(t, server.TCPDSN()+"&dbname=template1")
+			if oldName != "postgres" {
+				pgtest.Exec(t, maintenance, "DROP DATABASE postgres WITH (FORCE)")
+				pgtest.Exec(t, maintenance, "CREATE DATABASE "+oldName)
+			}
+			c := clustertest.Start(t, clustertest.Options{PrimaryDSN: server.TCPDSN() + "&dbname=" + oldName, Source: test.source, StoreMedium: test.storeMedium})
 			c.ExecPrimary(t, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)")
 			c.WaitUntilCaughtUp(t)
 			for _, node := range c.Nodes() {
 				testsupport.RequireNoError(t, node.Stop())
 			}
-			maintenance := clustertest.Connect(t, server.TCPDSN()+"&dbname=template1")
 			pgtest.WaitUntil(t, "the database has no session", func() bool {
-				return pgtest.QueryValue[bool](t, maintenance, "SELECT count(pg_terminate_backend(pid)) = 0 FROM pg_stat_activity WHERE datname = 'postgres'")
+				return pgtest.QueryValue[bool](t, maintenance, "SELECT count(pg_terminate_backend(pid)) = 0 FROM pg_stat_activity WHERE datname = $1", oldName)
 			})
-			pgtest.Exec(t, maintenance, "ALTER DATABASE postgres RENAME TO freight")
-			const newDatabase = "&dbname=freight"
+			pgtest.Exec(t, maintenance, "ALTER DATABASE "+oldName+" RENAME TO "+newName)
+			newDatabase := "&dbname=" + url.QueryEscape(newName)
 			pgtest.Exec(t, clustertest.Connect(t, server.TCPDSN()+newDatabase), "INSERT INTO item VALUES (2)")
 			for _, node := range c.Nodes() {
-				node.PrimaryDSN += newDatabase
+				node.PrimaryDSN = strings.TrimSuffix(node.PrimaryDSN, "&dbname="+url.QueryEscape(oldName)) + newDatabase
 				testsupport.RequireNoError(t, node.Start())
 			}
 			checkReplica := func() {
@@ -39,11 +48,11 @@ func TestRenamedDatabaseNeedsNoSeed(t *testing.T) {
 					if status.SeedCount != 0 {
 						t.Fatalf("the replica has seeded: %s", status.SeedReason)
 					}
-					return status.Database == "freight" && status.State == admin.ReplicaServing
+					return status.Database == newName && status.State == admin.ReplicaServing
 				})
 				reader := clustertest.Connect(t, c.Replicas[0].DSN()+newDatabase)
 				pgtest.WaitUntil(t, "the replica has both rows", func() (isComplete bool) {
-					return reader.QueryRow(t.Context(), "SELECT count(*) = 2 AND current_database() = 'freight' FROM item").Scan(&isComplete) == nil && isComplete
+					return reader.QueryRow(t.Context(), "SELECT count(*) = 2 AND current_database() = $1 FROM item", newName).Scan(&isComplete) == nil && isComplete
 				})
 			}
 			checkReplica()

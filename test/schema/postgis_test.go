@@ -88,20 +88,34 @@ func TestPostGISPointsAreExactOrRefused(t *testing.T) {
 	}
 }
 
-func TestPostGISKnownIssueOfRedefinedReferenceSystem(t *testing.T) {
+func TestPostGISRedefinedReferenceSystemIsFollowed(t *testing.T) {
 	t.Parallel()
 	requirePostGIS(t)
 	c := clustertest.Start(t, clustertest.Options{Source: "pgoutput", Fixture: `
 		CREATE EXTENSION postgis; INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (900001, '+proj=utm +zone=31 +datum=WGS84');
-		CREATE TABLE depot (id int PRIMARY KEY, location geometry); INSERT INTO depot VALUES (1, 'SRID=4326;POINT(9 0)');
-		CREATE INDEX ON depot USING gist (ST_Transform(location, 900001))`})
-	pgtest.Exec(t, c.ConnectPrimary(t), "UPDATE spatial_ref_sys SET proj4text = '+proj=utm +zone=32 +datum=WGS84' WHERE srid = 900001; REINDEX TABLE depot")
-	c.WaitUntilCaughtUp(t)
-	reader := connectReplica(t, c)
-	pgtest.Exec(t, reader, "SET enable_seqscan = off")
-	var err error
-	if count := pgtest.QueryValue[int](t, reader, "SELECT count(*) FROM depot WHERE ST_Transform(location, 900001) && ST_MakeEnvelope(499000, -10, 501000, 10, 900001)"); count != 1 {
-		err = fmt.Errorf("the index finds %d rows, expected 1", count)
+		CREATE TABLE depot (id int PRIMARY KEY, location geometry); CREATE INDEX by_location ON depot USING gist (ST_Transform(location, 900001));
+		CREATE TABLE gate (LIKE depot, PRIMARY KEY (id), easting int GENERATED ALWAYS AS (ST_X(ST_Transform(location, 900001))) STORED)`})
+	runInNewSession := func(sql string) { // A session keeps the projections that it has used.
+		pgtest.Exec(t, c.ConnectPrimary(t), sql)
+		waitForCopies(t, c)
+		waitForReplica(t, c.ConnectStore(t, 0), "SELECT to_regclass('public.by_location') IS NOT NULL AND EXISTS (SELECT FROM pg_trigger WHERE tgenabled = 'A')")
 	}
-	testsupport.ExpectKnownIssue(t, "A redefined spatial reference system", "finds 0 rows", err)
+	runInNewSession("INSERT INTO depot VALUES (0, 'SRID=4326;POINT(9 0)'); INSERT INTO gate TABLE depot")
+	for index, redefinition := range []string{
+		"UPDATE spatial_ref_sys SET proj4text = '+proj=utm +zone=32 +datum=WGS84' WHERE srid = 900001",
+		`TRUNCATE spatial_ref_sys; INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (4326, '+proj=longlat +datum=WGS84'), (900001, '+proj=utm +zone=33 +datum=WGS84')`,
+	} {
+		runInNewSession(redefinition)
+		runInNewSession(fmt.Sprintf("INSERT INTO depot VALUES (%d, 'SRID=4326;POINT(9 0)'); REINDEX TABLE depot", index+1))
+		reader := connectReplica(t, c)
+		pgtest.Exec(t, reader, "SET enable_seqscan = off")
+		if count := pgtest.QueryValue[int](t, reader,
+			"SELECT count(*) FROM depot WHERE ST_Transform(location, 900001) && ST_Transform('SRID=4326;POINT(9 0)'::geometry, 900001)"); count != index+2 {
+			t.Errorf("after %s the index finds %d rows, expected %d", redefinition, count, index+2)
+		}
+		checkRefused(t, reader, "TABLE gate", "values of its generated columns")
+	}
+	if status := c.GetReplicaStatus(t, 0); status.SeedCount != 1 {
+		t.Errorf("the replica has seeded again: %s", status.SeedReason)
+	}
 }

@@ -153,3 +153,19 @@ BEGIN
     UPDATE pg_proc SET prosqlbody = NULL WHERE oid = ANY (functions);
     PERFORM slipstream.bind_function_body(oid) FROM unnest(functions) oid;
 END $$;
+
+-- Removes a script's function from its extension, unless apply can reach it: it is user-defined code from then on.
+CREATE OR REPLACE FUNCTION slipstream.release_function(extension_oid oid, function_oid oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    members oid[] := ARRAY(SELECT objid FROM pg_depend
+        WHERE refclassid = 'pg_extension'::regclass AND refobjid = extension_oid AND deptype = 'e' AND classid = 'pg_proc'::regclass);
+    name text := (SELECT lower(proname) FROM pg_proc WHERE oid = function_oid);
+BEGIN
+    IF function_oid = ANY (members)
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = function_oid AND classid NOT IN ('pg_rewrite'::regclass, 'pg_policy'::regclass))
+        AND NOT EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND oid <> function_oid AND probin IS NULL AND strpos(lower(prosrc), name) > 0
+            AND NOT slipstream.is_user_defined('pg_proc', oid))
+    THEN
+        EXECUTE format('ALTER EXTENSION %I DROP ROUTINE %s', (SELECT extname FROM pg_extension WHERE oid = extension_oid), function_oid::regprocedure);
+    END IF;
+END $$;

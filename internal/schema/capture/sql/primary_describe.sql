@@ -256,9 +256,11 @@ BEGIN
         SELECT slipstream.make_entry('set', class, k.oid, 0, 0::oid, jsonb_build_object(
             'name', format('%s AS %s', castsource::regtype, casttarget::regtype), 'kind', castmethod, 'context', castcontext,
             'type', slipstream.refer_to_type(castsource, -1), 'target', slipstream.refer_to_type(casttarget, -1),
-            'function', castfunc::bigint, 'signature', castfunc::regprocedure::text))
+            'function', castfunc::bigint, 'signature', castfunc::regprocedure::text, 'member', slipstream.is_extension_member('pg_cast', k.oid)))
         FROM pg_cast k WHERE k.oid = ANY (oids) AND (NOT own_only OR slipstream.is_own(k.xmin))
-          AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_cast'::regclass AND objid = k.oid AND deptype IN ('e', 'i') OFFSET 0)
+          -- A script records the membership with the cast, and ALTER EXTENSION ADD does not.
+          AND NOT EXISTS (SELECT FROM pg_depend d WHERE classid = 'pg_cast'::regclass AND objid = k.oid
+            AND (deptype = 'i' OR deptype = 'e' AND d.xmin = k.xmin AND d.cmin = k.cmin) OFFSET 0)
           AND NOT EXISTS (SELECT FROM pg_type WHERE oid = ANY (ARRAY[castsource, casttarget]) AND typnamespace::regnamespace::text ~ '^pg_temp_' OFFSET 0);
     WHEN 'opclass' THEN RETURN QUERY
         SELECT slipstream.make_entry('set', class, c.oid, 0, 0::oid, jsonb_build_object('name', opcname, 'type', slipstream.refer_to_type(opcintype, -1)))

@@ -9,13 +9,26 @@ BEGIN
             FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND refobjid = extension_oid AND deptype = 'e' ORDER BY 1));
 END $$;
 
--- Whether a function outside pg_catalog that is not written in C can come from no script. A script records the membership and the other dependencies
+-- Whether a function outside pg_catalog can come from no script. A script records the membership and the other dependencies
 -- in one command, and ALTER EXTENSION ADD does not. This is also true of some scripts' functions, as after pg_upgrade: a store adopts those.
 CREATE OR REPLACE FUNCTION slipstream.may_be_user_function(function_oid oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN EXISTS (SELECT FROM pg_proc WHERE oid = function_oid AND pronamespace <> 11 AND (prolang NOT IN (12, 13) OR prokind = 'a'))
+    -- Update scripts replace C functions by the hundred, which records the other dependencies after the membership.
+    RETURN EXISTS (SELECT FROM pg_proc WHERE oid = function_oid AND pronamespace <> 11 AND (prolang NOT IN (12, 13) OR prokind = 'a' OR (
+            SELECT deptype = 'e' FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = function_oid ORDER BY age(xmin), cmin::text::bigint DESC LIMIT 1)))
         AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = function_oid
             GROUP BY xmin::text, cmin::text HAVING bool_or(deptype = 'e') AND bool_or(deptype = 'n'));
+END $$;
+
+-- The functions that an ALTER EXTENSION DROP can have removed from its extension. PostgreSQL reports only the extension, so this looks for their names.
+CREATE OR REPLACE FUNCTION slipstream.describe_released_functions() RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    names name[] := ARRAY(SELECT unnest(ARRAY[parts[1], lower(parts[1] COLLATE "C")])
+        FROM regexp_matches(current_query(), '\mEXTENSION\s+\S+\s+DROP\s+(?:FUNCTION|PROCEDURE|ROUTINE|AGGREGATE)\s+(?:[^\s(.]+\.)?"?(\w+)', 'gi') parts);
+BEGIN
+    RETURN QUERY SELECT entry || '{"mode": "observe"}' FROM slipstream.describe_objects('function', ARRAY(SELECT oid FROM pg_proc
+        -- Deparsing would wait for the lock of a table that the body reads.
+        WHERE proname = ANY (names) AND oid >= 16384 AND NOT slipstream.is_extension_member('pg_proc', oid) AND concat(prosqlbody) !~ ' :relid [1-9]'), false) entry;
 END $$;
 
 -- The members of the extensions that the objects are or belong to. They can change without a write to pg_extension.

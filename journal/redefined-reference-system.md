@@ -1,0 +1,16 @@
+# A redefined spatial reference system kept its old projection
+
+Found by an independent tester (a model). After an `UPDATE` of `spatial_ref_sys`, an index on `ST_Transform` found no rows, and a generated column kept the old easting, also for new rows.
+
+**Cause.** Nothing followed a write to a table that immutable functions read, and PostGIS keeps a projection for the life of a session.
+
+**Fix.** A trigger of the store rejects apply's update or deletion of a row there, and so does a truncation. Apply starts again with new sessions. It first retires the indexes
+and schedules copies of the tables whose expressions can read the table. A copy refuses a table whose rows still have the old generated values.
+
+**Rejected.** Rejecting the write only while such an expression exists: a session can have the projection of an index that was just dropped.
+
+**Still open.** A change is missed while `spatial_ref_sys` itself is being copied, and between one change and the moment at which the replica has caught up with it.
+
+**Test.** `TestPostGISRedefinedReferenceSystemIsFollowed`.
+
+**Cost.** Each such write restarts apply, and rebuilds those indexes and tables whichever SRID they use.
