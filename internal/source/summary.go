@@ -16,8 +16,13 @@ type Summary struct {
 	Payloads [][]byte
 }
 
-// SummaryTarget identifies a transaction by its top-level ID, or by the relfilenode of a file in which it has changed a row. The other field is zero.
-type SummaryTarget struct{ XID, FileNumber uint32 }
+// SummaryTarget identifies a transaction by one of its fields. The others are zero.
+type SummaryTarget struct {
+	// XID is its top-level ID, and FileNumber the relfilenode of a file in which it has changed a row.
+	XID, FileNumber uint32
+	// HasUnmatchedConfirmation selects one that confirms a speculative insert after a nested one has ended.
+	HasUnmatchedConfirmation bool
+}
 
 // SummarizeFunc returns the Summary of the first transaction that commits after after and matches target.
 // The logical slot config.SlotName must retain its WAL.

@@ -47,6 +47,8 @@ func (d *decoder) identifyFailedTransaction(cause error) (target source.SummaryT
 		}
 	} else if d.state == stateInTransaction && (schema.IsOversizedRow(cause) || primary.HasErrorCode(cause, internalErrorCode)) {
 		target.XID = d.top
+	} else if isServerErr && serverErr.Message == "invalid ordering of speculative insertion changes" {
+		target.HasUnmatchedConfirmation = true
 	}
 	return target
 }

@@ -41,6 +41,7 @@ var (
 type summaryStep struct {
 	xid, fileNumber, truncatedOID uint32
 	payload                       string
+	isUnmatchedConfirmation       bool
 }
 
 // summarizedTransaction holds the steps of a top-level transaction.
@@ -50,6 +51,8 @@ type summarizedTransaction struct {
 	recentSteps map[summaryStep]bool
 	lockedOIDs  []uint32
 	toast       datum.TOASTBuffer
+	// PostgreSQL's decoding keeps one speculative insert for each transaction, and fails at a confirmation without one.
+	hasSpeculativeInsert bool
 	// err is set if a schema change is unreadable, as when the scan has started inside it.
 	err error
 }
@@ -158,6 +161,10 @@ func (s *summarizer) scanHeap(record *xlog.Record) error {
 		return err
 	}
 	t := s.openTransaction(record.XID)
+	if heap.Operation == xlog.HeapConfirmInsert && !t.hasSpeculativeInsert && s.target.HasUnmatchedConfirmation {
+		t.addStep(summaryStep{xid: record.XID, fileNumber: heap.Locator.Number, isUnmatchedConfirmation: true})
+	}
+	t.hasSpeculativeInsert = heap.IsSpeculative || t.hasSpeculativeInsert && heap.Operation != xlog.HeapConfirmInsert && heap.Operation != xlog.HeapCancelInsert
 	switch file, isInsert := heap.Locator.Number, heap.IsLogical && heap.Operation == xlog.HeapInsert; {
 	case heap.Operation == xlog.HeapTruncate:
 		for _, oid := range heap.Truncated {
@@ -211,7 +218,7 @@ func (s *summarizer) scanCompletion(record *xlog.Record) error {
 		// A commit record lists only the subtransactions that were not rolled back.
 		steps := slices.DeleteFunc(t.steps, func(step summaryStep) bool { return !hasEnded[step.xid] })
 		if t.err != nil || !slices.ContainsFunc(steps, func(step summaryStep) bool {
-			return step.fileNumber != 0 && (step.fileNumber == s.target.FileNumber || completion.XID == s.target.XID)
+			return step.fileNumber != 0 && (step.fileNumber == s.target.FileNumber || completion.XID == s.target.XID || step.isUnmatchedConfirmation)
 		}) {
 			return t.err
 		}

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
-	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
 )
 
@@ -30,10 +29,10 @@ func TestNestedUpsertOnPgoutputNeedsNoSeed(t *testing.T) {
 	// The nested insert now writes an unpublished table. From version 15, the walsender then fails before its Begin message.
 	c.ExecPrimary(t, `CREATE TABLE information_schema.logged (id int PRIMARY KEY); CREATE OR REPLACE FUNCTION upsert_id(int) RETURNS void LANGUAGE plpgsql
 		AS 'BEGIN INSERT INTO information_schema.logged VALUES ($1) ON CONFLICT DO NOTHING; END'`)
-	checkErr := checkUpsert(2)
-	if pgtest.QueryValue[int](t, c.ConnectPrimary(t), "SELECT current_setting('server_version_num')::int") < 150000 {
-		testsupport.RequireNoError(t, checkErr)
-		return
-	}
-	testsupport.ExpectKnownIssue(t, "pgoutput decodes open transactions again, or cannot decode one", `\d+ seeds`, checkErr)
+	testsupport.RequireNoError(t, checkUpsert(2))
+
+	// This transaction has no published row at all.
+	c.ExecPrimary(t, "CREATE TABLE information_schema.outer_item (id int PRIMARY KEY); CREATE INDEX ON information_schema.outer_item (log_id(id))")
+	c.ExecPrimary(t, "INSERT INTO item VALUES (3); COMMIT; INSERT INTO information_schema.outer_item VALUES (4) ON CONFLICT DO NOTHING; COMMIT; INSERT INTO logged VALUES (5)")
+	testsupport.RequireNoError(t, checkUpsert(6))
 }
