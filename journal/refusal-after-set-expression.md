@@ -10,4 +10,4 @@ Found by an independent tester (a model). A generated column called a user's fun
 
 **Cost.** None known.
 
-**Still open.** Another table with a column of that table's row type stays refused until a seed. `TestKnownIssueRowTypeUserStaysRefused` shows it.
+Another table with a column of that table's row type stayed refused until a [later fix](refusal-outlasts-its-cause.md).

@@ -1,10 +1,6 @@
 package schema
 
-import (
-	"testing"
-
-	"slipstream/internal/testsupport"
-)
+import "testing"
 
 func TestColumnOutlivesTheSourceOfItsDroppedExpression(t *testing.T) {
 	t.Parallel()
@@ -22,14 +18,4 @@ func TestReplacedExpressionEndsTheRefusalOfItsTable(t *testing.T) {
 	p.run("ALTER TABLE invoice ALTER gross " + choose(p.getPrimaryVersion() >= 17, "SET EXPRESSION AS (id * 3)", "DROP EXPRESSION"))
 	p.copyTables()
 	p.checkSameResult("SELECT gross::text FROM invoice")
-}
-
-func TestKnownIssueRowTypeUserStaysRefused(t *testing.T) {
-	t.Parallel()
-	p := startPair(t, `CREATE FUNCTION add_tax(int) RETURNS int IMMUTABLE RETURN $1 * 2;
-		CREATE TABLE invoice (id int PRIMARY KEY, gross int GENERATED ALWAYS AS (add_tax(id)) STORED); CREATE TABLE history (id int PRIMARY KEY, old_row invoice)`)
-	p.run("ALTER TABLE invoice DROP gross")
-	p.copyTables()
-	_, err := p.reader.Exec(t.Context(), "TABLE history")
-	testsupport.ExpectKnownIssue(t, "A refusal outlasts its cause", "add_tax", err)
 }

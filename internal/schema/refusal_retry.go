@@ -1,0 +1,100 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+)
+
+// The primary does not describe an object again when the cause of its refusal, which lies in another one, ends.
+
+// retryRefusedColumns gives its type to each column that has text in place of a row type which the store now has.
+func (r *reconciler) retryRefusedColumns(ctx context.Context) error {
+	var rowTypes []uint32
+	for _, o := range slices.Concat(r.changed, r.dropped) {
+		if o.Class == classColumn && o.previous != nil && (o.isDropped || o.previous.Generated != "" || !o.hasSameType(&o.previous.columnDefinition)) {
+			rowTypes = append(rowTypes, o.parent)
+		}
+	}
+	if len(rowTypes) == 0 {
+		return nil
+	}
+	columns, err := r.load(ctx, "class = 'column' AND error <> ''")
+	// A child's column follows its parent's, and a row type can contain another.
+	for isProgressing := true; isProgressing && err == nil; {
+		isProgressing = false
+		for _, column := range columns {
+			if err == nil && column.failure != "" && column.Generated == "" && column.previous != nil && slices.Contains(rowTypes, column.Type.OID) {
+				if err = r.retryColumn(ctx, column); column.failure == "" {
+					rowTypes, isProgressing = append(rowTypes, column.parent), true
+				}
+			}
+		}
+	}
+	return err
+}
+
+func (r *reconciler) retryColumn(ctx context.Context, column *object) error {
+	relation, err := r.findCreated(ctx, classRelation, column.parent)
+	if relation == nil || relation.failure != "" || relation.Kind == kindView {
+		return err
+	}
+	touched := r.touchTable(relation.OID)
+	failure, err := r.attempt(ctx, func() error {
+		if _, err := r.resolveReference(ctx, column.Type); err != nil {
+			return err
+		}
+		column.previous.Type.ID = pgtype.TextOID
+		a, err := r.beginColumnAlteration(ctx, relation, column)
+		if err != nil {
+			return err
+		} else if err := a.changeType(ctx, column); err != nil {
+			return prefixFailure("its type was not replicated, and now the replica needs a seed: ", err)
+		}
+		isText, err := queryValue[bool](ctx, r.conn, "SELECT atttypid = 'text'::regtype FROM pg_attribute WHERE attrelid = $1 AND attname = $2", relation.storeOID, column.Name)
+		return choose[error](isText, unsupportedError("the column of its parent is not replicated"), err)
+	})
+	if column.setFailure(failure); err != nil || failure != "" || !relation.isTable() {
+		return err
+	}
+	touched.hasOutdatedValues = true
+	indexes, err := r.listChildren(ctx, relation.OID, classIndex)
+	for _, index := range indexes {
+		index.setFailure("")
+	}
+	return err
+}
+
+// retryRefusedIndexes leaves each index to reconcileTables whose functions have become pure.
+func (r *reconciler) retryRefusedIndexes(ctx context.Context) error {
+	if !slices.ContainsFunc(r.changed, func(o *object) bool { return o.Class == classFunction && o.previous != nil && o.hasNewBody() }) {
+		return nil
+	}
+	indexes, err := r.load(ctx, "class = 'index' AND error <> '' AND error LIKE $1", describeUserFunction("%").Error())
+	for _, index := range indexes {
+		table, findError := r.findCreated(ctx, classRelation, index.parent)
+		if err = cmp.Or(err, findError); table != nil && err == nil {
+			err = r.retryIndex(ctx, table, index)
+		}
+	}
+	return err
+}
+
+func (r *reconciler) retryIndex(ctx context.Context, table, index *object) error {
+	name, err := r.getRelationName(ctx, table.storeOID)
+	if err != nil {
+		return err
+	}
+	failure, err := r.attempt(ctx, func() error {
+		return r.runWithResolution(ctx, listUnnamedOperators(index.Bindings, index.Expressions), func() error {
+			return r.checkResolvedExpressions(ctx, r.resolution, index.Expressions, name, pureFunctions)
+		})
+	})
+	if failure == "" && err == nil {
+		index.setFailure("")
+		r.touchTable(table.OID)
+	}
+	return err
+}

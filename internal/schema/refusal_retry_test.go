@@ -1,0 +1,38 @@
+package schema
+
+import (
+	"testing"
+
+	"slipstream/internal/testsupport"
+)
+
+func TestRefusalOfARowTypeUserEndsWithItsCause(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE FUNCTION add_tax(int) RETURNS int IMMUTABLE RETURN $1 * 2;
+		CREATE TABLE invoice (id int PRIMARY KEY, gross int GENERATED ALWAYS AS (add_tax(id)) STORED, total int GENERATED ALWAYS AS (add_tax(id)) STORED);
+		CREATE TABLE history (id int PRIMARY KEY, old_row invoice) PARTITION BY LIST (id); CREATE TABLE other_history PARTITION OF history DEFAULT;
+		CREATE INDEX ON history (old_row); CREATE INDEX ON history (((old_row).id));
+		CREATE TYPE batch AS (entries history[]); CREATE TABLE archive (id int PRIMARY KEY, batch batch);
+		CREATE TABLE viewed (id int PRIMARY KEY, old_row invoice); CREATE VIEW nullness AS SELECT old_row IS NULL AS is_null FROM viewed;
+		INSERT INTO history VALUES (1, (1, 2, 3)); INSERT INTO archive SELECT 1, ROW(ARRAY[history])::batch FROM history`)
+	p.run("ALTER TABLE invoice DROP gross")
+	p.checkRefused("TABLE history", "total")
+	p.run("ALTER TABLE invoice ALTER total DROP EXPRESSION")
+	p.copyTables()
+	p.checkSameResult("SELECT to_json(history)::text FROM history UNION ALL SELECT to_json(archive)::text FROM archive")
+	p.checkSameResult("SELECT indexdef FROM pg_indexes WHERE tablename = 'other_history' ORDER BY 1")
+	_, err := p.reader.Exec(t.Context(), "TABLE viewed")
+	testsupport.ExpectKnownIssue(t, "A refusal outlasts its cause", "needs a seed", err)
+}
+
+func TestIndexIsBuiltOnceItsFunctionIsPure(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE FUNCTION double(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM 1; RETURN $1 * 2; END';
+		CREATE FUNCTION add_tax(int) RETURNS int IMMUTABLE RETURN double($1);
+		CREATE TABLE invoice (id int PRIMARY KEY); CREATE INDEX by_gross ON invoice (add_tax(id)); INSERT INTO invoice VALUES (1)`)
+	p.run("CREATE OR REPLACE FUNCTION double(int) RETURNS int IMMUTABLE SECURITY DEFINER RETURN $1 * 2")
+	p.checkProblemCount(1)
+	p.run("ALTER FUNCTION double SECURITY INVOKER")
+	p.checkProblemCount(0)
+	p.checkMatch()
+}

@@ -1,0 +1,16 @@
+# A refusal outlasted its cause in another object
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A table with a column of a formerly refused table's row type stayed refused until a seed. An index stayed missing after `CREATE OR REPLACE` had made its function pure.
+
+**Cause.** The store tried an object again only when the primary described it again, and those commands describe only the other object.
+
+**Fix.** After a column is dropped or gets a new type or expression, the store converts the `text` placeholders of that row type, also in partitions and through further composite types, and copies their tables.
+After a function changes, it checks the expressions of the indexes that were refused for a user's code, and builds those that pass.
+
+**Tests.** `TestRefusalOfARowTypeUserEndsWithItsCause`, `TestIndexIsBuiltOnceItsFunctionIsPure`.
+
+**Cost.** One lookup in a partial index for each such command.
+
+**Open.** PostgreSQL cannot change the type of a column that a view or policy uses. That table stays refused, and the error says that it needs a seed. A domain or function with the row type is not tried again.
