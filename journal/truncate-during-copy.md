@@ -14,5 +14,4 @@ the rows after the truncation could then be missing or fail again. After a seed 
 
 **Cost.** One query for each truncation of a table that is not ready. Other tables of the same copy can start again once.
 
-**Open.** A rename or an added column still restarts a copy. No change was tried, only the code read: the scan, the load and the catch-up all address the table by name,
-and the catch-up has one column layout for rows from before and after the change. Only the restart keeps them from writing to another table or column.
+A rename or an added column restarted a copy until a [later fix](compatible-changes-during-copy.md).

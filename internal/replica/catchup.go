@@ -32,6 +32,10 @@ var errHandoverTimeout = errors.New("the copied tables did not reach the replica
 
 // catchUp applies the backlog of the guarded tables and their later changes, and hands the tables over to c.leader.
 func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, backlog apply.Backlog, slot int) error {
+	revisedTables, err := guard.acceptRevisions(ctx)
+	if err != nil {
+		return err
+	}
 	config := store.Config{Server: c.server, Database: c.database, Schema: c.config.Schema, AuxiliarySlot: slot}
 	// Nothing commits after a schema change of the main engine has outdated its SQL. A statement that a rename has sent
 	// to another table ran after that rename's commit, which has increased the Revision that the guard compares.
@@ -49,7 +53,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, backl
 	defer subscription.Close()
 	source, startPosition, stopReading := prependBacklog(backlog, subscription)
 	defer stopReading()
-	log, start := newLimitedLog(source, startPosition), commit.Decision{History: backlog.History, Position: startPosition}
+	log, start := newLimitedLog(revisedLog{source, revisedTables}, startPosition), commit.Decision{History: backlog.History, Position: startPosition}
 
 	engineCtx, stopEngine := context.WithCancelCause(ctx)
 	var running sync.WaitGroup

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"reflect"
 	"slices"
@@ -31,6 +32,23 @@ func newDefinitionGuard(ctx context.Context, conn *pgx.Conn, noted []schema.Tabl
 	}
 	guard.tables, err = guard.listUnchangedTables(ctx)
 	return guard, err
+}
+
+// acceptRevisions guards the tables' present definitions if they have had only compatible changes, and returns those with earlier layouts.
+func (g *definitionGuard) acceptRevisions(ctx context.Context) (map[change.TableID]schema.RevisedTable, error) {
+	revisedTables := map[change.TableID]schema.RevisedTable{}
+	for index, noted := range g.tables {
+		revised, err := schema.LoadRevisedTable(ctx, g.conn, noted)
+		if errors.Is(err, schema.ErrOutdatedCopy) {
+			return nil, errCopyOutdated
+		} else if err != nil {
+			return nil, err
+		}
+		if g.tables[index] = revised.Table; len(revised.EarlierLayouts) > 0 {
+			revisedTables[noted.ID] = revised
+		}
+	}
+	return revisedTables, nil
 }
 
 func (g *definitionGuard) listUnchangedTables(ctx context.Context) ([]schema.Table, error) {

@@ -119,8 +119,8 @@ type columnAlteration struct {
 	existing           map[string]storeColumn
 }
 
-func (r *reconciler) beginColumnAlteration(ctx context.Context, relation *object) (*columnAlteration, error) {
-	if err := r.prepareChange(ctx, relation); err != nil {
+func (r *reconciler) beginColumnAlteration(ctx context.Context, relation *object, altered ...*object) (*columnAlteration, error) {
+	if err := r.prepareColumnChanges(ctx, relation, altered); err != nil {
 		return nil, err
 	}
 	name, err := r.getRelationName(ctx, relation.storeOID)
@@ -165,7 +165,7 @@ func (r *reconciler) alterColumns(ctx context.Context, relation *object) error {
 	if columns = slices.DeleteFunc(columns, func(c *object) bool { return !c.isColumnAltered() }); len(columns) == 0 {
 		return err
 	}
-	a, err := r.beginColumnAlteration(ctx, relation)
+	a, err := r.beginColumnAlteration(ctx, relation, columns...)
 	if err != nil {
 		return err
 	}
@@ -272,7 +272,8 @@ func (a *columnAlteration) add(ctx context.Context, column *object) error {
 		return err
 	})
 	if failure != "" {
-		a.touchTable(a.relation.OID).isRewritten = true
+		touched := a.touchTable(a.relation.OID)
+		touched.isRewritten, touched.isAltered = true, true
 	}
 	return err
 }
@@ -446,7 +447,7 @@ func (r *reconciler) dropColumn(ctx context.Context, relation, column *object) e
 	} else if comment != nil {
 		comment.isDropped = true
 	}
-	a, err := r.beginColumnAlteration(ctx, relation)
+	a, err := r.beginColumnAlteration(ctx, relation, column)
 	if err != nil {
 		return err
 	}

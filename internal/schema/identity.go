@@ -164,7 +164,7 @@ func (r *reconciler) prepareIdentityChange(ctx context.Context, o *object) error
 		r.changedNames = append(r.changedNames, o.Name, "_"+o.Name, o.previous.Name)
 		return r.excludeTypeUsers(ctx, []uint32{o.storeOID})
 	}
-	return r.prepareChange(ctx, o)
+	return r.prepareCompatibleChange(ctx, o, o.isRenamed())
 }
 
 // isRenamed reports whether an existing object has a new name or schema.

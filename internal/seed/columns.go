@@ -14,8 +14,11 @@ import (
 // copyRangeByColumn copies rows that exceed the 1 GiB which PostgreSQL allows for a message or for a row in memory,
 // and rows whose columns need different formats. Without allowsBinary, only the columns with inexact text use the binary format.
 // Each column goes to a temporary table first, so the final insert sees only pointers to the large values.
-func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask, allowsBinary bool) error {
-	table := task.table
+func (l *loader) copyRangeByColumn(ctx context.Context, reader *scan.Reader, target copyTarget, task rangeTask, allowsBinary bool) error {
+	table, store := task.table, target.conn
+	if target.Revision != table.Revision {
+		return scan.ErrTableChanged
+	}
 	// A failure outside a transaction leaves temporary tables.
 	if _, err := store.Exec(ctx, "DISCARD TEMP"); err != nil {
 		return err

@@ -3,7 +3,9 @@ package seed
 import (
 	"cmp"
 	"context"
+	"errors"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/schema"
@@ -29,7 +31,9 @@ func (l *loader) finishTables(ctx context.Context, copied <-chan *tableLoad) err
 	group.SetLimit(maxStepWorkers)
 	for _, table := range tables {
 		if table.hasRows() {
-			group.Go(func() error { return l.runStep(ctx, pool, table, "VACUUM (FREEZE) "+table.QualifiedName()) })
+			group.Go(func() error {
+				return l.ignoreSchemaChange(l.runStep(ctx, pool, table, "VACUUM (FREEZE) "+table.QualifiedName()))
+			})
 		}
 	}
 	return group.Wait()
@@ -72,7 +76,16 @@ func (l *loader) indexTable(ctx context.Context, pool *storePool, table *tableLo
 	if err := group.Wait(); err != nil || !table.hasRows() {
 		return err
 	}
-	return schema.IgnoreRowFailure(pool.execute(ctx, "ANALYZE "+table.QualifiedName()))
+	return l.ignoreSchemaChange(schema.IgnoreRowFailure(pool.execute(ctx, "ANALYZE "+table.QualifiedName())))
+}
+
+// ignoreSchemaChange leaves a table to autovacuum if apply has renamed it, or has ended the session that processed it.
+func (l *loader) ignoreSchemaChange(err error) error {
+	const adminShutdown = "57P01"
+	if serverError, ok := errors.AsType[*pgconn.PgError](err); ok && l.isLive && (serverError.Code == adminShutdown || schema.IsOutdatedName(err)) {
+		return nil
+	}
+	return err
 }
 
 func (t *tableLoad) hasRows() bool { return t.Statistics.TotalBytes > 0 && !t.isChanged.Load() }

@@ -37,7 +37,9 @@ func (l *loader) checkGeneratedValues(ctx context.Context, store *pgx.Conn, tabl
 		return nil
 	}
 	var sum uint64
-	if err := store.QueryRow(ctx, "SELECT "+formatGeneratedSum(table.Table)+" FROM ONLY "+table.QualifiedName()).Scan(&sum); err != nil {
+	if err := l.lockTable(ctx, store, table.Table, func(target copyTarget) error {
+		return target.conn.QueryRow(ctx, "SELECT "+formatGeneratedSum(table.Table)+" FROM ONLY "+target.QualifiedName()).Scan(&sum)
+	}); err != nil {
 		return fmt.Errorf("read the generated columns of table %s: %w", table.QualifiedName(), err)
 	}
 	if sum == table.generatedSum.Load() {

@@ -22,7 +22,7 @@ func (w callbackWriter) Write(data []byte) (int, error) {
 
 func TestScanSurvivesGrantsButNotAnExchangeOfSchemas(t *testing.T) {
 	t.Parallel()
-	f, ctx := newFixture(t, `CREATE SCHEMA a CREATE TABLE item (id int PRIMARY KEY); CREATE SCHEMA b CREATE TABLE item (id int PRIMARY KEY);
+	f, ctx := newFixture(t, `CREATE SCHEMA a CREATE TABLE item (id int PRIMARY KEY, note text); CREATE SCHEMA b CREATE TABLE item (id int PRIMARY KEY);
 		INSERT INTO a.item VALUES (1); INSERT INTO b.item VALUES (2)`, nil), t.Context()
 	snapshot, err := scan.OpenPrimary(ctx, f.config.PrimaryDSN, nil, func(string) {})
 	if err != nil {
@@ -52,6 +52,6 @@ func TestScanSurvivesGrantsButNotAnExchangeOfSchemas(t *testing.T) {
 	if err := readTable(callbackWriter(sync.OnceFunc(exchangeSchemas))); !errors.Is(err, scan.ErrTableChanged) {
 		t.Errorf("the read between two exchanges has the error %v; expected ErrTableChanged", err)
 	}
-	pgtest.Exec(t, f.conn, "ALTER TABLE a.item ADD note text")
+	pgtest.Exec(t, f.conn, "ALTER TABLE a.item DROP note")
 	testsupport.ExpectKnownIssue(t, "Frequent DDL keeps a table's copy from finishing", "altered or dropped during the scan", readTable(io.Discard))
 }

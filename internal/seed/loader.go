@@ -167,6 +167,8 @@ func (l *loader) describeTable(ctx context.Context, reader *scan.Reader, table s
 	if isReplaced || errors.Is(err, scan.ErrTableChanged) {
 		load.Table, err = &scan.Table{Table: table, Ranges: []scan.BlockRange{{}}}, nil
 		load.isChanged.Store(true)
+	} else if err == nil {
+		load.FollowsRevisions = l.isLive
 	}
 	return load, err
 }
@@ -199,52 +201,17 @@ func (l *loader) prepareTables(ctx context.Context, tables []schema.Table) ([]*t
 }
 
 func (l *loader) prepareTable(ctx context.Context, store *pgx.Conn, table *scan.Table) error {
-	return l.writeTable(ctx, store, table, func() error {
+	return l.writeTable(ctx, store, table, func(target copyTarget) error {
 		if l.isLive {
 			// The timeout keeps a reader of the replica from prolonging the snapshot on the primary.
-			if _, err := store.Exec(ctx, "SET LOCAL lock_timeout = '10s'; TRUNCATE ONLY "+table.QualifiedName()); err != nil {
+			if _, err := target.conn.Exec(ctx, "SET LOCAL lock_timeout = '10s'; TRUNCATE ONLY "+target.QualifiedName()); err != nil {
 				return fmt.Errorf("remove its old rows, which a client's older transaction may still be reading: %w", err)
 			}
 		}
 		if l.config.PrepareTable == nil {
 			return nil
 		}
-		return l.config.PrepareTable(ctx, store, table.Table, table.Statistics)
-	})
-}
-
-// writeTable calls write. On a live store it does so in a transaction that commits only if the
-// table still waits for this copy, and its name has not come to mean another table.
-func (l *loader) writeTable(ctx context.Context, store *pgx.Conn, table *scan.Table, write func() error) error {
-	if !l.isLive {
-		return write()
-	}
-	return pgx.BeginFunc(ctx, store, func(pgx.Tx) error {
-		if _, err := store.Exec(ctx, "LOCK TABLE ONLY "+table.QualifiedName()+" IN ACCESS SHARE MODE"); err != nil {
-			return err
-		}
-		// Apply truncates a table when it ends its copy, so the lock keeps the generation from changing.
-		var isCurrent bool
-		if err := store.QueryRow(ctx, `SELECT EXISTS (SELECT FROM slipstream.table_state WHERE id = $1 AND generation = $2 AND store_oid = $3::text::regclass)`,
-			uint32(table.ID), table.Generation, table.QualifiedName()).Scan(&isCurrent); err != nil {
-			return err
-		}
-		if !isCurrent {
-			return scan.ErrTableChanged
-		}
-		if err := write(); err != nil {
-			return err
-		}
-		// The lock does not prevent a rename of the schema. A statement keeps a lock only on the table that it has written.
-		var isWritten bool
-		if err := store.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_locks
-			WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation = $1 AND mode <> 'AccessShareLock')`, table.StoreOID).Scan(&isWritten); err != nil {
-			return err
-		}
-		if !isWritten {
-			return scan.ErrTableChanged
-		}
-		return nil
+		return l.config.PrepareTable(ctx, target.conn, target.Table, table.Statistics)
 	})
 }
 
@@ -334,13 +301,13 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 	if table.Statistics.HeapBytes == 0 || task.table.needsRetry.Load() {
 		return nil
 	}
-	err := l.writeTable(ctx, store, table, func() error { return l.copyRangeByRow(ctx, reader, store, task, true) })
+	err := l.writeTable(ctx, store, table, func(target copyTarget) error { return l.copyRangeByRow(ctx, reader, target, task, true) })
 	if task.table.frozen != nil && (schema.IsRowFailure(err) || errors.Is(err, errLoadAborted)) {
 		task.table.needsRetry.Store(true)
 		return nil
 	}
 	if schema.IsOversizedRow(err) {
-		err = l.writeTable(ctx, store, table, func() error { return l.copyRangeByColumn(ctx, reader, store, task, true) })
+		err = l.writeTable(ctx, store, table, func(target copyTarget) error { return l.copyRangeByColumn(ctx, reader, target, task, true) })
 	}
 	if isRejectedValue(err) {
 		err = l.repeatRejectedRange(ctx, reader, store, task, err)
@@ -389,13 +356,13 @@ func isUnsendableValue(err error) bool {
 func (l *loader) repeatRejectedRange(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask, err error) error {
 	table := task.table.Table
 	copyAgain := func(allowsBinary bool) error {
-		return l.writeTable(ctx, store, table, func() error { return l.copyRangeByRow(ctx, reader, store, task, allowsBinary) })
+		return l.writeTable(ctx, store, table, func(target copyTarget) error { return l.copyRangeByRow(ctx, reader, target, task, allowsBinary) })
 	}
 	// The last round is for an index that the copy of another range has retired. A seed builds its indexes later.
 	for hasRetiredIndex := l.isLive; hasRetiredIndex && isRejectedValue(err); err = copyAgain(true) {
 		cause, _ := errors.AsType[*pgconn.PgError](err)
-		if err := l.writeTable(ctx, store, table, func() (err error) {
-			hasRetiredIndex, err = schema.RetireSuspectIndexes(ctx, store, table.ID, cause)
+		if err := l.writeTable(ctx, store, table, func(target copyTarget) (err error) {
+			hasRetiredIndex, err = schema.RetireSuspectIndexes(ctx, target.conn, table.ID, cause)
 			return err
 		}); err != nil {
 			return err
@@ -410,24 +377,28 @@ func (l *loader) repeatRejectedRange(ctx context.Context, reader *scan.Reader, s
 // refuseTable makes the table unreplicated, and returns scan.ErrTableChanged to end its copy.
 func (l *loader) refuseTable(ctx context.Context, store *pgx.Conn, table *scan.Table, reason string) error {
 	l.config.Logger.Warn("a table cannot be copied", "table", table.FormatName(), "reason", reason)
-	return cmp.Or(l.writeTable(ctx, store, table, func() error { return schema.RefuseTable(ctx, store, table.ID, reason) }), scan.ErrTableChanged)
+	return cmp.Or(l.writeTable(ctx, store, table, func(target copyTarget) error { return schema.RefuseTable(ctx, target.conn, table.ID, reason) }), scan.ErrTableChanged)
 }
 
-func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, store *pgx.Conn, task rangeTask, allowsBinary bool) error {
+func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, target copyTarget, task rangeTask, allowsBinary bool) error {
 	table := task.table
-	target := table.QualifiedName()
-	if len(table.Columns) > 0 {
-		target += " (" + table.ColumnList() + ")"
+	destination := target.QualifiedName()
+	if len(target.Columns) > 0 {
+		destination += " (" + (&scan.Table{Table: target.Table}).ColumnList() + ")"
 	}
 	selectList, isBinary := table.FormatSelectList()
 	if isBinary = isBinary && allowsBinary; !isBinary && slices.Contains(table.HasInexactText, true) {
-		return l.copyRangeByColumn(ctx, reader, store, task, allowsBinary)
+		return l.copyRangeByColumn(ctx, reader, target, task, allowsBinary)
 	}
-	copyRows := newRowCopier(store)
+	selectList, err := target.appendAddedColumns(selectList, table.Table, isBinary)
+	if err != nil {
+		return err
+	}
+	copyRows := newRowCopier(target.conn)
 	if table.frozen != nil {
 		copyRows = table.frozen.copyRows
 	}
-	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, target, isBinary)
+	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, destination, isBinary)
 	if err == nil {
 		l.config.Progress.addCopied(task.blocks.Bytes, rowCount)
 	}

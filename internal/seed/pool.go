@@ -28,7 +28,7 @@ func newStorePool(size int, connect scan.ConnectFunc) *storePool {
 func (p *storePool) execute(ctx context.Context, statement string) (err error) {
 	conn := <-p.idle
 	defer func() { p.idle <- conn }()
-	if conn == nil {
+	if conn == nil || conn.IsClosed() {
 		if conn, err = p.connect(ctx); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,16 +56,33 @@ func (r *Reader) Close() { r.close() }
 // usually from table.FormatSelectList, and its columns have distinct names. It returns an error that wraps ErrTableChanged if the output is
 // not the snapshot's.
 func (r *Reader) CopyRange(ctx context.Context, table *Table, blocks BlockRange, selectList string, isBinary bool, output io.Writer) error {
+	const maxAttempts = 10
+	// Under these conditions, prepareRestrictedQuery detects a change before the first row.
+	canFollow := table.FollowsRevisions && r.snapshot.isPrimary && len(table.Ranges) > 1
+	for attempt, present := 1, table; ; attempt++ {
+		monitored := &activityWriter{output: output}
+		readErr := r.readRange(ctx, present, blocks, selectList, isBinary, monitored)
+		if !canFollow || !errors.Is(readErr, ErrTableChanged) || monitored.hasWritten || attempt == maxAttempts {
+			return readErr
+		}
+		revised, err := r.findRevision(ctx, table)
+		if revised == nil || revised.version == present.version {
+			return cmp.Or(err, readErr)
+		}
+		present = revised
+	}
+}
+
+func (r *Reader) readRange(ctx context.Context, table *Table, blocks BlockRange, selectList string, isBinary bool, monitored *activityWriter) error {
 	condition := fmt.Sprintf("ctid >= '(%d,0)'::tid", blocks.First)
 	if blocks.End > 0 {
 		condition += fmt.Sprintf(" AND ctid < '(%d,0)'::tid", blocks.End)
 	}
-	query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE %s", selectList, table.QualifiedName(), condition)
+	query := fmt.Sprintf("SELECT %s FROM ONLY %s WHERE %s", selectList, table.QualifiedName()+table.alias, condition)
 
 	err := r.runAndUnlock(ctx, table, true, func() error {
 		copyCtx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		monitored := &activityWriter{output: output}
 		go monitored.cancelWhenInactive(copyCtx, cancel)
 		source, err := r.prepareCopySource(copyCtx, table, selectList, query)
 		if err != nil {
@@ -183,14 +201,16 @@ func (s *Snapshot) VisitChangedTables(ctx context.Context, tables []*Table, visi
 
 // activityWriter notes that data has moved.
 type activityWriter struct {
-	output   io.Writer
-	isActive atomic.Bool
+	output     io.Writer
+	isActive   atomic.Bool
+	hasWritten bool
 }
 
 func (w *activityWriter) Write(data []byte) (int, error) {
 	if !w.isActive.Load() {
 		w.isActive.Store(true)
 	}
+	w.hasWritten = true
 	return w.output.Write(data)
 }
 

@@ -40,6 +40,8 @@ type Table struct {
 	GeneratedColumns []string
 	// Ranges cover the table, in physical order. There is at least one.
 	Ranges []BlockRange
+	// FollowsRevisions lets CopyRange continue after the primary has renamed a table of several Ranges, or renamed or added a column.
+	FollowsRevisions bool
 
 	version string
 	// schemaVersion is the xmin of the schema's row.
@@ -49,6 +51,8 @@ type Table struct {
 	hasExpressions bool
 	// baseTypes are ColumnTypes without their domains.
 	baseTypes []uint32
+	// alias is empty, or an AS clause that gives the present columns the names that they have in the snapshot.
+	alias string
 }
 
 // BlockRange is the heap blocks [First, End) of a table. The last range has End 0 and no upper bound.

@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"context"
+	"slices"
+
+	"slipstream/internal/apply"
+	"slipstream/internal/change"
+	"slipstream/internal/schema"
+)
+
+// revisedLog gives the rows of tables that have one of schema.RevisedTable.EarlierLayouts their present columns.
+type revisedLog struct {
+	apply.Log
+	tables map[change.TableID]schema.RevisedTable
+}
+
+func (l revisedLog) Next(ctx context.Context) ([]change.Record, error) {
+	records, err := l.Log.Next(ctx)
+	if err != nil || len(l.tables) == 0 {
+		return records, err
+	}
+	records = slices.Clone(records)
+	for index := range records {
+		var revised []byte
+		if err := change.VisitChanges(records[index].Changes, func(c *change.Change) error {
+			err := l.reviseChange(c)
+			revised = c.AppendTo(revised)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		records[index].Changes = revised
+	}
+	return records, nil
+}
+
+func (l revisedLog) reviseChange(c *change.Change) (err error) {
+	table := l.tables[c.Table]
+	if c.ChangesCatalog() || !slices.Contains(table.EarlierLayouts, c.Layout) {
+		return nil
+	}
+	c.Layout = table.Layout
+	if c.Old, err = appendMissingValues(c.Old, table.MissingValues); err == nil {
+		c.New, err = appendMissingValues(c.New, table.MissingValues)
+	}
+	return err
+}
+
+// appendMissingValues leaves an empty tuple, which stands for none, as it is.
+func appendMissingValues(tuple change.Tuple, missingValues [][]byte) (change.Tuple, error) {
+	values, err := tuple.Split(nil)
+	tuple = slices.Clip(tuple)
+	for index := len(values); index > 0 && index < len(missingValues); index++ {
+		if missingValues[index] == nil {
+			tuple = tuple.AppendNull()
+		} else {
+			tuple = tuple.AppendData(missingValues[index])
+		}
+	}
+	return tuple, err
+}
