@@ -9,8 +9,8 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// additionRun joins consecutive payloads of one transaction that only add columns, indexes or labels. A reconciliation
-// reads all parts of its table or enum, so one for each of those payloads would take quadratic time.
+// additionRun joins consecutive payloads of one transaction that only create relations, or only add columns, indexes or labels. A reconciliation
+// reads all parts of its table, parent or enum, so one for each of those payloads would take quadratic time.
 type additionRun struct {
 	// joined has the snapshot of the first payload.
 	joined *payload
@@ -20,15 +20,21 @@ type additionRun struct {
 	typeWriters []uint64
 	// columnTables is the result of listColumnTables for each payload that has columns.
 	columnTables []uint32
+	// isCreation is set if the first payload creates a relation. The run then concerns only new ones.
+	isCreation bool
 }
 
 // joinAdditions returns one payload with the effect of the first joinedCount of payloads, at least one, on the store's present state.
 func joinAdditions(ctx context.Context, store *pgx.Conn, payloads []*payload) (_ *payload, joinedCount int, err error) {
 	first := payloads[0]
-	if len(payloads) == 1 || !first.mayOnlyAdd() || !payloads[1].mayOnlyAdd() {
-		return first, 1, nil
+	if joined, count := joinDrops(payloads); count > 1 {
+		return joined, count, nil
 	}
 	run := additionRun{joined: new(*first), entryIndexes: map[objectKey]int{}}
+	if len(payloads) == 1 || !first.mayOnlyAdd() && !first.mayOnlyCreate() ||
+		!payloads[1].mayOnlyAdd() && !payloads[1].mayOnlyCreate() && !payloads[1].onlyDrops(classIndex) {
+		return first, 1, nil
+	}
 	run.joined.Entries = nil
 	if run.typeWriters, err = queryRows(ctx, store, pgx.RowTo[uint64], `
 		SELECT writer::text::bigint FROM slipstream.object WHERE class = 'label' AND writer <> creator AND writer >= $1::text::xid8
@@ -44,14 +50,22 @@ func joinAdditions(ctx context.Context, store *pgx.Conn, payloads []*payload) (_
 		}
 		if err := stored.loadKeys(ctx, keys...); err != nil {
 			return nil, 0, err
+		}
+		if joinedCount == 0 {
+			run.isCreation = run.createsRelations(next, stored)
+		}
+		if run.dropsOwnIndexes(next, stored) {
+			for _, key := range keys {
+				delete(run.entryIndexes, key)
+			}
 		} else if !run.canJoin(next, stored) {
 			break
-		}
-		if run.addEntries(next.Entries); run.columnTables == nil {
+		} else if run.addEntries(next.Entries); run.columnTables == nil && !run.isCreation {
 			run.columnTables = next.listColumnTables()
 		}
 		joinedCount++
 	}
+	run.joined.Entries = slices.DeleteFunc(run.joined.Entries, func(e entry) bool { return !run.hasEntry(e.key()) })
 	return choose(joinedCount > 1, run.joined, first), max(joinedCount, 1), nil
 }
 
@@ -61,8 +75,47 @@ var addedClasses = []class{classColumn, classIndex, classLabel}
 // mayOnlyAdd reports whether p has only the kinds of entry that ADD COLUMN, CREATE INDEX and ADD VALUE emit.
 func (p *payload) mayOnlyAdd() bool {
 	return !slices.ContainsFunc(p.Entries, func(e entry) bool {
-		isAllowed := e.Mode == modeObserve || e.Class == classRelabel || e.Mode == modeSet && (e.Class == classRelation || e.Class == classType || slices.Contains(addedClasses, e.Class))
+		isAllowed := e.Mode == modeObserve || e.Class == classRelabel || e.Mode == modeSet && (e.Class == classRelation || e.Class == classType || e.Class == classLink || slices.Contains(addedClasses, e.Class))
 		return !isAllowed
+	})
+}
+
+// mayOnlyCreate reports whether p has only the kinds of entry that CREATE TABLE, CREATE VIEW and CREATE SEQUENCE emit.
+func (p *payload) mayOnlyCreate() bool {
+	relations := map[uint32]bool{}
+	for index := range p.Entries {
+		if e := &p.Entries[index]; e.Class == classRelation && e.Mode == modeSet {
+			relations[e.OID] = slices.Contains([]string{`"r"`, `"p"`, `"v"`, `"S"`}, string(e.Definition["kind"])) && string(e.Definition["member"]) == "false"
+		}
+	}
+	return len(relations) > 0 && !slices.ContainsFunc(p.Entries, func(e entry) bool {
+		isAllowed := e.Mode == modeSet || e.Mode == modeObserve || e.Class == classEmpty
+		return !isAllowed || !relations[choose(e.Class == classLink, e.OID, e.getRelation())]
+	})
+}
+
+func (a *additionRun) hasEntry(key objectKey) bool {
+	_, isJoined := a.entryIndexes[key]
+	return isJoined
+}
+
+// createsRelations reports whether next describes only relations that neither the store nor the run has, and their parts.
+func (a *additionRun) createsRelations(next *payload, stored *catalog) bool {
+	return next.mayOnlyCreate() && !slices.ContainsFunc(next.Entries, func(e entry) bool { return a.hasEntry(e.key()) || stored.objects[e.key()] != nil })
+}
+
+// indexesOwnRelations reports whether next concerns only relations that the run describes, and has no other new entries than indexes.
+func (a *additionRun) indexesOwnRelations(next *payload) bool {
+	return !slices.ContainsFunc(next.Entries, func(e entry) bool {
+		return !a.hasEntry(choose(e.Class == classIndex, objectKey{Class: classRelation, OID: e.Parent}, e.key()))
+	})
+}
+
+// dropsOwnIndexes reports whether next only drops indexes that the run would create.
+func (a *additionRun) dropsOwnIndexes(next *payload, stored *catalog) bool {
+	return next.XID == a.joined.XID && next.onlyDrops(classIndex) && !slices.ContainsFunc(next.Entries, func(e entry) bool {
+		index, isJoined := a.entryIndexes[e.key()]
+		return !isJoined || a.joined.Entries[index].Mode != modeSet || stored.objects[e.key()] != nil
 	})
 }
 
@@ -78,6 +131,14 @@ func (p *payload) listColumnTables() (oids []uint32) {
 }
 
 func (a *additionRun) canJoin(next *payload, stored *catalog) bool {
+	switch {
+	case next.XID != a.joined.XID, slices.ContainsFunc(a.typeWriters, func(xid uint64) bool { return next.includes(xid) != a.joined.includes(xid) }):
+		return false
+	case a.isCreation && a.createsRelations(next, stored):
+		return true
+	case a.isCreation && !a.indexesOwnRelations(next):
+		return false
+	}
 	// A reconciliation adds all columns of one table, also to its children, before those of the next. That would reorder a child's columns.
 	if tables := next.listColumnTables(); tables != nil && a.columnTables != nil && !slices.Equal(tables, a.columnTables) {
 		return false
@@ -91,9 +152,7 @@ func (a *additionRun) canJoin(next *payload, stored *catalog) bool {
 	if hasEntry(isRelabel) && hasEntry(mayAddUser) {
 		return false
 	}
-	return next.XID == a.joined.XID && next.mayOnlyAdd() &&
-		!slices.ContainsFunc(a.typeWriters, func(xid uint64) bool { return next.includes(xid) != a.joined.includes(xid) }) &&
-		!slices.ContainsFunc(next.Entries, func(e entry) bool { return !a.isNewOrUnchanged(&e, stored.objects[e.key()]) })
+	return next.mayOnlyAdd() && !slices.ContainsFunc(next.Entries, func(e entry) bool { return !a.isNewOrUnchanged(&e, stored.objects[e.key()]) })
 }
 
 // isNewOrUnchanged takes the object of e as it is stored before the run, or nil.
@@ -104,7 +163,7 @@ func (a *additionRun) isNewOrUnchanged(e *entry, stored *object) bool {
 		earlier := a.joined.Entries[index].Definition
 		return bytes.Equal(earlier["parents"], e.Definition["parents"]) && bytes.Equal(earlier["children"], e.Definition["children"])
 	case isJoined:
-		return a.joined.Entries[index].Mode == e.Mode && a.joined.Entries[index].Definition.includes(e.Definition)
+		return (e.Mode == modeObserve || a.joined.Entries[index].Mode == e.Mode) && a.joined.Entries[index].Definition.includes(e.Definition)
 	case stored == nil:
 		return e.Class == classMembers || e.Class == classRelabel || e.Mode == modeSet && slices.Contains(addedClasses, e.Class)
 	}

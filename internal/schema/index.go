@@ -17,6 +17,8 @@ const (
 	inlineIndexBytes = 1 << 20
 	// costlyIndexFactor divides that limit for an index with expressions, or with another method than B-tree.
 	costlyIndexFactor = 4
+	// maxRetiredIndexes bounds those that a loop of CREATE INDEX and DROP INDEX leaves on a table. Each slows down its later commands.
+	maxRetiredIndexes = 8
 	// Indexes with these name prefixes are being built, or wait to be dropped, in the background.
 	buildingIndexPrefix = "slipstream_build_"
 	retiredIndexPrefix  = "slipstream_drop_"
@@ -242,7 +244,11 @@ func (r *reconciler) dropIndex(ctx context.Context, table, index *object) error 
 	if err := r.setIndexRole(ctx, actual.OID, false, ""); err != nil {
 		return err
 	}
-	if table.Kind == kindPartitioned {
+	var retiredCount int
+	for name := range existing {
+		retiredCount += choose(strings.HasPrefix(name, retiredIndexPrefix), 1, 0)
+	}
+	if table.Kind == kindPartitioned || index.creator == r.payload.XID && retiredCount >= maxRetiredIndexes {
 		if err := r.excludeReaders(ctx, table); err != nil {
 			return err
 		}

@@ -25,8 +25,8 @@ func (r *reconciler) createLink(ctx context.Context, link *object) error {
 		return err
 	}
 	// Attaching locks and scans the default partition.
-	defaults, err := r.load(ctx, `class = 'relation' AND oid IN (SELECT oid FROM slipstream.object
-		WHERE parent = $1 AND class = 'link' AND definition ->> 'bound' = 'DEFAULT')`, parent.OID)
+	defaults, err := r.load(ctx, `class = 'relation' AND oid = ANY (ARRAY(SELECT oid FROM slipstream.object
+		WHERE sub = $1 AND definition ->> 'bound' = 'DEFAULT'))`, parent.OID)
 	for _, partition := range defaults {
 		err = cmp.Or(err, r.prepareChange(ctx, partition))
 	}

@@ -230,7 +230,7 @@ func (r *reconciler) pruneMembers(ctx context.Context, e *entry) error {
 	if err != nil {
 		return err
 	}
-	unlisted, err := r.load(ctx, `parent = $1 AND class IN ('index', 'link', 'statistics') AND oid <> ALL (coalesce($2::oid[], '{}'))
+	unlisted, err := r.load(ctx, `parent = $1 AND class IN ('index', 'link', 'statistics') AND oid NOT IN (SELECT unnest($2::oid[]))
 		OR class = 'link' AND oid = $1 AND parent <> ALL (coalesce($3::oid[], '{}'))`, e.OID, append(members.Indexes, members.Children...), members.Parents)
 	if err != nil {
 		return err

@@ -65,17 +65,19 @@ func countTransientPayloads(ctx context.Context, store *pgx.Conn, payloads []*pa
 
 // describesOnly reports whether p drops nothing and concerns no object but the relations, their columns and their indexes.
 func (p *payload) describesOnly(relations []uint32) bool {
-	return !slices.ContainsFunc(p.Entries, func(e entry) bool {
-		var relation uint32
-		switch e.Class {
-		case classRelation, classColumn, classMembers, classReplication, classLoad, classLoaded, classEmpty, classRewrite:
-			relation = e.OID
-		case classIndex:
-			relation = e.Parent
-		case classComment:
-			relation = choose(e.Sub == foreignKeysSub, e.OID, 0)
-		default:
-		}
-		return e.Mode == modeDrop || !slices.Contains(relations, relation)
-	})
+	return !slices.ContainsFunc(p.Entries, func(e entry) bool { return e.Mode == modeDrop || !slices.Contains(relations, e.getRelation()) })
+}
+
+// getRelation returns the OID of the relation that e describes, or whose rows, column, index or foreign keys it does. Otherwise it returns 0.
+func (e *entry) getRelation() uint32 {
+	switch e.Class {
+	case classRelation, classColumn, classMembers, classReplication, classLoad, classLoaded, classEmpty, classRewrite:
+		return e.OID
+	case classIndex:
+		return e.Parent
+	case classComment:
+		return choose(e.Sub == foreignKeysSub, e.OID, 0)
+	default:
+		return 0
+	}
 }

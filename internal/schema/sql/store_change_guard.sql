@@ -15,6 +15,10 @@ END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.guard_change(table_oid oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+    IF EXISTS (SELECT FROM pg_statistic_ext WHERE stxname = format('slipstream_change_%s', table_oid)::name AND stxnamespace = 'pg_catalog'::regnamespace
+        AND strpos(pg_get_expr(stxexprs, 0), format('%L::', pg_current_xact_id())) > 0) THEN
+        RETURN;
+    END IF;
     EXECUTE format('DROP STATISTICS IF EXISTS pg_catalog.slipstream_change_%1$s;
         CREATE STATISTICS pg_catalog.slipstream_change_%1$s ON (slipstream.check_change_guard(%1$L, %2$L)) FROM %3$s;
         ALTER STATISTICS pg_catalog.slipstream_change_%1$s SET STATISTICS 0', table_oid, pg_current_xact_id(), table_oid::regclass);

@@ -65,7 +65,10 @@ BEGIN
         CASE WHEN is_sequence THEN 'slipstream.guard_template' ELSE table_oid::regclass::text END);
     EXECUTE format('ALTER STATISTICS pg_catalog.%I SET STATISTICS 0', guard);
     SELECT oid INTO guard_oid FROM pg_statistic_ext WHERE stxname = guard::name AND stxnamespace = 'pg_catalog'::regnamespace;
-    PERFORM slipstream.invalidate_plans(guard_oid);
+    -- Other sessions learn of it at the commit. Each further one would only make this session plan all its statements again.
+    IF current_setting('slipstream_apply.has_invalidated_plans', true) IS DISTINCT FROM 'on' THEN
+        PERFORM slipstream.invalidate_plans(guard_oid), set_config('slipstream_apply.has_invalidated_plans', 'on', true);
+    END IF;
     IF is_sequence THEN -- CREATE STATISTICS rejects a sequence, but the planner honors the object.
         UPDATE pg_statistic_ext SET stxrelid = table_oid WHERE oid = guard_oid;
         UPDATE pg_depend SET refobjid = table_oid

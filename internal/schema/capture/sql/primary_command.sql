@@ -121,8 +121,9 @@ BEGIN
         SELECT indexrelid FROM pg_index i, LATERAL (SELECT xmin, xmax, cmin FROM pg_class WHERE oid = indexrelid OFFSET 0) c
         WHERE indrelid = ANY (tables) AND slipstream.is_own(i.xmin) AND NOT slipstream.is_own_since(i.xmin, i.xmax, i.cmin, first_command)
           AND NOT slipstream.is_own_since(c.xmin, c.xmax, c.cmin, first_command)
-          -- A unique index can become a key or a constraint, and a reference to the whole row has no dependency on a column.
-          AND NOT indisunique AND NOT indisexclusion AND strpos(concat(indexprs, indpred), ':varattno 0 ') = 0
+          -- An index can become a constraint without a write of its rows, and a reference to the whole row has no dependency on a column.
+          AND indexrelid <> ALL (ARRAY(SELECT conindid FROM pg_constraint WHERE conrelid = ANY (tables)))
+          AND NOT indisreplident AND strpos(concat(indexprs, indpred), ':varattno 0 ') = 0
         EXCEPT
         SELECT objid FROM pg_attribute a, LATERAL (
             SELECT objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = attrelid AND refobjsubid = attnum OFFSET 0) d
