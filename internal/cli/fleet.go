@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -116,7 +117,10 @@ func fetchFleet(ctx context.Context, urls []string) *fleet {
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err == nil {
-				err = result.addNode(url, document, visit)
+				err = result.addNode(url, document, func(follower string) { visit(resolveFollowerURL(follower, url)) })
+			} else if loopbackURL := getLoopbackURL(url); loopbackURL != "" && errors.Is(err, syscall.ECONNREFUSED) {
+				visit(loopbackURL)
+				return
 			}
 			if err != nil {
 				result.Unreachable = append(result.Unreachable, unreachableNode{AdminURL: url, Reason: err.Error(),

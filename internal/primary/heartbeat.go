@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -30,4 +31,19 @@ func WriteHeartbeat(ctx context.Context, conn *pgx.Conn, relayID string, nonce c
 		return interruption
 	}
 	return fmt.Errorf("write the heartbeat of relay %s: %w", relayID, err)
+}
+
+// StoredHeartbeats has the last heartbeat of each relay on one server.
+type StoredHeartbeats struct {
+	Nonces [][16]byte
+	// Position is not before any of their commits.
+	Position change.Position
+	// StartTime is that of the server's postmaster.
+	StartTime time.Time
+}
+
+// Read replaces the content of s.
+func (s *StoredHeartbeats) Read(ctx context.Context, conn *pgx.Conn) error {
+	return conn.QueryRow(ctx, StartTimeSQL+", ARRAY(SELECT nonce FROM slipstream.heartbeat), pg_current_wal_lsn() - '0/0'").
+		Scan(&s.StartTime, &s.Nonces, (*uint64)(&s.Position))
 }

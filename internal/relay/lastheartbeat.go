@@ -43,17 +43,25 @@ func (s *Subscription) runSavingHeartbeats(ctx context.Context) error {
 	return context.Cause(runCtx)
 }
 
-// AwaitHeartbeat returns a heartbeat after position, which is that of a snapshot and so need not be a commit's.
-func (c ClientConfig) AwaitHeartbeat(ctx context.Context, history change.History, position change.Position) (wire.Heartbeat, error) {
+// AwaitHeartbeat returns the first heartbeat after position that accept does not reject. Position is that of a snapshot, and so need not be a commit's.
+func (c ClientConfig) AwaitHeartbeat(ctx context.Context, history change.History, position change.Position, accept func(wire.Heartbeat) (bool, error)) (wire.Heartbeat, error) {
 	subscription := Subscribe(c, history, position)
 	defer subscription.Close()
 	subscription.RequestHeartbeat(0, true)
 	for {
-		if _, err := subscription.Next(ctx); err != nil {
+		records, err := subscription.Next(ctx)
+		if err != nil {
 			return wire.Heartbeat{}, err
 		}
-		if heartbeat := subscription.getProgress().LastHeartbeat; heartbeat.Position != 0 {
-			return heartbeat, nil
+		for _, record := range records {
+			if record.Kind == change.KindReset {
+				history = record.History
+			} else if record.Kind == change.KindHeartbeat {
+				heartbeat := wire.Heartbeat{History: history, Position: record.Position, Nonce: record.Nonce}
+				if isAccepted, err := accept(heartbeat); isAccepted || err != nil {
+					return heartbeat, err
+				}
+			}
 		}
 	}
 }

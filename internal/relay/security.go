@@ -48,7 +48,7 @@ func isLoopback(address string) (bool, error) {
 	if err != nil {
 		return false, fmt.Errorf("invalid relay address: %w", err)
 	}
-	return host == "localhost" || net.ParseIP(host).IsLoopback(), nil
+	return admin.IsLoopbackHost(host), nil
 }
 
 // Listen binds address, with TLS if it is configured, and returns the token that clients must send.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -73,15 +74,15 @@ func (s *supervisor) fillStore(ctx context.Context, result *seed.Result) error {
 	config.PrepareTable = func(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics seed.TableStatistics) error {
 		return headroom.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics))
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	var heartbeat *seedHeartbeat
 	config.AdmitSnapshot = func(snapshot *scan.Snapshot) error {
-		heartbeat = s.requestSeedHeartbeat(ctx, snapshot)
+		heartbeat = s.requestSeedHeartbeat(ctx, snapshot, cancel)
 		return checkSameDatabase(snapshot.History, hold.History)
 	}
 	if *result, err = seed.Run(ctx, config); err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	s.setPhase(admin.ReplicaSeeding, fmt.Sprintf("%v; waiting for a heartbeat after the snapshot from a relay at %v", s.seedCause, s.config.RelayAddresses))
 	if err := heartbeat.saveTo(s.getLastHeartbeatPath()); err != nil {

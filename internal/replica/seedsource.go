@@ -6,11 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
 	"slipstream/internal/change"
 	"slipstream/internal/datadir"
-	"slipstream/internal/notify"
 	"slipstream/internal/primary"
 	"slipstream/internal/relay"
 	"slipstream/internal/relay/wire"
@@ -68,35 +65,20 @@ type seedHeartbeat struct {
 	isRequired bool
 }
 
-func (n *node) requestSeedHeartbeat(ctx context.Context, snapshot *scan.Snapshot) *seedHeartbeat {
+// requestSeedHeartbeat calls fail if a snapshot of the primary is unusable.
+func (n *node) requestSeedHeartbeat(ctx context.Context, snapshot *scan.Snapshot, fail context.CancelCauseFunc) *seedHeartbeat {
 	ctx, cancel := context.WithCancel(ctx)
 	h := &seedHeartbeat{cancel: cancel, result: make(chan error, 1), isRequired: !snapshot.PrimaryStartTime.IsZero()}
 	go func() {
 		var err error
-		if h.heartbeat, err = n.newAuxiliaryRelayConfig("seed").AwaitHeartbeat(ctx, snapshot.History, snapshot.Position); err == nil && h.isRequired {
-			err = n.checkPrimaryStartTime(ctx, snapshot.PrimaryStartTime)
+		if !h.isRequired {
+			h.heartbeat, err = n.newAuxiliaryRelayConfig("seed").AwaitHeartbeat(ctx, snapshot.History, snapshot.Position, func(wire.Heartbeat) (bool, error) { return true, nil })
+		} else if h.heartbeat, err = n.confirmPrimarySnapshot(ctx, snapshot.History, snapshot.Position, snapshot.PrimaryStartTime); err != nil {
+			fail(err)
 		}
 		h.result <- err
 	}()
 	return h
-}
-
-// checkPrimaryStartTime waits for the primary, and fails if it has started again.
-func (n *node) checkPrimaryStartTime(ctx context.Context, expected time.Time) error {
-	session := primary.NewSession(n.config.PrimaryDSN)
-	defer session.Close()
-	var actual time.Time
-	for session.Run(ctx, seedSourceTimeout, func(ctx context.Context, conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, primary.StartTimeSQL).Scan(&actual)
-	}) != nil {
-		if !notify.Sleep(ctx, time.Second) {
-			return ctx.Err()
-		}
-	}
-	if !actual.Equal(expected) {
-		return fmt.Errorf("the primary started again at %s, before a relay had passed the seed's snapshot, and can have lost commits of it", actual.Format(time.RFC3339))
-	}
-	return nil
 }
 
 // saveTo fails if the primary can have lost the snapshot. It saves nothing for a peer's snapshot if no relay sends the heartbeat in time.

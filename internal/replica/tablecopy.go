@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -63,6 +64,8 @@ type tableCopier struct {
 	// claimMutex serializes claimTables, which reads the store, and guards sizes.
 	claimMutex sync.Mutex
 	sizes      sizeClassifier
+	// confirmedStartTime identifies, in Unix microseconds, the primary's postmaster that has passed confirmPrimarySnapshot.
+	confirmedStartTime atomic.Int64
 }
 
 // Each goroutine of a tableCopier has a store.Config.AuxiliarySlot. The first ones and the last one copy, and the others apply backlogs.
@@ -318,6 +321,14 @@ func (c *tableCopier) copyTables(ctx context.Context, conn *pgx.Conn, attempt co
 	}
 	if err := waitUntilCommitted(ctx, &c.leader, source.Position, timeout); err != nil {
 		return err
+	}
+	if source.IsFromPrimary() && c.confirmedStartTime.Load() != source.PrimaryStartTime.UnixMicro() {
+		confirmCtx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if _, err := c.confirmPrimarySnapshot(confirmCtx, source.History, source.Position, source.PrimaryStartTime); err != nil {
+			return fmt.Errorf("confirm the source of the copy: %w", err)
+		}
+		c.confirmedStartTime.Store(source.PrimaryStartTime.UnixMicro())
 	}
 	guard, err := newDefinitionGuard(ctx, conn, source.Tables)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -16,6 +17,8 @@ import (
 type TableCopy struct {
 	History  change.History
 	Position change.Position
+	// PrimaryStartTime is zero unless the source is the primary.
+	PrimaryStartTime time.Time
 	// Source names the primary or the peer.
 	Source string
 	// Tables are those of the requested tables that the snapshot can supply.
@@ -41,7 +44,7 @@ func BeginTableCopy(ctx context.Context, config Config, tables []schema.Table, p
 		return nil, err
 	}
 	return &TableCopy{
-		History: opened.snapshot.History, Position: opened.snapshot.Position, Source: opened.name,
+		History: opened.snapshot.History, Position: opened.snapshot.Position, PrimaryStartTime: opened.snapshot.PrimaryStartTime, Source: opened.name,
 		Tables: slices.DeleteFunc(slices.Clone(tables), func(table schema.Table) bool { return opened.tableOIDs[table.ID] == 0 }),
 		config: config, snapshot: opened.snapshot, sourceOIDs: opened.tableOIDs,
 	}, nil

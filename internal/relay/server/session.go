@@ -176,8 +176,12 @@ func (s *session) getStatus() admin.SubscriberStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	remote := s.socket.RemoteAddr()
+	adminURL := resolveWildcardURL(s.hello.AdminURL, remote)
+	if host := getHost(remote.String()); host != getHost(s.socket.LocalAddr().String()) {
+		adminURL = admin.ReplaceLoopbackHost(adminURL, host)
+	}
 	return admin.SubscriberStatus{
 		Name: s.hello.Name, DurableLSN: s.report.Durable,
-		GatewayAddress: resolveWildcard(s.hello.GatewayAddress, remote), AdminURL: resolveWildcardURL(s.hello.AdminURL, remote),
+		GatewayAddress: resolveWildcard(s.hello.GatewayAddress, remote), AdminURL: adminURL,
 	}
 }
