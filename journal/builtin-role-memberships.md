@@ -1,15 +1,12 @@
-# Memberships of and in built-in roles failed open
+# A view of a built-in role missed rows
 
-**Found by** an independent tester (a model). After `GRANT restricted TO pg_read_all_data`, a restrictive policy and a `+restricted reject` line did not apply on a replica.
-Nor did a restrictive policy for `pg_write_all_data`, or `REVOKE pg_read_all_settings FROM pg_monitor`.
+Found by an independent tester (a model). After `GRANT app TO pg_read_all_data`, a view or `SECURITY DEFINER` function of that built-in role lacked the rows of the policies for `app`, or got `42501`.
 
-**Cause.** Built-in roles were not described, and the store left out memberships in those that it must not grant, although policies name them.
+**Cause.** Built-in roles are not described. Their members got their memberships, and they themselves did not.
 
-**Fix.** The primary describes a built-in role's memberships as direct ones of its members. A withheld built-in role gets a proxy, as a superuser does, which has
-its grants and policies and none of its powers. The store's `pg_monitor` follows the primary's three default memberships.
+**Fix.** The database's description lists those memberships. The store inserts them into its own `pg_auth_members`, because the replica's superusers belong to built-in roles, and `GRANT` would reject the cycle.
+A superuser or a withheld built-in role is replaced by its proxy. Such a change ends older readers of the role's views.
 
-**Rejected.** Granting to the store's built-in roles: `GRANT postgres TO pg_monitor` would form a cycle through `slipstream_superusers`.
+**Test.** `TestRoleFactsAndNarrowPrivilegesMatchThePrimary`.
 
-**Test.** `TestMembershipsOfBuiltinRoles`.
-
-**Cost.** `pg_auth_members` has further rows on a replica. A member of such a role makes each schema change update the proxies.
+**Cost.** It also ends the running transactions of superusers and their members, and `slipstream_reader` becomes a member of what `pg_read_all_data` is granted.

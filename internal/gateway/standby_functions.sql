@@ -74,6 +74,20 @@ RETURN slipstream.check_signal_target(process_id, 'pg_cancel_backend(int)');
 CREATE OR REPLACE FUNCTION slipstream.check_terminate_target(state int, process_id int) RETURNS int
 RETURN slipstream.check_signal_target(process_id, 'pg_terminate_backend(int, bigint)');
 
+-- The store's sequences depend on no column, because its DDL would then cascade to them.
+CREATE OR REPLACE FUNCTION slipstream.find_serial_sequence(table_oid oid, column_name name) RETURNS text
+LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    sequence_oid oid := (SELECT s.store_oid FROM slipstream.table_state t, slipstream.object c, LATERAL (SELECT store_oid FROM slipstream.object
+            WHERE class = 'relation' AND definition ->> 'kind' = 'S' AND definition -> 'ownedBy' = jsonb_build_array(c.oid::bigint, c.sub) OFFSET 0) s
+        WHERE t.store_oid = table_oid AND c.class = 'column' AND c.oid = t.id AND c.definition ->> 'name' = column_name ORDER BY 1 LIMIT 1);
+BEGIN
+    IF sequence_oid IS NULL AND EXISTS (SELECT FROM slipstream.object WHERE class = 'relation' AND definition ->> 'kind' = 'S' AND definition -> 'ownedBy' IS NULL) THEN
+        PERFORM slipstream.raise_refusal('object_not_in_prerequisite_state', 'the columns of sequences are unknown until shortly after the upgrade of a relay', false);
+    END IF;
+    RETURN (pg_identify_object('pg_class'::regclass, sequence_oid, 0)).identity;
+END $$;
+
 CREATE FUNCTION pg_temp.make_node_tree(text) RETURNS pg_node_tree LANGUAGE internal STRICT AS 'byteasend';
 
 DO $install$
@@ -122,6 +136,8 @@ BEGIN
             -- pg_dump 18 reads all sequences in one query, and then fails on the NULL of each one that it has to dump.
             ('pg_get_sequence_data', $$SELECT NULL::bigint, slipstream.refuse(reason)
                 FROM unnest('{sequence values are not replicated}'::text[]) reason WHERE slipstream.current_setting('application_name', false) <> 'pg_dump'$$),
+            ('pg_get_serial_sequence', 'SELECT coalesce(pg_catalog.slipstream_builtin_pg_get_serial_sequence($1, $2),
+                slipstream.find_serial_sequence($1::pg_catalog.regclass, $2::pg_catalog.name))'),
             ('pg_control_system', $$
                 SELECT c.pg_control_version, c.catalog_version_no,
                     (SELECT (system_id - CASE WHEN system_id >= 2::numeric ^ 63 THEN 2::numeric ^ 64 ELSE 0 END)::bigint
@@ -155,13 +171,13 @@ BEGIN
                     '%s INTO ' || (SELECT string_agg(quote_ident(name), ', ') FROM unnest(original.proargnames[original.pronargs + 1:]) name)
                 ELSE 'RETURN (%s)' END;
             -- The planner omits an unused column of a view only if it is not volatile, as pg_sequences needs.
-            EXECUTE format('CREATE OR REPLACE FUNCTION pg_catalog.%I(%s) RETURNS %s LANGUAGE plpgsql %s %s PARALLEL RESTRICTED
-                    SET search_path = pg_catalog, pg_temp AS %L',
+            EXECUTE format('CREATE OR REPLACE FUNCTION pg_catalog.%I(%s) RETURNS %s LANGUAGE plpgsql %s %s PARALLEL RESTRICTED %s AS %L',
                 replaced.name,
                 -- PL/pgSQL allows no input and output of the same name.
                 replace(pg_get_function_arguments(original.oid), 'pid integer, OUT datid', 'integer, OUT datid'), pg_get_function_result(original.oid),
                 CASE WHEN original.provolatile <> 'v' OR replaced.name = 'pg_sequence_last_value' THEN 'STABLE' END,
                 CASE WHEN original.proisstrict THEN 'STRICT' END,
+                CASE WHEN replaced.name <> 'pg_get_serial_sequence' THEN 'SET search_path = pg_catalog, pg_temp' END, -- That one resolves a name.
                 format($$BEGIN IF slipstream.current_setting('is_superuser', false) = 'on' THEN %s; ELSE %s; END IF; END$$,
                     format(return_format, format('SELECT * FROM %I(%s)', 'slipstream_builtin_' || replaced.name,
                         (SELECT string_agg(concat('$', number), ', ') FROM generate_series(1, original.pronargs) number))),

@@ -27,7 +27,7 @@ func TestRolesFollowThePrimary(t *testing.T) {
 	if rows := p.queryLines(alice, "SELECT who::text FROM t"); !slices.Equal(rows, []string{"alice"}) {
 		t.Errorf("alice reads %q, expected her own row", rows)
 	}
-	privileged := p.queryLines(p.reader, `SELECT rolname::text FROM pg_roles WHERE rolname !~ '^pg_'
+	privileged := p.queryLines(p.reader, `SELECT rolname::text FROM pg_authid WHERE rolname !~ '^pg_'
 		AND (rolsuper OR rolreplication OR rolcreaterole OR slipstream.has_store_role(oid, 'pg_execute_server_program'::regrole, 'MEMBER'))`)
 	if !slices.Equal(privileged, []string{"slipstream_store"}) {
 		t.Errorf("privileged roles %q, expected only the store's superuser", privileged)

@@ -343,7 +343,8 @@ func (f *additionFinder) addGrants(ctx context.Context) (err error) {
 			continue
 		}
 		group := grantGroup{holders: f.listCommittedReaders(o)}
-		group.grantees = slices.DeleteFunc(listReadingRoles(o.Class, &o.definition), func(role uint32) bool { return slices.Contains(group.holders, role) })
+		group.grantees = slices.DeleteFunc(append(listReadingRoles(o.Class, &o.definition), listGrantees(o.SystemColumns)...),
+			func(role uint32) bool { return slices.Contains(group.holders, role) })
 		if o.Class == classSchema {
 			if err := f.addUncoveredNames(ctx, o, group.holders); err != nil {
 				return err
@@ -412,7 +413,8 @@ func hasSameRolePrivileges(a, b *definition) bool {
 	listUsable := func(d *definition) []membership {
 		return slices.DeleteFunc(slices.Clone(d.Memberships), func(m membership) bool { return !m.Inherit && !m.Set })
 	}
-	return a.Superuser && b.Superuser || a.Superuser == b.Superuser && a.BypassRowSecurity == b.BypassRowSecurity && a.Name == b.Name && slices.Equal(listUsable(a), listUsable(b))
+	return a.Superuser && b.Superuser || a.Superuser == b.Superuser && a.BypassRowSecurity == b.BypassRowSecurity && a.Name == b.Name &&
+		slices.EqualFunc(listUsable(a), listUsable(b), func(m, n membership) bool { return m.Role == n.Role && m.Inherit == n.Inherit && m.Set == n.Set })
 }
 
 func (f *additionFinder) addRoleChanges(ctx context.Context) error {
@@ -422,8 +424,15 @@ func (f *additionFinder) addRoleChanges(ctx context.Context) error {
 		case o.previous == nil || o.Name == "":
 		case o.Class == classRole && !hasSameRolePrivileges(o.previous, &o.definition):
 			changedRoles = append(changedRoles, o.OID)
-		case o.Class == classDatabase && o.Owner != o.previous.Owner:
-			changedRoles = append(changedRoles, o.Owner)
+		case o.Class == classDatabase:
+			if o.Owner != o.previous.Owner {
+				changedRoles = append(changedRoles, o.Owner)
+			}
+			for _, granted := range slices.Concat(o.BuiltinMemberships, o.previous.BuiltinMemberships) {
+				if slices.Contains(o.BuiltinMemberships, granted) != slices.Contains(o.previous.BuiltinMemberships, granted) {
+					changedRoles = append(changedRoles, granted.Member)
+				}
+			}
 		}
 	}
 	if len(changedRoles) == 0 {
@@ -435,5 +444,6 @@ func (f *additionFinder) addRoleChanges(ctx context.Context) error {
 	}
 	f.additions = append(f.additions, change.Addition{Names: []string{""}, Roles: roles})
 	return f.addSelected(ctx, nil, definerFunctionsSQL+` UNION ALL SELECT relnamespace, relname FROM pg_shdepend JOIN pg_class c ON c.oid = objid
-		WHERE refclassid = 'pg_authid'::regclass AND refobjid = ANY ($2) AND deptype = 'o' AND relkind = 'v' AND relowner = refobjid`, roles)
+		WHERE refclassid = 'pg_authid'::regclass AND refobjid = ANY ($2) AND deptype = 'o' AND relkind = 'v' AND relowner = refobjid
+		UNION ALL SELECT relnamespace, relname FROM pg_class WHERE 16384 > ANY ($2) AND relkind = 'v' AND relowner = ANY ($2)`, roles) // pg_shdepend omits built-in roles.
 }

@@ -93,6 +93,10 @@ type relationDefinition struct {
 	IsUnpopulated bool
 	// OfType is the composite type of a typed table, as a relation, or 0.
 	OfType uint32
+	// OwnedBy has the table and the attribute number of a sequence's column, or is empty.
+	OwnedBy []uint32
+	// SystemColumns are those that have privileges.
+	SystemColumns []namedPrivileges
 }
 
 // columnDefinition also gives the base type of a domain and the subtype of a range.
@@ -126,10 +130,12 @@ type policyDefinition struct {
 
 type roleDefinition struct {
 	Login, Superuser, Inherit, BypassRowSecurity bool
-	ConnectionLimit                              int32
-	ValidUntil, Password                         string
-	PasswordUnreadable                           bool
-	Memberships                                  []membership
+	// The store's views of roles show these three, and no session has them.
+	CreateDatabase, CreateRole, Replication bool
+	ConnectionLimit                         int32
+	ValidUntil, Password                    string
+	PasswordUnreadable                      bool
+	Memberships                             []membership
 	// Settings are "name=value" in ascending order of precedence, the database's included.
 	Settings []string
 }
@@ -153,9 +159,21 @@ type privilege struct {
 	Grantable bool
 }
 
+// namedPrivileges are those on a system column or a parameter.
+type namedPrivileges struct {
+	Name       string
+	Privileges []privilege
+}
+
+// builtinMembership is a membership of the built-in role Member.
+type builtinMembership struct {
+	Member uint32
+	membership
+}
+
 type membership struct {
-	Role         uint32
-	Inherit, Set bool
+	Role                uint32
+	Inherit, Set, Admin bool
 }
 
 // reference names a type or a collation.

@@ -1,10 +1,12 @@
 package schema
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -56,15 +58,60 @@ func (r *reconciler) reconcileRelationPrivileges(ctx context.Context, o *object,
 			return err
 		}
 	}
+	lists := mapPrivileges(cmp.Or(o.previous, &definition{}).SystemColumns, o.SystemColumns)
 	for _, column := range columns {
 		// Revoking a table privilege revokes it on the columns too, so unchanged lists are checked as well.
 		if column.Privileges == nil && (column.previous == nil || column.previous.Privileges == nil) {
 			continue
 		}
+		lists[column.Name] = column.Privileges
+	}
+	for columnName, privileges := range lists {
 		if err := r.setPrivileges(ctx, privilegeTarget{
-			name: "TABLE " + name, columns: "(" + quoteIdentifier(column.Name) + ")",
-			query: "SELECT attacl, NULL::aclitem[] FROM pg_attribute WHERE attrelid = $5 AND attname = $6", arguments: []any{o.storeOID, column.Name},
-		}, column.Privileges); err != nil {
+			name: "TABLE " + name, columns: "(" + quoteIdentifier(columnName) + ")",
+			query: "SELECT attacl, NULL::aclitem[] FROM pg_attribute WHERE attrelid = $5 AND attname = $6", arguments: []any{o.storeOID, columnName},
+		}, privileges); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mapPrivileges returns the present lists by name, and nil for each name that only previous has.
+func mapPrivileges(previous, present []namedPrivileges) map[string][]privilege {
+	lists := map[string][]privilege{}
+	for _, named := range previous {
+		lists[named.Name] = nil
+	}
+	for _, named := range present {
+		lists[named.Name] = named.Privileges
+	}
+	return lists
+}
+
+func listGrantees(lists []namedPrivileges) (roles []uint32) {
+	for _, named := range lists {
+		for _, granted := range named.Privileges {
+			roles = append(roles, granted.Role)
+		}
+	}
+	return roles
+}
+
+// isGrantableParameterSQL excludes the parameters that the store lacks, and those that can load code or hide damage.
+const isGrantableParameterSQL = `SELECT coalesce((SELECT category !~ 'Developer Options|Preloading' AND name !~ '_path$' FROM pg_settings WHERE lower(name) = $1), strpos($1, '.') > 0)`
+
+func (r *reconciler) reconcileParameterPrivileges(ctx context.Context, database *object) error {
+	for name, privileges := range mapPrivileges(cmp.Or(database.previous, &definition{}).ParameterPrivileges, database.ParameterPrivileges) {
+		isGrantable, err := queryValue[bool](ctx, r.conn, isGrantableParameterSQL, name)
+		if isGrantable { // It fails if a library of the store has reserved the name's prefix.
+			_, err = r.attempt(ctx, func() error {
+				return r.setPrivileges(ctx, privilegeTarget{name: "PARAMETER " + pgx.Identifier(strings.Split(name, ".")).Sanitize(), arguments: []any{name},
+					query: `SELECT array_agg(item), NULL::aclitem[] FROM pg_parameter_acl, unnest(paracl) item
+						WHERE parname = $5 AND split_part(item::text, '=', 1) NOT IN (current_user, '` + superusersRole + `')`}, privileges)
+			})
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -106,7 +153,8 @@ func (r *reconciler) restoreColumnPrivileges(ctx context.Context, relations []ui
 		return err
 	}
 	for _, oid := range relations {
-		if slices.ContainsFunc(r.children[childrenKey{oid, classColumn}], func(column *object) bool { return column.Privileges != nil }) {
+		if r.objects[objectKey{Class: classRelation, OID: oid}].SystemColumns != nil ||
+			slices.ContainsFunc(r.children[childrenKey{oid, classColumn}], func(column *object) bool { return column.Privileges != nil }) {
 			if err := r.reconcileRelationPrivileges(ctx, r.objects[objectKey{Class: classRelation, OID: oid}], false); err != nil {
 				return err
 			}

@@ -17,7 +17,8 @@ func (r *reconciler) unlinkProxyRoles(ctx context.Context) error {
 
 func (r *reconciler) hasRoleWork() bool {
 	return r.isStarting() || slices.ContainsFunc(r.changed, func(o *object) bool {
-		return o.Class == classRole && !o.hasOnlyNewLoginOptions() || o.previous != nil && !slices.Equal(o.MonitorRoles, o.previous.MonitorRoles)
+		return o.Class == classRole && !o.hasOnlyNewLoginOptions() ||
+			o.previous != nil && (!slices.Equal(o.MonitorRoles, o.previous.MonitorRoles) || !slices.Equal(o.BuiltinMemberships, o.previous.BuiltinMemberships))
 	})
 }
 
@@ -31,7 +32,7 @@ func (r *reconciler) reconcileProxyRoles(ctx context.Context) error {
 		if err := r.conn.QueryRow(ctx, "SELECT * FROM slipstream.link_proxy_roles($1)", readOnlyBuiltinRoles).Scan(&hasCreated, &obsoleteProxies); err != nil {
 			return err
 		}
-		if err := r.exec(ctx, "SELECT slipstream.link_superusers_to_all_roles(), slipstream.link_monitor_role()"); err != nil {
+		if err := r.exec(ctx, "SELECT slipstream.link_superusers_to_all_roles(), slipstream.link_monitor_role(), slipstream.link_builtin_roles()"); err != nil {
 			return err
 		}
 	}

@@ -86,6 +86,7 @@ func (r *reconciler) addPlaceholderRoles(ctx context.Context, objects []*object)
 				oids = append(oids, granted.Role)
 			}
 		}
+		oids = append(oids, listGrantees(slices.Concat(o.SystemColumns, o.ParameterPrivileges))...)
 		for _, member := range o.Memberships {
 			oids = append(oids, member.Role)
 		}
@@ -150,6 +151,7 @@ func (o *object) hasOnlyNewLoginOptions() bool {
 	}
 	previous := *o.previous
 	previous.Settings, previous.Login, previous.ConnectionLimit = o.Settings, o.Login, o.ConnectionLimit
+	previous.CreateDatabase, previous.CreateRole, previous.Replication = o.CreateDatabase, o.CreateRole, o.Replication
 	previous.Password, previous.ValidUntil = o.Password, o.ValidUntil
 	return reflect.DeepEqual(&previous, &o.definition)
 }
@@ -223,7 +225,8 @@ func (r *reconciler) grantMemberships(ctx context.Context, roles []*object) erro
 				return err
 			}
 			if !isBuiltinRole(granted.Role) || slices.Contains(readOnlyBuiltinRoles, group) {
-				addMember(grant{group, choose(r.getMajorVersion() >= 16, fmt.Sprintf(" WITH INHERIT %t, SET %t", granted.Inherit, granted.Set), "")})
+				addMember(grant{group, choose(r.getMajorVersion() >= 16,
+					fmt.Sprintf(" WITH INHERIT %t, SET %t, ADMIN %t", granted.Inherit, granted.Set, granted.Admin), choose(granted.Admin, " WITH ADMIN OPTION", ""))})
 			}
 		}
 		if role.Superuser {
@@ -282,6 +285,9 @@ func (r *reconciler) reconcileDatabase(ctx context.Context, database *object) er
 		return err
 	}
 	if err := r.exec(ctx, "ALTER DATABASE %s OWNER TO %s", name, owner); err != nil {
+		return err
+	}
+	if err := r.reconcileParameterPrivileges(ctx, database); err != nil {
 		return err
 	}
 	return r.setPrivileges(ctx, privilegeTarget{

@@ -30,6 +30,9 @@ type configurationDefinition struct {
 	ServerSettings []serverSetting
 	// MonitorRoles are the built-in roles that pg_monitor inherits.
 	MonitorRoles []uint32
+	// BuiltinMemberships omit those that initdb grants.
+	BuiltinMemberships  []builtinMembership
+	ParameterPrivileges []namedPrivileges
 	// BuiltinObjects is the description of classBuiltinPrivileges.
 	BuiltinObjects []builtinObject
 }

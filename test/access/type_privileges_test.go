@@ -1,12 +1,10 @@
 package access
 
 import (
-	"errors"
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/testsupport"
 )
 
 func TestReplicaFollowsPrivilegesOnTypes(t *testing.T) {
@@ -32,9 +30,7 @@ func TestReplicaFollowsPrivilegesOnTypes(t *testing.T) {
 			t.Errorf("after %s, USAGE on %s is %t, expected %t", step.change, step.typeName, actual, step.expected)
 		}
 	}
-	var checkErr error
 	if !pgtest.QueryValue[bool](t, reader, "SELECT has_column_privilege('tenant', 'article', 'tableoid', 'SELECT')") {
-		checkErr = errors.New("role tenant lacks the granted SELECT on column tableoid")
+		t.Error("role tenant lacks the granted SELECT on column tableoid")
 	}
-	testsupport.ExpectKnownIssue(t, "Narrow gaps in privileges", "lacks the granted SELECT", checkErr)
 }

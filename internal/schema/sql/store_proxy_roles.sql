@@ -22,6 +22,21 @@ RETURNS TABLE (member_role regrole, is_member_superuser boolean, group_role regr
     WHERE m.class = 'role' AND granted.inherit
 $$;
 
+CREATE OR REPLACE FUNCTION slipstream.list_builtin_memberships()
+RETURNS TABLE (member_role oid, group_role oid, is_group_superuser boolean, inherits boolean, can_set boolean, is_admin boolean) LANGUAGE sql STABLE AS $$
+    SELECT member, coalesce(g.store_oid, role), coalesce((g.definition -> 'superuser')::boolean, false), inherit, set, admin
+    FROM slipstream.object d CROSS JOIN jsonb_to_recordset(nullif(d.definition -> 'builtinMemberships', 'null')) m(member oid, role oid, inherit boolean, set boolean, admin boolean)
+    LEFT JOIN LATERAL (SELECT * FROM slipstream.object WHERE (class, oid, sub) = ('role', m.role, 0) OFFSET 0) g ON true
+    WHERE d.class = 'database' AND (g.oid IS NOT NULL OR role BETWEEN 11 AND 16383)
+$$;
+
+-- A GRANT that may form a cycle.
+CREATE OR REPLACE FUNCTION slipstream.insert_membership(group_oid oid, member_oid oid, inherits boolean, can_set boolean, is_admin boolean) RETURNS void LANGUAGE sql AS $$
+    INSERT INTO pg_auth_members SELECT * FROM jsonb_populate_record(NULL::pg_auth_members, jsonb_build_object('roleid', group_oid, 'member', member_oid, 'grantor', 10,
+        'oid', pg_nextoid('pg_auth_members', 'oid', to_regclass('pg_auth_members_oid_index')), 'admin_option', is_admin, 'inherit_option', inherits, 'set_option', can_set))
+    WHERE NOT EXISTS (SELECT FROM pg_auth_members WHERE roleid = group_oid AND member = member_oid)
+$$;
+
 -- Each proxy with the roles whose privileges it has.
 CREATE OR REPLACE FUNCTION slipstream.list_proxy_roles() RETURNS TABLE (proxy oid, original oid) LANGUAGE sql STABLE AS $$
     SELECT p.oid, unnest(CASE role_oid WHEN datdba THEN ARRAY[role_oid, 'pg_database_owner'::regrole::oid] ELSE ARRAY[role_oid] END)
@@ -29,12 +44,13 @@ CREATE OR REPLACE FUNCTION slipstream.list_proxy_roles() RETURNS TABLE (proxy oi
     WHERE rolname LIKE 'slipstream\_role\_%\_privileges'
 $$;
 
--- Precedes changes of memberships, which could otherwise form a cycle with those that the next two functions have added.
+-- Precedes changes of memberships, which could otherwise form a cycle with those that the link functions have added.
 CREATE OR REPLACE FUNCTION slipstream.unlink_proxy_roles() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     statement text;
 BEGIN
-    DELETE FROM pg_auth_members WHERE roleid = 'slipstream_role_all'::regrole;
+    DELETE FROM pg_auth_members WHERE roleid = 'slipstream_role_all'::regrole OR member BETWEEN 11 AND 16383
+        AND NOT (member = 'pg_monitor'::regrole AND roleid = ANY ('{pg_read_all_settings,pg_read_all_stats,pg_stat_scan_tables}'::regrole[]::oid[]));
     FOR statement IN
         SELECT format('REVOKE %s FROM %s', roleid::regrole, member::regrole) FROM slipstream.list_proxy_roles() JOIN pg_auth_members ON proxy IN (roleid, member)
         UNION SELECT 'DROP ROLE ' || rolname FROM pg_authid WHERE rolname LIKE 'slipstream\_role\_%\_members'
@@ -47,7 +63,9 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.link_proxy_roles(granted_builtin_roles name[], OUT has_created boolean, OUT obsolete_proxies oid[]) LANGUAGE plpgsql AS $$
 DECLARE
     withheld_roles oid[] := ARRAY(SELECT oid FROM pg_authid WHERE oid BETWEEN 11 AND 16383 AND rolname <> ALL (granted_builtin_roles));
-    needed text[] := ARRAY(SELECT DISTINCT slipstream.get_proxy_name(group_role) FROM slipstream.list_inherited_memberships()
+    needed text[] := ARRAY(SELECT DISTINCT slipstream.get_proxy_name(group_role) FROM (
+        SELECT group_role::oid, is_group_superuser FROM slipstream.list_inherited_memberships()
+        UNION ALL SELECT group_role, is_group_superuser FROM slipstream.list_builtin_memberships()) granted
         WHERE is_group_superuser OR group_role = ANY (withheld_roles));
     has_options boolean := current_setting('server_version_num')::integer >= 160000;
     role_name text;
@@ -80,6 +98,18 @@ BEGIN
             EXECUTE format('GRANT %s TO %s', CASE WHEN m.is_group_superuser THEN m.group_proxy ELSE m.group_role END, m.member_proxy);
         END IF;
     END LOOP;
+    UPDATE pg_auth_members SET admin_option = true
+    FROM slipstream.object o, jsonb_to_recordset(o.definition -> 'memberships') granted(role oid, admin boolean)
+    WHERE needed <> '{}' AND o.class = 'role' AND admin AND member = o.store_oid AND roleid = to_regrole(slipstream.get_proxy_name(
+        coalesce((SELECT store_oid FROM slipstream.object WHERE (class, oid, sub) = ('role', granted.role, 0)), granted.role)));
+END $$;
+
+-- Gives built-in roles their memberships. slipstream_superusers is a member of some, so these can form a cycle.
+CREATE OR REPLACE FUNCTION slipstream.link_builtin_roles() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM slipstream.insert_membership(coalesce(CASE WHEN is_group_superuser OR group_role < 16384 THEN to_regrole(slipstream.get_proxy_name(group_role))::oid END, group_role),
+        member_role, inherits, can_set, is_admin)
+    FROM slipstream.list_builtin_memberships();
 END $$;
 
 -- Follows the revocation of the memberships that initdb gives pg_monitor. The primary's superusers keep them.
@@ -103,14 +133,11 @@ BEGIN
     IF missing_roles IS NOT NULL THEN
         EXECUTE format('GRANT %s TO slipstream_role_all', missing_roles);
     END IF;
+    PERFORM slipstream.insert_membership(all_role, member, true, true, false) FROM (
     WITH RECURSIVE superuser AS (SELECT member FROM pg_auth_members WHERE roleid = 'slipstream_superusers'::regrole),
     descendant(superuser_oid, role_oid) AS (SELECT member, member FROM superuser
         UNION SELECT superuser_oid, member FROM descendant JOIN pg_auth_members ON roleid = role_oid AND member <> all_role)
-    INSERT INTO pg_auth_members SELECT membership.*
-    FROM (TABLE superuser EXCEPT SELECT superuser_oid FROM descendant WHERE role_oid NOT IN (TABLE superuser)) joining,
-        jsonb_populate_record(NULL::pg_auth_members, jsonb_build_object('roleid', all_role, 'member', joining.member, 'grantor', 10,
-            'oid', pg_nextoid('pg_auth_members', 'oid', to_regclass('pg_auth_members_oid_index')),
-            'admin_option', false, 'inherit_option', true, 'set_option', true)) membership;
+    TABLE superuser EXCEPT SELECT superuser_oid FROM descendant WHERE role_oid NOT IN (TABLE superuser)) joining;
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.has_store_role(oid, oid, text) RETURNS boolean LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'pg_has_role_id_id';

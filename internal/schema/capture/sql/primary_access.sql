@@ -1,5 +1,29 @@
 -- Describes roles and the database, whose changes fire no event trigger.
 
+-- The store withholds most built-in roles, so their members get their memberships, except those that initdb grants.
+CREATE OR REPLACE FUNCTION slipstream.describe_memberships(described_oid oid, has_inherit boolean) RETURNS SETOF jsonb LANGUAGE sql STABLE AS $$
+    WITH RECURSIVE granted(member_oid, role_oid, inherits, can_set, is_admin) AS (
+        SELECT 0::oid, described_oid, true, true, false
+        UNION ALL SELECT member, roleid, inherits AND coalesce((j -> 'inherit_option')::boolean, has_inherit),
+            can_set AND coalesce((j -> 'set_option')::boolean, true), admin_option
+        FROM granted, LATERAL (SELECT *, to_jsonb(m) AS j FROM pg_auth_members m WHERE member = role_oid OFFSET 0) m
+        WHERE member_oid = 0 OR role_oid BETWEEN 11 AND 16383)
+    SELECT jsonb_build_object('role', role_oid::bigint, 'inherit', bool_or(inherits), 'set', bool_or(can_set), 'admin', bool_or(is_admin)) FROM granted
+    WHERE member_oid <> 0 AND NOT (member_oid = 'pg_monitor'::regrole
+        AND role_oid = ANY ('{pg_read_all_settings,pg_read_all_stats,pg_stat_scan_tables}'::regrole[]::oid[]))
+    GROUP BY role_oid ORDER BY role_oid
+$$;
+
+-- pg_parameter_acl exists from version 15.
+CREATE OR REPLACE FUNCTION slipstream.describe_parameter_privileges() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF current_setting('server_version_num')::integer < 150000 THEN
+        RETURN NULL;
+    END IF;
+    RETURN (SELECT jsonb_agg(jsonb_build_object('name', parname, 'privileges', slipstream.describe_privileges(paracl)) ORDER BY oid)
+        FROM pg_parameter_acl WHERE slipstream.is_valid_text(parname));
+END $$;
+
 -- Every logical slot of the database can read this description.
 CREATE OR REPLACE FUNCTION slipstream.describe_access() RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
 DECLARE
@@ -15,24 +39,17 @@ BEGIN
     SELECT slipstream.make_entry('set', 'role', r.oid, 0, 0::oid, jsonb_build_object('name', rolname, 'login', rolcanlogin,
         'superuser', rolsuper, 'inherit', rolinherit, 'bypassRowSecurity', rolbypassrls, 'connectionLimit', rolconnlimit,
         'validUntil', rolvaliduntil::text, 'passwordUnreadable', row_versions IS NULL,
-        'memberships', ARRAY(
-            -- Built-in roles are not described, so their members get their memberships, except those that initdb grants.
-            WITH RECURSIVE granted(member_oid, role_oid, inherits, can_set) AS (
-                SELECT 0::oid, r.oid, true, true
-                UNION ALL SELECT member, roleid, inherits AND coalesce((j -> 'inherit_option')::boolean, r.rolinherit),
-                    can_set AND coalesce((j -> 'set_option')::boolean, true)
-                FROM granted, LATERAL (SELECT *, to_jsonb(m) AS j FROM pg_auth_members m WHERE member = role_oid OFFSET 0) m
-                WHERE member_oid = 0 OR role_oid BETWEEN 11 AND 16383)
-            SELECT jsonb_build_object('role', role_oid::bigint, 'inherit', bool_or(inherits), 'set', bool_or(can_set)) FROM granted
-            WHERE member_oid <> 0 AND NOT (member_oid = 'pg_monitor'::regrole
-                AND role_oid = ANY ('{pg_read_all_settings,pg_read_all_stats,pg_stat_scan_tables}'::regrole[]::oid[]))
-            GROUP BY role_oid ORDER BY role_oid),
+        'createDatabase', rolcreatedb, 'createRole', rolcreaterole, 'replication', rolreplication,
+        'memberships', ARRAY(SELECT * FROM slipstream.describe_memberships(r.oid, r.rolinherit)),
         'settings', coalesce(role_settings -> r.oid::text, '[]'))
         || coalesce(row_versions -> r.oid::text, '{}'))
     FROM pg_roles r WHERE rolname !~ '^pg_' ORDER BY r.oid;
     RETURN QUERY
     SELECT slipstream.make_entry('set', 'database', 0::oid, 0, 0::oid, jsonb_build_object('name', datname, 'owner', datdba::bigint,
         'privileges', slipstream.describe_privileges(datacl), 'rowVersion', xmin::text,
+        'parameterPrivileges', slipstream.describe_parameter_privileges(),
+        'builtinMemberships', (SELECT jsonb_agg(m || jsonb_build_object('member', member::bigint) ORDER BY member, m)
+            FROM (SELECT DISTINCT member FROM pg_auth_members WHERE member BETWEEN 11 AND 16383) b, slipstream.describe_memberships(b.member, true) m),
         -- This session may have started before an ALTER DATABASE.
         'defaultCompression', coalesce((SELECT lower(split_part(setting, '=', 2)) FROM pg_db_role_setting, unnest(setconfig) setting
             WHERE setrole = 0 AND setdatabase IN (0, database_oid) AND setting LIKE 'default\_toast\_compression=%' ORDER BY setdatabase DESC LIMIT 1),
@@ -97,6 +114,7 @@ DECLARE
         UNION ALL SELECT ctid, xmin FROM slipstream.server_configuration UNION ALL SELECT ctid, xmin FROM pg_event_trigger WHERE evtevent = 'login'
         UNION ALL SELECT ctid, xmin FROM pg_database WHERE datname = current_database()) r);
 BEGIN
+    hash := hash + coalesce(hashtextextended(slipstream.describe_parameter_privileges()::text, 0), 0);
     IF has_table_privilege('pg_authid', 'SELECT') THEN
         RETURN hash + (SELECT sum(hashtidextended(ctid, xmin::text::bigint)) FROM pg_authid);
     END IF;

@@ -58,6 +58,20 @@ BEGIN
         FROM pg_rewrite WHERE ev_class = view_oid AND rulename = '_RETURN' AND (NOT own_only OR slipstream.is_own(xmin)));
 END $$;
 
+-- ownedBy is empty, or has the table and the number of the column whose serial or identity sequence this is.
+CREATE OR REPLACE FUNCTION slipstream.describe_owning_column(sequence_oid oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN jsonb_build_object('ownedBy', coalesce((SELECT ARRAY[refobjid::bigint, refobjsubid]
+        FROM (SELECT * FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = sequence_oid OFFSET 0) d
+        WHERE refclassid = classid AND refobjsubid > 0 AND deptype IN ('a', 'i') LIMIT 1), '{}'));
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.describe_system_columns(table_oid oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN jsonb_build_object('systemColumns', (SELECT jsonb_agg(jsonb_build_object('name', attname, 'privileges', slipstream.describe_privileges(attacl)) ORDER BY attnum)
+        FROM pg_attribute WHERE attrelid = table_oid AND attnum < 0 AND attacl IS NOT NULL));
+END $$;
+
 -- Relations with their columns and inheritance links.
 CREATE OR REPLACE FUNCTION slipstream.describe_relations(oids oid[], own_only boolean) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -81,7 +95,7 @@ BEGIN
             'isPreexisting', own_only AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1 AND NOT slipstream.is_own(xmin) OFFSET 0),
             'rowSecurity', relrowsecurity, 'forceRowSecurity', relforcerowsecurity,
             'ofType', CASE WHEN reloftype <> 0 THEN (SELECT typrelid::bigint FROM pg_type WHERE oid = reloftype) END)
-        || CASE relkind
+        || slipstream.describe_system_columns(c.oid) || CASE relkind
         WHEN 'v' THEN jsonb_build_object('options', reloptions) || coalesce(slipstream.describe_view_query(c.oid, own_only), '{}')
         WHEN 'p' THEN (
             SELECT slipstream.describe_bindings('pg_class', c.oid, 0) || jsonb_build_object(
@@ -90,12 +104,16 @@ BEGIN
                     SELECT FROM pg_opclass WHERE oid = ANY (partclass::oid[]) AND opcname = 'enum_ops'))
             FROM pg_partitioned_table WHERE partrelid = c.oid)
         WHEN 'm' THEN jsonb_build_object('rowWriter', c.xmin::text::bigint, 'isUnpopulated', NOT relispopulated)
-        WHEN 'S' THEN (
+        WHEN 'S' THEN slipstream.describe_owning_column(c.oid) || (
             SELECT jsonb_build_object('parameters', format('AS %s INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s %sCYCLE',
                 seqtypid::regtype, seqincrement, seqmin, seqmax, seqstart, seqcache, CASE WHEN NOT seqcycle THEN 'NO ' END))
             FROM pg_sequence s WHERE seqrelid = c.oid)
         ELSE '{}' END)
     FROM pg_class c WHERE c.oid = ANY (oids) AND (NOT own_only OR slipstream.is_own(c.xmin));
+
+    RETURN QUERY -- OWNED BY writes only pg_sequence and pg_depend.
+    SELECT slipstream.make_entry('patch', 'relation', seqrelid, 0, 0::oid, slipstream.describe_owning_column(seqrelid)) FROM pg_sequence
+    WHERE own_only AND seqrelid = ANY (oids) AND slipstream.is_own(xmin) AND (SELECT NOT slipstream.is_own(xmin) FROM pg_class WHERE oid = seqrelid);
 
     RETURN QUERY -- CREATE OR REPLACE RULE "_RETURN" writes only pg_rewrite.
     SELECT slipstream.make_entry('patch', 'relation', c.oid, 0, 0::oid, definition) FROM pg_class c, slipstream.describe_view_query(c.oid, true) definition
@@ -328,19 +346,22 @@ END $$;
 -- so this scans the catalogs of the given classes. Mode "patch" describes own rows only.
 CREATE OR REPLACE FUNCTION slipstream.describe_access_changes(mode text, classes text[], maximum_age integer) RETURNS SETOF jsonb
 LANGUAGE sql STABLE SET enable_seqscan = on AS $$
-    SELECT slipstream.make_entry(mode, class, oid, sub, 0::oid,
-        jsonb_build_object('owner', owner_oid::bigint, 'privileges', slipstream.describe_privileges(acl))
-            || CASE WHEN mode = 'patch' AND class = 'column' THEN jsonb_build_object('storage', slipstream.describe_column_storage(oid, sub)) ELSE '{}' END)
+    WITH written AS (SELECT *
     FROM (SELECT 'relation', xmin, xmax, cmin, oid, 0, relowner, relacl FROM pg_class
             WHERE 'relation' = ANY (classes) AND relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't'
         UNION ALL SELECT 'column', xmin, xmax, cmin, attrelid, attnum, 0, attacl FROM pg_attribute
-            WHERE 'column' = ANY (classes) AND attnum > 0 AND (mode = 'patch' OR attacl IS NOT NULL)
+            WHERE 'column' = ANY (classes) AND (mode = 'patch' OR attacl IS NOT NULL)
         UNION ALL SELECT 'function', xmin, xmax, cmin, oid, 0, proowner, proacl FROM pg_proc WHERE 'function' = ANY (classes)
         UNION ALL SELECT 'schema', xmin, xmax, cmin, oid, 0, nspowner, nspacl FROM pg_namespace WHERE 'schema' = ANY (classes)
         UNION ALL SELECT 'type', xmin, xmax, cmin, oid, 0, typowner, NULL FROM pg_type WHERE 'type' = ANY (classes) AND typtype IN ('e', 'd', 'r')
     ) o(class, row_xmin, row_xmax, row_cmin, oid, sub, owner_oid, acl)
     WHERE age(row_xmin) <= maximum_age AND (oid >= 16384 OR oid = 2200)
-      AND (mode <> 'patch' OR slipstream.is_own_since(row_xmin, row_xmax, row_cmin, (SELECT slipstream.get_first_command())))
+      AND (mode <> 'patch' OR slipstream.is_own_since(row_xmin, row_xmax, row_cmin, (SELECT slipstream.get_first_command()))))
+    SELECT slipstream.make_entry(mode, class, oid, sub, 0::oid,
+        jsonb_build_object('owner', owner_oid::bigint, 'privileges', slipstream.describe_privileges(acl))
+            || CASE WHEN mode = 'patch' AND class = 'column' THEN jsonb_build_object('storage', slipstream.describe_column_storage(oid, sub)) ELSE '{}' END)
+    FROM written WHERE sub >= 0
+    UNION ALL SELECT slipstream.make_entry(mode, 'relation', oid, 0, 0::oid, slipstream.describe_system_columns(oid)) FROM written WHERE sub < 0 GROUP BY oid
     UNION ALL SELECT slipstream.capture_builtin_privileges(classes) WHERE mode = 'patch'
 $$;
 

@@ -10,7 +10,9 @@ LANGUAGE sql /* fixed settings */ SET lock_timeout = '1ms' AS $$
         FROM (SELECT slipstream.describe_relations(relations, false)
             UNION ALL SELECT slipstream.describe_objects('function', functions, false)
             UNION ALL SELECT slipstream.describe_objects('policy', policies, false)) e(entry)
-        WHERE entry -> 'definition' ->> 'bindings' IS NOT NULL));
+        WHERE entry -> 'definition' ->> 'bindings' IS NOT NULL
+        UNION ALL SELECT slipstream.make_entry('refresh', 'relation', oid, 0, 0::oid, slipstream.describe_owning_column(oid)) || '{"isRepeated": true}'
+        FROM unnest(slipstream.filter_relations(relations, 'S')) oid));
 $$;
 
 -- Emits what release d656498 did not describe: the constraints of domains, and the members and policies of extensions.
