@@ -226,7 +226,7 @@ func narrowStrings(value reflect.Value) {
 			}
 		}
 	case reflect.Map:
-		encoded := value.Interface().(fields)
+		encoded, _ := value.Interface().(fields) // The keys of libraryDigests are ASCII.
 		for name, raw := range encoded {
 			encoded[name] = narrowText(string(raw))
 		}
