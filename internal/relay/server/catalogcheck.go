@@ -15,7 +15,7 @@ import (
 const maxSuspendedTime = 500 * time.Millisecond
 
 // catalogChecker tells roleChecker whether the commits of a snapshot can follow a catalog write that fired no event trigger.
-// Its probe also changes with ordinary DDL, TRUNCATE and ANALYZE. If those outpace the audits, it pauses, so that replicas can publish.
+// Its probe also changes with ordinary DDL and TRUNCATE. If those outpace the audits, it pauses, so that replicas can publish.
 type catalogChecker struct {
 	// version is the latest result of capture.ProbeCatalogs.
 	version string

@@ -31,13 +31,41 @@ EXCEPTION WHEN invalid_sql_statement_name THEN -- A failed call has deallocated 
     RETURN slipstream.probe_relations();
 END $$;
 
+-- probe_relations without the changes that leave every row version as it was, such as the in-place updates of VACUUM and ANALYZE.
+-- It hashes pg_attribute and pg_index only if pg_class is unchanged, so the first such change after DDL still counts.
+CREATE OR REPLACE FUNCTION slipstream.probe_relation_rows() RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    previous jsonb := nullif(current_setting('slipstream.relation_rows', true), '');
+    plan_version text := slipstream.probe_relations();
+    base_age bigint := age('3'::xid);
+    version text := plan_version;
+    class_hash numeric;
+    parts_hash numeric;
+BEGIN
+    IF previous ->> 'planVersion' = plan_version THEN
+        RETURN previous ->> 'version';
+    END IF;
+    SELECT sum(hashtidextended(ctid, age(xmin) - base_age)) INTO class_hash FROM pg_class WHERE relnamespace <> 99 AND relpersistence <> 't' AND xmin <> '1';
+    IF previous -> 'classHash' = to_jsonb(class_hash) THEN
+        SELECT sum(hashtidextended(part.ctid, age(part.xmin) - base_age)) INTO parts_hash FROM pg_class c, LATERAL (
+            SELECT ctid, xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 UNION ALL SELECT ctid, xmin FROM pg_index WHERE indrelid = c.oid OFFSET 0) part
+        WHERE relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't' AND part.xmin <> '1';
+        IF previous -> 'partsHash' = to_jsonb(parts_hash) THEN
+            version := previous ->> 'version';
+        END IF;
+    END IF;
+    PERFORM set_config('slipstream.relation_rows',
+        jsonb_build_object('planVersion', plan_version, 'classHash', class_hash, 'partsHash', parts_hash, 'version', version)::text, false);
+    RETURN version;
+END $$;
+
 -- See ProbeCatalogs in poll.go. An xid has no cheap cast to a number, so it hashes the distance from transaction 3.
 CREATE OR REPLACE FUNCTION slipstream.probe_catalogs() RETURNS text LANGUAGE plpgsql /* fixed settings */ SET max_parallel_workers_per_gather = 0 AS $$
 DECLARE
     base_age bigint := age('3'::xid);
     temporary_schemas oid[] := ARRAY(SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp_'));
 BEGIN
-    RETURN concat_ws(' ', slipstream.probe_relations(), (SELECT sum(hashtidextended(ctid, age(xmin) - base_age)) FROM (
+    RETURN concat_ws(' ', slipstream.probe_relation_rows(), (SELECT sum(hashtidextended(ctid, age(xmin) - base_age)) FROM (
         SELECT ctid, xmin FROM pg_proc WHERE pronamespace <> ALL (temporary_schemas)
         UNION ALL SELECT ctid, xmin FROM pg_type WHERE typtype IN ('e', 'd', 'r')
         UNION ALL SELECT ctid, xmin FROM pg_constraint WHERE contypid >= 16384
