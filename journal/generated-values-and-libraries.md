@@ -10,11 +10,14 @@ Apply leaves a matching row to a copy, which compares the generated values. A re
 **Rejected.** Refusing by version refuses every `lower(name)`. A `CHECK` constraint would have to survive all DDL.
 Carrying the values works only with the WAL decoder or PostgreSQL 18, and queries would still use the store's libraries.
 
-**Still open.** Samples cannot find every difference: they omit other stemmers than the English one, the order of other characters, zones before 1970 (2018 in a column), libm and extensions' libraries.
+**Still open.** Samples cannot find every difference: they omit other stemmers than English, German and Italian, the order of other characters, zones before 1970 (2018 in a column), libm and extensions' libraries.
 An update shows after up to a minute. An abbreviation that only the writer's `SET` redefines has no fix on pgoutput before 18:
 two sessions with different values send identical messages, so only a copy for every row with an abbreviation could tell them apart.
 
 **Tests.** `TestGeneratedColumnsUnderOtherLibraries`, `TestRowWithRedefinedAbbreviationIsComparedWithThePrimary`.
 
-**Cost.** With equal libraries, the samples in each description, and a query on the primary every minute. Otherwise a regular expression for each row,
+With a primary of 15 (ICU 72, tzdata 2025b) and a store of 18 (ICU 78, 2026c), ordinary rows were served, and `ɤ`, "added" and Vancouver's time were refused.
+The two differ in case or normalization for 4,666 characters. The pattern matches all but the cedilla, after which `initcap` differs.
+
+**Cost.** On a busy machine the samples took 2 to 13 ms for each expression in a transaction, and about 300 ms with a column of zones. A replica runs a query on the primary every minute. Otherwise a regular expression for each row,
 and a copy after each matching row and each bulk load of such a table. Migration 155.

@@ -36,6 +36,8 @@ var inputPatterns = map[string]string{
 		`\x{1DF00}-\x{1E94B}\x{1FBF0}-\x{1FBF9}\x{2A6D7}-\x{2A6DF}\x{2B735}-\x{2B73F}\x{30000}-\x{3FFFF}]|[^\P{Cn}\x{1F000}-\x{1FFFF}]`,
 	// PostgreSQL 18 stems "added" to "add", and earlier versions to "ad".
 	"english": `(?i:\b[aeo](bb|dd|ff|gg|mm|nn|pp|rr|tt)(ed|ing)(ly|s)?\b)`,
+	"german":  `(?i:ae|oe|(\b|[^aeiouyq])ue|(erin|erinnen|lns?|system)\b)`,
+	"italian": `(?i:\bdivano\b)`,
 }
 
 // generatedColumn is a stored generated column of the store.

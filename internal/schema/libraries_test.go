@@ -30,7 +30,8 @@ func TestGeneratedColumnsUnderOtherLibraries(t *testing.T) {
 		"folded": "text GENERATED ALWAYS AS (lower(body))", "stemmed": "tsvector GENERATED ALWAYS AS (to_tsvector('english', body))",
 		"unstemmed": "tsvector GENERATED ALWAYS AS (to_tsvector('simple', body))", "ordered": "text GENERATED ALWAYS AS (least(body, 'm'))",
 		"fixed_zone": "timestamp GENERATED ALWAYS AS (moment AT TIME ZONE 'America/Vancouver')", "row_zone": "timestamp GENERATED ALWAYS AS (moment AT TIME ZONE body)",
-		"utc": "timestamp GENERATED ALWAYS AS (moment AT TIME ZONE 'UTC')", "measured": "int GENERATED ALWAYS AS (length(body))",
+		"german": "tsvector GENERATED ALWAYS AS (to_tsvector('german', body))",
+		"utc":    "timestamp GENERATED ALWAYS AS (moment AT TIME ZONE 'UTC')", "measured": "int GENERATED ALWAYS AS (length(body))",
 	} {
 		fixture += "CREATE TABLE " + name + " (id int PRIMARY KEY, body text, moment timestamptz, result " + column + " STORED);"
 	}
@@ -66,7 +67,8 @@ func TestGeneratedColumnsUnderOtherLibraries(t *testing.T) {
 	p.checkSameResult("SELECT count(*)::text FROM folded, stemmed, unstemmed, row_zone, utc, measured")
 	p.checkUnverifiedTexts("folded", newLetters, append(ordinaryTexts, "added"))
 	p.checkUnverifiedTexts("unstemmed", newLetters, append(ordinaryTexts, "added"))
-	p.checkUnverifiedTexts("stemmed", append(newLetters, "We added it"), ordinaryTexts)
+	p.checkUnverifiedTexts("stemmed", append(newLetters, "We added it"), append(ordinaryTexts, "system"))
+	p.checkUnverifiedTexts("german", []string{"System", "aktuell"}, []string{"neue", "added"})
 	p.checkUnverifiedTexts("row_zone", []string{"america/vancouver"}, ordinaryTexts)
 	p.checkUnverifiedTexts("measured", nil, newLetters)
 

@@ -54,6 +54,9 @@ type tableLoad struct {
 	generatedSum atomic.Uint64
 	// mayHaveNaNPoint is set once a copied row can have a point for which scan.Reader.HasNaNPoint holds.
 	mayHaveNaNPoint, hasNaNPoint atomic.Bool
+	// convertedColumn names one of modifiedColumns that has a value which the store has converted.
+	modifiedColumns []modifiedColumn
+	convertedColumn atomic.Pointer[string]
 	// frozen is nil if each range commits by itself.
 	frozen *frozenWriter
 	// needsRetry is set once frozen has rolled back for a row that needs copyRange's special treatment.
@@ -184,8 +187,15 @@ func (l *loader) prepareTables(ctx context.Context, tables []schema.Table) ([]*t
 	}
 	defer primary.Close(store)
 
+	modifiedColumns, err := listModifiedColumns(ctx, store, loads)
+	if err != nil {
+		return nil, err
+	}
 	var totalBytes, totalWork int64
 	for _, load := range loads {
+		load.modifiedColumns = slices.DeleteFunc(modifiedColumns[load.StoreOID], func(column modifiedColumn) bool {
+			return slices.Index(load.Columns, column.Name) != column.Index // Apply has altered the table meanwhile.
+		})
 		if err := load.runUnlessChanged(func() error { return l.prepareTable(ctx, store, load.Table) }); err != nil {
 			return nil, fmt.Errorf("prepare table %s: %w", load.QualifiedName(), err)
 		}
@@ -275,6 +285,9 @@ func (l *loader) finishCopy(ctx context.Context, store *pgx.Conn, table *tableLo
 	if err := table.runUnlessChanged(func() error {
 		if table.hasNaNPoint.Load() {
 			return l.refuseTable(ctx, store, table.Table, nanPointReason)
+		}
+		if column := table.convertedColumn.Load(); column != nil {
+			return l.refuseTable(ctx, store, table.Table, fmt.Sprintf(modifierReasonFormat, *column))
 		}
 		return l.checkGeneratedValues(ctx, store, table)
 	}); err != nil {
@@ -398,7 +411,7 @@ func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, target
 	if table.frozen != nil {
 		copyRows = table.frozen.copyRows
 	}
-	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, destination, isBinary)
+	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, destination, isBinary, &modifierDetector{table: table, isBinary: isBinary})
 	if err == nil {
 		l.config.Progress.addCopied(task.blocks.Bytes, rowCount)
 	}
@@ -418,13 +431,13 @@ func formatCopyFrom(target string, isBinary bool, otherOptions ...string) string
 	return "COPY " + target + " FROM STDIN " + scan.FormatCopyOptions(isBinary, otherOptions...)
 }
 
-// transferRows copies selectList of the task's rows to target.
-func transferRows(ctx context.Context, reader *scan.Reader, copyRows rowCopier, task rangeTask, selectList, target string, isBinary bool) (rowCount int64, err error) {
+// transferRows copies selectList of the task's rows to target, and writes each row to observers.
+func transferRows(ctx context.Context, reader *scan.Reader, copyRows rowCopier, task rangeTask, selectList, target string, isBinary bool, observers ...io.Writer) (rowCount int64, err error) {
 	table := task.table
 	pipe := newBufferedPipe()
 	readResult := make(chan error, 1)
 	go func() {
-		err := reader.CopyRange(ctx, table.Table, task.blocks, selectList, isBinary, io.MultiWriter(pointDetector{table, isBinary}, pipe))
+		err := reader.CopyRange(ctx, table.Table, task.blocks, selectList, isBinary, io.MultiWriter(append(observers, pointDetector{table, isBinary}, pipe)...))
 		pipe.closeWrite(err)
 		readResult <- err
 	}()

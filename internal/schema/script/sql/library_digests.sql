@@ -16,17 +16,21 @@ EXCEPTION WHEN invalid_parameter_value THEN
     RETURN NULL;
 END $$;
 
--- A digest of each zone's offsets in every second week from 2018 to 2034. A transaction keeps the result, because each partition of a table needs it.
+-- A digest of each zone's offsets in every second week from 2018 to 2034.
 CREATE OR REPLACE FUNCTION slipstream.digest_all_zones() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    digests text := current_setting('slipstream.zone_digests', true);
 BEGIN
-    IF length(digests) < 65536 AND digests ~ '^\{("variable zone [!#-Z_a-z]+": -?\d{1,15}(, )?)+\}$' THEN -- Any role can set it.
-        RETURN digests;
-    END IF;
-    RETURN set_config('slipstream.zone_digests', jsonb_object_agg('variable zone ' || name, (SELECT sum(timestamp_hash(timezone(name, moment)))
-            FROM generate_series(timestamptz '2018-01-01 00:00+00', '2035-01-01 00:00+00', '336 hours') moment))::text, true)
-        FROM pg_timezone_names WHERE name ~ '/' AND name !~ '^(posix|Etc)/';
+    RETURN (SELECT jsonb_object_agg('variable zone ' || name, (SELECT sum(timestamp_hash(timezone(name, moment)))
+            FROM generate_series(timestamptz '2018-01-01 00:00+00', '2035-01-01 00:00+00', '336 hours') moment))
+        FROM pg_timezone_names WHERE name ~ '/' AND name !~ '^(posix|Etc)/');
+END $$;
+
+-- A digest for each stemmer that an expression uses and that PostgreSQL 18 has changed. A configuration that is no constant counts as English.
+CREATE OR REPLACE FUNCTION slipstream.digest_stemmers(tree text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT coalesce(jsonb_object_agg(language, hashtext(concat(ts_lexize(oid, word)))), '{}')
+        FROM pg_ts_dict, (VALUES ('english', 'egged'), ('german', 'lehrerin'), ('italian', 'divano')) s(language, word)
+        WHERE CASE WHEN dictinitoption ~* format('language = %L', language)
+            THEN slipstream.uses_text_search(tree, slipstream.add_text_search_users(ARRAY[oid])) AND (language = 'english' OR NOT slipstream.uses_text_search(tree, '{}')) END);
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.sort_texts(texts text[], text_collation regcollation) RETURNS text LANGUAGE plpgsql STABLE STRICT AS $$
@@ -37,7 +41,7 @@ BEGIN
     RETURN sorted;
 END $$;
 
--- How an expression's functions and collations treat the characters that versions of Unicode have added, order ASCII, and stem English.
+-- How an expression's functions and collations treat the characters that versions of Unicode have added, order ASCII, and stem words.
 CREATE OR REPLACE FUNCTION slipstream.digest_text_functions(tree text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
     functions text := (SELECT concat(string_agg((SELECT prosrc FROM pg_proc WHERE oid = parts[1]::oid), ' ')) FROM regexp_matches(tree, ' :(?:op)?funcid (\d+)', 'g') parts);
@@ -76,20 +80,29 @@ BEGIN
     IF functions ~ 'normalize' THEN
         unicode_sample := concat(unicode_sample, normalize(array_to_string(characters, ' '), NFKD));
     END IF;
-    RETURN jsonb_strip_nulls(jsonb_build_object('unicode', hashtext(unicode_sample), 'order', hashtext(nullif(order_sample, '')), 'english', (
-        SELECT min(hashtext(ts_lexize(oid, 'egged')::text)) FROM pg_ts_dict WHERE uses_text_search AND CASE WHEN dictinitoption ~* 'language = ''english'''
-            THEN slipstream.uses_text_search(tree, slipstream.add_text_search_users(ARRAY[oid])) END)));
+    RETURN jsonb_strip_nulls(jsonb_build_object('unicode', hashtext(unicode_sample), 'order', hashtext(nullif(order_sample, ''))))
+        || CASE WHEN uses_text_search THEN slipstream.digest_stemmers(tree) ELSE '{}' END;
 END $$;
 
--- An object with a digest for each library that an expression uses.
+-- An object with a digest for each library that an expression uses. A transaction caches it, because each partition of a table has the same.
 CREATE OR REPLACE FUNCTION slipstream.digest_libraries(tree text) RETURNS jsonb LANGUAGE plpgsql STABLE STRICT /* fixed settings */ AS $$
 DECLARE
-    has_variable_zone boolean := slipstream.has_variable_zone(tree);
+    tree_hash bigint := hashtextextended(regexp_replace(tree, ' :location -?\d+', '', 'g'), 0);
+    cache_name text := 'slipstream.library_digests_' || (tree_hash & 63)::text;
+    cached text := current_setting(cache_name, true);
+    has_variable_zone boolean;
+    digests jsonb;
 BEGIN
-    RETURN slipstream.digest_text_functions(tree) || CASE WHEN has_variable_zone THEN slipstream.digest_all_zones() ELSE '{}' END
+    IF starts_with(cached, tree_hash::text || '=') AND length(cached) < 65536 AND cached ~ '^-?[0-9]+=\{("[ +-Z_a-z]+": -?[0-9]{1,15}(, )?)*\}$' THEN -- Any role can set it.
+        RETURN split_part(cached, '=', 2)::jsonb;
+    END IF;
+    has_variable_zone := slipstream.has_variable_zone(tree);
+    digests := slipstream.digest_text_functions(tree) || CASE WHEN has_variable_zone THEN slipstream.digest_all_zones() ELSE '{}' END
         || (SELECT jsonb_strip_nulls(coalesce(jsonb_object_agg('zone ' || zone, hashtext(slipstream.sample_zone(zone))), '{}'))
             -- A shorter name can be an abbreviation, whose meaning depends on the session.
             FROM unnest(CASE WHEN has_variable_zone IS NOT NULL THEN slipstream.list_zone_constants(tree) END) zone WHERE length(zone) > 5);
+    PERFORM set_config(cache_name, concat(tree_hash, '=', digests), true) WHERE digests <> '{}';
+    RETURN digests;
 EXCEPTION WHEN data_exception OR config_file_error OR undefined_object OR insufficient_privilege OR feature_not_supported OR internal_error THEN
     RETURN '{}'; -- A collation or a text search object is unusable.
 END $$;

@@ -1,0 +1,15 @@
+# A scale that was changed in the catalog padded old values
+
+Found by an independent tester (a model). After `UPDATE pg_attribute SET atttypmod`, replicas showed 1.5000 where the primary has 1.50.
+
+**Cause.** That write causes a seed, whose `COPY` applies the new modifier. A longer `character` and a lower precision of a time do the same.
+
+**Fix.** A copy checks the values of such columns as they pass, and refuses the table if the modifier would change one.
+
+**Rejected.** Keeping the values: each later `UPDATE` of the row assigns all its columns, and so applies the modifier. A column without it would give clients another row description.
+
+**Still open.** Values inside arrays, domains and composite types, `interval`, a `character` value whose bytes fill its new length, and rows that are copied by column are not checked.
+
+**Test.** `TestValueThatItsTypeModifierWouldChangeRefusesItsTable`.
+
+**Cost.** A copy splits the rows of tables with such columns. That was not timed.
