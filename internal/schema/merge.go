@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 )
@@ -124,8 +126,8 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 		return err
 	}
 	if e.Mode == modeDrop {
-		if o == nil && e.Class == classIndex {
-			o, err = r.findIndexByName(ctx, e)
+		if e.Class == classIndex {
+			o, err = r.findDroppedIndex(ctx, e, o)
 		}
 		if o != nil {
 			r.markDropped(o)
@@ -251,11 +253,19 @@ func (r *reconciler) replacesPrunedIndex(e *entry) (bool, error) {
 	}), err
 }
 
-// findIndexByName finds a dropped index whose OID was changed by REINDEX CONCURRENTLY.
-func (r *reconciler) findIndexByName(ctx context.Context, e *entry) (*object, error) {
+// replacedIndexPattern matches the name that REINDEX CONCURRENTLY gives the old index. Its group is a prefix of the earlier name.
+var replacedIndexPattern = regexp.MustCompile(`(?s)^(.+)_ccold\d*$`)
+
+// findDroppedIndex takes the description with e's OID, or nil. REINDEX CONCURRENTLY changes an index's OID without
+// a new description, and if it is interrupted, the old OID remains for an invalid index that the store does not have.
+func (r *reconciler) findDroppedIndex(ctx context.Context, e *entry, described *object) (*object, error) {
 	dropped, err := e.Definition.decode()
 	if err != nil {
 		return nil, err
+	}
+	if described != nil {
+		match := replacedIndexPattern.FindStringSubmatch(dropped.Name)
+		return choose(match != nil && described.Name != dropped.Name && strings.HasPrefix(described.Name, match[1]), nil, described), nil
 	}
 	indexes, err := r.load(ctx, `class = 'index' AND definition ->> 'name' = $1 AND EXISTS (
 		SELECT FROM slipstream.object t WHERE t.class = 'relation' AND t.oid = object.parent AND t.definition ->> 'schema' = $2::oid::text)`,

@@ -185,7 +185,8 @@ DECLARE
 BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('observe', 'members', t.oid, 0, 0::oid, jsonb_build_object(
-        'indexes', ARRAY(SELECT indexrelid::bigint FROM pg_index WHERE indrelid = t.oid UNION ALL SELECT oid::bigint FROM pg_statistic_ext WHERE stxrelid = t.oid),
+        'indexes', ARRAY(SELECT indexrelid::bigint FROM pg_index WHERE indrelid = t.oid AND (indisvalid OR (SELECT relkind FROM pg_class WHERE oid = indexrelid) = 'I')
+            UNION ALL SELECT oid::bigint FROM pg_statistic_ext WHERE stxrelid = t.oid),
         'parents', ARRAY(SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = t.oid),
         'children', ARRAY(SELECT inhrelid::bigint FROM pg_inherits WHERE inhparent = t.oid)))
     FROM unnest(oids) t(oid);
