@@ -169,7 +169,8 @@ var creationOrder = []class{classDatabase, classSchema, classExtension, classCol
 func (r *reconciler) listWork(ctx context.Context) ([]*object, error) {
 	depths := map[*object]int{}
 	for _, o := range r.changed {
-		if o.hasOnlyNewPrivileges() || o.Class == classComment && o.Sub == foreignKeysSub {
+		hasOnlyNewOwningColumn := len(o.received) == 1 && o.received["ownedBy"] != nil
+		if o.hasOnlyNewPrivileges() || hasOnlyNewOwningColumn || o.Class == classComment && o.Sub == foreignKeysSub {
 			continue
 		}
 		var err error
