@@ -14,4 +14,4 @@ It uses that index's operators, collations and directions, and no plain equality
 **Test.** `TestKeyLookupUsesTheKeyIndex` counts the index entries that are read for 19 keys, under two kinds of statistics.
 
 **Cost.** In three runs on PostgreSQL 18, an update of 200,000 rows in this form took 0.92 to 0.96 s, against 0.77 to 0.90 s.
-A key of one column keeps its statement.
+A key of one column keeps its statement, [unless another index contains it](lookup-in-drained-table.md).

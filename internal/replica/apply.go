@@ -142,7 +142,8 @@ func (s *supervisor) openStore(ctx context.Context, database string, keepsCopies
 	var start commit.Decision
 	options := s.config.Schema
 	options.Snapshots, options.AlwaysCopiedTables = s.publisher, s.alwaysCopiedTables
-	applyStore, err := store.Open(recoveryCtx, store.Config{Server: s.server, Database: database, Schema: options, KeepsCopies: keepsCopies, SlowRowsTime: s.rejectedRow.slowRowsTime})
+	applyStore, err := store.Open(recoveryCtx, store.Config{Server: s.server, Database: database, Schema: options, KeepsCopies: keepsCopies,
+		AmbiguousKeys: &s.ambiguousKeys, SlowRowsTime: s.rejectedRow.slowRowsTime})
 	if err == nil {
 		if start, err = applyStore.ReadPosition(recoveryCtx); err == nil {
 			err = s.checkDurableMark(max(start.Position, s.medium.GetReplayEnd()))
@@ -254,7 +255,7 @@ func (n *node) inspectStore(ctx context.Context, conn *pgx.Conn) error {
 			return err
 		}
 		if err := schedule.RunIfDue(ctx, conn, func() error {
-			return errors.Join(fillfactor.AdaptTables(ctx, conn), fillfactor.DisableTruncation(ctx, conn))
+			return errors.Join(n.ambiguousKeys.Refresh(ctx, conn), fillfactor.AdaptTables(ctx, conn), fillfactor.DisableTruncation(ctx, conn))
 		}); err != nil {
 			return err
 		}

@@ -36,7 +36,7 @@ func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, backl
 	if err != nil {
 		return err
 	}
-	config := store.Config{Server: c.server, Database: c.database, Schema: c.config.Schema, AuxiliarySlot: slot}
+	config := store.Config{Server: c.server, Database: c.database, Schema: c.config.Schema, AuxiliarySlot: slot, AmbiguousKeys: &c.ambiguousKeys}
 	// Nothing commits after a schema change of the main engine has outdated its SQL. A statement that a rename has sent
 	// to another table ran after that rename's commit, which has increased the Revision that the guard compares.
 	// ctx outlasts the engine, whose end must not close the guard's connection.

@@ -82,6 +82,8 @@ type node struct {
 	server         *postgres.Server
 	medium         *medium.Medium
 	timelines      *primary.TimelineGuard
+	// ambiguousKeys is shared by all Stores.
+	ambiguousKeys store.AmbiguousKeys
 	// fileGuard is used by the supervisor only, and replaced by each seed.
 	fileGuard *fileguard.Guard
 	publisher *snapshot.Publisher

@@ -21,7 +21,8 @@ var keyScanPlannerStatement = newPlannerStatement(map[string]string{"enable_hash
 // update (journal/lag-floor.md): its key is an integer, and most rows' keys are close to the previous row's.
 func (s *session) canScanKeys(operation *rowset.Operation) bool {
 	definition, rows := operation.Table.Definition.(*tableDefinition), operation.Rows
-	if len(rows) < minKeyScanRows || len(definition.key) != 1 || s.store.config.Server.Installation().MajorVersion < minKeyScanVersion {
+	if len(rows) < minKeyScanRows || len(definition.key) != 1 || s.store.config.Server.Installation().MajorVersion < minKeyScanVersion ||
+		s.store.config.AmbiguousKeys.hasTable(definition.storeOID) {
 		return false
 	}
 	key := definition.columns[definition.key[0]]

@@ -67,7 +67,7 @@ func (c column) formatIndexOrder(alias string) string {
 // merge order. It chooses that if the statistics show almost no live row, and the cached plan then takes quadratic time.
 func (d *tableDefinition) addKeyCondition(built *rowStatement, variant statementKey) string {
 	isFilter := variant.lookup == byKeyScan || variant.lookup == byAddress
-	if !isFilter && len(d.key) > 1 {
+	if !isFilter && (len(d.key) > 1 || variant.isKeyAmbiguous) {
 		return d.addCompositeKeyCondition(built, variant)
 	}
 	conditions := make([]string, len(d.key))

@@ -45,6 +45,8 @@ func (f lookupFixture) checkReadCount(description string, keyNames []string, ope
 		Columns: pgtest.QueryValue[[]string](t, f.conn, "SELECT array_agg(attname::text ORDER BY attnum) FROM pg_attribute WHERE attrelid = to_regclass('looked_up') AND attnum > 0"),
 	}
 	f.require(f.writer.defineTables(ctx, []schema.Table{described}, filledRowIndex, catalog))
+	f.writer.store.config.AmbiguousKeys = &AmbiguousKeys{}
+	f.require(f.writer.store.config.AmbiguousKeys.Refresh(ctx, f.conn))
 	operation.Table = catalog[1]
 	definition, formats := operation.Table.Definition.(*tableDefinition), make([]int16, len(described.Columns))
 	for index, listed := range definition.columns {
@@ -64,9 +66,11 @@ func (f lookupFixture) checkReadCount(description string, keyNames []string, ope
 		}
 		operation.Rows = append(operation.Rows, rowset.Row{Key: key, Values: all, Count: 1})
 	}
+	// The server does not count the entries that an index on value skips, so each of its scans counts as all rows.
 	countReadRows := func() int {
 		return pgtest.QueryValue[int](t, f.writer.conn, `SELECT pg_stat_get_xact_tuples_returned($1) + coalesce(sum(pg_stat_get_xact_tuples_returned(indexrelid)), 0)
-			FROM pg_index WHERE indrelid = $1`, described.StoreOID)
+			+ $2::int * coalesce(sum(pg_stat_get_xact_numscans(indexrelid)) FILTER (WHERE pg_get_indexdef(indexrelid, 1, false) = 'value'), 0)
+			FROM pg_index WHERE indrelid = $1`, described.StoreOID, lookupRowCount)
 	}
 	for _, rows := range [][]rowset.Row{operation.Rows[lookupRowCount/2:][:1], operation.Rows} {
 		f.require(f.writer.runCommand(ctx, "BEGIN"))

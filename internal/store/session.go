@@ -190,7 +190,10 @@ func (s *session) addArrayStatement(operation *rowset.Operation, lookup lookupMe
 	if lookup == byAddress || lookup == prefetchByKey {
 		rowCount = anyRowCount
 	}
-	prepared := definition.findStatement(statementKey{operation.Kind, operation.Unchanged, lookup, s.store.config.Server.Installation().MajorVersion >= minKeyScanVersion})
+	prepared := definition.findStatement(statementKey{
+		operation.Kind, operation.Unchanged, lookup,
+		s.store.config.Server.Installation().MajorVersion >= minKeyScanVersion, s.store.config.AmbiguousKeys.hasTable(definition.storeOID),
+	})
 	return s.addRowStatement(prepared, rowCount, func(index int) {
 		parameter, buffer := prepared.parameters[index], s.pipeline.buffer
 		// A one-dimensional array: dimensions, flags, element type, length, lower bound.

@@ -56,6 +56,8 @@ type statementKey struct {
 	lookup    lookupMethod
 	// allowsLaterArrayKeys is set if the server always makes ANY an index condition, also after the index's first column.
 	allowsLaterArrayKeys bool
+	// isKeyAmbiguous is set for a table of AmbiguousKeys.
+	isKeyAmbiguous bool
 }
 
 func (d *tableDefinition) findStatement(key statementKey) *rowStatement {

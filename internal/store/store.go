@@ -51,6 +51,8 @@ type Config struct {
 	KeepsCopies bool
 	// SlowRowsTime is when an earlier Store has last failed with schema.ErrSlowRows, or zero.
 	SlowRowsTime time.Time
+	// AmbiguousKeys is optional. Its owner refreshes it.
+	AmbiguousKeys *AmbiguousKeys
 	// BeforeCommit, if set, runs after a transaction's last write. Its error prevents the commit,
 	// and so that of the prepared transactions which the transaction decides.
 	BeforeCommit func() error
