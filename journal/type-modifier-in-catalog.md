@@ -8,7 +8,7 @@ Found by an independent tester (a model). After `UPDATE pg_attribute SET atttypm
 
 **Rejected.** Keeping the values: each later `UPDATE` of the row assigns all its columns, and so applies the modifier. A column without it would give clients another row description.
 
-**Still open.** Values inside arrays, domains and composite types, `interval`, a `character` value whose bytes fill its new length, and rows that are copied by column are not checked.
+**Still open.** The attributes of composite values, the fields of an `interval`, arrays that travel as text, and rows that are copied by column are not checked.
 
 **Test.** `TestValueThatItsTypeModifierWouldChangeRefusesItsTable`.
 
