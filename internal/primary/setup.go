@@ -63,7 +63,9 @@ func runSetup(ctx context.Context, dsn, script string) error {
 	return nil
 }
 
-func wrapInTransaction(statements string) string { return beginSQL + statements + "\nCOMMIT;\n" }
+func wrapInTransaction(statements string) string {
+	return beginSQL + capture.SuppressUserTriggers(statements) + "\nCOMMIT;\n"
+}
 
 // runScript runs a script from wrapInTransaction, again if it could not get a lock.
 func runScript(ctx context.Context, conn *pgx.Conn, script string) error {

@@ -53,3 +53,21 @@ func TestRelayIsNotReadyWithoutSetupOrHeartbeat(t *testing.T) {
 	pgtest.Exec(t, blocker, "ROLLBACK")
 	c.AwaitReady(t)
 }
+
+func TestSetupIsRepeatedAfterAnyError(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{ReplicaCount: -1})
+	conn := c.ConnectPrimary(t)
+	testsupport.RequireNoError(t, c.Relays[0].Stop())
+	const writerSQL = "SELECT xmin::text FROM slipstream.installation"
+	initialWriter := pgtest.QueryValue[string](t, conn, writerSQL)
+	pgtest.Exec(t, conn, "ALTER TABLE information_schema.slipstream_host_rules RENAME host_rules TO renamed")
+	testsupport.RequireNoError(t, c.Relays[0].Start())
+	pgtest.WaitUntil(t, "the set-up has failed", func() bool {
+		log, _ := os.ReadFile(c.Relays[0].LogPath())
+		return strings.Contains(string(log), "cannot check or set up")
+	})
+	pgtest.Exec(t, conn, "ALTER TABLE information_schema.slipstream_host_rules RENAME renamed TO host_rules")
+	pgtest.WaitUntil(t, "the relay has repeated the set-up", func() bool { return pgtest.QueryValue[string](t, conn, writerSQL) != initialWriter })
+	c.AwaitReady(t)
+}

@@ -17,6 +17,7 @@ var sqlFiles embed.FS
 func readSQL(names ...string) string {
 	publications, staging := strings.Join(PublicationNames, ", "), strings.Join(listStagingPublications(), ", ")
 	return strings.NewReplacer("/* publications */", publications, "/* staging publications */", staging,
+		"/* user triggers */", script.Read(sqlFiles, "user_triggers"),
 		"/* access catalogs */", strings.Join(AccessCatalogs, ","),
 		"/* publication oids */", "ARRAY(SELECT oid FROM pg_catalog.pg_publication WHERE pubname = ANY ('{"+publications+"}'))",
 		"/* staging versions */", "SELECT ARRAY(SELECT (oid, xmin) FROM pg_publication WHERE pubname = ANY ('{"+staging+"}') ORDER BY oid)::text",
@@ -45,6 +46,12 @@ func UninstallSQL() string {
 	return expandInstallation(readSQL("primary_uninstall")) + `DO $$ BEGIN EXECUTE (
 		SELECT pg_catalog.concat(pg_catalog.string_agg(pg_catalog.format('ALTER MATERIALIZED VIEW %s REPLICA IDENTITY DEFAULT', oid::pg_catalog.regclass), ';'))
 		FROM pg_catalog.pg_class WHERE relkind = 'm' AND relreplident = 'f' AND pg_catalog.pg_has_role(relowner, 'USAGE')); END $$;`
+}
+
+// SuppressUserTriggers returns statements for one transaction, with commands around them that keep the user's event triggers from firing.
+// It needs the search_path pg_catalog.
+func SuppressUserTriggers(statements string) string {
+	return strings.Replace(readSQL("suppress_user_triggers"), "/* script */", statements, 1)
 }
 
 // IneligibleTable is a table of the primary that cannot be replicated.

@@ -30,5 +30,6 @@ FROM pg_class c WHERE c.oid = ANY ('{/* installed tables */}'::regclass[]::oid[]
 UNION ALL
 SELECT 'table ' || tgrelid::regclass, tableoid, oid, xmin, concat_ws(' ', oid, tgname, tgenabled, tgfoid, tgtype, tgdeferrable) FROM pg_trigger
 WHERE tgrelid = ANY ('{/* installed tables */}'::regclass[]::oid[])
+  AND (tgname, tgtype) <> ('repack_trigger', 29) -- pg_repack adds this AFTER trigger for a while, which can change no row.
 UNION ALL
 SELECT 'table slipstream.capture_state', tableoid, tableoid, '0', 'one row' FROM slipstream.capture_state

@@ -44,9 +44,8 @@ END $$;
 
 DO $$
 BEGIN
-    IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = 'slipstream.commit_call'::pg_catalog.regclass) THEN
+    IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = 'slipstream.commit_call'::pg_catalog.regclass AND tgname = 'run_commit_call') THEN
         CREATE CONSTRAINT TRIGGER run_commit_call AFTER DELETE ON slipstream.commit_call
             DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION slipstream.run_commit_call();
-        ALTER TABLE slipstream.commit_call ENABLE ALWAYS TRIGGER run_commit_call;
     END IF;
 END $$;

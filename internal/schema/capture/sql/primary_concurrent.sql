@@ -3,7 +3,8 @@
 -- The first transaction of DETACH PARTITION CONCURRENTLY hides the partition from its parent.
 CREATE OR REPLACE FUNCTION slipstream.prepare_detach() RETURNS void LANGUAGE plpgsql /* fixed settings */ AS $$
 BEGIN
-    IF current_query() ~* 'DETACH.*CONCURRENTLY' AND current_setting('transaction_read_only') = 'off' THEN
+    IF current_query() ~* 'DETACH.*CONCURRENTLY' AND current_setting('transaction_read_only') = 'off'
+            AND (current_setting('slipstream.is_own_command', true) = 'on' AND session_user = current_user) IS NOT TRUE THEN
         PERFORM slipstream.schedule_commit_call('slipstream.capture_pending_detaches()', 0);
     END IF;
 END $$;

@@ -87,11 +87,15 @@ CREATE OR REPLACE FUNCTION slipstream.defer_mispublished_tables() RETURNS void L
         ELSE (refusal IS NULL) <> slipstream.is_published(table_oid) END
 $$;
 
--- Makes the triggers of Slipstream's tables fire in every session, and those of foreign keys as usual.
+-- Makes the triggers of Slipstream's tables fire in every session, and those of foreign keys as usual. That of pg_repack would add a row to
+-- each heartbeat's transaction, which then is no heartbeat. The two tables that only carry messages can lose their rows, so it is disabled there.
 CREATE OR REPLACE FUNCTION slipstream.enable_triggers() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM slipstream.execute_without_triggers(format('ALTER TABLE %s ENABLE %s TRIGGER %I', tgrelid::regclass, CASE WHEN NOT tgisinternal THEN 'ALWAYS' END, tgname))
-    FROM pg_trigger WHERE tgrelid = ANY ('{/* installed tables */}'::text::regclass[]::oid[]) AND tgenabled <> CASE WHEN tgisinternal THEN 'O' ELSE 'A' END;
+    PERFORM slipstream.execute_without_triggers(format('ALTER TABLE %s %s TRIGGER %I', tgrelid::regclass,
+        CASE expected WHEN 'O' THEN 'ENABLE' WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'DISABLE' END, tgname))
+    FROM pg_trigger, LATERAL (SELECT CASE WHEN tgisinternal THEN 'O'
+        WHEN tgname = 'repack_trigger' AND tgrelid::regclass::text IN ('slipstream.heartbeat', 'slipstream.schema_change') THEN 'D' ELSE 'A' END) e(expected)
+    WHERE tgrelid = ANY ('{/* installed tables */}'::text::regclass[]::oid[]) AND tgenabled::text <> expected;
 END $$;
 
 -- Unpublishes what a user's ALTER PUBLICATION has added, because it can have a row filter, a writer or no key. Replicas refuse

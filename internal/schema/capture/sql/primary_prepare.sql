@@ -50,6 +50,19 @@ BEGIN
         GRANT ALL ON SCHEMA slipstream TO CURRENT_USER;
     END IF;
     IF alteration IS NULL THEN
+        -- A user's event trigger can have made these changes while an earlier release created the objects.
+        FOR statement IN
+            SELECT format('ALTER %s OWNER TO CURRENT_USER', object) FROM (
+                SELECT 'TABLE ' || oid::regclass, relowner FROM pg_class WHERE oid IN (SELECT to_regclass(unnest('{/* installed tables */}'::text[])))
+                UNION ALL SELECT 'FUNCTION ' || oid::regprocedure, proowner FROM pg_proc
+                    WHERE pronamespace = to_regnamespace('slipstream') AND proname = ANY ('{/* installed functions */}')) o(object, owner_oid)
+                WHERE owner_oid IN (SELECT oid FROM pg_roles WHERE NOT rolsuper AND rolname <> current_user)
+            UNION ALL SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+                WHERE tgrelid IN (SELECT to_regclass(unnest('{/* installed tables */}'::text[]))) AND NOT tgisinternal
+                  AND pronamespace <> to_regnamespace('slipstream') AND tgname <> 'repack_trigger'
+        LOOP
+            EXECUTE statement;
+        END LOOP;
         RETURN;
     END IF;
 

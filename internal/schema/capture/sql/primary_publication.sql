@@ -44,11 +44,20 @@ BEGIN
     RETURN slipstream.list_publications(table_oid) <> '{}';
 END $$;
 
+CREATE OR REPLACE FUNCTION slipstream.alter_event_triggers(statements text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+BEGIN
+    EXECUTE statements;
+EXCEPTION WHEN internal_error THEN -- tuple concurrently updated
+    RAISE lock_not_available USING MESSAGE = sqlerrm;
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.execute_without_triggers(statement text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     replication_role text := current_setting('session_replication_role');
     is_role_changed boolean := false;
     was_own_command text := coalesce(current_setting('slipstream.is_own_command', true), '');
+    disable_statements text;
+    enable_statements text;
 BEGIN
     -- The user's event triggers must not see the statement. The setting discards cached plans,
     -- so it is changed only if there are such triggers.
@@ -61,7 +70,24 @@ BEGIN
         END;
     END IF;
     PERFORM set_config('slipstream.is_own_command', 'on', true); -- See primary_guard.sql.
-    EXECUTE statement;
+    /* user triggers */ INTO disable_statements, enable_statements;
+    IF disable_statements = '' THEN
+        EXECUTE statement;
+    ELSIF statement ~ '^\w+ PUBLICATION ' AND current_setting('event_triggers', true) = 'on' AND has_table_privilege('pg_event_trigger', 'UPDATE') THEN
+        PERFORM set_config('event_triggers', 'off', true);
+        EXECUTE statement;
+        PERFORM set_config('event_triggers', 'on', true);
+    ELSE
+        BEGIN
+            EXECUTE statement;
+        EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+            RAISE;
+        WHEN OTHERS THEN -- Only one open transaction can alter a trigger, so that is the last resort.
+            PERFORM slipstream.alter_event_triggers(disable_statements);
+            EXECUTE statement;
+            PERFORM slipstream.alter_event_triggers(enable_statements);
+        END;
+    END IF;
     PERFORM set_config('slipstream.is_own_command', was_own_command, true);
     IF is_role_changed THEN
         PERFORM set_config('session_replication_role', replication_role, true);

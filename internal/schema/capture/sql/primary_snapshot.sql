@@ -71,7 +71,7 @@ END $$;
 
 DO $$
 BEGIN
-    IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = 'slipstream.snapshot_cascade'::pg_catalog.regclass AND NOT tgisinternal) THEN
+    IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = 'slipstream.snapshot_cascade'::pg_catalog.regclass AND tgname = 'evaluate_requested_call') THEN
         CREATE TRIGGER evaluate_requested_call BEFORE DELETE ON slipstream.snapshot_cascade
             FOR EACH STATEMENT EXECUTE FUNCTION slipstream.evaluate_requested_call();
     END IF;

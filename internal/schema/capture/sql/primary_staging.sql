@@ -6,6 +6,7 @@
 DO $$
 BEGIN
     IF NOT EXISTS (SELECT FROM pg_catalog.pg_attribute WHERE attrelid = 'slipstream.capture_state'::pg_catalog.regclass AND attname = 'staging_xid') THEN
+        PERFORM slipstream.lock_table('slipstream.capture_state'::regclass, 'ACCESS EXCLUSIVE', '500 ms', 'poll'); -- A waiter would fail a worker of pg_dump --jobs.
         ALTER TABLE slipstream.capture_state
             ADD staging_xid xid8, -- It has created the staging publications.
             ADD staging_versions text, -- See installed_objects.sql.
