@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -50,7 +51,7 @@ func (b *block) getInterruption() *sqlError {
 // enforceInterruption ends whichever wait the session is in, until the block is gone.
 func (b *block) enforceInterruption() {
 	s := b.session
-	for deadline := time.Now().Add(interruptTimeout); ; time.Sleep(interruptInterval) {
+	for deadline := time.Now().Add(cmp.Or(s.server.config.interruptTimeout, interruptTimeout)); ; time.Sleep(interruptInterval) {
 		s.mutex.Lock()
 		isCurrent := s.block.Load() == b
 		if isCurrent {

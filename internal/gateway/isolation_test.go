@@ -324,7 +324,7 @@ func TestBarrierEndsOlderReaders(t *testing.T) {
 // An older snapshot would see the table empty after TRUNCATE, or the value 0 of an unpublished commit.
 func TestReadersNeverSeeHalfOfAChange(t *testing.T) {
 	t.Parallel()
-	r := startReplica(t)
+	r := startReplica(t, func(config *Config) { config.interruptTimeout = testTimeout / 4 })
 	stop := make(chan struct{})
 	var readers sync.WaitGroup
 	var answerCount atomic.Int64

@@ -94,6 +94,9 @@ type Config struct {
 	// Store returns the store's address, or the reason why it accepts no clients.
 	Store           func() (StoreAddress, error)
 	ParallelWorkers ParallelWorkerFinder
+
+	// interruptTimeout replaces the constant of that name in a test that must outlast a pause of the machine.
+	interruptTimeout time.Duration
 }
 
 // Server is a listening gateway.

@@ -44,8 +44,12 @@ func TestRowAboveOneGibibyteIsReplicated(t *testing.T) {
 		waitUntilEqual()
 		c.ExecPrimary(t, "UPDATE file SET c = 'changed'")
 		waitUntilEqual()
-		if count := c.GetReplicaStatus(t, 0).SeedCount; count != 1 {
-			t.Errorf("%d seeds; expected 1", count)
+		expectedCount := uint64(1)
+		if c.Installation.MajorVersion < 15 { // The relay cannot read the transaction from that WAL format.
+			expectedCount = 2
+		}
+		if count := c.GetReplicaStatus(t, 0).SeedCount; count != expectedCount {
+			t.Errorf("%d seeds; expected %d", count, expectedCount)
 		}
 	})
 }
