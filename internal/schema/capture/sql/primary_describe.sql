@@ -147,7 +147,8 @@ BEGIN
         'privileges', slipstream.describe_privileges(attacl)))
     FROM pg_attribute a LEFT JOIN LATERAL (
         SELECT oid, adbin FROM pg_attrdef WHERE atthasdef AND adrelid = attrelid AND adnum = attnum OFFSET 0) d ON true
-    WHERE attrelid = ANY (oids) AND attnum > 0 AND NOT attisdropped AND (NOT own_only OR slipstream.is_own_since(a.xmin, a.xmax, a.cmin, first_command));
+    WHERE attrelid = ANY (oids) AND attnum > 0 AND NOT attisdropped
+      AND (NOT own_only OR slipstream.is_own_since(a.xmin, a.xmax, a.cmin, (SELECT least(first_command, slipstream.get_first_column_command()))));
 
     RETURN QUERY
     SELECT slipstream.make_entry('set', 'link', inhrelid, inhparent::bigint, inhparent, jsonb_build_object('sequence', inhseqno,
