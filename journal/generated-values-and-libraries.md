@@ -19,5 +19,6 @@ two sessions with different values send identical messages, so only a copy for e
 With a primary of 15 (ICU 72, tzdata 2025b) and a store of 18 (ICU 78, 2026c), ordinary rows were served, and `ɤ`, "added" and Vancouver's time were refused.
 The two differ in case or normalization for 4,666 characters. The pattern matches all but the cedilla, after which `initcap` differs.
 
-**Cost.** On a busy machine the samples took 2 to 13 ms for each expression in a transaction, and about 300 ms with a column of zones. A replica runs a query on the primary every minute. Otherwise a regular expression for each row,
+**Cost.** On a busy machine the samples took 2 to 13 ms for each such column that a command describes. With a column of zones, creating 40 partitions took the primary 6.8 s instead of 0.8 s.
+A replica runs a query on the primary every minute. Otherwise a regular expression for each row,
 and a copy after each matching row and each bulk load of such a table. Migration 155.
