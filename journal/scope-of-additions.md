@@ -18,4 +18,4 @@ beside its words (`statement/name_marks.go`), so a name that needs quotes matche
 
 **Cost.** The gateway scans a new query's text once more. That was not measured.
 
-**What remains.** A replaced or dropped view or function still counts by its first word. Dynamic SQL that sets `client_min_messages` conflicts with any addition for its role.
+**What remains.** Dynamic SQL that sets `client_min_messages` conflicts with any addition for its role.

@@ -40,6 +40,7 @@ func getNameMark(name string) statement.Word {
 type definitionGraph struct {
 	byWord  map[statement.Word][]*definitionNode
 	byOwner map[uint32][]*definitionNode
+	hasMark map[statement.Word]bool
 }
 
 type definitionNode struct {
@@ -48,9 +49,10 @@ type definitionNode struct {
 }
 
 func buildDefinitionGraph(bodies map[definitionVersion]definitionBody) definitionGraph {
-	graph := definitionGraph{map[statement.Word][]*definitionNode{}, map[uint32][]*definitionNode{}}
+	graph := definitionGraph{map[statement.Word][]*definitionNode{}, map[uint32][]*definitionNode{}, map[statement.Word]bool{}}
 	for version, body := range bodies {
 		node := &definitionNode{getNameWord(version.Name), getNameMark(version.Name), body}
+		graph.hasMark[node.nameMark] = true
 		graph.byWord[node.nameWord] = append(graph.byWord[node.nameWord], node)
 		graph.byOwner[version.OwnerOID] = append(graph.byOwner[version.OwnerOID], node)
 	}

@@ -38,6 +38,20 @@ func (s *session) noteParameterStatus(body []byte) {
 	s.hasParameterReport = true
 }
 
+// canConversionFail reports whether the client's encoding may lack a character of the database's.
+func (s *session) canConversionFail() bool {
+	var client, server string
+	for _, parameter := range s.parameters {
+		switch parameter.name {
+		case "client_encoding":
+			client = parameter.value
+		case "server_encoding":
+			server = parameter.value
+		}
+	}
+	return client != server && client != "UTF8" && client != "SQL_ASCII" && server != "SQL_ASCII"
+}
+
 // reportParameters sends the values that differ from the client's. As in PostgreSQL, it precedes ReadyForQuery.
 func (s *session) reportParameters() {
 	if isAwaitingReplay := s.transaction.hasSavepoint && s.block.Load() == nil; !s.hasParameterReport || isAwaitingReplay {

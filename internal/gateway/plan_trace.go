@@ -49,6 +49,13 @@ func (s *session) queuePlanTracing(found traits) {
 		s.backend.queueCommand(command{sql: "DISCARD PLANS"}, responseDiscard)
 	}
 	s.backend.queueCommand(command{sql: "SELECT slipstream.trace_plans()"}, responseDiscard)
+	// The conversion of a tree, which has the names of all columns and the SQL of its context, would raise an error inside the user's function.
+	if found&readsUnreplicatedData == 0 && s.canConversionFail() {
+		s.backend.queueCommand(command{sql: "SET LOCAL debug_print_rewritten = off"}, responseDiscard)
+		if demands := s.backend.demands; demands != nil && found&computesSQL != 0 {
+			demands.addTraits(calledDemands|found&hidesCalls, s.definitionIndex)
+		}
+	}
 }
 
 // finishPlanTracing follows each query.

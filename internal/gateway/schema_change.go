@@ -94,7 +94,7 @@ func (s *session) noteQueryWords(query *statement.Statement) {
 	}
 	current := s.block.Load()
 	for _, word := range current.latestWords {
-		if s.definitionIndex.graph.byWord[word] != nil {
+		if graph := s.definitionIndex.graph; graph.byWord[word] != nil || graph.hasMark[word] {
 			current.addEarlierWord(word)
 		}
 	}
@@ -121,7 +121,7 @@ func (b *block) addChangedName(name string) {
 	if b.changedWords == nil {
 		b.changedWords = map[statement.Word]bool{}
 	}
-	b.changedWords[getNameWord(name)], b.areNamesChecked = true, false
+	b.changedWords[getNameMark(name)], b.areNamesChecked = true, false
 }
 
 // noteTracedDefinition records a view or function that the store has used in the current block, perhaps by a computed name.
@@ -132,6 +132,7 @@ func (s *session) noteTracedDefinition(oid uint32) {
 	}
 	if nodes := s.definitionIndex.graph.byOwner[oid]; len(nodes) > 0 {
 		current.addEarlierWord(nodes[0].nameWord)
+		current.addEarlierWord(nodes[0].nameMark)
 	} else {
 		current.usesUnknownDefinition, current.areNamesChecked = true, false
 	}
@@ -175,7 +176,7 @@ func (s *session) checkChangedNames() {
 	}
 	s.addReachableAdditions(current, index.graph, words)
 	current.areNamesChecked = true
-	hasUnknownNames := current.usesUnknownDefinition || current.latestTraits&(computesSQL|hidesTrace) == computesSQL|hidesTrace
+	hasUnknownNames := current.usesUnknownDefinition || current.latestTraits&computesSQL != 0 && (current.latestTraits&hidesTrace != 0 || s.canConversionFail())
 	if current.readsDefinitions && current.hasBarrier || hasUnknownNames && len(current.changedWords) > 0 || index.graph.canReach(words, current.changedWords) {
 		current.interrupt(errChangedDefinition, conflictSchemaChange)
 	}

@@ -138,6 +138,8 @@ type roleDefinition struct {
 	Memberships                             []membership
 	// Settings are "name=value" in ascending order of precedence, the database's included.
 	Settings []string
+	// OwnSettingRange has the first and the last index, from 1, of those in rolconfig.
+	OwnSettingRange [2]int
 }
 
 // castDefinition describes a cast from Type. Signature names its function.

@@ -140,7 +140,7 @@ func (o *object) hasOnlyNewSettings() bool {
 		return false
 	}
 	previous := *o.previous
-	previous.Settings = o.Settings
+	previous.Settings, previous.OwnSettingRange = o.Settings, o.OwnSettingRange
 	return reflect.DeepEqual(&previous, &o.definition)
 }
 
@@ -152,7 +152,7 @@ func (o *object) hasOnlyNewLoginOptions() bool {
 	previous := *o.previous
 	previous.Settings, previous.Login, previous.ConnectionLimit = o.Settings, o.Login, o.ConnectionLimit
 	previous.CreateDatabase, previous.CreateRole, previous.Replication = o.CreateDatabase, o.CreateRole, o.Replication
-	previous.Password, previous.ValidUntil = o.Password, o.ValidUntil
+	previous.Password, previous.ValidUntil, previous.OwnSettingRange = o.Password, o.ValidUntil, o.OwnSettingRange
 	return reflect.DeepEqual(&previous, &o.definition)
 }
 
@@ -245,7 +245,7 @@ func (r *reconciler) grantMemberships(ctx context.Context, roles []*object) erro
 func (r *reconciler) setRoleSettings(ctx context.Context, roles []*object) error {
 	settings := map[string][]string{}
 	for _, role := range roles {
-		settings[getStoreRoleName(role.OID, &role.definition)] = role.Settings
+		settings[getStoreRoleName(role.OID, &role.definition)] = choose(role.Login, role.Settings, nil)
 	}
 	return r.storeRoleSettings(ctx, settings)
 }

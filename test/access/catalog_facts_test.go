@@ -48,6 +48,8 @@ func TestRoleFactsAndNarrowPrivilegesMatchThePrimary(t *testing.T) {
 		{"ALTER ROLE root NOSUPERUSER", "TABLE total", "6"},
 		{"ALTER ROLE root SUPERUSER; REVOKE pg_read_all_data FROM app", attributesSQL + "'app'", "t|f|f||"},
 		{"ALTER ROLE alice CREATEROLE REPLICATION", attributesSQL + "'alice'", "f|t|t|f|t"},
+		{"ALTER ROLE ALL SET geqo = on; ALTER ROLE app SET lock_timeout = 7; ALTER ROLE app SET log_statement = ddl",
+			"SELECT rolconfig FROM pg_roles WHERE rolname IN ('alice', 'app') ORDER BY rolname", "|{lock_timeout=7,log_statement=ddl}"},
 		{"GRANT app, root, pg_write_all_data TO alice WITH ADMIN OPTION", adminSQL, "t|t|t"},
 		{"REVOKE ADMIN OPTION FOR app, root, pg_write_all_data FROM alice", adminSQL, "f|f|f"},
 		{"SELECT", columnsSQL, "t|f"},

@@ -110,3 +110,23 @@ func TestImplicitlyUsedObjectsEndOnlyTheirReaders(t *testing.T) {
 	testsupport.ExpectKnownIssue(t, "Some DDL ends unrelated transactions", "40001", checkErr)
 	c.checkSeedCount(1)
 }
+
+func TestQuotedAndNonASCIINames(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clustertest.Options{Fixture: `CREATE TABLE item (id int PRIMARY KEY, "Δ" int); INSERT INTO item VALUES (1);
+		CREATE VIEW "Order Summary" AS SELECT 1 AS a; CREATE VIEW outer_view AS TABLE "Order Summary"; CREATE VIEW 売上 AS SELECT 1 AS a;
+		CREATE TABLE "2024_sales" (id serial PRIMARY KEY); CREATE FUNCTION "Order"() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+		CREATE FUNCTION evaluate(query text, OUT result text) LANGUAGE plpgsql AS 'BEGIN EXECUTE reverse(query) INTO result; EXCEPTION WHEN OTHERS THEN result := 0; END'`})
+	unaffected := []string{"SELECT id FROM item ORDER BY id"}
+	for change, affected := range map[string][]string{
+		`CREATE OR REPLACE VIEW "Order Summary" AS SELECT 2 AS a`:   {`TABLE "Order Summary"`, "TABLE outer_view", `SELECT evaluate('"yrammuS redrO" ELBAT')`},
+		"CREATE OR REPLACE VIEW 売上 AS SELECT 2 AS a":                {"TABLE 売上", `TABLE U&"\58F2\4E0A"`},
+		`DROP TABLE "2024_sales"`:                                   {`TABLE "2024_sales"`},
+		`CREATE OR REPLACE FUNCTION "Order"() RETURNS int RETURN 2`: {`BEGIN; DECLARE c CURSOR FOR SELECT "Order"() / FETCH c`},
+	} {
+		c.checkConflicts("", change, affected, unaffected)
+	}
+	const narrowEncoding = "&client_encoding=WIN1252"
+	c.checkBoth(narrowEncoding, "SELECT evaluate('meti MORF di TCELES')", "1")
+	c.checkConflicts(narrowEncoding, "CREATE OR REPLACE VIEW outer_view AS SELECT 3 AS a", []string{"SELECT evaluate('weiv_retuo ELBAT')"}, unaffected)
+}

@@ -29,7 +29,10 @@ CREATE OR REPLACE FUNCTION slipstream.describe_access() RETURNS SETOF jsonb LANG
 DECLARE
     database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
     row_versions jsonb;
-    role_settings jsonb := (SELECT jsonb_object_agg(role_oid, settings) FROM slipstream.list_role_settings(ARRAY(SELECT oid FROM pg_roles WHERE rolcanlogin)));
+    role_settings jsonb := (SELECT jsonb_object_agg(role_oid, settings) FROM slipstream.list_role_settings(ARRAY(
+        SELECT oid FROM pg_roles WHERE rolcanlogin OR rolconfig IS NOT NULL)));
+    -- These settings precede those of rolconfig.
+    common_setting_count integer := (SELECT cardinality(settings) FROM slipstream.list_role_settings('{0}'));
 BEGIN
     -- The row version reveals a new password.
     IF has_table_privilege('pg_authid', 'SELECT') THEN
@@ -41,6 +44,8 @@ BEGIN
         'validUntil', rolvaliduntil::text, 'passwordUnreadable', row_versions IS NULL,
         'createDatabase', rolcreatedb, 'createRole', rolcreaterole, 'replication', rolreplication,
         'memberships', ARRAY(SELECT * FROM slipstream.describe_memberships(r.oid, r.rolinherit)),
+        'ownSettingRange', ARRAY[common_setting_count + 1, common_setting_count
+            + CASE WHEN NOT starts_with(role_settings -> r.oid::text ->> 0, 'slipstream.oversized_settings=') THEN coalesce(cardinality(rolconfig), 0) ELSE 0 END],
         'settings', coalesce(role_settings -> r.oid::text, '[]'))
         || coalesce(row_versions -> r.oid::text, '{}'))
     FROM pg_roles r WHERE rolname !~ '^pg_' ORDER BY r.oid;
