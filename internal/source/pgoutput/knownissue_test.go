@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
 )
@@ -22,4 +24,14 @@ func TestKnownIssueWALSenderWaitsForAnAlteredCompositeType(t *testing.T) {
 		return err != nil || len(h.listChanges("nested")) > 0
 	})
 	testsupport.ExpectKnownIssue(t, "pgoutput waits for an open transaction that has altered a composite type", "waits for the lock", err)
+}
+
+func TestKnownIssueUnidentifiedDecodingErrorCausesGap(t *testing.T) {
+	t.Parallel()
+	var s logicalSource
+	var err error
+	for range maxDecodingFailures {
+		err = s.classifyFailure(progress{}, &pgconn.PgError{Code: internalErrorCode, Message: "could not open relation with OID 20000"})
+	}
+	testsupport.ExpectKnownIssue(t, "pgoutput decodes open transactions again, or cannot decode one", "times to decode", err)
 }
