@@ -13,4 +13,5 @@ every commit, heartbeats included, and replicas would stay stale instead of seed
 
 **Cost.** A copy of each table that the transaction wrote, in place of a seed.
 
-**Remains.** From PostgreSQL 15, an error before the transaction's first published row comes without a Begin message, and still causes a seed.
+**Without a Begin message.** From PostgreSQL 15, an error before the transaction's first published row names no transaction. For the nested `ON CONFLICT`, the relay finds it in the WAL as the first
+that confirms a speculative insert without a pending one. The same test covers that. Any other such error still causes a seed.
