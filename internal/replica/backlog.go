@@ -141,6 +141,11 @@ func (c *tableCopier) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog 
 			return ctx.Err()
 		}
 	}
+	nulls, err := findTransientNulls(ctx, conn, guard.tables, backlog.Changes)
+	if err != nil {
+		return err
+	}
+	backlog.Changes = replaceTransientNulls(backlog.Changes, nulls)
 	if err := c.catchUp(ctx, guard, backlog.Backlog, slot); err != nil {
 		return err
 	}

@@ -22,17 +22,22 @@ func (l revisedLog) Next(ctx context.Context) ([]change.Record, error) {
 	}
 	records = slices.Clone(records)
 	for index := range records {
-		var revised []byte
-		if err := change.VisitChanges(records[index].Changes, func(c *change.Change) error {
-			err := l.reviseChange(c)
-			revised = c.AppendTo(revised)
-			return err
-		}); err != nil {
+		if records[index].Changes, err = rewriteChanges(records[index].Changes, l.reviseChange); err != nil {
 			return nil, err
 		}
-		records[index].Changes = revised
 	}
 	return records, nil
+}
+
+// rewriteChanges returns a copy of encoded in which edit has modified each change.
+func rewriteChanges(encoded []byte, edit func(*change.Change) error) ([]byte, error) {
+	rewritten := make([]byte, 0, len(encoded))
+	err := change.VisitChanges(encoded, func(c *change.Change) error {
+		err := edit(c)
+		rewritten = c.AppendTo(rewritten)
+		return err
+	})
+	return rewritten, err
 }
 
 func (l revisedLog) reviseChange(c *change.Change) (err error) {
