@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"strconv"
 	"strings"
 	"time"
@@ -51,7 +52,11 @@ var sessionSettings = map[string]string{
 	"DateStyle":                           "ISO, MDY",
 	"IntervalStyle":                       "postgres",
 	"extra_float_digits":                  "3",
+	"tcp_user_timeout":                    "30s",
 }
+
+// keepaliveSettings make the server end a session whose client gave up during a network outage, and so never closed it.
+var keepaliveSettings = map[string]string{"tcp_keepalives_idle": "5", "tcp_keepalives_interval": "5", "tcp_keepalives_count": "3"}
 
 // disableTransactionTimeoutSQL is not in sessionSettings, because versions before 17 lack the setting.
 const disableTransactionTimeoutSQL = "SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'"
@@ -81,6 +86,9 @@ func connectHost(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, error)
 	for name, value := range sessionSettings {
 		statements += fmt.Sprintf("SET %s = '%s';", name, cmp.Or(config.RuntimeParams[name], value))
 		delete(config.RuntimeParams, name)
+	}
+	for name, value := range keepaliveSettings {
+		statements += fmt.Sprintf("SET %s = %s;", name, value)
 	}
 	statements += disableTransactionTimeoutSQL
 	validate := config.ValidateConnect
@@ -114,6 +122,7 @@ func (t Transport) ConnectReplication(ctx context.Context, dsn string, logical b
 	if logical {
 		config.RuntimeParams["replication"] = "database"
 	}
+	maps.Copy(config.RuntimeParams, keepaliveSettings)
 	config.RuntimeParams["application_name"] = ReplicationApplicationName
 	config.RuntimeParams["wal_sender_timeout"] = fmt.Sprint(WALSenderTimeout.Milliseconds())
 	conn, err := connectToPrimary(ctx, config, func(ctx context.Context, config *pgx.ConnConfig) (*pgconn.PgConn, error) {
