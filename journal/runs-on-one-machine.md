@@ -1,0 +1,28 @@
+# Fault runs that earlier checks had left out
+
+All nodes shared one machine, with PostgreSQL 18. Unless a section says otherwise, other work loaded it, so the times are no measurements of capacity.
+
+## Power loss
+
+Two relays and two replicas each had an ext4 file system on a loop device. A loss killed the node's processes, shut that file system down without flushing its journal, and deleted a store in memory.
+To tear writes, each 512-byte sector of a relation, WAL or log file that differed between the page cache and the disk then took either version at random.
+In 60% of a replica's losses, its next start had a crash point such as `after-decision`, and a second loss followed that crash, or 15 s without it. `chaos observe --load 0.3` recorded the clients.
+
+| Seed | Source, store | Losses | With torn writes | Checked reads | Violations |
+|---|---|---|---|---|---|
+| 13001 | wal, disk | 64 | about half | 3,510 | **[5 seeds](torn-map-page.md)** |
+| 13002 | pgoutput, memory | 57 | about half | 1,839 | 0 |
+| 13001, after the fix | wal, disk | 65 | all | 2,132 | 0 |
+
+Eleven second losses came between a decision and its pending work. A further run is void: the script could not read its remounted disks, and left three nodes down.
+The primary lost no power, and directory operations kept the order of ext4's journal.
+
+## Twelve restores at once
+
+Twelve replicas with 445 MB each in memory were killed together and lost their files, three times, under `pgbench` at 500 transactions/s. All were fresh again after 5, 6 and 7 s.
+None seeded, and `verify` found all tables equal. Stores of the benchmark's size were not tried.
+
+## Guards off loopback
+
+An independent tester (a model) ran nodes in two network namespaces. A relay without TLS or a token did not start. Wrong tokens, wrong authorities and TLS 1.2 were refused.
+Remote commands worked only with the admin token, and requests with a browser's headers got 403.
