@@ -16,11 +16,15 @@ func TestNestedUpsertOnPgoutputNeedsNoSeed(t *testing.T) {
 		CREATE FUNCTION upsert_id(int) RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.logged VALUES ($1) ON CONFLICT DO NOTHING; END';
 		CREATE FUNCTION log_id(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM public.upsert_id($1); RETURN 0; END';
 		CREATE INDEX ON item (log_id(id))`})
+	expectedSeedCount := uint64(1)
 	checkUpsert := func(id int) error {
 		c.ExecPrimary(t, "INSERT INTO item VALUES ($1) ON CONFLICT DO NOTHING", id)
 		c.CompareTables(t)
-		if status := c.GetReplicaStatus(t, 0); status.SeedCount != 1 {
-			return fmt.Errorf("%d seeds (%s), expected 1", status.SeedCount, status.SeedReason)
+		if c.Installation.MajorVersion < 15 { // The relay cannot read the transaction from that WAL format.
+			expectedSeedCount++
+		}
+		if status := c.GetReplicaStatus(t, 0); status.SeedCount != expectedSeedCount {
+			return fmt.Errorf("%d seeds (%s), expected %d", status.SeedCount, status.SeedReason, expectedSeedCount)
 		}
 		return nil
 	}
