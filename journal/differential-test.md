@@ -59,3 +59,8 @@ Seeds 10000 to 10195 on both sources, alternately on 15 and 18: 392 episodes, 54
 | 10099 | A function fails only on the replica: no equality operator for `point` | Open |
 | 10182, both sources | `verify` reports a view whose text differs only in a function's column list | Open |
 | 10185 | The standby's port was taken | A defect of the test's port choice |
+
+## A later run
+
+Seeds from 61000 (18, almost only pgoutput, on 72329a0), 62000 (15, wal) and 63000 (18, wal): 92 episodes finished, and none failed.
+The runs were stopped before their end, so the answers and refusals were not totalled. The seeds that are open above were not run again.
