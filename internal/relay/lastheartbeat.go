@@ -54,9 +54,10 @@ func (c ClientConfig) AwaitHeartbeat(ctx context.Context, history change.History
 			return wire.Heartbeat{}, err
 		}
 		for _, record := range records {
-			if record.Kind == change.KindReset {
+			switch record.Kind {
+			case change.KindReset:
 				history = record.History
-			} else if record.Kind == change.KindHeartbeat {
+			case change.KindHeartbeat:
 				heartbeat := wire.Heartbeat{History: history, Position: record.Position, Nonce: record.Nonce}
 				if isAccepted, err := accept(heartbeat); isAccepted || err != nil {
 					return heartbeat, err
