@@ -52,6 +52,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.stage_table(table_oid oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     publication name := nullif(current_setting('slipstream.staging_publication', true), '');
+    needs_empty boolean;
 BEGIN
     IF current_setting('server_version_num')::integer < 150000 OR NOT EXISTS (SELECT FROM slipstream.capture_state WHERE older_slots = '{}') THEN
         PERFORM slipstream.set_published(table_oid, true);
@@ -61,11 +62,13 @@ BEGIN
         RETURN;
     END IF;
     -- The lock would keep a publication's earlier tables from being moved or unpublished.
-    FOR publication IN SELECT name FROM unnest('{/* staging publications */}'::name[]) WITH ORDINALITY s(name, n)
-        ORDER BY EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = name) OFFSET 0), n
+    -- The test for those also reads the deleted rows that a slot retains, so a session's transactions use the publications in rotation.
+    FOR publication, needs_empty IN SELECT name, pass = 1 FROM generate_series(1, 2) pass, unnest('{/* staging publications */}'::name[]) name
+        ORDER BY pass, name <= current_setting('slipstream.last_staging_publication', true)::name, name
     LOOP
+        CONTINUE WHEN needs_empty AND EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM pg_publication WHERE pubname = publication) OFFSET 0);
         IF slipstream.try_alter_publication(publication, 'ADD', ARRAY[table_oid]) THEN
-            PERFORM set_config('slipstream.staging_publication', publication, true);
+            PERFORM set_config('slipstream.staging_publication', publication, true), set_config('slipstream.last_staging_publication', publication, false);
             PERFORM slipstream.schedule_commit_call('slipstream.move_staged_tables(true)', 0);
             RETURN;
         END IF;
