@@ -20,6 +20,8 @@ const (
 type lockObservations struct {
 	// lockWaits were observed during the leader's present wait.
 	lockWaits []LockWait
+	// terminatedBlocker is the watchdog.Wait.TerminatedBlocker of that wait.
+	terminatedBlocker SessionID
 	// The watchdog sets needsWorkerLockWaits, and the monitor answers with workerLockWaits.
 	needsWorkerLockWaits bool
 	workerLockWaits      []LockWait
@@ -29,6 +31,8 @@ type lockObservations struct {
 type blockPeriodCounts struct {
 	total     int
 	bySession map[SessionID]int
+	// terminated is 0, or one of them that still blocks it after its termination.
+	terminated SessionID
 }
 
 // runMonitor makes committed work win every lock conflict. Its period is also the clock of the streams.
@@ -40,11 +44,12 @@ func (e *Engine) runMonitor(ctx context.Context) error {
 		e.mutex.Lock()
 		if e.leaderWait.sequence != observedSequence || e.leaderWait.description == "" {
 			observedSequence, waitPeriods, e.lockWaits = e.leaderWait.sequence, 0, nil
-			blockPeriods.total = 0
+			blockPeriods.total, blockPeriods.terminated = 0, 0
 			clear(blockPeriods.bySession)
 		} else {
 			waitPeriods++
 		}
+		e.terminatedBlocker = blockPeriods.terminated
 		// Without workers only a foreign session can block the leader, which is rare.
 		mustPoll, epoch := waitPeriods > 0 && (e.shared.MayHoldLocks() || waitPeriods >= foreignBlockPeriods), e.shared.GetEpoch()
 		e.tickStreams()
@@ -104,6 +109,9 @@ func (e *Engine) resolveLockWaits(ctx context.Context, sequence uint64, epoch st
 		return err
 	}
 	holders := e.yieldBlockingWorkers(sequence, epoch, lockWaits)
+	if !slices.Contains(holders, blockPeriods.terminated) {
+		blockPeriods.terminated = 0
+	}
 	if len(holders) == 0 || e.config.KeepForeignSessions {
 		return nil
 	}
@@ -117,6 +125,7 @@ func (e *Engine) resolveLockWaits(ctx context.Context, sequence uint64, epoch st
 			continue
 		}
 		delete(blockPeriods.bySession, holder)
+		blockPeriods.terminated = holder
 		e.config.Logger.Warn("terminating a store session that blocks apply", "session", holder)
 		if err := e.config.Store.Terminate(ctx, holder); err != nil {
 			return err

@@ -56,6 +56,7 @@ func (e watchdogSubject) ObserveWaits() (observation watchdog.Observation) {
 		observation.RequiredSessions = slices.Clone(sessions)
 		observation.Waits = append(observation.Waits, watchdog.Wait{
 			Task: e.leaderTask, Description: wait.description, Progress: wait.progress, AwaitedTasks: tasks, Sessions: sessions,
+			TerminatedBlocker: e.terminatedBlocker,
 		})
 	}
 	for _, session := range e.workerSessions {

@@ -19,6 +19,8 @@ const (
 	maxClientConnections = 500
 	// serviceConnections covers exporters, seeding, table copies, maintenance, prefetching and the gateway's own session.
 	serviceConnections = 64 + store.MaxPrefetchSessions
+	// reservedConnections have to stay free at a client's login, however many sessions the replica has. The gateway limits the clients.
+	reservedConnections = 16
 	// storeWALSegmentMebibytes is small enough for the checkpoints, which start at the end of a segment.
 	storeWALSegmentMebibytes = 64
 )
@@ -44,8 +46,8 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		// A crashed store recovers as a standby, which must not accept connections before its promotion.
 		"hot_standby":                    "off",
 		"max_prepared_transactions":      strconv.Itoa(preparedCount),
-		"superuser_reserved_connections": strconv.Itoa(applyConnections + serviceConnections),
-		"max_connections":                strconv.Itoa(applyConnections + serviceConnections + maxClientConnections),
+		"superuser_reserved_connections": strconv.Itoa(reservedConnections),
+		"max_connections":                strconv.Itoa(applyConnections + serviceConnections + maxClientConnections + reservedConnections),
 	}
 	freeDiskBytes := datadir.MeasureFreeSpace(config.DataDirectory)
 	if config.Medium.Kind == medium.Memory {
@@ -64,6 +66,8 @@ func buildStoreSettings(config Config, installation postgres.Installation) (map[
 		"wal_keep_size":             "512MB",
 		"max_locks_per_transaction": "256",
 		"random_page_cost":          "1.1",
+		// A compilation ignores signals, so only a restart of the store could end a reader that blocks apply meanwhile.
+		"jit": "off",
 		// Clients' errors and statements do not belong in the store's log.
 		"log_min_messages": "log", "log_min_error_statement": "panic", "log_checkpoints": "off",
 	})

@@ -6,6 +6,7 @@
 //	cause                                  action
 //	a signal has stopped a process         continue it
 //	a tracer or the freezer holds one      return ErrHung, for the caller to kill the store
+//	a lock holder ignores its termination  return ErrHung
 //	anything else                          return ErrStalled, for the caller to repeat the work
 //
 // The watchdog never waits for the store.
@@ -56,6 +57,8 @@ type Wait struct {
 	// AwaitedTasks and Sessions do the work, together with Task.
 	AwaitedTasks []TaskID
 	Sessions     []ProcessID
+	// TerminatedBlocker is 0, or a session that was told to end and still holds a lock that the work needs.
+	TerminatedBlocker ProcessID
 }
 
 // Observation is the state of a Subject at one moment.
@@ -169,6 +172,9 @@ func (w *watchdog) checkProgress(ctx context.Context) error {
 			w.RecordResolution("restarting the store", w.Subject.DescribeWaits())
 		}
 		return fmt.Errorf("%w: process %d has been %s for %s", ErrHung, hung.Process, hung.Cause, time.Duration(suspendedPeriods)*period)
+	case idlePeriods >= stallPeriods && longest.TerminatedBlocker != 0:
+		w.RecordResolution("restarting the store", w.Subject.DescribeWaits())
+		return fmt.Errorf("%w: process %d ignores its termination, and has blocked for %s: %s", ErrHung, longest.TerminatedBlocker, StallTimeout, longest.Description)
 	case idlePeriods >= stallPeriods:
 		w.RecordResolution("rolling back all uncommitted work", w.Subject.DescribeWaits())
 		return newStallError(StallTimeout, longest.Description)
