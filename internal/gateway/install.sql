@@ -14,13 +14,13 @@ BEGIN
         AS $$SELECT slipstream.position()::pg_catalog.pg_lsn$$;
     END IF;
 
-    -- A read-only transaction may call these, but they write WAL or can fill the lock table that
-    -- apply needs. The originals of replaced functions would bypass their rules, except those that
+    -- A read-only transaction may call these, but they write WAL.
+    -- The originals of replaced functions would bypass their rules, except those that
     -- a client's session has to call. The initial privileges follow, or pg_dump would dump the revocations.
     FOR revoked IN
         SELECT oid FROM pg_catalog.pg_proc
         WHERE pronamespace = 'pg_catalog'::regnamespace AND proacl IS NULL
-            AND proname ~ '^(pg_(try_)?advisory_(xact_)?lock(_shared)?|pg_logical_emit_message|pg_notify|slipstream_builtin_.*)$'
+            AND proname ~ '^(pg_logical_emit_message|pg_notify|slipstream_builtin_.*)$'
             AND proname !~ '^slipstream_builtin_pg_(current_snapshot|stat_get_activity|control_system|get_serial_sequence)$'
     LOOP
         EXECUTE pg_catalog.format('REVOKE EXECUTE ON FUNCTION %s FROM PUBLIC', revoked);

@@ -46,9 +46,14 @@ BEGIN
     RETURN (SELECT slipstream.read_accessible_client(process_id));
 END $$;
 
--- That of the caller's own session. A parallel worker has no file, and only the session's user could see its leader.
+-- IMMUTABLE makes the planner read the file once for a cached plan, which no other session uses, and not for each row.
+CREATE OR REPLACE FUNCTION slipstream.get_own_client_info() RETURNS jsonb
+LANGUAGE plpgsql IMMUTABLE PARALLEL RESTRICTED SET search_path = pg_catalog, pg_temp AS 'BEGIN RETURN slipstream.get_client_info(pg_backend_pid()); END';
+
+-- That of the caller's own session, and IMMUTABLE for the same reason.
+-- A parallel worker has no file, and only the session's user could see its leader.
 CREATE OR REPLACE FUNCTION slipstream.get_authentication_method() RETURNS text
-LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN slipstream.read_client_file(coalesce((SELECT leader_pid FROM slipstream_builtin_pg_stat_get_activity(pg_backend_pid())), pg_backend_pid())) ->> 'auth_method';
 END $$;
@@ -121,10 +126,10 @@ BEGIN
             ('pg_cancel_backend', 'SELECT slipstream.cancel_backend($1)'),
             ('pg_terminate_backend', 'SELECT slipstream.terminate_backend($2) WITHIN GROUP (ORDER BY $1)'),
             ('system_user', $$SELECT nullif(slipstream.get_authentication_method(), 'trust') || ':' || session_user$$),
-            ('inet_client_addr', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'client_addr')::inet$$),
-            ('inet_client_port', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'client_port')::int$$),
-            ('inet_server_addr', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'server_addr')::inet$$),
-            ('inet_server_port', $$SELECT (slipstream.get_client_info(pg_backend_pid()) ->> 'server_port')::int$$),
+            ('inet_client_addr', $$SELECT (slipstream.get_own_client_info() ->> 'client_addr')::inet$$),
+            ('inet_client_port', $$SELECT (slipstream.get_own_client_info() ->> 'client_port')::int$$),
+            ('inet_server_addr', $$SELECT (slipstream.get_own_client_info() ->> 'server_addr')::inet$$),
+            ('inet_server_port', $$SELECT (slipstream.get_own_client_info() ->> 'server_port')::int$$),
             -- The port is -1 for a Unix socket, and NULL for a session that the caller may not see.
             ('pg_stat_get_activity', (
                 SELECT format('SELECT %s FROM slipstream_builtin_pg_stat_get_activity($1) a,
@@ -156,6 +161,9 @@ BEGIN
                 '55000', 'the primary''s commit timestamps are not replicated'),
             ('{pg_prepared_xact}', '55000', 'the primary''s prepared transactions are not replicated before their commit'),
             ('{pg_control_checkpoint, pg_control_recovery}', '55000', 'the primary''s checkpoints are not replicated'),
+            ('{pg_advisory_lock, pg_advisory_lock_shared, pg_advisory_xact_lock, pg_advisory_xact_lock_shared,
+               pg_try_advisory_lock, pg_try_advisory_lock_shared, pg_try_advisory_xact_lock, pg_try_advisory_xact_lock_shared}',
+                '42501', 'permission denied for advisory locks on a replica, because they can fill the lock table that apply needs'),
             ('{has_largeobject_privilege}', '55000', 'large objects are not replicated'),
             ('{pg_sequence_last_value}', '55000', 'sequence values are not replicated')
         ) refused(names, code, message)
@@ -189,7 +197,8 @@ BEGIN
             WHERE proname = replaced.name::name AND proargtypes = original.proargtypes AND pronamespace = original.pronamespace;
             IF original.proname = replaced.name THEN
                 SELECT greatest(max(oid)::int + 1, first_oid) INTO replacement_oid FROM pg_proc WHERE oid < first_oid + 1000;
-                UPDATE pg_proc SET oid = replacement_oid, proacl = original.proacl WHERE oid = created_oid;
+                -- Earlier releases revoked the advisory locks, and a function could catch that error unnoticed.
+                UPDATE pg_proc SET oid = replacement_oid, proacl = CASE WHEN replaced.name NOT LIKE '%advisory%' THEN original.proacl END WHERE oid = created_oid;
                 DELETE FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = created_oid;
                 -- PostgreSQL 14 marks built-in objects with a row.
                 INSERT INTO pg_depend SELECT 0, 0, 0, refclassid, replacement_oid, 0, deptype FROM pg_depend
