@@ -34,7 +34,6 @@ func (s *session) exchangeRequests() {
 	s.exchangeCount.Add(1)
 	s.isExecuting.Store(true)
 	s.recordAttempt()
-	b.areIdleTimersStopped = false
 	if !b.requests[len(b.requests)-1].isSyncPoint() {
 		b.queue('S', responseDiscard)
 	}
@@ -42,7 +41,7 @@ func (s *session) exchangeRequests() {
 		if len(b.output) > 0 {
 			// After a failed write the read below returns the backend's last error, or fails too.
 			_, _ = b.conn.Write(b.output)
-			b.output = recycleBuffer(b.output)
+			b.output, b.areIdleTimersStopped = recycleBuffer(b.output), false
 			if s.isLargeMessageQueued {
 				s.releaseMessageMemory()
 			}

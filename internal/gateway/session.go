@@ -118,6 +118,7 @@ type session struct {
 
 // run relays messages until the client leaves or a fatal error occurs.
 func (s *session) run() {
+	s.socket.BeforeWriteWait = s.handleSlowClient
 	s.poller.EnableLoops(s.server.loops, s.backend.conn, int(s.backend.processID), s.wake)
 	for isOpen := true; isOpen && s.relayMessages(); {
 		if err := s.poller.RunOnLoop(func() {
@@ -339,9 +340,17 @@ func (s *session) restartIdleTimer() {
 		if s.drain(); s.backend.status != 'T' {
 			s.rollbackBlock()
 		}
-	case s.exchangeCount.Load() == s.earlierExchangeCount:
+	case s.exchangeCount.Load() == s.earlierExchangeCount, s.backend.areIdleTimersStopped:
 		s.backend.queue('S', responseDiscard)
 		s.drain()
+	}
+}
+
+// handleSlowClient precedes a wait for the client to read. The backend may have sent its whole result, and started an idle timer.
+// The end of the group, or the rollback of the droppable block, starts it again.
+func (s *session) handleSlowClient() {
+	if s.isInGroup || s.canDropBlock() {
+		s.backend.stopIdleTimers()
 	}
 }
 

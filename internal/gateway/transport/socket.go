@@ -39,6 +39,9 @@ func (d *deadline) hasPassed() bool {
 // Socket is a net.Conn that waits through a Poller. Only the Poller's session may read, write and
 // close it. Any goroutine may set deadlines and call Shutdown.
 type Socket struct {
+	// BeforeWriteWait is optional. Write calls it before each wait for the peer. It must not use this Socket.
+	BeforeWriteWait func()
+
 	poller *Poller
 	// descriptor is -1 after Close. It is written under poller.mutex.
 	descriptor                  int
@@ -91,6 +94,9 @@ func (s *Socket) call(name string, callNumber uintptr, buffer []byte, limit *dea
 	if callNumber == unix.SYS_RECVFROM {
 		err = s.poller.retryCall(s, unix.EPOLLIN, limit)
 	} else if !s.tryCall() {
+		if s.BeforeWriteWait != nil {
+			s.BeforeWriteWait()
+		}
 		if err = s.watch(unix.EPOLL_CTL_MOD, writeEvents); err == nil {
 			err = errors.Join(s.poller.retryCall(s, unix.EPOLLOUT, limit), s.watch(unix.EPOLL_CTL_MOD, readEvents))
 		}
