@@ -137,6 +137,13 @@ func (s *session) handleParse(message []byte, fields *fieldReader) {
 	if scanner.HasNext() {
 		s.fail(newError(codeSyntaxError, "cannot insert multiple commands into a prepared statement"))
 	}
+	// As on a standby, a write can be prepared. Its Bind fails.
+	if (prepared.RefusalCode != codeReadOnlyTransaction || len(name) == 0 && s.isBindNext()) && !s.checkRefusal(&prepared.Statement) {
+		return
+	}
+	if prepared.ModifiesRows {
+		prepared.ConvertToQuery()
+	}
 	if prepared.Kind.IsForwarded() {
 		s.inspectParameterTypes(&prepared.Statement, fields.rest)
 	}
@@ -146,7 +153,7 @@ func (s *session) handleParse(message []byte, fields *fieldReader) {
 	if prepared.Kind != statement.Query || prepared.HeldCursor != "" || prepared.Command == statement.CommandFetch || prepared.Command == statement.CommandPrepare && len(text) <= largeMessageSize {
 		prepared.Text, prepared.parameterTypes = strings.Clone(text), string(fields.rest)
 	}
-	if !s.check(s.statements.checkCapacity(prepared)) || !s.admitStatement(&prepared.Statement) {
+	if !s.check(s.statements.checkCapacity(prepared)) || !s.checkTransactionState(&prepared.Statement) {
 		return
 	}
 	s.prepareAnalysis(prepared, func(separate analysis) {
@@ -228,7 +235,7 @@ func (s *session) lookUpStatement(name []byte) *preparedStatement {
 	if prepared == unknownStatement && len(name) == 0 {
 		s.fail(newError(codeInvalidStatementName, "unnamed prepared statement does not exist"))
 	}
-	if s.hasError || !s.admitStatement(&prepared.Statement) {
+	if s.hasError || !s.checkTransactionState(&prepared.Statement) {
 		return nil
 	}
 	return prepared
@@ -250,7 +257,7 @@ func (s *session) handleBind(message []byte, fields *fieldReader) {
 		return
 	}
 	prepared := s.lookUpStatement(statementName)
-	if prepared == nil {
+	if prepared == nil || !s.checkRefusal(&prepared.Statement) {
 		return
 	}
 	bound := portal{prepared: prepared, assignments: bindAssignments(prepared.Assignments, fields.rest)}

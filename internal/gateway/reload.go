@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"net"
 	"sync"
 
 	"slipstream/internal/configerror"
@@ -60,9 +61,9 @@ func (s *Server) loadFiles() (err error) {
 	return nil
 }
 
-// startTLS encrypts the session with the present certificate.
-func (s *session) startTLS() {
+// startTLS encrypts the session with the present certificate. conn is its socket, or a wrapper of it.
+func (s *session) startTLS(conn net.Conn) {
 	certificate := s.server.certificate.reload()
 	s.login.channelBinding = hashCertificate(certificate.Leaf)
-	s.client = tls.Server(s.socket, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"postgresql"}})
+	s.client = tls.Server(conn, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"postgresql"}})
 }

@@ -69,6 +69,9 @@ func (s *session) resolveExecute(query *statement.Statement) *statement.Statemen
 		return query
 	}
 	resolved, executed := *query, s.findStatement([]byte(truncateName(query.Name)))
+	if !s.checkRefusal(&executed.Statement) {
+		return query
+	}
 	resolved.Words = slices.Concat(query.Words, executed.Words)
 	resolved.CodeCommands |= executed.CodeCommands
 	resolved.HidesNames = query.HidesNames || executed.HidesNames

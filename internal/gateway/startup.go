@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"io"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +21,8 @@ const (
 	cancelRequestCode = 80877102
 	sslRequestCode    = 80877103
 	gssRequestCode    = 80877104
+	// tlsHandshakeRecord is the first byte of a ClientHello, and of no valid length.
+	tlsHandshakeRecord = 0x16
 
 	// maxHandshakeMessageSize bounds every message before authentication.
 	maxHandshakeMessageSize = 10000
@@ -78,8 +82,12 @@ func (s *session) refuseConnection(reason string) {
 // TLS handshake can pass as encrypted.
 func (s *session) readStartupParameters() map[string]string {
 	var answeredCodes []int
-	for {
-		fields := fieldReader{rest: s.readHandshakeBody()}
+	header := s.readHandshakeBytes(4)
+	if header[0] == tlsHandshakeRecord && s.server.certificate != nil {
+		answeredCodes, header = []int{sslRequestCode, gssRequestCode}, s.acceptDirectTLS(header)
+	}
+	for ; ; header = s.readHandshakeBytes(4) {
+		fields := fieldReader{rest: s.readAnnouncedBody(header)}
 		if s.fatalError != nil {
 			return nil
 		}
@@ -95,7 +103,7 @@ func (s *session) readStartupParameters() map[string]string {
 			}
 			s.clientOutput = append(s.clientOutput, 'S')
 			s.flushClient()
-			s.startTLS()
+			s.startTLS(s.socket)
 		case code>>16 == protocolVersion>>16:
 			return s.decodeStartupParameters(&fields, code)
 		default:
@@ -105,9 +113,28 @@ func (s *session) readStartupParameters() map[string]string {
 	}
 }
 
-// readHandshakeBody sends pending output, then reads a length and the body that it announces.
-func (s *session) readHandshakeBody() []byte {
+// prefixedConn reads from reader, which returns the bytes that were already read from Conn, and then the rest.
+type prefixedConn struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c prefixedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+// acceptDirectTLS serves sslnegotiation=direct, given the start of the ClientHello. It returns the header of the first encrypted message.
+func (s *session) acceptDirectTLS(prefix []byte) []byte {
+	s.startTLS(prefixedConn{s.socket, io.MultiReader(bytes.NewReader(prefix), s.socket)})
 	header := s.readHandshakeBytes(4)
+	if encrypted, ok := s.client.(*tls.Conn); !ok || encrypted.ConnectionState().NegotiatedProtocol == "" {
+		s.abort(newError(codeProtocolViolation, `a direct TLS connection requires the ALPN protocol "postgresql"`))
+	}
+	return header
+}
+
+// readHandshakeBody sends pending output, then reads a length and the body that it announces.
+func (s *session) readHandshakeBody() []byte { return s.readAnnouncedBody(s.readHandshakeBytes(4)) }
+
+func (s *session) readAnnouncedBody(header []byte) []byte {
 	length := binary.BigEndian.Uint32(header)
 	if length < 4 || length > maxHandshakeMessageSize {
 		s.abort(newError(codeProtocolViolation, "invalid length %d of a startup message: the limit is %d bytes", length, maxHandshakeMessageSize))

@@ -50,10 +50,19 @@ func (t *transaction) getStatus() string {
 
 // admitStatement refuses statements that cannot run at all, or not in the transaction's state.
 func (s *session) admitStatement(next *statement.Statement) bool {
+	return s.checkRefusal(next) && s.checkTransactionState(next)
+}
+
+func (s *session) checkRefusal(next *statement.Statement) bool {
+	if next.RefusalCode != "" {
+		s.fail(&sqlError{code: next.RefusalCode, message: next.RefusalMessage})
+	}
+	return !s.hasError
+}
+
+func (s *session) checkTransactionState(next *statement.Statement) bool {
 	t := &s.transaction
 	switch kind := next.Kind; {
-	case kind == statement.Refused:
-		s.fail(&sqlError{code: next.RefusalCode, message: next.RefusalMessage})
 	case kind == statement.Empty, kind == statement.Commit, kind == statement.Rollback:
 	case t.interruption != nil:
 		s.fail(t.interruption)

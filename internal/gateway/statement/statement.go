@@ -108,6 +108,8 @@ type Statement struct {
 
 	// RefusalCode and RefusalMessage are the SQLSTATE and message of a Refused statement.
 	RefusalCode, RefusalMessage string
+	// ModifiesRows is set for INSERT, UPDATE, DELETE and MERGE, which can have parameters and result columns.
+	ModifiesRows bool
 }
 
 // Scanner returns the statements of a query string in order.
@@ -162,7 +164,7 @@ func (s *Scanner) Next() Statement {
 	return statement
 }
 
-// ConvertToQuery makes a forwarded statement a Query with effects.
+// ConvertToQuery makes a statement a Query with effects. A Refused one keeps its RefusalCode.
 func (s *Statement) ConvertToQuery() {
 	wasQuery := s.Kind == Query
 	s.SoleCall, s.SetsOnlySession = 0, false
@@ -246,7 +248,11 @@ func (s *Scanner) classify() Statement {
 		return s.classifyEnd(Statement{Kind: Rollback, Tag: "ROLLBACK"})
 	case "savepoint", "release":
 		return Statement{Kind: Savepoint, Tag: strings.ToUpper(keyword)}
-	case "insert", "update", "delete", "merge", "truncate", "create", "alter", "drop", "grant", "revoke", "comment",
+	case "insert", "update", "delete", "merge":
+		refused := refuseWrite(strings.ToUpper(keyword))
+		refused.ModifiesRows = true
+		return refused
+	case "truncate", "create", "alter", "drop", "grant", "revoke", "comment",
 		"security", "import", "reassign", "refresh", "reindex", "cluster", "repack", "vacuum", "analyze", "analyse",
 		"checkpoint", "listen", "notify", "load":
 		return refuseWrite(strings.ToUpper(keyword))
