@@ -92,6 +92,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A background index build lost an extension's operators](background-index-operators.md)
 - [A base image kept a zeroed page](damage-in-image.md)
 - [A box with inverted corners had another value on replicas](inverted-box.md)
+- [A burst in a drained job queue stalled every table](lookup-in-drained-table.md)
 - [A busy session's first query was not repeated](retained-block-not-repeated.md)
 - [A cached plan missed a partition's guard](cached-plan-misses-guard.md)
 - [A call that set a session's demand failed its transaction](session-demand-of-first-call.md)
@@ -100,12 +101,14 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A catch-up waited for the copy of another table](catch-up-behind-copy.md)
 - [A change without event triggers left old answers fresh](untriggered-change-served-as-fresh.md)
 - [A client logged in with another role's password in a LATIN1 database](login-name-encoding.md)
+- [A client that read a result slowly got an idle timeout](slow-client-idle-timeout.md)
 - [A command in an early event trigger reordered columns](commands-in-early-event-triggers.md)
 - [A comment in postgresql.conf made replicas refuse logins](overridden-setting-in-edited-file.md)
 - [A commit repeated work that its own transaction had discarded](superseded-work.md)
 - [A composite constant with xml was refused](xml-in-composite-constant.md)
 - [A composite type that changed beside an uncommitted user gave wrong values](row-type-change-beside-new-user.md)
 - [A concurrent refresh during a copy was lost with relays of both sources](refresh-during-copy-with-mixed-sources.md)
+- [A copy or seed took rows from a clone of the primary](copy-from-disk-copy.md)
 - [A cursor stayed usable after a refused FETCH](refused-fetch.md)
 - [A decoding error of PostgreSQL made every replica seed](decoding-error-after-begin.md)
 - [A default operator class was ignored for computed values](default-operator-class-on-computed-values.md)
@@ -116,6 +119,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A failed move at a clean stop deleted the only copy](failed-move-at-stop.md)
 - [A failing image counted as healthy](failing-image-reported-healthy.md)
 - [A fetch in a function lost the demands of its cursor](fetch-in-function.md)
+- [A fifth scan could read the primary](fifth-scan.md)
 - [A file that SET TABLESPACE had copied was taken for a load](tablespace-move-taken-for-load.md)
 - [A first query was not repeated if its function had gained a trait](function-gains-a-trait.md)
 - [A first query with large messages was not repeated](large-first-query.md)
@@ -137,6 +141,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A label's rename failed after SET TRANSACTION READ ONLY](read-only-label-rename.md)
 - [A label's rename lost an index that was built later](index-text-after-label-rename.md)
 - [A later assignment or a handler erased a demand](erased-demands.md)
+- [A later command hid a catalog write from the WAL decoder](write-before-later-command.md)
 - [A later demand counted from the wrong time](later-demand.md)
 - [A local value hid a session's new demand](session-demand-under-local-value.md)
 - [A locked table blocked preflight and a new relay](preflight-waited-for-table-lock.md)
@@ -158,19 +163,28 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A partitioned default partition was copied after a detach](partitioned-default-after-detach.md)
 - [A password change between two relays' upgrades never reached replicas](password-change-during-upgrade.md)
 - [A pgoutput relay retried for good if its slot's WAL was missing](missing-wal-on-pgoutput.md)
+- [A policy with inet_client_addr() read a file for each row](client-address-for-each-row.md)
 - [A portal of SHOW was lost at the first query](lost-settings-portal.md)
 - [A PostGIS point with NaN coordinates became POINT EMPTY](postgis-nan-point.md)
+- [A power loss with torn writes caused a seed](torn-map-page.md)
 - [A prepared label rename blocked writers](prepared-label-rename.md)
+- [A prepared query was refused for a partition that it would skip](generic-plan-and-unreadable-partition.md)
+- [A privilege of one role ended the transactions of a pool's other roles](privilege-of-another-role.md)
 - [A process that hung asleep outside apply was never detected](sleeping-store-process.md)
 - [A Query after a failed Execute got a ReadyForQuery](query-after-failed-execute.md)
 - [A query held the locks of an earlier transaction](retained-block-locks.md)
 - [A quoted name in a pg_hba.conf list became a keyword](quoted-name-in-host-rule-list.md)
+- [A raised client_min_messages still hides a computed xmin](hidden-trace.md)
+- [A reader that ignored signals stalled apply](uninterruptible-reader.md)
+- [A redefined spatial reference system kept its old projection](redefined-reference-system.md)
+- [A refusal outlasted its cause in another object](refusal-outlasts-its-cause.md)
 - [A rejected row restarted the copies of other tables](copies-across-rejected-rows.md)
 - [A relay acknowledged synchronous commits](synchronous-acknowledgment.md)
 - [A relay refused connections while its certificate was replaced](relay-certificate-replacement.md)
 - [A relay repaired in the middle of a restore](restore-with-inserts.md)
 - [A relay that was upgraded during a dump never recovered](set-up-during-dump.md)
 - [A relay's restart beside a gap caused a seed](gap-during-relay-restart.md)
+- [A relay's upgrade failed a parallel dump](upgrade-beside-parallel-dump.md)
 - [A removed socket stalled a replica whose apply had failed](removed-socket-after-apply-failure.md)
 - [A rename during a seed left tables refused](rename-during-seed.md)
 - [A rename stalled apply if many indexes named the object](rename-with-many-indexes.md)
@@ -191,14 +205,18 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A role that was set before a demand was not checked again](role-before-later-demand.md)
 - [A running relay's slot was dropped or taken](slot-ownership.md)
 - [A savepoint in another database stopped a new decoder](savepoint-in-other-database.md)
+- [A scale that was changed in the catalog padded old values](type-modifier-in-catalog.md)
 - [A scan's check for users' code could race DDL](scan-races.md)
 - [A schema change deadlocked with its table's catch-up](catch-up-deadlock-with-schema-change.md)
 - [A schema change missed a description that another session was updating](description-missed-during-update.md)
 - [A second command hid a rewrite without event triggers](hidden-rewrite.md)
+- [A second command without an event trigger hid a conversion](conversion-before-untriggered-command.md)
 - [A second crash destroyed a store in memory](second-crash-in-memory.md)
 - [A seed failed if a table's owner could not plan its index](owner-cannot-plan.md)
 - [A seed from a peer of a newer version lost views](seed-from-newer-peer.md)
 - [A seed made a migration the victim of a deadlock](seed-deadlocks-migration.md)
+- [A seed omitted casts and C functions that were added to an extension](casts-added-to-extensions.md)
+- [A seed refused a view on a function whose row type had grown](aliases-of-added-columns.md)
 - [A semicolon in a comment changed a result](semicolon-in-simple-query.md)
 - [A separate Parse used stale definitions](separate-parse.md)
 - [A slow audit prevented all heartbeats](slow-audit-blocks-heartbeats.md)
@@ -213,6 +231,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A superuser's function with a privileged `SET` clause failed](function-with-superuser-setting.md)
 - [A superuser's member broke an empty ACL, and made policies end all readers](proxy-side-effects.md)
 - [A table stayed refused after SET EXPRESSION had removed the cause](refusal-after-set-expression.md)
+- [A table stayed refused after TRUNCATE had removed the rejected row](truncate-of-refused-table.md)
 - [A table's owner ran code as the primary's superuser](owner-code-on-primary.md)
 - [A terminated session kept its connection](unwatched-sockets.md)
 - [A text search change beside a writer gave a wrong generated value](text-search-change-beside-writer.md)
@@ -221,6 +240,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A TRUNCATE restarted a table's copy](truncate-during-copy.md)
 - [A truncated file of pg_xact lost committed rows](damaged-commit-log.md)
 - [A typed table lost its type](typed-table.md)
+- [A view of a built-in role missed rows](builtin-role-memberships.md)
 - [A view that grouped by a new primary key was refused permanently](grouping-by-unbuilt-key.md)
 - [A WITH HOLD cursor escaped all checks](held-cursor-checks.md)
 - [A word in a comment prevented the repetition of a query](words-taken-for-commands.md)
@@ -228,6 +248,8 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [ADD COLUMN made keyless partitions unreadable](added-column-of-keyless-partitions.md)
 - [ADD COLUMN of a domain filled old rows differently on replicas](domain-column-in-old-rows.md)
 - [Additions ended unrelated readers](scope-of-additions.md)
+- [ADMIN OPTION and privileges on system columns and parameters were missing](narrow-privileges.md)
+- [After a restore, a replica waited for a paused relay](restore-beside-paused-relay.md)
 - [Aggregates lost their moving-aggregate mode](moving-aggregate.md)
 - [ALTER DATABASE ... SET role stopped the relay](database-role-default.md)
 - [Altering a composite type that a foreign table used forced a seed](row-type-in-foreign-table.md)
@@ -236,7 +258,9 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [An earlier command of its transaction hid a conversion](conversion-after-own-command.md)
 - [An edit that the primary had not loaded was followed](unloaded-settings.md)
 - [An enum that one transaction created, extended and used forced a seed](new-label-of-new-enum.md)
+- [An event trigger with ENABLE ALWAYS failed capture's ALTER PUBLICATION](always-enabled-event-trigger.md)
 - [An exception handler hid a guard's error](caught-guard-error.md)
+- [An exception handler hid the refusal of an advisory lock](hidden-advisory-lock-refusal.md)
 - [An extension's script was described before it had finished](extension-script-described-too-early.md)
 - [An imported snapshot bypassed a guard](imported-snapshot-plan.md)
 - [An index on a part of a composite key made apply quadratic](composite-key-lookup.md)
@@ -250,6 +274,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [An issn value lost its variant digits](issn-variant-digits.md)
 - [An object was lost if it reused the name of one that was dropped without capture](name-reused-after-uncaptured-drop.md)
 - [An old default kept the labels and attributes of the relay's first start](old-default-with-changed-type.md)
+- [An older snapshot accepted a new enum label](new-label-on-old-snapshot.md)
 - [An open change of a type blocked the copy of every table](copy-beside-open-type-change.md)
 - [An open transaction locked the publication](publication-lock.md)
 - [An owner's code ran in the store, as its superuser or with write access](owner-code-in-store.md)
@@ -257,29 +282,38 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [An upgraded relay was ready before its set-up](relay-ready-before-set-up.md)
 - [An xml constant lost its declaration](xml-constants.md)
 - [ANALYZE hid the indexes of partitioned tables](analyze-hid-partitioned-indexes.md)
+- [Any change of a table restarted its copy](compatible-changes-during-copy.md)
 - [Any role could block all seeds and copies](foreign-admission-locks.md)
 - [Apply kept the table definitions of a replaced store](definitions-of-replaced-store.md)
+- [Apply's sessions used up the clients' connection slots](apply-takes-client-slots.md)
 - [Bad values gave exit status 1](exit-status-of-bad-values.md)
 - [Changes that merged into another kind kept every batch small](merged-changes-unmeasured.md)
 - [Checks that were loosened or blind](loosened-checks.md)
 - [CLUSTER and GRANT in one transaction caused a copy](cluster-then-grant.md)
+- [Commands skipped remote replicas with the default admin address](loopback-admin-url.md)
 - [Comments that `LIKE` copied were not captured](comments-copied-by-like.md)
 - [Commits after a change of an event trigger were visible](commits-after-event-trigger-change.md)
 - [Computed SQL escaped the checks by name](computed-names.md)
 - [Continuous role changes blocked all reads](continuous-role-changes.md)
+- [Creating a table read the deleted rows of earlier staged tables](staging-publications-in-rotation.md)
 - [DDL after a Parse and Flush failed the next query](flushed-parse.md)
+- [DDL after columns that fired no event trigger caused a seed](columns-without-event-triggers.md)
 - [DDL during a relay's upgrade made every replica seed](function-language-at-upgrade.md)
 - [DDL right after EXPLAIN ANALYZE CREATE TABLE AS caused a seed](ddl-after-explain-analyze.md)
 - [Definitions that could not be loaded stopped all reads](definition-load.md)
 - [DROP INDEX CONCURRENTLY needed a relay](concurrent-identity-index-drop.md)
 - [Dropping an expression and its source column forced a seed](dropped-expression-and-source.md)
+- [Dropping the leftover of an interrupted REINDEX refused its table](leftover-of-interrupted-reindex.md)
+- [Dynamic SQL failed for a client with a narrower encoding](trace-in-client-encoding.md)
 - [Each added column made the replica read all earlier ones](joined-additions.md)
 - [Each delete of a keyless row sorted all its duplicates](keyless-duplicates.md)
 - [Equal rows of a keyless table counted as different if an array once had a NULL](keyless-array-flags.md)
 - [Every load with a composite type that was ever altered was copied](load-after-composite-change.md)
 - [Excluded tables stayed readable](table-pattern-spelling.md)
 - [EXECUTE of computed SQL was never repeated](execute-was-not-repeated.md)
+- [Fault runs that earlier checks had left out](runs-on-one-machine.md)
 - [Following relays followed each other for good](relay-cycle.md)
+- [Generated values differed under other libraries](generated-values-and-libraries.md)
 - [Grants on a schema restarted its tables' copies without end](grants-during-copy.md)
 - [Hash partitioning by a container of an enum missed rows](hash-partition-by-nested-enum.md)
 - [Idle timeouts ended a busy session](idle-timeouts.md)
@@ -291,9 +325,9 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Invalid bytes in a catalog stopped all replicas](invalid-catalog-bytes.md)
 - [Joined additions reordered a child's columns](joined-columns-order.md)
 - [LISTEN and NOTIFY worked inside DO and functions](notify-inside-code.md)
+- [Loops of DDL in one transaction stalled all tables](mass-ddl.md)
 - [ltree and cube as pg_upgrade leaves them forced a seed at each write](types-without-binary-format.md)
 - [Many commands on one object in one transaction took quadratic time](repeated-descriptions.md)
-- [Memberships of and in built-in roles failed open](builtin-role-memberships.md)
 - [More catalog changes applied to an older snapshot](missing-additions.md)
 - [More expressions depended on apply's time zone](time-zone-expression-forms.md)
 - [More generated columns depended on their writer's settings](setting-dependent-generated-columns.md)
@@ -301,6 +335,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Moving a privilege to a group denied it for a moment](privilege-moved-to-group.md)
 - [Moving an extension away from its prerequisite caused a seed](extension-moves-from-prerequisite.md)
 - [Multirange types and range constructors had wrong names](renamed-range-parts.md)
+- [Network outages used up the primary's connections](connections-left-by-partitions.md)
 - [Nodes returned to a former primary](former-primary.md)
 - [Nodes returned to a former primary with the same timeline number](former-primary-on-equal-timeline.md)
 - [Objects failed permanently if they arrived before an extension's rows](failures-before-extension-table-is-copied.md)
@@ -316,19 +351,24 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [One table that the primary would not read failed every seed](unreadable-table.md)
 - [One value that the store cannot receive stopped the whole replica](unreceivable-values.md)
 - [Operator commands missed replicas that were not subscribed](replicas-missing-from-commands.md)
-- [Options for three open issues of capture](open-capture-issues.md)
+- [Options for open issues of capture](open-capture-issues.md)
 - [Outdated parameter types passed in three more ways](parameter-types-in-every-protocol.md)
 - [Pending rows with a costly index stalled all tables](slow-pending-rows.md)
+- [pg_get_serial_sequence was NULL](serial-sequences.md)
+- [pg_repack of a whole database caused a seed](repack-of-capture-tables.md)
 - [pg_restore --role stopped replication for good](restore-with-role.md)
+- [pg_roles.rolconfig differed from the primary's](role-configuration.md)
 - [PGREQUIREAUTH kept a replica from reaching its store](authentication-variables-and-store.md)
 - [PostGIS values changed on their way to a replica](postgis-values.md)
 - [Postponed rows passed a change of a type that their transaction had created](type-change-in-creating-transaction.md)
 - [preflight passed a primary that cannot work](preflight-omissions.md)
 - [preflight passed although relays used every slot](preflight-without-free-slot.md)
 - [PREPARE and FETCH from a held cursor took a snapshot](statements-without-snapshot.md)
+- [Preparing a write failed](preparing-a-write.md)
 - [Privileges on types stalled apply](type-privileges-stall.md)
 - [Privileges on types were not followed](type-privileges.md)
 - [Pruning skipped a refused partition](partition-violation-and-pruning.md)
+- [Replacing a view with a quoted name ended unrelated readers](changed-quoted-names.md)
 - [Replicas refused their primary after a relay's start with a clone's DSN](relay-with-dsn-of-clone.md)
 - [resync failed while the replica built an index of its table](resync-beside-index-build.md)
 - [resync made a table unreadable everywhere](resync-after-unfinished-replica.md)
@@ -336,6 +376,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Rolled-back DDL made pgoutput start a new log](undecodable-transaction.md)
 - [Rows that waited for a new key index passed a change of their types](held-rows-and-type-changes.md)
 - [Running large queries disconnected other sessions](large-message-budget.md)
+- [Series of GRANT, TRUNCATE or ANALYZE raise staleness on pgoutput](staleness-during-catalog-series.md)
 - [SET EXPRESSION on an indexed column of a partitioned table forced a seed](expression-of-indexed-partitions.md)
 - [SET EXPRESSION with the earlier text was skipped](expression-with-reused-text.md)
 - [SET ROLE ignored the demand](set-role-demand.md)
@@ -344,8 +385,10 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [set_config with an escape took the snapshot](escapes-in-set-config.md)
 - [SHOW hid the operator's default staleness, and four exceptions that stay](stated-exceptions-of-access.md)
 - [SJIS hid names from the gateway](multibyte-client-encoding.md)
-- [Some DDL ends every running transaction](ddl-that-ends-all-readers.md)
+- [Some DDL ended every running transaction](ddl-that-ends-all-readers.md)
 - [Some key types and collations made each update force a seed](key-comparison-types.md)
+- [sslnegotiation=direct failed with an obscure error](direct-tls.md)
+- [Statements that can still fail on the primary](remaining-failures-on-the-primary.md)
 - [system_user was NULL in a parallel worker](system-user-in-parallel-worker.md)
 - [system_user was NULL, and a SECURITY DEFINER function saw no client addresses](client-identity-functions.md)
 - [teardown dropped the slot of a template database](teardown-beside-template-database.md)
@@ -353,7 +396,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Temporary tables delayed heartbeats](audit-of-temporary-columns.md)
 - [Tests that failed now and then](flaky-tests.md)
 - [The capture's locks made a user's write a deadlock victim](role-catalog-deadlock.md)
-- [The database's owner cannot dump the whole primary](dump-by-owner.md)
+- [The database's owner could not dump the primary](dump-by-owner.md)
 - [The documents contradicted each other](document-contradictions.md)
 - [The fallback for equal keys divided a shadow table's rows in two ways](equal-keys-beside-shadow-table.md)
 - [The gateway misjudged whether max_staleness was stated](stated-staleness.md)
@@ -371,12 +414,16 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [The watchdog never ended a busy statement](row-statement-limit.md)
 - [The watchdog took the end of a store for a hang](watchdog-during-kill.md)
 - [The word "prepare" exhausted a session limit](word-prepare.md)
+- [Three attributes of roles were always false](role-attributes.md)
+- [Three kinds of DDL caused a seed](seeds-after-accepted-ddl.md)
 - [Three kinds of REVOKE were not followed](unfollowed-revocations.md)
 - [transaction_timeout ended a transaction that had already failed](failed-transaction-timeout.md)
 - [Transient settings were reported to the client](transient-parameter-status.md)
 - [Triggers that the random tests missed](missed-triggers.md)
+- [Two backfills before SET NOT NULL copied the table](backfill-before-not-null.md)
 - [Two kills during its start deleted an intact store](killed-store-start.md)
 - [Unpublished rows preceded the error of an isolation reset](rows-before-snapshot-check.md)
+- [Users' event triggers ran inside set-up](user-event-triggers-in-set-up.md)
 - [VACUUM FULL of a catalog beside a savepoint stopped the decoder](catalog-rewrite-beside-savepoint.md)
 - [verify ignored casts and parentheses in definitions](verify-casts-and-grouping.md)
 - [verify missed the options of a membership](verify-membership-options.md)
