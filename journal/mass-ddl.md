@@ -30,6 +30,6 @@
 | `CREATE TABLE`, `INSERT` | 12 to 13 | 25 | 21 |
 | `SET DEFAULT`, `INSERT` | 5 to 7 | 10 | 11 |
 
-**Open.** The last four still exceed 10 s. For new partitions, PostgreSQL's own `CREATE TABLE`, `CREATE INDEX` and `ATTACH` take 6 s of the 16, so only applying DDL before its commit could bound the delay.
-Before these changes, `ADD ATTRIBUTE` took 121 s on the primary and 19 s on the replica, `ADD COLUMN` with a row each over 40 s, and 2,000 renames of one index 10 s. Those remain quadratic.
+**Open** until a [later fix](partition-loops.md) of some: the last four still exceeded 10 s. For new partitions, PostgreSQL's own `CREATE TABLE`, `CREATE INDEX` and `ATTACH` take 6 s of the 16, so only applying DDL before its commit could bound the delay.
+Before these changes, `ADD ATTRIBUTE` took 121 s on the primary and 19 s on the replica, `ADD COLUMN` with a row each over 40 s, and 2,000 renames of one index 10 s. The first two remain quadratic.
 One `GRANT` on 1,000 tables took 1.6 s, and `DROP SCHEMA` 5.5 s.

@@ -15,4 +15,4 @@ If one has not run for 6 s, the store restarts. That includes such a holder of a
 
 **Cost.** One read of `/proc/PID/wchan` for each process and second. A seed begins again after such a hang.
 
-**Open.** Outside apply, a hang in a futex and an endless loop are not detected, nor is anything on a kernel that hides wait channels. A hang during redo repeats the redo.
+**Open.** Outside apply, [an endless loop](futex-hang.md) is not detected, nor is anything on a kernel that hides wait channels. A hang during redo repeats the redo.

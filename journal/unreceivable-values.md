@@ -17,3 +17,8 @@ Found by an independent tester (a model). One row with an empty `tsquery`, an un
 **Test.** `TestValueThatCannotBeReceivedCostsAtMostItsTable`.
 
 **Cost.** A PL/pgSQL call for each received `tsquery`, not measured. Each write of a value that only text can carry costs a copy of its table.
+
+**Tried later,** on a plain server, and not adopted. A receive function that passes a geometry's bytes to `geometry_in` as hexadecimal text accepts the unclosed polygon.
+It made a binary `COPY` of 300,000 valid polygons take 496 ms instead of 216 ms, and it replaces part of an extension's type, which that extension's updates were not tested with.
+One that builds an `int2vector` from the result of `array_recv` accepts the empty vector, with an equal binary image.
+That vector is the only input of the tests of the text fallback, so they need another one first.

@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// additionRun joins consecutive payloads of one transaction that only create relations, or only add columns, indexes or labels. A reconciliation
+// additionRun joins consecutive payloads of one transaction that only create relations, only attach or only detach partitions, or only add columns, indexes or labels. A reconciliation
 // reads all parts of its table, parent or enum, so one for each of those payloads would take quadratic time.
 type additionRun struct {
 	// joined has the snapshot of the first payload.
@@ -22,6 +22,8 @@ type additionRun struct {
 	columnTables []uint32
 	// isCreation is set if the first payload creates a relation. The run then concerns only new ones.
 	isCreation bool
+	// attachmentParent is the table to which the first payload attaches an existing partition, or 0. All others then do so too.
+	attachmentParent uint32
 }
 
 // joinAdditions returns one payload with the effect of the first joinedCount of payloads, at least one, on the store's present state.
@@ -53,6 +55,9 @@ func joinAdditions(ctx context.Context, store *pgx.Conn, payloads []*payload) (_
 		}
 		if joinedCount == 0 {
 			run.isCreation = run.createsRelations(next, stored)
+			if link := run.findAttachment(next, stored); link != nil {
+				run.attachmentParent = link.Parent
+			}
 		}
 		if run.dropsOwnIndexes(next, stored) {
 			for _, key := range keys {
@@ -60,7 +65,7 @@ func joinAdditions(ctx context.Context, store *pgx.Conn, payloads []*payload) (_
 			}
 		} else if !run.canJoin(next, stored) {
 			break
-		} else if run.addEntries(next.Entries); run.columnTables == nil && !run.isCreation {
+		} else if run.addEntries(next); run.columnTables == nil && !run.isCreation {
 			run.columnTables = next.listColumnTables()
 		}
 		joinedCount++
@@ -111,6 +116,31 @@ func (a *additionRun) indexesOwnRelations(next *payload) bool {
 	})
 }
 
+// findAttachment returns the entry of next that makes a stored table a partition, or nil.
+func (a *additionRun) findAttachment(next *payload, stored *catalog) *entry {
+	for index := range next.Entries {
+		if e := &next.Entries[index]; e.Class == classLink && e.Mode == modeSet && bytes.HasPrefix(e.Definition["bound"], []byte(`"`)) &&
+			!a.hasEntry(e.key()) && stored.objects[e.key()] == nil && stored.objects[objectKey{Class: classRelation, OID: e.OID}] != nil {
+			return e
+		}
+	}
+	return nil
+}
+
+// onlyAttaches reports whether next attaches a partition to attachmentParent, and changes no other table.
+func (a *additionRun) onlyAttaches(next *payload, stored *catalog) bool {
+	link := a.findAttachment(next, stored)
+	return link != nil && link.Parent == a.attachmentParent && next.mayOnlyAdd() && !slices.ContainsFunc(next.Entries, func(e entry) bool {
+		isJoined, o := a.hasEntry(e.key()), stored.objects[e.key()]
+		isAllowed := e.Class == classMembers || e.key() == link.key() || e.getRelation() == link.OID && !isJoined || (isJoined || o != nil) && a.isNewOrUnchanged(&e, o)
+		return !isAllowed
+	})
+}
+
+func (p *payload) onlyObserves() bool {
+	return !slices.ContainsFunc(p.Entries, func(e entry) bool { return e.Mode != modeObserve })
+}
+
 // dropsOwnIndexes reports whether next only drops indexes that the run would create.
 func (a *additionRun) dropsOwnIndexes(next *payload, stored *catalog) bool {
 	return next.XID == a.joined.XID && next.onlyDrops(classIndex) && !slices.ContainsFunc(next.Entries, func(e entry) bool {
@@ -134,6 +164,10 @@ func (a *additionRun) canJoin(next *payload, stored *catalog) bool {
 	switch {
 	case next.XID != a.joined.XID, slices.ContainsFunc(a.typeWriters, func(xid uint64) bool { return next.includes(xid) != a.joined.includes(xid) }):
 		return false
+	case a.attachmentParent != 0:
+		return a.onlyAttaches(next, stored)
+	case next.onlyObserves() && a.joined.onlyObserves(): // DETACH PARTITION only lists the remaining children, so the last list suffices.
+		return !slices.ContainsFunc(next.Entries, func(e entry) bool { return e.Class != classMembers && !a.isNewOrUnchanged(&e, stored.objects[e.key()]) })
 	case a.isCreation && a.createsRelations(next, stored):
 		return true
 	case a.isCreation && !a.indexesOwnRelations(next):
@@ -171,10 +205,12 @@ func (a *additionRun) isNewOrUnchanged(e *entry, stored *object) bool {
 	return stored.fields.includes(e.Definition) && stored.Kind != kindView && stored.Kind != kindMaterializedView
 }
 
-func (a *additionRun) addEntries(entries []entry) {
-	for _, e := range entries {
+func (a *additionRun) addEntries(next *payload) {
+	for _, e := range next.Entries {
+		e.origin = next
 		if index, isJoined := a.entryIndexes[e.key()]; isJoined {
 			a.joined.Entries[index].Definition = mergeFields(a.joined.Entries[index].Definition, e.Definition)
+			a.joined.Entries[index].origin = next
 		} else {
 			a.entryIndexes[e.key()] = len(a.joined.Entries)
 			a.joined.Entries = append(a.joined.Entries, e)

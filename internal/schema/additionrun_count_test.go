@@ -30,8 +30,13 @@ func TestConsecutiveAdditionsAreReconciledTogether(t *testing.T) {
 // runJoinedLoop runs template 40 times in one transaction, which writes no rows, and passes all its payloads to one ApplyAll.
 // It returns the increase of the store's catalog version, which is 1 or 2 for each reconciliation.
 func (p *pair) runJoinedLoop(template string) int {
-	t := p.t
 	p.exec("DO $$ BEGIN FOR number IN 1 .. 40 LOOP EXECUTE replace($sql$" + template + "$sql$, '#', number::text); END LOOP; END $$")
+	return p.applyJoinedPayloads()
+}
+
+// applyJoinedPayloads is runJoinedLoop for a transaction that has committed.
+func (p *pair) applyJoinedPayloads() int {
+	t := p.t
 	inserts, err := queryRows(t.Context(), p.primary, pgx.RowTo[[]byte], `SELECT data
 			FROM pg_logical_slot_get_binary_changes('test', NULL, NULL, 'proto_version', '1', 'publication_names', 'slipstream') WHERE get_byte(data, 0) = ascii('I')`)
 	p.must(err)

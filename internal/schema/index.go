@@ -166,7 +166,7 @@ func (r *reconciler) createIndex(ctx context.Context, table *object, tableName s
 		statement, r.touchTable(table.OID).isAltered = FormatLookupIndexCreation(statement, table.storeOID), true
 	}
 	var hasBuildFailed bool
-	failure, err := choose(isPlanned, r.attemptAndRollBack, r.attempt)(ctx, func() error {
+	failure, err := choose(isPlanned, r.attemptAndRollBack, r.attemptCreation)(ctx, func() error {
 		return r.runWithResolution(ctx, listUnnamedOperators(index.Bindings, index.Expressions), func() error {
 			if err := r.checkResolvedExpressions(ctx, r.resolution, index.Expressions, tableName, pureFunctions); err != nil {
 				return err

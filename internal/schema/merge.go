@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -238,7 +239,7 @@ func (r *reconciler) pruneMembers(ctx context.Context, e *entry) error {
 		return err
 	}
 	for _, o := range unlisted {
-		if r.payload.includes(o.writer) {
+		if cmp.Or(e.origin, r.payload).includes(o.writer) {
 			r.markDropped(o)
 		}
 	}

@@ -133,6 +133,8 @@ type entry struct {
 
 	// merged, unless it is nil, is the result of decodeMerged.
 	merged *definition
+	// origin is set in an additionRun. It is the last payload with this entry, whose snapshot can be later than the run's.
+	origin *payload
 }
 
 func (e *entry) key() objectKey { return objectKey{e.Class, e.OID, e.Sub} }

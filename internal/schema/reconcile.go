@@ -31,6 +31,7 @@ func ApplyAll(ctx context.Context, store *pgx.Conn, encoded [][]byte, options Op
 			return nil, err
 		}
 	}
+	canShareSavepoint := true
 	for joinedCount := 0; len(payloads) > 0 && err == nil; payloads = payloads[joinedCount:] {
 		if _, err := store.Exec(ctx, script.FormatSettings("SET LOCAL ", ";")+formatLookupSettings("SET LOCAL ")); err != nil {
 			return changedTables, err
@@ -40,8 +41,15 @@ func ApplyAll(ctx context.Context, store *pgx.Conn, encoded [][]byte, options Op
 		}
 		r := newReconciler(store, options)
 		r.barrier = barrier
-		if r.payload, joinedCount, err = joinAdditions(ctx, store, payloads); err == nil {
+		if r.payload, joinedCount, err = joinAdditions(ctx, store, payloads); err != nil {
+			break
+		}
+		// A reconciliation consumes its entries, so only a joined copy can be applied again.
+		if !canShareSavepoint || joinedCount == 1 || !r.payload.writesManyTables() {
 			err = r.applyPayload(ctx)
+		} else if canShareSavepoint, err = r.applyWithSharedSavepoint(ctx); !canShareSavepoint {
+			joinedCount = 0
+			continue
 		}
 		changedTables = append(changedTables, r.listChangedTables()...)
 	}
@@ -105,6 +113,8 @@ type reconciler struct {
 	readerExclusion
 	// isSeeding is set if the rows of every published table are about to be copied.
 	isSeeding bool
+	// hasSharedSavepoint and hasCreationFailed are the state of applyWithSharedSavepoint.
+	hasSharedSavepoint, hasCreationFailed bool
 	// resolution applies to the expressions of the table that is being reconciled.
 	resolution resolution
 
@@ -309,7 +319,7 @@ func (r *reconciler) reconcileObject(ctx context.Context, o *object, isFinal boo
 	if o.storeOID != 0 {
 		return true, r.alterObject(ctx, o)
 	}
-	failure, err := r.attempt(ctx, func() error { return r.createObject(ctx, o, isFinal) })
+	failure, err := r.attemptCreation(ctx, func() error { return r.createObject(ctx, o, isFinal) })
 	if err != nil || failure == "" {
 		o.setFailure("")
 		return true, err

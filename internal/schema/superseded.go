@@ -19,6 +19,9 @@ func countSupersededPayloads(ctx context.Context, store *pgx.Conn, payloads []*p
 			return count, nil
 		}
 	}
+	if len(payloads) > 1 && isRepeatedIndexRename(payloads[0], payloads[1]) {
+		return 1, nil
+	}
 	return countTransientPayloads(ctx, store, payloads[:min(len(payloads), maxTransientPayloads)])
 }
 
@@ -28,6 +31,14 @@ func isRepeatedRefresh(first, second []*payload) bool {
 	index := slices.IndexFunc(entries, func(e entry) bool { return e.Class == classReplication && e.Mode == modePatch })
 	return index >= 0 && slices.EqualFunc(first, second, func(a, b *payload) bool {
 		return a.XID == b.XID && a.describesOnly([]uint32{entries[index].OID}) && reflect.DeepEqual(a.Entries, b.Entries)
+	})
+}
+
+// isRepeatedIndexRename reports whether first writes only the name of an index, and second has entries of the same kinds for the same objects.
+func isRepeatedIndexRename(first, second *payload) bool {
+	return first.XID == second.XID && !first.onlyObserves() && slices.EqualFunc(first.Entries, second.Entries, func(a, b entry) bool {
+		isRename := a.Mode == modePatch && a.Class == classIndex && len(a.Definition) == 1 && a.Definition["name"] != nil && b.Definition["name"] != nil
+		return a.key() == b.key() && a.Mode == b.Mode && (isRename || a.Mode == modeObserve)
 	})
 }
 
