@@ -98,7 +98,12 @@ func TestPostGISRedefinedReferenceSystemIsFollowed(t *testing.T) {
 	runInNewSession := func(sql string) { // A session keeps the projections that it has used.
 		pgtest.Exec(t, c.ConnectPrimary(t), sql)
 		waitForCopies(t, c)
-		waitForReplica(t, c.ConnectStore(t, 0), "SELECT to_regclass('public.by_location') IS NOT NULL AND EXISTS (SELECT FROM pg_trigger WHERE tgenabled = 'A')")
+		waitForReplica(t, c.ConnectStore(t, 0), "SELECT indisvalid FROM pg_index, pg_trigger WHERE indexrelid = to_regclass('public.by_location') AND tgenabled = 'A'")
+	}
+	countIndexedRows := func() int {
+		reader := connectReplica(t, c)
+		pgtest.Exec(t, reader, "SET enable_seqscan = off")
+		return pgtest.QueryValue[int](t, reader, "SELECT count(*) FROM depot WHERE ST_Transform(location, 900001) && ST_Transform('SRID=4326;POINT(9 0)'::geometry, 900001)")
 	}
 	runInNewSession("INSERT INTO depot VALUES (0, 'SRID=4326;POINT(9 0)'); INSERT INTO gate TABLE depot")
 	for index, redefinition := range []string{
@@ -107,14 +112,20 @@ func TestPostGISRedefinedReferenceSystemIsFollowed(t *testing.T) {
 	} {
 		runInNewSession(redefinition)
 		runInNewSession(fmt.Sprintf("INSERT INTO depot VALUES (%d, 'SRID=4326;POINT(9 0)'); REINDEX TABLE depot", index+1))
-		reader := connectReplica(t, c)
-		pgtest.Exec(t, reader, "SET enable_seqscan = off")
-		if count := pgtest.QueryValue[int](t, reader,
-			"SELECT count(*) FROM depot WHERE ST_Transform(location, 900001) && ST_Transform('SRID=4326;POINT(9 0)'::geometry, 900001)"); count != index+2 {
+		if count := countIndexedRows(); count != index+2 {
 			t.Errorf("after %s the index finds %d rows, expected %d", redefinition, count, index+2)
 		}
-		checkRefused(t, reader, "TABLE gate", "values of its generated columns")
+		checkRefused(t, connectReplica(t, c), "TABLE gate", "values of its generated columns")
 	}
+
+	// On pgoutput, the rewrite causes a copy of spatial_ref_sys, which contains the update.
+	runInNewSession(`ALTER TABLE spatial_ref_sys ALTER auth_srid TYPE int USING auth_srid + 0;
+		UPDATE spatial_ref_sys SET proj4text = '+proj=utm +zone=31 +datum=WGS84' WHERE srid = 900001; REINDEX TABLE depot`)
+	var checkErr error
+	if count := countIndexedRows(); count != 3 {
+		checkErr = fmt.Errorf("the index finds %d rows, expected 3", count)
+	}
+	testsupport.ExpectKnownIssue(t, "A redefined spatial reference system", "finds 0 rows", checkErr)
 	if status := c.GetReplicaStatus(t, 0); status.SeedCount != 1 {
 		t.Errorf("the replica has seeded again: %s", status.SeedReason)
 	}
