@@ -15,3 +15,4 @@ After its usual 5 s without progress, the watchdog then restarts the store. Post
 **Test.** `TestUninterruptibleReaderDoesNotStallApply`, with a quadratic `translate`, which needs no LLVM.
 
 **Cost.** Queries that gain from JIT are slower by default; this was not measured. The restart ends all client sessions of that replica.
+With `jit = on` in the tester's case, clients could connect again 7 s after the DDL, and after 13 s while test suites saturated the three CPUs (one run each).
