@@ -95,6 +95,8 @@ type relationDefinition struct {
 	OfType uint32
 	// OwnedBy has the table and the attribute number of a sequence's column, or is empty.
 	OwnedBy []uint32
+	// MinAttributeCount is a lower bound of relnatts. A seed has it for a relation whose last column is dropped.
+	MinAttributeCount int64
 	// SystemColumns are those that have privileges.
 	SystemColumns []namedPrivileges
 }

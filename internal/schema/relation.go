@@ -3,6 +3,7 @@ package schema
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"strings"
 
 	"slipstream/internal/sqltext"
@@ -48,9 +49,10 @@ func (r *reconciler) createRelation(ctx context.Context, o *object, isFinal bool
 	if err != nil {
 		return err
 	}
+	clauses, dropStatement := addDroppedColumns(o, name, columns, clauses)
 	switch o.Kind {
 	case kindComposite:
-		return r.exec(ctx, "CREATE TYPE %s AS (%s)", name, strings.Join(clauses, ", "))
+		return r.exec(ctx, "CREATE TYPE %s AS (%s)%s", name, strings.Join(clauses, ", "), dropStatement)
 	case kindPartitioned:
 		if o.HashesOIDs {
 			return errHashedEnum
@@ -58,9 +60,31 @@ func (r *reconciler) createRelation(ctx context.Context, o *object, isFinal bool
 		if err := r.checkExpressions(ctx, o.Expressions, sampleRow); err != nil {
 			return prefixFailure("its partition key: ", err)
 		}
-		return r.execDeparsed(ctx, "CREATE TABLE %s (%s) PARTITION BY %s", name, strings.Join(clauses, ", "), o.PartitionKey)
+		return r.execDeparsed(ctx, "CREATE TABLE %s (%s) PARTITION BY %s%s", name, strings.Join(clauses, ", "), o.PartitionKey, dropStatement)
 	}
-	return r.execDeparsed(ctx, "CREATE TABLE %s (%s)", name, strings.Join(clauses, ", "))
+	return r.execDeparsed(ctx, "CREATE TABLE %s (%s)%s", name, strings.Join(clauses, ", "), dropStatement)
+}
+
+// addDroppedColumns takes one clause for each of columns, and adds one for each column that the primary has dropped, so that all have the
+// primary's attribute numbers. dropStatement drops those again. It is empty, or begins with a semicolon.
+func addDroppedColumns(relation *object, relationName string, columns []*object, clauses []string) (allClauses []string, dropStatement string) {
+	var actions []string
+	padClauses := func(count int64) {
+		for int64(len(allClauses)) < count {
+			name := fmt.Sprintf(`"........pg.dropped.%d........"`, len(allClauses)+1) // It has this name on the primary, so no other column does.
+			allClauses = append(allClauses, name+" boolean")
+			actions = append(actions, choose(relation.Kind == kindComposite, " DROP ATTRIBUTE ", " DROP ")+name)
+		}
+	}
+	for index, column := range columns {
+		padClauses(column.Sub - 1)
+		allClauses = append(allClauses, clauses[index])
+	}
+	padClauses(relation.MinAttributeCount)
+	if len(actions) == 0 {
+		return clauses, ""
+	}
+	return allClauses, choose(relation.Kind == kindComposite, "; ALTER TYPE ", "; ALTER TABLE ") + relationName + strings.Join(actions, ",")
 }
 
 // finishRelation sets the properties of a new relation that its CREATE statement leaves out.

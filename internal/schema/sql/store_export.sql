@@ -5,9 +5,10 @@ CREATE OR REPLACE FUNCTION slipstream.export_objects() RETURNS SETOF jsonb LANGU
         'writer', o.writer::text, 'definition', o.definition || jsonb_strip_nulls(coalesce(CASE
         WHEN o.error <> '' THEN NULL
         WHEN o.class = 'relation' AND o.definition ->> 'kind' = 'v' THEN jsonb_build_object('query', slipstream.deparse_view(o.store_oid))
-        WHEN o.class = 'relation' THEN (
+        WHEN o.class = 'relation' THEN coalesce((
             SELECT jsonb_build_object('partitionKey', slipstream.deparse_partition_key(partrelid), 'expressions', slipstream.deparse_expression(partexprs, partrelid))
-            FROM pg_partitioned_table WHERE partrelid = o.store_oid)
+            FROM pg_partitioned_table WHERE partrelid = o.store_oid), '{}') || jsonb_build_object('minAttributeCount', (
+                SELECT relnatts FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND attnum = relnatts WHERE c.oid = o.store_oid AND attisdropped))
         WHEN o.class = 'column' THEN (
             SELECT jsonb_build_object('default', (SELECT slipstream.deparse_expression(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
                 'type', o.definition -> 'type' || jsonb_build_object('sql', format_type(atttypid, atttypmod)))

@@ -51,6 +51,8 @@ BEGIN
     GROUP BY tableoid, CASE WHEN tableoid IN ('pg_proc'::regclass, 'pg_policy'::regclass) THEN oid::bigint / 256 END;
     RETURN QUERY SELECT slipstream.describe_rewritten_builtins(ARRAY(SELECT oid FROM pg_proc), false);
     RETURN QUERY SELECT slipstream.describe_batch('relation', array_agg(oid), timeout) FROM unnest(relations) WITH ORDINALITY r(oid, n) GROUP BY n / 100;
+    RETURN QUERY SELECT slipstream.make_entry('patch', 'relation', c.oid, 0, 0::oid, jsonb_build_object('minAttributeCount', relnatts))
+    FROM unnest(relations) r(oid) JOIN pg_class c USING (oid) WHERE (SELECT attisdropped FROM pg_attribute WHERE attrelid = c.oid AND attnum = relnatts);
 END $$;
 
 -- An object that was renamed after the transaction's snapshot, or NULL. Deparsing ignores the
