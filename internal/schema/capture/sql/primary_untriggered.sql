@@ -8,18 +8,25 @@ BEGIN
     END IF;
 END $$;
 
+-- The two index ranges omit the rows of large objects, of which there can be millions.
+CREATE OR REPLACE FUNCTION slipstream.list_shared_dependencies(database_oid oid) RETURNS SETOF pg_shdepend
+LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
+BEGIN
+    RETURN QUERY SELECT * FROM pg_shdepend WHERE dbid = database_oid AND classid < 'pg_largeobject'::regclass
+        UNION ALL SELECT * FROM pg_shdepend WHERE dbid = database_oid AND classid > 'pg_largeobject'::regclass;
+END $$;
+
 -- Temporary objects are left out, because they would change it all the time. pg_shdepend omits the objects of
 -- built-in roles, so their row versions reveal one that was created or altered, and then reassigned to such a role, between two calls.
 CREATE OR REPLACE FUNCTION slipstream.hash_ownership() RETURNS numeric LANGUAGE plpgsql STABLE AS $$
 DECLARE
     database_oid oid := (SELECT oid FROM pg_database WHERE datname = current_database());
 BEGIN
-    RETURN (SELECT coalesce(sum(hashint8extended(objid::bigint, refobjid::bigint)), 0) FROM pg_shdepend
-        WHERE dbid = database_oid AND deptype = 'o' AND objid NOT IN (
+    RETURN (SELECT coalesce(sum(hashint8extended(objid::bigint, refobjid::bigint)), 0) FROM slipstream.list_shared_dependencies(database_oid)
+        WHERE deptype = 'o' AND objid NOT IN (
             SELECT d.objid FROM pg_namespace n, LATERAL (
                 SELECT objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = n.oid OFFSET 0) d
-            WHERE nspname LIKE 'pg\_temp\_%')
-          AND classid <> 'pg_largeobject'::regclass)
+            WHERE nspname LIKE 'pg\_temp\_%'))
         + (SELECT coalesce(sum(hashint8extended(oid::bigint, xmin::text::bigint)), 0) FROM (
             SELECT oid, xmin, relowner, relnamespace FROM pg_class WHERE relkind NOT IN ('i', 'I', 't')
             UNION ALL SELECT oid, xmin, proowner, pronamespace FROM pg_proc
