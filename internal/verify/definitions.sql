@@ -18,8 +18,9 @@ object(class, oid, table_oid, label, owner_oid, acl, properties) AS (
     SELECT 'relation', oid, oid, label, relowner, coalesce(relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner)),
         jsonb_build_object('kind', translate(relkind::text, 'mf', 'rr'), 'row security', relrowsecurity, 'forced row security', relforcerowsecurity,
             'options', CASE relkind WHEN 'v' THEN ARRAY(SELECT unnest(reloptions) ORDER BY 1) END,
-            'partition bound', pg_get_expr(relpartbound, 0),
-            'parents', ARRAY(SELECT inhparent::regclass::text COLLATE "C" FROM pg_inherits WHERE inhrelid = oid ORDER BY 1),
+            -- A pending detach hides the partition from its parent, so the store has detached it.
+            'partition bound', CASE WHEN NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = oid AND inhdetachpending) THEN pg_get_expr(relpartbound, 0) END,
+            'parents', ARRAY(SELECT inhparent::regclass::text COLLATE "C" FROM pg_inherits WHERE inhrelid = oid AND NOT inhdetachpending ORDER BY 1),
             'columns', (SELECT string_agg(concat_ws(' ', quote_ident(attname), format_type(atttypid, atttypmod),
                     'COLLATE ' || nullif(nullif(attcollation, 0), 100)::regcollation::text), ', ' ORDER BY attnum)
                 FROM pg_attribute WHERE attrelid = oid AND attnum > 0 AND NOT attisdropped))
