@@ -19,6 +19,7 @@ func (r *reconciler) merge(ctx context.Context, entries []entry) error {
 	if err := r.loadDescribed(ctx, entries); err != nil {
 		return err
 	}
+	r.keepLostHostRules(entries)
 	if err := r.decodeEntries(entries); err != nil {
 		return err
 	}

@@ -44,6 +44,7 @@ func TestOwnerDumpsDatabaseAfterSetup(t *testing.T) {
 	owner, err := pgx.Connect(t.Context(), ownerDSN)
 	testsupport.RequireNoError(t, err)
 	defer primary.Close(owner)
+	pgtest.Exec(t, conn, "GRANT SELECT ON information_schema.slipstream_host_rules TO shop") // As pg_read_all_data has.
 	if pgtest.QueryValue[bool](t, owner, `SELECT EXISTS (TABLE information_schema.slipstream_host_rules)
 		OR EXISTS (SELECT FROM pg_proc WHERE pronamespace = 'slipstream'::regnamespace AND has_function_privilege(oid, 'EXECUTE'))`) {
 		t.Error("the owner can read the rules of pg_hba.conf or execute a function of Slipstream")

@@ -10,7 +10,8 @@ CREATE TABLE IF NOT EXISTS slipstream.server_configuration (
 );
 
 -- The database's owner can read Slipstream's tables, because pg_dump fails otherwise. So the rules of pg_hba.conf are in a schema that
--- pg_dump omits, which needs a superuser. Row security overrides default privileges. A restart, which can empty the table, also reads the file.
+-- pg_dump omits, which needs a superuser. Row security overrides pg_read_all_data. A logged table would join each publication FOR ALL TABLES,
+-- whose subscribers lack it.
 DO $$
 BEGIN
     IF current_setting('is_superuser')::boolean AND to_regnamespace('information_schema') IS NOT NULL
@@ -18,6 +19,10 @@ BEGIN
         CREATE UNLOGGED TABLE information_schema.slipstream_host_rules (host_rules jsonb NOT NULL);
         ALTER TABLE information_schema.slipstream_host_rules ENABLE ROW LEVEL SECURITY;
     END IF;
+    -- Default privileges can include TRIGGER, and a trigger would run as this role.
+    EXECUTE (SELECT concat(string_agg(DISTINCT format('REVOKE ALL ON %s FROM %s CASCADE;', oid::regclass, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END), ''))
+        FROM pg_class, aclexplode(nullif(relacl, '{}'))
+        WHERE relname = 'slipstream_host_rules' AND relnamespace = to_regnamespace('information_schema') AND pg_has_role(relowner, 'USAGE') AND grantee <> relowner);
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.has_host_rules_table() RETURNS boolean LANGUAGE sql STABLE AS $$
@@ -46,7 +51,8 @@ BEGIN
     ELSIF slipstream.has_host_rules_table() THEN
         SELECT host_rules - 'salt' INTO rules FROM information_schema.slipstream_host_rules WHERE slipstream.hash_text(host_rules::text) = stored ->> 'hash';
     END IF;
-    RETURN coalesce(rules, '{"failure": "table information_schema.slipstream_host_rules has lost its rules"}');
+    -- A backend's crash empties the table, while the postmaster keeps its rules. With isLost, replicas keep theirs too.
+    RETURN coalesce(rules, '{"failure": "table information_schema.slipstream_host_rules has lost its rules, and the primary has not reloaded a valid file since", "isLost": true}');
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.is_edited_since_load(path text) RETURNS boolean LANGUAGE plpgsql AS $$
@@ -54,6 +60,14 @@ BEGIN
     RETURN (pg_stat_file(path, true)).modification BETWEEN pg_conf_load_time() AND clock_timestamp();
 EXCEPTION WHEN insufficient_privilege THEN
     RETURN false;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.has_edited_host_rules() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN slipstream.is_edited_since_load(current_setting('hba_file'))
+        OR EXISTS (SELECT FROM pg_hba_file_rules() r WHERE slipstream.is_edited_since_load(to_jsonb(r) ->> 'file_name'));
+EXCEPTION WHEN insufficient_privilege OR undefined_file OR config_file_error OR wrong_object_type OR character_not_in_repertoire THEN
+    RETURN true;
 END $$;
 
 -- The server's values of those of names that no loaded library defines, and that neither the role nor the database sets.
@@ -155,7 +169,7 @@ DECLARE
     rules jsonb;
     invalid_line integer;
     rule_count bigint;
-    kept_rules jsonb := CASE WHEN previous ? 'rules' THEN previous END; -- The server keeps its rules if it cannot load the file.
+    kept_rules jsonb := CASE WHEN previous ?| '{rules,isLost}' THEN previous END; -- The server keeps its rules if it cannot load the file.
 BEGIN
     WITH rule AS (SELECT r.*, coalesce(to_jsonb(r) ->> 'file_name', (SELECT setting FROM pg_settings WHERE name = 'hba_file')) AS path
         FROM pg_hba_file_rules() WITH ORDINALITY r)
@@ -220,14 +234,14 @@ BEGIN
         IF current_setting('slipstream.can_reconnect', true) = 'on' AND pg_conf_load_time() > (SELECT backend_start FROM pg_stat_get_activity(pg_backend_pid())) THEN
             RAISE SQLSTATE 'SS002' USING MESSAGE = 'slipstream replaces this session after a reload of the configuration';
         END IF;
-        present := ROW(1, pg_postmaster_start_time(), pg_conf_load_time(),
-            slipstream.read_server_settings(stored.settings), slipstream.read_host_rules(stored.host_rules));
+        present := ROW(1, pg_postmaster_start_time(), pg_conf_load_time(), slipstream.read_server_settings(stored.settings),
+            slipstream.read_host_rules(CASE WHEN stored.started_at = pg_postmaster_start_time() THEN stored.host_rules ELSE stored.host_rules - 'isLost' END));
     ELSIF retries_unknown THEN
         IF stored.settings <> jsonb_strip_nulls(stored.settings) THEN
             present.settings := slipstream.read_server_settings(stored.settings) || jsonb_strip_nulls(stored.settings);
         END IF;
-        IF stored.host_rules ? 'failure' THEN
-            present.host_rules := slipstream.read_host_rules(NULL);
+        IF stored.host_rules ? 'failure' AND NOT (stored.host_rules ? 'isLost' AND slipstream.has_edited_host_rules()) THEN
+            present.host_rules := slipstream.read_host_rules(stored.host_rules);
         END IF;
     END IF;
     IF present IS DISTINCT FROM stored OR has_exposed_rules THEN
