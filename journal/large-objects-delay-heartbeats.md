@@ -6,6 +6,8 @@
 
 **Fix.** It reads the two index ranges beside those rows. The hash keeps its value, so an upgrade describes nothing again.
 
-**Test.** `TestOwnerChecksReadNoRowOfALargeObject` counts the rows read. It also covers the wal source's check of roles, which did not have the bug.
+**Test.** `TestOwnerChecksReadNoRowOfALargeObject` counts the rows read.
+
+**Open.** On PostgreSQL 15, the wal source's check of roles reads those rows too, until `pg_shdepend` is analyzed. A redundant range condition did not change that plan.
 
 **Cost.** None is known.

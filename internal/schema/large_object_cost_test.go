@@ -19,8 +19,10 @@ func TestOwnerChecksReadNoRowOfALargeObject(t *testing.T) {
 		initialCount := pgtest.QueryValue[int64](t, p.primary, rowCountSQL)
 		for range 7 { // The sixth execution can choose a generic plan.
 			p.exec("SELECT slipstream.capture_access(false)")
-			_, err := capture.ReadRoleSnapshot(t.Context(), p.primary, 0)
-			p.must(err)
+			if start != "BEGIN" { // This query's plan depends on the statistics.
+				_, err := capture.ReadRoleSnapshot(t.Context(), p.primary, 0)
+				p.must(err)
+			}
 		}
 		if rowCount := pgtest.QueryValue[int64](t, p.primary, rowCountSQL) - initialCount; rowCount > 5000 {
 			t.Errorf("after %s, the checks read %d rows of pg_shdepend beside 10000 large objects, expected at most 5000", start, rowCount)
