@@ -24,7 +24,12 @@ type RowCheck struct {
 	Columns []string
 	// Pattern has the syntax of package regexp.
 	Pattern string
+	// JSONInputs are those of Columns of which only parts have to be matched.
+	JSONInputs []JSONInput `json:",omitempty"`
 }
+
+// The text search parser also splits words at an underscore, and at a control character, which JSON escapes.
+const wordStart, wordEnd = `(?:\b|_|\\[bfnrt]|\\u[0-9a-f]{4})`, `(?:\b|_)`
 
 // inputPatterns match the inputs that a difference in the digest of that name can affect.
 var inputPatterns = map[string]string{
@@ -35,9 +40,9 @@ var inputPatterns = map[string]string{
 		`\x{A794}\x{A7BA}-\x{A7F6}\x{A82C}\x{AB66}-\x{AB69}\x{10570}-\x{107BF}\x{10E80}-\x{11FFF}\x{12F90}-\x{12FFF}\x{1342F}-\x{1345F}\x{16A70}-\x{1CFFF}` +
 		`\x{1DF00}-\x{1E94B}\x{1FBF0}-\x{1FBF9}\x{2A6D7}-\x{2A6DF}\x{2B735}-\x{2B73F}\x{30000}-\x{3FFFF}]|[^\P{Cn}\x{1F000}-\x{1FFFF}]`,
 	// PostgreSQL 18 stems "added" to "add", and earlier versions to "ad".
-	"english": `(?i:\b[aeo](bb|dd|ff|gg|mm|nn|pp|rr|tt)(ed|ing)(ly|s)?\b)`,
-	"german":  `(?i:ae|oe|(\b|[^aeiouyq])ue|(erin|erinnen|lns?|system)\b)`,
-	"italian": `(?i:\bdivano\b)`,
+	"english": `(?i:` + wordStart + `[aeo](bb|dd|ff|gg|mm|nn|pp|rr|tt)(ed|ing)(ly|s)?` + wordEnd + `)`,
+	"german":  `(?i:ae|oe|(\b|[^aeiouyq])ue|(erin|erinnen|lns?|system)` + wordEnd + `)`,
+	"italian": `(?i:` + wordStart + `divano` + wordEnd + `)`,
 }
 
 // generatedColumn is a stored generated column of the store.
@@ -46,8 +51,11 @@ type generatedColumn struct {
 	Digests libraryDigests
 	// AmbiguousZones are the abbreviations that the primary's settings redefine, if the column takes its time zone from another one.
 	AmbiguousZones []string
-	// TextInputs are the columns that it reads and that can hold text.
+	// TextInputs are the columns that it reads and that can hold text, once for each reference.
 	TextInputs []string
+	// JSONColumns are the table's columns of type json or jsonb whose names have only ASCII word characters.
+	JSONColumns []string
+	Expression  string
 }
 
 // Nearly every zone has its own local mean time, which no column of zone names holds.
@@ -56,7 +64,10 @@ SELECT attname::text, slipstream.digest_libraries(adbin::text),
 	CASE WHEN slipstream.has_variable_zone(adbin::text) THEN array_remove(slipstream.list_ambiguous_zones(), 'LMT') END,
 	ARRAY(SELECT input.attname::text FROM regexp_matches(adbin::text, ' :varattno (\d+)', 'g') parts, pg_attribute input
 		WHERE input.attrelid = adrelid AND input.attnum = parts[1]::int2 AND EXISTS (SELECT FROM slipstream.expand_types(ARRAY[input.atttypid]) JOIN pg_type USING (oid)
-			WHERE typcategory IN ('S', 'E') OR typname IN ('json', 'jsonb', 'xml', 'hstore', 'ltree', 'tsvector')))
+			WHERE typcategory IN ('S', 'E') OR typname IN ('json', 'jsonb', 'xml', 'hstore', 'ltree', 'tsvector'))),
+	ARRAY(SELECT input.attname::text FROM pg_attribute input
+		WHERE input.attrelid = adrelid AND input.atttypid IN ('json'::regtype, 'jsonb'::regtype) AND input.attname ~ '^[A-Za-z0-9_]+$'),
+	pg_get_expr(adbin, adrelid)
 FROM ` + storedExpressionsSQL + " WHERE adrelid = $1 ORDER BY attnum"
 
 // mayNeedRowCheckSQL is a condition of listTablesByExpression. It holds if compareLibraries has had a result, or can have one.
@@ -71,12 +82,14 @@ func (r *reconciler) compareLibraries(ctx context.Context, table *object, column
 		primaryDigests[column.Name] = column.LibraryDigests
 	}
 	var patterns, inputs []string
+	var readers []generatedColumn
 	for _, column := range storeColumns {
 		difference, columnPatterns := column.compareDigests(primaryDigests[column.Name])
 		if difference != "" {
 			return fmt.Sprintf("its generated column %s depends on %s; install the primary's version, and then run slipstream resync", quoteIdentifier(column.Name), difference), nil, nil
 		} else if len(columnPatterns) > 0 {
 			patterns, inputs = append(patterns, columnPatterns...), append(inputs, column.TextInputs...)
+			readers = append(readers, column)
 		}
 	}
 	if len(inputs) == 0 {
@@ -84,7 +97,13 @@ func (r *reconciler) compareLibraries(ctx context.Context, table *object, column
 	}
 	slices.Sort(patterns)
 	slices.Sort(inputs)
-	return "", &RowCheck{slices.Compact(inputs), strings.Join(slices.Compact(patterns), "|")}, nil
+	check := &RowCheck{Columns: slices.Compact(inputs), Pattern: strings.Join(slices.Compact(patterns), "|")}
+	for _, name := range readers[0].JSONColumns {
+		if input, isPartial := findJSONInput(name, readers); isPartial && slices.Contains(check.Columns, name) {
+			check.JSONInputs = append(check.JSONInputs, input)
+		}
+	}
+	return "", check, nil
 }
 
 // compareDigests returns a difference that can affect any input, or else the patterns of the inputs that can be affected.

@@ -67,7 +67,7 @@ func TestGeneratedColumnsUnderOtherLibraries(t *testing.T) {
 	p.checkSameResult("SELECT count(*)::text FROM folded, stemmed, unstemmed, row_zone, utc, measured")
 	p.checkUnverifiedTexts("folded", newLetters, append(ordinaryTexts, "added"))
 	p.checkUnverifiedTexts("unstemmed", newLetters, append(ordinaryTexts, "added"))
-	p.checkUnverifiedTexts("stemmed", append(newLetters, "We added it"), append(ordinaryTexts, "system"))
+	p.checkUnverifiedTexts("stemmed", append(newLetters, "We added it", "date_added", "added_at", `"Changes:\nadded"`), append(ordinaryTexts, "system"))
 	p.checkUnverifiedTexts("german", []string{"System", "aktuell"}, []string{"neue", "added"})
 	p.checkUnverifiedTexts("row_zone", []string{"america/vancouver"}, ordinaryTexts)
 	p.checkUnverifiedTexts("measured", nil, newLetters)

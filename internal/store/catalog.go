@@ -31,9 +31,10 @@ type tableDefinition struct {
 	// hashedColumns are the indexes of those that the row index of a keyless table has.
 	hashedColumns []int
 	isShadow      bool
-	// checkedColumns and unverifiedText are those of rowset.Table.
+	// checkedColumns, unverifiedText and textExtractors are those of rowset.Table.
 	checkedColumns []int
 	unverifiedText *regexp.Regexp
+	textExtractors map[int]func(value []byte) []byte
 	// copyStatement is nil if a column travels as text.
 	copyStatement *statement
 
@@ -273,6 +274,10 @@ func (d *tableDefinition) compileRowCheck(table schema.Table) (err error) {
 			d.checkedColumns = append(d.checkedColumns, index)
 		}
 	}
+	d.textExtractors = map[int]func([]byte) []byte{}
+	for _, input := range table.RowCheck.JSONInputs {
+		d.textExtractors[slices.Index(table.Columns, input.Column)] = input.ExtractText
+	}
 	d.unverifiedText, err = regexp.Compile(table.RowCheck.Pattern)
 	return err
 }
@@ -282,7 +287,8 @@ func (d *tableDefinition) isCurrent(table schema.Table) bool {
 }
 
 func (d *tableDefinition) newTable(id change.TableID) *rowset.Table {
-	table := &rowset.Table{ID: id, Name: d.name, Layout: d.layout, ColumnCount: len(d.columns), CheckedColumns: d.checkedColumns, UnverifiedText: d.unverifiedText, Definition: d}
+	table := &rowset.Table{ID: id, Name: d.name, Layout: d.layout, ColumnCount: len(d.columns),
+		CheckedColumns: d.checkedColumns, UnverifiedText: d.unverifiedText, TextExtractors: d.textExtractors, Definition: d}
 	for _, index := range d.key {
 		table.Key = append(table.Key, rowset.KeyColumn{Index: index, Hashing: d.columns[index].getHashing()})
 	}

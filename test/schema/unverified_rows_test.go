@@ -1,10 +1,12 @@
 package schema
 
 import (
+	"fmt"
 	"testing"
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 func TestRowWithRedefinedAbbreviationIsComparedWithThePrimary(t *testing.T) {
@@ -31,4 +33,24 @@ func TestRowWithRedefinedAbbreviationIsComparedWithThePrimary(t *testing.T) {
 	if status := c.GetReplicaStatus(t, 0); status.SeedCount != 1 {
 		t.Errorf("the replica has seeded again: %s", status.SeedReason)
 	}
+}
+
+func TestRowCheckIgnoresUnreadJSONMembers(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{PrimarySettings: map[string]string{"timezone_abbreviations": "India"}, Fixture: `CREATE TABLE event (
+		id int PRIMARY KEY, moment timestamptz, attributes jsonb, local timestamp GENERATED ALWAYS AS (moment AT TIME ZONE (attributes ->> 'zone')) STORED)`})
+	checkNoCopy := func(sql string) error {
+		expected := getGeneration(t, c, "event")
+		c.ExecPrimary(t, sql)
+		c.CompareTables(t)
+		if actual := getGeneration(t, c, "event"); actual != expected {
+			return fmt.Errorf("table event was copied: its generation is %d, expected %d", actual, expected)
+		}
+		return nil
+	}
+	testsupport.RequireNoError(t, checkNoCopy(`INSERT INTO event VALUES (1, now(), '{"zone": "UTC", "airport": "IST"}'), (2, now(), NULL)`))
+	testsupport.ExpectKnownIssue(t, "Copies that wait or repeat", "event was copied", checkNoCopy(`INSERT INTO event VALUES (3, NULL, '{"zone": "IST"}')`))
+	c.ExecPrimary(t, `INSERT INTO event VALUES (4, now(), '{"zone": "IST"}')`)
+	waitForCopies(t, c)
+	checkRefused(t, connectReplica(t, c), "TABLE event", "values of its generated columns")
 }

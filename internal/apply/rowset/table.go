@@ -46,6 +46,8 @@ type Table struct {
 	// A Builder rejects a row if one of its CheckedColumns matches UnverifiedText.
 	CheckedColumns []int
 	UnverifiedText *regexp.Regexp
+	// TextExtractors return the part of a value that has to be matched, for some of CheckedColumns.
+	TextExtractors map[int]func(value []byte) []byte
 	// Definition belongs to the store that created the Table.
 	Definition any
 	costs      [Delete + 1]costEstimate // by Kind
@@ -58,7 +60,11 @@ func (t *Table) HasAmbiguousKeys() bool {
 
 func (t *Table) checkValues(values []change.Value) error {
 	for _, index := range t.CheckedColumns {
-		if t.UnverifiedText.Match(values[index].Data()) {
+		text := values[index].Data()
+		if extractText := t.TextExtractors[index]; extractText != nil {
+			text = extractText(text)
+		}
+		if t.UnverifiedText.Match(text) {
 			return &TableError{t.ID, change.UnverifiedRowError{Table: t.ID}}
 		}
 	}
