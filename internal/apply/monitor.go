@@ -16,6 +16,12 @@ const (
 	foreignBlockPeriods = 10
 )
 
+// BlockerPredictor is a Store that knows which locks its running schema changes will need.
+type BlockerPredictor interface {
+	// TakeUpcomingBlockers returns the sessions that hold such a lock, at most once for each call that applies schema changes. The monitor alone calls it.
+	TakeUpcomingBlockers(ctx context.Context) ([]SessionID, error)
+}
+
 // lockObservations are the monitor's latest results. Engine.mutex guards them.
 type lockObservations struct {
 	// lockWaits were observed during the leader's present wait.
@@ -131,7 +137,23 @@ func (e *Engine) resolveLockWaits(ctx context.Context, sequence uint64, epoch st
 			return err
 		}
 	}
-	return nil
+	if blockPeriods.total < foreignBlockPeriods {
+		return nil
+	}
+	return e.interruptUpcomingBlockers(ctx)
+}
+
+// interruptUpcomingBlockers keeps the readers of each further table from delaying the commit by another period.
+func (e *Engine) interruptUpcomingBlockers(ctx context.Context) error {
+	predictor, canPredict := e.config.Store.(BlockerPredictor)
+	if !canPredict || e.config.InterruptReader == nil {
+		return nil
+	}
+	blockers, err := predictor.TakeUpcomingBlockers(ctx)
+	for _, blocker := range blockers {
+		e.config.InterruptReader(blocker)
+	}
+	return err
 }
 
 // yieldBlockingWorkers rolls back the workers that block committed work, and returns the foreign sessions that do.

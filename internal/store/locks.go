@@ -45,6 +45,22 @@ func (s *Store) ListLockWaits(ctx context.Context) ([]apply.LockWait, error) {
 	return nil, fmt.Errorf("%w: it is deadlocked with a schema change", schema.ErrOutdatedCopy)
 }
 
+var _ apply.BlockerPredictor = (*Store)(nil)
+
+// TakeUpcomingBlockers implements apply.BlockerPredictor.
+func (s *Store) TakeUpcomingBlockers(ctx context.Context) ([]apply.SessionID, error) {
+	payloads := s.runningSchemaChanges.Swap(nil)
+	if payloads == nil {
+		return nil, nil
+	}
+	relationOIDs, err := schema.ListLockedRelations(ctx, s.control, *payloads)
+	if len(relationOIDs) == 0 {
+		return nil, err
+	}
+	rows, _ := s.control.Query(ctx, "SELECT DISTINCT pid FROM pg_locks WHERE relation = ANY ($1) AND granted AND pid IS NOT NULL", relationOIDs) // CollectRows returns the error.
+	return pgx.CollectRows(rows, pgx.RowTo[apply.SessionID])
+}
+
 // Interrupt implements apply.Store.
 func (s *Store) Interrupt(ctx context.Context, id apply.SessionID) error {
 	_, err := s.control.Exec(ctx, "SELECT pg_cancel_backend($1)", id)

@@ -270,6 +270,8 @@ func (s *session) ApplySchemaChanges(ctx context.Context, payloads [][]byte, bar
 	if err := s.beginCatalogWork(); err != nil {
 		return err
 	}
+	s.store.runningSchemaChanges.Store(&payloads)
+	defer s.store.runningSchemaChanges.Store(nil)
 	ids, err := schema.ApplyAll(ctx, s.conn, payloads, s.store.config.Schema, barrier)
 	s.changedTables = append(s.changedTables, ids...)
 	return err

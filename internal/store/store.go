@@ -72,6 +72,8 @@ type Store struct {
 	inserts       *fillfactor.InsertObserver
 	walBuffers    postgres.MemoryRange
 	preparedCount atomic.Uint64
+	// runningSchemaChanges are the payloads of ApplySchemaChanges, until it returns or TakeUpcomingBlockers takes them.
+	runningSchemaChanges atomic.Pointer[[][]byte]
 }
 
 var _ apply.Store = (*Store)(nil)
