@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"regexp"
 	"slices"
 	"strconv"
 
@@ -10,6 +11,9 @@ import (
 
 // maxSchemaWordCount bounds sessionResolution.schemaWords.
 const maxSchemaWordCount = 4096
+
+// escapedValuePattern matches a SET whose words may differ from those of its value: it has an escape or a continued string.
+var escapedValuePattern = regexp.MustCompile(`[\\&]|'\s+'|'\s*--`)
 
 // sessionResolution is what a session has ever done to its search path and its role.
 type sessionResolution struct {
@@ -131,7 +135,8 @@ func (s *session) noteResolutionChanges(next *statement.Statement, assignments [
 			r.schemaWords = map[statement.Word]bool{}
 		}
 		words := statement.AppendWords(statement.AppendWords(nil, next.Text), assignment.Value.Value)
-		r.hasUnknownSchemas = next.Kind == statement.Query && !assignment.Value.IsKnown || len(r.schemaWords)+len(words) > maxSchemaWordCount
+		hasUnknownValue := !assignment.Value.IsKnown && (next.Kind == statement.Query || escapedValuePattern.MatchString(next.Text))
+		r.hasUnknownSchemas = hasUnknownValue || len(r.schemaWords)+len(words) > maxSchemaWordCount
 		for _, word := range words[:min(len(words), maxSchemaWordCount)] {
 			r.schemaWords[word] = true
 		}
@@ -167,7 +172,7 @@ func (s *session) addReachableAdditions(current *block, graph definitionGraph, w
 	}
 	canUseSchema := map[string]bool{"": true}
 	current.additions = slices.DeleteFunc(current.additions, func(added change.Addition) bool {
-		if added.Label != "" && !graph.canReachText(words, added.Label) {
+		if added.Label != "" && !graph.canReachText(words, added.Label, current.latestTraits&computesSQL == 0) {
 			return false
 		}
 		_, hasRole := slices.BinarySearch(added.Roles, s.login.roleOID)

@@ -90,7 +90,11 @@ func (g definitionGraph) canReach(words []statement.Word, targets map[statement.
 }
 
 // canReachText reports whether text has words, and a statement with words can reach each of them.
-func (g definitionGraph) canReachText(words []statement.Word, text string) bool {
+// With needsConstant, only those in string constants count.
+func (g definitionGraph) canReachText(words []statement.Word, text string, needsConstant bool) bool {
 	required := statement.AppendWords(nil, text)
+	for index := 0; needsConstant && index < len(required); index++ {
+		required[index] = required[index].ToConstant()
+	}
 	return len(required) > 0 && !slices.ContainsFunc(required, func(word statement.Word) bool { return !g.canReach(words, map[statement.Word]bool{word: true}) })
 }

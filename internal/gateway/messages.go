@@ -286,6 +286,7 @@ func (s *session) handleBind(message []byte, fields *fieldReader) {
 	}
 	if len(portalName) > 0 && prepared.Kind.IsForwarded() && !s.hasError {
 		s.block.Load().hasNamedPortal = true
+		s.block.Load().addCursorWords(bound.prepared.Words)
 		if _, isInUse := s.portals.entries[string(portalName)]; isInUse {
 			s.drain() // If the Bind fails, the earlier portal remains.
 		}

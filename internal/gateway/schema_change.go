@@ -74,7 +74,7 @@ type nameUsage struct {
 	latestWords []statement.Word
 	// earlierWords holds those words of the earlier queries that name a definition. A cursor can still use it.
 	earlierWords map[statement.Word]bool
-	// cursorWords holds all words of the queries that may have opened a cursor themselves.
+	// cursorWords holds all words of the queries that may have opened a cursor themselves, or have a named portal.
 	cursorWords map[statement.Word]bool
 	// hasFailedLookup is set by an error of class 42.
 	hasFailedLookup bool
@@ -99,13 +99,17 @@ func (s *session) noteQueryWords(query *statement.Statement) {
 		}
 	}
 	if query.Command == statement.CommandDeclare || query.Command == statement.CommandDo {
-		for _, word := range query.Words {
-			addToSet(&current.cursorWords, word)
-		}
+		current.addCursorWords(query.Words)
 	}
 	current.readsDefinitions = current.latestTraits&readsDefinitions != 0 || current.readsDefinitions && len(s.backend.requests) > 0
 	current.hasDifferentQueries = current.hasDifferentQueries || current.hasQuery && current.identifierHash != query.IdentifierHash
 	current.latestWords, current.identifierHash, current.hasQuery, current.areNamesChecked = query.Words, query.IdentifierHash, true, false
+}
+
+func (u *nameUsage) addCursorWords(words []statement.Word) {
+	for _, word := range words {
+		addToSet(&u.cursorWords, word)
+	}
 }
 
 func (b *block) addEarlierWord(word statement.Word) {

@@ -25,6 +25,9 @@ func (w Word) ToQuoted() Word { return w ^ 0x55555555 }
 // ToType returns the mark of a text in which w stands where a type's name can.
 func (w Word) ToType() Word { return w ^ 0x33333333 }
 
+// ToConstant returns the mark of a text in which w may be part of a string constant.
+func (w Word) ToConstant() Word { return w ^ 0x0f0f0f0f }
+
 // HashLeadingRun returns the hash and the size of the run of ASCII letters, digits and underscores with which text starts.
 func HashLeadingRun[Text string | []byte](text Text) (hash Word, size int) {
 	const fnvOffsetBasis, fnvPrime = 2166136261, 16777619
@@ -87,6 +90,34 @@ func AppendNameMarks(words []Word, text string) []Word {
 	}
 	if hasNonASCII {
 		words = append(words, NonASCIIMark)
+	}
+	return appendConstantMarks(words, text)
+}
+
+// appendConstantMarks appends the marks of the words in string constants. From the first quote that only a lexer could interpret, it marks all words.
+func appendConstantMarks(words []Word, text string) []Word {
+	firstIndex := len(words)
+	var isInIdentifier, hasComment bool
+	for index := 0; index < len(text); index++ {
+		switch rest := text[index+1:]; text[index] {
+		case '"':
+			isInIdentifier = !isInIdentifier
+		case '-', '/':
+			hasComment = hasComment || strings.HasPrefix(rest, "-") || strings.HasPrefix(rest, "*")
+		case '$':
+			if rest != "" && !isDigit(rest[0]) {
+				words, index = AppendWords(words, rest), len(text)
+			}
+		case '\'':
+			constant, _, _ := strings.Cut(rest, "'")
+			if isInIdentifier || hasComment || strings.Contains(constant, `\`) {
+				constant = rest
+			}
+			words, index = AppendWords(words, constant), index+len(constant)+1
+		}
+	}
+	for index := firstIndex; index < len(words); index++ {
+		words[index] = words[index].ToConstant()
 	}
 	return words
 }

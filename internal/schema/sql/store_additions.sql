@@ -30,21 +30,27 @@ BEGIN
         UNION ALL SELECT typnamespace, typname, NULL FROM pg_type WHERE catalog_oid = 'pg_type'::regclass AND oid = object_oid OFFSET 0) named;
 END $$;
 
+-- The definitions whose stored tree matches tree_pattern, and those that depend on them.
+CREATE OR REPLACE FUNCTION slipstream.list_matching_names(tree_pattern text) RETURNS TABLE (schema_oid oid, name name) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY SELECT d.schema_oid, d.name FROM (
+        SELECT tableoid, oid, ev_action::text FROM pg_rewrite WHERE oid >= 16384 UNION ALL SELECT tableoid, oid, polqual::text FROM pg_policy
+        UNION ALL SELECT tableoid, oid, concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384
+        UNION ALL SELECT tableoid, oid, conbin::text FROM pg_constraint WHERE contypid >= 16384 UNION ALL SELECT tableoid, oid, adbin::text FROM pg_attrdef
+    ) caller(catalog, oid, tree), slipstream.list_dependent_names(catalog, ARRAY[oid]) d
+    WHERE tree ~ tree_pattern;
+END $$;
+
 -- The given functions, and the definitions that call one of them. pg_depend omits the calls of built-in functions.
 CREATE OR REPLACE FUNCTION slipstream.list_calling_names(function_oids oid[]) RETURNS TABLE (schema_oid oid, name name) LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN QUERY SELECT 0::oid, proname FROM pg_proc WHERE oid = ANY (function_oids)
     UNION ALL SELECT 0::oid, oprname FROM pg_operator WHERE oprcode::oid = ANY (function_oids)
-    UNION ALL SELECT d.schema_oid, d.name FROM (
-        SELECT tableoid, oid, ev_action::text FROM pg_rewrite WHERE oid >= 16384 UNION ALL SELECT tableoid, oid, polqual::text FROM pg_policy
-        UNION ALL SELECT tableoid, oid, concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384
-        UNION ALL SELECT tableoid, oid, conbin::text FROM pg_constraint WHERE contypid >= 16384 UNION ALL SELECT tableoid, oid, adbin::text FROM pg_attrdef
-    ) caller(catalog, oid, tree), slipstream.list_dependent_names(catalog, ARRAY[oid]) d
-    WHERE tree ~ ('funcid (' || array_to_string(function_oids, '|') || ') ');
+    UNION ALL SELECT * FROM slipstream.list_matching_names('funcid (' || array_to_string(function_oids, '|') || ') ');
 END $$;
 
 -- The names through which a statement can use an object, also without naming the object itself. The empty name stands for all statements.
--- An operator or a cast needs none if a statement can only fail without it.
+-- An operator or a cast needs none if a statement can only fail without it, except the keyword of a handler that can catch that error.
 CREATE OR REPLACE FUNCTION slipstream.list_using_names(catalog regclass, object_oid oid) RETURNS TABLE (schema_oid oid, name name) LANGUAGE plpgsql STABLE AS $$
 DECLARE
     parts oid[] := object_oid || ARRAY(SELECT objid FROM pg_depend
@@ -58,14 +64,21 @@ BEGIN
     UNION ALL SELECT collnamespace, collname FROM pg_collation WHERE oid = ANY (parts)
     UNION ALL SELECT oprnamespace, oprname FROM pg_operator o WHERE oid = ANY (parts) AND greatest(oprleft, oprright) < 16384
         AND EXISTS (SELECT FROM pg_operator WHERE oprname = o.oprname AND oid <> ALL (parts))
-    -- A string has a cast through its text, and an array through its elements.
+    -- A string has a cast through its text, an array through its elements, and any type through its text in an assignment of PL/pgSQL.
     UNION ALL SELECT 0::oid, '' FROM pg_cast WHERE oid = ANY (parts) AND greatest(castsource, casttarget) < 16384
-        AND (castcontext = 'i' OR EXISTS (SELECT FROM pg_type WHERE oid IN (castsource, casttarget) AND typcategory IN ('S', 'A')));
+        AND (castcontext <> 'e' OR EXISTS (SELECT FROM pg_type WHERE oid IN (castsource, casttarget) AND typcategory IN ('S', 'A')))
+    UNION ALL SELECT 0::oid, 'exception' WHERE EXISTS (SELECT FROM pg_cast WHERE oid = ANY (parts) AND greatest(castsource, casttarget) < 16384
+        UNION ALL SELECT FROM pg_operator WHERE oid = ANY (parts) AND greatest(oprleft, oprright) < 16384)
+    -- These take the name of a type as a value.
+    UNION ALL SELECT 0::oid, unnest('{pg_input_is_valid,pg_input_error_info,to_regtype,to_regtypemod}'::name[])
+        WHERE catalog IN ('pg_type'::regclass, 'pg_class'::regclass, 'pg_namespace'::regclass, 'pg_extension'::regclass);
     IF catalog = 'pg_namespace'::regclass THEN
         RETURN QUERY SELECT 0::oid, nspname FROM pg_namespace WHERE oid = object_oid
         UNION ALL SELECT 0::oid, typname FROM pg_type WHERE oid < 16384 AND starts_with(typname, 'reg')
+        UNION ALL SELECT * FROM slipstream.list_matching_names((
+            SELECT 'resulttype (' || string_agg(oid::text, '|') || ') ' FROM pg_type WHERE oid < 16384 AND typname ~ '^_?reg'))
         UNION ALL SELECT * FROM slipstream.list_calling_names(ARRAY(
-            SELECT oid FROM pg_proc WHERE oid < 16384 AND proname ~ '^(current_schema|to_reg|format_type|pg_identify_object|pg_describe_object)|_is_visible$'));
+            SELECT oid FROM pg_proc WHERE oid < 16384 AND proname ~ '^(current_schema|to_reg|format_type|pg_identify_object|pg_describe_object|has_\w+_privilege)|_is_visible$'));
     END IF;
     IF EXISTS (SELECT FROM pg_ts_config WHERE oid = ANY (parts)) OR EXISTS (SELECT FROM pg_ts_dict WHERE oid = ANY (parts)) THEN
         -- An extension that has a template, such as unaccent, can look up a dictionary in any of its functions.
