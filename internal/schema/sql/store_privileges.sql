@@ -20,6 +20,14 @@ LANGUAGE sql STABLE AS $$
     UNION ALL SELECT 'language', oid, 0, 11::oid, lanname, '', lanowner, lanacl, acldefault('l', lanowner) FROM pg_language
 $$;
 
+-- Parameters have access control lists from version 15.
+CREATE OR REPLACE FUNCTION slipstream.list_parameter_acls() RETURNS TABLE (object_oid oid, acl aclitem[]) LANGUAGE plpgsql STABLE ROWS 1 AS $$
+BEGIN
+    IF to_regclass('pg_parameter_acl') IS NOT NULL THEN
+        RETURN QUERY SELECT oid, paracl FROM pg_parameter_acl WHERE cardinality(paracl) > 0;
+    END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.write_acl(class text, object_oid oid, sub integer, acl aclitem[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     IF cardinality(acl) = 0 AND class <> 'column' THEN -- PostgreSQL rejects an array without dimensions, so this is an item without privileges.
@@ -27,6 +35,7 @@ BEGIN
     END IF;
     CASE class
     WHEN 'type' THEN UPDATE pg_type SET typacl = acl WHERE oid = object_oid;
+    WHEN 'parameter' THEN UPDATE pg_parameter_acl SET paracl = acl WHERE oid = object_oid;
     WHEN 'language' THEN UPDATE pg_language SET lanacl = acl WHERE oid = object_oid;
     WHEN 'database' THEN UPDATE pg_database SET datacl = acl WHERE oid = object_oid;
     WHEN 'schema' THEN UPDATE pg_namespace SET nspacl = acl WHERE oid = object_oid;

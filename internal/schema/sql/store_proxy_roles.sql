@@ -163,7 +163,7 @@ BEGIN
     END LOOP;
 END $$;
 
--- Updates the proxies' privileges on the database, the schemas, and the given relations and functions. NULL means all of those.
+-- Updates the proxies' privileges on the database, the schemas, the parameters, and the given relations and functions. NULL means all of those.
 CREATE OR REPLACE FUNCTION slipstream.copy_proxy_privileges(object_oids oid[], obsolete_proxies oid[]) RETURNS void
 LANGUAGE plpgsql SET plan_cache_mode = force_custom_plan AS $$
 DECLARE
@@ -172,8 +172,9 @@ DECLARE
 BEGIN
     SELECT array_agg(proxy), array_agg(CASE WHEN proxy <> ALL (obsolete_proxies) THEN original END) INTO proxies, originals FROM slipstream.list_proxy_roles();
     PERFORM slipstream.write_acl(class, object_oid, sub, expected)
-    FROM (SELECT *, coalesce(acl, default_acl) AS present FROM slipstream.list_acls() WHERE class <> 'type'
-        AND (object_oids IS NULL OR class IN ('database', 'schema') OR object_oid = ANY (object_oids)) AND cardinality(coalesce(acl, default_acl)) > 0 OFFSET 0) o,
+    FROM (SELECT class, object_oid, sub, owner_oid, coalesce(acl, default_acl) AS present FROM slipstream.list_acls() WHERE class <> 'type'
+        AND (object_oids IS NULL OR class IN ('database', 'schema') OR object_oid = ANY (object_oids)) AND cardinality(coalesce(acl, default_acl)) > 0
+        UNION ALL SELECT 'parameter', object_oid, 0, 10::oid, acl FROM slipstream.list_parameter_acls() OFFSET 0) o,
     LATERAL (SELECT ARRAY(SELECT item FROM unnest(present) item WHERE NOT EXISTS (SELECT FROM aclexplode(ARRAY[item]) WHERE grantee = ANY (proxies)))
         || ARRAY(SELECT slipstream.make_acl_item(proxy, owner_oid, array_agg(privilege_type))
             FROM aclexplode(present) JOIN unnest(proxies, originals) p(proxy, original) ON original = grantee GROUP BY proxy ORDER BY proxy) OFFSET 0) e(expected)

@@ -54,7 +54,7 @@ BEGIN
         UNION ALL SELECT 'relation', tableoid, xmin, oid, 0::bigint, 0::oid, relnamespace,
                 jsonb_build_object('name', relname, 'schema', relnamespace::bigint, 'kind', relkind, 'rowSecurity', relrowsecurity,
                     'forceRowSecurity', relforcerowsecurity, 'options', CASE relkind WHEN 'v' THEN reloptions END),
-                jsonb_build_object('owner', relowner::bigint, 'privileges', slipstream.describe_privileges(relacl))
+                jsonb_build_object('owner', relowner::bigint, 'privileges', slipstream.describe_privileges(relacl)) || slipstream.describe_system_columns(oid)
                     || CASE relkind WHEN 'm' THEN jsonb_build_object('rowWriter', xmin::text::bigint) ELSE '{}' END
             FROM pg_class WHERE relkind NOT IN ('i', 'I', 't')
         UNION ALL SELECT 'relation', tableoid, xmin, ev_class, 0::bigint, ev_class, (SELECT relnamespace FROM pg_class WHERE oid = ev_class AND relkind = 'v'),
