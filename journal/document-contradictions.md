@@ -11,6 +11,6 @@
 | Unknown versions are refused, but an old replica connected to a newer relay. | [Fixed](restored-primary.md): a relay refuses it. |
 | A superuser is required, but another role suffices. | The README was wrong. |
 | A restored disk copy is detected, but only if a heartbeat was lost. | [Fixed](restore-after-optional-commit.md). |
-| Whatever is missing gives `55000`, but an extension's functions are denied or absent. | Each of those is an error and no wrong answer, and `status` has the reason. The page now names the exception. Placeholders for the functions of an extension that cannot be installed were not tried. |
-| Readers never block apply, but DDL waits 200 ms for them. | The wait spares short queries a `40001`, and is a tenth of the bound on staleness. The README now states it. |
+| Whatever is missing gives `55000`, but an extension's functions are denied or absent. | [Fixed](absent-extension-members.md): an absent member could give a wrong answer, and now gives `55000`. A function that differs is still `permission denied`, which the page says. |
+| Readers never block apply, but DDL waits 200 ms for them. | The wait spares short queries a `40001`, and is a tenth of the bound on staleness. The README now states it. It grew with the number of altered tables, which is [fixed for consecutive DDL](readers-of-many-altered-tables.md). |
 | `verify` reads a table once, or twice. | The help text was wrong. |

@@ -46,6 +46,8 @@ type definition struct {
 	// MemberOIDs, in ascending order, and MemberDigests (script/sql/extension_members.sql) list an extension's members.
 	MemberOIDs    []uint32
 	MemberDigests []string
+	// MemberSignatures is nil in the description of an earlier release.
+	MemberSignatures []memberSignature
 	// Expressions is the select list of all that an index or a partition key evaluates.
 	Expressions string
 	// Multirange names a range's multirange type. The fields for its constructors are not decoded here.

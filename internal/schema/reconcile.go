@@ -157,7 +157,8 @@ func (r *reconciler) touchTable(oid uint32) *tableChange {
 func (r *reconciler) reconcile(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
 		r.checkStoreVersion, r.checkDatabaseName, r.dropDisplacedObjects, r.followInputSettings, r.recordIndexedFunctions, r.reconcileRoles,
-		r.removeForeignKeys, r.updateExtensions, r.dropObjects, r.retryFailedLinks, r.checkRewrittenTables, r.reconcileObjects,
+		r.removeForeignKeys, r.dropMemberPlaceholders, r.updateExtensions, r.dropObjects, r.retryFailedLinks, r.checkRewrittenTables,
+		r.reconcileObjects, r.createMemberPlaceholders,
 		r.retryRefusedColumns, r.retryRefusedIndexes, r.dropOutdatedIndexes, r.followRowTypeChanges, r.discardIndexesOfEarlierRelease,
 		r.reconcileGrants, r.reconcileDomainNullability, r.checkScriptRelations,
 		r.checkRenamedLabels, r.touchReselectedTables, r.reconcileTables, r.attachTypedTables, r.reconcileStatistics,

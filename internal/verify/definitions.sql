@@ -46,6 +46,11 @@ object(class, oid, table_oid, label, owner_oid, acl, properties) AS (
     -- A store that lacks an extension has some of its functions as ordinary ones.
     SELECT 'member', objid, 0, 'function ' || objid::regprocedure::text, NULL, NULL, '{}' FROM dependent WHERE classid = 'pg_proc'::regclass
     UNION ALL
+    -- It has placeholders for the operators and casts.
+    SELECT 'member', objid, 0, coalesce((SELECT format('cast from %s to %s', castsource::regtype, casttarget::regtype) FROM pg_cast WHERE (tableoid, oid) = (classid, objid)),
+        'operator ' || objid::regoperator::text), NULL, NULL, '{}'
+    FROM pg_depend WHERE classid IN ('pg_operator'::regclass, 'pg_cast'::regclass) AND deptype = 'e'
+    UNION ALL
     SELECT 'operator', o.oid, 0, 'operator ' || o.oid::regoperator::text, NULL, NULL, jsonb_build_object('function', oprcode::oid::regprocedure)
     FROM pg_operator o JOIN namespace n ON n.oid = oprnamespace
     WHERE oprcode::oid <> 0 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = o.tableoid AND objid = o.oid AND deptype = 'e')

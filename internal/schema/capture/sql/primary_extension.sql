@@ -1,10 +1,32 @@
 -- An extension's script is described as a whole, at the end of its CREATE EXTENSION or ALTER EXTENSION.
 
+-- A value of memberSignature (extension_placeholder.go), or NULL for a member that no query can use.
+CREATE OR REPLACE FUNCTION slipstream.describe_member_signature(catalog oid, member_oid oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN CASE catalog
+    WHEN 'pg_proc'::regclass THEN (SELECT slipstream.describe_name(proname, pronamespace, proowner) || jsonb_build_object(
+            'class', 'function', 'kind', prokind, 'signature', oid::regprocedure::text,
+            'parameters', '(' || pg_get_function_arguments(oid) || ')' || coalesce(' RETURNS ' || pg_get_function_result(oid), ''),
+            'minimalParameters', (SELECT format('(%s) RETURNS text', string_agg(concat(CASE WHEN provariadic <> 0 AND number = pronargs THEN 'VARIADIC ' END,
+                    type_oid::regtype, CASE WHEN number > pronargs - pronargdefaults THEN ' DEFAULT NULL' END), ', ' ORDER BY number))
+                FROM unnest(proargtypes::oid[]) WITH ORDINALITY argument(type_oid, number)))
+        FROM pg_proc WHERE oid = member_oid AND 'internal'::regtype <> ALL (proargtypes::oid[]))
+    WHEN 'pg_operator'::regclass THEN (SELECT slipstream.describe_name(oprname, oprnamespace, oprowner) || jsonb_build_object(
+            'class', 'operator', 'signature', oid::regoperator::text,
+            'parameters', format('(%s) RETURNS %s', operands, oprresult::regtype), 'minimalParameters', format('(%s) RETURNS text', operands))
+        FROM pg_operator, concat_ws(', ', nullif(oprleft, 0)::regtype, oprright::regtype) operands WHERE oid = member_oid)
+    ELSE (SELECT jsonb_build_object('class', 'cast', 'name', format('%s AS %s', castsource::regtype, casttarget::regtype), 'context', castcontext,
+            'type', slipstream.refer_to_type(castsource, -1), 'target', slipstream.refer_to_type(casttarget, -1))
+        FROM pg_cast WHERE oid = member_oid) END;
+END $$;
+
 -- The fields of an extension's description that list its members. A composite type is described as its relation.
 CREATE OR REPLACE FUNCTION slipstream.describe_extension_members(extension_oid oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN jsonb_build_object('memberDigests', ARRAY(SELECT digest FROM slipstream.digest_extension_members(extension_oid) ORDER BY 1),
-        'memberOIDs', ARRAY(
+    RETURN (SELECT jsonb_build_object('memberDigests', coalesce(jsonb_agg(digest ORDER BY digest), '[]'), 'memberSignatures', coalesce(jsonb_agg(
+                signature || jsonb_build_object('oid', member_oid::bigint, 'digest', digest) ORDER BY member_oid) FILTER (WHERE signature IS NOT NULL), '[]'))
+            FROM slipstream.digest_extension_members(extension_oid), slipstream.describe_member_signature(catalog, member_oid) signature)
+        || jsonb_build_object('memberOIDs', ARRAY(
             SELECT coalesce((SELECT nullif(typrelid, 0) FROM pg_type WHERE classid = 'pg_type'::regclass AND oid = objid), objid)::bigint
             FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND refobjid = extension_oid AND deptype = 'e' ORDER BY 1));
 END $$;
