@@ -13,5 +13,5 @@ after six probes at which no process of the store did either, or was suspended. 
 
 **Open.** PostgreSQL does not record who holds a lightweight lock, so any busy process postpones the detection. A store that is never idle prevents it.
 
-An endless loop remains undetected, and no rule can find all of them without false alarms. An index can call a user's pure PL/pgSQL function, so whether its build ends is the halting problem.
+An endless loop remains undetected, and no rule can find all of them without false alarms. One call in an index's expression, such as a regular expression with back references, can take any time and still end.
 CPU time, writes and progress counters look the same during one slow call and an endless one. A limit would restart a correct slow build forever.

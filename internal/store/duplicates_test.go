@@ -19,11 +19,27 @@ func TestKeylessDeleteReadsFewIdenticalRows(t *testing.T) {
 	f.require(f.writer.defineTables(ctx, []schema.Table{described}, filledRowIndex, catalog))
 	f.require(f.writer.runCommand(ctx, "COMMIT; SET lock_timeout = '30s'"))
 	pgtest.Exec(t, f.conn, "BEGIN; DELETE FROM looked_up WHERE ctid < '(5,0)'") // The delete must not wait for these rows.
-	f.require(f.writer.Apply(ctx, []rowset.Operation{{
-		Table: catalog[1], Kind: rowset.Delete, Rows: []rowset.Row{{Values: change.Tuple{}.AppendData([]byte("equal")), Count: deletedCount}},
-	}}))
+	deleteRows := func() {
+		f.require(f.writer.Apply(ctx, []rowset.Operation{{
+			Table: catalog[1], Kind: rowset.Delete, Rows: []rowset.Row{{Values: change.Tuple{}.AppendData([]byte("equal")), Count: deletedCount}},
+		}}))
+	}
+	deleteRows()
 	const readCountSQL = "SELECT pg_stat_get_xact_tuples_returned(indexrelid) FROM pg_index WHERE indrelid = $1"
 	if readCount := pgtest.QueryValue[int](t, f.writer.conn, readCountSQL, described.StoreOID); readCount > rowCount/10 {
 		t.Errorf("the delete of %d among %d identical rows has read %d", deletedCount, rowCount, readCount)
+	}
+
+	const stepCount = 150
+	for range stepCount - 1 {
+		deleteRows()
+	}
+	if readCount := pgtest.QueryValue[int](t, f.writer.conn, readCountSQL, described.StoreOID); readCount > 5*rowCount {
+		t.Errorf("%d such deletes in one transaction have read %d rows", stepCount, readCount)
+	}
+	pgtest.Exec(t, f.writer.conn, "UPDATE public.looked_up SET body = body WHERE ctid >= '(5,0)'") // Outdates the listed addresses.
+	deleteRows()
+	if actual, expected := pgtest.QueryValue[int](t, f.writer.conn, "SELECT count(*) FROM public.looked_up"), rowCount-(stepCount+1)*deletedCount; actual != expected {
+		t.Errorf("%d rows remain; expected %d", actual, expected)
 	}
 }

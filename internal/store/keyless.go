@@ -39,12 +39,9 @@ func (c column) isHashable() bool { return c.IsBinary && c.InnerKind != "c" && !
 // deleted, and then the newest, which is the transaction's own if it has one. That only avoids lock
 // conflicts, so it need not hold among more than maxSurplusCandidates.
 func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
-	values := d.addAllColumns(built, 0)
+	values := d.addCollatedColumns(built)
 	count := built.addColumn(bigintColumn, countValueIndex)
 	columns := d.listColumnNames("candidate.")
-	for index, listed := range d.columns {
-		values[index] += listed.Collation // That of its domain can be nondeterministic, and give another hash.
-	}
 	condition, order := formatImageEquality(d.normalizeValues(columns), d.normalizeValues(values)), "candidate.xmax = '0' DESC, age(candidate.xmin)"
 	if exact := formatImageEquality(columns, values); exact != condition {
 		order = exact + " DESC, " + order
@@ -73,6 +70,14 @@ func (d *tableDefinition) buildKeylessDelete(built *rowStatement) {
 			SELECT chosen.ctid FROM %s, LATERAL (
 				SELECT candidate.ctid FROM %s ORDER BY %s LIMIT %s) AS chosen))`,
 		d.name, source, candidates, order, count)
+}
+
+func (d *tableDefinition) addCollatedColumns(built *rowStatement) []string {
+	values := d.addAllColumns(built, 0)
+	for index, listed := range d.columns {
+		values[index] += listed.Collation // That of its domain can be nondeterministic, and give another hash.
+	}
+	return values
 }
 
 // formatSharedScan returns the condition that finds a row's candidates if the row index lacks columns, so that any number of different

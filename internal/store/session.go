@@ -76,6 +76,8 @@ type session struct {
 	// changedTables are those whose definitions the session may have changed since its last LoadCatalog.
 	changedTables   []change.TableID
 	appliedRowCount int
+	// duplicateGroups are those of the present transaction, by a hash of their table and value.
+	duplicateGroups map[uint64]*duplicateGroup
 }
 
 func (s *session) ID() apply.SessionID { return apply.SessionID(s.conn.PgConn().PID()) }
@@ -87,6 +89,7 @@ func (s *session) isInTransaction() bool { return s.conn.PgConn().TxStatus() != 
 // addBegin queues a BEGIN unless a transaction is open.
 func (s *session) addBegin() {
 	if !s.isInTransaction() {
+		s.duplicateGroups = nil
 		s.pipeline.addStatement(beginStatement, anyRowCount, nil)
 	}
 }
@@ -100,7 +103,7 @@ func (s *session) runCommand(ctx context.Context, sql string) error {
 
 func (s *session) runInTransaction(ctx context.Context, sql string) error {
 	if !s.isInTransaction() {
-		sql = "BEGIN; " + sql
+		sql, s.duplicateGroups = "BEGIN; "+sql, nil
 	}
 	return s.runCommand(ctx, sql)
 }
@@ -114,9 +117,16 @@ func (s *session) Apply(ctx context.Context, operations []rowset.Operation) erro
 	// Rows that an update by address misses are updated last. Only around a Move does the order matter.
 	isOrdered := slices.ContainsFunc(operations, func(operation rowset.Operation) bool { return operation.Kind == rowset.Move })
 	var addressed []addressedUpdate
+	startTime := time.Now()
 	s.beginRowWork()
 	for index := range operations {
 		operation := &operations[index]
+		if canListDuplicates(operation) {
+			if err := s.deleteDuplicates(operation); err != nil {
+				return err
+			}
+			continue
+		}
 		s.addWithCompression(operation, func() {
 			switch {
 			case operation.Kind == rowset.Insert:
@@ -132,7 +142,7 @@ func (s *session) Apply(ctx context.Context, operations []rowset.Operation) erro
 			}
 		})
 	}
-	for startTime := time.Now(); ; {
+	for {
 		// An update through the index misses no row without an error, so this runs at most twice.
 		if err := s.pipeline.runStatements(); err != nil {
 			return err
@@ -187,7 +197,7 @@ func (s *session) addArrayStatement(operation *rowset.Operation, lookup lookupMe
 	}
 	defer clear(values)
 	*pooled = values
-	if lookup == byAddress || lookup == prefetchByKey {
+	if lookup == byAddress || lookup == prefetchByKey || lookup == listDuplicates {
 		rowCount = anyRowCount
 	}
 	prepared := definition.findStatement(statementKey{

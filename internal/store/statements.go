@@ -34,6 +34,8 @@ const (
 	byAddress
 	// prefetchByKey only reads the rows.
 	prefetchByKey
+	// listDuplicates returns the index and address of up to rowset.Row.Count unlocked rows of a keyless table.
+	listDuplicates
 )
 
 // rowStatement takes one array per column, so one plan serves any number of rows.
@@ -106,6 +108,8 @@ func (d *tableDefinition) buildStatement(key statementKey) *rowStatement {
 		built.description = "INSERT into " + d.name
 		built.sql = fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s",
 			d.name, strings.Join(d.listColumnNames(""), ", "), strings.Join(values, ", "), built.formatSource())
+	case kind == rowset.Delete && (key.lookup == listDuplicates || key.lookup == byAddress):
+		d.buildDuplicateStatement(built, key.lookup)
 	case kind == rowset.Delete && len(d.key) == 0:
 		d.buildKeylessDelete(built)
 	case kind == rowset.Delete && key.lookup == byKeyScan:
