@@ -242,13 +242,14 @@ func TestRandomWorkloadEqualsPgoutputAndTables(t *testing.T) {
 	}
 }
 
-// maxUndecodableCommits is far above the number that the workload has by chance.
-const maxUndecodableCommits = 5
+// maxDecodingErrors is far above the number of distinct errors that the workload has by chance. One can recur at many commits.
+const maxDecodingErrors = 5
 
 // completeReference waits until pgoutput has delivered the heartbeat with nonce. PostgreSQL's own decoding fails at a few
 // commits, which is a known issue. The reference takes each of those from the first decoder, and continues after it.
 func (f *fixture) completeReference(nonce change.Nonce) (copiedChangeCount int) {
-	for failureCount := 1; ; failureCount++ {
+	messages := map[string]bool{}
+	for {
 		pgtest.WaitUntil(f.t, "pgoutput fails or delivers the heartbeat", func() bool {
 			return len(f.logical.result) > 0 || slices.ContainsFunc(f.logical.recorder.GetCommitted(), func(c sourcetest.Transaction) bool { return c.Nonce == nonce })
 		})
@@ -256,17 +257,25 @@ func (f *fixture) completeReference(nonce change.Nonce) (copiedChangeCount int) 
 			return copiedChangeCount
 		}
 		err, commits := f.logical.waitForError(), f.decoder.waitForNonce(nonce)
-		index := slices.IndexFunc(commits, func(c sourcetest.Transaction) bool { return c.Position > f.logical.getPosition() && len(c.Changes) > 0 })
-		if pgtest.GetSQLState(err) != "XX000" || index < 0 || failureCount > maxUndecodableCommits {
-			f.t.Fatalf("failure %d of pgoutput: %v", failureCount, err)
+		index := slices.IndexFunc(commits, func(c sourcetest.Transaction) bool {
+			return c.Position > f.logical.getPosition() && (len(c.Changes) > 0 || c.Nonce == nonce)
+		})
+		messages[fmt.Sprint(err)] = true
+		if pgtest.GetSQLState(err) != "XX000" || index < 0 || len(messages) > maxDecodingErrors {
+			f.t.Fatalf("distinct error %d of pgoutput: %v", len(messages), err)
 		}
 		record := change.Record{Kind: change.KindCommit, Position: commits[index].Position, CommitTime: commits[index].Time}
+		if commits[index].Nonce == nonce {
+			record.Kind, record.Nonce = change.KindHeartbeat, nonce
+		}
 		for _, copied := range commits[index].Changes {
 			record.Changes, copiedChangeCount = copied.AppendTo(record.Changes), copiedChangeCount+1
 		}
 		f.t.Logf("PostgreSQL failed to decode the commit at %s: %v", record.Position, err)
 		testsupport.RequireNoError(f.t, f.logical.Append(&record))
-		f.logical.begin()
+		if record.Kind != change.KindHeartbeat {
+			f.logical.begin()
+		}
 	}
 }
 
