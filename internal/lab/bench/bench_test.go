@@ -16,6 +16,7 @@ import (
 	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/lab/workload"
+	"slipstream/internal/postgres/pgtest"
 )
 
 // newSmallOptions returns a scenario at a scale that two cores can run under the race detector.
@@ -111,7 +112,17 @@ func TestScenariosReportTheirFigures(t *testing.T) {
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()
-			result := runScenario(t, newSmallOptions(t, scenario), Observer{})
+			var observer Observer
+			if scenario == "reads" { // It fails at any refusal, so its reads have to outlast a pause of the machine.
+				observer.OnReady = func(manifest cluster.Manifest) {
+					pgtest.Exec(t, clustertest.Connect(t, manifest.Primary.DSN), "ALTER ROLE CURRENT_USER SET slipstream.wait_timeout = '1min'")
+					pgtest.WaitUntil(t, "the replica has the setting", func() bool {
+						timeout, _ := workload.QueryValue[string](t.Context(), manifest.Replicas[0].DSN, "SHOW slipstream.wait_timeout")
+						return timeout == "1min"
+					})
+				}
+			}
+			result := runScenario(t, newSmallOptions(t, scenario), observer)
 			requireVerified(t, result, expected.replicaCount)
 			for _, name := range expected.figures {
 				if !slices.ContainsFunc(result.Figures, func(figure Figure) bool { return figure.Name == name && figure.Value > 0 }) {
