@@ -15,7 +15,7 @@ func TestKnownIssuesOfSeededDefinitions(t *testing.T) {
 		CREATE VIEW listed AS SELECT id, amount FROM ROWS FROM (generate_series(1, 1), list_prices());
 		ALTER TABLE price RENAME amount TO net; ALTER TABLE price ADD amount int`)
 	for _, testCase := range []struct{ issue, sql, symptomPattern string }{
-		{"A seed omits some members that were added to an extension", "SELECT hash_name('a')", "hash_name.*42883"},
+		{"A seed omits some members that were added to an extension", "SELECT hash_name('a')", "hash_name is not replicated.*55000"},
 		{"A view that PostgreSQL deparses ambiguously is refused", "TABLE listed", "is ambiguous.*55000"},
 	} {
 		p.exec(testCase.sql)
