@@ -38,7 +38,7 @@ type columnStorage struct {
 	Options int32
 	// IsRebuilt is set by an audit if the writer of the row, a later one, or one since the previous audit has also written those of the table's indexes.
 	IsRebuilt bool
-	// PrecedesRewrite is set by an audit if that writer has written the table's pg_class row later, and no index's earlier.
+	// PrecedesRewrite is set if that writer has written the pg_class rows of the table and its indexes later.
 	// A conversion clears atthasmissing before it rewrites the table, and the other commands afterwards.
 	PrecedesRewrite bool
 }
@@ -206,20 +206,25 @@ func (o *object) decodeStorage() (storage columnStorage, err error) {
 
 // isConvertedSince compares s with the description that the transaction writer has last changed. An earlier release's GRANT describes no storage.
 func (s columnStorage) isConvertedSince(stored columnStorage, writer uint64) bool {
+	if s.TOAST != 0 && s.TOAST == stored.TOAST || s.Default != 0 && s.Default == stored.Default {
+		return false
+	}
 	hasNewParts := s.TOAST != 0 && stored.TOAST != 0 && s.TOAST != stored.TOAST || stored.Default != 0 && s.Default != stored.Default
 	hasNewOptions := stored.Options != 0 && s.Options != 0 && s.Options != stored.Options
-	hasMissingValue, parentCount := s.splitOtherFields()
-	hadMissingValue, storedParentCount := stored.splitOtherFields()
+	hasMissingValue, parentCount, privilegesHash := s.splitOtherFields()
+	hadMissingValue, storedParentCount, storedPrivilegesHash := stored.splitOtherFields()
+	// A description without Options is from release 76adb19, whose File can precede any number of audited rewrites.
+	mayBeFromReassign := stored.Options == 0 && stored.File != 0 && privilegesHash != storedPrivilegesHash
 	mayBeFromCluster := hadMissingValue && !hasMissingValue && !s.PrecedesRewrite && !hasNewParts && !hasNewOptions && (s.Cmin == nil || *s.Cmin >= minClusterCommandID)
-	isUnexplained := parentCount == storedParentCount && !mayBeFromCluster // DETACH PARTITION describes no column.
+	isUnexplained := parentCount == storedParentCount && !mayBeFromCluster && !mayBeFromReassign // DETACH PARTITION describes no column.
 	return s.IsRebuilt && s.File != stored.File && isUnexplained && (s.Xmin != stored.Xmin && s.Xmin != uint32(writer) || s.isFromLaterCommand(stored))
 }
 
-// splitOtherFields returns atthasmissing and attinhcount.
-func (s columnStorage) splitOtherFields() (hasMissingValue bool, parentCount string) {
+// splitOtherFields returns atthasmissing, attinhcount and the hash of attacl.
+func (s columnStorage) splitOtherFields() (hasMissingValue bool, parentCount, privilegesHash string) {
 	flag, rest, _ := strings.Cut(s.OtherFields, " ")
-	parentCount, _, _ = strings.Cut(rest, " ")
-	return flag == "t", parentCount
+	parentCount, privilegesHash, _ = strings.Cut(rest, " ")
+	return flag == "t", parentCount, privilegesHash
 }
 
 // isFromLaterCommand reports whether the transaction that wrote the stored version has replaced it with s.

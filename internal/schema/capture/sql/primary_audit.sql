@@ -69,13 +69,11 @@ BEGIN
                 jsonb_build_object('privileges', slipstream.describe_privileges(attacl),
                     'storage', slipstream.describe_column_storage(attrelid, attnum) || jsonb_build_object('file', nullif(file, 0)::bigint,
                         'isRebuilt', slipstream.is_rebuilt_since(attrelid, xmin) OR slipstream.is_rebuilt_since(attrelid, (SELECT audited_xid::xid FROM slipstream.capture_state)),
-                        'precedesRewrite', (SELECT xmin = a.xmin AND cmin::text::bigint > a.cmin::text::bigint FROM pg_class WHERE oid = attrelid)
-                            AND (SELECT bool_or((SELECT xmin = a.xmin AND cmin::text::bigint < a.cmin::text::bigint FROM pg_class WHERE oid = indexrelid))
-                                FROM pg_index WHERE indrelid = attrelid) IS NOT TRUE))
+                        'precedesRewrite', slipstream.precedes_rewrite(attrelid, xmin, xmax, cmin)))
             -- Temporary tables can bloat pg_attribute to any size, so this reads it through its index.
             -- REASSIGN OWNED writes the columns that have privileges, so replicas need the present file of those to tell it from a conversion.
             FROM (SELECT oid, xmin, relfilenode FROM pg_class WHERE oid >= 16384 AND relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't') r(relation_oid, relation_xmin, file),
-                LATERAL (SELECT tableoid, xmin, cmin, * FROM pg_attribute WHERE attrelid = relation_oid AND attnum > 0
+                LATERAL (SELECT tableoid, xmin, xmax, cmin, * FROM pg_attribute WHERE attrelid = relation_oid AND attnum > 0
                     AND (age(xmin) <= maximum_age OR attacl IS NOT NULL AND age(relation_xmin) <= maximum_age) OFFSET 0) a,
                 LATERAL (SELECT a.xmin UNION ALL SELECT relation_xmin WHERE attacl IS NOT NULL AND relation_xmin <> a.xmin) w(writer)
         UNION ALL SELECT 'link', tableoid, xmin, inhrelid, inhparent::bigint, inhparent,

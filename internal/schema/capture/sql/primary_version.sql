@@ -47,6 +47,16 @@ BEGIN
         FROM pg_class WHERE oid = ANY (table_oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = table_oid)));
 END $$;
 
+-- See PrecedesRewrite in audit.go. An update overwrites a row's cmin. Without the column's, this compares with the command ID with which
+-- VACUUM FULL writes the table's row, 1 before the first index's. A conversion needs more commands. Without any cmin, it assumes a conversion.
+CREATE OR REPLACE FUNCTION slipstream.precedes_rewrite(table_oid oid, column_xmin xid, column_xmax xid, column_cmin cid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT count(*) > 0 AND (min(cmin::text::bigint - (oid <> table_oid)::integer) FILTER (WHERE xmax = '0')
+            > CASE WHEN column_xmax = '0' THEN column_cmin::text::bigint
+                WHEN EXISTS (SELECT FROM pg_class WHERE oid = table_oid AND reltoastrelid <> 0) THEN 6 ELSE 2 END) IS NOT FALSE
+        FROM pg_class WHERE oid = ANY (table_oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = table_oid)) AND xmin = column_xmin);
+END $$;
+
 -- Adds an earlierVersion (hiddenrewrite.go) to an entry. The caller's snapshot is that of the start of the command.
 CREATE OR REPLACE FUNCTION slipstream.add_earlier_version(entry jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -55,7 +65,8 @@ DECLARE
     row_xmax xid;
 BEGIN
     IF entry ->> 'class' = 'column' THEN
-        SELECT slipstream.describe_column_storage(attrelid, attnum) || jsonb_build_object('isRebuilt', slipstream.is_rebuilt_since(attrelid, xmin)), xmax
+        SELECT slipstream.describe_column_storage(attrelid, attnum) || jsonb_build_object('isRebuilt', slipstream.is_rebuilt_since(attrelid, xmin),
+            'precedesRewrite', slipstream.precedes_rewrite(attrelid, xmin, xmax, cmin)), xmax
         INTO earlier, row_xmax FROM pg_attribute WHERE attrelid = table_oid AND attnum = (entry -> 'sub')::integer ORDER BY slipstream.is_own(xmin) DESC;
     ELSIF entry ->> 'class' = 'relation' THEN
         SELECT jsonb_build_object('xmin', xmin::text::bigint), xmax INTO earlier, row_xmax
