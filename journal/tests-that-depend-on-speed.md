@@ -16,3 +16,4 @@ The readers' test gives its gateway an interrupt timeout of 30 s, and the plain 
 
 **Cost.** An overloaded machine judges less: with about ten runnable processes for each CPU, the probe excused 81 to 119 s of runs that took 200 s.
 Load that a node causes itself can be excused too.
+A reviewer (a model) planted a repeated stall of 12 s on an overloaded machine. The test still failed, but with 17 violations, against 39 when all time counts.
