@@ -88,6 +88,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 
 - [`durable_lsn` fell to 0/0 after a crash](durable-position-after-crash.md)
 - [`status` called the new primary a ready standby](promoted-host-in-status.md)
+- [A backend's crash lost the loaded rules of pg_hba.conf](host-rules-after-backend-crash.md)
 - [A background build ran on the table that had taken the name](index-build-on-renamed-table.md)
 - [A background index build lost an extension's operators](background-index-operators.md)
 - [A base image kept a zeroed page](damage-in-image.md)
@@ -103,6 +104,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A client logged in with another role's password in a LATIN1 database](login-name-encoding.md)
 - [A client that read a result slowly got an idle timeout](slow-client-idle-timeout.md)
 - [A command in an early event trigger reordered columns](commands-in-early-event-triggers.md)
+- [A command on a column overwrote the evidence of its rewrite](overwritten-command-id.md)
 - [A comment in postgresql.conf made replicas refuse logins](overridden-setting-in-edited-file.md)
 - [A commit repeated work that its own transaction had discarded](superseded-work.md)
 - [A composite constant with xml was refused](xml-in-composite-constant.md)
@@ -153,6 +155,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A member of pg_write_all_data made every replica seed](writes-to-capture-tables.md)
 - [A misconfiguration deleted an intact store](misconfiguration-deleted-store.md)
 - [A negative NaN as an added default caused a copy and then a seed](negative-nan-default.md)
+- [A new enum label ended readers that had its word as an identifier](label-equal-to-an-identifier.md)
 - [A new grant or definition applied to an older snapshot](additions-on-old-snapshots.md)
 - [A new partition beside a change of a type forced a seed](partition-beside-type-change.md)
 - [A new partition ended an older transaction that read its parent](new-partition-and-older-reader.md)
@@ -217,6 +220,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A seed made a migration the victim of a deadlock](seed-deadlocks-migration.md)
 - [A seed omitted casts and C functions that were added to an extension](casts-added-to-extensions.md)
 - [A seed refused a view on a function whose row type had grown](aliases-of-added-columns.md)
+- [A seed renumbered columns](column-numbers-after-seed.md)
 - [A semicolon in a comment changed a result](semicolon-in-simple-query.md)
 - [A separate Parse used stale definitions](separate-parse.md)
 - [A slow audit prevented all heartbeats](slow-audit-blocks-heartbeats.md)
@@ -225,6 +229,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A statement ran without a published snapshot](replaced-prepared-statement.md)
 - [A statistics expression that fails for one row stopped every seed](failing-statistics-expressions.md)
 - [A store of an older major version than the primary served wrong values](store-older-than-primary.md)
+- [A store process that hung in a futex outside apply was never detected](futex-hang.md)
 - [A store that hung asleep or refused connections was never restarted](unresponsive-store.md)
 - [A stream missed a CLUSTER, and no Stream Abort showed it](stale-catalog-without-stream-abort.md)
 - [A stream of transaction 0 started a new log](stream-of-transaction-zero.md)
@@ -235,6 +240,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A table's owner ran code as the primary's superuser](owner-code-on-primary.md)
 - [A terminated session kept its connection](unwatched-sockets.md)
 - [A text search change beside a writer gave a wrong generated value](text-search-change-beside-writer.md)
+- [A transaction with 1,000 partition commands stalled all reads](partition-loops.md)
 - [A transaction's first query used definitions from before its snapshot](catalog-cache-after-begin.md)
 - [A TRUNCATE ended a copy that a changed type required](truncate-after-replaced-reason.md)
 - [A TRUNCATE restarted a table's copy](truncate-during-copy.md)
@@ -316,6 +322,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Generated values differed under other libraries](generated-values-and-libraries.md)
 - [Grants on a schema restarted its tables' copies without end](grants-during-copy.md)
 - [Hash partitioning by a container of an enum missed rows](hash-partition-by-nested-enum.md)
+- [Idle readers delayed a migration once for each table](readers-of-many-altered-tables.md)
 - [Idle timeouts ended a busy session](idle-timeouts.md)
 - [Idle timeouts ended a session that kept pinging](idle-timers-without-backend-message.md)
 - [Index builds inside a commit stalled all tables](index-builds-in-a-commit.md)
@@ -324,6 +331,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [INSERT ... ON CONFLICT lost its row when an index expression wrote](nested-speculative-inserts.md)
 - [Invalid bytes in a catalog stopped all replicas](invalid-catalog-bytes.md)
 - [Joined additions reordered a child's columns](joined-columns-order.md)
+- [Large objects delayed heartbeats](large-objects-delay-heartbeats.md)
 - [LISTEN and NOTIFY worked inside DO and functions](notify-inside-code.md)
 - [Loops of DDL in one transaction stalled all tables](mass-ddl.md)
 - [ltree and cube as pg_upgrade leaves them forced a seed at each write](types-without-binary-format.md)
@@ -339,6 +347,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Nodes returned to a former primary](former-primary.md)
 - [Nodes returned to a former primary with the same timeline number](former-primary-on-equal-timeline.md)
 - [Objects failed permanently if they arrived before an extension's rows](failures-before-extension-table-is-copied.md)
+- [Older readers saw a later rename or dropped cast](implicit-uses-without-a-name.md)
 - [On pgoutput, a revoked role read rows that were written later](role-order-on-pgoutput.md)
 - [On pgoutput, rows preceded a catalog write](catalog-order-on-pgoutput.md)
 - [One commit stalled apply for 4 s for each slow table](many-slow-tables.md)
@@ -368,6 +377,8 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Privileges on types stalled apply](type-privileges-stall.md)
 - [Privileges on types were not followed](type-privileges.md)
 - [Pruning skipped a refused partition](partition-violation-and-pruning.md)
+- [Queries resolved to other overloads when a replica lacked an extension](absent-extension-members.md)
+- [REASSIGN OWNED copied a table that had an earlier VACUUM FULL](reassign-owned-after-rewrite.md)
 - [Replacing a view with a quoted name ended unrelated readers](changed-quoted-names.md)
 - [Replicas refused their primary after a relay's start with a clone's DSN](relay-with-dsn-of-clone.md)
 - [resync failed while the replica built an index of its table](resync-beside-index-build.md)
@@ -394,10 +405,13 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [teardown dropped the slot of a template database](teardown-beside-template-database.md)
 - [Teardown left the publication](teardown-without-schema.md)
 - [Temporary tables delayed heartbeats](audit-of-temporary-columns.md)
+- [Tests failed when the machine paused](tests-that-depend-on-speed.md)
 - [Tests that failed now and then](flaky-tests.md)
 - [The capture's locks made a user's write a deadlock victim](role-catalog-deadlock.md)
+- [The check of generated columns' inputs matched too much and too little](row-check-inputs.md)
 - [The database's owner could not dump the primary](dump-by-owner.md)
 - [The documents contradicted each other](document-contradictions.md)
+- [The exceptions that the documents made](documented-exceptions.md)
 - [The fallback for equal keys divided a shadow table's rows in two ways](equal-keys-beside-shadow-table.md)
 - [The gateway misjudged whether max_staleness was stated](stated-staleness.md)
 - [The gateway repeated or continued work that no rollback undoes](lasting-effects.md)
@@ -408,6 +422,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [The removal of the store's directory ended the replica](removed-store-directory.md)
 - [The rename of a function made replicas lose its indexes](index-text-after-rename.md)
 - [The shadow table of a rewrite compared keys with their old collation](shadow-table-with-old-collation.md)
+- [The table of host rules kept default privileges](host-rules-table-privileges.md)
 - [The trace slowed EXECUTE with large values](trace-of-large-parameters.md)
 - [The trace's message level stayed in the session](trace-message-level.md)
 - [The WAL decoder needed two walsenders](second-walsender.md)
@@ -417,10 +432,12 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Three attributes of roles were always false](role-attributes.md)
 - [Three kinds of DDL caused a seed](seeds-after-accepted-ddl.md)
 - [Three kinds of REVOKE were not followed](unfollowed-revocations.md)
+- [Three tests checked less than they claimed](tests-that-lost-their-checks.md)
 - [transaction_timeout ended a transaction that had already failed](failed-transaction-timeout.md)
 - [Transient settings were reported to the client](transient-parameter-status.md)
 - [Triggers that the random tests missed](missed-triggers.md)
 - [Two backfills before SET NOT NULL copied the table](backfill-before-not-null.md)
+- [Two gaps in the privileges on parameters and system columns](narrow-privileges-of-proxies-and-new-owners.md)
 - [Two kills during its start deleted an intact store](killed-store-start.md)
 - [Unpublished rows preceded the error of an isolation reset](rows-before-snapshot-check.md)
 - [Users' event triggers ran inside set-up](user-event-triggers-in-set-up.md)
@@ -428,6 +445,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [verify ignored casts and parentheses in definitions](verify-casts-and-grouping.md)
 - [verify missed the options of a membership](verify-membership-options.md)
 - [verify passed on differing definitions](verify-definition-details.md)
+- [verify reported a pending detach as a difference](verify-pending-detach.md)
 - [verify reported a view with an outer NATURAL JOIN](verify-natural-join.md)
 - [verify reported an equal view with an array of arrays](verify-array-of-arrays.md)
 - [verify waited for an engine that had ended](verify-after-apply-restart.md)

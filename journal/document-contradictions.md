@@ -5,9 +5,9 @@
 | Contradiction | Outcome |
 |---|---|
 | A store in memory reported `durable_lsn` 0/0 after a crash. | [Fixed](durable-position-after-crash.md). |
-| DDL ends only the readers of its object, but some DDL ends all. | Open for types, as a known issue. A move to disk restarts the store's server, which no session can outlive. |
-| Switchovers and upgrades need no seed, but some do. | PostgreSQL 14 and 15 cannot create a logical slot on a standby, so pgoutput has nothing to continue from. The upgrade seeds only for generated values that an earlier release stored wrongly. The promise now says so. |
-| Only pgoutput answers wrongly after a catalog write, but wal left a case to the audit. | The README no longer says "only". The remaining cases are known issues. |
+| DDL ends only the readers of its object, but some DDL ends all. | [Mostly fixed](ddl-that-ends-all-readers.md); the rest is a known issue. A move to disk restarts the store's server, which no session can outlive. |
+| Switchovers and upgrades need no seed, but some do. | PostgreSQL 14 and 15 cannot create a logical slot on a standby, so pgoutput has nothing to continue from. A reviewer (a model) noted that the WAL decoder could bridge that gap on 15; that was not built. The upgrade seeds by itself only for generated values and partition keys that an earlier release computed wrongly. The promise now says so. |
+| Only pgoutput answers wrongly after a catalog write, but wal left a case to the audit. | [Fixed](write-before-later-command.md) for superusers' logins. The README no longer says "only". |
 | Unknown versions are refused, but an old replica connected to a newer relay. | [Fixed](restored-primary.md): a relay refuses it. |
 | A superuser is required, but another role suffices. | The README was wrong. |
 | A restored disk copy is detected, but only if a heartbeat was lost. | [Fixed](restore-after-optional-commit.md). |

@@ -26,3 +26,8 @@ None seeded, and `verify` found all tables equal. Stores of the benchmark's size
 
 An independent tester (a model) ran nodes in two network namespaces. A relay without TLS or a token did not start. Wrong tokens, wrong authorities and TLS 1.2 were refused.
 Remote commands worked only with the admin token, and requests with a browser's headers got 403.
+
+## Access rules under faults
+
+An independent tester (a model) killed, paused and restarted nodes 251 times on both sources, beside 962 changes of `pg_hba.conf`, settings and privileges.
+None of 1,524 logins and 14,616 reads was wrong, and no replica seeded. Each login followed a fresh read, because a reload reaches replicas with a delay.
