@@ -154,6 +154,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A lost image file went unnoticed until a clean stop deleted the only copy](lost-image-files.md)
 - [A member of pg_write_all_data made every replica seed](writes-to-capture-tables.md)
 - [A misconfiguration deleted an intact store](misconfiguration-deleted-store.md)
+- [A narrow client encoding lets a handler hide a refusal](handler-and-client-encoding.md)
 - [A negative NaN as an added default caused a copy and then a seed](negative-nan-default.md)
 - [A new enum label ended readers that had its word as an identifier](label-equal-to-an-identifier.md)
 - [A new grant or definition applied to an older snapshot](additions-on-old-snapshots.md)

@@ -14,3 +14,6 @@ An unnamed statement whose Bind follows at once still fails at its Parse, so a s
 **Cost.** None measured.
 
 **Remains.** By reading, a write that the store cannot rewrite, such as one to a view that needs an `INSTEAD OF` trigger, still fails at its Parse.
+
+**Open.** An independent tester (a model) found two effects of this fix. A prepared write holds its table's lock, so `CREATE INDEX` ends that transaction.
+A nested `EXECUTE` of a prepared `TRUNCATE` does nothing instead of failing (`TestKnownIssuesOfHandlersAndPreparedWrites`). The fix stays, because without it a client that prepares all its statements cannot read at all.

@@ -31,3 +31,24 @@ Remote commands worked only with the admin token, and requests with a browser's 
 
 An independent tester (a model) killed, paused and restarted nodes 251 times on both sources, beside 962 changes of `pg_hba.conf`, settings and privileges.
 None of 1,524 logins and 14,616 reads was wrong, and no replica seeded. Each login followed a fresh read, because a reload reaches replicas with a delay.
+
+## Promotions, partitions and lost disks at the full load
+
+On an idle machine, `chaos --full-load --replicas 3 --standby --seed 13004 --faults 30 --max-duration 4m --kinds 'primary-switchover,primary-failover,*-partition,*-empty-disk'`
+had one switchover, one failover, 14 partitions and 8 lost disks of replicas. None of 149,437 reads was wrong, and the checksums matched.
+
+**It violated P3 twice.** Two replicas lost their disks together and recovered after 80 s. In the one whose log was read, DDL ended two seeds from the only peer, which cost 24 s.
+The seed from the primary took 31 s, and the catch-up 22 s. That is unfixed. Outside a replica's own faults, 48 reads were refused as stale and 433 for an unavailable table.
+
+An earlier run with 45 kills of stores and backends (seed 12004) passed, with a longest stall of 7.6 s. Its five watchdog actions continued the WAL writer that the fault itself had stopped.
+Its 497 stale reads and 8 disconnections outside a replica's own faults are unexplained.
+
+## Handoffs
+
+| `TestHandoffStress`, on an idle machine | Handoffs | Each second | Longest wait of a writer |
+|---|---|---|---|
+| Model store | 2,000,000 | 65,860 | |
+| PostgreSQL, 3 minutes | 1,038,000 | **5,597** | 7.2 s |
+
+No wakeup was lost, and the watchdog did not act. But only the model reached the brief's 20,000 a second, which [an early build](apply-coordination.md#long-runs) had reached on a server.
+In runs of 20 s on a loaded machine, 76adb19 and the present build both had 11,600. The cause of the lower rate is unknown.
