@@ -9,6 +9,6 @@ No relay can continue a history that the primary has lost.
 
 **Rejected.** Refusing every earlier position in that way. A relay that learns of the restore late would make a replica seed that already follows the restored primary through another relay.
 
-**Test.** `TestLogOfARestoredPrimaryIsRefusedAsLostHistory`.
+**Test.** `TestLogOfARestoredPrimaryIsRefusedAsLostHistory`. Its first version failed once, because it assumed that no heartbeat follows the last commit.
 
 **Cost.** None. A replica that was ahead of the discarded log, or asks after a restart of that relay, still waits up to 30 s.

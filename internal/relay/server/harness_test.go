@@ -88,8 +88,8 @@ type fakeOrigin struct {
 	// streamOffset makes the stream ids differ between logs.
 	streamOffset change.StreamID
 	confirmed    change.Position
-	// lostPosition is the end of a log that a restore of the primary has invalidated.
-	lostPosition change.Position
+	// A restore of the primary has invalidated each log that ends before restorePosition.
+	restorePosition change.Position
 	// isDown fails connections, isStalled withholds records, and isConfirmLost keeps the slot where it is.
 	isDown, isStalled, isConfirmLost bool
 	// generation is incremented to break the present connection.
@@ -136,7 +136,7 @@ func (o *fakeOrigin) Run(ctx context.Context, _ change.History, after change.Pos
 		if generation, history = o.generation, p.lineage.History; o.confirmed > after {
 			err = change.ErrGap
 		}
-		if after == o.lostPosition && after != 0 {
+		if after < o.restorePosition {
 			err = change.ErrRestored
 		}
 		for ; next < len(p.records) && p.records[next].Position <= after; next++ {
