@@ -44,6 +44,7 @@ type handoffDriver struct {
 	chunkCounts   [handoffWriterCount]int
 	lastChunkTime [handoffWriterCount]time.Time
 	longestGap    time.Duration
+	startedCount  int
 	finishedCount int
 	position      change.Position
 }
@@ -78,11 +79,17 @@ func (d *handoffDriver) Next(ctx context.Context) (records []change.Record, _ er
 	for len(records) == 0 || len(d.readyWriters) > 0 {
 		select {
 		case writer := <-d.readyWriters:
-			records = d.appendRecords(records, writer)
+			if d.chunkCounts[writer] != 1 {
+				records = d.appendRecords(records, writer)
+			} else if d.startedCount++; d.startedCount == handoffWriterCount { // No stream gets its second chunk before each has a worker.
+				for writer := range handoffWriterCount {
+					records = d.appendRecords(records, writer)
+				}
+			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-time.After(handoffStallTimeout):
-			return nil, fmt.Errorf("no chunk was applied for %s", handoffStallTimeout)
+			return nil, fmt.Errorf("no chunk was applied for %s; %d of %d streams have had a worker", handoffStallTimeout, d.startedCount, handoffWriterCount)
 		}
 	}
 	return records, nil
@@ -186,6 +193,7 @@ func TestHandoffStress(t *testing.T) {
 	engine := apply.New(apply.Config{
 		Store: driver, Log: driver, Publisher: driver, Start: seededDecision, Counters: counters, SpillDirectory: t.TempDir(),
 		MaxWorkers: handoffWriterCount, WorkersPerTransaction: 1, BatchInterval: time.Nanosecond,
+		ParallelChanges: 1, // With the default, streams this small share a few workers.
 	})
 	startTime := time.Now()
 	driver.deadline = startTime.Add(duration)

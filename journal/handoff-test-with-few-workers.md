@@ -1,0 +1,8 @@
+# The test of 64 workers ran at most nine
+
+**Found by** a developer (a model). On a real server, `TestHandoffStress` reached 5,597 handoffs a second where an early build had 22,073, and writers waited up to 12 s for a chunk.
+
+**Cause.** A later policy lets light streams share an eighth of the workers until their table is measured, and then a 128th. The test's 64 streams had nine workers, and then one.
+The first guess, dead rows that slow each update, was wrong: the waits all preceded a stream's first chunk.
+
+**Fix.** The test makes no stream light, and sends no second chunk before each stream has a worker. With the old configuration it now fails with "9 of 64 streams have had a worker". The product is unchanged.
