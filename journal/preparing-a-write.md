@@ -6,7 +6,7 @@ An application that prepares all its statements on each connection could not sta
 **Cause.** One check served Parse, Describe, Bind and Execute.
 
 **Fix.** The store analyzes `INSERT`, `UPDATE`, `DELETE` and `MERGE`, as it already did for SQL's `PREPARE`, so their descriptions are the real ones.
-It gets an empty statement for the other writes. The gateway refuses their Bind, and an `EXECUTE` of their name.
+It gets a [substitute](prepared-write-regressions.md) for the other writes. The gateway refuses their Bind, and an `EXECUTE` of their name.
 An unnamed statement whose Bind follows at once still fails at its Parse, so a stale replica does not wait first.
 
 **Test.** `TestWriteIsPreparedButNotExecuted`.

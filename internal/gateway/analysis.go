@@ -77,8 +77,26 @@ func (s *session) prepareAnalysis(prepared *preparedStatement, queue func(analys
 	if current.isUnverified = true; current.lease == nil && s.attempt.state != attemptQueued {
 		s.attempt.begin(b, s.transaction.prologue)
 	}
+	if s.mayKeepWriteLock(&prepared.Statement) {
+		b.queueSavepoint()
+		defer b.queueSavepointRollback()
+	}
 	queue(s.makeAnalysis(demands.analysisRefusal == nil))
 	b.requests[len(b.requests)-1].demands = demands
+}
+
+var writeWords = statement.AppendWords(nil, "insert update delete merge")
+
+// mayKeepWriteLock reports whether the analysis of a statement may leave a RowExclusiveLock, which would block CREATE INDEX
+// until the transaction ends. A staging block is dropped when the session is idle.
+func (s *session) mayKeepWriteLock(analyzed *statement.Statement) bool {
+	return s.block.Load().hasTransactionSnapshot() &&
+		slices.ContainsFunc(analyzed.Words, func(word statement.Word) bool { return slices.Contains(writeWords, word) })
+}
+
+// isPreparingWrite is mayKeepWriteLock for a statement's execution, which is an analysis only for PREPARE.
+func (s *session) isPreparingWrite(executed *statement.Statement) bool {
+	return executed.Command == statement.CommandPrepare && s.mayKeepWriteLock(executed)
 }
 
 // waitForDefinitions precedes a request that reads definitions but no rows, and returns its demands.

@@ -180,12 +180,27 @@ func (b *backend) queueCommand(queued command, mode responseMode) *request {
 	if queued.arguments == "" {
 		queued.parameterTypes, queued.arguments = noParameterTypes, noArguments
 	}
-	b.queue('C', responseDiscard, "P", commandPortal, terminator)
-	b.queuePrepare(commandStatement, queued.sql, queued.parameterTypes)
-	b.queue('B', responseDiscard, commandPortal, terminator, commandStatement, terminator, queued.arguments)
+	b.queueRebind(commandPortal, queued)
 	b.queue('E', mode, commandPortal, terminator, noRowLimit)
 	b.queue('C', responseDiscard, "P", commandPortal, terminator)
 	return &b.requests[len(b.requests)-2]
+}
+
+// queueRebind replaces the portal portalName, if it exists, by one for bound.
+func (b *backend) queueRebind(portalName string, bound command) {
+	b.queue('C', responseDiscard, "P", portalName, terminator)
+	b.queuePrepare(commandStatement, bound.sql, bound.parameterTypes)
+	b.queue('B', responseDiscard, portalName, terminator, commandStatement, terminator, bound.arguments)
+}
+
+const savepointSQL = `SAVEPOINT "` + reservedPrefix + `locks"`
+
+func (b *backend) queueSavepoint() { b.queueCommand(command{sql: savepointSQL}, responseDiscard) }
+
+// queueSavepointRollback releases the locks of the requests since queueSavepoint.
+func (b *backend) queueSavepointRollback() {
+	b.queueCommand(command{sql: "ROLLBACK TO " + savepointSQL}, responseDiscard)
+	b.queueCommand(command{sql: "RELEASE " + savepointSQL}, responseDiscard)
 }
 
 // queueRowQuery runs a command, and passes each of its rows to consume. A repeated attempt does so again.

@@ -286,10 +286,9 @@ func (s *session) refreshCatalogCaches() {
 		return
 	}
 	current.catalogRevision = catalogRevision
-	const savepoint = `SAVEPOINT "` + reservedPrefix + `refresh"`
-	for _, sql := range []string{savepoint, "LOCK slipstream.progress IN ACCESS SHARE MODE", "ROLLBACK TO " + savepoint, "RELEASE " + savepoint} {
-		s.backend.queueCommand(command{sql: sql}, responseDiscard)
-	}
+	s.backend.queueSavepoint()
+	s.backend.queueCommand(command{sql: "LOCK slipstream.progress IN ACCESS SHARE MODE"}, responseDiscard)
+	s.backend.queueSavepointRollback()
 }
 
 // releaseLocks precedes a wait for a snapshot: a barrier may be waiting for the current block's lease, or a schema change for its locks.

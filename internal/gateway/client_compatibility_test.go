@@ -29,6 +29,42 @@ func TestWriteIsPreparedButNotExecuted(t *testing.T) {
 	}
 }
 
+func TestFunctionCannotExecuteAPreparedWrite(t *testing.T) {
+	t.Parallel()
+	client := startReplica(t).connect(longWaitKeywords)
+	for _, sql := range []string{"DELETE FROM counter", "TRUNCATE counter", "COPY counter FROM STDIN", "NOTIFY a", "ANALYZE", "LOCK counter", "PREPARE TRANSACTION 'a'"} {
+		client.expectGroup("I", &pgproto3.Close{ObjectType: 'S', Name: "write"}, &pgproto3.Parse{Name: "write", Query: sql})
+		client.expectInBothProtocols("DO $$ BEGIN EXECUTE 'EXECUTE write'; END $$ -- "+sql, "!25006 I")
+	}
+}
+
+func TestPreparedWriteKeepsNoLock(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	client := r.connect(longWaitKeywords)
+	for _, sql := range []string{"INSERT INTO counter VALUES ($1)", "WITH deleted AS (DELETE FROM counter RETURNING *) TABLE deleted"} {
+		for method, prepare := range map[string]func(){
+			"Parse": func() {
+				client.expectGroup("T", &pgproto3.Parse{Name: "write", Query: sql}, &pgproto3.Describe{ObjectType: 'S', Name: "write"})
+			},
+			"simple PREPARE":   func() { client.expect("PREPARE write AS "+sql, "T") },
+			"extended PREPARE": func() { client.expectPipeline([]string{"PREPARE write AS " + sql}, "T") },
+		} {
+			client.expect("BEGIN; SET LOCAL work_mem = 77; DECLARE c CURSOR FOR TABLE counter", "T")
+			prepare()
+			if pgtest.QueryValue[bool](t, r.admin, "SELECT EXISTS (SELECT FROM pg_locks WHERE pid = $1 AND mode = 'RowExclusiveLock')", client.conn.PID()) {
+				t.Errorf("%s of %s left a lock that blocks CREATE INDEX", method, sql)
+			}
+			client.expect("FETCH c; SHOW work_mem; EXECUTE write"+strings.Repeat("(2)", strings.Count(sql, "$")), "1 77kB !25006 E")
+			client.expect("ROLLBACK; DEALLOCATE write", "I")
+		}
+	}
+	client.expect("BEGIN; SELECT; SAVEPOINT a; PREPARE write AS DELETE FROM missing", "!42P01 E")
+	client.expect("ROLLBACK TO a", "T")
+	client.expectGroup("!42P01 E", &pgproto3.Parse{Name: "write", Query: "DELETE FROM missing"})
+	client.expect("ROLLBACK TO a; TABLE counter; COMMIT", "1 I")
+}
+
 func TestDirectTLSNegotiation(t *testing.T) {
 	t.Parallel()
 	certificate, key := testsupport.NewCertificate(t)

@@ -113,9 +113,9 @@ RETURN CASE WHEN $1 OPERATOR(pg_catalog.=) 'in_hot_standby' THEN 'on'
     WHEN $1 OPERATOR(pg_catalog.=) 'slipstream.max_staleness' THEN pg_catalog.rtrim(slipstream.current_setting($1, false))
     ELSE slipstream.current_setting($1, false) END;
 
--- Tells the gateway of an assignment that a later one or a caught error can erase. No setting suppresses the notice.
+-- Tells the gateway of an assignment that a later one or a caught error can erase. No setting suppresses the notice, and no conversion can fail.
 CREATE OR REPLACE FUNCTION slipstream.report_assignment(setting_name text, setting_value text) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_encoding = 'SQL_ASCII' AS $$
 BEGIN
     IF session_user <> 'slipstream_store' THEN
         RAISE INFO USING ERRCODE = 'SS0A1', MESSAGE = left(setting_name, 128), DETAIL = coalesce(left(setting_value, 256), ''), HINT = num_nulls(setting_value);
@@ -129,6 +129,9 @@ CREATE OR REPLACE FUNCTION slipstream.assign_setting(text, text, boolean) RETURN
 RETURN CASE WHEN CASE WHEN $1 COLLATE pg_catalog."C" OPERATOR(pg_catalog.~*) '^(slipstream[.]|transaction_isolation$)'
     THEN slipstream.report_assignment($1, $2) ELSE true END THEN pg_catalog.set_config($1, $2, $3) END;
 CREATE OR REPLACE FUNCTION pg_catalog.set_config(text, text, boolean) RETURNS text LANGUAGE sql COST 1 RETURN slipstream.assign_setting($1, $2, $3);
+
+-- The store prepares a call of it in place of a write. A standby raises this error too, so a function may catch it.
+CREATE OR REPLACE PROCEDURE slipstream.refuse_write(reason text) LANGUAGE plpgsql AS 'BEGIN RAISE read_only_sql_transaction USING MESSAGE = reason; END';
 
 CREATE OR REPLACE FUNCTION slipstream.refuse_age() RETURNS int LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN

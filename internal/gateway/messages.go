@@ -9,6 +9,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/sqltext"
 )
 
 // maxScannedArgumentSize bounds the arguments of a Bind in which the gateway looks for names.
@@ -160,8 +161,7 @@ func (s *session) handleParse(message []byte, fields *fieldReader) {
 		var parse *request
 		switch {
 		case !prepared.Kind.IsForwarded():
-			// The store gets an empty statement, so that no EXECUTE can run transaction control.
-			parse = s.backend.queue('P', responseForward, string(name), terminator, terminator, string(fields.rest))
+			parse = s.backend.queue('P', responseForward, string(name), terminator, formatSubstitute(&prepared.Statement), terminator, string(fields.rest))
 		case prepared.IsRewritten:
 			parse = s.backend.queue('P', responseForward, string(name), terminator, text, terminator, string(fields.rest))
 		default:
@@ -170,6 +170,14 @@ func (s *session) handleParse(message []byte, fields *fieldReader) {
 		s.recordAnalysis(prepared, separate, text, fields.rest)
 		s.changeStatement(parse, string(name), prepared)
 	})
+}
+
+// formatSubstitute returns what the store prepares for a statement that is not forwarded, so that no EXECUTE in a function can run it.
+func formatSubstitute(parsed *statement.Statement) string {
+	if parsed.RefusalCode == "" {
+		return ""
+	}
+	return "CALL slipstream.refuse_write(" + sqltext.QuoteLiteral(parsed.RefusalMessage) + ")"
 }
 
 // inspectParameterTypes reads the end of a Parse message. The constraint or cast of a type that is not built in can run any function.
@@ -358,6 +366,9 @@ func (s *session) handleExecute(message []byte, fields *fieldReader) {
 			}
 			executed.block, executed.fetchedRowCount = s.block.Load(), executed.fetchedRowCount+min(rowLimit, math.MaxInt32-executed.fetchedRowCount)
 			s.portals.set(string(name), executed)
+		} else if s.isPreparingWrite(&prepared.Statement) && prepared.parameterTypes == noParameterTypes {
+			// A portal's locks belong to the subtransaction of its Bind.
+			s.backend.queueRebind(string(name), command{prepared.Text, noParameterTypes, noArguments})
 		}
 		s.backend.forward(message)
 		isQueued = true
@@ -377,9 +388,7 @@ func (s *session) restorePortal(name string) {
 	if isSingleRowSelect := lost.prepared.IsRewritten; isSingleRowSelect && lost.fetchedRowCount > 0 {
 		sql += " LIMIT 0"
 	}
-	b.queue('C', responseDiscard, "P", name, terminator)
-	b.queuePrepare(commandStatement, sql, lost.prepared.parameterTypes)
-	b.queue('B', responseDiscard, name, terminator, commandStatement, terminator, lost.arguments)
+	b.queueRebind(name, command{sql, lost.prepared.parameterTypes, lost.arguments})
 	if lost.fetchedRowCount > 0 {
 		b.queue('E', responseDiscard, name, terminator, encodeUint32(uint32(lost.fetchedRowCount)))
 	}

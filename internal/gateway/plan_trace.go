@@ -11,6 +11,8 @@ import (
 // maxPlanTokenSize is longer than every token that planScanner looks for.
 const maxPlanTokenSize = 32
 
+const endTraceSQL = "SELECT slipstream.end_trace()"
+
 var errTransactionColumn = &sqlError{codeObjectNotInPrerequisiteState,
 	"cannot read the system columns xmin, xmax, cmin and cmax on a replica: the primary's transaction IDs are not replicated",
 	"Read them on the primary."}
@@ -51,7 +53,11 @@ func (s *session) queuePlanTracing(found traits) {
 	s.backend.queueCommand(command{sql: "SELECT slipstream.trace_plans()"}, responseDiscard)
 	// The conversion of a tree, which has the names of all columns and the SQL of its context, would raise an error inside the user's function.
 	if found&readsUnreplicatedData == 0 && s.canConversionFail() {
-		s.backend.queueCommand(command{sql: "SET LOCAL debug_print_rewritten = off"}, responseDiscard)
+		sql := "SET LOCAL debug_print_rewritten = off"
+		if found&usesNotifications == 0 {
+			sql = endTraceSQL // So would that of a message below the client's client_min_messages.
+		}
+		s.backend.queueCommand(command{sql: sql}, responseDiscard)
 		if demands := s.backend.demands; demands != nil && found&computesSQL != 0 {
 			demands.addTraits(calledDemands|found&hidesCalls, s.definitionIndex)
 		}
@@ -61,7 +67,7 @@ func (s *session) queuePlanTracing(found traits) {
 // finishPlanTracing follows each query.
 func (s *session) finishPlanTracing() {
 	if s.block.Load().preparedTraits&tracedTraits != 0 {
-		s.backend.queueRowQuery("SELECT slipstream.end_trace()", func([]string) { s.planTrace.hiddenSeverityCount = 0 })
+		s.backend.queueRowQuery(endTraceSQL, func([]string) { s.planTrace.hiddenSeverityCount = 0 })
 	}
 }
 

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
@@ -18,6 +20,8 @@ const (
 	guardConstraint = "slipstream_guard"
 	// refusalSchema is the schema name in the notice of slipstream.raise_refusal.
 	refusalSchema = "slipstream_refusal"
+	// unconvertedDetail marks the notice of slipstream.send_unconverted_refusal, which is in the database's encoding.
+	unconvertedDetail = "unconverted"
 	// copyPollInterval is the time between two attempts to read a table that is being copied.
 	copyPollInterval = 20 * time.Millisecond
 )
@@ -218,19 +222,36 @@ func (s *session) checkPrivilegeError(code string) {
 // consumeRefusalNotice fails the group if a notice of size bytes announces a refusal of the store,
 // because a function can catch the error that follows. body may be a prefix.
 func (s *session) consumeRefusalNotice(body []byte, size int) (isConsumed bool) {
+	if !isRefusalNotice(body) {
+		return false
+	}
+	body = bytes.Clone(body)
+	s.transferResponse(size, false)
 	readField := func(fieldType byte) string {
 		value, _ := findErrorField(body, fieldType)
 		return string(value)
 	}
-	if readField('V') != "INFO" || readField('s') != refusalSchema {
-		return false
+	if readField('D') == unconvertedDetail {
+		if next, _ := s.peekResponse(); next == nil || next[0] == 'N' && isRefusalNotice(next[headerSize:]) {
+			return true // The same notice follows in the client's encoding, unless its conversion has failed.
+		}
+		for index, character := range body {
+			if character >= utf8.RuneSelf {
+				body[index] = '?'
+			}
+		}
 	}
 	if s.checkInterruption() {
 		s.noteGuardError([]byte(readField('C')), body)
 		s.fail(&sqlError{readField('C'), readField('M'), readField('H')})
 	}
-	s.transferResponse(size, false)
 	return true
+}
+
+func isRefusalNotice(body []byte) bool {
+	severity, _ := findErrorField(body, 'V')
+	schema, _ := findErrorField(body, 's')
+	return string(severity) == "INFO" && string(schema) == refusalSchema
 }
 
 // resolveConflict queues an attempt that failed in a conflict again on a newer snapshot, and reports whether it has.

@@ -22,7 +22,7 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.read_client_file(process_id int) RETURNS jsonb
 LANGUAGE plpgsql STABLE STRICT PARALLEL RESTRICTED SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN (SELECT nullif(pg_read_file(concat(slipstream.current_setting('unix_socket_directories', false), '/client.', process_id), 0, 1024, true), '')::jsonb
+    RETURN (SELECT nullif(slipstream_builtin_pg_read_file(concat(slipstream.current_setting('unix_socket_directories', false), '/client.', process_id), 0, 1024, true), '')::jsonb
     FROM slipstream_builtin_pg_stat_get_activity(process_id) a JOIN pg_authid r ON r.oid = a.usesysid
     WHERE NOT rolsuper);
 END $$;
@@ -164,6 +164,8 @@ BEGIN
             ('{pg_advisory_lock, pg_advisory_lock_shared, pg_advisory_xact_lock, pg_advisory_xact_lock_shared,
                pg_try_advisory_lock, pg_try_advisory_lock_shared, pg_try_advisory_xact_lock, pg_try_advisory_xact_lock_shared}',
                 '42501', 'permission denied for advisory locks on a replica, because they can fill the lock table that apply needs'),
+            ('{pg_read_file, pg_read_binary_file, pg_stat_file, pg_ls_dir, pg_hba_file_rules, pg_ident_file_mappings, pg_show_all_file_settings, pg_config}',
+                '42501', 'permission denied for the server''s files on a replica'),
             ('{has_largeobject_privilege}', '55000', 'large objects are not replicated'),
             ('{pg_sequence_last_value}', '55000', 'sequence values are not replicated')
         ) refused(names, code, message)
@@ -199,6 +201,12 @@ BEGIN
                 SELECT greatest(max(oid)::int + 1, first_oid) INTO replacement_oid FROM pg_proc WHERE oid < first_oid + 1000;
                 -- Earlier releases revoked the advisory locks, and a function could catch that error unnoticed.
                 UPDATE pg_proc SET oid = replacement_oid, proacl = CASE WHEN replaced.name NOT LIKE '%advisory%' THEN original.proacl END WHERE oid = created_oid;
+                -- The primary's superusers have to reach the refusal. The initial privileges follow, or pg_dump would dump the grant.
+                IF replaced.message LIKE '%files%' THEN
+                    UPDATE pg_proc SET proacl = ARRAY[makeaclitem(proowner, proowner, 'EXECUTE', false), makeaclitem('slipstream_superusers'::regrole, proowner, 'EXECUTE', false)]
+                    WHERE oid = replacement_oid;
+                    INSERT INTO pg_init_privs SELECT oid, tableoid, 0, 'i', proacl FROM pg_proc WHERE oid = replacement_oid;
+                END IF;
                 DELETE FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = created_oid;
                 -- PostgreSQL 14 marks built-in objects with a row.
                 INSERT INTO pg_depend SELECT 0, 0, 0, refclassid, replacement_oid, 0, deptype FROM pg_depend

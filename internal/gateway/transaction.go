@@ -124,6 +124,14 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 		// COPY of a table bypasses the planner, which is where unreadable tables raise their error.
 		s.backend.queueCommand(command{sql: "SELECT FROM ONLY " + next.CopyTable + " LIMIT 1"}, responseDiscard)
 	}
+	if s.isPreparingWrite(next) {
+		s.backend.queueSavepoint()
+		defer func() {
+			if s.drain() {
+				s.backend.queueSavepointRollback()
+			}
+		}()
+	}
 	queue()
 	execution := &s.backend.requests[len(s.backend.requests)-1]
 	execution.hasLastingEffects, execution.returnsSettings = effects.isPossible, next.Kind != statement.Query

@@ -37,8 +37,7 @@ func (r *reconciler) createPlaceholder(ctx context.Context, o *object) error {
 
 // formatRefusal returns the PL/pgSQL statement that raises o.failure.
 func formatRefusal(o *object) string {
-	return "RAISE object_not_in_prerequisite_state USING MESSAGE = " +
-		sqltext.QuoteLiteral(fmt.Sprintf("%s %s is not replicated: %s", o.Class, o.Name, o.failure))
+	return "PERFORM slipstream.refuse(" + sqltext.QuoteLiteral(fmt.Sprintf("%s %s is not replicated: %s", o.Class, o.Name, o.failure)) + ")"
 }
 
 // pseudoTypePattern matches the types that a PL/pgSQL function cannot take or return.

@@ -1,14 +1,24 @@
 -- The guards that refuse reads, and the functions that the reconciler calls.
 
+-- A notice quotes the running statements, and raises an error if the client's encoding lacks one of their characters. This one is not converted.
+CREATE OR REPLACE FUNCTION slipstream.send_unconverted_refusal(condition_name text, reason text, constraint_name text, hint_text text) RETURNS void
+LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SET client_encoding = 'SQL_ASCII' AS $$
+BEGIN
+    RAISE INFO USING ERRCODE = condition_name, MESSAGE = reason, CONSTRAINT = constraint_name, SCHEMA = 'slipstream_refusal', HINT = hint_text, DETAIL = 'unconverted';
+END $$;
+
 -- An exception handler can catch the error. So the gateway fails the statement on the notice, which no setting suppresses.
 -- is_transient means that a newer snapshot can pass.
 CREATE OR REPLACE FUNCTION slipstream.raise_refusal(condition_name text, reason text, is_transient boolean) RETURNS void
 LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     constraint_name text := CASE WHEN is_transient THEN 'slipstream_guard' ELSE '' END;
+    hint_text text := CASE condition_name WHEN 'serialization_failure' THEN 'Retry the transaction.' ELSE '' END;
 BEGIN
-    RAISE INFO USING ERRCODE = condition_name, MESSAGE = reason, CONSTRAINT = constraint_name, SCHEMA = 'slipstream_refusal',
-        HINT = CASE condition_name WHEN 'serialization_failure' THEN 'Retry the transaction.' ELSE '' END;
+    IF pg_client_encoding() <> getdatabaseencoding() THEN -- They are equal in a parallel worker, which cannot set client_encoding.
+        PERFORM slipstream.send_unconverted_refusal(condition_name, reason, constraint_name, hint_text);
+    END IF;
+    RAISE INFO USING ERRCODE = condition_name, MESSAGE = reason, CONSTRAINT = constraint_name, SCHEMA = 'slipstream_refusal', HINT = hint_text;
     RAISE USING ERRCODE = condition_name, MESSAGE = reason, CONSTRAINT = constraint_name;
 END $$;
 

@@ -51,7 +51,8 @@ CREATE OR REPLACE FUNCTION slipstream.restore_builtin_privileges() RETURNS void 
 $$;
 
 -- Gives a built-in object the primary's privileges. Other than SELECT, no role gains one that the store had withheld from it:
--- such a function reads the replica's files or disturbs apply. If this version lacks a function's signature, all overloads get them.
+-- such a function reads the replica's files or disturbs apply. The gateway's replacements, in their own range of OIDs, do neither.
+-- If this version lacks a function's signature, all overloads get them.
 CREATE OR REPLACE FUNCTION slipstream.set_builtin_privileges(target_class text, schema_name text, target_name name, target_detail text, roles text[], privileges text[])
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -69,7 +70,7 @@ BEGIN
             SELECT slipstream.make_acl_item(role_oid, o.owner_oid, array_agg(privilege)) FROM (
                 SELECT CASE role WHEN 'PUBLIC' THEN 0 ELSE role::regrole::oid END, privilege FROM unnest(roles, privileges) p(role, privilege)
                 UNION SELECT 'slipstream_superusers'::regrole, CASE WHEN o.class IN ('language', 'type') THEN 'USAGE' ELSE 'EXECUTE' END) granted(role_oid, privilege)
-            WHERE privilege = 'SELECT' OR EXISTS (SELECT FROM aclexplode(nullif(o.own_acl, '{}'))
+            WHERE privilege = 'SELECT' OR o.class = 'function' AND o.object_oid BETWEEN 11000 AND 11999 OR EXISTS (SELECT FROM aclexplode(nullif(o.own_acl, '{}'))
                 WHERE privilege_type = privilege AND (grantee IN (0, role_oid) OR grantee = 'pg_monitor'::regrole))
             GROUP BY role_oid ORDER BY role_oid));
     END LOOP;

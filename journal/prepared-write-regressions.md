@@ -1,0 +1,13 @@
+# Prepared writes differed from a standby's
+
+**Found by** an independent tester (a model), as regressions of [preparing-a-write](preparing-a-write.md). `CREATE INDEX` gave `40001` to a transaction that had prepared a write.
+Inside a function, `EXECUTE` of a prepared `TRUNCATE` did nothing.
+
+**Cause.** The store's analysis of a write takes a `RowExclusiveLock`, which blocks apply's index build. For other writes the store had prepared an empty statement.
+
+**Fix.** In a transaction with a snapshot, the Parse, Describe or `PREPARE` of a write runs in a savepoint, whose rollback releases the lock and keeps the statement.
+Instead of the empty statement, the store prepares a `CALL` that raises `25006`.
+
+**Test.** `TestPreparedWriteKeepsNoLock`, `TestFunctionCannotExecuteAPreparedWrite`.
+
+**Cost.** Three more commands for such an analysis.
