@@ -24,3 +24,6 @@ The first four causes were found by reading, and the failures were not provoked 
 
 **`TestRandomWorkloadEqualsPgoutputAndTables`** failed once because its oracle did: PostgreSQL 18's walsender raised `could not open relation with OID`, also without streaming.
 Two runs with the same seed passed, as the interleaving differs. After that one error the test now compares the commits before it with pgoutput, and all of them with the logged layouts, the final tables and the other decoders.
+
+**`TestWordThatIsNoCommandAllowsRepetition`** failed twice under load: it expected `72000` and got an answer. A periodic heartbeat between the statement's arrival and its lease
+meets `max_staleness = 0`, so the answer was right. The test now stops the heartbeats first.
