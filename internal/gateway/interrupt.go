@@ -12,7 +12,7 @@ import (
 
 const (
 	interruptInterval = 50 * time.Millisecond
-	// interruptTimeout is how long an interrupted block may last before its session is terminated.
+	// interruptTimeout is how long an interrupted block may last, while this process runs, before its session is terminated.
 	// That happens to a client that does not read, or a function that catches query_canceled.
 	interruptTimeout = 500 * time.Millisecond
 	cancelTimeout    = 250 * time.Millisecond
@@ -49,9 +49,11 @@ func (b *block) getInterruption() *sqlError {
 }
 
 // enforceInterruption ends whichever wait the session is in, until the block is gone.
+// It counts each step for at most its nominal duration, so a pause of this process does not use up interruptTimeout.
 func (b *block) enforceInterruption() {
 	s := b.session
-	for deadline := time.Now().Add(cmp.Or(s.server.config.interruptTimeout, interruptTimeout)); ; time.Sleep(interruptInterval) {
+	for remaining := cmp.Or(s.server.config.interruptTimeout, interruptTimeout); ; remaining -= interruptInterval {
+		startTime := time.Now()
 		s.mutex.Lock()
 		isCurrent := s.block.Load() == b
 		if isCurrent {
@@ -62,10 +64,11 @@ func (b *block) enforceInterruption() {
 		if !isCurrent {
 			return
 		}
-		if time.Now().After(deadline) {
+		if remaining -= min(time.Since(startTime), cancelTimeout); remaining <= 0 {
 			s.terminate(b.getInterruption())
 			return
 		}
+		time.Sleep(interruptInterval)
 	}
 }
 
