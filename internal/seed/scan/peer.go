@@ -27,11 +27,14 @@ func OpenPeer(ctx context.Context, primaryDSN, address string, minimum change.Po
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := newSnapshot(ctx, func(ctx context.Context) (*pgx.Conn, error) { return pgx.ConnectConfig(ctx, config) })
+	connect := func(ctx context.Context) (*pgx.Conn, error) { return pgx.ConnectConfig(ctx, config) }
+	snapshot, err := newSnapshot(ctx, connect)
 	if err != nil {
 		return nil, err
 	}
 	defer snapshot.closeOnError(&err)
+	// The first connection has one attempt, because an unreachable peer delays the choice of another source.
+	snapshot.connect = func(ctx context.Context) (*pgx.Conn, error) { return connectWithRetries(ctx, connect) }
 	if snapshot.exporter, err = snapshot.openSession(ctx, fmt.Sprintf(
 		"SET slipstream.max_staleness = '10s'; SET slipstream.wait_timeout = '3s'; SET slipstream.min_lsn = '%s'; %s", minimum, beginSQL)); err != nil {
 		return nil, err

@@ -84,7 +84,9 @@ func (s *Snapshot) openFirstView(ctx context.Context, tables []change.TableID, l
 }
 
 func openPrimary(ctx context.Context, dsn string, reportWait func(string), openView func(context.Context, *Snapshot) (view, error)) (_ *Snapshot, err error) {
-	snapshot, err := newSnapshot(ctx, func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, dsn) })
+	snapshot, err := newSnapshot(ctx, func(ctx context.Context) (*pgx.Conn, error) {
+		return connectWithRetries(ctx, func(ctx context.Context) (*pgx.Conn, error) { return primary.Connect(ctx, dsn) })
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +176,7 @@ func isTemporarySlotError(err error) bool {
 }
 
 func (s *Snapshot) openSlotView(ctx context.Context, dsn string) (_ view, err error) {
-	replication, err := primary.ConnectReplication(ctx, dsn, true)
+	replication, err := connectWithRetries(ctx, func(ctx context.Context) (*pgconn.PgConn, error) { return primary.ConnectReplication(ctx, dsn, true) })
 	if err != nil {
 		return view{}, err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/primary"
 )
@@ -15,7 +16,7 @@ import (
 const (
 	// pingInterval is well below the server's timeouts in abandonmentSettingsSQL.
 	pingInterval = 4 * time.Second
-	// responseTimeout bounds a connection attempt and each short query.
+	// responseTimeout bounds the attempts to open one connection, and each short query.
 	responseTimeout = 15 * time.Second
 )
 
@@ -43,6 +44,16 @@ SET constraint_exclusion = off; SET jit = off; SET plan_cache_mode = force_gener
 
 // ConnectFunc opens a connection to the database to scan.
 type ConnectFunc func(context.Context) (*pgx.Conn, error)
+
+// connectWithRetries repeats connect after a timeout until responseTimeout has passed. A failed connection discards all that a scan has read.
+func connectWithRetries[Conn any](ctx context.Context, connect func(context.Context) (Conn, error)) (Conn, error) {
+	for deadline := time.Now().Add(responseTimeout); ; {
+		conn, err := connect(ctx)
+		if isTimeout := pgconn.Timeout(err) || errors.Is(err, context.DeadlineExceeded); !isTimeout || ctx.Err() != nil || time.Now().After(deadline) {
+			return conn, err
+		}
+	}
+}
 
 // openConnection returns a configured connection, which the server ends when it has been idle for 20 s.
 func (s *Snapshot) openConnection(ctx context.Context) (*pgx.Conn, error) {
