@@ -1,19 +1,26 @@
 # Tests failed when the machine paused
 
-**Found by** developers (models): two chaos tests failed at a load average of 147, and the rest in repeated runs in which random processes were stopped for up to 2.5 s, or by reading.
+**Found by** developers (models): two chaos tests failed at a load average of 147, and the rest in repeated runs in which processes were stopped for up to 5 s, or by reading.
 
 **Symptoms and causes.**
 - The chaos tests counted against P3 and P5 the time in which the machine ran nothing of theirs.
 - `TestReadersNeverSeeHalfOfAChange` lost a session whose backend was stopped for 0.78 s. The gateway terminates an interrupted session after 500 ms.
 - The benchmark's `reads` scenario was refused at a staleness of 3 s. Seven other tests had such reads, which wait only 1 s by default.
+- `TestIdleTimeoutsSpareABusyClient` failed in 1 of 10 runs. A pause above its timeouts of 4 s can fall between the backend's ReadyForQuery and the gateway's next message.
+- `TestHAProxy` failed in 1 of 3 runs, with `57P01` during the rolling restart.
 
-**Fix.** In the chaos tests, a probe that uses no node records its own delays of at least 100 ms, and no bound on a duration counts them. Freshness still counts all time, and so does `slipstream-lab chaos`.
-The readers' test gives its gateway an interrupt timeout of 30 s, and the plain reads have a `wait_timeout` of 1 min with the same staleness bound.
+**Fix.** In the chaos tests, a probe that uses no node records when it wakes 0.5 s late, which no bound on a duration counts, and when its work is 1 s late, which excuses at most half of a period.
+Freshness still counts all time, and so does `slipstream-lab chaos`.
+The readers' test gives its gateway an interrupt timeout of 30 s, the plain reads have a `wait_timeout` of 1 min with the same staleness bound, and the idle timeouts are 15 s.
+`TestHAProxy` keeps the shipped timeouts, and discards a refusal only within 2 s of a measured pause of its own process.
 
-**Wrong guess.** Stopping a store's processes as well only made the watchdog continue them, which the tests rightly report.
+**Failed attempt.** The first probe excused every delay of 100 ms, without a cap: 81 to 119 s of runs that took 200 s, with about ten runnable processes for each CPU.
+A reviewer (a model) planted a repeated stall of 12 s there, and got 17 violations, against 39 when all time counts.
 
-**Test.** `TestCheckCountsNoHostStall`. The failures at a load average of 147 were not reproduced, and their logs are lost.
+**Wrong guess.** Stopping a store's processes while its node runs only makes the watchdog continue them, which the tests rightly report.
 
-**Cost.** An overloaded machine judges less: with about ten runnable processes for each CPU, the probe excused 81 to 119 s of runs that took 200 s.
-Load that a node causes itself can be excused too.
-A reviewer (a model) planted a repeated stall of 12 s on an overloaded machine. The test still failed, but with 17 violations, against 39 when all time counts.
+**Test.** `TestCheckCountsNoHostStall` and `TestListHostStallsIgnoresABusyMachine`. In one run on two CPUs, each replica had a planted stall of 12 s in which 25 of its threads spun.
+The first probe's rule excused 55 s of that history and reported 4 stalls. The present one excused nothing and reported 5, as when all time counts.
+The failures at a load average of 147 were not reproduced, and their logs are lost.
+
+**Cost.** A node that itself delays a one-byte flush, or 10 ms of computation, by 1 s can at most double a bound.

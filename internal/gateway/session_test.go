@@ -29,7 +29,8 @@ func TestClosedSocketEndsTheSession(t *testing.T) {
 func TestIdleTimeoutsSpareABusyClient(t *testing.T) {
 	t.Parallel()
 	r := startReplica(t)
-	const setTimeouts = "SET idle_session_timeout = '4s'; SET idle_in_transaction_session_timeout = '4s'; COMMIT; "
+	// The backend's timer always runs from its ReadyForQuery to the gateway's next message, so it must outlast a pause of the machine.
+	const setTimeouts = "SET idle_session_timeout = '15s'; SET idle_in_transaction_session_timeout = '15s'; COMMIT; "
 	fetching, idle := r.connect(noWaitKeywords), r.connect()
 	waiting := map[string]*testClient{"I": r.connect(longWaitKeywords, "slipstream.min_lsn=0/2"), "T": r.connect(longWaitKeywords, "slipstream.min_lsn=0/2")}
 	waiting["I"].send(&pgproto3.Query{String: setTimeouts + readCounter})
@@ -38,7 +39,7 @@ func TestIdleTimeoutsSpareABusyClient(t *testing.T) {
 	fetching.send(&pgproto3.Query{String: setTimeouts}, &pgproto3.Parse{Query: "VALUES (1), (2)"}, &pgproto3.Bind{}, &pgproto3.Execute{MaxRows: 1}, &pgproto3.Flush{})
 	fetching.expectResponse("SET", "I")
 
-	idle.query("SET idle_session_timeout = '5s'")
+	idle.query("SET idle_session_timeout = '16s'")
 	pgtest.WaitUntil(t, "a longer timeout has ended an idle backend", func() bool {
 		return pgtest.QueryValue[bool](t, r.admin, "SELECT count(*) = 0 FROM pg_stat_activity WHERE pid = $1", idle.conn.PID())
 	})

@@ -10,11 +10,18 @@ func TestCheckCountsNoHostStall(t *testing.T) {
 	addHostStall := func(start, end float64, modify func(*History)) func(*testing.T, *History) {
 		return func(_ *testing.T, h *History) {
 			modify(h)
-			h.HostStalls = []HostStall{{seconds(start), seconds(end)}}
+			h.HostStalls = []HostStall{{Start: seconds(start), End: seconds(end)}}
 		}
 	}
-	stallReplica := func(h *History) { h.freezeReplica(10, 24) } // The stall lasts 14.5 s.
-	delayRecovery := func(h *History) {                          // The recovery lasts 65.5 s.
+	addPause := func(start, end float64, modify func(*History)) func(*testing.T, *History) {
+		return func(t *testing.T, h *History) {
+			addHostStall(start, end, modify)(t, h)
+			h.HostStalls[0].IsPause = true
+		}
+	}
+	stallReplicaLonger := func(h *History) { h.freezeReplica(10, 30) } // The stall lasts 20.5 s.
+	stallReplica := func(h *History) { h.freezeReplica(10, 24) }       // The stall lasts 14.5 s.
+	delayRecovery := func(h *History) {                                // The recovery lasts 65.5 s.
 		h.addFault(Fault{Node: relay}, 10, 11)
 		h.freezeRelay(10, 75)
 		h.freezeReplica(10, 75)
@@ -24,6 +31,11 @@ func TestCheckCountsNoHostStall(t *testing.T) {
 		{"stall contains a host stall of 5 s", accepted, addHostStall(12, 17, stallReplica)},
 		{"stall contains a host stall of 4 s", Liveness, addHostStall(12, 16, stallReplica)},
 		{"stall follows a host stall", Liveness, addHostStall(1, 12, stallReplica)},
+		{"stall of twice the bound lies within contention", Liveness, addHostStall(5, 35, stallReplicaLonger)},
+		{"stall of twice the bound contains a pause of 11 s", accepted, addPause(12, 23, stallReplicaLonger)},
+		{"stall of twice the bound contains a pause of 10 s", Liveness, addPause(12, 22, stallReplicaLonger)},
+		{"stall follows a pause", Liveness, addPause(1, 12, stallReplica)},
+		{"stale read during a pause", Freshness, addPause(5, 25, func(h *History) { h.serveOldState(20, 10, time.Second) })},
 		{"recovery contains a host stall of 6 s", accepted, addHostStall(20, 26, delayRecovery)},
 		{"recovery contains a host stall of 5 s", Liveness, addHostStall(20, 25, delayRecovery)},
 		{"slot retains 49 s of WAL with a host stall of 5 s", accepted, addHostStall(120, 125, retainWAL)},

@@ -71,10 +71,11 @@ type Report struct {
 }
 
 func buildReport(history *History, oracle *oracle, episodes map[string][]episode) *Report {
+	pauseTime, contentionTime := history.sumHostStalls(0, history.LoadEnd)
 	report := &Report{
 		Run: history.Run, Duration: history.LoadEnd, FaultCount: len(history.Faults), Freight: summarizeFreight(history, episodes),
 		Transactions: map[Outcome]int{}, FailedReads: map[string]int{}, Faults: map[string]*FaultSummary{}, Jobs: map[string]int{},
-		HostStallTime: history.LoadEnd - history.getJudgedDuration(0, history.LoadEnd),
+		HostStallTime: pauseTime + contentionTime,
 	}
 	for _, transaction := range history.Transactions {
 		report.Transactions[transaction.Outcome]++
@@ -181,7 +182,7 @@ func (r *Report) Print(output io.Writer) {
 	}
 	fmt.Fprintf(output, "longest judged stall: %s; longest outage of a large table without a fault: %s\n", formatSeconds(r.LongestStall), formatSeconds(r.LongestOutage))
 	if r.HostStallTime > 0 {
-		fmt.Fprintf(output, "stalls of the machine, which no bound counts: %s\n", formatSeconds(r.HostStallTime))
+		fmt.Fprintf(output, "stalls of the machine: %s\n", formatSeconds(r.HostStallTime))
 	}
 	fmt.Fprintf(output, "stall/outage of each single hang, in seconds: %v\n", r.Hangs)
 	fmt.Fprintf(output, "retained WAL: judged in %d of %d samples of slots\n", r.JudgedSlotSamples, r.SlotSamples)
