@@ -9,6 +9,8 @@ import (
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/primary"
+	"slipstream/internal/schema/capture"
 	"slipstream/internal/testsupport"
 )
 
@@ -70,4 +72,35 @@ func TestSetupIsRepeatedAfterAnyError(t *testing.T) {
 	pgtest.Exec(t, conn, "ALTER TABLE information_schema.slipstream_host_rules RENAME renamed TO host_rules")
 	pgtest.WaitUntil(t, "the relay has repeated the set-up", func() bool { return pgtest.QueryValue[string](t, conn, writerSQL) != initialWriter })
 	c.AwaitReady(t)
+}
+
+func TestRelayIsUpgradedDuringADump(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		c := clustertest.Start(t, clustertest.Options{Fixture: ledgerFixture, Source: source})
+		testsupport.RequireNoError(t, c.Relays[0].Stop())
+		// Release 76adb19 lacks these objects.
+		const recordSQL = "DELETE FROM slipstream.installation RETURNING"
+		c.ExecPrimary(t, strings.Replace(primary.SetupSQL(), recordSQL, `DROP FUNCTION slipstream.probe_catalogs();
+			ALTER TABLE slipstream.capture_state DROP staging_xid, DROP staging_versions, DROP older_slots;
+			DROP PUBLICATION `+strings.Join(capture.PublicationNames[1:], ", ")+";"+recordSQL, 1))
+		dump := c.ConnectPrimary(t)
+		pgtest.Exec(t, dump, pgtest.QueryValue[string](t, dump, `SELECT format('BEGIN; LOCK %s IN ACCESS SHARE MODE', string_agg(oid::regclass::text, ', '))
+			FROM pg_class WHERE oid >= 16384 AND relkind = 'r'`))
+
+		testsupport.RequireNoError(t, c.Relays[0].Start())
+		c.AwaitReady(t)
+		c.ExecPrimary(t, "CREATE TABLE during_dump (id int PRIMARY KEY); INSERT INTO during_dump VALUES (1)")
+		c.CompareTables(t)
+
+		pgtest.Exec(t, dump, "COMMIT")
+		pgtest.WaitUntil(t, "the relay has created the staging publications", func() bool {
+			return pgtest.QueryValue[int](t, dump, "SELECT count(*) FROM pg_publication") == len(capture.PublicationNames)
+		})
+		c.ExecPrimary(t, "CREATE TABLE after_dump (id int PRIMARY KEY); INSERT INTO after_dump VALUES (1)")
+		c.CompareTables(t)
+		if gapCount := pgtest.QueryValue[int](t, dump, "SELECT count(*) FROM slipstream.capture_gap"); gapCount != 0 {
+			t.Errorf("slipstream.capture_gap has %d rows, expected no interruption of capture", gapCount)
+		}
+	})
 }

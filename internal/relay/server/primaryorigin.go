@@ -328,6 +328,7 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 		defer retries.Wait()
 		retries.Go(func() {
 			retrySetup(ctx, o.config, setupErr)
+			completeSetup(ctx, o.config)
 			if o.isChecked = ctx.Err() == nil; o.isChecked {
 				o.isSetupSettled.Store(true)
 			}

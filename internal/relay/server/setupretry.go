@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
 )
@@ -21,5 +22,17 @@ func retrySetup(ctx context.Context, config Config, err error) {
 		if err = primary.RepeatSetup(ctx, config.PrimaryDSN); err != nil && ctx.Err() == nil {
 			config.Logger.Warn("cannot repeat the set-up of the primary", "error", err)
 		}
+	}
+}
+
+// completeSetup repeats primary.CompleteSetup until it succeeds. Heartbeats do not depend on it.
+func completeSetup(ctx context.Context, config Config) {
+	var failures errorlog.Limiter
+	for {
+		err := primary.CompleteSetup(ctx, config.PrimaryDSN)
+		if err == nil || !notify.Sleep(ctx, setupRetryInterval) {
+			return
+		}
+		failures.Warn(config.Logger, "cannot complete the set-up of the primary", err)
 	}
 }

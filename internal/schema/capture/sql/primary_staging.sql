@@ -1,23 +1,43 @@
 -- From version 15 on, ALTER PUBLICATION locks the publication until its transaction ends, which for a bulk job can take hours.
 -- So a transaction adds its tables to a staging publication that no other has locked, and moves them to publication slipstream
 -- at its commit. A relay moves those that remain. Sources read all these publications alike.
---
+
+CREATE OR REPLACE FUNCTION slipstream.has_staging_columns() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'slipstream.capture_state'::regclass AND attname = 'staging_xid');
+END $$;
+
+-- It polls, because a waiter in the lock's queue would fail a worker of pg_dump --jobs.
+CREATE OR REPLACE FUNCTION slipstream.try_lock_capture_state() RETURNS boolean LANGUAGE plpgsql /* fixed settings */ AS $$
+BEGIN
+    PERFORM slipstream.lock_table('slipstream.capture_state'::regclass, 'ACCESS EXCLUSIVE', '500 ms', 'poll');
+    RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+    RETURN false;
+END $$;
+
 -- Set-up cannot add a table to the schema, because a running relay of an earlier release would take that for an alteration.
+-- pg_dump can lock capture_state for hours. An upgrade then leaves these columns and the staging publications to a later set-up.
 DO $$
 BEGIN
-    IF NOT EXISTS (SELECT FROM pg_catalog.pg_attribute WHERE attrelid = 'slipstream.capture_state'::pg_catalog.regclass AND attname = 'staging_xid') THEN
-        PERFORM slipstream.lock_table('slipstream.capture_state'::regclass, 'ACCESS EXCLUSIVE', '500 ms', 'poll'); -- A waiter would fail a worker of pg_dump --jobs.
+    IF slipstream.has_staging_columns() THEN
+        RETURN;
+    ELSIF slipstream.try_lock_capture_state() THEN
         ALTER TABLE slipstream.capture_state
             ADD staging_xid xid8, -- It has created the staging publications.
             ADD staging_versions text, -- See installed_objects.sql.
             ADD older_slots name[]; -- Their relays may not read the staging publications, so none is used until this is empty.
+    ELSIF EXISTS (SELECT FROM pg_publication WHERE pubname = ANY ('{/* staging publications */}')) THEN -- A restore has created them.
+        RAISE lock_not_available USING MESSAGE = 'another transaction has locked table slipstream.capture_state';
     END IF;
 END $$;
 
 -- After an alteration every relay starts a new log, so no slot is older.
 CREATE OR REPLACE FUNCTION slipstream.create_staging_publications(is_altered boolean) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    IF is_altered OR (SELECT staging_xid IS NULL FROM slipstream.capture_state) THEN
+    IF NOT slipstream.has_staging_columns() THEN
+        RETURN;
+    ELSIF is_altered OR (SELECT staging_xid IS NULL FROM slipstream.capture_state) THEN
         PERFORM slipstream.execute_without_triggers(format('DROP PUBLICATION %I', pubname))
         FROM pg_publication WHERE is_altered AND pubname = ANY ('{/* staging publications */}');
         PERFORM slipstream.execute_without_triggers(format('CREATE PUBLICATION %I', name)) FROM unnest('{/* staging publications */}'::name[]) name;
@@ -31,6 +51,9 @@ END $$;
 -- pgoutput fails on a publication that is newer than a change which it decodes.
 CREATE OR REPLACE FUNCTION slipstream.enable_staging_publications(slot name) RETURNS boolean LANGUAGE plpgsql /* fixed settings */ AS $$
 BEGIN
+    IF NOT slipstream.has_staging_columns() THEN
+        RETURN false;
+    END IF;
     PERFORM set_config('synchronous_commit', 'local', true);
     UPDATE slipstream.capture_state SET older_slots = array_remove(older_slots, slot)
     WHERE CASE WHEN slot = ANY (older_slots) THEN NOT EXISTS (SELECT FROM pg_replication_slots
@@ -53,8 +76,12 @@ CREATE OR REPLACE FUNCTION slipstream.stage_table(table_oid oid) RETURNS void LA
 DECLARE
     publication name := nullif(current_setting('slipstream.staging_publication', true), '');
     needs_empty boolean;
+    is_enabled boolean := false;
 BEGIN
-    IF current_setting('server_version_num')::integer < 150000 OR NOT EXISTS (SELECT FROM slipstream.capture_state WHERE older_slots = '{}') THEN
+    IF current_setting('server_version_num')::integer >= 150000 AND slipstream.has_staging_columns() THEN
+        is_enabled := EXISTS (SELECT FROM slipstream.capture_state WHERE older_slots = '{}');
+    END IF;
+    IF NOT is_enabled THEN
         PERFORM slipstream.set_published(table_oid, true);
         RETURN;
     ELSIF publication = ANY ('{/* staging publications */}') THEN
