@@ -15,4 +15,4 @@ Under an exception handler, the function returned a wrong result.
 
 **Cost.** Such a session loses the other checks of computed names, as in release 76adb19: a computed `xmin` is the store's.
 
-**What remains.** The conversion can still fail in a statement with such a word, and, by reading the code, for the context of a refusal's notice.
+The conversion of the other notices was [another bug](handler-and-client-encoding.md).

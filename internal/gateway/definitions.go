@@ -28,6 +28,9 @@ const definitionBatchSize = 64
 // incompleteTableWord is the source that definitionsSQL gives each ancestor of an unreadable partition.
 const incompleteTableWord = "slipstream_incomplete_table"
 
+// transactionColumnWord is the word that describeDefinitionsSQL gives a stored query tree with xmin, xmax, cmin or cmax.
+const transactionColumnWord = "slipstream_transaction_column"
+
 // definitionsSQL selects everything that is not built in and can run code for a query. An owner is the
 // relation, function or type that has the definition. An empty name means that a query needs no word to use it.
 const definitionsSQL = `(
@@ -52,7 +55,9 @@ const definitionsSQL = `(
 ) definition`
 
 // Texts are read as bytes, because they may have no equivalent in the connection's encoding.
-const listDefinitionsSQL = "SELECT oid, xmin, owner, convert_to(name, getdatabaseencoding()) FROM " + definitionsSQL + " ORDER BY oid"
+// A missing function has the OID 0.
+const listDefinitionsSQL = "SELECT oid, xmin, owner, convert_to(name, getdatabaseencoding()) FROM " + definitionsSQL +
+	" UNION ALL SELECT 0, '0', 0, convert_to(name, getdatabaseencoding()) FROM slipstream.list_missing_functions() name ORDER BY 1, 4"
 
 // pg_depend omits built-in objects. Those with traits are set_config, the functions that run SQL, those of standby_functions.sql,
 // the catalogs of large objects, and one view. A tree has a constant as decimal bytes; the pattern matches "slipstream." and "transaction_".
@@ -61,7 +66,8 @@ const describeDefinitionsSQL = `
 	SELECT oid, is_mutable, convert_to(concat_ws(' ', source,
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
 		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (2613|2995|', 'pg_stat_wal_receiver'::regclass::oid, ') '), 'g') m),
-		CASE WHEN excerpt ~ ':varattno -[2-5] ' THEN 'xmin' END,
+		CASE WHEN excerpt ~ ':varattno -[2-5] ' THEN 'xmin ` + transactionColumnWord + `' END,
+		CASE WHEN is_denied THEN '` + deniedFunctionWord + `' END,
 		CASE WHEN excerpt ~ ':vartype 28 ' AND excerpt ~ ':relid (1[0-5]|[1-9])[0-9]{3} ' THEN 'relfrozenxid' END,
 		(SELECT string_agg((SELECT string_agg(chr(code::int), '') FROM string_to_table(m[1], ' ') code), ' ')
 		 FROM regexp_matches(excerpt, '(?:115 108 105 112 115 116 114 101 97 109 46|116 114 97 110 115 97 99 116 105 111 110 95)(?: (?:9[5-9]|1[01][0-9]|12[0-2])\M)+', 'g') m
@@ -71,7 +77,9 @@ const describeDefinitionsSQL = `
 		ARRAY(SELECT convert_to(clause, getdatabaseencoding()) FROM unnest(proconfig) clause),
 		prolang IS NOT NULL, proparallel IS NOT DISTINCT FROM 's', pronamespace IS NOT DISTINCT FROM 'slipstream'::regnamespace
 	FROM ` + definitionsSQL + `
-	LEFT JOIN LATERAL (SELECT proconfig, prolang, proparallel, pronamespace FROM pg_proc p WHERE p.oid = definition.oid OFFSET 0) p ON true,
+	LEFT JOIN LATERAL (SELECT proconfig, prolang, proparallel, pronamespace,
+		proacl IS NOT NULL AND slipstream.is_function_denied(p.oid) OR prosrc = 'internal_in' AND proconfig IS NOT NULL AS is_denied
+		FROM pg_proc p WHERE p.oid = definition.oid OFFSET 0) p ON true,
 	LATERAL (SELECT CASE WHEN octet_length(tree) <= 65536 THEN tree ELSE (
 		SELECT string_agg(marker || substr(piece, 1, size), '|')
 		FROM (SELECT tree || '' OFFSET 0) detoasted(large_tree), (VALUES (':funcid ', 12), (':relid ', 12), (':varattno -', 2), (':vartype 28 ', 0),
@@ -191,6 +199,9 @@ func (c *definitionCache) loadIndex(ctx context.Context, catalogRevision uint64)
 		return nil, describeLoadFailure(err)
 	}
 	missing := slices.DeleteFunc(slices.Clone(versions), func(version definitionVersion) bool {
+		if version.OID == 0 {
+			c.bodies[version] = definitionBody{traits: callsMissingFunction, isFunction: true, clauseDemand: noDemand, assignedDemand: noDemand}
+		}
 		_, isLoaded := c.bodies[version]
 		return isLoaded
 	})

@@ -24,6 +24,8 @@ func TestDefinitionsAreLoadedInBatchesAndAsBytes(t *testing.T) {
 	conn, err := pgx.Connect(t.Context(), store.DSN("legacy"))
 	testsupport.RequireNoError(t, err)
 	pgtest.Exec(t, conn, fmt.Sprintf(`CREATE SCHEMA slipstream; CREATE TABLE slipstream.table_state (store_oid oid, is_leaf boolean, state text);
+		CREATE FUNCTION slipstream.is_function_denied(oid) RETURNS boolean RETURN false;
+		CREATE FUNCTION slipstream.list_missing_functions() RETURNS name RETURN 'missing';
 		DO $$ BEGIN FOR number IN 1..%d LOOP
 			EXECUTE format('CREATE FUNCTION fee_%%s%%s() RETURNS text LANGUAGE sql SET app.label = %%2$L AS $f$SELECT ''xmin %%2$s''$f$', number, chr(252));
 		END LOOP; END $$`, 2*definitionBatchSize+1))

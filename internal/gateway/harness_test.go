@@ -39,6 +39,9 @@ const storeSQL = `
 	CREATE TABLE slipstream.rejected_setting (role_oid oid, name text, reason text);
 	CREATE FUNCTION slipstream.get_login_policy(oid) RETURNS jsonb RETURN jsonb '{}';
 	CREATE FUNCTION slipstream.has_large_objects() RETURNS boolean RETURN false;
+	CREATE FUNCTION slipstream.is_function_denied(oid) RETURNS boolean RETURN false;
+	CREATE TABLE slipstream.object (class text, definition jsonb, error text);
+	CREATE TABLE slipstream.member_placeholder (class text, oid oid, store_oid oid);
 	CREATE ROLE slipstream_superusers;
 	CREATE ROLE reader LOGIN PASSWORD 'SCRAM-SHA-256$2:c2FsdA==$SnxhxXDCQbuqMnEpX3/EsZ7dsd6jgzGoNPK2vbRMZZU=:qjRX9Ss6SGg2FykjagSKvuG5G9ZLdPlVDr/iFQlxt7A=';
 	GRANT CREATE ON SCHEMA public TO reader;

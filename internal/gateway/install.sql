@@ -58,7 +58,7 @@ BEGIN
 END $$;
 
 -- Until slipstream.end_trace, makes the backend send the gateway each new query tree, and each LISTEN and NOTIFY.
--- It keeps them out of the store's log. Plans are not printed, because they contain the values of parameters.
+-- It keeps them out of the store's log. Plans are omitted, because they contain the values of parameters.
 CREATE OR REPLACE FUNCTION slipstream.trace_plans() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF current_setting('trace_notify') = 'off' OR slipstream.current_setting('client_min_messages', false) <> 'debug1' THEN
@@ -73,9 +73,13 @@ BEGIN
     SET LOCAL debug_print_rewritten = on;
 END $$;
 
+-- Adds the plans to the trace.
+CREATE OR REPLACE FUNCTION slipstream.print_plans() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET LOCAL debug_print_plan = on; END';
+
 CREATE OR REPLACE FUNCTION slipstream.end_trace() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     SET LOCAL debug_print_rewritten = off;
+    SET LOCAL debug_print_plan = off;
     SET LOCAL trace_notify = off;
     SET LOCAL log_min_messages TO DEFAULT;
     IF slipstream.current_setting('client_min_messages', false) = 'debug1' THEN
@@ -142,3 +146,31 @@ CREATE OR REPLACE FUNCTION slipstream.get_store_age(xid) RETURNS int LANGUAGE in
 CREATE OR REPLACE FUNCTION pg_catalog.age(xid) RETURNS int LANGUAGE sql STABLE PARALLEL RESTRICTED COST 1
 RETURN CASE WHEN 'on' IN (slipstream.current_setting('is_superuser', false), slipstream.current_setting('slipstream_gateway.reads_store_xids', true))
     THEN slipstream.get_store_age($1) ELSE slipstream.refuse_age() END;
+
+CREATE OR REPLACE FUNCTION slipstream.is_convertible(content text) RETURNS boolean LANGUAGE plpgsql STABLE COST 10000 SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN convert_to(content, pg_client_encoding()) IS NOT NULL;
+EXCEPTION WHEN data_exception THEN
+    RETURN false;
+END $$;
+
+-- The names, in hexadecimal and with spaces, of the functions and relations whose trace can have a character that the client's encoding lacks.
+CREATE OR REPLACE FUNCTION slipstream.list_unconvertible_names() RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    RETURN (SELECT string_agg(DISTINCT encode(convert_to(name, getdatabaseencoding()), 'hex'), ' ') FROM (
+        SELECT proname, concat(proname, proargnames, prosrc, prosqlbody) FROM pg_proc WHERE oid >= 16384
+        UNION ALL SELECT relname, concat(relname, attname) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE attrelid >= 16384 AND attnum > 0
+        UNION ALL SELECT relname, concat(relname, ev_action) FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class WHERE ev_class >= 16384
+        UNION ALL SELECT relname, concat(relname, polqual) FROM pg_policy JOIN pg_class c ON c.oid = polrelid
+    ) definition(name, content) WHERE content ~ '[^[:ascii:]]' AND NOT slipstream.is_convertible(content));
+END $$;
+
+-- The names of the extensions' functions that have no placeholder, because the store lacks a type of their arguments, and no working overload.
+CREATE OR REPLACE FUNCTION slipstream.list_missing_functions() RETURNS SETOF name LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN QUERY SELECT DISTINCT member.name
+    FROM slipstream.object extension, jsonb_to_recordset(nullif(extension.definition -> 'memberSignatures', 'null')) member(class text, oid oid, name name)
+    WHERE extension.class = 'extension' AND extension.error <> '' AND member.class = 'function' AND member.name ~ '^[a-z_][a-z0-9_]*$'
+        AND member.oid NOT IN (SELECT oid FROM slipstream.member_placeholder WHERE class = 'function')
+        AND NOT EXISTS (SELECT FROM pg_proc p WHERE proname = member.name AND p.oid NOT IN (SELECT store_oid FROM slipstream.member_placeholder WHERE class = 'function'));
+END $$;

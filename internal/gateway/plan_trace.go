@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"slipstream/internal/change"
+	"slipstream/internal/gateway/statement"
 )
 
 // maxPlanTokenSize is longer than every token that planScanner looks for.
@@ -22,8 +23,10 @@ var errLargeObjects = &sqlError{codeObjectNotInPrerequisiteState, "large objects
 var errRepeatableSample = &sqlError{codeObjectNotInPrerequisiteState,
 	"TABLESAMPLE with REPEATABLE selects rows by their pages, which differ from the primary's", "Omit REPEATABLE, or select rows by a hash of their key."}
 
+const untracedQueryMessage = "a replica cannot tell whether the query reads xmin, xmax, cmin, cmax, large objects or a repeatable sample, because "
+
 var errHiddenTrace = &sqlError{codeObjectNotInPrerequisiteState,
-	"a replica cannot tell whether the query reads xmin, xmax, cmin, cmax, large objects or a repeatable sample, because it also sets client_min_messages",
+	untracedQueryMessage + "it also sets client_min_messages",
 	"Set client_min_messages in a statement of its own."}
 
 // tracedTraits are those of the queries that need queuePlanTracing.
@@ -34,9 +37,13 @@ type planTrace struct {
 	primaryHasLargeObjects bool
 	// hiddenSeverityCount is the number of noticeSeverities that the client's client_min_messages excludes, or zero outside a trace.
 	hiddenSeverityCount int
-	// mayCacheRefusedPlan is set once a plan has been refused.
+	// mayCacheRefusedPlan is set once a query tree has had something that a replica refuses.
 	mayCacheRefusedPlan bool
+	// hasPlans is set if a plan follows each query tree that runs. Only the plan omits the unused columns of a view.
+	hasPlans bool
 }
+
+var transactionColumnMarks = map[statement.Word]bool{getNameWord(transactionColumnWord): true}
 
 var noticeSeverities = []string{"DEBUG", "LOG", "NOTICE", "WARNING"}
 
@@ -50,7 +57,13 @@ func (s *session) queuePlanTracing(found traits) {
 	if found&(readsUnreplicatedData|hasUnknownPlan) != 0 || s.planTrace.mayCacheRefusedPlan {
 		s.backend.queueCommand(command{sql: "DISCARD PLANS"}, responseDiscard)
 	}
-	s.backend.queueCommand(command{sql: "SELECT slipstream.trace_plans()"}, responseDiscard)
+	if found&readsUnreplicatedData != 0 && found&hidesCalls != 0 && s.canConversionFail() {
+		s.queueConversionCheck()
+	}
+	s.backend.queueRowQuery("SELECT slipstream.trace_plans()", func([]string) { s.planTrace.hasPlans = false })
+	if found&readsUnreplicatedData != 0 && s.definitionIndex.graph.canReach(s.block.Load().latestWords, transactionColumnMarks) {
+		s.backend.queueRowQuery("SELECT slipstream.print_plans()", func([]string) { s.planTrace.hasPlans = true })
+	}
 	// The conversion of a tree, which has the names of all columns and the SQL of its context, would raise an error inside the user's function.
 	if found&readsUnreplicatedData == 0 && s.canConversionFail() {
 		sql := "SET LOCAL debug_print_rewritten = off"
@@ -83,8 +96,19 @@ func (s *session) consumeTraceNotice(body []byte, size int) (isConsumed bool) {
 		return string(severity) == expectedSeverity && bytes.HasPrefix(message, []byte(prefix))
 	}
 	switch {
+	case s.planTrace.hasPlans && matches("LOG", "plan:"):
+		var scanner planScanner
+		if s.consumeResponse(size, scanner.scan); scanner.selectsTransactionColumn && scanner.evaluatesTransactionColumn {
+			s.fail(errTransactionColumn)
+		}
+		return true
 	case matches("LOG", "rewritten parse tree:"), matches("LOG", " :primaryHasLargeObjects "):
-		scanner := planScanner{planTrace: s.planTrace, noteDefinition: s.noteTracedDefinition, noteObject: s.noteTracedObject}
+		scanner := planScanner{planTrace: s.planTrace, noteObject: s.noteTracedObject}
+		scanner.noteDefinition = func(oid uint32) {
+			if s.noteTracedDefinition(oid); s.isDenialHidden(oid) {
+				scanner.refusal = errUnavailableFunction
+			}
+		}
 		s.consumeResponse(size, scanner.scan)
 		if scanner.resetsIsolation && s.checksSnapshot {
 			s.fail(errIsolationChanged)
@@ -111,6 +135,8 @@ type planScanner struct {
 	relationOID  uint32
 	// resetsIsolation is set if the notice's context, which quotes the running commands, has RESET before a name of the isolation level.
 	isUtility, followsReset, resetsIsolation bool
+	// selectsTransactionColumn is set if a user table's transaction ID is named, and evaluatesTransactionColumn if an expression has one of any table.
+	selectsTransactionColumn, evaluatesTransactionColumn bool
 	// noteDefinition is optional, and receives the OID of each view and function that is not built in.
 	noteDefinition func(oid uint32)
 	// noteObject is optional, and receives the OID of every relation and function.
@@ -142,6 +168,8 @@ func (p *planScanner) finishToken() {
 		p.field = append(p.field[:0], token...)
 	case token[0] == '{' && string(p.field) == ":repeatable":
 		p.refusal = errRepeatableSample
+	case token[0] == '-' && string(p.field) == ":varattno":
+		p.evaluatesTransactionColumn = p.evaluatesTransactionColumn || bytes.ContainsAny(token, "2345")
 	case token[0] == 'v' && string(p.field) == ":relkind":
 		p.addDefinition(p.relationOID)
 	case string(p.field) == ":utilityStmt":
@@ -169,7 +197,9 @@ func (p *planScanner) finishToken() {
 		}
 	case ":selectedCols":
 		if p.relationOID >= change.FirstUserOID && number >= cmaxMember && number <= xminMember {
-			p.refusal = errTransactionColumn
+			if p.selectsTransactionColumn, p.mayCacheRefusedPlan = true, true; !p.hasPlans {
+				p.refusal = errTransactionColumn
+			}
 		}
 	}
 }

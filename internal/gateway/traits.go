@@ -42,6 +42,9 @@ const (
 	hidesCalls
 	// needsCustomPlan is set if it may read a table with an unreadable partition, whose guard every generic plan would evaluate.
 	needsCustomPlan
+	// callsDeniedFunction is set if it may call a function with deniedFunctionWord, and callsMissingFunction for one of slipstream.list_missing_functions.
+	callsDeniedFunction
+	callsMissingFunction
 	// firstNamedDemand and the next bits each stand for one element of traitIndex.demands that its words can reach.
 	firstNamedDemand
 	// firstCalledDemand is the same for paths on which a parenthesis follows the name of each function.
@@ -50,11 +53,11 @@ const (
 	calledDemands = (1<<maxDemandCount - 1) * firstCalledDemand
 	demandTraits  = (1<<maxDemandCount-1)*firstNamedDemand | calledDemands | hidesCalls
 	// callTraits can cause a refusal, so a function's name has them only before a parenthesis.
-	callTraits = calledDemands | hidesCalls | hidesTrace
+	callTraits = calledDemands | hidesCalls | hidesTrace | callsDeniedFunction | callsMissingFunction
 )
 
 // maxDemandCount fits into traits. Further demands are merged into the last.
-const maxDemandCount = 23
+const maxDemandCount = 22
 
 // traitIndex holds the traits that a word gives a statement.
 type traitIndex struct {
@@ -86,6 +89,7 @@ var builtinTraits = makeTraitIndex(map[traits]string{
 		dblink_open dblink_fetch dblink_close dblink_send_query dblink_get_result dblink_get_notify`,
 	namesIsolationLevel: "transaction_isolation",
 	needsCustomPlan:     incompleteTableWord,
+	callsDeniedFunction: deniedFunctionWord,
 })
 
 func makeTraitIndex(wordLists map[traits]string) *traitIndex {
@@ -163,6 +167,9 @@ func (s *session) findTraits(query *statement.Statement) traits {
 	if found&computesSQL == 0 {
 		found = s.definitionIndex.refineStaticTraits(query, found)
 	}
+	if found&hidesCalls != 0 && found&callsDeniedFunction != 0 {
+		found |= hasUnknownPlan // The trace tells it from its overloads.
+	}
 	if current := s.block.Load(); query.Command == statement.CommandFetch && current.hasTransactionSnapshot() {
 		found |= current.traits // Any earlier query may have opened the cursor.
 	} else if found&movesCursor != 0 && current.hasTransactionSnapshot() {
@@ -194,6 +201,10 @@ func (s *session) prepareForTraits(found traits) {
 	current := s.block.Load()
 	added := found &^ current.preparedTraits
 	current.preparedTraits |= found
+	if found&hidesCalls != 0 && found&callsMissingFunction != 0 { // A failed lookup leaves no trace.
+		s.fail(errUnavailableFunction)
+		return
+	}
 	if added&readsReplicaState != 0 {
 		s.queueReplicaState()
 	}

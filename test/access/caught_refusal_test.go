@@ -82,3 +82,18 @@ func TestNoticesOfTheStoreNeedNoConversion(t *testing.T) {
 	c.checkBoth(login, "SELECT assign_demand(), chr(233)", "1|\xe9")
 	c.checkBoth(login, "SELECT log_city()", "1")
 }
+
+func TestTraceThatCannotBeConvertedIsRefused(t *testing.T) {
+	t.Parallel()
+	fixture := `CREATE TABLE plain (café int PRIMARY KEY); CREATE TABLE polish (łódź int PRIMARY KEY); CREATE VIEW renamed AS SELECT 1 AS id FROM polish;`
+	for name, query := range map[string]string{"read_constant": "'Łódź'", "read_table": "FROM polish", "read_view": "FROM renamed", "read_convertible": "'é' FROM plain"} {
+		fixture += "CREATE FUNCTION " + name + "(xmin int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM " + query + "; RETURN xmin; EXCEPTION WHEN OTHERS THEN RETURN 0; END $$;"
+	}
+	c := startCluster(t, clustertest.Options{Fixture: fixture})
+	const login = "&client_encoding=WIN1252"
+	for _, sql := range []string{"SELECT read_constant(1)", "SELECT read_table(1)", "SELECT read_view(1)"} {
+		c.checkReplica(login, sql, "55000 a replica cannot tell whether the query reads xmin...")
+		c.checkBoth("", sql, "1")
+	}
+	c.checkBoth(login, "SELECT read_convertible(1)", "1")
+}
