@@ -12,5 +12,4 @@ An audit now also updates the known file of a column with privileges, or `REASSI
 
 **Cost.** A table with column privileges and [no TOAST table](reassign-owned-after-rewrite.md) can be copied if it gets a new file and `REASSIGN OWNED` between two audits.
 
-**Still open, on pgoutput.** A column has a missing value and no default, its table has no TOAST table, the conversion is not its transaction's first write, and `VACUUM FULL` follows before the audit.
-Two `VACUUM FULL` commands leave the same catalog rows, so only a copy after every such pair would be safe. By reading, `DETACH PARTITION` before the audit hides a conversion too, as it looks like one after `TRUNCATE`.
+[A later fix](conversion-before-detach.md) covers `DETACH PARTITION` and the last case of `VACUUM FULL`.

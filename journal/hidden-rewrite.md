@@ -18,4 +18,4 @@ and the replica audits that (`hiddenrewrite.go`). For a column with a missing va
 
 **Cost.** A few index lookups for each described column, which were not timed. Any other write of a column's row without event triggers causes a copy if `VACUUM FULL` follows before the audit.
 
-[A later fix](conversion-before-untriggered-command.md) names what is still open.
+[A later fix](conversion-before-detach.md) names what is still open.

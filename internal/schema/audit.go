@@ -40,7 +40,8 @@ type columnStorage struct {
 	IsRebuilt bool
 	// PrecedesRewrite is set if that writer has written the pg_class rows of the table and its indexes later.
 	// A conversion clears atthasmissing before it rewrites the table, and the other commands afterwards.
-	PrecedesRewrite bool
+	// It is nil if other transactions have replaced all those rows, and the primary has a pgoutput slot.
+	PrecedesRewrite *bool
 }
 
 // minClusterCommandID is a lower bound of the command ID with which VACUUM FULL and CLUSTER clear a missing value.
@@ -111,6 +112,12 @@ func (r *reconciler) checkRow(ctx context.Context, state *auditState, e *entry, 
 		return fmt.Errorf("%w: %s %q was altered while another transaction altered a function or policy that reads it", ErrReseed, o.objectKey, o.Name)
 	case !isSame:
 		return newUndescribedError(o.objectKey, o.Name, "changed")
+	}
+	if e.Earlier != nil { // The event trigger of a DETACH PARTITION has sent e.
+		if err := r.checkEarlierVersion(o, e.Earlier); err != nil {
+			return err
+		}
+		o.dirty, o.writer = true, r.payload.XID
 	}
 	if storage := row.Copied["storage"]; storage != nil {
 		if err := r.checkStorage(o, storage); err != nil {
@@ -215,8 +222,14 @@ func (s columnStorage) isConvertedSince(stored columnStorage, writer uint64) boo
 	hadMissingValue, storedParentCount, storedPrivilegesHash := stored.splitOtherFields()
 	// A description without Options is from release 76adb19, whose File can precede any number of audited rewrites.
 	mayBeFromReassign := stored.Options == 0 && stored.File != 0 && privilegesHash != storedPrivilegesHash
-	mayBeFromCluster := hadMissingValue && !hasMissingValue && !s.PrecedesRewrite && !hasNewParts && !hasNewOptions && (s.Cmin == nil || *s.Cmin >= minClusterCommandID)
-	isUnexplained := parentCount == storedParentCount && !mayBeFromCluster && !mayBeFromReassign // DETACH PARTITION describes no column.
+	isFromEarlierRelease := stored.Options == 0 || s.Options == 0
+	mayBeFromDetach := isFromEarlierRelease && parentCount != storedParentCount // Its DETACH PARTITION describes no column.
+	mayFollowRewrite := isFromEarlierRelease
+	if s.PrecedesRewrite != nil {
+		mayFollowRewrite = !*s.PrecedesRewrite
+	}
+	mayBeFromCluster := hadMissingValue && !hasMissingValue && mayFollowRewrite && !hasNewParts && !hasNewOptions && (s.Cmin == nil || *s.Cmin >= minClusterCommandID)
+	isUnexplained := !mayBeFromDetach && !mayBeFromCluster && !mayBeFromReassign
 	return s.IsRebuilt && s.File != stored.File && isUnexplained && (s.Xmin != stored.Xmin && s.Xmin != uint32(writer) || s.isFromLaterCommand(stored))
 }
 

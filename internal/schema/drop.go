@@ -40,6 +40,9 @@ func (r *reconciler) dropObjects(ctx context.Context) error {
 	if err := r.countAncestors(ctx, depths); err != nil {
 		return err
 	}
+	if err := r.detachRemainingChildren(ctx); err != nil {
+		return err
+	}
 	rank := func(o *object) uint { return uint(slices.Index(dropOrder, o.Class)) } // other classes last
 	slices.SortStableFunc(r.dropped, func(a, b *object) int {
 		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(depths[tables[a]], depths[tables[b]]))
@@ -47,6 +50,18 @@ func (r *reconciler) dropObjects(ctx context.Context) error {
 	for _, o := range r.dropped {
 		if err := r.dropObject(ctx, o); err != nil {
 			return fmt.Errorf("drop %s %q: %w", o.objectKey, o.Name, err)
+		}
+	}
+	return nil
+}
+
+// detachRemainingChildren keeps the drop of a table from cascading to its former children. One audit can find both a detach and that drop.
+func (r *reconciler) detachRemainingChildren(ctx context.Context) error {
+	for _, link := range r.dropped {
+		if parent := r.objects[objectKey{Class: classRelation, OID: link.parent}]; link.Class == classLink && parent != nil && parent.isDropped {
+			if err := r.dropLink(ctx, parent, link); err != nil {
+				return fmt.Errorf("detach relation %d from %q: %w", link.OID, parent.Name, err)
+			}
 		}
 	}
 	return nil

@@ -74,7 +74,7 @@ func TestAuditFindsAConversionOfAMissingValue(t *testing.T) {
 	p.must(checkConversion(addColumnSQL + dropDefaultSQL))
 	checkConversionBeforeVacuum := func(earlierSQL string) error {
 		p.checkCopiedTables(addColumnSQL + dropDefaultSQL)
-		p.exec("VACUUM FULL t")
+		p.checkCopiedTables("VACUUM FULL t")
 		p.checkCopiedTables("VACUUM FULL t")
 		p.checkCopiedTables(addColumnSQL + dropDefaultSQL)
 		p.exec("SET LOCAL slipstream.is_scan = on;" + earlierSQL + conversionSQL) // Unlike execWithoutTriggers, the setting uses no command ID.
@@ -84,8 +84,8 @@ func TestAuditFindsAConversionOfAMissingValue(t *testing.T) {
 		return nil
 	}
 	p.must(checkConversionBeforeVacuum(""))
-	testsupport.ExpectKnownIssue(t, "On pgoutput, a second command can hide a rewrite that fired no event trigger", "was not copied",
-		checkConversionBeforeVacuum("CLUSTER t USING t_pkey;"))
+	p.must(checkConversionBeforeVacuum("CLUSTER t USING t_pkey;"))
+	p.must(checkConversionBeforeVacuum("INSERT INTO t VALUES (2, 1); INSERT INTO t VALUES (3, 1); INSERT INTO t VALUES (4, 1); INSERT INTO t VALUES (5, 1);"))
 	p.run("ALTER TABLE t ADD note text")
 	p.must(checkConversion(addColumnSQL + dropDefaultSQL))
 }
@@ -123,4 +123,46 @@ func TestAuditFindsAConversionAfterACommandOfItsTransaction(t *testing.T) {
 		p.exec(sql + "; CLUSTER t USING t_pkey")
 		p.checkCopiedTables("BEGIN; ALTER TABLE t ALTER id SET STATISTICS 5; ALTER TABLE t ALTER a SET STATISTICS 5; ROLLBACK")
 	}
+}
+
+func TestAuditFindsAConversionBeforeADetach(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE TABLE t (id int PRIMARY KEY, a int) PARTITION BY LIST (id);
+		CREATE TABLE part (id int PRIMARY KEY, a int); INSERT INTO part VALUES (1, 1)`)
+	const attachSQL, detachSQL = "ALTER TABLE t ATTACH PARTITION part FOR VALUES IN (1)", "ALTER TABLE t DETACH PARTITION part"
+	for _, sql := range []string{
+		detachSQL, detachSQL + " CONCURRENTLY", "BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s; " + detachSQL + "; COMMIT",
+		"DO $$ BEGIN EXECUTE 'ALTER TABLE t DE' || 'TACH PARTITION part'; END $$",
+	} {
+		p.checkCopiedTables(attachSQL)
+		p.execWithoutTriggers(conversionSQL)
+		p.checkCopiedTables(sql, "part")
+
+		p.checkCopiedTables(attachSQL)
+		p.exec("VACUUM FULL part")
+		p.exec(sql)
+		p.checkCopiedTables("VACUUM FULL part")
+	}
+	p.checkCopiedTables(attachSQL + "; CLUSTER part USING part_pkey; " + detachSQL + "; CLUSTER part")
+
+	p.checkCopiedTables(attachSQL)
+	p.execWithoutTriggers(detachSQL)
+	p.checkCopiedTables("SELECT -- after an untriggered detach")
+	p.checkCopiedTables(attachSQL)
+	p.execWithoutTriggers(conversionSQL + "; " + detachSQL + "; DROP TABLE t")
+	p.checkCopiedTables("SELECT -- after an untriggered conversion and detach", "part")
+	p.checkMatch()
+}
+
+func TestKnownIssueReassignOwnedHidesAConversionAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, rewriteFixture+"; CREATE ROLE first; CREATE ROLE second; ALTER TABLE t OWNER TO first; GRANT SELECT (a) ON t TO PUBLIC")
+	p.run("SELECT")
+	p.downgradeColumnStorage()
+	p.execWithoutTriggers(conversionSQL)
+	var err error
+	if p.run("REASSIGN OWNED BY first TO second"); len(p.copyTables()) == 0 {
+		err = errors.New("table t was not copied")
+	}
+	testsupport.ExpectKnownIssue(t, "On pgoutput, a second command can hide a rewrite that fired no event trigger", "was not copied", err)
 }

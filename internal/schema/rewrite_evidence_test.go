@@ -58,9 +58,13 @@ func TestReassignOwnedAfterVacuumFullCausesNoCopy(t *testing.T) {
 	p.exec("VACUUM FULL t")
 	p.checkCopiedTables("REASSIGN OWNED BY first TO second")
 
-	// Release 76adb19 stored fewer fields, and kept the file that preceded VACUUM FULL.
-	_, err := p.store.Exec(t.Context(), `UPDATE slipstream.object SET definition = jsonb_set(definition, '{storage}',
+	p.downgradeColumnStorage()
+	p.checkCopiedTables("REASSIGN OWNED BY second TO first")
+}
+
+// downgradeColumnStorage imitates release 76adb19, which stored fewer fields, and kept the file that preceded VACUUM FULL.
+func (p *pair) downgradeColumnStorage() {
+	_, err := p.store.Exec(p.t.Context(), `UPDATE slipstream.object SET definition = jsonb_set(definition, '{storage}',
 		(definition -> 'storage') - '{options,cmin,toast,default}'::text[] || '{"file": 1}') WHERE class = 'column' AND definition ? 'storage'`)
 	p.must(err)
-	p.checkCopiedTables("REASSIGN OWNED BY second TO first")
 }

@@ -12,7 +12,10 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.capture_pending_detaches() RETURNS void LANGUAGE sql AS $$
     SELECT slipstream.emit_payload(pg_current_snapshot(), ARRAY(
         SELECT slipstream.make_entry('drop', 'link', inhrelid, inhparent::bigint, inhparent, '{}')
-        FROM pg_inherits WHERE inhdetachpending AND slipstream.is_own(xmin)))
+        FROM pg_inherits WHERE inhdetachpending AND slipstream.is_own(xmin)));
+    -- The event trigger of the second transaction has no snapshot from before the command.
+    SELECT slipstream.emit_payload(pg_current_snapshot(), ARRAY(SELECT slipstream.add_earlier_versions(audit) FROM slipstream.describe_detached_columns(
+        slipstream.filter_relations(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhdetachpending AND slipstream.is_own(xmin)), 'r')) audit));
 $$;
 
 -- The first transaction of DROP INDEX CONCURRENTLY can remove a table's replica identity, and from then on UPDATE and DELETE fail while

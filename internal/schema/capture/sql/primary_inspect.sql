@@ -243,6 +243,9 @@ BEGIN
     END IF;
     IF cardinality(relations || types) > 0 THEN
         relations := slipstream.expand_relations_since(coalesce(relations, '{}'), types, slipstream.get_first_command());
+        IF event = 'ddl_command_end' AND tag = 'ALTER TABLE' THEN
+            entries := entries || ARRAY(SELECT slipstream.describe_detached_columns(tables) FROM slipstream.list_detached_tables(relations) tables WHERE tables <> '{}');
+        END IF;
     END IF;
 END $$;
 

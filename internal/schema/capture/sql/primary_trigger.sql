@@ -42,7 +42,8 @@ END $$;
 CREATE OR REPLACE FUNCTION slipstream.complete_entry(entry jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN CASE WHEN entry ->> 'class' IN ('column', 'relation')
-        THEN slipstream.evaluate_call(format('slipstream.add_earlier_version(%L)', entry - 'definition')) || entry ELSE entry END;
+        THEN slipstream.evaluate_call(format('slipstream.add_earlier_version(%L)', entry - 'definition')) || entry
+        WHEN entry -> 'definition' ? 'isDetach' THEN slipstream.evaluate_call(format('slipstream.add_earlier_versions(%L)', entry)) ELSE entry END;
 END $$;
 
 -- It is STABLE so that complete_entry sees the catalogs as they were before the command. The other functions that it calls must be VOLATILE.
@@ -111,7 +112,8 @@ BEGIN
         END IF;
         PERFORM slipstream.emit_payload(snapshot, ARRAY(SELECT slipstream.complete_entry(entry) FROM unnest(entries) entry WHERE entry ->> 'class' <> 'audit'));
         -- These must hold at the commit, so their snapshot includes every transaction.
-        PERFORM slipstream.emit_payload('9223372036854775807:9223372036854775807:', ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' = 'audit'));
+        PERFORM slipstream.emit_payload('9223372036854775807:9223372036854775807:',
+            ARRAY(SELECT slipstream.complete_entry(entry) FROM unnest(entries) entry WHERE entry ->> 'class' = 'audit'));
         IF exclusive_views <> '{}' THEN
             PERFORM slipstream.log_deleted_rows(exclusive_views[1]);
         END IF;

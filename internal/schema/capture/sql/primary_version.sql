@@ -51,9 +51,11 @@ END $$;
 -- VACUUM FULL writes the table's row, 1 before the first index's. A conversion needs more commands. Without any cmin, it assumes a conversion.
 CREATE OR REPLACE FUNCTION slipstream.precedes_rewrite(table_oid oid, column_xmin xid, column_xmax xid, column_cmin cid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN (SELECT count(*) > 0 AND (min(cmin::text::bigint - (oid <> table_oid)::integer) FILTER (WHERE xmax = '0')
+    RETURN (SELECT CASE WHEN count(*) > 0 THEN (min(cmin::text::bigint - (oid <> table_oid)::integer) FILTER (WHERE xmax = '0')
             > CASE WHEN column_xmax = '0' THEN column_cmin::text::bigint
                 WHEN EXISTS (SELECT FROM pg_class WHERE oid = table_oid AND reltoastrelid <> 0) THEN 6 ELSE 2 END) IS NOT FALSE
+            -- The WAL source reports each conversion itself.
+            WHEN NOT EXISTS (SELECT FROM pg_replication_slots WHERE plugin = 'pgoutput' AND database = current_database()) THEN false END
         FROM pg_class WHERE oid = ANY (table_oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = table_oid)) AND xmin = column_xmin);
 END $$;
 
@@ -81,4 +83,33 @@ BEGIN
         RETURN entry;
     END IF;
     RETURN entry || jsonb_build_object('earlier', earlier || '{"isRewrittenSince": true}');
+END $$;
+
+-- An audit of the columns of partitions that are being detached. That writes their rows, which without this would look like a conversion
+-- if the table has had a new file since their description. add_earlier_versions completes it.
+CREATE OR REPLACE FUNCTION slipstream.describe_detached_columns(tables oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY SELECT slipstream.make_entry('event', 'audit', 0::oid, 0, 0::oid, jsonb_build_object('isDetach', true, 'entries', jsonb_agg(
+        slipstream.make_entry('observe', 'column', attrelid, attnum, attrelid, jsonb_build_object('compared', '{}'::jsonb,
+            'copied', jsonb_build_object('storage', slipstream.describe_column_storage(attrelid, attnum)))))))
+    FROM pg_attribute WHERE attrelid = ANY (tables) AND attnum > 0 AND NOT attisdropped HAVING count(*) > 0;
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.add_earlier_versions(audit jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN jsonb_set(audit, '{definition,entries}', (SELECT jsonb_agg(slipstream.add_earlier_version(entry)) FROM jsonb_array_elements(audit #> '{definition,entries}') entry));
+END $$;
+
+-- At least the tables that the present command has detached from one of the relations. PostgreSQL reports only the parent.
+CREATE OR REPLACE FUNCTION slipstream.list_detached_tables(relations oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    first_command bigint := slipstream.get_first_command();
+BEGIN
+    IF pg_stat_get_xact_tuples_deleted('pg_inherits'::regclass) = 0 AND current_setting('track_counts')::boolean OR slipstream.filter_relations(relations, 'p') = '{}' THEN
+        RETURN '{}';
+    END IF;
+    RETURN slipstream.filter_relations(ARRAY(SELECT oid FROM pg_class c
+        WHERE oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock')) AND oid <> ALL (relations)
+          AND CASE WHEN relkind = 'r' AND NOT relispartition AND slipstream.is_own_since(xmin, xmax, cmin, first_command) THEN EXISTS (
+            SELECT FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND slipstream.is_own_since(a.xmin, a.xmax, a.cmin, first_command)) END), 'r');
 END $$;
