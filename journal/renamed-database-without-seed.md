@@ -14,4 +14,4 @@ steps or the restore of an older image, the supervisor asks the store for the na
 
 **Cost.** One query in each inspection. The old name is served until the inspection after the commit, and reads are refused while apply restarts.
 
-**Remains.** A replica still seeds if the new name is not ASCII, or is that of another database of its store, such as `postgres`.
+Later fixes cover [the name `postgres`](seeds-after-accepted-ddl.md) and [other encodings](database-name-encoding.md).

@@ -19,4 +19,4 @@ but their stored text goes stale with each rename, and the primary can describe 
 - An operator or a cast leaves its extension, or a function that an index, a column or another member uses, or one that dynamic SQL names.
 - A partition bound, a partition key or a generated column gets a constant while its type changes, or any other definition while a label is renamed. Refusing the table instead would last until the next seed.
 - A table is altered while another transaction alters a function or policy that reads it.
-- The database gets a template's name, or one that is not ASCII in another encoding than UTF-8.
+- The database gets a template's name.

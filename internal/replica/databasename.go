@@ -19,25 +19,27 @@ func (s *supervisor) followDatabaseRename(ctx context.Context, state seedState, 
 	const undefinedDatabaseCode = "3D000"
 	ctx, cancel := context.WithTimeout(ctx, s.recoveryTimeout)
 	defer cancel()
+	oldName := string(state.Database)
 	if errors.Is(cause, schema.ErrDatabaseRenamed) {
 		s.withdraw(admin.ReplicaStarting, cause.Error())
-		if err := s.useDatabase(ctx, state.Database, func(conn *pgx.Conn) error { return schema.RenameDatabase(ctx, conn) }); err != nil {
-			return fmt.Errorf("rename database %q: %w", state.Database, err)
+		if err := s.useDatabase(ctx, oldName, func(conn *pgx.Conn) error { return schema.RenameDatabase(ctx, conn) }); err != nil {
+			return fmt.Errorf("rename database %q: %w", oldName, err)
 		}
 	} else if !primary.HasErrorCode(cause, undefinedDatabaseCode) {
 		return cause
 	}
-	oldName := state.Database
+	var newName string
 	if err := s.useDatabase(ctx, schema.MaintenanceDatabase, func(conn *pgx.Conn) (err error) {
-		state.Database, err = schema.FindDatabaseName(ctx, conn)
+		newName, err = schema.FindDatabaseName(ctx, conn)
 		return err
 	}); err != nil {
 		return fmt.Errorf("find the name of the store's database: %w", err)
-	} else if state.Database == "" || state.Database == oldName {
+	} else if newName == "" || newName == oldName {
 		return cause
 	}
+	state.Database = datadir.RawString(newName)
 	if err := datadir.WriteJSON(s.getSeedStatePath(), state); err != nil {
 		return err
 	}
-	return fmt.Errorf("the store's database %q now has the name %q", oldName, state.Database)
+	return fmt.Errorf("the store's database %q now has the name %q", oldName, newName)
 }

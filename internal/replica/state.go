@@ -17,8 +17,8 @@ import (
 
 // seedState is the content of seeded.json, which exists only while the store holds a complete seed.
 type seedState struct {
-	Database     string `json:"database"`
-	BinDirectory string `json:"postgres_bin_directory"`
+	Database     datadir.RawString `json:"database"`
+	BinDirectory string            `json:"postgres_bin_directory"`
 }
 
 func (n *node) getSeedStatePath() string { return filepath.Join(n.directory, "seeded.json") }

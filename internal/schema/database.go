@@ -45,9 +45,18 @@ func ReadDatabase(ctx context.Context, source *pgx.Conn) (Database, error) {
 	return d, nil
 }
 
-// Create creates the database on the store, replacing one of the same name (initdb makes
-// "postgres"). The connection must be to another database.
+// A database's name has the encoding of the database in which it was given. So a statement may be unable to contain
+// one that is not ASCII, and uses placeholderDatabaseName instead.
+const placeholderDatabaseName = "slipstream_placeholder"
+
+var asciiNamePattern = regexp.MustCompile(`^[ -~]+$`)
+
+// Create creates the database on the store, replacing initdb's "postgres" if it has that name.
+// The connection must be to another database.
 func (d Database) Create(ctx context.Context, store *pgx.Conn) error {
+	if !asciiNamePattern.MatchString(d.Name) {
+		return d.createWithPlaceholderName(ctx, store)
+	}
 	if _, err := store.Exec(ctx, "DROP DATABASE IF EXISTS "+quoteIdentifier(d.Name)+" WITH (FORCE)"); err != nil {
 		return fmt.Errorf("drop database %q on the store: %w", d.Name, err)
 	}
@@ -69,15 +78,38 @@ func (d Database) Create(ctx context.Context, store *pgx.Conn) error {
 	return nil
 }
 
-var (
-	asciiNamePattern = regexp.MustCompile(`^[ -~]+$`)
-	// validNamePattern excludes invalidBytesPrefix.
-	validNamePattern = regexp.MustCompile(`^[^\x1a]+$`)
-)
+func (d Database) createWithPlaceholderName(ctx context.Context, store *pgx.Conn) error {
+	placeholder := d
+	placeholder.Name = placeholderDatabaseName
+	if err := placeholder.Create(ctx, store); err != nil {
+		return err
+	}
+	if _, err := store.Exec(ctx, fmt.Sprintf(`CREATE FUNCTION pg_temp.convert_unchecked(bytea) RETURNS text LANGUAGE internal STRICT AS 'byteasend';
+		UPDATE pg_database SET datname = pg_temp.convert_unchecked(decode('%x', 'hex')) WHERE datname = '%s';
+		DROP FUNCTION pg_temp.convert_unchecked(bytea)`, d.Name, placeholderDatabaseName)); err != nil {
+		return fmt.Errorf("name the store's database %q: %w", d.Name, err)
+	}
+	return nil
+}
 
-// getDatabaseNamePattern matches the names that have the same bytes in both shared catalogs and in the replica's state file, which is UTF-8.
-func getDatabaseNamePattern(store *pgx.Conn) *regexp.Regexp {
-	return choose(store.PgConn().ParameterStatus("server_encoding") == "UTF8", validNamePattern, asciiNamePattern)
+// withPlaceholderDatabaseName calls use while the database has the name placeholderDatabaseName in this transaction, unless its own name is ASCII.
+// use gets the quoted name.
+func (s session) withPlaceholderDatabaseName(ctx context.Context, use func(quotedName string) error) error {
+	name, err := queryValue[string](ctx, s.conn, "SELECT current_database()::text")
+	if err != nil {
+		return err
+	} else if asciiNamePattern.MatchString(name) {
+		return use(quoteIdentifier(name))
+	}
+	const renameSQL = "UPDATE pg_database SET datname = slipstream.convert_unchecked($1) WHERE datname = current_database()"
+	if _, err := s.conn.Exec(ctx, renameSQL, []byte(placeholderDatabaseName)); err != nil {
+		return err
+	}
+	if err := use(placeholderDatabaseName); err != nil {
+		return err
+	}
+	_, err = s.conn.Exec(ctx, renameSQL, []byte(name))
+	return err
 }
 
 // firstUserOID is the first OID that initdb does not assign.
@@ -86,39 +118,28 @@ const firstUserOID = 16384
 // ErrDatabaseRenamed means that the store's database does not have its described name. RenameDatabase resolves it.
 var ErrDatabaseRenamed = errors.New("the store has to rename its database")
 
-const describedNameSQL = "(SELECT definition ->> 'name' FROM slipstream.object WHERE class = 'database' AND oid = 0)"
+const describedNameSQL = "(SELECT slipstream.restore_invalid_bytes(definition ->> 'name') FROM slipstream.object WHERE class = 'database' AND oid = 0)"
 
-// checkDatabaseName lets a change commit a new name that the store can take, which CheckDatabaseName then reports.
+// checkDatabaseName lets a change commit a new name, which CheckDatabaseName then reports.
 func (r *reconciler) checkDatabaseName(ctx context.Context) error {
-	database := r.findChangedDatabase()
-	switch {
-	case database == nil || database.previous == nil:
-		return nil
-	case r.isStarting():
-		return CheckDatabaseName(ctx, r.conn)
-	case database.previous.Name == database.Name, database.previous.Name == "", getDatabaseNamePattern(r.conn).MatchString(database.Name):
+	if database := r.findChangedDatabase(); database == nil || database.previous == nil || !r.isStarting() {
 		return nil
 	}
-	return newRenameError(ErrReseed, database.previous.Name, database.Name)
+	return CheckDatabaseName(ctx, r.conn)
 }
 
-// CheckDatabaseName returns ErrDatabaseRenamed if the described name is not that of the store's database, or ErrReseed if a
-// template has it. It compares only the names of getDatabaseNamePattern.
+// CheckDatabaseName returns ErrDatabaseRenamed if the described name is not that of the store's database, or ErrReseed if a template has it.
 func CheckDatabaseName(ctx context.Context, store *pgx.Conn) error {
 	var oldName, newName string
 	var isNameUsed bool
 	err := store.QueryRow(ctx, `SELECT current_database()::text, name, EXISTS (SELECT FROM pg_database WHERE datname = name AND datistemplate)
-		FROM `+describedNameSQL+` described(name) WHERE name <> current_database() AND name ~ $1`, getDatabaseNamePattern(store).String()).Scan(&oldName, &newName, &isNameUsed)
+		FROM `+describedNameSQL+` described(name) WHERE name <> current_database()`).Scan(&oldName, &newName, &isNameUsed)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return newRenameError(choose(isNameUsed, ErrReseed, ErrDatabaseRenamed), oldName, newName)
-}
-
-func newRenameError(cause error, oldName, newName string) error {
-	return fmt.Errorf("%w: the primary's database %q was renamed to %q", cause, oldName, newName)
+	return fmt.Errorf("%w: the primary's database %q was renamed to %q", choose(isNameUsed, ErrReseed, ErrDatabaseRenamed), oldName, newName)
 }
 
 // RenameDatabase gives the database that store is connected to its described name. ALTER DATABASE

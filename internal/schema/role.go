@@ -280,19 +280,17 @@ func (r *reconciler) reconcileDatabase(ctx context.Context, database *object) er
 	if err != nil {
 		return err
 	}
-	name, err := queryValue[string](ctx, r.conn, "SELECT quote_ident(current_database())")
-	if err != nil {
-		return err
-	}
-	if err := r.exec(ctx, "ALTER DATABASE %s OWNER TO %s", name, owner); err != nil {
-		return err
-	}
-	if err := r.reconcileParameterPrivileges(ctx, database); err != nil {
-		return err
-	}
-	return r.setPrivileges(ctx, privilegeTarget{
-		name:  "DATABASE " + name,
-		query: "SELECT datacl, acldefault('d', datdba) FROM pg_database WHERE datname = current_database()",
-		local: map[string]string{superusersRole: "CONNECT", ReaderRole: "CONNECT"},
-	}, database.Privileges)
+	return r.withPlaceholderDatabaseName(ctx, func(name string) error {
+		if err := r.exec(ctx, "ALTER DATABASE %s OWNER TO %s", name, owner); err != nil {
+			return err
+		}
+		if err := r.reconcileParameterPrivileges(ctx, database); err != nil {
+			return err
+		}
+		return r.setPrivileges(ctx, privilegeTarget{
+			name:  "DATABASE " + name,
+			query: "SELECT datacl, acldefault('d', datdba) FROM pg_database WHERE datname = current_database()",
+			local: map[string]string{superusersRole: "CONNECT", ReaderRole: "CONNECT"},
+		}, database.Privileges)
+	})
 }

@@ -15,18 +15,26 @@ import (
 func TestRenamedDatabaseNeedsNoSeed(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
-		source, oldName, newName string
-		storeMedium              medium.Kind
-	}{{"auto", "postgres", "freight", medium.Memory}, {"pgoutput", "postgres", "frächt", medium.Disk}, {"pgoutput", "freight", "postgres", medium.Disk}} {
-		t.Run(test.newName, func(t *testing.T) {
+		source, encoding, oldName, newName string
+		storeMedium                        medium.Kind
+	}{
+		{"auto", "UTF8", "postgres", "freight", medium.Memory},
+		{"pgoutput", "UTF8", "postgres", "frächt", medium.Disk},
+		{"pgoutput", "UTF8", "freight", "postgres", medium.Disk},
+		{"pgoutput", "LATIN1", "freight", "frächt", medium.Disk},
+		{"auto", "LATIN1", "g\xfcter", "fr\xe4cht", medium.Memory}, // These names are not UTF-8.
+		{"auto", "EUC_JP", "貨物", "日本", medium.Disk},                // These are invalid in the database's encoding.
+	} {
+		t.Run(test.encoding+"_"+url.QueryEscape(test.newName), func(t *testing.T) {
 			t.Parallel()
 			server, oldName, newName := pgtest.StartPrimary(t, nil), test.oldName, test.newName
-			maintenance := clustertest.Connect(t, server.TCPDSN()+"&dbname=template1")
+			pgtest.Exec(t, clustertest.Connect(t, server.TCPDSN()+"&dbname=template1"), "CREATE DATABASE maintenance TEMPLATE template0 ENCODING SQL_ASCII")
+			maintenance := clustertest.Connect(t, server.TCPDSN()+"&dbname=maintenance")
 			if oldName != "postgres" {
 				pgtest.Exec(t, maintenance, "DROP DATABASE postgres WITH (FORCE)")
-				pgtest.Exec(t, maintenance, "CREATE DATABASE "+oldName)
+				pgtest.Exec(t, maintenance, "CREATE DATABASE "+oldName+" TEMPLATE template0 ENCODING "+test.encoding)
 			}
-			c := clustertest.Start(t, clustertest.Options{PrimaryDSN: server.TCPDSN() + "&dbname=" + oldName, Source: test.source, StoreMedium: test.storeMedium})
+			c := clustertest.Start(t, clustertest.Options{PrimaryDSN: server.TCPDSN() + "&dbname=" + url.QueryEscape(oldName), Source: test.source, StoreMedium: test.storeMedium})
 			c.ExecPrimary(t, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)")
 			c.WaitUntilCaughtUp(t)
 			for _, node := range c.Nodes() {
@@ -48,11 +56,12 @@ func TestRenamedDatabaseNeedsNoSeed(t *testing.T) {
 					if status.SeedCount != 0 {
 						t.Fatalf("the replica has seeded: %s", status.SeedReason)
 					}
-					return status.Database == newName && status.State == admin.ReplicaServing
+					return status.Database == strings.ToValidUTF8(newName, "\ufffd") && status.State == admin.ReplicaServing
 				})
 				reader := clustertest.Connect(t, c.Replicas[0].DSN()+newDatabase)
-				pgtest.WaitUntil(t, "the replica has both rows", func() (isComplete bool) {
-					return reader.QueryRow(t.Context(), "SELECT count(*) = 2 AND current_database() = $1 FROM item", newName).Scan(&isComplete) == nil && isComplete
+				pgtest.WaitUntil(t, "the replica has both rows", func() bool {
+					var name string
+					return reader.QueryRow(t.Context(), "SELECT current_database()::text FROM item HAVING count(*) = 2").Scan(&name) == nil && name == newName
 				})
 			}
 			checkReplica()

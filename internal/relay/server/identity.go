@@ -31,7 +31,7 @@ type identity struct {
 	Source       string `json:"source"`
 	SourceReason string `json:"source_reason"`
 	// Database is the name of the database that the relay last connected to.
-	Database string `json:"database,omitempty"`
+	Database datadir.RawString `json:"database,omitempty"`
 }
 
 var idPattern = regexp.MustCompile(`^[0-9a-f]{12}$`)
@@ -108,10 +108,10 @@ func (o *primaryOrigin) checkDatabase(ctx context.Context, conn *pgx.Conn) error
 		return err
 	}
 	if checkpoint, err := changelog.ReadCheckpoint(getLogDirectory(o.directory)); err == nil && previousName != "" {
-		var isOther bool
-		if err := conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_database WHERE oid = $1 AND datname = $2)", checkpoint.History.DatabaseOID, previousName).Scan(&isOther); err != nil {
+		var loggedName datadir.RawString // previousName can be invalid as a parameter in the database's encoding.
+		if err := conn.QueryRow(ctx, "SELECT concat((SELECT datname FROM pg_database WHERE oid = $1))", checkpoint.History.DatabaseOID).Scan(&loggedName); err != nil {
 			return err
-		} else if isOther {
+		} else if loggedName == previousName {
 			return fmt.Errorf("--primary names database %q, but the relay's log is of database %q; correct --primary, or empty the data directory", updated.Database, previousName)
 		}
 	}
