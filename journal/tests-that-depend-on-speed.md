@@ -9,18 +9,21 @@
 - `TestIdleTimeoutsSpareABusyClient` failed in 1 of 10 runs. A pause above its timeouts of 4 s can fall between the backend's ReadyForQuery and the gateway's next message.
 - `TestHAProxy` failed in 1 of 3 runs, with `57P01` during the rolling restart.
 
-**Fix.** In the chaos tests, a probe that uses no node records when it wakes 0.5 s late, which no bound on a duration counts, and when its work is 1 s late, which excuses at most half of a period.
+**Fix.** In the chaos tests, a probe that uses no node records when it wakes 0.5 s late, which no bound on a duration counts.
+Any other delay of 100 ms is reduced by the nodes' own share of the CPUs, and excuses at most half of a period.
 Freshness still counts all time, and so does `slipstream-lab chaos`.
 The readers' test gives its gateway an interrupt timeout of 30 s, the plain reads have a `wait_timeout` of 1 min with the same staleness bound, and the idle timeouts are 15 s.
 `TestHAProxy` keeps the shipped timeouts, and discards a refusal only within 2 s of a measured pause of its own process.
 
-**Failed attempt.** The first probe excused every delay of 100 ms, without a cap: 81 to 119 s of runs that took 200 s, with about ten runnable processes for each CPU.
+**Failed attempts.** The first probe excused every delay of 100 ms, without a cap: 81 to 119 s of runs that took 200 s, with about ten runnable processes for each CPU.
 A reviewer (a model) planted a repeated stall of 12 s there, and got 17 violations, against 39 when all time counts.
+The second excused only pauses and delays of 1 s. Beside two test suites it excused nothing, and a recovery took 59.3 s of its 60 s.
 
 **Wrong guess.** Stopping a store's processes while its node runs only makes the watchdog continue them, which the tests rightly report.
 
-**Test.** `TestCheckCountsNoHostStall` and `TestListHostStallsIgnoresABusyMachine`. In one run on two CPUs, each replica had a planted stall of 12 s in which 25 of its threads spun.
-The first probe's rule excused 55 s of that history and reported 4 stalls. The present one excused nothing and reported 5, as when all time counts.
+**Test.** `TestCheckCountsNoHostStall` and `TestHostStallsExcludeTheLoadOfTheNodes`. In one run on two shared CPUs, each replica had a repeated, planted stall of 12 s in which 25 of its threads spun.
+That history has 20 stalls above the bound when all time counts, 13 by the present rule, and 7 by the first.
 The failures at a load average of 147 were not reproduced, and their logs are lost.
 
-**Cost.** A node that itself delays a one-byte flush, or 10 ms of computation, by 1 s can at most double a bound.
+**Cost.** A node that saturates the disk can at most double a bound. The chaos tests still need enough CPU for their load:
+beside two test suites and that planted run on eight CPUs, a replica stayed stale for 197 s, which fails under each rule.

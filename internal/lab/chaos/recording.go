@@ -24,6 +24,8 @@ type recording struct {
 	freight *freight
 	// relayNames maps the addresses at which replicas reach relays to node names. It is empty for an external deployment.
 	relayNames map[string]string
+	// nodes is empty for an external deployment too.
+	nodes []*cluster.Node
 
 	writeLog    writeLog
 	commitOrder commitOrder

@@ -140,6 +140,7 @@ func Run(ctx context.Context, options Options) (*checker.Report, error) {
 	if err != nil {
 		return nil, errors.Join(err, recording.close())
 	}
+	recording.nodes = deployment.Nodes()
 	if err = recording.start(ctx, deployment.GetManifest()); err == nil {
 		err = deployment.runRounds(ctx, rounds)
 	}

@@ -23,7 +23,7 @@ func (h *History) sumHostStalls(start, end Time) (pauseTime, contentionTime time
 }
 
 // getJudgedDuration returns the time from start to end without host stalls. A node can cause
-// contention, so that excuses at most half of the time for which the machine has run.
+// contention for the disk, so contention excuses at most half of the time for which the machine has run.
 func (h *History) getJudgedDuration(start, end Time) time.Duration {
 	pauseTime, contentionTime := h.sumHostStalls(start, end)
 	runningTime := end - start - pauseTime
