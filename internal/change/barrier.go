@@ -36,4 +36,12 @@ type Addition struct {
 	Label string
 	// IsImplicit is set if Names only lead to a changed object. Computed SQL, an earlier cursor and a failed lookup can use it without a trace.
 	IsImplicit bool
+	// IsPrivilegeCheck is set if Names only report privileges. Unknown names in computed SQL do not count as their use.
+	IsPrivilegeCheck bool
 }
+
+// These stand in Addition.Names for the definitions that call pg_has_role, or a function such as has_table_privilege, for another role than the session's.
+const (
+	MembershipCheckName = "slipstream_membership_check"
+	PrivilegeCheckName  = "slipstream_privilege_check"
+)

@@ -171,7 +171,17 @@ func (s *session) addReachableAdditions(current *block, graph definitionGraph, w
 		loginWords = statement.AppendWords(loginWords, value)
 	}
 	canUseSchema := map[string]bool{"": true}
+	isReachable := map[string]bool{}
+	canReachName := func(name string) bool {
+		if _, isKnown := isReachable[name]; !isKnown {
+			isReachable[name] = graph.canReachText(words, name, false)
+		}
+		return isReachable[name]
+	}
 	current.additions = slices.DeleteFunc(current.additions, func(added change.Addition) bool {
+		if added.IsPrivilegeCheck && !slices.ContainsFunc(added.Names, canReachName) {
+			return false
+		}
 		if added.Label != "" && !graph.canReachText(words, added.Label, current.latestTraits&computesSQL == 0) {
 			return false
 		}

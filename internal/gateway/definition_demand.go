@@ -19,6 +19,13 @@ type definitionDemand struct {
 	functionOIDs string
 	// isTraceable is set if only calls of set_config assign it.
 	isTraceable bool
+	// erasingTraits holds those that can erase its SET commands.
+	erasingTraits traits
+}
+
+// isEquivalent disregards erasingTraits and the functions.
+func (d definitionDemand) isEquivalent(other definitionDemand) bool {
+	return d.demand == other.demand && d.isInClause() == other.isInClause() && d.isTraceable == other.isTraceable
 }
 
 func (d definitionDemand) isInClause() bool { return d.functionOIDs != "" }
@@ -66,6 +73,40 @@ func findAssignedDemand(source string) snapshot.Demand {
 	return demand
 }
 
+var (
+	restoringTraits = makeTraitIndex(map[traits]string{restoresStaleness: "max_staleness", restoresMinLSN: "min_lsn"})
+	// demandCommandPattern matches a SET command of a demand's setting, with its value if that demands nothing.
+	demandCommandPattern = regexp.MustCompile(`(?i)\bset\s+(?:local\s+|session\s+)?"?slipstream"?\."?(max_staleness|min_lsn)"?\s*(?:=|to\b)\s*(default|'*off|'+0/0'|''\s*;)?`)
+	resetAllPattern      = regexp.MustCompile(`(?i)\breset\s+all\b`)
+)
+
+// findRestorations returns the traits that can erase the SET commands of a definition, and those of them that it has.
+// Its code has none for a setting that it SETs itself, because the two commands can be alternatives.
+func findRestorations(source string, clauses [][]byte) (erasing, restoring traits) {
+	getTrait := func(text string) traits { return restoringTraits.getTraits(statement.AppendWords(nil, text)) }
+	lowered := statement.LowerASCII(source)
+	if strings.Contains(lowered, "slipstream") {
+		for _, match := range demandCommandPattern.FindAllStringSubmatch(source, -1) {
+			if match[2] == "" {
+				erasing |= getTrait(match[1])
+			}
+		}
+		for _, match := range demandSettingPattern.FindAllStringSubmatch(source, -1) {
+			if isRead := match[1] != ""; !isRead && strings.Contains(lowered, settingPrefix+statement.LowerASCII(match[2])) {
+				restoring |= getTrait(match[2])
+			}
+		}
+	}
+	if strings.Contains(lowered, "reset") && resetAllPattern.MatchString(source) {
+		restoring = restoresStaleness | restoresMinLSN
+	}
+	restoring &^= erasing
+	for _, clause := range clauses {
+		restoring |= getTrait(string(clause))
+	}
+	return erasing, restoring
+}
+
 // addDemands fills i.demands in an order that depends only on bodies, and returns the traits that each definition gets from it.
 func (i *traitIndex) addDemands(bodies map[definitionVersion]definitionBody) map[definitionVersion]traits {
 	byVersion := map[definitionVersion]traits{}
@@ -74,7 +115,7 @@ func (i *traitIndex) addDemands(bodies map[definitionVersion]definitionBody) map
 			byVersion[version] |= i.addDemand(definitionDemand{demand: demand, functionOIDs: strconv.FormatUint(uint64(version.OID), 10)})
 		}
 		if demand := bodies[version].assignedDemand; demand != noDemand {
-			byVersion[version] |= i.addDemand(definitionDemand{demand: demand, isTraceable: bodies[version].isDemandTraceable})
+			byVersion[version] |= i.addDemand(definitionDemand{demand: demand, isTraceable: bodies[version].isDemandTraceable, erasingTraits: bodies[version].erasingTraits})
 		}
 	}
 	return byVersion
@@ -82,7 +123,7 @@ func (i *traitIndex) addDemands(bodies map[definitionVersion]definitionBody) map
 
 func (i *traitIndex) addDemand(added definitionDemand) traits {
 	demandIndex := slices.IndexFunc(i.demands, func(entry definitionDemand) bool {
-		return entry.demand == added.demand && entry.isInClause() == added.isInClause() && entry.isTraceable == added.isTraceable
+		return entry.isEquivalent(added) && entry.erasingTraits == added.erasingTraits
 	})
 	if demandIndex < 0 {
 		if len(i.demands) < maxDemandCount {
@@ -93,6 +134,7 @@ func (i *traitIndex) addDemand(added definitionDemand) traits {
 	entry := &i.demands[demandIndex]
 	entry.demand.Raise(added.demand)
 	entry.isTraceable = entry.isTraceable && added.isTraceable
+	entry.erasingTraits |= added.erasingTraits
 	entry.functionOIDs = strings.Trim(entry.functionOIDs+","+added.functionOIDs, ",")
 	return changesSettings | (firstNamedDemand|firstCalledDemand)<<demandIndex
 }

@@ -61,12 +61,17 @@ const listDefinitionsSQL = "SELECT oid, xmin, owner, convert_to(name, getdatabas
 
 // pg_depend omits built-in objects. Those with traits are set_config, the functions that run SQL, those of standby_functions.sql,
 // the catalogs of large objects, and one view. A tree has a constant as decimal bytes; the pattern matches "slipstream." and "transaction_".
+// A call of a privilege function becomes a text for listPrivilegeCheckWords.
 // Any word of another procedural language can run SQL. Regular expressions are slow on a large tree, so they get only its parts that can match.
 const describeDefinitionsSQL = `
 	SELECT oid, is_mutable, convert_to(concat_ws(' ', source,
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
 		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (2613|2995|', 'pg_stat_wal_receiver'::regclass::oid, ') '), 'g') m),
 		CASE WHEN excerpt ~ ':varattno -[2-5] ' THEN 'xmin ` + transactionColumnWord + `' END,
+		(SELECT string_agg(format('%s(%s)', proname, CASE WHEN m[2] IS NULL THEN repeat(',', pronargs - 1) ELSE 'user,' END), ' ')
+		 FROM regexp_matches(excerpt, ':funcid ([0-9]{4}) ([^{}|]*[{]SQLVALUEFUNCTION)?', 'g') m,
+			LATERAL (SELECT proname, pronargs FROM pg_proc WHERE oid = m[1]::oid OFFSET 0) called
+		 WHERE proname = 'pg_has_role' OR starts_with(proname, 'has_')),
 		CASE WHEN is_denied THEN '` + deniedFunctionWord + `' END,
 		CASE WHEN excerpt ~ ':vartype 28 ' AND excerpt ~ ':relid (1[0-5]|[1-9])[0-9]{3} ' THEN 'relfrozenxid' END,
 		(SELECT string_agg((SELECT string_agg(chr(code::int), '') FROM string_to_table(m[1], ' ') code), ' ')
@@ -134,6 +139,8 @@ type definitionBody struct {
 	clauseDemand, assignedDemand snapshot.Demand
 	// isDemandTraceable is set if only calls of set_config assign assignedDemand.
 	isDemandTraceable bool
+	// erasingTraits holds those that can erase one of its SET commands.
+	erasingTraits traits
 }
 
 // inspectSource derives the traits and demands of a user's definition.
@@ -146,6 +153,10 @@ func (b *definitionBody) inspectSource(source string, clauses [][]byte) {
 	b.readsNoRelation = codePattern.MatchString(source) && !relationUsePattern.MatchString(source)
 	b.clauseDemand, b.assignedDemand = parseClauseDemand(clauses), findAssignedDemand(source)
 	b.isDemandTraceable = b.assignedDemand != noDemand && findAssignedDemand(demandCallPattern.ReplaceAllString(source, "slipstream ")) == noDemand
+	var restoring traits
+	b.erasingTraits, restoring = findRestorations(source, clauses)
+	b.traits |= restoring
+	b.words = append(b.words, listPrivilegeCheckWords(source)...)
 	b.setsOnlySession = b.clauseDemand == noDemand && statement.SetsOnlySession(source)
 	text := source + " " + string(bytes.Join(clauses, []byte(" ")))
 	for trait, pattern := range sourcePatterns {

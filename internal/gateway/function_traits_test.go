@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -111,4 +112,36 @@ func TestTraceOmitsTheValuesOfParameters(t *testing.T) {
 	client := r.connect(noWaitKeywords)
 	client.expectGroup("I", &pgproto3.Parse{Name: "parsed", Query: "SELECT xmin FROM counter"})
 	client.expect("SELECT run_query('EXECUTE parsed')", "!55000 I")
+}
+
+func TestCallerCannotEraseTheDemandOfAHelper(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.define(`CREATE FUNCTION require_latest() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET LOCAL slipstream.max_staleness = 0; END';
+		CREATE FUNCTION require_lsn(lsn text) RETURNS void LANGUAGE plpgsql STRICT AS $$ BEGIN EXECUTE format('SET LOCAL slipstream.min_lsn = %L', lsn); END $$`)
+	const refused = "!72000 I"
+	callers := []struct{ clause, call, restoration, expected string }{
+		{"SET slipstream.max_staleness = '1h'", "require_latest()", "NULL", refused},
+		{"SET slipstream.max_staleness = off", "require_latest()", "NULL", refused},
+		{"SET slipstream.min_lsn = '0/0'", "require_lsn('F/0')", "NULL", refused},
+		{"", "require_lsn('F/0')", "RESET slipstream.min_lsn", refused},
+		{"", "require_latest()", "SET slipstream.max_staleness TO DEFAULT", refused},
+		{"", "require_latest()", "RESET ALL", refused},
+		{"", "require_latest()", "SET LOCAL slipstream.max_staleness = '2h'", refused},
+		{"", "require_latest()", "PERFORM set_config('slipstream.max_staleness', lower('2h'), true)", refused},
+		{"SET slipstream.max_staleness = off", "require_lsn(NULL)", "NULL", "I"},
+		{"", "set_config('slipstream.min_lsn', '0/0', true)", "RESET slipstream.min_lsn", "I"},
+	}
+	for index, caller := range callers {
+		r.define(fmt.Sprintf("CREATE FUNCTION caller_%d(OUT result int) LANGUAGE plpgsql %s AS $$ BEGIN PERFORM %s; result := (TABLE counter); %s; END $$",
+			index, caller.clause, caller.call, caller.restoration))
+	}
+	r.isPartitioned.Store(true)
+	client := r.connect("slipstream.max_staleness=2h slipstream.wait_timeout=0")
+	for index, caller := range callers {
+		client.expectInBothProtocols(fmt.Sprintf("SELECT WHERE caller_%d() < 0", index), caller.expected)
+	}
+	client.expectInBothProtocols("DO 'BEGIN PERFORM require_latest(); PERFORM FROM counter; RESET slipstream.max_staleness; END'", refused)
+	r.isPartitioned.Store(false)
+	r.expectNextCounter(r.connect(longWaitKeywords), " I", &pgproto3.Query{String: "SELECT caller_0()"})
 }

@@ -32,6 +32,8 @@ type queryDemands struct {
 	afterError snapshot.Demand
 	// untraceable is the part of afterError that it can assign without a call of set_config.
 	untraceable snapshot.Demand
+	// restorable is the part of untraceable after which it may restore the setting.
+	restorable snapshot.Demand
 	// assigned is what its calls of set_config have demanded so far.
 	assigned snapshot.Demand
 	// possible is the most that it can demand.
@@ -51,7 +53,7 @@ type queryDemands struct {
 }
 
 func newQueryDemands() *queryDemands {
-	return &queryDemands{required: noDemand, expected: noDemand, afterError: noDemand, untraceable: noDemand, assigned: noDemand, possible: noDemand}
+	return &queryDemands{required: noDemand, expected: noDemand, afterError: noDemand, untraceable: noDemand, restorable: noDemand, assigned: noDemand, possible: noDemand}
 }
 
 // addQuery raises the demands by those of a query with the traits found.
@@ -82,8 +84,11 @@ func (d *queryDemands) addTraits(found traits, index *traitIndex) {
 			d.possible.Raise(entry.demand)
 		}
 		if isCalled && !entry.isInClause() {
-			if d.calledEntries |= 1 << demandIndex; !entry.isTraceable {
+			if d.calledEntries |= 1 << slices.IndexFunc(index.demands, entry.isEquivalent); !entry.isTraceable {
 				d.untraceable.Raise(entry.demand)
+			}
+			if found&entry.erasingTraits != 0 {
+				d.restorable.Raise(entry.demand)
 			}
 		}
 		if isCalled {
@@ -260,9 +265,15 @@ func (s *session) requireErasedDemand(previous snapshot.Demand) {
 		return
 	}
 	demands.required.Raise(demands.assigned)
+	demands.required.Raise(demands.restorable)
+	mayAssignStaleness := current.MaxStaleness != previous.MaxStaleness
+	for demandIndex, entry := range s.definitionIndex.demands {
+		isCalled := demands.calledEntries&(1<<demandIndex) != 0
+		mayAssignStaleness = mayAssignStaleness || isCalled && entry.erasingTraits&restoresStaleness != 0 && entry.demand.MaxStaleness == current.MaxStaleness
+	}
 	hasSeveralEntries, hasNewPosition := bits.OnesCount32(demands.calledEntries) > 1, current.MinPosition != previous.MinPosition
 	mayBeCaught := demands.mayHideCalls && !hasNewPosition
-	mayBeReplaced := hasSeveralEntries && (hasNewPosition || current.MaxStaleness != previous.MaxStaleness)
+	mayBeReplaced := hasSeveralEntries && (hasNewPosition || mayAssignStaleness)
 	mayRepeatAssignment := current.MinPosition != 0 && s.block.Load().latestTraits&namesMinLSN != 0
 	if (mayBeCaught || mayBeReplaced) && (!mayRepeatAssignment || s.attempt.state == attemptRepeatable) {
 		demands.required.Raise(demands.untraceable)

@@ -45,6 +45,9 @@ const (
 	// callsDeniedFunction is set if it may call a function with deniedFunctionWord, and callsMissingFunction for one of slipstream.list_missing_functions.
 	callsDeniedFunction
 	callsMissingFunction
+	// restoresStaleness and restoresMinLSN are set if it may give that setting its earlier value again, and so erase a SET command.
+	restoresStaleness
+	restoresMinLSN
 	// firstNamedDemand and the next bits each stand for one element of traitIndex.demands that its words can reach.
 	firstNamedDemand
 	// firstCalledDemand is the same for paths on which a parenthesis follows the name of each function.
@@ -53,11 +56,11 @@ const (
 	calledDemands = (1<<maxDemandCount - 1) * firstCalledDemand
 	demandTraits  = (1<<maxDemandCount-1)*firstNamedDemand | calledDemands | hidesCalls
 	// callTraits can cause a refusal, so a function's name has them only before a parenthesis.
-	callTraits = calledDemands | hidesCalls | hidesTrace | callsDeniedFunction | callsMissingFunction
+	callTraits = calledDemands | hidesCalls | hidesTrace | callsDeniedFunction | callsMissingFunction | restoresStaleness | restoresMinLSN
 )
 
 // maxDemandCount fits into traits. Further demands are merged into the last.
-const maxDemandCount = 22
+const maxDemandCount = 21
 
 // traitIndex holds the traits that a word gives a statement.
 type traitIndex struct {
@@ -160,6 +163,9 @@ func (s *session) findTraits(query *statement.Statement) traits {
 	}
 	if query.Command == statement.CommandDo || found&computesSQL != 0 {
 		found |= sourceTraits.getTraits(query.Words) | getCommandTraits(query.CodeCommands)
+	}
+	if query.Command == statement.CommandDo {
+		found |= restoringTraits.getTraits(query.Words)
 	}
 	if query.Command == statement.CommandDo || len(query.Assignments) > 0 {
 		found |= inlineCodeTraits.getTraits(query.Words)

@@ -33,7 +33,7 @@ func (r *reconciler) recordAdditions(ctx context.Context) error {
 	f := additionFinder{r, r.formerUsers}
 	for _, step := range []func(context.Context) error{
 		f.addNames, f.addRenamedSchemas, f.addRowTypes, f.addUnnamedDefinitions, f.addExtensionMembers, f.addGrants, f.addRevocations, f.addBuiltinGrants, f.addRoleChanges,
-		f.addLabels, f.addImplicitChanges,
+		f.addLabels, f.addImplicitChanges, f.addPrivilegeChecks,
 	} {
 		if err := step(ctx); err != nil {
 			return fmt.Errorf("find the new definitions and privileges: %w", err)
@@ -384,10 +384,8 @@ func (f *additionFinder) addGrantGroup(ctx context.Context, group *grantGroup) e
 	if len(roles) == 0 {
 		return err
 	}
-	var memberRoles []uint32
-	var definerNames []string
-	if err := f.conn.QueryRow(ctx, "SELECT slipstream.list_gaining_roles($2, $1), ARRAY(SELECT DISTINCT proname::text FROM ("+definerFunctionsSQL+") definer)",
-		[]uint32{}, roles).Scan(&memberRoles, &definerNames); err != nil {
+	memberRoles, definerNames, err := f.listIndirectUsers(ctx, roles)
+	if err != nil {
 		return err
 	}
 	const dependentsSQL = "SELECT schema_oid, name FROM slipstream.list_dependent_names($2::text::regclass, $3)"
@@ -399,6 +397,54 @@ func (f *additionFinder) addGrantGroup(ctx context.Context, group *grantGroup) e
 		f.additions[index].MemberRoles, f.additions[index].DefinerNames = memberRoles, definerNames
 	}
 	return f.addSelected(ctx, nil, dependentsSQL+" WHERE executing_role = ANY ($4)", group.catalog, group.storeOIDs, roles)
+}
+
+// listIndirectUsers returns the MemberRoles and DefinerNames of an addition with roles.
+func (f *additionFinder) listIndirectUsers(ctx context.Context, roles []uint32) (memberRoles []uint32, definerNames []string, err error) {
+	err = f.conn.QueryRow(ctx, "SELECT slipstream.list_gaining_roles($2, $1), ARRAY(SELECT DISTINCT proname::text FROM ("+definerFunctionsSQL+") definer)",
+		[]uint32{}, roles).Scan(&memberRoles, &definerNames)
+	return memberRoles, definerNames, err
+}
+
+var privilegeFunctionNames = []string{
+	"has_table_privilege", "has_column_privilege", "has_any_column_privilege", "has_sequence_privilege", "has_function_privilege", "has_schema_privilege", "has_database_privilege",
+}
+
+// listChangedGrantees returns the primary's roles that have gained or lost any privilege on o.
+func listChangedGrantees(o *object) (roles []uint32) {
+	if o.Owner != o.previous.Owner {
+		roles = append(roles, o.Owner, o.previous.Owner)
+	}
+	if o.previous.Privileges == nil && o.Privileges != nil {
+		roles = append(roles, listReadingRoles(o.Class, o.previous)...)
+	}
+	for _, granted := range slices.Concat(o.Privileges, o.previous.Privileges) {
+		if slices.Contains(o.Privileges, granted) != slices.Contains(o.previous.Privileges, granted) {
+			roles = append(roles, granted.Role)
+		}
+	}
+	return roles
+}
+
+// addPrivilegeChecks adds the functions that report a changed privilege, because they read the newest catalog.
+func (f *additionFinder) addPrivilegeChecks(ctx context.Context) (err error) {
+	var grantees []uint32
+	for _, o := range f.changed {
+		if f.hasCommittedPrivileges(o) || o.Class == classDatabase && o.previous != nil {
+			grantees = append(grantees, listChangedGrantees(o)...)
+		}
+	}
+	if len(grantees) == 0 {
+		return nil
+	}
+	slices.Sort(grantees)
+	added := change.Addition{Names: privilegeFunctionNames, IsPrivilegeCheck: true}
+	if added.Roles, err = f.listGainingRoles(ctx, slices.Compact(grantees), nil); err != nil {
+		return err
+	}
+	added.MemberRoles, added.DefinerNames, err = f.listIndirectUsers(ctx, added.Roles)
+	f.additions = append(f.additions, added, change.Addition{Names: []string{change.PrivilegeCheckName}, IsPrivilegeCheck: true})
+	return err
 }
 
 // listGainingRoles takes roles of the primary, and returns roles of the store.
@@ -442,7 +488,8 @@ func (f *additionFinder) addRoleChanges(ctx context.Context) error {
 	if len(roles) == 0 {
 		return err
 	}
-	f.additions = append(f.additions, change.Addition{Names: []string{""}, Roles: roles})
+	f.additions = append(f.additions, change.Addition{Names: []string{""}, Roles: roles},
+		change.Addition{Names: []string{change.MembershipCheckName, change.PrivilegeCheckName}, IsPrivilegeCheck: true})
 	return f.addSelected(ctx, nil, definerFunctionsSQL+` UNION ALL SELECT relnamespace, relname FROM pg_shdepend JOIN pg_class c ON c.oid = objid
 		WHERE refclassid = 'pg_authid'::regclass AND refobjid = ANY ($2) AND deptype = 'o' AND relkind = 'v' AND relowner = refobjid
 		UNION ALL SELECT relnamespace, relname FROM pg_class WHERE 16384 > ANY ($2) AND relkind = 'v' AND relowner = ANY ($2)`, roles) // pg_shdepend omits built-in roles.
