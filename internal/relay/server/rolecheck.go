@@ -134,6 +134,8 @@ func (c *roleChecker) readSnapshot(ctx context.Context, xid uint32) {
 	if err != nil {
 		c.failures.Warn(c.poller.config.Logger, "cannot check for role changes: replicas publish later commits after the next capture", err)
 		c.hasSnapshot, c.roles, c.retryTime = false, capture.RoleSnapshot{}, time.Now().Add(roleCheckRetryInterval)
+	}
+	if err != nil || c.roles.LacksCatalogWrite {
 		c.catalogs.recordVersion("", time.Now())
 	} else {
 		c.catalogs.probeCatalogs(context.WithoutCancel(ctx), c.poller.secretsSession)

@@ -14,6 +14,8 @@ type RoleSnapshot struct {
 	Hash        string
 	NextXID     uint32
 	RunningXIDs []uint32
+	// LacksCatalogWrite is set if a commit that is not visible yet has written a catalog that AuditCatalogs reads. Most DDL does not set it.
+	LacksCatalogWrite bool
 }
 
 // roleSnapshotSQL needs no object of set-up, because an upgraded relay streams before that. %s selects a text for each role.
@@ -28,10 +30,14 @@ SELECT (SELECT sum(hashtextextended(version COLLATE "C", 0))::text FROM (%s
         FROM pg_database d WHERE datname = current_database()) v(version)),
     pg_snapshot_xmax(s)::xid, ARRAY(SELECT pg_snapshot_xip(s)::xid) FROM pg_current_snapshot() s`
 
-const writesRolesSQL = `WITH held AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
-SELECT EXISTS (SELECT FROM held WHERE mode = 'RowExclusiveLock' AND relation = ANY ('{pg_authid,pg_auth_members,pg_database,pg_event_trigger}'::regclass[]::oid[])
+// invisibleWritesSQL selects whether transaction $1, or one that waits for a synchronous standby, has written a catalog of roles, and an audited one.
+const invisibleWritesSQL = `WITH held AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
+SELECT written && '{pg_authid,pg_auth_members,pg_database,pg_event_trigger}'::regclass[]::oid[],
+    written && '{pg_class,pg_attribute,pg_index,pg_proc,pg_type,pg_constraint,pg_operator,pg_collation,pg_namespace,pg_rewrite,pg_inherits,
+        pg_policy,pg_publication_rel,pg_enum,pg_extension,pg_cast,pg_ts_dict,pg_ts_config,pg_ts_config_map}'::regclass[]::oid[]
+FROM (SELECT ARRAY(SELECT relation FROM held WHERE mode = 'RowExclusiveLock' AND database IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
     AND (virtualtransaction = ANY (ARRAY(SELECT virtualtransaction FROM held WHERE transactionid = $1::xid))
-        OR pid = ANY (ARRAY(SELECT a.pid FROM pg_stat_activity a WHERE wait_event = 'SyncRep'))))`
+        OR pid = ANY (ARRAY(SELECT a.pid FROM pg_stat_activity a WHERE wait_event = 'SyncRep')))) OFFSET 0) locks(written)`
 
 // ReadRoleSnapshot takes a snapshot. invisibleXID, unless it is 0, has its commit record but may not be visible yet,
 // as while it waits for a synchronous standby. If it, or another transaction in that wait, is still changing a role, Hash is empty.
@@ -39,7 +45,7 @@ func ReadRoleSnapshot(ctx context.Context, primary *pgx.Conn, invisibleXID uint3
 	var writesRoles bool
 	if invisibleXID != 0 {
 		// A transaction releases its locks after it has become visible.
-		if err := primary.QueryRow(ctx, writesRolesSQL, invisibleXID).Scan(&writesRoles); err != nil {
+		if err := primary.QueryRow(ctx, invisibleWritesSQL, invisibleXID).Scan(&writesRoles, &snapshot.LacksCatalogWrite); err != nil {
 			return snapshot, fmt.Errorf("read the locks of transaction %d: %w", invisibleXID, err)
 		}
 	}
