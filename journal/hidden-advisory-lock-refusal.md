@@ -5,7 +5,7 @@
 **Cause.** These functions were refused by `REVOKE`. Unlike `slipstream.raise_refusal`, that error has no notice that the gateway would see.
 
 **Fix.** They are replaced like the other refused built-in functions, also inside existing views. The SQLSTATE is still `42501`, and the message names the reason.
-`pg_notify` and `pg_logical_emit_message` stay revoked: they fail on a standby too, so a handler gives the standby's answer.
+`pg_notify` and `pg_logical_emit_message` stayed revoked: they fail on a standby too, so a handler gives the standby's answer.
 
 **Test.** `TestReplacedFunctionsInsideDefinitions`.
 

@@ -73,3 +73,16 @@ func TestDirectTLSNegotiation(t *testing.T) {
 	client := r.connect(longWaitKeywords, "sslnegotiation=direct sslmode=verify-full sslrootcert="+certificateFile)
 	client.expect("SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()", "t I")
 }
+
+func TestReadOnlyModeBehavesAsOnAStandby(t *testing.T) {
+	t.Parallel()
+	client := startReplica(t).connect(longWaitKeywords)
+	const assignment = "SELECT set_config('transaction_read_only', 'on', true)"
+	client.expectInBothProtocols(assignment+" ; TABLE counter ; "+assignment+" FROM counter", "on 1 on I")
+	for value, expected := range map[string]string{"TRUE": "on I", "1": "on I", "off": "!25001 I", "": "!25001 I"} {
+		client.expectWithArguments("SELECT set_config($1, $2, false)", []string{"Transaction_Read_Only", value}, expected)
+	}
+	client.expectInBothProtocols("SELECT set_config('transaction_read_only', NULL, true)", "!25001 I")
+	client.expectInBothProtocols("SELECT pg_notify('a', 'b')", "!25006 I")
+	client.expectInBothProtocols("DO $$ BEGIN PERFORM pg_notify('a', 'b');EXCEPTION WHEN read_only_sql_transaction THEN NULL;END $$", "I")
+}

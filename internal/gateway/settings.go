@@ -126,7 +126,8 @@ func checkAssignments(assignments []statement.Assignment) *sqlError {
 		if assignment.Value.IsKnown {
 			err = applySetting(&snapshot.Demand{}, name, assignment.Value.Value)
 		}
-		if statement.IsTransactionMode(name) {
+		keepsMode := name == "transaction_read_only" && assignment.Value.IsKnown && booleanValues[statement.LowerASCII(assignment.Value.Value)]
+		if statement.IsTransactionMode(name) && !keepsMode {
 			err = newError(codeActiveTransaction, "parameter %q cannot be changed on a replica", name)
 		}
 		if err != nil {

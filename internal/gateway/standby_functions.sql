@@ -155,6 +155,7 @@ BEGIN
                brin_summarize_new_values, brin_summarize_range, brin_desummarize_range, gin_clean_pending_list}',
                 '55000', 'recovery is in progress'),
             ('{pg_current_xact_id, txid_current}', '25006', 'cannot execute pg_current_xact_id() during recovery'),
+            ('{pg_notify}', '25006', 'cannot execute NOTIFY during recovery'),
             ('{pg_current_snapshot, txid_current_snapshot, pg_xact_status, txid_status, pg_get_multixact_members}',
                 '55000', 'the primary''s transaction IDs are not replicated'),
             ('{pg_xact_commit_timestamp, pg_xact_commit_timestamp_origin, pg_last_committed_xact}',
@@ -199,8 +200,8 @@ BEGIN
             WHERE proname = replaced.name::name AND proargtypes = original.proargtypes AND pronamespace = original.pronamespace;
             IF original.proname = replaced.name THEN
                 SELECT greatest(max(oid)::int + 1, first_oid) INTO replacement_oid FROM pg_proc WHERE oid < first_oid + 1000;
-                -- Earlier releases revoked the advisory locks, and a function could catch that error unnoticed.
-                UPDATE pg_proc SET oid = replacement_oid, proacl = CASE WHEN replaced.name NOT LIKE '%advisory%' THEN original.proacl END WHERE oid = created_oid;
+                -- Earlier releases revoked the advisory locks and pg_notify, and a function could catch that error unnoticed.
+                UPDATE pg_proc SET oid = replacement_oid, proacl = CASE WHEN replaced.name !~ 'advisory|notify' THEN original.proacl END WHERE oid = created_oid;
                 -- The primary's superusers have to reach the refusal. The initial privileges follow, or pg_dump would dump the grant.
                 IF replaced.message LIKE '%files%' THEN
                     UPDATE pg_proc SET proacl = ARRAY[makeaclitem(proowner, proowner, 'EXECUTE', false), makeaclitem('slipstream_superusers'::regrole, proowner, 'EXECUTE', false)]
