@@ -383,11 +383,10 @@ func (a *columnAlteration) changeType(ctx context.Context, column *object) error
 	if err := a.dropLocalIndexes(ctx, a.relation, column.Name, newType); err != nil {
 		return err
 	}
-	if existing.IsGenerated {
-		return a.exec(ctx, "%s", statement)
-	}
-	if err := a.exec(ctx, "%s ALTER COLUMN %s DROP DEFAULT", a.prefix, name); err != nil {
+	if isGenerated, err := a.dropDefaults(ctx, column.Name); err != nil {
 		return err
+	} else if isGenerated { // PostgreSQL accepts no USING clause.
+		return a.exec(ctx, "%s", statement)
 	}
 	// Tables that the primary rewrote have been emptied. If rows remain, it only relabeled them.
 	hasRows, err := queryValue[bool](ctx, a.conn, "SELECT EXISTS (SELECT FROM "+a.name+")")
@@ -398,6 +397,19 @@ func (a *columnAlteration) changeType(ctx context.Context, column *object) error
 		return a.exec(ctx, "%s USING NULL", statement)
 	}
 	return a.exec(ctx, "%s USING %s::%s", statement, name, columnType)
+}
+
+// dropDefaults drops the defaults of a column in the relation and its descendants, and reports whether any of them generates that column.
+func (a *columnAlteration) dropDefaults(ctx context.Context, columnName string) (isGenerated bool, err error) {
+	var statements string
+	if err := a.conn.QueryRow(ctx, `
+		WITH RECURSIVE descendant(oid) AS (SELECT $1::oid UNION SELECT inhrelid FROM descendant, LATERAL (SELECT * FROM pg_inherits WHERE inhparent = oid OFFSET 0) i)
+		SELECT coalesce(bool_or(attgenerated <> ''), false),
+			coalesce(string_agg(format('ALTER TABLE ONLY %s ALTER COLUMN %I DROP DEFAULT;', oid::regclass, attname), '') FILTER (WHERE atthasdef AND attgenerated = ''), '')
+		FROM descendant, LATERAL (SELECT * FROM pg_attribute WHERE attrelid = oid AND attname = $2 OFFSET 0) a`, a.relation.storeOID, columnName).Scan(&isGenerated, &statements); err != nil || statements == "" {
+		return isGenerated, err
+	}
+	return isGenerated, a.exec(ctx, "%s", statements)
 }
 
 // keepsExpression reports whether the store already has the expression of a stored generated column. The previous text does not prove that,

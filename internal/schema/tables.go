@@ -59,7 +59,7 @@ func RequestCopies(ctx context.Context, store *pgx.Conn, ids []change.TableID, r
 			WHERE id = ANY ($1) AND is_leaf AND state <> 'unreplicated' RETURNING store_oid, generation),
 		-- This runs last, and tells the gateway of an unreadable partition. A wait for apply's lock could deadlock.
 		announced AS (UPDATE slipstream.catalog_version SET version = version + 1 WHERE CASE
-			WHEN EXISTS (SELECT FROM pg_inherits WHERE inhrelid = (SELECT store_oid FROM requested)) THEN EXISTS (SELECT FROM slipstream.catalog_version FOR UPDATE SKIP LOCKED) END)
+			WHEN EXISTS (SELECT FROM pg_inherits WHERE inhrelid IN (SELECT store_oid FROM requested)) THEN EXISTS (SELECT FROM slipstream.catalog_version FOR UPDATE SKIP LOCKED) END)
 		SELECT slipstream.install_guard(store_oid, generation) FROM requested`, ids, reason)
 	if err != nil {
 		return fmt.Errorf("request a copy of tables %d: %w", ids, err)
