@@ -19,6 +19,9 @@ import (
 // serialFlushBytes bounds the row changes that a serialWriter merges before it writes them.
 const serialFlushBytes = 2 << 20
 
+// maxQueuedPayloadBytes bounds the schema changes that a serialWriter passes on together. A command has 1 to 5 kB for each partition.
+const maxQueuedPayloadBytes = 16 << 20
+
 // SchemaChangeJoiner is a Session that can apply consecutive schema changes with less work than ChangeSchema needs for each.
 type SchemaChangeJoiner interface {
 	ApplySchemaChanges(ctx context.Context, payloads [][]byte, barrier change.Barrier) error
@@ -141,7 +144,7 @@ func (w *serialWriter) changeSchema(ctx context.Context, payload []byte, barrier
 	// checkDeferredRows needs the store as the earlier changes leave it.
 	if _, canJoin := w.session.(SchemaChangeJoiner); canJoin && action == nil && len(w.deferred.tables) == 0 {
 		w.queuedPayloads = append(w.queuedPayloads, bytes.Clone(payload))
-		if w.queuedBytes += len(payload); w.queuedBytes < serialFlushBytes {
+		if w.queuedBytes += len(payload); w.queuedBytes < maxQueuedPayloadBytes {
 			return nil
 		}
 		return w.flushSchemaChanges(ctx)

@@ -3,14 +3,15 @@ package schema
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"strconv"
 
 	"github.com/jackc/pgx/v5"
 )
 
-// additionRun joins consecutive payloads of one transaction that only create relations, only attach or only detach partitions, or only add columns, indexes or labels. A reconciliation
-// reads all parts of its table, parent or enum, so one for each of those payloads would take quadratic time.
+// additionRun joins consecutive payloads of one transaction that only create relations, only attach or only detach partitions, or only add columns, indexes or labels
+// and change columnPropertyFields. A reconciliation reads all parts of its table, parent or enum, so one for each of those payloads would take quadratic time.
 type additionRun struct {
 	// joined has the snapshot of the first payload.
 	joined *payload
@@ -186,7 +187,35 @@ func (a *additionRun) canJoin(next *payload, stored *catalog) bool {
 	if hasEntry(isRelabel) && hasEntry(mayAddUser) {
 		return false
 	}
-	return next.mayOnlyAdd() && !slices.ContainsFunc(next.Entries, func(e entry) bool { return !a.isNewOrUnchanged(&e, stored.objects[e.key()]) })
+	return next.mayOnlyAdd() && !slices.ContainsFunc(next.Entries, func(e entry) bool {
+		o := stored.objects[e.key()]
+		return !a.isNewOrUnchanged(&e, o) && !a.changesOnlyColumnProperties(&e, o)
+	})
+}
+
+// columnPropertyFields are the fields of an ordinary column that affect neither its rows nor other objects, so only their last values matter.
+var columnPropertyFields = []string{"default", "defaultOID", "bindings", "notNull", "statisticsTarget", "options", "storage"}
+
+// changesOnlyColumnProperties reports whether e changes only the columnPropertyFields of a column. stored is as for isNewOrUnchanged.
+func (a *additionRun) changesOnlyColumnProperties(e *entry, stored *object) bool {
+	if a.isCreation || e.Class != classColumn || e.Mode != modeSet || string(e.Definition["generated"]) != `""` {
+		return false
+	}
+	column := stored
+	if index, isJoined := a.entryIndexes[e.key()]; isJoined {
+		column = &object{fields: a.joined.Entries[index].Definition}
+		storage, err := column.decodeStorage()
+		// The run keeps only the first entry's Earlier, so a later one must have no evidence for checkEarlierVersion.
+		mayBeConverted := e.Earlier != nil && (e.Earlier.IsRewrittenSince || e.Earlier.isConvertedSince(storage, a.joined.XID))
+		if err != nil || mayBeConverted || a.joined.Entries[index].Mode != modeSet {
+			return false
+		}
+	}
+	otherFields := maps.Clone(e.Definition)
+	for _, name := range columnPropertyFields {
+		delete(otherFields, name)
+	}
+	return column != nil && column.fields.includes(otherFields)
 }
 
 // isNewOrUnchanged takes the object of e as it is stored before the run, or nil.

@@ -123,7 +123,7 @@ func TestStatementSucceedsWithADisabledSnapshotTrigger(t *testing.T) {
 }
 
 // A VOLATILE function below read_catalogs would read the catalogs with the transaction's snapshot.
-// capture_event has the snapshot of the command's start, which only complete_entry may inherit.
+// capture_event has the snapshot of the command's start, which only complete_entries may inherit.
 func TestStableFunctionsCallNoVolatileOnes(t *testing.T) {
 	t.Parallel()
 	p := startPrimary(t, "")
@@ -131,7 +131,7 @@ func TestStableFunctionsCallNoVolatileOnes(t *testing.T) {
 		WITH f AS (SELECT * FROM pg_proc WHERE pronamespace = 'slipstream'::regnamespace)
 		SELECT caller.proname || ' calls ' || callee.proname
 		FROM f caller, regexp_matches(prosrc, '(read_catalogs\(\s*format\(\s*'')?slipstream\.(\w+)\(', 'g') call JOIN f callee ON callee.proname = call[2]
-		WHERE CASE WHEN caller.proname = 'capture_event' AND callee.proname !~ '^inspect_' THEN (callee.provolatile = 'v') = (callee.proname = 'complete_entry')
+		WHERE CASE WHEN caller.proname = 'capture_event' AND callee.proname !~ '^inspect_' THEN (callee.provolatile = 'v') = (callee.proname = 'complete_entries')
 			ELSE (caller.provolatile <> 'v' OR call[1] IS NOT NULL) AND callee.provolatile = 'v' END
 		  AND callee.proname <> 'try_lock_table' -- LOCK TABLE needs a VOLATILE function, and its result depends on no snapshot.`); len(calls) > 0 {
 		t.Errorf("%q, expected only calls of STABLE or IMMUTABLE functions", calls)

@@ -39,14 +39,19 @@ BEGIN
 END $$;
 
 -- add_earlier_version without its locks on the catalogs, which would block their VACUUM FULL until the user's transaction ends.
-CREATE OR REPLACE FUNCTION slipstream.complete_entry(entry jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION slipstream.complete_entries(entries jsonb[]) RETURNS jsonb[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    versions jsonb;
 BEGIN
-    RETURN CASE WHEN entry ->> 'class' IN ('column', 'relation')
-        THEN slipstream.evaluate_call(format('slipstream.add_earlier_version(%L)', entry - 'definition')) || entry
-        WHEN entry -> 'definition' ? 'isDetach' THEN slipstream.evaluate_call(format('slipstream.add_earlier_versions(%L)', entry)) ELSE entry END;
+    SELECT slipstream.evaluate_call(format('slipstream.add_earlier_versions(%L)',
+        jsonb_build_object('definition', jsonb_build_object('entries', jsonb_agg(entry - 'definition'))))) #> '{definition,entries}'
+    INTO versions FROM unnest(entries) entry HAVING bool_or(entry ->> 'class' IN ('column', 'relation'));
+    RETURN ARRAY(SELECT CASE WHEN entry ->> 'class' IN ('column', 'relation') THEN version || entry
+            WHEN entry -> 'definition' ? 'isDetach' THEN slipstream.evaluate_call(format('slipstream.add_earlier_versions(%L)', entry)) ELSE entry END
+        FROM ROWS FROM (unnest(entries), jsonb_array_elements(versions)) e(entry, version));
 END $$;
 
--- It is STABLE so that complete_entry sees the catalogs as they were before the command. The other functions that it calls must be VOLATILE.
+-- It is STABLE so that complete_entries sees the catalogs as they were before the command. The other functions that it calls must be VOLATILE.
 CREATE OR REPLACE FUNCTION slipstream.capture_event() RETURNS event_trigger
 LANGUAGE plpgsql STABLE SECURITY DEFINER /* fixed settings */
 SET lock_timeout = '700ms' SET client_min_messages = error SET plan_cache_mode = force_generic_plan SET enable_seqscan = off
@@ -110,10 +115,10 @@ BEGIN
                 entries := refresh_entries || entries;
             END IF;
         END IF;
-        PERFORM slipstream.emit_payload(snapshot, ARRAY(SELECT slipstream.complete_entry(entry) FROM unnest(entries) entry WHERE entry ->> 'class' <> 'audit'));
+        PERFORM slipstream.emit_payload(snapshot, slipstream.complete_entries(ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' <> 'audit')));
         -- These must hold at the commit, so their snapshot includes every transaction.
         PERFORM slipstream.emit_payload('9223372036854775807:9223372036854775807:',
-            ARRAY(SELECT slipstream.complete_entry(entry) FROM unnest(entries) entry WHERE entry ->> 'class' = 'audit'));
+            slipstream.complete_entries(ARRAY(SELECT entry FROM unnest(entries) entry WHERE entry ->> 'class' = 'audit')));
         IF exclusive_views <> '{}' THEN
             PERFORM slipstream.log_deleted_rows(exclusive_views[1]);
         END IF;
