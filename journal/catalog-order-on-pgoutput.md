@@ -8,9 +8,10 @@
 
 | Option | Verdict |
 |---|---|
-| Mark after every change | The probe also changes with DDL, `TRUNCATE` and `ANALYZE`. By reading, replicas would never publish while those outpace the audits. |
+| Mark after every change | The probe also changes with DDL, `TRUNCATE` and `ANALYZE`. Built: beside one client that repeated `TRUNCATE` and `INSERT`, a replica refused 15 of 15 reads of another table, against none with the pause (one run each, on a loaded machine). |
 | Mark only if a row's writer has sent no description | Not built. `TRUNCATE` sends none, and pgoutput does not name a small transaction's subtransactions. |
 | Hold the commit back until the audit | The audit arrives through the same stream. |
+| After an audit without a difference, publish the last commit that it covers | Not built. Apply has passed that commit by then, so it would have to keep a snapshot at each mark, across `TRUNCATE` and DDL. |
 | Pause the marks once they have suspended replicas for 0.5 s | Chosen. |
 
 **Test.** `TestRowsFollowTheAuditOnPgoutput` fails without the fix.
@@ -19,4 +20,4 @@
 An independent tester (a model) measured staleness under 20 `GRANT` and `REVOKE` statements a second, on four shared CPUs. With 3,000 tables its median rose from 13 ms on 76adb19 to 163 ms.
 With 10,000 it rose from 26 to 360 ms, and its maximum to 1.2 s. `TRUNCATE` and `ANALYZE` cost about as much. No read was refused.
 
-**Still open.** A write during such a pause (`TestCatalogMarksPauseWhileChangesOutpaceAudits`), or one whose commit is not yet visible at the check, waits for the next check or heartbeat.
+**Still open.** A write during such a pause (`TestCatalogMarksPauseWhileChangesOutpaceAudits`), or [DDL without event triggers](catalog-write-awaiting-standby.md) whose commit is not yet visible at the check, waits for the next check or heartbeat.

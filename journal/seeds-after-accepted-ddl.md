@@ -16,7 +16,7 @@ but their stored text goes stale with each rename, and the primary can describe 
 - The store fails an `ALTER`, a `DROP` or an extension's update script, or the primary cannot describe a command.
 - An audit finds a change that fired no event trigger.
 - A built-in or an extension's function, or a system view, is redefined or renamed, or an object moves into or out of `pg_catalog`.
-- An operator or a cast leaves its extension, or a function that an index, a column or another member uses, or one that dynamic SQL names.
+- An operator or a cast that another object depends on leaves its extension, or a function that an index, a column or another member uses, or one that dynamic SQL names.
 - A partition bound, a partition key or a generated column gets a constant while its type changes, or any other definition while a label is renamed. Refusing the table instead would last until the next seed.
 - A table is altered while another transaction alters a function or policy that reads it.
 - The database gets a template's name.

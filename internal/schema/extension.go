@@ -110,10 +110,28 @@ func (r *reconciler) releaseMembers(ctx context.Context, extension *object) erro
 		}
 	}
 	for _, o := range r.changed {
-		if err == nil && o.Class == classFunction && o.storeOID == 0 && slices.Contains(released, o.OID) {
-			_, err = r.conn.Exec(ctx, "SELECT slipstream.release_function($1, to_regprocedure($2))", extension.storeOID, o.Signature)
+		if err == nil && o.storeOID == 0 && slices.Contains(released, o.OID) {
+			err = r.releaseScriptMember(ctx, extension, o)
 		}
 	}
+	return err
+}
+
+// releaseScriptMember lets the first description of o replace what the store's script has created. A member that is in use remains one.
+func (r *reconciler) releaseScriptMember(ctx context.Context, extension, o *object) error {
+	var identity string
+	switch o.Class {
+	case classFunction:
+		_, err := r.conn.Exec(ctx, "SELECT slipstream.release_function($1, to_regprocedure($2))", extension.storeOID, o.Signature)
+		return err
+	case classCast:
+		identity = "CAST (" + o.Name + ")"
+	case classOperator:
+		identity = "OPERATOR " + o.Signature
+	default:
+		return nil
+	}
+	_, err := r.tryExec(ctx, "ALTER EXTENSION %s DROP %s; DROP %[2]s RESTRICT", quoteIdentifier(extension.Name), identity)
 	return err
 }
 

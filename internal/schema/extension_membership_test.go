@@ -32,3 +32,18 @@ func TestFunctionThatLeavesItsExtensionNeedsNoSeed(t *testing.T) {
 	p.run("CREATE OR REPLACE FUNCTION dmetaphone_alt(text) RETURNS text RETURN 'replaced'; DROP AGGREGATE max(citext)")
 	p.checkMatch()
 }
+
+func TestCastAndOperatorThatLeaveTheirExtensionNeedNoSeed(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE VIEW flag AS SELECT true::citext AS value;
+		CREATE OPERATOR === (FUNCTION = int4eq, LEFTARG = int, RIGHTARG = int); CREATE CAST (point AS json) WITH INOUT`)
+	p.run(`ALTER EXTENSION citext DROP CAST (boolean AS citext); alter extension citext drop cast (varchar AS citext);
+		ALTER EXTENSION hstore DROP OPERATOR - (hstore, text); ALTER EXTENSION citext DROP OPERATOR !~ (citext, citext)`)
+	const valuesSQL = `SELECT concat_ws(' ', value, false::citext, 'A'::varchar::citext = 'a', 'a=>1,b=>2'::hstore - text 'a',
+		value !~ citext 'TRUE', NOT value ~ citext 'TRUE', 1 === 1) FROM flag`
+	p.checkSameResult(valuesSQL)
+	p.run("DROP CAST (boolean AS citext); DROP OPERATOR - (hstore, text)")
+	p.checkSameResult("SELECT concat_ws(' ', (SELECT count(*) FROM pg_cast WHERE casttarget = 'citext'::regtype), to_regoperator('-(hstore,text)'))")
+	p.run("DROP EXTENSION citext CASCADE")
+	p.checkMatch()
+}

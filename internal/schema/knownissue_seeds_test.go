@@ -6,9 +6,9 @@ import (
 	"slipstream/internal/testsupport"
 )
 
-func TestKnownIssueCastThatLeavesItsExtensionCausesSeed(t *testing.T) {
+func TestKnownIssueUsedOperatorThatLeavesItsExtensionCausesSeed(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE EXTENSION citext")
-	p.exec("ALTER EXTENSION citext DROP CAST (boolean AS citext)")
+	p.exec("ALTER EXTENSION citext DROP OPERATOR = (citext, citext)")
 	testsupport.ExpectKnownIssue(t, "Needless seeds", ErrReseed.Error(), p.replay())
 }

@@ -53,6 +53,17 @@ BEGIN
         WHERE proname = ANY (names) AND oid >= 16384 AND NOT slipstream.is_extension_member('pg_proc', oid) AND concat(prosqlbody) !~ ' :relid [1-9]'), false) entry;
 END $$;
 
+-- Likewise the casts and operators. Users have few of those, so this describes them all.
+CREATE OR REPLACE FUNCTION slipstream.describe_released_casts_and_operators() RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF current_query() ~* '\mDROP\s+(CAST|OPERATOR)\M' THEN
+        RETURN QUERY SELECT entry || '{"mode": "observe"}'
+        FROM (SELECT tableoid, array_agg(oid) FROM (SELECT tableoid, oid FROM pg_cast UNION ALL SELECT tableoid, oid FROM pg_operator) o
+            WHERE oid >= 16384 AND NOT slipstream.is_extension_member(tableoid, oid) GROUP BY tableoid) o(catalog, oids),
+            slipstream.describe_objects(slipstream.get_class(catalog), oids, false) entry;
+    END IF;
+END $$;
+
 -- The members of the extensions that the objects are or belong to. They can change without a write to pg_extension.
 CREATE OR REPLACE FUNCTION slipstream.refresh_extension_members(catalogs oid[], oids oid[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN

@@ -178,6 +178,7 @@ BEGIN
     IF tag ~ '^ALTER EXTENSION$| (FUNCTION|PROCEDURE|ROUTINE|AGGREGATE)$' THEN
         entries := entries || ARRAY(SELECT slipstream.refresh_extension_members(catalogs, oids)
             UNION ALL SELECT slipstream.describe_released_functions() WHERE tag = 'ALTER EXTENSION'
+            UNION ALL SELECT slipstream.describe_released_casts_and_operators() WHERE tag = 'ALTER EXTENSION'
             UNION ALL SELECT slipstream.describe_dropped_columns(relations) WHERE tag = 'ALTER EXTENSION');
     END IF;
     IF tag LIKE 'ALTER %' THEN -- A store ignores the entry unless the object has just moved there.
