@@ -162,8 +162,9 @@ func TestDatabaseNameThatStoreCannotTakeNeedsSeed(t *testing.T) {
 	p := startPrimary(t, "", "--encoding=LATIN1", "--locale=C")
 	p.seed(p.primary)
 	p.exec("UPDATE pg_database SET datname = 'frächt' WHERE datname = current_database()") // ALTER DATABASE needs all sessions to end.
-	if err := p.replay(); !errors.Is(err, ErrReseed) {
-		t.Errorf("the rename returned %v, expected ErrReseed", err)
+	p.must(p.replay())
+	if err := CheckDatabaseName(t.Context(), p.store); !errors.Is(err, ErrDatabaseRenamed) {
+		t.Errorf("CheckDatabaseName returned %v, expected ErrDatabaseRenamed", err)
 	}
 	// Another database of the store has this name.
 	pgtest.Exec(t, p.store, `UPDATE slipstream.object SET definition = definition || '{"name": "template0"}' WHERE class = 'database'`)
