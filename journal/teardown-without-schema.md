@@ -8,4 +8,6 @@ An independent tester (a model) dropped the schema `slipstream` and then ran `te
 
 **Test.** `TestTeardownRemovesPublicationsWithoutTheSchema`.
 
+An independent tester (a model) then saw that such a teardown printed that the database held nothing. Its report now has a field for the publications (`TestTeardownReportsPublicationsWithoutTheSchema`).
+
 **Cost.** None.

@@ -88,6 +88,8 @@ func printTeardownReport(output io.Writer, report primary.TeardownReport) {
 		fmt.Fprintln(output, "Dropped the event triggers, the publication and the schema slipstream.")
 	} else if len(report.KeptObjects) > 0 {
 		fmt.Fprintf(output, "Dropped Slipstream's objects. The schema slipstream remains, because it holds %s.\n", strings.Join(report.KeptObjects, ", "))
+	} else if report.DroppedPublications {
+		fmt.Fprintln(output, "Dropped Slipstream's publications.")
 	} else if len(report.DroppedSlots) == 0 {
 		fmt.Fprintln(output, "The database holds nothing of Slipstream's.")
 	}

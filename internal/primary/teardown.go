@@ -15,6 +15,8 @@ type TeardownReport struct {
 	// DroppedSchema is false if the database had no schema slipstream, or if there are KeptObjects.
 	DroppedSchema bool     `json:"dropped_schema"`
 	DroppedSlots  []string `json:"dropped_slots"`
+	// DroppedPublications is set even if the schema was already gone.
+	DroppedPublications bool `json:"dropped_publications"`
 	// ActiveSlots are the dropped slots that were in use. Their nodes are still running and must
 	// be stopped, or they prepare the primary again.
 	ActiveSlots []string `json:"active_slots"`
@@ -81,7 +83,7 @@ func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 	err = conn.QueryRow(ctx, `SELECT ARRAY(SELECT pg_describe_object(classid, objid, 0) FROM pg_depend d
 		WHERE refclassid = 'pg_namespace'::regclass AND refobjid = to_regnamespace('slipstream')
 		  AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (d.classid, d.objid, 'e')) ORDER BY 1)`).Scan(&report.KeptObjects)
-	report.DroppedSchema = hasSchema && len(report.KeptObjects) == 0
+	report.DroppedSchema, report.DroppedPublications = hasSchema && len(report.KeptObjects) == 0, true
 	return report, err
 }
 

@@ -27,3 +27,15 @@ func TestLostKeyFailsNoUpdateWithoutSuperuser(t *testing.T) {
 	}
 	testsupport.ExpectKnownIssue(t, "A few statements fail on the primary", "does not have a replica identity", err)
 }
+
+func TestKnownIssueLostKeyInInaccessibleSchemaFailsUpdates(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartPrimary(t, nil)
+	conn := server.Open(t)
+	pgtest.Exec(t, conn, managedFixture)
+	pgtest.Exec(t, conn, "CREATE SCHEMA hidden AUTHORIZATION app CREATE TABLE a (id int PRIMARY KEY)")
+	testsupport.RequireNoError(t, primary.Setup(t.Context(), server.TCPDSN()+"&user=administrator"))
+	pgtest.Exec(t, conn, "ALTER SCHEMA hidden OWNER TO CURRENT_USER")
+	_, err := conn.Exec(t.Context(), "ALTER TABLE hidden.a DROP CONSTRAINT a_pkey; UPDATE hidden.a SET id = 1")
+	testsupport.ExpectKnownIssue(t, "A few statements fail on the primary", "does not have a replica identity", err)
+}
