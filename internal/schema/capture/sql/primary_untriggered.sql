@@ -94,6 +94,19 @@ END $$;
 
 DROP FUNCTION IF EXISTS slipstream.capture_untriggered();
 
+-- Takes a SHARE ROW EXCLUSIVE lock. LOCK TABLE needs a privilege that an owner can have revoked from itself, and ALTER TABLE only ownership.
+-- It raises insufficient_privilege if that command fails or has changed a trigger, which undoes the change.
+CREATE OR REPLACE FUNCTION slipstream.lock_table_as_owner(table_oid oid, queue_timeout text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '1ms' AS $$
+BEGIN
+    PERFORM set_config('lock_timeout', queue_timeout, true);
+    PERFORM slipstream.execute_without_triggers(format('ALTER TABLE ONLY %s ENABLE TRIGGER USER', table_oid::regclass));
+    IF EXISTS (SELECT FROM pg_trigger WHERE slipstream.is_own(xmin)) THEN -- After a concurrent rename, it can be another table's.
+        RAISE insufficient_privilege USING MESSAGE = format('cannot lock table %s without the privilege UPDATE', table_oid::regclass);
+    END IF;
+EXCEPTION WHEN OTHERS THEN -- A user's event trigger can have rejected the command.
+    RAISE insufficient_privilege USING MESSAGE = sqlerrm;
+END $$;
+
 CREATE OR REPLACE FUNCTION slipstream.update_deferred_tables() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER /* fixed settings */ SET lock_timeout = '100ms' AS $$
 DECLARE
@@ -117,9 +130,12 @@ BEGIN
         BEGIN
             IF slipstream.filter_relations(deferred[n:n], 'r') <> '{}' THEN
                 -- One lock suffices for update_publication. An upgrade could deadlock with another transaction's upgrade.
-                PERFORM slipstream.lock_table(table_oid, CASE WHEN (refusal IS NULL) = slipstream.is_published(table_oid) THEN 'ACCESS SHARE'
-                    WHEN refusal IS NULL THEN 'SHARE ROW EXCLUSIVE' ELSE 'SHARE UPDATE EXCLUSIVE' END, '100 ms', wait_method)
-                FROM slipstream.check_eligibility(deferred[n:n]);
+                PERFORM CASE WHEN mode = 'ACCESS SHARE' OR has_table_privilege(table_oid, 'UPDATE, DELETE, TRUNCATE'
+                        || CASE WHEN current_setting('server_version_num')::integer >= 170000 THEN ', MAINTAIN' ELSE '' END) IS NOT FALSE
+                    THEN slipstream.lock_table(table_oid, mode, '100 ms', wait_method)
+                    ELSE slipstream.lock_table_as_owner(table_oid, CASE wait_method WHEN 'queue' THEN '100ms' ELSE '1ms' END) END
+                FROM slipstream.check_eligibility(deferred[n:n]), LATERAL (SELECT CASE WHEN (refusal IS NULL) = slipstream.is_published(table_oid) THEN 'ACCESS SHARE'
+                    WHEN refusal IS NULL THEN 'SHARE ROW EXCLUSIVE' ELSE 'SHARE UPDATE EXCLUSIVE' END) m(mode);
             END IF;
             entries := entries || ARRAY(SELECT slipstream.describe_indexes(slipstream.filter_relations(deferred[n:n], 'rm'))
                 UNION ALL SELECT slipstream.update_publication(deferred[n:n]));
