@@ -14,6 +14,7 @@ import (
 )
 
 // Two hosts can be primaries with one timeline number: a disk copy and its original, or two standbys that were promoted in turn.
+// Nor do timelines order two systems, such as a restored dump and its original.
 // Only the order in which a relay has followed them tells which is the former one. It may return to a host that has its whole log, as one with shared storage does.
 
 // rejectionDuration is the time after which a rejected host is examined again.
@@ -33,14 +34,15 @@ type hostSuccession struct {
 	rejectionTimes         map[followedHost]time.Time
 }
 
-// admitHost returns an error that wraps change.ErrFormerPrimary while RejectFormerHost applies to candidate.
+// admitHost returns an error that wraps change.ErrFormerPrimary while RejectFormerHost applies to candidate, and for a former host of another system.
 func (g *TimelineGuard) admitHost(candidate followedHost) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if time.Since(g.rejectionTimes[candidate]) < rejectionDuration {
+	isFormer := slices.Contains(g.state.FormerHosts, candidate)
+	if time.Since(g.rejectionTimes[candidate]) < rejectionDuration || isFormer && candidate.SystemID != g.state.FollowedHost.SystemID {
 		return g.newFormerHostError(candidate)
 	}
-	if slices.Contains(g.state.FormerHosts, candidate) {
+	if isFormer {
 		g.revisited = candidate
 	}
 	return nil
@@ -66,7 +68,10 @@ func (g *TimelineGuard) ConfirmFollowedHost() {
 		return
 	}
 	state.FormerHosts = slices.DeleteFunc(append(state.FormerHosts, state.FollowedHost), func(former followedHost) bool {
-		return former == present || former.SystemID != present.SystemID || former.Timeline != present.Timeline
+		if former.SystemID != present.SystemID { // At one address, as after pg_upgrade, only an operator can bring the former system back.
+			return former.Address == present.Address || former == followedHost{}
+		}
+		return former == present || former.Timeline != present.Timeline
 	})
 	state.FollowedHost, g.revisited, g.isUnsaved = present, followedHost{}, true
 	g.saveState()

@@ -26,6 +26,22 @@ func TestRelayDoesNotReturnToAFormerPrimaryOfTheSameTimeline(t *testing.T) {
 	c.PrimaryDSN = c.standby.TCPDSN()
 	c.insertRows(t, "new", 10)
 	c.requireRestoredRows(t)
+	c.requireNoReturnToPrimary(t)
+
+	replica := c.Replicas[0]
+	testsupport.RequireNoError(t, errors.Join(replica.Stop(), os.RemoveAll(replica.DataDirectory), replica.Start()))
+	pgtest.WaitUntil(t, "an empty replica refuses to choose a primary", func() bool {
+		status := c.GetReplicaStatus(t, 0)
+		if status.State == admin.ReplicaServing {
+			t.Fatal("the replica has seeded")
+		}
+		return strings.Contains(status.Reason, "are both primaries")
+	})
+}
+
+// requireNoReturnToPrimary runs c.primary while its successor c.standby is stopped.
+func (c *failoverCluster) requireNoReturnToPrimary(t *testing.T) {
+	relay := c.Relays[0]
 	visible := c.GetReplicaStatus(t, 0).VisibleLSN
 	pgtest.WaitUntil(t, "the relay's log is durable", func() bool { return c.GetRelayStatus(t, 0).DurableLSN >= visible })
 
@@ -47,14 +63,4 @@ func TestRelayDoesNotReturnToAFormerPrimaryOfTheSameTimeline(t *testing.T) {
 	if status := c.GetReplicaStatus(t, 0); status.SeedCount != seedCount {
 		t.Fatalf("the replica seeded again: %s", status.SeedReason)
 	}
-
-	replica := c.Replicas[0]
-	testsupport.RequireNoError(t, errors.Join(replica.Stop(), os.RemoveAll(replica.DataDirectory), replica.Start()))
-	pgtest.WaitUntil(t, "an empty replica refuses to choose a primary", func() bool {
-		status := c.GetReplicaStatus(t, 0)
-		if status.State == admin.ReplicaServing {
-			t.Fatal("the replica has seeded")
-		}
-		return strings.Contains(status.Reason, "are both primaries")
-	})
 }
