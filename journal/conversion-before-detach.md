@@ -16,6 +16,8 @@ The new test showed another bug. If one audit found a detach and the drop of the
 
 **Tests.** `TestAuditFindsAConversionBeforeADetach` and `TestAuditFindsAConversionOfAMissingValue` failed without the fix. The latter now has an audit between its two `VACUUM FULL` commands, because of the cost below.
 
+**Mistake.** The new payload kept replicas from joining consecutive detaches, which `TestConsecutiveAttachmentsAndIndexRenamesAreReconciledTogether` showed. `detachrun.go` joins them again.
+
 **Cost.** A detach reads `pg_locks` and sends one more payload. A table without a TOAST table is copied needlessly in two cases. It was rewritten and is then detached without event triggers.
 Or, with a pgoutput slot, it has such a column, and two transactions rewrite it between two audits; without an index, any second command that writes its `pg_class` row suffices.
 

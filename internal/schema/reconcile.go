@@ -41,7 +41,7 @@ func ApplyAll(ctx context.Context, store *pgx.Conn, encoded [][]byte, options Op
 		}
 		r := newReconciler(store, options)
 		r.barrier = barrier
-		if r.payload, joinedCount, err = joinAdditions(ctx, store, payloads); err != nil {
+		if r.payload, joinedCount, err = joinPayloads(ctx, store, payloads); err != nil {
 			break
 		}
 		// A reconciliation consumes its entries, so only a joined copy can be applied again.
