@@ -161,7 +161,7 @@ func (s *session) handleParse(message []byte, fields *fieldReader) {
 		var parse *request
 		switch {
 		case !prepared.Kind.IsForwarded():
-			parse = s.backend.queue('P', responseForward, string(name), terminator, formatSubstitute(&prepared.Statement), terminator, string(fields.rest))
+			parse = s.backend.queue('P', responseForward, string(name), terminator, formatSubstitute(prepared), terminator, string(fields.rest))
 		case prepared.IsRewritten:
 			parse = s.backend.queue('P', responseForward, string(name), terminator, text, terminator, string(fields.rest))
 		default:
@@ -173,11 +173,12 @@ func (s *session) handleParse(message []byte, fields *fieldReader) {
 }
 
 // formatSubstitute returns what the store prepares for a statement that is not forwarded, so that no EXECUTE in a function can run it.
-func formatSubstitute(parsed *statement.Statement) string {
-	if parsed.RefusalCode == "" {
+// Unlike CALL, DO takes no snapshot when it is parsed. Only an empty statement accepts a parameter of unspecified type that it does not use.
+func formatSubstitute(prepared *preparedStatement) string {
+	if prepared.RefusalCode == "" || prepared.parameterTypes != noParameterTypes {
 		return ""
 	}
-	return "CALL slipstream.refuse_write(" + sqltext.QuoteLiteral(parsed.RefusalMessage) + ")"
+	return "DO " + sqltext.QuoteLiteral("BEGIN CALL slipstream.refuse_write("+sqltext.QuoteLiteral(prepared.RefusalMessage)+"); END")
 }
 
 // inspectParameterTypes reads the end of a Parse message. The constraint or cast of a type that is not built in can run any function.
