@@ -97,7 +97,9 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A busy session's first query was not repeated](retained-block-not-repeated.md)
 - [A cached plan missed a partition's guard](cached-plan-misses-guard.md)
 - [A call that set a session's demand failed its transaction](session-demand-of-first-call.md)
+- [A caller erased its helper's demand](restored-demand.md)
 - [A cancel request was lost between statements](lost-cancel-request.md)
+- [A cast or operator that left its extension caused a seed](cast-that-leaves-its-extension.md)
 - [A catch-up failed with "cannot scan NULL into *bool"](drop-during-catch-up-start.md)
 - [A catch-up waited for the copy of another table](catch-up-behind-copy.md)
 - [A change without event triggers left old answers fresh](untriggered-change-served-as-fresh.md)
@@ -112,6 +114,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A concurrent refresh during a copy was lost with relays of both sources](refresh-during-copy-with-mixed-sources.md)
 - [A copy or seed took rows from a clone of the primary](copy-from-disk-copy.md)
 - [A cursor stayed usable after a refused FETCH](refused-fetch.md)
+- [A database name that is not ASCII caused a seed](database-name-encoding.md)
 - [A decoding error of PostgreSQL made every replica seed](decoding-error-after-begin.md)
 - [A default operator class was ignored for computed values](default-operator-class-on-computed-values.md)
 - [A delete during a load was lost](delete-during-load.md)
@@ -154,7 +157,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A lost image file went unnoticed until a clean stop deleted the only copy](lost-image-files.md)
 - [A member of pg_write_all_data made every replica seed](writes-to-capture-tables.md)
 - [A misconfiguration deleted an intact store](misconfiguration-deleted-store.md)
-- [A narrow client encoding lets a handler hide a refusal](handler-and-client-encoding.md)
+- [A narrow client encoding let a handler hide a refusal](handler-and-client-encoding.md)
 - [A negative NaN as an added default caused a copy and then a seed](negative-nan-default.md)
 - [A new enum label ended readers that had its word as an identifier](label-equal-to-an-identifier.md)
 - [A new grant or definition applied to an older snapshot](additions-on-old-snapshots.md)
@@ -166,6 +169,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A notice revealed rows before its query's conflict](notice-before-conflict.md)
 - [A partitioned default partition was copied after a detach](partitioned-default-after-detach.md)
 - [A password change between two relays' upgrades never reached replicas](password-change-during-upgrade.md)
+- [A pause of a replica closed a session that was owed a `40001`](interrupted-session-after-pause.md)
 - [A pgoutput relay retried for good if its slot's WAL was missing](missing-wal-on-pgoutput.md)
 - [A policy with inet_client_addr() read a file for each row](client-address-for-each-row.md)
 - [A portal of SHOW was lost at the first query](lost-settings-portal.md)
@@ -186,7 +190,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A relay acknowledged synchronous commits](synchronous-acknowledgment.md)
 - [A relay refused connections while its certificate was replaced](relay-certificate-replacement.md)
 - [A relay repaired in the middle of a restore](restore-with-inserts.md)
-- [A relay that was upgraded during a dump never recovered](set-up-during-dump.md)
+- [A relay that was upgraded during a dump wrote no heartbeats](set-up-during-dump.md)
 - [A relay's restart beside a gap caused a seed](gap-during-relay-restart.md)
 - [A relay's upgrade failed a parallel dump](upgrade-beside-parallel-dump.md)
 - [A removed socket stalled a replica whose apply had failed](removed-socket-after-apply-failure.md)
@@ -238,6 +242,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A superuser's member broke an empty ACL, and made policies end all readers](proxy-side-effects.md)
 - [A table stayed refused after SET EXPRESSION had removed the cause](refusal-after-set-expression.md)
 - [A table stayed refused after TRUNCATE had removed the rejected row](truncate-of-refused-table.md)
+- [A table that loses its key in an inaccessible schema rejects updates](lost-key-in-inaccessible-schema.md)
 - [A table's owner ran code as the primary's superuser](owner-code-on-primary.md)
 - [A terminated session kept its connection](unwatched-sockets.md)
 - [A text search change beside a writer gave a wrong generated value](text-search-change-beside-writer.md)
@@ -246,9 +251,11 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A TRUNCATE ended a copy that a changed type required](truncate-after-replaced-reason.md)
 - [A TRUNCATE restarted a table's copy](truncate-during-copy.md)
 - [A truncated file of pg_xact lost committed rows](damaged-commit-log.md)
+- [A type change above a generated child column caused a seed](type-change-above-generated-child.md)
 - [A typed table lost its type](typed-table.md)
 - [A view of a built-in role missed rows](builtin-role-memberships.md)
 - [A view that grouped by a new primary key was refused permanently](grouping-by-unbuilt-key.md)
+- [A view with an xmin column was refused as a whole](unused-xmin-column.md)
 - [A WITH HOLD cursor escaped all checks](held-cursor-checks.md)
 - [A word in a comment prevented the repetition of a query](words-taken-for-commands.md)
 - [ADD COLUMN ended readers that only had the table's word](type-marks-too-wide.md)
@@ -262,11 +269,13 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Altering a composite type that a foreign table used forced a seed](row-type-in-foreign-table.md)
 - [An aggregate of `(*)` was missing on replicas](aggregate-without-arguments.md)
 - [An aggregate replaced without event triggers kept its definition](aggregate-replaced-without-triggers.md)
+- [An append-only table was never published without a superuser](append-only-table-without-superuser.md)
 - [An earlier command of its transaction hid a conversion](conversion-after-own-command.md)
 - [An edit that the primary had not loaded was followed](unloaded-settings.md)
 - [An enum that one transaction created, extended and used forced a seed](new-label-of-new-enum.md)
 - [An event trigger with ENABLE ALWAYS failed capture's ALTER PUBLICATION](always-enabled-event-trigger.md)
 - [An exception handler hid a guard's error](caught-guard-error.md)
+- [An exception handler hid the errors of placeholders and of file functions](caught-placeholder-error.md)
 - [An exception handler hid the refusal of an advisory lock](hidden-advisory-lock-refusal.md)
 - [An extension's script was described before it had finished](extension-script-described-too-early.md)
 - [An imported snapshot bypassed a guard](imported-snapshot-plan.md)
@@ -308,6 +317,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [DDL during a relay's upgrade made every replica seed](function-language-at-upgrade.md)
 - [DDL right after EXPLAIN ANALYZE CREATE TABLE AS caused a seed](ddl-after-explain-analyze.md)
 - [Definitions that could not be loaded stopped all reads](definition-load.md)
+- [DETACH PARTITION or VACUUM FULL hid a conversion](conversion-before-detach.md)
 - [DROP INDEX CONCURRENTLY needed a relay](concurrent-identity-index-drop.md)
 - [Dropping an expression and its source column forced a seed](dropped-expression-and-source.md)
 - [Dropping the leftover of an interrupted REINDEX refused its table](leftover-of-interrupted-reindex.md)
@@ -345,8 +355,9 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Moving an extension away from its prerequisite caused a seed](extension-moves-from-prerequisite.md)
 - [Multirange types and range constructors had wrong names](renamed-range-parts.md)
 - [Network outages used up the primary's connections](connections-left-by-partitions.md)
-- [Nodes returned to a former primary](former-primary.md)
+- [Nodes returned to a former primary after a dump was restored elsewhere](former-primary-of-another-system.md)
 - [Nodes returned to a former primary with the same timeline number](former-primary-on-equal-timeline.md)
+- [Nodes returned to a former primary](former-primary.md)
 - [Objects failed permanently if they arrived before an extension's rows](failures-before-extension-table-is-copied.md)
 - [Older readers saw a later rename or dropped cast](implicit-uses-without-a-name.md)
 - [On pgoutput, a revoked role read rows that were written later](role-order-on-pgoutput.md)
@@ -356,6 +367,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [One huge role setting stopped all replicas](oversized-role-settings.md)
 - [One idle reader kept a table unreadable for all](reader-blocks-catch-up.md)
 - [One lost file discarded an intact image](lost-file-discarded-image.md)
+- [One slow connection made a seed start over](seed-after-connect-timeout.md)
 - [One start of a relay with the wrong database made replicas seed](relay-with-wrong-database.md)
 - [One start with an address of a promoted clone disabled a replica for good](promoted-clone.md)
 - [One table that the primary would not read failed every seed](unreadable-table.md)
@@ -374,7 +386,9 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [preflight passed a primary that cannot work](preflight-omissions.md)
 - [preflight passed although relays used every slot](preflight-without-free-slot.md)
 - [PREPARE and FETCH from a held cursor took a snapshot](statements-without-snapshot.md)
+- [Prepared writes differed from a standby's](prepared-write-regressions.md)
 - [Preparing a write failed](preparing-a-write.md)
+- [Privilege functions applied a later grant to an older snapshot](privilege-function-and-later-grant.md)
 - [Privileges on types stalled apply](type-privileges-stall.md)
 - [Privileges on types were not followed](type-privileges.md)
 - [Pruning skipped a refused partition](partition-violation-and-pruning.md)
@@ -384,8 +398,10 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Replicas refused their primary after a relay's start with a clone's DSN](relay-with-dsn-of-clone.md)
 - [resync failed while the replica built an index of its table](resync-beside-index-build.md)
 - [resync made a table unreadable everywhere](resync-after-unfinished-replica.md)
+- [resync of several tables failed beside any partition](resync-of-several-tables.md)
 - [Role changes beside an open one blocked all reads](role-changes-beside-open-one.md)
 - [Rolled-back DDL made pgoutput start a new log](undecodable-transaction.md)
+- [Rows preceded a catalog write that awaited a synchronous standby](catalog-write-awaiting-standby.md)
 - [Rows that waited for a new key index passed a change of their types](held-rows-and-type-changes.md)
 - [Running large queries disconnected other sessions](large-message-budget.md)
 - [Series of GRANT, TRUNCATE or ANALYZE raise staleness on pgoutput](staleness-during-catalog-series.md)
@@ -406,6 +422,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [teardown dropped the slot of a template database](teardown-beside-template-database.md)
 - [Teardown left the publication](teardown-without-schema.md)
 - [Temporary tables delayed heartbeats](audit-of-temporary-columns.md)
+- [Ten commands on a table with 365 partitions stalled all reads](column-ddl-on-many-partitions.md)
 - [Tests failed when the machine paused](tests-that-depend-on-speed.md)
 - [Tests that failed now and then](flaky-tests.md)
 - [The capture's locks made a user's write a deadlock victim](role-catalog-deadlock.md)
@@ -424,6 +441,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [The rename of a function made replicas lose its indexes](index-text-after-rename.md)
 - [The shadow table of a rewrite compared keys with their old collation](shadow-table-with-old-collation.md)
 - [The table of host rules kept default privileges](host-rules-table-privileges.md)
+- [The test of 64 workers ran at most nine](handoff-test-with-few-workers.md)
 - [The trace slowed EXECUTE with large values](trace-of-large-parameters.md)
 - [The trace's message level stayed in the session](trace-message-level.md)
 - [The WAL decoder needed two walsenders](second-walsender.md)
@@ -438,6 +456,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Transient settings were reported to the client](transient-parameter-status.md)
 - [Triggers that the random tests missed](missed-triggers.md)
 - [Two backfills before SET NOT NULL copied the table](backfill-before-not-null.md)
+- [Two errors of the read-only mode differed from a standby's](read-only-mode-errors.md)
 - [Two gaps in the privileges on parameters and system columns](narrow-privileges-of-proxies-and-new-owners.md)
 - [Two kills during its start deleted an intact store](killed-store-start.md)
 - [Unpublished rows preceded the error of an isolation reset](rows-before-snapshot-check.md)

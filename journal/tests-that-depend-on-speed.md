@@ -13,11 +13,12 @@
 Any other delay of 100 ms is reduced by the nodes' own share of the CPUs, and excuses at most half of a period.
 Freshness still counts all time, and so does `slipstream-lab chaos`.
 The readers' test gives its gateway an interrupt timeout of 30 s, the plain reads have a `wait_timeout` of 1 min with the same staleness bound, and the idle timeouts are 15 s.
-`TestHAProxy` keeps the shipped timeouts, and discards a refusal only within 2 s of a measured pause of its own process.
+`TestHAProxy` is not fixed: it tests the shipped timeouts, and a pause of seconds still fails it.
 
 **Failed attempts.** The first probe excused every delay of 100 ms, without a cap: 81 to 119 s of runs that took 200 s, with about ten runnable processes for each CPU.
 A reviewer (a model) planted a repeated stall of 12 s there, and got 17 violations, against 39 when all time counts.
 The second excused only pauses and delays of 1 s. Beside two test suites it excused nothing, and a recovery took 59.3 s of its 60 s.
+`TestHAProxy` once repeated a read that was refused just after a measured pause. That retry could hide a real refusal, so it was removed.
 
 **Wrong guess.** Stopping a store's processes while its node runs only makes the watchdog continue them, which the tests rightly report.
 

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -23,7 +22,6 @@ import (
 // balancer runs deploy/haproxy.cfg with only its addresses replaced.
 type balancer struct {
 	dsn, monitorURL string
-	pauses          *pauseDetector
 }
 
 func startBalancer(t *testing.T, c *clustertest.Cluster) *balancer {
@@ -40,7 +38,7 @@ func startBalancer(t *testing.T, c *clustertest.Cluster) *balancer {
 	config += fmt.Sprintf("frontend monitor\n mode http\n no log\n bind %s\n monitor-uri /readyz\n monitor fail if { nbsrv(fresh) lt 2 }\n", monitorAddress)
 
 	testsupport.StartProgram(t, exec.Command("haproxy", "-db", "-f", testsupport.WriteFile(t, "file", config)))
-	b := &balancer{dsn: strings.Replace(c.Replicas[0].DSN(), c.Replicas[0].ListenAddress, address, 1), monitorURL: "http://" + monitorAddress, pauses: startPauseDetector(t)}
+	b := &balancer{dsn: strings.Replace(c.Replicas[0].DSN(), c.Replicas[0].ListenAddress, address, 1), monitorURL: "http://" + monitorAddress}
 	b.waitForServers(t, true)
 	return b
 }
@@ -52,30 +50,14 @@ func (b *balancer) waitForServers(t *testing.T, areBothUp bool) {
 	})
 }
 
-// read makes one read with the default demand, on a new connection. isRefused means that it had no connection or no fresh snapshot.
-func (b *balancer) read() (isRefused bool, err error) {
+// read makes one read with the default demand, on a new connection.
+func (b *balancer) read() error {
 	conn, err := pgx.Connect(context.Background(), b.dsn)
 	if err != nil {
-		return true, err
+		return err
 	}
 	defer conn.Close(context.Background())
-	err = checkInvariant(conn)
-	return conn.IsClosed() || pgtest.GetSQLState(err) == "72000", err
-}
-
-// pauseRecoveryTime allows for a heartbeat, and then for the health checks of both of HAProxy's backends.
-const pauseRecoveryTime = 2 * time.Second
-
-// readOutsidePause discards a refusal during or just after a pause of the machine, which makes every replica stale,
-// fails the health checks and uses up --drain-delay. It returns every other result of read.
-func (b *balancer) readOutsidePause() error {
-	for {
-		startTime := time.Now()
-		if isRefused, err := b.read(); !isRefused || !b.pauses.hasPausedSince(startTime.Add(-pauseRecoveryTime)) {
-			return err
-		}
-		time.Sleep(pauseProbeInterval)
-	}
+	return checkInvariant(conn)
 }
 
 // The HAProxy tests are not parallel: a busy machine would make the replicas stale, which they rightly report.
@@ -98,7 +80,7 @@ func TestHAProxy(t *testing.T) {
 		link.gate.Lock()
 		waitUntilStale(t, c.Replicas[0])
 		b.waitForServers(t, false)
-		reads := startRepeater(t, b.readOutsidePause)
+		reads := startRepeater(t, b.read)
 		reads.waitForMore(t, 30)
 		if err := checkInvariant(c.ConnectReplica(t, 0)); pgtest.GetSQLState(err) != "72000" {
 			t.Errorf("a direct read of the stale replica returned %v, expected SQLSTATE 72000", err)
@@ -109,7 +91,7 @@ func TestHAProxy(t *testing.T) {
 	})
 
 	t.Run("refuses no read during a rolling restart", func(t *testing.T) {
-		reads := []*repeater{startRepeater(t, b.readOutsidePause), startRepeater(t, b.readOutsidePause)}
+		reads := []*repeater{startRepeater(t, b.read), startRepeater(t, b.read)}
 		for _, node := range c.Nodes() {
 			reads[0].waitForMore(t, 10)
 			if err := node.Restart(); err != nil {
@@ -127,7 +109,7 @@ func TestHAProxy(t *testing.T) {
 		for _, node := range c.Replicas {
 			waitUntilStale(t, node)
 		}
-		if err := b.readOutsidePause(); pgtest.GetSQLState(err) != "72000" {
+		if err := b.read(); pgtest.GetSQLState(err) != "72000" {
 			t.Errorf("a read with the default demand returned %v, expected SQLSTATE 72000", err)
 		}
 		if err := checkInvariant(clustertest.Connect(t, b.dsn+"&slipstream.max_staleness=off")); err != nil {

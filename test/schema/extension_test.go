@@ -2,6 +2,7 @@ package schema
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -161,11 +162,13 @@ func TestExtensionMembersFollowThePrimary(t *testing.T) {
 			t.Errorf("problems %q, expected none", problems)
 		}
 
-		// The store cannot follow this, and its seed runs the scripts again.
 		runAndCompare("ALTER EXTENSION sample DROP CAST (sample.pair AS text); DROP CAST (sample.pair AS text)")
-		if seedCount := c.GetReplicaStatus(t, 0).SeedCount; seedCount != 2 {
-			t.Errorf("%d seeds, expected 2", seedCount)
-		}
+		checkUndisturbed(t, c)
+
+		// A seed runs the scripts again, which create the members that the primary has since changed or dropped.
+		replica := c.Replicas[0]
+		testsupport.RequireNoError(t, errors.Join(replica.Stop(), os.RemoveAll(replica.DataDirectory), replica.Start()))
+		runAndCompare()
 		runAndCompare("INSERT INTO sample.parent VALUES (5, 5000); INSERT INTO sample.renamed VALUES (3, 3)")
 		runAndCompare("DROP EXTENSION sample")
 	})
