@@ -13,4 +13,6 @@ Instead of the empty statement, the store prepares a `CALL` that raises `25006`.
 **Cost.** Three more commands for such an analysis.
 
 **A regression of this fix.** An independent tester (a model) prepared a `TRUNCATE` before a transaction's first read, which then got `40001`: parsing the substitute `CALL` took a snapshot.
-The substitute is now a `DO` block (`TestReadFollowsAPreparedUtilityCommand`). A utility command with declared parameter types keeps the empty substitute, so its `EXECUTE` inside a function can still do nothing.
+The substitute is now a `DO` block (`TestReadFollowsAPreparedUtilityCommand`).
+At first, a command with declared parameters kept the empty substitute, because PostgreSQL rejects an unused parameter of unspecified type.
+Such a parameter is now prepared as `text`, which is also the type that Describe reports for it.

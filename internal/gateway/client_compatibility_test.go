@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
@@ -35,6 +36,11 @@ func TestFunctionCannotExecuteAPreparedWrite(t *testing.T) {
 	for _, sql := range []string{"DELETE FROM counter", "TRUNCATE counter", "COPY counter FROM STDIN", "NOTIFY a", "ANALYZE", "LOCK counter", "PREPARE TRANSACTION 'a'"} {
 		client.expectGroup("I", &pgproto3.Close{ObjectType: 'S', Name: "write"}, &pgproto3.Parse{Name: "write", Query: sql})
 		client.expectInBothProtocols("DO $$ BEGIN EXECUTE 'EXECUTE write'; END $$ -- "+sql, "!25006 I")
+	}
+	for _, typeOID := range []uint32{0, pgtype.UnknownOID, pgtype.Int4OID} {
+		client.expectGroup("I", &pgproto3.Close{ObjectType: 'S', Name: "write"},
+			&pgproto3.Parse{Name: "write", Query: "CREATE TABLE copied AS SELECT $1::int", ParameterOIDs: []uint32{typeOID}})
+		client.expectInBothProtocols("DO $$ BEGIN EXECUTE 'EXECUTE write(1)'; END $$", "!25006 I")
 	}
 }
 

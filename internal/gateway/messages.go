@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
@@ -161,7 +164,7 @@ func (s *session) handleParse(message []byte, fields *fieldReader) {
 		var parse *request
 		switch {
 		case !prepared.Kind.IsForwarded():
-			parse = s.backend.queue('P', responseForward, string(name), terminator, formatSubstitute(prepared), terminator, string(fields.rest))
+			parse = s.backend.queue('P', responseForward, string(name), terminator, formatSubstitute(&prepared.Statement), terminator, resolveParameterTypes(fields.rest))
 		case prepared.IsRewritten:
 			parse = s.backend.queue('P', responseForward, string(name), terminator, text, terminator, string(fields.rest))
 		default:
@@ -173,12 +176,24 @@ func (s *session) handleParse(message []byte, fields *fieldReader) {
 }
 
 // formatSubstitute returns what the store prepares for a statement that is not forwarded, so that no EXECUTE in a function can run it.
-// Unlike CALL, DO takes no snapshot when it is parsed. Only an empty statement accepts a parameter of unspecified type that it does not use.
-func formatSubstitute(prepared *preparedStatement) string {
-	if prepared.RefusalCode == "" || prepared.parameterTypes != noParameterTypes {
+// Unlike CALL, DO takes no snapshot when it is parsed.
+func formatSubstitute(parsed *statement.Statement) string {
+	if parsed.RefusalCode == "" {
 		return ""
 	}
-	return "DO " + sqltext.QuoteLiteral("BEGIN CALL slipstream.refuse_write("+sqltext.QuoteLiteral(prepared.RefusalMessage)+"); END")
+	return "DO " + sqltext.QuoteLiteral("BEGIN CALL slipstream.refuse_write("+sqltext.QuoteLiteral(parsed.RefusalMessage)+"); END")
+}
+
+// resolveParameterTypes returns the end of a Parse message with text for each unspecified type,
+// which the store cannot infer from a substitute.
+func resolveParameterTypes(parameterTypes []byte) string {
+	resolved := bytes.Clone(parameterTypes)
+	for offset := len(noParameterTypes); offset+4 <= len(resolved); offset += 4 {
+		if typeOID := binary.BigEndian.Uint32(resolved[offset:]); typeOID == 0 || typeOID == pgtype.UnknownOID {
+			binary.BigEndian.PutUint32(resolved[offset:], pgtype.TextOID)
+		}
+	}
+	return string(resolved)
 }
 
 // inspectParameterTypes reads the end of a Parse message. The constraint or cast of a type that is not built in can run any function.
