@@ -35,7 +35,7 @@ var storeFunctionScripts = []string{
 	"deparse",
 	"bindings", "expression_trees", "library_digests",
 	"store_export",
-	"settings", "store_settings", "store_login", "store_privileges", "store_proxy_roles",
+	"settings", "store_settings", "store_login", "store_privileges", "store_proxy_roles", "store_object_guard",
 	"extension_members",
 	"store_extension",
 	"store_generated", "store_reference_systems", "store_box",
