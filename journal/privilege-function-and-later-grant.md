@@ -4,13 +4,16 @@
 
 **Cause.** These functions read the newest catalog. A grant ended only the transactions that named its object, and a membership only those of its member.
 
-**Fix.** A change of privileges or of an owner gives `40001` to the affected roles' older transactions that can reach such a function.
-A definition that asks about another role than the session's conflicts in every session, and with role changes too.
+**Fix.** A change of privileges, of an owner or of a role gives `40001` to the older transactions that can ask about it, in a query, a cursor or a definition.
+Each call is marked with its class of object, and with its role, object and privilege where those are constants.
+
+**A wrong turn.** The first fix compared only the roles, so a `GRANT` on any object ended these transactions, as another tester (a model) found. It also missed a query's own call for another role, and a cursor's.
+
+**A standby** of PostgreSQL 18 raised no error. Under `READ COMMITTED` it showed the grant with the redacted row, and under `REPEATABLE READ` with the unredacted one.
+A replica keeps one snapshot at both levels, so it cannot give the first answer.
 
 **Not chosen.** Searching the store's views for the calls would read all of them for each `GRANT`. The gateway marks them when it loads a definition.
 
-**Test.** `TestPrivilegeFunctionsShowNoLaterChange`.
+**Tests.** `TestPrivilegeFunctionsShowNoLaterChange`, `TestPrivilegeCallsOfAQueryShowNoLaterChange`.
 
-**Cost.** Two more queries in apply for such a change. Those transactions end whichever object has changed.
-
-**Remains**, by reading. A query's own call for another role gets the newest answer, as on a standby.
+**Cost.** Up to three more queries in apply for each set of grantees. A call whose object is a column or a parameter conflicts with a change of that privilege on any object of its class.

@@ -1,6 +1,9 @@
 package change
 
-import "context"
+import (
+	"context"
+	"fmt"
+)
 
 // BarrierScope selects the readers of older snapshots that must not see a schema change or a truncation.
 // The zero value is for a change of tables, whose locks and guards keep those readers out.
@@ -36,12 +39,29 @@ type Addition struct {
 	Label string
 	// IsImplicit is set if Names only lead to a changed object. Computed SQL, an earlier cursor and a failed lookup can use it without a trace.
 	IsImplicit bool
-	// IsPrivilegeCheck is set if Names only report privileges. Unknown names in computed SQL do not count as their use.
-	IsPrivilegeCheck bool
+	// PrivilegeChange, unless it is nil, restricts the addition to the statements that can ask a function such as has_table_privilege about it.
+	// Roles does not restrict the calls that name another role than the session's.
+	PrivilegeChange *PrivilegeChange
 }
 
-// These stand in Addition.Names for the definitions that call pg_has_role, or a function such as has_table_privilege, for another role than the session's.
+// PrivilegeChange describes privileges that roles have gained or lost. A nil list stands for all values.
+type PrivilegeChange struct {
+	Class PrivilegeClass
+	// RoleNames and ObjectNames also have the results of FormatOIDName.
+	RoleNames, ObjectNames, Privileges []string
+}
+
+// PrivilegeClass is the kind of object that a privilege function takes.
+type PrivilegeClass string
+
+// The values of PrivilegeClass. A change of PrivilegeClassRole, such as a membership, can affect each privilege of those roles.
 const (
-	MembershipCheckName = "slipstream_membership_check"
-	PrivilegeCheckName  = "slipstream_privilege_check"
+	PrivilegeClassRelation PrivilegeClass = "relation"
+	PrivilegeClassFunction PrivilegeClass = "function"
+	PrivilegeClassSchema   PrivilegeClass = "schema"
+	PrivilegeClassDatabase PrivilegeClass = "database"
+	PrivilegeClassRole     PrivilegeClass = "role"
 )
+
+// FormatOIDName returns the name that stands for a constant OID of the store in a stored call of a privilege function.
+func FormatOIDName(storeOID uint32) string { return fmt.Sprint("slipstream_oid_", storeOID) }

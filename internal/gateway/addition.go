@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
 
 	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
@@ -171,16 +173,20 @@ func (s *session) addReachableAdditions(current *block, graph definitionGraph, w
 		loginWords = statement.AppendWords(loginWords, value)
 	}
 	canUseSchema := map[string]bool{"": true}
-	isReachable := map[string]bool{}
-	canReachName := func(name string) bool {
-		if _, isKnown := isReachable[name]; !isKnown {
-			isReachable[name] = graph.canReachText(words, name, false)
-		}
-		return isReachable[name]
-	}
+	wordsWithCursors := slices.AppendSeq(slices.Clone(words), maps.Keys(current.cursorWords))
+	hasPrivilegeCall := sync.OnceValue(func() bool {
+		return graph.canReach(wordsWithCursors, map[statement.Word]bool{statement.PrivilegeCallMark: true})
+	})
 	current.additions = slices.DeleteFunc(current.additions, func(added change.Addition) bool {
-		if added.IsPrivilegeCheck && !slices.ContainsFunc(added.Names, canReachName) {
-			return false
+		if added.PrivilegeChange != nil {
+			if !hasPrivilegeCall() {
+				return false
+			} else if hasOwnRole, hasOtherRole := graph.findPrivilegeCalls(wordsWithCursors, added.PrivilegeChange); hasOtherRole {
+				current.addChangedName("")
+				return true
+			} else if !hasOwnRole {
+				return false
+			}
 		}
 		if added.Label != "" && !graph.canReachText(words, added.Label, current.latestTraits&computesSQL == 0) {
 			return false

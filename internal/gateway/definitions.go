@@ -61,17 +61,13 @@ const listDefinitionsSQL = "SELECT oid, xmin, owner, convert_to(name, getdatabas
 
 // pg_depend omits built-in objects. Those with traits are set_config, the functions that run SQL, those of standby_functions.sql,
 // the catalogs of large objects, and one view. A tree has a constant as decimal bytes; the pattern matches "slipstream." and "transaction_".
-// A call of a privilege function becomes a text for listPrivilegeCheckWords.
+// The last column has the arguments of deparsePrivilegeCall.
 // Any word of another procedural language can run SQL. Regular expressions are slow on a large tree, so they get only its parts that can match.
 const describeDefinitionsSQL = `
 	SELECT oid, is_mutable, convert_to(concat_ws(' ', source,
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
 		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (2613|2995|', 'pg_stat_wal_receiver'::regclass::oid, ') '), 'g') m),
 		CASE WHEN excerpt ~ ':varattno -[2-5] ' THEN 'xmin ` + transactionColumnWord + `' END,
-		(SELECT string_agg(format('%s(%s)', proname, CASE WHEN m[2] IS NULL THEN repeat(',', pronargs - 1) ELSE 'user,' END), ' ')
-		 FROM regexp_matches(excerpt, ':funcid ([0-9]{4}) ([^{}|]*[{]SQLVALUEFUNCTION)?', 'g') m,
-			LATERAL (SELECT proname, pronargs FROM pg_proc WHERE oid = m[1]::oid OFFSET 0) called
-		 WHERE proname = 'pg_has_role' OR starts_with(proname, 'has_')),
 		CASE WHEN is_denied THEN '` + deniedFunctionWord + `' END,
 		CASE WHEN excerpt ~ ':vartype 28 ' AND excerpt ~ ':relid (1[0-5]|[1-9])[0-9]{3} ' THEN 'relfrozenxid' END,
 		(SELECT string_agg((SELECT string_agg(chr(code::int), '') FROM string_to_table(m[1], ' ') code), ' ')
@@ -80,7 +76,12 @@ const describeDefinitionsSQL = `
 		(SELECT 'execute' FROM pg_language WHERE oid = prolang AND lanname NOT IN ('c', 'internal', 'sql', 'plpgsql'))), getdatabaseencoding()),
 		ARRAY(SELECT DISTINCT refobjid FROM pg_depend WHERE classid = catalog AND objid = definition.oid),
 		ARRAY(SELECT convert_to(clause, getdatabaseencoding()) FROM unnest(proconfig) clause),
-		prolang IS NOT NULL, proparallel IS NOT DISTINCT FROM 's', pronamespace IS NOT DISTINCT FROM 'slipstream'::regnamespace
+		prolang IS NOT NULL, proparallel IS NOT DISTINCT FROM 's', pronamespace IS NOT DISTINCT FROM 'slipstream'::regnamespace,
+		ARRAY(SELECT convert_to(concat(proname, ' ', left(piece, 4096)), getdatabaseencoding())
+			FROM (SELECT DISTINCT m[1]::oid FROM regexp_matches(excerpt, ':funcid ([0-9]{4}) ', 'g') m) f(function_oid),
+				LATERAL (SELECT proname, string_to_array(tree, concat(':funcid ', function_oid, ' ')) FROM pg_proc
+					WHERE oid = function_oid AND (proname = 'pg_has_role' OR starts_with(proname, 'has_')) OFFSET 0) called(proname, pieces),
+				unnest(pieces[2:]) piece)
 	FROM ` + definitionsSQL + `
 	LEFT JOIN LATERAL (SELECT proconfig, prolang, proparallel, pronamespace,
 		proacl IS NOT NULL AND slipstream.is_function_denied(p.oid) OR prosrc = 'internal_in' AND proconfig IS NOT NULL AS is_denied
@@ -156,7 +157,7 @@ func (b *definitionBody) inspectSource(source string, clauses [][]byte) {
 	var restoring traits
 	b.erasingTraits, restoring = findRestorations(source, clauses)
 	b.traits |= restoring
-	b.words = append(b.words, listPrivilegeCheckWords(source)...)
+	b.words = append(b.words, statement.ListPrivilegeMarks(source, b.words)...)
 	b.setsOnlySession = b.clauseDemand == noDemand && statement.SetsOnlySession(source)
 	text := source + " " + string(bytes.Join(clauses, []byte(" ")))
 	for trait, pattern := range sourcePatterns {
@@ -277,15 +278,19 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 	var isMutable, isFunction, isParallelSafe, isOwn bool
 	var source []byte
 	var referencedOIDs []uint32
-	var clauses [][]byte
+	var clauses, privilegeCalls [][]byte
 	rows, _ := conn.Query(ctx, describeDefinitionsSQL, slices.Collect(maps.Keys(missing))) // ForEachRow returns the error.
-	_, err := pgx.ForEachRow(rows, []any{&oid, &isMutable, &source, &referencedOIDs, &clauses, &isFunction, &isParallelSafe, &isOwn}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&oid, &isMutable, &source, &referencedOIDs, &clauses, &isFunction, &isParallelSafe, &isOwn, &privilegeCalls}, func() error {
 		words := statement.AppendNameMarks(statement.AppendWords(nil, source), string(source))
 		body := definitionBody{words: statement.CompactWords(words), referencedOIDs: slices.Clone(referencedOIDs)}
 		if body.isFunction, body.clauseDemand, body.assignedDemand = isFunction, noDemand, noDemand; isOwn {
 			body.traits = sourceTraits.getTraits(body.words) & changesSettings
 		} else {
 			body.inspectSource(string(source), clauses)
+			for _, call := range privilegeCalls {
+				text := deparsePrivilegeCall(string(call))
+				body.words = append(body.words, statement.ListPrivilegeMarks(text, statement.AppendWords(nil, text))...)
+			}
 		}
 		if isParallelSafe && body.clauseDemand != noDemand {
 			body.traits |= hidesCalls

@@ -1,53 +1,81 @@
 package gateway
 
 import (
+	"encoding/binary"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
 )
 
-// privilegeCallPattern matches the start of a privilege function's call, with its first argument if that is the session's role.
-var privilegeCallPattern = regexp.MustCompile(`\b(pg_has_role|has_\w+_privilege)"?\s*\((\s*(?:current_user|current_role|session_user|user)\s*,)?`)
+// constantNodePattern matches a node of a stored query tree that is a name, a text or a value of at most 8 bytes, and captures its bytes.
+var constantNodePattern = regexp.MustCompile(`^(?:\{RELABELTYPE :arg )?\{CONST :consttype (?:(19|25) |[^{}]* :constbyval true )[^{}]*\[((?: -?\d+)+) \]`)
 
-// listPrivilegeCheckWords returns the words of change.MembershipCheckName and change.PrivilegeCheckName that apply to a definition's source.
-func listPrivilegeCheckWords(source string) (words []statement.Word) {
-	if source = statement.LowerASCII(source); !strings.Contains(source, "has_") {
-		return nil
-	}
-	for _, match := range privilegeCallPattern.FindAllStringSubmatchIndex(source, -1) {
-		checkName, countWithoutRole := change.PrivilegeCheckName, 2
-		switch source[match[2]:match[3]] {
-		case "pg_has_role":
-			checkName = change.MembershipCheckName
-		case "has_column_privilege":
-			countWithoutRole = 3
+// deparsePrivilegeCall takes a function's name and the start of its call's node in a stored query tree. It returns a call for statement.ListPrivilegeMarks.
+func deparsePrivilegeCall(call string) string {
+	name, node, _ := strings.Cut(call, " ")
+	_, node, _ = strings.Cut(node, " :args (")
+	var arguments []string
+	for index, start, depth := 0, 0, 0; index < len(node); index++ {
+		switch node[index] {
+		case '\\':
+			index++
+		case '{':
+			if depth++; depth == 1 {
+				start = index
+			}
+		case '}':
+			if depth--; depth == 0 {
+				arguments = append(arguments, deparseArgument(node[start:index]))
+			}
+		case ')':
+			if depth == 0 {
+				return name + "(" + strings.Join(arguments, ",") + ")"
+			}
 		}
-		if isSessionRole := match[4] >= 0; !isSessionRole && countArguments(source[match[1]:]) != countWithoutRole {
-			words = append(words, getNameWord(checkName))
-		}
 	}
-	return words
+	return name
 }
 
-// countArguments takes the text after a call's opening parenthesis. It returns 0 if the call does not end.
-func countArguments(text string) int {
-	argumentCount, depth, isQuoted := 1, 0, false
-	for _, character := range text {
-		switch {
-		case character == '\'':
-			isQuoted = !isQuoted
-		case isQuoted:
-		case character == '(':
-			depth++
-		case character == ')' && depth == 0:
-			return argumentCount
-		case character == ')':
-			depth--
-		case character == ',' && depth == 0:
-			argumentCount++
-		}
+// deparseArgument returns an empty text for a node that is neither a constant nor the session's role.
+func deparseArgument(node string) string {
+	const textHeaderSize, datumSize = 4, 8
+	match := constantNodePattern.FindStringSubmatch(node)
+	if strings.HasPrefix(node, "{SQLVALUEFUNCTION ") {
+		return "user"
+	} else if match == nil {
+		return ""
 	}
-	return 0
+	var value []byte
+	for field := range strings.FieldsSeq(match[2]) {
+		code, _ := strconv.Atoi(field)
+		value = append(value, byte(code))
+	}
+	switch typeOID := match[1]; {
+	case typeOID == "25" && len(value) >= textHeaderSize:
+		value = value[textHeaderSize:]
+	case typeOID == "19":
+		value = []byte(strings.TrimRight(string(value), "\x00"))
+	case typeOID == "" && len(value) == datumSize:
+		value = []byte(change.FormatOIDName(uint32(binary.NativeEndian.Uint64(value))))
+	default:
+		return ""
+	}
+	return "'" + strings.ReplaceAll(string(value), "'", "''") + "'"
+}
+
+// findPrivilegeCalls reports whether queries with words can ask about the changed privileges, for their session's role or for another.
+func (g definitionGraph) findPrivilegeCalls(words []statement.Word, changed *change.PrivilegeChange) (hasOwnRole, hasOtherRole bool) {
+	canPass := func(hasOtherRole bool, kind statement.PrivilegeArgumentKind, names []string) bool {
+		return g.canReach(words, statement.PrivilegeArgument{Class: changed.Class, HasOtherRole: hasOtherRole, Kind: kind}.ListMarks(names))
+	}
+	canAsk := func(hasOtherRole bool) bool {
+		return canPass(hasOtherRole, statement.ArgumentPrivilege, changed.Privileges) && canPass(hasOtherRole, statement.ArgumentObject, changed.ObjectNames)
+	}
+	if changed.Class == change.PrivilegeClassRole {
+		return false, canPass(true, statement.ArgumentRole, changed.RoleNames)
+	}
+	return canAsk(false), canAsk(true) && canPass(true, statement.ArgumentRole, changed.RoleNames)
 }

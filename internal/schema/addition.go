@@ -33,7 +33,7 @@ func (r *reconciler) recordAdditions(ctx context.Context) error {
 	f := additionFinder{r, r.formerUsers}
 	for _, step := range []func(context.Context) error{
 		f.addNames, f.addRenamedSchemas, f.addRowTypes, f.addUnnamedDefinitions, f.addExtensionMembers, f.addGrants, f.addRevocations, f.addBuiltinGrants, f.addRoleChanges,
-		f.addLabels, f.addImplicitChanges, f.addPrivilegeChecks,
+		f.addLabels, f.addImplicitChanges, f.addPrivilegeChanges,
 	} {
 		if err := step(ctx); err != nil {
 			return fmt.Errorf("find the new definitions and privileges: %w", err)
@@ -406,47 +406,6 @@ func (f *additionFinder) listIndirectUsers(ctx context.Context, roles []uint32) 
 	return memberRoles, definerNames, err
 }
 
-var privilegeFunctionNames = []string{
-	"has_table_privilege", "has_column_privilege", "has_any_column_privilege", "has_sequence_privilege", "has_function_privilege", "has_schema_privilege", "has_database_privilege",
-}
-
-// listChangedGrantees returns the primary's roles that have gained or lost any privilege on o.
-func listChangedGrantees(o *object) (roles []uint32) {
-	if o.Owner != o.previous.Owner {
-		roles = append(roles, o.Owner, o.previous.Owner)
-	}
-	if o.previous.Privileges == nil && o.Privileges != nil {
-		roles = append(roles, listReadingRoles(o.Class, o.previous)...)
-	}
-	for _, granted := range slices.Concat(o.Privileges, o.previous.Privileges) {
-		if slices.Contains(o.Privileges, granted) != slices.Contains(o.previous.Privileges, granted) {
-			roles = append(roles, granted.Role)
-		}
-	}
-	return roles
-}
-
-// addPrivilegeChecks adds the functions that report a changed privilege, because they read the newest catalog.
-func (f *additionFinder) addPrivilegeChecks(ctx context.Context) (err error) {
-	var grantees []uint32
-	for _, o := range f.changed {
-		if f.hasCommittedPrivileges(o) || o.Class == classDatabase && o.previous != nil {
-			grantees = append(grantees, listChangedGrantees(o)...)
-		}
-	}
-	if len(grantees) == 0 {
-		return nil
-	}
-	slices.Sort(grantees)
-	added := change.Addition{Names: privilegeFunctionNames, IsPrivilegeCheck: true}
-	if added.Roles, err = f.listGainingRoles(ctx, slices.Compact(grantees), nil); err != nil {
-		return err
-	}
-	added.MemberRoles, added.DefinerNames, err = f.listIndirectUsers(ctx, added.Roles)
-	f.additions = append(f.additions, added, change.Addition{Names: []string{change.PrivilegeCheckName}, IsPrivilegeCheck: true})
-	return err
-}
-
 // listGainingRoles takes roles of the primary, and returns roles of the store.
 func (f *additionFinder) listGainingRoles(ctx context.Context, grantees, holders []uint32) ([]uint32, error) {
 	const storeRolesSQL = `ARRAY(SELECT coalesce((SELECT store_oid FROM slipstream.object WHERE (class, oid, sub) = ('role', role_oid, 0)),
@@ -465,11 +424,12 @@ func hasSameRolePrivileges(a, b *definition) bool {
 
 func (f *additionFinder) addRoleChanges(ctx context.Context) error {
 	var changedRoles []uint32
+	var hasRename bool
 	for _, o := range f.changed {
 		switch {
 		case o.previous == nil || o.Name == "":
 		case o.Class == classRole && !hasSameRolePrivileges(o.previous, &o.definition):
-			changedRoles = append(changedRoles, o.OID)
+			changedRoles, hasRename = append(changedRoles, o.OID), hasRename || o.Name != o.previous.Name
 		case o.Class == classDatabase:
 			if o.Owner != o.previous.Owner {
 				changedRoles = append(changedRoles, o.Owner)
@@ -488,8 +448,13 @@ func (f *additionFinder) addRoleChanges(ctx context.Context) error {
 	if len(roles) == 0 {
 		return err
 	}
-	f.additions = append(f.additions, change.Addition{Names: []string{""}, Roles: roles},
-		change.Addition{Names: []string{change.MembershipCheckName, change.PrivilegeCheckName}, IsPrivilegeCheck: true})
+	changed := &change.PrivilegeChange{Class: change.PrivilegeClassRole}
+	if !hasRename {
+		if changed.RoleNames, err = f.listRoleNames(ctx, roles); err != nil {
+			return err
+		}
+	}
+	f.additions = append(f.additions, change.Addition{Names: []string{""}, Roles: roles}, change.Addition{PrivilegeChange: changed})
 	return f.addSelected(ctx, nil, definerFunctionsSQL+` UNION ALL SELECT relnamespace, relname FROM pg_shdepend JOIN pg_class c ON c.oid = objid
 		WHERE refclassid = 'pg_authid'::regclass AND refobjid = ANY ($2) AND deptype = 'o' AND relkind = 'v' AND relowner = refobjid
 		UNION ALL SELECT relnamespace, relname FROM pg_class WHERE 16384 > ANY ($2) AND relkind = 'v' AND relowner = ANY ($2)`, roles) // pg_shdepend omits built-in roles.

@@ -155,6 +155,7 @@ func (s *Scanner) Next() Statement {
 	if statement.Kind == Query {
 		text := s.masked[offset:s.current.offset]
 		statement.Words = CompactWords(AppendNameMarks(AppendWords(make([]Word, 0, 16), text), text))
+		statement.Words = append(statement.Words, ListPrivilegeMarks(text, statement.Words)...)
 		if statement.Command == CommandPrepare {
 			statement.CodeCommands = s.dialect.FindPreparedCommands(s.input[offset:s.current.offset])
 		} else if FindPossibleCommands(statement.Words) != 0 {

@@ -48,5 +48,7 @@ func CompactWords(words []Word) []Word {
 
 // ListWords returns the words of a text in the client's encoding.
 func (d Dialect) ListWords(text string) []Word {
-	return CompactWords(AppendWords(nil, d.Encoding.maskTrailBytes(text)))
+	text = d.Encoding.maskTrailBytes(text)
+	words := AppendWords(nil, text)
+	return CompactWords(append(ListPrivilegeMarks(text, words), words...))
 }

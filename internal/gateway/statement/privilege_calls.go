@@ -1,0 +1,154 @@
+package statement
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"slipstream/internal/change"
+)
+
+// PrivilegeCallMark is the mark of a text that names a privilege function.
+const PrivilegeCallMark Word = 2
+
+// privilegeFunctionClasses holds the built-in functions that report a privilege. Those of change.PrivilegeClassRole follow only the changes of roles.
+var privilegeFunctionClasses = map[string]change.PrivilegeClass{
+	"has_table_privilege": change.PrivilegeClassRelation, "has_sequence_privilege": change.PrivilegeClassRelation,
+	"has_column_privilege": change.PrivilegeClassRelation, "has_any_column_privilege": change.PrivilegeClassRelation,
+	"has_function_privilege": change.PrivilegeClassFunction, "has_schema_privilege": change.PrivilegeClassSchema, "has_database_privilege": change.PrivilegeClassDatabase,
+	"pg_has_role": change.PrivilegeClassRole, "has_type_privilege": change.PrivilegeClassRole,
+	"has_language_privilege": change.PrivilegeClassRole, "has_parameter_privilege": change.PrivilegeClassRole,
+}
+
+var (
+	privilegeFunctionWords = func() (words []Word) {
+		for name := range privilegeFunctionClasses {
+			words = append(words, hashName(name))
+		}
+		return words
+	}()
+	privilegeCallPattern = regexp.MustCompile(`\b(pg_has_role|has_\w+_privilege)\b("?\s*\()?`)
+	sessionRolePattern   = regexp.MustCompile(`^(current_user|current_role|session_user|user)$`)
+	// These match a string constant, but not the code between two constants of computed SQL, nor a format string.
+	constantNamePattern       = regexp.MustCompile(`^'((?:[\w".-]|[^\x00-\x7f])+)(?:\s*\([^']*\))?'(?:\s*::\s*\w+)?$`)
+	constantPrivilegesPattern = regexp.MustCompile(`^'([a-z ,]+)'(?:\s*::\s*\w+)?$`)
+
+	// anyValueWord stands for the argument of every call, and unknownValueWord for one that is no constant.
+	anyValueWord, unknownValueWord = hashName("slipstream_any_value"), hashName("slipstream_unknown_value")
+)
+
+func hashName(name string) Word {
+	word, _ := HashLeadingRun(name)
+	return word
+}
+
+// PrivilegeArgument is one argument of the calls of a class of privilege functions.
+type PrivilegeArgument struct {
+	Class change.PrivilegeClass
+	// HasOtherRole is set for the calls that name a role other than the session's.
+	HasOtherRole bool
+	Kind         PrivilegeArgumentKind
+}
+
+// PrivilegeArgumentKind says what an argument names.
+type PrivilegeArgumentKind string
+
+// The values of PrivilegeArgumentKind.
+const (
+	ArgumentRole      PrivilegeArgumentKind = "role"
+	ArgumentObject    PrivilegeArgumentKind = "object"
+	ArgumentPrivilege PrivilegeArgumentKind = "privilege"
+)
+
+// getBaseMark returns the word whose exclusive or with that of a value is the mark of a call with that value.
+func (a PrivilegeArgument) getBaseMark() Word {
+	if a.HasOtherRole {
+		return hashName(string(a.Kind) + "_other_" + string(a.Class))
+	}
+	return hashName(string(a.Kind) + "_own_" + string(a.Class))
+}
+
+// ListMarks returns marks of which each call has one if its argument can be one of names. Nil stands for all names.
+func (a PrivilegeArgument) ListMarks(names []string) map[Word]bool {
+	base := a.getBaseMark()
+	marks := map[Word]bool{base ^ unknownValueWord: true, base ^ anyValueWord: names == nil}
+	for _, name := range names {
+		marks[base^append(AppendWords(nil, name), anyValueWord)[0]] = true
+	}
+	return marks
+}
+
+// appendMarks appends the marks of a call whose argument has the given text. pattern captures its value if it is a constant.
+func (a PrivilegeArgument) appendMarks(marks []Word, text string, pattern *regexp.Regexp) []Word {
+	var values []Word
+	if match := pattern.FindStringSubmatch(text); match != nil {
+		values = AppendWords(nil, match[1])
+	}
+	if len(values) == 0 {
+		values = append(values, unknownValueWord)
+	}
+	for _, value := range append(values, anyValueWord) {
+		marks = append(marks, a.getBaseMark()^value)
+	}
+	return marks
+}
+
+// ListPrivilegeMarks returns the marks of the calls of privilege functions in text, whose words are given.
+func ListPrivilegeMarks(text string, words []Word) (marks []Word) {
+	if !slices.ContainsFunc(words, func(word Word) bool { return slices.Contains(privilegeFunctionWords, word) }) {
+		return nil
+	}
+	text = LowerASCII(text)
+	for _, match := range privilegeCallPattern.FindAllStringSubmatchIndex(text, -1) {
+		name := text[match[2]:match[3]]
+		class, isBuiltin := privilegeFunctionClasses[name]
+		if !isBuiltin {
+			continue
+		}
+		countWithoutRole := 2
+		if name == "has_column_privilege" {
+			countWithoutRole = 3
+		}
+		var arguments []string
+		if hasParenthesis := match[4] >= 0; hasParenthesis {
+			arguments = splitArguments(text[match[1]:])
+		}
+		if len(arguments) == countWithoutRole {
+			arguments = slices.Insert(arguments, 0, "user")
+		} else if len(arguments) != countWithoutRole+1 {
+			arguments = make([]string, countWithoutRole+1)
+		}
+		hasOtherRole := !sessionRolePattern.MatchString(arguments[0])
+		if hasOtherRole {
+			marks = PrivilegeArgument{change.PrivilegeClassRole, true, ArgumentRole}.appendMarks(marks, arguments[0], constantNamePattern)
+			marks = PrivilegeArgument{class, true, ArgumentRole}.appendMarks(marks, arguments[0], constantNamePattern)
+		}
+		marks = PrivilegeArgument{class, hasOtherRole, ArgumentObject}.appendMarks(marks, arguments[1], constantNamePattern)
+		marks = PrivilegeArgument{class, hasOtherRole, ArgumentPrivilege}.appendMarks(marks, arguments[countWithoutRole], constantPrivilegesPattern)
+	}
+	return CompactWords(append(marks, PrivilegeCallMark))
+}
+
+// maxArgumentListSize keeps the time linear in the size of a text with nested or unterminated calls.
+const maxArgumentListSize = 1024
+
+// splitArguments takes the text after a call's opening parenthesis. It returns nil if the call does not end.
+func splitArguments(text string) (arguments []string) {
+	start, depth, isQuoted := 0, 0, false
+	for index := range min(len(text), maxArgumentListSize) {
+		switch character := text[index]; {
+		case character == '\'':
+			isQuoted = !isQuoted
+		case isQuoted:
+		case character == '(' || character == '[':
+			depth++
+		case character == ')' && depth == 0:
+			return append(arguments, strings.TrimSpace(text[start:index]))
+		case character == ')' || character == ']':
+			depth--
+		case character == ',' && depth == 0:
+			arguments, start = append(arguments, strings.TrimSpace(text[start:index])), index+1
+		}
+	}
+	return nil
+}
