@@ -6,8 +6,13 @@
 
 **Fix.** A statement must meet the `SET` commands that it can reach if it can also restore that setting: by a clause, `RESET`, `set_config`, or a `SET` of the session's value.
 
-**Test.** `TestCallerCannotEraseTheDemandOfAHelper`.
+**A computed command** still erased a demand, as a developer (a model) found by reading: `EXECUTE format('SET LOCAL ... = %L', previous)` had the helper's own demand, and a computed name had none.
+The gateway now reads such commands from the context of their trace. Their values count as those of `set_config` do, and the constant `SET` commands of that setting count too.
+So does a function's unconditional `SET` that a read and another assignment follow.
 
-**Cost.** Such a `SET` counts even if it does not run, and a computed value counts as `max_staleness = 0`. So a query that is not its transaction's first can get `72000`. `set_config` has neither cost.
+**Tests.** `TestCallerCannotEraseTheDemandOfAHelper`, `TestLaterCommandCannotEraseASetCommand`.
 
-**Remains**, by reading. A function can still erase its own `SET`, and a computed `SET` one of the same demand.
+**Cost.** Such a `SET` counts even if it does not run, and beside a caller's constant `RESET` a computed value counts as `max_staleness = 0`. So a query that is not its transaction's first can get `72000`. `set_config` has neither cost.
+
+**Remains**, as expected failures of the second test. A function can erase its own conditional `SET`; requiring it would make each call wait, also one that takes the other branch.
+A [hidden trace](hidden-trace.md) hides a computed command too.

@@ -21,9 +21,7 @@ func (s *session) consumeAssignmentNotice(pending *request, body []byte, size in
 	case isReset && statement.IsTransactionMode(name) && s.checksSnapshot:
 		s.fail(errIsolationChanged)
 	case !isReset && pending.demands != nil:
-		pending.demands.assigned.Raise(parseDemand(name, string(value)))
-		pending.demands.afterError.Raise(pending.demands.assigned)
-		pending.demands.possible.Raise(pending.demands.assigned)
+		pending.demands.addAssignment(parseDemand(name, string(value)))
 	}
 	s.transferResponse(size, false)
 	return true

@@ -142,6 +142,8 @@ type definitionBody struct {
 	isDemandTraceable bool
 	// erasingTraits holds those that can erase one of its SET commands.
 	erasingTraits traits
+	// commands is valid if assignedDemand is not noDemand.
+	commands setCommands
 }
 
 // inspectSource derives the traits and demands of a user's definition.
@@ -154,6 +156,9 @@ func (b *definitionBody) inspectSource(source string, clauses [][]byte) {
 	b.readsNoRelation = codePattern.MatchString(source) && !relationUsePattern.MatchString(source)
 	b.clauseDemand, b.assignedDemand = parseClauseDemand(clauses), findAssignedDemand(source)
 	b.isDemandTraceable = b.assignedDemand != noDemand && findAssignedDemand(demandCallPattern.ReplaceAllString(source, "slipstream ")) == noDemand
+	if b.assignedDemand != noDemand {
+		b.commands = findSetCommands(source)
+	}
 	var restoring traits
 	b.erasingTraits, restoring = findRestorations(source, clauses)
 	b.traits |= restoring

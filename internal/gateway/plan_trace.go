@@ -109,7 +109,11 @@ func (s *session) consumeTraceNotice(body []byte, size int) (isConsumed bool) {
 				scanner.refusal = errUnavailableFunction
 			}
 		}
-		s.consumeResponse(size, scanner.scan)
+		traceContext, _ := findErrorField(body, 'W')
+		traceContext = bytes.Clone(traceContext) // consumeResponse can overwrite body.
+		if s.consumeResponse(size, scanner.scan); scanner.isUtility && s.backend.demands != nil {
+			s.backend.demands.addTracedCommand(string(traceContext))
+		}
 		if scanner.resetsIsolation && s.checksSnapshot {
 			s.fail(errIsolationChanged)
 		}

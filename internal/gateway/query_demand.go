@@ -34,8 +34,12 @@ type queryDemands struct {
 	untraceable snapshot.Demand
 	// restorable is the part of untraceable after which it may restore the setting.
 	restorable snapshot.Demand
-	// assigned is what its calls of set_config have demanded so far.
+	// assigned is what its calls of set_config and its computed SET commands have demanded so far.
 	assigned snapshot.Demand
+	// commands holds the constant SET commands that it appears to reach.
+	commands setCommands
+	// These are set once a computed command has assigned or reset that setting.
+	computesStaleness, computesMinLSN bool
 	// possible is the most that it can demand.
 	possible snapshot.Demand
 
@@ -53,7 +57,15 @@ type queryDemands struct {
 }
 
 func newQueryDemands() *queryDemands {
-	return &queryDemands{required: noDemand, expected: noDemand, afterError: noDemand, untraceable: noDemand, restorable: noDemand, assigned: noDemand, possible: noDemand}
+	return &queryDemands{required: noDemand, expected: noDemand, afterError: noDemand, untraceable: noDemand, restorable: noDemand, assigned: noDemand, possible: noDemand,
+		commands: noSetCommands}
+}
+
+// addAssignment records the demand of an assignment that the store has reported.
+func (d *queryDemands) addAssignment(demand snapshot.Demand) {
+	d.assigned.Raise(demand)
+	d.afterError.Raise(demand)
+	d.possible.Raise(demand)
 }
 
 // addQuery raises the demands by those of a query with the traits found.
@@ -61,7 +73,9 @@ func (d *queryDemands) addQuery(query *statement.Statement, found traits, index 
 	if d.addTraits(found, index); namesDemandSetting(query.Words) {
 		d.untraceable.Raise(findVisibleDemand(query.Assignments))
 		d.afterError.Raise(d.untraceable)
-		d.possible.Raise(d.afterError)
+		if d.possible.Raise(d.afterError); query.Command == statement.CommandDo {
+			d.commands.raise(findSetCommands(query.Text))
+		}
 	}
 }
 
@@ -87,7 +101,7 @@ func (d *queryDemands) addTraits(found traits, index *traitIndex) {
 			if d.calledEntries |= 1 << slices.IndexFunc(index.demands, entry.isEquivalent); !entry.isTraceable {
 				d.untraceable.Raise(entry.demand)
 			}
-			if found&entry.erasingTraits != 0 {
+			if d.commands.raise(entry.commands); found&entry.erasingTraits != 0 {
 				d.restorable.Raise(entry.demand)
 			}
 		}
@@ -258,7 +272,7 @@ func (s *session) setsOnlySession(query *statement.Statement) bool {
 }
 
 // requireErasedDemand follows a statement that began with the demand previous. A caught error or a later assignment
-// may have erased one of its demands. The store reports those of set_config, but not those of SET.
+// may have erased one of its demands. The store reports those of set_config and of computed SQL, but not those of a constant SET.
 func (s *session) requireErasedDemand(previous snapshot.Demand) {
 	demands, current := s.backend.demands, s.settings.demand
 	if demands == nil {
@@ -266,6 +280,7 @@ func (s *session) requireErasedDemand(previous snapshot.Demand) {
 	}
 	demands.required.Raise(demands.assigned)
 	demands.required.Raise(demands.restorable)
+	demands.required.Raise(demands.getErasedCommands())
 	mayAssignStaleness := current.MaxStaleness != previous.MaxStaleness
 	for demandIndex, entry := range s.definitionIndex.demands {
 		isCalled := demands.calledEntries&(1<<demandIndex) != 0
