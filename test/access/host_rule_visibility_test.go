@@ -18,14 +18,17 @@ func (c *testCluster) listRevealingRelations(dsn, text string) (relations []stri
 	conn, err := pgconn.Connect(c.t.Context(), dsn)
 	testsupport.RequireNoError(c.t, err)
 	defer conn.Close(c.t.Context())
-	names := strings.Split(c.querySession(conn, "SELECT oid::regclass FROM pg_class WHERE relkind IN ('r', 'v') AND (relnamespace::regnamespace::text <> 'information_schema' OR relkind = 'r')"), "|")
+	names := strings.Split(c.querySession(conn, "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' OR relkind = 'v' AND relnamespace <> 'information_schema'::regnamespace"), "|")
 	if len(names) < 100 {
 		c.t.Fatalf("the list of relations is %q", names)
 	}
 	for _, name := range names {
 		// The query's own text must not match in pg_stat_activity.
-		if c.querySession(conn, fmt.Sprintf("SELECT EXISTS (SELECT FROM %s revealing WHERE strpos(revealing::text, lower('%s')) > 0)", name, strings.ToUpper(text))) == "t" {
+		result := c.querySession(conn, fmt.Sprintf("SELECT EXISTS (SELECT FROM %s revealing WHERE strpos(revealing::text, lower('%s')) > 0)", name, strings.ToUpper(text)))
+		if result == "t" {
 			relations = append(relations, name)
+		} else if name != "slipstream.object" && strings.Contains(result, "slipstream.object") {
+			c.t.Errorf("%s is unreadable: %s", name, result)
 		}
 	}
 	return relations
