@@ -58,9 +58,6 @@ var sessionSettings = map[string]string{
 // keepaliveSettings make the server end a session whose client gave up during a network outage, and so never closed it.
 var keepaliveSettings = map[string]string{"tcp_keepalives_idle": "5", "tcp_keepalives_interval": "5", "tcp_keepalives_count": "3"}
 
-// disableTransactionTimeoutSQL is not in sessionSettings, because versions before 17 lack the setting.
-const disableTransactionTimeoutSQL = "SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'"
-
 // Connect opens an ordinary connection to the host of dsn that is not in recovery. The session
 // has search_path pg_catalog, no timeouts, and the database's encoding as its client encoding.
 func Connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
@@ -90,12 +87,7 @@ func connectHost(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, error)
 	for name, value := range keepaliveSettings {
 		statements += fmt.Sprintf("SET %s = %s;", name, value)
 	}
-	statements += disableTransactionTimeoutSQL
-	validate := config.ValidateConnect
-	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		return cmp.Or(conn.Exec(ctx, statements).Close(), validate(ctx, conn))
-	}
-	return pgx.ConnectConfig(ctx, config)
+	return connectWithoutTimeouts(ctx, config, statements, pgx.ConnectConfig)
 }
 
 // ConnectReplication opens a logical or a physical replication connection to the host of dsn that
@@ -119,15 +111,14 @@ func (t Transport) ConnectReplication(ctx context.Context, dsn string, logical b
 	}
 	config.DialFunc = t.newDialFunc(config.ConnectTimeout)
 	config.RuntimeParams["replication"] = "true"
+	connect := connectPgConn
 	if logical {
-		config.RuntimeParams["replication"] = "database"
+		config.RuntimeParams["replication"], connect = "database", connectLogical
 	}
 	maps.Copy(config.RuntimeParams, keepaliveSettings)
 	config.RuntimeParams["application_name"] = ReplicationApplicationName
 	config.RuntimeParams["wal_sender_timeout"] = fmt.Sprint(WALSenderTimeout.Milliseconds())
-	conn, err := connectToPrimary(ctx, config, func(ctx context.Context, config *pgx.ConnConfig) (*pgconn.PgConn, error) {
-		return pgconn.ConnectConfig(ctx, &config.Config)
-	})
+	conn, err := connectToPrimary(ctx, config, connect)
 	if err != nil {
 		return nil, fmt.Errorf("open a replication connection to the primary: %w", err)
 	}
@@ -135,9 +126,6 @@ func (t Transport) ConnectReplication(ctx context.Context, dsn string, logical b
 	ctx, cancel := context.WithTimeout(ctx, config.ConnectTimeout)
 	defer cancel()
 	err = checkSynchronousStandby(ctx, conn)
-	if err == nil && logical {
-		err = conn.Exec(ctx, disableTransactionTimeoutSQL).Close()
-	}
 	if err == nil && logical {
 		databaseOID, err = readDatabaseOID(ctx, conn)
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 )
 
 // loadedSettingsRetryInterval limits the rejected connections in the primary's log.
@@ -62,9 +61,7 @@ func showServerSettings(ctx context.Context, dsn string, names []string) (values
 		return nil, err
 	}
 	config.RuntimeParams = map[string]string{"replication": "true", "application_name": ReplicationApplicationName}
-	conn, err := connectToPrimary(ctx, config, func(ctx context.Context, config *pgx.ConnConfig) (*pgconn.PgConn, error) {
-		return pgconn.ConnectConfig(ctx, &config.Config)
-	})
+	conn, err := connectToPrimary(ctx, config, connectPgConn)
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
@@ -258,10 +257,10 @@ func (s *slotSynchronizer) createLogicalSlot(ctx context.Context, name string) e
 	defer s.startLoggingSnapshots(ctx)()
 	ctx, cancel := context.WithTimeout(ctx, logicalSlotTimeout)
 	defer cancel()
-	config := s.host.config.Config.Copy()
+	config := s.host.config.Copy()
 	config.ValidateConnect = nil
 	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "database", ReplicationApplicationName
-	conn, err := pgconn.ConnectConfig(ctx, config)
+	conn, err := connectLogical(ctx, config)
 	if err != nil {
 		return err
 	}
