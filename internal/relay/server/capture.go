@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -26,6 +27,9 @@ type captureGuard struct {
 	primaryDSN    string
 	logger        *slog.Logger
 	setupFailures errorlog.Limiter
+	// setups has the set-up that checkObjects has started, while isSetupRunning is set.
+	setups         sync.WaitGroup
+	isSetupRunning atomic.Bool
 
 	// Only the goroutine of ingest uses these.
 	state      primary.CaptureState
@@ -140,16 +144,22 @@ func (g *captureGuard) runQuery(ctx context.Context, session *primary.Session, t
 
 // checkObjects returns the interruption of capture, if there is one. After a harmless change of an object it repeats the set-up,
 // which revokes other roles' privileges, finds the tables that await publication, and makes the next comparisons cheap again.
-func (g *captureGuard) checkObjects(ctx context.Context, conn *pgx.Conn) error {
+// The set-up can take longer than a poll may, so it runs in the background until setupCtx ends.
+func (g *captureGuard) checkObjects(ctx, setupCtx context.Context, conn *pgx.Conn) error {
+	wasSetupRunning := g.isSetupRunning.Load()
 	state, err := primary.ReadCaptureState(ctx, conn)
-	if err != nil || state.Interruption != nil || !state.NeedsSetup {
+	if err != nil || state.Interruption != nil || !state.NeedsSetup || wasSetupRunning {
 		return cmp.Or(err, state.Interruption)
 	}
 	if restore, err := primary.FindRestore(ctx, conn); err != nil || restore != "" {
 		return err
 	}
-	if err := primary.RepeatSetup(ctx, g.primaryDSN); err != nil && ctx.Err() == nil {
-		g.setupFailures.Warn(g.logger, "cannot repeat the set-up after a harmless change of its objects", err)
-	}
+	g.isSetupRunning.Store(true)
+	g.setups.Go(func() {
+		defer g.isSetupRunning.Store(false)
+		if err := primary.RepeatSetup(setupCtx, g.primaryDSN); err != nil && setupCtx.Err() == nil {
+			g.setupFailures.Warn(g.logger, "cannot repeat the set-up after a harmless change of its objects", err)
+		}
+	})
 	return nil
 }

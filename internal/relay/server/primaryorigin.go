@@ -340,9 +340,11 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 	defer session.Close()
 	var failures errorlog.Limiter
 	var settingsReader primary.LoadedSettingsReader
+	setupCtx := ctx
+	defer o.capture.setups.Wait()
 	for isClaimed := false; ctx.Err() == nil; {
 		err := o.capture.runQuery(ctx, session, pollTimeout, func(ctx context.Context, conn *pgx.Conn) error {
-			if err := o.capture.checkObjects(ctx, conn); err != nil {
+			if err := o.capture.checkObjects(ctx, setupCtx, conn); err != nil {
 				return err
 			}
 			if !isClaimed {
