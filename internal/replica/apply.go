@@ -38,14 +38,14 @@ const (
 
 // runApply applies the log to the running store and copies tables, until something fails.
 // A rejected row ends only the engine, so that it does not cost the copies and catch-ups of other tables.
-func (s *supervisor) runApply(ctx context.Context, database string) error {
+func (s *supervisor) runApply(ctx context.Context, database string, descriptionEnd change.Position) error {
 	copier := &tableCopier{node: s.node, database: database, smallCopyRequests: make(chan struct{}, 1)}
 	defer copier.backlogs.discardBacklogs()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return copier.run(ctx) })
 	group.Go(func() error {
 		for isResumed := false; ; isResumed = true {
-			err := s.runEngine(ctx, copier, isResumed)
+			err := s.runEngine(ctx, copier, descriptionEnd, isResumed)
 			isStoreIntact := !store.IsEnvironmentFault(err) && !store.IsDamaged(err) && !errors.Is(err, schema.ErrReseed) && !store.IsDiskFull(err) && !s.isDiskFull()
 			if ctx.Err() != nil || !isStoreIntact || !s.recordRejectedRow(err) {
 				return err
@@ -56,7 +56,7 @@ func (s *supervisor) runApply(ctx context.Context, database string) error {
 }
 
 // runEngine recovers the running store and applies the log to it until something fails. With isResumed, copier may be using the store.
-func (s *supervisor) runEngine(ctx context.Context, copier *tableCopier, isResumed bool) error {
+func (s *supervisor) runEngine(ctx context.Context, copier *tableCopier, descriptionEnd change.Position, isResumed bool) error {
 	database := copier.database
 	// Its files are unlinked, so a clean-up of empty directories can have removed it.
 	if err := os.MkdirAll(s.getSpillDirectory(), 0o700); err != nil {
@@ -78,7 +78,11 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tableCopier, isResum
 		return err
 	}
 	defer log.Close()
-	subscription, publisher := log.Subscription, &replayPublisher{s.publisher, start.Position, s.medium.GetReplayEnd()}
+	replayEnd := s.medium.GetReplayEnd()
+	subscription, publisher := log.Subscription, &replayPublisher{s.publisher, start.Position, max(replayEnd, descriptionEnd)}
+	if start.Position < descriptionEnd {
+		s.publisher.Withdraw(fmt.Sprintf("the replica is applying the schema changes that were committed during its seed, through %s", descriptionEnd))
+	}
 	var cpu cpuMonitor
 	var flushes flushTimer
 	defer s.subscription.Store(nil)
@@ -110,8 +114,9 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tableCopier, isResum
 		copier.leader.setEngine(engine)
 	}
 	engine = apply.New(apply.Config{
-		Store: applyStore, Log: log, Publisher: publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
-		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction, OnBacklog: copier.acceptBacklog, ReplayEnd: publisher.replayEnd,
+		Log:   &seededLog{source: log, history: start.History, position: start.Position, descriptionEnd: descriptionEnd},
+		Store: applyStore, Publisher: publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
+		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction, OnBacklog: copier.acceptBacklog, ReplayEnd: replayEnd,
 		InterruptReader: func(id apply.SessionID) bool { return s.gateway.InterruptReader(uint32(id)) },
 		ParallelChanges: uint64(s.config.ParallelRows), SegmentChanges: uint64(s.config.SegmentRows),
 		QueueBytes: s.config.QueueBytes, SpillDirectory: s.getSpillDirectory(), Counters: &s.counters, Logger: s.logger,

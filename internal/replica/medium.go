@@ -12,7 +12,7 @@ import (
 	"slipstream/internal/store"
 )
 
-// replayPublisher publishes nothing before the store has replayed the replica's own log through replayEnd.
+// replayPublisher publishes nothing before replayEnd: the end of the replica's own log, or of the definitions that a seed has read.
 type replayPublisher struct {
 	apply.Publisher
 	position, replayEnd change.Position

@@ -106,7 +106,9 @@ func (s *supervisor) saveSeed(ctx context.Context, result seed.Result) error {
 	if err := s.medium.SaveSeed(ctx, result.Database, result.History, result.Position); err != nil {
 		return err
 	}
-	return datadir.WriteJSON(s.getSeedStatePath(), seedState{Database: datadir.RawString(result.Database), BinDirectory: s.server.Installation().BinDirectory})
+	return datadir.WriteJSON(s.getSeedStatePath(), seedState{
+		Database: datadir.RawString(result.Database), BinDirectory: s.server.Installation().BinDirectory, DescriptionEnd: result.DescriptionEnd,
+	})
 }
 
 func (n *node) newSeedConfig() seed.Config {

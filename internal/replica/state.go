@@ -19,6 +19,8 @@ import (
 type seedState struct {
 	Database     datadir.RawString `json:"database"`
 	BinDirectory string            `json:"postgres_bin_directory"`
+	// DescriptionEnd is that of seed.Result. No earlier position is published.
+	DescriptionEnd change.Position `json:"description_end,omitzero"`
 }
 
 func (n *node) getSeedStatePath() string { return filepath.Join(n.directory, "seeded.json") }

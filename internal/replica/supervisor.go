@@ -129,7 +129,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 			return err
 		}
 	}
-	err = s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.runApply(ctx, string(state.Database)) })
+	err = s.runWhileStoreRuns(ctx, func(ctx context.Context) error { return s.runApply(ctx, string(state.Database), state.DescriptionEnd) })
 	return s.followDatabaseRename(ctx, state, err)
 }
 

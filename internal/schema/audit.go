@@ -165,7 +165,9 @@ func (r *reconciler) matchesAudit(ctx context.Context, o *object, row *auditedRo
 	if err := decodeJSON(encoded, &derived); err != nil {
 		return false, err
 	}
-	if row.IsVersionRequired && o.fields["version"] == nil || !o.Member && !strings.Contains(o.Create, derived.Source) || !containsFields(o.fields, row.Compared) {
+	// A seed takes the version from its snapshot, but Create can have a later body (ReadDescriptionEnd).
+	hasOtherSource := !o.Member && !strings.Contains(o.Create, derived.Source)
+	if o.fields["version"] == nil && (row.IsVersionRequired || hasOtherSource) || !containsFields(o.fields, row.Compared) {
 		return false, nil
 	}
 	if derived.ColumnNumbers == nil {

@@ -62,6 +62,8 @@ type Result struct {
 	Position change.Position
 	// CommitTime is zero unless a peer has supplied it.
 	CommitTime change.CommitTime
+	// DescriptionEnd is the result of schema.ReadDescriptionEnd. It is 0 for a peer, whose gateway refuses to deparse a later definition.
+	DescriptionEnd change.Position
 }
 
 // Run creates the primary's database on a freshly initialized store, with its schema, rows, indexes
@@ -141,15 +143,22 @@ func seedFrom(ctx context.Context, config Config, sourceName string, snapshot *s
 	config.Progress.setPhase(phaseSchema)
 	var database schema.Database
 	var plan schema.SeedPlan
+	var descriptionEnd change.Position
 	if err := snapshot.RunMonitored(ctx, func(ctx context.Context) (err error) {
 		if database, err = createDatabase(ctx, config, snapshot); err != nil {
 			return err
 		}
-		return useStore(ctx, config, database.Name, func(store *pgx.Conn) (err error) {
+		if err := useStore(ctx, config, database.Name, func(store *pgx.Conn) (err error) {
 			return snapshot.QueryCatalog(ctx, func(source *pgx.Conn) error {
 				plan, err = schema.CreateObjects(ctx, source, store, config.Schema)
 				return err
 			})
+		}); err != nil || sourceName != primarySourceName {
+			return err
+		}
+		return snapshot.QueryCatalog(ctx, func(source *pgx.Conn) error {
+			descriptionEnd, err = schema.ReadDescriptionEnd(ctx, source)
+			return err
 		})
 	}); err != nil {
 		return Result{}, fmt.Errorf("create the schema from the %s: %w", sourceName, err)
@@ -176,7 +185,7 @@ func seedFrom(ctx context.Context, config Config, sourceName string, snapshot *s
 	progress := config.Progress.Get()
 	config.Logger.Info("seeded", "source", sourceName, "tables", len(tables), "rows", progress.CopiedRows,
 		"bytes", progress.CopiedBytes, "duration", time.Since(started).Round(time.Millisecond))
-	return Result{Database: database.Name, History: snapshot.History, Position: snapshot.Position, CommitTime: snapshot.CommitTime}, nil
+	return Result{Database: database.Name, History: snapshot.History, Position: snapshot.Position, CommitTime: snapshot.CommitTime, DescriptionEnd: descriptionEnd}, nil
 }
 
 func createDatabase(ctx context.Context, config Config, snapshot *scan.Snapshot) (database schema.Database, err error) {
