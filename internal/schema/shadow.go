@@ -28,17 +28,27 @@ type ShadowRequest struct {
 	DistinctColumnCount int
 }
 
+// Shadow is a shadow table without a row index.
+type Shadow struct {
+	Table
+	// TemplateOID, unless it is zero, is the store's table whose indexes the transaction will probably create after its load.
+	TemplateOID uint32
+	// IsOwnTemplate is set if that is the table which the shadow table stands for.
+	IsOwnTemplate bool
+}
+
 // CreateShadow creates an empty shadow table in the transaction of store, and leaves transaction-local settings behind. The index of its key is
 // unique until FinishShadow. It fails if the store cannot have such a table before the commit.
-func CreateShadow(ctx context.Context, store *pgx.Conn, request ShadowRequest, options Options) (Table, error) {
-	b := shadowBuilder{reconciler: newReconciler(store, options), request: request, shadow: Table{Schema: shadowSchema, Name: fmt.Sprintf("shadow_%d_%s", request.Table, strings.ToLower(rand.Text()))}}
+func CreateShadow(ctx context.Context, store *pgx.Conn, request ShadowRequest, options Options) (Shadow, error) {
+	b := shadowBuilder{reconciler: newReconciler(store, options), request: request}
+	b.shadow.Table = Table{Schema: shadowSchema, Name: fmt.Sprintf("shadow_%d_%s", request.Table, strings.ToLower(rand.Text()))}
 	b.isReadOnly = true
 	if err := b.exec(ctx, "%s SET LOCAL lock_timeout = '500ms'", script.FormatSettings("SET LOCAL ", ";")); err != nil {
-		return Table{}, err
+		return Shadow{}, err
 	}
 	for _, step := range []func(context.Context) error{b.predictColumns, b.findTemplate, b.createTable, b.checkTypes, b.createIndexes} {
 		if err := step(ctx); err != nil {
-			return Table{}, err
+			return Shadow{}, err
 		}
 	}
 	return b.shadow, nil
@@ -62,9 +72,7 @@ type shadowBuilder struct {
 	*reconciler
 	request   ShadowRequest
 	predicted predictedTable
-	shadow    Table
-	// templateOID, unless it is zero, is the store's table whose indexes the transaction will probably create after its load.
-	templateOID uint32
+	shadow    Shadow
 }
 
 func (b *shadowBuilder) predictColumns(ctx context.Context) (err error) {
@@ -103,12 +111,13 @@ func (b *shadowBuilder) findTemplate(ctx context.Context) error {
 	type template struct {
 		StoreOID   uint32
 		IsSelected bool
+		IsOwn      bool
 	}
 	found, err := queryRows(ctx, b.conn, pgx.RowToStructByPos[template], `
-		SELECT store_oid, is_selected FROM slipstream.table_state WHERE id = $1 OR layout = $2
+		SELECT store_oid, is_selected, id = $1 FROM slipstream.table_state WHERE id = $1 OR layout = $2
 		ORDER BY id = $1 DESC, state = 'ready' DESC, store_oid DESC LIMIT 1`, uint32(b.request.Table), int64(b.shadow.Layout))
 	chosen := append(found, template{IsSelected: len(b.options.IncludeTables) == 0})[0]
-	if b.templateOID = chosen.StoreOID; err == nil && !chosen.IsSelected {
+	if b.shadow.TemplateOID, b.shadow.IsOwnTemplate = chosen.StoreOID, chosen.IsOwn; err == nil && !chosen.IsSelected {
 		return unsupportedError("this replica's table patterns probably exclude it")
 	}
 	return err
@@ -187,23 +196,23 @@ type predictedIndex struct {
 	Body, Expressions string
 	// KeyColumns is empty unless the index can be that of the key.
 	KeyColumns []string
+	IsRowIndex bool
 	bindings   []binding
 }
 
-// templateIndexesSQL lists the indexes of the table $1. That of a keyless table's rows counts only with $2.
+// templateIndexesSQL lists the indexes of the table $1.
 const templateIndexesSQL = `
 SELECT slipstream.get_index_body(indexrelid, indrelid), coalesce(slipstream.get_index_expressions(i), ''), ARRAY(
 	SELECT attname::text FROM generate_series(0, indnkeyatts - 1) n JOIN pg_attribute ON attrelid = indrelid AND attnum = indkey[n]
-	WHERE indisunique OR indisprimary ORDER BY n)
-FROM pg_index i JOIN pg_class c ON c.oid = indexrelid
-WHERE indrelid = $1 AND indisvalid AND ($2 OR NOT starts_with(relname, '` + RowIndexPrefix + `')) ORDER BY indisunique DESC`
+	WHERE indisunique OR indisprimary ORDER BY n), starts_with(relname, '` + RowIndexPrefix + `')
+FROM pg_index i JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = $1 AND indisvalid ORDER BY indisunique DESC`
 
 func (b *shadowBuilder) predictIndexes(ctx context.Context) (indexes []predictedIndex, _ error) {
 	for _, index := range b.predicted.indexes {
 		_, keyColumns, _ := describeRows(b.predicted.columns, index.Key)
-		indexes = append(indexes, predictedIndex{index.Body, index.Expressions, keyColumns, index.Bindings})
+		indexes = append(indexes, predictedIndex{Body: index.Body, Expressions: index.Expressions, KeyColumns: keyColumns, bindings: index.Bindings})
 	}
-	templateIndexes, err := queryRows(ctx, b.conn, pgx.RowToStructByPos[predictedIndex], templateIndexesSQL, b.templateOID, b.request.IsLoad)
+	templateIndexes, err := queryRows(ctx, b.conn, pgx.RowToStructByPos[predictedIndex], templateIndexesSQL, b.shadow.TemplateOID)
 	indexes = append(indexes, templateIndexes...)
 	if b.request.IsLoad && len(b.shadow.KeyColumns) == 0 {
 		if keyed := slices.IndexFunc(indexes, func(index predictedIndex) bool { return len(index.KeyColumns) > 0 }); keyed >= 0 {
@@ -222,7 +231,7 @@ func (b *shadowBuilder) createIndexes(ctx context.Context) error {
 	}
 	lacksKeyIndex, triedBodies := len(b.shadow.KeyColumns) > 0, map[string]bool{}
 	for _, index := range indexes {
-		if triedBodies[index.Body] || index.Expressions != "" && b.hasRedefinedTypes() {
+		if index.IsRowIndex || triedBodies[index.Body] || index.Expressions != "" && b.hasRedefinedTypes() {
 			continue
 		}
 		isKey := lacksKeyIndex && slices.Equal(index.KeyColumns, b.shadow.KeyColumns)

@@ -30,7 +30,9 @@ type tableDefinition struct {
 	key      []int // indexes into columns
 	// hashedColumns are the indexes of those that the row index of a keyless table has.
 	hashedColumns []int
-	isShadow      bool
+	// hasLegacyRowHash is rowIndexDescription.HasLegacyHash of that index.
+	hasLegacyRowHash bool
+	isShadow         bool
 	// checkedColumns, unverifiedText and textExtractors are those of rowset.Table.
 	checkedColumns []int
 	unverifiedText *regexp.Regexp

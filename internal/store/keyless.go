@@ -28,6 +28,15 @@ func (c column) hasInexactText() bool {
 	return c.InnerType == pgtype.XMLOID || c.InnerType == tsqueryOID
 }
 
+// formatHashTerm replaces a bigint by its binary format. Its own hash is that of the XOR of its halves, which is
+// one of few values for an ID that packs two numbers.
+func (c column) formatHashTerm(expression string) string {
+	if c.BaseType == pgtype.Int8OID {
+		return "int8send(" + expression + ")"
+	}
+	return expression
+}
+
 func (c column) canHoldArray() bool { return c.InnerKind == "c" || c.InnerType != c.BaseType }
 
 // isHashable reports whether the row index can have the column. ALTER TYPE would outdate the hash of a composite,
@@ -116,7 +125,11 @@ func (d *tableDefinition) normalizeValues(expressions []string) []string {
 
 // formatRowDigest returns a hash of all the expressions, one per column, that is valid only within one statement.
 func (d *tableDefinition) formatRowDigest(expressions []string) string {
-	return formatHash(d.listComparableValues(expressions))
+	terms := d.listComparableValues(expressions)
+	for index, listed := range d.columns {
+		terms[index] = listed.formatHashTerm(terms[index])
+	}
+	return formatHash(terms)
 }
 
 // listComparableValues is normalizeValues with results whose types all have a hash function and a binary format.
@@ -131,7 +144,7 @@ func (d *tableDefinition) listComparableValues(expressions []string) []string {
 }
 
 // formatRowHash returns the expression that a keyless table is indexed by, over one expression per column, or "" if no column is hashable.
-// The term of a type must never change, because existing indexes are recognized by their columns.
+// The term of a type must never change, because existing indexes are recognized only by what rowIndexDescription has.
 func (d *tableDefinition) formatRowHash(expressions []string) string {
 	var terms []string
 	for _, index := range d.hashedColumns {
@@ -139,6 +152,8 @@ func (d *tableDefinition) formatRowHash(expressions []string) string {
 		// The binary format of an enum is its label, which can be renamed.
 		if hashed := d.columns[index]; !hashed.hasPlainType() && hashed.InnerKind != "e" {
 			term = "slipstream.send_record(ROW(" + term + "))"
+		} else if !d.hasLegacyRowHash {
+			term = hashed.formatHashTerm(term)
 		}
 		terms = append(terms, term)
 	}

@@ -28,7 +28,7 @@ func newLookupFixture(t *testing.T) lookupFixture {
 	f.require(Install(t.Context(), f.conn, seededDecision))
 	pgtest.Exec(t, f.conn, `CREATE SCHEMA public; SET search_path = public; CREATE EXTENSION citext; CREATE EXTENSION ltree VERSION '1.1';
 		CREATE TYPE pair AS (a int, b int); CREATE TYPE label AS ENUM ('x', 'y'); CREATE DOMAIN label_domain AS label; CREATE DOMAIN nested_label AS label_domain;
-		CREATE DOMAIN code AS text COLLATE "C"; CREATE DOMAIN nested_code AS code; CREATE DOMAIN numbers AS int[];
+		CREATE DOMAIN code AS text COLLATE "C"; CREATE DOMAIN nested_code AS code; CREATE DOMAIN numbers AS int[]; CREATE DOMAIN large_id AS int8;
 		DO $$ BEGIN CREATE COLLATION ignoring_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
 		EXCEPTION WHEN feature_not_supported THEN CREATE COLLATION ignoring_case FROM "POSIX"; END $$;
 		CREATE DOMAIN login AS text COLLATE ignoring_case`)
@@ -133,6 +133,7 @@ func TestKeyLookupUsesTheKeyIndex(t *testing.T) {
 // The rows are created from text, as those with the default of an added column are.
 func TestKeylessDeleteTakesLinearTime(t *testing.T) {
 	f := newLookupFixture(t)
+	const packedID = "((n::int8 << 32) + n)"
 	var constantColumns string
 	for index := range maxHashedColumns {
 		constantColumns += fmt.Sprintf("json '1' AS constant_%d, ", index)
@@ -141,8 +142,10 @@ func TestKeylessDeleteTakesLinearTime(t *testing.T) {
 		true: {
 			"to_json(n)", "n::text::citext", "ARRAY[n]", "int4range(0, n)", "int4multirange(int4range(0, n))", "point(n, n)", "n::money", "n::bit(16)", "n::nested_code",
 			"array_fill('x'::label_domain, ARRAY[n])", "('Ab' || n)::login", `('Ab' || n)::login COLLATE "C"`, "to_tsvector('simple', n::text)", "'x'::nested_label AS label, n",
+			packedID, packedID + "::large_id", strings.ReplaceAll(constantColumns, "json '1'", packedID) + "n",
 		},
-		false: {"(n, 1)::pair", "ARRAY[(n, 1)::pair]", "n::text::ltree", "('a & (!b & c) <-> ' || n)::tsquery", "ARRAY[('a & !b <-> ' || n)::tsquery]", constantColumns + "n"},
+		false: {"(n, 1)::pair", "ARRAY[(n, 1)::pair]", "n::text::ltree", "('a & (!b & c) <-> ' || n)::tsquery", "ARRAY[('a & !b <-> ' || n)::tsquery]", constantColumns + "n",
+			"(1, 1)::pair AS constant, " + packedID},
 	} {
 		for _, expression := range expressions {
 			for _, otherColumn := range []string{"", ", text 'constant' AS kind"} {

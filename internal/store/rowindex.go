@@ -23,47 +23,93 @@ const (
 	filledRowIndex
 )
 
-// describeRowIndexSQL returns the columns of the index $1, and whether its table $2 can be large in any transaction, as slipstream.is_large defines it.
-// A new index of such a table can stay empty, which makes the table unreadable.
+// rowIndexDescription is a row of describeRowIndexSQL.
+type rowIndexDescription struct {
+	// ColumnNames is empty if the table has no row index.
+	ColumnNames []string
+	// HasLegacyHash is set for an index of an earlier release that has a bigint column without int8send.
+	HasLegacyHash bool
+	// IsLarge says whether the table can be large in any transaction, as slipstream.is_large defines it. A new index of
+	// such a table can stay empty, which makes the table unreadable. It is NULL if the table does not exist.
+	IsLarge pgtype.Bool
+}
+
+// describeRowIndexSQL describes the row index of the table $1. It reads the table's size only with $2.
 const describeRowIndexSQL = `
-SELECT ARRAY(SELECT attname::text FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
-	WHERE classid = 'pg_class'::regclass AND objid = to_regclass($1)), CASE WHEN $2::oid <> 0 THEN pg_table_size($2) > 1 << 20 ELSE false END`
+SELECT array_agg(attname::text), coalesce(bool_or((SELECT typoutput FROM pg_type WHERE oid = atttypid) = 'int8out'::regproc
+		AND strpos(indexprs::text, format(' :funcid %s ', 'pg_catalog.int8send(int8)'::regprocedure::oid)) = 0), false),
+	CASE WHEN $2 THEN pg_table_size($1::oid) > 1 << 20 ELSE false END
+FROM pg_index, LATERAL (SELECT * FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid OFFSET 0) d,
+	LATERAL (SELECT * FROM pg_attribute WHERE attrelid = refobjid AND attnum = refobjsubid OFFSET 0) a
+WHERE indrelid = $1 AND (SELECT relname::text FROM pg_class WHERE oid = indexrelid) = '` + schema.RowIndexPrefix + `' || $1::text`
+
+func (s *session) describeRowIndex(ctx context.Context, storeOID uint32, needsSize bool) (rowIndexDescription, error) {
+	rows, _ := s.conn.Query(ctx, describeRowIndexSQL, storeOID, needsSize) // CollectOneRow returns the error.
+	return pgx.CollectOneRow(rows, pgx.RowToStructByPos[rowIndexDescription])
+}
 
 // updateRowIndex keeps an index on the hash of a keyless table's rows. Without it, each deleted or updated row would cost
 // a scan of the table. A large table keeps an index that lacks its newer columns.
 func (s *session) updateRowIndex(ctx context.Context, table schema.Table, definition *tableDefinition, mode rowIndexMode) error {
-	var keylessOID uint32
-	if len(definition.key) == 0 {
-		keylessOID = table.StoreOID
-	}
-	name := fmt.Sprint(schema.RowIndexPrefix, table.StoreOID)
-	qualifiedName := pgx.Identifier{table.Schema, name}.Sanitize()
-	var indexedNames []string
-	var isLarge pgtype.Bool
-	if err := s.conn.QueryRow(ctx, describeRowIndexSQL, qualifiedName, keylessOID).Scan(&indexedNames, &isLarge); err != nil {
+	isKeyless := len(definition.key) == 0
+	existing, err := s.describeRowIndex(ctx, table.StoreOID, isKeyless)
+	if err != nil {
 		return err
-	} else if !isLarge.Valid { // The main engine can drop a table of an auxiliary store.
+	} else if !existing.IsLarge.Valid { // The main engine can drop a table of an auxiliary store.
 		return fmt.Errorf("%w: table %s has been dropped", schema.ErrOutdatedCopy, table.FormatName())
 	}
 	indexedCount := 0
 	for index, candidate := range definition.columns {
-		isIndexed := slices.Contains(indexedNames, candidate.Name)
-		if keylessOID == 0 || !candidate.isHashable() || len(definition.hashedColumns) == maxHashedColumns || isLarge.Bool && len(indexedNames) > 0 && !isIndexed {
+		isIndexed := slices.Contains(existing.ColumnNames, candidate.Name)
+		if !isKeyless || !candidate.isHashable() || len(definition.hashedColumns) == maxHashedColumns || existing.IsLarge.Bool && len(existing.ColumnNames) > 0 && !isIndexed {
 			continue
 		}
 		if definition.hashedColumns = append(definition.hashedColumns, index); isIndexed {
 			indexedCount++
 		}
 	}
-	if indexedCount == len(indexedNames) && indexedCount == len(definition.hashedColumns) {
+	if indexedCount == len(existing.ColumnNames) && indexedCount == len(definition.hashedColumns) {
+		definition.hasLegacyRowHash = existing.HasLegacyHash
 		return nil
 	}
+	qualifiedName := pgx.Identifier{table.Schema, definition.formatRowIndexName()}.Sanitize()
 	if err := s.runCommand(ctx, "DROP INDEX IF EXISTS "+qualifiedName); err != nil || len(definition.hashedColumns) == 0 {
 		return err
 	}
-	statement := fmt.Sprintf("CREATE INDEX %s ON %s (%s)", name, definition.name, definition.formatRowHash(definition.listColumnNames("")))
+	statement := definition.formatRowIndexCreation()
 	if mode == possiblyEmptyRowIndex {
 		statement = schema.FormatLookupIndexCreation(statement, table.StoreOID)
 	}
 	return s.runCommand(ctx, statement)
+}
+
+// createShadowRowIndex gives a shadow table the row index that its table will probably have at the commit, so that their files can be exchanged.
+// A load has no key yet and lacks its generation expressions, so its index has the columns of its template's.
+func (s *session) createShadowRowIndex(ctx context.Context, shadow schema.Shadow, definition *tableDefinition, isLoad bool) error {
+	template, err := s.describeRowIndex(ctx, shadow.TemplateOID, false)
+	if err != nil {
+		return err
+	}
+	definition.hasLegacyRowHash = shadow.IsOwnTemplate && template.HasLegacyHash
+	if !isLoad {
+		return schema.ClassifyWriteError(shadow.ID, s.updateRowIndex(ctx, shadow.Table, definition, filledRowIndex))
+	}
+	indexed := &tableDefinition{storeOID: definition.storeOID, name: definition.name, columns: definition.columns, hasLegacyRowHash: definition.hasLegacyRowHash}
+	for index, candidate := range indexed.columns {
+		if candidate.isHashable() && slices.Contains(template.ColumnNames, candidate.Name) {
+			indexed.hashedColumns = append(indexed.hashedColumns, index)
+		}
+	}
+	if len(indexed.hashedColumns) == 0 {
+		return nil
+	}
+	return s.runCommand(ctx, indexed.formatRowIndexCreation())
+}
+
+func (d *tableDefinition) formatRowIndexName() string {
+	return fmt.Sprint(schema.RowIndexPrefix, d.storeOID)
+}
+
+func (d *tableDefinition) formatRowIndexCreation() string {
+	return fmt.Sprintf("CREATE INDEX %s ON %s (%s)", d.formatRowIndexName(), d.name, d.formatRowHash(d.listColumnNames("")))
 }

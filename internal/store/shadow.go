@@ -45,15 +45,16 @@ func (s *session) createShadow(ctx context.Context, request stream.ShadowRequest
 		return nil, err
 	}
 	created.ID = request.ShadowID
-	defined, rowIndex := rowset.Catalog{}, filledRowIndex
-	if request.IsLoad {
-		rowIndex = noRowIndex
-	}
-	if err := s.defineTables(ctx, []schema.Table{created}, rowIndex, defined); err != nil {
+	defined := rowset.Catalog{}
+	if err := s.defineTables(ctx, []schema.Table{created.Table}, noRowIndex, defined); err != nil {
 		return nil, err
 	}
-	defined[created.ID].Definition.(*tableDefinition).isShadow = true
-	return defined[created.ID], schema.FinishShadow(ctx, s.conn, created)
+	definition := defined[created.ID].Definition.(*tableDefinition)
+	definition.isShadow = true
+	if err := s.createShadowRowIndex(ctx, created, definition, request.IsLoad); err != nil {
+		return nil, err
+	}
+	return defined[created.ID], schema.FinishShadow(ctx, s.conn, created.Table)
 }
 
 func (s *session) ApplyTableAction(ctx context.Context, action change.TableAction, barrier change.Barrier) error {

@@ -61,6 +61,22 @@ func fillsEarly(name, fixture, load, finish, table string) testCase {
 	}}
 }
 
+const keylessItems = "ALTER TABLE items DROP CONSTRAINT items_pkey, REPLICA IDENTITY FULL;"
+
+// reloadsWithEarlierRowIndex returns a case in which the row index of a reloaded table hashes a bigint as earlier releases did.
+func reloadsWithEarlierRowIndex() testCase {
+	reload := fillsEarly("earlier_row_index", keylessItems+"ALTER TABLE items ALTER id TYPE bigint;"+loadItems, "TRUNCATE items;"+loadItems, "", "items")
+	return testCase{reload.name, reload.fixture, func(s *scenario) {
+		s.compareTables()
+		store := s.cluster.ConnectStore(s.T, 0)
+		pgtest.Exec(s.T, store, pgtest.QueryValue[string](s.T, store, `SELECT format(
+			'DROP INDEX %1$s.slipstream_row_%2$s; CREATE INDEX slipstream_row_%2$s ON %1$s.items (hash_record_extended(ROW(id, body), 0))',
+			$1::text, to_regclass($1 || '.items')::oid)`, s.schema))
+		s.restartNode(s.cluster.Replicas[0])
+		reload.run(s)
+	}}
+}
+
 // catchesUp returns a case in which a table catches up with script, and with the transaction later.
 func catchesUp(name, fixture, script, later string) testCase {
 	return testCase{name, fixture, func(s *scenario) {
@@ -95,6 +111,7 @@ func TestShadowTables(t *testing.T) {
 			"UPDATE items SET spare = 1 WHERE id < 99; DROP INDEX by_length; TRUNCATE items; ALTER TABLE items DROP spare, ADD scratch int; ALTER TABLE items DROP scratch, ADD price numeric(5, 2) DEFAULT 1;"+loadItems,
 			"CREATE INDEX by_length ON items (length(body))", "items"),
 		fillsEarly("keyless", "", "CREATE TABLE notes (LIKE items); ALTER TABLE notes REPLICA IDENTITY FULL; INSERT INTO notes "+loadedRows, "UPDATE notes SET id = 1 WHERE id % 100 = 0", "notes"),
+		reloadsWithEarlierRowIndex(),
 		fillsEarly("savepoints", loadItems, "SAVEPOINT a; TRUNCATE items;"+loadItems+"ROLLBACK TO a; DELETE FROM items WHERE id = 1; TRUNCATE items;"+loadItems+"SAVEPOINT b; TRUNCATE items;"+manyItems,
 			"ROLLBACK TO b; DELETE FROM items WHERE id < 9500", "items"),
 		fillsEarly("altered_after_load", "", "TRUNCATE items;"+loadItems, "ALTER TABLE items ADD note text DEFAULT 'none'; UPDATE items SET note = body WHERE id % 500 = 0", "items"),
@@ -149,6 +166,8 @@ func TestLoads(t *testing.T) {
 		fillsEarly("key_dropped_first", loadItems, "ALTER TABLE items DROP CONSTRAINT items_pkey; TRUNCATE items;"+loadItems, "ALTER TABLE items ADD PRIMARY KEY (id)", "items"),
 		fillsEarly("rewrite", loadItems+"CREATE INDEX ON items (length(body)); ALTER TABLE items ADD spare int",
 			"UPDATE items SET spare = 1 WHERE id < 9; ALTER TABLE items ALTER id TYPE bigint USING id * 2, DROP spare, ADD token float8 DEFAULT random()", "DELETE FROM items WHERE id < 100", "items"),
+		fillsEarly("keyless_to_bigint", keylessItems+loadItems, "ALTER TABLE items ALTER id TYPE bigint", "", "items"),
+		fillsEarly("keyless_from_bigint", keylessItems+"ALTER TABLE items ALTER id TYPE bigint;"+loadItems, "ALTER TABLE items ALTER id TYPE numeric", "", "items"),
 		fillsEarly("generated_column", loadItems, "ALTER TABLE items ADD size int GENERATED ALWAYS AS (length(body)) STORED", "", "items"),
 		fillsEarly("set_logged", "", "CREATE UNLOGGED TABLE report (LIKE items INCLUDING ALL); INSERT INTO report "+loadedRows+"; ALTER TABLE report SET LOGGED", "", "report"),
 		catchesUp("unexpected_key", "", "CREATE TABLE report AS SELECT -id AS other, * FROM ("+loadedRows+") r; ALTER TABLE report ADD PRIMARY KEY (id); DELETE FROM report WHERE id < 9",

@@ -1,0 +1,23 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"slipstream/internal/apply/rowset"
+	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema"
+)
+
+func TestRowIndexOfAnEarlierReleaseIsKeptAndUsed(t *testing.T) {
+	f := newLookupFixture(t)
+	pgtest.Exec(t, f.conn, fmt.Sprintf("CREATE TABLE looked_up AS SELECT n::int8 AS id, n::large_id AS other_id FROM generate_series(1, %d) n", lookupRowCount))
+	name := fmt.Sprint(schema.RowIndexPrefix, pgtest.QueryValue[uint32](t, f.conn, "SELECT to_regclass('looked_up')::oid"))
+	pgtest.Exec(t, f.conn, "CREATE INDEX "+name+" ON looked_up (hash_record_extended(ROW(id, other_id), 0))")
+	const oidQuery = "SELECT to_regclass($1)::oid"
+	expected := pgtest.QueryValue[uint32](t, f.conn, oidQuery, name)
+	f.checkReadCount("an earlier index", nil, rowset.Operation{Kind: rowset.Delete}, true)
+	if actual := pgtest.QueryValue[uint32](t, f.conn, oidQuery, name); actual != expected {
+		t.Errorf("the row index has the OID %d, expected %d", actual, expected)
+	}
+}
