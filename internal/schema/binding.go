@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// classConstants is that of a binding whose Name is a hash of the definition's xml constants, or says that one is a point with NaN coordinates.
+// classConstants is that of a binding whose Name is a hash of the definition's constants whose text can be inexact, or says that one is a point with NaN coordinates.
 const classConstants class = "constants"
 
 // binding is an object that a name in a definition has resolved to. script/sql/bindings.sql lists them.
@@ -96,7 +96,8 @@ func (c *catalog) checkBindings(ctx context.Context, o *object, systemCatalog st
 	}
 	// Earlier releases describe no constants, so the store may have that binding alone.
 	if slices.ContainsFunc(o.Bindings, func(b binding) bool { return b.Class == classConstants && !slices.Contains(storeBindings, b) }) {
-		return unsupportedError("the primary cannot give the exact text of an xml constant or of a point with NaN coordinates in it; cast that constant from text")
+		return unsupportedError("the primary cannot give the exact text of an xml constant, of a tsquery, seg, issn, box2d, box3d or spheroid, " +
+			"or of a point with NaN coordinates in it; cast that constant from text")
 	}
 	expected, isCreated, err := c.identifyPrimaryBindings(ctx, o.Bindings)
 	if err != nil {

@@ -265,7 +265,9 @@ func (a *columnAlteration) add(ctx context.Context, column *object) error {
 	failure, err := a.attempt(ctx, func() error {
 		isChanged, err := queryValue[bool](ctx, a.conn, `
 			UPDATE pg_attribute SET atthasmissing = true, attmissingval = array_in($3::text::cstring, atttypid, atttypmod)
-			WHERE attrelid = $1 AND attname = $2 RETURNING attmissingval::text NOT IN ($3, replace($3, '{-NaN}', '{NaN}'))`, a.relation.storeOID, column.Name, column.MissingValue)
+			WHERE attrelid = $1 AND attname = $2 RETURNING attmissingval::text NOT IN ($3, replace($3, '{-NaN}', '{NaN}'))
+				AND (SELECT typoutput FROM pg_type WHERE oid = atttypid) <> 'tsqueryout'::regproc -- It omits parentheses that $3 has.
+			`, a.relation.storeOID, column.Name, column.MissingValue)
 		if isChanged {
 			return unsupportedError("the input function of its type changes the value")
 		}

@@ -31,7 +31,7 @@ const (
 var storeFunctionScripts = []string{
 	"store_functions",
 	"store_change_guard", "store_additions", "store_encoding",
-	"xml_constants",
+	"constants", "xml_constants", "tsquery_constants",
 	"deparse",
 	"bindings", "expression_trees", "library_digests",
 	"store_export",

@@ -18,7 +18,7 @@ CREATE OR REPLACE FUNCTION slipstream.export_objects() RETURNS SETOF jsonb LANGU
                 'type', o.definition -> 'type' || jsonb_build_object('sql', format_type(coalesce(rngsubtype, typbasetype), typtypmod)))
             FROM pg_type LEFT JOIN pg_range ON rngtypid = oid WHERE oid = o.store_oid AND typtype <> 'e')
         WHEN o.class = 'link' THEN (
-            SELECT jsonb_build_object('bound', pg_get_expr(c.relpartbound, c.oid))
+            SELECT jsonb_build_object('bound', slipstream.deparse_bound(c.relpartbound, c.oid))
             FROM slipstream.object child JOIN pg_class c ON c.oid = child.store_oid WHERE child.class = 'relation' AND child.oid = o.oid)
         WHEN o.class = 'index' THEN (
             SELECT jsonb_build_object('body', slipstream.get_index_body(indexrelid, indrelid), 'expressions', slipstream.get_index_expressions(i))

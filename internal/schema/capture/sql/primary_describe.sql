@@ -22,6 +22,35 @@ BEGIN
         AND false NOT IN (SELECT slipstream.has_builtin_send(atttypid) FROM pg_attribute WHERE attrelid = typrelid) FROM pg_type WHERE oid = type_oid);
 END $$;
 
+-- The missingValue of a column, or NULL unless its text lacks parentheses of a tsquery.
+CREATE OR REPLACE FUNCTION slipstream.describe_missing_tsquery(table_oid oid, attribute_number integer) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    printed text;
+    type_oid oid;
+    sent bytea;
+BEGIN
+    SELECT attmissingval::text, atttypid INTO printed, type_oid FROM pg_attribute WHERE attrelid = table_oid AND attnum = attribute_number;
+    IF printed !~ ' & .* & | [|] .* [|] ' OR NOT slipstream.holds_type(type_oid, '{tsquery,tsquery[]}') THEN
+        RETURN NULL;
+    ELSIF NOT slipstream.has_builtin_send(type_oid) THEN
+        RETURN 'inexact';
+    END IF;
+    BEGIN
+        SELECT anyarray_send(attmissingval) INTO sent FROM pg_attribute WHERE attrelid = table_oid AND attnum = attribute_number;
+        IF encode(sent, 'hex') !~ '^(..)*(02020202|02030203)' THEN
+            RETURN NULL;
+        END IF;
+        sent := substr(sent, 29); -- After the array's header, the element's length and the count of items.
+        IF (SELECT typoutput FROM pg_type WHERE oid = type_oid) = 'tsqueryout'::regproc THEN
+            IF ARRAY[slipstream.format_tsquery(sent, pg_client_encoding(), false)]::text = printed THEN
+                RETURN ARRAY[slipstream.format_tsquery(sent, pg_client_encoding(), true)]::text;
+            END IF;
+        END IF;
+    EXCEPTION WHEN untranslatable_character OR character_not_in_repertoire THEN -- The binary format is in the client's encoding.
+    END;
+    RETURN 'inexact';
+END $$;
+
 -- A reference to a type. The store resolves it by OID if it has that object, and else by name.
 CREATE OR REPLACE FUNCTION slipstream.refer_to_type(type_oid oid, modifier integer) RETURNS jsonb LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
@@ -128,10 +157,11 @@ BEGIN
             SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated OFFSET 0),
         'compression', attcompression, 'generated', attgenerated, 'default', slipstream.deparse_expression(d.adbin, attrelid), 'defaultOID', d.oid::bigint,
         -- A store copies the table if this is no valid array.
-        'missingValue', CASE WHEN own_only AND atthasmissing THEN CASE WHEN slipstream.holds_xml(atttypid) THEN 'inexact'
+        'missingValue', CASE WHEN own_only AND atthasmissing THEN CASE WHEN slipstream.holds_type(atttypid, '{xml,xml[]}') THEN 'inexact'
             -- PostGIS prints a point with NaN coordinates like POINT EMPTY (internal/postgis). An array of one empty point has at most 40 bytes.
             WHEN atttypid >= 16384 AND pg_column_size(attmissingval) > 40
                 AND attmissingval::text ~ '01010000[0-9A-F]0([0-9A-F]{8})?([0-9A-F]{12}F[0-9A-F][7F]F){2}' THEN 'inexact'
+            WHEN slipstream.describe_missing_tsquery(attrelid, attnum) IS NOT NULL THEN slipstream.describe_missing_tsquery(attrelid, attnum)
             -- The text of a floating-point NaN lacks its sign.
             WHEN attmissingval::text LIKE '%NaN%' AND slipstream.has_builtin_send(atttypid) THEN CASE
                 WHEN encode(anyarray_send(attmissingval), 'hex') !~ '^(..)*(fff8000000000000|ffc00000)' THEN attmissingval::text
@@ -153,7 +183,7 @@ BEGIN
     RETURN QUERY
     SELECT slipstream.make_entry('set', 'link', inhrelid, inhparent::bigint, inhparent, jsonb_build_object('sequence', inhseqno,
         'version', slipstream.hash_bound(inhrelid),
-        'bound', (SELECT pg_get_expr(relpartbound, c.oid) FROM pg_class c WHERE c.oid = inhrelid)))
+        'bound', (SELECT slipstream.deparse_bound(relpartbound, c.oid) FROM pg_class c WHERE c.oid = inhrelid)))
     FROM pg_inherits h WHERE inhrelid = ANY (oids) AND NOT inhdetachpending AND (NOT own_only OR slipstream.is_own(h.xmin));
 END $$;
 

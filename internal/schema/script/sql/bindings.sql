@@ -129,5 +129,6 @@ BEGIN
         -- Before version 16, a view refers to itself.
         WHERE (catalog, object_oid, attribute_number) <> (object_catalog::oid, own_oid, 0)
         GROUP BY catalog, object_oid, attribute_number ORDER BY catalog, object_oid, attribute_number OFFSET 0) b(binding, use_count)
-        WHERE binding IS NOT NULL) || slipstream.describe_xml_constants(tree) || slipstream.describe_nan_points(tree);
+        WHERE binding IS NOT NULL) || slipstream.describe_xml_constants(tree) || slipstream.describe_tsquery_constants(tree)
+        || slipstream.describe_rounded_constants(tree) || slipstream.describe_nan_points(tree);
 END $$;

@@ -6,10 +6,15 @@ CREATE OR REPLACE FUNCTION slipstream.is_oversized(content text, tree text) RETU
     SELECT (octet_length(content) > 32 << 20 OR octet_length(tree) > 160 << 20) IS TRUE
 $$;
 
+CREATE OR REPLACE FUNCTION slipstream.restore_constants(deparsed text, tree text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN slipstream.restore_tsquery_constants(slipstream.restore_xml_constants(deparsed, tree), tree, '::"tsquery"');
+END $$;
+
 -- The text for a store, or oversizedText of invalidtext.go.
 CREATE OR REPLACE FUNCTION slipstream.finish_deparsing(deparsed text, tree text) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN CASE WHEN slipstream.is_oversized(deparsed, tree) THEN chr(26) || '[]' ELSE slipstream.restore_xml_constants(deparsed, tree) END;
+    RETURN CASE WHEN slipstream.is_oversized(deparsed, tree) THEN chr(26) || '[]' ELSE slipstream.restore_constants(deparsed, tree) END;
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.deparse_expression(tree pg_node_tree, table_oid oid) RETURNS text
@@ -22,13 +27,19 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.deparse_partition_key(table_oid oid) RETURNS text
-LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS 'BEGIN RETURN pg_get_partkeydef(table_oid); END';
+LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS $$
+BEGIN
+    RETURN slipstream.restore_constants(pg_get_partkeydef(table_oid), (SELECT partexprs FROM pg_partitioned_table WHERE partrelid = table_oid));
+END $$;
+
+CREATE OR REPLACE FUNCTION slipstream.deparse_bound(tree pg_node_tree, partition_oid oid) RETURNS text
+LANGUAGE plpgsql STABLE STRICT AS $$ BEGIN RETURN slipstream.restore_tsquery_constants(pg_get_expr(tree, partition_oid), tree, ''); END $$;
 
 -- Everything after "CREATE INDEX name ON table ".
 CREATE OR REPLACE FUNCTION slipstream.get_index_body(index_oid oid, table_oid oid) RETURNS text
 LANGUAGE plpgsql STABLE STRICT SET quote_all_identifiers = on AS $$
 DECLARE
-    statement text := slipstream.restore_xml_constants(pg_get_indexdef(index_oid), (SELECT concat(indexprs, indpred) FROM pg_index WHERE indexrelid = index_oid));
+    statement text := slipstream.restore_constants(pg_get_indexdef(index_oid), (SELECT concat(indexprs, indpred) FROM pg_index WHERE indexrelid = index_oid));
     marker text := ' ' || table_oid::regclass::text || ' USING ';
 BEGIN
     statement := substr(statement, strpos(statement, ' INDEX ') + length(' INDEX ')
