@@ -12,9 +12,9 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// The store computes generated values with its own libraries and time zone abbreviations. If the primary's differ in a way that
-// can affect any row, the table is refused. If they differ only for certain inputs, apply leaves a row with such an input to a copy,
-// which compares the generated values with the primary's.
+// The store computes generated values with its own libraries and time zone abbreviations. If the primary's differ, apply has the primary
+// compute the values of the rows that this can affect (rowcomparison.go). Unless it confirms them, apply leaves the rows to a copy,
+// which compares the generated values with those that the primary has stored.
 
 // libraryDigests is a result of slipstream.digest_libraries.
 type libraryDigests map[string]int64
@@ -26,7 +26,12 @@ type RowCheck struct {
 	Pattern string
 	// JSONInputs are those of Columns of which only parts have to be matched.
 	JSONInputs []JSONInput `json:",omitempty"`
+	// Comparison is nil if only a copy can verify those rows.
+	Comparison *RowComparison `json:",omitempty"`
 }
+
+// allRowsPattern is the Pattern for a difference that can affect any input.
+const allRowsPattern = "^"
 
 // The text search parser also splits words at an underscore, and at a control character, which JSON escapes.
 const wordStart, wordEnd = `(?:\b|_|\\[bfnrt]|\\u[0-9a-f]{4})`, `(?:\b|_)`
@@ -56,6 +61,9 @@ type generatedColumn struct {
 	// JSONColumns are the table's columns of type json or jsonb whose names have only ASCII word characters.
 	JSONColumns []string
 	Expression  string
+	Inputs      []expressionInput
+	// IsBuiltIn is set if Expression has no user-defined function, operator or type, apart from the types of Inputs.
+	IsBuiltIn bool
 }
 
 // Nearly every zone has its own local mean time, which no column of zone names holds.
@@ -67,7 +75,14 @@ SELECT attname::text, slipstream.digest_libraries(adbin::text),
 			WHERE typcategory IN ('S', 'E') OR typname IN ('json', 'jsonb', 'xml', 'hstore', 'ltree', 'tsvector'))),
 	ARRAY(SELECT input.attname::text FROM pg_attribute input
 		WHERE input.attrelid = adrelid AND input.atttypid IN ('json'::regtype, 'jsonb'::regtype) AND input.attname ~ '^[A-Za-z0-9_]+$'),
-	pg_get_expr(adbin, adrelid)
+	pg_get_expr(adbin, adrelid),
+	(SELECT json_agg(json_build_object('Name', input.attname, 'Type', (
+			WITH RECURSIVE base(oid) AS (SELECT input.atttypid UNION ALL SELECT typbasetype FROM base JOIN pg_type USING (oid) WHERE typtype = 'd')
+			SELECT CASE WHEN oid < 16384 THEN format_type(oid, -1) WHEN typname = 'citext' AND typtype = 'b' THEN 'text' END FROM base JOIN pg_type USING (oid) WHERE typtype <> 'd'
+		) || concat(' COLLATE ' || nullif(input.attcollation, 0)::regcollation)) ORDER BY input.attnum)
+		FROM pg_attribute input WHERE input.attrelid = adrelid AND strpos(adbin::text, format(' :varattno %s ', input.attnum)) > 0),
+	adbin::text !~ '\{ROWCOMPARE| :varattno -' AND NOT EXISTS (
+		SELECT FROM regexp_matches(adbin::text, ' :(?!vartype)\w*(?:funcid|opno|type|typeid|typid) (\d+)', 'gi') parts WHERE parts[1]::oid >= 16384)
 FROM ` + storedExpressionsSQL + " WHERE adrelid = $1 ORDER BY attnum"
 
 // mayNeedRowCheckSQL is a condition of listTablesByExpression. It holds if compareLibraries has had a result, or can have one.
@@ -86,18 +101,32 @@ func (r *reconciler) compareLibraries(ctx context.Context, table *object, column
 	for _, column := range storeColumns {
 		difference, columnPatterns := column.compareDigests(primaryDigests[column.Name])
 		if difference != "" {
-			return fmt.Sprintf("its generated column %s depends on %s; install the primary's version, and then run slipstream resync", quoteIdentifier(column.Name), difference), nil, nil
-		} else if len(columnPatterns) > 0 {
+			refusal = cmp.Or(refusal,
+				fmt.Sprintf("its generated column %s depends on %s; install the primary's version, and then run slipstream resync", quoteIdentifier(column.Name), difference))
+		}
+		if difference != "" || len(columnPatterns) > 0 && len(column.TextInputs) > 0 {
 			patterns, inputs = append(patterns, columnPatterns...), append(inputs, column.TextInputs...)
 			readers = append(readers, column)
 		}
 	}
-	if len(inputs) == 0 {
+	if len(readers) == 0 {
 		return "", nil, err
+	}
+	comparison := newRowComparison(readers)
+	if comparison != nil && slices.ContainsFunc(readers, func(column generatedColumn) bool { return len(column.AmbiguousZones) > 0 }) {
+		if comparison.Settings, err = queryRows(ctx, r.conn, pgx.RowToStructByPos[ZoneSetting],
+			"SELECT name, value FROM slipstream.input_setting WHERE name IN ('timezone', 'timezone_abbreviations') ORDER BY 1, 2"); err != nil {
+			return "", nil, err
+		}
+	}
+	if refusal != "" && comparison == nil {
+		return refusal, nil, nil
+	} else if refusal != "" {
+		return "", &RowCheck{Columns: comparison.Columns, Pattern: allRowsPattern, Comparison: comparison}, nil
 	}
 	slices.Sort(patterns)
 	slices.Sort(inputs)
-	check := &RowCheck{Columns: slices.Compact(inputs), Pattern: strings.Join(slices.Compact(patterns), "|")}
+	check := &RowCheck{Columns: slices.Compact(inputs), Pattern: strings.Join(slices.Compact(patterns), "|"), Comparison: comparison}
 	for _, name := range readers[0].JSONColumns {
 		if input, isPartial := findJSONInput(name, readers); isPartial && slices.Contains(check.Columns, name) {
 			check.JSONInputs = append(check.JSONInputs, input)
@@ -127,7 +156,7 @@ func (c generatedColumn) compareDigests(primaryDigests libraryDigests) (differen
 	return difference, patterns
 }
 
-// copyUncheckedRows schedules a copy of a table whose rows have not passed check.
+// copyUncheckedRows schedules a copy of a table whose rows have not passed check, unless the primary confirms them.
 func (r *reconciler) copyUncheckedRows(ctx context.Context, table *object, check *RowCheck) error {
 	if check == nil || table.previous == nil {
 		return nil
@@ -135,6 +164,15 @@ func (r *reconciler) copyUncheckedRows(ctx context.Context, table *object, check
 	needsCopy, err := queryValue[bool](ctx, r.conn, "SELECT NOT EXISTS (SELECT FROM slipstream.table_state WHERE id = $1 AND row_check ->> 'Pattern' = $2)", table.OID, check.Pattern)
 	if needsCopy {
 		needsCopy, err = r.mayHaveRows(ctx, table)
+	}
+	if !needsCopy || err != nil {
+		return err
+	}
+	status, err := r.loadStatus(ctx, table)
+	if status.State == TableReady {
+		var failure string
+		failure, err = r.attempt(ctx, func() error { return r.compareTable(ctx, r.options.RowComparer, table.storeOID, check) })
+		needsCopy = failure != ""
 	}
 	if needsCopy {
 		r.touchTable(table.OID).hasOutdatedValues = true

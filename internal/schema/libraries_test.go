@@ -2,12 +2,16 @@ package schema
 
 import (
 	"context"
+	"fmt"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/testsupport"
 )
 
 // checkUnverifiedTexts expects the table's RowCheck to match each of unverified, and none of ordinary.
@@ -35,15 +39,19 @@ func TestGeneratedColumnsUnderOtherLibraries(t *testing.T) {
 	} {
 		fixture += "CREATE TABLE " + name + " (id int PRIMARY KEY, body text, moment timestamptz, result " + column + " STORED);"
 	}
-	p := startPair(t, fixture+"INSERT INTO folded VALUES (1, 'A')")
+	p := startPair(t, fixture+`INSERT INTO folded VALUES (1, 'Aɤ'); INSERT INTO fixed_zone VALUES (1, 'A', now()); INSERT INTO ordered VALUES (1, 'A');
+		CREATE EXTENSION fuzzystrmatch;
+		CREATE TABLE custom_folded (body text PRIMARY KEY, result text GENERATED ALWAYS AS (lower(soundex(body))) STORED); INSERT INTO custom_folded VALUES ('A');
+		CREATE TABLE custom_ordered (body text PRIMARY KEY, result text GENERATED ALWAYS AS (least(soundex(body), 'm')) STORED)`)
+	connectPrimary := func(ctx context.Context) (*pgx.Conn, error) {
+		return pgx.Connect(ctx, p.primaryServer.DSN(pgtest.Database))
+	}
+	p.options.RowComparer = NewRowComparer(connectPrimary)
 	const allTablesSQL = "SELECT count(*)::text FROM folded, stemmed, unstemmed, ordered, fixed_zone, row_zone, utc, measured"
 	newLetters, ordinaryTexts := []string{"a\uA7CB", "ɤ", "\U00010D50"}, []string{"Größe ΣΊΣΥΦΟΣ Ёж 東京 서울 עברית العربية हिन्दी € 😀 \U0001FAE9", "padded", "Europe/Oslo"}
 	p.checkSameResult(allTablesSQL)
 	p.checkUnverifiedTexts("folded", nil, newLetters)
 	compareWithPrimary := func() {
-		connectPrimary := func(ctx context.Context) (*pgx.Conn, error) {
-			return pgx.Connect(ctx, p.primaryServer.DSN(pgtest.Database))
-		}
 		p.must(libraryMonitor{p.connectApply, connectPrimary, map[uint32]string{}}.markOutdatedColumns(t.Context()))
 		p.must(p.repeatUncheckedDefinitions())
 	}
@@ -58,10 +66,12 @@ func TestGeneratedColumnsUnderOtherLibraries(t *testing.T) {
 		SELECT jsonb_object_agg(key, value::bigint + (key !~ '^variable zone (?!America/Vancouver)')::int) FROM jsonb_each(definition -> 'libraryDigests')))
 		WHERE definition -> 'libraryDigests' <> '{}'`)
 	p.must(ApplyOptions(t.Context(), p.store, p.options))
-	p.checkRefused("TABLE fixed_zone", "the time zone AMERICA/VANCOUVER, which has other rules")
-	p.checkRefused("TABLE ordered", "sorts differently")
+	p.checkSameResult("SELECT concat(folded.result, fixed_zone.result, ordered.result) FROM folded, fixed_zone, ordered")
+	p.checkUnverifiedTexts("fixed_zone", append(ordinaryTexts, ""), nil)
+	p.checkUnverifiedTexts("ordered", ordinaryTexts, nil)
+	p.checkRefused("TABLE custom_ordered", "sorts differently")
 	if copied := p.copyTables(); len(copied) != 1 {
-		t.Errorf("the copied tables are %v, expected the one with rows", copied)
+		t.Errorf("the copied tables are %v, expected custom_folded", copied)
 	}
 	p.must(ApplyOptions(t.Context(), p.store, p.options))
 	p.checkSameResult("SELECT count(*)::text FROM folded, stemmed, unstemmed, row_zone, utc, measured")
@@ -76,4 +86,55 @@ func TestGeneratedColumnsUnderOtherLibraries(t *testing.T) {
 	p.copyTables()
 	p.checkSameResult(allTablesSQL)
 	p.checkUnverifiedTexts("folded", nil, newLetters)
+}
+
+// replaceFrenchStemmer stands for a store with another version of a library that no digest covers.
+func (p *pair) replaceFrenchStemmer() {
+	pgtest.Exec(p.t, p.store, "ALTER TEXT SEARCH DICTIONARY french_stem (language = 'english')")
+}
+
+const frenchTableSQL = "CREATE TABLE article (id int PRIMARY KEY, body text, words tsvector GENERATED ALWAYS AS (to_tsvector('french', body)) STORED)"
+
+func TestRowComparerConfirmsOnlyEqualValues(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, frenchTableSQL)
+	p.replaceFrenchStemmer()
+	columns, err := queryRows(t.Context(), p.store, pgx.RowToStructByPos[generatedColumn], listGeneratedColumnsSQL, p.getTable("article").StoreOID)
+	p.must(err)
+	database := pgtest.Database
+	comparer := NewRowComparer(func(ctx context.Context) (*pgx.Conn, error) { return pgx.Connect(ctx, p.primaryServer.DSN(database)) })
+	compareRows := func(rows ...string) error {
+		return comparer.CompareRows(t.Context(), p.store, newRowComparison(columns), rows)
+	}
+	checkFailure := func(err error, expected string) {
+		t.Helper()
+		if !strings.Contains(describeFailure(err), expected) {
+			t.Errorf("CompareRows returned %v, expected a failure with %q", err, expected)
+		}
+	}
+	terminateConnection := func() {
+		pgtest.Exec(t, p.primaryServer.Open(t), fmt.Sprintf("SELECT pg_terminate_backend(%d, 60000)", comparer.primary.PgConn().PID()))
+	}
+	equalRows := slices.Repeat([]string{"{chat}"}, maxComparedRows+1)
+	p.must(compareRows(equalRows...))
+	checkFailure(compareRows(append(equalRows, "{chevaux}")...), "other generated values")
+	terminateConnection()
+	p.must(compareRows("{chat}", "{NULL}"))
+	terminateConnection()
+	database = "missing"
+	checkFailure(compareRows("{chat}"), "the primary has not computed")
+}
+
+func TestKnownIssueOfUnsampledLibrary(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, frenchTableSQL)
+	p.replaceFrenchStemmer()
+	p.must(ApplyOptions(t.Context(), p.store, p.options))
+	pgtest.Exec(t, p.primaryServer.Open(t), "INSERT INTO article VALUES (1, 'chevaux')")
+	p.must(p.replay())
+	var err error
+	if actual := pgtest.QueryValue[string](t, p.reader, "SELECT words::text FROM article"); actual != "'cheval':1" && p.getTable("article").RowCheck == nil {
+		err = fmt.Errorf("the generated value is %s, expected 'cheval':1", actual)
+	}
+	testsupport.ExpectKnownIssue(t, "Generated values under other library versions", "is 'chevaux'", err)
 }

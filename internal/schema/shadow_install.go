@@ -46,7 +46,7 @@ func (t Table) IsCatchingUp() bool { return strings.HasPrefix(t.Reason, catchUpR
 // ApplyTableAction runs inside the apply transaction, like Apply. It calls prepareTable before it gives a table the files of its shadow table.
 // Whatever it cannot do leaves the table to be copied.
 func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableAction, options Options, barrier change.Barrier, prepareTable func(Table) error) error {
-	i := shadowInstaller{session: session{store}, action: action, barrier: barrier, prepareTable: prepareTable}
+	i := shadowInstaller{session: session{store}, action: action, barrier: barrier, prepareTable: prepareTable, comparer: options.RowComparer}
 	if err := i.exec(ctx, "%s SELECT FROM slipstream.table_state WHERE id = %d FOR UPDATE", script.FormatSettings("SET LOCAL ", ";"), action.Table); err != nil {
 		return err
 	}
@@ -88,6 +88,7 @@ type shadowInstaller struct {
 	table        Table
 	barrier      change.Barrier
 	prepareTable func(Table) error
+	comparer     *RowComparer
 	// lacksIndexEntries is set if the index that apply needs is left to FillLookupIndex.
 	lacksIndexEntries bool
 	hasExchangedFiles bool
@@ -129,12 +130,16 @@ func (i *shadowInstaller) replaceRows(ctx context.Context) error {
 		i.action.Shadow, i.table.StoreOID).Scan(&shadowOID, &size, &hasSameColumns); err != nil {
 		return err
 	}
-	switch {
-	case !hasSameColumns:
+	if !hasSameColumns {
 		return unsupportedError("its columns differ from those of its shadow table")
-	case i.table.RowCheck != nil:
-		return unsupportedError("only a copy compares its generated values with the primary's")
-	case size <= inlineIndexBytes: // Readers on older snapshots survive this.
+	}
+	// The shadow table of a load has the primary's generated values. slipstream.insert_shadow_rows compares them, and so does a RowComparison at each later update.
+	if check := i.table.RowCheck; check != nil && (!i.action.IsLoad || check.Comparison == nil && size > inlineIndexBytes) {
+		if err := i.compareTable(ctx, i.comparer, shadowOID, check); err != nil {
+			return err
+		}
+	}
+	if size <= inlineIndexBytes { // Readers on older snapshots survive this.
 		return i.exec(ctx, "SELECT slipstream.insert_shadow_rows(%d, %d)", i.table.StoreOID, shadowOID)
 	}
 	i.hasExchangedFiles = true

@@ -29,6 +29,8 @@ type Options struct {
 	OverriddenSettings []string
 	// Snapshots, unless it is nil, is told when the store lacks the changes of an undescribed commit.
 	Snapshots SnapshotControl
+	// RowComparer, unless it is nil, spares a table the copy after rows that its RowCheck selects.
+	RowComparer *RowComparer
 }
 
 // TableState says whether the store holds a table's rows.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -33,10 +32,8 @@ type tableDefinition struct {
 	// hasLegacyRowHash is rowIndexDescription.HasLegacyHash of that index.
 	hasLegacyRowHash bool
 	isShadow         bool
-	// checkedColumns, unverifiedText and textExtractors are those of rowset.Table.
-	checkedColumns []int
-	unverifiedText *regexp.Regexp
-	textExtractors map[int]func(value []byte) []byte
+	// rowCheck is nil if no row needs one.
+	rowCheck *rowCheck
 	// copyStatement is nil if a column travels as text.
 	copyStatement *statement
 
@@ -264,24 +261,9 @@ func newTableDefinition(table schema.Table, available []column) (*tableDefinitio
 			sql: fmt.Sprintf("COPY %s %s FROM STDIN (FORMAT binary)", definition.name, columnList), description: "COPY into " + definition.name, table: table.ID,
 		}
 	}
-	return definition, definition.compileRowCheck(table)
-}
-
-func (d *tableDefinition) compileRowCheck(table schema.Table) (err error) {
-	if table.RowCheck == nil {
-		return nil
-	}
-	for index, name := range table.Columns {
-		if slices.Contains(table.RowCheck.Columns, name) {
-			d.checkedColumns = append(d.checkedColumns, index)
-		}
-	}
-	d.textExtractors = map[int]func([]byte) []byte{}
-	for _, input := range table.RowCheck.JSONInputs {
-		d.textExtractors[slices.Index(table.Columns, input.Column)] = input.ExtractText
-	}
-	d.unverifiedText, err = regexp.Compile(table.RowCheck.Pattern)
-	return err
+	var err error
+	definition.rowCheck, err = compileRowCheck(table)
+	return definition, err
 }
 
 func (d *tableDefinition) isCurrent(table schema.Table) bool {
@@ -289,8 +271,7 @@ func (d *tableDefinition) isCurrent(table schema.Table) bool {
 }
 
 func (d *tableDefinition) newTable(id change.TableID) *rowset.Table {
-	table := &rowset.Table{ID: id, Name: d.name, Layout: d.layout, ColumnCount: len(d.columns),
-		CheckedColumns: d.checkedColumns, UnverifiedText: d.unverifiedText, TextExtractors: d.textExtractors, Definition: d}
+	table := &rowset.Table{ID: id, Name: d.name, Layout: d.layout, ColumnCount: len(d.columns), Definition: d}
 	for _, index := range d.key {
 		table.Key = append(table.Key, rowset.KeyColumn{Index: index, Hashing: d.columns[index].getHashing()})
 	}

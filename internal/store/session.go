@@ -117,6 +117,7 @@ func (s *session) Apply(ctx context.Context, operations []rowset.Operation) erro
 	// Rows that an update by address misses are updated last. Only around a Move does the order matter.
 	isOrdered := slices.ContainsFunc(operations, func(operation rowset.Operation) bool { return operation.Kind == rowset.Move })
 	var addressed []addressedUpdate
+	var unverified []*unverifiedRows
 	startTime := time.Now()
 	s.beginRowWork()
 	for index := range operations {
@@ -127,6 +128,7 @@ func (s *session) Apply(ctx context.Context, operations []rowset.Operation) erro
 			}
 			continue
 		}
+		unverified = s.addRowCheck(unverified, operation)
 		s.addWithCompression(operation, func() {
 			switch {
 			case operation.Kind == rowset.Insert:
@@ -149,7 +151,7 @@ func (s *session) Apply(ctx context.Context, operations []rowset.Operation) erro
 		}
 		if addressed = s.finishAddressedUpdates(addressed); len(addressed) == 0 {
 			rowset.RecordDuration(operations, time.Since(startTime))
-			return nil
+			return s.verifyRows(ctx, unverified)
 		}
 	}
 }

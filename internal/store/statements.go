@@ -36,6 +36,8 @@ const (
 	prefetchByKey
 	// listDuplicates returns the index and address of up to rowset.Row.Count unlocked rows of a keyless table.
 	listDuplicates
+	// listComparedInputs returns schema.RowComparison.FormatInputs for each row.
+	listComparedInputs
 )
 
 // rowStatement takes one array per column, so one plan serves any number of rows.
@@ -102,6 +104,8 @@ func (d *tableDefinition) buildStatement(key statementKey) *rowStatement {
 		condition := d.addKeyCondition(built, key)
 		built.description = "prefetch from " + d.name
 		built.sql = fmt.Sprintf("SELECT count(*) FROM ONLY %s AS target, %s WHERE %s", d.name, built.formatSource(), condition)
+	case key.lookup == listComparedInputs:
+		d.buildInputStatement(built, key)
 	case kind == rowset.Insert:
 		// The rows of a keyless table have no key columns before their columns.
 		values := d.addAllColumns(built, len(d.key))

@@ -31,7 +31,7 @@ var undoStatement = &statement{
 	sql: "INSERT INTO slipstream.undo VALUES ($1, $2)", parameterTypes: []uint32{positionOID, pgtype.ByteaOID}, description: "record the keys of early inserts",
 }
 
-func (s *session) CommitInserts(_ context.Context, inserts []commit.EarlyInsert) error {
+func (s *session) CommitInserts(ctx context.Context, inserts []commit.EarlyInsert) error {
 	s.beginRowWork()
 	var positions []change.Position
 	var operations []rowset.Operation
@@ -47,8 +47,13 @@ func (s *session) CommitInserts(_ context.Context, inserts []commit.EarlyInsert)
 			operations = append(operations, insert.GetOperation())
 		}
 	}
+	var unverified []*unverifiedRows
 	for index := range operations {
+		unverified = s.addRowCheck(unverified, &operations[index])
 		s.addWithCompression(&operations[index], func() { s.addInsert(&operations[index]) })
+	}
+	if err := s.verifyRows(ctx, unverified); err != nil {
+		return err
 	}
 	if !s.store.isAuxiliary() {
 		for _, position := range positions {

@@ -49,8 +49,36 @@ func TestRowCheckIgnoresUnreadJSONMembers(t *testing.T) {
 		return nil
 	}
 	testsupport.RequireNoError(t, checkNoCopy(`INSERT INTO event VALUES (1, now(), '{"zone": "UTC", "airport": "IST"}'), (2, now(), NULL)`))
-	testsupport.ExpectKnownIssue(t, "Copies that wait or repeat", "event was copied", checkNoCopy(`INSERT INTO event VALUES (3, NULL, '{"zone": "IST"}')`))
+	testsupport.RequireNoError(t, checkNoCopy(`INSERT INTO event VALUES (3, NULL, '{"zone": "IST"}')`))
 	c.ExecPrimary(t, `INSERT INTO event VALUES (4, now(), '{"zone": "IST"}')`)
 	waitForCopies(t, c)
 	checkRefused(t, connectReplica(t, c), "TABLE event", "values of its generated columns")
+}
+
+func TestRowsThatThePrimaryConfirmsCauseNoCopy(t *testing.T) {
+	t.Parallel()
+	clustertest.ForEachSource(t, func(t *testing.T, source string) {
+		c := clustertest.Start(t, clustertest.Options{Source: source, PrimarySettings: map[string]string{"timezone_abbreviations": "India"}, Fixture: `
+			CREATE DOMAIN zone_name AS text; CREATE TABLE event (n int PRIMARY KEY, inputs timestamptz, "Zone" zone_name, tags text[],
+				local timestamp GENERATED ALWAYS AS (inputs AT TIME ZONE coalesce(tags[1], rtrim("Zone"))) STORED);
+			ALTER TABLE event ALTER "Zone" SET STORAGE EXTERNAL`})
+		expectedGeneration := getGeneration(t, c, "event")
+		for _, sql := range []string{
+			`INSERT INTO event VALUES (1, NULL, rpad('IST', 9000), NULL), (2, now(), 'IST', '{Asia/Tokyo,"a\"b"}'), (3, now(), rpad('UTC', 9000), NULL)`,
+			"UPDATE event SET inputs = inputs + '1 day'",
+			"UPDATE event SET n = n + 10; UPDATE event SET n = n + 10",
+			"INSERT INTO event SELECT n, NULL, 'IST' FROM generate_series(100, 20000) n",
+			"TRUNCATE event; INSERT INTO event SELECT n, NULL, 'IST' FROM generate_series(100, 20000) n",
+			"INSERT INTO event VALUES (1, NULL, rpad('IST', 9000))",
+		} {
+			c.ExecPrimary(t, sql)
+			c.CompareTables(t)
+			if actual := getGeneration(t, c, "event"); actual != expectedGeneration {
+				t.Fatalf("after %s, the table has the generation %d, expected %d", sql, actual, expectedGeneration)
+			}
+		}
+		c.ExecPrimary(t, "UPDATE event SET inputs = now() WHERE n = 1") // The log omits the unchanged zone.
+		waitForCopies(t, c)
+		checkRefused(t, connectReplica(t, c), "TABLE event", "values of its generated columns")
+	})
 }

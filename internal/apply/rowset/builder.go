@@ -166,9 +166,6 @@ func (b *Builder) Add(added *change.Change) error {
 		if b.newValues, err = splitTuple(table, newTuple, b.newValues); err != nil {
 			return err
 		}
-		if err := table.checkValues(b.newValues); err != nil {
-			return err
-		}
 		if hasOld && hasUnchanged(b.newValues) {
 			newTuple = b.fillUnchanged(b.oldValues, isLogged)
 		}

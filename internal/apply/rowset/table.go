@@ -3,7 +3,6 @@
 package rowset
 
 import (
-	"regexp"
 	"slices"
 
 	"slipstream/internal/change"
@@ -43,11 +42,6 @@ type Table struct {
 	Key []KeyColumn
 	// LacksIndex is set if the store cannot find rows until the table has caught up. Only the transaction that has changed the table sees it.
 	LacksIndex bool
-	// A Builder rejects a row if one of its CheckedColumns matches UnverifiedText.
-	CheckedColumns []int
-	UnverifiedText *regexp.Regexp
-	// TextExtractors return the part of a value that has to be matched, for some of CheckedColumns.
-	TextExtractors map[int]func(value []byte) []byte
 	// Definition belongs to the store that created the Table.
 	Definition any
 	costs      [Delete + 1]costEstimate // by Kind
@@ -56,19 +50,6 @@ type Table struct {
 // HasAmbiguousKeys reports whether the hashing of the key leaves out a column.
 func (t *Table) HasAmbiguousKeys() bool {
 	return slices.ContainsFunc(t.Key, func(column KeyColumn) bool { return column.Hashing == HashNone })
-}
-
-func (t *Table) checkValues(values []change.Value) error {
-	for _, index := range t.CheckedColumns {
-		text := values[index].Data()
-		if extractText := t.TextExtractors[index]; extractText != nil {
-			text = extractText(text)
-		}
-		if t.UnverifiedText.Match(text) {
-			return &TableError{t.ID, change.UnverifiedRowError{Table: t.ID}}
-		}
-	}
-	return nil
 }
 
 // TableError is the rejection of a row by a table's definition.
