@@ -22,3 +22,21 @@ The two differ in case or normalization for 4,666 characters. The pattern matche
 **Cost.** On a busy machine the samples took 2 to 13 ms for each such column that a command describes. With a column of zones, creating 40 partitions took the primary 6.8 s instead of 0.8 s.
 A replica runs a query on the primary every minute. Otherwise a regular expression for each row,
 and a copy after each matching row and each bulk load of such a table. Migration 155.
+
+## That fix made ordinary tables unreadable
+
+Each matching row caused a copy even if its values were equal, so a table stayed unreadable while such rows kept coming. One other rule of a constant zone, in any year, refused the table.
+
+**Fix.** Before it commits such rows, apply evaluates the generation expressions for their inputs on the store and on the primary, there under each setting that redefines an abbreviation.
+Only a difference or a failure causes the copy. A constant zone or a collation's order selects all rows instead of refusing the table. The existing rows of a small table, and of a small shadow table, are compared in the same way.
+An update that omits an unchanged TOAST value takes it from the store, because that value can have been harmless only beside the row's earlier values.
+
+**Rejected.** Reading the primary's row by its key: a streamed transaction's rows are not visible yet, and others can be gone.
+Evaluating an extension's functions on the primary: their names can belong to a user's code by then.
+
+**Still open.** A value that really differs refuses its table. A large table is copied once when the difference is first seen.
+
+**Tests.** `TestRowsThatThePrimaryConfirmsCauseNoCopy`, `TestRowComparerConfirmsOnlyEqualValues`, and `TestRowCheckIgnoresUnreadJSONMembers`, which expected the needless copy before.
+`TestKnownIssueOfUnsampledLibrary` shows a difference that no sample finds.
+
+**Cost.** For each batch with such rows, a round trip to the primary and another evaluation on both servers, which was not timed. An unreachable primary delays apply by up to 5 s, and then leaves the table to a copy.
