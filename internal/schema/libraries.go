@@ -3,6 +3,7 @@ package schema
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"regexp"
@@ -10,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/sqltext"
 )
 
 // The store computes generated values with its own libraries and time zone abbreviations. If the primary's differ, apply has the primary
@@ -28,6 +31,34 @@ type RowCheck struct {
 	JSONInputs []JSONInput `json:",omitempty"`
 	// Comparison is nil if only a copy can verify those rows.
 	Comparison *RowComparison `json:",omitempty"`
+}
+
+// encode returns c as JSON in the database's encoding, or nil if c is nil.
+func (c *RowCheck) encode() []byte {
+	if c == nil {
+		return nil
+	}
+	widened := *c // Only these fields can have other characters than ASCII.
+	widened.Columns = widenTexts(c.Columns)
+	if c.Comparison != nil {
+		widened.Comparison = &RowComparison{widenTexts(c.Comparison.Columns), sqltext.WidenBytes(c.Comparison.SQL), c.Comparison.Settings}
+	}
+	encoded, _ := json.Marshal(widened) // It has no field that can fail.
+	return narrowText(string(encoded))
+}
+
+func widenTexts(texts []string) []string {
+	widened := make([]string, len(texts))
+	for index, text := range texts {
+		widened[index] = sqltext.WidenBytes(text)
+	}
+	return widened
+}
+
+// UnmarshalJSON keeps the bytes of strings in the database's encoding.
+func (c *RowCheck) UnmarshalJSON(encoded []byte) error {
+	type plainRowCheck RowCheck
+	return decodeJSON(encoded, (*plainRowCheck)(c))
 }
 
 // allRowsPattern is the Pattern for a difference that can affect any input.
@@ -62,7 +93,8 @@ type generatedColumn struct {
 	JSONColumns []string
 	Expression  string
 	Inputs      []expressionInput
-	// IsBuiltIn is set if Expression has no user-defined function, operator or type, apart from the types of Inputs.
+	// IsBuiltIn is set if Expression has no user-defined function, operator or type, apart from the types of Inputs. Nor may it have
+	// a mutable function, which PostgreSQL allows in a branch that a constant condition discards: the condition's names can be redefined.
 	IsBuiltIn bool
 }
 
@@ -83,6 +115,8 @@ SELECT attname::text, slipstream.digest_libraries(adbin::text),
 		FROM pg_attribute input WHERE input.attrelid = adrelid AND strpos(adbin::text, format(' :varattno %s ', input.attnum)) > 0),
 	adbin::text !~ '\{ROWCOMPARE| :varattno -' AND NOT EXISTS (
 		SELECT FROM regexp_matches(adbin::text, ' :(?!vartype)\w*(?:funcid|opno|type|typeid|typid) (\d+)', 'gi') parts WHERE parts[1]::oid >= 16384)
+	AND NOT EXISTS (SELECT FROM regexp_matches(adbin::text, ' :(?:op)?funcid (\d+)', 'g') parts
+		WHERE (SELECT provolatile <> 'i' AND proname NOT IN ('textanycat', 'anytextcat') FROM pg_proc WHERE oid = parts[1]::oid))
 FROM ` + storedExpressionsSQL + " WHERE adrelid = $1 ORDER BY attnum"
 
 // mayNeedRowCheckSQL is a condition of listTablesByExpression. It holds if compareLibraries has had a result, or can have one.

@@ -138,3 +138,42 @@ func TestKnownIssueOfUnsampledLibrary(t *testing.T) {
 	}
 	testsupport.ExpectKnownIssue(t, "Generated values under other library versions", "is 'chevaux'", err)
 }
+
+// The planner discards such a branch before the server checks a generation expression. Another configuration of that name would keep it.
+func TestRowComparisonHasOnlyImmutableFunctions(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE TABLE joined (id int PRIMARY KEY, zone text, local timestamp GENERATED ALWAYS AS (timezone(zone || id, timestamptz 'epoch')) STORED);
+		CREATE TEXT SEARCH CONFIGURATION stopping (COPY = english);
+		CREATE TABLE branched (id int PRIMARY KEY, zone text, local timestamp GENERATED ALWAYS AS (
+			timezone(CASE WHEN length(to_tsvector('stopping', 'the')) > 0 THEN pg_backend_pid()::text ELSE zone END, timestamptz 'epoch')) STORED)`)
+	p.setDatabaseDefault("timezone_abbreviations = 'India'")
+	for table, expected := range map[string]bool{"joined": true, "branched": false} {
+		if check := p.getTable(table).RowCheck; check == nil || (check.Comparison != nil) != expected {
+			t.Errorf("the RowCheck of %s is %+v, expected a Comparison: %t", table, check, expected)
+		}
+	}
+}
+
+func TestRowCheckKeepsTheDatabaseEncoding(t *testing.T) {
+	t.Parallel()
+	for encoding, name := range map[string]string{"LATIN1": "caf\xe9\xe2\x80\xa8", "SQL_ASCII": "\xc3\xa9\xff", "UTF8": "é\u2028"} {
+		t.Run(encoding, func(t *testing.T) {
+			t.Parallel()
+			p := startPrimary(t, fmt.Sprintf(`CREATE TABLE event (id int PRIMARY KEY, "%[1]s" text,
+				local timestamp GENERATED ALWAYS AS (timezone(rtrim("%[1]s", '%[1]s'), timestamptz 'epoch')) STORED)`, name), "--encoding", encoding)
+			p.seed(p.primary)
+			p.setDatabaseDefault("timezone_abbreviations = 'India'")
+			check := p.getTable("event").RowCheck
+			if check == nil || check.Comparison == nil {
+				t.Fatalf("the RowCheck is %+v, expected one with a Comparison", check)
+			}
+			if expected := []string{name}; !slices.Equal(check.Columns, expected) || !slices.Equal(check.Comparison.Columns, expected) {
+				t.Errorf("the columns are %q and %q, expected %q", check.Columns, check.Comparison.Columns, expected)
+			}
+			comparer := NewRowComparer(func(ctx context.Context) (*pgx.Conn, error) {
+				return pgx.Connect(ctx, p.primaryServer.DSN(pgtest.Database))
+			})
+			p.must(comparer.CompareRows(t.Context(), p.store, check.Comparison, []string{"{UTC" + name + "}"}))
+		})
+	}
+}

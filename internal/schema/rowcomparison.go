@@ -44,6 +44,12 @@ type expressionInput struct {
 	Type string
 }
 
+// UnmarshalJSON keeps the bytes of strings in the database's encoding.
+func (i *expressionInput) UnmarshalJSON(encoded []byte) error {
+	type plainInput expressionInput
+	return decodeJSON(encoded, (*plainInput)(i))
+}
+
 // newRowComparison returns nil if an expression of columns has a function or type that is not built in.
 // On the primary, its name could by now belong to a user's code, which must not run as Slipstream's role.
 func newRowComparison(columns []generatedColumn) *RowComparison {

@@ -322,6 +322,6 @@ func (r *reconciler) saveTable(ctx context.Context, table *object, parts *tableP
 		ON CONFLICT (id) DO UPDATE SET (is_selected, state, reason, generation, layout, columns, key_columns, revision, row_check)
 			= ($4, $5, $6, $7, $8, $9, $10, t.revision + ($11 OR t.row_check IS DISTINCT FROM $12)::int, $12)`,
 		table.OID, table.storeOID, table.isLeaf(), isSelected, status.State, status.Reason, status.Generation,
-		int64(layout), names, keyNames, r.tables[table.OID].isAltered, parts.rowCheck)
+		int64(layout), names, keyNames, r.tables[table.OID].isAltered, parts.rowCheck.encode())
 	return err
 }

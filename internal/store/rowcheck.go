@@ -64,7 +64,7 @@ type unverifiedRows struct {
 func (s *session) addRowCheck(pending []*unverifiedRows, operation *rowset.Operation) []*unverifiedRows {
 	definition := operation.Table.Definition.(*tableDefinition)
 	check := definition.rowCheck
-	if check == nil || operation.Kind == rowset.Delete {
+	if check == nil || operation.Kind == rowset.Delete || check.comparison != nil && !definition.assignsComparedInput(operation) {
 		return pending
 	}
 	selected := *operation
@@ -87,6 +87,16 @@ func (s *session) addRowCheck(pending []*unverifiedRows, operation *rowset.Opera
 		}
 	}
 	return append(pending, rows)
+}
+
+// assignsComparedInput is false for an update after which the store keeps the generated values, because all their inputs are unchanged.
+func (d *tableDefinition) assignsComparedInput(operation *rowset.Operation) bool {
+	for index, input := range d.columns {
+		if (operation.Unchanged == "" || operation.Unchanged[index] == 0) && slices.Contains(d.rowCheck.comparison.Columns, input.Name) {
+			return true
+		}
+	}
+	return false
 }
 
 // verifyRows runs the queued statements if pending is not empty. It returns a change.UnverifiedRowError unless the primary confirms all those rows.

@@ -82,3 +82,17 @@ func TestRowsThatThePrimaryConfirmsCauseNoCopy(t *testing.T) {
 		checkRefused(t, connectReplica(t, c), "TABLE event", "values of its generated columns")
 	})
 }
+
+func TestUpdateThatKeepsAllGeneratedInputsCausesNoCopy(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{PrimarySettings: map[string]string{"timezone_abbreviations": "India"}, Fixture: `
+		CREATE TABLE event (id int PRIMARY KEY, view_count int, zone text, local timestamp GENERATED ALWAYS AS (timezone(rtrim(zone), timestamptz 'epoch')) STORED);
+		ALTER TABLE event ALTER zone SET STORAGE EXTERNAL; SET LOCAL timezone_abbreviations = 'Default'; INSERT INTO event VALUES (1, 0, rpad('IST', 9000))`})
+	waitForCopies(t, c)
+	expectedGeneration := getGeneration(t, c, "event")
+	c.ExecPrimary(t, "UPDATE event SET view_count = 1")
+	c.CompareTables(t)
+	if actual := getGeneration(t, c, "event"); actual != expectedGeneration {
+		t.Errorf("the table has the generation %d, expected %d", actual, expectedGeneration)
+	}
+}
