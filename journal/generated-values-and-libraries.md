@@ -31,12 +31,17 @@ Each matching row caused a copy even if its values were equal, so a table stayed
 Only a difference or a failure causes the copy. A constant zone or a collation's order selects all rows instead of refusing the table. The existing rows of a small table, and of a small shadow table, are compared in the same way.
 An update that omits an unchanged TOAST value takes it from the store, because that value can have been harmless only beside the row's earlier values.
 
+A review by another developer (a model) found three faults in the first version, and a test failed for each. A non-ASCII column name outside UTF8 caused a seed, because the check was stored as UTF-8.
+A branch that a constant condition discards can call a mutable function, which another text search configuration of the same name would have run on the primary. An update that assigned no input caused a comparison, and so could cause a copy.
+
 **Rejected.** Reading the primary's row by its key: a streamed transaction's rows are not visible yet, and others can be gone.
 Evaluating an extension's functions on the primary: their names can belong to a user's code by then.
 
-**Still open.** A value that really differs refuses its table. A large table is copied once when the difference is first seen.
+**Still open.** A value that really differs refuses its table. A large table is copied once when the difference is first seen. The comparison keeps the name of a collation or configuration
+until the table's next change or the replica's next start, so after a rename each affected row causes a copy.
 
-**Tests.** `TestRowsThatThePrimaryConfirmsCauseNoCopy`, `TestRowComparerConfirmsOnlyEqualValues`, and `TestRowCheckIgnoresUnreadJSONMembers`, which expected the needless copy before.
+**Tests.** `TestRowsThatThePrimaryConfirmsCauseNoCopy`, `TestRowComparerConfirmsOnlyEqualValues`, `TestRowCheckKeepsTheDatabaseEncoding`, `TestRowComparisonHasOnlyImmutableFunctions`,
+`TestUpdateThatKeepsAllGeneratedInputsCausesNoCopy`, and `TestRowCheckIgnoresUnreadJSONMembers`, which expected the needless copy before.
 `TestKnownIssueOfUnsampledLibrary` shows a difference that no sample finds.
 
 **Cost.** For each batch with such rows, a round trip to the primary and another evaluation on both servers, which was not timed. An unreachable primary delays apply by up to 5 s, and then leaves the table to a copy.

@@ -123,6 +123,11 @@ func TestRowComparerConfirmsOnlyEqualValues(t *testing.T) {
 	terminateConnection()
 	database = "missing"
 	checkFailure(compareRows("{chat}"), "the primary has not computed")
+	comparer = NewRowComparer(func(ctx context.Context) (*pgx.Conn, error) { // The primary never answers.
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	checkFailure(compareRows("{chat}"), context.DeadlineExceeded.Error())
 }
 
 func TestKnownIssueOfUnsampledLibrary(t *testing.T) {
