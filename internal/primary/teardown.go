@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -76,6 +77,15 @@ func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 	if err != nil || !hasSchema && !hasPublications {
 		return report, err
 	}
+	// A running command holds no lock on the functions that its event triggers are about to call.
+	if err := runScript(ctx, conn, wrapInTransaction(capture.DeactivateSQL())); err != nil {
+		return report, fmt.Errorf("drop the event triggers and publications: %w", err)
+	}
+	if hasSchema {
+		if err := waitForRunningDDL(ctx, conn); err != nil {
+			return report, fmt.Errorf("dropped the slots, event triggers and publications, but not the schema slipstream: %w", err)
+		}
+	}
 	if err := runScript(ctx, conn, wrapInTransaction(capture.UninstallSQL()+`
 		DO $$ BEGIN DROP SCHEMA IF EXISTS slipstream; EXCEPTION WHEN dependent_objects_still_exist THEN NULL; END $$;`)); err != nil {
 		return report, fmt.Errorf("drop the schema slipstream: %w", err)
@@ -134,7 +144,12 @@ func listOwnSlots(ctx context.Context, conn *pgx.Conn) ([]slotEntry, error) {
 	if err != nil {
 		return nil, err
 	}
-	foreign, err := listForeignSlotClaims(ctx, conn)
+	hasUnclaimedSlot := slices.ContainsFunc(slots, func(slot slotEntry) bool {
+		return slot.Physical && !slices.ContainsFunc(own, func(claim slotClaim) bool {
+			return claim.SlotName == strings.TrimSuffix(slot.Name, StandbySlotSuffix)
+		})
+	})
+	foreign, err := listForeignSlotClaims(ctx, conn, hasUnclaimedSlot)
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +157,8 @@ func listOwnSlots(ctx context.Context, conn *pgx.Conn) ([]slotEntry, error) {
 }
 
 // listForeignSlotClaims is listSlotClaims for the other databases that the role can read.
-func listForeignSlotClaims(ctx context.Context, conn *pgx.Conn) ([]slotClaim, error) {
+// One at its connection limit is an error only with hasUnclaimedSlot, because it can own that slot.
+func listForeignSlotClaims(ctx context.Context, conn *pgx.Conn, hasUnclaimedSlot bool) ([]slotClaim, error) {
 	// A connection limit of -2 marks the remains of an interrupted DROP DATABASE.
 	rows, _ := conn.Query(ctx, "SELECT datname::text FROM pg_database WHERE datallowconn AND datconnlimit <> -2 AND datname <> current_database()")
 	databases, err := pgx.CollectRows(rows, pgx.RowTo[string])
@@ -154,7 +170,7 @@ func listForeignSlotClaims(ctx context.Context, conn *pgx.Conn) ([]slotClaim, er
 		config := conn.Config()
 		config.Database = database
 		other, err := connectConfig(ctx, config)
-		if HasErrorCode(err, codeInvalidAuthorization, codeInsufficientPrivilege) {
+		if HasErrorCode(err, codeInvalidAuthorization, codeInsufficientPrivilege) || !hasUnclaimedSlot && HasErrorCode(err, codeTooManyConnections) {
 			continue
 		}
 		if err != nil {

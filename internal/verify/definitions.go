@@ -96,7 +96,10 @@ func compareDefinitions(ctx context.Context, config Config, primarySnapshot, sto
 		if store, err = readCatalog(ctx, conn, superusers, storeSettingsSQL); err != nil {
 			return err
 		}
-		return removeRefusedObjects(ctx, conn, config.OverriddenSettings, primary, store)
+		if err := removeRefusedObjects(ctx, conn, config.OverriddenSettings, primary, store); err != nil {
+			return err
+		}
+		return canonicalizeSettings(ctx, conn, primary, store)
 	}); err != nil {
 		return nil, fmt.Errorf("read the replica's definitions: %w", err)
 	}

@@ -131,3 +131,12 @@ func TestVerifyComparesDefinitionsAccessRulesAndSettings(t *testing.T) {
 		expectOutput(t, []string{command, "lost", "--admin-url", c.Replicas[0].AdminURL()}, 1, "replicates no table of the primary")
 	}
 }
+
+func TestVerifyAcceptsAnotherSpellingOfASetting(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{PrimarySettings: map[string]string{"datestyle": "iso,mdy"}, Fixture: "CREATE TABLE item (id int PRIMARY KEY)"})
+	primary := c.ConnectPrimary(t)
+	pgtest.Exec(t, primary, "ALTER DATABASE "+pgtest.QueryValue[string](t, primary, "SELECT current_database()::text")+" SET datestyle = 'German'")
+	c.WaitUntilCaughtUp(t)
+	expectOutput(t, []string{"verify", "--admin-url", c.Replicas[0].AdminURL()}, 0, "1 of 1 tables are equal")
+}

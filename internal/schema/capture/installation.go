@@ -29,6 +29,7 @@ func newNameLister(pattern string) func() string {
 func expandInstallation(script string) string {
 	for _, placeholder := range [][2]string{
 		{"/* uninstall */", readSQL("primary_uninstall")},
+		{"/* deactivate */", DeactivateSQL()},
 		{"/* has foreign schema */", readSQL("has_foreign_schema")},
 		{"/* is restored schema */", IsRestoredSchemaSQL()},
 		{"/* find alteration */", readSQL("find_alteration")},
@@ -41,6 +42,9 @@ func expandInstallation(script string) string {
 	}
 	return script
 }
+
+// DeactivateSQL returns the first part of UninstallSQL, which drops the event triggers and the publications.
+func DeactivateSQL() string { return readSQL("primary_deactivate") }
 
 // HasForeignSchemaSQL returns a condition that holds if the schema slipstream is a user's. It does not need InstallSQL.
 func HasForeignSchemaSQL() string { return expandInstallation("/* has foreign schema */") }

@@ -1,10 +1,10 @@
+/* deactivate */
 DO $$
 DECLARE
     statement text;
 BEGIN
     FOR statement IN
-        SELECT pg_catalog.format('DROP EVENT TRIGGER %I', evtname) FROM pg_catalog.pg_event_trigger WHERE pg_catalog.starts_with(evtname, '0_slipstream_')
-        UNION ALL VALUES ('DROP PUBLICATION IF EXISTS /* publications */'), ('DROP TABLE IF EXISTS /* installed tables */ CASCADE')
+        VALUES ('DROP TABLE IF EXISTS /* installed tables */ CASCADE')
         UNION ALL SELECT 'DROP TABLE information_schema.slipstream_host_rules CASCADE' FROM pg_catalog.pg_class
             WHERE relname = 'slipstream_host_rules' AND relnamespace = pg_catalog.to_regnamespace('information_schema') AND pg_catalog.pg_has_role(relowner, 'USAGE')
         UNION ALL SELECT pg_catalog.format('DROP ROUTINE IF EXISTS %s CASCADE', oid::pg_catalog.regprocedure) FROM pg_catalog.pg_proc
