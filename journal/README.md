@@ -114,6 +114,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A concurrent refresh during a copy was lost with relays of both sources](refresh-during-copy-with-mixed-sources.md)
 - [A copy or seed took rows from a clone of the primary](copy-from-disk-copy.md)
 - [A cursor stayed usable after a refused FETCH](refused-fetch.md)
+- [A database at its connection limit failed teardown](teardown-beside-closed-database.md)
 - [A database name that is not ASCII caused a seed](database-name-encoding.md)
 - [A decoding error of PostgreSQL made every replica seed](decoding-error-after-begin.md)
 - [A default operator class was ignored for computed values](default-operator-class-on-computed-values.md)
@@ -155,6 +156,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A lossy failover made a wal relay discard its log](decoder-checkpoint-after-fork.md)
 - [A lost file of pg_twophase made part of a commit visible](lost-prepared-transaction.md)
 - [A lost image file went unnoticed until a clean stop deleted the only copy](lost-image-files.md)
+- [A member of pg_read_all_data could read the rules of pg_hba.conf](host-rules-read-by-pg-read-all-data.md)
 - [A member of pg_write_all_data made every replica seed](writes-to-capture-tables.md)
 - [A misconfiguration deleted an intact store](misconfiguration-deleted-store.md)
 - [A narrow client encoding let a handler hide a refusal](handler-and-client-encoding.md)
@@ -199,6 +201,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A renamed database kept its old name on replicas](renamed-database.md)
 - [A renamed database made every replica seed](renamed-database-without-seed.md)
 - [A repeated query ran dblink twice](repeated-dblink.md)
+- [A repeated set-up that needed over 10 s never finished](set-up-within-poll-timeout.md)
 - [A replaced `_RETURN` rule was not captured](replaced-view-rule.md)
 - [A replica forgot that its store was wrong](forgotten-wrong-store.md)
 - [A replica's login rules differed from the primary's](host-rule-differences.md)
@@ -226,8 +229,10 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A seed omitted casts and C functions that were added to an extension](casts-added-to-extensions.md)
 - [A seed refused a view on a function whose row type had grown](aliases-of-added-columns.md)
 - [A seed renumbered columns](column-numbers-after-seed.md)
+- [A seed showed a function's later body, or never finished](later-function-body-in-seed.md)
 - [A semicolon in a comment changed a result](semicolon-in-simple-query.md)
 - [A separate Parse used stale definitions](separate-parse.md)
+- [A short transaction timeout deleted a store](store-timeout-deleted-store.md)
 - [A slow audit prevented all heartbeats](slow-audit-blocks-heartbeats.md)
 - [A slow row statement in a large batch stalled apply for up to 30 s](bounded-batches.md)
 - [A small table waited for the copies of large ones](small-copy-behind-long-ones.md)
@@ -253,6 +258,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A truncated file of pg_xact lost committed rows](damaged-commit-log.md)
 - [A type change above a generated child column caused a seed](type-change-above-generated-child.md)
 - [A typed table lost its type](typed-table.md)
+- [A very short timeout of the database kept nodes from connecting](short-timeouts-end-connections.md)
 - [A view of a built-in role missed rows](builtin-role-memberships.md)
 - [A view that grouped by a new primary key was refused permanently](grouping-by-unbuilt-key.md)
 - [A view with an xmin column was refused as a whole](unused-xmin-column.md)
@@ -420,7 +426,9 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [system_user was NULL in a parallel worker](system-user-in-parallel-worker.md)
 - [system_user was NULL, and a SECURITY DEFINER function saw no client addresses](client-identity-functions.md)
 - [teardown dropped the slot of a template database](teardown-beside-template-database.md)
+- [Teardown in a restored dump dropped a running relay's slot](claim-from-another-server.md)
 - [Teardown left the publication](teardown-without-schema.md)
+- [Teardown made running DDL fail](teardown-beside-ddl.md)
 - [Temporary tables delayed heartbeats](audit-of-temporary-columns.md)
 - [Ten commands on a table with 365 partitions stalled all reads](column-ddl-on-many-partitions.md)
 - [Tests failed when the machine paused](tests-that-depend-on-speed.md)
@@ -431,6 +439,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [The documents contradicted each other](document-contradictions.md)
 - [The exceptions that the documents made](documented-exceptions.md)
 - [The fallback for equal keys divided a shadow table's rows in two ways](equal-keys-beside-shadow-table.md)
+- [The first relay that is upgraded from d656498 waits for a dump or DDL](upgrade-from-d656498-waits.md)
 - [The gateway misjudged whether max_staleness was stated](stated-staleness.md)
 - [The gateway repeated or continued work that no rollback undoes](lasting-effects.md)
 - [The limit on row statements cancelled a backlog of small commits](row-limit-for-batches.md)
@@ -468,6 +477,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [verify reported a pending detach as a difference](verify-pending-detach.md)
 - [verify reported a view with an outer NATURAL JOIN](verify-natural-join.md)
 - [verify reported an equal view with an array of arrays](verify-array-of-arrays.md)
+- [Verify reported two spellings of a setting as a difference](verify-setting-spelling.md)
 - [verify waited for an engine that had ended](verify-after-apply-restart.md)
 - [Views with huge constants made a replica refuse every read](huge-definitions.md)
 - [What is known about the unexplained errors and slow recoveries](unexplained-faults.md)

@@ -4,9 +4,10 @@
 
 **Cause.** A relay forgot the [hosts that it had left](former-primary-on-equal-timeline.md) when the system id changed, and timelines order no two systems.
 
-**Fix.** It keeps a former host of another system and address, and rejects each connection to it.
+**Fix.** It keeps a former host of another system and address, and rejects each connection to that system, except at the address that it follows.
 
 **A failed attempt.** Keeping the host was not enough: the rejection followed only a source's error, and another system is noticed before the source runs.
+The next version rejected only that host and timeline. A second tester recovered the former primary on a new timeline, and the nodes went back (`TestEveryHostOfAFormerSystemIsRejected`).
 
 **Test.** `TestRelayDoesNotReturnToAFormerPrimaryOfAnotherSystem` failed on both sources.
 

@@ -34,15 +34,16 @@ type hostSuccession struct {
 	rejectionTimes         map[followedHost]time.Time
 }
 
-// admitHost returns an error that wraps change.ErrFormerPrimary while RejectFormerHost applies to candidate, and for a former host of another system.
+// admitHost returns an error that wraps change.ErrFormerPrimary while RejectFormerHost applies to candidate, and for a host of a former system.
 func (g *TimelineGuard) admitHost(candidate followedHost) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	isFormer := slices.Contains(g.state.FormerHosts, candidate)
-	if time.Since(g.rejectionTimes[candidate]) < rejectionDuration || isFormer && candidate.SystemID != g.state.FollowedHost.SystemID {
+	hasFormerSystem := candidate.SystemID != g.state.FollowedHost.SystemID && candidate.Address != g.state.FollowedHost.Address &&
+		slices.ContainsFunc(g.state.FormerHosts, func(former followedHost) bool { return former.SystemID == candidate.SystemID })
+	if time.Since(g.rejectionTimes[candidate]) < rejectionDuration || hasFormerSystem {
 		return g.newFormerHostError(candidate)
 	}
-	if isFormer {
+	if slices.Contains(g.state.FormerHosts, candidate) {
 		g.revisited = candidate
 	}
 	return nil

@@ -14,14 +14,14 @@ import (
 )
 
 // A physical slot has no database, and a copy of a database has its relays' rows too. So a relay claims its slot with
-// a further row of slipstream.watermark. Its key has the database's OID, and its counter is the WAL position of the claim.
+// a further row of slipstream.watermark. Its key has the database's OID and the system id, and its counter is the WAL position of the claim.
 
 // ClaimSlot records that the relay uses its slot for the database of conn.
 func ClaimSlot(ctx context.Context, conn *pgx.Conn, relayID string) error {
 	if _, err := conn.Exec(ctx, `
 		INSERT INTO slipstream.watermark (relay, counter)
-		SELECT concat($1::text, '@', oid), (pg_current_wal_insert_lsn() - '0/0'::pg_lsn)::bigint
-		FROM pg_database, set_config('synchronous_commit', 'local', true) WHERE datname = current_database()
+		SELECT concat($1::text, '@', oid, '@', system_identifier), (pg_current_wal_insert_lsn() - '0/0'::pg_lsn)::bigint
+		FROM pg_database, pg_control_system(), set_config('synchronous_commit', 'local', true) WHERE datname = current_database()
 		ON CONFLICT (relay) DO UPDATE SET counter = excluded.counter`, relayID); err != nil {
 		return fmt.Errorf("claim the slot of relay %s: %w", relayID, err)
 	}
@@ -76,7 +76,7 @@ func listSlotClaims(ctx context.Context, conn *pgx.Conn) ([]slotClaim, error) {
 			NOT bool_or(claimant = d.oid::text) AND bool_or(claimant IN (SELECT oid::text FROM pg_database)),
 			coalesce(max(counter) FILTER (WHERE claimant = ''), 0)
 		FROM (`+strings.Join(queries, " UNION ALL ")+`) r(relay, counter), split_part(relay, '@', 2) claimant, pg_database d
-		WHERE datname = current_database() GROUP BY 1, 2`, SlotPrefix)
+		WHERE datname = current_database() AND split_part(relay, '@', 3) IN ('', (SELECT system_identifier::text FROM pg_control_system())) GROUP BY 1, 2`, SlotPrefix)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[slotClaim])
 }
 

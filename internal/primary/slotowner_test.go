@@ -30,6 +30,13 @@ func TestTeardownInACopyKeepsTheSlotsOfTheOriginal(t *testing.T) {
 	runRelay("original", "00000000000b", false)
 	runRelay("original", "00000000000c", true)
 	pgtest.Exec(t, conn, "CREATE DATABASE staging TEMPLATE original")
+	// A dump of another server has a claim with a later position and, by chance, the OID of the database that it is restored in.
+	staging, err := Connect(t.Context(), getDSN("staging"))
+	testsupport.RequireNoError(t, err)
+	defer Close(staging)
+	testsupport.RequireNoError(t, ClaimSlot(t.Context(), staging, "00000000000a"))
+	pgtest.Exec(t, staging, `UPDATE slipstream.watermark SET relay = replace(relay, system_identifier::text, '1')
+		FROM pg_control_system(), pg_database WHERE datname = 'staging' AND split_part(relay, '@', 2) = oid::text`)
 	pgtest.Exec(t, conn, "CREATE DATABASE successor")
 	runRelay("successor", "00000000000c", true)
 	pgtest.Exec(t, conn, "SELECT pg_create_physical_replication_slot('slipstream_' || id) FROM unnest('{00000000000a,00000000000b,00000000000c}'::text[]) id")

@@ -146,7 +146,7 @@ func listOwnSlots(ctx context.Context, conn *pgx.Conn) ([]slotEntry, error) {
 	}
 	hasUnclaimedSlot := slices.ContainsFunc(slots, func(slot slotEntry) bool {
 		return slot.Physical && !slices.ContainsFunc(own, func(claim slotClaim) bool {
-			return claim.SlotName == strings.TrimSuffix(slot.Name, StandbySlotSuffix)
+			return claim.Position > 0 && claim.SlotName == strings.TrimSuffix(slot.Name, StandbySlotSuffix)
 		})
 	})
 	foreign, err := listForeignSlotClaims(ctx, conn, hasUnclaimedSlot)

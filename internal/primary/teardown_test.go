@@ -45,11 +45,12 @@ func TestTeardownBesideADatabaseAtItsConnectionLimit(t *testing.T) {
 	conn := server.Open(t)
 	for _, sql := range []string{
 		"CREATE ROLE operator LOGIN REPLICATION PASSWORD 'secret'", "CREATE DATABASE archive CONNECTION LIMIT 0",
-		`CREATE SCHEMA slipstream AUTHORIZATION operator CREATE TABLE heartbeat (relay text); INSERT INTO slipstream.heartbeat VALUES ('00000000000a')`,
+		`CREATE SCHEMA slipstream AUTHORIZATION operator CREATE TABLE watermark (relay text PRIMARY KEY, counter bigint)`,
 		"SELECT pg_create_physical_replication_slot('slipstream_' || id) FROM unnest('{00000000000a,00000000000b}'::text[]) id",
 	} {
 		pgtest.Exec(t, conn, sql)
 	}
+	testsupport.RequireNoError(t, ClaimSlot(t.Context(), conn, "00000000000a"))
 	dsn := server.TCPDSN() + "&user=operator&password=secret"
 	if report, err := Teardown(t.Context(), dsn); !HasErrorCode(err, codeTooManyConnections) || len(report.DroppedSlots) > 0 {
 		t.Errorf("Teardown beside a slot of unknown owner returned %+v, %v; expected no dropped slot and SQLSTATE %s", report, err, codeTooManyConnections)

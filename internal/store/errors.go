@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -45,7 +46,7 @@ func IsPermanent(err error) bool {
 	case "58": // An I/O error can pass, but a missing file does not return.
 		return serverErr.Code == "58P01"
 	}
-	return serverErr.Code != "55P03" // Lock not available.
+	return !slices.Contains([]string{"25P03", "25P04", "55P03"}, serverErr.Code) // Timeouts of a transaction or a lock.
 }
 
 // CheckPages returns an error that wraps ErrDamaged if any session has read a page with a wrong checksum.
