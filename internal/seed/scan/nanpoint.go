@@ -29,9 +29,7 @@ WHERE typname IN ('geometry', 'geography') AND EXISTS (SELECT FROM pg_depend JOI
 // HasNaNPoint reports whether a row in blocks has a PostGIS point with NaN coordinates, which a store would take for POINT EMPTY.
 func (r *Reader) HasNaNPoint(ctx context.Context, table *Table, blocks BlockRange) (bool, error) {
 	var condition *string
-	queryCtx, cancel := context.WithTimeout(ctx, responseTimeout)
-	defer cancel()
-	if err := r.conn.QueryRow(queryCtx, nanPointConditionSQL, table.SourceOID, table.Columns, postgis.AmbiguousPointPattern).Scan(&condition); err != nil {
+	if err := r.queryRow(ctx, []any{&condition}, nanPointConditionSQL, table.SourceOID, table.Columns, postgis.AmbiguousPointPattern); err != nil {
 		return false, fmt.Errorf("find the geometry columns of table %s: %w", table.QualifiedName(), err)
 	} else if condition == nil {
 		return false, nil
