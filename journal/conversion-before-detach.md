@@ -14,12 +14,13 @@ The new test showed another bug. If one audit found a detach and the drop of the
 | Remove the excuse, and describe nothing | By reading, a detach would copy each partition without a TOAST table that was ever truncated. |
 | Look for a row with the converter's `xmin` | Not built. It needs the table's lock, and planning the query can run its owner's code. |
 
-**Tests.** `TestAuditFindsAConversionBeforeADetach` and `TestAuditFindsAConversionOfAMissingValue` failed without the fix. The latter now has an audit between its two `VACUUM FULL` commands, because of the cost below.
+**Tests.** `TestAuditFindsAConversionBeforeADetach` and `TestAuditFindsAConversionOfAMissingValue` failed without the fix. In the latter, two `VACUUM FULL` commands without an audit between them are now an expected failure, because of the cost below.
 
 **Mistake.** The new payload kept replicas from joining consecutive detaches, which `TestConsecutiveAttachmentsAndIndexRenamesAreReconciledTogether` showed. `detachrun.go` joins them again.
 
 **Cost.** A detach reads `pg_locks` and sends one more payload. A table without a TOAST table is copied needlessly in two cases. It was rewritten and is then detached without event triggers.
-Or, with a pgoutput slot, it has such a column, and two transactions rewrite it between two audits; without an index, any second command that writes its `pg_class` row suffices.
+Or, with a pgoutput slot, it has such a column, and two transactions rewrite it between two audits; without an index, a second command that writes its `pg_class` row suffices.
+The fix also [copied such a table after a detach or a `GRANT`](detach-after-vacuum-full.md).
 
 **Still open.** If release 76adb19 last described the column, its stored file can precede any number of audited rewrites. There these excuses remain, as does [that for `REASSIGN OWNED`](reassign-owned-after-rewrite.md),
 or the upgrade would lead to copies of unchanged tables. A detach with event triggers hides nothing there either.

@@ -3,6 +3,7 @@ package schema
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
@@ -86,8 +87,20 @@ func TestAuditFindsAConversionOfAMissingValue(t *testing.T) {
 	p.must(checkConversionBeforeVacuum(""))
 	p.must(checkConversionBeforeVacuum("CLUSTER t USING t_pkey;"))
 	p.must(checkConversionBeforeVacuum("INSERT INTO t VALUES (2, 1); INSERT INTO t VALUES (3, 1); INSERT INTO t VALUES (4, 1); INSERT INTO t VALUES (5, 1);"))
+	// These statements give the conversion the command ID that VACUUM FULL has.
+	p.must(checkConversionBeforeVacuum(strings.Repeat("UPDATE t SET id = id;", 6)))
+	checkRepeatedVacuum := func() error {
+		p.checkCopiedTables(addColumnSQL + dropDefaultSQL)
+		p.exec("VACUUM FULL t")
+		if p.run("VACUUM FULL t"); len(p.copyTables()) > 0 {
+			return errors.New("the unchanged table t was copied")
+		}
+		return nil
+	}
+	testsupport.ExpectKnownIssue(t, "Copies that wait or repeat", "unchanged table t was copied", checkRepeatedVacuum())
 	p.run("ALTER TABLE t ADD note text")
 	p.must(checkConversion(addColumnSQL + dropDefaultSQL))
+	p.must(checkRepeatedVacuum())
 }
 
 func TestAuditFindsAConversionBeforeAnotherUntriggeredCommand(t *testing.T) {

@@ -1,6 +1,12 @@
 package schema
 
-import "testing"
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"slipstream/internal/testsupport"
+)
 
 const addMissingValueSQL = "ALTER TABLE t DROP a, ADD a int DEFAULT 5; ALTER TABLE t ALTER a DROP DEFAULT; GRANT UPDATE (a) ON t TO PUBLIC"
 
@@ -67,4 +73,61 @@ func (p *pair) downgradeColumnStorage() {
 	_, err := p.store.Exec(p.t.Context(), `UPDATE slipstream.object SET definition = jsonb_set(definition, '{storage}',
 		(definition -> 'storage') - '{options,cmin,toast,default}'::text[] || '{"file": 1}') WHERE class = 'column' AND definition ? 'storage'`)
 	p.must(err)
+}
+
+func TestCommandsAfterVacuumFullOfAMissingValueCauseNoCopy(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE TABLE parent (id int PRIMARY KEY, a int) PARTITION BY LIST (id); CREATE ROLE other;
+		CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1)`)
+	const detachSQL = "ALTER TABLE parent DETACH PARTITION t"
+	for _, commands := range [][]string{
+		{detachSQL},
+		{detachSQL + " CONCURRENTLY"},
+		{"BEGIN ISOLATION LEVEL SERIALIZABLE; DO $$ BEGIN " + detachSQL + "; END $$; COMMIT"},
+		{"REINDEX TABLE t", "GRANT SELECT ON t TO other", "ALTER TABLE parent ALTER a SET STATISTICS 5", detachSQL},
+		{"REVOKE SELECT ON ALL TABLES IN SCHEMA public FROM other", "REINDEX TABLE t", "SELECT slipstream.audit_catalogs()", detachSQL},
+	} {
+		checkCommands := func(rewrite func(), expected ...string) {
+			p.checkCopiedTables(`ALTER TABLE parent ATTACH PARTITION t FOR VALUES IN (1);
+				ALTER TABLE parent DROP a, ADD a int DEFAULT 5; ALTER TABLE parent ALTER a DROP DEFAULT`)
+			rewrite()
+			for _, sql := range commands {
+				p.exec(sql)
+			}
+			p.checkCopiedTables("SELECT -- after "+strings.Join(commands, "; "), expected...)
+		}
+		convert := func() { p.execWithoutTriggers("ALTER TABLE parent ALTER a TYPE int USING a + 1") }
+		checkCommands(func() { p.exec("VACUUM FULL parent") })
+		checkCommands(convert, "t")
+		checkCommands(func() { convert(); p.exec("VACUUM FULL parent") }, "t")
+		checkCommands(func() { p.exec("VACUUM FULL parent"); convert() }, "t")
+	}
+	p.checkMatch()
+}
+
+func TestAuditFindsAConversionAfterVacuumFullAndAGrantOfItsTransaction(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, rewriteFixture)
+	p.checkCopiedTables(addMissingValueSQL)
+	p.exec("VACUUM FULL t")
+	p.exec("BEGIN; GRANT SELECT ON t TO PUBLIC")
+	p.execWithoutTriggers(conversionSQL)
+	p.checkCopiedTables("COMMIT", "t")
+}
+
+func TestKnownIssueAuditDuringOpenDetachAfterVacuumFullCausesCopy(t *testing.T) {
+	t.Parallel()
+	p := startPair(t, `CREATE TABLE parent (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE t PARTITION OF parent DEFAULT; INSERT INTO t VALUES (1)`)
+	p.checkCopiedTables("ALTER TABLE parent ADD a int DEFAULT 5; ALTER TABLE parent ALTER a DROP DEFAULT")
+	p.exec("VACUUM FULL t")
+	migration := *p
+	migration.primary = p.primaryServer.Open(t)
+	migration.exec("BEGIN; ALTER TABLE parent DETACH PARTITION t")
+	p.exec("SELECT slipstream.audit_catalogs()")
+	migration.exec("COMMIT")
+	var err error
+	if p.run("SELECT"); len(p.copyTables()) > 0 {
+		err = errors.New("the unchanged table t was copied")
+	}
+	testsupport.ExpectKnownIssue(t, "Copies that wait or repeat", "unchanged table t was copied", err)
 }

@@ -1,30 +1,45 @@
 -- PostgreSQL does not say which relations a GRANT or REVOKE has changed, and a search of pg_class takes time in proportion to the schema.
 -- So the words of the statement select candidates. They are complete if their new rows account for all writes that the session has counted.
 
--- The counted writes to pg_class and pg_attribute, and this transaction's rows of the relations that have one of the names or are in one of the schemas.
+CREATE OR REPLACE FUNCTION slipstream.list_words(statements text) RETURNS name[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN ARRAY(SELECT DISTINCT unnest(ARRAY[word, lower(word)]) FROM regexp_split_to_table(statements, '[\s".,;()]+') word);
+END $$;
+
+-- At least the relations that have one of the names or are in one of the schemas.
+CREATE OR REPLACE FUNCTION slipstream.list_named_relations(names name[], schema_names name[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN ARRAY(
+        SELECT oid FROM (SELECT oid FROM pg_class WHERE relname = ANY (names) OFFSET 0) named WHERE oid >= 16384
+        UNION ALL SELECT objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass
+            AND refobjid = ANY (ARRAY(SELECT oid FROM pg_namespace WHERE nspname = ANY (schema_names) AND slipstream.is_user_schema(oid))));
+END $$;
+
+-- The counted writes to pg_class and pg_attribute, and this transaction's rows of the named relations.
 CREATE OR REPLACE FUNCTION slipstream.inspect_named_relations(INOUT names name[], INOUT schema_names name[], OUT write_count bigint, OUT locations tid[])
 LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    relations oid[] := slipstream.list_named_relations(names, schema_names);
 BEGIN
     SELECT sum(pg_stat_get_xact_tuples_inserted(catalog) + pg_stat_get_xact_tuples_updated(catalog)) INTO write_count
     FROM unnest('{pg_class,pg_attribute}'::regclass[]) catalog WHERE current_setting('track_counts')::boolean;
-    locations := ARRAY(SELECT ctid FROM pg_class WHERE slipstream.is_own(xmin) AND oid = ANY (ARRAY(
-        SELECT oid FROM (SELECT oid FROM pg_class WHERE relname = ANY (names) OFFSET 0) named WHERE oid >= 16384
-        UNION ALL SELECT objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass
-            AND refobjid = ANY (ARRAY(SELECT oid FROM pg_namespace WHERE nspname = ANY (schema_names) AND slipstream.is_user_schema(oid))))));
+    locations := ARRAY(SELECT ctid FROM pg_class WHERE slipstream.is_own(xmin) AND oid = ANY (relations));
 END $$;
 
 CREATE OR REPLACE FUNCTION slipstream.prepare_grant() RETURNS void LANGUAGE plpgsql /* fixed settings */ SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     statements text;
     words name[];
+    schema_names name[];
 BEGIN
     PERFORM set_config('slipstream.before_grant', '', true);
     BEGIN
         GET DIAGNOSTICS statements = PG_CONTEXT; -- It quotes the statements that functions are running.
         statements := left(concat(statements, ' ', current_query()), 20000);
-        words := ARRAY(SELECT DISTINCT unnest(ARRAY[word, lower(word)]) FROM regexp_split_to_table(statements, '[\s".,;()]+') word);
-        PERFORM set_config('slipstream.before_grant', slipstream.read_catalogs(format('slipstream.inspect_named_relations(%L, %L)',
-            words, CASE WHEN statements ~* 'ALL\s+(TABLES|SEQUENCES)' THEN words END))::text, true);
+        words := slipstream.list_words(statements);
+        schema_names := CASE WHEN statements ~* 'ALL\s+(TABLES|SEQUENCES)' THEN words END;
+        PERFORM slipstream.audit_rewritten_tables(words, schema_names);
+        PERFORM set_config('slipstream.before_grant', slipstream.read_catalogs(format('slipstream.inspect_named_relations(%L, %L)', words, schema_names))::text, true);
     EXCEPTION WHEN OTHERS THEN
         RAISE LOG 'slipstream could not prepare for GRANT or REVOKE: %', sqlerrm;
     END;

@@ -59,6 +59,34 @@ BEGIN
         FROM pg_class WHERE oid = ANY (table_oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = table_oid)) AND xmin = column_xmin);
 END $$;
 
+-- The audit's entries for the columns whose missing value a VACUUM FULL or CLUSTER of a named table may have cleared since the previous audit.
+CREATE OR REPLACE FUNCTION slipstream.inspect_rewritten_tables(names name[], schema_names name[], OUT snapshot pg_snapshot, OUT entries jsonb)
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    relations oid[] := slipstream.list_named_relations(names, schema_names);
+    maximum_age integer := (SELECT max(age(audited_xid::xid)) FROM slipstream.capture_state);
+BEGIN
+    SELECT pg_current_snapshot(), jsonb_agg(slipstream.make_entry('observe', 'column', attrelid, attnum, attrelid, jsonb_build_object('compared', '{}'::jsonb,
+        'copied', jsonb_build_object('storage', slipstream.describe_column_storage(attrelid, attnum) || '{"isRebuilt": true, "precedesRewrite": false}'))))
+    INTO snapshot, entries
+    FROM (SELECT oid, xmin FROM pg_class WHERE oid = ANY (relations) AND CASE WHEN relkind = 'r' AND reltoastrelid = 0 AND age(xmin) <= maximum_age
+            THEN NOT slipstream.is_own(xmin) AND xmin NOT IN (SELECT slipstream.list_audited_writers(maximum_age)) END OFFSET 0) c(table_oid, writer),
+        LATERAL (SELECT attrelid, attnum FROM pg_attribute WHERE attrelid = table_oid AND attnum > 0
+            AND CASE WHEN xmin = writer AND NOT (atthasmissing OR atthasdef OR attisdropped) AND slipstream.filter_relations(ARRAY[table_oid], 'r') <> '{}'
+                THEN slipstream.is_rebuilt_since(attrelid, xmin) AND NOT slipstream.precedes_rewrite(attrelid, xmin, xmax, cmin) END OFFSET 0) a;
+END $$;
+
+-- Sends those entries at ddl_command_start, because the command overwrites the command IDs that precedes_rewrite needs.
+CREATE OR REPLACE FUNCTION slipstream.audit_rewritten_tables(names name[], schema_names name[]) RETURNS void
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET lock_timeout = '700ms' AS $$
+BEGIN
+    PERFORM slipstream.emit_payload(snapshot, ARRAY[slipstream.make_entry('event', 'audit', 0::oid, 0, 0::oid, jsonb_build_object('entries', entries))])
+    FROM jsonb_to_record(slipstream.read_catalogs(format('slipstream.inspect_rewritten_tables(%L, %L)', names, schema_names))) AS result(snapshot pg_snapshot, entries jsonb)
+    WHERE entries IS NOT NULL;
+EXCEPTION WHEN OTHERS THEN
+    RAISE LOG 'slipstream could not audit the tables of a command: %', sqlerrm;
+END $$;
+
 -- Adds an earlierVersion (hiddenrewrite.go) to an entry. The caller's snapshot is that of the start of the command.
 CREATE OR REPLACE FUNCTION slipstream.add_earlier_version(entry jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
