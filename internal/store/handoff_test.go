@@ -35,6 +35,8 @@ type handoffDriver struct {
 	conn            *pgx.Conn
 	chunksPerStream int
 	deadline        time.Time
+	// needsAllWorkers withholds the second chunk of each stream until all streams have a worker.
+	needsAllWorkers bool
 	// readyWriters receives a writer's number when its latest chunk is applied.
 	readyWriters chan int
 	// commits holds the commits that are sent and not yet published.
@@ -79,9 +81,9 @@ func (d *handoffDriver) Next(ctx context.Context) (records []change.Record, _ er
 	for len(records) == 0 || len(d.readyWriters) > 0 {
 		select {
 		case writer := <-d.readyWriters:
-			if d.chunkCounts[writer] != 1 {
+			if !d.needsAllWorkers || d.chunkCounts[writer] != 1 {
 				records = d.appendRecords(records, writer)
-			} else if d.startedCount++; d.startedCount == handoffWriterCount { // No stream gets its second chunk before each has a worker.
+			} else if d.startedCount++; d.startedCount == handoffWriterCount {
 				for writer := range handoffWriterCount {
 					records = d.appendRecords(records, writer)
 				}
@@ -89,7 +91,7 @@ func (d *handoffDriver) Next(ctx context.Context) (records []change.Record, _ er
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-time.After(handoffStallTimeout):
-			return nil, fmt.Errorf("no chunk was applied for %s; %d of %d streams have had a worker", handoffStallTimeout, d.startedCount, handoffWriterCount)
+			return nil, fmt.Errorf("no chunk was applied for %s; chunkCounts = %v", handoffStallTimeout, d.chunkCounts)
 		}
 	}
 	return records, nil
@@ -167,10 +169,17 @@ func seedTable(f *fixture, createSQL string) schema.Table {
 	return plan.Tables[0]
 }
 
-// TestHandoffStress hands one-row chunks to 64 workers on a real server. A chunk arrives just when
+// TestHandoffStress hands one-row chunks of 64 streams to workers on a real server. A chunk arrives just when
 // its worker is about to wait, so one lost wakeup stops its stream. SLIPSTREAM_TEST_HANDOFF_DURATION,
 // for example 10m, selects a long run.
 func TestHandoffStress(t *testing.T) {
+	t.Parallel()
+	t.Run("shared workers", func(t *testing.T) { runHandoffs(t, false) })
+	// These workers exhaust the limit of running steps. Each free step then schedules all streams, which hides a wakeup that one stream has lost.
+	t.Run("a worker for each stream", func(t *testing.T) { runHandoffs(t, true) })
+}
+
+func runHandoffs(t *testing.T, needsAllWorkers bool) {
 	t.Parallel()
 	chunksPerStream, duration := 50, time.Second
 	if text, isSet := os.LookupEnv("SLIPSTREAM_TEST_HANDOFF_DURATION"); isSet {
@@ -184,17 +193,20 @@ func TestHandoffStress(t *testing.T) {
 	f := &fixture{t: t, server: server, conn: server.Open(t)}
 	driver := &handoffDriver{
 		table: seedTable(f, "CREATE TABLE handoff (id int PRIMARY KEY, version int)"), Store: f.openStore(), conn: server.Open(t), chunksPerStream: chunksPerStream, position: seededDecision.Position,
-		readyWriters: make(chan int, handoffWriterCount), commits: make(chan handoffCommit, handoffWriterCount),
+		readyWriters: make(chan int, handoffWriterCount), commits: make(chan handoffCommit, handoffWriterCount), needsAllWorkers: needsAllWorkers,
 	}
 	for writer := range handoffWriterCount {
 		driver.readyWriters <- writer
 	}
 	counters := &apply.Counters{}
-	engine := apply.New(apply.Config{
+	config := apply.Config{
 		Store: driver, Log: driver, Publisher: driver, Start: seededDecision, Counters: counters, SpillDirectory: t.TempDir(),
 		MaxWorkers: handoffWriterCount, WorkersPerTransaction: 1, BatchInterval: time.Nanosecond,
-		ParallelChanges: 1, // With the default, streams this small share a few workers.
-	})
+	}
+	if needsAllWorkers {
+		config.ParallelChanges = 1 // With the default, streams this small share a few workers.
+	}
+	engine := apply.New(config)
 	startTime := time.Now()
 	driver.deadline = startTime.Add(duration)
 	if err := engine.Run(t.Context()); !errors.Is(err, errHandoffsFinished) {
