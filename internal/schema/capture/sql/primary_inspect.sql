@@ -117,6 +117,13 @@ BEGIN
             ELSE to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid END
         FROM pg_event_trigger_dropped_objects()
         WHERE NOT is_temporary AND (objsubid <> 0 OR object_type IN ('table constraint', 'default value')));
+    -- All clauses have run by now. A store cannot apply their changes of a child's columns before those of the table that the command names.
+    IF tag = 'ALTER TABLE' AND relations <> '{}' THEN
+        relations := relations || ARRAY(WITH RECURSIVE ancestor(oid) AS (
+                SELECT inhparent FROM pg_inherits WHERE inhrelid = ANY (relations)
+                UNION SELECT inhparent FROM ancestor JOIN pg_inherits ON inhrelid = oid)
+            SELECT oid FROM ancestor INTERSECT SELECT objid FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass);
+    END IF;
     IF tag IN ('DROP CAST', 'DROP FUNCTION') THEN
         rechecked_tables := slipstream.find_all_type_users(ARRAY(
             SELECT type_oid::oid FROM pg_event_trigger_dropped_objects(),
