@@ -127,7 +127,7 @@ func (t Transport) ConnectReplication(ctx context.Context, dsn string, logical b
 	defer cancel()
 	err = checkSynchronousStandby(ctx, conn)
 	if err == nil && logical {
-		databaseOID, err = readDatabaseOID(ctx, conn)
+		databaseOID, err = ReadDatabaseOID(ctx, conn)
 	}
 	if err != nil {
 		Close(conn)
@@ -196,10 +196,11 @@ func fetchDatabaseOID(ctx context.Context, config *pgx.ConnConfig) (uint32, erro
 	defer Close(conn)
 	ctx, cancel := context.WithTimeout(ctx, config.ConnectTimeout)
 	defer cancel()
-	return readDatabaseOID(ctx, conn.PgConn())
+	return ReadDatabaseOID(ctx, conn.PgConn())
 }
 
-func readDatabaseOID(ctx context.Context, conn *pgconn.PgConn) (uint32, error) {
+// ReadDatabaseOID returns the OID of the database that conn is connected to.
+func ReadDatabaseOID(ctx context.Context, conn *pgconn.PgConn) (uint32, error) {
 	row, err := queryRow(ctx, conn, "SELECT oid FROM pg_database WHERE datname = current_database()", 1)
 	if err != nil {
 		return 0, err

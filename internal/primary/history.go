@@ -53,7 +53,7 @@ func FetchHistory(ctx context.Context, dsn string) (change.History, error) {
 	defer Close(conn)
 	history, err := queryTimeline(ctx, conn.PgConn(), readTimelineSQL)
 	if err == nil {
-		history.DatabaseOID, err = readDatabaseOID(ctx, conn.PgConn())
+		history.DatabaseOID, err = ReadDatabaseOID(ctx, conn.PgConn())
 	}
 	return history, err
 }

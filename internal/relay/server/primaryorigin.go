@@ -261,7 +261,7 @@ func (o *primaryOrigin) runBackground(ctx context.Context, f *feed) {
 	o.catalogs.startFeed(f.heartbeats)
 	polling.Go(func() { o.standbys.run(ctx, o.config, o.getIdentity().getSlotName()) })
 	polling.Go(func() { o.promotions.Run(ctx) })
-	polling.Go(func() { o.pollPrimary(ctx) })
+	polling.Go(func() { o.pollPrimary(ctx, f) })
 	polling.Go(func() { o.catalogs.runAudits(ctx, o.capture) })
 	session := primary.NewPeriodicSession(o.config.PrimaryDSN)
 	defer session.Close()
@@ -315,8 +315,22 @@ func (o *primaryOrigin) checkPromotions(ctx context.Context, f *feed) error {
 	return err
 }
 
+// checkStreamedDatabase stops the source if another database has taken the name of the one that it decodes. A rename ends no physical replication connection.
+func (o *primaryOrigin) checkStreamedDatabase(ctx context.Context, conn *pgx.Conn, f *feed) error {
+	lineage, isStreaming := f.getLineage()
+	databaseOID, err := primary.ReadDatabaseOID(ctx, conn.PgConn())
+	if err != nil || databaseOID == lineage.DatabaseOID {
+		return err
+	}
+	err = fmt.Errorf("--primary now names the database with OID %d, but the relay's log is of OID %d", databaseOID, lineage.DatabaseOID)
+	if isStreaming {
+		o.capture.disconnectSource(err)
+	}
+	return err
+}
+
 // pollPrimary captures the catalog changes that fire no event trigger, measures the slot and advances the watermark.
-func (o *primaryOrigin) pollPrimary(ctx context.Context) {
+func (o *primaryOrigin) pollPrimary(ctx context.Context, f *feed) {
 	// After a restart, set-up only brings the objects up to date, so streaming does not wait for its locks.
 	if !o.isChecked {
 		checkErr := o.checkPrimary(ctx)
@@ -344,6 +358,9 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context) {
 	defer o.capture.setups.Wait()
 	for isClaimed := false; ctx.Err() == nil; {
 		err := o.capture.runQuery(ctx, session, pollTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+			if err := o.checkStreamedDatabase(ctx, conn, f); err != nil {
+				return err
+			}
 			if err := o.capture.checkObjects(ctx, setupCtx, conn); err != nil {
 				return err
 			}
