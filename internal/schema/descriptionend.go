@@ -27,3 +27,20 @@ func ReadDescriptionEnd(ctx context.Context, source *pgx.Conn) (change.Position,
 	}
 	return primary.ReadInsertPosition(ctx, source)
 }
+
+// CheckRefusals follows CreateObjects like ReadDescriptionEnd. Its error wraps ErrConcurrentDDL if store has refused a view, function or policy that uses a relation
+// or function which has changed since the snapshot. The refusal can then be due to deparsing, and the primary will not describe that object again.
+func CheckRefusals(ctx context.Context, source, store *pgx.Conn) error {
+	usedOIDs, err := queryRows(ctx, store, pgx.RowTo[uint32], `SELECT DISTINCT used::bigint::oid FROM slipstream.object, jsonb_path_query(definition, '$.bindings[*].oid') used
+		WHERE error <> '' AND (class = 'policy' OR coalesce(definition ->> 'query', definition ->> 'create') IS NOT NULL)`)
+	if err != nil || len(usedOIDs) == 0 {
+		return err
+	}
+	changedName, err := queryValue[string](ctx, source, `SELECT coalesce(min(name), '')
+		FROM (SELECT oid, xmax, relname FROM pg_class UNION ALL SELECT oid, xmax, proname FROM pg_proc) r(oid, row_xmax, name)
+		WHERE CASE WHEN oid = ANY ($1) THEN slipstream.is_superseded(row_xmax) END`, usedOIDs)
+	if changedName != "" {
+		return fmt.Errorf("%w: %s was altered, and a definition that uses it is refused", ErrConcurrentDDL, changedName)
+	}
+	return err
+}

@@ -14,7 +14,7 @@ import (
 )
 
 // ErrConcurrentDDL is wrapped by CreateObjects if an object of the primary was renamed after the
-// snapshot. A seed from a new snapshot can succeed.
+// snapshot, and by CheckRefusals. A seed from a new snapshot can succeed.
 var ErrConcurrentDDL = errors.New("the primary's schema changed while it was being read")
 
 var seedSettings = script.FormatSettings("SET ", ";") + formatLookupSettings("SET ")

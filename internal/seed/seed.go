@@ -20,6 +20,9 @@ import (
 // maxPeerFailures is the number of copies from peers that may fail before a seed prefers the primary.
 const maxPeerFailures = 2
 
+// maxRefusalCheckCount is the number of attempts of a seed that schema.CheckRefusals can end. Frequent DDL would otherwise end all.
+const maxRefusalCheckCount = 2
+
 // TableStatistics describes a table on the server that it is copied from.
 type TableStatistics = scan.Statistics
 
@@ -81,12 +84,12 @@ func Run(ctx context.Context, config Config) (Result, error) {
 			return &source{snapshot: snapshot}, err
 		},
 	}
-	for peerFailureCount := 0; ; {
+	for peerFailureCount, primaryFailureCount := 0, 0; ; {
 		opened, err := opener.openFirst(ctx, config, peerFailureCount >= maxPeerFailures)
 		if err != nil {
 			return Result{}, err
 		}
-		result, err := seedFrom(ctx, config, opened.name, opened.snapshot)
+		result, err := seedFrom(ctx, config, opened.name, opened.snapshot, primaryFailureCount < maxRefusalCheckCount)
 		switch {
 		case err == nil || ctx.Err() != nil:
 			return result, err
@@ -94,6 +97,8 @@ func Run(ctx context.Context, config Config) (Result, error) {
 			peerFailureCount++
 		case !errors.Is(err, scan.ErrTypeChanged) && !errors.Is(err, schema.ErrConcurrentDDL):
 			return result, err
+		default:
+			primaryFailureCount++
 		}
 		config.Logger.Warn("repeating the seed", "source", opened.name, "reason", err)
 	}
@@ -130,7 +135,7 @@ func checkPeerVersion(ctx context.Context, peer *pgx.Conn, storeVersion int) err
 }
 
 // seedFrom closes snapshot.
-func seedFrom(ctx context.Context, config Config, sourceName string, snapshot *scan.Snapshot) (Result, error) {
+func seedFrom(ctx context.Context, config Config, sourceName string, snapshot *scan.Snapshot, checksRefusals bool) (Result, error) {
 	started := time.Now()
 	defer snapshot.Close()
 	if config.AdmitSnapshot != nil {
@@ -157,8 +162,10 @@ func seedFrom(ctx context.Context, config Config, sourceName string, snapshot *s
 			return err
 		}
 		return snapshot.QueryCatalog(ctx, func(source *pgx.Conn) error {
-			descriptionEnd, err = schema.ReadDescriptionEnd(ctx, source)
-			return err
+			if descriptionEnd, err = schema.ReadDescriptionEnd(ctx, source); err != nil || descriptionEnd == 0 || !checksRefusals {
+				return err
+			}
+			return useStore(ctx, config, database.Name, func(store *pgx.Conn) error { return schema.CheckRefusals(ctx, source, store) })
 		})
 	}); err != nil {
 		return Result{}, fmt.Errorf("create the schema from the %s: %w", sourceName, err)

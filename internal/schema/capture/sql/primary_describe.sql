@@ -82,7 +82,9 @@ $$;
 
 CREATE OR REPLACE FUNCTION slipstream.describe_view_query(view_oid oid, own_only boolean) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN (SELECT jsonb_build_object('query', slipstream.deparse_view(view_oid), 'version', slipstream.hash_text(ev_action))
+    -- pg_get_viewdef fails for a view that was dropped after a seed's snapshot.
+    RETURN (SELECT jsonb_build_object('query', CASE WHEN xmax = '0' OR slipstream.get_object_name('pg_class', view_oid) IS NOT NULL
+                THEN slipstream.deparse_view(view_oid) END, 'version', slipstream.hash_text(ev_action))
             || slipstream.describe_bindings('pg_class', view_oid, 0)
         FROM pg_rewrite WHERE ev_class = view_oid AND rulename = '_RETURN' AND (NOT own_only OR slipstream.is_own(xmin)));
 END $$;
