@@ -60,7 +60,9 @@ const (
 	PrivilegeClassFunction PrivilegeClass = "function"
 	PrivilegeClassSchema   PrivilegeClass = "schema"
 	PrivilegeClassDatabase PrivilegeClass = "database"
-	PrivilegeClassRole     PrivilegeClass = "role"
+	// PrivilegeClassType includes languages.
+	PrivilegeClassType PrivilegeClass = "type"
+	PrivilegeClassRole PrivilegeClass = "role"
 )
 
 // FormatOIDName returns the name that stands for a constant OID of the store in a stored call of a privilege function.

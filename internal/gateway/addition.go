@@ -181,7 +181,8 @@ func (s *session) addReachableAdditions(current *block, graph definitionGraph, w
 		if added.PrivilegeChange != nil {
 			if !hasPrivilegeCall() {
 				return false
-			} else if hasOwnRole, hasOtherRole := graph.findPrivilegeCalls(wordsWithCursors, added.PrivilegeChange); hasOtherRole {
+			} else if hasOwnRole, hasOtherRole := graph.findPrivilegeCalls(wordsWithCursors, added.PrivilegeChange); hasOtherRole ||
+				hasOwnRole && slices.Contains(added.Roles, s.login.roleOID) && graph.canReach(wordsWithCursors, map[statement.Word]bool{statement.SessionUserCallMark: true}) {
 				current.addChangedName("")
 				return true
 			} else if !hasOwnRole {

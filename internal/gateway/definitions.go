@@ -68,6 +68,8 @@ const describeDefinitionsSQL = `
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
 		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (2613|2995|', 'pg_stat_wal_receiver'::regclass::oid, ') '), 'g') m),
 		CASE WHEN excerpt ~ ':varattno -[2-5] ' THEN 'xmin ` + transactionColumnWord + `' END,
+		(SELECT 'information_schema' FROM regexp_matches(excerpt, ':relid (1[0-9]{4}) ', 'g') m
+		 WHERE (SELECT relnamespace FROM pg_class WHERE oid = m[1]::oid) = to_regnamespace('information_schema') LIMIT 1),
 		CASE WHEN is_denied THEN '` + deniedFunctionWord + `' END,
 		CASE WHEN excerpt ~ ':vartype 28 ' AND excerpt ~ ':relid (1[0-5]|[1-9])[0-9]{3} ' THEN 'relfrozenxid' END,
 		(SELECT string_agg((SELECT string_agg(chr(code::int), '') FROM string_to_table(m[1], ' ') code), ' ')
@@ -76,7 +78,7 @@ const describeDefinitionsSQL = `
 		(SELECT 'execute' FROM pg_language WHERE oid = prolang AND lanname NOT IN ('c', 'internal', 'sql', 'plpgsql'))), getdatabaseencoding()),
 		ARRAY(SELECT DISTINCT refobjid FROM pg_depend WHERE classid = catalog AND objid = definition.oid),
 		ARRAY(SELECT convert_to(clause, getdatabaseencoding()) FROM unnest(proconfig) clause),
-		prolang IS NOT NULL, proparallel IS NOT DISTINCT FROM 's', pronamespace IS NOT DISTINCT FROM 'slipstream'::regnamespace,
+		prolang IS NOT NULL, catalog IN ('pg_rewrite'::regclass, 'pg_policy'::regclass), proparallel IS NOT DISTINCT FROM 's', pronamespace IS NOT DISTINCT FROM 'slipstream'::regnamespace,
 		ARRAY(SELECT convert_to(concat(proname, ' ', left(piece, 4096)), getdatabaseencoding())
 			FROM (SELECT DISTINCT m[1]::oid FROM regexp_matches(excerpt, ':funcid ([0-9]{4}) ', 'g') m) f(function_oid),
 				LATERAL (SELECT proname, string_to_array(tree, concat(':funcid ', function_oid, ' ')) FROM pg_proc
@@ -131,7 +133,8 @@ type definitionBody struct {
 	traits         traits
 	words          []statement.Word
 	referencedOIDs []uint32
-	isFunction     bool
+	// isRelation is set for a view or a policy.
+	isFunction, isRelation bool
 	// readsNoRelation is set if its own code names no relation, and has no string that can become SQL.
 	readsNoRelation bool
 	// setsOnlySession is the result of statement.SetsOnlySession.
@@ -162,7 +165,9 @@ func (b *definitionBody) inspectSource(source string, clauses [][]byte) {
 	var restoring traits
 	b.erasingTraits, restoring = findRestorations(source, clauses)
 	b.traits |= restoring
-	b.words = append(b.words, statement.ListPrivilegeMarks(source, b.words)...)
+	if b.words = append(b.words, statement.ListPrivilegeMarks(source, b.words)...); slices.Contains(b.words, informationSchemaWord) {
+		b.addPrivilegeMarks(informationSchemaCalls)
+	}
 	b.setsOnlySession = b.clauseDemand == noDemand && statement.SetsOnlySession(source)
 	text := source + " " + string(bytes.Join(clauses, []byte(" ")))
 	for trait, pattern := range sourcePatterns {
@@ -280,21 +285,20 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 		missing[version.OID] = version
 	}
 	var oid uint32
-	var isMutable, isFunction, isParallelSafe, isOwn bool
+	var isMutable, isFunction, isRelation, isParallelSafe, isOwn bool
 	var source []byte
 	var referencedOIDs []uint32
 	var clauses, privilegeCalls [][]byte
 	rows, _ := conn.Query(ctx, describeDefinitionsSQL, slices.Collect(maps.Keys(missing))) // ForEachRow returns the error.
-	_, err := pgx.ForEachRow(rows, []any{&oid, &isMutable, &source, &referencedOIDs, &clauses, &isFunction, &isParallelSafe, &isOwn, &privilegeCalls}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&oid, &isMutable, &source, &referencedOIDs, &clauses, &isFunction, &isRelation, &isParallelSafe, &isOwn, &privilegeCalls}, func() error {
 		words := statement.AppendNameMarks(statement.AppendWords(nil, source), string(source))
-		body := definitionBody{words: statement.CompactWords(words), referencedOIDs: slices.Clone(referencedOIDs)}
+		body := definitionBody{words: statement.CompactWords(words), referencedOIDs: slices.Clone(referencedOIDs), isRelation: isRelation}
 		if body.isFunction, body.clauseDemand, body.assignedDemand = isFunction, noDemand, noDemand; isOwn {
 			body.traits = sourceTraits.getTraits(body.words) & changesSettings
 		} else {
 			body.inspectSource(string(source), clauses)
 			for _, call := range privilegeCalls {
-				text := deparsePrivilegeCall(string(call))
-				body.words = append(body.words, statement.ListPrivilegeMarks(text, statement.AppendWords(nil, text))...)
+				body.addPrivilegeMarks(deparsePrivilegeCall(string(call)))
 			}
 		}
 		if isParallelSafe && body.clauseDemand != noDemand {
@@ -321,23 +325,33 @@ func buildTraitIndex(bodies map[definitionVersion]definitionBody) *traitIndex {
 			if body.readsNoRelation && found&computesSQL == 0 && !index.hasDefinitionWithTrait(body.words, readsUnreplicatedData) {
 				found &^= readsUnreplicatedData
 			}
-			found |= byOwner[version.OwnerOID] | body.traits | demandsByVersion[version]
+			if found |= byOwner[version.OwnerOID] | body.traits | demandsByVersion[version]; found&computesSQL != 0 {
+				found |= index.getRelationTraits(body.words)
+			}
 			for _, oid := range body.referencedOIDs {
 				found |= byOwner[oid]
 			}
 			isChanged = isChanged || found != byOwner[version.OwnerOID]
 			byOwner[version.OwnerOID] = found
-			switch word := getNameWord(version.Name); {
-			case word == implicitWord && found&hidesCalls != 0 && found&calledDemands != 0:
-				global |= found &^ hidesTrace
-			case word == implicitWord:
+			word := getNameWord(version.Name)
+			mark, isEncoded := word, false
+			if body.isFunction {
+				mark, isEncoded = statement.GetCallMark(version.Name)
+			} else if body.isRelation {
+				mark, isEncoded = statement.GetRelationMark(version.Name)
+			}
+			if word == implicitWord {
 				global |= found &^ callTraits
-			case body.isFunction:
-				nameWords := statement.AppendWords(nil, version.Name)
+			} else {
 				index.byWord[word] |= found &^ callTraits
-				index.byWord[nameWords[len(nameWords)-1].ToCall()] |= found & callTraits
-			default:
-				index.byWord[word] |= found
+			}
+			if isEncoded {
+				index.encoded |= found & callTraits
+			}
+			if mark != implicitWord {
+				index.byWord[mark] |= found & callTraits
+			} else if found&hidesCalls != 0 && found&calledDemands != 0 {
+				global |= found &^ hidesTrace
 			}
 		}
 	}

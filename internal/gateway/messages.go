@@ -196,11 +196,18 @@ func resolveParameterTypes(parameterTypes []byte) string {
 	return string(resolved)
 }
 
+// textTypeOIDs holds the types of the parameters whose value is its text in both formats. 0 is an unspecified type.
+var textTypeOIDs = []uint32{0, pgtype.UnknownOID, pgtype.TextOID, pgtype.VarcharOID, pgtype.NameOID}
+
 // inspectParameterTypes reads the end of a Parse message. The constraint or cast of a type that is not built in can run any function.
 func (s *session) inspectParameterTypes(parsed *statement.Statement, parameterTypes []byte) {
 	fields := fieldReader{rest: parameterTypes}
-	for range fields.readUint16() {
-		if typeOID := uint32(fields.readInt32()); typeOID >= change.FirstUserOID && s.loadDefinitionIndex() {
+	for index := range fields.readUint16() {
+		typeOID := uint32(fields.readInt32())
+		if !slices.Contains(textTypeOIDs, typeOID) {
+			parsed.DiscardParameter(index + 1)
+		}
+		if typeOID >= change.FirstUserOID && s.loadDefinitionIndex() {
 			parsed.ConvertToQuery()
 			if nodes := s.definitionIndex.graph.byOwner[typeOID]; len(nodes) > 0 {
 				parsed.Words = append(parsed.Words, nodes[0].nameWord)

@@ -38,9 +38,7 @@ func (s *session) noteParameterStatus(body []byte) {
 	s.hasParameterReport = true
 }
 
-// canConversionFail reports whether the client's encoding may lack a character of the database's.
-func (s *session) canConversionFail() bool {
-	var client, server string
+func (s *session) getEncodings() (client, server string) {
 	for _, parameter := range s.parameters {
 		switch parameter.name {
 		case "client_encoding":
@@ -49,6 +47,17 @@ func (s *session) canConversionFail() bool {
 			server = parameter.value
 		}
 	}
+	return client, server
+}
+
+func (s *session) hasOtherEncoding() bool {
+	client, server := s.getEncodings()
+	return client != server
+}
+
+// canConversionFail reports whether the client's encoding may lack a character of the database's.
+func (s *session) canConversionFail() bool {
+	client, server := s.getEncodings()
 	return client != server && client != "UTF8" && client != "SQL_ASCII" && server != "SQL_ASCII"
 }
 

@@ -13,6 +13,16 @@ import (
 // constantNodePattern matches a node of a stored query tree that is a name, a text or a value of at most 8 bytes, and captures its bytes.
 var constantNodePattern = regexp.MustCompile(`^(?:\{RELABELTYPE :arg )?\{CONST :consttype (?:(19|25) |[^{}]* :constbyval true )[^{}]*\[((?: -?\d+)+) \]`)
 
+var informationSchemaWord = getNameWord("information_schema")
+
+// informationSchemaCalls stands for the calls by which the views of information_schema select their rows.
+const informationSchemaCalls = "has_table_privilege(oid, name), has_function_privilege(oid, name), has_schema_privilege(oid, name), has_type_privilege(oid, name)"
+
+// addPrivilegeMarks adds the marks of the calls of privilege functions in text.
+func (b *definitionBody) addPrivilegeMarks(text string) {
+	b.words = append(b.words, statement.ListPrivilegeMarks(text, statement.AppendWords(nil, text))...)
+}
+
 // deparsePrivilegeCall takes a function's name and the start of its call's node in a stored query tree. It returns a call for statement.ListPrivilegeMarks.
 func deparsePrivilegeCall(call string) string {
 	name, node, _ := strings.Cut(call, " ")
@@ -43,7 +53,9 @@ func deparsePrivilegeCall(call string) string {
 func deparseArgument(node string) string {
 	const textHeaderSize, datumSize = 4, 8
 	match := constantNodePattern.FindStringSubmatch(node)
-	if strings.HasPrefix(node, "{SQLVALUEFUNCTION ") {
+	if strings.HasPrefix(node, "{SQLVALUEFUNCTION :op 12 ") {
+		return "session_user"
+	} else if strings.HasPrefix(node, "{SQLVALUEFUNCTION ") {
 		return "user"
 	} else if match == nil {
 		return ""

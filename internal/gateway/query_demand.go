@@ -82,9 +82,8 @@ func (d *queryDemands) addQuery(query *statement.Statement, found traits, index 
 // addErrorContext raises the demands by those of the functions in the context of an error, which lists the call stack.
 func (d *queryDemands) addErrorContext(errorContext string, dialect statement.Dialect, index *traitIndex) {
 	for _, match := range contextFunctionPattern.FindAllStringSubmatch(errorContext, -1) {
-		if words := dialect.ListWords(match[1] + match[2]); len(words) > 0 {
-			d.addTraits(index.byWord[words[len(words)-1].ToCall()]&calledDemands, index)
-		}
+		mark, _ := statement.GetCallMark(dialect.MaskText(match[1] + match[2]))
+		d.addTraits(index.byWord[mark]&calledDemands, index)
 	}
 }
 

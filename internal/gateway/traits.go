@@ -67,7 +67,9 @@ type traitIndex struct {
 	byWord  map[statement.Word]traits
 	byOwner map[uint32]traits
 	// global holds the traits of operators, casts and other definitions that a statement can use without a word.
-	global  traits
+	global traits
+	// encoded holds the callTraits of the names whose mark depends on the text's encoding.
+	encoded traits
 	demands []definitionDemand
 	graph   definitionGraph
 }
@@ -109,6 +111,14 @@ func (i *traitIndex) getTraits(words []statement.Word) traits {
 	found := i.global
 	for _, word := range words {
 		found |= i.byWord[word]
+	}
+	return found
+}
+
+// getRelationTraits returns the callTraits of the relations that computed SQL can read by one of words.
+func (i *traitIndex) getRelationTraits(words []statement.Word) (found traits) {
+	for _, word := range words {
+		found |= i.byWord[word.ToRelation()]
 	}
 	return found
 }
@@ -158,11 +168,17 @@ func (s *session) findTraits(query *statement.Statement) traits {
 		return 0
 	}
 	found := s.definitionIndex.getTraits(query.Words)
+	if encoded := s.definitionIndex.encoded; encoded != 0 && slices.Contains(query.Words, statement.NonASCIIMark) && s.hasOtherEncoding() {
+		found |= encoded
+	}
 	if query.HidesNames {
 		found |= computesSQL | changesSettings | hasUnknownPlan
 	}
 	if query.Command == statement.CommandDo || found&computesSQL != 0 {
 		found |= sourceTraits.getTraits(query.Words) | getCommandTraits(query.CodeCommands)
+	}
+	if found&computesSQL != 0 {
+		found |= s.definitionIndex.getRelationTraits(query.Words)
 	}
 	if query.Command == statement.CommandDo {
 		found |= restoringTraits.getTraits(query.Words)

@@ -200,13 +200,17 @@ func (f *additionFinder) addExtensionMembers(ctx context.Context) (err error) {
 // addBuiltinGrants adds the built-in relations and functions whose privileges have changed.
 func (f *additionFinder) addBuiltinGrants(context.Context) error {
 	var names []string
+	var hasTypeChange bool
 	addDifference := func(listed, others []builtinObject) {
 		isUnchanged := map[string]bool{}
 		for _, builtin := range others {
 			isUnchanged[fmt.Sprint(builtin)] = true
 		}
 		for _, builtin := range listed {
-			if builtin.Class != classType && !isUnchanged[fmt.Sprint(builtin)] {
+			if isUnchanged[fmt.Sprint(builtin)] {
+				continue
+			}
+			if hasTypeChange = hasTypeChange || builtin.Class == classType || builtin.Class == "language"; builtin.Class != classType {
 				names = append(names, builtin.Name)
 			}
 		}
@@ -219,6 +223,9 @@ func (f *additionFinder) addBuiltinGrants(context.Context) error {
 	}
 	if len(names) > 0 {
 		f.additions = append(f.additions, change.Addition{Names: names})
+	}
+	if hasTypeChange {
+		f.additions = append(f.additions, change.Addition{Names: []string{""}, PrivilegeChange: &change.PrivilegeChange{Class: change.PrivilegeClassType}})
 	}
 	return nil
 }

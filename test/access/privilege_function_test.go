@@ -59,15 +59,7 @@ func TestPrivilegeFunctionsShowNoLaterChange(t *testing.T) {
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
 		c := startCluster(t, clustertest.Options{Source: source, Fixture: fixture})
 		for index, step := range steps {
-			reader, err := pgconn.Connect(t.Context(), c.replicaDSN+formatLogin("app"))
-			testsupport.RequireNoError(t, err)
-			c.querySession(reader, "BEGIN; SELECT 1")
-			c.exec(step.change)
-			c.checkReplica("", "SELECT 1", "1")
-			if actual := c.querySession(reader, fmt.Sprint("TABLE note_", index)); !matchResult(actual, step.expected) {
-				t.Errorf("after %s: the policy %s gave %q, expected %q", step.change, step.policy, actual, step.expected)
-			}
-			testsupport.RequireNoError(t, reader.Close(t.Context()))
+			c.checkAfterChange("", "", step.change, fmt.Sprint("TABLE note_", index), step.expected)
 		}
 	})
 }
@@ -89,16 +81,56 @@ func TestPrivilegeCallsOfAQueryShowNoLaterChange(t *testing.T) {
 		{"PREPARE asked (text) AS SELECT has_table_privilege('alice', $1, 'DELETE')", "GRANT DELETE ON invoice TO alice", "EXECUTE asked ('invoice')", conflict},
 		{"DECLARE asked CURSOR FOR SELECT has_table_privilege('invoice', 'INSERT')", "GRANT INSERT ON invoice TO app", "FETCH asked", conflict},
 	} {
-		reader, err := pgconn.Connect(t.Context(), c.replicaDSN+formatLogin("app"))
-		testsupport.RequireNoError(t, err)
-		if actual := c.querySession(reader, "BEGIN; SELECT 1;"+step.start); actual != "1" {
-			t.Fatalf("%s: %s", step.start, actual)
-		}
-		c.exec(step.change)
-		c.checkReplica("", "SELECT 1", "1")
-		if actual := c.querySession(reader, step.query); !matchResult(actual, step.expected) {
-			t.Errorf("after %s: %s gave %q, expected %q", step.change, step.query, actual, step.expected)
-		}
-		testsupport.RequireNoError(t, reader.Close(t.Context()))
+		c.checkAfterChange("", step.start, step.change, step.query, step.expected)
 	}
+}
+
+func TestIndirectPrivilegeChecksShowNoLaterChange(t *testing.T) {
+	t.Parallel()
+	const conflict = "40001..."
+	steps := []struct{ policy, start, change, expected string }{
+		{"has_table_privilege(session_user, 'flag', 'SELECT')", "SET ROLE staff", "GRANT SELECT ON flag TO app", conflict},
+		{"can_update_flag()", "SET ROLE staff", "GRANT UPDATE ON flag TO app", conflict},
+		{"NOT has_table_privilege(current_user, 'flag', 'DELETE')", "SET ROLE staff", "GRANT DELETE ON flag TO alice", "1"},
+		{"EXISTS (SELECT FROM information_schema.tables WHERE table_name = 'other')", "", "GRANT SELECT ON other TO app", conflict},
+		{"has_type_privilege('token', 'USAGE')", "", "GRANT USAGE ON TYPE token TO app", conflict},
+		{"has_type_privilege('token', 'USAGE')", "", "GRANT INSERT ON other TO app", "1"},
+	}
+	fixture := `CREATE ROLE staff; CREATE ROLE alice; CREATE ROLE app LOGIN PASSWORD 'secret' IN ROLE staff; CREATE DOMAIN token AS int; REVOKE USAGE ON TYPE token FROM PUBLIC;
+		CREATE TABLE flag (id int PRIMARY KEY); CREATE TABLE other (id int PRIMARY KEY);
+		CREATE FUNCTION can_update_flag() RETURNS boolean LANGUAGE sql AS $$SELECT has_table_privilege(session_user, 'flag', 'UPDATE')$$;`
+	for index, step := range steps {
+		fixture += fmt.Sprintf(`CREATE TABLE note_%d (id int PRIMARY KEY); INSERT INTO note_%[1]d VALUES (1); GRANT SELECT ON note_%[1]d TO PUBLIC;
+			ALTER TABLE note_%[1]d ENABLE ROW LEVEL SECURITY; CREATE POLICY checked ON note_%[1]d USING (%s);`, index, step.policy)
+	}
+	c := startCluster(t, clustertest.Options{Fixture: fixture})
+	for index, step := range steps {
+		c.checkAfterChange(step.start, "", step.change, fmt.Sprint("TABLE note_", index), step.expected)
+	}
+	var laterChange error
+	if actual := c.queryAfterChange("", "", "CREATE TABLE later (id int PRIMARY KEY)", "SELECT to_regclass('later')"); actual != "" && !matchResult(actual, conflict) {
+		laterChange = fmt.Errorf("to_regclass gave %q", actual)
+	}
+	testsupport.ExpectKnownIssue(t, "Catalog lookups show a later change to an older snapshot", `gave "later"`, laterChange)
+}
+
+func (c *testCluster) checkAfterChange(sessionSQL, startSQL, change, query, expected string) {
+	c.t.Helper()
+	if actual := c.queryAfterChange(sessionSQL, startSQL, change, query); !matchResult(actual, expected) {
+		c.t.Errorf("after %s: %s gave %q, expected %q", change, query, actual, expected)
+	}
+}
+
+// queryAfterChange runs query as the role app, in a transaction that precedes change. sessionSQL precedes that transaction, and startSQL is in it.
+func (c *testCluster) queryAfterChange(sessionSQL, startSQL, change, query string) string {
+	c.t.Helper()
+	reader, err := pgconn.Connect(c.t.Context(), c.replicaDSN+formatLogin("app"))
+	testsupport.RequireNoError(c.t, err)
+	defer reader.Close(c.t.Context())
+	if actual := c.querySession(reader, sessionSQL) + c.querySession(reader, "BEGIN; SELECT 1;"+startSQL); actual != "1" {
+		c.t.Fatalf("%s; %s: %s", sessionSQL, startSQL, actual)
+	}
+	c.exec(change)
+	c.checkReplica("", "SELECT 1", "1")
+	return c.querySession(reader, query)
 }

@@ -28,9 +28,10 @@ func (w Word) ToType() Word { return w ^ 0x33333333 }
 // ToConstant returns the mark of a text in which w may be part of a string constant.
 func (w Word) ToConstant() Word { return w ^ 0x0f0f0f0f }
 
+const fnvOffsetBasis, fnvPrime = 2166136261, 16777619
+
 // HashLeadingRun returns the hash and the size of the run of ASCII letters, digits and underscores with which text starts.
 func HashLeadingRun[Text string | []byte](text Text) (hash Word, size int) {
-	const fnvOffsetBasis, fnvPrime = 2166136261, 16777619
 	for hash = fnvOffsetBasis; size < len(text) && text[size] < 0x80 && (isLetter(text[size]) || isDigit(text[size])); size++ {
 		if size < maxWordSize {
 			hash = (hash ^ Word(lowerByte(text[size]))) * fnvPrime
@@ -91,7 +92,7 @@ func AppendNameMarks(words []Word, text string) []Word {
 	if hasNonASCII {
 		words = append(words, NonASCIIMark)
 	}
-	return appendConstantMarks(words, text)
+	return appendConstantMarks(appendUseMarks(words, text), text)
 }
 
 // appendConstantMarks appends the marks of the words in string constants. From the first quote that only a lexer could interpret, it marks all words.

@@ -11,13 +11,16 @@ import (
 // PrivilegeCallMark is the mark of a text that names a privilege function.
 const PrivilegeCallMark Word = 2
 
+// SessionUserCallMark is the mark of a text that passes session_user to a privilege function.
+const SessionUserCallMark Word = 3
+
 // privilegeFunctionClasses holds the built-in functions that report a privilege. Those of change.PrivilegeClassRole follow only the changes of roles.
 var privilegeFunctionClasses = map[string]change.PrivilegeClass{
 	"has_table_privilege": change.PrivilegeClassRelation, "has_sequence_privilege": change.PrivilegeClassRelation,
 	"has_column_privilege": change.PrivilegeClassRelation, "has_any_column_privilege": change.PrivilegeClassRelation,
 	"has_function_privilege": change.PrivilegeClassFunction, "has_schema_privilege": change.PrivilegeClassSchema, "has_database_privilege": change.PrivilegeClassDatabase,
-	"pg_has_role": change.PrivilegeClassRole, "has_type_privilege": change.PrivilegeClassRole,
-	"has_language_privilege": change.PrivilegeClassRole, "has_parameter_privilege": change.PrivilegeClassRole,
+	"pg_has_role": change.PrivilegeClassRole, "has_parameter_privilege": change.PrivilegeClassRole,
+	"has_type_privilege": change.PrivilegeClassType, "has_language_privilege": change.PrivilegeClassType,
 }
 
 var (
@@ -119,7 +122,9 @@ func ListPrivilegeMarks(text string, words []Word) (marks []Word) {
 			arguments = make([]string, countWithoutRole+1)
 		}
 		hasOtherRole := !sessionRolePattern.MatchString(arguments[0])
-		if hasOtherRole {
+		if arguments[0] == "session_user" {
+			marks = append(marks, SessionUserCallMark)
+		} else if hasOtherRole {
 			marks = PrivilegeArgument{change.PrivilegeClassRole, true, ArgumentRole}.appendMarks(marks, arguments[0], constantNamePattern)
 			marks = PrivilegeArgument{class, true, ArgumentRole}.appendMarks(marks, arguments[0], constantNamePattern)
 		}

@@ -57,7 +57,7 @@ func (s *Scanner) scanTokens(statement Statement, oneGroup bool) Statement {
 		case name.isIdentifier():
 			s.inspectName(&statement, qualifier, name)
 		case name.kind == tokenString && (name.text[0] == '$' || strings.Contains(name.text, `\`)),
-			name.isSymbol('&') && s.current.kind == tokenQuoted:
+			name.isSymbol('&') && s.current.kind == tokenQuoted && s.isUnicodePrefix(name.offset):
 			// The store may end such a string elsewhere, and a U&"..." name can spell any function.
 			statement.HasEffects = true
 			statement.HidesNames = statement.HidesNames || name.kind != tokenString || statement.Command == CommandDo && name.text[0] != '$'
@@ -71,6 +71,11 @@ func (s *Scanner) scanTokens(statement Statement, oneGroup bool) Statement {
 		qualifier = token{}
 	}
 	return statement
+}
+
+// isUnicodePrefix reports whether the ampersand at offset is that of U&"...".
+func (s *Scanner) isUnicodePrefix(offset int) bool {
+	return offset > 0 && s.current.offset == offset+1 && lowerByte(s.masked[offset-1]) == 'u' && (offset == 1 || !isLetter(s.masked[offset-2]))
 }
 
 func (s *Scanner) inspectName(statement *Statement, qualifier, name token) {

@@ -27,6 +27,17 @@ type Assignment struct {
 	IsReset bool
 }
 
+// DiscardParameter makes the operands of Assignments unknown that the parameter with the given number supplies.
+func (s *Statement) DiscardParameter(number int) {
+	for index := range s.Assignments {
+		for _, operand := range []*Operand{&s.Assignments[index].Name, &s.Assignments[index].Value} {
+			if operand.Parameter == number {
+				*operand = Operand{}
+			}
+		}
+	}
+}
+
 // IsTransactionMode reports whether a lower-case setting name is a mode of the current transaction.
 func IsTransactionMode(name string) bool {
 	return name == "transaction_isolation" || name == "transaction_read_only" || name == "transaction_deferrable"
@@ -227,5 +238,9 @@ func (s *Scanner) acceptCastType(cast *argument) bool {
 		cast.Operand = Operand{} // A parameter of this type may be binary.
 		return true
 	}
-	return s.acceptWords("text") || s.acceptWords("varchar") || s.acceptWords("boolean") || s.acceptWords("bool")
+	if s.acceptWords("boolean") || s.acceptWords("bool") {
+		cast.Parameter = 0 // So may one of this type.
+		return true
+	}
+	return s.acceptWords("text") || s.acceptWords("varchar")
 }

@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"slipstream/internal/testsupport"
+)
+
+func TestFunctionOfAnyNameKeepsItsDemandBesideAHandler(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	names := []string{"get_café", "get_статус", "残高", "get$1", `"total (v2)"`, "é1"}
+	for index, name := range names {
+		r.define(fmt.Sprintf(`CREATE FUNCTION %s() RETURNS int LANGUAGE plpgsql SET slipstream.max_staleness = 0 AS $$ BEGIN RETURN 1 / ((TABLE counter) - 1); END $$;
+			CREATE FUNCTION catch_%d() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN %[1]s(); EXCEPTION WHEN division_by_zero THEN RETURN 0; END $$`, name, index))
+	}
+	r.define(`CREATE FUNCTION get_имя() RETURNS int RETURN 7;
+		CREATE FUNCTION trouvé() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+		SET LOCAL slipstream.max_staleness = 0; RETURN 1 / ((TABLE counter) - 1); EXCEPTION WHEN division_by_zero THEN RETURN 0; END $$`)
+	r.isPartitioned.Store(true)
+	client := r.connect("slipstream.max_staleness=2h slipstream.wait_timeout=0")
+	for index := range names {
+		client.expectInBothProtocols(fmt.Sprintf("SELECT WHERE catch_%d() < 0", index), "!72000 I")
+	}
+	client.expectInBothProtocols("SELECT WHERE trouvé() < 0", "!72000 I")
+	client.expectInBothProtocols("SELECT get_имя() AS статус, 'trouvé'", "7 trouvé I")
+	client.expect("SET client_encoding = LATIN1", "I")
+	client.expectInBothProtocols("SELECT WHERE trouv\xe9() < 0", "!72000 I")
+}
+
+func TestOnlyTheReadersOfAViewMeetItsDemand(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.define(`CREATE FUNCTION sum_exactly() RETURNS bigint LANGUAGE sql STABLE PARALLEL SAFE SET slipstream.max_staleness = 0 AS 'SELECT sum(value) FROM counter';
+		CREATE VIEW value AS SELECT sum_exactly(); CREATE VIEW "Order Summary" AS SELECT sum_exactly(); CREATE VIEW 残高 AS SELECT sum_exactly();
+		CREATE FUNCTION read_view() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE value); END'`)
+	r.isPartitioned.Store(true)
+	client := r.connect("slipstream.max_staleness=2h slipstream.wait_timeout=0")
+	client.expectInBothProtocols("SELECT value FROM counter WHERE value = 1 ORDER BY value -- é", "1 I")
+	// No row calls the function, so only the words can cause these refusals, as they must for a call in a parallel worker.
+	for _, source := range []string{"value", "public.value", "counter, value", "(value CROSS JOIN counter)", "counter CROSS JOIN value", "ONLY value", "-- by\nvalue",
+		`"Order Summary"`, "残高", "read_view()"} {
+		client.expectInBothProtocols("SELECT FROM "+source+" WHERE false", "!72000 I")
+	}
+	var refusal error
+	if actual := client.query("SELECT c.value FROM counter c WHERE c.value = 1"); actual != "1 I" {
+		refusal = fmt.Errorf("got %q", actual)
+	}
+	testsupport.ExpectKnownIssue(t, "A column can inherit the demand of a view with its name", "72000", refusal)
+}
+
+func TestDemandTakesABinaryParameterOfAnotherType(t *testing.T) {
+	t.Parallel()
+	client := startReplica(t).connect(noWaitKeywords)
+	for _, step := range []struct {
+		name, operand   string
+		typeOID         uint32
+		value, expected string
+	}{
+		{"max_staleness", "$1::text", pgtype.Int2OID, "\x01\xf4", "500 I"},
+		{"confirm_min_lsn", "$1::text", pgtype.BoolOID, "\x00", "false I"},
+		{"confirm_min_lsn", "$1::boolean::text", 0, "\x01", "true I"},
+		{"max_staleness", "$1::text", pgtype.Int2OID, "\xff\xff", "-1 !22023 I"},
+	} {
+		client.expectGroup(step.expected, &pgproto3.Parse{Query: fmt.Sprintf("SELECT set_config('slipstream.%s', %s, true)", step.name, step.operand), ParameterOIDs: []uint32{step.typeOID}},
+			&pgproto3.Bind{ParameterFormatCodes: []int16{1}, Parameters: [][]byte{[]byte(step.value)}}, &pgproto3.Execute{})
+	}
+}
