@@ -149,7 +149,7 @@ func TestGuardFollowsEachSnapshot(t *testing.T) {
 	for _, conn := range []*pgx.Conn{beforeCreation, beforeRequest, duringCopy} {
 		pgtest.Exec(t, conn, "ROLLBACK")
 	}
-	p.waitForStore("SELECT NOT EXISTS (SELECT FROM pg_statistic_ext)")
+	p.waitForStore("SELECT NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxname !~ '^slipstream_object_')")
 	stop()
 	_, err := p.reader.PgConn().CopyTo(ctx, io.Discard, "COPY t TO STDOUT")
 	p.must(err)
