@@ -42,6 +42,7 @@ func TestGeneratedColumnsUnderOtherLibraries(t *testing.T) {
 	p := startPair(t, fixture+`INSERT INTO folded VALUES (1, 'Aɤ'); INSERT INTO fixed_zone VALUES (1, 'A', now()); INSERT INTO ordered VALUES (1, 'A');
 		CREATE EXTENSION fuzzystrmatch;
 		CREATE TABLE custom_folded (body text PRIMARY KEY, result text GENERATED ALWAYS AS (lower(soundex(body))) STORED); INSERT INTO custom_folded VALUES ('A');
+		CREATE TABLE custom_zone (body text PRIMARY KEY, result text GENERATED ALWAYS AS (soundex(body) || extract(hour FROM to_timestamp(length(body)) AT TIME ZONE 'America/Vancouver')::text) STORED);
 		CREATE TABLE custom_ordered (body text PRIMARY KEY, result text GENERATED ALWAYS AS (least(soundex(body), 'm')) STORED)`)
 	connectPrimary := func(ctx context.Context) (*pgx.Conn, error) {
 		return pgx.Connect(ctx, p.primaryServer.DSN(pgtest.Database))
@@ -69,6 +70,7 @@ func TestGeneratedColumnsUnderOtherLibraries(t *testing.T) {
 	p.checkSameResult("SELECT concat(folded.result, fixed_zone.result, ordered.result) FROM folded, fixed_zone, ordered")
 	p.checkUnverifiedTexts("fixed_zone", append(ordinaryTexts, ""), nil)
 	p.checkUnverifiedTexts("ordered", ordinaryTexts, nil)
+	p.checkRefused("TABLE custom_zone", "the time zone AMERICA/VANCOUVER, which has other rules")
 	p.checkRefused("TABLE custom_ordered", "sorts differently")
 	if copied := p.copyTables(); len(copied) != 1 {
 		t.Errorf("the copied tables are %v, expected custom_folded", copied)
