@@ -92,6 +92,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A background build ran on the table that had taken the name](index-build-on-renamed-table.md)
 - [A background index build lost an extension's operators](background-index-operators.md)
 - [A base image kept a zeroed page](damage-in-image.md)
+- [A binary parameter of set_config was refused](binary-demand-parameter.md)
 - [A box with inverted corners had another value on replicas](inverted-box.md)
 - [A burst in a drained job queue stalled every table](lookup-in-drained-table.md)
 - [A busy session's first query was not repeated](retained-block-not-repeated.md)
@@ -105,6 +106,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A change without event triggers left old answers fresh](untriggered-change-served-as-fresh.md)
 - [A client logged in with another role's password in a LATIN1 database](login-name-encoding.md)
 - [A client that read a result slowly got an idle timeout](slow-client-idle-timeout.md)
+- [A column or keyword inherited the demand of a view](column-inherits-demand-of-view.md)
 - [A command in an early event trigger reordered columns](commands-in-early-event-triggers.md)
 - [A command on a column overwrote the evidence of its rewrite](overwritten-command-id.md)
 - [A comment in postgresql.conf made replicas refuse logins](overridden-setting-in-edited-file.md)
@@ -131,6 +133,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A first query with large messages was not repeated](large-first-query.md)
 - [A function that sets client_min_messages was refused beside the word xmin](quiet-function-beside-xmin.md)
 - [A function that was added to an extension was missing or outdated](function-added-to-extension.md)
+- [A function whose name ends outside ASCII lost its demand](demand-of-non-ascii-function.md)
 - [A function with a handler was refused for a demand that it did not make](untaken-demand-beside-handler.md)
 - [A function's demand was guessed from words](function-demand-by-words.md)
 - [A function's error came from a snapshot that missed its demand](error-from-stale-snapshot.md)
@@ -190,6 +193,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A refusal outlasted its cause in another object](refusal-outlasts-its-cause.md)
 - [A rejected row restarted the copies of other tables](copies-across-rejected-rows.md)
 - [A relay acknowledged synchronous commits](synchronous-acknowledgment.md)
+- [A relay kept decoding a database whose name another had taken](swapped-database.md)
 - [A relay refused connections while its certificate was replaced](relay-certificate-replacement.md)
 - [A relay repaired in the middle of a restore](restore-with-inserts.md)
 - [A relay that was upgraded during a dump wrote no heartbeats](set-up-during-dump.md)
@@ -228,8 +232,10 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A seed made a migration the victim of a deadlock](seed-deadlocks-migration.md)
 - [A seed omitted casts and C functions that were added to an extension](casts-added-to-extensions.md)
 - [A seed refused a view on a function whose row type had grown](aliases-of-added-columns.md)
+- [A seed refuses a table whose added defaults make a row too large](row-with-large-added-defaults.md)
 - [A seed renumbered columns](column-numbers-after-seed.md)
 - [A seed showed a function's later body, or never finished](later-function-body-in-seed.md)
+- [A seed used a connection beside its own ping](nan-point-search-beside-ping.md)
 - [A semicolon in a comment changed a result](semicolon-in-simple-query.md)
 - [A separate Parse used stale definitions](separate-parse.md)
 - [A short transaction timeout deleted a store](store-timeout-deleted-store.md)
@@ -238,6 +244,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A small table waited for the copies of large ones](small-copy-behind-long-ones.md)
 - [A statement ran without a published snapshot](replaced-prepared-statement.md)
 - [A statistics expression that fails for one row stopped every seed](failing-statistics-expressions.md)
+- [A stopped walsender is never replaced](stopped-walsender.md)
 - [A store of an older major version than the primary served wrong values](store-older-than-primary.md)
 - [A store process that hung in a futex outside apply was never detected](futex-hang.md)
 - [A store that hung asleep or refused connections was never restarted](unresponsive-store.md)
@@ -256,6 +263,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A TRUNCATE ended a copy that a changed type required](truncate-after-replaced-reason.md)
 - [A TRUNCATE restarted a table's copy](truncate-during-copy.md)
 - [A truncated file of pg_xact lost committed rows](damaged-commit-log.md)
+- [A tsquery constant was regrouped](tsquery-constants.md)
 - [A type change above a generated child column caused a seed](type-change-above-generated-child.md)
 - [A typed table lost its type](typed-table.md)
 - [A very short timeout of the database kept nodes from connecting](short-timeouts-end-connections.md)
@@ -299,6 +307,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [An older snapshot accepted a new enum label](new-label-on-old-snapshot.md)
 - [An open change of a type blocked the copy of every table](copy-beside-open-type-change.md)
 - [An open transaction locked the publication](publication-lock.md)
+- [An operator before a quoted name counted as dynamic SQL](ampersand-before-quoted-name.md)
 - [An owner's code ran in the store, as its superuser or with write access](owner-code-in-store.md)
 - [An unchanged type of a generated column stalled all tables](same-type-of-generated-column.md)
 - [An upgraded relay was ready before its set-up](relay-ready-before-set-up.md)
@@ -320,11 +329,14 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Creating a table read the deleted rows of earlier staged tables](staging-publications-in-rotation.md)
 - [DDL after a Parse and Flush failed the next query](flushed-parse.md)
 - [DDL after columns that fired no event trigger caused a seed](columns-without-event-triggers.md)
+- [DDL at the start of a seed left a view refused, or failed the seed](ddl-at-start-of-seed.md)
 - [DDL during a relay's upgrade made every replica seed](function-language-at-upgrade.md)
 - [DDL right after EXPLAIN ANALYZE CREATE TABLE AS caused a seed](ddl-after-explain-analyze.md)
 - [Definitions that could not be loaded stopped all reads](definition-load.md)
+- [DETACH PARTITION or GRANT after VACUUM FULL copied an unchanged table](detach-after-vacuum-full.md)
 - [DETACH PARTITION or VACUUM FULL hid a conversion](conversion-before-detach.md)
 - [DROP INDEX CONCURRENTLY needed a relay](concurrent-identity-index-drop.md)
+- [Dropping a default that only a partition had, while adding a column, caused a seed](default-of-a-child-only.md)
 - [Dropping an expression and its source column forced a seed](dropped-expression-and-source.md)
 - [Dropping the leftover of an interrupted REINDEX refused its table](leftover-of-interrupted-reindex.md)
 - [Dynamic SQL failed for a client with a narrower encoding](trace-in-client-encoding.md)
@@ -381,6 +393,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Operator commands missed replicas that were not subscribed](replicas-missing-from-commands.md)
 - [Options for open issues of capture](open-capture-issues.md)
 - [Outdated parameter types passed in three more ways](parameter-types-in-every-protocol.md)
+- [Packed 64-bit IDs made a keyless table's updates quadratic](keyless-packed-ids.md)
 - [Pending rows with a costly index stalled all tables](slow-pending-rows.md)
 - [pg_get_serial_sequence was NULL](serial-sequences.md)
 - [pg_repack of a whole database caused a seed](repack-of-capture-tables.md)
@@ -440,6 +453,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [The exceptions that the documents made](documented-exceptions.md)
 - [The fallback for equal keys divided a shadow table's rows in two ways](equal-keys-beside-shadow-table.md)
 - [The first relay that is upgraded from d656498 waits for a dump or DDL](upgrade-from-d656498-waits.md)
+- [The first value of a type that the WAL decoder lacks causes a seed](first-undecodable-value.md)
 - [The gateway misjudged whether max_staleness was stated](stated-staleness.md)
 - [The gateway repeated or continued work that no rollback undoes](lasting-effects.md)
 - [The limit on row statements cancelled a backlog of small commits](row-limit-for-batches.md)
