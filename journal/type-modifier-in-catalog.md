@@ -5,11 +5,12 @@ Found by an independent tester (a model). After `UPDATE pg_attribute SET atttypm
 **Cause.** That write causes a seed, whose `COPY` applies the new modifier. A longer `character` and a lower precision of a time do the same.
 
 **Fix.** A copy checks the values of such columns as they pass, and refuses the table if the modifier would change one.
+The first version missed the attributes of composite values, arrays that travel as text, and rows that are copied by column. The check now descends into arrays and composite values in both formats.
 
 **Rejected.** Keeping the values: each later `UPDATE` of the row assigns all its columns, and so applies the modifier. A column without it would give clients another row description.
 
-**Still open.** The attributes of composite values, the fields of an `interval`, arrays that travel as text, and rows that are copied by column are not checked.
+**Still open.** The bounds of a range over a domain, and the fields of an `interval`, are not checked.
 
-**Test.** `TestValueThatItsTypeModifierWouldChangeRefusesItsTable`.
+**Tests.** `TestValueThatItsTypeModifierWouldChangeRefusesItsTable`, `TestTypeModifiersOfNestedValuesAreCheckedInEachCopyFormat`.
 
 **Cost.** A copy splits the rows of tables with such columns. That was not timed.

@@ -411,7 +411,7 @@ func (l *loader) copyRangeByRow(ctx context.Context, reader *scan.Reader, target
 	if table.frozen != nil {
 		copyRows = table.frozen.copyRows
 	}
-	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, destination, isBinary, &modifierDetector{table: table, isBinary: isBinary})
+	rowCount, err := transferRows(ctx, reader, copyRows, task, selectList, destination, isBinary, &modifierDetector{table: table, columns: table.modifiedColumns, isBinary: isBinary})
 	if err == nil {
 		l.config.Progress.addCopied(task.blocks.Bytes, rowCount)
 	}

@@ -28,17 +28,23 @@ type modifiedColumn struct {
 	// Index is that in schema.Table.Columns.
 	Index    int
 	Modifier int32
-	// ArrayDepth is the number of array types around TypeOID.
-	ArrayDepth int
-	IsUTF8     bool
+	// Path leads from the column to the values of TypeOID. Each step is allElements or the index of an attribute that is not dropped.
+	Path   []int
+	IsUTF8 bool
 }
 
+// allElements is the step into an array.
+const allElements = -1
+
 const listModifiedColumnsSQL = `
-WITH RECURSIVE part(table_oid, type_oid, name, index, modifier, array_depth) AS (
-	SELECT attrelid, atttypid, attname::text, array_position(columns, attname::text) - 1, atttypmod, 0
+WITH RECURSIVE part(table_oid, type_oid, name, index, modifier, path) AS (
+	SELECT attrelid, atttypid, attname::text, array_position(columns, attname::text) - 1, atttypmod, '{}'::int[]
 	FROM slipstream.table_state JOIN pg_attribute ON attrelid = store_oid WHERE id = ANY ($1) AND attname = ANY (columns) AND (atttypmod >= 0 OR atttypid >= 10000)
-	UNION ALL SELECT table_oid, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END, name, index, greatest(modifier, typtypmod), array_depth + (typtype <> 'd')::int
-	FROM part JOIN pg_type ON oid = type_oid AND (typtype = 'd' OR typelem <> 0 AND typlen = -1))
+	UNION ALL SELECT table_oid, inner_oid, name, index, inner_modifier, path || step FROM part JOIN pg_type ON oid = type_oid, LATERAL (
+		SELECT typbasetype, greatest(modifier, typtypmod), '{}'::int[] WHERE typtype = 'd'
+		UNION ALL SELECT typelem, modifier, '{-1}' WHERE typtype <> 'd' AND typelem <> 0 AND typlen = -1
+		UNION ALL SELECT atttypid, atttypmod, ARRAY[row_number() OVER (ORDER BY attnum)::int - 1] FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped
+	) contained(inner_oid, inner_modifier, step))
 SELECT *, getdatabaseencoding() = 'UTF8' FROM part
 WHERE modifier >= 0 AND type_oid = ANY ('{numeric,bpchar,time,timetz,timestamp,timestamptz,interval}'::regtype[])`
 
@@ -72,10 +78,10 @@ func (c modifiedColumn) getPrecision() int { return int(uint16(c.Modifier)) }
 // changesBinary reports whether the modifier changes a value in the binary format.
 func (c modifiedColumn) changesBinary(value []byte) bool {
 	switch {
-	case c.ArrayDepth > 0 && len(value) >= 12: // The header has 12 bytes, and 8 for each dimension.
-		c.ArrayDepth--
-		elements, _ := change.Tuple(value[min(12+8*int(binary.BigEndian.Uint32(value)), len(value)):]).Split(nil)
-		return slices.ContainsFunc(elements, func(element change.Value) bool { return !element.IsNull() && c.changesBinary(element.Data()) })
+	case len(c.Path) > 0:
+		parts := selectBinaryParts(value, c.Path[0])
+		c.Path = c.Path[1:]
+		return slices.ContainsFunc(parts, func(part change.Value) bool { return !part.IsNull() && c.changesBinary(part.Data()) })
 	case c.TypeOID == pgtype.BPCharOID:
 		length := int(c.Modifier - headerBytes)
 		return len(value) < length || c.IsUTF8 && utf8.RuneCount(value) < length
@@ -88,16 +94,17 @@ func (c modifiedColumn) changesBinary(value []byte) bool {
 	return microseconds != math.MaxInt64 && microseconds != math.MinInt64 && microseconds%int64(math.Pow10(max(0, 6-c.getPrecision()))) != 0
 }
 
-// changesText is changesBinary for COPY's text format. It does not parse arrays.
+// changesText is changesBinary for the result of an output function.
 func (c modifiedColumn) changesText(value []byte) bool {
-	if c.ArrayDepth > 0 {
-		return false
+	if len(c.Path) > 0 {
+		parts := selectTextParts(value, c.Path[0])
+		c.Path = c.Path[1:]
+		return slices.ContainsFunc(parts, c.changesText)
 	}
 	_, fraction, _ := bytes.Cut(value, []byte("."))
 	decimalCount := len(fraction) - len(bytes.TrimLeft(fraction, "0123456789"))
 	switch c.TypeOID {
 	case pgtype.BPCharOID:
-		c.Modifier += int32(bytes.Count(value, []byte(`\`)) - bytes.Count(value, []byte(`\\`))) // Each escape has one more character.
 		return c.changesBinary(value)
 	case pgtype.NumericOID:
 		return !bytes.ContainsAny(value, "NI") && decimalCount != c.getScale()
@@ -105,15 +112,29 @@ func (c modifiedColumn) changesText(value []byte) bool {
 	return decimalCount > c.getPrecision()
 }
 
-// modifierDetector receives the rows of a COPY of all columns, one for each call, and sets convertedColumn.
+// modifierDetector receives the rows of a COPY, one for each call, and sets convertedColumn.
 type modifierDetector struct {
-	table             *tableLoad
+	table *tableLoad
+	// columns have the Index of their field in those rows.
+	columns           []modifiedColumn
 	isBinary, hasRows bool
 	values            []change.Value
 }
 
+// newColumnDetector is for rows that have a ctid, and then the table's column at columnIndex.
+func newColumnDetector(table *tableLoad, columnIndex int, isBinary bool) *modifierDetector {
+	detector := &modifierDetector{table: table, isBinary: isBinary}
+	for _, column := range table.modifiedColumns {
+		if column.Index == columnIndex {
+			column.Index = 1
+			detector.columns = append(detector.columns, column)
+		}
+	}
+	return detector
+}
+
 func (d *modifierDetector) Write(row []byte) (int, error) {
-	columns := d.table.modifiedColumns
+	columns := d.columns
 	if len(columns) == 0 {
 		return len(row), nil
 	}
@@ -130,11 +151,11 @@ func (d *modifierDetector) Write(row []byte) (int, error) {
 	} else {
 		values := bytes.Split(bytes.TrimSuffix(row, []byte("\n")), []byte("\t"))
 		index = slices.IndexFunc(columns, func(c modifiedColumn) bool {
-			return c.Index < len(values) && string(values[c.Index]) != `\N` && c.changesText(values[c.Index])
+			return c.Index < len(values) && string(values[c.Index]) != `\N` && c.changesText(removeCopyEscapes(values[c.Index]))
 		})
 	}
 	if index >= 0 {
-		d.table.convertedColumn.Store(&d.table.Columns[columns[index].Index])
+		d.table.convertedColumn.Store(&columns[index].Name)
 	}
 	return len(row), nil
 }

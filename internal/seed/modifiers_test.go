@@ -25,18 +25,42 @@ func TestValueThatItsTypeModifierWouldChangeRefusesItsTable(t *testing.T) {
 		}
 	}
 	reasons["listed"], reasons["priced"] = "lacks the scale", "lacks the scale"
-	f := newFixture(t, fixture+`CREATE DOMAIN prices AS numeric(10, 2)[]; CREATE DOMAIN price AS numeric(10, 2); CREATE TYPE offer AS (net numeric(10, 2));
+	f := newFixture(t, fixture+`CREATE DOMAIN prices AS numeric(10, 2)[]; CREATE DOMAIN price AS numeric(10, 2);
 		CREATE TABLE nested_intact (id int PRIMARY KEY, lists prices[], codes char(2)[], days interval day, span interval(1));
 		INSERT INTO nested_intact VALUES (1, '{"{{1.5,NULL},{2,3}}","{}",NULL}', '{ä}', '1 day', '-1.23 s');
 		CREATE TABLE listed (id int PRIMARY KEY, net numeric(10, 2)[]); INSERT INTO listed VALUES (1, '{NULL,1.5}');
-		CREATE TABLE priced (id price PRIMARY KEY); INSERT INTO priced VALUES (1.5); UPDATE pg_type SET typtypmod = typtypmod + 2 WHERE typname = 'price';
-		CREATE TABLE offered (id int PRIMARY KEY, offer offer); INSERT INTO offered VALUES (1, ROW(1.5));
-		UPDATE pg_attribute SET atttypmod = atttypmod + 2 WHERE attname = 'net'`, nil)
+		CREATE TABLE priced (id price PRIMARY KEY); INSERT INTO priced VALUES (1.5);
+		CREATE TYPE price_range AS RANGE (subtype = price); CREATE TABLE ranged (id int PRIMARY KEY, prices price_range); INSERT INTO ranged VALUES (1, '[1.5,)');
+		UPDATE pg_type SET typtypmod = typtypmod + 2 WHERE typname = 'price'; UPDATE pg_attribute SET atttypmod = atttypmod + 2 WHERE attname = 'net'`, nil)
 	storeConn := f.runSeedWithUnreadableTables(t, reasons)
 	f.compareTables(t, storeConn, "binary_intact", "text_intact", "nested_intact")
 	var err error
-	if actual := pgtest.QueryValue[string](t, storeConn, "SELECT concat(min(offer::text)) FROM public.offered"); actual != "(1.50)" && actual != "" {
-		err = fmt.Errorf("the composite value is %s, expected (1.50) or a refusal", actual)
+	if actual := pgtest.QueryValue[string](t, storeConn, "SELECT concat(min(prices::text)) FROM public.ranged"); actual != "[1.50,)" && actual != "" {
+		err = fmt.Errorf("the range is %s, expected [1.50,) or a refusal", actual)
 	}
-	testsupport.ExpectKnownIssue(t, "A scale that is changed in the catalog pads composite values", `1\.5000`, err)
+	testsupport.ExpectKnownIssue(t, "A scale that is changed in the catalog pads ranges", `1\.5000`, err)
+}
+
+func TestTypeModifiersOfNestedValuesAreCheckedInEachCopyFormat(t *testing.T) {
+	t.Parallel()
+	fixture := `CREATE TYPE offer AS (dropped int, note text, net numeric(10, 2));
+		CREATE TYPE entry AS (dropped int, note text, amount numeric(10, 2), codes char(3)[], code char(4), moment timestamp(1));
+		ALTER TYPE offer DROP ATTRIBUTE dropped; ALTER TYPE entry DROP ATTRIBUTE dropped; CREATE TYPE invoice AS (lines entry[], main entry);`
+	reasons, intactTables := map[string]string{}, []string{}
+	// aclitem has no binary format, and the text of a box is inexact.
+	for format, extraColumns := range map[string]string{"binary": "", "text": ", extra aclitem", "columnwise": ", extra aclitem, area box"} {
+		fixture += fmt.Sprintf(`CREATE TABLE %[1]s_composite (id int PRIMARY KEY, value offer %[2]s); INSERT INTO %[1]s_composite VALUES (1, ('a,"b', 1.5));
+			CREATE TABLE %[1]s_composites (id int PRIMARY KEY, value offer[] %[2]s); INSERT INTO %[1]s_composites VALUES (1, ARRAY[NULL, (NULL, 1.5)::offer]);
+			CREATE TABLE %[1]s_array (id int PRIMARY KEY, net numeric(10, 2)[] %[2]s); INSERT INTO %[1]s_array VALUES (1, '[0:1]={NULL,1.5}');
+			CREATE TABLE %[1]s_intact (id int PRIMARY KEY, value invoice[], absent offer[], amounts numeric(10, 2)[] %[2]s);
+			INSERT INTO %[1]s_intact SELECT n, ARRAY[(ARRAY[entry, NULL, '(,,,,)'], entry)::invoice, '({},)', '(,)'], '{"(1.5,)",NULL}', '[2:2][0:1]={{NaN,1}}'
+			FROM unnest(ARRAY['', 'NULL', E'\\"\t', '{},', '(ä)', '""', '\N']) WITH ORDINALITY u(code, n),
+				LATERAL (SELECT (code, n, ARRAY[left(code, 3), NULL], code, '0044-03-15 12:00:00.5 BC')::entry) l(entry);`, format, extraColumns)
+		for _, suffix := range []string{"_composite", "_composites", "_array"} {
+			reasons[format+suffix] = "lacks the scale"
+		}
+		intactTables = append(intactTables, format+"_intact")
+	}
+	f := newFixture(t, fixture+"UPDATE pg_attribute SET atttypmod = atttypmod + 2 WHERE attname = 'net'", nil)
+	f.compareTables(t, f.runSeedWithUnreadableTables(t, reasons), intactTables...)
 }
