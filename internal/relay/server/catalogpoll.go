@@ -65,6 +65,8 @@ type commitQueue struct {
 	// xids are the latest of those that have not been captured.
 	xids          []uint32
 	reportedCount int
+	// optionalCount is the number of the latest reported commits that a capture need not wait for.
+	optionalCount int
 	// A series of commits ends with a pause of lockingCaptureDelay. lockTime is that of its start, of its last capture with locks,
 	// or of the end of pauseRoleChanges.
 	seriesStartTime, lastReportTime, lockTime time.Time
@@ -94,6 +96,11 @@ func (p *catalogPoller) requireAudit() {
 
 // addCommit is source.Config.ReportUndescribed.
 func (p *catalogPoller) addCommit(scope capture.Scope, xid uint32) {
+	p.enqueueCommit(scope, xid, false)
+}
+
+// enqueueCommit is addCommit. isChangeVisible is set if a capture finds the change before xid is visible, which can await a synchronous standby.
+func (p *catalogPoller) enqueueCommit(scope capture.Scope, xid uint32, isChangeVisible bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	queue := p.uncaptured[scope]
@@ -104,6 +111,9 @@ func (p *catalogPoller) addCommit(scope capture.Scope, xid uint32) {
 	queue.lastReportTime = now
 	queue.xids = append(queue.xids[max(len(queue.xids)+1-maxAwaitedCommits, 0):], xid)
 	queue.reportedCount++
+	if queue.optionalCount++; !isChangeVisible {
+		queue.optionalCount = 0
+	}
 	if scope == capture.ScopeObjects {
 		p.requireAudit()
 	} else if p.heartbeats != nil && (now.Sub(queue.seriesStartTime) < lockingCaptureDelay || now.Before(queue.lockTime)) { // Later ones wait for a periodic heartbeat.
@@ -122,10 +132,10 @@ func (p *catalogPoller) countCommits() int {
 func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scope capture.Scope, poll func() error) error {
 	queue := p.uncaptured[scope]
 	p.mutex.Lock()
-	xids, reportedCount := queue.xids, queue.reportedCount
+	commits, reportedCount := capture.Commits{XIDs: queue.xids, RequiredCount: max(len(queue.xids)-queue.optionalCount, 0)}, queue.reportedCount
 	needsLocks := scope == capture.ScopeAccess && time.Since(queue.lockTime) > lockingCaptureDelay
 	p.mutex.Unlock()
-	if len(xids) == 0 {
+	if len(commits.XIDs) == 0 {
 		return poll()
 	}
 	// A capture lets replicas publish the commits, which can have altered an event trigger.
@@ -135,9 +145,9 @@ func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scop
 	var err error
 	startTime, isBlocked := time.Now(), false
 	if needsLocks {
-		isBlocked, err = capture.RecordCommitsWithLocks(ctx, conn, scope, xids)
+		isBlocked, err = capture.RecordCommitsWithLocks(ctx, conn, scope, commits)
 	} else {
-		err = capture.RecordCommits(ctx, conn, scope, xids)
+		err = capture.RecordCommits(ctx, conn, scope, commits)
 	}
 	if err != nil {
 		return err

@@ -114,8 +114,9 @@ func (c *roleChecker) CheckCommit(ctx context.Context, xid uint32) []byte {
 		writes[schema.CatalogWrite{Catalog: "pg_class"}], c.catalogs.markedXID = xid, xid
 	}
 	scopes, payload := writes.EncodeCommit(xid)
+	isChangeVisible := map[capture.Scope]bool{capture.ScopeAccess: c.roles.Hash != "", capture.ScopeObjects: c.hasSnapshot && !c.roles.LacksCatalogWrite}
 	for _, scope := range scopes {
-		c.poller.addCommit(scope, xid)
+		c.poller.enqueueCommit(scope, xid, isChangeVisible[scope])
 	}
 	return payload
 }

@@ -3,10 +3,12 @@ package server
 import (
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/schema/capture"
 	"slipstream/internal/testsupport"
 )
 
@@ -38,6 +40,12 @@ func TestCatalogWriteThatAwaitsAStandbyIsMarked(t *testing.T) {
 			}
 			return isMarked == expected
 		})
+		if expected {
+			err := poller.captureCommits(t.Context(), conn, capture.ScopeObjects, nil)
+			if err == nil || !strings.Contains(err.Error(), "waits for a synchronous standby") {
+				t.Errorf("%s: the capture returned %v, expected a failure until the commit is visible", sql, err)
+			}
+		}
 		pgtest.Exec(t, conn, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
 		testsupport.RequireNoError(t, commit.Close())
 	}

@@ -69,21 +69,31 @@ func ProbeCatalogs(ctx context.Context, primary *pgx.Conn) (version string, _ er
 	return version, nil
 }
 
-// RecordCommits captures what undescribed commits have changed in scope, and tells replicas so. xids are in commit order.
-func RecordCommits(ctx context.Context, primary *pgx.Conn, scope Scope, xids []uint32) error {
-	_, err := recordCommits(ctx, primary, "capture_commits", scope, xids)
+// Commits are those that a source has marked as undescribed.
+type Commits struct {
+	// XIDs are in commit order.
+	XIDs []uint32
+	// RequiredCount is the number of leading XIDs that have to be visible before a capture. The others only follow a change that is visible already.
+	RequiredCount int
+}
+
+// RecordCommits captures what undescribed commits have changed in scope, and tells replicas so.
+func RecordCommits(ctx context.Context, primary *pgx.Conn, scope Scope, commits Commits) error {
+	_, err := recordCommits(ctx, primary, "capture_commits", scope, commits)
 	return err
 }
 
 // RecordCommitsWithLocks is RecordCommits for ScopeAccess that, if it can, delays further role changes until it has committed.
 // isBlocked is set if another transaction has prevented that.
-func RecordCommitsWithLocks(ctx context.Context, primary *pgx.Conn, scope Scope, xids []uint32) (isBlocked bool, _ error) {
-	return recordCommits(ctx, primary, "capture_commits_with_locks", scope, xids)
+func RecordCommitsWithLocks(ctx context.Context, primary *pgx.Conn, scope Scope, commits Commits) (isBlocked bool, _ error) {
+	return recordCommits(ctx, primary, "capture_commits_with_locks", scope, commits)
 }
 
-func recordCommits(ctx context.Context, primary *pgx.Conn, function string, scope Scope, xids []uint32) (isBlocked bool, _ error) {
-	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(xids), "[]"), " ", ",")
-	return runCaptureTransaction(ctx, primary, "capture a catalog change that fired no event trigger", fmt.Sprintf("%s('%s', '{%s}')", function, scope, list),
+func recordCommits(ctx context.Context, primary *pgx.Conn, function string, scope Scope, commits Commits) (isBlocked bool, _ error) {
+	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(commits.XIDs), "[]"), " ", ",")
+	// A parameter would change the function's signature, and a relay of another release can have installed it.
+	call := fmt.Sprintf("%s('%s', '{%s}') FROM pg_catalog.set_config('slipstream.required_commit_count', '%d', true)", function, scope, list, commits.RequiredCount)
+	return runCaptureTransaction(ctx, primary, "capture a catalog change that fired no event trigger", call,
 		"pg_catalog.current_setting('slipstream.has_role_locks', true) = 'f'")
 }
 
