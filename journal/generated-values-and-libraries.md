@@ -13,6 +13,8 @@ Carrying the values works only with the WAL decoder or PostgreSQL 18, and querie
 **Still open.** Samples cannot find every difference: they omit other stemmers than English, German and Italian, the order of other characters, zones before 1970 (2018 in a column), libm and extensions' libraries.
 An update shows after up to a minute. An abbreviation that only the writer's `SET` redefines has no fix on pgoutput before 18:
 two sessions with different values send identical messages, so only a copy for every row with an abbreviation could tell them apart.
+An attempt treated every setting as one that a session may have. With PostgreSQL's three sets of abbreviations, `EST`, `CST` and `IST` then counted as redefined, and with 18's zones of Asia and Europe also `PST`, `PDT`, `CDT` and `MST`.
+Each row with one of them would copy its table on every primary, so the attempt was dropped.
 
 **Tests.** `TestGeneratedColumnsUnderOtherLibraries`, `TestRowWithRedefinedAbbreviationIsComparedWithThePrimary`.
 

@@ -11,6 +11,9 @@ and schedules copies of the tables whose expressions can read the table. A copy 
 
 **Still open.** A change is missed while `spatial_ref_sys` itself is being copied, and between one change and the moment at which the replica has caught up with it.
 
+**Attempt that was not kept.** A schema change that schedules a copy of `spatial_ref_sys` was rejected like a write to it. That corrected the test's rewrite, and `CREATE EXTENSION` still caused no seed.
+But every such copy would then rebuild the indexes and copy the tables that use the table, even if no row has changed. It also covers neither `resync` nor the time of catching up. A fix has to compare the rows before and after a copy, and then end apply's sessions.
+
 **Test.** `TestPostGISRedefinedReferenceSystemIsFollowed`.
 
 **Cost.** Each such write restarts apply, and rebuilds those indexes and tables whichever SRID they use.
