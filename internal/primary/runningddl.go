@@ -18,11 +18,12 @@ const (
 )
 
 // openTransactionsSQL lists the open transactions of this database's other clients, or those of $1 unless it is null.
-// With $2, it lists only those that hold or await a lock that DDL takes.
+// With $2, it lists only those that hold or await a lock that DDL takes, and are not known to be idle.
 const openTransactionsSQL = `
 	SELECT coalesce(array_agg(DISTINCT virtualtransaction), '{}'), array_agg(DISTINCT pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
 	WHERE datname = current_database() AND usesysid IS NOT NULL AND pid <> pg_backend_pid() AND coalesce(virtualtransaction = ANY ($1), true)
-	  AND (NOT $2 OR locktype IN ('relation', 'object') AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'))`
+	  AND (NOT $2 OR locktype IN ('relation', 'object') AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
+	       AND state IS DISTINCT FROM 'idle in transaction')`
 
 // waitForRunningDDL waits for the transactions that can still fire event triggers whose removal has just committed.
 func waitForRunningDDL(ctx context.Context, conn *pgx.Conn) error {

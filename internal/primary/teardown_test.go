@@ -16,7 +16,8 @@ func TestTeardownFailsNoRunningDDL(t *testing.T) {
 	testsupport.RequireNoError(t, Setup(t.Context(), server.TCPDSN()))
 	conn, reader, migration := server.Open(t), server.Open(t), server.Open(t)
 	pgtest.Exec(t, conn, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1); SELECT pg_advisory_lock(1)")
-	pgtest.Exec(t, reader, "BEGIN; TABLE item")
+	pgtest.Exec(t, reader, "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE item")
+	pgtest.Exec(t, server.Open(t), "BEGIN; ANALYZE item")
 	migrationResult := make(chan error, 1)
 	go func() {
 		_, err := migration.Exec(t.Context(), "CREATE TABLE report AS SELECT id, pg_advisory_lock(1)::text FROM item")

@@ -65,7 +65,8 @@ func (c *RowCheck) UnmarshalJSON(encoded []byte) error {
 const allRowsPattern = "^"
 
 // The text search parser also splits words at an underscore, and at a control character, which JSON escapes.
-const wordStart, wordEnd = `(?:\b|_|\\[bfnrt]|\\u[0-9a-f]{4})`, `(?:\b|_)`
+// In the binary format of an array or a row, a word can follow a length, which begins with a zero byte and can end with a letter.
+const wordStart, wordEnd = `(?:\b|_|\\[bfnrt]|\\u[0-9a-f]{4}|\x00(?s:.){1,3})`, `(?:\b|_)`
 
 // inputPatterns match the inputs that a difference in the digest of that name can affect.
 var inputPatterns = map[string]string{
@@ -77,7 +78,7 @@ var inputPatterns = map[string]string{
 		`\x{1DF00}-\x{1E94B}\x{1FBF0}-\x{1FBF9}\x{2A6D7}-\x{2A6DF}\x{2B735}-\x{2B73F}\x{30000}-\x{3FFFF}]|[^\P{Cn}\x{1F000}-\x{1FFFF}]`,
 	// PostgreSQL 18 stems "added" to "add", and earlier versions to "ad".
 	"english": `(?i:` + wordStart + `[aeo](bb|dd|ff|gg|mm|nn|pp|rr|tt)(ed|ing)(ly|s)?` + wordEnd + `)`,
-	"german":  `(?i:ae|oe|(\b|[^aeiouyq])ue|(erin|erinnen|lns?|system)` + wordEnd + `)`,
+	"german":  `(?i:ae|oe|(` + wordStart + `|[^aeiouyq])ue|(erin|erinnen|lns?|system)` + wordEnd + `)`,
 	"italian": `(?i:` + wordStart + `divano` + wordEnd + `)`,
 }
 
@@ -185,7 +186,7 @@ func (c generatedColumn) compareDigests(primaryDigests libraryDigests) (differen
 		}
 	}
 	for _, zone := range zones {
-		patterns = append(patterns, `(?i:\b`+regexp.QuoteMeta(zone)+`\b)`)
+		patterns = append(patterns, `(?i:`+wordStart+regexp.QuoteMeta(zone)+`\b)`)
 	}
 	return difference, patterns
 }

@@ -184,3 +184,16 @@ func TestRowCheckKeepsTheDatabaseEncoding(t *testing.T) {
 		})
 	}
 }
+
+func TestInputPatternsMatchAnElementOfAnyLength(t *testing.T) {
+	t.Parallel()
+	conn := pgtest.Start(t, nil).Open(t)
+	for name, word := range map[string]string{"english": "Added", "german": "Ueber", "italian": "divano"} {
+		pattern := regexp.MustCompile(inputPatterns[name])
+		for index, array := range pgtest.QueryValue[[][]byte](t, conn, "SELECT ARRAY(SELECT array_send(ARRAY[rpad($1, n)]) FROM generate_series(10, 400) n)", word) {
+			if !pattern.Match(array) {
+				t.Fatalf("the pattern %s misses %q in a binary array, in an element of %d bytes", name, word, index+10)
+			}
+		}
+	}
+}
