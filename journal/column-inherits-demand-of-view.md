@@ -10,4 +10,4 @@
 
 **Cost.** One more pass over each query's text; it was not measured.
 
-**Remains.** Words cannot tell `WHERE t.balance` from a relation, so the same test expects that refusal. By reading, an operator with such a function still gives its demand to every query.
+**Remains.** Words cannot tell `WHERE t.balance` from a relation, so the same test expects that refusal. By reading, a cast or comparison operator with such a function still gives its demand to every query.

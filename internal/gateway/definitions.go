@@ -78,7 +78,8 @@ const describeDefinitionsSQL = `
 		(SELECT 'execute' FROM pg_language WHERE oid = prolang AND lanname NOT IN ('c', 'internal', 'sql', 'plpgsql'))), getdatabaseencoding()),
 		ARRAY(SELECT DISTINCT refobjid FROM pg_depend WHERE classid = catalog AND objid = definition.oid),
 		ARRAY(SELECT convert_to(clause, getdatabaseencoding()) FROM unnest(proconfig) clause),
-		prolang IS NOT NULL, catalog IN ('pg_rewrite'::regclass, 'pg_policy'::regclass), proparallel IS NOT DISTINCT FROM 's', pronamespace IS NOT DISTINCT FROM 'slipstream'::regnamespace,
+		prolang IS NOT NULL, catalog IN ('pg_rewrite'::regclass, 'pg_policy'::regclass), takes_row IS TRUE,
+		concat((SELECT oprname FROM pg_operator o WHERE o.oid = definition.oid AND catalog = o.tableoid)), proparallel IS NOT DISTINCT FROM 's', pronamespace IS NOT DISTINCT FROM 'slipstream'::regnamespace,
 		ARRAY(SELECT convert_to(concat(proname, ' ', left(piece, 4096)), getdatabaseencoding())
 			FROM (SELECT DISTINCT m[1]::oid FROM regexp_matches(excerpt, ':funcid ([0-9]{4}) ', 'g') m) f(function_oid),
 				LATERAL (SELECT proname, string_to_array(tree, concat(':funcid ', function_oid, ' ')) FROM pg_proc
@@ -86,6 +87,7 @@ const describeDefinitionsSQL = `
 				unnest(pieces[2:]) piece)
 	FROM ` + definitionsSQL + `
 	LEFT JOIN LATERAL (SELECT proconfig, prolang, proparallel, pronamespace,
+		pronargs - pronargdefaults <= 1 AND (SELECT typcategory IN ('C', 'P') FROM pg_type WHERE oid = proargtypes[0]) AS takes_row,
 		proacl IS NOT NULL AND slipstream.is_function_denied(p.oid) OR prosrc = 'internal_in' AND proconfig IS NOT NULL AS is_denied
 		FROM pg_proc p WHERE p.oid = definition.oid OFFSET 0) p ON true,
 	LATERAL (SELECT CASE WHEN octet_length(tree) <= 65536 THEN tree ELSE (
@@ -135,6 +137,10 @@ type definitionBody struct {
 	referencedOIDs []uint32
 	// isRelation is set for a view or a policy.
 	isFunction, isRelation bool
+	// takesRow is set for a function that can be called with a row as its only argument.
+	takesRow bool
+	// operatorName is empty for other definitions.
+	operatorName string
 	// readsNoRelation is set if its own code names no relation, and has no string that can become SQL.
 	readsNoRelation bool
 	// setsOnlySession is the result of statement.SetsOnlySession.
@@ -285,14 +291,15 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 		missing[version.OID] = version
 	}
 	var oid uint32
-	var isMutable, isFunction, isRelation, isParallelSafe, isOwn bool
+	var isMutable, isFunction, isRelation, takesRow, isParallelSafe, isOwn bool
 	var source []byte
+	var operatorName string
 	var referencedOIDs []uint32
 	var clauses, privilegeCalls [][]byte
 	rows, _ := conn.Query(ctx, describeDefinitionsSQL, slices.Collect(maps.Keys(missing))) // ForEachRow returns the error.
-	_, err := pgx.ForEachRow(rows, []any{&oid, &isMutable, &source, &referencedOIDs, &clauses, &isFunction, &isRelation, &isParallelSafe, &isOwn, &privilegeCalls}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&oid, &isMutable, &source, &referencedOIDs, &clauses, &isFunction, &isRelation, &takesRow, &operatorName, &isParallelSafe, &isOwn, &privilegeCalls}, func() error {
 		words := statement.AppendNameMarks(statement.AppendWords(nil, source), string(source))
-		body := definitionBody{words: statement.CompactWords(words), referencedOIDs: slices.Clone(referencedOIDs), isRelation: isRelation}
+		body := definitionBody{words: statement.CompactWords(words), referencedOIDs: slices.Clone(referencedOIDs), isRelation: isRelation, takesRow: takesRow, operatorName: operatorName}
 		if body.isFunction, body.clauseDemand, body.assignedDemand = isFunction, noDemand, noDemand; isOwn {
 			body.traits = sourceTraits.getTraits(body.words) & changesSettings
 		} else {
@@ -311,6 +318,31 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 		return nil
 	})
 	return err
+}
+
+// addCallTraits gives found to the marks of the texts that can run the definition name, and reports whether all such texts have one.
+func (i *traitIndex) addCallTraits(name string, body definitionBody, found traits) (hasMark bool) {
+	addMark := func(mark statement.Word, isEncoded bool) bool {
+		if mark != implicitWord {
+			i.byWord[mark] |= found
+		}
+		if isEncoded {
+			i.encoded |= found
+		}
+		return mark != implicitWord
+	}
+	switch symbolMark, isOperator := statement.GetSymbolMark(body.operatorName); {
+	case isOperator:
+		return addMark(symbolMark, false)
+	case body.isFunction:
+		if body.takesRow {
+			addMark(statement.GetFieldMark(name))
+		}
+		return addMark(statement.GetCallMark(name))
+	case body.isRelation:
+		return addMark(statement.GetRelationMark(name))
+	}
+	return addMark(getNameWord(name), false)
 }
 
 // buildTraitIndex gives each name the traits of everything that its definitions can reach.
@@ -334,23 +366,12 @@ func buildTraitIndex(bodies map[definitionVersion]definitionBody) *traitIndex {
 			isChanged = isChanged || found != byOwner[version.OwnerOID]
 			byOwner[version.OwnerOID] = found
 			word := getNameWord(version.Name)
-			mark, isEncoded := word, false
-			if body.isFunction {
-				mark, isEncoded = statement.GetCallMark(version.Name)
-			} else if body.isRelation {
-				mark, isEncoded = statement.GetRelationMark(version.Name)
-			}
 			if word == implicitWord {
 				global |= found &^ callTraits
 			} else {
 				index.byWord[word] |= found &^ callTraits
 			}
-			if isEncoded {
-				index.encoded |= found & callTraits
-			}
-			if mark != implicitWord {
-				index.byWord[mark] |= found & callTraits
-			} else if found&hidesCalls != 0 && found&calledDemands != 0 {
+			if hasMark := index.addCallTraits(version.Name, body, found&callTraits); !hasMark && found&hidesCalls != 0 && found&calledDemands != 0 {
 				global |= found &^ hidesTrace
 			}
 		}

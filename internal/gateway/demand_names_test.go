@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -69,4 +70,49 @@ func TestDemandTakesABinaryParameterOfAnotherType(t *testing.T) {
 		client.expectGroup(step.expected, &pgproto3.Parse{Query: fmt.Sprintf("SELECT set_config('slipstream.%s', %s, true)", step.name, step.operand), ParameterOIDs: []uint32{step.typeOID}},
 			&pgproto3.Bind{ParameterFormatCodes: []int16{1}, Parameters: [][]byte{[]byte(step.value)}}, &pgproto3.Execute{})
 	}
+}
+
+func TestCallWithoutParenthesisKeepsItsDemandBesideAHandler(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	const read, handler = "BEGIN SET LOCAL slipstream.max_staleness = 0; RETURN 1 / ((TABLE counter) - 1);", "EXCEPTION WHEN division_by_zero THEN RETURN 0;"
+	r.define(`CREATE FUNCTION ratio(counter) RETURNS int LANGUAGE plpgsql AS $$` + read + handler + ` END $$;
+		CREATE FUNCTION value(int) RETURNS int LANGUAGE plpgsql AS $$` + read + handler + ` END $$;
+		CREATE FUNCTION divide(int) RETURNS int LANGUAGE plpgsql AS $$` + read + ` END $$; CREATE OPERATOR ### (RIGHTARG = int, FUNCTION = divide);
+		CREATE FUNCTION call_operator() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN ### 1;` + handler + ` END $$`)
+	r.isPartitioned.Store(true)
+	client := r.connect("slipstream.max_staleness=2h slipstream.wait_timeout=0")
+	for _, call := range []string{"c.ratio", "value /* a */ -- b\n (1)", "value /* a /* b */ */ (1)", "call_operator()"} {
+		client.expectInBothProtocols("SELECT FROM counter c WHERE "+call+" < 0", "!72000 I")
+	}
+	client.expectInBothProtocols("SELECT c.value /* a */ -- (\n AS ratio FROM counter c", "1 I")
+	var staleRead error
+	if actual := client.query("SELECT WHERE (1).value < 0"); actual != "!72000 I" {
+		staleRead = fmt.Errorf("got %q", actual)
+	}
+	testsupport.ExpectKnownIssue(t, "A handler erases the demand of a function that is not called by name", `got "I"`, staleRead)
+}
+
+func TestUntracedComputedSQLNeedNotMeetUnrelatedDemands(t *testing.T) {
+	t.Parallel()
+	r := startReplica(t)
+	r.define(`CREATE FUNCTION divide() RETURNS int LANGUAGE sql SET slipstream.max_staleness = 0 AS 'SELECT 1 / (value - 1) FROM counter';
+		CREATE FUNCTION require_latest() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET LOCAL slipstream.max_staleness = 0; END';
+		CREATE FUNCTION read_latest() RETURNS int LANGUAGE plpgsql AS 'BEGIN SET LOCAL slipstream.max_staleness = 0; RAISE USING MESSAGE = (TABLE counter); END';
+		CREATE FUNCTION evaluate(query text, OUT result text) LANGUAGE plpgsql AS 'BEGIN EXECUTE query INTO result; EXCEPTION WHEN OTHERS THEN result := SQLERRM; END'`)
+	const computedCall = "SELECT evaluate('SELECT read_' || 'latest()')"
+	for _, messages := range listProtocolForms(computedCall) {
+		r.expectNextCounter(r.connect(longWaitKeywords, "client_encoding=WIN1252"), " I", messages...)
+	}
+	r.isPartitioned.Store(true)
+	client := r.connect("slipstream.max_staleness=2h slipstream.wait_timeout=0 client_encoding=WIN1252")
+	client.expectInBothProtocols("SELECT evaluate('SELECT 7')", "7 I")
+	client.expectInBothProtocols("SELECT WHERE evaluate('SELECT divide()') = ''", "!72000 I")
+	client.expect("BEGIN; SELECT 1", "1 T")
+	client.expectInBothProtocols("SELECT evaluate('SELECT 7')", "7 T")
+	var staleRead error
+	if actual := client.query(computedCall); !strings.Contains(actual, "!72000") {
+		staleRead = fmt.Errorf("got %q", actual)
+	}
+	testsupport.ExpectKnownIssue(t, "A function that raises client_min_messages hides a computed xmin", `got "\d+ T"`, staleRead)
 }

@@ -71,9 +71,6 @@ func (s *session) queuePlanTracing(found traits) {
 			sql = endTraceSQL // So would that of a message below the client's client_min_messages.
 		}
 		s.backend.queueCommand(command{sql: sql}, responseDiscard)
-		if demands := s.backend.demands; demands != nil && found&computesSQL != 0 {
-			demands.addTraits(calledDemands|found&hidesCalls, s.definitionIndex)
-		}
 	}
 }
 

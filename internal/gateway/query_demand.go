@@ -176,9 +176,15 @@ func (s *session) waitForExpectedDemand(query *statement.Statement) bool {
 	if index != nil && len(index.demands) == 0 || index == nil && !publisher.GetStatus().Published {
 		return true
 	}
-	if demands := s.noteQueryDemands(query, s.findTraits(query)); demands != nil && !s.hasError {
+	found := s.findTraits(query)
+	if demands := s.noteQueryDemands(query, found); demands != nil && !s.hasError {
 		stated := s.getDemand(s.server.DefaultMaxStaleness())
 		expected := stated
+		if found&computesSQL != 0 && s.canConversionFail() { // No trace shows a call by a computed name, nor does a counter after an error.
+			if demands.afterError.Raise(demands.possible); found&hidesCalls != 0 {
+				expected.Raise(demands.possible)
+			}
+		}
 		if expected.Raise(demands.expected); expected != stated {
 			_ = s.waitForDemand(expected)
 		}

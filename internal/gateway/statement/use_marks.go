@@ -73,6 +73,14 @@ func GetRelationMark(name string) (mark Word, isEncoded bool) {
 	return getAnyMark(name)
 }
 
+// GetFieldMark is GetCallMark for a text that calls the function name as a field of its argument.
+func GetFieldMark(name string) (mark Word, isEncoded bool) {
+	if word, size := HashLeadingRun(name); size > 0 {
+		return word.ToQuoted(), false
+	}
+	return getAnyMark(name)
+}
+
 // getAnyMark is GetCallMark for a text that contains name.
 func getAnyMark(name string) (mark Word, isEncoded bool) {
 	for index := range len(name) {

@@ -27,10 +27,28 @@ func AppendWords[Text string | []byte](words []Word, text Text) []Word {
 	return words
 }
 
-// startsWithParenthesis skips white space and the closing quote of an identifier.
+// maxSkippedCommentSize keeps AppendWords linear in the size of a comment that has further comment markers.
+const maxSkippedCommentSize = 512
+
+// startsWithParenthesis skips white space, comments and the closing quote of an identifier. After a nested or long comment it assumes a parenthesis.
 func startsWithParenthesis[Text string | []byte](text Text) bool {
-	for index := range len(text) {
-		if character := text[index]; character > ' ' && character != '"' {
+	var isInLineComment, isInBlockComment bool
+	for index := 0; index < len(text); index++ {
+		character, next := text[index], byte(0)
+		if index+1 < len(text) {
+			next = text[index+1]
+		}
+		switch startsBlock := character == '/' && next == '*'; {
+		case (isInLineComment || isInBlockComment) && index > maxSkippedCommentSize, isInBlockComment && startsBlock:
+			return true
+		case isInLineComment:
+			isInLineComment = character != '\n' && character != '\r'
+		case startsBlock, isInBlockComment && character == '*' && next == '/':
+			isInBlockComment, index = startsBlock, index+1
+		case isInBlockComment:
+		case character == '-' && next == '-':
+			isInLineComment = true
+		case character > ' ' && character != '"':
 			return character == '('
 		}
 	}
