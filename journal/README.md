@@ -271,6 +271,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A view that grouped by a new primary key was refused permanently](grouping-by-unbuilt-key.md)
 - [A view with an xmin column was refused as a whole](unused-xmin-column.md)
 - [A WITH HOLD cursor escaped all checks](held-cursor-checks.md)
+- [A word at the start of an array element escaped the check of generated values](array-element-escapes-row-check.md)
 - [A word in a comment prevented the repetition of a query](words-taken-for-commands.md)
 - [ADD COLUMN ended readers that only had the table's word](type-marks-too-wide.md)
 - [ADD COLUMN made keyless partitions unreadable](added-column-of-keyless-partitions.md)
@@ -299,6 +300,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [An index that was left to a catch-up was never filled](unfilled-key-indexes.md)
 - [An index was built with an outdated plan of its function](index-built-with-cached-plan.md)
 - [An index with an extension's operator was lost to an overload](index-lost-to-overload.md)
+- [An INSERT that awaited a synchronous standby made replicas stale](visible-change-before-waiting-commit.md)
 - [An integer key on a table with much TOAST led to a copy](key-on-toasted-table.md)
 - [An integer key with oid_ops made mass updates slow](integer-key-with-oid-operator-class.md)
 - [An issn value lost its variant digits](issn-variant-digits.md)

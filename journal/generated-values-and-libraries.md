@@ -10,7 +10,7 @@ Apply leaves a matching row to a copy, which compares the generated values. A re
 **Rejected.** Refusing by version refuses every `lower(name)`. A `CHECK` constraint would have to survive all DDL.
 Carrying the values works only with the WAL decoder or PostgreSQL 18, and queries would still use the store's libraries.
 
-**Still open.** Samples cannot find every difference: they omit other stemmers than English, German and Italian, the order of other characters, zones before 1970 (2018 in a column), libm and extensions' libraries.
+**Still open.** Samples cannot find every difference: they omit other stemmers than English, German, Italian, and in UTF-8 or LATIN1 Swedish and Dutch (added after a tester found that PostgreSQL 18 has changed them too), the order of other characters, zones before 1970 (2018 in a column), libm and extensions' libraries.
 An update shows after up to a minute. An abbreviation that only the writer's `SET` redefines has no fix on pgoutput before 18:
 two sessions with different values send identical messages, so only a copy for every row with an abbreviation could tell them apart.
 An attempt treated every setting as one that a session may have. With PostgreSQL's three sets of abbreviations, `EST`, `CST` and `IST` then counted as redefined, and with 18's zones of Asia and Europe also `PST`, `PDT`, `CDT` and `MST`.

@@ -68,6 +68,9 @@ const allRowsPattern = "^"
 // In the binary format of an array or a row, a word can follow a length, which begins with a zero byte and can end with a letter.
 const wordStart, wordEnd = `(?:\b|_|\\[bfnrt]|\\u[0-9a-f]{4}|\x00(?s:.){1,3})`, `(?:\b|_)`
 
+// nonASCIICharacter matches in any encoding, and as an escape of JSON.
+const nonASCIICharacter = `(?:[^\x00-\x7f]|\\u[0-9a-fA-F]{4})`
+
 // inputPatterns match the inputs that a difference in the digest of that name can affect.
 var inputPatterns = map[string]string{
 	// The first class has the letters, marks and digits that Unicode 12 to 15 have added, and older letters whose case has changed since.
@@ -80,6 +83,8 @@ var inputPatterns = map[string]string{
 	"english": `(?i:` + wordStart + `[aeo](bb|dd|ff|gg|mm|nn|pp|rr|tt)(ed|ing)(ly|s)?` + wordEnd + `)`,
 	"german":  `(?i:ae|oe|(` + wordStart + `|[^aeiouyq])ue|(erin|erinnen|lns?|system)` + wordEnd + `)`,
 	"italian": `(?i:` + wordStart + `divano` + wordEnd + `)`,
+	"swedish": nonASCIICharacter + `(?i:st)`,
+	"dutch":   nonASCIICharacter,
 }
 
 // generatedColumn is a stored generated column of the store.

@@ -34,8 +34,9 @@ func TestGeneratedColumnsUnderOtherLibraries(t *testing.T) {
 		"folded": "text GENERATED ALWAYS AS (lower(body))", "stemmed": "tsvector GENERATED ALWAYS AS (to_tsvector('english', body))",
 		"unstemmed": "tsvector GENERATED ALWAYS AS (to_tsvector('simple', body))", "ordered": "text GENERATED ALWAYS AS (least(body, 'm'))",
 		"fixed_zone": "timestamp GENERATED ALWAYS AS (moment AT TIME ZONE 'America/Vancouver')", "row_zone": "timestamp GENERATED ALWAYS AS (moment AT TIME ZONE body)",
-		"german": "tsvector GENERATED ALWAYS AS (to_tsvector('german', body))",
-		"utc":    "timestamp GENERATED ALWAYS AS (moment AT TIME ZONE 'UTC')", "measured": "int GENERATED ALWAYS AS (length(body))",
+		"german": "tsvector GENERATED ALWAYS AS (to_tsvector('german', body))", "swedish": "tsvector GENERATED ALWAYS AS (to_tsvector('swedish', body))",
+		"dutch": "tsvector GENERATED ALWAYS AS (to_tsvector('dutch', body))",
+		"utc":   "timestamp GENERATED ALWAYS AS (moment AT TIME ZONE 'UTC')", "measured": "int GENERATED ALWAYS AS (length(body))",
 	} {
 		fixture += "CREATE TABLE " + name + " (id int PRIMARY KEY, body text, moment timestamptz, result " + column + " STORED);"
 	}
@@ -81,6 +82,8 @@ func TestGeneratedColumnsUnderOtherLibraries(t *testing.T) {
 	p.checkUnverifiedTexts("unstemmed", newLetters, append(ordinaryTexts, "added"))
 	p.checkUnverifiedTexts("stemmed", append(newLetters, "We added it", "date_added", "added_at", `"Changes:\nadded"`), append(ordinaryTexts, "system"))
 	p.checkUnverifiedTexts("german", []string{"System", "aktuell"}, []string{"neue", "added"})
+	p.checkUnverifiedTexts("swedish", []string{"utlöstes", "UTL\xd6STES", `"utl\u00f6stes"`}, []string{"hastig", "större"})
+	p.checkUnverifiedTexts("dutch", []string{"içe", "öğe"}, []string{"lichte"})
 	p.checkUnverifiedTexts("row_zone", []string{"america/vancouver"}, ordinaryTexts)
 	p.checkUnverifiedTexts("measured", nil, newLetters)
 

@@ -25,10 +25,13 @@ BEGIN
 END $$;
 
 -- A digest for each stemmer that an expression uses and that PostgreSQL 18 has changed. A configuration that is no constant counts as English.
+-- The last two samples are "utlostes" with a diaeresis and "ice" with a cedilla.
 CREATE OR REPLACE FUNCTION slipstream.digest_stemmers(tree text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (SELECT coalesce(jsonb_object_agg(language, hashtext(concat(ts_lexize(oid, word)))), '{}')
-        FROM pg_ts_dict, (VALUES ('english', 'egged'), ('german', 'lehrerin'), ('italian', 'divano')) s(language, word)
+        FROM pg_ts_dict, (VALUES ('english', 'egged'), ('german', 'lehrerin'), ('italian', 'divano')
+            UNION ALL SELECT name, convert_from(latin1_word, 'LATIN1') FROM (VALUES ('swedish', decode('75746cf673746573', 'hex')), ('dutch', decode('69e765', 'hex'))) l(name, latin1_word)
+                WHERE getdatabaseencoding() IN ('UTF8', 'LATIN1')) s(language, word)
         WHERE CASE WHEN dictinitoption ~* format('language = %L', language)
             THEN slipstream.uses_text_search(tree, slipstream.add_text_search_users(ARRAY[oid])) AND (language = 'english' OR NOT slipstream.uses_text_search(tree, '{}')) END);
 END $$;
