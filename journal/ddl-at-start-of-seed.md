@@ -10,6 +10,6 @@ Leaving that view out would not work: an audit would take it for an undescribed 
 
 **Cost.** If such an object is refused for another reason, concurrent DDL on what it uses repeats the seed's creation of objects.
 
-**Open.** A rename still repeats a seed, and so does the drop of a function or type that a default, policy or surviving view uses. A column can lack its default, which a replica only displays, if that calls a function whose new body names a new table.
+**Open.** A rename still repeats a seed, and so does the drop of a function or type that a default, policy or surviving view uses, or of a view that another view or a policy uses. A column can lack its default, which a replica only displays, if that calls a function whose new body names a new table.
 
 **Tests.** `TestSeedBesideDDL`. `TestSeedOutlastsTheDropOfAUsedFunction` is expected to fail.

@@ -53,7 +53,8 @@ func TestNormalizedTextSurvivesParsing(t *testing.T) {
 	pgtest.Exec(t, conn, `CREATE VIEW unstable AS SELECT v IN ('a', 'b,]') AS listed, n BETWEEN 1 AND 2 AND v > '' AS inside, n NOT BETWEEN 1 AND 2 OR v > '' AS outside,
 		n IN (n, n + 1, n + 2) AS compared, -1::int AS negated, -0::int AS zero, -2.5::numeric AS fraction, 1.5 > ALL (ARRAY[[n, NULL], [-3, 4]]) AS nested,
 		v = ANY (ARRAY[a, a, v::varchar[]]) AS stacked
-		FROM (VALUES ('a'::varchar(3), 1, '{a}'::varchar[])) t(v, n, a)`)
+		FROM (VALUES ('a'::varchar(3), 1, '{a}'::varchar[])) t(v, n, a);
+		CREATE TYPE leg AS (a int); CREATE VIEW padded AS SELECT ROW(1)::leg; ALTER TYPE leg ADD ATTRIBUTE b int, ADD ATTRIBUTE c varchar[]`)
 	for _, original := range pgtest.QueryValue[[]string](t, conn, "SELECT array_agg(definition) FROM pg_views WHERE schemaname <> 'pg_catalog'") {
 		pgtest.Exec(t, conn, "DROP VIEW IF EXISTS parsed; CREATE VIEW parsed AS "+original)
 		if expected, actual := normalizeText(original), normalizeText(pgtest.QueryValue[string](t, conn, "SELECT pg_get_viewdef('parsed')")); actual != expected {

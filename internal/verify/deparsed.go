@@ -96,6 +96,9 @@ func simplifyTerms(terms []term) (simplified []term) {
 		terms = slices.Concat(terms[0].children, terms[1:])
 	}
 	for index, current := range terms {
+		if index > 0 && terms[index-1].token == "ROW" {
+			current.children = removeNullCasts(current.children)
+		}
 		if cast, isArrayCast := strings.CutSuffix(current.token, "[]"); isArrayCast && index > 0 && isArrayConstructor(terms[index-1].children) {
 			simplified = append(simplified[:len(simplified)-1], castElements(terms[index-1].children, cast)...)
 		} else {
@@ -103,6 +106,16 @@ func simplifyTerms(terms []term) (simplified []term) {
 		}
 	}
 	return simplified
+}
+
+// removeNullCasts removes the types of a ROW constructor's nulls. Deparsing shows an untyped NULL for an attribute that was added later.
+func removeNullCasts(fields []term) (untyped []term) {
+	for index, field := range fields {
+		if index == 0 || fields[index-1].token != "NULL" || !strings.HasPrefix(field.token, "::") {
+			untyped = append(untyped, field)
+		}
+	}
+	return untyped
 }
 
 func isArrayConstructor(terms []term) bool {
