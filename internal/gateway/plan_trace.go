@@ -128,12 +128,13 @@ func (s *session) consumeTraceNotice(body []byte, size int) (isConsumed bool) {
 	return true
 }
 
-// planScanner finds ":relid OID ... :selectedCols (b MEMBER ...)" in the text of a query tree, in constant memory.
+// planScanner finds ":relid OID ... :selectedCols (b MEMBER ...)" in the text of a query tree, without keeping the text.
 // It also reads the notice of slipstream.trace_plans, which precedes the plans.
 type planScanner struct {
 	planTrace
 	token, field []byte
 	relationOID  uint32
+	policies     policyScanner
 	// resetsIsolation is set if the notice's context, which quotes the running commands, has RESET before a name of the isolation level.
 	isUtility, followsReset, resetsIsolation bool
 	// selectsTransactionColumn is set if a user table's transaction ID is named, and evaluatesTransactionColumn if an expression has one of any table.
@@ -153,6 +154,7 @@ func (p *planScanner) scan(piece []byte) {
 		} else if len(p.token) < maxPlanTokenSize {
 			p.token = append(p.token, character)
 		}
+		p.policies.trackDepth(character)
 	}
 }
 
@@ -162,6 +164,9 @@ func (p *planScanner) finishToken() {
 	const largeObjectOID, largeObjectMetadataOID = 2613, 2995
 	token := p.token
 	p.token = p.token[:0]
+	if p.policies.findTransactionColumn(p.field, token) {
+		p.refusal = errTransactionColumn
+	}
 	switch {
 	case len(token) == 0:
 		return
@@ -169,8 +174,8 @@ func (p *planScanner) finishToken() {
 		p.field = append(p.field[:0], token...)
 	case token[0] == '{' && string(p.field) == ":repeatable":
 		p.refusal = errRepeatableSample
-	case token[0] == '-' && string(p.field) == ":varattno":
-		p.evaluatesTransactionColumn = p.evaluatesTransactionColumn || bytes.ContainsAny(token, "2345")
+	case string(p.field) == ":varattno":
+		p.evaluatesTransactionColumn = p.evaluatesTransactionColumn || isTransactionAttribute(token)
 	case token[0] == 'v' && string(p.field) == ":relkind":
 		p.addDefinition(p.relationOID)
 	case string(p.field) == ":utilityStmt":
@@ -203,6 +208,11 @@ func (p *planScanner) finishToken() {
 			}
 		}
 	}
+}
+
+// isTransactionAttribute reports whether attributeNumber is that of xmin, cmin, xmax or cmax.
+func isTransactionAttribute(attributeNumber []byte) bool {
+	return attributeNumber[0] == '-' && bytes.ContainsAny(attributeNumber, "2345")
 }
 
 func (p *planScanner) addObject(oid uint32) {
