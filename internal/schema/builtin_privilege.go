@@ -3,7 +3,10 @@ package schema
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
+
+	"github.com/jackc/pgx/v5"
 )
 
 // classBuiltinPrivileges has one object, which lists the built-in objects whose privileges the primary has changed.
@@ -29,11 +32,15 @@ func (r *reconciler) reconcileBuiltinPrivileges(ctx context.Context) error {
 		return err
 	}
 	described.setFailure("") // A replica of release d656498 records one for this class.
-	if err := r.exec(ctx, "SELECT slipstream.restore_builtin_privileges()"); err != nil {
+	isApplied, err := r.restoreChangedBuiltins(ctx, described)
+	if err != nil {
 		return err
 	}
 	types := []typeGrantees{}
 	for _, builtin := range described.BuiltinObjects {
+		if isApplied[builtinKey{builtin.Class, builtin.Schema, builtin.Name, builtin.Detail}] {
+			continue
+		}
 		var roles, privileges []string
 		for _, granted := range builtin.Privileges {
 			role, err := r.getRoleName(ctx, granted.Role)
@@ -51,6 +58,43 @@ func (r *reconciler) reconcileBuiltinPrivileges(ctx context.Context) error {
 	}
 	_, err = r.conn.Exec(ctx, "SELECT slipstream.set_type_privileges($1)", types)
 	return err
+}
+
+// builtinKey identifies a builtinObject.
+type builtinKey struct {
+	Class                class
+	Schema, Name, Detail string
+}
+
+// restoreChangedBuiltins restores the initial privileges of the objects whose entries have changed, and returns the objects that keep the primary's.
+// It compares all entries of a name together, because one entry can apply to several overloads. A start restores all objects.
+func (r *reconciler) restoreChangedBuiltins(ctx context.Context, described *object) (map[builtinKey]bool, error) {
+	var keptNames []string
+	if !r.isStarting() && described.previous != nil {
+		previous := groupBuiltinsByName(described.previous.BuiltinObjects)
+		for name, entries := range groupBuiltinsByName(described.BuiltinObjects) {
+			if reflect.DeepEqual(entries, previous[name]) {
+				keptNames = append(keptNames, name)
+			}
+		}
+	}
+	keys, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[builtinKey], "SELECT * FROM slipstream.restore_builtin_privileges($1)", keptNames)
+	isApplied := make(map[builtinKey]bool, len(keys))
+	for _, key := range keys {
+		isApplied[key] = true
+	}
+	return isApplied, err
+}
+
+// groupBuiltinsByName omits types, for which slipstream.set_type_privileges finds the difference.
+func groupBuiltinsByName(builtins []builtinObject) map[string][]builtinObject {
+	groups := map[string][]builtinObject{}
+	for _, builtin := range builtins {
+		if builtin.Class != classType {
+			groups[builtin.Name] = append(groups[builtin.Name], builtin)
+		}
+	}
+	return groups
 }
 
 // typeGrantees is an element of the argument of slipstream.set_type_privileges.

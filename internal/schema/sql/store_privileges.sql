@@ -45,10 +45,27 @@ BEGIN
     END CASE;
 END $$;
 
-CREATE OR REPLACE FUNCTION slipstream.restore_builtin_privileges() RETURNS void LANGUAGE sql AS $$
-    SELECT slipstream.write_acl(class, object_oid, sub, acl) FROM slipstream.original_acl WHERE class <> 'function' OR NOT slipstream.is_function_denied(object_oid);
-    DELETE FROM slipstream.original_acl
-$$;
+DROP FUNCTION IF EXISTS slipstream.restore_builtin_privileges();
+
+-- Undoes slipstream.set_builtin_privileges for all objects but those that have one of kept_names, and returns those.
+CREATE OR REPLACE FUNCTION slipstream.restore_builtin_privileges(kept_names name[])
+RETURNS TABLE (kept_class text, kept_schema text, kept_name name, kept_detail text) LANGUAGE plpgsql AS $$
+DECLARE
+    o record;
+BEGIN
+    FOR o IN SELECT original.*, schema_oid, name, detail, name IN (SELECT unnest(ARRAY[n, ('slipstream_builtin_' || n)::name]) FROM unnest(kept_names) n) AS is_kept
+        FROM slipstream.original_acl original LEFT JOIN LATERAL (SELECT schema_oid, name, detail FROM slipstream.list_acls()
+            WHERE (class, object_oid, sub) = (original.class, original.object_oid, original.sub) OFFSET 0) present ON true
+    LOOP
+        IF o.is_kept THEN
+            kept_class := o.class; kept_schema := o.schema_oid::regnamespace; kept_name := o.name; kept_detail := o.detail;
+            RETURN NEXT;
+        ELSE
+            PERFORM slipstream.write_acl(o.class, o.object_oid, o.sub, o.acl) WHERE o.class <> 'function' OR NOT slipstream.is_function_denied(o.object_oid);
+            DELETE FROM slipstream.original_acl WHERE (class, object_oid, sub) = (o.class, o.object_oid, o.sub);
+        END IF;
+    END LOOP;
+END $$;
 
 -- Gives a built-in object the primary's privileges. Other than SELECT, no role gains one that the store had withheld from it:
 -- such a function reads the replica's files or disturbs apply. The gateway's replacements, in their own range of OIDs, do neither.
