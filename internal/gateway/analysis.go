@@ -163,8 +163,8 @@ func (s *session) noteRoleAssignment(catalogRevision uint64) {
 func (s *session) queueRoleCheck() {
 	if !s.hasError && (s.isRoleUnchecked || s.isAnalysisOutdated(&s.roleAnalysis)) {
 		catalogRevision := s.block.Load().catalogRevision
-		s.backend.queueRowQuery("SELECT pg_catalog.set_config('role', slipstream.current_setting('role', false), true)",
-			func([]string) { s.isRoleUnchecked, s.roleAnalysis.catalogRevision = false, catalogRevision })
+		s.backend.queueCommand(command{sql: "SET LOCAL role FROM CURRENT"}, responseDiscard) // The primary may revoke set_config.
+		s.backend.queueRowQuery("SHOW role", func([]string) { s.isRoleUnchecked, s.roleAnalysis.catalogRevision = false, catalogRevision })
 	}
 }
 

@@ -34,7 +34,9 @@ func newCatalog(getAddress func() (StoreAddress, error)) *catalog {
 type login struct {
 	roleOID uint32
 	name    string
-	// storeStartedAt identifies the run of the store in which roleOID is valid. A seed assigns new OIDs.
+	// snapshotFunctionOID is that of slipstream.get_store_snapshot.
+	snapshotFunctionOID uint32
+	// storeStartedAt identifies the run of the store in which these OIDs are valid. A seed assigns new OIDs.
 	storeStartedAt time.Time
 	// verifier is empty if no password can authenticate the role.
 	verifier string
@@ -59,14 +61,15 @@ const rejectedSettingsSQL = "SELECT jsonb_agg(s ORDER BY role_oid DESC, name) FR
 // PostgreSQL compares the names of a startup message byte by byte, so name and the policy are in the database's encoding.
 func (c *catalog) readLogin(name string, found *login) error {
 	const sql = `
-		SELECT role.oid, pg_postmaster_start_time(), coalesce(CASE WHEN rolvaliduntil IS NULL OR rolvaliduntil > now() THEN rolpassword END, ''),
+		SELECT role.oid, 'slipstream.get_store_snapshot()'::regprocedure::oid, pg_postmaster_start_time(),
+			coalesce(CASE WHEN rolvaliduntil IS NULL OR rolvaliduntil > now() THEN rolpassword END, ''),
 			ARRAY(SELECT lower(split_part(setting, '=', 1)) FROM pg_db_role_setting, unnest(setconfig) setting
 				WHERE setrole IN (0, role.oid) AND setdatabase IN (0, database.oid))
 		FROM pg_authid role, pg_database database
 		WHERE rolname = convert_from($1, getdatabaseencoding())::name AND NOT rolsuper AND datname = current_database()`
 	return c.run(func(ctx context.Context, conn *pgx.Conn) error {
 		const characterNotInRepertoire = "22021"
-		err := ignoreNoRows(conn.QueryRow(ctx, sql, []byte(name)).Scan(&found.roleOID, &found.storeStartedAt, &found.verifier, &found.settingNames))
+		err := ignoreNoRows(conn.QueryRow(ctx, sql, []byte(name)).Scan(&found.roleOID, &found.snapshotFunctionOID, &found.storeStartedAt, &found.verifier, &found.settingNames))
 		if serverError, ok := errors.AsType[*pgconn.PgError](err); err != nil && (!ok || serverError.Code != characterNotInRepertoire) {
 			return err
 		}

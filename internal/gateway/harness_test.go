@@ -39,6 +39,7 @@ const storeSQL = `
 	CREATE TABLE slipstream.rejected_setting (role_oid oid, name text, reason text);
 	CREATE FUNCTION slipstream.get_login_policy(oid) RETURNS jsonb RETURN jsonb '{}';
 	CREATE FUNCTION slipstream.has_large_objects() RETURNS boolean RETURN false;
+	CREATE FUNCTION slipstream.get_store_snapshot() RETURNS pg_snapshot LANGUAGE internal STABLE AS 'pg_current_snapshot';
 	CREATE FUNCTION slipstream.is_function_denied(oid) RETURNS boolean RETURN false;
 	CREATE TABLE slipstream.object (class text, definition jsonb, error text);
 	CREATE TABLE slipstream.member_placeholder (class text, oid oid, store_oid oid);

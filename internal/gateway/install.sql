@@ -38,6 +38,13 @@ BEGIN
         FROM pg_cursor() WHERE is_holdable AND (name = cursor_name) IS NOT FALSE);
 END $$;
 
+-- The session's prepared statements, with the text of those that PREPARE has created. The primary may revoke pg_prepared_statement.
+CREATE OR REPLACE FUNCTION slipstream.list_prepared_statements() RETURNS TABLE (statement_name text, is_from_sql boolean, statement_text text)
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN QUERY SELECT name, from_sql, CASE WHEN from_sql THEN statement END FROM pg_prepared_statement();
+END $$;
+
 -- It reads the newest catalog, as current_user does.
 CREATE OR REPLACE FUNCTION slipstream.get_role_oid(role_name name) RETURNS oid
 LANGUAGE plpgsql STABLE SECURITY DEFINER AS 'BEGIN RETURN pg_catalog.quote_ident(role_name)::pg_catalog.regrole; END';

@@ -7,10 +7,6 @@ const (
 	maxWithheldResultSize = 1 << 20
 )
 
-// currentSnapshotCall is the body of a FunctionCall of pg_current_snapshot(), whose OID is 5061 in
-// every version, without arguments and with a result in text.
-var currentSnapshotCall = encodeUint32(5061) + noArguments
-
 var errIsolationChanged = newError(codeActiveTransaction, "cannot change the isolation level of a transaction on a replica")
 
 var errUncheckedResult = newError(codeFeatureNotSupported,
@@ -62,9 +58,10 @@ func (s *session) discardUncheckedResult() {
 // can RESET transaction_isolation and then take newer snapshots. It can restore the setting, but not
 // the snapshot, which only advances: if that is unchanged after the query, it was unchanged throughout.
 // A FunctionCall needs no plan and replaces the Sync that would follow the query.
+// It does not call pg_current_snapshot, because the primary may revoke that function or USAGE on its schema.
 func (s *session) queueSnapshotCheck() {
 	if s.checksSnapshot {
-		s.backend.queue('F', responseDiscard, currentSnapshotCall)
+		s.backend.queue('F', responseDiscard, encodeUint32(s.login.snapshotFunctionOID), noArguments)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"slipstream/internal/gateway/statement"
 )
 
-const listStatementsSQL = "SELECT name, from_sql, CASE WHEN from_sql THEN statement END FROM pg_catalog.pg_prepared_statement()"
+const listStatementsSQL = "SELECT * FROM slipstream.list_prepared_statements()"
 
 // makeSQLStatement returns the record of a statement that PREPARE created.
 func makeSQLStatement(words []statement.Word, commands statement.CodeCommands, hidesNames bool) *preparedStatement {

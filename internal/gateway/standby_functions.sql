@@ -7,6 +7,9 @@
 CREATE OR REPLACE FUNCTION slipstream.current_setting(text, boolean) RETURNS text
 LANGUAGE internal STABLE STRICT PARALLEL SAFE AS 'show_config_by_name_missing_ok';
 
+-- The built-in function, which the primary may revoke.
+CREATE OR REPLACE FUNCTION slipstream.get_backend_pid() RETURNS int LANGUAGE internal STABLE PARALLEL RESTRICTED AS 'pg_backend_pid';
+
 CREATE OR REPLACE FUNCTION slipstream.get_replica_state(field_name text) RETURNS text
 LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -32,7 +35,7 @@ REVOKE EXECUTE ON FUNCTION slipstream.read_client_file FROM PUBLIC;
 CREATE OR REPLACE FUNCTION slipstream.check_client_access(state int, process_id int) RETURNS int
 LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF process_id = pg_backend_pid() THEN
+    IF process_id = slipstream.get_backend_pid() THEN
         RETURN process_id;
     END IF;
     RETURN (SELECT pid FROM slipstream_builtin_pg_stat_get_activity(process_id) WHERE pid = process_id AND client_port IS NOT NULL);
@@ -48,7 +51,7 @@ END $$;
 
 -- IMMUTABLE makes the planner read the file once for a cached plan, which no other session uses, and not for each row.
 CREATE OR REPLACE FUNCTION slipstream.get_own_client_info() RETURNS jsonb
-LANGUAGE plpgsql IMMUTABLE PARALLEL RESTRICTED SET search_path = pg_catalog, pg_temp AS 'BEGIN RETURN slipstream.get_client_info(pg_backend_pid()); END';
+LANGUAGE plpgsql IMMUTABLE PARALLEL RESTRICTED SET search_path = pg_catalog, pg_temp AS 'BEGIN RETURN slipstream.get_client_info(slipstream.get_backend_pid()); END';
 
 -- That of the caller's own session, and IMMUTABLE for the same reason.
 -- A parallel worker has no file, and only the session's user could see its leader.

@@ -121,8 +121,8 @@ func (s *session) executeStatement(next *statement.Statement, assignments []stat
 	}
 	t.hasStatement = true
 	if next.CopyTable != "" {
-		// COPY of a table bypasses the planner, which is where unreadable tables raise their error.
-		s.backend.queueCommand(command{sql: "SELECT FROM ONLY " + next.CopyTable + " LIMIT 1"}, responseDiscard)
+		// COPY of a table bypasses the planner, which is where unreadable tables raise their error. An integer limit needs EXECUTE on int8.
+		s.backend.queueCommand(command{sql: "SELECT FROM ONLY " + next.CopyTable + " LIMIT '1'"}, responseDiscard)
 	}
 	if s.isPreparingWrite(next) {
 		s.backend.queueSavepoint()
