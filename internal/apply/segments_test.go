@@ -291,3 +291,42 @@ func TestShortSecondPassAfterAHangKeepsTheSegments(t *testing.T) {
 		})
 	}
 }
+
+// TestConflictLateInAStepKeepsTheSegments has workers that lag, so that one step covers the end of the first pass and a short second one.
+func TestConflictLateInAStepKeepsTheSegments(t *testing.T) {
+	t.Parallel()
+	for _, isCommitted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s, _, large := startSuspendableUpdate(t)
+			watchdogSubject{s.engine}.SaveWork()
+			synctest.Wait()
+			writeCount := s.countWrites()
+			s.store.mutex.Lock()
+			s.store.isFrozen = true
+			s.store.mutex.Unlock()
+			const insertCount, updateCount = 160, 20
+			for first := replayRowCount; first < replayRowCount+insertCount; first += 20 {
+				s.writeRows(large.addInsert, first, first+20)
+				s.primary.emitChunk(large)
+				s.sendRecords()
+				synctest.Wait()
+			}
+			s.writeRows(large.addUpdate, 0, updateCount)
+			s.primary.emitChunk(large)
+			if isCommitted {
+				s.primary.commit(large)
+			}
+			s.sendRecords()
+			synctest.Wait()
+			s.thawStore()
+			if !isCommitted {
+				s.deliverAndExpectPublished(5 * time.Second)
+				s.primary.commit(large)
+			}
+			s.deliverAndExpectPublished(time.Second)
+			if count, limit := s.countWrites()-writeCount, 2*(insertCount+updateCount); count > limit {
+				t.Errorf("committed: %t: %d rows were written; expected at most %d, and none of the segments' again", isCommitted, count, limit)
+			}
+		})
+	}
+}

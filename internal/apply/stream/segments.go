@@ -140,15 +140,25 @@ func (s *Shared) HasDiscardedSegments(observed Epoch) bool {
 // ResolveSegmentConflict reports whether the worker has segments, which may be why its step has failed or waits for a prepared transaction.
 // The later rows of its table then become pending while they are few, and otherwise the worker starts again.
 func (w *Worker) ResolveSegmentConflict() bool {
-	s, sequence := w.stream, w.next
-	if w.getTransactionStart() == 0 || sequence >= w.writtenEnd {
+	if w.getTransactionStart() == 0 || w.next >= w.writtenEnd {
 		return false
 	}
-	if s.isPostponingCheaper(sequence) && s.postponeTable(s.routes[sequence].table.ID, sequence) {
+	if s, sequence := w.stream, w.findPostponableChunk(); sequence != never && s.postponeTable(s.routes[sequence].table.ID, sequence) {
 		s.conflictStart = min(s.conflictStart, sequence)
 		return true
 	}
 	return w.abandonSegments()
+}
+
+// findPostponableChunk returns the first chunk of the worker's step from which postponing is cheaper than starting again, or never.
+// The store does not say which chunk has the conflict. If it is an earlier one, the conflict recurs in a step that ends there.
+func (w *Worker) findPostponableChunk() int {
+	for s, sequence := w.stream, w.next; sequence < w.writtenEnd; sequence++ {
+		if s.routes[sequence].buckets.countShared(w.bucketSet) > 0 && s.isPostponingCheaper(sequence) {
+			return sequence
+		}
+	}
+	return never
 }
 
 func (s *Stream) isPostponingCheaper(sequence int) bool {
