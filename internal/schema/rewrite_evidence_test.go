@@ -78,11 +78,13 @@ func (p *pair) downgradeColumnStorage() {
 func TestCommandsAfterVacuumFullOfAMissingValueCauseNoCopy(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, `CREATE TABLE parent (id int PRIMARY KEY, a int) PARTITION BY LIST (id); CREATE ROLE other;
-		CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1)`)
+		CREATE SCHEMA archive; CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1)`)
 	const detachSQL = "ALTER TABLE parent DETACH PARTITION t"
 	for _, commands := range [][]string{
 		{detachSQL},
 		{detachSQL + " CONCURRENTLY"},
+		{"ALTER TABLE t OWNER TO other", "ALTER TABLE t OWNER TO CURRENT_USER", detachSQL},
+		{"ALTER TABLE t SET SCHEMA archive", "ALTER TABLE archive.t SET SCHEMA public", detachSQL},
 		{"BEGIN ISOLATION LEVEL SERIALIZABLE; DO $$ BEGIN " + detachSQL + "; END $$; COMMIT"},
 		{"REINDEX TABLE t", "GRANT SELECT ON t TO other", "ALTER TABLE parent ALTER a SET STATISTICS 5", detachSQL},
 		{"REVOKE SELECT ON ALL TABLES IN SCHEMA public FROM other", "REINDEX TABLE t", "SELECT slipstream.audit_catalogs()", detachSQL},

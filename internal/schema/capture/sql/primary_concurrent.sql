@@ -5,7 +5,7 @@ CREATE OR REPLACE FUNCTION slipstream.prepare_detach() RETURNS void LANGUAGE plp
 DECLARE
     statements text := left(slipstream.get_running_statements(), 20000);
 BEGIN
-    IF statements ~* '\mDETACH\M' THEN
+    IF statements ~* '\m(DETACH|OWNER|SCHEMA)\M' THEN -- These update the pg_class rows of a table and of all its indexes.
         PERFORM slipstream.audit_rewritten_tables(slipstream.list_words(statements), NULL);
     END IF;
     IF current_query() ~* 'DETACH.*CONCURRENTLY' AND current_setting('transaction_read_only') = 'off'
@@ -50,6 +50,35 @@ EXCEPTION WHEN lock_not_available OR deadlock_detected THEN -- The command then 
     RAISE;
 WHEN OTHERS THEN
     PERFORM slipstream.handle_capture_failure('ddl_command_start', 'DROP INDEX', pg_current_snapshot(), tables, 'DROP INDEX: ' || sqlerrm);
+END $$;
+
+-- CREATE INDEX CONCURRENTLY, and a REINDEX that is concurrent or covers several tables, release their locks before ddl_command_end fires.
+-- These are the tables of such a command, which has written its indexes in earlier transactions.
+CREATE OR REPLACE FUNCTION slipstream.inspect_released_tables() RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN slipstream.filter_relations(ARRAY(SELECT (SELECT indrelid FROM pg_index WHERE indexrelid = objid) FROM pg_event_trigger_ddl_commands()
+        WHERE classid = 'pg_class'::regclass AND NOT (SELECT slipstream.is_own(xmin) FROM pg_class WHERE oid = objid)), 'rm');
+END $$;
+
+-- Keeps the names in the tables' descriptions valid until the commit, or raises lock_not_available. Returns false for so many tables that
+-- they could fill the server's lock table. Only REINDEX has those, which needs no description: before version 17 it fires no event trigger.
+CREATE OR REPLACE FUNCTION slipstream.lock_released_tables(tables oid[]) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    max_table_count constant integer := 100;
+BEGIN
+    IF cardinality(tables) > max_table_count THEN
+        RETURN false;
+    END IF;
+    PERFORM slipstream.lock_for_deparsing(tables);
+    RETURN true;
+END $$;
+
+-- Has a relay describe the indexes of the tables, as soon as it can lock them.
+CREATE OR REPLACE FUNCTION slipstream.defer_indexes(tables oid[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO slipstream.deferred_table SELECT unnest(tables);
+EXCEPTION WHEN OTHERS THEN
+    RAISE LOG 'slipstream could not defer the indexes of tables %: %', tables::regclass[], sqlerrm;
 END $$;
 
 DROP FUNCTION IF EXISTS slipstream.get_request_lock_class(), slipstream.prepare_index_drop(text), slipstream.list_unpublish_requests(),

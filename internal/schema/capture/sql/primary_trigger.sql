@@ -67,6 +67,7 @@ DECLARE
     inspected record;
     refresh_entries jsonb[];
     exclusive_views oid[];
+    released_tables oid[];
 BEGIN
     BEGIN
         PERFORM slipstream.update_nesting_level(-1) WHERE tg_event = 'ddl_command_end';
@@ -87,6 +88,12 @@ BEGIN
         RETURN;
     END IF;
     BEGIN
+        IF tg_event = 'ddl_command_end' AND tg_tag IN ('CREATE INDEX', 'REINDEX') THEN
+            released_tables := ARRAY(SELECT jsonb_array_elements_text(slipstream.read_catalogs('slipstream.inspect_released_tables()'))::oid);
+            IF NOT slipstream.lock_released_tables(released_tables) THEN
+                RETURN;
+            END IF;
+        END IF;
         PERFORM slipstream.publish_first_command(tg_event, tg_tag);
         SELECT * INTO snapshot, entries, relations, types, rechecked_tables, excluded_tables
         FROM jsonb_to_record(slipstream.read_catalogs(format('slipstream.inspect_event(%L, %L)', tg_event, tg_tag)))
@@ -126,6 +133,10 @@ BEGIN
             PERFORM slipstream.close_index_drop_cursor();
         END IF;
     EXCEPTION WHEN OTHERS THEN
-        PERFORM slipstream.handle_capture_failure(tg_event, tg_tag, snapshot, relations, format('%s: %s (SQLSTATE %s)', tg_tag, sqlerrm, sqlstate));
+        IF sqlstate IN ('55P03', '40P01') AND released_tables <> '{}' THEN -- A command that waited for this one has a table by now.
+            PERFORM slipstream.defer_indexes(released_tables);
+        ELSE
+            PERFORM slipstream.handle_capture_failure(tg_event, tg_tag, snapshot, relations, format('%s: %s (SQLSTATE %s)', tg_tag, sqlerrm, sqlstate));
+        END IF;
     END;
 END $$;
