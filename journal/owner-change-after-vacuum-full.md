@@ -9,3 +9,6 @@
 **Cost.** An `ALTER TABLE` with the word `OWNER` or `SCHEMA` looks up its words in `pg_class`.
 
 **Test.** Two cases of `TestCommandsAfterVacuumFullOfAMissingValueCauseNoCopy` failed without the fix.
+
+**Still open.** On an overloaded machine, a cluster with the wal source still copied 2 and 4 of 5 tables when the second command followed at once; the tester had measured 5 of 5 before the fix.
+The likely cause, not confirmed, is a relay's audit during the uncommitted command (`TestKnownIssueAuditDuringOpenDetachAfterVacuumFullCausesCopy`).
