@@ -11,6 +11,12 @@ Views, policies, defaults and partition bounds are deparsed from the snapshot's 
 An audit compares the source only if the description has no version, which comes from the snapshot.
 Building the statement from the snapshot's row is impossible for a `RETURN` or `BEGIN ATOMIC` body, and repeating the seed would not end under frequent DDL.
 
+**Failed attempt.** The first version took any reset with another timeline for the end of the seed's. But a subscription, and the replay of a store in memory, begin with a reset that has the latest timeline.
+An independent tester (a model) showed that a lossless switchover then caused a seed, during the seed's index builds or at a later restart. The subscription now compares the position with the fork in each relay's reply,
+and connects again if a timeline begins before it has reached the position. So a replica's own log needs no check.
+
 **Cost.** After such a seed, reads at any staleness wait until that position is applied. A seed scans 14 catalogs once more. Neither was timed.
 
-**Tests.** `TestSeededReplicaShowsNoLaterFunctionBody` failed in 4 of 6 runs without the fix. `TestFailoverBeforeTheDescriptionEndNeedsASeed` checks the log's filter, and `TestPeerExportsNoLaterFunctionBody` the peer.
+**Tests.** `TestSeededReplicaShowsNoLaterFunctionBody` failed in 4 of 6 runs without the fix. `TestPeerExportsNoLaterFunctionBody` checks the peer.
+`TestSwitchoverBeforeASeedHasAppliedItsDefinitionsNeedsNoSeed` failed with the first version. It and `TestFailoverThatLosesTheDefinitionsOfASeedNeedsASeed` write the position to `seeded.json` themselves.
+`TestConnectedSubscriberFailsOnlyIfAFailoverLosesItsRequiredPosition` covers a failover during a connection.

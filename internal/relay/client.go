@@ -33,6 +33,10 @@ type ClientConfig struct {
 	AdmitHistory func(address string, history change.History) error
 	// CommitTime is that of the commit after which a Subscription starts, or zero.
 	CommitTime change.CommitTime
+	// RequiredPosition is a position on RequiredHistory. Until a Subscription has reached it, the Subscription
+	// fails with change.ErrHistory, before any record of the new timeline, if a failover loses it.
+	RequiredHistory  change.History
+	RequiredPosition change.Position
 	// LastHeartbeatPath, if set, is a file with which the subscriber's next Subscription notices a restored primary.
 	LastHeartbeatPath string
 	// OnFresh reports that every commit that preceded RequestHeartbeat(token) has a position of at
@@ -115,6 +119,9 @@ func (c ClientConfig) connect(ctx context.Context, address string, hello wire.He
 	}
 	if err == nil && c.AdmitHistory != nil {
 		err = c.AdmitHistory(address, conn.reply.Lineage.History)
+	}
+	if err == nil && hello.After < c.RequiredPosition {
+		err = conn.reply.Lineage.CheckPosition(c.RequiredHistory, c.RequiredPosition)
 	}
 	if err != nil {
 		conn.close()

@@ -108,6 +108,9 @@ func (r *receiver) decodeFrames(ctx context.Context) error {
 			if records, err = frame.DecodeRecords(records[:0]); err != nil {
 				return err
 			}
+			if err := r.checkReset(records); err != nil {
+				return err
+			}
 			if err := s.enqueueRecords(frame, records); err != nil {
 				return err
 			}
@@ -119,6 +122,17 @@ func (r *receiver) decodeFrames(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// checkReset ends the connection at a timeline that the relay's reply lacked, unless the subscription has reached
+// ClientConfig.RequiredPosition. Only the reply to the next connection has the position of the fork.
+func (r *receiver) checkReset(records []change.Record) error {
+	s := r.subscription
+	if len(records) == 0 || records[0].Kind != change.KindReset || r.conn.reply.Lineage.CheckPosition(records[0].History, 0) == nil ||
+		s.getProgress().After >= s.config.RequiredPosition {
+		return nil
+	}
+	return fmt.Errorf("timeline %d has begun, and may lack position %s", records[0].History.Timeline, s.config.RequiredPosition)
 }
 
 // enqueueRecords queues the records of frame and advances the progress in one step, so that a

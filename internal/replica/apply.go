@@ -73,6 +73,8 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tableCopier, descrip
 	relayConfig := s.newRelayConfig()
 	relayConfig.OnFresh, relayConfig.LastHeartbeatPath = s.publisher.ConfirmFresh, s.getLastHeartbeatPath()
 	relayConfig.CommitTime = start.CommitTime
+	// No later record corrects a definition that the seed has read and a failover has lost.
+	relayConfig.RequiredHistory, relayConfig.RequiredPosition = start.History, descriptionEnd
 	log, err := s.medium.Subscribe(relayConfig, start.History, start.Position)
 	if err != nil {
 		return err
@@ -114,8 +116,7 @@ func (s *supervisor) runEngine(ctx context.Context, copier *tableCopier, descrip
 		copier.leader.setEngine(engine)
 	}
 	engine = apply.New(apply.Config{
-		Log:   &seededLog{source: log, history: start.History, position: start.Position, descriptionEnd: descriptionEnd},
-		Store: applyStore, Publisher: publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
+		Store: applyStore, Log: log, Publisher: publisher, Start: start, GetCPUPressure: cpu.getPressure, GetFlushDuration: flushes.getDuration,
 		MaxWorkers: s.config.MaxWorkers, WorkersPerTransaction: s.config.WorkersPerTransaction, OnBacklog: copier.acceptBacklog, ReplayEnd: replayEnd,
 		InterruptReader: func(id apply.SessionID) bool { return s.gateway.InterruptReader(uint32(id)) },
 		ParallelChanges: uint64(s.config.ParallelRows), SegmentChanges: uint64(s.config.SegmentRows),
