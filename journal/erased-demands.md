@@ -16,7 +16,7 @@ This replaces the rule of [untaken-demand-beside-handler](untaken-demand-beside-
 
 **Cost.** Planning a `set_config` inlines two functions; that was not measured. A value that `set_config` assigns is a demand even if the query resets it.
 
-**What remains.** A function can replace its own [conditional `SET`](restored-demand.md). An unreached `SET` beside a handler or another demand still counts.
+**What remains.** A function can replace its own [`SET`](restored-demand.md). An unreached `SET` beside a handler or another demand still counts.
 
 **Tried without success:** seeing through a raised `client_min_messages`, which hides the trace, and so a computed `xmin` or `RESET`. A table's guard could report it, but ready tables have none.
 Deleting the system columns from the store's `pg_attribute` would resolve `xmin` to a variable or an outer column instead. Refusing all such code would refuse ordinary functions. None was built.

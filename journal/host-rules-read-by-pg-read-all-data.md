@@ -7,7 +7,7 @@
 **Fix.** The table and its TOAST table have a guard that the planner evaluates. It admits the primary's superusers and the roles that may call that function there, so Slipstream's role can still seed from a peer.
 Row security would not have stopped a backup role with `BYPASSRLS`, nor `slipstream_reader`.
 
-**A wrong turn.** The guard first refused `pg_roles` and `pg_user` too, which read that table; `TestRoleFactsAndNarrowPrivilegesMatchThePrimary` showed it. They now call a function for each role.
+**A wrong turn.** The guard first refused `pg_roles` and `pg_user` too, which read that table; `TestRoleFactsAndNarrowPrivilegesMatchThePrimary` showed it. A `SECURITY DEFINER` function for them then showed every role's settings despite a `REVOKE` on those views, as a tester (a model) found. They now read a table that a trigger fills.
 
 **Test.** `TestHostRulesAreHiddenFromReadingRoles`, which searches the tables and views of both servers for a rule, also as a member of `pg_monitor`.
 By reading, Slipstream's other tables hold nothing that a standby hides from these roles: `pg_read_all_data` can read `pg_authid` and `pg_statistic` there too.

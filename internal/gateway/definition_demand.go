@@ -21,10 +21,10 @@ type definitionDemand struct {
 	isTraceable bool
 	// erasingTraits holds those that can erase its SET commands.
 	erasingTraits traits
-	commands      setCommands
+	commandDemand snapshot.Demand
 }
 
-// isEquivalent disregards erasingTraits, commands and the functions.
+// isEquivalent disregards erasingTraits, commandDemand and the functions.
 func (d definitionDemand) isEquivalent(other definitionDemand) bool {
 	return d.demand == other.demand && d.isInClause() == other.isInClause() && d.isTraceable == other.isTraceable
 }
@@ -113,11 +113,11 @@ func (i *traitIndex) addDemands(bodies map[definitionVersion]definitionBody) map
 	byVersion := map[definitionVersion]traits{}
 	for _, version := range slices.SortedFunc(maps.Keys(bodies), func(a, b definitionVersion) int { return cmp.Compare(a.OID, b.OID) }) {
 		if demand := bodies[version].clauseDemand; demand != noDemand {
-			byVersion[version] |= i.addDemand(definitionDemand{demand: demand, functionOIDs: strconv.FormatUint(uint64(version.OID), 10), commands: noSetCommands})
+			byVersion[version] |= i.addDemand(definitionDemand{demand: demand, functionOIDs: strconv.FormatUint(uint64(version.OID), 10), commandDemand: noDemand})
 		}
 		if demand := bodies[version].assignedDemand; demand != noDemand {
 			byVersion[version] |= i.addDemand(definitionDemand{demand: demand, isTraceable: bodies[version].isDemandTraceable, erasingTraits: bodies[version].erasingTraits,
-				commands: bodies[version].commands})
+				commandDemand: bodies[version].commandDemand})
 		}
 	}
 	return byVersion
@@ -125,11 +125,11 @@ func (i *traitIndex) addDemands(bodies map[definitionVersion]definitionBody) map
 
 func (i *traitIndex) addDemand(added definitionDemand) traits {
 	demandIndex := slices.IndexFunc(i.demands, func(entry definitionDemand) bool {
-		return entry.isEquivalent(added) && entry.erasingTraits == added.erasingTraits && entry.commands == added.commands
+		return entry.isEquivalent(added) && entry.erasingTraits == added.erasingTraits && entry.commandDemand == added.commandDemand
 	})
 	if demandIndex < 0 {
 		if len(i.demands) < maxDemandCount {
-			i.demands = append(i.demands, definitionDemand{demand: noDemand, isTraceable: true, commands: noSetCommands})
+			i.demands = append(i.demands, definitionDemand{demand: noDemand, isTraceable: true, commandDemand: noDemand})
 		}
 		demandIndex = len(i.demands) - 1
 	}
@@ -137,7 +137,7 @@ func (i *traitIndex) addDemand(added definitionDemand) traits {
 	entry.demand.Raise(added.demand)
 	entry.isTraceable = entry.isTraceable && added.isTraceable
 	entry.erasingTraits |= added.erasingTraits
-	entry.commands.raise(added.commands)
+	entry.commandDemand.Raise(added.commandDemand)
 	entry.functionOIDs = strings.Trim(entry.functionOIDs+","+added.functionOIDs, ",")
 	return changesSettings | (firstNamedDemand|firstCalledDemand)<<demandIndex
 }

@@ -68,7 +68,7 @@ const describeDefinitionsSQL = `
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
 		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (2613|2995|', 'pg_stat_wal_receiver'::regclass::oid, ') '), 'g') m),
 		CASE WHEN excerpt ~ ':varattno -[2-5] ' THEN 'xmin ` + transactionColumnWord + `' END,
-		(SELECT 'information_schema' FROM regexp_matches(excerpt, ':relid (1[0-9]{4}) ', 'g') m
+		(SELECT 'information_schema._' FROM regexp_matches(excerpt, ':relid (1[0-9]{4}) ', 'g') m
 		 WHERE (SELECT relnamespace FROM pg_class WHERE oid = m[1]::oid) = to_regnamespace('information_schema') LIMIT 1),
 		CASE WHEN is_denied THEN '` + deniedFunctionWord + `' END,
 		CASE WHEN excerpt ~ ':vartype 28 ' AND excerpt ~ ':relid (1[0-5]|[1-9])[0-9]{3} ' THEN 'relfrozenxid' END,
@@ -151,8 +151,8 @@ type definitionBody struct {
 	isDemandTraceable bool
 	// erasingTraits holds those that can erase one of its SET commands.
 	erasingTraits traits
-	// commands is valid if assignedDemand is not noDemand.
-	commands setCommands
+	// commandDemand is from its constant SET commands, if assignedDemand is not noDemand.
+	commandDemand snapshot.Demand
 }
 
 // inspectSource derives the traits and demands of a user's definition.
@@ -166,12 +166,12 @@ func (b *definitionBody) inspectSource(source string, clauses [][]byte) {
 	b.clauseDemand, b.assignedDemand = parseClauseDemand(clauses), findAssignedDemand(source)
 	b.isDemandTraceable = b.assignedDemand != noDemand && findAssignedDemand(demandCallPattern.ReplaceAllString(source, "slipstream ")) == noDemand
 	if b.assignedDemand != noDemand {
-		b.commands = findSetCommands(source)
+		b.commandDemand = findCommandDemand(source)
 	}
 	var restoring traits
 	b.erasingTraits, restoring = findRestorations(source, clauses)
 	b.traits |= restoring
-	if b.words = append(b.words, statement.ListPrivilegeMarks(source, b.words)...); slices.Contains(b.words, informationSchemaWord) {
+	if b.words = append(b.words, statement.ListPrivilegeMarks(source, b.words)...); informationSchemaPattern.MatchString(source) {
 		b.addPrivilegeMarks(informationSchemaCalls)
 	}
 	b.setsOnlySession = b.clauseDemand == noDemand && statement.SetsOnlySession(source)

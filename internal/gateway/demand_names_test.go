@@ -19,7 +19,7 @@ func TestFunctionOfAnyNameKeepsItsDemandBesideAHandler(t *testing.T) {
 		r.define(fmt.Sprintf(`CREATE FUNCTION %s() RETURNS int LANGUAGE plpgsql SET slipstream.max_staleness = 0 AS $$ BEGIN RETURN 1 / ((TABLE counter) - 1); END $$;
 			CREATE FUNCTION catch_%d() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN %[1]s(); EXCEPTION WHEN division_by_zero THEN RETURN 0; END $$`, name, index))
 	}
-	r.define(`CREATE FUNCTION get_имя() RETURNS int RETURN 7;
+	r.define(`CREATE FUNCTION get_имя() RETURNS int RETURN 7; CREATE FUNCTION résumé() RETURNS int RETURN 8;
 		CREATE FUNCTION trouvé() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
 		SET LOCAL slipstream.max_staleness = 0; RETURN 1 / ((TABLE counter) - 1); EXCEPTION WHEN division_by_zero THEN RETURN 0; END $$`)
 	r.isPartitioned.Store(true)
@@ -29,6 +29,7 @@ func TestFunctionOfAnyNameKeepsItsDemandBesideAHandler(t *testing.T) {
 	}
 	client.expectInBothProtocols("SELECT WHERE trouvé() < 0", "!72000 I")
 	client.expectInBothProtocols("SELECT get_имя() AS статус, 'trouvé'", "7 trouvé I")
+	client.expectInBothProtocols("SELECT résumé()", "8 I")
 	client.expect("SET client_encoding = LATIN1", "I")
 	client.expectInBothProtocols("SELECT WHERE trouv\xe9() < 0", "!72000 I")
 }

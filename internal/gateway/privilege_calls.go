@@ -13,10 +13,13 @@ import (
 // constantNodePattern matches a node of a stored query tree that is a name, a text or a value of at most 8 bytes, and captures its bytes.
 var constantNodePattern = regexp.MustCompile(`^(?:\{RELABELTYPE :arg )?\{CONST :consttype (?:(19|25) |[^{}]* :constbyval true )[^{}]*\[((?: -?\d+)+) \]`)
 
-var informationSchemaWord = getNameWord("information_schema")
+var informationSchemaPattern = regexp.MustCompile(`(?i)\binformation_schema"?\.["\w]`)
+
+// sessionRoleNodePattern matches a node such as that of current_user, also below casts between name, text and varchar, and captures its kind.
+var sessionRoleNodePattern = regexp.MustCompile(`^(?:\{FUNCEXPR :funcid (?:40[67]|140[01]) [^{}]*|\{RELABELTYPE :arg )*\{SQLVALUEFUNCTION :op (\d+) `)
 
 // informationSchemaCalls stands for the calls by which the views of information_schema select their rows.
-const informationSchemaCalls = "has_table_privilege(oid, name), has_function_privilege(oid, name), has_schema_privilege(oid, name), has_type_privilege(oid, name)"
+const informationSchemaCalls = "has_table_privilege(oid, name), has_function_privilege(oid, name), has_schema_privilege(oid, name)"
 
 // addPrivilegeMarks adds the marks of the calls of privilege functions in text.
 func (b *definitionBody) addPrivilegeMarks(text string) {
@@ -46,16 +49,16 @@ func deparsePrivilegeCall(call string) string {
 			}
 		}
 	}
-	return name
+	return name + "("
 }
 
 // deparseArgument returns an empty text for a node that is neither a constant nor the session's role.
 func deparseArgument(node string) string {
-	const textHeaderSize, datumSize = 4, 8
+	const textHeaderSize, datumSize, sessionUserKind = 4, 8, "12"
 	match := constantNodePattern.FindStringSubmatch(node)
-	if strings.HasPrefix(node, "{SQLVALUEFUNCTION :op 12 ") {
+	if role := sessionRoleNodePattern.FindStringSubmatch(node); role != nil && role[1] == sessionUserKind {
 		return "session_user"
-	} else if strings.HasPrefix(node, "{SQLVALUEFUNCTION ") {
+	} else if role != nil {
 		return "user"
 	} else if match == nil {
 		return ""

@@ -36,8 +36,8 @@ type queryDemands struct {
 	restorable snapshot.Demand
 	// assigned is what its calls of set_config and its computed SET commands have demanded so far.
 	assigned snapshot.Demand
-	// commands holds the constant SET commands that it appears to reach.
-	commands setCommands
+	// commandDemand is from the constant SET commands that it appears to reach.
+	commandDemand snapshot.Demand
 	// These are set once a computed command has assigned or reset that setting.
 	computesStaleness, computesMinLSN bool
 	// possible is the most that it can demand.
@@ -58,7 +58,7 @@ type queryDemands struct {
 
 func newQueryDemands() *queryDemands {
 	return &queryDemands{required: noDemand, expected: noDemand, afterError: noDemand, untraceable: noDemand, restorable: noDemand, assigned: noDemand, possible: noDemand,
-		commands: noSetCommands}
+		commandDemand: noDemand}
 }
 
 // addAssignment records the demand of an assignment that the store has reported.
@@ -74,7 +74,7 @@ func (d *queryDemands) addQuery(query *statement.Statement, found traits, index 
 		d.untraceable.Raise(findVisibleDemand(query.Assignments))
 		d.afterError.Raise(d.untraceable)
 		if d.possible.Raise(d.afterError); query.Command == statement.CommandDo {
-			d.commands.raise(findSetCommands(query.Text))
+			d.commandDemand.Raise(findCommandDemand(query.Text))
 		}
 	}
 }
@@ -100,7 +100,7 @@ func (d *queryDemands) addTraits(found traits, index *traitIndex) {
 			if d.calledEntries |= 1 << slices.IndexFunc(index.demands, entry.isEquivalent); !entry.isTraceable {
 				d.untraceable.Raise(entry.demand)
 			}
-			if d.commands.raise(entry.commands); found&entry.erasingTraits != 0 {
+			if d.commandDemand.Raise(entry.commandDemand); found&entry.erasingTraits != 0 {
 				d.restorable.Raise(entry.demand)
 			}
 		}

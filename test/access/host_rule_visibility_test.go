@@ -39,7 +39,7 @@ func TestHostRulesAreHiddenFromReadingRoles(t *testing.T) {
 	const ruleUser, denied = "unlisted_user", "42501..."
 	c := startCluster(t, clustertest.Options{ReplicaArguments: []string{"--reader-password-file", testsupport.WriteFile(t, "password", "secret")},
 		Fixture: `CREATE ROLE analyst LOGIN PASSWORD 'secret' IN ROLE pg_read_all_data, pg_monitor;
-			CREATE ROLE backup LOGIN BYPASSRLS PASSWORD 'secret' IN ROLE pg_read_all_data; CREATE ROLE auditors ROLE backup`})
+			CREATE ROLE backup LOGIN BYPASSRLS PASSWORD 'secret' IN ROLE pg_read_all_data; CREATE ROLE auditors ROLE backup; CREATE ROLE app LOGIN PASSWORD 'secret'`})
 	c.writePrimaryFile("pg_hba.conf", "local all all trust\nhost all "+ruleUser+" all reject\nhost all,replication all all scram-sha-256\n")
 	c.reload()
 	const exportSQL = "SELECT count(*) FROM slipstream.export_objects() e WHERE strpos(e::text, '" + ruleUser + "') > 0"
@@ -61,6 +61,12 @@ func TestHostRulesAreHiddenFromReadingRoles(t *testing.T) {
 		leak = fmt.Errorf("backup reads the rules in %s", relations)
 	}
 	testsupport.ExpectKnownIssue(t, "A backup role can read the primary's pg_hba.conf rules", `in \[information_schema\.slipstream_host_rules\]`, leak)
+
+	c.exec("ALTER ROLE backup SET app.token = 'hidden_value'", "REVOKE SELECT ON pg_roles, pg_user, pg_db_role_setting FROM PUBLIC")
+	c.checkReplica(formatLogin("analyst"), "SELECT rolconfig FROM pg_roles WHERE rolname = 'backup'", "{app.token=hidden_value}")
+	if relations := c.listRevealingRelations(c.replicaDSN+formatLogin("app"), "hidden_value"); relations != nil {
+		t.Errorf("app reads the settings of another role in %s", relations)
+	}
 
 	// Slipstream's own role needs this grant unless it is a superuser, and seeds from a peer with exportSQL.
 	c.exec("GRANT EXECUTE ON FUNCTION pg_hba_file_rules TO auditors")

@@ -95,9 +95,14 @@ func TestIndirectPrivilegeChecksShowNoLaterChange(t *testing.T) {
 		{"EXISTS (SELECT FROM information_schema.tables WHERE table_name = 'other')", "", "GRANT SELECT ON other TO app", conflict},
 		{"has_type_privilege('token', 'USAGE')", "", "GRANT USAGE ON TYPE token TO app", conflict},
 		{"has_type_privilege('token', 'USAGE')", "", "GRANT INSERT ON other TO app", "1"},
+		{"has_tables()", "", "GRANT UPDATE ON other TO app", "1"},
+		{"EXISTS (SELECT FROM information_schema.tables)", "", "REVOKE USAGE ON TYPE token FROM app", "1"},
+		{"pg_has_role(current_user::text, 'staff', 'MEMBER') AND is_staff()", "", "GRANT staff TO alice", "1"},
 	}
 	fixture := `CREATE ROLE staff; CREATE ROLE alice; CREATE ROLE app LOGIN PASSWORD 'secret' IN ROLE staff; CREATE DOMAIN token AS int; REVOKE USAGE ON TYPE token FROM PUBLIC;
 		CREATE TABLE flag (id int PRIMARY KEY); CREATE TABLE other (id int PRIMARY KEY);
+		CREATE FUNCTION has_tables() RETURNS boolean LANGUAGE sql AS $$SELECT count(*) > 0 FROM pg_tables WHERE schemaname <> 'information_schema' -- no has_table_privilege$$;
+		CREATE FUNCTION is_staff() RETURNS boolean LANGUAGE sql AS $$SELECT pg_has_role(current_user::text, 'staff', 'MEMBER')$$;
 		CREATE FUNCTION can_update_flag() RETURNS boolean LANGUAGE sql AS $$SELECT has_table_privilege(session_user, 'flag', 'UPDATE')$$;`
 	for index, step := range steps {
 		fixture += fmt.Sprintf(`CREATE TABLE note_%d (id int PRIMARY KEY); INSERT INTO note_%[1]d VALUES (1); GRANT SELECT ON note_%[1]d TO PUBLIC;

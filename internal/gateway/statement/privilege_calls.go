@@ -30,8 +30,8 @@ var (
 		}
 		return words
 	}()
-	privilegeCallPattern = regexp.MustCompile(`\b(pg_has_role|has_\w+_privilege)\b("?\s*\()?`)
-	sessionRolePattern   = regexp.MustCompile(`^(current_user|current_role|session_user|user)$`)
+	privilegeCallPattern = regexp.MustCompile(`\b(pg_has_role|has_\w+_privilege)"?\s*(\(|/\*|--)`)
+	sessionRolePattern   = regexp.MustCompile(`^(current_user|current_role|session_user|user)(?:\s*::\s*(?:text|name|varchar))*$`)
 	// These match a string constant, but not the code between two constants of computed SQL, nor a format string.
 	constantNamePattern       = regexp.MustCompile(`^'((?:[\w".-]|[^\x00-\x7f])+)(?:\s*\([^']*\))?'(?:\s*::\s*\w+)?$`)
 	constantPrivilegesPattern = regexp.MustCompile(`^'([a-z ,]+)'(?:\s*::\s*\w+)?$`)
@@ -113,7 +113,7 @@ func ListPrivilegeMarks(text string, words []Word) (marks []Word) {
 			countWithoutRole = 3
 		}
 		var arguments []string
-		if hasParenthesis := match[4] >= 0; hasParenthesis {
+		if hasParenthesis := text[match[4]] == '('; hasParenthesis {
 			arguments = splitArguments(text[match[1]:])
 		}
 		if len(arguments) == countWithoutRole {
@@ -122,7 +122,7 @@ func ListPrivilegeMarks(text string, words []Word) (marks []Word) {
 			arguments = make([]string, countWithoutRole+1)
 		}
 		hasOtherRole := !sessionRolePattern.MatchString(arguments[0])
-		if arguments[0] == "session_user" {
+		if !hasOtherRole && strings.HasPrefix(arguments[0], "session_user") {
 			marks = append(marks, SessionUserCallMark)
 		} else if hasOtherRole {
 			marks = PrivilegeArgument{change.PrivilegeClassRole, true, ArgumentRole}.appendMarks(marks, arguments[0], constantNamePattern)

@@ -26,8 +26,13 @@ func hashNonASCIIRun(text string) (hash Word, size int) {
 // appendUseMarks appends the marks of relations, and those of the runs of bytes outside ASCII.
 func appendUseMarks(words []Word, text string) []Word {
 	var hasClause, hasComment, isRelationNext bool
+	var adjacent Word // the run of ASCII characters that ends at index, or 0
 	for index := 0; index < len(text); {
 		word, size := HashLeadingRun(text[index:])
+		preceding := adjacent
+		if adjacent = 0; size > 0 {
+			adjacent = word
+		}
 		switch character := text[index]; {
 		case size > 0:
 			if hasClause && (isRelationNext || hasComment) {
@@ -40,7 +45,7 @@ func appendUseMarks(words []Word, text string) []Word {
 		case character >= 0x80:
 			word, size = hashNonASCIIRun(text[index:])
 			if words = append(words, word); startsWithParenthesis(text[index+size:]) {
-				words = append(words, word.ToCall())
+				words = append(words, (word ^ preceding).ToCall())
 			}
 		case character > ' ' && character != '"':
 			isRelationNext = character == ',' || character == '(' || character == '.'
@@ -53,14 +58,11 @@ func appendUseMarks(words []Word, text string) []Word {
 
 // GetCallMark returns a mark of every text that calls the function name, or 0. With isEncoded, the text must have name's encoding.
 func GetCallMark(name string) (mark Word, isEncoded bool) {
-	start := len(name)
-	for start > 0 && name[start-1] >= 0x80 {
-		start--
-	}
-	if words := AppendWords(nil, name+"("); start == len(name) && len(words) > 0 {
+	if name != "" && name[len(name)-1] >= 0x80 {
+		marks := appendUseMarks(nil, name+"(")
+		return marks[len(marks)-1], true
+	} else if words := AppendWords(nil, name+"("); len(words) > 0 {
 		return words[len(words)-1], false
-	} else if word, size := hashNonASCIIRun(name[start:]); size > 0 {
-		return word.ToCall(), true
 	}
 	return getAnyMark(name)
 }
