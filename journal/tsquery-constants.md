@@ -16,6 +16,10 @@ The first five now have a hash as well, so an object is refused if, and only if,
 
 **Rejected.** Copying the table for each such default: `TestRowsAreFoundWhateverTheirTypes` adds one, and expects no copy.
 
+**Regression.** An independent tester (a model) upgraded a store that had such a generated column, and renamed the column. The new description had the hash, the store kept its regrouped expression, and the table was refused.
+A replica that seeded from that store also refused a partitioned table or an index that had been described again. A store now leaves out a hash that the earlier description of the same expression lacked.
+`TestTableWithARegroupedConstantOfAnEarlierReleaseSurvivesDDL` failed without that. The expression stays regrouped until a seed from the primary.
+
 **Tests.** `TestTSQueryConstantsKeepTheirGrouping`, `TestRandomTSQueriesAsConstantsAndMissingValues`, `TestInexactMissingTSQueryCopiesItsTable` and
 `TestConstantIsRefusedOnlyIfItsTextIsRounded`. `TestKnownIssueConstantsWithInexactText` is expected to fail. PostGIS's types were checked by hand.
 

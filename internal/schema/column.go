@@ -426,11 +426,16 @@ func (a *columnAlteration) keepsExpression(ctx context.Context, column *object) 
 		a.relation.storeOID, column.Name, column.Default)
 }
 
-// changeExpression follows SET EXPRESSION, which exists from version 17.
+// canReplaceExpression reports whether SET EXPRESSION, which exists from version 17, can have run between two descriptions of a column.
+func (r *reconciler) canReplaceExpression(previous, present *definition) bool {
+	return present.DefaultOID != previous.DefaultOID && r.getMajorVersion() >= 17
+}
+
+// changeExpression follows SET EXPRESSION.
 func (a *columnAlteration) changeExpression(ctx context.Context, column *object) error {
 	isGenerated := a.existing[column.Name].IsGenerated
-	if column.previous == nil || column.Generated == "" || column.DefaultOID == column.previous.DefaultOID ||
-		!isGenerated && !strings.HasPrefix(column.failure, "its generation expression") || a.getMajorVersion() < 17 {
+	if column.previous == nil || column.Generated == "" || !a.canReplaceExpression(column.previous, &column.definition) ||
+		!isGenerated && !strings.HasPrefix(column.failure, "its generation expression") {
 		return nil
 	}
 	if isKept, err := a.keepsExpression(ctx, column); isKept || err != nil {

@@ -162,6 +162,9 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 			return err
 		}
 	}
+	if err := r.omitUncomparedConstants(ctx, o, e); err != nil {
+		return err
+	}
 	merged := e.merged
 	if merged == nil {
 		if merged, err = o.decodeMerged(e.Definition); err != nil {

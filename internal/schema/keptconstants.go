@@ -1,0 +1,50 @@
+package schema
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"slices"
+)
+
+// omitUncomparedConstants removes from e the bindings of classConstants that an earlier release did not describe, if the store keeps
+// the expression that it has created for o. That expression can have inexact constants, and so has its text for a seeding peer.
+func (r *reconciler) omitUncomparedConstants(ctx context.Context, o *object, e *entry) error {
+	if o.previous == nil || o.failure != "" || !bytes.Contains(e.Definition["bindings"], []byte(classConstants)) {
+		return nil
+	}
+	described, err := o.decodeMerged(e.Definition)
+	if err != nil {
+		return err
+	}
+	if isKept, err := r.isExpressionKept(ctx, o, described); !isKept {
+		return err
+	}
+	var encoded []json.RawMessage
+	if err := decodeJSON(e.Definition["bindings"], &encoded); err != nil {
+		return err
+	}
+	retained := []json.RawMessage{}
+	for index, b := range described.Bindings {
+		if b.Class != classConstants || slices.Contains(o.previous.Bindings, b) {
+			retained = append(retained, encoded[index])
+		}
+	}
+	if len(retained) < len(encoded) {
+		e.merged = nil
+		e.Definition["bindings"], err = json.Marshal(retained)
+	}
+	return err
+}
+
+// isExpressionKept reports whether o is a partitioned table, an index or a generated column whose expression the store has, and does not replace for described.
+func (r *reconciler) isExpressionKept(ctx context.Context, o *object, described *definition) (bool, error) {
+	switch {
+	case o.Class == classRelation:
+		return o.Kind == kindPartitioned && o.storeOID != 0, nil
+	case o.Class == classIndex, o.Class == classColumn && o.previous.Generated != "" && !r.canReplaceExpression(o.previous, described):
+		table, err := r.findCreated(ctx, classRelation, o.parent)
+		return table != nil && table.failure == "", err
+	}
+	return false, nil
+}
