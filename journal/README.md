@@ -87,6 +87,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 ## Bugs
 
 - [`durable_lsn` fell to 0/0 after a crash](durable-position-after-crash.md)
+- [`durable_lsn` is 0/0 for a moment after a restart](durable-position-after-restart.md)
 - [`status` called the new primary a ready standby](promoted-host-in-status.md)
 - [A backend's crash lost the loaded rules of pg_hba.conf](host-rules-after-backend-crash.md)
 - [A background build ran on the table that had taken the name](index-build-on-renamed-table.md)
@@ -131,9 +132,9 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A file that SET TABLESPACE had copied was taken for a load](tablespace-move-taken-for-load.md)
 - [A first query was not repeated if its function had gained a trait](function-gains-a-trait.md)
 - [A first query with large messages was not repeated](large-first-query.md)
+- [A function lost its demand if no parenthesis followed an ASCII word](demand-of-non-ascii-function.md)
 - [A function that sets client_min_messages was refused beside the word xmin](quiet-function-beside-xmin.md)
 - [A function that was added to an extension was missing or outdated](function-added-to-extension.md)
-- [A function whose name ends outside ASCII lost its demand](demand-of-non-ascii-function.md)
 - [A function with a handler was refused for a demand that it did not make](untaken-demand-beside-handler.md)
 - [A function's demand was guessed from words](function-demand-by-words.md)
 - [A function's error came from a snapshot that missed its demand](error-from-stale-snapshot.md)
@@ -149,6 +150,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A label's rename caused a seed beside a type with a longer name](type-name-prefix.md)
 - [A label's rename failed after SET TRANSACTION READ ONLY](read-only-label-rename.md)
 - [A label's rename lost an index that was built later](index-text-after-label-rename.md)
+- [A lagging worker rolled back its segments for a short second pass](conflict-late-in-a-step.md)
 - [A later assignment or a handler erased a demand](erased-demands.md)
 - [A later command hid a catalog write from the WAL decoder](write-before-later-command.md)
 - [A later demand counted from the wrong time](later-demand.md)
@@ -161,6 +163,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A lost image file went unnoticed until a clean stop deleted the only copy](lost-image-files.md)
 - [A member of pg_read_all_data could read the rules of pg_hba.conf](host-rules-read-by-pg-read-all-data.md)
 - [A member of pg_write_all_data made every replica seed](writes-to-capture-tables.md)
+- [A migration queued behind a concurrent index command made replicas seed](index-command-beside-migration.md)
 - [A misconfiguration deleted an intact store](misconfiguration-deleted-store.md)
 - [A narrow client encoding let a handler hide a refusal](handler-and-client-encoding.md)
 - [A negative NaN as an added default caused a copy and then a seed](negative-nan-default.md)
@@ -176,6 +179,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A password change between two relays' upgrades never reached replicas](password-change-during-upgrade.md)
 - [A pause of a replica closed a session that was owed a `40001`](interrupted-session-after-pause.md)
 - [A pgoutput relay retried for good if its slot's WAL was missing](missing-wal-on-pgoutput.md)
+- [A policy filtered rows by the store's xmin](policy-with-transaction-column.md)
 - [A policy with inet_client_addr() read a file for each row](client-address-for-each-row.md)
 - [A portal of SHOW was lost at the first query](lost-settings-portal.md)
 - [A PostGIS point with NaN coordinates became POINT EMPTY](postgis-nan-point.md)
@@ -207,6 +211,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [A repeated query ran dblink twice](repeated-dblink.md)
 - [A repeated set-up that needed over 10 s never finished](set-up-within-poll-timeout.md)
 - [A replaced `_RETURN` rule was not captured](replaced-view-rule.md)
+- [A replaced built-in function needs privileges on others](replaced-function-needs-privileges.md)
 - [A replica forgot that its store was wrong](forgotten-wrong-store.md)
 - [A replica's login rules differed from the primary's](host-rule-differences.md)
 - [A restart lost a requested resync](resync-lost-in-memory.md)
@@ -367,6 +372,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Loops of DDL in one transaction stalled all tables](mass-ddl.md)
 - [ltree and cube as pg_upgrade leaves them forced a seed at each write](types-without-binary-format.md)
 - [Many commands on one object in one transaction took quadratic time](repeated-descriptions.md)
+- [Many revocations on built-in objects stalled a replica](many-builtin-revocations.md)
 - [More catalog changes applied to an older snapshot](missing-additions.md)
 - [More expressions depended on apply's time zone](time-zone-expression-forms.md)
 - [More generated columns depended on their writer's settings](setting-dependent-generated-columns.md)
@@ -395,6 +401,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Operator commands missed replicas that were not subscribed](replicas-missing-from-commands.md)
 - [Options for open issues of capture](open-capture-issues.md)
 - [Outdated parameter types passed in three more ways](parameter-types-in-every-protocol.md)
+- [OWNER TO or SET SCHEMA after VACUUM FULL copied an unchanged table](owner-change-after-vacuum-full.md)
 - [Packed 64-bit IDs made a keyless table's updates quadratic](keyless-packed-ids.md)
 - [Pending rows with a costly index stalled all tables](slow-pending-rows.md)
 - [pg_get_serial_sequence was NULL](serial-sequences.md)
@@ -458,6 +465,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [The first value of a type that the WAL decoder lacks causes a seed](first-undecodable-value.md)
 - [The gateway misjudged whether max_staleness was stated](stated-staleness.md)
 - [The gateway repeated or continued work that no rollback undoes](lasting-effects.md)
+- [The gateway's own commands needed the client's privileges on built-in functions](gateway-calls-revoked-functions.md)
 - [The limit on row statements cancelled a backlog of small commits](row-limit-for-batches.md)
 - [The name of a closed held cursor needed no snapshot](closed-held-cursor-name.md)
 - [The reader's password showed in pg_stat_statements](reader-password-in-statistics.md)
@@ -491,6 +499,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [verify missed the options of a membership](verify-membership-options.md)
 - [verify passed on differing definitions](verify-definition-details.md)
 - [verify reported a pending detach as a difference](verify-pending-detach.md)
+- [Verify reported a view with a padded ROW constructor](verify-row-constructor.md)
 - [verify reported a view with an outer NATURAL JOIN](verify-natural-join.md)
 - [verify reported an equal view with an array of arrays](verify-array-of-arrays.md)
 - [Verify reported two spellings of a setting as a difference](verify-setting-spelling.md)
