@@ -21,6 +21,6 @@ A replica that seeded from that store also refused a partitioned table or an ind
 `TestTableWithARegroupedConstantOfAnEarlierReleaseSurvivesDDL` failed without that. The expression stays regrouped until a seed from the primary.
 
 **Tests.** `TestTSQueryConstantsKeepTheirGrouping`, `TestRandomTSQueriesAsConstantsAndMissingValues`, `TestInexactMissingTSQueryCopiesItsTable` and
-`TestConstantIsRefusedOnlyIfItsTextIsRounded`. `TestKnownIssueConstantsWithInexactText` is expected to fail. PostGIS's types were checked by hand.
+`TestConstantIsRefusedOnlyIfItsTextIsRounded`. `TestKnownIssueConstantsWithInexactText` is expected to fail. PostGIS's types were checked once, outside the test suite.
 
 **Cost.** Each described tree is searched a few more times, which was not timed. An object that a store already has keeps its text until it is replaced on the primary.
