@@ -11,4 +11,8 @@ Replicas could so show its row under the old definition.
 
 **Cost.** Replicas publish nothing while such a commit awaits the standby. Some DDL keeps that lock too.
 
-**Remains.** Most DDL under `event_triggers = off` keeps no lock on a catalog. Marking every invisible commit would need an audit for each commit of a primary with a synchronous standby.
+**A rewrite.** An independent tester (a model) then converted a column under `event_triggers = off` and inserted a row, and read the new row beside the old values even with `max_staleness = 0`.
+A rewrite keeps a lock on the row type of its transient table. So a commit now also counts if it has such a lock and an exclusive one on a published table, and no event trigger has written `schema_change`.
+The exclusive lock alone would have included `TRUNCATE`. A `VACUUM FULL` that awaits the standby counts too.
+
+**Remains.** Most other DDL under `event_triggers = off` keeps no lock on a catalog. Marking every invisible commit would need an audit for each commit of a primary with a synchronous standby.

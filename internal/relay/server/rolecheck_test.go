@@ -20,7 +20,10 @@ func TestCatalogWriteThatAwaitsAStandbyIsMarked(t *testing.T) {
 	testsupport.RequireNoError(t, primary.Setup(t.Context(), server.TCPDSN()))
 	poller := newCatalogPoller(Config{PrimaryDSN: server.TCPDSN(), Logger: slog.New(slog.DiscardHandler)})
 	defer poller.secretsSession.Close()
+	const conversionSQL = "ALTER TABLE note ALTER id TYPE int USING -id"
+	const disableTriggersSQL = "SELECT set_config(name, 'off', true) FROM pg_settings WHERE name = 'event_triggers';"
 	for sql, expected := range map[string]bool{
+		conversionSQL: false, disableTriggersSQL + conversionSQL: server.Installation().MajorVersion >= 17,
 		"SELECT": false, "TRUNCATE note": false, "ANALYZE note": false, "SELECT lo_from_bytea(0, 'a')": false, "CREATE TEMP TABLE scratch () ON COMMIT DROP": false,
 		"UPDATE pg_class SET relacl = NULL WHERE relname = 'note'": true, "UPDATE pg_enum SET enumlabel = 'glad'": true,
 	} {

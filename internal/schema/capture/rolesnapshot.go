@@ -14,7 +14,8 @@ type RoleSnapshot struct {
 	Hash        string
 	NextXID     uint32
 	RunningXIDs []uint32
-	// LacksCatalogWrite is set if a commit that is not visible yet has written a catalog that AuditCatalogs reads. Most DDL does not set it.
+	// LacksCatalogWrite is set if a commit that is not visible yet has written a catalog that AuditCatalogs reads,
+	// or has rewritten a published table without an event trigger. Most other DDL does not set it.
 	LacksCatalogWrite bool
 }
 
@@ -31,13 +32,18 @@ SELECT (SELECT sum(hashtextextended(version COLLATE "C", 0))::text FROM (%s
     pg_snapshot_xmax(s)::xid, ARRAY(SELECT pg_snapshot_xip(s)::xid) FROM pg_current_snapshot() s`
 
 // invisibleWritesSQL selects whether transaction $1, or one that waits for a synchronous standby, has written a catalog of roles, and an audited one.
-const invisibleWritesSQL = `WITH held AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
+// A rewrite keeps no lock on a catalog, but one on the row type of its transient table, unlike TRUNCATE. An event trigger would have written schema_change.
+const invisibleWritesSQL = `WITH held AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted),
+invisible AS MATERIALIZED (SELECT * FROM held WHERE database IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+    AND (virtualtransaction = ANY (ARRAY(SELECT virtualtransaction FROM held WHERE transactionid = $1::xid))
+        OR pid = ANY (ARRAY(SELECT a.pid FROM pg_stat_activity a WHERE wait_event = 'SyncRep'))))
 SELECT written && '{pg_authid,pg_auth_members,pg_database,pg_event_trigger}'::regclass[]::oid[],
     written && '{pg_class,pg_attribute,pg_index,pg_proc,pg_type,pg_constraint,pg_operator,pg_collation,pg_namespace,pg_rewrite,pg_inherits,
         pg_policy,pg_publication_rel,pg_enum,pg_extension,pg_cast,pg_ts_dict,pg_ts_config,pg_ts_config_map}'::regclass[]::oid[]
-FROM (SELECT ARRAY(SELECT relation FROM held WHERE mode = 'RowExclusiveLock' AND database IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-    AND (virtualtransaction = ANY (ARRAY(SELECT virtualtransaction FROM held WHERE transactionid = $1::xid))
-        OR pid = ANY (ARRAY(SELECT a.pid FROM pg_stat_activity a WHERE wait_event = 'SyncRep')))) OFFSET 0) locks(written)`
+    OR EXISTS (SELECT virtualtransaction FROM invisible WHERE mode = 'AccessExclusiveLock' AND classid = 'pg_type'::regclass
+        INTERSECT SELECT virtualtransaction FROM invisible WHERE mode = 'AccessExclusiveLock' AND EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = relation)
+        EXCEPT SELECT virtualtransaction FROM invisible WHERE relation = to_regclass('slipstream.schema_change'))
+FROM (SELECT ARRAY(SELECT relation FROM invisible WHERE mode = 'RowExclusiveLock') OFFSET 0) locks(written)`
 
 // ReadRoleSnapshot takes a snapshot. invisibleXID, unless it is 0, has its commit record but may not be visible yet,
 // as while it waits for a synchronous standby. If it, or another transaction in that wait, is still changing a role, Hash is empty.
