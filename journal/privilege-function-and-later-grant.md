@@ -8,7 +8,7 @@
 Each call is marked with its class of object, and with its role, object and privilege where those are constants.
 
 **A wrong turn.** The first fix compared only the roles, so a `GRANT` on any object ended these transactions, as another tester (a model) found. It also missed a query's own call for another role, and a cursor's.
-A third tester (a model) got the unredacted row through `session_user` after `SET ROLE`, `has_type_privilege`, and a policy on `information_schema`. A definition that names an object of that schema now counts as a call on any object.
+A third tester (a model) got the unredacted row through `session_user` after `SET ROLE`, `has_type_privilege`, and a policy on `information_schema`. A definition that names an object of that schema now counts as a call on any table, function or schema, and one that names a view of types there as a call on any type.
 
 **A standby** of PostgreSQL 18 raised no error. Under `READ COMMITTED` it showed the grant with the redacted row, and under `REPEATABLE READ` with the unredacted one.
 A replica keeps one snapshot at both levels, so it cannot give the first answer.

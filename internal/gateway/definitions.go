@@ -68,8 +68,8 @@ const describeDefinitionsSQL = `
 		(SELECT string_agg(coalesce(m[1]::oid::regproc::text, m[2]::oid::regclass::text), ' ')
 		 FROM regexp_matches(excerpt, concat(':funcid (2078|292[3-9]|293[0-8]|3685|3689|3690|11[0-9]{3}) |:relid (2613|2995|', 'pg_stat_wal_receiver'::regclass::oid, ') '), 'g') m),
 		CASE WHEN excerpt ~ ':varattno -[2-5] ' THEN 'xmin ` + transactionColumnWord + `' END,
-		(SELECT 'information_schema._' FROM regexp_matches(excerpt, ':relid (1[0-9]{4}) ', 'g') m
-		 WHERE (SELECT relnamespace FROM pg_class WHERE oid = m[1]::oid) = to_regnamespace('information_schema') LIMIT 1),
+		(SELECT string_agg((SELECT 'information_schema.' || relname FROM pg_class WHERE oid = m[1]::oid AND relnamespace = to_regnamespace('information_schema')), ' ')
+		 FROM regexp_matches(excerpt, ':relid (1[0-9]{4}) ', 'g') m),
 		CASE WHEN is_denied THEN '` + deniedFunctionWord + `' END,
 		CASE WHEN excerpt ~ ':vartype 28 ' AND excerpt ~ ':relid (1[0-5]|[1-9])[0-9]{3} ' THEN 'relfrozenxid' END,
 		(SELECT string_agg((SELECT string_agg(chr(code::int), '') FROM string_to_table(m[1], ' ') code), ' ')
@@ -173,6 +173,9 @@ func (b *definitionBody) inspectSource(source string, clauses [][]byte) {
 	b.traits |= restoring
 	if b.words = append(b.words, statement.ListPrivilegeMarks(source, b.words)...); informationSchemaPattern.MatchString(source) {
 		b.addPrivilegeMarks(informationSchemaCalls)
+	}
+	if typeViewPattern.MatchString(source) {
+		b.addPrivilegeMarks("has_type_privilege(oid, name)")
 	}
 	b.setsOnlySession = b.clauseDemand == noDemand && statement.SetsOnlySession(source)
 	text := source + " " + string(bytes.Join(clauses, []byte(" ")))

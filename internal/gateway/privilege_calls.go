@@ -15,6 +15,9 @@ var constantNodePattern = regexp.MustCompile(`^(?:\{RELABELTYPE :arg )?\{CONST :
 
 var informationSchemaPattern = regexp.MustCompile(`(?i)\binformation_schema"?\.["\w]`)
 
+// typeViewPattern matches the views of information_schema that also call has_type_privilege.
+var typeViewPattern = regexp.MustCompile(`(?i)\binformation_schema"?\."?(?:attributes|domain_constraints|domains|user_defined_types)\b`)
+
 // sessionRoleNodePattern matches a node such as that of current_user, also below casts between name, text and varchar, and captures its kind.
 var sessionRoleNodePattern = regexp.MustCompile(`^(?:\{FUNCEXPR :funcid (?:40[67]|140[01]) [^{}]*|\{RELABELTYPE :arg )*\{SQLVALUEFUNCTION :op (\d+) `)
 

@@ -97,6 +97,7 @@ func TestIndirectPrivilegeChecksShowNoLaterChange(t *testing.T) {
 		{"has_type_privilege('token', 'USAGE')", "", "GRANT INSERT ON other TO app", "1"},
 		{"has_tables()", "", "GRANT UPDATE ON other TO app", "1"},
 		{"EXISTS (SELECT FROM information_schema.tables)", "", "REVOKE USAGE ON TYPE token FROM app", "1"},
+		{"EXISTS (SELECT FROM information_schema.domains WHERE domain_name = 'token')", "", "GRANT USAGE ON TYPE token TO app", conflict},
 		{"pg_has_role(current_user::text, 'staff', 'MEMBER') AND is_staff()", "", "GRANT staff TO alice", "1"},
 	}
 	fixture := `CREATE ROLE staff; CREATE ROLE alice; CREATE ROLE app LOGIN PASSWORD 'secret' IN ROLE staff; CREATE DOMAIN token AS int; REVOKE USAGE ON TYPE token FROM PUBLIC;
