@@ -20,6 +20,9 @@ The runs alternated. caf554f has the earlier fixes, and 1e70278 nearly all. No r
 
 No cost shows beyond the variation between runs. Seeds were not measured.
 
+Three more alternating runs each compared 76adb19 with 649f479, which lacks only two small fixes. All checks passed, but the lag's percentiles were not recorded.
+A replica used 1.95 to 2.15 cores, against 1.86 to 2.36 for 76adb19.
+
 ## Twelve replicas
 
 `bench full`, with stores in memory, on such a machine. All checksums matched.

@@ -45,10 +45,11 @@ Its 497 stale reads and 8 disconnections outside a replica's own faults are unex
 
 ## Handoffs
 
-| `TestHandoffStress`, on an idle machine | Handoffs | Each second | Longest wait of a writer |
+| `TestHandoffStress`, on idle CPUs | Handoffs | Each second | Longest wait of a writer |
 |---|---|---|---|
 | Model store | 2,000,000 | 65,860 | |
-| PostgreSQL, 3 minutes | 1,038,000 | **5,597** | 7.2 s |
+| PostgreSQL, a worker for each stream, 1 minute | 2,524,000 | 41,688 | 14 ms |
+| PostgreSQL, shared workers, 1 minute | 364,500 | 5,649 | 7.2 s |
 
-No wakeup was lost, and the watchdog did not act. But only the model reached the brief's 20,000 a second, which [an early build](apply-coordination.md#long-runs) had reached on a server.
-In runs of 20 s on a loaded machine, 76adb19 and the present build both had 11,600. The cause of the lower rate is unknown.
+The last two ran together on 24 CPUs. No wakeup was lost, and the watchdog did not act.
+The test at first had only the last configuration, and seemed to miss the brief's 20,000 a second. There the policy for light streams leaves at most nine of the 64 workers.
