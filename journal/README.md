@@ -456,6 +456,7 @@ code when the decision was made, and many timings come from a busy machine. [doc
 - [Tests failed when the machine paused](tests-that-depend-on-speed.md)
 - [Tests that failed now and then](flaky-tests.md)
 - [The capture's locks made a user's write a deadlock victim](role-catalog-deadlock.md)
+- [The chaos tests failed on two cores](chaos-tests-on-two-cores.md)
 - [The check of generated columns' inputs matched too much and too little](row-check-inputs.md)
 - [The database's owner could not dump the primary](dump-by-owner.md)
 - [The documents contradicted each other](document-contradictions.md)

@@ -4,8 +4,10 @@ package faults_test
 import (
 	"log/slog"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,15 +17,27 @@ import (
 	"slipstream/internal/medium"
 )
 
+// minSharedCPUCount is the number of CPUs from which a run shares them with other tests. Its load has a fixed rate.
+const minSharedCPUCount = 8
+
+// exclusiveRunMutex separates the parallel subtests of one test below minSharedCPUCount.
+var exclusiveRunMutex sync.Mutex
+
+func allowParallelRun(t *testing.T) {
+	if runtime.NumCPU() >= minSharedCPUCount {
+		t.Parallel()
+	}
+}
+
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	t.Parallel()
+	allowParallelRun(t)
 	clustertest.ForEachSource(t, func(t *testing.T, source string) {
 		runChaos(t, chaos.Options{Source: source, Seed: map[string]uint64{"pgoutput": 1, "wal": 2}[source], FaultCount: 10})
 	})
 }
 
 func TestPromisesHoldWhenMemoryIsLost(t *testing.T) {
-	t.Parallel()
+	allowParallelRun(t)
 	if kind, reason := medium.Choose(".", 3, 0); kind != medium.Memory {
 		t.Skip(reason)
 	}
@@ -31,12 +45,12 @@ func TestPromisesHoldWhenMemoryIsLost(t *testing.T) {
 }
 
 func TestPromisesHoldAcrossPromotions(t *testing.T) {
-	t.Parallel()
+	allowParallelRun(t)
 	runChaos(t, chaos.Options{Source: "auto", Seed: 4, FaultCount: 3, HasStandby: true, FollowingRelayCount: 1, Kinds: []string{"primary-*over"}})
 }
 
 func TestPromisesHoldAcrossRestoreAndReturnOfPrimary(t *testing.T) {
-	t.Parallel()
+	allowParallelRun(t)
 	runChaos(t, chaos.Options{
 		Source: "auto", Seed: 5, FaultCount: 2, HasStandby: true, Kinds: []string{"primary-restore", "primary-return"}, RecoveryTimeout: clustertest.Timeout,
 	})
@@ -44,6 +58,10 @@ func TestPromisesHoldAcrossRestoreAndReturnOfPrimary(t *testing.T) {
 
 // runChaos judges no delay if options.RecoveryTimeout is set.
 func runChaos(t *testing.T, options chaos.Options) {
+	if runtime.NumCPU() < minSharedCPUCount {
+		exclusiveRunMutex.Lock()
+		defer exclusiveRunMutex.Unlock()
+	}
 	// Not t.TempDir: a failed run keeps its history and logs.
 	directory, err := os.MkdirTemp("", "slipstream-chaos-")
 	if err != nil {
