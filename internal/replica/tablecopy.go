@@ -16,6 +16,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/gateway"
 	"slipstream/internal/notify"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/seed"
@@ -161,7 +162,7 @@ func (c *tableCopier) run(ctx context.Context) error {
 
 // needsApplyRestart reports whether the store has to be restarted, an index dropped or the table refused.
 func needsApplyRestart(err error) bool {
-	return errors.Is(err, watchdog.ErrHung) || schema.IsRejectedEntry(err) || errors.As(err, &change.InexactRowError{})
+	return errors.Is(err, watchdog.ErrHung) || pgclient.IsRejectedEntry(err) || errors.As(err, &change.InexactRowError{})
 }
 
 func (c *tableCopier) runCopies(ctx context.Context, slot int) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 )
 
 // The store resolves names and checks privileges in its newest catalog. This file finds what a statement on an older snapshot could use
@@ -47,7 +48,7 @@ func (r *reconciler) recordAdditions(ctx context.Context) error {
 
 // addSelected adds the names that query selects for roles. Its arguments start at $2.
 func (f *additionFinder) addSelected(ctx context.Context, roles []uint32, query string, arguments ...any) error {
-	selected, err := queryRows(ctx, f.conn, pgx.RowToStructByNameLax[change.Addition], fmt.Sprintf(selectAdditionsSQL, query), append([]any{roles}, arguments...)...)
+	selected, err := pgclient.QueryRows(ctx, f.conn, pgx.RowToStructByNameLax[change.Addition], fmt.Sprintf(selectAdditionsSQL, query), append([]any{roles}, arguments...)...)
 	f.additions = append(f.additions, selected...)
 	return err
 }
@@ -112,12 +113,12 @@ func (f *additionFinder) addNames(ctx context.Context) error {
 			schemaOIDs, names = append(schemaOIDs, cmp.Or(schema, &object{}).storeOID), append(names, d.Name)
 		}
 	}
-	uncoveredOIDs, err := queryValue[[]uint32](ctx, f.conn, `SELECT ARRAY(SELECT oid FROM pg_class WHERE relname = ANY ($1::name[])
+	uncoveredOIDs, err := pgclient.QueryValue[[]uint32](ctx, f.conn, `SELECT ARRAY(SELECT oid FROM pg_class WHERE relname = ANY ($1::name[])
 		UNION ALL SELECT oid FROM pg_proc WHERE proname = ANY ($1::name[]))`, formerNames)
 	firstIndex := len(f.additions)
 	err = cmp.Or(err, f.addSelected(ctx, nil, "SELECT * FROM unnest($2::oid[], $3::text[])", schemaOIDs, names))
 	for schemaName, droppedNames := range namesByDroppedSchema {
-		explicitName, lookupErr := queryValue[string](ctx, f.conn, "SELECT slipstream.get_explicit_schema($1)", schemaName)
+		explicitName, lookupErr := pgclient.QueryValue[string](ctx, f.conn, "SELECT slipstream.get_explicit_schema($1)", schemaName)
 		f.additions, err = append(f.additions, change.Addition{Names: droppedNames, Schema: explicitName}), cmp.Or(err, lookupErr)
 	}
 	for index := firstIndex; index < len(f.additions); index++ {
@@ -417,7 +418,7 @@ func (f *additionFinder) listIndirectUsers(ctx context.Context, roles []uint32) 
 func (f *additionFinder) listGainingRoles(ctx context.Context, grantees, holders []uint32) ([]uint32, error) {
 	const storeRolesSQL = `ARRAY(SELECT coalesce((SELECT store_oid FROM slipstream.object WHERE (class, oid, sub) = ('role', role_oid, 0)),
 		CASE WHEN role_oid < 16384 THEN role_oid ELSE 1 END) FROM unnest($%d::oid[]) role_oid)` // No role has the OID 1.
-	return queryValue[[]uint32](ctx, f.conn, fmt.Sprintf("SELECT slipstream.list_gaining_roles("+storeRolesSQL+", "+storeRolesSQL+")", 1, 2), grantees, holders)
+	return pgclient.QueryValue[[]uint32](ctx, f.conn, fmt.Sprintf("SELECT slipstream.list_gaining_roles("+storeRolesSQL+", "+storeRolesSQL+")", 1, 2), grantees, holders)
 }
 
 // hasSameRolePrivileges compares two definitions of a role. The loss of a membership counts too, because it can lift a restrictive policy.

@@ -8,6 +8,8 @@ import (
 	"strconv"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
 )
 
 // additionRun joins consecutive payloads of one transaction that only create relations, only attach or only detach partitions, or only add columns, indexes or labels
@@ -39,7 +41,7 @@ func joinAdditions(ctx context.Context, store *pgx.Conn, payloads []*payload) (_
 		return first, 1, nil
 	}
 	run.joined.Entries = nil
-	if run.typeWriters, err = queryRows(ctx, store, pgx.RowTo[uint64], `
+	if run.typeWriters, err = pgclient.QueryRows(ctx, store, pgx.RowTo[uint64], `
 		SELECT writer::text::bigint FROM slipstream.object WHERE class = 'label' AND writer <> creator AND writer >= $1::text::xid8
 		UNION SELECT (definition -> 'typeWriter')::bigint FROM slipstream.object WHERE `+typeWriterSQL+" >= $1::text::bigint",
 		strconv.FormatUint(first.getOldestXID(), 10)); err != nil {

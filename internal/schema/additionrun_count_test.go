@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/postgres/pgtest"
 )
 
@@ -37,7 +38,7 @@ func (p *pair) runJoinedLoop(template string) int {
 // applyJoinedPayloads is runJoinedLoop for a transaction that has committed.
 func (p *pair) applyJoinedPayloads() int {
 	t := p.t
-	inserts, err := queryRows(t.Context(), p.primary, pgx.RowTo[[]byte], `SELECT data
+	inserts, err := pgclient.QueryRows(t.Context(), p.primary, pgx.RowTo[[]byte], `SELECT data
 			FROM pg_logical_slot_get_binary_changes('test', NULL, NULL, 'proto_version', '1', 'publication_names', 'slipstream') WHERE get_byte(data, 0) = ascii('I')`)
 	p.must(err)
 	var payloads [][]byte

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"slipstream/internal/pgclient"
 )
 
 // auditedRow is the definition of an entry in which capture/sql/primary_audit.sql describes a recently written catalog row.
@@ -76,7 +78,7 @@ func (r *reconciler) checkAudit(ctx context.Context, e *entry) error {
 		Entries    []entry
 		IsDeparsed bool
 	}
-	encoded, err := queryValue[[]byte](ctx, r.conn, removeMatchingEntriesSQL, string(e.Definition.encode()))
+	encoded, err := pgclient.QueryValue[[]byte](ctx, r.conn, removeMatchingEntriesSQL, string(e.Definition.encode()))
 	if err = cmp.Or(err, decodeJSON(encoded, &audit)); err != nil {
 		return err
 	}

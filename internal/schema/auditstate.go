@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/capture"
 )
 
@@ -28,7 +29,7 @@ type recentDrop struct {
 }
 
 func readAuditState(ctx context.Context, store *pgx.Conn) (*auditState, error) {
-	state, err := queryValue[auditState](ctx, store, "SELECT state || jsonb_build_object('UncapturedXIDs', uncaptured_xids) FROM slipstream.audit_state")
+	state, err := pgclient.QueryValue[auditState](ctx, store, "SELECT state || jsonb_build_object('UncapturedXIDs', uncaptured_xids) FROM slipstream.audit_state")
 	if err != nil {
 		return nil, fmt.Errorf("read slipstream.audit_state: %w", err)
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"slipstream/internal/pgclient"
 )
 
 // classConstants is that of a binding whose Name is a hash of the definition's constants whose text can be inexact, or says that one is a point with NaN coordinates.
@@ -89,14 +91,14 @@ func (c *catalog) checkBindings(ctx context.Context, o *object, systemCatalog st
 	if o.Bindings == nil {
 		return nil
 	}
-	encoded, err := queryValue[[]byte](ctx, c.conn, "SELECT slipstream.list_bindings($1::text::regclass, $2, $3)::text", systemCatalog, storeOID, attributeNumber)
+	encoded, err := pgclient.QueryValue[[]byte](ctx, c.conn, "SELECT slipstream.list_bindings($1::text::regclass, $2, $3)::text", systemCatalog, storeOID, attributeNumber)
 	var storeBindings []binding
 	if err = cmp.Or(err, decodeJSON(encoded, &storeBindings)); err != nil {
 		return err
 	}
 	// Earlier releases describe no constants, so the store may have that binding alone.
 	if slices.ContainsFunc(o.Bindings, func(b binding) bool { return b.Class == classConstants && !slices.Contains(storeBindings, b) }) {
-		return unsupportedError("the primary cannot give the exact text of an xml constant, of a tsquery, seg, issn, box2d, box3d or spheroid, " +
+		return pgclient.UnsupportedError("the primary cannot give the exact text of an xml constant, of a tsquery, seg, issn, box2d, box3d or spheroid, " +
 			"or of a point with NaN coordinates in it; cast that constant from text")
 	}
 	expected, isCreated, err := c.identifyPrimaryBindings(ctx, o.Bindings)
@@ -129,14 +131,14 @@ func (c *catalog) identifyPrimaryBindings(ctx context.Context, bindings []bindin
 	identified, isCreated := map[bindingIdentity]binding{}, map[objectKey]bool{}
 	for _, b := range bindings {
 		if b.IsRenamed {
-			return nil, nil, unsupportedError("schema " + b.SchemaName + " was renamed while it was being described")
+			return nil, nil, pgclient.UnsupportedError("schema " + b.SchemaName + " was renamed while it was being described")
 		} else if !b.isCompared() {
 			continue
 		}
 		var storeOID uint32
 		if described := c.objects[b.getOwnerKey()]; described != nil {
 			if storeOID = described.storeOID; storeOID == 0 && !described.Member {
-				return nil, nil, unsupportedError(fmt.Sprintf("it uses %s, which is not replicated", b))
+				return nil, nil, pgclient.UnsupportedError(fmt.Sprintf("it uses %s, which is not replicated", b))
 			}
 			isCreated[objectKey{Class: described.Class, OID: storeOID}] = true
 		}
@@ -182,7 +184,7 @@ func findUnmatchedBinding(bindings, others map[bindingIdentity]binding) string {
 }
 
 func describeMismatch(difference string) error {
-	return unsupportedError("its text resolves to " + difference + "; if a cast or an overload was created or dropped after it, create it again")
+	return pgclient.UnsupportedError("its text resolves to " + difference + "; if a cast or an overload was created or dropped after it, create it again")
 }
 
 // checkObjectBindings is checkBindings for an object that has a storeOID.
@@ -195,7 +197,7 @@ func (c *catalog) checkColumnBindings(ctx context.Context, table, column *object
 	if column.Bindings == nil {
 		return nil
 	}
-	number, err := queryValue[int](ctx, c.conn,
+	number, err := pgclient.QueryValue[int](ctx, c.conn,
 		"SELECT coalesce(max(attnum), 0) FROM pg_attribute WHERE attrelid = $1 AND attname = $2 AND atthasdef", table.storeOID, column.Name)
 	if number == 0 {
 		return err
@@ -214,10 +216,10 @@ func (r *reconciler) checkGeneratedColumns(ctx context.Context, table *object) e
 			continue
 		}
 		mismatch := r.checkColumnBindings(ctx, table, column)
-		switch failure := describeFailure(mismatch); {
+		switch failure := pgclient.DescribeFailure(mismatch); {
 		case mismatch == nil:
 		case failure == "" || column.wasUnchecked(): // Its rows have been computed by the wrong expression.
-			return prefixFailure(fmt.Sprintf("column %q: ", column.Name), mismatch)
+			return pgclient.PrefixFailure(fmt.Sprintf("column %q: ", column.Name), mismatch)
 		default:
 			column.setFailure("its generation expression: " + failure)
 		}

@@ -248,8 +248,8 @@ func TestRepeatableSampleIsRefused(t *testing.T) {
 func FuzzRewriteOperatorsKeepsQuotedText(f *testing.F) {
 	f.Add(`OPERATOR(public.=)`, `a'"OPERATOR("b".`)
 	f.Fuzz(func(t *testing.T, literal, identifier string) {
-		quoted := sqltext.QuoteLiteral(literal) + " || " + quoteIdentifier(identifier)
-		actual := resolution{[]string{"public"}, true}.rewriteOperators(quoted + " OPERATOR(" + quoteIdentifier(identifier) + ".=) " + quoted)
+		quoted := sqltext.QuoteLiteral(literal) + " || " + sqltext.QuoteIdentifier(identifier)
+		actual := resolution{[]string{"public"}, true}.rewriteOperators(quoted + " OPERATOR(" + sqltext.QuoteIdentifier(identifier) + ".=) " + quoted)
 		if expected := quoted + " OPERATOR(=) " + quoted; actual != expected {
 			t.Errorf("%s, expected %s", actual, expected)
 		}

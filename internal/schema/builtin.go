@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -23,11 +24,11 @@ func (r *reconciler) checkCatalogOverload(ctx context.Context, o *object) error 
 	if o.Schema != catalogSchemaOID || o.Class != classFunction && o.Class != classOperator {
 		return nil
 	}
-	isOverload, err := queryValue[bool](ctx, r.conn, fmt.Sprintf(`SELECT EXISTS (SELECT FROM %s WHERE %[2]sname = $1 AND %[2]snamespace = $2
+	isOverload, err := pgclient.QueryValue[bool](ctx, r.conn, fmt.Sprintf(`SELECT EXISTS (SELECT FROM %s WHERE %[2]sname = $1 AND %[2]snamespace = $2
 		AND %[2]sowner = (SELECT nspowner FROM pg_namespace WHERE oid = $2))`, systemCatalogs[o.Class].table, choose(o.Class == classFunction, "pro", "opr")),
 		o.Name, catalogSchemaOID)
 	if isOverload {
-		return unsupportedError("it is in pg_catalog and has the name of a built-in " + string(o.Class) + "; move it to another schema")
+		return pgclient.UnsupportedError("it is in pg_catalog and has the name of a built-in " + string(o.Class) + "; move it to another schema")
 	}
 	return err
 }
@@ -38,7 +39,7 @@ func (r *reconciler) separateOverloads(ctx context.Context, work []*object) (oth
 		if o.storeOID == 0 {
 			err = r.checkCatalogOverload(ctx, o)
 		}
-		if failure, isOverload := errors.AsType[unsupportedError](err); isOverload {
+		if failure, isOverload := errors.AsType[pgclient.UnsupportedError](err); isOverload {
 			o.setFailure(string(failure))
 			overloads, err = append(overloads, o), nil
 		} else if err != nil {
@@ -140,5 +141,5 @@ func (r *reconciler) isRedefined(ctx context.Context, o *object) (bool, error) {
 	if o.Class != classFunction || !o.Member {
 		return false, nil
 	}
-	return queryValue[bool](ctx, r.conn, "SELECT slipstream.is_function_denied($1)", o.storeOID)
+	return pgclient.QueryValue[bool](ctx, r.conn, "SELECT slipstream.is_function_denied($1)", o.storeOID)
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
 )
 
 // classBuiltinPrivileges has one object, which lists the built-in objects whose privileges the primary has changed.
@@ -78,7 +80,7 @@ func (r *reconciler) restoreChangedBuiltins(ctx context.Context, described *obje
 			}
 		}
 	}
-	keys, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[builtinKey], "SELECT * FROM slipstream.restore_builtin_privileges($1)", keptNames)
+	keys, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[builtinKey], "SELECT * FROM slipstream.restore_builtin_privileges($1)", keptNames)
 	isApplied := make(map[builtinKey]bool, len(keys))
 	for _, key := range keys {
 		isApplied[key] = true

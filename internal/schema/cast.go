@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -36,7 +37,7 @@ func (r *reconciler) createCast(ctx context.Context, cast *object) error {
 		return err
 	}
 	if cast.Member { // The store's script has created it, unless it was added to the extension.
-		oid, err := queryValue[uint32](ctx, r.conn, `SELECT coalesce(max(objid), 0) FROM pg_cast k JOIN pg_depend ON classid = k.tableoid AND objid = k.oid AND deptype = 'e'
+		oid, err := pgclient.QueryValue[uint32](ctx, r.conn, `SELECT coalesce(max(objid), 0) FROM pg_cast k JOIN pg_depend ON classid = k.tableoid AND objid = k.oid AND deptype = 'e'
 			WHERE castsource = $1::text::regtype AND casttarget = $2::text::regtype`, types.source, types.target)
 		if cast.setStoreOID(oid); oid != 0 || err != nil {
 			return err
@@ -51,7 +52,7 @@ func (r *reconciler) createCast(ctx context.Context, cast *object) error {
 	}
 	signature := cast.Signature
 	if function != nil {
-		if signature, err = queryValue[string](ctx, r.conn, "SELECT $1::oid::regprocedure::text", function.storeOID); err != nil {
+		if signature, err = pgclient.QueryValue[string](ctx, r.conn, "SELECT $1::oid::regprocedure::text", function.storeOID); err != nil {
 			return err
 		}
 	}
@@ -66,7 +67,7 @@ func (r *reconciler) createCast(ctx context.Context, cast *object) error {
 		return err
 	}
 	if name == "" {
-		return unsupportedError("its function " + cast.Signature + " is not replicated")
+		return pgclient.UnsupportedError("its function " + cast.Signature + " is not replicated")
 	}
 	// A cast's function can also take the type modifier, and whether the cast is explicit.
 	extraArguments := strings.Join([]string{"", ", $2", ", $3"}[:len(argumentTypes)], "")
@@ -90,7 +91,7 @@ func (r *reconciler) createPlaceholderCast(ctx context.Context, cast *object) er
 
 // defineWrappedCast creates the cast with a wrapper that runs readerStatement in readers' sessions.
 func (r *reconciler) defineWrappedCast(ctx context.Context, cast *object, types castTypes, parameters, attributes, readerStatement string) error {
-	targetOID, err := queryValue[uint32](ctx, r.conn, "SELECT $1::text::regtype::oid", types.target)
+	targetOID, err := pgclient.QueryValue[uint32](ctx, r.conn, "SELECT $1::text::regtype::oid", types.target)
 	if err != nil {
 		return err
 	}
@@ -114,7 +115,7 @@ func (r *reconciler) defineCast(ctx context.Context, cast *object, types castTyp
 	if err := r.exec(ctx, "CREATE CAST (%s AS %s) %s %s", types.source, types.target, method, castContexts[cast.Context]); err != nil {
 		return err
 	}
-	oid, err := queryValue[uint32](ctx, r.conn, "SELECT oid FROM pg_cast WHERE castsource = $1::text::regtype AND casttarget = $2::text::regtype",
+	oid, err := pgclient.QueryValue[uint32](ctx, r.conn, "SELECT oid FROM pg_cast WHERE castsource = $1::text::regtype AND casttarget = $2::text::regtype",
 		types.source, types.target)
 	cast.setStoreOID(oid)
 	return err

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/processors"
 )
 
@@ -97,7 +98,7 @@ func (c *catalog) formatLoadQuery(condition string) string {
 }
 
 func (c *catalog) loadRows(ctx context.Context, query string, arguments ...any) ([]*object, error) {
-	rows, err := queryRows(ctx, c.conn, pgx.RowToStructByPos[storedRow], query, arguments...)
+	rows, err := pgclient.QueryRows(ctx, c.conn, pgx.RowToStructByPos[storedRow], query, arguments...)
 	objects := make([]*object, len(rows))
 	if err = cmp.Or(err, runInParallel(len(rows), func(index int) (err error) {
 		if objects[index] = c.objects[rows[index].objectKey]; objects[index] == nil {
@@ -182,7 +183,7 @@ func (c *catalog) findCreated(ctx context.Context, class class, oid uint32) (*ob
 func (c *catalog) findCreatedParent(ctx context.Context, class class, oid uint32) (*object, error) {
 	o, err := c.find(ctx, objectKey{Class: class, OID: oid})
 	if o != nil && o.storeOID == 0 {
-		return nil, unsupportedError(fmt.Sprintf("%s %q is not replicated", class, o.Name))
+		return nil, pgclient.UnsupportedError(fmt.Sprintf("%s %q is not replicated", class, o.Name))
 	}
 	return o, err
 }

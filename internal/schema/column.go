@@ -10,13 +10,14 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
 func findColumnFailure(columns []*object) string {
 	for _, column := range columns {
 		if column.failure != "" {
-			return fmt.Sprintf("column %s: %s", quoteIdentifier(column.Name), column.failure)
+			return fmt.Sprintf("column %s: %s", sqltext.QuoteIdentifier(column.Name), column.failure)
 		}
 	}
 	return ""
@@ -64,7 +65,7 @@ func (r *reconciler) formatGeneration(ctx context.Context, table, column *object
 		if err = r.checkExpressions(ctx, "("+column.Default+")::"+columnType, fromClause); err == nil {
 			err = r.checkJSONConstructors(ctx, column, columnType, fromClause)
 		}
-		return prefixFailure("its generation expression: ", err)
+		return pgclient.PrefixFailure("its generation expression: ", err)
 	})
 	return choose(isOK, " GENERATED ALWAYS AS ("+column.Default+") "+choose(column.Generated == "s", "STORED", "VIRTUAL"), ""), err
 }
@@ -88,10 +89,10 @@ func (r *reconciler) formatColumns(ctx context.Context, table *object, columns [
 		if err != nil {
 			return nil, "", err
 		}
-		clauses = append(clauses, quoteIdentifier(column.Name)+" "+columnType)
-		targets = append(targets, "NULL::"+columnType+" AS "+quoteIdentifier(column.Name))
+		clauses = append(clauses, sqltext.QuoteIdentifier(column.Name)+" "+columnType)
+		targets = append(targets, "NULL::"+columnType+" AS "+sqltext.QuoteIdentifier(column.Name))
 	}
-	sampleRow = "(SELECT " + strings.Join(targets, ", ") + ") AS " + quoteIdentifier(table.Name)
+	sampleRow = "(SELECT " + strings.Join(targets, ", ") + ") AS " + sqltext.QuoteIdentifier(table.Name)
 	for index, column := range columns {
 		// The sample row lacks tableoid, so an expression that uses it is refused: the OID differs here.
 		generation, err := r.formatGeneration(ctx, table, column, sampleRow, isTolerant)
@@ -140,7 +141,7 @@ func (r *reconciler) beginColumnAlteration(ctx context.Context, relation *object
 	if err != nil {
 		return nil, err
 	}
-	columns, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[storeColumn], `
+	columns, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[storeColumn], `
 		SELECT attname::text, attinhcount > 0, attgenerated <> '' FROM pg_attribute
 		WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped`, relation.storeOID)
 	for _, column := range columns {
@@ -151,7 +152,7 @@ func (r *reconciler) beginColumnAlteration(ctx context.Context, relation *object
 
 // formatFromClause returns a FROM clause with the relation's columns, and no system columns.
 func (a *columnAlteration) formatFromClause() string {
-	return "(SELECT * FROM " + a.name + ") AS " + quoteIdentifier(a.relation.Name)
+	return "(SELECT * FROM " + a.name + ") AS " + sqltext.QuoteIdentifier(a.relation.Name)
 }
 
 func (c *object) isColumnAltered() bool {
@@ -199,7 +200,7 @@ func (r *reconciler) findForeignUsers(ctx context.Context, relation *object) ([]
 	if len(users.relations) < 2 {
 		return nil, err
 	}
-	return queryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT store_oid FROM slipstream.object WHERE class = 'relation' AND oid = ANY ($1) AND oid <> $2 AND definition ->> 'kind' = $3",
+	return pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT store_oid FROM slipstream.object WHERE class = 'relation' AND oid = ANY ($1) AND oid <> $2 AND definition ->> 'kind' = $3",
 		users.relations, relation.OID, kindForeignTable)
 }
 
@@ -224,7 +225,7 @@ func (a *columnAlteration) rename(ctx context.Context, column *object) error {
 	}
 	delete(a.existing, column.previous.Name)
 	a.existing[column.Name] = existing
-	return a.exec(ctx, "%s RENAME %s %s TO %s", a.prefix, a.noun, quoteIdentifier(column.previous.Name), quoteIdentifier(column.Name))
+	return a.exec(ctx, "%s RENAME %s %s TO %s", a.prefix, a.noun, sqltext.QuoteIdentifier(column.previous.Name), sqltext.QuoteIdentifier(column.Name))
 }
 
 func (a *columnAlteration) dropExpression(ctx context.Context, column *object) error {
@@ -237,7 +238,7 @@ func (a *columnAlteration) dropExpression(ctx context.Context, column *object) e
 		}
 		return nil
 	}
-	return a.exec(ctx, "%s ALTER COLUMN %s DROP EXPRESSION", a.prefix, quoteIdentifier(column.Name))
+	return a.exec(ctx, "%s ALTER COLUMN %s DROP EXPRESSION", a.prefix, sqltext.QuoteIdentifier(column.Name))
 }
 
 func (a *columnAlteration) add(ctx context.Context, column *object) error {
@@ -263,13 +264,13 @@ func (a *columnAlteration) add(ctx context.Context, column *object) error {
 	// Existing rows get the value that the primary computed once, such as that of now(). A DEFAULT
 	// clause could not set it for one partition or child alone.
 	failure, err := a.attempt(ctx, func() error {
-		isChanged, err := queryValue[bool](ctx, a.conn, `
+		isChanged, err := pgclient.QueryValue[bool](ctx, a.conn, `
 			UPDATE pg_attribute SET atthasmissing = true, attmissingval = array_in($3::text::cstring, atttypid, atttypmod)
 			WHERE attrelid = $1 AND attname = $2 RETURNING attmissingval::text NOT IN ($3, replace($3, '{-NaN}', '{NaN}'))
 				AND (SELECT typoutput FROM pg_type WHERE oid = atttypid) <> 'tsqueryout'::regproc -- It omits parentheses that $3 has.
 			`, a.relation.storeOID, column.Name, column.MissingValue)
 		if isChanged {
-			return unsupportedError("the input function of its type changes the value")
+			return pgclient.UnsupportedError("the input function of its type changes the value")
 		}
 		return err
 	})
@@ -282,7 +283,7 @@ func (a *columnAlteration) add(ctx context.Context, column *object) error {
 
 // addToStore adds a column without writing to the existing rows, unless it is generated.
 func (a *columnAlteration) addToStore(ctx context.Context, column *object, columnType, generation string) error {
-	name := quoteIdentifier(column.Name)
+	name := sqltext.QuoteIdentifier(column.Name)
 	var hasDefault, hasConstraint bool
 	if a.relation.isTable() && generation == "" && column.failure == "" && column.Type.ID >= firstUnstableOID {
 		typeName, err := a.resolveReference(ctx, column.Type)
@@ -308,7 +309,7 @@ func (a *columnAlteration) addToStore(ctx context.Context, column *object, colum
 // emptyBeforeRewrite precedes the addition of a column whose domain has a constraint, which rewrites the table and the descendants that
 // lack the column. The primary has done so too, and they are empty already, unless the constraint is that of a concurrent transaction.
 func (r *reconciler) emptyBeforeRewrite(ctx context.Context, table *object, columnName string) error {
-	isRewritten, err := queryValue[bool](ctx, r.conn,
+	isRewritten, err := pgclient.QueryValue[bool](ctx, r.conn,
 		"SELECT pg_relation_size($1::oid) > 0 AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = $1 AND attname = $2)", table.storeOID, columnName)
 	if isRewritten {
 		isRewritten, err = r.discardRows(ctx, table)
@@ -369,7 +370,7 @@ func (a *columnAlteration) changeType(ctx context.Context, column *object) error
 	if existing.IsInherited {
 		return nil
 	}
-	name := quoteIdentifier(column.Name)
+	name := sqltext.QuoteIdentifier(column.Name)
 	statement := fmt.Sprintf("%s ALTER %s %s TYPE %s", a.prefix, a.noun, name, columnType)
 	if !a.relation.isTable() {
 		return a.exec(ctx, "%s", statement)
@@ -391,7 +392,7 @@ func (a *columnAlteration) changeType(ctx context.Context, column *object) error
 		return a.exec(ctx, "%s", statement)
 	}
 	// Tables that the primary rewrote have been emptied. If rows remain, it only relabeled them.
-	hasRows, err := queryValue[bool](ctx, a.conn, "SELECT EXISTS (SELECT FROM "+a.name+")")
+	hasRows, err := pgclient.QueryValue[bool](ctx, a.conn, "SELECT EXISTS (SELECT FROM "+a.name+")")
 	if err != nil {
 		return err
 	}
@@ -421,7 +422,7 @@ func (a *columnAlteration) keepsExpression(ctx context.Context, column *object) 
 	if column.Generated != "s" || column.Default != column.previous.Default || !reflect.DeepEqual(column.Bindings, column.previous.Bindings) {
 		return false, nil
 	}
-	return queryValue[bool](ctx, a.conn, "SELECT $3 IN (SELECT slipstream.deparse_expression(adbin, adrelid) FROM "+storedExpressionsSQL+
+	return pgclient.QueryValue[bool](ctx, a.conn, "SELECT $3 IN (SELECT slipstream.deparse_expression(adbin, adrelid) FROM "+storedExpressionsSQL+
 		" WHERE adrelid = $1 AND attname = $2) OR EXISTS (SELECT FROM ONLY "+a.name+")",
 		a.relation.storeOID, column.Name, column.Default)
 }
@@ -453,11 +454,11 @@ func (a *columnAlteration) changeExpression(ctx context.Context, column *object)
 	}
 	if !isGenerated { // The store has refused the previous expression. SET EXPRESSION needs one to replace.
 		if err := a.exec(ctx, "ALTER TABLE ONLY %[1]s ALTER COLUMN %[2]s SET DEFAULT (NULL::%[1]s).%[2]s; UPDATE pg_attribute SET attgenerated = %[3]s WHERE attrelid = %d AND attname = %s",
-			a.name, quoteIdentifier(column.Name), sqltext.QuoteLiteral(column.Generated), a.relation.storeOID, sqltext.QuoteLiteral(column.Name)); err != nil {
+			a.name, sqltext.QuoteIdentifier(column.Name), sqltext.QuoteLiteral(column.Generated), a.relation.storeOID, sqltext.QuoteLiteral(column.Name)); err != nil {
 			return err
 		}
 	}
-	return a.execDeparsed(ctx, "ALTER TABLE ONLY %s ALTER COLUMN %s SET EXPRESSION AS (%s)", a.name, quoteIdentifier(column.Name), column.Default)
+	return a.execDeparsed(ctx, "ALTER TABLE ONLY %s ALTER COLUMN %s SET EXPRESSION AS (%s)", a.name, sqltext.QuoteIdentifier(column.Name), column.Default)
 }
 
 func (r *reconciler) dropColumn(ctx context.Context, relation, column *object) error {
@@ -484,7 +485,7 @@ func (r *reconciler) dropColumn(ctx context.Context, relation, column *object) e
 	if relation.Kind == kindTable { // Each inheritance child that loses the column has its own entry.
 		a.prefix = "ALTER TABLE ONLY " + a.name
 	}
-	return r.exec(ctx, "%s DROP %s %s CASCADE", a.prefix, a.noun, quoteIdentifier(column.Name))
+	return r.exec(ctx, "%s DROP %s %s CASCADE", a.prefix, a.noun, sqltext.QuoteIdentifier(column.Name))
 }
 
 // setNotNull writes the flags directly: SET NOT NULL would scan the table and recurse to children.
@@ -511,7 +512,7 @@ func (r *reconciler) reconcileDefaults(ctx context.Context, table *object, name 
 		if column.Generated != "" || column.failure != "" || column.received["default"] == nil || !column.isColumnAltered() {
 			continue
 		}
-		prefix := fmt.Sprintf("ALTER TABLE ONLY %s ALTER COLUMN %s", name, quoteIdentifier(column.Name))
+		prefix := fmt.Sprintf("ALTER TABLE ONLY %s ALTER COLUMN %s", name, sqltext.QuoteIdentifier(column.Name))
 		if column.previous != nil && column.previous.Default != "" {
 			if _, err := r.tryExec(ctx, "%s DROP DEFAULT", prefix); err != nil {
 				return err

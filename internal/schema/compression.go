@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -29,7 +30,7 @@ func (r *reconciler) setColumnCompression(ctx context.Context, table *object) er
 	for _, column := range columns {
 		names, methods = append(names, column.Name), append(methods, column.Compression)
 	}
-	differing, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[struct{ Table, Name, Method string }], `
+	differing, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[struct{ Table, Name, Method string }], `
 		SELECT attrelid::regclass::text, name, method FROM unnest($2::text[], $3::text[]) c(name, method)
 		JOIN pg_attribute ON attrelid = $1 AND attname = name::name WHERE attcompression::text <> method`, table.storeOID, names, methods)
 	for _, column := range differing {
@@ -41,14 +42,14 @@ func (r *reconciler) setColumnCompression(ctx context.Context, table *object) er
 }
 
 func (s session) trySetCompression(ctx context.Context, tableName, columnName, method string) error {
-	_, err := s.tryExec(ctx, "ALTER TABLE ONLY %s ALTER COLUMN %s SET COMPRESSION %s", tableName, quoteIdentifier(columnName), quoteIdentifier(compressionMethods[method]))
+	_, err := s.tryExec(ctx, "ALTER TABLE ONLY %s ALTER COLUMN %s SET COMPRESSION %s", tableName, sqltext.QuoteIdentifier(columnName), sqltext.QuoteIdentifier(compressionMethods[method]))
 	return err
 }
 
 // setDefaultCompression gives every session of the store the primary's default_toast_compression, unless the store's
 // build lacks that method or the replica's configuration sets the parameter. It runs outside a transaction.
 func setDefaultCompression(ctx context.Context, s session) error {
-	methods, err := queryRows(ctx, s.conn, pgx.RowTo[string], `
+	methods, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[string], `
 		SELECT method FROM slipstream.object, jsonb_extract_path_text(definition, 'defaultCompression') method
 		WHERE class = 'database' AND CASE WHEN method <> current_setting('default_toast_compression') THEN (
 			SELECT method = ANY (enumvals) AND (source = 'default' OR sourcefile LIKE '%/postgresql.auto.conf')

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -57,11 +58,11 @@ func (d Database) Create(ctx context.Context, store *pgx.Conn) error {
 	if !asciiNamePattern.MatchString(d.Name) {
 		return d.createWithPlaceholderName(ctx, store)
 	}
-	if _, err := store.Exec(ctx, "DROP DATABASE IF EXISTS "+quoteIdentifier(d.Name)+" WITH (FORCE)"); err != nil {
+	if _, err := store.Exec(ctx, "DROP DATABASE IF EXISTS "+sqltext.QuoteIdentifier(d.Name)+" WITH (FORCE)"); err != nil {
 		return fmt.Errorf("drop database %q on the store: %w", d.Name, err)
 	}
 	statement := fmt.Sprintf("CREATE DATABASE %s TEMPLATE template0 ENCODING %s LC_COLLATE %s LC_CTYPE %s",
-		quoteIdentifier(d.Name), sqltext.QuoteLiteral(d.Encoding), sqltext.QuoteLiteral(d.Collate), sqltext.QuoteLiteral(d.CType))
+		sqltext.QuoteIdentifier(d.Name), sqltext.QuoteLiteral(d.Encoding), sqltext.QuoteLiteral(d.Collate), sqltext.QuoteLiteral(d.CType))
 	switch d.LocaleProvider {
 	case "icu":
 		statement += " LOCALE_PROVIDER icu ICU_LOCALE " + sqltext.QuoteLiteral(d.Locale)
@@ -95,11 +96,11 @@ func (d Database) createWithPlaceholderName(ctx context.Context, store *pgx.Conn
 // withPlaceholderDatabaseName calls use while the database has the name placeholderDatabaseName in this transaction, unless its own name is ASCII.
 // use gets the quoted name.
 func (s session) withPlaceholderDatabaseName(ctx context.Context, use func(quotedName string) error) error {
-	name, err := queryValue[string](ctx, s.conn, "SELECT current_database()::text")
+	name, err := pgclient.QueryValue[string](ctx, s.conn, "SELECT current_database()::text")
 	if err != nil {
 		return err
 	} else if asciiNamePattern.MatchString(name) {
-		return use(quoteIdentifier(name))
+		return use(sqltext.QuoteIdentifier(name))
 	}
 	const renameSQL = "UPDATE pg_database SET datname = slipstream.convert_unchecked($1) WHERE datname = current_database()"
 	if _, err := s.conn.Exec(ctx, renameSQL, []byte(placeholderDatabaseName)); err != nil {
@@ -152,5 +153,5 @@ func RenameDatabase(ctx context.Context, store *pgx.Conn) error {
 
 // FindDatabaseName returns the name of the database that Database.Create has created on the store, or "" unless there is exactly one.
 func FindDatabaseName(ctx context.Context, store *pgx.Conn) (string, error) {
-	return queryValue[string](ctx, store, "SELECT CASE count(*) WHEN 1 THEN min(datname::text) ELSE '' END FROM pg_database WHERE oid >= $1", firstUserOID)
+	return pgclient.QueryValue[string](ctx, store, "SELECT CASE count(*) WHEN 1 THEN min(datname::text) ELSE '' END FROM pg_database WHERE oid >= $1", firstUserOID)
 }

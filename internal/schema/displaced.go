@@ -8,6 +8,8 @@ import (
 	"strconv"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
 )
 
 // An audit reports a drop that fired no event trigger, but captured DDL can reuse the name before that. The primary's
@@ -121,7 +123,7 @@ func (r *reconciler) resolveSignature(ctx context.Context, o *object) (oid uint3
 		return 0, nil
 	}
 	_, err = r.attempt(ctx, func() (err error) {
-		oid, err = queryValue[uint32](ctx, r.conn, "SELECT coalesce("+choose(o.Class == classFunction, "to_regprocedure", "to_regoperator")+"($1)::oid, 0)", o.Signature)
+		oid, err = pgclient.QueryValue[uint32](ctx, r.conn, "SELECT coalesce("+choose(o.Class == classFunction, "to_regprocedure", "to_regoperator")+"($1)::oid, 0)", o.Signature)
 		return err
 	})
 	return oid, err
@@ -162,7 +164,7 @@ func (r *reconciler) markDroppedWithDependents(ctx context.Context, holder *obje
 		Catalog string
 		OIDs    []uint32
 	}
-	groups, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[catalogObjects], listDependentsSQL, systemCatalogs[holder.Class].table, holder.storeOID)
+	groups, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[catalogObjects], listDependentsSQL, systemCatalogs[holder.Class].table, holder.storeOID)
 	for _, group := range groups {
 		dependents, err := r.load(ctx, "store_oid = ANY ($1)", group.OIDs)
 		if err != nil {

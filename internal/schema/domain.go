@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -38,13 +39,13 @@ func (r *reconciler) findStoreDomain(ctx context.Context, oid uint32) (found sto
 func (r *reconciler) replaceCheck(ctx context.Context, domain storeDomain, name, expression string, isValidated bool) error {
 	return r.exec(ctx, `ALTER DOMAIN %[1]s DROP CONSTRAINT IF EXISTS %[2]s; ALTER DOMAIN %[1]s ADD CONSTRAINT %[2]s %s NOT VALID;
 		UPDATE pg_constraint SET convalidated = %t WHERE contypid = %s::regtype AND conname = %s`,
-		domain.name, quoteIdentifier(name), formatReaderCheck(expression), isValidated, sqltext.QuoteLiteral(domain.name), sqltext.QuoteLiteral(name))
+		domain.name, sqltext.QuoteIdentifier(name), formatReaderCheck(expression), isValidated, sqltext.QuoteLiteral(domain.name), sqltext.QuoteLiteral(name))
 }
 
 func (r *reconciler) createCheck(ctx context.Context, check *object) error {
 	domain, err := r.dropCheck(ctx, check)
 	if err != nil || domain.name == "" {
-		return cmp.Or[error](err, unsupportedError("its domain is not replicated"))
+		return cmp.Or[error](err, pgclient.UnsupportedError("its domain is not replicated"))
 	}
 	// No value has the probe's type, so nothing evaluates its constraints. A SET clause prevents inlining.
 	function := getCheckFunctionName(check)
@@ -97,7 +98,7 @@ func (r *reconciler) dropCheck(ctx context.Context, check *object) (storeDomain,
 		return domain, err
 	}
 	if domain.name != "" {
-		if err := r.exec(ctx, "ALTER DOMAIN %s DROP CONSTRAINT IF EXISTS %s", domain.name, quoteIdentifier(check.previous.Name)); err != nil {
+		if err := r.exec(ctx, "ALTER DOMAIN %s DROP CONSTRAINT IF EXISTS %s", domain.name, sqltext.QuoteIdentifier(check.previous.Name)); err != nil {
 			return domain, err
 		}
 	}
@@ -131,7 +132,7 @@ func (r *reconciler) reconcileDomainNullability(ctx context.Context) error {
 		}
 		domain, err := r.findStoreDomain(ctx, o.OID)
 		if err == nil { // An extension's script can have set the constraint itself.
-			err = r.exec(ctx, "ALTER DOMAIN %[1]s DROP NOT NULL; ALTER DOMAIN %[1]s DROP CONSTRAINT IF EXISTS %s", domain.name, quoteIdentifier(notNullCheckName))
+			err = r.exec(ctx, "ALTER DOMAIN %[1]s DROP NOT NULL; ALTER DOMAIN %[1]s DROP CONSTRAINT IF EXISTS %s", domain.name, sqltext.QuoteIdentifier(notNullCheckName))
 		}
 		if err == nil && o.NotNull {
 			err = r.replaceCheck(ctx, domain, notNullCheckName, fmt.Sprintf("num_nulls(VALUE) = 0 OR slipstream.reject_null(%d)", o.storeOID), true)
@@ -145,7 +146,7 @@ func (r *reconciler) reconcileDomainNullability(ctx context.Context) error {
 
 // dropScriptChecks drops the CHECK constraints that an extension's script has given the domain.
 func (r *reconciler) dropScriptChecks(ctx context.Context, domain *object) error {
-	statements, err := queryValue[string](ctx, r.conn, `
+	statements, err := pgclient.QueryValue[string](ctx, r.conn, `
 		SELECT coalesce(string_agg(format('ALTER DOMAIN %s DROP CONSTRAINT %I', contypid::regtype, conname), ';'), '')
 		FROM pg_constraint WHERE contypid = $1 AND contype = 'c'`, domain.storeOID)
 	if statements == "" {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -27,7 +28,7 @@ func (r *reconciler) createExtension(ctx context.Context, extension *object) err
 	if err != nil {
 		return err
 	}
-	statement := fmt.Sprintf("CREATE EXTENSION %s SCHEMA %s", quoteIdentifier(extension.Name), schema)
+	statement := fmt.Sprintf("CREATE EXTENSION %s SCHEMA %s", sqltext.QuoteIdentifier(extension.Name), schema)
 	return r.runExtensionScript(ctx, func() error {
 		if failure, err := r.tryExec(ctx, "%s VERSION %s", statement, sqltext.QuoteLiteral(extension.ExtensionVersion)); failure == "" {
 			return err
@@ -77,7 +78,7 @@ func (r *reconciler) updateExtension(ctx context.Context, extension *object) err
 
 // runUpdateScript does nothing if the store already has that version or a newer one, or its host lacks the script.
 func (r *reconciler) runUpdateScript(ctx context.Context, extension *object) error {
-	hasScript, err := queryValue[bool](ctx, r.conn, `SELECT EXISTS (SELECT FROM pg_extension, pg_extension_update_paths(extname)
+	hasScript, err := pgclient.QueryValue[bool](ctx, r.conn, `SELECT EXISTS (SELECT FROM pg_extension, pg_extension_update_paths(extname)
 		WHERE oid = $1 AND source = extversion AND target = $2 AND path IS NOT NULL)`, extension.storeOID, extension.ExtensionVersion)
 	if !hasScript {
 		return err
@@ -86,7 +87,7 @@ func (r *reconciler) runUpdateScript(ctx context.Context, extension *object) err
 		return err
 	}
 	return r.runExtensionScript(ctx, func() error {
-		return r.exec(ctx, "ALTER EXTENSION %s UPDATE TO %s", quoteIdentifier(extension.Name), sqltext.QuoteLiteral(extension.ExtensionVersion))
+		return r.exec(ctx, "ALTER EXTENSION %s UPDATE TO %s", sqltext.QuoteIdentifier(extension.Name), sqltext.QuoteLiteral(extension.ExtensionVersion))
 	})
 }
 
@@ -103,7 +104,7 @@ func (r *reconciler) releaseMembers(ctx context.Context, extension *object) erro
 	for _, o := range objects {
 		isMember, err := r.isExtensionMember(ctx, o)
 		if isMember {
-			err = r.execOn(ctx, "ALTER EXTENSION "+quoteIdentifier(extension.Name)+" DROP", o, "")
+			err = r.execOn(ctx, "ALTER EXTENSION "+sqltext.QuoteIdentifier(extension.Name)+" DROP", o, "")
 		}
 		if err != nil {
 			return err
@@ -131,13 +132,13 @@ func (r *reconciler) releaseScriptMember(ctx context.Context, extension, o *obje
 	default:
 		return nil
 	}
-	_, err := r.tryExec(ctx, "ALTER EXTENSION %s DROP %s; DROP %[2]s RESTRICT", quoteIdentifier(extension.Name), identity)
+	_, err := r.tryExec(ctx, "ALTER EXTENSION %s DROP %s; DROP %[2]s RESTRICT", sqltext.QuoteIdentifier(extension.Name), identity)
 	return err
 }
 
 // listDifferingMembers returns the store's members that have none of the digests. It returns none for nil digests.
 func (r *reconciler) listDifferingMembers(ctx context.Context, extension *object, digests []string) ([]extensionMember, error) {
-	return queryRows(ctx, r.conn, pgx.RowToStructByPos[extensionMember], `
+	return pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[extensionMember], `
 		SELECT member_oid, pg_describe_object(catalog, member_oid, 0) FROM slipstream.list_other_members($1, $2) ORDER BY 1`, extension.storeOID, digests)
 }
 
@@ -169,7 +170,7 @@ func (r *reconciler) refuseDifferingMembers(ctx context.Context, extension *obje
 	if err != nil {
 		return err
 	}
-	version, err := queryValue[string](ctx, r.conn, `SELECT extversion
+	version, err := pgclient.QueryValue[string](ctx, r.conn, `SELECT extversion
 		FROM pg_extension, slipstream.refuse_other_members(oid, $2), slipstream.deny_writing_functions(oid) WHERE oid = $1`,
 		extension.storeOID, extension.MemberDigests)
 	var failure string
@@ -198,14 +199,14 @@ func (r *reconciler) adoptMember(ctx context.Context, o *object, isFinal bool) (
 	}
 	var oid uint32
 	if o.Class == classFunction {
-		oid, err = queryValue[uint32](ctx, r.conn, "SELECT coalesce(to_regprocedure($1)::oid, 0)", o.Signature)
+		oid, err = pgclient.QueryValue[uint32](ctx, r.conn, "SELECT coalesce(to_regprocedure($1)::oid, 0)", o.Signature)
 	} else {
 		oid, err = r.findStoreOID(ctx, o)
 	}
 	if err != nil || oid == 0 && (isFinal || o.Class != classSchema) {
 		return false, err
 	} else if oid == 0 {
-		return false, unsupportedError("its extension is missing")
+		return false, pgclient.UnsupportedError("its extension is missing")
 	}
 	o.setStoreOID(oid)
 	switch o.Class {
@@ -230,7 +231,7 @@ func (r *reconciler) renameFormerMember(ctx context.Context, o *object) error {
 	if o.Class != classFunction || !r.scripts.hasRun {
 		return nil
 	}
-	oid, err := queryValue[uint32](ctx, r.conn, `SELECT coalesce(max(objid), 0) FROM pg_depend
+	oid, err := pgclient.QueryValue[uint32](ctx, r.conn, `SELECT coalesce(max(objid), 0) FROM pg_depend
 		WHERE classid = 'pg_proc'::regclass AND objid = to_regprocedure($1) AND deptype = 'e'`, o.Signature)
 	if oid == 0 {
 		return err
@@ -243,7 +244,7 @@ func (r *reconciler) isExtensionMember(ctx context.Context, o *object) (bool, er
 	if !o.Member {
 		return false, nil
 	}
-	return queryValue[bool](ctx, r.conn, `
+	return pgclient.QueryValue[bool](ctx, r.conn, `
 		SELECT EXISTS (SELECT FROM pg_depend WHERE deptype = 'e' AND (classid = $1::text::regclass AND objid = $2
 			OR classid = 'pg_type'::regclass AND objid = (SELECT reltype FROM pg_class WHERE oid = $2)))`,
 		systemCatalogs[o.Class].table, o.storeOID)

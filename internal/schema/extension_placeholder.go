@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
 )
 
 // An extension's function, operator or cast that the store lacks gets a placeholder. Otherwise a query would resolve to another
@@ -42,7 +44,7 @@ func (r *reconciler) dropMemberPlaceholders(ctx context.Context) error {
 		return o, row.Scan(&o.Class, &o.OID, &o.Name, &o.storeOID)
 	}
 	// adoptMember can have taken one over.
-	placeholders, err := queryRows(ctx, r.conn, scanPlaceholder, `
+	placeholders, err := pgclient.QueryRows(ctx, r.conn, scanPlaceholder, `
 		WITH deleted AS (DELETE FROM slipstream.member_placeholder WHERE extension = ANY ($1) RETURNING class, oid, name, store_oid)
 		SELECT * FROM deleted d WHERE NOT EXISTS (SELECT FROM slipstream.object WHERE (class, oid, sub, store_oid) = (d.class, d.oid, 0, d.store_oid))`, extensionOIDs)
 	for _, step := range []func(context.Context, *object) error{r.excludeReaders, r.dropObject} {
@@ -61,7 +63,7 @@ func (r *reconciler) createMemberPlaceholders(ctx context.Context) error {
 		if !extension.hasNewMembers() || extension.isDropped {
 			continue
 		}
-		storeDigests, err := queryRows(ctx, r.conn, pgx.RowTo[string], "SELECT digest FROM slipstream.digest_extension_members($1)", extension.storeOID)
+		storeDigests, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[string], "SELECT digest FROM slipstream.digest_extension_members($1)", extension.storeOID)
 		for _, member := range extension.MemberSignatures {
 			if err == nil && !slices.Contains(storeDigests, member.Digest) {
 				err = r.createMemberPlaceholder(ctx, extension, member)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/script"
 )
 
@@ -110,7 +111,7 @@ func (r *reconciler) hasDescribedColumns(ctx context.Context, relation *object, 
 		return false, err
 	}
 	type typedColumn struct{ Name, Type, Collation string }
-	actual, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[typedColumn], `
+	actual, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[typedColumn], `
 		SELECT attname::text, format_type(atttypid, atttypmod), coalesce(nullif(attcollation, 0)::regcollation::text, '')
 		FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum`, storeOID)
 	return slices.EqualFunc(columns, actual, func(described *object, column typedColumn) bool {
@@ -148,7 +149,7 @@ func (r *reconciler) resetScriptRelations(ctx context.Context) error {
 			droppedOIDs = append(droppedOIDs, o.OID)
 		}
 	}
-	relations, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[scriptRelation], scriptRelationsSQL, droppedOIDs)
+	relations, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[scriptRelation], scriptRelationsSQL, droppedOIDs)
 	if err != nil {
 		return err
 	}

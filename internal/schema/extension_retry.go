@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 )
 
 // An extension's code can read the extension's tables, as PostGIS reads spatial_ref_sys. While the store has not copied
@@ -30,7 +31,7 @@ WHERE (SELECT definition @> '{"member": true}' FROM slipstream.object WHERE clas
 
 // retryExtensionFailures schedules another attempt for each such failure that isRetried lacks, and adds it there.
 func retryExtensionFailures(ctx context.Context, s session, options Options, isRetried map[extensionFailure]bool) error {
-	failures, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[extensionFailure], listExtensionFailuresSQL)
+	failures, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[extensionFailure], listExtensionFailuresSQL)
 	for _, failure := range failures {
 		if err == nil && !isRetried[failure] {
 			err = runWithLockTimeout(ctx, s, func() error {

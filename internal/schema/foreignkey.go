@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
 )
 
 // A foreign key on the store is for display only: a row of pg_constraint without triggers and without
@@ -63,7 +65,7 @@ func addForeignKeys(ctx context.Context, s session, schedule *searchSchedule) er
 	}
 	missingSQL := "(" + readSQL("store_foreign_keys") + ") missing(table_id, fields)"
 	tables, err := schedule.runSearch(version, func() ([]uint32, error) {
-		return queryRows(ctx, s.conn, pgx.RowTo[uint32], "SELECT DISTINCT table_id FROM "+missingSQL)
+		return pgclient.QueryRows(ctx, s.conn, pgx.RowTo[uint32], "SELECT DISTINCT table_id FROM "+missingSQL)
 	})
 	// The size of a batch bounds the time for which apply can have to wait.
 	const batchSize = 100

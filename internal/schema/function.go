@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"slipstream/internal/pgclient"
 )
 
 // newKeywordPatterns match the identifiers that a major version has turned into keywords, where the
@@ -26,7 +28,7 @@ func (s session) checkBodyKeywords(function *object) error {
 	_, body, _ := strings.Cut(function.Create, stringBodyMarker)
 	for version := function.MajorVersion + 1; function.MajorVersion != 0 && version <= s.getMajorVersion(); version++ {
 		if pattern := newKeywordPatterns[version]; pattern != nil && pattern.MatchString(body) {
-			return unsupportedError(fmt.Sprintf("its body contains %s, which is a keyword in this replica's PostgreSQL %d; quote or qualify that name",
+			return pgclient.UnsupportedError(fmt.Sprintf("its body contains %s, which is a keyword in this replica's PostgreSQL %d; quote or qualify that name",
 				strings.TrimRight(pattern.FindStringSubmatch(body)[1], "( \t\r\n"), s.getMajorVersion()))
 		}
 	}
@@ -36,7 +38,7 @@ func (s session) checkBodyKeywords(function *object) error {
 // replaceFunction follows a new definition. If the store cannot create that, the function raises the reason.
 func (r *reconciler) replaceFunction(ctx context.Context, function *object) error {
 	const locationQuery = "SELECT coalesce(max(ctid::text), '') FROM pg_proc WHERE oid = $1"
-	oldLocation, err := queryValue[string](ctx, r.conn, locationQuery, function.storeOID)
+	oldLocation, err := pgclient.QueryValue[string](ctx, r.conn, locationQuery, function.storeOID)
 	if err != nil {
 		return err
 	}
@@ -46,8 +48,8 @@ func (r *reconciler) replaceFunction(ctx context.Context, function *object) erro
 			return err
 		}
 		return r.execAndCheck(ctx, function, function.Create, func() error {
-			if location, err := queryValue[string](ctx, r.conn, locationQuery, function.storeOID); err != nil || location == oldLocation {
-				return cmp.Or[error](err, unsupportedError("its text names another function"))
+			if location, err := pgclient.QueryValue[string](ctx, r.conn, locationQuery, function.storeOID); err != nil || location == oldLocation {
+				return cmp.Or[error](err, pgclient.UnsupportedError("its text names another function"))
 			}
 			return cmp.Or(r.checkBodyKeywords(function), r.checkObjectBindings(ctx, function))
 		})
@@ -61,9 +63,9 @@ func (r *reconciler) replaceFunction(ctx context.Context, function *object) erro
 // replaceFunctionByPlaceholder finds the function by its OID, because the names in its text can be outdated.
 func (r *reconciler) replaceFunctionByPlaceholder(ctx context.Context, function *object) error {
 	if function.Kind == "a" {
-		return unsupportedError(function.failure)
+		return pgclient.UnsupportedError(function.failure)
 	}
-	header, err := queryValue[string](ctx, r.conn, `SELECT format('%s.%I(%s)', pronamespace::regnamespace, proname, pg_get_function_arguments(oid))
+	header, err := pgclient.QueryValue[string](ctx, r.conn, `SELECT format('%s.%I(%s)', pronamespace::regnamespace, proname, pg_get_function_arguments(oid))
 		|| coalesce(' RETURNS ' || pg_get_function_result(oid), '') FROM pg_proc WHERE oid = $1`, function.storeOID)
 	if err != nil {
 		return err

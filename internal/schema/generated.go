@@ -7,6 +7,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"slipstream/internal/pgclient"
+	"slipstream/internal/sqltext"
 )
 
 // The log has no values of stored generated columns, so the store computes them. That gives the primary's values
@@ -25,7 +28,7 @@ func (r *reconciler) findGenerationRefusal(ctx context.Context, table *object, c
 	if !slices.ContainsFunc(columns, func(column *object) bool { return column.Generated == "s" }) {
 		return "", nil, nil
 	}
-	refusal, err := queryValue[string](ctx, r.conn, `
+	refusal, err := pgclient.QueryValue[string](ctx, r.conn, `
 		SELECT coalesce(min(format('its generated column %I depends on %s', attname, dependency)), '')
 		FROM `+storedExpressionsSQL+", "+generationDependencySQL+" dependency WHERE adrelid = $1 AND dependency IS NOT NULL", table.storeOID)
 	if refusal != "" || err != nil || !table.isLeaf() {
@@ -56,7 +59,7 @@ func (r *reconciler) copyRowTypeUsers(ctx context.Context, users typeUsers) erro
 
 // copyTablesByExpression takes a condition on the pg_attrdef row of a stored generated column, whose parameter is oids.
 func (r *reconciler) copyTablesByExpression(ctx context.Context, isAffected func(table *object) (bool, error), condition string, oids []uint32) error {
-	storeOIDs, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT adrelid FROM (SELECT adrelid, adbin FROM "+storedExpressionsSQL+" OFFSET 0) e WHERE "+condition, oids)
+	storeOIDs, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT adrelid FROM (SELECT adrelid, adbin FROM "+storedExpressionsSQL+" OFFSET 0) e WHERE "+condition, oids)
 	if err != nil {
 		return err
 	}
@@ -85,7 +88,7 @@ func (r *reconciler) mayHaveRows(ctx context.Context, table *object) (bool, erro
 	if err != nil {
 		return false, err
 	}
-	return queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM ONLY "+name+")")
+	return pgclient.QueryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM ONLY "+name+")")
 }
 
 // mayChangeGeneratedValues reports whether the new type of a generated column can compute other values than the leaf table has.
@@ -105,7 +108,7 @@ func (r *reconciler) mayChangeGeneratedValues(ctx context.Context, table, column
 		return false, err
 	}
 	// Deparsing omits the implicit cast to the column's type.
-	expressions, err := queryRows(ctx, r.conn, pgx.RowTo[string],
+	expressions, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[string],
 		"SELECT pg_get_expr(adbin, adrelid) FROM "+storedExpressionsSQL+" WHERE adrelid = $1 AND attname = $2", table.storeOID, column.Name)
 	if len(expressions) == 0 {
 		return true, err
@@ -113,9 +116,9 @@ func (r *reconciler) mayChangeGeneratedValues(ctx context.Context, table, column
 	const headerBytes = 4 // The modifier of varchar includes them.
 	var hasCutValue bool
 	failure, err := r.attempt(ctx, func() (err error) {
-		hasCutValue, err = queryValue[bool](ctx, r.conn, fmt.Sprintf(`SELECT CASE WHEN slipstream.is_large($1) THEN true
+		hasCutValue, err = pgclient.QueryValue[bool](ctx, r.conn, fmt.Sprintf(`SELECT CASE WHEN slipstream.is_large($1) THEN true
 			ELSE EXISTS (SELECT FROM ONLY %s WHERE CASE WHEN length(%s::text) = $2 THEN length((%s)::varchar) > $2 END) END`,
-			name, quoteIdentifier(column.Name), expressions[0]), table.storeOID, before.Modifier-headerBytes)
+			name, sqltext.QuoteIdentifier(column.Name), expressions[0]), table.storeOID, before.Modifier-headerBytes)
 		return err
 	})
 	return hasCutValue || failure != "", err
@@ -136,6 +139,6 @@ func (c *object) keepsGeneratedValues() bool {
 
 // listTablesByExpression returns the replicated tables that have a stored generated column whose pg_attrdef row matches condition.
 func (r *reconciler) listTablesByExpression(ctx context.Context, condition string, arguments ...any) ([]uint32, error) {
-	return queryRows(ctx, r.conn, pgx.RowTo[uint32], `SELECT id FROM (SELECT id, state, row_check, adrelid, attname, adbin FROM `+storedExpressionsSQL+`
+	return pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], `SELECT id FROM (SELECT id, state, row_check, adrelid, attname, adbin FROM `+storedExpressionsSQL+`
 		JOIN slipstream.table_state ON store_oid = adrelid AND state <> 'unreplicated' OFFSET 0) e WHERE `+condition, arguments...)
 }

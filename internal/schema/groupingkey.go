@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
 )
 
 // A query that groups by a table's primary key may select its other columns. The parser checks that in pg_constraint alone,
@@ -58,5 +60,5 @@ func (r *reconciler) declarePrimaryKey(ctx context.Context, tableOID uint32) ([]
 			names = append(names, column.Name)
 		}
 	}
-	return queryRows(ctx, r.conn, pgx.RowTo[uint32], declareKeySQL, table.storeOID, names)
+	return pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], declareKeySQL, table.storeOID, names)
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
+	"slipstream/internal/sqltext"
 )
 
 // systemCatalog says where the store keeps the objects of a class.
@@ -37,15 +39,15 @@ func (r *reconciler) getSchemaName(ctx context.Context, oid uint32) (string, err
 	}
 	schema, err := r.findCreated(ctx, classSchema, oid)
 	if schema == nil {
-		return "", cmp.Or[error](err, unsupportedError(fmt.Sprintf("its schema (OID %d) is not replicated", oid)))
+		return "", cmp.Or[error](err, pgclient.UnsupportedError(fmt.Sprintf("its schema (OID %d) is not replicated", oid)))
 	}
-	return quoteIdentifier(schema.Name), nil
+	return sqltext.QuoteIdentifier(schema.Name), nil
 }
 
 // getQualifiedName returns the quoted name that o has on the primary.
 func (r *reconciler) getQualifiedName(ctx context.Context, o *object) (string, error) {
 	schema, err := r.getSchemaName(ctx, o.Schema)
-	return schema + "." + quoteIdentifier(o.Name), err
+	return schema + "." + sqltext.QuoteIdentifier(o.Name), err
 }
 
 // getStoreIdentity returns the store's object as ALTER and DROP name it, such as "TABLE public.t", or ""
@@ -77,20 +79,20 @@ func (r *reconciler) findStoreOID(ctx context.Context, o *object) (uint32, error
 	system := systemCatalogs[o.Class]
 	query := fmt.Sprintf("SELECT coalesce(max(oid), 0) FROM %s WHERE %s = $1", system.table, system.nameColumn)
 	if system.schemaColumn == "" {
-		return queryValue[uint32](ctx, r.conn, query, o.Name)
+		return pgclient.QueryValue[uint32](ctx, r.conn, query, o.Name)
 	}
 	schema, err := r.getSchemaName(ctx, o.Schema)
 	if err != nil {
 		return 0, err
 	}
-	return queryValue[uint32](ctx, r.conn, query+" AND "+system.schemaColumn+" = $2::text::regnamespace", o.Name, schema)
+	return pgclient.QueryValue[uint32](ctx, r.conn, query+" AND "+system.schemaColumn+" = $2::text::regnamespace", o.Name, schema)
 }
 
 // finishCreation records the OID of a new object, and sets its owner and privileges.
 func (r *reconciler) finishCreation(ctx context.Context, o *object) error {
 	oid, err := r.findStoreOID(ctx, o)
 	if oid == 0 {
-		return cmp.Or[error](err, unsupportedError("it was renamed while it was being described"))
+		return cmp.Or[error](err, pgclient.UnsupportedError("it was renamed while it was being described"))
 	}
 	o.setStoreOID(oid)
 	if err := r.setOwner(ctx, o); err != nil {
@@ -191,12 +193,12 @@ func (r *reconciler) alterQualifiedName(ctx context.Context, o *object) error {
 // renameObject gives the store's object o's name, unless an extension's script has done so.
 func (r *reconciler) renameObject(ctx context.Context, o *object) error {
 	system := systemCatalogs[o.Class]
-	isRenamed, err := queryValue[bool](ctx, r.conn,
+	isRenamed, err := pgclient.QueryValue[bool](ctx, r.conn,
 		fmt.Sprintf("SELECT EXISTS (SELECT FROM %s WHERE oid = $1 AND %s = $2)", system.table, system.nameColumn), o.storeOID, o.Name)
 	if err != nil || isRenamed {
 		return err
 	}
-	return r.execOn(ctx, "ALTER", o, "RENAME TO "+quoteIdentifier(o.Name))
+	return r.execOn(ctx, "ALTER", o, "RENAME TO "+sqltext.QuoteIdentifier(o.Name))
 }
 
 // reviseDependentTablesSQL increases the revision of the tables that depend on the object $2 of the catalog $1, or on the row type of a
@@ -221,7 +223,7 @@ func (r *reconciler) recordTypeRename(ctx context.Context, o *object) error {
 }
 
 func (r *reconciler) reviseDependentTables(ctx context.Context, o *object) error {
-	ids, err := queryRows(ctx, r.conn, pgx.RowTo[change.TableID], reviseDependentTablesSQL, systemCatalogs[o.Class].table, o.storeOID)
+	ids, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[change.TableID], reviseDependentTablesSQL, systemCatalogs[o.Class].table, o.storeOID)
 	r.revisedTables = append(r.revisedTables, ids...)
 	return err
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
+	"slipstream/internal/sqltext"
 )
 
 const (
@@ -40,7 +42,7 @@ type storeIndex struct {
 }
 
 func (s session) loadIndexes(ctx context.Context, tableOID uint32) (map[string]storeIndex, error) {
-	indexes, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[storeIndex], `
+	indexes, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[storeIndex], `
 		SELECT c.oid, relname::text, indisunique, coalesce(contype::text, ''),
 		       coalesce(conname = relname, true) AND NOT (relkind = 'I' AND (indislive OR relnamespace <> (SELECT relnamespace FROM pg_class WHERE oid = $1))),
 		       coalesce(slipstream.find_impure_function('pg_class', c.oid), '')
@@ -124,7 +126,7 @@ func (r *reconciler) reconcileIndexes(ctx context.Context, table *object, name s
 // changeIndexRole leaves the index of a former key to RunMaintenance if it is still unfilled, because a catch-up fills only that of the present key.
 func (r *reconciler) changeIndexRole(ctx context.Context, table *object, index storeIndex, isKey bool, constraint string) error {
 	if index.IsUnique && !isKey && table.isLeaf() {
-		if isUnfilled, err := queryValue[bool](ctx, r.conn, "SELECT slipstream.is_unfilled_index($1)", index.OID); err != nil {
+		if isUnfilled, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT slipstream.is_unfilled_index($1)", index.OID); err != nil {
 			return err
 		} else if isUnfilled {
 			return cmp.Or(r.excludeReaders(ctx, table), r.discardIndex(ctx, change.TableID(table.OID), index.OID))
@@ -134,7 +136,7 @@ func (r *reconciler) changeIndexRole(ctx context.Context, table *object, index s
 }
 
 func (r *reconciler) createMissingIndexes(ctx context.Context, table *object, name string, missing []*object, keyIndex *object, isPlanned bool) error {
-	isEmpty, err := queryValue[bool](ctx, r.conn, "SELECT pg_relation_size($1::oid) = 0", table.storeOID)
+	isEmpty, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT pg_relation_size($1::oid) = 0", table.storeOID)
 	if err != nil {
 		return err
 	}
@@ -143,7 +145,7 @@ func (r *reconciler) createMissingIndexes(ctx context.Context, table *object, na
 		isInline := isEmpty || index == keyIndex
 		if !isInline {
 			costFactor := choose(index.Expressions == "" && index.isBtree(), 1, costlyIndexFactor)
-			if isInline, err = queryValue[bool](ctx, r.conn, "SELECT slipstream.reserve_index_build($1, $2, $3)", table.storeOID, costFactor, inlineIndexBytes); err != nil {
+			if isInline, err = pgclient.QueryValue[bool](ctx, r.conn, "SELECT slipstream.reserve_index_build($1, $2, $3)", table.storeOID, costFactor, inlineIndexBytes); err != nil {
 				return err
 			}
 		}
@@ -157,7 +159,7 @@ func (r *reconciler) createMissingIndexes(ctx context.Context, table *object, na
 }
 
 func (r *reconciler) createIndex(ctx context.Context, table *object, tableName string, index *object, isKey, isPlanned bool) error {
-	statement := fmt.Sprintf("CREATE %sINDEX %s ON ONLY %s %s", choose(isKey, "UNIQUE ", ""), quoteIdentifier(index.Name), tableName, index.Body)
+	statement := fmt.Sprintf("CREATE %sINDEX %s ON ONLY %s %s", choose(isKey, "UNIQUE ", ""), sqltext.QuoteIdentifier(index.Name), tableName, index.Body)
 	if id := change.TableID(table.OID); isPlanned && index.isPlainBtree() {
 		r.indexStatements[id] = append(r.indexStatements[id], statement)
 		return nil
@@ -185,7 +187,7 @@ func (r *reconciler) createIndex(ctx context.Context, table *object, tableName s
 	})
 	if hasBuildFailed && err == nil && !isKey && !isPlanned {
 		// This build also evaluates the deleted rows that a snapshot retains. That of RunMaintenance does not.
-		if hasRows, err := queryValue[bool](ctx, r.conn, "SELECT pg_relation_size($1::oid) > 0", table.storeOID); err != nil || hasRows {
+		if hasRows, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT pg_relation_size($1::oid) > 0", table.storeOID); err != nil || hasRows {
 			return err
 		}
 	}
@@ -204,7 +206,7 @@ func (o *object) isPlainBtree() bool {
 }
 
 func describeUserFunction(name string) error {
-	return unsupportedError("it calls " + name + ", and apply runs no user-defined code")
+	return pgclient.UnsupportedError("it calls " + name + ", and apply runs no user-defined code")
 }
 
 func (s session) renameIndex(ctx context.Context, oid uint32, newName string) error {
@@ -212,7 +214,7 @@ func (s session) renameIndex(ctx context.Context, oid uint32, newName string) er
 	if err != nil {
 		return err
 	}
-	return s.exec(ctx, "ALTER INDEX %s RENAME TO %s", name, quoteIdentifier(newName))
+	return s.exec(ctx, "ALTER INDEX %s RENAME TO %s", name, sqltext.QuoteIdentifier(newName))
 }
 
 func (s session) dropStoreIndex(ctx context.Context, oid uint32) error {
@@ -283,7 +285,7 @@ func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object, column
 	if err != nil {
 		return err
 	}
-	affected, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], `
+	affected, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], `
 		SELECT objid FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
 		WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND refobjid = $1 AND attname = $2`, table.storeOID, columnName)
 	if err != nil {
@@ -303,7 +305,7 @@ func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object, column
 			return err
 		}
 	}
-	rebuilt, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], listRebuiltIndexesSQL, table.storeOID, columnName, newType, affected)
+	rebuilt, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], listRebuiltIndexesSQL, table.storeOID, columnName, newType, affected)
 	for _, oid := range rebuilt {
 		if err == nil {
 			err = r.discardIndex(ctx, change.TableID(table.OID), oid)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -36,7 +37,7 @@ func (s session) createIndexConcurrently(ctx context.Context, name, tableName, b
 // an index's row in pg_index would hide the index again.
 func clearIndexSnapshotChecks(ctx context.Context, s session) error {
 	const isPassed = "indcheckxmin AND age(xmin) > (SELECT max(age(backend_xmin)) FROM pg_stat_activity)"
-	tableNames, err := queryRows(ctx, s.conn, pgx.RowTo[string], "SELECT DISTINCT indrelid::regclass::text FROM pg_index WHERE "+isPassed)
+	tableNames, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[string], "SELECT DISTINCT indrelid::regclass::text FROM pg_index WHERE "+isPassed)
 	for _, name := range tableNames {
 		err = errors.Join(err, runWithLockTimeout(ctx, s, func() error {
 			return s.exec(ctx, "LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE; UPDATE pg_index SET indcheckxmin = false WHERE indrelid = %s::regclass AND "+isPassed,

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -34,7 +35,7 @@ func (s session) buildCheckedIndex(ctx context.Context, index pendingIndex) erro
 		return s.checkResolvedExpressions(ctx, operators, index.Expressions, index.TableName, allowed)
 	}
 	// With a user's schema in the search path, apply could add an overload between a check and the build.
-	if err = check(noUserCode); describeFailure(err) != "" || len(operators.operatorSchemas) > 0 {
+	if err = check(noUserCode); pgclient.DescribeFailure(err) != "" || len(operators.operatorSchemas) > 0 {
 		// Either the check follows the commit of dropOutdatedIndexes, or that ends this session.
 		if err = s.exec(ctx, "SET application_name = %s", sqltext.QuoteLiteral(functionIndexBuilder)); err == nil {
 			err = cmp.Or(s.exec(ctx, "SELECT FROM slipstream.catalog_version FOR UPDATE"), check(pureFunctions))
@@ -100,7 +101,7 @@ func (r *reconciler) hasNewRoleSchema(ctx context.Context) (bool, error) {
 	if len(names) == 0 {
 		return false, nil
 	}
-	return queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = ANY ($1::name[]))", names)
+	return pgclient.QueryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = ANY ($1::name[]))", names)
 }
 
 // endIndexBuilds ends the sessions whose application_name starts with namePrefix, and keeps any build from beginning before the commit.

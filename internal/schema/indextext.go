@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"slipstream/internal/pgclient"
+	"slipstream/internal/sqltext"
 )
 
 // The store builds an index from its stored text at any later time, but the primary does not describe an index again when an object
@@ -55,7 +58,7 @@ func (r *reconciler) groupIndexTexts(ctx context.Context, indexes []*object) ([]
 		} else if table == nil || index.received["body"] != nil {
 			continue
 		}
-		columns, err := queryValue[string](ctx, r.conn, `SELECT ARRAY(SELECT (attname, atttypid, atttypmod, attcollation)::text
+		columns, err := pgclient.QueryValue[string](ctx, r.conn, `SELECT ARRAY(SELECT (attname, atttypid, atttypmod, attcollation)::text
 			FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum)::text`, table.storeOID)
 		if err != nil {
 			return nil, err
@@ -76,7 +79,7 @@ func (r *reconciler) loadIndexesNaming(ctx context.Context, o *object) ([]*objec
 	if o.Class == classRelation && o.Kind != kindComposite {
 		return nil, nil
 	}
-	name := quoteIdentifier(o.previous.Name)
+	name := sqltext.QuoteIdentifier(o.previous.Name)
 	fragment := map[class]string{classSchema: name + ".", classCollation: name, classExtension: `"."`}[o.Class]
 	return r.load(ctx, `class = 'index' AND strpos(definition ->> 'body', '".') > 0 AND error = '' AND (strpos(definition ->> 'body', nullif($2, '')) > 0
 		OR definition -> 'bindings' @> jsonb_build_array(jsonb_build_object('oid', $1::oid::bigint)))`, o.OID, fragment)
@@ -103,7 +106,7 @@ func (r *reconciler) createIndexProbe(ctx context.Context, table, index *object)
 
 func (r *reconciler) deparseIndexProbe(ctx context.Context, indexes []*object) error {
 	probe := getIndexProbeName(indexes[0])
-	encoded, err := queryValue[[]byte](ctx, r.conn, `SELECT jsonb_build_object('body', slipstream.get_index_body(indexrelid, indrelid),
+	encoded, err := pgclient.QueryValue[[]byte](ctx, r.conn, `SELECT jsonb_build_object('body', slipstream.get_index_body(indexrelid, indrelid),
 		'expressions', slipstream.get_index_expressions(i))::text FROM pg_index i WHERE indrelid = $1::text::regclass`, probe)
 	var text fields
 	if err = cmp.Or(err, decodeJSON(encoded, &text)); err != nil {

@@ -4,13 +4,15 @@ import (
 	"context"
 	"slices"
 	"strings"
+
+	"slipstream/internal/pgclient"
 )
 
 // Any role can store bytes in a catalog that are invalid in the database's encoding, and the store accepts no such text.
 // So the primary replaces each sequence of them by invalidBytesPrefix, its hexadecimal digits and "]".
 const invalidBytesPrefix = "\x1a["
 
-const errInvalidBytes = unsupportedError("its definition has bytes that are invalid in the database's encoding")
+const errInvalidBytes = pgclient.UnsupportedError("its definition has bytes that are invalid in the database's encoding")
 
 func hasInvalidBytes(text string) bool { return strings.Contains(text, invalidBytesPrefix) }
 
@@ -20,7 +22,7 @@ const oversizedText = invalidBytesPrefix + "]"
 // checkDefinitionText fails if the primary has replaced a part of text.
 func checkDefinitionText(text string) error {
 	if strings.Contains(text, oversizedText) {
-		return unsupportedError("its definition exceeds 32 MiB, or 160 MiB in parsed form")
+		return pgclient.UnsupportedError("its definition exceeds 32 MiB, or 160 MiB in parsed form")
 	} else if hasInvalidBytes(text) {
 		return errInvalidBytes
 	}

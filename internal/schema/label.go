@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
 )
 
 // Rows and SQL text name an enum value by the label that it had when they were written. A rename
@@ -78,7 +80,7 @@ func (r *reconciler) hasValueInBound(ctx context.Context, o *object, users typeU
 	if parent == nil {
 		return true, err
 	}
-	return queryValue[bool](ctx, r.conn, `SELECT NOT EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = $1
+	return pgclient.QueryValue[bool](ctx, r.conn, `SELECT NOT EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = $1
 		AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = partrelid AND attnum = ANY (partattrs) AND atttypid = ANY ($2::oid[]))
 		AND NOT EXISTS (SELECT FROM unnest($2::oid[]) type_oid WHERE partexprs::text ~ (' ' || type_oid::text || '[ }]')))`, parent.storeOID, users.typeOIDs)
 }
@@ -151,7 +153,7 @@ func (r *reconciler) findPrimaryRelations(ctx context.Context, storeOIDs []uint3
 	if len(storeOIDs) == 0 {
 		return nil, nil
 	}
-	oids, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT oid FROM slipstream.object WHERE class = 'relation' AND store_oid = ANY ($1)", storeOIDs)
+	oids, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT oid FROM slipstream.object WHERE class = 'relation' AND store_oid = ANY ($1)", storeOIDs)
 	for _, o := range r.changed { // New relations have not been saved yet.
 		if o.Class == classRelation && o.previous == nil && slices.Contains(storeOIDs, o.storeOID) {
 			oids = append(oids, o.OID)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -131,7 +132,7 @@ const mayNeedRowCheckSQL = `(row_check IS NOT NULL OR slipstream.has_variable_zo
 
 // compareLibraries takes a table with stored generated columns, and returns why the store can compute none of its rows, or else its RowCheck or nil.
 func (r *reconciler) compareLibraries(ctx context.Context, table *object, columns []*object) (refusal string, _ *RowCheck, _ error) {
-	storeColumns, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[generatedColumn], listGeneratedColumnsSQL, table.storeOID)
+	storeColumns, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[generatedColumn], listGeneratedColumnsSQL, table.storeOID)
 	primaryDigests := map[string]libraryDigests{}
 	for _, column := range columns {
 		primaryDigests[column.Name] = column.LibraryDigests
@@ -142,7 +143,7 @@ func (r *reconciler) compareLibraries(ctx context.Context, table *object, column
 		difference, columnPatterns := column.compareDigests(primaryDigests[column.Name])
 		if difference != "" {
 			refusal = cmp.Or(refusal,
-				fmt.Sprintf("its generated column %s depends on %s; install the primary's version, and then run slipstream resync", quoteIdentifier(column.Name), difference))
+				fmt.Sprintf("its generated column %s depends on %s; install the primary's version, and then run slipstream resync", sqltext.QuoteIdentifier(column.Name), difference))
 		}
 		if difference != "" || len(columnPatterns) > 0 && len(column.TextInputs) > 0 {
 			patterns, inputs = append(patterns, columnPatterns...), append(inputs, column.TextInputs...)
@@ -154,7 +155,7 @@ func (r *reconciler) compareLibraries(ctx context.Context, table *object, column
 	}
 	comparison := newRowComparison(readers)
 	if comparison != nil && slices.ContainsFunc(readers, func(column generatedColumn) bool { return len(column.AmbiguousZones) > 0 }) {
-		if comparison.Settings, err = queryRows(ctx, r.conn, pgx.RowToStructByPos[ZoneSetting],
+		if comparison.Settings, err = pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[ZoneSetting],
 			"SELECT name, value FROM slipstream.input_setting WHERE name IN ('timezone', 'timezone_abbreviations') ORDER BY 1, 2"); err != nil {
 			return "", nil, err
 		}
@@ -201,7 +202,7 @@ func (r *reconciler) copyUncheckedRows(ctx context.Context, table *object, check
 	if check == nil || table.previous == nil {
 		return nil
 	}
-	needsCopy, err := queryValue[bool](ctx, r.conn, "SELECT NOT EXISTS (SELECT FROM slipstream.table_state WHERE id = $1 AND row_check ->> 'Pattern' = $2)", table.OID, check.Pattern)
+	needsCopy, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT NOT EXISTS (SELECT FROM slipstream.table_state WHERE id = $1 AND row_check ->> 'Pattern' = $2)", table.OID, check.Pattern)
 	if needsCopy {
 		needsCopy, err = r.mayHaveRows(ctx, table)
 	}

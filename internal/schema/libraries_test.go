@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
 )
@@ -104,7 +105,7 @@ func TestRowComparerConfirmsOnlyEqualValues(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, frenchTableSQL)
 	p.replaceFrenchStemmer()
-	columns, err := queryRows(t.Context(), p.store, pgx.RowToStructByPos[generatedColumn], listGeneratedColumnsSQL, p.getTable("article").StoreOID)
+	columns, err := pgclient.QueryRows(t.Context(), p.store, pgx.RowToStructByPos[generatedColumn], listGeneratedColumnsSQL, p.getTable("article").StoreOID)
 	p.must(err)
 	database := pgtest.Database
 	comparer := NewRowComparer(func(ctx context.Context) (*pgx.Conn, error) { return pgx.Connect(ctx, p.primaryServer.DSN(database)) })
@@ -113,7 +114,7 @@ func TestRowComparerConfirmsOnlyEqualValues(t *testing.T) {
 	}
 	checkFailure := func(err error, expected string) {
 		t.Helper()
-		if !strings.Contains(describeFailure(err), expected) {
+		if !strings.Contains(pgclient.DescribeFailure(err), expected) {
 			t.Errorf("CompareRows returned %v, expected a failure with %q", err, expected)
 		}
 	}

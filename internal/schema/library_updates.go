@@ -9,6 +9,7 @@ import (
 
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
+	"slipstream/internal/pgclient"
 )
 
 // libraryCheckInterval is the time between two searches for an updated library, which neither server logs.
@@ -59,7 +60,7 @@ func (m libraryMonitor) markOutdatedColumns(ctx context.Context) error {
 		return err
 	}
 	defer store.Close(ctx)
-	groups, err := queryRows(ctx, store, pgx.RowToStructByPos[libraryUsers], listLibraryUsersSQL)
+	groups, err := pgclient.QueryRows(ctx, store, pgx.RowToStructByPos[libraryUsers], listLibraryUsersSQL)
 	if len(groups) == 0 {
 		return err
 	}
@@ -69,7 +70,7 @@ func (m libraryMonitor) markOutdatedColumns(ctx context.Context) error {
 	}
 	defer primary.Close(ctx)
 	for _, users := range groups {
-		isOutdated, err := queryValue[bool](ctx, primary, `SELECT slipstream.digest_libraries((SELECT adbin::text FROM pg_catalog.pg_attrdef WHERE adrelid = $1 AND adnum = $2))
+		isOutdated, err := pgclient.QueryValue[bool](ctx, primary, `SELECT slipstream.digest_libraries((SELECT adbin::text FROM pg_catalog.pg_attrdef WHERE adrelid = $1 AND adnum = $2))
 			<> $3 IS TRUE`, users.TableOIDs[0], users.ColumnNumbers[0], users.DescribedDigests)
 		if previous, isKnown := m.storeDigests[users.ExpressionOID]; isOutdated || isKnown && previous != users.StoreDigests {
 			_, err = store.Exec(ctx, `UPDATE slipstream.object SET definition = definition || '{"isChecked": false}' WHERE ctid = ANY (ARRAY(

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+
+	"slipstream/internal/pgclient"
 )
 
 // createLink attaches a partition, or adds an inheritance parent. If it fails, the parent refuses reads.
@@ -16,7 +18,7 @@ func (r *reconciler) createLink(ctx context.Context, link *object) error {
 	parent, parentError := r.findCreated(ctx, classRelation, link.parent)
 	child, childError := r.findCreated(ctx, classRelation, link.OID)
 	if parent == nil || child == nil {
-		return cmp.Or[error](parentError, childError, unsupportedError("the child table is missing"))
+		return cmp.Or[error](parentError, childError, pgclient.UnsupportedError("the child table is missing"))
 	}
 	if isLinked, err := r.isLinked(ctx, parent, child); err != nil || isLinked {
 		return err
@@ -56,7 +58,7 @@ func (r *reconciler) createLink(ctx context.Context, link *object) error {
 }
 
 func (r *reconciler) isLinked(ctx context.Context, parent, child *object) (bool, error) {
-	return queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = $1 AND inhparent = $2)",
+	return pgclient.QueryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = $1 AND inhparent = $2)",
 		child.storeOID, parent.storeOID)
 }
 

@@ -1,6 +1,10 @@
 package schema
 
-import "context"
+import (
+	"context"
+
+	"slipstream/internal/pgclient"
+)
 
 // reconcileLoginTriggers updates slipstream.fire_login_triggers from the saved descriptions.
 func (r *reconciler) reconcileLoginTriggers(ctx context.Context) error {
@@ -8,7 +12,7 @@ func (r *reconciler) reconcileLoginTriggers(ctx context.Context) error {
 	if r.getMajorVersion() < firstVersionWithLoginTriggers || !r.hasChanged(classDatabase) && !r.hasChanged(classFunction) {
 		return nil
 	}
-	if isChanged, err := queryValue[bool](ctx, r.conn, "SELECT slipstream.update_login_triggers()"); err != nil || !isChanged {
+	if isChanged, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT slipstream.update_login_triggers()"); err != nil || !isChanged {
 		return err
 	}
 	changed := &object{objectKey: objectKey{Class: classFunction}}

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/notify"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/script"
 	"slipstream/internal/store/catalogscan"
 )
@@ -87,13 +88,13 @@ func removeGuards(ctx context.Context, s session) error {
 		WHERE stxnamespace = 'pg_catalog'::regnamespace AND starts_with(stxname, 'slipstream_guard_') AND state = 'ready'
 		  AND store_oid NOT IN (SELECT parent_oid FROM slipstream.list_misrouting_tables())
 		  AND age(t.xmin) > (SELECT max(age(backend_xmin)) FROM pg_stat_activity)`
-	oids, err := queryRows(ctx, s.conn, pgx.RowTo[uint32], removable)
+	oids, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[uint32], removable)
 	for _, oid := range oids {
 		err = errors.Join(err, runWithLockTimeout(ctx, s, func() error {
 			if err := s.lockGuardedTable(ctx, oid); err != nil {
 				return err
 			}
-			locked, err := queryRows(ctx, s.conn, pgx.RowTo[uint32], removable+" AND store_oid = $1 FOR UPDATE OF t SKIP LOCKED", oid)
+			locked, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[uint32], removable+" AND store_oid = $1 FOR UPDATE OF t SKIP LOCKED", oid)
 			if len(locked) == 0 {
 				return err
 			}
@@ -134,7 +135,7 @@ type searchSchedule struct {
 
 // checkDue returns the present catalog version, and whether a search is due.
 func (c *searchSchedule) checkDue(ctx context.Context, s session) (version string, isDue bool, err error) {
-	version, err = queryValue[string](ctx, s.conn, "SELECT version::text FROM slipstream.catalog_version")
+	version, err = pgclient.QueryValue[string](ctx, s.conn, "SELECT version::text FROM slipstream.catalog_version")
 	interval := changedSearchCostFactor * c.duration
 	if version == c.catalogVersion {
 		interval = max(idleSearchCostFactor*c.duration, searchInterval)
@@ -200,7 +201,7 @@ func (m *maintainer) maintainIndexes(ctx context.Context, s session) error {
 		return err
 	}
 	if m.pendingOIDs, err = m.schedule.runSearch(version, func() ([]uint32, error) {
-		return queryRows(ctx, s.conn, pgx.RowTo[uint32], "SELECT oid FROM ("+pendingIndexesSQL+") pending ORDER BY oid")
+		return pgclient.QueryRows(ctx, s.conn, pgx.RowTo[uint32], "SELECT oid FROM ("+pendingIndexesSQL+") pending ORDER BY oid")
 	}); err != nil || len(m.pendingOIDs) > 0 {
 		return err
 	}
@@ -213,7 +214,7 @@ func (m *maintainer) maintainIndexes(ctx context.Context, s session) error {
 // completeIndex runs both steps of buildIndex, each only if the store still lacks the index.
 func (m *maintainer) completeIndex(ctx context.Context, s session, oid uint32) error {
 	for step := range 2 {
-		pending, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[pendingIndex], pendingIndexesSQL+" AND i.oid = $1", oid)
+		pending, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[pendingIndex], pendingIndexesSQL+" AND i.oid = $1", oid)
 		// A build can have run on a table that took the name meanwhile. The next search drops its result.
 		if len(pending) == 0 || step > 0 && pending[0].Built == "" {
 			return err
@@ -232,7 +233,7 @@ func (m *maintainer) dropObsoleteIndexes(ctx context.Context, s session) error {
 	for _, index := range m.replicaIndexes {
 		configured = append(configured, index.marker)
 	}
-	names, err := queryRows(ctx, s.conn, pgx.RowTo[string], `
+	names, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[string], `
 		SELECT c.oid::regclass::text FROM pg_class c JOIN pg_index ON indexrelid = c.oid
 		LEFT JOIN pg_description ON objoid = c.oid AND classoid = 'pg_class'::regclass
 		WHERE relkind = 'i' AND (starts_with(relname, $1) OR starts_with(description, $3) AND description <> ALL ($4)
@@ -264,7 +265,7 @@ func (m *maintainer) buildIndex(ctx context.Context, s session, index pendingInd
 
 // recordFailure marks the index as not replicated, unless the error is transient or its definition has changed.
 func (m *maintainer) recordFailure(ctx context.Context, s session, index pendingIndex, cause error) error {
-	failure := describeFailure(cause)
+	failure := pgclient.DescribeFailure(cause)
 	if failure == "" {
 		return fmt.Errorf("build index %q on %s: %w", index.Name, index.TableName, cause)
 	}
@@ -302,7 +303,7 @@ func (m *maintainer) finishIndex(ctx context.Context, s session, index pendingIn
 		return s.setIndexRole(ctx, built.OID, false, described.Constraint)
 	})
 	if failure != "" {
-		return m.recordFailure(ctx, s, index, unsupportedError(failure))
+		return m.recordFailure(ctx, s, index, pgclient.UnsupportedError(failure))
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/script"
 	"slipstream/internal/sqltext"
 )
@@ -59,7 +60,7 @@ func runMigrations(ctx context.Context, store *pgx.Conn) error {
 		SELECT text '`+initialMigration+`' AS name WHERE to_regclass('slipstream.object') IS NOT NULL`); err != nil {
 		return err
 	}
-	applied, err := queryRows(ctx, store, pgx.RowTo[string], "SELECT name FROM slipstream.migration")
+	applied, err := pgclient.QueryRows(ctx, store, pgx.RowTo[string], "SELECT name FROM slipstream.migration")
 	if err != nil {
 		return err
 	}

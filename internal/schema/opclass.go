@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -12,7 +13,7 @@ import (
 // The store has only a placeholder, which the description's storeOID does not record.
 const classOperatorClass class = "opclass"
 
-const errDefaultOperatorClass = unsupportedError("replicas cannot sort or group by a user-defined default operator class; put it in an extension")
+const errDefaultOperatorClass = pgclient.UnsupportedError("replicas cannot sort or group by a user-defined default operator class; put it in an extension")
 
 // createPlaceholderOperatorClass keeps values that come from no table from being sorted or grouped by the built-in class.
 // The class, its family and its support function have one name.

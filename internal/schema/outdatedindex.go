@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 )
 
 // PostgreSQL lets DDL change what an index has computed, and leaves the REINDEX to its user. Replicas do not follow that command, which is
@@ -20,7 +21,7 @@ type indexedFunction struct {
 }
 
 func (s session) listIndexedFunctions(ctx context.Context) ([]indexedFunction, error) {
-	return queryRows(ctx, s.conn, pgx.RowToStructByPos[indexedFunction],
+	return pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[indexedFunction],
 		"SELECT function_oid, sha256(textsend(slipstream.parse_function_calls(function_oid))) FROM slipstream.list_indexed_functions()")
 }
 
@@ -96,7 +97,7 @@ func (r *reconciler) discardIndexes(ctx context.Context, query string, arguments
 		OID, TableID       uint32
 		IsLookup, IsShadow bool
 	}
-	indexes, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[outdatedIndex], `
+	indexes, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[outdatedIndex], `
 		SELECT oid, coalesce((SELECT id FROM slipstream.table_state WHERE store_oid = (SELECT indrelid FROM pg_index WHERE indexrelid = oid)), 0),
 			slipstream.is_lookup_index(oid), relnamespace = '`+shadowSchema+`'::regnamespace
 		FROM pg_class WHERE oid = ANY (ARRAY(`+query+"))", arguments...)
@@ -127,7 +128,7 @@ func (r *reconciler) discardIndexesOfEarlierRelease(ctx context.Context) error {
 	if result, err := r.conn.Exec(ctx, "UPDATE slipstream.catalog_version SET may_have_outdated_indexes = false WHERE may_have_outdated_indexes"); result.RowsAffected() == 0 {
 		return err
 	}
-	textSearchOIDs, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT store_oid FROM slipstream.object WHERE class IN ('dictionary', 'configuration') AND writer <> '0'")
+	textSearchOIDs, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT store_oid FROM slipstream.object WHERE class IN ('dictionary', 'configuration') AND writer <> '0'")
 	if len(textSearchOIDs) > 0 {
 		err = r.discardTextSearchIndexes(ctx, textSearchOIDs...)
 	}
@@ -140,7 +141,7 @@ func (r *reconciler) discardIndexesOfEarlierRelease(ctx context.Context) error {
 		OID              uint32
 		HasDroppedColumn bool
 	}
-	relations, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[alteredRelation], `
+	relations, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[alteredRelation], `
 		SELECT o.oid, has_dropped_column FROM slipstream.object o JOIN pg_class c ON c.oid = store_oid,
 			LATERAL (SELECT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attisdropped)) a(has_dropped_column)
 		WHERE class = 'relation' AND `+isColumnTypeSQL+`

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/capture"
@@ -147,7 +148,7 @@ func formatTableName(table Table) string { return pgx.Identifier{table.Schema, t
 func formatColumnList(table Table) string {
 	names := make([]string, len(table.Columns))
 	for index, name := range table.Columns {
-		names[index] = quoteIdentifier(name)
+		names[index] = sqltext.QuoteIdentifier(name)
 	}
 	return choose(len(names) == 0, "", "("+strings.Join(names, ", ")+")")
 }
@@ -220,7 +221,7 @@ func (p *pair) replay() error {
 
 func (p *pair) replayLog() error {
 	ctx := p.t.Context()
-	messages, err := queryRows(ctx, p.primary, pgx.RowTo[[]byte],
+	messages, err := pgclient.QueryRows(ctx, p.primary, pgx.RowTo[[]byte],
 		"SELECT data FROM pg_logical_slot_get_binary_changes('test', NULL, NULL, 'proto_version', '1', 'publication_names', $1)",
 		choose(p.hasOlderSlot, capture.PublicationName, strings.Join(capture.PublicationNames, ",")))
 	p.must(err)
@@ -321,7 +322,7 @@ UNION ALL SELECT format('privilege %s %s %s %s', name, grantee::regrole, privile
 
 func (p *pair) queryLines(conn *pgx.Conn, sql string) []string {
 	p.t.Helper()
-	lines, err := queryRows(p.t.Context(), conn, pgx.RowTo[string], sql, pgx.QueryExecModeExec)
+	lines, err := pgclient.QueryRows(p.t.Context(), conn, pgx.RowTo[string], sql, pgx.QueryExecModeExec)
 	if err != nil {
 		p.t.Fatalf("%s: %v", sql, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -94,7 +95,7 @@ func (r *reconciler) createPlaceholderOperator(ctx context.Context, operator *ob
 	if err := r.exec(ctx, "CREATE FUNCTION %s%s %s", function, operator.Parameters, formatRefusalBody(operator)); err != nil {
 		return err
 	}
-	operands, err := queryValue[string](ctx, r.conn, `
+	operands, err := pgclient.QueryValue[string](ctx, r.conn, `
 		SELECT concat(CASE pronargs WHEN 2 THEN concat('LEFTARG = ', proargtypes[0]::regtype, ', ') END, 'RIGHTARG = ', proargtypes[pronargs - 1]::regtype)
 		FROM pg_proc WHERE oid = $1::text::regproc`, function)
 	if err != nil {
@@ -117,7 +118,7 @@ func (r *reconciler) createPlaceholderRelation(ctx context.Context, o *object) e
 	} else if o.isTable() {
 		err = r.createPlaceholderTable(ctx, o, name)
 	} else {
-		return unsupportedError(o.failure)
+		return pgclient.UnsupportedError(o.failure)
 	}
 	if err != nil {
 		return err
@@ -136,7 +137,7 @@ func (r *reconciler) createPlaceholderTable(ctx context.Context, o *object, name
 		if err != nil {
 			return err
 		}
-		clauses[index] = quoteIdentifier(column.Name) + " " + columnType
+		clauses[index] = sqltext.QuoteIdentifier(column.Name) + " " + columnType
 	}
 	return r.exec(ctx, "CREATE TABLE %s (%s)", name, strings.Join(clauses, ", "))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -22,7 +23,7 @@ func (r *reconciler) dropPolicy(ctx context.Context, table, policy *object) erro
 	if policy.previous != nil {
 		current = policy.previous
 	}
-	return r.exec(ctx, "DROP POLICY IF EXISTS %s ON %s", quoteIdentifier(current.Name), name)
+	return r.exec(ctx, "DROP POLICY IF EXISTS %s ON %s", sqltext.QuoteIdentifier(current.Name), name)
 }
 
 // preparePolicyReplacement drops the store's policy, and returns the statement that creates it with the given expressions.
@@ -37,7 +38,7 @@ func (r *reconciler) preparePolicyReplacement(ctx context.Context, table, policy
 		}
 	}
 	name, err := r.getRelationName(ctx, table.storeOID)
-	return fmt.Sprintf("CREATE POLICY %s ON %s AS %s FOR %s TO %s%s%s", quoteIdentifier(policy.Name), name,
+	return fmt.Sprintf("CREATE POLICY %s ON %s AS %s FOR %s TO %s%s%s", sqltext.QuoteIdentifier(policy.Name), name,
 		choose(policy.Permissive, "PERMISSIVE", "RESTRICTIVE"), policyCommands[policy.Kind], strings.Join(roles, ", "),
 		choose(using == "", "", " USING ("+using+")"), choose(check == "", "", " WITH CHECK ("+check+")")), err
 }
@@ -52,7 +53,7 @@ func (r *reconciler) createPolicy(ctx context.Context, policy *object) error {
 		return err
 	}
 	return r.execAndCheck(ctx, policy, statement, func() error {
-		oid, err := queryValue[uint32](ctx, r.conn, "SELECT oid FROM pg_policy WHERE polrelid = $1 AND polname = $2", table.storeOID, policy.Name)
+		oid, err := pgclient.QueryValue[uint32](ctx, r.conn, "SELECT oid FROM pg_policy WHERE polrelid = $1 AND polname = $2", table.storeOID, policy.Name)
 		if err != nil {
 			return err
 		}
@@ -66,7 +67,7 @@ func (r *reconciler) createPlaceholderPolicy(ctx context.Context, policy *object
 	if table == nil {
 		return err
 	}
-	refusal := "slipstream.refuse(" + sqltext.QuoteLiteral(fmt.Sprintf("policy %s is not replicated: %s", quoteIdentifier(policy.Name), policy.failure)) + ")"
+	refusal := "slipstream.refuse(" + sqltext.QuoteLiteral(fmt.Sprintf("policy %s is not replicated: %s", sqltext.QuoteIdentifier(policy.Name), policy.failure)) + ")"
 	statement, err := r.preparePolicyReplacement(ctx, table, policy, choose(policy.Using == "", "", refusal), choose(policy.Check == "", "", refusal))
 	if err != nil {
 		return err

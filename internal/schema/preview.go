@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 )
 
 // Preview has what the schema changes of an open transaction have said about its tables so far. It is immutable, and nil before the first one.
@@ -151,7 +152,7 @@ func (b *previewBuilder) addTextSearchUsers(ctx context.Context) error {
 		return nil
 	}
 	// pg_get_expr would lock the tables.
-	users, err := queryRows(ctx, b.stored.conn, pgx.RowTo[uint32], "SELECT DISTINCT id FROM "+storedExpressionsSQL+` JOIN slipstream.table_state ON store_oid = adrelid
+	users, err := pgclient.QueryRows(ctx, b.stored.conn, pgx.RowTo[uint32], "SELECT DISTINCT id FROM "+storedExpressionsSQL+` JOIN slipstream.table_state ON store_oid = adrelid
 		WHERE adbin::text ~ format(':consttype (%s|%s) ', 'regconfig'::regtype::oid, 'regdictionary'::regtype::oid)`)
 	for _, oid := range users {
 		b.addEffect(change.TableRedefined, oid)
@@ -247,7 +248,7 @@ func (b *previewBuilder) addTypeUsers(ctx context.Context) error {
 	if len(relations)+len(b.alteredEnums) == 0 {
 		return nil
 	}
-	users, err := queryRows(ctx, b.stored.conn, pgx.RowTo[uint32], listTypeUsersSQL, b.alteredEnums, relations)
+	users, err := pgclient.QueryRows(ctx, b.stored.conn, pgx.RowTo[uint32], listTypeUsersSQL, b.alteredEnums, relations)
 	b.hasRedefinedTypes = b.hasRedefinedTypes || len(users)+len(b.alteredEnums) > 0 || slices.ContainsFunc(relations, b.usesRowType)
 	for _, oid := range users {
 		if oid != 0 {

@@ -9,6 +9,9 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
+	"slipstream/internal/sqltext"
 )
 
 // privilegeTarget is something of the store that has an access control list.
@@ -31,7 +34,7 @@ func (r *reconciler) reconcilePrivileges(ctx context.Context, o *object, previou
 	case o.Class == classRelation && o.Kind != kindComposite:
 		return r.reconcileRelationPrivileges(ctx, o, isChanged)
 	case o.Class == classSchema && isChanged:
-		target.name = "SCHEMA " + quoteIdentifier(o.Name)
+		target.name = "SCHEMA " + sqltext.QuoteIdentifier(o.Name)
 		target.query, target.arguments = "SELECT nspacl, acldefault('n', nspowner) FROM pg_namespace WHERE oid = $5", []any{o.storeOID}
 	case o.Class == classFunction && isChanged:
 		if isRedefined, err := r.isRedefined(ctx, o); err != nil || isRedefined {
@@ -68,7 +71,7 @@ func (r *reconciler) reconcileRelationPrivileges(ctx context.Context, o *object,
 	}
 	for columnName, privileges := range lists {
 		if err := r.setPrivileges(ctx, privilegeTarget{
-			name: "TABLE " + name, columns: "(" + quoteIdentifier(columnName) + ")",
+			name: "TABLE " + name, columns: "(" + sqltext.QuoteIdentifier(columnName) + ")",
 			query: "SELECT attacl, NULL::aclitem[] FROM pg_attribute WHERE attrelid = $5 AND attname = $6", arguments: []any{o.storeOID, columnName},
 		}, privileges); err != nil {
 			return err
@@ -103,7 +106,7 @@ const isGrantableParameterSQL = `SELECT coalesce((SELECT category !~ 'Developer 
 
 func (r *reconciler) reconcileParameterPrivileges(ctx context.Context, database *object) error {
 	for name, privileges := range mapPrivileges(cmp.Or(database.previous, &definition{}).ParameterPrivileges, database.ParameterPrivileges) {
-		isGrantable, err := queryValue[bool](ctx, r.conn, isGrantableParameterSQL, name)
+		isGrantable, err := pgclient.QueryValue[bool](ctx, r.conn, isGrantableParameterSQL, name)
 		if isGrantable { // It fails if a library of the store has reserved the name's prefix.
 			_, err = r.attempt(ctx, func() error {
 				return r.setPrivileges(ctx, privilegeTarget{name: "PARAMETER " + pgx.Identifier(strings.Split(name, ".")).Sanitize(), arguments: []any{name},
@@ -180,7 +183,7 @@ func (r *reconciler) setSharedPrivileges(ctx context.Context, objects []*object)
 		Names    string
 		FirstOID uint32
 	}
-	groups, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[group],
+	groups, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[group],
 		"SELECT keyword || string_agg(name, ', '), min(oid) FROM "+listsSQL+" WHERE oid = ANY ($1) GROUP BY keyword, present::text, standard::text", storeOIDs)
 	for _, g := range groups {
 		target := privilegeTarget{name: g.Names, query: "SELECT present, standard FROM " + listsSQL + " WHERE oid = $5", arguments: []any{g.FirstOID}, local: local}

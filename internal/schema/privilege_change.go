@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 )
 
 // Functions such as has_table_privilege read the newest catalog. This file finds the calls whose result a reconciliation changes.
@@ -160,7 +161,7 @@ func (f *additionFinder) describeGrantees(ctx context.Context, grantees []uint32
 
 // listRoleNames returns the RoleNames of a change that affects roles of the store.
 func (f *additionFinder) listRoleNames(ctx context.Context, roles []uint32) ([]string, error) {
-	names, err := queryValue[[]string](ctx, f.conn, "SELECT ARRAY(SELECT rolname::text FROM pg_authid WHERE oid = ANY ($1))", roles)
+	names, err := pgclient.QueryValue[[]string](ctx, f.conn, "SELECT ARRAY(SELECT rolname::text FROM pg_authid WHERE oid = ANY ($1))", roles)
 	for _, oid := range roles {
 		names = append(names, change.FormatOIDName(oid))
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
 )
 
 // unlinkProxyRoles precedes the changes of roles. sql/store_proxy_roles.sql explains the proxies.
@@ -36,7 +38,7 @@ func (r *reconciler) reconcileProxyRoles(ctx context.Context) error {
 			return err
 		}
 	}
-	if hasProxies, err := queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM slipstream.list_proxy_roles())"); !hasProxies {
+	if hasProxies, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM slipstream.list_proxy_roles())"); !hasProxies {
 		return err
 	}
 	database := r.findChangedDatabase()
@@ -57,7 +59,7 @@ func (r *reconciler) reconcileProxyRoles(ctx context.Context) error {
 	if _, err := r.conn.Exec(ctx, "SELECT slipstream.copy_proxy_privileges($1, $2)", objectOIDs, obsoleteProxies); err != nil {
 		return err
 	}
-	drops, err := queryRows(ctx, r.conn, pgx.RowTo[string], "SELECT 'DROP ROLE ' || unnest($1::oid[])::regrole", obsoleteProxies)
+	drops, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[string], "SELECT 'DROP ROLE ' || unnest($1::oid[])::regrole", obsoleteProxies)
 	for _, statement := range append(statements, drops...) {
 		if err == nil {
 			err = r.exec(ctx, "%s", statement)
@@ -72,7 +74,7 @@ func (r *reconciler) prepareProxyPolicies(ctx context.Context, relationOIDs, obs
 		TableOID  uint32
 		Statement string
 	}
-	changes, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[policyChange], "SELECT * FROM slipstream.list_proxy_policy_statements($1, $2)", relationOIDs, obsoleteProxies)
+	changes, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[policyChange], "SELECT * FROM slipstream.list_proxy_policy_statements($1, $2)", relationOIDs, obsoleteProxies)
 	for _, next := range changes {
 		if statements = append(statements, next.Statement); err == nil && r.barrier != nil {
 			err = r.excludeTableReaders(ctx, next.TableOID)

@@ -5,6 +5,9 @@ import (
 	"context"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
+	"slipstream/internal/sqltext"
 )
 
 // CREATE TYPE AS RANGE also creates a multirange type and five constructors. They keep their names if the range type
@@ -29,7 +32,7 @@ func (r *reconciler) renameRangeParts(ctx context.Context, rangeType *object) er
 	if rangeType.Class != classType || rangeType.Kind != "r" {
 		return nil
 	}
-	parts, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[storeRangePart],
+	parts, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[storeRangePart],
 		"SELECT field, catalog = 'pg_type'::regclass, part_oid, schema_oid, part_name::text FROM slipstream.list_range_parts($1)", rangeType.storeOID)
 	for _, part := range parts {
 		if rangeType.received[part.Field] == nil {
@@ -51,7 +54,7 @@ func (r *reconciler) renameRangePart(ctx context.Context, rangeType *object, act
 	if err != nil {
 		return err
 	}
-	schemaOID, err := queryValue[uint32](ctx, r.conn, "SELECT $1::text::regnamespace::oid", schemaName)
+	schemaOID, err := pgclient.QueryValue[uint32](ctx, r.conn, "SELECT $1::text::regnamespace::oid", schemaName)
 	if err != nil || expected.Name == actual.Name && schemaOID == actual.SchemaOID {
 		return err
 	}
@@ -60,7 +63,7 @@ func (r *reconciler) renameRangePart(ctx context.Context, rangeType *object, act
 	}
 	part := &object{objectKey: objectKey{Class: choose(actual.IsType, classType, classFunction)}, storeOID: actual.OID}
 	// The old name can be in use in the new schema, and the new name in the old one.
-	for _, action := range []string{"RENAME TO slipstream_renaming", "SET SCHEMA " + schemaName, "RENAME TO " + quoteIdentifier(expected.Name)} {
+	for _, action := range []string{"RENAME TO slipstream_renaming", "SET SCHEMA " + schemaName, "RENAME TO " + sqltext.QuoteIdentifier(expected.Name)} {
 		if err := r.execOn(ctx, "ALTER", part, action); err != nil {
 			return err
 		}

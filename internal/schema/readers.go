@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 )
 
 // A snapshot fixes the rows that a transaction reads, but not the definitions. This file keeps
@@ -72,7 +73,7 @@ func (r *reconciler) excludeImplicitUsers(ctx context.Context, o *object) error 
 
 // excludeTypeUsers excludes the readers that can reach one of the store's types, or an object that depends on it.
 func (r *reconciler) excludeTypeUsers(ctx context.Context, typeOIDs []uint32) error {
-	names, err := queryRows(ctx, r.conn, pgx.RowTo[string], "SELECT DISTINCT name::text FROM slipstream.list_dependent_names('pg_type', $1)", typeOIDs)
+	names, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[string], "SELECT DISTINCT name::text FROM slipstream.list_dependent_names('pg_type', $1)", typeOIDs)
 	r.changedNames = append(r.changedNames, names...)
 	return errors.Join(err, r.barrier(ctx, change.BarrierScope{}))
 }
@@ -113,7 +114,7 @@ func (r *reconciler) excludeReadersOfDroppedObjects(ctx context.Context) error {
 	if r.barrier == nil || len(relationOIDs) == 0 {
 		return nil
 	}
-	parentOIDs, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT DISTINCT inhparent FROM pg_inherits WHERE inhrelid = ANY ($1)", relationOIDs)
+	parentOIDs, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT DISTINCT inhparent FROM pg_inherits WHERE inhrelid = ANY ($1)", relationOIDs)
 	for _, oid := range parentOIDs {
 		err = errors.Join(err, r.excludeTableReaders(ctx, oid))
 	}
@@ -131,7 +132,7 @@ func (r *reconciler) finishExclusion(ctx context.Context) error {
 	}
 	if len(r.guardedTables) > 0 {
 		// The values of a column change with the table whose row type they have.
-		isColumnType, err := queryValue[bool](ctx, r.conn, `
+		isColumnType, err := pgclient.QueryValue[bool](ctx, r.conn, `
 			WITH guarded AS MATERIALIZED (SELECT reltype, slipstream.guard_change(oid) FROM pg_class WHERE oid = ANY ($1))
 			SELECT coalesce(bool_or(`+isColumnTypeSQL+`), false) FROM guarded`,
 			slices.Collect(maps.Keys(r.guardedTables)))
@@ -175,7 +176,7 @@ func removeChangeGuards(ctx context.Context, s session) error {
 	const removable = `
 		SELECT stxrelid FROM pg_statistic_ext WHERE stxnamespace = 'pg_catalog'::regnamespace AND starts_with(stxname, 'slipstream_change_')
 			AND age(xmin) > (SELECT max(age(backend_xmin)) FROM pg_stat_activity)`
-	oids, err := queryRows(ctx, s.conn, pgx.RowTo[uint32], removable)
+	oids, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[uint32], removable)
 	for _, oid := range oids {
 		err = errors.Join(err, runWithLockTimeout(ctx, s, func() error {
 			if err := s.lockGuardedTable(ctx, oid); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/script"
 )
 
@@ -66,7 +67,7 @@ func (r *reconciler) applyPayload(ctx context.Context) error {
 	if err := r.loadReferenced(ctx); err != nil {
 		return err
 	}
-	if err := r.reconcile(ctx); describeFailure(err) != "" {
+	if err := r.reconcile(ctx); pgclient.DescribeFailure(err) != "" {
 		return fmt.Errorf("%w: %w", ErrReseed, err)
 	} else if err != nil || len(r.tables)+len(r.changed)+len(r.dropped) == 0 {
 		return err
@@ -224,7 +225,7 @@ func (r *reconciler) countAncestors(ctx context.Context, depths map[*object]int)
 	if len(relations) < 2 {
 		return nil
 	}
-	counts, err := queryRows(ctx, r.conn, pgx.RowTo[int], `SELECT (
+	counts, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[int], `SELECT (
 		WITH RECURSIVE ancestor(oid) AS (SELECT relation UNION SELECT inhparent FROM ancestor, LATERAL (SELECT * FROM pg_inherits WHERE inhrelid = oid OFFSET 0) i)
 		SELECT count(*) - 1 FROM ancestor) FROM unnest($1::oid[]) relation`, storeOIDs)
 	for index, count := range counts {

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 )
 
 // PostGIS's immutable functions read spatial_ref_sys, and a session keeps the projections that it has used. So a trigger rejects
@@ -33,7 +34,7 @@ func (s session) setReferenceSystemTrigger(ctx context.Context, isEnabled bool) 
 }
 
 func (s session) discardReferenceSystemUsers(ctx context.Context) error {
-	indexOIDs, err := queryRows(ctx, s.conn, pgx.RowTo[uint32], `SELECT indexrelid FROM pg_index JOIN slipstream.table_state ON store_oid = indrelid AND is_leaf
+	indexOIDs, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[uint32], `SELECT indexrelid FROM pg_index JOIN slipstream.table_state ON store_oid = indrelid AND is_leaf
 		WHERE CASE WHEN indexprs IS NOT NULL OR indpred IS NOT NULL THEN slipstream.uses_reference_systems(concat(indexprs, indpred)) END`)
 	for index := 0; index < len(indexOIDs) && err == nil; index++ {
 		err = s.retireIndex(ctx, indexOIDs[index])

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"slipstream/internal/pgclient"
 )
 
 // The primary does not describe an object again when the cause of its refusal, which lies in another one, ends.
@@ -51,10 +53,10 @@ func (r *reconciler) retryColumn(ctx context.Context, column *object) error {
 		if err != nil {
 			return err
 		} else if err := a.changeType(ctx, column); err != nil {
-			return prefixFailure("its type was not replicated, and now the replica needs a seed: ", err)
+			return pgclient.PrefixFailure("its type was not replicated, and now the replica needs a seed: ", err)
 		}
-		isText, err := queryValue[bool](ctx, r.conn, "SELECT atttypid = 'text'::regtype FROM pg_attribute WHERE attrelid = $1 AND attname = $2", relation.storeOID, column.Name)
-		return choose[error](isText, unsupportedError("the column of its parent is not replicated"), err)
+		isText, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT atttypid = 'text'::regtype FROM pg_attribute WHERE attrelid = $1 AND attname = $2", relation.storeOID, column.Name)
+		return choose[error](isText, pgclient.UnsupportedError("the column of its parent is not replicated"), err)
 	})
 	if column.setFailure(failure); err != nil || failure != "" || !relation.isTable() {
 		return err

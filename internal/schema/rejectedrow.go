@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/script"
 )
 
@@ -45,19 +46,6 @@ func AsRejectedRow(err error) (*RejectedRowError, bool) {
 	return errors.AsType[*RejectedRowError](err)
 }
 
-// IsRejectedEntry reports whether err is the store's rejection of an index entry: for its size, or by a failure of an index method.
-func IsRejectedEntry(err error) bool {
-	serverError, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && (serverError.Code == "54000" && strings.HasPrefix(serverError.Message, "index row ") || isIndexMethodFailure(serverError))
-}
-
-// indexMethodFilePattern matches the source files of the index methods that no key uses, and of their operator classes.
-var indexMethodFilePattern = regexp.MustCompile(`^(spg|gist|gin|brin|hash(ovfl|page))|_(spgist|gist|gin)\.c$`)
-
-func isIndexMethodFailure(err *pgconn.PgError) bool {
-	return indexMethodFilePattern.MatchString(err.File) && describeFailure(err) != "" && !strings.HasPrefix(err.Message, "index row ")
-}
-
 // IsPartitionViolation reports whether the store assigns a row to another partition than the one that it was written to.
 func IsPartitionViolation(err error) bool {
 	serverError, ok := errors.AsType[*pgconn.PgError](err)
@@ -77,12 +65,6 @@ func (s session) guardMisroutingTables(ctx context.Context) error {
 	END $$`)
 }
 
-// IsOversizedRow reports whether err is a server's rejection of a row or a value for its size.
-func IsOversizedRow(err error) bool {
-	serverError, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && !IsRejectedEntry(err) && (serverError.Code == "54000" || strings.HasPrefix(serverError.Message, "invalid memory alloc request size"))
-}
-
 // EncodeCopyRequest returns the Payload of a change.OpSchema that makes replicas copy a table, because the log lacks one of its changes.
 func EncodeCopyRequest(table change.TableID) []byte {
 	// Transaction 1 has created no described object, so the change excludes the table's readers.
@@ -94,22 +76,10 @@ func RefuseTable(ctx context.Context, store *pgx.Conn, id change.TableID, reason
 	return session{store}.refuseTable(ctx, id, reason)
 }
 
-// IsRowFailure reports whether a server has failed a statement on one table for a reason that lies in that table's rows or objects.
-// The SQLSTATE cannot select these, because extensions raise XX000 and an expression raises any. So it only excludes the
-// failures of the server itself: of its files, and the end of a session.
-func IsRowFailure(err error) bool {
-	serverError, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok || describeFailure(err) == "" || serverError.SeverityUnlocalized != "ERROR" {
-		return false
-	}
-	isFileAccessDenied := serverError.Code == "42501" && serverError.File != "aclchk.c"
-	return !isFileAccessDenied && !strings.HasPrefix(serverError.Code, "58")
-}
-
 // IgnoreRowFailure is for the result of ANALYZE, which fails if a statistics expression does for a sampled row.
 // The table then keeps its statistics, as it does on the primary.
 func IgnoreRowFailure(err error) error {
-	if IsRowFailure(err) && !IsOutdatedName(err) {
+	if pgclient.IsRowFailure(err) && !IsOutdatedName(err) {
 		return nil
 	}
 	return err
@@ -124,7 +94,7 @@ func IsOutdatedName(err error) bool {
 // ClassifyWriteError returns a *RejectedRowError if that is what the store's err means for a write to table, and else err.
 // table is 0 for a statement that writes no replicated table.
 func ClassifyWriteError(table change.TableID, err error) error {
-	if table != 0 && IsRowFailure(err) {
+	if table != 0 && pgclient.IsRowFailure(err) {
 		return &RejectedRowError{table, err}
 	}
 	return err
@@ -132,7 +102,7 @@ func ClassifyWriteError(table change.TableID, err error) error {
 
 // IsConclusive reports whether the error is known to recur. Any other can come from a cached definition that is outdated.
 func (e *RejectedRowError) IsConclusive() bool {
-	return errors.Is(e, ErrSlowRows) || IsRejectedEntry(e) || IsOversizedRow(e) || IsPartitionViolation(e) || errors.As(e, &change.InexactRowError{}) ||
+	return errors.Is(e, ErrSlowRows) || pgclient.IsRejectedEntry(e) || pgclient.IsOversizedRow(e) || IsPartitionViolation(e) || errors.As(e, &change.InexactRowError{}) ||
 		errors.As(e, &change.UnverifiedRowError{}) || errors.Is(e, errRedefinedReferenceSystem)
 }
 
@@ -180,7 +150,7 @@ func (s session) resolveRejectedRow(ctx context.Context, rejected *RejectedRowEr
 		if isRetired, err := s.retireSuspectIndexes(ctx, rejected.Table, cause); isRetired || err != nil {
 			return err
 		}
-		if reason = cause.Message; IsRejectedEntry(cause) && !isIndexMethodFailure(cause) {
+		if reason = cause.Message; pgclient.IsRejectedEntry(cause) && !pgclient.IsIndexMethodFailure(cause) {
 			return s.refuseTable(ctx, rejected.Table, "a value is too large for its key index with the store's compression: "+reason)
 		}
 	}
@@ -203,9 +173,9 @@ type secondaryIndex struct {
 
 func (i secondaryIndex) canCause(cause *pgconn.PgError) bool {
 	switch {
-	case isIndexMethodFailure(cause):
+	case pgclient.IsIndexMethodFailure(cause):
 		return !i.IsBtree
-	case IsRejectedEntry(cause): // The error for an entry above 8 KiB names no index.
+	case pgclient.IsRejectedEntry(cause): // The error for an entry above 8 KiB names no index.
 		_, name, isNamed := strings.Cut(cause.Message, " for index ")
 		return i.HasVariableLength && (!isNamed || name == `"`+i.Name+`"`)
 	case IsPartitionViolation(cause) || inputContextPattern.MatchString(cause.Where):
@@ -219,11 +189,11 @@ var inputContextPattern = regexp.MustCompile(`(?m)^(unnamed portal parameter \$\
 
 // retireSuspectIndexes spares the primary's indexes as long as another one can be the cause.
 func (s session) retireSuspectIndexes(ctx context.Context, table change.TableID, cause *pgconn.PgError) (bool, error) {
-	storeOID, err := queryValue[uint32](ctx, s.conn, "SELECT coalesce(max(store_oid), 0) FROM slipstream.table_state WHERE id = $1", uint32(table))
+	storeOID, err := pgclient.QueryValue[uint32](ctx, s.conn, "SELECT coalesce(max(store_oid), 0) FROM slipstream.table_state WHERE id = $1", uint32(table))
 	if err = cmp.Or(err, s.lockGuardedTable(ctx, storeOID)); err != nil {
 		return false, err
 	}
-	suspects, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[secondaryIndex], `
+	suspects, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[secondaryIndex], `
 		SELECT c.oid, relname::text, relam = (SELECT oid FROM pg_am WHERE amname = 'btree'),
 			EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attlen = -1), indexprs IS NOT NULL OR indpred IS NOT NULL,
 			EXISTS (SELECT FROM slipstream.object WHERE class = 'index' AND parent = $1 AND definition ->> 'name' = relname::text)
@@ -246,7 +216,7 @@ func (s session) retireSuspectIndexes(ctx context.Context, table change.TableID,
 
 // refuseTable moves a table to TableUnreplicated and empties it. It leaves an unreplicated or unknown table alone.
 func (s session) refuseTable(ctx context.Context, id change.TableID, reason string) error {
-	names, err := queryRows(ctx, s.conn, pgx.RowTo[string], `
+	names, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[string], `
 		WITH refused AS (
 			UPDATE slipstream.table_state SET state = 'unreplicated', reason = $2, generation = generation + 1
 			WHERE id = $1 AND state <> 'unreplicated' RETURNING store_oid, generation)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -18,7 +19,7 @@ func (o *object) isLeaf() bool {
 	return o.Kind == kindTable || o.Kind == kindMaterializedView || o.Kind == kindForeignTable
 }
 
-const errHashedEnum = unsupportedError("it is hash-partitioned by an enum, whose hash values differ between servers")
+const errHashedEnum = pgclient.UnsupportedError("it is hash-partitioned by an enum, whose hash values differ between servers")
 
 // hashesNestedEnumSQL tests whether the hash partition key of table $1 can have an array, a row or a range that contains an enum.
 const hashesNestedEnumSQL = `
@@ -58,7 +59,7 @@ func (r *reconciler) createRelation(ctx context.Context, o *object, isFinal bool
 			return errHashedEnum
 		}
 		if err := r.checkExpressions(ctx, o.Expressions, sampleRow); err != nil {
-			return prefixFailure("its partition key: ", err)
+			return pgclient.PrefixFailure("its partition key: ", err)
 		}
 		return r.execDeparsed(ctx, "CREATE TABLE %s (%s) PARTITION BY %s%s", name, strings.Join(clauses, ", "), o.PartitionKey, dropStatement)
 	}
@@ -138,13 +139,13 @@ func (r *reconciler) checkPartitionKey(ctx context.Context, table *object) error
 		return nil
 	}
 	// A placeholder is an ordinary table.
-	if hasKey, err := queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = $1)", table.storeOID); !hasKey {
+	if hasKey, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = $1)", table.storeOID); !hasKey {
 		return err
 	}
-	if hashesEnum, err := queryValue[bool](ctx, r.conn, hashesNestedEnumSQL, table.storeOID); err != nil || hashesEnum {
+	if hashesEnum, err := pgclient.QueryValue[bool](ctx, r.conn, hashesNestedEnumSQL, table.storeOID); err != nil || hashesEnum {
 		return cmp.Or[error](err, errHashedEnum)
 	}
-	return prefixFailure("its partition key: ", r.checkObjectBindings(ctx, table))
+	return pgclient.PrefixFailure("its partition key: ", r.checkObjectBindings(ctx, table))
 }
 
 // dropConvertedTable drops a table that a _RETURN rule has turned into a view, which is possible
@@ -187,5 +188,5 @@ func (r *reconciler) setComment(ctx context.Context, comment *object) error {
 	if err != nil {
 		return err
 	}
-	return r.exec(ctx, "COMMENT ON COLUMN %s.%s IS %s", name, quoteIdentifier(column.Name), sqltext.QuoteLiteral(comment.Text))
+	return r.exec(ctx, "COMMENT ON COLUMN %s.%s IS %s", name, sqltext.QuoteIdentifier(column.Name), sqltext.QuoteLiteral(comment.Text))
 }

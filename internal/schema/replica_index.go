@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/zeebo/xxh3"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -73,8 +74,8 @@ func (m *maintainer) loadReplicaIndexes(ctx context.Context, s session, options 
 	}
 	var statements []string
 	for _, statement := range options.ReplicaIndexes {
-		converted, err := queryValue[string](ctx, s.conn, "SELECT convert_from($1, 'UTF8')", []byte(statement))
-		if failure := describeFailure(err); failure != "" {
+		converted, err := pgclient.QueryValue[string](ctx, s.conn, "SELECT convert_from($1, 'UTF8')", []byte(statement))
+		if failure := pgclient.DescribeFailure(err); failure != "" {
 			m.recordReplicaIndexFailure(replicaIndex{marker: statement}, "", failure)
 		} else if err != nil {
 			return err
@@ -95,7 +96,7 @@ func (m *maintainer) buildReplicaIndexes(ctx context.Context, s session) error {
 			IsConfigured bool
 		}
 		tableName := choose(replicaIndexQualified.MatchString(index.table), index.table, "public."+index.table)
-		targets, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[target], `
+		targets, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[target], `
 			SELECT store_oid, store_oid::regclass::text, store_oid = to_regclass($1)::oid FROM slipstream.table_state
 			WHERE is_leaf AND state = 'ready' AND store_oid IN (SELECT to_regclass($1) UNION SELECT relid FROM pg_partition_tree(to_regclass($1)))
 			  AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = store_oid AND obj_description(indexrelid, 'pg_class') = $2)`,
@@ -103,7 +104,7 @@ func (m *maintainer) buildReplicaIndexes(ctx context.Context, s session) error {
 		if err != nil {
 			return err
 		}
-		exists, err := queryValue[bool](ctx, s.conn, "SELECT to_regclass($1) IS NOT NULL", tableName)
+		exists, err := pgclient.QueryValue[bool](ctx, s.conn, "SELECT to_regclass($1) IS NOT NULL", tableName)
 		if err != nil {
 			return err
 		}
@@ -119,7 +120,7 @@ func (m *maintainer) buildReplicaIndexes(ctx context.Context, s session) error {
 				name = index.name
 			}
 			err := buildReplicaIndex(ctx, s, index, table.OID, table.Name, name)
-			if failure := describeFailure(err); failure != "" {
+			if failure := pgclient.DescribeFailure(err); failure != "" {
 				m.recordReplicaIndexFailure(index, table.Name, failure)
 				// The next search would replace the invalid index by that of its own attempt.
 				if err := m.dropObsoleteIndexes(ctx, s); err != nil {
@@ -163,7 +164,7 @@ func buildReplicaIndex(ctx context.Context, s session, index replicaIndex, table
 	if err != nil {
 		return err
 	} else if failure != "" {
-		return unsupportedError(failure)
+		return pgclient.UnsupportedError(failure)
 	} else if userFunction != "" {
 		return describeUserFunction(userFunction)
 	}

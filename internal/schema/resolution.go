@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
 )
 
 // Deparsed text cannot name the operator of IS DISTINCT FROM, NULLIF, a simple CASE or JOIN USING, and names
@@ -76,7 +78,7 @@ func (c *catalog) listResolutions(ctx context.Context, bindings []binding) ([]re
 			names, extensions = append(names, b.Name), append(extensions, b.Extension)
 		}
 	}
-	schemas, err := queryRows(ctx, c.conn, pgx.RowTo[string], `
+	schemas, err := pgclient.QueryRows(ctx, c.conn, pgx.RowTo[string], `
 		SELECT DISTINCT oprnamespace::regnamespace::text FROM pg_operator o WHERE oid = ANY ($1) OR oprname = ANY ($2::name[]) AND (
 			SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
 			WHERE classid = 'pg_operator'::regclass AND objid = o.oid AND deptype = 'e') = ANY ($3::name[])
@@ -141,7 +143,7 @@ func (r *reconciler) execAndCheck(ctx context.Context, o *object, statement stri
 	}
 	completed, err := r.completeColumnAliases(ctx, statement)
 	if err != nil || completed == statement {
-		return cmp.Or[error](err, unsupportedError(failure))
+		return cmp.Or[error](err, pgclient.UnsupportedError(failure))
 	}
 	return r.execResolutions(ctx, o, completed, check)
 }
@@ -151,7 +153,7 @@ func (r *reconciler) execResolutions(ctx context.Context, o *object, statement s
 		return err
 	}
 	if !o.hasStringBody() && slices.Contains(repeatableSamplePattern.FindAllString(statement, -1), repeatableSampleText) {
-		return unsupportedError("TABLESAMPLE with REPEATABLE selects rows by their pages, which differ from the primary's")
+		return pgclient.UnsupportedError("TABLESAMPLE with REPEATABLE selects rows by their pages, which differ from the primary's")
 	}
 	resolutions, err := r.listResolutions(ctx, o.Bindings)
 	if err != nil {
@@ -178,5 +180,5 @@ func (r *reconciler) execResolutions(ctx context.Context, o *object, statement s
 		}
 		firstFailure = cmp.Or(firstFailure, failure)
 	}
-	return unsupportedError(firstFailure)
+	return pgclient.UnsupportedError(firstFailure)
 }

@@ -3,6 +3,8 @@ package schema
 import (
 	"context"
 	"fmt"
+
+	"slipstream/internal/pgclient"
 )
 
 // falsePredicateSQL is the constant false as a pg_node_tree. That type has no input function, so this is the default of a column.
@@ -21,7 +23,7 @@ func (s session) retireIndex(ctx context.Context, oid uint32) error {
 		return err
 	}
 	name := fmt.Sprint(retiredIndexPrefix, oid)
-	if isRenamed, err := queryValue[bool](ctx, s.conn, "SELECT relname = $2 FROM pg_class WHERE oid = $1", oid, name); isRenamed || err != nil {
+	if isRenamed, err := pgclient.QueryValue[bool](ctx, s.conn, "SELECT relname = $2 FROM pg_class WHERE oid = $1", oid, name); isRenamed || err != nil {
 		return err
 	}
 	return s.renameIndex(ctx, oid, name)

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 )
 
 // A compatible change keeps a table's earlier rows valid: each column keeps its index in a tuple and its values, and a
@@ -82,7 +83,7 @@ func LoadRevisedTable(ctx context.Context, store *pgx.Conn, noted Table) (Revise
 		MissingValues  [][]byte
 	}
 	for {
-		rows, err := queryRows(ctx, store, pgx.RowToStructByPos[revisionRow], loadRevisionSQL, uint32(noted.ID), uint32(firstUnstableOID))
+		rows, err := pgclient.QueryRows(ctx, store, pgx.RowToStructByPos[revisionRow], loadRevisionSQL, uint32(noted.ID), uint32(firstUnstableOID))
 		if err != nil {
 			return RevisedTable{}, fmt.Errorf("read the earlier layouts of table %s: %w", noted.FormatName(), err)
 		}

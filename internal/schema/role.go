@@ -11,6 +11,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
+	"slipstream/internal/sqltext"
 )
 
 const (
@@ -42,13 +44,13 @@ func (r *reconciler) getRoleName(ctx context.Context, oid uint32) (string, error
 		return "PUBLIC", nil
 	}
 	if isBuiltinRole(oid) { // These have the same OID in every version.
-		return queryValue[string](ctx, r.conn, "SELECT $1::oid::regrole::text", oid)
+		return pgclient.QueryValue[string](ctx, r.conn, "SELECT $1::oid::regrole::text", oid)
 	}
 	role, err := r.find(ctx, objectKey{Class: classRole, OID: oid})
 	if role == nil {
 		return "", cmp.Or(err, fmt.Errorf("%w: role %d of the primary is unknown", ErrReseed, oid))
 	}
-	return quoteIdentifier(getStoreRoleName(oid, &role.definition)), nil
+	return sqltext.QuoteIdentifier(getStoreRoleName(oid, &role.definition)), nil
 }
 
 // retireMissingRoles empties the definitions of dropped roles. Entries that describe the database
@@ -217,7 +219,7 @@ func (r *reconciler) grantMemberships(ctx context.Context, roles []*object) erro
 	members := map[grant][]string{}
 	for _, role := range roles {
 		addMember := func(key grant) {
-			members[key] = append(members[key], quoteIdentifier(getStoreRoleName(role.OID, &role.definition)))
+			members[key] = append(members[key], sqltext.QuoteIdentifier(getStoreRoleName(role.OID, &role.definition)))
 		}
 		for _, granted := range role.Memberships {
 			group, err := r.getRoleName(ctx, granted.Role)

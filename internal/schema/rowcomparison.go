@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
+	"slipstream/internal/sqltext"
 )
 
 const (
@@ -21,7 +24,7 @@ const (
 	comparisonTimeout = 5 * time.Second
 )
 
-const errNeedsComparingCopy = unsupportedError("only a copy compares its generated values with the primary's")
+const errNeedsComparingCopy = pgclient.UnsupportedError("only a copy compares its generated values with the primary's")
 
 // RowComparison evaluates a table's generation expressions for given rows, on the store or on the primary. It reads no table,
 // so its result does not depend on whether the primary has committed those rows, or still has them.
@@ -65,7 +68,7 @@ func newRowComparison(columns []generatedColumn) *RowComparison {
 				return nil
 			} else if !slices.Contains(comparison.Columns, input.Name) {
 				comparison.Columns = append(comparison.Columns, input.Name)
-				values = append(values, fmt.Sprintf("inputs[%d]::%s AS %s", len(comparison.Columns), input.Type, quoteIdentifier(input.Name)))
+				values = append(values, fmt.Sprintf("inputs[%d]::%s AS %s", len(comparison.Columns), input.Type, sqltext.QuoteIdentifier(input.Name)))
 			}
 		}
 	}
@@ -79,7 +82,7 @@ func newRowComparison(columns []generatedColumn) *RowComparison {
 func (c *RowComparison) FormatInputs() string {
 	values := make([]string, len(c.Columns))
 	for index, name := range c.Columns {
-		values[index] = fmt.Sprintf(`CASE num_nulls(%[1]s) WHEN 0 THEN concat(%[1]s) COLLATE "C" END`, quoteIdentifier(name))
+		values[index] = fmt.Sprintf(`CASE num_nulls(%[1]s) WHEN 0 THEN concat(%[1]s) COLLATE "C" END`, sqltext.QuoteIdentifier(name))
 	}
 	return "ARRAY[" + strings.Join(values, ", ") + "]::text"
 }
@@ -110,7 +113,7 @@ func (c *RowComparer) CompareRows(ctx context.Context, store *pgx.Conn, comparis
 		for byteCount := 0; rowCount < min(len(rows), maxComparedRows) && byteCount < maxComparedBytes; rowCount++ {
 			byteCount += len(rows[rowCount])
 		}
-		storeDigest, err := queryValue[string](ctx, store, comparison.SQL, rows[:rowCount])
+		storeDigest, err := pgclient.QueryValue[string](ctx, store, comparison.SQL, rows[:rowCount])
 		if err != nil {
 			return err
 		}
@@ -119,9 +122,9 @@ func (c *RowComparer) CompareRows(ctx context.Context, store *pgx.Conn, comparis
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case err != nil:
-			return unsupportedError("the primary has not computed the generated values: " + err.Error())
+			return pgclient.UnsupportedError("the primary has not computed the generated values: " + err.Error())
 		case slices.ContainsFunc(primaryDigests, func(digest string) bool { return digest != storeDigest }):
-			return unsupportedError("the primary can compute other generated values")
+			return pgclient.UnsupportedError("the primary can compute other generated values")
 		}
 		rows = rows[rowCount:]
 	}
@@ -200,7 +203,7 @@ func (s session) compareTable(ctx context.Context, comparer *RowComparer, oid ui
 		return err
 	}
 	for {
-		rows, err := queryRows(ctx, s.conn, pgx.RowTo[string], fmt.Sprintf("FETCH %d FROM compared_rows", maxComparedRows))
+		rows, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[string], fmt.Sprintf("FETCH %d FROM compared_rows", maxComparedRows))
 		if err != nil {
 			return err
 		} else if len(rows) == 0 {

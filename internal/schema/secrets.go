@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
 )
 
 // LacksSecrets reports whether a payload from the primary's WAL describes the database and all roles, and so needs AddSecrets.
@@ -18,7 +20,7 @@ func LacksSecrets(payload []byte) bool {
 // AddSecrets returns payload with the primary's present password verifiers. They are not written
 // to slipstream.schema_change, whose rows every logical slot of the database can decode.
 func AddSecrets(ctx context.Context, primary *pgx.Conn, payload []byte) ([]byte, error) {
-	secrets, err := queryValue[[]byte](ctx, primary, `
+	secrets, err := pgclient.QueryValue[[]byte](ctx, primary, `
 		SELECT pg_catalog.convert_to(pg_catalog.string_agg(',' || e::text, ''), pg_catalog.getdatabaseencoding()) FROM slipstream.describe_secrets() e`)
 	if err != nil {
 		return nil, fmt.Errorf("read the password verifiers: %w", err)

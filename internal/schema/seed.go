@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/script"
 )
 
@@ -55,21 +56,21 @@ func CreateObjects(ctx context.Context, source, store *pgx.Conn, options Options
 }
 
 func readDescriptions(ctx context.Context, source *pgx.Conn) ([]entry, error) {
-	isPeer, err := queryValue[bool](ctx, source, "SELECT pg_catalog.to_regclass('slipstream.object') IS NOT NULL")
+	isPeer, err := pgclient.QueryValue[bool](ctx, source, "SELECT pg_catalog.to_regclass('slipstream.object') IS NOT NULL")
 	if err != nil {
 		return nil, err
 	}
-	canEscape, err := queryValue[bool](ctx, source, "SELECT pg_catalog.to_regproc('slipstream.escape_invalid_bytes') IS NOT NULL")
+	canEscape, err := pgclient.QueryValue[bool](ctx, source, "SELECT pg_catalog.to_regproc('slipstream.escape_invalid_bytes') IS NOT NULL")
 	if err != nil {
 		return nil, err
 	}
-	entries, err := queryRows(ctx, source, func(row pgx.CollectableRow) (e entry, err error) {
+	entries, err := pgclient.QueryRows(ctx, source, func(row pgx.CollectableRow) (e entry, err error) {
 		return e, decodeJSON(row.RawValues()[0], &e)
 	}, "SELECT "+choose(canEscape, "slipstream.escape_invalid_bytes", "")+"(e::text) FROM slipstream."+choose(isPeer, "export_objects", "describe_database")+"() e")
 	if err != nil || isPeer {
 		return entries, err
 	}
-	renamed, err := queryValue[string](ctx, source, "SELECT coalesce(slipstream.find_renamed_object(), '')")
+	renamed, err := pgclient.QueryValue[string](ctx, source, "SELECT coalesce(slipstream.find_renamed_object(), '')")
 	if renamed != "" {
 		return nil, fmt.Errorf("%w: %s was renamed", ErrConcurrentDDL, renamed)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/script"
 )
 
@@ -112,7 +113,7 @@ func (r *reconciler) compareSelection(ctx context.Context) error {
 		IsSelected     bool
 		Schemas, Names [][]byte
 	}
-	tables, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[selection],
+	tables, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[selection],
 		"SELECT id, is_selected, l.* FROM slipstream.table_state, LATERAL ("+lineageSQL+") l WHERE is_leaf")
 	for _, table := range tables {
 		if table.IsSelected != r.options.selects(table.Schemas, table.Names) {

@@ -3,42 +3,14 @@ package schema
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
-	"slipstream/internal/postgres"
+	"slipstream/internal/pgclient"
 )
-
-// unsupportedError says that the store cannot represent an object.
-type unsupportedError string
-
-func (e unsupportedError) Error() string { return string(e) }
-
-// describeFailure returns the reason if err is caused by an object's definition. It returns ""
-// for errors that another attempt might not have, which must never be recorded as a reason.
-func describeFailure(err error) string {
-	if unsupported, ok := errors.AsType[unsupportedError](err); ok {
-		return string(unsupported)
-	}
-	serverError, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok || postgres.IsCatalogRace(serverError.Code, serverError.Message) {
-		return ""
-	}
-	for _, prefix := range []string{"08", "25", "40", "53", "55P03", "57", "58030", "XX001", "XX002"} {
-		if strings.HasPrefix(serverError.Code, prefix) {
-			return ""
-		}
-	}
-	return serverError.Message
-}
-
-// IsDefinitionFailure reports whether the store has rejected a statement for a reason that another attempt would have too.
-func IsDefinitionFailure(err error) bool { return describeFailure(err) != "" }
 
 // formatLookupSettings returns the statements that keep catalog lookups on indexes, and have each planned once. A plan can be
 // cached while the catalogs are almost empty, and a sequential scan in it would make each lookup depend on the number of tables.
@@ -69,7 +41,7 @@ func (s session) attempt(ctx context.Context, action func() error) (failure stri
 		return "", err
 	}
 	_, rollbackError := s.conn.Exec(ctx, rollback)
-	if failure = describeFailure(err); failure == "" {
+	if failure = pgclient.DescribeFailure(err); failure == "" {
 		return "", err
 	}
 	return failure, rollbackError
@@ -77,7 +49,7 @@ func (s session) attempt(ctx context.Context, action func() error) (failure stri
 
 // attemptAndRollBack is attempt for an action whose effects are discarded even if it succeeds.
 func (s session) attemptAndRollBack(ctx context.Context, action func() error) (failure string, err error) {
-	const succeeded = unsupportedError("the action succeeded")
+	const succeeded = pgclient.UnsupportedError("the action succeeded")
 	failure, err = s.attempt(ctx, func() error { return cmp.Or[error](action(), succeeded) })
 	return choose(failure == string(succeeded), "", failure), err
 }
@@ -110,7 +82,7 @@ func (s session) checkResolvedExpressions(ctx context.Context, operators resolut
 
 // getRelationName returns the present quoted and qualified name of a relation of the store.
 func (s session) getRelationName(ctx context.Context, oid uint32) (string, error) {
-	return queryValue[string](ctx, s.conn, "SELECT $1::oid::regclass::text", oid)
+	return pgclient.QueryValue[string](ctx, s.conn, "SELECT $1::oid::regclass::text", oid)
 }
 
 func (s session) getMajorVersion() int {
@@ -119,34 +91,9 @@ func (s session) getMajorVersion() int {
 	return major
 }
 
-func queryValue[T any](ctx context.Context, conn *pgx.Conn, sql string, arguments ...any) (T, error) {
-	var value T
-	err := conn.QueryRow(ctx, sql, arguments...).Scan(&value)
-	return value, err
-}
-
-func queryRows[T any](ctx context.Context, conn *pgx.Conn, scan pgx.RowToFunc[T], sql string, arguments ...any) ([]T, error) {
-	rows, err := conn.Query(ctx, sql, arguments...)
-	if err != nil {
-		return nil, err
-	}
-	return pgx.CollectRows(rows, scan)
-}
-
-func quoteIdentifier(name string) string {
-	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
-}
-
 func choose[T any](condition bool, ifTrue, ifFalse T) T {
 	if condition {
 		return ifTrue
 	}
 	return ifFalse
-}
-
-func prefixFailure(prefix string, err error) error {
-	if failure := describeFailure(err); failure != "" {
-		return unsupportedError(prefix + failure)
-	}
-	return err
 }

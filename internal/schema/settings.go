@@ -11,6 +11,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/notify"
+	"slipstream/internal/pgclient"
+	"slipstream/internal/sqltext"
 )
 
 const reloadPollInterval = 5 * time.Millisecond
@@ -97,7 +99,7 @@ func (r *reconciler) storeRoleSettings(ctx context.Context, settingsByRoleName m
 	var roles, settings []string
 	for name, roleSettings := range settingsByRoleName {
 		for _, setting := range choose(len(roleSettings) == 0, []string{""}, roleSettings) {
-			roles, settings = append(roles, quoteIdentifier(name)), append(settings, setting)
+			roles, settings = append(roles, sqltext.QuoteIdentifier(name)), append(settings, setting)
 		}
 	}
 	if len(roles) == 0 {
@@ -143,9 +145,9 @@ func (r *reconciler) setServerSettings(ctx context.Context, settings []serverSet
 
 // reloadConfiguration returns when this session has reloaded. The server reloads first, and then signals all sessions.
 func (s session) reloadConfiguration(ctx context.Context) error {
-	previous, err := queryValue[time.Time](ctx, s.conn, "SELECT pg_conf_load_time() FROM pg_reload_conf()")
+	previous, err := pgclient.QueryValue[time.Time](ctx, s.conn, "SELECT pg_conf_load_time() FROM pg_reload_conf()")
 	for loadedAt := previous; err == nil && loadedAt.Equal(previous) && notify.Sleep(ctx, reloadPollInterval); {
-		loadedAt, err = queryValue[time.Time](ctx, s.conn, "SELECT pg_conf_load_time()")
+		loadedAt, err = pgclient.QueryValue[time.Time](ctx, s.conn, "SELECT pg_conf_load_time()")
 	}
 	return cmp.Or(err, ctx.Err())
 }

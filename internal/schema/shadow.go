@@ -10,7 +10,9 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/script"
+	"slipstream/internal/sqltext"
 )
 
 // A shadow table receives the rows of a table that an open transaction has created, emptied or rewritten. Its definition
@@ -61,7 +63,7 @@ func FinishShadow(ctx context.Context, store *pgx.Conn, shadow Table) error {
 
 // ListShadows returns the qualified names of all shadow tables.
 func ListShadows(ctx context.Context, store *pgx.Conn) ([]string, error) {
-	return queryRows(ctx, store, func(row pgx.CollectableRow) (string, error) {
+	return pgclient.QueryRows(ctx, store, func(row pgx.CollectableRow) (string, error) {
 		shadow := Table{Schema: shadowSchema}
 		err := row.Scan(&shadow.Name)
 		return shadow.QualifiedName(), err
@@ -113,19 +115,19 @@ func (b *shadowBuilder) findTemplate(ctx context.Context) error {
 		IsSelected bool
 		IsOwn      bool
 	}
-	found, err := queryRows(ctx, b.conn, pgx.RowToStructByPos[template], `
+	found, err := pgclient.QueryRows(ctx, b.conn, pgx.RowToStructByPos[template], `
 		SELECT store_oid, is_selected, id = $1 FROM slipstream.table_state WHERE id = $1 OR layout = $2
 		ORDER BY id = $1 DESC, state = 'ready' DESC, store_oid DESC LIMIT 1`, uint32(b.request.Table), int64(b.shadow.Layout))
 	chosen := append(found, template{IsSelected: len(b.options.IncludeTables) == 0})[0]
 	if b.shadow.TemplateOID, b.shadow.IsOwnTemplate = chosen.StoreOID, chosen.IsOwn; err == nil && !chosen.IsSelected {
-		return unsupportedError("this replica's table patterns probably exclude it")
+		return pgclient.UnsupportedError("this replica's table patterns probably exclude it")
 	}
 	return err
 }
 
 // arrangeColumns returns the columns at the attribute numbers that they will have in the store.
 func (b *shadowBuilder) arrangeColumns(ctx context.Context) ([]*object, error) {
-	storeNames, err := queryRows(ctx, b.conn, pgx.RowTo[string], `SELECT attname::text FROM slipstream.table_state JOIN pg_attribute ON attrelid = store_oid
+	storeNames, err := pgclient.QueryRows(ctx, b.conn, pgx.RowTo[string], `SELECT attname::text FROM slipstream.table_state JOIN pg_attribute ON attrelid = store_oid
 		WHERE id = $1 AND attnum > 0 ORDER BY attnum`, uint32(b.request.Table))
 	arranged := make([]*object, len(storeNames))
 	for _, column := range b.predicted.columns {
@@ -172,17 +174,17 @@ func (b *shadowBuilder) createTable(ctx context.Context) error {
 			return err
 		}
 	}
-	b.shadow.StoreOID, err = queryValue[uint32](ctx, b.conn, "SELECT $1::text::regclass::oid", name)
+	b.shadow.StoreOID, err = pgclient.QueryValue[uint32](ctx, b.conn, "SELECT $1::text::regclass::oid", name)
 	return err
 }
 
 // checkTypes rejects what would be evaluated with outdated definitions, and composite types, which cannot be altered while a column uses them.
 func (b *shadowBuilder) checkTypes(ctx context.Context) error {
-	isUnsupported, err := queryValue[bool](ctx, b.conn, `
+	isUnsupported, err := pgclient.QueryValue[bool](ctx, b.conn, `
 		SELECT EXISTS (SELECT FROM slipstream.list_contained_types($1) WHERE typtype = 'c' OR $2 AND oid >= 16384)
 			OR $2 AND EXISTS (SELECT FROM pg_attrdef WHERE adrelid = $1)`, b.shadow.StoreOID, b.hasRedefinedTypes())
 	if isUnsupported {
-		return unsupportedError("it has a composite type, or its transaction has altered a type")
+		return pgclient.UnsupportedError("it has a composite type, or its transaction has altered a type")
 	}
 	return err
 }
@@ -212,7 +214,7 @@ func (b *shadowBuilder) predictIndexes(ctx context.Context) (indexes []predicted
 		_, keyColumns, _ := describeRows(b.predicted.columns, index.Key)
 		indexes = append(indexes, predictedIndex{Body: index.Body, Expressions: index.Expressions, KeyColumns: keyColumns, bindings: index.Bindings})
 	}
-	templateIndexes, err := queryRows(ctx, b.conn, pgx.RowToStructByPos[predictedIndex], templateIndexesSQL, b.shadow.TemplateOID)
+	templateIndexes, err := pgclient.QueryRows(ctx, b.conn, pgx.RowToStructByPos[predictedIndex], templateIndexesSQL, b.shadow.TemplateOID)
 	indexes = append(indexes, templateIndexes...)
 	if b.request.IsLoad && len(b.shadow.KeyColumns) == 0 {
 		if keyed := slices.IndexFunc(indexes, func(index predictedIndex) bool { return len(index.KeyColumns) > 0 }); keyed >= 0 {
@@ -246,11 +248,11 @@ func (b *shadowBuilder) createIndexes(ctx context.Context) error {
 	}
 	var quoted []string
 	for _, name := range b.shadow.KeyColumns {
-		quoted = append(quoted, quoteIdentifier(name))
+		quoted = append(quoted, sqltext.QuoteIdentifier(name))
 	}
 	failure, err := b.tryIndex(ctx, predictedIndex{Body: "(" + strings.Join(quoted, ", ") + ")"}, true)
 	if failure != "" && !b.request.IsLoad {
-		return unsupportedError(failure)
+		return pgclient.UnsupportedError(failure)
 	} else if failure != "" {
 		b.shadow.KeyColumns = nil
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/script"
 	"slipstream/internal/sqltext"
 )
@@ -102,7 +103,7 @@ func (i *shadowInstaller) completesTable(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	// The rows can precede a concurrent change of a label, a row type or a text search object that all descriptions of their transaction follow.
-	return queryValue[bool](ctx, i.conn, `WITH contained AS (SELECT oid FROM slipstream.list_contained_types($1)) SELECT NOT EXISTS (
+	return pgclient.QueryValue[bool](ctx, i.conn, `WITH contained AS (SELECT oid FROM slipstream.list_contained_types($1)) SELECT NOT EXISTS (
 		SELECT FROM slipstream.object label JOIN slipstream.object enum ON enum.class = 'type' AND enum.oid = label.parent
 		WHERE label.class = 'label' AND label.writer <> label.creator AND enum.store_oid IN (TABLE contained)
 	) AND NOT EXISTS (
@@ -131,7 +132,7 @@ func (i *shadowInstaller) replaceRows(ctx context.Context) error {
 		return err
 	}
 	if !hasSameColumns {
-		return unsupportedError("its columns differ from those of its shadow table")
+		return pgclient.UnsupportedError("its columns differ from those of its shadow table")
 	}
 	// The shadow table of a load has the primary's generated values. slipstream.insert_shadow_rows compares them, and so does a RowComparison at each later update.
 	if check := i.table.RowCheck; check != nil && (!i.action.IsLoad || check.Comparison == nil && size > inlineIndexBytes) {
@@ -172,7 +173,7 @@ func (i *shadowInstaller) exchangeFiles(ctx context.Context, shadowOID uint32) e
 		OID      uint32
 		IsLookup bool
 	}
-	emptyIndexes, err := queryRows(ctx, i.conn, pgx.RowToStructByPos[emptyIndex],
+	emptyIndexes, err := pgclient.QueryRows(ctx, i.conn, pgx.RowToStructByPos[emptyIndex],
 		"SELECT oid, slipstream.is_lookup_index(oid) FROM slipstream.install_shadow_files($1, $2) oid", i.table.StoreOID, shadowOID)
 	if err != nil {
 		return err
@@ -195,7 +196,7 @@ func FormatLookupIndexCreation(statement string, storeOID uint32) string {
 
 // ListUnindexedTables returns those of the tables that need FillLookupIndex.
 func ListUnindexedTables(ctx context.Context, store *pgx.Conn, ids []change.TableID) ([]change.TableID, error) {
-	return queryRows(ctx, store, pgx.RowTo[change.TableID], `SELECT id FROM (SELECT id, store_oid FROM slipstream.table_state WHERE id = ANY ($1) OFFSET 0) t
+	return pgclient.QueryRows(ctx, store, pgx.RowTo[change.TableID], `SELECT id FROM (SELECT id, store_oid FROM slipstream.table_state WHERE id = ANY ($1) OFFSET 0) t
 		WHERE CASE WHEN slipstream.is_large(store_oid) THEN EXISTS (SELECT FROM slipstream.list_empty_lookup_indexes(store_oid)) END`, ids)
 }
 
@@ -220,7 +221,7 @@ func processInstalledTables(ctx context.Context, s session, isAnalyzed bool, com
 		ID   int64
 		Name *string // nil for a dropped table
 	}
-	tables, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[installedTable], `
+	tables, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[installedTable], `
 		SELECT i.id, t.store_oid::regclass::text FROM slipstream.installed_table i LEFT JOIN slipstream.table_state t USING (store_oid)
 		WHERE is_analyzed = $1 AND state IS DISTINCT FROM 'copying'`, isAnalyzed)
 	for _, table := range tables {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"slipstream/internal/pgclient"
 )
 
 // The release of a savepoint visits each relation, file and lock of its transaction, so one for each new table and index takes quadratic time.
@@ -27,7 +29,7 @@ func (r *reconciler) applyWithSharedSavepoint(ctx context.Context) (isApplied bo
 	failure, err := r.attempt(ctx, func() error {
 		err := r.applyPayload(ctx)
 		if r.hasCreationFailed {
-			return unsupportedError(errSharedSavepointAborted.Error())
+			return pgclient.UnsupportedError(errSharedSavepointAborted.Error())
 		}
 		return err
 	})
@@ -39,7 +41,7 @@ func (r *reconciler) attemptCreation(ctx context.Context, action func() error) (
 	if !r.hasSharedSavepoint {
 		return r.attempt(ctx, action)
 	}
-	if err = action(); describeFailure(err) != "" {
+	if err = action(); pgclient.DescribeFailure(err) != "" {
 		r.hasCreationFailed, err = true, errSharedSavepointAborted
 	}
 	return "", err

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 )
 
 // ErrSlowRows is the cause of a RejectedRowError for rows that all other tables have waited too long for.
@@ -22,7 +23,7 @@ func FormatSlowTableReason(position change.Position, id change.TableID) string {
 // suspendSlowTable lets a table catch up from the store's position, and reports whether it can. It is copied
 // instead if the commit at that position has pending changes, which it would miss.
 func (s session) suspendSlowTable(ctx context.Context, id change.TableID, position change.Position) (canCatchUp bool, err error) {
-	canCatchUp, err = queryValue[bool](ctx, s.conn,
+	canCatchUp, err = pgclient.QueryValue[bool](ctx, s.conn,
 		"SELECT EXISTS (SELECT FROM slipstream.table_state WHERE id = $1 AND state = 'ready') AND NOT EXISTS (SELECT FROM slipstream.pending)", uint32(id))
 	if err != nil {
 		return false, err
@@ -31,7 +32,7 @@ func (s session) suspendSlowTable(ctx context.Context, id change.TableID, positi
 		return false, err
 	}
 	// The row index of a large keyless table can lack newer columns. The catch-up builds a complete one.
-	rowIndexes, err := queryRows(ctx, s.conn, pgx.RowTo[uint32], `SELECT indexrelid FROM slipstream.table_state JOIN pg_index ON indrelid = store_oid
+	rowIndexes, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[uint32], `SELECT indexrelid FROM slipstream.table_state JOIN pg_index ON indrelid = store_oid
 		WHERE id = $1 AND NOT indisunique AND slipstream.is_lookup_index(indexrelid)`, uint32(id))
 	if len(rowIndexes) > 0 {
 		err = s.retireIndex(ctx, rowIndexes[0])

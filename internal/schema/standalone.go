@@ -3,20 +3,23 @@ package schema
 import (
 	"cmp"
 	"context"
+
+	"slipstream/internal/pgclient"
+	"slipstream/internal/sqltext"
 )
 
 // createStandalone creates a schema, an extension, or an object that has a Create statement.
 func (r *reconciler) createStandalone(ctx context.Context, o *object) error {
 	switch o.Class {
 	case classSchema:
-		return r.exec(ctx, "CREATE SCHEMA %s", quoteIdentifier(o.Name))
+		return r.exec(ctx, "CREATE SCHEMA %s", sqltext.QuoteIdentifier(o.Name))
 	case classExtension:
 		return r.createExtension(ctx, o)
 	case classConfiguration:
 		return r.exec(ctx, "%s; %s", o.Create, o.Parameters)
 	}
 	if o.received["create"] == nil || o.Create == "" {
-		return unsupportedError(cmp.Or(o.failure, "it was dropped while it was being described"))
+		return pgclient.UnsupportedError(cmp.Or(o.failure, "it was dropped while it was being described"))
 	}
 	return r.execAndCheck(ctx, o, o.Create, func() error {
 		oid, err := r.findStoreOID(ctx, o)

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 )
 
 // tableStatus is the part of a row of slipstream.table_state that descriptions do not determine.
@@ -23,7 +24,7 @@ type tableStatus struct {
 func (r *reconciler) loadStatus(ctx context.Context, table *object) (tableStatus, error) {
 	touched := r.touchTable(table.OID)
 	if touched.status == (tableStatus{}) && table.previous != nil {
-		rows, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[tableStatus],
+		rows, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[tableStatus],
 			"SELECT state, reason, generation FROM slipstream.table_state WHERE id = $1 FOR UPDATE", table.OID)
 		if len(rows) == 0 {
 			return tableStatus{}, err
@@ -67,7 +68,7 @@ func (r *reconciler) restartRowTypeCopies(ctx context.Context, relation *object)
 }
 
 func (r *reconciler) restartSelectedCopies(ctx context.Context, query string, arguments ...any) error {
-	ids, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], query, arguments...)
+	ids, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], query, arguments...)
 	for _, id := range ids {
 		r.touchTable(id).isAltered = true
 	}
@@ -92,7 +93,7 @@ func (r *reconciler) checkRewrittenTables(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if touched.isRewritten, err = queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM ONLY "+name+")"); err != nil {
+		if touched.isRewritten, err = pgclient.QueryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM ONLY "+name+")"); err != nil {
 			return err
 		}
 	}

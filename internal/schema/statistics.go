@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
 )
 
 // statisticsKinds maps the elements of stxkind to SQL.
@@ -90,7 +92,7 @@ func (r *reconciler) replaceStatisticsObjects(ctx context.Context, table *object
 		}
 	}
 	// The guards are in pg_catalog.
-	statements, err := queryValue[string](ctx, r.conn, `SELECT concat(string_agg(format('DROP STATISTICS %s.%I', stxnamespace::regnamespace, stxname), ';'))
+	statements, err := pgclient.QueryValue[string](ctx, r.conn, `SELECT concat(string_agg(format('DROP STATISTICS %s.%I', stxnamespace::regnamespace, stxname), ';'))
 		FROM pg_statistic_ext WHERE stxrelid = $1 AND stxnamespace <> $2 AND stxname::text <> ALL ($3)`, table.storeOID, catalogSchemaOID, unchangedNames)
 	if err = cmp.Or(err, r.exec(ctx, "%s", statements)); err != nil {
 		return err
@@ -108,7 +110,7 @@ func (r *reconciler) replaceStatisticsObjects(ctx context.Context, table *object
 
 func (r *reconciler) createStatisticsObject(ctx context.Context, table, o *object) error {
 	if o.Schema == catalogSchemaOID {
-		return unsupportedError("it is in pg_catalog")
+		return pgclient.UnsupportedError("it is in pg_catalog")
 	}
 	name, nameError := r.getQualifiedName(ctx, o)
 	tableName, err := r.getRelationName(ctx, table.storeOID)
@@ -129,10 +131,10 @@ func (r *reconciler) createStatisticsObject(ctx context.Context, table, o *objec
 		name, choose(len(kinds) == 0, "", "("+strings.Join(kinds, ", ")+")"), o.Expressions, tableName, cmp.Or(o.StatisticsTarget, "-1")); err != nil {
 		return err
 	}
-	refusal, err := queryValue[string](ctx, r.conn,
+	refusal, err := pgclient.QueryValue[string](ctx, r.conn,
 		"SELECT concat(max(slipstream.find_statistics_refusal(stxexprs))) FROM pg_statistic_ext WHERE stxrelid = $1 AND stxname = $2", table.storeOID, o.Name)
 	if refusal != "" {
-		return unsupportedError(refusal)
+		return pgclient.UnsupportedError(refusal)
 	}
 	return err
 }
@@ -143,7 +145,7 @@ func (r *reconciler) dropUnsafeStatistics(ctx context.Context) error {
 		TableID                      uint32
 		Name, QualifiedName, Refusal string
 	}
-	unsafeObjects, err := queryRows(ctx, r.conn, pgx.RowToStructByPos[unsafeObject], `
+	unsafeObjects, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[unsafeObject], `
 		SELECT id, stxname::text, format('%s.%I', stxnamespace::regnamespace, stxname), refusal
 		FROM (SELECT * FROM pg_statistic_ext WHERE stxnamespace <> $1 OFFSET 0) s JOIN slipstream.table_state ON store_oid = stxrelid,
 			slipstream.find_statistics_refusal(stxexprs) refusal WHERE refusal IS NOT NULL`, catalogSchemaOID)

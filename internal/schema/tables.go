@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/script"
 )
 
@@ -28,11 +29,11 @@ func LoadUnavailableTables(ctx context.Context, store *pgx.Conn) ([]Table, error
 
 // HasCopyingTable reports whether the State of a table is TableCopying.
 func HasCopyingTable(ctx context.Context, store *pgx.Conn) (bool, error) {
-	return queryValue[bool](ctx, store, "SELECT count(*) > 0 FROM slipstream.table_state WHERE is_leaf AND state = 'copying'")
+	return pgclient.QueryValue[bool](ctx, store, "SELECT count(*) > 0 FROM slipstream.table_state WHERE is_leaf AND state = 'copying'")
 }
 
 func loadSelectedTables(ctx context.Context, store *pgx.Conn, condition string, arguments ...any) ([]Table, error) {
-	tables, err := queryRows(ctx, store, pgx.RowToStructByPos[Table], `
+	tables, err := pgclient.QueryRows(ctx, store, pgx.RowToStructByPos[Table], `
 		SELECT id::bigint, store_oid, nspname::text, relname::text, layout, columns, key_columns, state, reason, generation, revision,
 			pg_catalog.to_json(table_state) -> 'row_check' -- A peer of an earlier release lacks this column.
 		FROM slipstream.table_state,
@@ -78,7 +79,7 @@ func ReconsiderTable(ctx context.Context, store *pgx.Conn, id change.TableID, op
 	if err := r.reconcile(ctx); err != nil {
 		return "", err
 	}
-	return queryValue[string](ctx, store, "SELECT coalesce(max(reason), '') FROM slipstream.table_state WHERE id = $1 AND state = 'unreplicated'", uint32(id))
+	return pgclient.QueryValue[string](ctx, store, "SELECT coalesce(max(reason), '') FROM slipstream.table_state WHERE id = $1 AND state = 'unreplicated'", uint32(id))
 }
 
 // ErrOutdatedCopy is wrapped by MarkReady if the table has changed since its copy began.
@@ -100,7 +101,7 @@ func MarkReady(ctx context.Context, store *pgx.Conn, id change.TableID, generati
 
 // ListProblems says which objects other than tables are not replicated, and why.
 func ListProblems(ctx context.Context, store *pgx.Conn) ([]string, error) {
-	problems, err := queryRows(ctx, store, pgx.RowTo[string], `
+	problems, err := pgclient.QueryRows(ctx, store, pgx.RowTo[string], `
 		SELECT pg_catalog.format('%s %I: %s', CASE class WHEN 'relation' THEN 'view' WHEN 'builtin' THEN 'function' ELSE class END, definition ->> 'name', error)
 		FROM slipstream.object WHERE error <> '' AND class NOT IN ('column', 'link', 'comment')
 		  AND (class <> 'relation' OR definition ->> 'kind' = 'v')

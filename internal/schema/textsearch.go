@@ -4,12 +4,13 @@ import (
 	"context"
 	"fmt"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
 // reconcileTextSearch gives the store's dictionary the options of o, or its configuration the mappings of o.
 func (r *reconciler) reconcileTextSearch(ctx context.Context, o *object) error {
-	isEqual, err := queryValue[bool](ctx, r.conn, "SELECT $2 = coalesce("+
+	isEqual, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT $2 = coalesce("+
 		choose(o.Class == classDictionary, "(SELECT dictinitoption FROM pg_ts_dict WHERE oid = $1)", "slipstream.get_mapping_statements($1)")+", '')",
 		o.storeOID, o.Parameters)
 	if err != nil || isEqual {
@@ -60,7 +61,7 @@ func (r *reconciler) refuseBuiltinTextSearch(ctx context.Context, o *object) (is
 	}
 	oid, err := r.findStoreOID(ctx, o)
 	if oid == 0 {
-		return false, choose(describeFailure(err) == "", err, nil)
+		return false, choose(pgclient.DescribeFailure(err) == "", err, nil)
 	}
 	if !r.isSeeding { // Existing objects refer to it by its OID.
 		return false, fmt.Errorf("%w: %s", ErrReseed, o.failure)

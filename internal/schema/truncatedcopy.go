@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 )
 
 // EndTruncatedCopy makes a table in TableCopying ready, because the primary has truncated it. It runs inside the apply transaction, and returns what Apply does.
@@ -19,12 +20,12 @@ import (
 func EndTruncatedCopy(ctx context.Context, store *pgx.Conn, id change.TableID, options Options, barrier change.Barrier) ([]change.TableID, error) {
 	// A table that was refused for a row is copied again. An entry of classAbsent only makes Apply reconsider it.
 	const isRefusedSQL = "SELECT EXISTS (SELECT FROM slipstream.table_state WHERE id = $1 AND is_selected AND state = 'unreplicated')"
-	if isRefused, err := queryValue[bool](ctx, store, isRefusedSQL, uint32(id)); err != nil {
+	if isRefused, err := pgclient.QueryValue[bool](ctx, store, isRefusedSQL, uint32(id)); err != nil {
 		return nil, err
 	} else if isRefused {
 		return Apply(ctx, store, encodeEvents(encodeEvent(classAbsent, uint32(id), nil)), options, barrier)
 	}
-	reasons, err := queryRows(ctx, store, pgx.RowTo[string], `SELECT reason FROM slipstream.table_state
+	reasons, err := pgclient.QueryRows(ctx, store, pgx.RowTo[string], `SELECT reason FROM slipstream.table_state
 		WHERE id = $1 AND is_leaf AND state = 'copying' AND reason <> ALL ($2) AND NOT starts_with(reason, $3) AND id <> ALL (coalesce($4::oid[], '{}'))
 			AND age(xmin) > age(pg_current_xact_id()::xid)`,
 		uint32(id), []string{busyReason, outdatedValuesReason, ErrSlowRows.Error()}, catchUpReasonPrefix, options.AlwaysCopiedTables)

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
 )
 
 // The store creates and alters a typed table like any other, from its own description. It sets pg_class.reloftype,
@@ -14,7 +16,7 @@ func (r *reconciler) detachTypedTables(ctx context.Context, relation *object) er
 	if relation.Kind != kindComposite && (relation.previous == nil || relation.previous.OfType == 0) {
 		return nil
 	}
-	storeOIDs, err := queryRows(ctx, r.conn, pgx.RowTo[uint32], "UPDATE pg_class SET reloftype = 0 WHERE "+
+	storeOIDs, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], "UPDATE pg_class SET reloftype = 0 WHERE "+
 		choose(relation.Kind == kindComposite, "reloftype = (SELECT reltype FROM pg_class WHERE oid = $1)", "oid = $1")+" RETURNING oid", relation.storeOID)
 	if len(storeOIDs) == 0 {
 		return err

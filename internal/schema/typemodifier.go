@@ -3,6 +3,8 @@ package schema
 import (
 	"context"
 	"regexp"
+
+	"slipstream/internal/pgclient"
 )
 
 // An extension can validate a type modifier against one of its tables, as PostGIS does for the SRID of a geography. The store
@@ -25,7 +27,7 @@ func (r *reconciler) omitRejectedModifier(ctx context.Context, target reference)
 	var isSame bool
 	typeName := typeModifierPattern.ReplaceAllString(target.SQL, "$1")
 	_, err := r.attempt(ctx, func() (err error) {
-		isSame, err = queryValue[bool](ctx, r.conn, "SELECT format_type($1::text::regtype, $2) = $3", typeName, target.Modifier, target.SQL)
+		isSame, err = pgclient.QueryValue[bool](ctx, r.conn, "SELECT format_type($1::text::regtype, $2) = $3", typeName, target.Modifier, target.SQL)
 		return err
 	})
 	return choose(isSame, typeName, target.SQL), err

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/pgclient"
 )
 
 const (
@@ -64,7 +66,7 @@ type descriptionRequester struct {
 }
 
 func (d *descriptionRequester) requestDueObjects(ctx context.Context, s session) error {
-	unchecked, err := queryRows(ctx, s.conn, pgx.RowToStructByPos[objectKey], `
+	unchecked, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[objectKey], `
 		SELECT DISTINCT CASE class WHEN 'column' THEN 'relation' ELSE class END, oid, 0 FROM slipstream.object
 		WHERE slipstream.is_unchecked(class, definition)
 		UNION SELECT class, oid, 0 FROM slipstream.object WHERE class = 'relation' AND definition ->> 'kind' = 'S' AND definition -> 'ownedBy' IS NULL

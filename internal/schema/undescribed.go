@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/capture"
 )
 
@@ -148,7 +149,7 @@ func (r *reconciler) recordUndescribedCommit(ctx context.Context, e *entry) erro
 	if e.Class == classUndescribed {
 		r.options.Snapshots.Suspend(commit.Scope == capture.ScopeAccess)
 	}
-	isCaptured, err := queryValue[bool](ctx, r.conn, `UPDATE slipstream.audit_state SET uncaptured_xids = (
+	isCaptured, err := pgclient.QueryValue[bool](ctx, r.conn, `UPDATE slipstream.audit_state SET uncaptured_xids = (
 		SELECT CASE WHEN $1 THEN uncaptured_xids || commit WHEN $4 OR uncaptured_xids @> commit THEN uncaptured_xids - $2::text ELSE uncaptured_xids END
 		FROM jsonb_build_object($2::text, $3::bigint) commit)
 		RETURNING uncaptured_xids = '{}'`, e.Class == classUndescribed, commit.Scope, e.OID, commit.IsComplete)

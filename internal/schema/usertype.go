@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -22,12 +23,12 @@ func (r *reconciler) resolveReference(ctx context.Context, target reference) (st
 		return r.omitRejectedModifier(ctx, target)
 	}
 	if o.storeOID == 0 || o.failure != "" && o.Kind != kindView {
-		return "", unsupportedError(fmt.Sprintf("%s is not replicated: %s", target.SQL, o.failure))
+		return "", pgclient.UnsupportedError(fmt.Sprintf("%s is not replicated: %s", target.SQL, o.failure))
 	}
 	if o.Class == classRelation {
 		columns, err := r.listChildren(ctx, o.OID, classColumn)
 		if reason := findColumnFailure(columns); reason != "" || err != nil {
-			return "", cmp.Or[error](err, unsupportedError(fmt.Sprintf("%s is not replicated: %s", target.SQL, reason)))
+			return "", cmp.Or[error](err, pgclient.UnsupportedError(fmt.Sprintf("%s is not replicated: %s", target.SQL, reason)))
 		}
 	}
 	name, err := r.getQualifiedName(ctx, o)
@@ -137,7 +138,7 @@ func (r *reconciler) alterLabels(ctx context.Context, enum *object) error {
 // addLabel adds a label unless the store has it. position is empty or a BEFORE clause.
 func (r *reconciler) addLabel(ctx context.Context, enum *object, name, position string) error {
 	const condition = " WHERE enumtypid = $1 AND enumlabel = $2"
-	if exists, err := queryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_enum"+condition+")", enum.storeOID, name); exists || err != nil {
+	if exists, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT EXISTS (SELECT FROM pg_enum"+condition+")", enum.storeOID, name); exists || err != nil {
 		return err
 	}
 	if err := r.execOn(ctx, "ALTER", enum, "ADD VALUE "+sqltext.QuoteLiteral(name)+position); err != nil || enum.creator != r.payload.XID || r.isSeeding {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/sqltext"
 )
 
@@ -13,14 +14,14 @@ func formatViewOptions(options []string) string {
 	clauses := make([]string, len(options))
 	for index, option := range options {
 		name, value, _ := strings.Cut(option, "=")
-		clauses[index] = quoteIdentifier(name) + " = " + sqltext.QuoteLiteral(value)
+		clauses[index] = sqltext.QuoteIdentifier(name) + " = " + sqltext.QuoteLiteral(value)
 	}
 	return strings.Join(clauses, ", ")
 }
 
 func (r *reconciler) replaceView(ctx context.Context, o *object, name string) error {
 	if o.Query == "" {
-		return unsupportedError("it was dropped while it was being described")
+		return pgclient.UnsupportedError("it was dropped while it was being described")
 	}
 	columns, err := r.listChildren(ctx, o.OID, classColumn)
 	if err != nil {
@@ -28,7 +29,7 @@ func (r *reconciler) replaceView(ctx context.Context, o *object, name string) er
 	}
 	names := make([]string, len(columns))
 	for index, column := range columns {
-		names[index] = quoteIdentifier(column.Name)
+		names[index] = sqltext.QuoteIdentifier(column.Name)
 		column.setFailure("")
 	}
 	target := name
@@ -39,7 +40,7 @@ func (r *reconciler) replaceView(ctx context.Context, o *object, name string) er
 		target += " WITH (" + formatViewOptions(o.Options) + ")"
 	}
 	return r.execAndCheck(ctx, o, "CREATE OR REPLACE VIEW "+target+" AS "+o.Query, func() error {
-		oid, err := queryValue[uint32](ctx, r.conn, "SELECT $1::text::regclass::oid", name)
+		oid, err := pgclient.QueryValue[uint32](ctx, r.conn, "SELECT $1::text::regclass::oid", name)
 		if err != nil {
 			return err
 		}
@@ -81,7 +82,7 @@ func (r *reconciler) replaceViewByPlaceholder(ctx context.Context, o *object, na
 		if err != nil {
 			return err
 		}
-		targets[index] = "NULL::" + columnType + " AS " + quoteIdentifier(column.Name)
+		targets[index] = "NULL::" + columnType + " AS " + sqltext.QuoteIdentifier(column.Name)
 	}
 	return r.exec(ctx, "CREATE OR REPLACE VIEW %s AS SELECT %s WHERE slipstream.refuse(%s)",
 		name, strings.Join(targets, ", "), sqltext.QuoteLiteral(fmt.Sprintf("view %s is not replicated: %s", name, o.failure)))

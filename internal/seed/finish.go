@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema"
 )
 
@@ -66,7 +67,7 @@ func (l *loader) indexTable(ctx context.Context, pool *storePool, table *tableLo
 	group, indexCtx := errgroup.WithContext(ctx)
 	for _, statement := range l.indexStatements[table.ID] {
 		group.Go(func() error {
-			if err := l.runStep(indexCtx, pool, table, statement); !schema.IsDefinitionFailure(err) {
+			if err := l.runStep(indexCtx, pool, table, statement); !pgclient.IsDefinitionFailure(err) {
 				return err
 			}
 			return nil

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/primary"
 	"slipstream/internal/processors"
 	"slipstream/internal/schema"
@@ -315,11 +316,11 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 		return nil
 	}
 	err := l.writeTable(ctx, store, table, func(target copyTarget) error { return l.copyRangeByRow(ctx, reader, target, task, true) })
-	if task.table.frozen != nil && (schema.IsRowFailure(err) || errors.Is(err, errLoadAborted)) {
+	if task.table.frozen != nil && (pgclient.IsRowFailure(err) || errors.Is(err, errLoadAborted)) {
 		task.table.needsRetry.Store(true)
 		return nil
 	}
-	if schema.IsOversizedRow(err) {
+	if pgclient.IsOversizedRow(err) {
 		err = l.writeTable(ctx, store, table, func(target copyTarget) error { return l.copyRangeByColumn(ctx, reader, target, task, true) })
 	}
 	if isRejectedValue(err) {
@@ -331,7 +332,7 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 	switch {
 	case err == nil:
 		return nil
-	case schema.IsOversizedRow(err):
+	case pgclient.IsOversizedRow(err):
 		return l.refuseTable(ctx, store, table, "a row is too large to be copied: "+err.Error())
 	case schema.IsPartitionViolation(err):
 		return l.refuseTable(ctx, store, table, schema.PartitionViolationPrefix+err.Error())
@@ -354,14 +355,14 @@ func (l *loader) copyRange(ctx context.Context, reader *scan.Reader, store *pgx.
 // isRejectedValue reports whether a receive function or an index's expression may be the cause of err.
 func isRejectedValue(err error) bool {
 	_, isRejected := schema.AsRejectedRow(err)
-	return isRejected && !schema.IsRejectedEntry(err) && !schema.IsPartitionViolation(err) && !schema.IsOutdatedName(err)
+	return isRejected && !pgclient.IsRejectedEntry(err) && !schema.IsPartitionViolation(err) && !schema.IsOutdatedName(err)
 }
 
 // isUnsendableValue reports whether the source has failed to read a table for another reason than a name, a privilege or its own state.
 func isUnsendableValue(err error) bool {
 	serverError, _ := errors.AsType[*pgconn.PgError](err)
 	_, isWriteError := schema.AsRejectedRow(err)
-	return !isWriteError && schema.IsRowFailure(err) && !slices.Contains([]string{"3F", "42", "55", "72"}, serverError.Code[:2])
+	return !isWriteError && pgclient.IsRowFailure(err) && !slices.Contains([]string{"3F", "42", "55", "72"}, serverError.Code[:2])
 }
 
 // repeatRejectedRange follows the failure err. It copies the range without the indexes that can be its cause, and then as
@@ -381,7 +382,7 @@ func (l *loader) repeatRejectedRange(ctx context.Context, reader *scan.Reader, s
 			return err
 		}
 	}
-	if isRejectedValue(err) && !schema.IsOversizedRow(err) {
+	if isRejectedValue(err) && !pgclient.IsOversizedRow(err) {
 		return copyAgain(false)
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema"
 )
 
@@ -109,7 +110,7 @@ func (s *session) verifyRows(ctx context.Context, pending []*unverifiedRows) err
 	}
 	for _, rows := range pending {
 		err := s.store.config.Schema.RowComparer.CompareRows(ctx, s.conn, rows.definition.rowCheck.comparison, rows.inputs)
-		if id := rows.definition.id; schema.IsDefinitionFailure(err) {
+		if id := rows.definition.id; pgclient.IsDefinitionFailure(err) {
 			return &rowset.TableError{Table: id, Err: fmt.Errorf("%w: %w", change.UnverifiedRowError{Table: id}, err)}
 		} else if err != nil {
 			return err

@@ -10,7 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"slipstream/internal/schema"
+	"slipstream/internal/pgclient"
 )
 
 // The planner evaluates parts of a table's index and statistics expressions as the current user, and the table's owner
@@ -80,7 +80,7 @@ func (r *Reader) prepareRestrictedQuery(ctx context.Context, table *Table, query
 		}
 		if _, err = r.conn.Exec(ctx, scanDDLSettingsSQL+target.setupSQL+definitionSQL); err == nil {
 			return restrictedQuery, r.checkViewTarget(ctx, target.schemaName, table)
-		} else if !schema.IsDefinitionFailure(err) {
+		} else if !pgclient.IsDefinitionFailure(err) {
 			return "", err
 		}
 		if _, err := r.conn.Exec(ctx, "ROLLBACK TO locked"); err != nil {
@@ -110,9 +110,9 @@ func classifyReadError(table *Table, err error) error {
 	switch serverError, isServerError := errors.AsType[*pgconn.PgError](err); {
 	case !isServerError:
 		return err
-	case table.hasExpressions && (schema.IsRowFailure(err) || serverError.Routine == "exec_stmt_raise"):
+	case table.hasExpressions && (pgclient.IsRowFailure(err) || serverError.Routine == "exec_stmt_raise"):
 		return fmt.Errorf("%w, whose index and statistics expressions are evaluated as its owner: %w", ErrTableUnreadable, err)
-	case serverError.Code == insufficientPrivilege && (schema.IsRowFailure(err) || serverError.File == "rls.c"):
+	case serverError.Code == insufficientPrivilege && (pgclient.IsRowFailure(err) || serverError.File == "rls.c"):
 		return fmt.Errorf("%w: %w", ErrTableUnreadable, err)
 	}
 	return err

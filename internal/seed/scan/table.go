@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema"
 )
 
@@ -123,7 +124,7 @@ func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, erro
 	if r.snapshot.isPrimary && described.hasExpressions && len(described.Ranges) > 1 && !described.isMaterializedView {
 		// An empty range tests whether the owner can plan the expressions. A single range is read without the planner.
 		err := r.CopyRange(ctx, described, BlockRange{First: 1, End: 1}, described.ColumnList(), false, io.Discard)
-		if errors.Is(err, ErrTableUnreadable) || schema.IsDefinitionFailure(err) {
+		if errors.Is(err, ErrTableUnreadable) || pgclient.IsDefinitionFailure(err) {
 			described.Ranges = divideBlocks(1, statistics.TotalBytes)
 		} else if err != nil && !errors.Is(err, ErrTableChanged) {
 			return nil, err

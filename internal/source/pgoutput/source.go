@@ -31,8 +31,8 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/changelog"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/primary"
-	"slipstream/internal/schema"
 	"slipstream/internal/source"
 )
 
@@ -137,7 +137,7 @@ func (s *logicalSource) Run(ctx context.Context, history change.History, after c
 	for isRetry := false; ; isRetry = true {
 		result, err := s.replicate(ctx, &delivered, true, sink)
 		// A transaction with an oversized row may still abort, and a connection without streaming then skips it.
-		if !isCausedByStaleCatalog(err) && !schema.IsOversizedRow(err) {
+		if !isCausedByStaleCatalog(err) && !pgclient.IsOversizedRow(err) {
 			return s.classifyFailure(delivered, err)
 		}
 		if result.hasPassedRollbacks && (!isRetry || delivered.position >= result.flushPosition) {
@@ -154,7 +154,7 @@ func (s *logicalSource) Run(ctx context.Context, history change.History, after c
 // classifyFailure wraps change.ErrGap if the walsender keeps failing at one transaction. Decoding is
 // deterministic, so no later connection would pass it, while the slot would retain ever more WAL.
 func (s *logicalSource) classifyFailure(delivered progress, err error) error {
-	if schema.IsOversizedRow(err) {
+	if pgclient.IsOversizedRow(err) {
 		return fmt.Errorf("%w: pgoutput cannot send a row above 1 GiB in the transaction after %s, which the WAL decoder could pass: %w", change.ErrGap, delivered.position, err)
 	}
 	serverErr, isServerErr := errors.AsType[*pgconn.PgError](err)

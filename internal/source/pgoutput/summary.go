@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/primary"
 	"slipstream/internal/schema"
 	"slipstream/internal/source"
@@ -45,7 +46,7 @@ func (d *decoder) identifyFailedTransaction(cause error) (target source.SummaryT
 		if fileNumber, err := strconv.ParseUint(duplicateFilePattern.FindStringSubmatch(serverErr.Message)[1], 10, 32); err == nil {
 			target.FileNumber = uint32(fileNumber)
 		}
-	} else if d.state == stateInTransaction && (schema.IsOversizedRow(cause) || primary.HasErrorCode(cause, internalErrorCode)) {
+	} else if d.state == stateInTransaction && (pgclient.IsOversizedRow(cause) || primary.HasErrorCode(cause, internalErrorCode)) {
 		target.XID = d.top
 	} else if isServerErr && serverErr.Message == "invalid ordering of speculative insertion changes" {
 		target.HasUnmatchedConfirmation = true

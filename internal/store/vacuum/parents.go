@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/notify"
+	"slipstream/internal/pgclient"
 	"slipstream/internal/schema"
 	"slipstream/internal/store/catalogscan"
 )
@@ -42,7 +43,7 @@ func AnalyzeParents(ctx context.Context, conn *pgx.Conn) error {
 				if time.Since(failureTimes[statement]) < parentRetryPeriod {
 					continue
 				}
-				if err := runThrottled(ctx, conn, statement); schema.IsRowFailure(err) {
+				if err := runThrottled(ctx, conn, statement); pgclient.IsRowFailure(err) {
 					failureTimes[statement] = time.Now()
 				} else if err != nil {
 					return err

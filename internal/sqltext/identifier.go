@@ -1,0 +1,9 @@
+package sqltext
+
+import (
+	"strings"
+)
+
+func QuoteIdentifier(name string) string {
+	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+}
