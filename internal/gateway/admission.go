@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"slipstream/internal/hba"
+	"slipstream/internal/pgwire"
 )
 
 // hostLookupTimeout bounds the DNS lookups for the rules that name a host.
@@ -40,7 +41,7 @@ type loginPolicy struct {
 type rejectedSetting struct{ Name, Reason string }
 
 // selectMethod returns the method of the client's host rule, or why the client may not log in.
-func (s *session) selectMethod(database string) (hba.Method, *sqlError) {
+func (s *session) selectMethod(database string) (hba.Method, *pgwire.Error) {
 	const hint = "A replica applies the primary's pg_hba.conf, unless it is started with --hba-file."
 	var rules []hba.Rule
 	isOwnFile := s.server.hostRules != nil
@@ -50,7 +51,7 @@ func (s *session) selectMethod(database string) (hba.Method, *sqlError) {
 	case primary == nil:
 		return hba.MethodMD5, nil
 	case primary.Failure != "":
-		return "", &sqlError{codeInvalidAuthorization, "the primary's pg_hba.conf is unknown, because " + primary.Failure, hint}
+		return "", &pgwire.Error{Code: pgwire.CodeInvalidAuthorization, Message: "the primary's pg_hba.conf is unknown, because " + primary.Failure, Hint: hint}
 	default:
 		rules = primary.Rules
 	}
@@ -80,15 +81,15 @@ func (s *session) selectMethod(database string) (hba.Method, *sqlError) {
 	default:
 		return rule.Method, nil
 	}
-	return "", &sqlError{codeInvalidAuthorization,
-		fmt.Sprintf("%s for host %q, user %q, database %q, %s", refusal, client.Address, client.User, database, encryption), hint}
+	return "", &pgwire.Error{Code: pgwire.CodeInvalidAuthorization,
+		Message: fmt.Sprintf("%s for host %q, user %q, database %q, %s", refusal, client.Address, client.User, database, encryption), Hint: hint}
 }
 
 // checkSettings returns an error if the session would have had one of the rejected settings.
-func (l *login) checkSettings(rejected []rejectedSetting) *sqlError {
+func (l *login) checkSettings(rejected []rejectedSetting) *pgwire.Error {
 	for _, setting := range rejected {
 		if !slices.Contains(l.listStatedSettings(), setting.Name) {
-			return &sqlError{codeInvalidParameterValue, setting.Reason, fmt.Sprintf(
+			return &pgwire.Error{Code: pgwire.CodeInvalidParameterValue, Message: setting.Reason, Hint: fmt.Sprintf(
 				"Set %s in the connection, or restart the replica with --store-setting %[1]s=VALUE or after installing what the value needs.", setting.Name)}
 		}
 	}
@@ -98,12 +99,12 @@ func (l *login) checkSettings(rejected []rejectedSetting) *sqlError {
 // checkAdmission applies the limits to an authenticated client. sessionCount includes its session.
 func (s *session) checkAdmission(sessionCount int64) bool {
 	if limit := s.server.config.MaxConnections; sessionCount > int64(limit) {
-		s.abort(newError(codeTooManyConnections, "sorry, too many clients already: the replica's limit is %d", limit))
+		s.abort(pgwire.NewError(pgwire.CodeTooManyConnections, "sorry, too many clients already: the replica's limit is %d", limit))
 	} else if s.login.policy.RefusesConnections {
-		s.abort(newError(codeObjectNotInPrerequisiteState, "database %q is not currently accepting connections", s.login.store.Database))
+		s.abort(pgwire.NewError(pgwire.CodeObjectNotInPrerequisiteState, "database %q is not currently accepting connections", s.login.store.Database))
 	} else if limit := s.login.policy.ConnectionLimit; limit != nil && sessionCount > *limit && !s.login.policy.IsSuperuser {
 		// The store would count the sessions of apply too, and would not exempt the primary's superusers.
-		s.abort(newError(codeTooManyConnections, "too many connections for database %q", s.login.store.Database))
+		s.abort(pgwire.NewError(pgwire.CodeTooManyConnections, "too many connections for database %q", s.login.store.Database))
 	} else if refusal := s.login.checkSettings(s.login.rejectedSettings); refusal != nil {
 		s.abort(refusal)
 	}
@@ -111,12 +112,12 @@ func (s *session) checkAdmission(sessionCount int64) bool {
 }
 
 // explainRoleError returns the reason if the store's error denies a superuser of the primary a change of its role, and else nil.
-func (l *login) explainRoleError(errorBody []byte) *sqlError {
-	message, _ := findErrorField(errorBody, 'M')
+func (l *login) explainRoleError(errorBody []byte) *pgwire.Error {
+	message, _ := pgwire.FindErrorField(errorBody, 'M')
 	if !l.policy.IsSuperuser || !bytes.HasPrefix(message, []byte("permission denied to set role")) &&
 		!bytes.HasPrefix(message, []byte("permission denied to set session authorization")) {
 		return nil
 	}
-	return &sqlError{codeObjectNotInPrerequisiteState, fmt.Sprintf("%s: %q is no superuser on a replica", message, l.name),
-		"It can use SET ROLE for the primary's roles, unless it has a member that is no superuser."}
+	return &pgwire.Error{Code: pgwire.CodeObjectNotInPrerequisiteState, Message: fmt.Sprintf("%s: %q is no superuser on a replica", message, l.name),
+		Hint: "It can use SET ROLE for the primary's roles, unless it has a member that is no superuser."}
 }

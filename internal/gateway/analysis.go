@@ -9,6 +9,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
 
@@ -20,8 +21,8 @@ const (
 	maxAnalysisTextSize = 2 << 20
 )
 
-var errOutdatedParameterTypes = &sqlError{codeSnapshotTooOld,
-	"the replica refuses the read: the statement's parameter types come from definitions that miss the demand", "Prepare the statement again."}
+var errOutdatedParameterTypes = &pgwire.Error{Code: pgwire.CodeSnapshotTooOld,
+	Message: "the replica refuses the read: the statement's parameter types come from definitions that miss the demand", Hint: "Prepare the statement again."}
 
 // analysis identifies the definitions from which the store inferred a statement's parameter types, or on which it allowed
 // a role. The store never repeats either.
@@ -189,15 +190,15 @@ func (s *session) checkParameterTypes(name string, prepared *preparedStatement) 
 	case prepared.Text == "":
 		return s.check(errOutdatedParameterTypes)
 	case prepared.isFromSQL:
-		b.queue('C', responseDiscard, "S", comparisonStatement, terminator)
+		b.queue('C', responseDiscard, "S", comparisonStatement, pgwire.Terminator)
 		b.queueCommand(command{sql: `PREPARE "` + comparisonStatement + `" ` + prepared.Text}, responseDiscard)
 	default:
 		b.queuePrepare(comparisonStatement, prepared.Text, prepared.parameterTypes)
 	}
 	var currentTypes []byte
-	b.queue('D', responseDiscard, "S", comparisonStatement, terminator).consume = func(body []byte) { currentTypes = body }
-	b.queue('C', responseDiscard, "S", comparisonStatement, terminator)
-	b.queue('D', responseDiscard, "S", name, terminator).consume = func(body []byte) {
+	b.queue('D', responseDiscard, "S", comparisonStatement, pgwire.Terminator).consume = func(body []byte) { currentTypes = body }
+	b.queue('C', responseDiscard, "S", comparisonStatement, pgwire.Terminator)
+	b.queue('D', responseDiscard, "S", name, pgwire.Terminator).consume = func(body []byte) {
 		if bytes.Equal(body, currentTypes) {
 			prepared.analysis.catalogRevision = catalogRevision
 		} else {

@@ -1,18 +1,21 @@
 package gateway
 
-import "slipstream/internal/gateway/statement"
+import (
+	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
+)
 
 // codeAssignmentNotice is the SQLSTATE of the notice of slipstream.report_assignment.
 const codeAssignmentNotice = "SS0A1"
 
 // consumeAssignmentNotice handles a notice of size bytes if it announces a call of set_config. body may be a prefix.
 func (s *session) consumeAssignmentNotice(pending *request, body []byte, size int) (isConsumed bool) {
-	if code, _ := findErrorField(body, 'C'); string(code) != codeAssignmentNotice {
+	if code, _ := pgwire.FindErrorField(body, 'C'); string(code) != codeAssignmentNotice {
 		return false
 	}
-	message, _ := findErrorField(body, 'M')
-	value, _ := findErrorField(body, 'D')
-	nullCount, _ := findErrorField(body, 'H')
+	message, _ := pgwire.FindErrorField(body, 'M')
+	value, _ := pgwire.FindErrorField(body, 'D')
+	nullCount, _ := pgwire.FindErrorField(body, 'H')
 	name, isReset := statement.LowerASCII(string(message)), string(nullCount) == "1"
 	switch nameErr := checkSettingName(name); {
 	case pending.mode == responseDiscard:

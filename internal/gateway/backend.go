@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slipstream/internal/gateway/transport"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
 
@@ -110,7 +111,7 @@ var boundaries = [boundaryCount]struct{ name, sql string }{
 // backend is a session's connection to the store, with the requests that are queued or in flight.
 type backend struct {
 	conn       *transport.Socket
-	reader     messageReader
+	reader     pgwire.MessageReader
 	socketPath string
 	processID  uint32
 	cancelKey  string
@@ -131,7 +132,7 @@ type backend struct {
 
 // queue adds a message and returns its request, which is valid until the next one is queued.
 func (b *backend) queue(messageType byte, mode responseMode, parts ...string) *request {
-	b.output = appendMessage(b.output, messageType, parts...)
+	b.output = pgwire.AppendMessage(b.output, messageType, parts...)
 	return b.addRequest(messageType, mode)
 }
 
@@ -147,20 +148,20 @@ func (b *backend) addRequest(messageType byte, mode responseMode) *request {
 }
 
 func (b *backend) queuePrepare(name, sql, parameterTypes string) {
-	b.queue('C', responseDiscard, "S", name, terminator)
-	b.queue('P', responseDiscard, name, terminator, sql, terminator, parameterTypes)
+	b.queue('C', responseDiscard, "S", name, pgwire.Terminator)
+	b.queue('P', responseDiscard, name, pgwire.Terminator, sql, pgwire.Terminator, parameterTypes)
 }
 
 // queueExecute runs a prepared statement in the unnamed portal, which replaces the client's.
 // That is harmless only at the start or end of a transaction.
 func (b *backend) queueExecute(name string) *request {
-	b.queue('B', responseDiscard, terminator, name, terminator, noArguments)
-	return b.queue('E', responseDiscard, terminator, noRowLimit)
+	b.queue('B', responseDiscard, pgwire.Terminator, name, pgwire.Terminator, pgwire.NoArguments)
+	return b.queue('E', responseDiscard, pgwire.Terminator, pgwire.NoRowLimit)
 }
 
 func (b *backend) queueBoundary(selected boundary) {
 	if !b.isPrepared[selected] {
-		b.queuePrepare(boundaries[selected].name, boundaries[selected].sql, noParameterTypes)
+		b.queuePrepare(boundaries[selected].name, boundaries[selected].sql, pgwire.NoParameterTypes)
 		b.isPrepared[selected] = true
 	}
 	b.queueExecute(boundaries[selected].name)
@@ -168,7 +169,7 @@ func (b *backend) queueBoundary(selected boundary) {
 
 // queueBoundaryCommand runs sql at the start or end of a transaction.
 func (b *backend) queueBoundaryCommand(sql string) *request {
-	b.queuePrepare(commandStatement, sql, noParameterTypes)
+	b.queuePrepare(commandStatement, sql, pgwire.NoParameterTypes)
 	return b.queueExecute(commandStatement)
 }
 
@@ -178,19 +179,19 @@ func (b *backend) forgetBoundaries() { b.isPrepared = [boundaryCount]bool{} }
 // queueCommand runs a command without disturbing the client's statements and portals. It returns the request of its Execute.
 func (b *backend) queueCommand(queued command, mode responseMode) *request {
 	if queued.arguments == "" {
-		queued.parameterTypes, queued.arguments = noParameterTypes, noArguments
+		queued.parameterTypes, queued.arguments = pgwire.NoParameterTypes, pgwire.NoArguments
 	}
 	b.queueRebind(commandPortal, queued)
-	b.queue('E', mode, commandPortal, terminator, noRowLimit)
-	b.queue('C', responseDiscard, "P", commandPortal, terminator)
+	b.queue('E', mode, commandPortal, pgwire.Terminator, pgwire.NoRowLimit)
+	b.queue('C', responseDiscard, "P", commandPortal, pgwire.Terminator)
 	return &b.requests[len(b.requests)-2]
 }
 
 // queueRebind replaces the portal portalName, if it exists, by one for bound.
 func (b *backend) queueRebind(portalName string, bound command) {
-	b.queue('C', responseDiscard, "P", portalName, terminator)
+	b.queue('C', responseDiscard, "P", portalName, pgwire.Terminator)
 	b.queuePrepare(commandStatement, bound.sql, bound.parameterTypes)
-	b.queue('B', responseDiscard, portalName, terminator, commandStatement, terminator, bound.arguments)
+	b.queue('B', responseDiscard, portalName, pgwire.Terminator, commandStatement, pgwire.Terminator, bound.arguments)
 }
 
 const savepointSQL = `SAVEPOINT "` + reservedPrefix + `locks"`
@@ -210,9 +211,9 @@ func (b *backend) queueRowQuery(sql string, consume func(values []string)) {
 
 // appendRowValues decodes the body of a DataRow. NULL is the empty string.
 func appendRowValues(values []string, body []byte) []string {
-	fields := fieldReader{rest: body}
-	for range fields.readUint16() {
-		values = append(values, string(fields.readValue()))
+	fields := pgwire.FieldReader{Rest: body}
+	for range fields.ReadUint16() {
+		values = append(values, string(fields.ReadValue()))
 	}
 	return values
 }
@@ -222,7 +223,7 @@ func appendRowValues(values []string, body []byte) []string {
 func (b *backend) stopIdleTimers() {
 	if !b.areIdleTimersStopped {
 		b.areIdleTimersStopped = true
-		_, _ = b.conn.Write(appendMessage(nil, 'H')) // The next read reports a failure.
+		_, _ = b.conn.Write(pgwire.AppendMessage(nil, 'H')) // The next read reports a failure.
 	}
 }
 

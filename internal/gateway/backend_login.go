@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
 
@@ -58,15 +59,15 @@ func (s *session) connectBackend() bool {
 		s.refuseConnection("could not set up a connection to its store: " + err.Error())
 		return false
 	}
-	b.conn, b.reader, b.socketPath = conn, newMessageReader(conn, backendBufferSize), s.login.store.SocketPath
+	b.conn, b.reader, b.socketPath = conn, pgwire.NewMessageReader(conn, backendBufferSize), s.login.store.SocketPath
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
-	fields := []string{encodeUint32(protocolVersion)}
+	fields := []string{pgwire.EncodeUint32(protocolVersion)}
 	for name, value := range parameters {
-		fields = append(fields, name, terminator, value, terminator)
+		fields = append(fields, name, pgwire.Terminator, value, pgwire.Terminator)
 	}
 	// A startup message has no type byte. A failed write shows as a failed read.
-	_, _ = conn.Write(appendMessage(nil, 0, append(fields, terminator)...)[1:])
-	s.clientOutput = appendMessage(s.clientOutput, 'R', encodeUint32(authenticationOK))
+	_, _ = conn.Write(pgwire.AppendMessage(nil, 0, append(fields, pgwire.Terminator)...)[1:])
+	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'R', pgwire.EncodeUint32(authenticationOK))
 	if !s.relayStartupResponses() || !s.readLoginSettings() {
 		return false
 	}
@@ -75,8 +76,8 @@ func (s *session) connectBackend() bool {
 	cancelKey := make([]byte, 4)
 	_, _ = rand.Read(cancelKey)
 	s.cancelKey = string(cancelKey)
-	s.clientOutput = appendMessage(s.clientOutput, 'K', encodeUint32(b.processID), s.cancelKey)
-	s.clientReader = newMessageReader(s.client, clientBufferSize)
+	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'K', pgwire.EncodeUint32(b.processID), s.cancelKey)
+	s.clientReader = pgwire.NewMessageReader(s.client, clientBufferSize)
 	_ = conn.SetDeadline(time.Time{})
 	_ = s.socket.SetDeadline(time.Time{})
 	return true
@@ -85,14 +86,14 @@ func (s *session) connectBackend() bool {
 // finishLogin completes the client's handshake.
 func (s *session) finishLogin() bool {
 	for _, warning := range s.login.policy.Warnings {
-		s.warn(&sqlError{codeWarning, warning, "Install the primary's version of glibc or ICU on the replica's machine, and seed the replica again."})
+		s.warn(&pgwire.Error{Code: pgwire.CodeWarning, Message: warning, Hint: "Install the primary's version of glibc or ICU on the replica's machine, and seed the replica again."})
 	}
 	if s.login.policy.HasLoginTriggers && !s.fireLoginTriggers() {
 		return false
 	}
 	s.finishStatement()
 	s.reportParameters()
-	s.clientOutput = appendMessage(s.clientOutput, 'Z', "I")
+	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'Z', "I")
 	s.flushClient()
 	return true
 }
@@ -118,18 +119,18 @@ func (s *session) relayStartupResponses() bool {
 		if message == nil {
 			break
 		}
-		fields := fieldReader{rest: message[headerSize:]}
+		fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
 		switch message[0] {
 		case 'R':
-			if fields.readInt32() != authenticationOK {
-				s.abort(newError(codeInternalError, "the store asked for a password on its private socket"))
+			if fields.ReadInt32() != authenticationOK {
+				s.abort(pgwire.NewError(pgwire.CodeInternalError, "the store asked for a password on its private socket"))
 			}
 		case 'K':
-			b.processID, b.cancelKey = uint32(fields.readInt32()), string(fields.rest)
+			b.processID, b.cancelKey = uint32(fields.ReadInt32()), string(fields.Rest)
 		case 'S':
-			s.noteParameterStatus(fields.rest)
+			s.noteParameterStatus(fields.Rest)
 		case 'Z':
-			b.status = fields.readByte()
+			b.status = fields.ReadUint8()
 		case 'E':
 			s.relayError(&request{}, message, size)
 			continue
@@ -143,7 +144,7 @@ func (s *session) relayStartupResponses() bool {
 func (s *session) readLoginSettings() bool {
 	values, ok := s.showSettings()
 	if !ok {
-		s.abort(newError(codeInternalError, "could not read the session's settings"))
+		s.abort(pgwire.NewError(pgwire.CodeInternalError, "could not read the session's settings"))
 	} else if err := s.settings.update(values); err != nil {
 		s.abort(err)
 	}

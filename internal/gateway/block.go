@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
 
@@ -232,12 +233,12 @@ func (s *session) confirmMinPosition(demand *snapshot.Demand) bool {
 func (s *session) checkLaterDemand(current *block) {
 	if err := current.lease.AcceptDemand(s.getDemand(snapshot.AnyStaleness), s.getStatementStart()); err != nil {
 		refusal := s.noteRefusal(err)
-		refusal.hint = "The transaction already has its snapshot. State the demand before its first query."
+		refusal.Hint = "The transaction already has its snapshot. State the demand before its first query."
 		s.fail(refusal)
 	}
 }
 
-func (s *session) noteRefusal(err error) *sqlError {
+func (s *session) noteRefusal(err error) *pgwire.Error {
 	if refused, ok := errors.AsType[*snapshot.RefusedError](err); ok {
 		s.server.metrics.refusals.WithLabelValues(string(refused.Cause)).Inc()
 	}
@@ -312,7 +313,7 @@ func (s *session) runWait(wait func(context.Context) error) (err error) {
 		return cause
 	}
 	if s.isCanceled.Load() {
-		return errCanceledByUser
+		return pgwire.ErrCanceledByUser
 	}
 	startedAt := time.Now()
 	defer func() { s.server.metrics.waitSeconds.Observe(time.Since(startedAt).Seconds()) }()
@@ -375,7 +376,7 @@ var snapshotIDPattern = regexp.MustCompile(`^([0-9A-F]{8})-([0-9A-F]{8})-[0-9]{1
 // gateway exported can be imported: its position and freshness are known, and barriers cover it.
 func (s *session) importClientSnapshot(snapshotID string) {
 	if s.block.Load().hasTransactionSnapshot() {
-		s.fail(newError(codeActiveTransaction, "SET TRANSACTION SNAPSHOT must be called before any query"))
+		s.fail(pgwire.NewError(pgwire.CodeActiveTransaction, "SET TRANSACTION SNAPSHOT must be called before any query"))
 		return
 	}
 	if !s.readSettings() {
@@ -434,11 +435,11 @@ func (s *session) finishVerification() bool {
 	}
 	switch {
 	case transactionID != "" || readOnly != "on":
-		s.fail(newError(codeReadOnlyTransaction, "cannot write, assign a transaction ID or leave read-only mode on a replica"))
+		s.fail(pgwire.NewError(pgwire.CodeReadOnlyTransaction, "cannot write, assign a transaction ID or leave read-only mode on a replica"))
 	case current.lease != nil && isolation != "repeatable read":
 		s.fail(errIsolationChanged)
 	case !s.checkHeldCursors(heldCursors):
-		s.fail(newError(codeFeatureNotSupported, "a function cannot declare a WITH HOLD cursor on a replica"))
+		s.fail(pgwire.NewError(pgwire.CodeFeatureNotSupported, "a function cannot declare a WITH HOLD cursor on a replica"))
 	default:
 		return s.check(s.settings.update(settings))
 	}
@@ -489,7 +490,7 @@ func (s *session) rollbackBlock() {
 	s.isRollingBack = true
 	for attempt := 0; s.backend.status != 'I' && s.fatalError == nil; attempt++ {
 		if attempt == maxRollbackAttempts {
-			s.abort(newError(codeInternalError, "the store did not roll back in %d attempts", attempt))
+			s.abort(pgwire.NewError(pgwire.CodeInternalError, "the store did not roll back in %d attempts", attempt))
 			break
 		}
 		s.backend.queueBoundaryCommand("ROLLBACK")

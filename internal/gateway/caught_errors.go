@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 )
 
 // This file covers the errors that only a store raises and that no notice announces. An exception handler could hide them.
@@ -15,13 +16,13 @@ const deniedFunctionWord = "slipstream_denied_function"
 
 var deniedFunctionMark = getNameWord(deniedFunctionWord)
 
-var errUnavailableFunction = &sqlError{codeObjectNotInPrerequisiteState,
-	"the query calls a function that this replica lacks or has in another version, and an exception handler could hide that",
-	"slipstream status lists the function or its extension."}
+var errUnavailableFunction = &pgwire.Error{Code: pgwire.CodeObjectNotInPrerequisiteState,
+	Message: "the query calls a function that this replica lacks or has in another version, and an exception handler could hide that",
+	Hint:    "slipstream status lists the function or its extension."}
 
-var errUnconvertibleTrace = &sqlError{codeObjectNotInPrerequisiteState,
-	untracedQueryMessage + "it has an exception handler, and client_encoding lacks a character of its functions or columns",
-	"Set client_encoding to UTF8."}
+var errUnconvertibleTrace = &pgwire.Error{Code: pgwire.CodeObjectNotInPrerequisiteState,
+	Message: untracedQueryMessage + "it has an exception handler, and client_encoding lacks a character of its functions or columns",
+	Hint:    "Set client_encoding to UTF8."}
 
 // isDenialHidden reports whether the traced definition oid is a denied function, and the current block has an exception handler.
 func (s *session) isDenialHidden(oid uint32) bool {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 )
 
 // materializeCursor runs after the rewritten DECLARE has been queued.
@@ -17,7 +18,7 @@ func (s *session) materializeCursor(declaration *statement.Statement) {
 	b.queueCommand(command{sql: "MOVE ALL IN " + declaration.HeldCursor}, responseForwardNotices)
 	b.queueCommand(command{sql: "MOVE ABSOLUTE 0 IN " + declaration.HeldCursor}, responseDiscard)
 	s.queueSnapshotCheck()
-	lookup := command{"SELECT slipstream.list_held_cursors($1)", noParameterTypes, encodeSingleArgument(declaration.Name)}
+	lookup := command{"SELECT slipstream.list_held_cursors($1)", pgwire.NoParameterTypes, pgwire.EncodeSingleArgument(declaration.Name)}
 	b.queueCommand(lookup, responseDiscard).consume = func(body []byte) {
 		if s.materializedCursors == nil {
 			s.materializedCursors = map[string]string{}

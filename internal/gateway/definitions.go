@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
 
@@ -263,9 +264,9 @@ func (c *definitionCache) loadIndex(ctx context.Context, catalogRevision uint64)
 	return index, nil
 }
 
-func describeLoadFailure(err error) *sqlError {
-	return &sqlError{codeSnapshotTooOld, fmt.Sprintf("the replica refuses the read: could not read its store's definitions: %v", err),
-		"Retry the transaction, here or on another replica."}
+func describeLoadFailure(err error) *pgwire.Error {
+	return &pgwire.Error{Code: pgwire.CodeSnapshotTooOld, Message: fmt.Sprintf("the replica refuses the read: could not read its store's definitions: %v", err),
+		Hint: "Retry the transaction, here or on another replica."}
 }
 
 func (c *definitionCache) listVersions() (versions []definitionVersion, err error) {

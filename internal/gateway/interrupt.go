@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
 
@@ -20,7 +21,7 @@ const (
 
 // interruption is why a block has to end.
 type interruption struct {
-	cause    *sqlError
+	cause    *pgwire.Error
 	conflict conflict
 }
 
@@ -34,14 +35,14 @@ func (b *block) Interrupt(cause error) {
 	b.interrupt(convertError(cause), resolvable)
 }
 
-func (b *block) interrupt(cause *sqlError, resolvable conflict) {
+func (b *block) interrupt(cause *pgwire.Error, resolvable conflict) {
 	if b.interruption.CompareAndSwap(nil, &interruption{cause, resolvable}) {
 		go b.enforceInterruption()
 	}
 }
 
 // getInterruption accepts a nil block.
-func (b *block) getInterruption() *sqlError {
+func (b *block) getInterruption() *pgwire.Error {
 	if b == nil || b.interruption.Load() == nil {
 		return nil
 	}
@@ -100,7 +101,7 @@ func (s *session) cancelStatement() {
 	if s.isCanceled.Store(true); !s.isCancelPending.Swap(true) {
 		go s.enforceCancelRequest(s.exchangeCount.Load())
 	}
-	s.cancelWork(errCanceledByUser)
+	s.cancelWork(pgwire.ErrCanceledByUser)
 }
 
 // enforceCancelRequest repeats a cancel request once for the exchange that it hit, and for each later one, because the backend
@@ -110,7 +111,7 @@ func (s *session) enforceCancelRequest(exchangeCount uint64) {
 		time.Sleep(cancelTimeout)
 		s.mutex.Lock()
 		if isPending = s.isCancelPending.Load(); isPending {
-			s.cancelWork(errCanceledByUser)
+			s.cancelWork(pgwire.ErrCanceledByUser)
 		}
 		s.mutex.Unlock()
 		previousCount := exchangeCount
@@ -130,7 +131,7 @@ func (s *session) clearCancelRequest() {
 
 // cancelWork ends the wait for a snapshot with cause, and cancels the backend's statement. It returns
 // when the store has signalled the backend. It requires mutex.
-func (s *session) cancelWork(cause *sqlError) {
+func (s *session) cancelWork(cause *pgwire.Error) {
 	if s.cancelWait != nil {
 		s.cancelWait(cause)
 	}
@@ -143,14 +144,14 @@ func (s *session) cancelWork(cause *sqlError) {
 	}
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(cancelTimeout))
-	body := encodeUint32(cancelRequestCode) + encodeUint32(s.backend.processID) + s.backend.cancelKey
-	if _, err := io.WriteString(conn, encodeUint32(uint32(4+len(body)))+body); err == nil {
+	body := pgwire.EncodeUint32(cancelRequestCode) + pgwire.EncodeUint32(s.backend.processID) + s.backend.cancelKey
+	if _, err := io.WriteString(conn, pgwire.EncodeUint32(uint32(4+len(body)))+body); err == nil {
 		_, _ = io.Copy(io.Discard, conn)
 	}
 }
 
 // terminate ends an established session from another goroutine, whatever it is waiting for.
-func (s *session) terminate(cause *sqlError) {
+func (s *session) terminate(cause *pgwire.Error) {
 	if !s.termination.CompareAndSwap(nil, cause) {
 		return
 	}

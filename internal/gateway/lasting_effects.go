@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 )
 
 // lastingEffects describes what a statement does that no rollback undoes: it creates or drops a prepared statement, moves or closes
@@ -60,7 +61,7 @@ func (s *session) finishEarlierExecutions() bool {
 
 // hasGatewayError reports whether the group has an error that asks for a retry, or of which the store does not know.
 func (s *session) hasGatewayError() bool {
-	return s.hasError && (s.errorCode == codeSerializationFailure || s.errorCode == codeSnapshotTooOld || s.backend.status == 'T')
+	return s.hasError && (s.errorCode == pgwire.CodeSerializationFailure || s.errorCode == pgwire.CodeSnapshotTooOld || s.backend.status == 'T')
 }
 
 // discardLastingEffects follows a statement. After an error of the gateway, a retry must
@@ -81,7 +82,7 @@ func (s *session) discardLastingEffects(effects lastingEffects) {
 }
 
 func (s *session) closePortal(name string) {
-	s.backend.queue('C', responseDiscard, "P", name, terminator)
+	s.backend.queue('C', responseDiscard, "P", name, pgwire.Terminator)
 	s.portals.remove(name)
 }
 
@@ -95,6 +96,6 @@ func (s *session) closeUnreportedStatements() (hasRequests bool) {
 }
 
 func (s *session) closeStatement(name string) {
-	s.backend.queue('C', responseDiscard, "S", name, terminator)
+	s.backend.queue('C', responseDiscard, "S", name, pgwire.Terminator)
 	s.statements.remove(name)
 }

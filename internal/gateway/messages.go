@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/sqltext"
 )
 
@@ -19,12 +20,12 @@ import (
 const maxScannedArgumentSize = 8 << 10
 
 func (s *session) handleMessage(message []byte) {
-	fields := fieldReader{rest: message[headerSize:]}
+	fields := pgwire.FieldReader{Rest: message[pgwire.HeaderSize:]}
 	switch messageType := message[0]; {
 	case messageType == 'S':
 		s.finishGroup()
 	case !strings.Contains("QPBDECHFdcf", string(rune(messageType))):
-		s.abort(newError(codeProtocolViolation, "invalid frontend message type %d", messageType))
+		s.abort(pgwire.NewError(pgwire.CodeProtocolViolation, "invalid frontend message type %d", messageType))
 	case s.hasError: // Messages are skipped until Sync.
 	case (messageType == 'Q' || messageType == 'F') && !s.drain():
 	case messageType == 'Q':
@@ -44,20 +45,20 @@ func (s *session) handleMessage(message []byte) {
 		s.drain()
 		s.flushClient()
 	case messageType == 'F':
-		s.fail(newError(codeFeatureNotSupported, "fast-path function calls are not supported on a replica"))
+		s.fail(pgwire.NewError(pgwire.CodeFeatureNotSupported, "fast-path function calls are not supported on a replica"))
 		s.finishGroup()
 	default: // PostgreSQL too ignores COPY messages outside COPY FROM.
 	}
 }
 
 // checkFields refuses a malformed message, and names that belong to the gateway.
-func (s *session) checkFields(fields *fieldReader, names ...[]byte) bool {
-	if fields.isMalformed {
-		return s.check(errMalformedMessage)
+func (s *session) checkFields(fields *pgwire.FieldReader, names ...[]byte) bool {
+	if fields.IsMalformed {
+		return s.check(pgwire.ErrMalformedMessage)
 	}
 	for _, name := range names {
 		if bytes.HasPrefix(name, []byte(reservedPrefix)) {
-			return s.check(newError(codeReservedName, "names that start with %q are reserved", reservedPrefix))
+			return s.check(pgwire.NewError(pgwire.CodeReservedName, "names that start with %q are reserved", reservedPrefix))
 		}
 	}
 	return true
@@ -65,9 +66,9 @@ func (s *session) checkFields(fields *fieldReader, names ...[]byte) bool {
 
 // handleQuery runs the statements of a simple query one at a time, because each can end the
 // transaction or change the demand of the next.
-func (s *session) handleQuery(fields *fieldReader) {
-	sql := string(fields.readCString())
-	fields.isMalformed = fields.isMalformed || len(fields.rest) > 0
+func (s *session) handleQuery(fields *pgwire.FieldReader) {
+	sql := string(fields.ReadCString())
+	fields.IsMalformed = fields.IsMalformed || len(fields.Rest) > 0
 	if !s.checkFields(fields) {
 		return
 	}
@@ -113,13 +114,13 @@ func (s *session) executeSimpleStatement(next *statement.Statement, positionOffs
 func (s *session) queueSimpleQuery(next *statement.Statement, positionOffset int) {
 	b, sql := &s.backend, next.Text
 	if !strings.Contains(sql, ";") || needsSimpleProtocol(next) && !strings.ContainsFunc(sql, dependsOnDialect) {
-		b.queue('Q', responseForward, sql, terminator).positionOffset = positionOffset
+		b.queue('Q', responseForward, sql, pgwire.Terminator).positionOffset = positionOffset
 		return
 	}
-	b.queue('P', responseDiscard, terminator, sql, terminator, noParameterTypes).positionOffset = positionOffset
-	b.queue('B', responseDiscard, terminator, terminator, noArguments)
-	b.queue('D', responseForwardRows, "P", terminator)
-	b.queue('E', responseForward, terminator, noRowLimit)
+	b.queue('P', responseDiscard, pgwire.Terminator, sql, pgwire.Terminator, pgwire.NoParameterTypes).positionOffset = positionOffset
+	b.queue('B', responseDiscard, pgwire.Terminator, pgwire.Terminator, pgwire.NoArguments)
+	b.queue('D', responseForwardRows, "P", pgwire.Terminator)
+	b.queue('E', responseForward, pgwire.Terminator, pgwire.NoRowLimit)
 }
 
 var genericPlanWord = statement.AppendWords(nil, "generic_plan")[0]
@@ -131,31 +132,31 @@ func needsSimpleProtocol(next *statement.Statement) bool {
 
 func dependsOnDialect(character rune) bool { return character == '\\' || character >= utf8.RuneSelf }
 
-func (s *session) handleParse(message []byte, fields *fieldReader) {
-	name, sql := fields.readName(), fields.readCString()
+func (s *session) handleParse(message []byte, fields *pgwire.FieldReader) {
+	name, sql := fields.ReadName(), fields.ReadCString()
 	if !s.checkFields(fields, name) {
 		return
 	}
 	scanner := statement.NewScanner(string(sql), s.dialect)
 	prepared := &preparedStatement{Statement: scanner.Next()}
 	if scanner.HasNext() {
-		s.fail(newError(codeSyntaxError, "cannot insert multiple commands into a prepared statement"))
+		s.fail(pgwire.NewError(pgwire.CodeSyntaxError, "cannot insert multiple commands into a prepared statement"))
 	}
 	// As on a standby, a write can be prepared. Its Bind fails.
-	if (prepared.RefusalCode != codeReadOnlyTransaction || len(name) == 0 && s.isBindNext()) && !s.checkRefusal(&prepared.Statement) {
+	if (prepared.RefusalCode != pgwire.CodeReadOnlyTransaction || len(name) == 0 && s.isBindNext()) && !s.checkRefusal(&prepared.Statement) {
 		return
 	}
 	if prepared.ModifiesRows {
 		prepared.ConvertToQuery()
 	}
 	if prepared.Kind.IsForwarded() {
-		s.inspectParameterTypes(&prepared.Statement, fields.rest)
+		s.inspectParameterTypes(&prepared.Statement, fields.Rest)
 	}
 	// The entry must not keep the whole message alive.
 	text := prepared.Text
 	prepared.Text, prepared.Name = "", strings.Clone(prepared.Name)
 	if prepared.Kind != statement.Query || prepared.HeldCursor != "" || prepared.Command == statement.CommandFetch || prepared.Command == statement.CommandPrepare && len(text) <= largeMessageSize {
-		prepared.Text, prepared.parameterTypes = strings.Clone(text), string(fields.rest)
+		prepared.Text, prepared.parameterTypes = strings.Clone(text), string(fields.Rest)
 	}
 	if !s.check(s.statements.checkCapacity(prepared)) || !s.checkTransactionState(&prepared.Statement) {
 		return
@@ -164,13 +165,13 @@ func (s *session) handleParse(message []byte, fields *fieldReader) {
 		var parse *request
 		switch {
 		case !prepared.Kind.IsForwarded():
-			parse = s.backend.queue('P', responseForward, string(name), terminator, formatSubstitute(&prepared.Statement), terminator, resolveParameterTypes(fields.rest))
+			parse = s.backend.queue('P', responseForward, string(name), pgwire.Terminator, formatSubstitute(&prepared.Statement), pgwire.Terminator, resolveParameterTypes(fields.Rest))
 		case prepared.IsRewritten:
-			parse = s.backend.queue('P', responseForward, string(name), terminator, text, terminator, string(fields.rest))
+			parse = s.backend.queue('P', responseForward, string(name), pgwire.Terminator, text, pgwire.Terminator, string(fields.Rest))
 		default:
 			parse = s.backend.forward(message)
 		}
-		s.recordAnalysis(prepared, separate, text, fields.rest)
+		s.recordAnalysis(prepared, separate, text, fields.Rest)
 		s.changeStatement(parse, string(name), prepared)
 	})
 }
@@ -188,7 +189,7 @@ func formatSubstitute(parsed *statement.Statement) string {
 // which the store cannot infer from a substitute.
 func resolveParameterTypes(parameterTypes []byte) string {
 	resolved := bytes.Clone(parameterTypes)
-	for offset := len(noParameterTypes); offset+4 <= len(resolved); offset += 4 {
+	for offset := len(pgwire.NoParameterTypes); offset+4 <= len(resolved); offset += 4 {
 		if typeOID := binary.BigEndian.Uint32(resolved[offset:]); typeOID == 0 || typeOID == pgtype.UnknownOID {
 			binary.BigEndian.PutUint32(resolved[offset:], pgtype.TextOID)
 		}
@@ -201,9 +202,9 @@ var textTypeOIDs = []uint32{0, pgtype.UnknownOID, pgtype.TextOID, pgtype.Varchar
 
 // inspectParameterTypes reads the end of a Parse message. The constraint or cast of a type that is not built in can run any function.
 func (s *session) inspectParameterTypes(parsed *statement.Statement, parameterTypes []byte) {
-	fields := fieldReader{rest: parameterTypes}
-	for index := range fields.readUint16() {
-		typeOID := uint32(fields.readInt32())
+	fields := pgwire.FieldReader{Rest: parameterTypes}
+	for index := range fields.ReadUint16() {
+		typeOID := uint32(fields.ReadInt32())
 		if !slices.Contains(textTypeOIDs, typeOID) {
 			parsed.DiscardParameter(index + 1)
 		}
@@ -221,9 +222,9 @@ func (s *session) isBindNext() bool { return bytes.HasPrefix(s.peekAfterDescribe
 
 // peekAfterDescribe returns the client's buffered input without a leading Describe.
 func (s *session) peekAfterDescribe() []byte {
-	unread := s.clientReader.unread()
-	if len(unread) >= headerSize && unread[0] == 'D' {
-		unread = unread[min(getMessageSize(unread), len(unread)):]
+	unread := s.clientReader.Unread()
+	if len(unread) >= pgwire.HeaderSize && unread[0] == 'D' {
+		unread = unread[min(pgwire.GetMessageSize(unread), len(unread)):]
 	}
 	return unread
 }
@@ -239,11 +240,11 @@ func isSingleExecution(message, unread []byte) bool {
 				return false
 			}
 		}
-		if message[0] == 'Q' || len(unread) < headerSize {
+		if message[0] == 'Q' || len(unread) < pgwire.HeaderSize {
 			return false
 		}
-		size := getMessageSize(unread)
-		if size < headerSize || size > len(unread) {
+		size := pgwire.GetMessageSize(unread)
+		if size < pgwire.HeaderSize || size > len(unread) {
 			return false
 		}
 		message, unread = unread[:size], unread[size:]
@@ -264,7 +265,7 @@ func (s *session) lookUpStatement(name []byte) *preparedStatement {
 	}
 	prepared := s.findStatement(name)
 	if prepared == unknownStatement && len(name) == 0 {
-		s.fail(newError(codeInvalidStatementName, "unnamed prepared statement does not exist"))
+		s.fail(pgwire.NewError(pgwire.CodeInvalidStatementName, "unnamed prepared statement does not exist"))
 	}
 	if s.hasError || !s.checkTransactionState(&prepared.Statement) {
 		return nil
@@ -282,8 +283,8 @@ func (s *session) queueTrustedStatement(name []byte, prepared *preparedStatement
 	return commandStatement
 }
 
-func (s *session) handleBind(message []byte, fields *fieldReader) {
-	portalName, statementName := fields.readName(), fields.readName()
+func (s *session) handleBind(message []byte, fields *pgwire.FieldReader) {
+	portalName, statementName := fields.ReadName(), fields.ReadName()
 	if !s.checkFields(fields, portalName, statementName) {
 		return
 	}
@@ -291,27 +292,27 @@ func (s *session) handleBind(message []byte, fields *fieldReader) {
 	if prepared == nil || !s.checkRefusal(&prepared.Statement) {
 		return
 	}
-	bound := portal{prepared: prepared, assignments: bindAssignments(prepared.Assignments, fields.rest)}
+	bound := portal{prepared: prepared, assignments: bindAssignments(prepared.Assignments, fields.Rest)}
 	if prepared.Kind != statement.Query {
-		bound.arguments = string(fields.rest)
+		bound.arguments = string(fields.Rest)
 	} else if prepared.HasEffects {
-		bound.prepared = s.addArgumentWords(bound, fields.rest)
+		bound.prepared = s.addArgumentWords(bound, fields.Rest)
 	}
 	switch {
 	case !s.check(s.portals.checkCapacity(bound)):
 	case prepared.Kind == statement.Empty && s.transaction.isFailed:
-		s.fail(errInFailedTransaction)
+		s.fail(pgwire.ErrInFailedTransaction)
 	case !prepared.Kind.IsForwarded():
 		s.reply('2')
 	case s.canBindWithoutSnapshot(prepared, portalName):
 		if s.prepareWithoutSnapshot(&prepared.Statement) {
-			s.backend.queuePrepare(commandStatement, prepared.Text, noParameterTypes) // See queueTrustedStatement.
-			s.backend.queue('B', responseForward, string(portalName), terminator, commandStatement, terminator, string(fields.rest))
+			s.backend.queuePrepare(commandStatement, prepared.Text, pgwire.NoParameterTypes) // See queueTrustedStatement.
+			s.backend.queue('B', responseForward, string(portalName), pgwire.Terminator, commandStatement, pgwire.Terminator, string(fields.Rest))
 		}
 	case !s.check(checkAssignments(bound.assignments)) || !s.prepareStatement(&bound.prepared.Statement):
 	case prepared.Kind != statement.Query:
 		bound.block = s.block.Load()
-		s.backend.queue('B', responseForward, string(portalName), terminator, s.queueTrustedStatement(statementName, prepared), terminator, bound.arguments)
+		s.backend.queue('B', responseForward, string(portalName), pgwire.Terminator, s.queueTrustedStatement(statementName, prepared), pgwire.Terminator, bound.arguments)
 	case s.checkParameterTypes(string(statementName), prepared):
 		s.backend.forward(message)
 	}
@@ -347,15 +348,15 @@ func (s *session) addArgumentWords(bound portal, arguments []byte) *preparedStat
 	return &extended
 }
 
-func (s *session) handleDescribe(message []byte, fields *fieldReader) {
-	objectType, name := fields.readByte(), fields.readName()
+func (s *session) handleDescribe(message []byte, fields *pgwire.FieldReader) {
+	objectType, name := fields.ReadUint8(), fields.ReadName()
 	if !s.checkFields(fields, name) {
 		return
 	}
 	if objectType == 'S' {
 		if prepared := s.lookUpStatement(name); prepared != nil {
 			s.prepareAnalysis(prepared, func(analysis) {
-				s.backend.queue('D', responseForward, "S", s.queueTrustedStatement(name, prepared), terminator, string(fields.rest))
+				s.backend.queue('D', responseForward, "S", s.queueTrustedStatement(name, prepared), pgwire.Terminator, string(fields.Rest))
 			})
 		}
 		return
@@ -370,8 +371,8 @@ func (s *session) handleDescribe(message []byte, fields *fieldReader) {
 	}
 }
 
-func (s *session) handleExecute(message []byte, fields *fieldReader) {
-	name, rowLimit := fields.readName(), fields.readInt32()
+func (s *session) handleExecute(message []byte, fields *pgwire.FieldReader) {
+	name, rowLimit := fields.ReadName(), fields.ReadInt32()
 	executed := s.findPortal(name)
 	prepared := executed.prepared
 	if !s.checkFields(fields, name) || !s.admitStatement(&prepared.Statement) {
@@ -389,9 +390,9 @@ func (s *session) handleExecute(message []byte, fields *fieldReader) {
 			}
 			executed.block, executed.fetchedRowCount = s.block.Load(), executed.fetchedRowCount+min(rowLimit, math.MaxInt32-executed.fetchedRowCount)
 			s.portals.set(string(name), executed)
-		} else if s.isPreparingWrite(&prepared.Statement) && prepared.parameterTypes == noParameterTypes {
+		} else if s.isPreparingWrite(&prepared.Statement) && prepared.parameterTypes == pgwire.NoParameterTypes {
 			// A portal's locks belong to the subtransaction of its Bind.
-			s.backend.queueRebind(string(name), command{prepared.Text, noParameterTypes, noArguments})
+			s.backend.queueRebind(string(name), command{prepared.Text, pgwire.NoParameterTypes, pgwire.NoArguments})
 		}
 		s.backend.forward(message)
 		isQueued = true
@@ -413,14 +414,14 @@ func (s *session) restorePortal(name string) {
 	}
 	b.queueRebind(name, command{sql, lost.prepared.parameterTypes, lost.arguments})
 	if lost.fetchedRowCount > 0 {
-		b.queue('E', responseDiscard, name, terminator, encodeUint32(uint32(lost.fetchedRowCount)))
+		b.queue('E', responseDiscard, name, pgwire.Terminator, pgwire.EncodeUint32(uint32(lost.fetchedRowCount)))
 	}
 	lost.block = s.block.Load()
 	s.portals.set(name, lost)
 }
 
-func (s *session) handleClose(message []byte, fields *fieldReader) {
-	objectType, name := fields.readByte(), fields.readName()
+func (s *session) handleClose(message []byte, fields *pgwire.FieldReader) {
+	objectType, name := fields.ReadUint8(), fields.ReadName()
 	isLasting := objectType == 'S' || s.isHeldCursor(string(name))
 	if !s.checkFields(fields, name) || (isLasting || s.transaction.hasSavepoint) && !s.finishEarlierExecutions() {
 		return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"slipstream/internal/notify"
+	"slipstream/internal/pgwire"
 )
 
 const monitorInterval = 250 * time.Millisecond
@@ -41,7 +42,7 @@ func endDisconnectedSessions(sessions []*session) {
 				open.wake()
 			}
 		} else if open.checksClientConnection.Load() && open.socket.IsPeerClosed() {
-			open.terminate(newError(codeConnectionFailure, "connection to client lost"))
+			open.terminate(pgwire.NewError(pgwire.CodeConnectionFailure, "connection to client lost"))
 		}
 	}
 }
@@ -53,7 +54,7 @@ func (s *Server) endOldBlocks(sessions []*session) map[uint32]*block {
 		switch current := open.block.Load(); {
 		case current == nil:
 		case time.Since(current.startedAt) > s.config.MaxSnapshotAge:
-			current.Interrupt(newError(codeSnapshotTooOld,
+			current.Interrupt(pgwire.NewError(pgwire.CodeSnapshotTooOld,
 				"canceling the transaction because it exceeded the replica's maximum snapshot age of %s", s.config.MaxSnapshotAge))
 		case time.Since(current.startedAt) > 2*retentionTime:
 			longBlocks[open.backend.processID] = current
@@ -77,7 +78,7 @@ func (s *Server) endRevokedSessions(sessions []*session) error {
 		if !open.login.storeStartedAt.Equal(storeStartedAt) {
 			open.terminate(errStoreRestarted)
 		} else if reason, isRevoked := reasons[open.login.roleOID]; isRevoked {
-			open.terminate(newError(codeInvalidAuthorization, "terminating connection because role %q %s", open.login.name, reason))
+			open.terminate(pgwire.NewError(pgwire.CodeInvalidAuthorization, "terminating connection because role %q %s", open.login.name, reason))
 		}
 	}
 	return nil
@@ -99,7 +100,7 @@ func (s *Server) endLockingBlocks(blocks map[uint32]*block) error {
 	processIDs, err := s.catalog.findStrongLockers()
 	for _, processID := range processIDs {
 		if locking := blocks[processID]; locking != nil {
-			locking.Interrupt(newError(codeReadOnlyTransaction, "canceling the transaction because it took a table lock that blocks replication"))
+			locking.Interrupt(pgwire.NewError(pgwire.CodeReadOnlyTransaction, "canceling the transaction because it took a table lock that blocks replication"))
 		}
 	}
 	return err

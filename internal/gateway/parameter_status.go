@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 )
 
 // reportedParameter is a setting whose changes the store reports.
@@ -16,8 +17,8 @@ type reportedParameter struct {
 
 // noteParameterStatus records a report of the store. The gateway's own Syncs and rollbacks cause reports of transient values.
 func (s *session) noteParameterStatus(body []byte) {
-	fields := fieldReader{rest: body}
-	name, value := string(fields.readCString()), string(fields.readCString())
+	fields := pgwire.FieldReader{Rest: body}
+	name, value := string(fields.ReadCString()), string(fields.ReadCString())
 	switch name {
 	case "in_hot_standby":
 		value = "on"
@@ -69,7 +70,7 @@ func (s *session) reportParameters() {
 	for index, parameter := range s.parameters {
 		if parameter.clientValue == nil || *parameter.clientValue != parameter.value {
 			s.parameters[index].clientValue = new(parameter.value)
-			s.clientOutput = appendMessage(s.clientOutput, 'S', parameter.name, terminator, parameter.value, terminator)
+			s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'S', parameter.name, pgwire.Terminator, parameter.value, pgwire.Terminator)
 		}
 	}
 	s.hasParameterReport = false

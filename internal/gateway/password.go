@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"slipstream/internal/hba"
+	"slipstream/internal/pgwire"
 )
 
 // Codes of authentication requests.
@@ -47,7 +48,7 @@ func (s *session) checkPassword(database string) bool {
 	var isCorrect bool
 	if refusal != nil {
 		s.server.metrics.failedLogins.Inc()
-		s.server.config.Logger.Info("the host rules refused a client", "reason", refusal.message)
+		s.server.config.Logger.Info("the host rules refused a client", "reason", refusal.Message)
 		s.abort(refusal)
 	} else if method == hba.MethodTrust && s.login.roleOID != 0 {
 		isCorrect = true
@@ -59,16 +60,16 @@ func (s *session) checkPassword(database string) bool {
 	if !isCorrect && s.fatalError == nil {
 		s.server.metrics.failedLogins.Inc()
 		s.server.config.Logger.Info("password authentication failed", "role", s.login.name, "client", s.socket.RemoteAddr().String())
-		s.abort(newError(codeInvalidPassword, "password authentication failed for user %q", s.login.name))
+		s.abort(pgwire.NewError(pgwire.CodeInvalidPassword, "password authentication failed for user %q", s.login.name))
 	}
 	return s.fatalError == nil
 }
 
 // requestPassword sends an authentication request and returns the body of the client's answer.
 func (s *session) requestPassword(code uint32, data ...string) []byte {
-	s.clientOutput = appendMessage(s.clientOutput, 'R', encodeUint32(code), strings.Join(data, ""))
+	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'R', pgwire.EncodeUint32(code), strings.Join(data, ""))
 	if messageType := s.readHandshakeBytes(1)[0]; messageType != 'p' {
-		s.abort(newError(codeProtocolViolation, "expected a password response, got message type %d", messageType))
+		s.abort(pgwire.NewError(pgwire.CodeProtocolViolation, "expected a password response, got message type %d", messageType))
 	}
 	return s.readHandshakeBody()
 }
@@ -78,7 +79,7 @@ func (s *session) exchangeMD5(hash string) bool {
 	_, _ = rand.Read(salt)
 	expected := md5.Sum(append([]byte(hash), salt...))
 	response := s.requestPassword(authenticationMD5, string(salt))
-	return subtle.ConstantTimeCompare(response, []byte("md5"+hex.EncodeToString(expected[:])+terminator)) == 1
+	return subtle.ConstantTimeCompare(response, []byte("md5"+hex.EncodeToString(expected[:])+pgwire.Terminator)) == 1
 }
 
 // scramVerifier is a role's stored secret (RFC 5802).
@@ -99,15 +100,15 @@ func (s *session) getSCRAMVerifier() scramVerifier {
 
 func (s *session) exchangeSCRAM() bool {
 	offersBinding := s.login.channelBinding != nil
-	mechanisms := scramMechanism + terminator
+	mechanisms := scramMechanism + pgwire.Terminator
 	if offersBinding {
-		mechanisms = scramPlusMechanism + terminator + mechanisms
+		mechanisms = scramPlusMechanism + pgwire.Terminator + mechanisms
 	}
-	fields := fieldReader{rest: s.requestPassword(authenticationSASL, mechanisms, terminator)}
-	mechanism := string(fields.readCString())
-	first := scramFirstPattern.FindStringSubmatch(string(fields.readValue()))
+	fields := pgwire.FieldReader{Rest: s.requestPassword(authenticationSASL, mechanisms, pgwire.Terminator)}
+	mechanism := string(fields.ReadCString())
+	first := scramFirstPattern.FindStringSubmatch(string(fields.ReadValue()))
 	if first == nil {
-		s.abort(newError(codeProtocolViolation, "malformed SCRAM message"))
+		s.abort(pgwire.NewError(pgwire.CodeProtocolViolation, "malformed SCRAM message"))
 		return false
 	}
 	bindingData, bindingFlag, clientFirst, nonce := first[1], first[2][0], first[3], first[4]+rand.Text()
@@ -116,7 +117,7 @@ func (s *session) exchangeSCRAM() bool {
 		bindingData += string(s.login.channelBinding)
 	case mechanism == scramMechanism && (bindingFlag == 'n' || bindingFlag == 'y' && !offersBinding):
 	default:
-		s.abort(newError(codeInvalidAuthorization, "SCRAM mechanism or channel binding negotiation error"))
+		s.abort(pgwire.NewError(pgwire.CodeInvalidAuthorization, "SCRAM mechanism or channel binding negotiation error"))
 		return false
 	}
 
@@ -132,7 +133,7 @@ func (s *session) exchangeSCRAM() bool {
 	if storedKey := sha256.Sum256(clientKey); subtle.ConstantTimeCompare(storedKey[:], verifier.storedKey) != 1 {
 		return false
 	}
-	s.clientOutput = appendMessage(s.clientOutput, 'R', encodeUint32(authenticationSASLFinal),
+	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'R', pgwire.EncodeUint32(authenticationSASLFinal),
 		"v=", base64.StdEncoding.EncodeToString(computeHMAC(verifier.serverKey, transcript)))
 	return true
 }

@@ -7,6 +7,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 )
 
 // maxPlanTokenSize is longer than every token that planScanner looks for.
@@ -14,20 +15,20 @@ const maxPlanTokenSize = 32
 
 const endTraceSQL = "SELECT slipstream.end_trace()"
 
-var errTransactionColumn = &sqlError{codeObjectNotInPrerequisiteState,
-	"cannot read the system columns xmin, xmax, cmin and cmax on a replica: the primary's transaction IDs are not replicated",
-	"Read them on the primary."}
+var errTransactionColumn = &pgwire.Error{Code: pgwire.CodeObjectNotInPrerequisiteState,
+	Message: "cannot read the system columns xmin, xmax, cmin and cmax on a replica: the primary's transaction IDs are not replicated",
+	Hint:    "Read them on the primary."}
 
-var errLargeObjects = &sqlError{codeObjectNotInPrerequisiteState, "large objects are not replicated", "Read them on the primary, or give pg_dump --no-blobs."}
+var errLargeObjects = &pgwire.Error{Code: pgwire.CodeObjectNotInPrerequisiteState, Message: "large objects are not replicated", Hint: "Read them on the primary, or give pg_dump --no-blobs."}
 
-var errRepeatableSample = &sqlError{codeObjectNotInPrerequisiteState,
-	"TABLESAMPLE with REPEATABLE selects rows by their pages, which differ from the primary's", "Omit REPEATABLE, or select rows by a hash of their key."}
+var errRepeatableSample = &pgwire.Error{Code: pgwire.CodeObjectNotInPrerequisiteState,
+	Message: "TABLESAMPLE with REPEATABLE selects rows by their pages, which differ from the primary's", Hint: "Omit REPEATABLE, or select rows by a hash of their key."}
 
 const untracedQueryMessage = "a replica cannot tell whether the query reads xmin, xmax, cmin, cmax, large objects or a repeatable sample, because "
 
-var errHiddenTrace = &sqlError{codeObjectNotInPrerequisiteState,
-	untracedQueryMessage + "it also sets client_min_messages",
-	"Set client_min_messages in a statement of its own."}
+var errHiddenTrace = &pgwire.Error{Code: pgwire.CodeObjectNotInPrerequisiteState,
+	Message: untracedQueryMessage + "it also sets client_min_messages",
+	Hint:    "Set client_min_messages in a statement of its own."}
 
 // tracedTraits are those of the queries that need queuePlanTracing.
 const tracedTraits = readsUnreplicatedData | computesSQL | hasUnknownPlan | usesNotifications
@@ -87,8 +88,8 @@ func (s *session) consumeTraceNotice(body []byte, size int) (isConsumed bool) {
 	if current := s.block.Load(); current == nil || current.traits&tracedTraits == 0 {
 		return false
 	}
-	severity, _ := findErrorField(body, 'V')
-	message, _ := findErrorField(body, 'M')
+	severity, _ := pgwire.FindErrorField(body, 'V')
+	message, _ := pgwire.FindErrorField(body, 'M')
 	matches := func(expectedSeverity, prefix string) bool {
 		return string(severity) == expectedSeverity && bytes.HasPrefix(message, []byte(prefix))
 	}
@@ -106,7 +107,7 @@ func (s *session) consumeTraceNotice(body []byte, size int) (isConsumed bool) {
 				scanner.refusal = errUnavailableFunction
 			}
 		}
-		traceContext, _ := findErrorField(body, 'W')
+		traceContext, _ := pgwire.FindErrorField(body, 'W')
 		traceContext = bytes.Clone(traceContext) // consumeResponse can overwrite body.
 		if s.consumeResponse(size, scanner.scan); scanner.isUtility && s.backend.demands != nil {
 			s.backend.demands.addTracedCommand(string(traceContext))
@@ -120,7 +121,7 @@ func (s *session) consumeTraceNotice(body []byte, size int) (isConsumed bool) {
 		}
 		return true
 	case matches("DEBUG", "Async_Listen("), matches("DEBUG", "Async_Notify("):
-		s.fail(newError(codeReadOnlyTransaction, "cannot execute LISTEN or NOTIFY on a replica"))
+		s.fail(pgwire.NewError(pgwire.CodeReadOnlyTransaction, "cannot execute LISTEN or NOTIFY on a replica"))
 	case !slices.Contains(noticeSeverities[:s.planTrace.hiddenSeverityCount], string(severity)):
 		return false
 	}
@@ -144,7 +145,7 @@ type planScanner struct {
 	// noteObject is optional, and receives the OID of every relation and function.
 	noteObject func(oid uint32)
 	// refusal is set if the plan reads a transaction ID of a user table's row, a catalog that lacks large objects, or a repeatable sample.
-	refusal *sqlError
+	refusal *pgwire.Error
 }
 
 func (p *planScanner) scan(piece []byte) {

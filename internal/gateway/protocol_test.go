@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"slipstream/internal/pgwire"
 	"slipstream/internal/postgres/pgtest"
 )
 
@@ -60,7 +61,7 @@ func describeGroup(group []pgproto3.FrontendMessage) string {
 	var description strings.Builder
 	for _, message := range group {
 		encoded, _ := message.Encode(nil)
-		fmt.Fprintf(&description, "%c(%s) ", encoded[0], strings.ReplaceAll(strings.TrimRight(string(encoded[headerSize:]), "\x00\x02"), "\x00", "|"))
+		fmt.Fprintf(&description, "%c(%s) ", encoded[0], strings.ReplaceAll(strings.TrimRight(string(encoded[pgwire.HeaderSize:]), "\x00\x02"), "\x00", "|"))
 	}
 	return description.String()
 }
@@ -117,7 +118,7 @@ func TestLongPipelineDoesNotDeadlock(t *testing.T) {
 			pipeline, _ = message.Encode(pipeline)
 		}
 	}
-	go func() { _, _ = client.conn.Conn().Write(appendMessage(pipeline, 'S')) }()
+	go func() { _, _ = client.conn.Conn().Write(pgwire.AppendMessage(pipeline, 'S')) }()
 	if actual := client.receive(false); actual != strings.Repeat(value+" ", count)+"I" {
 		t.Errorf("got %d bytes that end in %q", len(actual), actual[max(0, len(actual)-40):])
 	}
@@ -146,7 +147,7 @@ func exchangeBytes(t *testing.T, conn net.Conn, input []byte) string {
 	if err != nil && !strings.Contains(err.Error(), "reset by peer") {
 		t.Fatal(err)
 	}
-	if strings.Contains(string(output), "SFATAL\x00VFATAL\x00C"+codeInternalError) {
+	if strings.Contains(string(output), "SFATAL\x00VFATAL\x00C"+pgwire.CodeInternalError) {
 		t.Fatalf("internal error in %q", output)
 	}
 	return string(output)
@@ -180,15 +181,15 @@ func FuzzHandshake(f *testing.F) {
 	r := startReplica(f)
 	startup, _ := (&pgproto3.StartupMessage{ProtocolVersion: protocolVersion, Parameters: map[string]string{"user": "reader", "database": pgtest.Database}}).Encode(nil)
 	first, _ := (&pgproto3.SASLInitialResponse{AuthMechanism: scramMechanism, Data: []byte("n,,n=,r=nonce")}).Encode(startup)
-	f.Add(appendMessage(first, 'p', "c=biws,r=nonce,p=AAAA"))
-	f.Add(append([]byte(encodeUint32(8)+encodeUint32(sslRequestCode)), startup...))
-	f.Add([]byte(encodeUint32(16) + encodeUint32(cancelRequestCode) + "12345678"))
+	f.Add(pgwire.AppendMessage(first, 'p', "c=biws,r=nonce,p=AAAA"))
+	f.Add(append([]byte(pgwire.EncodeUint32(8)+pgwire.EncodeUint32(sslRequestCode)), startup...))
+	f.Add([]byte(pgwire.EncodeUint32(16) + pgwire.EncodeUint32(cancelRequestCode) + "12345678"))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		conn, err := net.Dial("tcp", r.server.Address())
 		if err != nil {
 			t.Fatal(err)
 		}
-		if output := exchangeBytes(t, conn, input); strings.Contains(output, string(appendMessage(nil, 'R', encodeUint32(authenticationOK)))) {
+		if output := exchangeBytes(t, conn, input); strings.Contains(output, string(pgwire.AppendMessage(nil, 'R', pgwire.EncodeUint32(authenticationOK)))) {
 			t.Fatalf("authenticated: %q", output)
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
 
@@ -314,7 +315,7 @@ func (s *session) checkFailedQuery(demands *queryDemands, code string, body []by
 		if lease == nil {
 			return
 		}
-		errorContext, _ := findErrorField(body, 'W')
+		errorContext, _ := pgwire.FindErrorField(body, 'W')
 		demands.addErrorContext(string(errorContext), s.dialect, s.definitionIndex)
 		refusal = lease.CheckDemand(demands.afterError, s.getStatementStart())
 		mayBeStale = lease.CheckDemand(demands.possible, s.getStatementStart()) != nil
@@ -324,9 +325,9 @@ func (s *session) checkFailedQuery(demands *queryDemands, code string, body []by
 	if a := &s.attempt; mayBeStale && !demands.isRepeated && a.state == attemptRepeatable {
 		a.conflict, a.failedDemands, demands.isRepeated = conflictDemand, demands, true
 	} else if refusal != nil {
-		message, _ := findErrorField(body, 'M')
+		message, _ := pgwire.FindErrorField(body, 'M')
 		replacement := s.noteRefusal(refusal)
-		replacement.hint = fmt.Sprintf("On that snapshot the statement failed with SQLSTATE %s: %s", code, message)
+		replacement.Hint = fmt.Sprintf("On that snapshot the statement failed with SQLSTATE %s: %s", code, message)
 		s.fail(replacement)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"slipstream/internal/pgwire"
 )
 
 func TestRefusedFetchClosesItsCursor(t *testing.T) {
@@ -27,8 +29,8 @@ func TestRefusedFetchClosesItsCursor(t *testing.T) {
 		client.send(test.move...)
 		client.send(&pgproto3.Sync{})
 		client.lastError.Code = ""
-		if client.receive(false); client.lastError.Code != codeSnapshotTooOld {
-			t.Errorf("%s: got SQLSTATE %q, expected %s", describeGroup(test.move), client.lastError.Code, codeSnapshotTooOld)
+		if client.receive(false); client.lastError.Code != pgwire.CodeSnapshotTooOld {
+			t.Errorf("%s: got SQLSTATE %q, expected %s", describeGroup(test.move), client.lastError.Code, pgwire.CodeSnapshotTooOld)
 		}
 		client.expect("ROLLBACK TO first; FETCH numbers", "!34000 E")
 		client.expect("ROLLBACK", "I")

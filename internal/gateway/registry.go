@@ -1,10 +1,11 @@
 package gateway
 
-import "slipstream/internal/gateway/statement"
+import (
+	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
+)
 
 const (
-	// maxNameSize is where PostgreSQL truncates the names of statements and portals.
-	maxNameSize = 63
 	// maxRegistrySize bounds what the gateway remembers of one session's statements, and of its portals.
 	maxRegistrySize = 8<<20 + maxAnalysisTextSize
 	// entrySize approximates the memory of an entry apart from its text.
@@ -50,7 +51,7 @@ func measureAssignments(assignments []statement.Assignment) (size int) {
 // unknownStatement stands for a statement that the registry lacks.
 var unknownStatement = makeSQLStatement(nil, 0, true)
 
-func truncateName(name string) string { return name[:min(len(name), maxNameSize)] }
+func truncateName(name string) string { return name[:min(len(name), pgwire.MaxNameSize)] }
 
 func (s *session) findStatement(name []byte) *preparedStatement {
 	if prepared, ok := s.statements.entries[string(name)]; ok {
@@ -83,9 +84,9 @@ type registry[Entry interface{ getSize() int }] struct {
 	size    int
 }
 
-func (r *registry[Entry]) checkCapacity(added Entry) *sqlError {
+func (r *registry[Entry]) checkCapacity(added Entry) *pgwire.Error {
 	if r.size+added.getSize() > maxRegistrySize {
-		return newError(codeProgramLimitExceeded, "the session's prepared statements or portals exceed %d bytes in the gateway", maxRegistrySize)
+		return pgwire.NewError(pgwire.CodeProgramLimitExceeded, "the session's prepared statements or portals exceed %d bytes in the gateway", maxRegistrySize)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"slipstream/internal/pgwire"
 	"slipstream/internal/postgres"
 )
 
@@ -77,7 +78,7 @@ func (s *session) relayResponse(index int) int {
 		return index
 	}
 	pending := &b.requests[index]
-	responseType, body := prefix[0], prefix[headerSize:]
+	responseType, body := prefix[0], prefix[pgwire.HeaderSize:]
 	isForwarded := false
 	if s.checksSnapshot && !s.hasError && s.precedesSnapshotCheck(index) {
 		s.noteUncheckedResponse(size)
@@ -85,7 +86,7 @@ func (s *session) relayResponse(index int) int {
 	if pending.consume != nil && (responseType == 'D' || responseType == 't') {
 		message := make([]byte, 0, size)
 		if s.consumeResponse(size, func(piece []byte) { message = append(message, piece...) }) && !s.hasError {
-			pending.consume(message[headerSize:])
+			pending.consume(message[pgwire.HeaderSize:])
 		}
 		return index
 	}
@@ -104,7 +105,7 @@ func (s *session) relayResponse(index int) int {
 		s.finishSnapshotCheck(pending, body)
 	case 'A': // Only LISTEN inside a function can cause a notification.
 	case 'G', 'W':
-		s.abort(newError(codeInternalError, "the store unexpectedly started COPY FROM"))
+		s.abort(pgwire.NewError(pgwire.CodeInternalError, "the store unexpectedly started COPY FROM"))
 		return index
 	default:
 		isForwarded = s.shouldForward(pending, responseType)
@@ -118,7 +119,7 @@ func (s *session) relayResponse(index int) int {
 			s.withheldCompletion, isForwarded = append(s.withheldCompletion[:0], prefix...), false
 		}
 		if isForwarded && (responseType == 'D' || responseType == 'd') {
-			size = max(size, measureRows(b.reader.unread(), responseType))
+			size = max(size, measureRows(b.reader.Unread(), responseType))
 		}
 	}
 	s.transferResponse(size, isForwarded)
@@ -146,8 +147,8 @@ func (s *session) shouldForward(pending *request, responseType byte) bool {
 
 // measureRows returns the size of the complete messages of one type at the start of data.
 func measureRows(data []byte, rowType byte) (size int) {
-	for rest := data; len(rest) >= headerSize && rest[0] == rowType && getMessageSize(rest) <= len(rest); rest = data[size:] {
-		size += getMessageSize(rest)
+	for rest := data; len(rest) >= pgwire.HeaderSize && rest[0] == rowType && pgwire.GetMessageSize(rest) <= len(rest); rest = data[size:] {
+		size += pgwire.GetMessageSize(rest)
 	}
 	return size
 }
@@ -156,8 +157,8 @@ func measureRows(data []byte, rowType byte) (size int) {
 // It returns nil after a fatal error.
 func (s *session) peekResponse() (prefix []byte, size int) {
 	for {
-		if unread := s.backend.reader.unread(); len(unread) >= headerSize {
-			size = getMessageSize(unread)
+		if unread := s.backend.reader.Unread(); len(unread) >= pgwire.HeaderSize {
+			size = pgwire.GetMessageSize(unread)
 			if prefixSize := min(size, backendBufferSize); len(unread) >= prefixSize {
 				return unread[:prefixSize], size
 			}
@@ -173,8 +174,8 @@ func (s *session) fillBackendBuffer() bool {
 		s.flushClient()
 	}
 	if s.fatalError == nil {
-		if err := s.backend.reader.fill(backendBufferSize); err != nil {
-			s.abort(newError(codeAdminShutdown, "terminating connection because the replica's store closed it: %v", err))
+		if err := s.backend.reader.Fill(backendBufferSize); err != nil {
+			s.abort(pgwire.NewError(pgwire.CodeAdminShutdown, "terminating connection because the replica's store closed it: %v", err))
 		}
 	}
 	return s.fatalError == nil
@@ -193,9 +194,9 @@ func (s *session) transferResponse(size int, isForwarded bool) {
 func (s *session) consumeResponse(size int, consume func(piece []byte)) bool {
 	reader := &s.backend.reader
 	for {
-		piece := reader.unread()[:min(size, len(reader.unread()))]
+		piece := reader.Unread()[:min(size, len(reader.Unread()))]
 		consume(piece)
-		reader.start += len(piece)
+		reader.Start += len(piece)
 		if size -= len(piece); size == 0 {
 			return true
 		}
@@ -222,15 +223,15 @@ func (s *session) relayNotice(pending *request, body []byte, size int) {
 
 // relayError sends the client the first error of its group, or a clearer one in its place.
 func (s *session) relayError(pending *request, prefix []byte, size int) {
-	body := prefix[headerSize:]
-	code, _ := findErrorField(body, 'C')
-	if severity, _ := findErrorField(body, 'V'); string(severity) != "ERROR" {
+	body := prefix[pgwire.HeaderSize:]
+	code, _ := pgwire.FindErrorField(body, 'C')
+	if severity, _ := pgwire.FindErrorField(body, 'V'); string(severity) != "ERROR" {
 		s.transferResponse(size, s.termination.Load() == nil)
 		if s.termination.Load() == nil {
 			s.flushClient()
 			s.isClientOutputClosed = true
 		}
-		s.abort(newError(string(code), "the store ended the session"))
+		s.abort(pgwire.NewError(string(code), "the store ended the session"))
 		return
 	}
 	if s.isRollingBack {
@@ -242,28 +243,28 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 	}
 	s.planTrace.hiddenSeverityCount = 0
 	s.noteComputedNameError(string(code))
-	if s.checkInterruption() && pending.importingLease != nil && string(code) != codeQueryCanceled {
-		message, _ := findErrorField(body, 'M')
-		s.fail(&sqlError{codeSerializationFailure, fmt.Sprintf("could not import the published snapshot: %s", message), "Retry the transaction."})
+	if s.checkInterruption() && pending.importingLease != nil && string(code) != pgwire.CodeQueryCanceled {
+		message, _ := pgwire.FindErrorField(body, 'M')
+		s.fail(&pgwire.Error{Code: pgwire.CodeSerializationFailure, Message: fmt.Sprintf("could not import the published snapshot: %s", message), Hint: "Retry the transaction."})
 	}
-	if string(code) == codeDeadlockDetected {
+	if string(code) == pgwire.CodeDeadlockDetected {
 		s.reportDeadlock(body)
 	}
-	if message, _ := findErrorField(body, 'M'); postgres.IsCatalogRace(string(code), string(message)) && !s.hasError {
+	if message, _ := pgwire.FindErrorField(body, 'M'); postgres.IsCatalogRace(string(code), string(message)) && !s.hasError {
 		s.attempt.conflict = conflictSchemaChange
 		s.fail(errChangedDefinition)
 	}
 	s.noteGuardError(code, body)
 	s.checkPrivilegeError(string(code))
-	if constraint, _ := findErrorField(body, 'n'); pending.demands != nil && string(constraint) != guardConstraint && !s.hasError {
+	if constraint, _ := pgwire.FindErrorField(body, 'n'); pending.demands != nil && string(constraint) != guardConstraint && !s.hasError {
 		s.checkFailedQuery(pending.demands, string(code), body)
 	}
 	if s.check(s.login.explainRoleError(body)) {
 		s.errorCode = string(code)
 	}
-	positionText, positionIndex := findErrorField(body, 'P')
+	positionText, positionIndex := pgwire.FindErrorField(body, 'P')
 	if position, err := strconv.Atoi(string(positionText)); err == nil && pending.positionOffset > 0 && size == len(prefix) && !s.hasError {
-		s.clientOutput = appendMessage(s.clientOutput, 'E', string(body[:positionIndex]),
+		s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'E', string(body[:positionIndex]),
 			strconv.Itoa(position+pending.positionOffset), string(body[positionIndex+len(positionText):]))
 		s.hasError = true
 	}

@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
 
@@ -27,10 +28,10 @@ const (
 )
 
 var (
-	errChangedDefinition = &sqlError{codeSerializationFailure,
-		"canceling the transaction because a definition that it may use was changed after its snapshot", "Retry the transaction."}
-	errBlockingLock = &sqlError{codeSerializationFailure,
-		"canceling the transaction because it holds a lock that a schema change or TRUNCATE needs", "Retry the transaction."}
+	errChangedDefinition = &pgwire.Error{Code: pgwire.CodeSerializationFailure,
+		Message: "canceling the transaction because a definition that it may use was changed after its snapshot", Hint: "Retry the transaction."}
+	errBlockingLock = &pgwire.Error{Code: pgwire.CodeSerializationFailure,
+		Message: "canceling the transaction because it holds a lock that a schema change or TRUNCATE needs", Hint: "Retry the transaction."}
 )
 
 // conflict is a reason for a failed attempt that a newer snapshot can resolve.
@@ -64,7 +65,7 @@ func (s *Server) GetDeadlockCount() uint64 { return s.deadlockCount.Load() }
 // reportDeadlock answers the store's error as a conflict with a schema change, whose locks alone conflict with readers'.
 // InterruptReader should have come first, so the deadlock is counted and its cycle logged.
 func (s *session) reportDeadlock(errorBody []byte) {
-	cycle, _ := findErrorField(errorBody, 'D')
+	cycle, _ := pgwire.FindErrorField(errorBody, 'D')
 	s.server.deadlockCount.Add(1)
 	s.server.failures.Warn(s.server.config.Logger, "a reader deadlocked with apply", errors.New(string(cycle)))
 	if !s.hasError {
@@ -202,10 +203,10 @@ func (s *session) checkInterruption() bool {
 
 // noteGuardError notes the conflict if the first error of a group, whose body is given, is a guard's.
 func (s *session) noteGuardError(code, body []byte) {
-	if constraint, _ := findErrorField(body, 'n'); string(constraint) != guardConstraint || s.hasError {
+	if constraint, _ := pgwire.FindErrorField(body, 'n'); string(constraint) != guardConstraint || s.hasError {
 		return
 	}
-	if s.attempt.conflict = conflictTableCopy; string(code) == codeSerializationFailure {
+	if s.attempt.conflict = conflictTableCopy; string(code) == pgwire.CodeSerializationFailure {
 		s.attempt.conflict = conflictSchemaChange
 	}
 }
@@ -213,7 +214,7 @@ func (s *session) noteGuardError(code, body []byte) {
 // checkPrivilegeError takes a denied privilege for a conflict while the store lacks a part of a commit. It may have that
 // commit's REVOKE, but not yet the membership that replaces the privilege.
 func (s *session) checkPrivilegeError(code string) {
-	if code == codeInsufficientPrivilege && !s.hasError && s.block.Load().hasTransactionSnapshot() && s.server.config.Publisher.GetStatus().IsSuspended {
+	if code == pgwire.CodeInsufficientPrivilege && !s.hasError && s.block.Load().hasTransactionSnapshot() && s.server.config.Publisher.GetStatus().IsSuspended {
 		s.attempt.conflict = conflictSchemaChange
 		s.fail(errChangedDefinition)
 	}
@@ -228,11 +229,11 @@ func (s *session) consumeRefusalNotice(body []byte, size int) (isConsumed bool) 
 	body = bytes.Clone(body)
 	s.transferResponse(size, false)
 	readField := func(fieldType byte) string {
-		value, _ := findErrorField(body, fieldType)
+		value, _ := pgwire.FindErrorField(body, fieldType)
 		return string(value)
 	}
 	if readField('D') == unconvertedDetail {
-		if next, _ := s.peekResponse(); next == nil || next[0] == 'N' && isRefusalNotice(next[headerSize:]) {
+		if next, _ := s.peekResponse(); next == nil || next[0] == 'N' && isRefusalNotice(next[pgwire.HeaderSize:]) {
 			return true // The same notice follows in the client's encoding, unless its conversion has failed.
 		}
 		for index, character := range body {
@@ -243,14 +244,14 @@ func (s *session) consumeRefusalNotice(body []byte, size int) (isConsumed bool) 
 	}
 	if s.checkInterruption() {
 		s.noteGuardError([]byte(readField('C')), body)
-		s.fail(&sqlError{readField('C'), readField('M'), readField('H')})
+		s.fail(&pgwire.Error{Code: readField('C'), Message: readField('M'), Hint: readField('H')})
 	}
 	return true
 }
 
 func isRefusalNotice(body []byte) bool {
-	severity, _ := findErrorField(body, 'V')
-	schema, _ := findErrorField(body, 's')
+	severity, _ := pgwire.FindErrorField(body, 'V')
+	schema, _ := pgwire.FindErrorField(body, 's')
 	return string(severity) == "INFO" && string(schema) == refusalSchema
 }
 

@@ -46,6 +46,7 @@ import (
 	"slipstream/internal/errorlog"
 	"slipstream/internal/gateway/transport"
 	"slipstream/internal/hba"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
 
@@ -346,6 +347,6 @@ func (s *Server) findExporterLease(snapshotID string) (*snapshot.Lease, error) {
 			}
 		}
 	}
-	return nil, newError(codeInvalidParameterValue,
+	return nil, pgwire.NewError(pgwire.CodeInvalidParameterValue,
 		"invalid snapshot identifier %.64q: no open transaction of this replica's clients exported it", snapshotID)
 }

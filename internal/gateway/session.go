@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/gateway/transport"
+	"slipstream/internal/pgwire"
 )
 
 const (
@@ -41,7 +42,7 @@ type session struct {
 	socket *transport.Socket
 	client net.Conn
 
-	clientReader         messageReader
+	clientReader         pgwire.MessageReader
 	clientOutput         []byte
 	isClientOutputClosed bool
 	reservedBytes        int // the session's share of largeMessageBudget
@@ -81,7 +82,7 @@ type session struct {
 	// hasError is set from a group's first error to its end.
 	hasError      bool
 	errorCode     string // the SQLSTATE of that error
-	fatalError    *sqlError
+	fatalError    *pgwire.Error
 	isRollingBack bool
 
 	// isInGroup is set from a group's first message to its end.
@@ -111,7 +112,7 @@ type session struct {
 	isCancelPending atomic.Bool
 	// isCanceled is set from a cancel request to the next group, so that it also ends a wait that starts later.
 	isCanceled  atomic.Bool
-	termination atomic.Pointer[sqlError]
+	termination atomic.Pointer[pgwire.Error]
 	mutex       sync.Mutex
 	cancelWait  context.CancelCauseFunc // ends the wait for a snapshot; guarded by mutex
 }
@@ -136,7 +137,7 @@ func (s *session) run() {
 func (s *session) recoverFromPanic() {
 	if recovered := recover(); recovered != nil {
 		s.server.config.Logger.Error("a gateway session panicked", "panic", recovered, "stack", string(debug.Stack()))
-		s.abort(newError(codeInternalError, "internal error in the gateway"))
+		s.abort(pgwire.NewError(pgwire.CodeInternalError, "internal error in the gateway"))
 	}
 }
 
@@ -151,7 +152,7 @@ func (s *session) relayMessages() (shouldMove bool) {
 			s.isInGroup, s.idleTime, s.earlierExchangeCount = true, time.Since(s.answeredAt), s.exchangeCount.Load()
 			s.isCanceled.Store(false)
 			s.clearCancelRequest()
-			s.mayReuseBlock = s.block.Load() != nil && isSingleExecution(message, s.clientReader.unread())
+			s.mayReuseBlock = s.block.Load() != nil && isSingleExecution(message, s.clientReader.Unread())
 		}
 		if len(s.backend.output)+len(message) > maxQueuedBytes {
 			s.drain()
@@ -177,14 +178,14 @@ func (s *session) readMessage() (message []byte, shouldMove bool) {
 			s.abort(cause)
 			break
 		}
-		size := headerSize
-		if unread := reader.unread(); len(unread) >= headerSize {
-			if size = getMessageSize(unread); size < headerSize || size > maxMessageSize {
-				s.abort(newError(codeProtocolViolation, "invalid message length %d: the limit is %d bytes", size-1, maxMessageSize))
+		size := pgwire.HeaderSize
+		if unread := reader.Unread(); len(unread) >= pgwire.HeaderSize {
+			if size = pgwire.GetMessageSize(unread); size < pgwire.HeaderSize || size > maxMessageSize {
+				s.abort(pgwire.NewError(pgwire.CodeProtocolViolation, "invalid message length %d: the limit is %d bytes", size-1, maxMessageSize))
 				break
 			}
 			if size <= len(unread) {
-				reader.start += size
+				reader.Start += size
 				return unread[:size], false
 			}
 		}
@@ -222,8 +223,8 @@ func (s *session) waitForClient(size int) bool {
 			_ = s.socket.SetReadDeadline(s.largeMessageDeadline)
 		}
 	}
-	wasIdle := s.isInGroup && s.isFlushed && len(s.clientReader.unread()) == 0
-	err := s.clientReader.fill(size)
+	wasIdle := s.isInGroup && s.isFlushed && len(s.clientReader.Unread()) == 0
+	err := s.clientReader.Fill(size)
 	if s.transaction.statementStartedAt = 0; wasIdle {
 		s.clearCancelRequest()
 	}
@@ -234,7 +235,7 @@ func (s *session) waitForClient(size int) bool {
 		s.isClientOutputClosed = true
 		return false
 	case s.reservedBytes > 0 && time.Now().After(s.largeMessageDeadline):
-		s.abort(newError(codeProtocolViolation, "the client sent nothing for %s in the middle of a message of %d bytes", largeMessageTimeout, size))
+		s.abort(pgwire.NewError(pgwire.CodeProtocolViolation, "the client sent nothing for %s in the middle of a message of %d bytes", largeMessageTimeout, size))
 	default:
 		s.handleWakeup()
 	}
@@ -263,7 +264,7 @@ func (s *session) reserveMessageMemory(size int) {
 func (s *session) releaseMessageMemory() {
 	if s.reservedBytes > 0 {
 		s.server.largeMessages.Release(int64(s.reservedBytes))
-		s.clientReader.resize(max(clientBufferSize, len(s.clientReader.unread())))
+		s.clientReader.Resize(max(clientBufferSize, len(s.clientReader.Unread())))
 	}
 	s.reservedBytes, s.isLargeMessageQueued = 0, false
 }
@@ -313,7 +314,7 @@ func (s *session) finishGroup() {
 	}
 	s.restartIdleTimer()
 	if isOpen := s.block.Load() != nil; isOpen == (s.backend.status == 'I') {
-		s.abort(newError(codeInternalError, "the store's transaction status is %q, but the gateway's transaction block is open: %t", s.backend.status, isOpen))
+		s.abort(pgwire.NewError(pgwire.CodeInternalError, "the store's transaction status is %q, but the gateway's transaction block is open: %t", s.backend.status, isOpen))
 	}
 	if s.fatalError != nil {
 		return
@@ -324,7 +325,7 @@ func (s *session) finishGroup() {
 	s.releaseAttemptMemory()
 	s.poller.CountRequest(s.answeredAt)
 	s.reportParameters()
-	s.clientOutput = appendMessage(s.clientOutput, 'Z', s.transaction.getStatus())
+	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'Z', s.transaction.getStatus())
 	s.flushClient()
 }
 
@@ -356,18 +357,18 @@ func (s *session) handleSlowClient() {
 
 // fail sends err after the responses to all earlier messages, unless one of them is an error.
 // While responses are being relayed it sends err at once.
-func (s *session) fail(err *sqlError) {
+func (s *session) fail(err *pgwire.Error) {
 	if !s.isExecuting.Load() {
 		s.drain()
 	}
 	if !s.hasError {
-		s.hasError, s.errorCode = true, err.code
-		s.clientOutput = err.appendResponse(s.clientOutput, "ERROR")
+		s.hasError, s.errorCode = true, err.Code
+		s.clientOutput = err.AppendResponse(s.clientOutput, "ERROR")
 	}
 }
 
 // check fails the group if err is not nil.
-func (s *session) check(err *sqlError) bool {
+func (s *session) check(err *pgwire.Error) bool {
 	if err != nil {
 		s.fail(err)
 	}
@@ -375,7 +376,7 @@ func (s *session) check(err *sqlError) bool {
 }
 
 // abort ends the session with err.
-func (s *session) abort(err *sqlError) {
+func (s *session) abort(err *pgwire.Error) {
 	if s.fatalError == nil {
 		s.fatalError = err
 	}
@@ -386,14 +387,14 @@ func (s *session) abort(err *sqlError) {
 func (s *session) reply(messageType byte, parts ...string) {
 	if s.drain() {
 		s.attempt.endRepeatability()
-		s.clientOutput = appendMessage(s.clientOutput, messageType, parts...)
+		s.clientOutput = pgwire.AppendMessage(s.clientOutput, messageType, parts...)
 	}
 }
 
-func (s *session) warn(warning *sqlError) {
+func (s *session) warn(warning *pgwire.Error) {
 	if s.drain() {
 		s.attempt.endRepeatability()
-		s.clientOutput = warning.appendResponse(s.clientOutput, "WARNING")
+		s.clientOutput = warning.AppendResponse(s.clientOutput, "WARNING")
 	}
 }
 
@@ -417,7 +418,7 @@ func (s *session) close() {
 			s.server.terminateBackend(s.backend.processID)
 		} else {
 			_ = s.backend.conn.SetWriteDeadline(time.Now().Add(closeTimeout))
-			_, _ = s.backend.conn.Write(appendMessage(nil, 'X'))
+			_, _ = s.backend.conn.Write(pgwire.AppendMessage(nil, 'X'))
 		}
 		_ = s.backend.conn.Close()
 	}
@@ -429,7 +430,7 @@ func (s *session) close() {
 		s.fatalError = cause
 	}
 	if s.fatalError != nil {
-		s.clientOutput = s.fatalError.appendResponse(s.clientOutput, "FATAL")
+		s.clientOutput = s.fatalError.AppendResponse(s.clientOutput, "FATAL")
 	}
 	_ = s.socket.SetWriteDeadline(time.Now().Add(closeTimeout))
 	s.flushClient()

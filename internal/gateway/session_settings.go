@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
 
@@ -22,7 +23,7 @@ type sessionSettings struct {
 }
 
 // update stores values that were read from the backend.
-func (s *sessionSettings) update(values settingValues) *sqlError {
+func (s *sessionSettings) update(values settingValues) *pgwire.Error {
 	var demand snapshot.Demand
 	for index, name := range settingNames {
 		if err := applySetting(&demand, name, values[index]); err != nil {
@@ -89,6 +90,6 @@ func (s *session) getDemand(defaultMaxStaleness time.Duration) snapshot.Demand {
 
 // appendSettingsRow appends the DataRow of a Setting or Session, whose body is given, with unstatedStaleness as clients see it.
 func appendSettingsRow(output, body []byte, defaultMaxStaleness time.Duration) []byte {
-	encodeValue := func(value string) string { return encodeUint32(uint32(len(value))) + value }
-	return appendMessage(output, 'D', strings.ReplaceAll(string(body), encodeValue(unstatedStaleness), encodeValue(FormatMaxStaleness(defaultMaxStaleness))))
+	encodeValue := func(value string) string { return pgwire.EncodeUint32(uint32(len(value))) + value }
+	return pgwire.AppendMessage(output, 'D', strings.ReplaceAll(string(body), encodeValue(unstatedStaleness), encodeValue(FormatMaxStaleness(defaultMaxStaleness))))
 }

@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
 
@@ -79,7 +80,7 @@ func parseDuration(text string) (time.Duration, error) {
 }
 
 // applySetting validates one of the gateway's settings and stores it in demand.
-func applySetting(demand *snapshot.Demand, name, value string) *sqlError {
+func applySetting(demand *snapshot.Demand, name, value string) *pgwire.Error {
 	var err error
 	var hint string
 	switch name {
@@ -104,22 +105,22 @@ func applySetting(demand *snapshot.Demand, name, value string) *sqlError {
 		return checkSettingName(name)
 	}
 	if err != nil {
-		return &sqlError{codeInvalidParameterValue, fmt.Sprintf("invalid value for parameter %q: %.64q", name, value), hint}
+		return &pgwire.Error{Code: pgwire.CodeInvalidParameterValue, Message: fmt.Sprintf("invalid value for parameter %q: %.64q", name, value), Hint: hint}
 	}
 	return nil
 }
 
 // checkSettingName refuses a lower-case name that has the gateway's prefix but is not one of its settings.
-func checkSettingName(name string) *sqlError {
+func checkSettingName(name string) *pgwire.Error {
 	if !strings.HasPrefix(name, settingPrefix) || slices.Contains(settingNames[:], name) {
 		return nil
 	}
-	return &sqlError{codeUndefinedObject, fmt.Sprintf("unrecognized configuration parameter %.128q", name),
-		"The settings are " + strings.Join(settingNames[:], ", ") + "."}
+	return &pgwire.Error{Code: pgwire.CodeUndefinedObject, Message: fmt.Sprintf("unrecognized configuration parameter %.128q", name),
+		Hint: "The settings are " + strings.Join(settingNames[:], ", ") + "."}
 }
 
 // checkAssignments refuses the assignments that are known to be invalid before they run.
-func checkAssignments(assignments []statement.Assignment) *sqlError {
+func checkAssignments(assignments []statement.Assignment) *pgwire.Error {
 	for _, assignment := range assignments {
 		name := statement.LowerASCII(assignment.Name.Value)
 		err := checkSettingName(name)
@@ -128,7 +129,7 @@ func checkAssignments(assignments []statement.Assignment) *sqlError {
 		}
 		keepsMode := name == "transaction_read_only" && assignment.Value.IsKnown && booleanValues[statement.LowerASCII(assignment.Value.Value)]
 		if statement.IsTransactionMode(name) && !keepsMode {
-			err = newError(codeActiveTransaction, "parameter %q cannot be changed on a replica", name)
+			err = pgwire.NewError(pgwire.CodeActiveTransaction, "parameter %q cannot be changed on a replica", name)
 		}
 		if err != nil {
 			return err
@@ -143,11 +144,11 @@ func bindAssignments(assignments []statement.Assignment, arguments []byte) []sta
 	if len(assignments) == 0 {
 		return nil
 	}
-	fields := fieldReader{rest: arguments}
-	fields.readBytes(2 * fields.readUint16()) // Text has the same encoding in both formats.
-	values := make([][]byte, min(fields.readUint16(), len(arguments)/4))
+	fields := pgwire.FieldReader{Rest: arguments}
+	fields.ReadBytes(2 * fields.ReadUint16()) // Text has the same encoding in both formats.
+	values := make([][]byte, min(fields.ReadUint16(), len(arguments)/4))
 	for index := range values {
-		values[index] = fields.readValue()
+		values[index] = fields.ReadValue()
 	}
 	bind := func(operand *statement.Operand) (isNull bool) {
 		if operand.Parameter < 1 || operand.Parameter > len(values) {

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"slipstream/internal/pgwire"
 )
 
 func openSocketPair(t *testing.T) (ends [2]net.Conn) {
@@ -47,11 +49,11 @@ func TestWaitForSlowClientStopsIdleTimers(t *testing.T) {
 	go func() {
 		defer clientEnds[1].Close()
 		_ = backendEnds[1].SetReadDeadline(time.Now().Add(testTimeout))
-		message, _ := io.ReadAll(io.LimitReader(backendEnds[1], headerSize))
+		message, _ := io.ReadAll(io.LimitReader(backendEnds[1], pgwire.HeaderSize))
 		received <- message
 	}()
 	s.flushClient()
-	if actual := <-received; !bytes.Equal(actual, appendMessage(nil, 'H')) {
+	if actual := <-received; !bytes.Equal(actual, pgwire.AppendMessage(nil, 'H')) {
 		t.Errorf("the backend received %q during the wait, expected a Flush", actual)
 	}
 }

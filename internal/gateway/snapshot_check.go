@@ -1,5 +1,7 @@
 package gateway
 
+import "slipstream/internal/pgwire"
+
 const (
 	// firstVersionWithoutReset is the first PostgreSQL in which nothing can RESET transaction_read_only or transaction_isolation.
 	firstVersionWithoutReset = 16
@@ -7,9 +9,9 @@ const (
 	maxWithheldResultSize = 1 << 20
 )
 
-var errIsolationChanged = newError(codeActiveTransaction, "cannot change the isolation level of a transaction on a replica")
+var errIsolationChanged = pgwire.NewError(pgwire.CodeActiveTransaction, "cannot change the isolation level of a transaction on a replica")
 
-var errUncheckedResult = newError(codeFeatureNotSupported,
+var errUncheckedResult = pgwire.NewError(pgwire.CodeFeatureNotSupported,
 	"a query that may reset transaction_isolation cannot return more than %d bytes on a replica before PostgreSQL %d",
 	maxWithheldResultSize, firstVersionWithoutReset)
 
@@ -61,7 +63,7 @@ func (s *session) discardUncheckedResult() {
 // It does not call pg_current_snapshot, because the primary may revoke that function or USAGE on its schema.
 func (s *session) queueSnapshotCheck() {
 	if s.checksSnapshot {
-		s.backend.queue('F', responseDiscard, encodeUint32(s.login.snapshotFunctionOID), noArguments)
+		s.backend.queue('F', responseDiscard, pgwire.EncodeUint32(s.login.snapshotFunctionOID), pgwire.NoArguments)
 	}
 }
 
@@ -77,8 +79,8 @@ func (s *session) precedesSnapshotCheck(index int) bool {
 
 // finishSnapshotCheck sends the client either the withheld end of its result or an error.
 func (s *session) finishSnapshotCheck(check *request, responseBody []byte) {
-	fields := fieldReader{rest: responseBody}
-	if string(fields.readValue()) != s.block.Load().lease.Visibility() {
+	fields := pgwire.FieldReader{Rest: responseBody}
+	if string(fields.ReadValue()) != s.block.Load().lease.Visibility() {
 		s.discardUncheckedResult()
 		s.fail(errIsolationChanged)
 	}

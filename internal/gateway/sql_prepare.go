@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 )
 
 const listStatementsSQL = "SELECT * FROM slipstream.list_prepared_statements()"
@@ -65,7 +66,7 @@ func (s *session) refreshStatements() bool {
 
 // resolveExecute returns query, or for EXECUTE a copy that also has the words of the prepared statement.
 func (s *session) resolveExecute(query *statement.Statement) *statement.Statement {
-	if query.Command != statement.CommandExecute || !s.checkFields(&fieldReader{}, []byte(query.Name)) || !s.refreshStatements() {
+	if query.Command != statement.CommandExecute || !s.checkFields(&pgwire.FieldReader{}, []byte(query.Name)) || !s.refreshStatements() {
 		return query
 	}
 	resolved, executed := *query, s.findStatement([]byte(truncateName(query.Name)))

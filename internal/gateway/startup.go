@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
 
@@ -46,11 +47,11 @@ func (s *session) authenticate(ctx context.Context) bool {
 	_, isEncrypted := s.client.(*tls.Conn)
 	switch {
 	case name == "":
-		s.abort(newError(codeInvalidAuthorization, "no PostgreSQL user name specified in startup packet"))
+		s.abort(pgwire.NewError(pgwire.CodeInvalidAuthorization, "no PostgreSQL user name specified in startup packet"))
 	case s.server.certificate != nil && !isEncrypted && !isLoopback(s.socket.RemoteAddr()):
-		s.abort(newError(codeInvalidAuthorization, "the replica requires TLS for clients on other hosts"))
+		s.abort(pgwire.NewError(pgwire.CodeInvalidAuthorization, "the replica requires TLS for clients on other hosts"))
 	case !slices.Contains([]string{"", "false", "off", "no", "0"}, parameters["replication"]):
-		s.abort(newError(codeFeatureNotSupported, "a replica does not accept replication connections"))
+		s.abort(pgwire.NewError(pgwire.CodeFeatureNotSupported, "a replica does not accept replication connections"))
 	case err != nil:
 		s.refuseConnection(err.Error())
 	case !status.Published:
@@ -68,13 +69,13 @@ func (s *session) authenticate(ctx context.Context) bool {
 		s.roleAnalysis = analysis{catalogRevision: s.server.config.Publisher.CatalogRevision(), startedAt: snapshot.Now()}
 	}
 	if s.fatalError == nil && s.checkPassword(database) && database != store.Database {
-		s.abort(newError(codeInvalidCatalogName, "database %q does not exist: this replica serves %q", database, store.Database))
+		s.abort(pgwire.NewError(pgwire.CodeInvalidCatalogName, "database %q does not exist: this replica serves %q", database, store.Database))
 	}
 	return s.fatalError == nil
 }
 
 func (s *session) refuseConnection(reason string) {
-	s.abort(newError(codeCannotConnectNow, "the replica is not accepting connections: %s", reason))
+	s.abort(pgwire.NewError(pgwire.CodeCannotConnectNow, "the replica is not accepting connections: %s", reason))
 }
 
 // readStartupParameters negotiates encryption and the protocol version, and serves cancel requests.
@@ -87,13 +88,13 @@ func (s *session) readStartupParameters() map[string]string {
 		answeredCodes, header = []int{sslRequestCode, gssRequestCode}, s.acceptDirectTLS(header)
 	}
 	for ; ; header = s.readHandshakeBytes(4) {
-		fields := fieldReader{rest: s.readAnnouncedBody(header)}
+		fields := pgwire.FieldReader{Rest: s.readAnnouncedBody(header)}
 		if s.fatalError != nil {
 			return nil
 		}
-		switch code := fields.readInt32(); {
+		switch code := fields.ReadInt32(); {
 		case code == cancelRequestCode:
-			s.server.cancelStatement(uint32(fields.readInt32()), fields.rest)
+			s.server.cancelStatement(uint32(fields.ReadInt32()), fields.Rest)
 			return nil
 		case (code == sslRequestCode || code == gssRequestCode) && !slices.Contains(answeredCodes, code):
 			answeredCodes = append(answeredCodes, code)
@@ -107,7 +108,7 @@ func (s *session) readStartupParameters() map[string]string {
 		case code>>16 == protocolVersion>>16:
 			return s.decodeStartupParameters(&fields, code)
 		default:
-			s.abort(newError(codeFeatureNotSupported, "unsupported frontend protocol %d.%d: the replica supports 3.0", code>>16, code&0xffff))
+			s.abort(pgwire.NewError(pgwire.CodeFeatureNotSupported, "unsupported frontend protocol %d.%d: the replica supports 3.0", code>>16, code&0xffff))
 			return nil
 		}
 	}
@@ -126,7 +127,7 @@ func (s *session) acceptDirectTLS(prefix []byte) []byte {
 	s.startTLS(prefixedConn{s.socket, io.MultiReader(bytes.NewReader(prefix), s.socket)})
 	header := s.readHandshakeBytes(4)
 	if encrypted, ok := s.client.(*tls.Conn); !ok || encrypted.ConnectionState().NegotiatedProtocol == "" {
-		s.abort(newError(codeProtocolViolation, `a direct TLS connection requires the ALPN protocol "postgresql"`))
+		s.abort(pgwire.NewError(pgwire.CodeProtocolViolation, `a direct TLS connection requires the ALPN protocol "postgresql"`))
 	}
 	return header
 }
@@ -137,7 +138,7 @@ func (s *session) readHandshakeBody() []byte { return s.readAnnouncedBody(s.read
 func (s *session) readAnnouncedBody(header []byte) []byte {
 	length := binary.BigEndian.Uint32(header)
 	if length < 4 || length > maxHandshakeMessageSize {
-		s.abort(newError(codeProtocolViolation, "invalid length %d of a startup message: the limit is %d bytes", length, maxHandshakeMessageSize))
+		s.abort(pgwire.NewError(pgwire.CodeProtocolViolation, "invalid length %d of a startup message: the limit is %d bytes", length, maxHandshakeMessageSize))
 		return nil
 	}
 	return s.readHandshakeBytes(int(length) - 4)
@@ -154,23 +155,23 @@ func (s *session) readHandshakeBytes(count int) []byte {
 	return data
 }
 
-func (s *session) decodeStartupParameters(fields *fieldReader, version int) map[string]string {
+func (s *session) decodeStartupParameters(fields *pgwire.FieldReader, version int) map[string]string {
 	parameters := make(map[string]string)
 	var unknownOptions []string
-	for name := string(fields.readCString()); name != ""; name = string(fields.readCString()) {
-		if value := string(fields.readCString()); strings.HasPrefix(statement.LowerASCII(name), "_pq_.") {
-			unknownOptions = append(unknownOptions, name+terminator)
+	for name := string(fields.ReadCString()); name != ""; name = string(fields.ReadCString()) {
+		if value := string(fields.ReadCString()); strings.HasPrefix(statement.LowerASCII(name), "_pq_.") {
+			unknownOptions = append(unknownOptions, name+pgwire.Terminator)
 		} else {
 			parameters[statement.LowerASCII(name)] = value
 		}
 	}
-	if fields.isMalformed {
-		s.abort(errMalformedMessage)
+	if fields.IsMalformed {
+		s.abort(pgwire.ErrMalformedMessage)
 		return nil
 	}
 	if version != protocolVersion || len(unknownOptions) > 0 {
-		s.clientOutput = appendMessage(s.clientOutput, 'v',
-			encodeUint32(protocolVersion), encodeUint32(uint32(len(unknownOptions))), strings.Join(unknownOptions, ""))
+		s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'v',
+			pgwire.EncodeUint32(protocolVersion), pgwire.EncodeUint32(uint32(len(unknownOptions))), strings.Join(unknownOptions, ""))
 	}
 	return parameters
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
 
@@ -19,7 +20,7 @@ type transaction struct {
 	// hasStatement is set once the transaction has executed anything.
 	hasStatement bool
 	// interruption is the error of a block that was ended between statements, until it is sent.
-	interruption *sqlError
+	interruption *pgwire.Error
 
 	// firstConflictAt is when its first attempt failed in a conflict, or zero.
 	firstConflictAt time.Time
@@ -55,7 +56,7 @@ func (s *session) admitStatement(next *statement.Statement) bool {
 
 func (s *session) checkRefusal(next *statement.Statement) bool {
 	if next.RefusalCode != "" {
-		s.fail(&sqlError{code: next.RefusalCode, message: next.RefusalMessage})
+		s.fail(&pgwire.Error{Code: next.RefusalCode, Message: next.RefusalMessage})
 	}
 	return !s.hasError
 }
@@ -68,9 +69,9 @@ func (s *session) checkTransactionState(next *statement.Statement) bool {
 		s.fail(t.interruption)
 		t.interruption = nil
 	case t.isFailed && kind != statement.RollbackToSavepoint:
-		s.fail(errInFailedTransaction)
+		s.fail(pgwire.ErrInFailedTransaction)
 	case s.isCancelPending.Load():
-		s.fail(errCanceledByUser)
+		s.fail(pgwire.ErrCanceledByUser)
 	}
 	return !s.hasError
 }
@@ -202,7 +203,7 @@ func (s *session) extendPrologue(executed command) {
 		return
 	}
 	if t.prologueSize += len(executed.sql) + len(executed.arguments) + entrySize; t.prologueSize > maxPrologueSize {
-		s.fail(newError(codeProgramLimitExceeded, "the settings and savepoints before a transaction's first query exceed %d bytes", maxPrologueSize))
+		s.fail(pgwire.NewError(pgwire.CodeProgramLimitExceeded, "the settings and savepoints before a transaction's first query exceed %d bytes", maxPrologueSize))
 		return
 	}
 	executed.sql = strings.Clone(executed.sql)
@@ -214,7 +215,7 @@ func (s *session) executeLocally(next *statement.Statement) {
 	t := &s.transaction
 	tag := next.Tag
 	if next.Serializable {
-		s.warn(newError(codeWarning, "a replica runs SERIALIZABLE transactions as REPEATABLE READ"))
+		s.warn(pgwire.NewError(pgwire.CodeWarning, "a replica runs SERIALIZABLE transactions as REPEATABLE READ"))
 	}
 	switch next.Kind {
 	case statement.Empty:
@@ -222,7 +223,7 @@ func (s *session) executeLocally(next *statement.Statement) {
 		return
 	case statement.Begin:
 		if t.isExplicit {
-			s.warn(newError(codeActiveTransaction, "there is already a transaction in progress"))
+			s.warn(pgwire.NewError(pgwire.CodeActiveTransaction, "there is already a transaction in progress"))
 		}
 		t.isExplicit = true
 	case statement.Commit, statement.Rollback:
@@ -230,7 +231,7 @@ func (s *session) executeLocally(next *statement.Statement) {
 			return
 		}
 		if !t.isExplicit {
-			s.warn(newError(codeNoActiveTransaction, "there is no transaction in progress"))
+			s.warn(pgwire.NewError(pgwire.CodeNoActiveTransaction, "there is no transaction in progress"))
 		}
 		if t.isFailed {
 			tag = "ROLLBACK"
@@ -246,12 +247,12 @@ func (s *session) executeLocally(next *statement.Statement) {
 	case statement.DiscardAll:
 		s.discardAll()
 	}
-	s.reply('C', tag, terminator)
+	s.reply('C', tag, pgwire.Terminator)
 }
 
 func (s *session) requireExplicitTransaction(commandName string) bool {
 	if !s.transaction.isExplicit {
-		s.fail(newError(codeNoActiveTransaction, "%s can only be used in transaction blocks", commandName))
+		s.fail(pgwire.NewError(pgwire.CodeNoActiveTransaction, "%s can only be used in transaction blocks", commandName))
 	}
 	return !s.hasError
 }
@@ -282,7 +283,7 @@ func (s *session) executeSavepoint(next *statement.Statement) {
 
 func (s *session) discardAll() {
 	if s.transaction.isExplicit || s.transaction.hasStatement {
-		s.fail(newError(codeActiveTransaction, "DISCARD ALL cannot run inside a transaction block"))
+		s.fail(pgwire.NewError(pgwire.CodeActiveTransaction, "DISCARD ALL cannot run inside a transaction block"))
 		return
 	}
 	s.rollbackBlock()

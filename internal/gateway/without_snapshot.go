@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"slipstream/internal/gateway/statement"
+	"slipstream/internal/pgwire"
 )
 
 // needsNoSnapshot reports whether a Query runs in a staging block, and so is not the transaction's first query.
@@ -22,8 +23,8 @@ func (s *session) prepareWithoutSnapshot(next *statement.Statement) bool {
 // canBindWithoutSnapshot requires that the portal is run to its end at once, because it does not outlive the staging block.
 // A parameter's type could run a function.
 func (s *session) canBindWithoutSnapshot(prepared *preparedStatement, portalName []byte) bool {
-	return s.needsNoSnapshot(&prepared.Statement) && prepared.parameterTypes == noParameterTypes &&
-		bytes.HasPrefix(s.peekAfterDescribe(), appendMessage(nil, 'E', string(portalName), terminator, noRowLimit))
+	return s.needsNoSnapshot(&prepared.Statement) && prepared.parameterTypes == pgwire.NoParameterTypes &&
+		bytes.HasPrefix(s.peekAfterDescribe(), pgwire.AppendMessage(nil, 'E', string(portalName), pgwire.Terminator, pgwire.NoRowLimit))
 }
 
 // executeWithoutSnapshot is executeStatement for such a statement.
