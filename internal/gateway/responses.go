@@ -241,7 +241,7 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 	if s.mayResetIsolation() {
 		s.discardUncheckedResult()
 	}
-	s.planTrace.hiddenSeverityCount = 0
+	s.planTrace.HiddenSeverityCount = 0
 	s.noteComputedNameError(string(code))
 	if s.checkInterruption() && pending.importingLease != nil && string(code) != pgwire.CodeQueryCanceled {
 		message, _ := pgwire.FindErrorField(body, 'M')

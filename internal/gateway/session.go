@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"slipstream/internal/gateway/plantrace"
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/gateway/transport"
 	"slipstream/internal/pgwire"
@@ -75,7 +76,7 @@ type session struct {
 	// checksSnapshot is set on stores that need queueSnapshotCheck.
 	checksSnapshot  bool
 	uncheckedResult uncheckedResult
-	planTrace       planTrace
+	planTrace       plantrace.Trace
 	// withheldCompletion is the last message of a query's result, until its checks have passed.
 	withheldCompletion []byte
 

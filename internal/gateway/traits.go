@@ -15,7 +15,7 @@ const (
 	// dependsOnTransaction is set if it may read a value that is fixed per transaction, such as now().
 	dependsOnTransaction traits = 1 << iota
 	changesSettings
-	// readsUnreplicatedData is set if it may read a system column, a catalog or a sample that planScanner refuses.
+	// readsUnreplicatedData is set if it may read a system column, a catalog or a sample that Scanner refuses.
 	readsUnreplicatedData
 	// readsReplicaState is set if it may call a function that needs queueReplicaState.
 	readsReplicaState

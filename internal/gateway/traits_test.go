@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"slipstream/internal/gateway/plantrace"
 	"slipstream/internal/postgres/pgtest"
 )
 
@@ -189,12 +190,12 @@ func TestTransactionColumnsOfUserTablesAreRefused(t *testing.T) {
 func FuzzPlanScannerIgnoresPieceBoundaries(f *testing.F) {
 	f.Add([]byte("{RTE :relid 16390 :requiredPerms 2 :selectedCols\n(b 5 8) :insertedCols (b)}"), uint(9))
 	f.Fuzz(func(t *testing.T, plan []byte, splitIndex uint) {
-		var whole, split planScanner
-		whole.scan(plan)
+		var whole, split plantrace.Scanner
+		whole.Scan(plan)
 		splitIndex %= uint(len(plan) + 1)
-		split.scan(plan[:splitIndex])
-		split.scan(plan[splitIndex:])
-		if whole.refusal != split.refusal {
+		split.Scan(plan[:splitIndex])
+		split.Scan(plan[splitIndex:])
+		if whole.Refusal != split.Refusal {
 			t.Errorf("the result changes with a split at index %d", splitIndex)
 		}
 	})

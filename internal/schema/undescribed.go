@@ -91,7 +91,11 @@ func (w UndescribedWrites) EncodeCommit(xid uint32) (scopes []capture.Scope, enc
 		case write.Catalog == RewrittenTables:
 			entries = append(entries, encodeEvent(classRewrite, write.OID, nil))
 		}
-		if scope := choose(write.Catalog == SharedCatalogs, capture.ScopeAccess, capture.ScopeObjects); !slices.Contains(scopes, scope) {
+		scope := capture.ScopeObjects
+		if write.Catalog == SharedCatalogs {
+			scope = capture.ScopeAccess
+		}
+		if !slices.Contains(scopes, scope) {
 			scopes = append(scopes, scope)
 			entries = append(entries, encodeEvent(classUndescribed, xid, fields{"scope": fmt.Appendf(nil, "%q", scope)}))
 		}
