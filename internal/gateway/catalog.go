@@ -14,7 +14,7 @@ import (
 
 	"slipstream/internal/hba"
 	"slipstream/internal/postgres"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 )
 
 const catalogTimeout = 5 * time.Second
@@ -78,7 +78,7 @@ func (c *catalog) readLogin(name string, found *login) error {
 			found.roleOID).Scan(&policy, &found.rejectedSettings); err != nil {
 			return err
 		}
-		return schema.DecodeStoreJSON(policy, &found.policy)
+		return description.DecodeStoreJSON(policy, &found.policy)
 	})
 }
 

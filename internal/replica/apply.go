@@ -18,6 +18,7 @@ import (
 	"slipstream/internal/notify"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/store"
 	"slipstream/internal/store/catalogscan"
 	"slipstream/internal/store/fillfactor"
@@ -46,7 +47,7 @@ func (s *supervisor) runApply(ctx context.Context, database string, descriptionE
 	group.Go(func() error {
 		for isResumed := false; ; isResumed = true {
 			err := s.runEngine(ctx, copier, descriptionEnd, isResumed)
-			isStoreIntact := !store.IsEnvironmentFault(err) && !store.IsDamaged(err) && !errors.Is(err, schema.ErrReseed) && !store.IsDiskFull(err) && !s.isDiskFull()
+			isStoreIntact := !store.IsEnvironmentFault(err) && !store.IsDamaged(err) && !errors.Is(err, description.ErrReseed) && !store.IsDiskFull(err) && !s.isDiskFull()
 			if ctx.Err() != nil || !isStoreIntact || !s.recordRejectedRow(err) {
 				return err
 			}

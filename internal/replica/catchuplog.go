@@ -8,7 +8,7 @@ import (
 	"slipstream/internal/apply"
 	"slipstream/internal/change"
 	"slipstream/internal/relay"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 )
 
 // For a concurrent refresh of a materialized view, a log of the wal source has the rows, and one of pgoutput has a request
@@ -44,7 +44,7 @@ func (l refreshCheckingLog) checkChange(c *change.Change) error {
 	if c.Op != change.OpSchema {
 		return nil
 	}
-	views, _ := schema.ListConcurrentRefreshes(c.Payload)
+	views, _ := description.ListConcurrentRefreshes(c.Payload)
 	for _, view := range views {
 		if slices.Contains(l.tables, view) {
 			return fmt.Errorf("%w: the relay's log lacks the rows of a concurrent refresh of materialized view %d", errCopyOutdated, view)

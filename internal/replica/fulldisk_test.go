@@ -8,14 +8,14 @@ import (
 	"slipstream/internal/datadir"
 	"slipstream/internal/medium"
 	"slipstream/internal/postgres"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/snapshot"
 	"slipstream/internal/store"
 	"slipstream/internal/testsupport"
 )
 
 func TestWrongStoreIsWithdrawnDespiteAFullDisk(t *testing.T) {
-	for _, cause := range []error{store.ErrDamaged, schema.ErrReseed} {
+	for _, cause := range []error{store.ErrDamaged, description.ErrReseed} {
 		s := &supervisor{node: &node{
 			logger: slog.New(slog.DiscardHandler), directory: t.TempDir(), database: "served", medium: &medium.Medium{}, publisher: snapshot.NewPublisher(snapshot.Config{}),
 			serverConfig: postgres.Config{Directory: "/proc"}, // This file system reports no free space.

@@ -11,6 +11,7 @@ import (
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/store"
 	"slipstream/internal/store/checkpoint"
 	"slipstream/internal/store/vacuum"
@@ -22,15 +23,15 @@ const housekeepingRetryDelay = 200 * time.Millisecond
 // runHousekeeping runs a task beside apply, on a new connection after each error. Such an error says nothing about
 // the store's rows: apply terminates a session that blocks it, and DDL can drop what a query has just listed.
 // So it returns only when ctx ends, the store is damaged or stalls, the disk is full, or the database was renamed.
-func (n *node) runHousekeeping(ctx context.Context, database, description string, task func(*pgx.Conn) error) error {
+func (n *node) runHousekeeping(ctx context.Context, database, taskName string, task func(*pgx.Conn) error) error {
 	var failures errorlog.Limiter
 	for {
 		err := n.useDatabase(ctx, database, task)
 		if err == nil {
 			return nil
 		}
-		if err = fmt.Errorf("%s: %w", description, err); store.IsDamaged(err) || store.IsDiskFull(err) || errors.Is(err, watchdog.ErrStalled) ||
-			errors.Is(err, schema.ErrDatabaseRenamed) || errors.Is(err, schema.ErrReseed) {
+		if err = fmt.Errorf("%s: %w", taskName, err); store.IsDamaged(err) || store.IsDiskFull(err) || errors.Is(err, watchdog.ErrStalled) ||
+			errors.Is(err, schema.ErrDatabaseRenamed) || errors.Is(err, description.ErrReseed) {
 			return err
 		}
 		if !notify.Sleep(ctx, housekeepingRetryDelay) {

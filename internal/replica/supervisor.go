@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/postgres"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/store"
 	"slipstream/internal/watchdog"
 )
@@ -135,7 +136,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 
 func (s *supervisor) handleFailure(ctx context.Context, err error) {
 	switch {
-	case s.seedCause == nil && !relay.NeedsSeed(err) && !errors.Is(err, schema.ErrReseed) && store.IsEnvironmentFault(err):
+	case s.seedCause == nil && !relay.NeedsSeed(err) && !errors.Is(err, description.ErrReseed) && store.IsEnvironmentFault(err):
 		s.keepStore(err)
 	case s.handleMediumFailure(err):
 		s.logger.Warn("the store starts again with other files", "reason", err)
@@ -149,7 +150,7 @@ func (s *supervisor) handleFailure(ctx context.Context, err error) {
 		} else {
 			s.requireSeed(err)
 		}
-	case s.seedCause == nil && (store.IsDamaged(err) || errors.Is(err, schema.ErrReseed)) && !store.IsDiskFull(err):
+	case s.seedCause == nil && (store.IsDamaged(err) || errors.Is(err, description.ErrReseed)) && !store.IsDiskFull(err):
 		s.requireSeed(err)
 	case store.IsDiskFull(err) || s.isDiskFull():
 		s.logger.Error("the disk is full; retrying", "error", err)

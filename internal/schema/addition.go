@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // The store resolves names and checks privileges in its newest catalog. This file finds what a statement on an older snapshot could use
@@ -70,30 +71,30 @@ func (f *additionFinder) addImplicitChanges(ctx context.Context) error {
 
 // addNames adds the names that have a new meaning. A table's guard does not cover the relation to which its former name now resolves.
 func (f *additionFinder) addNames(ctx context.Context) error {
-	var named []*definition
+	var named []*description.Definition
 	var formerNames []string
 	for _, child := range f.newChildren {
-		named = append(named, &child.definition)
+		named = append(named, &child.Definition)
 	}
 	for _, o := range slices.Concat(f.changed, f.dropped) {
 		switch {
 		case o.previous != nil:
-			if (o.Class == classRelation || o.Class == classFunction) && o.creator != f.payload.XID && (o.isDropped || o.Name != o.previous.Name || o.Schema != o.previous.Schema) {
+			if (o.Class == description.ClassRelation || o.Class == description.ClassFunction) && o.creator != f.payload.XID && (o.isDropped || o.Name != o.previous.Name || o.Schema != o.previous.Schema) {
 				named, formerNames = append(named, o.previous), append(formerNames, o.previous.Name)
-			} else if o.creator == f.payload.XID && (o.Class == classFunction || o.Class == classRelation && (o.Kind == kindView || o.Name != o.previous.Name)) {
-				named = append(named, &o.definition) // excludeReaders skips its rename, and a new child's guard admits older snapshots.
+			} else if o.creator == f.payload.XID && (o.Class == description.ClassFunction || o.Class == description.ClassRelation && (o.Kind == description.KindView || o.Name != o.previous.Name)) {
+				named = append(named, &o.Definition) // excludeReaders skips its rename, and a new child's guard admits older snapshots.
 			}
 		case o.Member:
-		case o.Class == classFunction, o.Class == classRelation && o.Kind == kindView, slices.Contains([]class{classCollation, classDictionary, classConfiguration}, o.Class):
-			named = append(named, &o.definition)
-		case o.Class == classCheck:
-			if domain, err := f.findCreated(ctx, classType, o.parent); err != nil {
+		case o.Class == description.ClassFunction, o.Class == description.ClassRelation && o.Kind == description.KindView, slices.Contains([]description.Class{description.ClassCollation, description.ClassDictionary, description.ClassConfiguration}, o.Class):
+			named = append(named, &o.Definition)
+		case o.Class == description.ClassCheck:
+			if domain, err := f.findCreated(ctx, description.ClassType, o.parent); err != nil {
 				return err
 			} else if domain != nil && domain.creator != f.payload.XID {
-				named = append(named, &domain.definition)
+				named = append(named, &domain.Definition)
 			}
-		case o.Class == classLabel:
-			named = append(named, &definition{Name: "enum_range"}, &definition{Name: "enum_first"}, &definition{Name: "enum_last"})
+		case o.Class == description.ClassLabel:
+			named = append(named, &description.Definition{Name: "enum_range"}, &description.Definition{Name: "enum_first"}, &description.Definition{Name: "enum_last"})
 		}
 	}
 	if len(named) == 0 {
@@ -103,11 +104,11 @@ func (f *additionFinder) addNames(ctx context.Context) error {
 	var names []string
 	namesByDroppedSchema := map[string][]string{}
 	for _, d := range named {
-		schema, err := f.findCreated(ctx, classSchema, d.Schema)
+		schema, err := f.findCreated(ctx, description.ClassSchema, d.Schema)
 		if err != nil {
 			return err
 		}
-		if dropped := f.objects[objectKey{Class: classSchema, OID: d.Schema}]; dropped != nil && dropped.isDropped {
+		if dropped := f.objects[description.ObjectKey{Class: description.ClassSchema, OID: d.Schema}]; dropped != nil && dropped.isDropped {
 			namesByDroppedSchema[dropped.Name] = append(namesByDroppedSchema[dropped.Name], d.Name)
 		} else {
 			schemaOIDs, names = append(schemaOIDs, cmp.Or(schema, &object{}).storeOID), append(names, d.Name)
@@ -130,8 +131,8 @@ func (f *additionFinder) addNames(ctx context.Context) error {
 // addLabels adds the users of each older enum that has a new label.
 func (f *additionFinder) addLabels(ctx context.Context) error {
 	for _, o := range f.changed {
-		enum := f.objects[objectKey{Class: classType, OID: o.parent}]
-		if o.Class != classLabel || o.previous != nil || enum == nil || enum.creator == f.payload.XID {
+		enum := f.objects[description.ObjectKey{Class: description.ClassType, OID: o.parent}]
+		if o.Class != description.ClassLabel || o.previous != nil || enum == nil || enum.creator == f.payload.XID {
 			continue
 		}
 		firstIndex := len(f.additions)
@@ -148,7 +149,7 @@ func (f *additionFinder) addLabels(ctx context.Context) error {
 // addRenamedSchemas adds the objects of each schema that its creating transaction renames. Their earlier additions have its former name.
 func (f *additionFinder) addRenamedSchemas(ctx context.Context) (err error) {
 	for _, o := range f.changed {
-		if err == nil && o.Class == classSchema && o.previous != nil && o.creator == f.payload.XID && o.isRenamed() {
+		if err == nil && o.Class == description.ClassSchema && o.previous != nil && o.creator == f.payload.XID && o.isRenamed() {
 			err = f.addSelected(ctx, nil, "SELECT schema_oid, name FROM slipstream.list_dependent_names('pg_namespace', ARRAY[$2::oid]) WHERE schema_oid = $2", o.storeOID)
 		}
 	}
@@ -159,10 +160,10 @@ func (f *additionFinder) addRenamedSchemas(ctx context.Context) (err error) {
 func (f *additionFinder) addRowTypes(ctx context.Context) error {
 	var tableOIDs []uint32
 	for _, o := range slices.Concat(f.changed, f.dropped) {
-		if o.Class != classColumn {
+		if o.Class != description.ClassColumn {
 			continue
 		}
-		if table := f.objects[objectKey{Class: classRelation, OID: o.OID}]; table != nil && f.guardedTables[table.storeOID] {
+		if table := f.objects[description.ObjectKey{Class: description.ClassRelation, OID: o.OID}]; table != nil && f.guardedTables[table.storeOID] {
 			tableOIDs = append(tableOIDs, table.storeOID)
 		}
 	}
@@ -191,7 +192,7 @@ UNION ALL SELECT 0, '' FROM member, pg_operator o WHERE oid = ANY (oids) AND NOT
 
 func (f *additionFinder) addExtensionMembers(ctx context.Context) (err error) {
 	for _, o := range f.changed {
-		if err == nil && o.Class == classExtension && o.previous == nil && o.storeOID != 0 {
+		if err == nil && o.Class == description.ClassExtension && o.previous == nil && o.storeOID != 0 {
 			err = f.addSelected(ctx, nil, extensionNamesSQL, o.storeOID)
 		}
 	}
@@ -202,7 +203,7 @@ func (f *additionFinder) addExtensionMembers(ctx context.Context) (err error) {
 func (f *additionFinder) addBuiltinGrants(context.Context) error {
 	var names []string
 	var hasTypeChange bool
-	addDifference := func(listed, others []builtinObject) {
+	addDifference := func(listed, others []description.BuiltinObject) {
 		isUnchanged := map[string]bool{}
 		for _, builtin := range others {
 			isUnchanged[fmt.Sprint(builtin)] = true
@@ -211,13 +212,13 @@ func (f *additionFinder) addBuiltinGrants(context.Context) error {
 			if isUnchanged[fmt.Sprint(builtin)] {
 				continue
 			}
-			if hasTypeChange = hasTypeChange || builtin.Class == classType || builtin.Class == "language"; builtin.Class != classType {
+			if hasTypeChange = hasTypeChange || builtin.Class == description.ClassType || builtin.Class == "language"; builtin.Class != description.ClassType {
 				names = append(names, builtin.Name)
 			}
 		}
 	}
 	for _, o := range f.changed {
-		if o.Class == classBuiltinPrivileges && o.previous != nil {
+		if o.Class == description.ClassBuiltinPrivileges && o.previous != nil {
 			addDifference(o.BuiltinObjects, o.previous.BuiltinObjects)
 			addDifference(o.previous.BuiltinObjects, o.BuiltinObjects)
 		}
@@ -239,13 +240,13 @@ func (f *additionFinder) addUnnamedDefinitions(ctx context.Context) (err error) 
 	for _, o := range f.changed {
 		switch {
 		case err != nil || o.previous != nil || o.Member || o.storeOID == 0:
-		case o.Class == classCast:
+		case o.Class == description.ClassCast:
 			err = f.addSelected(ctx, nil, fmt.Sprintf(typeUsersSQL, "SELECT ARRAY[castsource, casttarget] FROM pg_cast WHERE oid = $2"), o.storeOID)
-		case o.Class == classOperator:
+		case o.Class == description.ClassOperator:
 			// An operator with a new symbol changes the meaning of no valid statement.
 			err = f.addSelected(ctx, nil, fmt.Sprintf(typeUsersSQL, "SELECT ARRAY[oprleft, oprright] FROM pg_operator WHERE oid = $2")+
 				" AND EXISTS (SELECT FROM pg_operator WHERE oid <> $2 AND oprname = (SELECT oprname FROM pg_operator WHERE oid = $2))", o.storeOID)
-		case o.Class == classType:
+		case o.Class == description.ClassType:
 			err = f.addSelected(ctx, nil, `SELECT typnamespace, typname FROM pg_type t
 				WHERE oid = $2 AND EXISTS (SELECT FROM pg_type WHERE typname = t.typname AND oid <> t.oid)`, o.storeOID)
 		}
@@ -254,9 +255,9 @@ func (f *additionFinder) addUnnamedDefinitions(ctx context.Context) (err error) 
 }
 
 // listReadingRoles returns the primary's roles that d, the definition of an object of the class, lets read, call or use it.
-func listReadingRoles(objectClass class, d *definition) (roles []uint32) {
-	if d.Privileges == nil && objectClass != classColumn {
-		return []uint32{choose(objectClass == classFunction, 0, d.Owner)}
+func listReadingRoles(objectClass description.Class, d *description.Definition) (roles []uint32) {
+	if d.Privileges == nil && objectClass != description.ClassColumn {
+		return []uint32{choose(objectClass == description.ClassFunction, 0, d.Owner)}
 	}
 	for _, granted := range d.Privileges {
 		if slices.Contains([]string{"SELECT", "EXECUTE", "USAGE"}, granted.Privilege) {
@@ -269,7 +270,7 @@ func listReadingRoles(objectClass class, d *definition) (roles []uint32) {
 // committedReaders holds the results of listReadingRoles from before the transaction xid, for the objects that it has changed.
 type committedReaders struct {
 	xid      uint64
-	byObject map[objectKey][]uint32
+	byObject map[description.ObjectKey][]uint32
 }
 
 // listCommittedReaders disregards the earlier commands of the transaction, so that a REVOKE and a GRANT of one privilege add nothing.
@@ -278,18 +279,18 @@ func (f *additionFinder) listCommittedReaders(o *object) []uint32 {
 	connectionData := f.conn.PgConn().CustomData()
 	readers, _ := connectionData[dataKey].(*committedReaders)
 	if readers == nil || readers.xid != f.payload.XID || readers.xid == 0 {
-		readers = &committedReaders{f.payload.XID, map[objectKey][]uint32{}}
+		readers = &committedReaders{f.payload.XID, map[description.ObjectKey][]uint32{}}
 		connectionData[dataKey] = readers
 	}
-	if _, isKnown := readers.byObject[o.objectKey]; !isKnown {
-		readers.byObject[o.objectKey] = listReadingRoles(o.Class, o.previous)
+	if _, isKnown := readers.byObject[o.ObjectKey]; !isKnown {
+		readers.byObject[o.ObjectKey] = listReadingRoles(o.Class, o.previous)
 	}
-	return readers.byObject[o.objectKey]
+	return readers.byObject[o.ObjectKey]
 }
 
 // addUncoveredNames adds, for those of formerHolders that have lost USAGE on schema, its names that another schema has too. Their search path now skips it.
 func (f *additionFinder) addUncoveredNames(ctx context.Context, schema *object, formerHolders []uint32) error {
-	roles, err := f.listGainingRoles(ctx, formerHolders, listReadingRoles(classSchema, &schema.definition))
+	roles, err := f.listGainingRoles(ctx, formerHolders, listReadingRoles(description.ClassSchema, &schema.Definition))
 	if len(roles) == 0 {
 		return err
 	}
@@ -317,10 +318,10 @@ func (f *additionFinder) addRevocations(ctx context.Context) (err error) {
 		if !f.hasCommittedPrivileges(o) {
 			continue
 		}
-		group := grantGroup{holders: listReadingRoles(o.Class, &o.definition)}
+		group := grantGroup{holders: listReadingRoles(o.Class, &o.Definition)}
 		group.grantees = slices.DeleteFunc(listReadingRoles(o.Class, o.previous), func(role uint32) bool { return slices.Contains(group.holders, role) })
-		if len(group.grantees) > 0 && o.Class == classColumn {
-			if o, err = f.findCreated(ctx, classRelation, o.OID); err != nil {
+		if len(group.grantees) > 0 && o.Class == description.ClassColumn {
+			if o, err = f.findCreated(ctx, description.ClassRelation, o.OID); err != nil {
 				return err
 			}
 		}
@@ -341,7 +342,7 @@ func (f *additionFinder) addRevocations(ctx context.Context) (err error) {
 
 // hasCommittedPrivileges reports whether o is from an earlier transaction, and a read needs a privilege on it.
 func (f *additionFinder) hasCommittedPrivileges(o *object) bool {
-	return o.previous != nil && o.creator != f.payload.XID && slices.Contains([]class{classRelation, classColumn, classFunction, classSchema}, o.Class)
+	return o.previous != nil && o.creator != f.payload.XID && slices.Contains([]description.Class{description.ClassRelation, description.ClassColumn, description.ClassFunction, description.ClassSchema}, o.Class)
 }
 
 func (f *additionFinder) addGrants(ctx context.Context) (err error) {
@@ -351,9 +352,9 @@ func (f *additionFinder) addGrants(ctx context.Context) (err error) {
 			continue
 		}
 		group := grantGroup{holders: f.listCommittedReaders(o)}
-		group.grantees = slices.DeleteFunc(append(listReadingRoles(o.Class, &o.definition), listGrantees(o.SystemColumns)...),
+		group.grantees = slices.DeleteFunc(append(listReadingRoles(o.Class, &o.Definition), listGrantees(o.SystemColumns)...),
 			func(role uint32) bool { return slices.Contains(group.holders, role) })
-		if o.Class == classSchema {
+		if o.Class == description.ClassSchema {
 			if err := f.addUncoveredNames(ctx, o, group.holders); err != nil {
 				return err
 			}
@@ -361,8 +362,8 @@ func (f *additionFinder) addGrants(ctx context.Context) (err error) {
 		if len(group.grantees) == 0 {
 			continue
 		}
-		if o.Class == classColumn {
-			if o, err = f.findCreated(ctx, classRelation, o.OID); err != nil {
+		if o.Class == description.ClassColumn {
+			if o, err = f.findCreated(ctx, description.ClassRelation, o.OID); err != nil {
 				return err
 			} else if o == nil || o.previous == nil {
 				continue
@@ -422,12 +423,14 @@ func (f *additionFinder) listGainingRoles(ctx context.Context, grantees, holders
 }
 
 // hasSameRolePrivileges compares two definitions of a role. The loss of a membership counts too, because it can lift a restrictive policy.
-func hasSameRolePrivileges(a, b *definition) bool {
-	listUsable := func(d *definition) []membership {
-		return slices.DeleteFunc(slices.Clone(d.Memberships), func(m membership) bool { return !m.Inherit && !m.Set })
+func hasSameRolePrivileges(a, b *description.Definition) bool {
+	listUsable := func(d *description.Definition) []description.Membership {
+		return slices.DeleteFunc(slices.Clone(d.Memberships), func(m description.Membership) bool { return !m.Inherit && !m.Set })
 	}
 	return a.Superuser && b.Superuser || a.Superuser == b.Superuser && a.BypassRowSecurity == b.BypassRowSecurity && a.Name == b.Name &&
-		slices.EqualFunc(listUsable(a), listUsable(b), func(m, n membership) bool { return m.Role == n.Role && m.Inherit == n.Inherit && m.Set == n.Set })
+		slices.EqualFunc(listUsable(a), listUsable(b), func(m, n description.Membership) bool {
+			return m.Role == n.Role && m.Inherit == n.Inherit && m.Set == n.Set
+		})
 }
 
 func (f *additionFinder) addRoleChanges(ctx context.Context) error {
@@ -436,9 +439,9 @@ func (f *additionFinder) addRoleChanges(ctx context.Context) error {
 	for _, o := range f.changed {
 		switch {
 		case o.previous == nil || o.Name == "":
-		case o.Class == classRole && !hasSameRolePrivileges(o.previous, &o.definition):
+		case o.Class == description.ClassRole && !hasSameRolePrivileges(o.previous, &o.Definition):
 			changedRoles, hasRename = append(changedRoles, o.OID), hasRename || o.Name != o.previous.Name
-		case o.Class == classDatabase:
+		case o.Class == description.ClassDatabase:
 			if o.Owner != o.previous.Owner {
 				changedRoles = append(changedRoles, o.Owner)
 			}

@@ -10,15 +10,16 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // additionRun joins consecutive payloads of one transaction that only create relations, only attach or only detach partitions, or only add columns, indexes or labels
 // and change columnPropertyFields. A reconciliation reads all parts of its table, parent or enum, so one for each of those payloads would take quadratic time.
 type additionRun struct {
 	// joined has the snapshot of the first payload.
-	joined *payload
+	joined *description.Payload
 	// entryIndexes are those of joined.Entries.
-	entryIndexes map[objectKey]int
+	entryIndexes map[description.ObjectKey]int
 	// typeWriters are the recent transactions that have changed the format of a type's values.
 	typeWriters []uint64
 	// columnTables is the result of listColumnTables for each payload that has columns.
@@ -30,28 +31,28 @@ type additionRun struct {
 }
 
 // joinAdditions returns one payload with the effect of the first joinedCount of payloads, at least one, on the store's present state.
-func joinAdditions(ctx context.Context, store *pgx.Conn, payloads []*payload) (_ *payload, joinedCount int, err error) {
+func joinAdditions(ctx context.Context, store *pgx.Conn, payloads []*description.Payload) (_ *description.Payload, joinedCount int, err error) {
 	first := payloads[0]
 	if joined, count := joinDrops(payloads); count > 1 {
 		return joined, count, nil
 	}
-	run := additionRun{joined: new(*first), entryIndexes: map[objectKey]int{}}
-	if len(payloads) == 1 || !first.mayOnlyAdd() && !first.mayOnlyCreate() ||
-		!payloads[1].mayOnlyAdd() && !payloads[1].mayOnlyCreate() && !payloads[1].onlyDrops(classIndex) {
+	run := additionRun{joined: new(*first), entryIndexes: map[description.ObjectKey]int{}}
+	if len(payloads) == 1 || !mayOnlyAdd(first) && !mayOnlyCreate(first) ||
+		!mayOnlyAdd(payloads[1]) && !mayOnlyCreate(payloads[1]) && !onlyDrops(payloads[1], description.ClassIndex) {
 		return first, 1, nil
 	}
 	run.joined.Entries = nil
 	if run.typeWriters, err = pgclient.QueryRows(ctx, store, pgx.RowTo[uint64], `
 		SELECT writer::text::bigint FROM slipstream.object WHERE class = 'label' AND writer <> creator AND writer >= $1::text::xid8
 		UNION SELECT (definition -> 'typeWriter')::bigint FROM slipstream.object WHERE `+typeWriterSQL+" >= $1::text::bigint",
-		strconv.FormatUint(first.getOldestXID(), 10)); err != nil {
+		strconv.FormatUint(first.GetOldestXID(), 10)); err != nil {
 		return nil, 0, err
 	}
 	stored := newCatalog(store)
 	for _, next := range payloads {
-		var keys []objectKey
+		var keys []description.ObjectKey
 		for index := range next.Entries {
-			keys = append(keys, next.Entries[index].key())
+			keys = append(keys, next.Entries[index].Key())
 		}
 		if err := stored.loadKeys(ctx, keys...); err != nil {
 			return nil, 0, err
@@ -69,61 +70,61 @@ func joinAdditions(ctx context.Context, store *pgx.Conn, payloads []*payload) (_
 		} else if !run.canJoin(next, stored) {
 			break
 		} else if run.addEntries(next); run.columnTables == nil && !run.isCreation {
-			run.columnTables = next.listColumnTables()
+			run.columnTables = listColumnTables(next)
 		}
 		joinedCount++
 	}
-	run.joined.Entries = slices.DeleteFunc(run.joined.Entries, func(e entry) bool { return !run.hasEntry(e.key()) })
+	run.joined.Entries = slices.DeleteFunc(run.joined.Entries, func(e description.Entry) bool { return !run.hasEntry(e.Key()) })
 	return choose(joinedCount > 1, run.joined, first), max(joinedCount, 1), nil
 }
 
 // addedClasses are those of the objects that an additionRun creates.
-var addedClasses = []class{classColumn, classIndex, classLabel}
+var addedClasses = []description.Class{description.ClassColumn, description.ClassIndex, description.ClassLabel}
 
 // mayOnlyAdd reports whether p has only the kinds of entry that ADD COLUMN, CREATE INDEX and ADD VALUE emit.
-func (p *payload) mayOnlyAdd() bool {
-	return !slices.ContainsFunc(p.Entries, func(e entry) bool {
-		isAllowed := e.Mode == modeObserve || e.Class == classRelabel || e.Mode == modeSet && (e.Class == classRelation || e.Class == classType || e.Class == classLink || slices.Contains(addedClasses, e.Class))
+func mayOnlyAdd(p *description.Payload) bool {
+	return !slices.ContainsFunc(p.Entries, func(e description.Entry) bool {
+		isAllowed := e.Mode == description.ModeObserve || e.Class == description.ClassRelabel || e.Mode == description.ModeSet && (e.Class == description.ClassRelation || e.Class == description.ClassType || e.Class == description.ClassInheritance || slices.Contains(addedClasses, e.Class))
 		return !isAllowed
 	})
 }
 
 // mayOnlyCreate reports whether p has only the kinds of entry that CREATE TABLE, CREATE VIEW and CREATE SEQUENCE emit.
-func (p *payload) mayOnlyCreate() bool {
+func mayOnlyCreate(p *description.Payload) bool {
 	relations := map[uint32]bool{}
 	for index := range p.Entries {
-		if e := &p.Entries[index]; e.Class == classRelation && e.Mode == modeSet {
+		if e := &p.Entries[index]; e.Class == description.ClassRelation && e.Mode == description.ModeSet {
 			relations[e.OID] = slices.Contains([]string{`"r"`, `"p"`, `"v"`, `"S"`}, string(e.Definition["kind"])) && string(e.Definition["member"]) == "false"
 		}
 	}
-	return len(relations) > 0 && !slices.ContainsFunc(p.Entries, func(e entry) bool {
-		isAllowed := e.Mode == modeSet || e.Mode == modeObserve || e.Class == classEmpty
-		return !isAllowed || !relations[choose(e.Class == classLink, e.OID, e.getRelation())]
+	return len(relations) > 0 && !slices.ContainsFunc(p.Entries, func(e description.Entry) bool {
+		isAllowed := e.Mode == description.ModeSet || e.Mode == description.ModeObserve || e.Class == description.ClassEmpty
+		return !isAllowed || !relations[choose(e.Class == description.ClassInheritance, e.OID, getRelation(&e))]
 	})
 }
 
-func (a *additionRun) hasEntry(key objectKey) bool {
+func (a *additionRun) hasEntry(key description.ObjectKey) bool {
 	_, isJoined := a.entryIndexes[key]
 	return isJoined
 }
 
 // createsRelations reports whether next describes only relations that neither the store nor the run has, and their parts.
-func (a *additionRun) createsRelations(next *payload, stored *catalog) bool {
-	return next.mayOnlyCreate() && !slices.ContainsFunc(next.Entries, func(e entry) bool { return a.hasEntry(e.key()) || stored.objects[e.key()] != nil })
+func (a *additionRun) createsRelations(next *description.Payload, stored *catalog) bool {
+	return mayOnlyCreate(next) && !slices.ContainsFunc(next.Entries, func(e description.Entry) bool { return a.hasEntry(e.Key()) || stored.objects[e.Key()] != nil })
 }
 
 // indexesOwnRelations reports whether next concerns only relations that the run describes, and has no other new entries than indexes.
-func (a *additionRun) indexesOwnRelations(next *payload) bool {
-	return !slices.ContainsFunc(next.Entries, func(e entry) bool {
-		return !a.hasEntry(choose(e.Class == classIndex, objectKey{Class: classRelation, OID: e.Parent}, e.key()))
+func (a *additionRun) indexesOwnRelations(next *description.Payload) bool {
+	return !slices.ContainsFunc(next.Entries, func(e description.Entry) bool {
+		return !a.hasEntry(choose(e.Class == description.ClassIndex, description.ObjectKey{Class: description.ClassRelation, OID: e.Parent}, e.Key()))
 	})
 }
 
 // findAttachment returns the entry of next that makes a stored table a partition, or nil.
-func (a *additionRun) findAttachment(next *payload, stored *catalog) *entry {
+func (a *additionRun) findAttachment(next *description.Payload, stored *catalog) *description.Entry {
 	for index := range next.Entries {
-		if e := &next.Entries[index]; e.Class == classLink && e.Mode == modeSet && bytes.HasPrefix(e.Definition["bound"], []byte(`"`)) &&
-			!a.hasEntry(e.key()) && stored.objects[e.key()] == nil && stored.objects[objectKey{Class: classRelation, OID: e.OID}] != nil {
+		if e := &next.Entries[index]; e.Class == description.ClassInheritance && e.Mode == description.ModeSet && bytes.HasPrefix(e.Definition["bound"], []byte(`"`)) &&
+			!a.hasEntry(e.Key()) && stored.objects[e.Key()] == nil && stored.objects[description.ObjectKey{Class: description.ClassRelation, OID: e.OID}] != nil {
 			return e
 		}
 	}
@@ -131,31 +132,31 @@ func (a *additionRun) findAttachment(next *payload, stored *catalog) *entry {
 }
 
 // onlyAttaches reports whether next attaches a partition to attachmentParent, and changes no other table.
-func (a *additionRun) onlyAttaches(next *payload, stored *catalog) bool {
+func (a *additionRun) onlyAttaches(next *description.Payload, stored *catalog) bool {
 	link := a.findAttachment(next, stored)
-	return link != nil && link.Parent == a.attachmentParent && next.mayOnlyAdd() && !slices.ContainsFunc(next.Entries, func(e entry) bool {
-		isJoined, o := a.hasEntry(e.key()), stored.objects[e.key()]
-		isAllowed := e.Class == classMembers || e.key() == link.key() || e.getRelation() == link.OID && !isJoined || (isJoined || o != nil) && a.isNewOrUnchanged(&e, o)
+	return link != nil && link.Parent == a.attachmentParent && mayOnlyAdd(next) && !slices.ContainsFunc(next.Entries, func(e description.Entry) bool {
+		isJoined, o := a.hasEntry(e.Key()), stored.objects[e.Key()]
+		isAllowed := e.Class == description.ClassMembers || e.Key() == link.Key() || getRelation(&e) == link.OID && !isJoined || (isJoined || o != nil) && a.isNewOrUnchanged(&e, o)
 		return !isAllowed
 	})
 }
 
-func (p *payload) onlyObserves() bool {
-	return !slices.ContainsFunc(p.Entries, func(e entry) bool { return e.Mode != modeObserve })
+func onlyObserves(p *description.Payload) bool {
+	return !slices.ContainsFunc(p.Entries, func(e description.Entry) bool { return e.Mode != description.ModeObserve })
 }
 
 // dropsOwnIndexes reports whether next only drops indexes that the run would create.
-func (a *additionRun) dropsOwnIndexes(next *payload, stored *catalog) bool {
-	return next.XID == a.joined.XID && next.onlyDrops(classIndex) && !slices.ContainsFunc(next.Entries, func(e entry) bool {
-		index, isJoined := a.entryIndexes[e.key()]
-		return !isJoined || a.joined.Entries[index].Mode != modeSet || stored.objects[e.key()] != nil
+func (a *additionRun) dropsOwnIndexes(next *description.Payload, stored *catalog) bool {
+	return next.XID == a.joined.XID && onlyDrops(next, description.ClassIndex) && !slices.ContainsFunc(next.Entries, func(e description.Entry) bool {
+		index, isJoined := a.entryIndexes[e.Key()]
+		return !isJoined || a.joined.Entries[index].Mode != description.ModeSet || stored.objects[e.Key()] != nil
 	})
 }
 
 // listColumnTables returns the sorted OIDs of the relations whose columns p describes.
-func (p *payload) listColumnTables() (oids []uint32) {
+func listColumnTables(p *description.Payload) (oids []uint32) {
 	for index := range p.Entries {
-		if e := &p.Entries[index]; e.Class == classColumn {
+		if e := &p.Entries[index]; e.Class == description.ClassColumn {
 			oids = append(oids, e.OID)
 		}
 	}
@@ -163,34 +164,38 @@ func (p *payload) listColumnTables() (oids []uint32) {
 	return slices.Compact(oids)
 }
 
-func (a *additionRun) canJoin(next *payload, stored *catalog) bool {
+func (a *additionRun) canJoin(next *description.Payload, stored *catalog) bool {
 	switch {
-	case next.XID != a.joined.XID, slices.ContainsFunc(a.typeWriters, func(xid uint64) bool { return next.includes(xid) != a.joined.includes(xid) }):
+	case next.XID != a.joined.XID, slices.ContainsFunc(a.typeWriters, func(xid uint64) bool { return next.Includes(xid) != a.joined.Includes(xid) }):
 		return false
 	case a.attachmentParent != 0:
 		return a.onlyAttaches(next, stored)
-	case next.onlyObserves() && a.joined.onlyObserves(): // DETACH PARTITION only lists the remaining children, so the last list suffices.
-		return !slices.ContainsFunc(next.Entries, func(e entry) bool { return e.Class != classMembers && !a.isNewOrUnchanged(&e, stored.objects[e.key()]) })
+	case onlyObserves(next) && onlyObserves(a.joined): // DETACH PARTITION only lists the remaining children, so the last list suffices.
+		return !slices.ContainsFunc(next.Entries, func(e description.Entry) bool {
+			return e.Class != description.ClassMembers && !a.isNewOrUnchanged(&e, stored.objects[e.Key()])
+		})
 	case a.isCreation && a.createsRelations(next, stored):
 		return true
 	case a.isCreation && !a.indexesOwnRelations(next):
 		return false
 	}
 	// A reconciliation adds all columns of one table, also to its children, before those of the next. That would reorder a child's columns.
-	if tables := next.listColumnTables(); tables != nil && a.columnTables != nil && !slices.Equal(tables, a.columnTables) {
+	if tables := listColumnTables(next); tables != nil && a.columnTables != nil && !slices.Equal(tables, a.columnTables) {
 		return false
 	}
-	// ADD VALUE emits classRelabel once it has renumbered the labels. That entry lists the enum's users, which must not change within the run.
-	isRelabel := func(e entry) bool { return e.Class == classRelabel }
-	mayAddUser := func(e entry) bool { return !isRelabel(e) && e.Class != classLabel && e.Class != classType }
-	hasEntry := func(matches func(entry) bool) bool {
+	// ADD VALUE emits ClassRelabel once it has renumbered the labels. That entry lists the enum's users, which must not change within the run.
+	isRelabel := func(e description.Entry) bool { return e.Class == description.ClassRelabel }
+	mayAddUser := func(e description.Entry) bool {
+		return !isRelabel(e) && e.Class != description.ClassLabel && e.Class != description.ClassType
+	}
+	hasEntry := func(matches func(description.Entry) bool) bool {
 		return slices.ContainsFunc(next.Entries, matches) || slices.ContainsFunc(a.joined.Entries, matches)
 	}
 	if hasEntry(isRelabel) && hasEntry(mayAddUser) {
 		return false
 	}
-	return next.mayOnlyAdd() && !slices.ContainsFunc(next.Entries, func(e entry) bool {
-		o := stored.objects[e.key()]
+	return mayOnlyAdd(next) && !slices.ContainsFunc(next.Entries, func(e description.Entry) bool {
+		o := stored.objects[e.Key()]
 		return !a.isNewOrUnchanged(&e, o) && !a.changesOnlyColumnProperties(&e, o)
 	})
 }
@@ -199,17 +204,17 @@ func (a *additionRun) canJoin(next *payload, stored *catalog) bool {
 var columnPropertyFields = []string{"default", "defaultOID", "bindings", "notNull", "statisticsTarget", "options", "storage"}
 
 // changesOnlyColumnProperties reports whether e changes only the columnPropertyFields of a column. stored is as for isNewOrUnchanged.
-func (a *additionRun) changesOnlyColumnProperties(e *entry, stored *object) bool {
-	if a.isCreation || e.Class != classColumn || e.Mode != modeSet || string(e.Definition["generated"]) != `""` {
+func (a *additionRun) changesOnlyColumnProperties(e *description.Entry, stored *object) bool {
+	if a.isCreation || e.Class != description.ClassColumn || e.Mode != description.ModeSet || string(e.Definition["generated"]) != `""` {
 		return false
 	}
 	column := stored
-	if index, isJoined := a.entryIndexes[e.key()]; isJoined {
+	if index, isJoined := a.entryIndexes[e.Key()]; isJoined {
 		column = &object{fields: a.joined.Entries[index].Definition}
 		storage, err := column.decodeStorage()
 		// The run keeps only the first entry's Earlier, so a later one must have no evidence for checkEarlierVersion.
-		mayBeConverted := e.Earlier != nil && (e.Earlier.IsRewrittenSince || e.Earlier.isConvertedSince(storage, a.joined.XID))
-		if err != nil || mayBeConverted || a.joined.Entries[index].Mode != modeSet {
+		mayBeConverted := e.Earlier != nil && (e.Earlier.IsRewrittenSince || e.Earlier.IsConvertedSince(storage, a.joined.XID))
+		if err != nil || mayBeConverted || a.joined.Entries[index].Mode != description.ModeSet {
 			return false
 		}
 	}
@@ -217,33 +222,33 @@ func (a *additionRun) changesOnlyColumnProperties(e *entry, stored *object) bool
 	for _, name := range columnPropertyFields {
 		delete(otherFields, name)
 	}
-	return column != nil && column.fields.includes(otherFields)
+	return column != nil && column.fields.Includes(otherFields)
 }
 
 // isNewOrUnchanged takes the object of e as it is stored before the run, or nil.
-func (a *additionRun) isNewOrUnchanged(e *entry, stored *object) bool {
-	index, isJoined := a.entryIndexes[e.key()]
+func (a *additionRun) isNewOrUnchanged(e *description.Entry, stored *object) bool {
+	index, isJoined := a.entryIndexes[e.Key()]
 	switch {
-	case isJoined && e.Class == classMembers:
+	case isJoined && e.Class == description.ClassMembers:
 		earlier := a.joined.Entries[index].Definition
 		return bytes.Equal(earlier["parents"], e.Definition["parents"]) && bytes.Equal(earlier["children"], e.Definition["children"])
 	case isJoined:
-		return (e.Mode == modeObserve || a.joined.Entries[index].Mode == e.Mode) && a.joined.Entries[index].Definition.includes(e.Definition)
+		return (e.Mode == description.ModeObserve || a.joined.Entries[index].Mode == e.Mode) && a.joined.Entries[index].Definition.Includes(e.Definition)
 	case stored == nil:
-		return e.Class == classMembers || e.Class == classRelabel || e.Mode == modeSet && slices.Contains(addedClasses, e.Class)
+		return e.Class == description.ClassMembers || e.Class == description.ClassRelabel || e.Mode == description.ModeSet && slices.Contains(addedClasses, e.Class)
 	}
 	// The equal text of a view can name other objects.
-	return stored.fields.includes(e.Definition) && stored.Kind != kindView && stored.Kind != kindMaterializedView
+	return stored.fields.Includes(e.Definition) && stored.Kind != description.KindView && stored.Kind != description.KindMaterializedView
 }
 
-func (a *additionRun) addEntries(next *payload) {
+func (a *additionRun) addEntries(next *description.Payload) {
 	for _, e := range next.Entries {
-		e.origin = next
-		if index, isJoined := a.entryIndexes[e.key()]; isJoined {
+		e.Origin = next
+		if index, isJoined := a.entryIndexes[e.Key()]; isJoined {
 			a.joined.Entries[index].Definition = mergeFields(a.joined.Entries[index].Definition, e.Definition)
-			a.joined.Entries[index].origin = next
+			a.joined.Entries[index].Origin = next
 		} else {
-			a.entryIndexes[e.key()] = len(a.joined.Entries)
+			a.entryIndexes[e.Key()] = len(a.joined.Entries)
 			a.joined.Entries = append(a.joined.Entries, e)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/description"
 )
 
 const temporaryColumnsSQL = `DO $$ BEGIN FOR i IN 1..20 LOOP
@@ -53,7 +54,7 @@ func TestAuditFindsAReplacedAggregate(t *testing.T) {
 	p.run("ALTER FUNCTION add RENAME TO add_integers; GRANT EXECUTE ON FUNCTION total TO PUBLIC")
 	p.checkSameResult("SELECT total(5)::text")
 	p.execWithoutTriggers("CREATE OR REPLACE AGGREGATE total(int) (sfunc = int4mul, stype = int, initcond = 1)")
-	if err := p.replay(); !errors.Is(err, ErrReseed) {
+	if err := p.replay(); !errors.Is(err, description.ErrReseed) {
 		t.Errorf("replay returned %v, expected ErrReseed", err)
 	}
 }

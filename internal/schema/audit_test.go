@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"slipstream/internal/schema/description"
 )
 
 const auditFixture = `
@@ -95,7 +97,7 @@ func TestAuditFindsDDLWithoutTriggers(t *testing.T) {
 		"CREATE OR REPLACE FUNCTION pg_catalog.reverse(text) RETURNS text RETURN 'redefined'", "ALTER TEXT SEARCH CONFIGURATION simple DROP MAPPING FOR uint",
 	} {
 		p.execWithoutTriggers(sql)
-		if err := p.replay(); !errors.Is(err, ErrReseed) {
+		if err := p.replay(); !errors.Is(err, description.ErrReseed) {
 			t.Errorf("replay of %s: error %v, expected ErrReseed", sql, err)
 		}
 		if !strings.Contains(sql, "MAPPING") { // Every audit compares the mappings.

@@ -9,6 +9,7 @@ import (
 
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/capture"
+	"slipstream/internal/schema/description"
 )
 
 const maxRecentDrops = 256
@@ -36,10 +37,10 @@ func readAuditState(ctx context.Context, store *pgx.Conn) (*auditState, error) {
 	return &state, nil
 }
 
-// recordSeedSnapshot takes an entry of classSeed.
-func (r *reconciler) recordSeedSnapshot(ctx context.Context, e *entry) error {
+// recordSeedSnapshot takes an entry of ClassSeed.
+func (r *reconciler) recordSeedSnapshot(ctx context.Context, e *description.Entry) error {
 	var seed struct{ Snapshot string }
-	if err := decodeJSON(e.Definition.encode(), &seed); err != nil {
+	if err := description.DecodeJSON(e.Definition.Encode(), &seed); err != nil {
 		return err
 	}
 	_, err := r.conn.Exec(ctx, "UPDATE slipstream.audit_state SET state = state || jsonb_build_object('SeedSnapshot', $1::text)", seed.Snapshot)
@@ -49,7 +50,7 @@ func (r *reconciler) recordSeedSnapshot(ctx context.Context, e *entry) error {
 func (r *reconciler) recordDrops(ctx context.Context) error {
 	var drops []recentDrop
 	for _, o := range r.dropped {
-		if o.Class != classIndex {
+		if o.Class != description.ClassIndex {
 			drops = append(drops, recentDrop{o.OID, r.payload.XID})
 		}
 	}
@@ -62,13 +63,13 @@ func (r *reconciler) recordDrops(ctx context.Context) error {
 }
 
 // mayBeDroppedSince reports whether a transaction that p's snapshot does not include can have dropped the object.
-func (s *auditState) mayBeDroppedSince(p *payload, oid uint32) bool {
-	return len(s.RecentDrops) == maxRecentDrops && !p.includes(s.RecentDrops[0].XID) ||
-		slices.ContainsFunc(s.RecentDrops, func(drop recentDrop) bool { return drop.OID == oid && !p.includes(drop.XID) })
+func (s *auditState) mayBeDroppedSince(p *description.Payload, oid uint32) bool {
+	return len(s.RecentDrops) == maxRecentDrops && !p.Includes(s.RecentDrops[0].XID) ||
+		slices.ContainsFunc(s.RecentDrops, func(drop recentDrop) bool { return drop.OID == oid && !p.Includes(drop.XID) })
 }
 
 // isSeededAfter reports whether the seed has seen a transaction that p's snapshot does not include.
-func (s *auditState) isSeededAfter(p *payload) bool {
-	seed, err := parseSnapshot(s.SeedSnapshot)
-	return err == nil && (p.snapshot.xmax < seed.xmax || slices.ContainsFunc(p.snapshot.running, seed.includes))
+func (s *auditState) isSeededAfter(p *description.Payload) bool {
+	seed, err := description.ParseSnapshot(s.SeedSnapshot)
+	return err == nil && (p.ParsedSnapshot.Xmax < seed.Xmax || slices.ContainsFunc(p.ParsedSnapshot.Running, seed.Includes))
 }

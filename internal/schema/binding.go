@@ -8,79 +8,48 @@ import (
 	"strings"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // classConstants is that of a binding whose Name is a hash of the definition's constants whose text can be inexact, or says that one is a point with NaN coordinates.
-const classConstants class = "constants"
-
-// binding is an object that a name in a definition has resolved to. script/sql/bindings.sql lists them.
-type binding struct {
-	objectKey
-	// Name is the object's, or that of a column's relation.
-	Name string
-	// Detail is a column's name, or an operator's operand types.
-	Detail string
-	// Schema is the object's schema, or the object itself if it is one.
-	Schema     uint32
-	SchemaName string
-	Extension  string
-	// UseCount is the number of expressions that call an operator.
-	UseCount int
-	// IsType is set for a type, also if it is a relation's.
-	IsType bool
-	// IsRenamed is set if the schema was renamed during deparsing, so that the text can have either name.
-	IsRenamed bool
-}
-
-func (b binding) String() string {
-	name := fmt.Sprintf("%s %s.%s", b.Class, b.SchemaName, b.Name)
-	switch b.Class {
-	case classSchema:
-		return "schema " + b.Name
-	case classColumn:
-		return name + "." + b.Detail
-	case classOperator:
-		return name + "(" + b.Detail + ")"
-	}
-	return name
-}
+const classConstants description.Class = "constants"
 
 // isCompared is false for the bindings that only record a name. A cast's text does not fix which types its nodes record,
 // and a cast that differs calls another function. A schema is the object's own, which a view can leave without new bindings.
-func (b binding) isCompared() bool {
-	return !b.IsType && b.Class != classSchema && b.Class != classConstants
+func isCompared(b description.Binding) bool {
+	return !b.IsType && b.Class != description.ClassSchema && b.Class != classConstants
 }
 
 // bindingIdentity is equal for a binding of the primary and for the store's counterpart. An object that the store
 // has created is identified by its OID. The others, of initdb and of extensions, are identified by their names.
 // That leaves out a function's parameters, to which a newer version can add optional ones.
 type bindingIdentity struct {
-	class                class
+	class                description.Class
 	storeOID             uint32
 	origin, name, detail string
 }
 
 // identify returns b's identity. storeOID is 0 unless the store has created the object.
-func (b binding) identify(storeOID uint32) bindingIdentity {
+func identify(b description.Binding, storeOID uint32) bindingIdentity {
 	if storeOID != 0 {
-		return bindingIdentity{class: b.Class, storeOID: storeOID, detail: choose(b.Class == classColumn, b.Detail, "")}
+		return bindingIdentity{class: b.Class, storeOID: storeOID, detail: choose(b.Class == description.ClassColumn, b.Detail, "")}
 	}
 	return bindingIdentity{class: b.Class, origin: cmp.Or(b.Extension, choose(b.Schema == catalogSchemaOID, b.SchemaName, "")), name: b.Name, detail: b.Detail}
 }
 
 // getOwnerKey returns the key of b's object, or of a column's relation.
-func (b binding) getOwnerKey() objectKey {
-	return objectKey{Class: choose(b.Class == classColumn, classRelation, b.Class), OID: b.OID}
+func getOwnerKey(b description.Binding) description.ObjectKey {
+	return description.ObjectKey{Class: choose(b.Class == description.ClassColumn, description.ClassRelation, b.Class), OID: b.OID}
 }
 
 // loadBoundObjects reads the descriptions of the bindings' objects and schemas with one query.
-func (c *catalog) loadBoundObjects(ctx context.Context, bindings []binding) error {
+func (c *catalog) loadBoundObjects(ctx context.Context, bindings []description.Binding) error {
 	return c.loadKeys(ctx, appendBoundKeys(nil, bindings)...)
 }
 
-func appendBoundKeys(keys []objectKey, bindings []binding) []objectKey {
+func appendBoundKeys(keys []description.ObjectKey, bindings []description.Binding) []description.ObjectKey {
 	for _, b := range bindings {
-		keys = append(keys, b.objectKey, b.getOwnerKey(), objectKey{Class: classSchema, OID: b.Schema})
+		keys = append(keys, b.ObjectKey, getOwnerKey(b), description.ObjectKey{Class: description.ClassSchema, OID: b.Schema})
 	}
 	return keys
 }
@@ -92,12 +61,14 @@ func (c *catalog) checkBindings(ctx context.Context, o *object, systemCatalog st
 		return nil
 	}
 	encoded, err := pgclient.QueryValue[[]byte](ctx, c.conn, "SELECT slipstream.list_bindings($1::text::regclass, $2, $3)::text", systemCatalog, storeOID, attributeNumber)
-	var storeBindings []binding
-	if err = cmp.Or(err, decodeJSON(encoded, &storeBindings)); err != nil {
+	var storeBindings []description.Binding
+	if err = cmp.Or(err, description.DecodeJSON(encoded, &storeBindings)); err != nil {
 		return err
 	}
 	// Earlier releases describe no constants, so the store may have that binding alone.
-	if slices.ContainsFunc(o.Bindings, func(b binding) bool { return b.Class == classConstants && !slices.Contains(storeBindings, b) }) {
+	if slices.ContainsFunc(o.Bindings, func(b description.Binding) bool {
+		return b.Class == classConstants && !slices.Contains(storeBindings, b)
+	}) {
 		return pgclient.UnsupportedError("the primary cannot give the exact text of an xml constant, of a tsquery, seg, issn, box2d, box3d or spheroid, " +
 			"or of a point with NaN coordinates in it; cast that constant from text")
 	}
@@ -105,10 +76,10 @@ func (c *catalog) checkBindings(ctx context.Context, o *object, systemCatalog st
 	if err != nil {
 		return err
 	}
-	actual := map[bindingIdentity]binding{}
+	actual := map[bindingIdentity]description.Binding{}
 	for _, b := range storeBindings {
-		if b.isCompared() {
-			actual[b.identify(choose(isCreated[b.getOwnerKey()], b.OID, 0))] = b
+		if isCompared(b) {
+			actual[identify(b, choose(isCreated[getOwnerKey(b)], b.OID, 0))] = b
 		}
 	}
 	missing, unexpected := findUnmatchedBinding(expected, actual), findUnmatchedBinding(actual, expected)
@@ -124,35 +95,35 @@ func (c *catalog) checkBindings(ctx context.Context, o *object, systemCatalog st
 }
 
 // identifyPrimaryBindings also returns the set of the store's objects that it has identified by their OIDs.
-func (c *catalog) identifyPrimaryBindings(ctx context.Context, bindings []binding) (map[bindingIdentity]binding, map[objectKey]bool, error) {
+func (c *catalog) identifyPrimaryBindings(ctx context.Context, bindings []description.Binding) (map[bindingIdentity]description.Binding, map[description.ObjectKey]bool, error) {
 	if err := c.loadBoundObjects(ctx, bindings); err != nil {
 		return nil, nil, err
 	}
-	identified, isCreated := map[bindingIdentity]binding{}, map[objectKey]bool{}
+	identified, isCreated := map[bindingIdentity]description.Binding{}, map[description.ObjectKey]bool{}
 	for _, b := range bindings {
 		if b.IsRenamed {
 			return nil, nil, pgclient.UnsupportedError("schema " + b.SchemaName + " was renamed while it was being described")
-		} else if !b.isCompared() {
+		} else if !isCompared(b) {
 			continue
 		}
 		var storeOID uint32
-		if described := c.objects[b.getOwnerKey()]; described != nil {
+		if described := c.objects[getOwnerKey(b)]; described != nil {
 			if storeOID = described.storeOID; storeOID == 0 && !described.Member {
 				return nil, nil, pgclient.UnsupportedError(fmt.Sprintf("it uses %s, which is not replicated", b))
 			}
-			isCreated[objectKey{Class: described.Class, OID: storeOID}] = true
+			isCreated[description.ObjectKey{Class: described.Class, OID: storeOID}] = true
 		}
-		if column := c.objects[b.objectKey]; column != nil && b.Class == classColumn {
+		if column := c.objects[b.ObjectKey]; column != nil && b.Class == description.ClassColumn {
 			b.Detail = column.Name
 		}
-		identified[b.identify(storeOID)] = b
+		identified[identify(b, storeOID)] = b
 	}
 	return identified, isCreated, nil
 }
 
 // checkUseCounts finds an expression that has resolved to an operator that the definition also uses elsewhere.
 // From version 18, a tree has each GROUP BY expression only once, so it cannot be compared with an older one.
-func (c *catalog) checkUseCounts(o *object, expected, actual map[bindingIdentity]binding) error {
+func (c *catalog) checkUseCounts(o *object, expected, actual map[bindingIdentity]description.Binding) error {
 	if o.MajorVersion < 18 && (session{c.conn}).getMajorVersion() >= 18 && strings.Contains(o.Query+o.Create+o.Using+o.Check, "GROUP BY") {
 		return nil
 	}
@@ -166,11 +137,11 @@ func (c *catalog) checkUseCounts(o *object, expected, actual map[bindingIdentity
 
 // isCreatedInPart reports whether o's statement leaves out functions and operators that only make it faster.
 func (o *object) isCreatedInPart() bool {
-	return o.Class == classOperator || o.Class == classFunction && o.Kind == "a"
+	return o.Class == description.ClassOperator || o.Class == description.ClassFunction && o.Kind == "a"
 }
 
 // findUnmatchedBinding returns the first of bindings that others lacks, or "".
-func findUnmatchedBinding(bindings, others map[bindingIdentity]binding) string {
+func findUnmatchedBinding(bindings, others map[bindingIdentity]description.Binding) string {
 	var names []string
 	for identity := range bindings {
 		if _, exists := others[identity]; !exists {
@@ -207,10 +178,10 @@ func (c *catalog) checkColumnBindings(ctx context.Context, table, column *object
 
 // checkGeneratedColumns refuses each generated column of the present change whose expression has other bindings.
 func (r *reconciler) checkGeneratedColumns(ctx context.Context, table *object) error {
-	if table.Class != classRelation || !table.isTable() || table.Member || table.storeOID == 0 {
+	if table.Class != description.ClassRelation || !table.isTable() || table.Member || table.storeOID == 0 {
 		return nil
 	}
-	columns, err := r.listChildren(ctx, table.OID, classColumn)
+	columns, err := r.listChildren(ctx, table.OID, description.ClassColumn)
 	for _, column := range columns {
 		if column.Generated == "" || column.failure != "" || column.received["bindings"] == nil {
 			continue

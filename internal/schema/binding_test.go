@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -154,12 +155,12 @@ func TestDeparsedTextQuotesEveryIdentifier(t *testing.T) {
 		CREATE FUNCTION "json_scalar"("system_user" text) RETURNS text RETURN "system_user" || (SELECT max(plain_name) FROM job);
 		CREATE VIEW owner AS SELECT "system_user", "json_scalar"("system_user"), plain_name FROM job`)
 	for _, encoded := range p.payloads {
-		parsed, err := parsePayload(encoded)
+		parsed, err := description.ParsePayload(encoded)
 		p.must(err)
 		for _, e := range parsed.Entries {
-			d, _ := e.Definition.decode() // Entries of other classes have no SQL text.
+			d, _ := e.Definition.Decode() // Entries of other classes have no SQL text.
 			if text := d.Query + d.Create + d.Using + d.Default + d.Body + d.Expressions + d.PartitionKey; strings.Count(text, "plain_name") != strings.Count(text, `"plain_name"`) {
-				t.Errorf("%s has an unquoted identifier: %s", e.key(), text)
+				t.Errorf("%s has an unquoted identifier: %s", e.Key(), text)
 			}
 		}
 	}
@@ -214,7 +215,7 @@ func TestObjectsWithoutBindingsAreCreatedAgain(t *testing.T) {
 	// The rows of a partitioned table depend on its key, so only a seed can replace that.
 	pgtest.Exec(t, p.store, removeBindings+`CREATE TABLE slipstream.sample (id int, v public.citext) PARTITION BY LIST ((v IS DISTINCT FROM 'secret'));
 		UPDATE pg_partitioned_table SET partexprs = (SELECT partexprs FROM pg_partitioned_table WHERE partrelid = 'slipstream.sample'::regclass)`)
-	if err := p.repeatUncheckedDefinitions(); !errors.Is(err, ErrReseed) || !strings.Contains(err.Error(), "its partition key") {
+	if err := p.repeatUncheckedDefinitions(); !errors.Is(err, description.ErrReseed) || !strings.Contains(err.Error(), "its partition key") {
 		t.Errorf("replay returned %v, expected ErrReseed for the partition key", err)
 	}
 }

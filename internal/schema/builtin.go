@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -16,16 +17,16 @@ import (
 // firstUnstableOID is the first OID that can differ between installations.
 const firstUnstableOID = 10000
 
-var errSystemSchemaMove = fmt.Errorf("%w: it was renamed in, or moved into or out of, a system schema", ErrReseed)
+var errSystemSchemaMove = fmt.Errorf("%w: it was renamed in, or moved into or out of, a system schema", description.ErrReseed)
 
 // checkCatalogOverload fails for a function or operator in pg_catalog that has the name of a
 // built-in one. The statements of apply could resolve to it, and would then mean something else.
 func (r *reconciler) checkCatalogOverload(ctx context.Context, o *object) error {
-	if o.Schema != catalogSchemaOID || o.Class != classFunction && o.Class != classOperator {
+	if o.Schema != catalogSchemaOID || o.Class != description.ClassFunction && o.Class != description.ClassOperator {
 		return nil
 	}
 	isOverload, err := pgclient.QueryValue[bool](ctx, r.conn, fmt.Sprintf(`SELECT EXISTS (SELECT FROM %s WHERE %[2]sname = $1 AND %[2]snamespace = $2
-		AND %[2]sowner = (SELECT nspowner FROM pg_namespace WHERE oid = $2))`, systemCatalogs[o.Class].table, choose(o.Class == classFunction, "pro", "opr")),
+		AND %[2]sowner = (SELECT nspowner FROM pg_namespace WHERE oid = $2))`, systemCatalogs[o.Class].table, choose(o.Class == description.ClassFunction, "pro", "opr")),
 		o.Name, catalogSchemaOID)
 	if isOverload {
 		return pgclient.UnsupportedError("it is in pg_catalog and has the name of a built-in " + string(o.Class) + "; move it to another schema")
@@ -66,7 +67,7 @@ func (r *reconciler) createOverloadPlaceholders(ctx context.Context, overloads [
 
 // checkSystemSchemaMove returns ErrReseed if o's new name or schema can change whether the store may have it.
 func checkSystemSchemaMove(o *object) error {
-	isRoutine := o.Class == classFunction || o.Class == classOperator
+	isRoutine := o.Class == description.ClassFunction || o.Class == description.ClassOperator
 	isRenamed := o.Name != o.previous.Name || o.Schema != o.previous.Schema
 	if o.IsExcluded || isRoutine && isRenamed && (o.Schema == catalogSchemaOID || o.previous.Schema == catalogSchemaOID) {
 		return errSystemSchemaMove
@@ -78,7 +79,7 @@ func checkSystemSchemaMove(o *object) error {
 // If they differ, readers lose the privilege to call it. A new body would not do: the server calls most
 // built-in functions without reading pg_proc. It returns false if the store does not have the function yet.
 func (r *reconciler) reconcileBuiltin(ctx context.Context, function *object) (isFound bool, err error) {
-	if function.Kind == kindView {
+	if function.Kind == description.KindView {
 		return true, r.reconcileSystemView(ctx, function)
 	}
 	var oid uint32
@@ -100,7 +101,7 @@ func (r *reconciler) reconcileBuiltin(ctx context.Context, function *object) (is
 	}
 	if !r.isSeeding && isDifferent != (function.failure != "") {
 		// Existing generated columns and partition keys can call it.
-		return true, fmt.Errorf("%w: the primary has redefined %s", ErrReseed, function.Signature)
+		return true, fmt.Errorf("%w: the primary has redefined %s", description.ErrReseed, function.Signature)
 	}
 	if !isDifferent {
 		return true, nil
@@ -126,7 +127,7 @@ func (r *reconciler) reconcileSystemView(ctx context.Context, view *object) erro
 		return err
 	}
 	if !r.isSeeding { // Only a seed can tell whether the primary has restored the original.
-		return fmt.Errorf("%w: the primary has redefined %s", ErrReseed, view.Signature)
+		return fmt.Errorf("%w: the primary has redefined %s", description.ErrReseed, view.Signature)
 	}
 	view.setFailure("the primary has redefined this system view")
 	// Appending to the reason keeps the planner from evaluating the call in the superuser's sessions.
@@ -138,7 +139,7 @@ func (r *reconciler) reconcileSystemView(ctx context.Context, view *object) erro
 
 // isRedefined reports whether o is an extension's function whose calls are denied.
 func (r *reconciler) isRedefined(ctx context.Context, o *object) (bool, error) {
-	if o.Class != classFunction || !o.Member {
+	if o.Class != description.ClassFunction || !o.Member {
 		return false, nil
 	}
 	return pgclient.QueryValue[bool](ctx, r.conn, "SELECT slipstream.is_function_denied($1)", o.storeOID)

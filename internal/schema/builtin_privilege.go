@@ -9,19 +9,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
-
-// classBuiltinPrivileges has one object, which lists the built-in objects whose privileges the primary has changed.
-const classBuiltinPrivileges class = "builtinPrivileges"
-
-// builtinObject is an object that initdb creates. Its OID can differ between versions.
-type builtinObject struct {
-	Class        class
-	Schema, Name string
-	// Detail is the name of a column, or the argument types of a function.
-	Detail     string
-	Privileges []privilege
-}
 
 // reconcileBuiltinPrivileges follows the privileges on catalogs and built-in functions. A seed leaves them to
 // ApplyOptions, before which the replica has revoked what no reader may have.
@@ -29,7 +18,7 @@ func (r *reconciler) reconcileBuiltinPrivileges(ctx context.Context) error {
 	if !r.hasBuiltinPrivilegeWork() {
 		return nil
 	}
-	described, err := r.find(ctx, objectKey{Class: classBuiltinPrivileges})
+	described, err := r.find(ctx, description.ObjectKey{Class: description.ClassBuiltinPrivileges})
 	if described == nil {
 		return err
 	}
@@ -51,7 +40,7 @@ func (r *reconciler) reconcileBuiltinPrivileges(ctx context.Context) error {
 			}
 			roles, privileges = append(roles, role), append(privileges, granted.Privilege)
 		}
-		if builtin.Class == classType {
+		if builtin.Class == description.ClassType {
 			types = append(types, typeGrantees{builtin.Schema, builtin.Name, roles})
 		} else if _, err := r.conn.Exec(ctx, "SELECT slipstream.set_builtin_privileges($1, $2, $3, $4, $5, $6)",
 			builtin.Class, builtin.Schema, builtin.Name, builtin.Detail, roles, privileges); err != nil {
@@ -62,9 +51,9 @@ func (r *reconciler) reconcileBuiltinPrivileges(ctx context.Context) error {
 	return err
 }
 
-// builtinKey identifies a builtinObject.
+// builtinKey identifies a BuiltinObject.
 type builtinKey struct {
-	Class                class
+	Class                description.Class
 	Schema, Name, Detail string
 }
 
@@ -89,10 +78,10 @@ func (r *reconciler) restoreChangedBuiltins(ctx context.Context, described *obje
 }
 
 // groupBuiltinsByName omits types, for which slipstream.set_type_privileges finds the difference.
-func groupBuiltinsByName(builtins []builtinObject) map[string][]builtinObject {
-	groups := map[string][]builtinObject{}
+func groupBuiltinsByName(builtins []description.BuiltinObject) map[string][]description.BuiltinObject {
+	groups := map[string][]description.BuiltinObject{}
 	for _, builtin := range builtins {
-		if builtin.Class != classType {
+		if builtin.Class != description.ClassType {
 			groups[builtin.Name] = append(groups[builtin.Name], builtin)
 		}
 	}
@@ -107,9 +96,9 @@ type typeGrantees struct {
 }
 
 func (r *reconciler) hasBuiltinPrivilegeWork() bool {
-	return !r.isSeeding && (r.isStarting() || r.hasChanged(classBuiltinPrivileges))
+	return !r.isSeeding && (r.isStarting() || r.hasChanged(description.ClassBuiltinPrivileges))
 }
 
-func (r *reconciler) hasChanged(changedClass class) bool {
+func (r *reconciler) hasChanged(changedClass description.Class) bool {
 	return slices.ContainsFunc(r.changed, func(o *object) bool { return o.Class == changedClass })
 }

@@ -4,13 +4,15 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"slipstream/internal/schema/description"
 )
 
 // runExpectingSeed executes SQL on the primary that the store can follow only by a seed, and seeds it.
 func (p *pair) runExpectingSeed(sql string) {
 	p.t.Helper()
 	p.exec(sql)
-	if err := p.replay(); !errors.Is(err, ErrReseed) {
+	if err := p.replay(); !errors.Is(err, description.ErrReseed) {
 		p.t.Fatalf("replay of %s: error %v, expected ErrReseed", sql, err)
 	}
 	p.seed(p.primary)

@@ -15,6 +15,7 @@ import (
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/capture"
+	"slipstream/internal/schema/description"
 )
 
 // statementLog has a line for each statement of a session, which starts with the time at which it ended.
@@ -135,7 +136,7 @@ func TestStatementSucceedsWhenCaptureFails(t *testing.T) {
 	p.run(skipGuardSQL + "DROP FUNCTION slipstream.describe_indexes")
 	p.exec("ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET id = 2")
 	p.exec(capture.InstallSQL())
-	if err := p.replay(); !errors.Is(err, ErrReseed) {
+	if err := p.replay(); !errors.Is(err, description.ErrReseed) {
 		t.Fatalf("replay: %v, expected ErrReseed", err)
 	}
 	p.seed(p.primary)
@@ -220,15 +221,15 @@ func FuzzParsePayload(f *testing.F) {
 	f.Add([]byte(`{"version": 1, "xid": "7", "snapshot": "5:9:6", "entries": [{"mode": "set", "class": "column", "oid": 1, "sub": 2,
 		"definition": {"name": "caf` + "\xe9" + `", "type": {"sql": "text", "id": 25}, "privileges": [{"role": 0}]}}]}`))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		parsed, err := parsePayload(encoded)
+		parsed, err := description.ParsePayload(encoded)
 		if err != nil {
 			return
 		}
-		if !parsed.includes(parsed.XID) {
+		if !parsed.Includes(parsed.XID) {
 			t.Errorf("transaction %d does not include itself", parsed.XID)
 		}
 		for _, e := range parsed.Entries {
-			_, _ = e.Definition.decode()
+			_, _ = e.Definition.Decode()
 		}
 	})
 }

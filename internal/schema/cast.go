@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -46,7 +47,7 @@ func (r *reconciler) createCast(ctx context.Context, cast *object) error {
 	if cast.Function == 0 {
 		return r.defineCast(ctx, cast, types, choose(cast.Kind == "i", "WITH INOUT", "WITHOUT FUNCTION"))
 	}
-	function, err := r.find(ctx, objectKey{Class: classFunction, OID: cast.Function})
+	function, err := r.find(ctx, description.ObjectKey{Class: description.ClassFunction, OID: cast.Function})
 	if err != nil {
 		return err
 	}

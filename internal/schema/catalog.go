@@ -12,14 +12,15 @@ import (
 
 	"slipstream/internal/pgclient"
 	"slipstream/internal/processors"
+	"slipstream/internal/schema/description"
 )
 
 // object is a row of slipstream.object.
 type object struct {
-	objectKey
-	definition
+	description.ObjectKey
+	description.Definition
 	parent uint32
-	fields fields
+	fields description.Fields
 	// storeOID is 0 if the store lacks the object, or finds it by its name.
 	storeOID uint32
 	// failure says why the store's object is missing or is a placeholder.
@@ -27,9 +28,9 @@ type object struct {
 	writer, creator uint64
 
 	// previous is the definition that the store implements, or nil for a new object.
-	previous *definition
+	previous *description.Definition
 	// received holds the fields that the present change brought, or is nil if it brought none.
-	received         fields
+	received         description.Fields
 	dirty, isDropped bool
 }
 
@@ -43,7 +44,7 @@ func (o *object) setStoreOID(oid uint32) {
 
 type childrenKey struct {
 	parent uint32
-	class  class
+	class  description.Class
 }
 
 // catalog caches the rows of slipstream.object that one reconciliation needs.
@@ -53,26 +54,26 @@ type catalog struct {
 	isComplete bool
 	// isReadOnly keeps load from locking rows.
 	isReadOnly bool
-	objects    map[objectKey]*object
+	objects    map[description.ObjectKey]*object
 	children   map[childrenKey][]*object
 	loaded     map[childrenKey]bool
 	// searched has the keys that need no further query, whether or not they exist.
-	searched map[objectKey]bool
+	searched map[description.ObjectKey]bool
 }
 
 func newCatalog(conn *pgx.Conn) *catalog {
-	return &catalog{conn: conn, objects: map[objectKey]*object{}, children: map[childrenKey][]*object{}, loaded: map[childrenKey]bool{}, searched: map[objectKey]bool{}}
+	return &catalog{conn: conn, objects: map[description.ObjectKey]*object{}, children: map[childrenKey][]*object{}, loaded: map[childrenKey]bool{}, searched: map[description.ObjectKey]bool{}}
 }
 
 func (c *catalog) add(o *object) {
-	c.objects[o.objectKey] = o
+	c.objects[o.ObjectKey] = o
 	key := childrenKey{o.parent, o.Class}
 	c.children[key] = append(c.children[key], o)
 }
 
 // storedRow is a row of slipstream.object whose definition has not been decoded.
 type storedRow struct {
-	objectKey
+	description.ObjectKey
 	Parent          uint32
 	Definition      []byte
 	StoreOID        uint32
@@ -101,7 +102,7 @@ func (c *catalog) loadRows(ctx context.Context, query string, arguments ...any) 
 	rows, err := pgclient.QueryRows(ctx, c.conn, pgx.RowToStructByPos[storedRow], query, arguments...)
 	objects := make([]*object, len(rows))
 	if err = cmp.Or(err, runInParallel(len(rows), func(index int) (err error) {
-		if objects[index] = c.objects[rows[index].objectKey]; objects[index] == nil {
+		if objects[index] = c.objects[rows[index].ObjectKey]; objects[index] == nil {
 			objects[index], err = rows[index].decode()
 		}
 		return err
@@ -109,7 +110,7 @@ func (c *catalog) loadRows(ctx context.Context, query string, arguments ...any) 
 		return nil, fmt.Errorf("read stored descriptions: %w", err)
 	}
 	for _, o := range objects {
-		if c.objects[o.objectKey] == nil {
+		if c.objects[o.ObjectKey] == nil {
 			c.add(o)
 		}
 	}
@@ -117,9 +118,9 @@ func (c *catalog) loadRows(ctx context.Context, query string, arguments ...any) 
 }
 
 func (row *storedRow) decode() (o *object, err error) {
-	o = &object{objectKey: row.objectKey, parent: row.Parent, storeOID: row.StoreOID, failure: row.Failure, writer: row.Writer, creator: row.Creator}
-	if err = cmp.Or(decodeJSON(row.Definition, &o.fields), decodeJSON(row.Definition, &o.definition)); err == nil {
-		o.previous = new(o.definition)
+	o = &object{ObjectKey: row.ObjectKey, parent: row.Parent, storeOID: row.StoreOID, failure: row.Failure, writer: row.Writer, creator: row.Creator}
+	if err = cmp.Or(description.DecodeJSON(row.Definition, &o.fields), description.DecodeJSON(row.Definition, &o.Definition)); err == nil {
+		o.previous = new(o.Definition)
 	}
 	return o, err
 }
@@ -142,7 +143,7 @@ func runInParallel(count int, run func(index int) error) error {
 }
 
 // loadKeys reads the descriptions with one query, after which find needs none for them.
-func (c *catalog) loadKeys(ctx context.Context, keys ...objectKey) error {
+func (c *catalog) loadKeys(ctx context.Context, keys ...description.ObjectKey) error {
 	var classes []string
 	var oids []uint32
 	var subs []int64
@@ -159,7 +160,7 @@ func (c *catalog) loadKeys(ctx context.Context, keys ...objectKey) error {
 }
 
 // find returns the object, or nil if it is unknown or dropped.
-func (c *catalog) find(ctx context.Context, key objectKey) (*object, error) {
+func (c *catalog) find(ctx context.Context, key description.ObjectKey) (*object, error) {
 	if err := c.loadKeys(ctx, key); err != nil {
 		return nil, err
 	}
@@ -170,8 +171,8 @@ func (c *catalog) find(ctx context.Context, key objectKey) (*object, error) {
 }
 
 // findCreated returns the object if the store has it, and else nil.
-func (c *catalog) findCreated(ctx context.Context, class class, oid uint32) (*object, error) {
-	o, err := c.find(ctx, objectKey{Class: class, OID: oid})
+func (c *catalog) findCreated(ctx context.Context, class description.Class, oid uint32) (*object, error) {
+	o, err := c.find(ctx, description.ObjectKey{Class: class, OID: oid})
 	if o == nil || o.storeOID == 0 {
 		return nil, err
 	}
@@ -180,8 +181,8 @@ func (c *catalog) findCreated(ctx context.Context, class class, oid uint32) (*ob
 
 // findCreatedParent is findCreated for the parent of an object that is being created. It fails
 // if the parent is described and does not exist yet, so that the creation is tried again.
-func (c *catalog) findCreatedParent(ctx context.Context, class class, oid uint32) (*object, error) {
-	o, err := c.find(ctx, objectKey{Class: class, OID: oid})
+func (c *catalog) findCreatedParent(ctx context.Context, class description.Class, oid uint32) (*object, error) {
+	o, err := c.find(ctx, description.ObjectKey{Class: class, OID: oid})
 	if o != nil && o.storeOID == 0 {
 		return nil, pgclient.UnsupportedError(fmt.Sprintf("%s %q is not replicated", class, o.Name))
 	}
@@ -189,14 +190,14 @@ func (c *catalog) findCreatedParent(ctx context.Context, class class, oid uint32
 }
 
 // tablePartClasses are loaded together, and with the links that have a failure, because most changes of a table need all those.
-var tablePartClasses = []string{string(classColumn), string(classIndex)}
+var tablePartClasses = []string{string(description.ClassColumn), string(description.ClassIndex)}
 
 // listChildren returns the objects of a class that belong to parent, in the order of their keys.
-func (c *catalog) listChildren(ctx context.Context, parent uint32, class class) ([]*object, error) {
+func (c *catalog) listChildren(ctx context.Context, parent uint32, class description.Class) ([]*object, error) {
 	key := childrenKey{parent, class}
 	if !c.isComplete && !c.loaded[key] {
 		classes := []string{string(class)}
-		if class == classColumn || class == classIndex {
+		if class == description.ClassColumn || class == description.ClassIndex {
 			classes = tablePartClasses
 		}
 		if _, err := c.load(ctx, "parent = $1 AND class = ANY ($2) OR class = 'link' AND error <> '' AND parent = $1", parent, classes); err != nil {
@@ -205,13 +206,13 @@ func (c *catalog) listChildren(ctx context.Context, parent uint32, class class) 
 		c.markChildrenLoaded(parent, classes)
 	}
 	children := slices.DeleteFunc(slices.Clone(c.children[key]), func(o *object) bool { return o.isDropped })
-	slices.SortFunc(children, func(a, b *object) int { return compareKeys(a.objectKey, b.objectKey) })
+	slices.SortFunc(children, func(a, b *object) int { return description.CompareKeys(a.ObjectKey, b.ObjectKey) })
 	return children, nil
 }
 
 func (c *catalog) markChildrenLoaded(parent uint32, classes []string) {
 	for _, name := range classes {
-		c.loaded[childrenKey{parent, class(name)}] = true
+		c.loaded[childrenKey{parent, description.Class(name)}] = true
 	}
 }
 
@@ -228,7 +229,7 @@ func (c *catalog) save(ctx context.Context) error {
 			classes, oids, subs, parents = append(classes, string(o.Class)), append(oids, o.OID), append(subs, o.Sub), append(parents, o.parent)
 			storeOIDs, failures = append(storeOIDs, o.storeOID), append(failures, o.failure)
 			writers, creators = append(writers, int64(o.writer)), append(creators, int64(o.creator))
-			definitions = append(definitions, choose(o.isDropped, "", string(o.fields.encode())))
+			definitions = append(definitions, choose(o.isDropped, "", string(o.fields.Encode())))
 		}
 		if _, err := c.conn.Exec(ctx, saveObjectsSQL, classes, oids, subs, parents, definitions, storeOIDs, failures, writers, creators); err != nil {
 			return fmt.Errorf("store descriptions: %w", err)

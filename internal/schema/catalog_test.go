@@ -5,12 +5,13 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/description"
 )
 
 func TestDescriptionIsFoundDuringAConcurrentUpdate(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE INDEX by_n ON t (n)")
-	key := objectKey{Class: classIndex, OID: pgtest.QueryValue[uint32](t, p.primary, "SELECT 'by_n'::regclass::oid")}
+	key := description.ObjectKey{Class: description.ClassIndex, OID: pgtest.QueryValue[uint32](t, p.primary, "SELECT 'by_n'::regclass::oid")}
 	builder, err := p.connectApply(t.Context())
 	p.must(err)
 	defer builder.Close(t.Context())

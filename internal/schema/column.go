@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -43,7 +44,7 @@ func (r *reconciler) formatColumnType(ctx context.Context, column *object, isTol
 	isTolerant = isTolerant && max(column.Type.ID, column.Collation.ID) >= firstUnstableOID
 	var columnType string
 	isOK, err := r.runColumnAction(ctx, column, isTolerant, func() (err error) {
-		if columnType, err = r.formatType(ctx, &column.columnDefinition); err != nil || !isTolerant {
+		if columnType, err = r.formatType(ctx, &column.ColumnDefinition); err != nil || !isTolerant {
 			return err
 		}
 		return r.exec(ctx, "SELECT NULL::%s", columnType)
@@ -53,7 +54,7 @@ func (r *reconciler) formatColumnType(ctx context.Context, column *object, isTol
 
 // formatGeneration returns the column's GENERATED clause, or "" if it has none or cannot have it.
 func (r *reconciler) formatGeneration(ctx context.Context, table, column *object, fromClause string, isTolerant bool) (string, error) {
-	if column.Generated == "" || column.failure != "" || table.Kind == kindForeignTable {
+	if column.Generated == "" || column.failure != "" || table.Kind == description.KindForeignTable {
 		return "", nil
 	}
 	isOK, err := r.runColumnAction(ctx, column, isTolerant, func() error {
@@ -132,7 +133,7 @@ func (r *reconciler) beginColumnAlteration(ctx context.Context, relation *object
 		return nil, err
 	}
 	a := &columnAlteration{r, relation, name, "ALTER TABLE " + name, "COLUMN", map[string]storeColumn{}}
-	if relation.Kind == kindComposite {
+	if relation.Kind == description.KindComposite {
 		a.prefix, a.noun = "ALTER TYPE "+name, "ATTRIBUTE"
 		err = r.restartCopies(ctx)
 	} else {
@@ -156,13 +157,13 @@ func (a *columnAlteration) formatFromClause() string {
 }
 
 func (c *object) isColumnAltered() bool {
-	return c.previous == nil || c.Name != c.previous.Name || !c.hasSameType(&c.previous.columnDefinition) ||
+	return c.previous == nil || c.Name != c.previous.Name || !c.HasSameType(&c.previous.ColumnDefinition) ||
 		c.NotNull != c.previous.NotNull || c.Generated != c.previous.Generated || c.DefaultOID != c.previous.DefaultOID ||
 		c.Compression != c.previous.Compression
 }
 
 func (r *reconciler) alterColumns(ctx context.Context, relation *object) error {
-	columns, err := r.listChildren(ctx, relation.OID, classColumn)
+	columns, err := r.listChildren(ctx, relation.OID, description.ClassColumn)
 	if columns = slices.DeleteFunc(columns, func(c *object) bool { return !c.isColumnAltered() }); len(columns) == 0 {
 		return err
 	}
@@ -181,7 +182,7 @@ func (r *reconciler) alterColumns(ctx context.Context, relation *object) error {
 				return fmt.Errorf("column %q: %w", column.Name, err)
 			}
 		}
-		if relation.Kind == kindView { // CREATE OR REPLACE VIEW does the other steps.
+		if relation.Kind == description.KindView { // CREATE OR REPLACE VIEW does the other steps.
 			break
 		}
 	}
@@ -196,12 +197,12 @@ func (r *reconciler) alterColumns(ctx context.Context, relation *object) error {
 
 // findForeignUsers returns the store's OIDs of the tables that stand for foreign tables and contain the row type of relation.
 func (r *reconciler) findForeignUsers(ctx context.Context, relation *object) ([]uint32, error) {
-	users, err := r.findTypeUsers(ctx, classRelation, relation.OID)
+	users, err := r.findTypeUsers(ctx, description.ClassRelation, relation.OID)
 	if len(users.relations) < 2 {
 		return nil, err
 	}
 	return pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT store_oid FROM slipstream.object WHERE class = 'relation' AND oid = ANY ($1) AND oid <> $2 AND definition ->> 'kind' = $3",
-		users.relations, relation.OID, kindForeignTable)
+		users.relations, relation.OID, description.KindForeignTable)
 }
 
 // setTypeDependencies hides or restores the dependencies of the tables' columns on their types. PostgreSQL
@@ -258,7 +259,7 @@ func (a *columnAlteration) add(ctx context.Context, column *object) error {
 			return err
 		}
 	}
-	if column.MissingValue == "" || column.failure != "" || a.relation.Kind != kindTable {
+	if column.MissingValue == "" || column.failure != "" || a.relation.Kind != description.KindTable {
 		return nil
 	}
 	// Existing rows get the value that the primary computed once, such as that of now(). A DEFAULT
@@ -318,9 +319,9 @@ func (r *reconciler) emptyBeforeRewrite(ctx context.Context, table *object, colu
 	if err != nil {
 		return err
 	}
-	links, err := r.listChildren(ctx, table.OID, classLink)
+	links, err := r.listChildren(ctx, table.OID, description.ClassInheritance)
 	for _, link := range links {
-		child, findError := r.findCreated(ctx, classRelation, link.OID)
+		child, findError := r.findCreated(ctx, description.ClassRelation, link.OID)
 		if err = cmp.Or(err, findError); child != nil && err == nil {
 			err = r.emptyBeforeRewrite(ctx, child, columnName)
 		}
@@ -337,7 +338,7 @@ func (r *reconciler) discardRows(ctx context.Context, table *object) (bool, erro
 }
 
 func (a *columnAlteration) changeType(ctx context.Context, column *object) error {
-	if column.previous == nil || column.hasSameType(&column.previous.columnDefinition) {
+	if column.previous == nil || column.HasSameType(&column.previous.ColumnDefinition) {
 		return nil
 	}
 	existing := a.existing[column.Name]
@@ -428,14 +429,14 @@ func (a *columnAlteration) keepsExpression(ctx context.Context, column *object) 
 }
 
 // canReplaceExpression reports whether SET EXPRESSION, which exists from version 17, can have run between two descriptions of a column.
-func (r *reconciler) canReplaceExpression(previous, present *definition) bool {
+func (r *reconciler) canReplaceExpression(previous, present *description.Definition) bool {
 	return present.DefaultOID != previous.DefaultOID && r.getMajorVersion() >= 17
 }
 
 // changeExpression follows SET EXPRESSION.
 func (a *columnAlteration) changeExpression(ctx context.Context, column *object) error {
 	isGenerated := a.existing[column.Name].IsGenerated
-	if column.previous == nil || column.Generated == "" || !a.canReplaceExpression(column.previous, &column.definition) ||
+	if column.previous == nil || column.Generated == "" || !a.canReplaceExpression(column.previous, &column.Definition) ||
 		!isGenerated && !strings.HasPrefix(column.failure, "its generation expression") {
 		return nil
 	}
@@ -447,7 +448,7 @@ func (a *columnAlteration) changeExpression(ctx context.Context, column *object)
 	if generation == "" {
 		return err
 	}
-	if a.relation.Kind == kindPartitioned && column.Generated == "s" { // SET EXPRESSION would rebuild its indexes as live ones, and attach those of the partitions.
+	if a.relation.Kind == description.KindPartitioned && column.Generated == "s" { // SET EXPRESSION would rebuild its indexes as live ones, and attach those of the partitions.
 		if err := a.dropLocalIndexes(ctx, a.relation, column.Name, nil); err != nil {
 			return err
 		}
@@ -462,7 +463,7 @@ func (a *columnAlteration) changeExpression(ctx context.Context, column *object)
 }
 
 func (r *reconciler) dropColumn(ctx context.Context, relation, column *object) error {
-	if comment, err := r.find(ctx, objectKey{classComment, column.OID, column.Sub}); err != nil {
+	if comment, err := r.find(ctx, description.ObjectKey{Class: description.ClassComment, OID: column.OID, Sub: column.Sub}); err != nil {
 		return err
 	} else if comment != nil {
 		comment.isDropped = true
@@ -475,14 +476,14 @@ func (r *reconciler) dropColumn(ctx context.Context, relation, column *object) e
 		return nil
 	}
 	// The same command can have dropped an expression that read the column, whose own column must survive the cascade.
-	siblings, err := r.listChildren(ctx, relation.OID, classColumn)
+	siblings, err := r.listChildren(ctx, relation.OID, description.ClassColumn)
 	for index := 0; index < len(siblings) && err == nil; index++ {
 		err = a.dropExpression(ctx, siblings[index])
 	}
 	if err != nil {
 		return err
 	}
-	if relation.Kind == kindTable { // Each inheritance child that loses the column has its own entry.
+	if relation.Kind == description.KindTable { // Each inheritance child that loses the column has its own entry.
 		a.prefix = "ALTER TABLE ONLY " + a.name
 	}
 	return r.exec(ctx, "%s DROP %s %s CASCADE", a.prefix, a.noun, sqltext.QuoteIdentifier(column.Name))
@@ -490,7 +491,7 @@ func (r *reconciler) dropColumn(ctx context.Context, relation, column *object) e
 
 // setNotNull writes the flags directly: SET NOT NULL would scan the table and recurse to children.
 func (r *reconciler) setNotNull(ctx context.Context, table *object) error {
-	columns, err := r.listChildren(ctx, table.OID, classColumn)
+	columns, err := r.listChildren(ctx, table.OID, description.ClassColumn)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -19,7 +20,7 @@ var compressionMethods = map[string]string{"": "default", "p": "pglz", "l": "lz4
 
 // setColumnCompression gives the table's columns their described methods. A column keeps its method if the store's build lacks the new one.
 func (r *reconciler) setColumnCompression(ctx context.Context, table *object) error {
-	columns, err := r.listChildren(ctx, table.OID, classColumn)
+	columns, err := r.listChildren(ctx, table.OID, description.ClassColumn)
 	if err != nil {
 		return err
 	}

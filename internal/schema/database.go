@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -140,7 +141,7 @@ func CheckDatabaseName(ctx context.Context, store *pgx.Conn) error {
 	} else if err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: the primary's database %q was renamed to %q", choose(isNameUsed, ErrReseed, ErrDatabaseRenamed), oldName, newName)
+	return fmt.Errorf("%w: the primary's database %q was renamed to %q", choose(isNameUsed, description.ErrReseed, ErrDatabaseRenamed), oldName, newName)
 }
 
 // RenameDatabase gives the database that store is connected to its described name. ALTER DATABASE

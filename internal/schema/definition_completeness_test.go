@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/description"
 )
 
 func TestScriptsThatAlterTheirExtension(t *testing.T) {
@@ -73,7 +74,7 @@ func TestRenamedRangeParts(t *testing.T) {
 		p.checkMatch()
 	}
 	p.exec("UPDATE pg_type SET typname = 'schedule' WHERE typname = 'roster'")
-	if err := p.replay(); !errors.Is(err, ErrReseed) {
+	if err := p.replay(); !errors.Is(err, description.ErrReseed) {
 		t.Errorf("the audit of a direct rename returned %v, expected ErrReseed", err)
 	}
 }
@@ -168,7 +169,7 @@ func TestDatabaseNameThatStoreCannotTakeNeedsSeed(t *testing.T) {
 	}
 	// Another database of the store has this name.
 	pgtest.Exec(t, p.store, `UPDATE slipstream.object SET definition = definition || '{"name": "template0"}' WHERE class = 'database'`)
-	if err := ApplyOptions(t.Context(), p.store, p.options); !errors.Is(err, ErrReseed) {
+	if err := ApplyOptions(t.Context(), p.store, p.options); !errors.Is(err, description.ErrReseed) {
 		t.Errorf("ApplyOptions returned %v, expected ErrReseed", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -20,12 +21,12 @@ type objectName struct {
 }
 
 // listReceivedBindings returns the bindings that the present change has brought for o and for its columns.
-func (r *reconciler) listReceivedBindings(o *object) []binding {
+func (r *reconciler) listReceivedBindings(o *object) []description.Binding {
 	parts := []*object{o}
-	if o.Class == classRelation {
-		parts = append(parts, r.children[childrenKey{o.OID, classColumn}]...)
+	if o.Class == description.ClassRelation {
+		parts = append(parts, r.children[childrenKey{o.OID, description.ClassColumn}]...)
 	}
-	var bindings []binding
+	var bindings []description.Binding
 	for _, part := range parts {
 		if part.received["bindings"] != nil {
 			bindings = append(bindings, part.Bindings...)
@@ -58,7 +59,7 @@ func (r *reconciler) reconcileDeparsedObject(ctx context.Context, o *object, isF
 
 // findOutdatedNames returns the name in the bindings of each object that has been renamed since, and a
 // temporary name for each other object that has one of those names now. The text of a seed has the present names.
-func (r *reconciler) findOutdatedNames(ctx context.Context, bindings []binding) (map[*object]objectName, error) {
+func (r *reconciler) findOutdatedNames(ctx context.Context, bindings []description.Binding) (map[*object]objectName, error) {
 	if r.payload.XID == 0 {
 		return nil, nil
 	}
@@ -67,16 +68,16 @@ func (r *reconciler) findOutdatedNames(ctx context.Context, bindings []binding) 
 	}
 	names := map[*object]objectName{}
 	var renamed []*object
-	compareName := func(key objectKey, name objectName) {
+	compareName := func(key description.ObjectKey, name objectName) {
 		o := r.objects[key]
 		if o != nil && !o.isDropped && o.storeOID != 0 && o.received == nil && name != (objectName{o.Name, o.Schema}) && names[o] != name {
 			names[o], renamed = name, append(renamed, o)
 		}
 	}
 	for _, b := range bindings {
-		compareName(objectKey{Class: classSchema, OID: b.Schema}, objectName{name: b.SchemaName})
-		if b.Class != classSchema {
-			compareName(b.getOwnerKey(), objectName{b.Name, b.Schema})
+		compareName(description.ObjectKey{Class: description.ClassSchema, OID: b.Schema}, objectName{name: b.SchemaName})
+		if b.Class != description.ClassSchema {
+			compareName(getOwnerKey(b), objectName{b.Name, b.Schema})
 		}
 	}
 	for _, o := range renamed {
@@ -95,8 +96,8 @@ func (r *reconciler) findOutdatedNames(ctx context.Context, bindings []binding) 
 	return names, nil
 }
 
-func isBound(bindings []binding, o *object) bool {
-	return slices.ContainsFunc(bindings, func(b binding) bool { return b.objectKey == o.objectKey })
+func isBound(bindings []description.Binding, o *object) bool {
+	return slices.ContainsFunc(bindings, func(b description.Binding) bool { return b.ObjectKey == o.ObjectKey })
 }
 
 // exchangeNames gives each object its entry of names, on the store and in its description, and stores its present name there.
@@ -107,7 +108,7 @@ func (r *reconciler) exchangeNames(ctx context.Context, names map[*object]object
 	var releases, assignments strings.Builder
 	for o, name := range names {
 		schemaOID := uint32(catalogSchemaOID)
-		if schema, err := r.findCreated(ctx, classSchema, name.schema); err != nil {
+		if schema, err := r.findCreated(ctx, description.ClassSchema, name.schema); err != nil {
 			return err
 		} else if schema != nil {
 			schemaOID = schema.storeOID
@@ -124,5 +125,5 @@ func formatRename(o *object, name string, storeSchemaOID uint32) string {
 		return fmt.Sprintf("UPDATE %s SET %s = %s%s WHERE %s = %d;", system.table, system.nameColumn, sqltext.QuoteLiteral(name),
 			choose(system.schemaColumn == "", "", fmt.Sprintf(", %s = %d", system.schemaColumn, storeSchemaOID)), oidColumn, o.storeOID)
 	}
-	return formatUpdate(systemCatalogs[o.Class], "oid") + choose(o.Class == classRelation, formatUpdate(systemCatalogs[classType], "typrelid"), "")
+	return formatUpdate(systemCatalogs[o.Class], "oid") + choose(o.Class == description.ClassRelation, formatUpdate(systemCatalogs[description.ClassType], "typrelid"), "")
 }

@@ -4,23 +4,25 @@ import (
 	"context"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/schema/description"
 )
 
 // isDetachAudit reports whether p has only the audit of columns that follows the description of a DETACH PARTITION.
-func (p *payload) isDetachAudit() bool {
-	return len(p.Entries) == 1 && p.Entries[0].Class == classAudit && p.Entries[0].Definition["isDetach"] != nil
+func isDetachAudit(p *description.Payload) bool {
+	return len(p.Entries) == 1 && p.Entries[0].Class == description.ClassAudit && p.Entries[0].Definition["isDetach"] != nil
 }
 
 // listDetachDescriptions returns the first payload of each of the consecutive DETACH PARTITION commands at the start of payloads.
-func listDetachDescriptions(payloads []*payload) (descriptions []*payload) {
-	for ; len(payloads) >= 2 && payloads[1].isDetachAudit() && payloads[1].XID == payloads[0].XID && payloads[0].onlyObserves(); payloads = payloads[2:] {
+func listDetachDescriptions(payloads []*description.Payload) (descriptions []*description.Payload) {
+	for ; len(payloads) >= 2 && isDetachAudit(payloads[1]) && payloads[1].XID == payloads[0].XID && onlyObserves(payloads[0]); payloads = payloads[2:] {
 		descriptions = append(descriptions, payloads[0])
 	}
 	return descriptions
 }
 
 // joinPayloads is joinAdditions that also joins detaches across their audits.
-func joinPayloads(ctx context.Context, store *pgx.Conn, payloads []*payload) (_ *payload, joinedCount int, _ error) {
+func joinPayloads(ctx context.Context, store *pgx.Conn, payloads []*description.Payload) (_ *description.Payload, joinedCount int, _ error) {
 	descriptions := listDetachDescriptions(payloads)
 	if len(descriptions) <= 1 {
 		return joinAdditions(ctx, store, payloads)

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // An audit reports a drop that fired no event trigger, but captured DDL can reuse the name before that. The primary's
@@ -17,14 +18,14 @@ import (
 // If it was only renamed, the audit finds an unknown object.
 
 // nameSpaces maps a class to the set of names within which its names are unique.
-var nameSpaces = map[class]class{
-	classRelation: classRelation, classIndex: classRelation, classType: classType, classSchema: classSchema, classExtension: classExtension,
-	classFunction: classFunction, classOperator: classOperator, classCast: classCast, classPolicy: classPolicy, classStatistics: classStatistics,
-	classCollation: classCollation, classDictionary: classDictionary, classConfiguration: classConfiguration,
+var nameSpaces = map[description.Class]description.Class{
+	description.ClassRelation: description.ClassRelation, description.ClassIndex: description.ClassRelation, description.ClassType: description.ClassType, description.ClassSchema: description.ClassSchema, description.ClassExtension: description.ClassExtension,
+	description.ClassFunction: description.ClassFunction, description.ClassOperator: description.ClassOperator, description.ClassCast: description.ClassCast, description.ClassPolicy: description.ClassPolicy, description.ClassStatistics: description.ClassStatistics,
+	description.ClassCollation: description.ClassCollation, description.ClassDictionary: description.ClassDictionary, description.ClassConfiguration: description.ClassConfiguration,
 }
 
 func (o *object) hasTypeName() bool {
-	return o.Class == classType || o.Class == classRelation && o.Kind != kindSequence
+	return o.Class == description.ClassType || o.Class == description.ClassRelation && o.Kind != description.KindSequence
 }
 
 // dropDisplacedObjects precedes dropObjects. It finds the objects whose names the payload gives to others.
@@ -64,12 +65,12 @@ func (r *reconciler) dropDisplacedObjects(ctx context.Context) error {
 // getScopedName returns o's name with the schema in which that is unique, or with the table for a policy.
 func (r *reconciler) getScopedName(ctx context.Context, o *object) (objectName, error) {
 	switch o.Class {
-	case classExtension:
+	case description.ClassExtension:
 		return objectName{name: o.Name}, nil
-	case classPolicy:
+	case description.ClassPolicy:
 		return objectName{o.Name, o.parent}, nil
-	case classIndex:
-		if table, err := r.find(ctx, objectKey{Class: classRelation, OID: o.parent}); table != nil || err != nil {
+	case description.ClassIndex:
+		if table, err := r.find(ctx, description.ObjectKey{Class: description.ClassRelation, OID: o.parent}); table != nil || err != nil {
 			return objectName{o.Name, cmp.Or(table, o).Schema}, err
 		}
 	}
@@ -84,13 +85,13 @@ const isNameHolderSQL = `sub = 0 AND definition ->> 'name' = name AND scope::tex
 
 // displaceHolder takes two objects with the same scoped name.
 func (r *reconciler) displaceHolder(ctx context.Context, holder, successor *object) error {
-	if holder.isDropped || holder.received != nil || !r.payload.includes(holder.writer) {
+	if holder.isDropped || holder.received != nil || !r.payload.Includes(holder.writer) {
 		return nil
 	}
 	if isConflict, err := r.hasNameConflict(ctx, holder, successor); !isConflict {
 		return err
 	}
-	if holder.Class == classIndex {
+	if holder.Class == description.ClassIndex {
 		return r.releaseIndexName(ctx, holder)
 	}
 	return r.markDroppedWithDependents(ctx, holder)
@@ -100,9 +101,9 @@ func (r *reconciler) hasNameConflict(ctx context.Context, holder, successor *obj
 	switch {
 	case nameSpaces[holder.Class] != nameSpaces[successor.Class]:
 		return holder.hasTypeName() && successor.hasTypeName(), nil
-	case holder.Class == classCast:
+	case holder.Class == description.ClassCast:
 		return holder.Type.ID == successor.Type.ID && holder.Target.ID == successor.Target.ID, nil
-	case holder.Class == classFunction, holder.Class == classOperator:
+	case holder.Class == description.ClassFunction, holder.Class == description.ClassOperator:
 		oid, err := r.resolveSignature(ctx, successor)
 		return oid != 0 && oid == holder.storeOID, err
 	}
@@ -112,18 +113,18 @@ func (r *reconciler) hasNameConflict(ctx context.Context, holder, successor *obj
 // resolveSignature returns the store's function or operator with o's signature, or 0. It also returns 0
 // if a name in the signature can mean another object on the store.
 func (r *reconciler) resolveSignature(ctx context.Context, o *object) (oid uint32, err error) {
-	hasOtherName := func(key objectKey, name objectName) bool {
+	hasOtherName := func(key description.ObjectKey, name objectName) bool {
 		bound := r.objects[key]
 		return bound != nil && (bound.previous == nil || name != objectName{bound.previous.Name, bound.previous.Schema})
 	}
-	if slices.ContainsFunc(o.Bindings, func(b binding) bool {
-		return hasOtherName(objectKey{Class: classSchema, OID: b.Schema}, objectName{name: b.SchemaName}) ||
-			b.IsType && hasOtherName(b.objectKey, objectName{b.Name, b.Schema})
+	if slices.ContainsFunc(o.Bindings, func(b description.Binding) bool {
+		return hasOtherName(description.ObjectKey{Class: description.ClassSchema, OID: b.Schema}, objectName{name: b.SchemaName}) ||
+			b.IsType && hasOtherName(b.ObjectKey, objectName{b.Name, b.Schema})
 	}) {
 		return 0, nil
 	}
 	_, err = r.attempt(ctx, func() (err error) {
-		oid, err = pgclient.QueryValue[uint32](ctx, r.conn, "SELECT coalesce("+choose(o.Class == classFunction, "to_regprocedure", "to_regoperator")+"($1)::oid, 0)", o.Signature)
+		oid, err = pgclient.QueryValue[uint32](ctx, r.conn, "SELECT coalesce("+choose(o.Class == description.ClassFunction, "to_regprocedure", "to_regoperator")+"($1)::oid, 0)", o.Signature)
 		return err
 	})
 	return oid, err
@@ -131,7 +132,7 @@ func (r *reconciler) resolveSignature(ctx context.Context, o *object) (oid uint3
 
 // releaseIndexName renames the index, which can be the key of a table that still exists.
 func (r *reconciler) releaseIndexName(ctx context.Context, index *object) error {
-	table, err := r.findCreated(ctx, classRelation, index.parent)
+	table, err := r.findCreated(ctx, description.ClassRelation, index.parent)
 	if table == nil {
 		return err
 	}
@@ -174,7 +175,7 @@ func (r *reconciler) markDroppedWithDependents(ctx context.Context, holder *obje
 			if systemCatalogs[o.Class].table != group.Catalog {
 				continue
 			} else if o.received != nil {
-				return newUndescribedError(holder.objectKey, holder.Name, "changed")
+				return newUndescribedError(holder.ObjectKey, holder.Name, "changed")
 			}
 			r.markDropped(o)
 		}
@@ -184,7 +185,7 @@ func (r *reconciler) markDroppedWithDependents(ctx context.Context, holder *obje
 
 // retryFailedLinks follows the drops of an audit. A partition that it reports as gone can have had the bounds of a newer one.
 func (r *reconciler) retryFailedLinks(ctx context.Context) error {
-	if len(r.dropped) == 0 || !slices.ContainsFunc(r.payload.Entries, func(e entry) bool { return e.Class == classInventory }) {
+	if len(r.dropped) == 0 || !slices.ContainsFunc(r.payload.Entries, func(e description.Entry) bool { return e.Class == description.ClassInventory }) {
 		return nil
 	}
 	links, err := r.load(ctx, "class = 'link' AND error <> ''")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -26,7 +27,7 @@ func getCheckFunctionName(check *object) string { return fmt.Sprint("slipstream.
 type storeDomain struct{ name, baseType string }
 
 func (r *reconciler) findStoreDomain(ctx context.Context, oid uint32) (found storeDomain, err error) {
-	domain, err := r.findCreated(ctx, classType, oid)
+	domain, err := r.findCreated(ctx, description.ClassType, oid)
 	if domain == nil {
 		return found, err
 	}
@@ -108,10 +109,10 @@ func (r *reconciler) dropCheck(ctx context.Context, check *object) (storeDomain,
 // dropReplacedChecks drops the constraints that the primary has created again under another OID, which it does not report.
 func (r *reconciler) dropReplacedChecks(ctx context.Context) error {
 	for _, check := range r.changed {
-		if check.Class != classCheck || check.previous != nil {
+		if check.Class != description.ClassCheck || check.previous != nil {
 			continue
 		}
-		siblings, err := r.listChildren(ctx, check.parent, classCheck)
+		siblings, err := r.listChildren(ctx, check.parent, description.ClassCheck)
 		if err != nil {
 			return err
 		}
@@ -127,7 +128,7 @@ func (r *reconciler) dropReplacedChecks(ctx context.Context) error {
 // reconcileDomainNullability follows the NOT NULL constraints of the changed domains.
 func (r *reconciler) reconcileDomainNullability(ctx context.Context) error {
 	for _, o := range r.changed {
-		if o.Class != classType || o.storeOID == 0 || o.NotNull == (o.previous != nil && o.previous.NotNull) {
+		if o.Class != description.ClassType || o.storeOID == 0 || o.NotNull == (o.previous != nil && o.previous.NotNull) {
 			continue
 		}
 		domain, err := r.findStoreDomain(ctx, o.OID)

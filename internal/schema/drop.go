@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+
+	"slipstream/internal/schema/description"
 )
 
 // dropOrder drops an extension before its members, and a table before its parts.
-var dropOrder = []class{classExtension, classSchema, classRelation, classPolicy, classLink, classColumn, classIndex}
+var dropOrder = []description.Class{description.ClassExtension, description.ClassSchema, description.ClassRelation, description.ClassPolicy, description.ClassInheritance, description.ClassColumn, description.ClassIndex}
 
 // dropObjects cascades, because the primary has dropped all dependent objects in the same command.
 func (r *reconciler) dropObjects(ctx context.Context) error {
@@ -17,18 +19,18 @@ func (r *reconciler) dropObjects(ctx context.Context) error {
 	}
 	tables, depths := map[*object]*object{}, map[*object]int{}
 	for _, o := range r.dropped {
-		if o.Class == classRelation && o.isLeaf() { // Any of the drops can cascade to it.
+		if o.Class == description.ClassRelation && o.isLeaf() { // Any of the drops can cascade to it.
 			if _, err := r.conn.Exec(ctx, "SELECT slipstream.retire_files($1)", o.storeOID); err != nil {
 				return err
 			}
 		}
-		if o.Class == classRelation && o.isTable() || o.Class == classLink {
+		if o.Class == description.ClassRelation && o.isTable() || o.Class == description.ClassInheritance {
 			if err := r.invalidateDefaultPartitions(ctx, o); err != nil {
 				return err
 			}
 		}
-		if o.Class == classColumn {
-			table, err := r.findCreated(ctx, classRelation, o.parent)
+		if o.Class == description.ClassColumn {
+			table, err := r.findCreated(ctx, description.ClassRelation, o.parent)
 			if table != nil {
 				tables[o], depths[table] = table, 0
 			}
@@ -49,7 +51,7 @@ func (r *reconciler) dropObjects(ctx context.Context) error {
 	})
 	for _, o := range r.dropped {
 		if err := r.dropObject(ctx, o); err != nil {
-			return fmt.Errorf("drop %s %q: %w", o.objectKey, o.Name, err)
+			return fmt.Errorf("drop %s %q: %w", o.ObjectKey, o.Name, err)
 		}
 	}
 	return nil
@@ -58,7 +60,7 @@ func (r *reconciler) dropObjects(ctx context.Context) error {
 // detachRemainingChildren keeps the drop of a table from cascading to its former children. One audit can find both a detach and that drop.
 func (r *reconciler) detachRemainingChildren(ctx context.Context) error {
 	for _, link := range r.dropped {
-		if parent := r.objects[objectKey{Class: classRelation, OID: link.parent}]; link.Class == classLink && parent != nil && parent.isDropped {
+		if parent := r.objects[description.ObjectKey{Class: description.ClassRelation, OID: link.parent}]; link.Class == description.ClassInheritance && parent != nil && parent.isDropped {
 			if err := r.dropLink(ctx, parent, link); err != nil {
 				return fmt.Errorf("detach relation %d from %q: %w", link.OID, parent.Name, err)
 			}
@@ -77,28 +79,28 @@ func (s session) invalidateDefaultPartitions(ctx context.Context, dropped *objec
 }
 
 func (r *reconciler) dropObject(ctx context.Context, o *object) error {
-	if o.Class == classStatistics { // reconcileStatistics drops it.
+	if o.Class == description.ClassStatistics { // reconcileStatistics drops it.
 		return nil
 	}
 	if o.Class == classOperatorClass {
 		return r.dropPlaceholderOperatorClass(ctx, o)
 	}
-	if o.Class == classCheck {
+	if o.Class == description.ClassCheck {
 		_, err := r.dropCheck(ctx, o)
 		return err
 	}
 	if _, isStandalone := systemCatalogs[o.Class]; !isStandalone {
-		table, err := r.findCreated(ctx, classRelation, o.parent)
+		table, err := r.findCreated(ctx, description.ClassRelation, o.parent)
 		if table == nil {
 			return err
 		}
 		r.touchTable(table.OID)
 		switch o.Class {
-		case classColumn:
+		case description.ClassColumn:
 			return r.dropColumn(ctx, table, o)
-		case classIndex:
+		case description.ClassIndex:
 			return r.dropIndex(ctx, table, o)
-		case classLink:
+		case description.ClassInheritance:
 			return r.dropLink(ctx, table, o)
 		default:
 			return r.dropPolicy(ctx, table, o)
@@ -115,7 +117,7 @@ func (r *reconciler) dropObject(ctx context.Context, o *object) error {
 		return err
 	}
 	switch err := r.exec(ctx, "DROP %s CASCADE", identity); {
-	case err == nil && o.Class == classCast:
+	case err == nil && o.Class == description.ClassCast:
 		return r.dropCastFunctions(ctx, o)
 	case err == nil && o.failure != "":
 		return r.exec(ctx, "DROP FUNCTION IF EXISTS %s", getRefusalFunctionName(o))
@@ -127,18 +129,18 @@ func (r *reconciler) dropObject(ctx context.Context, o *object) error {
 // dropPartDescriptions removes the descriptions and the state that belong to a dropped relation or type.
 func (r *reconciler) dropPartDescriptions(ctx context.Context, o *object) error {
 	condition := "parent = $1 AND class = 'label'"
-	if o.Class == classRelation {
+	if o.Class == description.ClassRelation {
 		condition = "parent = $1 AND class <> 'label' OR class = 'link' AND oid = $1"
 		if _, err := r.conn.Exec(ctx, "DELETE FROM slipstream.table_state WHERE id = $1", o.OID); err != nil {
 			return err
 		}
-	} else if o.Class != classType {
+	} else if o.Class != description.ClassType {
 		return nil
 	}
 	parts, err := r.load(ctx, condition, o.OID)
 	for _, part := range parts {
 		part.isDropped = true
-		if part.Class == classLink && part.failure != "" {
+		if part.Class == description.ClassInheritance && part.failure != "" {
 			r.touchTable(part.parent)
 		}
 	}

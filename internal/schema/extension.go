@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -38,7 +39,7 @@ func (r *reconciler) createExtension(ctx context.Context, extension *object) err
 }
 
 func (r *reconciler) listChangedExtensions() []*object {
-	return slices.DeleteFunc(slices.Clone(r.changed), func(o *object) bool { return o.Class != classExtension || o.storeOID == 0 })
+	return slices.DeleteFunc(slices.Clone(r.changed), func(o *object) bool { return o.Class != description.ClassExtension || o.storeOID == 0 })
 }
 
 // updateExtensions runs the update scripts. It precedes the other effects of the change, which a script does not expect.
@@ -71,7 +72,7 @@ func (r *reconciler) updateExtension(ctx context.Context, extension *object) err
 	// Existing objects can use a member that is now to be refused, and a refusal cannot be undone.
 	if err == nil && extension.previous.MemberDigests != nil &&
 		!slices.EqualFunc(refused, differing, func(a, b extensionMember) bool { return a.OID == b.OID }) {
-		return fmt.Errorf("%w: the store cannot follow a change of its functions, operators or casts", ErrReseed)
+		return fmt.Errorf("%w: the store cannot follow a change of its functions, operators or casts", description.ErrReseed)
 	}
 	return err
 }
@@ -122,12 +123,12 @@ func (r *reconciler) releaseMembers(ctx context.Context, extension *object) erro
 func (r *reconciler) releaseScriptMember(ctx context.Context, extension, o *object) error {
 	var identity string
 	switch o.Class {
-	case classFunction:
+	case description.ClassFunction:
 		_, err := r.conn.Exec(ctx, "SELECT slipstream.release_function($1, to_regprocedure($2))", extension.storeOID, o.Signature)
 		return err
-	case classCast:
+	case description.ClassCast:
 		identity = "CAST (" + o.Name + ")"
-	case classOperator:
+	case description.ClassOperator:
 		identity = "OPERATOR " + o.Signature
 	default:
 		return nil
@@ -187,9 +188,9 @@ func (r *reconciler) refuseDifferingMembers(ctx context.Context, extension *obje
 
 // adoptMember takes over an object that initdb or an extension's script has created on the store.
 func (r *reconciler) adoptMember(ctx context.Context, o *object, isFinal bool) (isAdopted bool, err error) {
-	if o.Class == classRelation {
+	if o.Class == description.ClassRelation {
 		// CREATE OR REPLACE VIEW adopts a view.
-		if !r.scripts.adoptable[o.OID] || o.Kind == kindView {
+		if !r.scripts.adoptable[o.OID] || o.Kind == description.KindView {
 			return false, nil
 		}
 		return true, r.adoptRelation(ctx, o)
@@ -198,23 +199,23 @@ func (r *reconciler) adoptMember(ctx context.Context, o *object, isFinal bool) (
 		return false, r.renameFormerMember(ctx, o)
 	}
 	var oid uint32
-	if o.Class == classFunction {
+	if o.Class == description.ClassFunction {
 		oid, err = pgclient.QueryValue[uint32](ctx, r.conn, "SELECT coalesce(to_regprocedure($1)::oid, 0)", o.Signature)
 	} else {
 		oid, err = r.findStoreOID(ctx, o)
 	}
-	if err != nil || oid == 0 && (isFinal || o.Class != classSchema) {
+	if err != nil || oid == 0 && (isFinal || o.Class != description.ClassSchema) {
 		return false, err
 	} else if oid == 0 {
 		return false, pgclient.UnsupportedError("its extension is missing")
 	}
 	o.setStoreOID(oid)
 	switch o.Class {
-	case classDictionary, classConfiguration:
+	case description.ClassDictionary, description.ClassConfiguration:
 		return true, r.reconcileTextSearch(ctx, o)
-	case classCollation:
+	case description.ClassCollation:
 		return true, nil
-	case classType:
+	case description.ClassType:
 		if err := r.adoptType(ctx, o); err != nil {
 			return false, err
 		}
@@ -228,7 +229,7 @@ func (r *reconciler) adoptMember(ctx context.Context, o *object, isFinal bool) (
 // renameFormerMember frees the signature of a function that the primary has removed from its extension. CREATE OR REPLACE
 // would leave it a member on the store, and apply trusts members' code.
 func (r *reconciler) renameFormerMember(ctx context.Context, o *object) error {
-	if o.Class != classFunction || !r.scripts.hasRun {
+	if o.Class != description.ClassFunction || !r.scripts.hasRun {
 		return nil
 	}
 	oid, err := pgclient.QueryValue[uint32](ctx, r.conn, `SELECT coalesce(max(objid), 0) FROM pg_depend
@@ -236,7 +237,7 @@ func (r *reconciler) renameFormerMember(ctx context.Context, o *object) error {
 	if oid == 0 {
 		return err
 	}
-	return r.execOn(ctx, "ALTER", &object{objectKey: o.objectKey, storeOID: oid}, fmt.Sprint("RENAME TO slipstream_refused_", oid))
+	return r.execOn(ctx, "ALTER", &object{ObjectKey: o.ObjectKey, storeOID: oid}, fmt.Sprint("RENAME TO slipstream_refused_", oid))
 }
 
 // isExtensionMember reports whether the store's object belongs to an extension, which drops it.

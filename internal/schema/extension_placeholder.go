@@ -8,24 +8,14 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // An extension's function, operator or cast that the store lacks gets a placeholder. Otherwise a query would resolve to another
 // overload, or cast through the text form.
 
-// memberSignature has the fields of a member's definition that createPlaceholder needs.
-type memberSignature struct {
-	Class                                   class
-	OID, Schema, Owner                      uint32
-	Digest, Name, Kind, Parameters, Context string
-	Signature                               string
-	// MinimalParameters replaces Parameters if the store lacks a type of the result, or a function of a default value.
-	MinimalParameters string
-	Type, Target      reference
-}
-
 func (o *object) hasNewMembers() bool {
-	return o.Class == classExtension && (o.isDropped || o.received["memberSignatures"] != nil)
+	return o.Class == description.ClassExtension && (o.isDropped || o.received["memberSignatures"] != nil)
 }
 
 // dropMemberPlaceholders precedes the scripts and the descriptions that can need their signatures.
@@ -77,8 +67,8 @@ func (r *reconciler) createMemberPlaceholders(ctx context.Context) error {
 }
 
 // createMemberPlaceholder does nothing if the store has an object with member's signature, or lacks a type of its arguments.
-func (r *reconciler) createMemberPlaceholder(ctx context.Context, extension *object, member memberSignature) error {
-	o := &object{objectKey: objectKey{Class: member.Class, OID: member.OID},
+func (r *reconciler) createMemberPlaceholder(ctx context.Context, extension *object, member description.MemberSignature) error {
+	o := &object{ObjectKey: description.ObjectKey{Class: member.Class, OID: member.OID},
 		failure: fmt.Sprintf("this replica could not install extension %s as the primary has it", extension.Name)}
 	o.Name, o.Schema, o.Owner, o.Kind, o.Signature = member.Name, member.Schema, member.Owner, member.Kind, member.Signature
 	o.Type, o.Target, o.Context = member.Type, member.Target, member.Context

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/schema/script"
 )
 
@@ -99,14 +100,14 @@ func (r *reconciler) checkAlteredRelations(ctx context.Context) error {
 		if isSame, err := r.hasDescribedColumns(ctx, relation, oid); err != nil {
 			return err
 		} else if !isSame || oid != relation.storeOID {
-			return fmt.Errorf("%w: an extension's script has altered %q differently than on the primary", ErrReseed, relation.Name)
+			return fmt.Errorf("%w: an extension's script has altered %q differently than on the primary", description.ErrReseed, relation.Name)
 		}
 	}
 	return nil
 }
 
 func (r *reconciler) hasDescribedColumns(ctx context.Context, relation *object, storeOID uint32) (bool, error) {
-	columns, err := r.listChildren(ctx, relation.OID, classColumn)
+	columns, err := r.listChildren(ctx, relation.OID, description.ClassColumn)
 	if err != nil {
 		return false, err
 	}
@@ -145,7 +146,7 @@ const scriptRelationsSQL = `
 func (r *reconciler) resetScriptRelations(ctx context.Context) error {
 	droppedOIDs := []uint32{}
 	for _, o := range r.dropped {
-		if o.Class == classRelation {
+		if o.Class == description.ClassRelation {
 			droppedOIDs = append(droppedOIDs, o.OID)
 		}
 	}
@@ -185,15 +186,15 @@ func (r *reconciler) resetScriptRelations(ctx context.Context) error {
 // findAdopter returns the new description that the relation matches, or nil.
 func (r *reconciler) findAdopter(ctx context.Context, relation scriptRelation) (*object, error) {
 	for _, o := range r.changed {
-		if !relation.IsPlain || o.Class != classRelation || o.storeOID != 0 || o.Name != relation.Name || o.Kind != relation.Kind {
+		if !relation.IsPlain || o.Class != description.ClassRelation || o.storeOID != 0 || o.Name != relation.Name || o.Kind != relation.Kind {
 			continue
 		}
-		if schema, err := r.find(ctx, objectKey{Class: classSchema, OID: o.Schema}); err != nil {
+		if schema, err := r.find(ctx, description.ObjectKey{Class: description.ClassSchema, OID: o.Schema}); err != nil {
 			return nil, err
 		} else if schema == nil || schema.Name != relation.Schema {
 			continue
 		}
-		columns, err := r.listChildren(ctx, o.OID, classColumn)
+		columns, err := r.listChildren(ctx, o.OID, description.ClassColumn)
 		if err != nil || slices.ContainsFunc(columns, func(column *object) bool { return column.Generated != "" }) {
 			return nil, err
 		}
@@ -204,7 +205,7 @@ func (r *reconciler) findAdopter(ctx context.Context, relation scriptRelation) (
 }
 
 func (r *reconciler) adoptRelation(ctx context.Context, o *object) error {
-	if err := r.finishCreation(ctx, o); err != nil || o.Kind != kindSequence {
+	if err := r.finishCreation(ctx, o); err != nil || o.Kind != description.KindSequence {
 		return err
 	}
 	return r.execOn(ctx, "ALTER", o, o.Parameters+" RESTART")
@@ -213,7 +214,7 @@ func (r *reconciler) adoptRelation(ctx context.Context, o *object) error {
 // checkScriptRelations follows the creation of the described objects. It quarantines the relations whose adoption has failed.
 func (r *reconciler) checkScriptRelations(ctx context.Context) error {
 	for oid := range r.scripts.adoptable {
-		if o := r.objects[objectKey{Class: classRelation, OID: oid}]; o.storeOID == 0 {
+		if o := r.objects[description.ObjectKey{Class: description.ClassRelation, OID: oid}]; o.storeOID == 0 {
 			storeOID, err := r.findStoreOID(ctx, o)
 			if err != nil {
 				return err

@@ -7,6 +7,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // An extension's code can read the extension's tables, as PostGIS reads spatial_ref_sys. While the store has not copied
@@ -14,8 +15,8 @@ import (
 
 // extensionFailure is a failed object or a refused table whose reason names a ready table of an extension.
 type extensionFailure struct {
-	// Class is classReplication for a refused table.
-	Class               class
+	// Class is ClassReplication for a refused table.
+	Class               description.Class
 	OID, ExtensionTable uint32
 	Generation          int64
 }
@@ -46,9 +47,9 @@ func retryExtensionFailures(ctx context.Context, s session, options Options, isR
 
 func (s session) scheduleRetry(ctx context.Context, failure extensionFailure, options Options) (err error) {
 	switch failure.Class {
-	case classReplication:
+	case description.ClassReplication:
 		_, err = ReconsiderTable(ctx, s.conn, change.TableID(failure.OID), options)
-	case classIndex:
+	case description.ClassIndex:
 		err = s.exec(ctx, "UPDATE slipstream.object SET error = '' WHERE class = 'index' AND oid = %d; UPDATE slipstream.catalog_version SET version = version + 1", failure.OID)
 	default: // RequestUncheckedDefinitions does the rest.
 		_, err = s.conn.Exec(ctx, `UPDATE slipstream.object SET definition = definition || '{"isChecked": false}' WHERE class = $1 AND oid = $2`, failure.Class, failure.OID)

@@ -1,6 +1,10 @@
 package schema
 
-import "context"
+import (
+	"context"
+
+	"slipstream/internal/schema/description"
+)
 
 // This file completes the extensions of a store that release d656498 has seeded.
 
@@ -12,7 +16,7 @@ func (r *reconciler) retryFailedAdoptions(ctx context.Context) error {
 		return err
 	}
 	for _, o := range objects {
-		policies, err := r.listChildren(ctx, o.OID, classPolicy)
+		policies, err := r.listChildren(ctx, o.OID, description.ClassPolicy)
 		if err != nil {
 			return err
 		}
@@ -37,7 +41,7 @@ func (r *reconciler) repairMembers(ctx context.Context, extension *object) error
 		if err == nil {
 			err = r.setOwner(ctx, o)
 		}
-		if err == nil && o.Class == classRelation && o.Kind == kindTable {
+		if err == nil && o.Class == description.ClassRelation && o.Kind == description.KindTable {
 			err = r.removeEnforcement(ctx, o, nil)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // A foreign key on the store is for display only: a row of pg_constraint without triggers and without
@@ -15,7 +16,7 @@ import (
 // of a table before such DDL, and RunMaintenance adds the missing ones. The row of slipstream.catalog_version
 // keeps the two apart.
 
-// foreignKeysSub is the Sub of the entry of classComment that lists a table's foreign keys. No column has
+// foreignKeysSub is the Sub of the entry of ClassComment that lists a table's foreign keys. No column has
 // this number, so a release that does not know the list stores and exports it without acting on it.
 const foreignKeysSub = -1
 
@@ -24,13 +25,13 @@ func (r *reconciler) removeForeignKeys(ctx context.Context) error {
 	var tables []uint32
 	for _, o := range slices.Concat(r.changed, r.dropped) {
 		switch {
-		case o.Class == classLink:
+		case o.Class == description.ClassInheritance:
 			tables = append(tables, o.OID, o.parent)
-		case o.Class == classColumn && !o.isDropped && (o.previous == nil || o.Generated == "" && o.hasSameType(&o.previous.columnDefinition)):
-		case o.Class == classComment && o.previous == nil:
-		case o.Class == classColumn, o.Class == classComment && o.Sub == foreignKeysSub, o.Class == classIndex && o.isDropped:
+		case o.Class == description.ClassColumn && !o.isDropped && (o.previous == nil || o.Generated == "" && o.HasSameType(&o.previous.ColumnDefinition)):
+		case o.Class == description.ClassComment && o.previous == nil:
+		case o.Class == description.ClassColumn, o.Class == description.ClassComment && o.Sub == foreignKeysSub, o.Class == description.ClassIndex && o.isDropped:
 			tables = append(tables, o.parent)
-		case o.Class == classRelation && o.isDropped:
+		case o.Class == description.ClassRelation && o.isDropped:
 			tables = append(tables, o.OID)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -65,7 +66,7 @@ func (r *reconciler) copyTablesByExpression(ctx context.Context, isAffected func
 	}
 	ids, err := r.findPrimaryRelations(ctx, storeOIDs)
 	for _, id := range ids {
-		table, err := r.findCreated(ctx, classRelation, id)
+		table, err := r.findCreated(ctx, description.ClassRelation, id)
 		var needsCopy bool
 		if table != nil && table.isLeaf() {
 			needsCopy, err = isAffected(table)

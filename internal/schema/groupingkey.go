@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // A query that groups by a table's primary key may select its other columns. The parser checks that in pg_constraint alone,
@@ -19,10 +20,10 @@ SELECT slipstream.insert_key_constraint($1, 0, 'slipstream_declared_key', 'p', A
 WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = $1 AND contype = 'p')`
 
 // runWithDeclaredKeys runs parse, which parses statement. The caller rolls back if it fails.
-func (r *reconciler) runWithDeclaredKeys(ctx context.Context, bindings []binding, statement string, parse func() error) error {
+func (r *reconciler) runWithDeclaredKeys(ctx context.Context, bindings []description.Binding, statement string, parse func() error) error {
 	var constraintOIDs []uint32
 	for _, b := range bindings {
-		if b.Class != classRelation || !strings.Contains(statement, "GROUP BY") {
+		if b.Class != description.ClassRelation || !strings.Contains(statement, "GROUP BY") {
 			continue
 		}
 		oids, err := r.declarePrimaryKey(ctx, b.OID)
@@ -41,16 +42,16 @@ func (r *reconciler) runWithDeclaredKeys(ctx context.Context, bindings []binding
 
 // declarePrimaryKey returns the OID of the constraint that it has inserted, if any.
 func (r *reconciler) declarePrimaryKey(ctx context.Context, tableOID uint32) ([]uint32, error) {
-	table, err := r.findCreated(ctx, classRelation, tableOID)
+	table, err := r.findCreated(ctx, description.ClassRelation, tableOID)
 	if table == nil {
 		return nil, err
 	}
-	indexes, err := r.listChildren(ctx, tableOID, classIndex)
+	indexes, err := r.listChildren(ctx, tableOID, description.ClassIndex)
 	position := slices.IndexFunc(indexes, func(index *object) bool { return index.Constraint == "p" && index.Key != nil })
 	if position < 0 {
 		return nil, err
 	}
-	columns, err := r.listChildren(ctx, tableOID, classColumn)
+	columns, err := r.listChildren(ctx, tableOID, description.ClassColumn)
 	if err != nil {
 		return nil, err
 	}

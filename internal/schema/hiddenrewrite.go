@@ -1,16 +1,10 @@
 package schema
 
-// earlierVersion is the catalog row of a column or materialized view at the start of the command that describes it. The description
-// replaces the evidence of an earlier rewrite without event triggers, which no audit may have seen yet.
-type earlierVersion struct {
-	columnStorage
-	// IsRewrittenSince is set if another transaction has replaced that row and the relation's file while the command waited for its lock.
-	IsRewrittenSince bool
-}
+import "slipstream/internal/schema/description"
 
 // checkEarlierVersion precedes the merge of the description of o.
-func (r *reconciler) checkEarlierVersion(o *object, earlier *earlierVersion) error {
-	if o.Class == classRelation {
+func (r *reconciler) checkEarlierVersion(o *object, earlier *description.EarlierVersion) error {
+	if o.Class == description.ClassRelation {
 		// A command can describe the view twice.
 		isUndescribed := earlier.Xmin != o.RowWriter && earlier.Xmin != uint32(o.writer) && o.writer != r.payload.XID
 		if choose(earlier.IsRewrittenSince, earlier.Xmin == o.RowWriter, isUndescribed) {
@@ -19,7 +13,7 @@ func (r *reconciler) checkEarlierVersion(o *object, earlier *earlierVersion) err
 		return nil
 	}
 	stored, err := o.decodeStorage()
-	if choose(earlier.IsRewrittenSince, earlier.Xmin == stored.Xmin, earlier.isConvertedSince(stored, o.writer)) {
+	if choose(earlier.IsRewrittenSince, earlier.Xmin == stored.Xmin, earlier.IsConvertedSince(stored, o.writer)) {
 		r.touchTable(o.OID).isRewritten = true
 	}
 	return err

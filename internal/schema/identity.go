@@ -11,23 +11,24 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
 // systemCatalog says where the store keeps the objects of a class.
 type systemCatalog struct{ table, nameColumn, schemaColumn string }
 
-var systemCatalogs = map[class]systemCatalog{
-	classSchema:        {"pg_namespace", "nspname", ""},
-	classExtension:     {"pg_extension", "extname", ""},
-	classCollation:     {"pg_collation", "collname", "collnamespace"},
-	classDictionary:    {"pg_ts_dict", "dictname", "dictnamespace"},
-	classConfiguration: {"pg_ts_config", "cfgname", "cfgnamespace"},
-	classType:          {"pg_type", "typname", "typnamespace"},
-	classFunction:      {"pg_proc", "proname", "pronamespace"},
-	classOperator:      {"pg_operator", "oprname", "oprnamespace"},
-	classCast:          {table: "pg_cast"},
-	classRelation:      {"pg_class", "relname", "relnamespace"},
+var systemCatalogs = map[description.Class]systemCatalog{
+	description.ClassSchema:        {"pg_namespace", "nspname", ""},
+	description.ClassExtension:     {"pg_extension", "extname", ""},
+	description.ClassCollation:     {"pg_collation", "collname", "collnamespace"},
+	description.ClassDictionary:    {"pg_ts_dict", "dictname", "dictnamespace"},
+	description.ClassConfiguration: {"pg_ts_config", "cfgname", "cfgnamespace"},
+	description.ClassType:          {"pg_type", "typname", "typnamespace"},
+	description.ClassFunction:      {"pg_proc", "proname", "pronamespace"},
+	description.ClassOperator:      {"pg_operator", "oprname", "oprnamespace"},
+	description.ClassCast:          {table: "pg_cast"},
+	description.ClassRelation:      {"pg_class", "relname", "relnamespace"},
 }
 
 const catalogSchemaOID = 11
@@ -37,7 +38,7 @@ func (r *reconciler) getSchemaName(ctx context.Context, oid uint32) (string, err
 	if oid == catalogSchemaOID {
 		return "pg_catalog", nil
 	}
-	schema, err := r.findCreated(ctx, classSchema, oid)
+	schema, err := r.findCreated(ctx, description.ClassSchema, oid)
 	if schema == nil {
 		return "", cmp.Or[error](err, pgclient.UnsupportedError(fmt.Sprintf("its schema (OID %d) is not replicated", oid)))
 	}
@@ -69,7 +70,7 @@ func (r *reconciler) getStoreIdentity(ctx context.Context, o *object) (string, e
 func (r *reconciler) execOn(ctx context.Context, verb string, o *object, action string) error {
 	identity, err := r.getStoreIdentity(ctx, o)
 	if identity == "" {
-		return cmp.Or(err, fmt.Errorf("%w: the store has lost %s %q", ErrReseed, o.objectKey, o.Name))
+		return cmp.Or(err, fmt.Errorf("%w: the store has lost %s %q", description.ErrReseed, o.ObjectKey, o.Name))
 	}
 	return r.exec(ctx, "%s %s %s", verb, identity, action)
 }
@@ -101,16 +102,16 @@ func (r *reconciler) finishCreation(ctx context.Context, o *object) error {
 	if err := cmp.Or(r.renameRangeParts(ctx, o), r.restoreTypeModifiers(ctx, o)); err != nil {
 		return err
 	}
-	if o.Class == classRelation {
+	if o.Class == description.ClassRelation {
 		if err := r.finishRelation(ctx, o); err != nil {
 			return err
 		}
 	}
-	return r.reconcilePrivileges(ctx, o, &definition{})
+	return r.reconcilePrivileges(ctx, o, &description.Definition{})
 }
 
 func (r *reconciler) setOwner(ctx context.Context, o *object) error {
-	if o.Class == classExtension {
+	if o.Class == description.ClassExtension {
 		return nil
 	}
 	if isRedefined, err := r.isRedefined(ctx, o); err != nil || isRedefined {
@@ -120,7 +121,7 @@ func (r *reconciler) setOwner(ctx context.Context, o *object) error {
 	if err != nil {
 		return err
 	}
-	if o.Class == classRelation && o.Kind != kindComposite && o.previous == nil { // This saves the query of execOn.
+	if o.Class == description.ClassRelation && o.Kind != description.KindComposite && o.previous == nil { // This saves the query of execOn.
 		name, err := r.getQualifiedName(ctx, o)
 		if err != nil {
 			return err
@@ -160,9 +161,9 @@ func (r *reconciler) alterIdentity(ctx context.Context, o *object) error {
 func (r *reconciler) prepareIdentityChange(ctx context.Context, o *object) error {
 	switch {
 	case r.barrier == nil || o.creator == r.payload.XID || o.IsExcluded:
-	case !o.isRenamed() && slices.Contains([]class{classSchema, classType, classCollation, classOperator, classDictionary, classConfiguration}, o.Class):
+	case !o.isRenamed() && slices.Contains([]description.Class{description.ClassSchema, description.ClassType, description.ClassCollation, description.ClassOperator, description.ClassDictionary, description.ClassConfiguration}, o.Class):
 		return r.barrier(ctx, change.BarrierScope{}) // Their owner matters to a read only through USAGE on a schema, which addGrants covers.
-	case o.Class == classType:
+	case o.Class == description.ClassType:
 		r.changedNames = append(r.changedNames, o.Name, "_"+o.Name, o.previous.Name)
 		return r.excludeTypeUsers(ctx, []uint32{o.storeOID})
 	}
@@ -216,7 +217,7 @@ RETURNING id`
 // recordTypeRename increases the Revision of each table for which renaming o changes how its own name, or a column's type,
 // collation or equality operator, is written.
 func (r *reconciler) recordTypeRename(ctx context.Context, o *object) error {
-	if !o.isRenamed() || !slices.Contains([]class{classSchema, classExtension, classCollation, classType, classRelation}, o.Class) {
+	if !o.isRenamed() || !slices.Contains([]description.Class{description.ClassSchema, description.ClassExtension, description.ClassCollation, description.ClassType, description.ClassRelation}, o.Class) {
 		return nil
 	}
 	return r.reviseDependentTables(ctx, o)

@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -250,7 +251,7 @@ func (r *reconciler) dropIndex(ctx context.Context, table, index *object) error 
 	for name := range existing {
 		retiredCount += choose(strings.HasPrefix(name, retiredIndexPrefix), 1, 0)
 	}
-	if table.Kind == kindPartitioned || index.creator == r.payload.XID && retiredCount >= maxRetiredIndexes {
+	if table.Kind == description.KindPartitioned || index.creator == r.payload.XID && retiredCount >= maxRetiredIndexes {
 		if err := r.excludeReaders(ctx, table); err != nil {
 			return err
 		}
@@ -281,7 +282,7 @@ func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object, column
 	if err != nil {
 		return err
 	}
-	indexes, err := r.listChildren(ctx, table.OID, classIndex)
+	indexes, err := r.listChildren(ctx, table.OID, description.ClassIndex)
 	if err != nil {
 		return err
 	}
@@ -295,7 +296,7 @@ func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object, column
 		if index.previous == nil {
 			continue
 		}
-		canBeRebuilt := table.Kind != kindPartitioned && !slices.ContainsFunc(index.previous.Bindings, binding.canNeedSearchPath)
+		canBeRebuilt := table.Kind != description.KindPartitioned && !slices.ContainsFunc(index.previous.Bindings, canNeedSearchPath)
 		if canBeRebuilt || !slices.Contains(affected, existing[index.previous.Name].OID) {
 			delete(existing, index.previous.Name)
 		}
@@ -315,9 +316,9 @@ func (r *reconciler) dropLocalIndexes(ctx context.Context, table *object, column
 		return err
 	}
 	r.touchTable(table.OID).isAltered = true
-	links, err := r.listChildren(ctx, table.OID, classLink)
+	links, err := r.listChildren(ctx, table.OID, description.ClassInheritance)
 	for _, link := range links {
-		child, findError := r.findCreated(ctx, classRelation, link.OID)
+		child, findError := r.findCreated(ctx, description.ClassRelation, link.OID)
 		if err = cmp.Or(err, findError); child != nil && err == nil {
 			err = r.dropLocalIndexes(ctx, child, columnName, newType)
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -22,8 +23,8 @@ const (
 )
 
 // resolvedClasses have the objects that the names in a pure function can resolve to.
-var resolvedClasses = []class{classSchema, classExtension, classType, classFunction, classBuiltin, classCast, classOperator,
-	classCollation, classDictionary, classConfiguration}
+var resolvedClasses = []description.Class{description.ClassSchema, description.ClassExtension, description.ClassType, description.ClassFunction, description.ClassBuiltin, description.ClassCast, description.ClassOperator,
+	description.ClassCollation, description.ClassDictionary, description.ClassConfiguration}
 
 // buildCheckedIndex runs createIndexConcurrently if the index's expressions may run in apply.
 func (s session) buildCheckedIndex(ctx context.Context, index pendingIndex) error {
@@ -49,7 +50,7 @@ func (s session) buildCheckedIndex(ctx context.Context, index pendingIndex) erro
 
 func (s session) findIndexResolution(ctx context.Context, oid uint32) (resolution, error) {
 	descriptions := newCatalog(s.conn)
-	index, err := descriptions.find(ctx, objectKey{Class: classIndex, OID: oid})
+	index, err := descriptions.find(ctx, description.ObjectKey{Class: description.ClassIndex, OID: oid})
 	if index == nil {
 		return resolution{}, err
 	}
@@ -65,7 +66,7 @@ func (r *reconciler) dropOutdatedIndexes(ctx context.Context) error {
 	isAffected = isAffected || r.canChangeResolution() || r.isStarting() // An earlier release can have accepted more functions.
 	changedFunctions := []uint32{}
 	for _, o := range slices.Concat(r.changed, r.dropped) {
-		if o.Class == classFunction && (o.previous == nil || o.hasNewBody()) {
+		if o.Class == description.ClassFunction && (o.previous == nil || o.hasNewBody()) {
 			changedFunctions = append(changedFunctions, o.storeOID)
 		}
 	}
@@ -94,7 +95,7 @@ func (o *object) hasNewBody() bool {
 func (r *reconciler) hasNewRoleSchema(ctx context.Context) (bool, error) {
 	var names []string
 	for _, o := range r.changed {
-		if o.Class == classRole && (o.previous == nil || o.Name != o.previous.Name) {
+		if o.Class == description.ClassRole && (o.previous == nil || o.Name != o.previous.Name) {
 			names = append(names, o.Name)
 		}
 	}

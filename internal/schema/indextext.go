@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -52,7 +53,7 @@ func (r *reconciler) groupIndexTexts(ctx context.Context, indexes []*object) ([]
 	var probes []*indexProbe
 	probesByKey := map[string]*indexProbe{}
 	for _, index := range indexes {
-		table, err := r.findCreated(ctx, classRelation, index.parent)
+		table, err := r.findCreated(ctx, description.ClassRelation, index.parent)
 		if err != nil {
 			return nil, err
 		} else if table == nil || index.received["body"] != nil {
@@ -63,7 +64,7 @@ func (r *reconciler) groupIndexTexts(ctx context.Context, indexes []*object) ([]
 		if err != nil {
 			return nil, err
 		}
-		bindings := slices.DeleteFunc(slices.Clone(index.Bindings), func(b binding) bool { return b.Class == classColumn && b.OID == table.OID })
+		bindings := slices.DeleteFunc(slices.Clone(index.Bindings), func(b description.Binding) bool { return b.Class == description.ClassColumn && b.OID == table.OID })
 		key := fmt.Sprintf("%q %q %q %#v", index.Body, index.Expressions, columns, bindings)
 		if probesByKey[key] == nil {
 			probesByKey[key] = &indexProbe{table: table}
@@ -76,11 +77,11 @@ func (r *reconciler) groupIndexTexts(ctx context.Context, indexes []*object) ([]
 
 // loadIndexesNaming returns at least the indexes whose stored text names o. Operator classes and the collations of columns have no bindings.
 func (r *reconciler) loadIndexesNaming(ctx context.Context, o *object) ([]*object, error) {
-	if o.Class == classRelation && o.Kind != kindComposite {
+	if o.Class == description.ClassRelation && o.Kind != description.KindComposite {
 		return nil, nil
 	}
 	name := sqltext.QuoteIdentifier(o.previous.Name)
-	fragment := map[class]string{classSchema: name + ".", classCollation: name, classExtension: `"."`}[o.Class]
+	fragment := map[description.Class]string{description.ClassSchema: name + ".", description.ClassCollation: name, description.ClassExtension: `"."`}[o.Class]
 	return r.load(ctx, `class = 'index' AND strpos(definition ->> 'body', '".') > 0 AND error = '' AND (strpos(definition ->> 'body', nullif($2, '')) > 0
 		OR definition -> 'bindings' @> jsonb_build_array(jsonb_build_object('oid', $1::oid::bigint)))`, o.OID, fragment)
 }
@@ -108,13 +109,13 @@ func (r *reconciler) deparseIndexProbe(ctx context.Context, indexes []*object) e
 	probe := getIndexProbeName(indexes[0])
 	encoded, err := pgclient.QueryValue[[]byte](ctx, r.conn, `SELECT jsonb_build_object('body', slipstream.get_index_body(indexrelid, indrelid),
 		'expressions', slipstream.get_index_expressions(i))::text FROM pg_index i WHERE indrelid = $1::text::regclass`, probe)
-	var text fields
-	if err = cmp.Or(err, decodeJSON(encoded, &text)); err != nil {
+	var text description.Fields
+	if err = cmp.Or(err, description.DecodeJSON(encoded, &text)); err != nil {
 		return err
 	}
 	for _, index := range indexes {
 		maps.Copy(index.fields, text)
-		if index.definition, err = index.fields.decode(); err != nil {
+		if index.Definition, err = index.fields.Decode(); err != nil {
 			return err
 		}
 		index.dirty = true

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // Any role can store bytes in a catalog that are invalid in the database's encoding, and the store accepts no such text.
@@ -31,6 +32,6 @@ func checkDefinitionText(text string) error {
 
 // hasInvalidName reports whether a copy could not name the table or one of its columns on the primary.
 func (c *catalog) hasInvalidName(ctx context.Context, table *object, columns []*object) (bool, error) {
-	schema, err := c.find(ctx, objectKey{Class: classSchema, OID: table.Schema})
+	schema, err := c.find(ctx, description.ObjectKey{Class: description.ClassSchema, OID: table.Schema})
 	return slices.ContainsFunc(append([]*object{schema, table}, columns...), func(o *object) bool { return o != nil && hasInvalidBytes(o.Name) }), err
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/description"
 )
 
 const beginOldSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"
@@ -117,7 +118,7 @@ func TestStatementSucceedsWithADisabledSnapshotTrigger(t *testing.T) {
 	p := startPair(t, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
 	p.exec(skipGuardSQL + "ALTER TABLE slipstream.snapshot_request DISABLE TRIGGER ALL")
 	p.exec(beginOldSnapshot + "; ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET id = 2; COMMIT")
-	if err := p.replay(); !errors.Is(err, ErrReseed) || !strings.Contains(err.Error(), "is disabled") {
+	if err := p.replay(); !errors.Is(err, description.ErrReseed) || !strings.Contains(err.Error(), "is disabled") {
 		t.Fatalf("replay: %v, expected ErrReseed for a disabled trigger", err)
 	}
 }

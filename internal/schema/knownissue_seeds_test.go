@@ -3,6 +3,7 @@ package schema
 import (
 	"testing"
 
+	"slipstream/internal/schema/description"
 	"slipstream/internal/testsupport"
 )
 
@@ -10,5 +11,5 @@ func TestKnownIssueUsedOperatorThatLeavesItsExtensionCausesSeed(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE EXTENSION citext")
 	p.exec("ALTER EXTENSION citext DROP OPERATOR = (citext, citext)")
-	testsupport.ExpectKnownIssue(t, "Needless seeds", ErrReseed.Error(), p.replay())
+	testsupport.ExpectKnownIssue(t, "Needless seeds", description.ErrReseed.Error(), p.replay())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // Rows and SQL text name an enum value by the label that it had when they were written. A rename
@@ -20,11 +21,11 @@ import (
 // checkRenamedLabels has the tables copied that can receive rows with outdated labels.
 func (r *reconciler) checkRenamedLabels(ctx context.Context) error {
 	for _, relabel := range r.relabels {
-		awaited, err := relabel.Definition.decode()
+		awaited, err := relabel.Definition.Decode()
 		if err != nil {
 			return err
 		}
-		users, err := r.findTypeUsers(ctx, classType, relabel.OID)
+		users, err := r.findTypeUsers(ctx, description.ClassType, relabel.OID)
 		if err != nil {
 			return err
 		}
@@ -33,12 +34,12 @@ func (r *reconciler) checkRenamedLabels(ctx context.Context) error {
 	if r.payload.XID == 0 || len(r.changed) == 0 {
 		return nil
 	}
-	labels, err := r.load(ctx, "class = 'label' AND writer <> creator AND writer >= $1::text::xid8", strconv.FormatUint(r.payload.getOldestXID(), 10))
+	labels, err := r.load(ctx, "class = 'label' AND writer <> creator AND writer >= $1::text::xid8", strconv.FormatUint(r.payload.GetOldestXID(), 10))
 	if err != nil {
 		return err
 	}
 	for _, label := range labels {
-		if !r.payload.includes(label.writer) {
+		if !r.payload.Includes(label.writer) {
 			if err := r.checkOverlappedRename(ctx, label); err != nil {
 				return err
 			}
@@ -49,7 +50,7 @@ func (r *reconciler) checkRenamedLabels(ctx context.Context) error {
 
 // checkOverlappedRename handles a payload that was written before the label's rename committed.
 func (r *reconciler) checkOverlappedRename(ctx context.Context, label *object) error {
-	users, err := r.findTypeUsers(ctx, classType, label.parent)
+	users, err := r.findTypeUsers(ctx, description.ClassType, label.parent)
 	if err != nil {
 		return err
 	}
@@ -57,11 +58,11 @@ func (r *reconciler) checkOverlappedRename(ctx context.Context, label *object) e
 		isPartOfUser := slices.Contains(users.relations, o.parent)
 		if isInBound, err := r.hasValueInBound(ctx, o, users); err != nil {
 			return err
-		} else if hasConstant := r.hasConstant(o, users, "'"); hasConstant && o.Class == classIndex {
+		} else if hasConstant := r.hasConstant(o, users, "'"); hasConstant && o.Class == description.ClassIndex {
 			o.discardIndexText()
 		} else if isInBound || hasConstant {
 			return fmt.Errorf("%w: %s %q may name an enum value by the label that it had before a concurrent rename to %q",
-				ErrReseed, o.objectKey, o.Name, label.Name)
+				description.ErrReseed, o.ObjectKey, o.Name, label.Name)
 		}
 		if isPartOfUser && o.canAddTypeUser() {
 			r.markTablesBusy(users.relations)
@@ -76,7 +77,7 @@ func (r *reconciler) hasValueInBound(ctx context.Context, o *object, users typeU
 	if !strings.Contains(o.Bound, "'") || !slices.Contains(users.relations, o.parent) {
 		return false, nil
 	}
-	parent, err := r.findCreated(ctx, classRelation, o.parent)
+	parent, err := r.findCreated(ctx, description.ClassRelation, o.parent)
 	if parent == nil {
 		return true, err
 	}
@@ -92,7 +93,7 @@ var nameEndPattern = regexp.MustCompile(`^(\W|$)`)
 func (r *reconciler) hasConstant(o *object, users typeUsers, terminators ...string) bool {
 	names := slices.Clone(users.typeNames)
 	for _, b := range o.Bindings {
-		if described := r.objects[b.objectKey]; b.IsType && described != nil && slices.Contains(users.storeOIDs, described.storeOID) {
+		if described := r.objects[b.ObjectKey]; b.IsType && described != nil && slices.Contains(users.storeOIDs, described.storeOID) {
 			names = append(names, b.SchemaName+"."+b.Name)
 		}
 	}
@@ -122,8 +123,8 @@ type typeUsers struct {
 	storeOIDs []uint32
 }
 
-// findTypeUsers takes the primary's OID of an object of classType or classRelation.
-func (r *reconciler) findTypeUsers(ctx context.Context, class class, oid uint32) (users typeUsers, err error) {
+// findTypeUsers takes the primary's OID of an object of ClassType or ClassRelation.
+func (r *reconciler) findTypeUsers(ctx context.Context, class description.Class, oid uint32) (users typeUsers, err error) {
 	used, err := r.findCreated(ctx, class, oid)
 	if used == nil {
 		return users, err
@@ -137,10 +138,10 @@ func (r *reconciler) findTypeUsers(ctx context.Context, class class, oid uint32)
 			WHERE classid = 'pg_type'::regclass OR classid = 'pg_class'::regclass AND objsubid > 0)
 		SELECT array_agg(coalesce(nullif(typrelid, 0), oid)), array_agg(format_type(oid, NULL)), array_agg(oid)
 		FROM pg_type WHERE oid = ANY (ARRAY(TABLE containing))`,
-		used.storeOID, class == classRelation).Scan(&users.storeOIDs, &users.typeNames, &users.typeOIDs); err != nil {
+		used.storeOID, class == description.ClassRelation).Scan(&users.storeOIDs, &users.typeNames, &users.typeOIDs); err != nil {
 		return users, err
 	}
-	if class == classRelation && len(users.typeOIDs) <= 2 { // Only its array contains it.
+	if class == description.ClassRelation && len(users.typeOIDs) <= 2 { // Only its array contains it.
 		users.relations = []uint32{oid}
 	} else {
 		users.relations, err = r.findPrimaryRelations(ctx, users.storeOIDs)
@@ -155,7 +156,7 @@ func (r *reconciler) findPrimaryRelations(ctx context.Context, storeOIDs []uint3
 	}
 	oids, err := pgclient.QueryRows(ctx, r.conn, pgx.RowTo[uint32], "SELECT oid FROM slipstream.object WHERE class = 'relation' AND store_oid = ANY ($1)", storeOIDs)
 	for _, o := range r.changed { // New relations have not been saved yet.
-		if o.Class == classRelation && o.previous == nil && slices.Contains(storeOIDs, o.storeOID) {
+		if o.Class == description.ClassRelation && o.previous == nil && slices.Contains(storeOIDs, o.storeOID) {
 			oids = append(oids, o.OID)
 		}
 	}

@@ -13,15 +13,13 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
 // The store computes generated values with its own libraries and time zone abbreviations. If the primary's differ, apply has the primary
 // compute the values of the rows that this can affect (rowcomparison.go). Unless it confirms them, apply leaves the rows to a copy,
 // which compares the generated values with those that the primary has stored.
-
-// libraryDigests is a result of slipstream.digest_libraries.
-type libraryDigests map[string]int64
 
 // RowCheck selects the rows whose generated values the store may compute differently: those in which one of Columns matches Pattern.
 type RowCheck struct {
@@ -45,7 +43,7 @@ func (c *RowCheck) encode() []byte {
 		widened.Comparison = &RowComparison{widenTexts(c.Comparison.Columns), sqltext.WidenBytes(c.Comparison.SQL), c.Comparison.Settings}
 	}
 	encoded, _ := json.Marshal(widened) // It has no field that can fail.
-	return narrowText(string(encoded))
+	return description.NarrowText(string(encoded))
 }
 
 func widenTexts(texts []string) []string {
@@ -59,7 +57,7 @@ func widenTexts(texts []string) []string {
 // UnmarshalJSON keeps the bytes of strings in the database's encoding.
 func (c *RowCheck) UnmarshalJSON(encoded []byte) error {
 	type plainRowCheck RowCheck
-	return decodeJSON(encoded, (*plainRowCheck)(c))
+	return description.DecodeJSON(encoded, (*plainRowCheck)(c))
 }
 
 // allRowsPattern is the Pattern for a difference that can affect any input.
@@ -91,7 +89,7 @@ var inputPatterns = map[string]string{
 // generatedColumn is a stored generated column of the store.
 type generatedColumn struct {
 	Name    string
-	Digests libraryDigests
+	Digests description.LibraryDigests
 	// AmbiguousZones are the abbreviations that the primary's settings redefine, if the column takes its time zone from another one.
 	AmbiguousZones []string
 	// TextInputs are the columns that it reads and that can hold text, once for each reference.
@@ -133,7 +131,7 @@ const mayNeedRowCheckSQL = `(row_check IS NOT NULL OR slipstream.has_variable_zo
 // compareLibraries takes a table with stored generated columns, and returns why the store can compute none of its rows, or else its RowCheck or nil.
 func (r *reconciler) compareLibraries(ctx context.Context, table *object, columns []*object) (refusal string, _ *RowCheck, _ error) {
 	storeColumns, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[generatedColumn], listGeneratedColumnsSQL, table.storeOID)
-	primaryDigests := map[string]libraryDigests{}
+	primaryDigests := map[string]description.LibraryDigests{}
 	for _, column := range columns {
 		primaryDigests[column.Name] = column.LibraryDigests
 	}
@@ -177,7 +175,7 @@ func (r *reconciler) compareLibraries(ctx context.Context, table *object, column
 }
 
 // compareDigests returns a difference that can affect any input, or else the patterns of the inputs that can be affected.
-func (c generatedColumn) compareDigests(primaryDigests libraryDigests) (difference string, patterns []string) {
+func (c generatedColumn) compareDigests(primaryDigests description.LibraryDigests) (difference string, patterns []string) {
 	zones := c.AmbiguousZones
 	for _, name := range slices.Sorted(maps.Keys(c.Digests)) {
 		if digest, isDescribed := primaryDigests[name]; !isDescribed || digest == c.Digests[name] {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // createLink attaches a partition, or adds an inheritance parent. If it fails, the parent refuses reads.
@@ -15,8 +16,8 @@ func (r *reconciler) createLink(ctx context.Context, link *object) error {
 		r.touchTable(link.parent)
 	}
 	r.isSelectionStale = true
-	parent, parentError := r.findCreated(ctx, classRelation, link.parent)
-	child, childError := r.findCreated(ctx, classRelation, link.OID)
+	parent, parentError := r.findCreated(ctx, description.ClassRelation, link.parent)
+	child, childError := r.findCreated(ctx, description.ClassRelation, link.OID)
 	if parent == nil || child == nil {
 		return cmp.Or[error](parentError, childError, pgclient.UnsupportedError("the child table is missing"))
 	}
@@ -64,7 +65,7 @@ func (r *reconciler) isLinked(ctx context.Context, parent, child *object) (bool,
 
 func (r *reconciler) dropLink(ctx context.Context, parent, link *object) error {
 	r.isSelectionStale = true
-	child, err := r.findCreated(ctx, classRelation, link.OID)
+	child, err := r.findCreated(ctx, description.ClassRelation, link.OID)
 	if child == nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/capture"
+	"slipstream/internal/schema/description"
 )
 
 // startStatement runs sql in the background. The result arrives on the channel.
@@ -254,7 +255,7 @@ func TestTableIsAlteredWhileItsReaderIsAltered(t *testing.T) {
 		p.exec("BEGIN;" + c.first)
 		pgtest.Exec(t, other, "SET LOCAL lock_timeout = '1s';"+c.second)
 		p.exec("COMMIT")
-		if err := p.replay(); !errors.Is(err, ErrReseed) || !strings.Contains(err.Error(), "a function or policy that reads it") {
+		if err := p.replay(); !errors.Is(err, description.ErrReseed) || !strings.Contains(err.Error(), "a function or policy that reads it") {
 			t.Fatalf("%+v: replay returned %v, expected ErrReseed", c, err)
 		}
 		p.seed(p.primary)

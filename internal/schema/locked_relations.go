@@ -7,21 +7,23 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/schema/description"
 )
 
 // ListLockedRelations returns the store's OIDs of relations that ApplyAll is certain to lock exclusively for the schema changes in
 // encoded: those that they drop or give another name or owner, and those of which they add, drop or alter a column. It reads only committed descriptions.
 func ListLockedRelations(ctx context.Context, store *pgx.Conn, encoded [][]byte) (storeOIDs []uint32, _ error) {
-	var entries []entry
-	var keys []objectKey
+	var entries []description.Entry
+	var keys []description.ObjectKey
 	for _, next := range encoded {
-		parsed, err := parsePayload(next)
+		parsed, err := description.ParsePayload(next)
 		if err != nil {
 			continue // ApplyAll reports it.
 		}
 		for _, e := range parsed.Entries {
-			if (e.Class == classRelation || e.Class == classColumn) && (e.Mode == modeSet || e.Mode == modeDrop) {
-				entries, keys = append(entries, e), append(keys, e.key(), objectKey{Class: classRelation, OID: e.OID})
+			if (e.Class == description.ClassRelation || e.Class == description.ClassColumn) && (e.Mode == description.ModeSet || e.Mode == description.ModeDrop) {
+				entries, keys = append(entries, e), append(keys, e.Key(), description.ObjectKey{Class: description.ClassRelation, OID: e.OID})
 			}
 		}
 	}
@@ -33,8 +35,8 @@ func ListLockedRelations(ctx context.Context, store *pgx.Conn, encoded [][]byte)
 	lockingFields := []string{"name", "schema", "owner", "rowSecurity", "type"}
 	for _, e := range entries {
 		maps.DeleteFunc(e.Definition, func(name string, _ json.RawMessage) bool { return !slices.Contains(lockingFields, name) })
-		relation, o := stored.objects[objectKey{Class: classRelation, OID: e.OID}], stored.objects[e.key()]
-		if relation != nil && (o == nil || e.Mode == modeDrop || !containsFields(o.fields, e.Definition)) {
+		relation, o := stored.objects[description.ObjectKey{Class: description.ClassRelation, OID: e.OID}], stored.objects[e.Key()]
+		if relation != nil && (o == nil || e.Mode == description.ModeDrop || !containsFields(o.fields, e.Definition)) {
 			storeOIDs = append(storeOIDs, relation.storeOID)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/notify"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/schema/script"
 	"slipstream/internal/store/catalogscan"
 )
@@ -281,7 +282,7 @@ func (m *maintainer) recordFailure(ctx context.Context, s session, index pending
 func (m *maintainer) finishIndex(ctx context.Context, s session, index pendingIndex) error {
 	// Apply locks this row before it renames or drops the index.
 	descriptions := newCatalog(s.conn)
-	described, err := descriptions.find(ctx, objectKey{Class: classIndex, OID: index.OID})
+	described, err := descriptions.find(ctx, description.ObjectKey{Class: description.ClassIndex, OID: index.OID})
 	if described == nil || described.Name != index.Name {
 		return err
 	}

@@ -1,54 +1,18 @@
 package schema
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 
-	"slipstream/internal/change"
+	"slipstream/internal/schema/description"
 )
 
 // The store has a materialized view as a keyless table, because PostgreSQL lets only REFRESH write a real one.
 // sql/store_migrations/031_materialized_views.sql makes the system views show it as what it is on the primary.
 
-// IsConcurrentRefresh reports whether a Payload says only that REFRESH MATERIALIZED VIEW CONCURRENTLY has changed rows.
-// Replicas then copy the view, so a source that has logged those changes omits it.
-func IsConcurrentRefresh(encoded []byte) bool {
-	_, isComplete := ListConcurrentRefreshes(encoded)
-	return isComplete
-}
-
-// ListConcurrentRefreshes returns the views whose concurrent refresh a Payload reports. isComplete is set if it has such entries and no other.
-func ListConcurrentRefreshes(encoded []byte) (views []change.TableID, isComplete bool) {
-	// This is how PostgreSQL formats jsonb.
-	if !bytes.Contains(encoded, []byte(`"isConcurrentRefresh": true`)) {
-		return nil, false
-	}
-	var parsed struct {
-		Entries []struct {
-			OID                 change.TableID
-			IsConcurrentRefresh bool
-		}
-	}
-	if decodeJSON(encoded, &parsed) != nil {
-		return nil, false // Apply reports the error.
-	}
-	for _, e := range parsed.Entries {
-		if e.IsConcurrentRefresh {
-			views = append(views, e.OID)
-		}
-	}
-	return views, len(views) == len(parsed.Entries)
-}
-
-// EncodeRefresh returns the Payload that makes replicas copy a materialized view.
-func EncodeRefresh(view change.TableID) []byte {
-	return encodeEvents(fmt.Sprintf(`{"mode":%q,"class":%q,"oid":%d,"isRepeated":true,"definition":{}}`, modePatch, classReplication, view))
-}
-
 // markMaterializedView sets the column of pg_class from which the system views derive the kind and the state of a materialized view.
 func (r *reconciler) markMaterializedView(ctx context.Context, o *object) error {
-	if o.Kind != kindMaterializedView || o.previous != nil && o.IsUnpopulated == o.previous.IsUnpopulated {
+	if o.Kind != description.KindMaterializedView || o.previous != nil && o.IsUnpopulated == o.previous.IsUnpopulated {
 		return nil
 	}
 	return r.exec(ctx, "UPDATE pg_class SET relreplident = '%s' WHERE oid = %d", choose(o.IsUnpopulated, "i", "f"), o.storeOID)

@@ -12,10 +12,12 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"slipstream/internal/schema/description"
 )
 
 // merge folds the entries into the catalog, and notes what has to be reconciled.
-func (r *reconciler) merge(ctx context.Context, entries []entry) error {
+func (r *reconciler) merge(ctx context.Context, entries []description.Entry) error {
 	if err := r.loadDescribed(ctx, entries); err != nil {
 		return err
 	}
@@ -26,14 +28,14 @@ func (r *reconciler) merge(ctx context.Context, entries []entry) error {
 	for _, isDrop := range []bool{true, false} {
 		for index := range entries {
 			e := &entries[index]
-			if (e.Mode == modeDrop) != isDrop {
+			if (e.Mode == description.ModeDrop) != isDrop {
 				continue
 			}
 			if err := r.mergeEntry(ctx, e); err != nil {
-				return fmt.Errorf("%s %s: %w", e.Mode, e.key(), err)
+				return fmt.Errorf("%s %s: %w", e.Mode, e.Key(), err)
 			}
-			if e.Mode != modeEvent {
-				e.Definition, e.merged = nil, nil // A seed's entries are hundreds of megabytes.
+			if e.Mode != description.ModeEvent {
+				e.Definition, e.Merged = nil, nil // A seed's entries are hundreds of megabytes.
 			}
 		}
 	}
@@ -48,113 +50,104 @@ func (r *reconciler) merge(ctx context.Context, entries []entry) error {
 }
 
 // loadDescribed loads the entries' objects, and the relations that they belong to, with one query.
-func (r *reconciler) loadDescribed(ctx context.Context, entries []entry) error {
-	keys := make([]objectKey, 0, len(entries))
+func (r *reconciler) loadDescribed(ctx context.Context, entries []description.Entry) error {
+	keys := make([]description.ObjectKey, 0, len(entries))
 	for index := range entries {
 		switch e := &entries[index]; {
-		case e.Class == classMembers:
-			keys = append(keys, objectKey{Class: classRelation, OID: e.OID})
-		case e.Mode != modeEvent:
-			keys = append(keys, e.key())
+		case e.Class == description.ClassMembers:
+			keys = append(keys, description.ObjectKey{Class: description.ClassRelation, OID: e.OID})
+		case e.Mode != description.ModeEvent:
+			keys = append(keys, e.Key())
 		}
 	}
 	return r.loadKeys(ctx, keys...)
 }
 
 // decodeEntries does the most expensive part of mergeEntry in parallel, for the first entry of each stored object.
-func (r *reconciler) decodeEntries(entries []entry) error {
-	var firstEntries []*entry
+func (r *reconciler) decodeEntries(entries []description.Entry) error {
+	var firstEntries []*description.Entry
 	isListed := map[*object]bool{}
 	for index := range entries {
-		if entries[index].Class == classAudit { // It can change any object.
+		if entries[index].Class == description.ClassAudit { // It can change any object.
 			break
 		}
-		if o := r.objects[entries[index].key()]; o != nil && !isListed[o] && entries[index].Mode != modeDrop {
+		if o := r.objects[entries[index].Key()]; o != nil && !isListed[o] && entries[index].Mode != description.ModeDrop {
 			firstEntries, isListed[o] = append(firstEntries, &entries[index]), true
 		}
 	}
 	return runInParallel(len(firstEntries), func(index int) (err error) {
 		e := firstEntries[index]
-		e.merged, err = r.objects[e.key()].decodeMerged(e.Definition)
+		e.Merged, err = r.objects[e.Key()].decodeMerged(e.Definition)
 		return err
 	})
 }
 
 // decodeMerged returns o's definition with the added fields. The result is &o.definition if it has them already.
-func (o *object) decodeMerged(added fields) (*definition, error) {
-	if o.fields.includes(added) {
-		return &o.definition, nil
+func (o *object) decodeMerged(added description.Fields) (*description.Definition, error) {
+	if o.fields.Includes(added) {
+		return &o.Definition, nil
 	}
-	merged, err := mergeFields(o.fields, added).decode()
+	merged, err := mergeFields(o.fields, added).Decode()
 	return &merged, err
 }
 
-func (f fields) includes(other fields) bool {
-	for name, value := range other {
-		if !bytes.Equal(f[name], value) {
-			return false
-		}
-	}
-	return true
-}
-
-func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
+func (r *reconciler) mergeEntry(ctx context.Context, e *description.Entry) error {
 	switch {
-	case e.Class == classRelabel:
+	case e.Class == description.ClassRelabel:
 		r.relabels = append(r.relabels, e)
 		return nil
-	case e.Class == classAudit:
+	case e.Class == description.ClassAudit:
 		return r.checkAudit(ctx, e)
-	case e.Class == classInventory:
+	case e.Class == description.ClassInventory:
 		return r.checkInventory(ctx, e)
-	case e.Class == classSeed:
+	case e.Class == description.ClassSeed:
 		return r.recordSeedSnapshot(ctx, e)
-	case e.Class == classUndescribed, e.Class == classCaptured:
+	case e.Class == description.ClassUndescribed, e.Class == description.ClassCaptured:
 		return r.recordUndescribedCommit(ctx, e)
-	case e.Class == classLoaded:
+	case e.Class == description.ClassLoaded:
 		return nil
-	case e.Mode == modeEvent:
+	case e.Mode == description.ModeEvent:
 		table := r.touchTable(e.OID)
-		table.isRewritten = table.isRewritten || e.Class == classRewrite || e.Class == classLoad
-		table.isEmpty = table.isEmpty || e.Class == classEmpty
-		table.isBusy = table.isBusy || e.Class == classBusy
-		table.isAbsent = table.isAbsent || e.Class == classAbsent
+		table.isRewritten = table.isRewritten || e.Class == description.ClassRewrite || e.Class == description.ClassLoad
+		table.isEmpty = table.isEmpty || e.Class == description.ClassEmpty
+		table.isBusy = table.isBusy || e.Class == description.ClassCopyRequired
+		table.isAbsent = table.isAbsent || e.Class == description.ClassAbsent
 		return nil
-	case e.Class == classMembers:
+	case e.Class == description.ClassMembers:
 		return r.pruneMembers(ctx, e)
 	}
-	o, err := r.find(ctx, e.key())
+	o, err := r.find(ctx, e.Key())
 	if err != nil {
 		return err
 	}
-	if e.Mode == modeDrop {
-		if e.Class == classIndex {
+	if e.Mode == description.ModeDrop {
+		if e.Class == description.ClassIndex {
 			o, err = r.findDroppedIndex(ctx, e, o)
 		}
 		if o != nil {
 			r.markDropped(o)
 		}
-		if err == nil && e.Class == classFunction {
-			if o, err = r.find(ctx, objectKey{Class: classBuiltin, OID: e.OID}); o != nil {
+		if err == nil && e.Class == description.ClassFunction {
+			if o, err = r.find(ctx, description.ObjectKey{Class: description.ClassBuiltin, OID: e.OID}); o != nil {
 				o.isDropped = true
 			}
 		}
 		return err
 	}
 	if o == nil {
-		if e.Mode == modePatch || e.Mode == modeRefresh || r.objects[e.key()] != nil {
+		if e.Mode == description.ModePatch || e.Mode == description.ModeRefresh || r.objects[e.Key()] != nil {
 			return nil
 		}
-		if e.IsUnlocked && e.Class == classIndex {
+		if e.IsUnlocked && e.Class == description.ClassIndex {
 			if isReplacement, err := r.replacesPrunedIndex(e); !isReplacement {
 				return err
 			}
 		}
-		o = &object{objectKey: e.key(), parent: e.Parent, fields: fields{}, creator: r.payload.XID}
+		o = &object{ObjectKey: e.Key(), parent: e.Parent, fields: description.Fields{}, creator: r.payload.XID}
 		r.add(o)
 	}
-	isWritten := e.Mode == modeSet || e.Mode == modePatch
-	if !isWritten && !r.payload.includes(o.writer) || e.IsRepeated && o.IsChecked && !o.isIncompleteAggregate() {
+	isWritten := e.Mode == description.ModeSet || e.Mode == description.ModePatch
+	if !isWritten && !r.payload.Includes(o.writer) || e.IsRepeated && o.IsChecked && !o.isIncompleteAggregate() {
 		return nil
 	}
 	if e.Earlier != nil && o.previous != nil {
@@ -165,39 +158,39 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 	if err := r.omitUncomparedConstants(ctx, o, e); err != nil {
 		return err
 	}
-	merged := e.merged
+	merged := e.Merged
 	if merged == nil {
 		if merged, err = o.decodeMerged(e.Definition); err != nil {
 			return err
 		}
 	}
-	if merged == &o.definition && r.isReconciled(o, e) {
+	if merged == &o.Definition && r.isReconciled(o, e) {
 		return nil
 	}
-	isChanged := o.previous == nil || !reflect.DeepEqual(&o.definition, merged)
-	if version := e.Definition["version"]; o.Class == classReplication && bytes.HasPrefix(version, []byte(`"`)) && !bytes.Equal(version, o.fields["version"]) {
+	isChanged := o.previous == nil || !reflect.DeepEqual(&o.Definition, merged)
+	if version := e.Definition["version"]; o.Class == description.ClassReplication && bytes.HasPrefix(version, []byte(`"`)) && !bytes.Equal(version, o.fields["version"]) {
 		o.dirty, o.writer = true, max(r.payload.XID, e.Writer) // The table has moved from a staging publication, which only audits notice.
 	}
-	o.definition = *merged
+	o.Definition = *merged
 	maps.Copy(o.fields, e.Definition)
-	if !isChanged && (!isWritten || o.Class == classRole) {
+	if !isChanged && (!isWritten || o.Class == description.ClassRole) {
 		return nil
 	}
 	if o.dirty = true; !e.IsRepeated {
 		o.writer = max(r.payload.XID, e.Writer)
 	}
 	if o.received == nil {
-		o.received = choose(o.previous == nil, o.fields, fields{}) // A seed would otherwise hold each field twice.
+		o.received = choose(o.previous == nil, o.fields, description.Fields{}) // A seed would otherwise hold each field twice.
 		r.changed = append(r.changed, o)
 	}
 	maps.Copy(o.received, e.Definition)
-	if o.Class == classColumn && o.previous != nil && o.previous.Type.ID == pgtype.XMLOID && o.Type.ID != pgtype.XMLOID {
+	if o.Class == description.ClassColumn && o.previous != nil && o.previous.Type.ID == pgtype.XMLOID && o.Type.ID != pgtype.XMLOID {
 		r.touchTable(o.OID).isRewritten = true // The new type shows the declarations that pgoutput has not sent.
 	}
 	if !r.isSeeding && o.previous == nil && o.MissingValue != "" && (o.Type.ID == pgtype.XMLOID || o.Type.ID == pgtype.XMLArrayOID) {
 		r.touchTable(o.OID).isRewritten = true // The text of MissingValue lacks a declaration.
 	}
-	if o.Class == classReplication && isWritten {
+	if o.Class == description.ClassReplication && isWritten {
 		r.touchTable(o.OID).isRepublished = true
 	}
 	return nil
@@ -205,17 +198,17 @@ func (r *reconciler) mergeEntry(ctx context.Context, e *entry) error {
 
 // isReconciled reports whether an earlier payload of this transaction has done all that an unchanged description of o in e asks for. A command
 // can describe again what the transaction's earlier ones have written, which would take quadratic time.
-func (r *reconciler) isReconciled(o *object, e *entry) bool {
+func (r *reconciler) isReconciled(o *object, e *description.Entry) bool {
 	if o.previous == nil || o.failure != "" || o.Member || o.writer == 0 || o.writer != r.payload.XID {
 		return false
 	}
-	if e.Mode == modePatch && e.Definition["privileges"] != nil {
+	if e.Mode == description.ModePatch && e.Definition["privileges"] != nil {
 		return true
 	}
 	switch o.Class {
-	case classRelation:
-		return o.Kind != kindView && o.Kind != kindMaterializedView
-	case classColumn, classLink, classIndex, classLabel:
+	case description.ClassRelation:
+		return o.Kind != description.KindView && o.Kind != description.KindMaterializedView
+	case description.ClassColumn, description.ClassInheritance, description.ClassIndex, description.ClassLabel:
 		return true
 	default:
 		return false
@@ -229,11 +222,11 @@ func (r *reconciler) markDropped(o *object) {
 
 // pruneMembers drops a table's indexes and links that the primary no longer lists, unless they
 // were created by a transaction that the list's snapshot does not include.
-func (r *reconciler) pruneMembers(ctx context.Context, e *entry) error {
-	if table := r.objects[objectKey{Class: classRelation, OID: e.OID}]; r.isSeeding || table != nil && table.previous == nil {
+func (r *reconciler) pruneMembers(ctx context.Context, e *description.Entry) error {
+	if table := r.objects[description.ObjectKey{Class: description.ClassRelation, OID: e.OID}]; r.isSeeding || table != nil && table.previous == nil {
 		return nil // No member has been stored.
 	}
-	members, err := e.Definition.decode()
+	members, err := e.Definition.Decode()
 	if err != nil {
 		return err
 	}
@@ -243,7 +236,7 @@ func (r *reconciler) pruneMembers(ctx context.Context, e *entry) error {
 		return err
 	}
 	for _, o := range unlisted {
-		if cmp.Or(e.origin, r.payload).includes(o.writer) {
+		if cmp.Or(e.Origin, r.payload).Includes(o.writer) {
 			r.markDropped(o)
 		}
 	}
@@ -251,10 +244,10 @@ func (r *reconciler) pruneMembers(ctx context.Context, e *entry) error {
 }
 
 // replacesPrunedIndex reports whether e describes an index that this change has pruned under the OID that it had before REINDEX CONCURRENTLY.
-func (r *reconciler) replacesPrunedIndex(e *entry) (bool, error) {
-	observed, err := e.Definition.decode()
+func (r *reconciler) replacesPrunedIndex(e *description.Entry) (bool, error) {
+	observed, err := e.Definition.Decode()
 	return err == nil && slices.ContainsFunc(r.dropped, func(old *object) bool {
-		return old.Class == classIndex && old.parent == e.Parent && (old.Name == observed.Name || old.Body == observed.Body)
+		return old.Class == description.ClassIndex && old.parent == e.Parent && (old.Name == observed.Name || old.Body == observed.Body)
 	}), err
 }
 
@@ -263,8 +256,8 @@ var replacedIndexPattern = regexp.MustCompile(`(?s)^(.+)_ccold\d*$`)
 
 // findDroppedIndex takes the description with e's OID, or nil. REINDEX CONCURRENTLY changes an index's OID without
 // a new description, and if it is interrupted, the old OID remains for an invalid index that the store does not have.
-func (r *reconciler) findDroppedIndex(ctx context.Context, e *entry, described *object) (*object, error) {
-	dropped, err := e.Definition.decode()
+func (r *reconciler) findDroppedIndex(ctx context.Context, e *description.Entry, described *object) (*object, error) {
+	dropped, err := e.Definition.Decode()
 	if err != nil {
 		return nil, err
 	}
@@ -286,10 +279,10 @@ func (r *reconciler) findDroppedIndex(ctx context.Context, e *entry, described *
 func (r *reconciler) adoptReplacedIndexes() {
 	for _, needsSameName := range []bool{true, false} {
 		r.dropped = slices.DeleteFunc(r.dropped, func(old *object) bool {
-			if old.Class != classIndex {
+			if old.Class != description.ClassIndex {
 				return false
 			}
-			for _, o := range r.children[childrenKey{old.parent, classIndex}] {
+			for _, o := range r.children[childrenKey{old.parent, description.ClassIndex}] {
 				if o.previous == nil && o.Body == old.Body && (o.Name == old.Name || !needsSameName) {
 					o.previous = old.previous
 					return true

@@ -6,12 +6,13 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
 // classOperatorClass is that of a default B-tree operator class for a type that a built-in class would otherwise sort.
 // The store has only a placeholder, which the description's storeOID does not record.
-const classOperatorClass class = "opclass"
+const classOperatorClass description.Class = "opclass"
 
 const errDefaultOperatorClass = pgclient.UnsupportedError("replicas cannot sort or group by a user-defined default operator class; put it in an extension")
 

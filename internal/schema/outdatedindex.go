@@ -9,6 +9,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // PostgreSQL lets DDL change what an index has computed, and leaves the REINDEX to its user. Replicas do not follow that command, which is
@@ -36,7 +37,7 @@ func (r *reconciler) recordIndexedFunctions(ctx context.Context) (err error) {
 // canChangeResolution reports whether the payload can change what a name in a pure function resolves to.
 func (r *reconciler) canChangeResolution() bool {
 	return slices.ContainsFunc(slices.Concat(r.changed, r.dropped), func(o *object) bool {
-		return slices.Contains(resolvedClasses, o.Class) && !o.hasOnlyNewPrivileges() || o.Class == classLabel && o.previous != nil
+		return slices.Contains(resolvedClasses, o.Class) && !o.hasOnlyNewPrivileges() || o.Class == description.ClassLabel && o.previous != nil
 	})
 }
 
@@ -72,11 +73,11 @@ func (r *reconciler) discardTextSearchIndexes(ctx context.Context, storeOIDs ...
 func (r *reconciler) followRowTypeChanges(ctx context.Context) error {
 	changes, err := r.listRowTypeChanges(ctx)
 	for relation, kind := range changes {
-		users, err := r.findTypeUsers(ctx, classRelation, relation.OID)
+		users, err := r.findTypeUsers(ctx, description.ClassRelation, relation.OID)
 		if err == nil && kind >= attributeAdded {
 			err = r.checkUnawaitedUsers(ctx, relation, users)
 		}
-		if err == nil && (len(users.relations) > 1 || relation.Kind == kindComposite) { // A table's own lock has ended the builds on it.
+		if err == nil && (len(users.relations) > 1 || relation.Kind == description.KindComposite) { // A table's own lock has ended the builds on it.
 			err = cmp.Or(r.endIndexBuilds(ctx, indexBuilder), r.copyRowTypeUsers(ctx, users))
 		}
 		if err = cmp.Or(err, r.discardRowTypeIndexes(ctx, users, kind)); err != nil {
@@ -102,7 +103,7 @@ func (r *reconciler) discardIndexes(ctx context.Context, query string, arguments
 			slipstream.is_lookup_index(oid), relnamespace = '`+shadowSchema+`'::regnamespace
 		FROM pg_class WHERE oid = ANY (ARRAY(`+query+"))", arguments...)
 	for _, index := range indexes {
-		table, err := r.findCreated(ctx, classRelation, index.TableID)
+		table, err := r.findCreated(ctx, description.ClassRelation, index.TableID)
 		switch {
 		case err == nil && index.IsShadow: // Its stream still writes it, but does not install it.
 			err = r.exec(ctx, "UPDATE pg_index SET indisvalid = false WHERE indexrelid = %d", index.OID)
@@ -147,7 +148,7 @@ func (r *reconciler) discardIndexesOfEarlierRelease(ctx context.Context) error {
 		WHERE class = 'relation' AND `+isColumnTypeSQL+`
 			AND (has_dropped_column OR EXISTS (SELECT FROM slipstream.object WHERE parent = o.oid AND class = 'column' AND writer <> '0'))`)
 	for _, relation := range relations {
-		users, err := r.findTypeUsers(ctx, classRelation, relation.OID)
+		users, err := r.findTypeUsers(ctx, description.ClassRelation, relation.OID)
 		if err = cmp.Or(err, r.discardRowTypeIndexes(ctx, users, choose(relation.HasDroppedColumn, attributeRemoved, attributeAdded))); err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/capture"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -251,8 +252,8 @@ func (p *pair) replayLog() error {
 				continue
 			}
 			payload := m.Tuple.Columns[1].Data
-			if LacksSecrets(payload) {
-				payload, err = AddSecrets(ctx, p.primary, payload)
+			if description.LacksSecrets(payload) {
+				payload, err = description.AddSecrets(ctx, p.primary, payload)
 				p.must(err)
 			}
 			p.payloads = append(p.payloads, payload)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -22,15 +23,15 @@ func (r *reconciler) tryPlaceholder(ctx context.Context, o *object) error {
 // createPlaceholder creates an object that raises o.failure, where the absence of o could go unnoticed.
 func (r *reconciler) createPlaceholder(ctx context.Context, o *object) error {
 	switch o.Class {
-	case classRelation:
+	case description.ClassRelation:
 		return r.createPlaceholderRelation(ctx, o)
-	case classFunction:
+	case description.ClassFunction:
 		return r.createPlaceholderFunction(ctx, o)
-	case classOperator:
+	case description.ClassOperator:
 		return r.createPlaceholderOperator(ctx, o)
 	case classOperatorClass:
 		return r.createPlaceholderOperatorClass(ctx, o)
-	case classCast:
+	case description.ClassCast:
 		return r.createPlaceholderCast(ctx, o)
 	}
 	return nil
@@ -113,7 +114,7 @@ func (r *reconciler) createPlaceholderRelation(ctx context.Context, o *object) e
 	if err != nil {
 		return err
 	}
-	if o.Kind == kindView {
+	if o.Kind == description.KindView {
 		err = r.replaceViewByPlaceholder(ctx, o, name)
 	} else if o.isTable() {
 		err = r.createPlaceholderTable(ctx, o, name)
@@ -127,7 +128,7 @@ func (r *reconciler) createPlaceholderRelation(ctx context.Context, o *object) e
 }
 
 func (r *reconciler) createPlaceholderTable(ctx context.Context, o *object, name string) error {
-	columns, err := r.listChildren(ctx, o.OID, classColumn)
+	columns, err := r.listChildren(ctx, o.OID, description.ClassColumn)
 	if err != nil {
 		return err
 	}

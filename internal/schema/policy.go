@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -19,7 +20,7 @@ func (r *reconciler) dropPolicy(ctx context.Context, table, policy *object) erro
 	if err != nil {
 		return err
 	}
-	current := &policy.definition
+	current := &policy.Definition
 	if policy.previous != nil {
 		current = policy.previous
 	}
@@ -44,7 +45,7 @@ func (r *reconciler) preparePolicyReplacement(ctx context.Context, table, policy
 }
 
 func (r *reconciler) createPolicy(ctx context.Context, policy *object) error {
-	table, err := r.findCreatedParent(ctx, classRelation, policy.parent)
+	table, err := r.findCreatedParent(ctx, description.ClassRelation, policy.parent)
 	if table == nil {
 		return err
 	}
@@ -63,7 +64,7 @@ func (r *reconciler) createPolicy(ctx context.Context, policy *object) error {
 
 // createPlaceholderPolicy makes the reads that the policy would filter fail with the reason.
 func (r *reconciler) createPlaceholderPolicy(ctx context.Context, policy *object) error {
-	table, err := r.findCreated(ctx, classRelation, policy.parent)
+	table, err := r.findCreated(ctx, description.ClassRelation, policy.parent)
 	if table == nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // Preview has what the schema changes of an open transaction have said about its tables so far. It is immutable, and nil before the first one.
@@ -19,7 +20,7 @@ type Preview struct {
 	tables   map[uint32]*tableDraft
 	rowTypes []uint32
 	// described has the Name of each label, and the Parameters of each text search object, that the latest schema change describes.
-	described map[objectKey]string
+	described map[description.ObjectKey]string
 	// hasRedefinedTypes is set from the first change.TypesRedefined on.
 	hasRedefinedTypes bool
 }
@@ -27,9 +28,9 @@ type Preview struct {
 // tableDraft is the difference between a table's stored descriptions and those that a transaction sees.
 type tableDraft struct {
 	// entries are those of columns, indexes and replication. Each is the sum of the transaction's entries for its object.
-	entries map[objectKey]entry
-	// loadColumns belong to the latest entry of classLoad.
-	loadColumns []LoadColumn
+	entries map[description.ObjectKey]description.Entry
+	// loadColumns belong to the latest entry of ClassLoad.
+	loadColumns []description.LoadColumn
 	// hasReplacedCollation is set once a column has lost a user's collation, under which other values can be equal.
 	hasReplacedCollation bool
 }
@@ -40,16 +41,16 @@ func (p *Preview) findDraft(oid uint32) *tableDraft {
 			return draft
 		}
 	}
-	return &tableDraft{entries: map[objectKey]entry{}}
+	return &tableDraft{entries: map[description.ObjectKey]description.Entry{}}
 }
 
 // hasEntry reports whether e describes a column or an index as the transaction's earlier schema changes have.
-func (p *Preview) hasEntry(e entry) bool {
-	if e.Class != classColumn && e.Class != classIndex {
+func (p *Preview) hasEntry(e description.Entry) bool {
+	if e.Class != description.ClassColumn && e.Class != description.ClassIndex {
 		return false
 	}
-	earlier, isFound := p.findDraft(e.Parent).entries[e.key()]
-	return isFound && earlier.Mode == e.Mode && earlier.Definition.includes(e.Definition)
+	earlier, isFound := p.findDraft(e.Parent).entries[e.Key()]
+	return isFound && earlier.Mode == e.Mode && earlier.Definition.Includes(e.Definition)
 }
 
 func (p *Preview) editDraft(oid uint32) *tableDraft {
@@ -70,7 +71,7 @@ func (p *Preview) usesRowType(relation uint32) bool {
 }
 
 // changesEarlierValue records an entry's element of described, and reports whether the transaction's previous one differs.
-func (p *Preview) changesEarlierValue(key objectKey, value string) bool {
+func (p *Preview) changesEarlierValue(key description.ObjectKey, value string) bool {
 	p.described[key] = value
 	for earlier := p.earlier; earlier != nil; earlier = earlier.earlier {
 		if earlierValue, isFound := earlier.described[key]; isFound {
@@ -81,8 +82,8 @@ func (p *Preview) changesEarlierValue(key objectKey, value string) bool {
 }
 
 // mergeFields returns earlier with the fields of later.
-func mergeFields(earlier, later fields) fields {
-	merged := fields{}
+func mergeFields(earlier, later description.Fields) description.Fields {
+	merged := description.Fields{}
 	maps.Copy(merged, earlier)
 	maps.Copy(merged, later)
 	return merged
@@ -91,11 +92,11 @@ func mergeFields(earlier, later fields) fields {
 // Extend returns the preview after the schema change in encoded, and that change's effects in their order.
 // It reads only committed descriptions, and locks none.
 func (p *Preview) Extend(ctx context.Context, store *pgx.Conn, encoded []byte) (*Preview, []change.TableEffect, error) {
-	parsed, parseErr := parsePayload(encoded)
+	parsed, parseErr := description.ParsePayload(encoded)
 	if parseErr != nil {
-		parsed = &payload{} // Apply reports the error, if the transaction commits.
+		parsed = &description.Payload{} // Apply reports the error, if the transaction commits.
 	}
-	b := previewBuilder{stored: newCatalog(store), Preview: &Preview{earlier: p, tables: map[uint32]*tableDraft{}, described: map[objectKey]string{}}}
+	b := previewBuilder{stored: newCatalog(store), Preview: &Preview{earlier: p, tables: map[uint32]*tableDraft{}, described: map[description.ObjectKey]string{}}}
 	b.stored.isReadOnly = true
 	if err := b.addEntries(ctx, parsed.Entries); err != nil {
 		return nil, nil, fmt.Errorf("find the tables that a schema change redefines: %w", err)
@@ -121,8 +122,8 @@ func (b *previewBuilder) addEffect(kind change.EffectKind, oid uint32) {
 	b.effects = append(b.effects, change.TableEffect{Kind: kind, Table: change.TableID(oid)})
 }
 
-func (b *previewBuilder) addEntries(ctx context.Context, entries []entry) error {
-	comparedClasses := []class{classColumn, classReplication, classLabel, classDictionary, classConfiguration, classExtension}
+func (b *previewBuilder) addEntries(ctx context.Context, entries []description.Entry) error {
+	comparedClasses := []description.Class{description.ClassColumn, description.ClassReplication, description.ClassLabel, description.ClassDictionary, description.ClassConfiguration, description.ClassExtension}
 	entries = slices.DeleteFunc(entries, b.earlier.hasEntry)
 	var oids []uint32
 	for index := range entries {
@@ -160,64 +161,64 @@ func (b *previewBuilder) addTextSearchUsers(ctx context.Context) error {
 	return err
 }
 
-func (b *previewBuilder) addEntry(ctx context.Context, e *entry) error {
-	described, err := e.Definition.decode()
-	if described.Type.Class == classRelation {
+func (b *previewBuilder) addEntry(ctx context.Context, e *description.Entry) error {
+	described, err := e.Definition.Decode()
+	if described.Type.Class == description.ClassRelation {
 		b.rowTypes = append(b.rowTypes, described.Type.OID)
 	}
-	switch stored := b.stored.objects[e.key()]; e.Class {
-	case classRewrite, classBusy:
+	switch stored := b.stored.objects[e.Key()]; e.Class {
+	case description.ClassRewrite, description.ClassCopyRequired:
 		b.addEffect(change.TableRedefined, e.OID)
-	case classRelation:
-		if e.Mode == modeDrop {
+	case description.ClassRelation:
+		if e.Mode == description.ModeDrop {
 			b.addEffect(change.TableDropped, e.OID)
 		}
-	case classEmpty:
+	case description.ClassEmpty:
 		b.addEffect(change.TableEmptied, e.OID)
-	case classLoad:
+	case description.ClassLoad:
 		b.editDraft(e.OID).loadColumns = described.LoadColumns
 		b.effects = append(b.effects, change.TableEffect{Kind: change.LoadBegun, Table: change.TableID(e.OID),
-			HasCheckedRowTypes: slices.ContainsFunc(described.LoadColumns, func(column LoadColumn) bool { return column.RowTypeDigest != 0 })})
-	case classLoaded:
+			HasCheckedRowTypes: slices.ContainsFunc(described.LoadColumns, func(column description.LoadColumn) bool { return column.RowTypeDigest != 0 })})
+	case description.ClassLoaded:
 		return b.endLoad(ctx, e.OID)
-	case classIndex:
+	case description.ClassIndex:
 		if e.Parent != 0 { // A dropped index stays in the draft, because a job often creates it again after its load.
-			b.editDraft(e.Parent).entries[e.key()] = *e
+			b.editDraft(e.Parent).entries[e.Key()] = *e
 		}
-	case classColumn, classReplication:
+	case description.ClassColumn, description.ClassReplication:
 		return b.addTablePart(e, stored)
-	case classLabel: // A transaction cannot use a label that it adds to an existing enum.
-		if b.changesEarlierValue(e.key(), described.Name) || stored != nil && stored.Name != described.Name {
+	case description.ClassLabel: // A transaction cannot use a label that it adds to an existing enum.
+		if b.changesEarlierValue(e.Key(), described.Name) || stored != nil && stored.Name != described.Name {
 			b.alteredEnums = append(b.alteredEnums, e.Parent)
 		}
-	case classDictionary, classConfiguration, classExtension, classBuiltin: // Indexes and generated columns can evaluate them.
-		isTextSearch := e.Class == classDictionary || e.Class == classConfiguration
-		isAltered := b.changesEarlierValue(e.key(), described.Parameters) || stored != nil || isTextSearch && e.OID < change.FirstUserOID
-		b.hasRedefinedTypes = b.hasRedefinedTypes || isAltered || e.Class == classBuiltin
+	case description.ClassDictionary, description.ClassConfiguration, description.ClassExtension, description.ClassBuiltin: // Indexes and generated columns can evaluate them.
+		isTextSearch := e.Class == description.ClassDictionary || e.Class == description.ClassConfiguration
+		isAltered := b.changesEarlierValue(e.Key(), described.Parameters) || stored != nil || isTextSearch && e.OID < change.FirstUserOID
+		b.hasRedefinedTypes = b.hasRedefinedTypes || isAltered || e.Class == description.ClassBuiltin
 		b.altersTextSearch = b.altersTextSearch || isTextSearch && (stored != nil || described.Member)
 	default:
 	}
 	return err
 }
 
-func (b *previewBuilder) addTablePart(e *entry, stored *object) error {
+func (b *previewBuilder) addTablePart(e *description.Entry, stored *object) error {
 	draft, sum := b.editDraft(e.OID), *e
-	earlierFields := draft.entries[e.key()].Definition
-	if e.Mode == modeDrop && earlierFields == nil && stored == nil {
+	earlierFields := draft.entries[e.Key()].Definition
+	if e.Mode == description.ModeDrop && earlierFields == nil && stored == nil {
 		return nil
 	}
 	sum.Definition = mergeFields(earlierFields, e.Definition)
-	if draft.entries[e.key()] = sum; stored != nil {
+	if draft.entries[e.Key()] = sum; stored != nil {
 		earlierFields = mergeFields(stored.fields, earlierFields)
 	}
-	before, err := earlierFields.decode()
+	before, err := earlierFields.Decode()
 	if err != nil {
 		return err
 	}
-	after, err := mergeFields(earlierFields, e.Definition).decode()
+	after, err := mergeFields(earlierFields, e.Definition).Decode()
 	draft.hasReplacedCollation = draft.hasReplacedCollation || before.Collation.ID >= change.FirstUserOID && after.Collation.ID != before.Collation.ID
-	if earlierFields == nil || e.Mode == modeDrop || e.Class == classReplication && e.Mode != modeObserve || changesRows(&before, &after) {
-		if b.addEffect(change.TableRedefined, e.OID); e.Class == classColumn {
+	if earlierFields == nil || e.Mode == description.ModeDrop || e.Class == description.ClassReplication && e.Mode != description.ModeObserve || changesRows(&before, &after) {
+		if b.addEffect(change.TableRedefined, e.OID); e.Class == description.ClassColumn {
 			b.alteredRelations = append(b.alteredRelations, e.OID)
 		}
 	}
@@ -225,8 +226,8 @@ func (b *previewBuilder) addTablePart(e *entry, stored *object) error {
 }
 
 // changesRows compares two definitions of a column, or of a table's replication.
-func changesRows(before, after *definition) bool {
-	return after.Name != before.Name || !after.hasSameType(&before.columnDefinition) || before.NotNull && !after.NotNull ||
+func changesRows(before, after *description.Definition) bool {
+	return after.Name != before.Name || !after.HasSameType(&before.ColumnDefinition) || before.NotNull && !after.NotNull ||
 		after.Generated != before.Generated || after.Generated != "" && after.DefaultOID != before.DefaultOID ||
 		!slices.Equal(after.Key, before.Key) || after.Reason != before.Reason
 }
@@ -289,23 +290,23 @@ func (p *Preview) predictTable(ctx context.Context, stored *catalog, oid uint32)
 	if err != nil {
 		return table, err
 	}
-	parts := map[objectKey]object{}
+	parts := map[description.ObjectKey]object{}
 	for _, o := range storedParts {
-		parts[o.objectKey] = *o
+		parts[o.ObjectKey] = *o
 	}
 	for key, e := range p.findDraft(oid).entries {
 		o := parts[key]
-		o.objectKey, o.fields, o.isDropped = key, mergeFields(o.fields, e.Definition), e.Mode == modeDrop
-		if o.definition, err = o.fields.decode(); err != nil {
+		o.ObjectKey, o.fields, o.isDropped = key, mergeFields(o.fields, e.Definition), e.Mode == description.ModeDrop
+		if o.Definition, err = o.fields.Decode(); err != nil {
 			return table, err
 		}
 		parts[key] = o
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(parts), compareKeys) {
+	for _, key := range slices.SortedFunc(maps.Keys(parts), description.CompareKeys) {
 		switch o := parts[key]; key.Class {
-		case classColumn:
+		case description.ClassColumn:
 			table.columns = append(table.columns, &o)
-		case classIndex:
+		case description.ClassIndex:
 			table.indexes = append(table.indexes, &o)
 		default:
 			table.key = o.Key

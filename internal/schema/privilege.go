@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -27,16 +28,16 @@ type privilegeTarget struct {
 
 // reconcilePrivileges follows a change of o's privileges, and of its columns' privileges.
 // previous is what the store implements, or nil if that is unknown.
-func (r *reconciler) reconcilePrivileges(ctx context.Context, o *object, previous *definition) error {
+func (r *reconciler) reconcilePrivileges(ctx context.Context, o *object, previous *description.Definition) error {
 	isChanged := previous == nil || !reflect.DeepEqual(o.Privileges, previous.Privileges)
 	var target privilegeTarget
 	switch {
-	case o.Class == classRelation && o.Kind != kindComposite:
+	case o.Class == description.ClassRelation && o.Kind != description.KindComposite:
 		return r.reconcileRelationPrivileges(ctx, o, isChanged)
-	case o.Class == classSchema && isChanged:
+	case o.Class == description.ClassSchema && isChanged:
 		target.name = "SCHEMA " + sqltext.QuoteIdentifier(o.Name)
 		target.query, target.arguments = "SELECT nspacl, acldefault('n', nspowner) FROM pg_namespace WHERE oid = $5", []any{o.storeOID}
-	case o.Class == classFunction && isChanged:
+	case o.Class == description.ClassFunction && isChanged:
 		if isRedefined, err := r.isRedefined(ctx, o); err != nil || isRedefined {
 			return err
 		}
@@ -48,7 +49,7 @@ func (r *reconciler) reconcilePrivileges(ctx context.Context, o *object, previou
 }
 
 func (r *reconciler) reconcileRelationPrivileges(ctx context.Context, o *object, isChanged bool) error {
-	columns, err := r.listChildren(ctx, o.OID, classColumn)
+	columns, err := r.listChildren(ctx, o.OID, description.ClassColumn)
 	if err != nil {
 		return err
 	}
@@ -61,7 +62,7 @@ func (r *reconciler) reconcileRelationPrivileges(ctx context.Context, o *object,
 			return err
 		}
 	}
-	lists := mapPrivileges(cmp.Or(o.previous, &definition{}).SystemColumns, o.SystemColumns)
+	lists := mapPrivileges(cmp.Or(o.previous, &description.Definition{}).SystemColumns, o.SystemColumns)
 	for _, column := range columns {
 		// Revoking a table privilege revokes it on the columns too, so unchanged lists are checked as well.
 		if column.Privileges == nil && (column.previous == nil || column.previous.Privileges == nil) {
@@ -81,8 +82,8 @@ func (r *reconciler) reconcileRelationPrivileges(ctx context.Context, o *object,
 }
 
 // mapPrivileges returns the present lists by name, and nil for each name that only previous has.
-func mapPrivileges(previous, present []namedPrivileges) map[string][]privilege {
-	lists := map[string][]privilege{}
+func mapPrivileges(previous, present []description.NamedPrivileges) map[string][]description.Privilege {
+	lists := map[string][]description.Privilege{}
 	for _, named := range previous {
 		lists[named.Name] = nil
 	}
@@ -92,7 +93,7 @@ func mapPrivileges(previous, present []namedPrivileges) map[string][]privilege {
 	return lists
 }
 
-func listGrantees(lists []namedPrivileges) (roles []uint32) {
+func listGrantees(lists []description.NamedPrivileges) (roles []uint32) {
 	for _, named := range lists {
 		for _, granted := range named.Privileges {
 			roles = append(roles, granted.Role)
@@ -105,7 +106,7 @@ func listGrantees(lists []namedPrivileges) (roles []uint32) {
 const isGrantableParameterSQL = `SELECT coalesce((SELECT category !~ 'Developer Options|Preloading' AND name !~ '_path$' FROM pg_settings WHERE lower(name) = $1), strpos($1, '.') > 0)`
 
 func (r *reconciler) reconcileParameterPrivileges(ctx context.Context, database *object) error {
-	for name, privileges := range mapPrivileges(cmp.Or(database.previous, &definition{}).ParameterPrivileges, database.ParameterPrivileges) {
+	for name, privileges := range mapPrivileges(cmp.Or(database.previous, &description.Definition{}).ParameterPrivileges, database.ParameterPrivileges) {
 		isGrantable, err := pgclient.QueryValue[bool](ctx, r.conn, isGrantableParameterSQL, name)
 		if isGrantable { // It fails if a library of the store has reserved the name's prefix.
 			_, err = r.attempt(ctx, func() error {
@@ -123,7 +124,7 @@ func (r *reconciler) reconcileParameterPrivileges(ctx context.Context, database 
 
 // hasOnlyNewPrivileges reports whether the change has brought nothing but the result of a GRANT or REVOKE for a relation or function.
 func (o *object) hasOnlyNewPrivileges() bool {
-	return (o.Class == classRelation && o.Kind != kindComposite || o.Class == classFunction && !o.Member) && o.storeOID != 0 &&
+	return (o.Class == description.ClassRelation && o.Kind != description.KindComposite || o.Class == description.ClassFunction && !o.Member) && o.storeOID != 0 &&
 		len(o.received) == 2 && o.received["privileges"] != nil && o.received["owner"] != nil && o.Owner == o.previous.Owner
 }
 
@@ -134,14 +135,14 @@ func (r *reconciler) reconcileGrants(ctx context.Context) error {
 	for _, o := range r.changed {
 		if o.hasOnlyNewPrivileges() && !o.isDropped && !reflect.DeepEqual(o.Privileges, o.previous.Privileges) {
 			key := string(o.Class) + string(o.received["privileges"])
-			if groups[key] = append(groups[key], o); o.Class == classRelation {
+			if groups[key] = append(groups[key], o); o.Class == description.ClassRelation {
 				relations = append(relations, o.OID)
 			}
 		}
 	}
 	for _, group := range groups {
 		if err := r.setSharedPrivileges(ctx, group); err != nil {
-			return fmt.Errorf("set the privileges on %s %q: %w", group[0].objectKey, group[0].Name, err)
+			return fmt.Errorf("set the privileges on %s %q: %w", group[0].ObjectKey, group[0].Name, err)
 		}
 	}
 	if len(relations) == 0 {
@@ -156,9 +157,9 @@ func (r *reconciler) restoreColumnPrivileges(ctx context.Context, relations []ui
 		return err
 	}
 	for _, oid := range relations {
-		if r.objects[objectKey{Class: classRelation, OID: oid}].SystemColumns != nil ||
-			slices.ContainsFunc(r.children[childrenKey{oid, classColumn}], func(column *object) bool { return column.Privileges != nil }) {
-			if err := r.reconcileRelationPrivileges(ctx, r.objects[objectKey{Class: classRelation, OID: oid}], false); err != nil {
+		if r.objects[description.ObjectKey{Class: description.ClassRelation, OID: oid}].SystemColumns != nil ||
+			slices.ContainsFunc(r.children[childrenKey{oid, description.ClassColumn}], func(column *object) bool { return column.Privileges != nil }) {
+			if err := r.reconcileRelationPrivileges(ctx, r.objects[description.ObjectKey{Class: description.ClassRelation, OID: oid}], false); err != nil {
 				return err
 			}
 		}
@@ -175,7 +176,7 @@ func (r *reconciler) setSharedPrivileges(ctx context.Context, objects []*object)
 	listsSQL := `SELECT oid, CASE relkind WHEN 'S' THEN 'SEQUENCE ' ELSE 'TABLE ' END, oid::regclass::text, relacl,
 		acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner) FROM pg_class`
 	var local map[string]string
-	if objects[0].Class == classFunction {
+	if objects[0].Class == description.ClassFunction {
 		listsSQL, local = "SELECT oid, 'ROUTINE ', oid::regprocedure::text, proacl, acldefault('f', proowner) FROM pg_proc", map[string]string{superusersRole: "EXECUTE"}
 	}
 	listsSQL = "(" + listsSQL + ") l(oid, keyword, name, present, standard)"
@@ -195,7 +196,7 @@ func (r *reconciler) setSharedPrivileges(ctx context.Context, objects []*object)
 }
 
 // setPrivileges grants and revokes the difference. The owner is the grantor of every privilege.
-func (r *reconciler) setPrivileges(ctx context.Context, target privilegeTarget, privileges []privilege) error {
+func (r *reconciler) setPrivileges(ctx context.Context, target privilegeTarget, privileges []description.Privilege) error {
 	roles, names, grantable := []string{}, []string{}, []bool{}
 	for _, granted := range privileges {
 		role, err := r.getRoleName(ctx, granted.Role)

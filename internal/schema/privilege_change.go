@@ -9,53 +9,54 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // Functions such as has_table_privilege read the newest catalog. This file finds the calls whose result a reconciliation changes.
 
-var privilegeClasses = map[class]change.PrivilegeClass{
-	classRelation: change.PrivilegeClassRelation, classColumn: change.PrivilegeClassRelation,
-	classFunction: change.PrivilegeClassFunction, classSchema: change.PrivilegeClassSchema, classDatabase: change.PrivilegeClassDatabase,
+var privilegeClasses = map[description.Class]change.PrivilegeClass{
+	description.ClassRelation: change.PrivilegeClassRelation, description.ClassColumn: change.PrivilegeClassRelation,
+	description.ClassFunction: change.PrivilegeClassFunction, description.ClassSchema: change.PrivilegeClassSchema, description.ClassDatabase: change.PrivilegeClassDatabase,
 }
 
 // listDefaultPrivileges returns what acldefault does in the newest version of PostgreSQL.
-func listDefaultPrivileges(objectClass class, d *definition) (privileges []privilege) {
+func listDefaultPrivileges(objectClass description.Class, d *description.Definition) (privileges []description.Privilege) {
 	var ownerNames, publicNames []string
 	switch {
-	case objectClass == classRelation && d.Kind == kindSequence:
+	case objectClass == description.ClassRelation && d.Kind == description.KindSequence:
 		ownerNames = []string{"SELECT", "UPDATE", "USAGE"}
-	case objectClass == classRelation:
+	case objectClass == description.ClassRelation:
 		ownerNames = []string{"SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES", "TRIGGER", "MAINTAIN"}
-	case objectClass == classFunction:
+	case objectClass == description.ClassFunction:
 		ownerNames, publicNames = []string{"EXECUTE"}, []string{"EXECUTE"}
-	case objectClass == classSchema:
+	case objectClass == description.ClassSchema:
 		ownerNames = []string{"USAGE", "CREATE"}
-	case objectClass == classDatabase:
+	case objectClass == description.ClassDatabase:
 		ownerNames, publicNames = []string{"CREATE", "CONNECT", "TEMPORARY"}, []string{"CONNECT", "TEMPORARY"}
 	}
 	for _, name := range ownerNames {
-		privileges = append(privileges, privilege{Role: d.Owner, Privilege: name})
+		privileges = append(privileges, description.Privilege{Role: d.Owner, Privilege: name})
 	}
 	for _, name := range publicNames {
-		privileges = append(privileges, privilege{Privilege: name})
+		privileges = append(privileges, description.Privilege{Privilege: name})
 	}
 	return privileges
 }
 
 // listChangedPrivileges returns, for each role of the primary, the names of the privileges that it has gained or lost on o.
 func listChangedPrivileges(o *object) map[uint32][]string {
-	listGranted := func(d *definition) (granted []privilege) {
+	listGranted := func(d *description.Definition) (granted []description.Privilege) {
 		if granted = d.Privileges; granted == nil {
 			granted = listDefaultPrivileges(o.Class, d)
 		}
 		return granted
 	}
-	present, previous := listGranted(&o.definition), listGranted(o.previous)
-	changed := slices.DeleteFunc(slices.Concat(present, previous), func(granted privilege) bool {
+	present, previous := listGranted(&o.Definition), listGranted(o.previous)
+	changed := slices.DeleteFunc(slices.Concat(present, previous), func(granted description.Privilege) bool {
 		return slices.Contains(present, granted) && slices.Contains(previous, granted)
 	})
 	if o.Owner != o.previous.Owner { // An owner has every grant option.
-		changed = slices.Concat(changed, listDefaultPrivileges(o.Class, &o.definition), listDefaultPrivileges(o.Class, o.previous))
+		changed = slices.Concat(changed, listDefaultPrivileges(o.Class, &o.Definition), listDefaultPrivileges(o.Class, o.previous))
 	}
 	namesByRole := map[uint32][]string{}
 	for _, granted := range changed {
@@ -85,7 +86,7 @@ func (g privilegeGroup) addObjects(groups map[string]*privilegeGroup, names ...s
 func (f *additionFinder) addPrivilegeChanges(ctx context.Context) error {
 	groups := map[string]*privilegeGroup{}
 	for _, o := range f.changed {
-		if f.hasCommittedPrivileges(o) || o.Class == classDatabase && o.previous != nil {
+		if f.hasCommittedPrivileges(o) || o.Class == description.ClassDatabase && o.previous != nil {
 			if err := f.groupPrivilegeChanges(ctx, groups, o); err != nil {
 				return err
 			}
@@ -115,17 +116,17 @@ func (f *additionFinder) groupPrivilegeChanges(ctx context.Context, groups map[s
 		slices.Sort(names)
 		key := fmt.Sprint(names)
 		byPrivileges[key] = privilegeGroup{change.PrivilegeChange{Class: privilegeClasses[o.Class], Privileges: names}, append(byPrivileges[key].grantees, role)}
-		if o.Class == classSchema && slices.Contains(names, "USAGE") {
+		if o.Class == description.ClassSchema && slices.Contains(names, "USAGE") {
 			usageRoles = append(usageRoles, role)
 		}
 	}
-	if o.Class == classColumn && len(byPrivileges) > 0 {
-		if o, err = f.findCreated(ctx, classRelation, o.OID); o == nil {
+	if o.Class == description.ClassColumn && len(byPrivileges) > 0 {
+		if o, err = f.findCreated(ctx, description.ClassRelation, o.OID); o == nil {
 			return err
 		}
 	}
 	for _, group := range byPrivileges {
-		if o.Class == classDatabase { // The store does not know its OID, and has no other.
+		if o.Class == description.ClassDatabase { // The store does not know its OID, and has no other.
 			group.addObjects(groups)
 		} else {
 			group.addObjects(groups, o.Name, change.FormatOIDName(o.storeOID))

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // unlinkProxyRoles precedes the changes of roles. sql/store_proxy_roles.sql explains the proxies.
@@ -19,7 +20,7 @@ func (r *reconciler) unlinkProxyRoles(ctx context.Context) error {
 
 func (r *reconciler) hasRoleWork() bool {
 	return r.isStarting() || slices.ContainsFunc(r.changed, func(o *object) bool {
-		return o.Class == classRole && !o.hasOnlyNewLoginOptions() ||
+		return o.Class == description.ClassRole && !o.hasOnlyNewLoginOptions() ||
 			o.previous != nil && (!slices.Equal(o.MonitorRoles, o.previous.MonitorRoles) || !slices.Equal(o.BuiltinMemberships, o.previous.BuiltinMemberships))
 	})
 }
@@ -47,7 +48,7 @@ func (r *reconciler) reconcileProxyRoles(ctx context.Context) error {
 	if !hasCreated && len(obsoleteProxies) == 0 && !hasNewDatabaseOwner && !r.hasBuiltinPrivilegeWork() {
 		objectOIDs = []uint32{}
 		for _, o := range r.objects {
-			if o.Class == classRelation || o.Class == classFunction {
+			if o.Class == description.ClassRelation || o.Class == description.ClassFunction {
 				objectOIDs = append(objectOIDs, o.storeOID)
 			}
 		}

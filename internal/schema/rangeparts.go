@@ -7,17 +7,12 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
 // CREATE TYPE AS RANGE also creates a multirange type and five constructors. They keep their names if the range type
 // is renamed, and can be renamed themselves. The range's description has a field for each of these parts.
-
-// rangePart is the name of such a part. Schema is an OID of the primary.
-type rangePart struct {
-	Name   string
-	Schema uint32
-}
 
 // storeRangePart is a row of slipstream.list_range_parts on the store.
 type storeRangePart struct {
@@ -29,7 +24,7 @@ type storeRangePart struct {
 
 // renameRangeParts gives the parts of the type, if it is a range, their described names.
 func (r *reconciler) renameRangeParts(ctx context.Context, rangeType *object) error {
-	if rangeType.Class != classType || rangeType.Kind != "r" {
+	if rangeType.Class != description.ClassType || rangeType.Kind != "r" {
 		return nil
 	}
 	parts, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[storeRangePart],
@@ -46,8 +41,8 @@ func (r *reconciler) renameRangeParts(ctx context.Context, rangeType *object) er
 }
 
 func (r *reconciler) renameRangePart(ctx context.Context, rangeType *object, actual storeRangePart) error {
-	var expected rangePart
-	if err := decodeJSON(rangeType.received[actual.Field], &expected); err != nil {
+	var expected description.RangePart
+	if err := description.DecodeJSON(rangeType.received[actual.Field], &expected); err != nil {
 		return err
 	}
 	schemaName, err := r.getSchemaName(ctx, expected.Schema)
@@ -61,7 +56,7 @@ func (r *reconciler) renameRangePart(ctx context.Context, rangeType *object, act
 	if err := cmp.Or(r.excludeReaders(ctx, rangeType), r.reviseDependentTables(ctx, rangeType)); err != nil {
 		return err
 	}
-	part := &object{objectKey: objectKey{Class: choose(actual.IsType, classType, classFunction)}, storeOID: actual.OID}
+	part := &object{ObjectKey: description.ObjectKey{Class: choose(actual.IsType, description.ClassType, description.ClassFunction)}, storeOID: actual.OID}
 	// The old name can be in use in the new schema, and the new name in the old one.
 	for _, action := range []string{"RENAME TO slipstream_renaming", "SET SCHEMA " + schemaName, "RENAME TO " + sqltext.QuoteIdentifier(expected.Name)} {
 		if err := r.execOn(ctx, "ALTER", part, action); err != nil {

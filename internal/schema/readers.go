@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // A snapshot fixes the rows that a transaction reads, but not the definitions. This file keeps
@@ -34,16 +35,16 @@ func (r *reconciler) excludeReaders(ctx context.Context, o *object) error {
 	switch {
 	case r.barrier == nil || o.creator == r.payload.XID:
 		return nil
-	case o.Class == classRelation && o.isTable():
+	case o.Class == description.ClassRelation && o.isTable():
 		return r.excludeTableReaders(ctx, o.storeOID)
-	case o.Class == classRelation && o.Kind != kindComposite, o.Class == classFunction,
-		o.isDropped && slices.Contains([]class{classRelation, classType, classSchema}, o.Class):
+	case o.Class == description.ClassRelation && o.Kind != description.KindComposite, o.Class == description.ClassFunction,
+		o.isDropped && slices.Contains([]description.Class{description.ClassRelation, description.ClassType, description.ClassSchema}, o.Class):
 		if r.changedNames = append(r.changedNames, o.Name); o.previous != nil {
 			r.changedNames = append(r.changedNames, o.previous.Name)
 		}
 		return r.barrier(ctx, change.BarrierScope{})
-	case o.Class == classCheck:
-		domain, err := r.findCreated(ctx, classType, o.parent)
+	case o.Class == description.ClassCheck:
+		domain, err := r.findCreated(ctx, description.ClassType, o.parent)
 		if domain == nil {
 			return err // The domain's own drop excludes its readers.
 		}
@@ -107,7 +108,7 @@ func (r *reconciler) excludeReadersOfDroppedObjects(ctx context.Context) error {
 		if err := r.excludeReaders(ctx, o); err != nil {
 			return err
 		}
-		if o.Class == classRelation {
+		if o.Class == description.ClassRelation {
 			relationOIDs = append(relationOIDs, o.storeOID)
 		}
 	}
@@ -164,7 +165,7 @@ func (r *reconciler) excludeRowTypeUsers(ctx context.Context) error {
 		return r.excludeTypeUsers(ctx, typeOIDs)
 	}
 	for _, oid := range typeOIDs {
-		if err := r.excludeImplicitUsers(ctx, &object{objectKey: objectKey{Class: classType}, storeOID: oid}); err != nil {
+		if err := r.excludeImplicitUsers(ctx, &object{ObjectKey: description.ObjectKey{Class: description.ClassType}, storeOID: oid}); err != nil {
 			return err
 		}
 	}

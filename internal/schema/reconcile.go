@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/schema/script"
 )
 
@@ -24,9 +25,9 @@ func Apply(ctx context.Context, store *pgx.Conn, payload []byte, options Options
 
 // ApplyAll is Apply for consecutive schema changes of one transaction.
 func ApplyAll(ctx context.Context, store *pgx.Conn, encoded [][]byte, options Options, barrier change.Barrier) (changedTables []change.TableID, err error) {
-	payloads := make([]*payload, len(encoded))
+	payloads := make([]*description.Payload, len(encoded))
 	for index := range encoded {
-		if payloads[index], err = parsePayload(encoded[index]); err != nil {
+		if payloads[index], err = description.ParsePayload(encoded[index]); err != nil {
 			return nil, err
 		} else if err := markChecked(payloads[index].Entries); err != nil {
 			return nil, err
@@ -46,7 +47,7 @@ func ApplyAll(ctx context.Context, store *pgx.Conn, encoded [][]byte, options Op
 			break
 		}
 		// A reconciliation consumes its entries, so only a joined copy can be applied again.
-		if !canShareSavepoint || joinedCount == 1 || !r.payload.writesManyTables() {
+		if !canShareSavepoint || joinedCount == 1 || !writesManyTables(r.payload) {
 			err = r.applyPayload(ctx)
 		} else if canShareSavepoint, err = r.applyWithSharedSavepoint(ctx); !canShareSavepoint {
 			joinedCount = 0
@@ -68,7 +69,7 @@ func (r *reconciler) applyPayload(ctx context.Context) error {
 		return err
 	}
 	if err := r.reconcile(ctx); pgclient.DescribeFailure(err) != "" {
-		return fmt.Errorf("%w: %w", ErrReseed, err)
+		return fmt.Errorf("%w: %w", description.ErrReseed, err)
 	} else if err != nil || len(r.tables)+len(r.changed)+len(r.dropped) == 0 {
 		return err
 	}
@@ -77,18 +78,18 @@ func (r *reconciler) applyPayload(ctx context.Context) error {
 
 // loadReferenced loads with one query what the reconciliation of the changed objects will probably look up.
 func (r *reconciler) loadReferenced(ctx context.Context) error {
-	var keys []objectKey
+	var keys []description.ObjectKey
 	for _, o := range r.changed {
-		keys = append(keys, objectKey{Class: classRole, OID: o.Owner}, objectKey{Class: classSchema, OID: o.Schema}, objectKey{Class: classRelation, OID: o.parent})
-		if o.Class == classRelation && !o.hasOnlyNewPrivileges() || o.Class == classLink {
-			keys = append(keys, objectKey{Class: classReplication, OID: cmp.Or(o.parent, o.OID)})
+		keys = append(keys, description.ObjectKey{Class: description.ClassRole, OID: o.Owner}, description.ObjectKey{Class: description.ClassSchema, OID: o.Schema}, description.ObjectKey{Class: description.ClassRelation, OID: o.parent})
+		if o.Class == description.ClassRelation && !o.hasOnlyNewPrivileges() || o.Class == description.ClassInheritance {
+			keys = append(keys, description.ObjectKey{Class: description.ClassReplication, OID: cmp.Or(o.parent, o.OID)})
 		}
-		if o.Class == classRelation && o.previous == nil { // No part of it has been stored.
+		if o.Class == description.ClassRelation && o.previous == nil { // No part of it has been stored.
 			r.markChildrenLoaded(o.OID, tablePartClasses)
 		}
 		keys = appendBoundKeys(keys, o.Bindings)
 	}
-	return r.loadKeys(ctx, slices.DeleteFunc(keys, func(key objectKey) bool { return key.OID == 0 })...)
+	return r.loadKeys(ctx, slices.DeleteFunc(keys, func(key description.ObjectKey) bool { return key.OID == 0 })...)
 }
 
 func (r *reconciler) listChangedTables() []change.TableID {
@@ -97,7 +98,7 @@ func (r *reconciler) listChangedTables() []change.TableID {
 		ids = append(ids, change.TableID(oid))
 	}
 	for _, o := range r.dropped {
-		if o.Class == classRelation {
+		if o.Class == description.ClassRelation {
 			ids = append(ids, change.TableID(o.OID))
 		}
 	}
@@ -110,7 +111,7 @@ type reconciler struct {
 	*catalog
 	conn    *pgx.Conn
 	options Options
-	payload *payload
+	payload *description.Payload
 	readerExclusion
 	// isSeeding is set if the rows of every published table are about to be copied.
 	isSeeding bool
@@ -122,8 +123,8 @@ type reconciler struct {
 	changed, dropped []*object
 	// indexedFunctions is the result of recordIndexedFunctions.
 	indexedFunctions []indexedFunction
-	// relabels are the entries of classRelabel.
-	relabels []*entry
+	// relabels are the entries of ClassRelabel.
+	relabels []*description.Entry
 	tables   map[uint32]*tableChange
 	// revisedTables are the results of recordTypeRename.
 	revisedTables []change.TableID
@@ -144,7 +145,7 @@ type tableChange struct {
 
 func newReconciler(store *pgx.Conn, options Options) *reconciler {
 	return &reconciler{session: session{store}, catalog: newCatalog(store), conn: store, options: options,
-		payload: &payload{}, tables: map[uint32]*tableChange{}, indexStatements: map[change.TableID][]string{}}
+		payload: &description.Payload{}, tables: map[uint32]*tableChange{}, indexStatements: map[change.TableID][]string{}}
 }
 
 // touchTable schedules the relation's defaults, indexes and state to be reconciled.
@@ -174,28 +175,28 @@ func (r *reconciler) reconcile(ctx context.Context) error {
 }
 
 // creationOrder lets most objects follow their dependencies. reconcileObjects retries the rest.
-var creationOrder = []class{classDatabase, classSchema, classExtension, classCollation, classDictionary, classConfiguration,
-	classType, classFunction, classBuiltin, classCast, classOperator, classRelation, classLink, classCheck, classPolicy, classComment, classOperatorClass}
+var creationOrder = []description.Class{description.ClassDatabase, description.ClassSchema, description.ClassExtension, description.ClassCollation, description.ClassDictionary, description.ClassConfiguration,
+	description.ClassType, description.ClassFunction, description.ClassBuiltin, description.ClassCast, description.ClassOperator, description.ClassRelation, description.ClassInheritance, description.ClassCheck, description.ClassPolicy, description.ClassComment, classOperatorClass}
 
 // listWork returns the changed objects in creationOrder. A changed column or label stands for its parent.
 func (r *reconciler) listWork(ctx context.Context) ([]*object, error) {
 	depths := map[*object]int{}
 	for _, o := range r.changed {
 		hasOnlyNewOwningColumn := len(o.received) == 1 && o.received["ownedBy"] != nil
-		if o.hasOnlyNewPrivileges() || hasOnlyNewOwningColumn || o.Class == classComment && o.Sub == foreignKeysSub {
+		if o.hasOnlyNewPrivileges() || hasOnlyNewOwningColumn || o.Class == description.ClassComment && o.Sub == foreignKeysSub {
 			continue
 		}
 		var err error
 		switch o.Class {
-		case classRole, classBuiltinPrivileges, classStatistics:
+		case description.ClassRole, description.ClassBuiltinPrivileges, description.ClassStatistics:
 			continue
-		case classIndex, classReplication:
+		case description.ClassIndex, description.ClassReplication:
 			r.touchTable(o.parent)
 			continue
-		case classColumn:
-			o, err = r.find(ctx, objectKey{Class: classRelation, OID: o.parent})
-		case classLabel:
-			o, err = r.find(ctx, objectKey{Class: classType, OID: o.parent})
+		case description.ClassColumn:
+			o, err = r.find(ctx, description.ObjectKey{Class: description.ClassRelation, OID: o.parent})
+		case description.ClassLabel:
+			o, err = r.find(ctx, description.ObjectKey{Class: description.ClassType, OID: o.parent})
 		}
 		if err != nil {
 			return nil, err
@@ -218,7 +219,7 @@ func (r *reconciler) countAncestors(ctx context.Context, depths map[*object]int)
 	var relations []*object
 	var storeOIDs []uint32
 	for o := range depths {
-		if o.Class == classRelation && o.storeOID != 0 {
+		if o.Class == description.ClassRelation && o.storeOID != 0 {
 			relations, storeOIDs = append(relations, o), append(storeOIDs, o.storeOID)
 		}
 	}
@@ -240,7 +241,7 @@ func (r *reconciler) reconcileObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	laterClasses := creationOrder[slices.Index(creationOrder, classExtension)+1:]
+	laterClasses := creationOrder[slices.Index(creationOrder, description.ClassExtension)+1:]
 	boundary := slices.IndexFunc(work, func(o *object) bool { return slices.Contains(laterClasses, o.Class) })
 	if boundary < 0 {
 		boundary = len(work)
@@ -265,13 +266,13 @@ func (r *reconciler) reconcileWork(ctx context.Context, work []*object) error {
 	}
 	var isCreated map[*object]bool
 	reconcileNext := func(o *object, isFinal bool) (isDone bool, err error) {
-		if r.isSeeding && o.Class == classRelation && isCreated == nil {
+		if r.isSeeding && o.Class == description.ClassRelation && isCreated == nil {
 			isCreated, err = r.createIndependentRelations(ctx, work)
 		}
 		if isDone = isCreated[o]; err == nil && !isDone {
 			isDone, err = r.reconcileDeparsedObject(ctx, o, isFinal)
 		}
-		if err == nil && slices.Contains([]class{classExtension, classType, classRelation}, o.Class) {
+		if err == nil && slices.Contains([]description.Class{description.ClassExtension, description.ClassType, description.ClassRelation}, o.Class) {
 			overloads, err = r.createOverloadPlaceholders(ctx, overloads)
 		}
 		return isDone, err
@@ -304,16 +305,16 @@ func (r *reconciler) reconcileWork(ctx context.Context, work []*object) error {
 func (r *reconciler) reconcileObject(ctx context.Context, o *object, isFinal bool) (isDone bool, err error) {
 	defer func() {
 		if err != nil {
-			err = fmt.Errorf("reconcile %s %q: %w", o.objectKey, o.Name, err)
+			err = fmt.Errorf("reconcile %s %q: %w", o.ObjectKey, o.Name, err)
 		}
 	}()
-	if o.Class == classBuiltin {
+	if o.Class == description.ClassBuiltin {
 		return r.reconcileBuiltin(ctx, o)
 	}
 	if o.IsPreexisting && o.previous == nil && !r.isSeeding {
 		return false, errSystemSchemaMove
 	}
-	if o.storeOID != 0 && o.Class == classRelation && o.Kind != o.previous.Kind {
+	if o.storeOID != 0 && o.Class == description.ClassRelation && o.Kind != o.previous.Kind {
 		if err := r.dropConvertedTable(ctx, o); err != nil {
 			return false, err
 		}
@@ -328,16 +329,16 @@ func (r *reconciler) reconcileObject(ctx context.Context, o *object, isFinal boo
 	}
 	o.setStoreOID(0)
 	o.setFailure(failure)
-	if o.Class == classLink {
+	if o.Class == description.ClassInheritance {
 		r.touchTable(o.parent)
 	}
 	if isRefused, err := r.refuseBuiltinTextSearch(ctx, o); err != nil || isRefused || !isFinal {
 		return isRefused, err
 	}
 	switch o.Class {
-	case classPolicy:
+	case description.ClassPolicy:
 		return true, r.createPlaceholderPolicy(ctx, o)
-	case classCheck:
+	case description.ClassCheck:
 		return true, r.createPlaceholderCheck(ctx, o)
 	}
 	return true, r.tryPlaceholder(ctx, o)
@@ -345,19 +346,19 @@ func (r *reconciler) reconcileObject(ctx context.Context, o *object, isFinal boo
 
 func (r *reconciler) createObject(ctx context.Context, o *object, isFinal bool) error {
 	switch o.Class {
-	case classDatabase:
+	case description.ClassDatabase:
 		return r.reconcileDatabase(ctx, o)
-	case classLink:
+	case description.ClassInheritance:
 		return r.createLink(ctx, o)
-	case classPolicy:
+	case description.ClassPolicy:
 		return r.createPolicy(ctx, o)
-	case classCheck:
+	case description.ClassCheck:
 		return r.createCheck(ctx, o)
 	case classOperatorClass:
 		return errDefaultOperatorClass
-	case classCast:
+	case description.ClassCast:
 		return r.createCast(ctx, o)
-	case classComment:
+	case description.ClassComment:
 		return r.setComment(ctx, o)
 	}
 	if isAdopted, err := r.adoptMember(ctx, o, isFinal); err != nil || isAdopted {
@@ -365,9 +366,9 @@ func (r *reconciler) createObject(ctx context.Context, o *object, isFinal bool) 
 	}
 	var err error
 	switch o.Class {
-	case classRelation:
+	case description.ClassRelation:
 		err = r.createRelation(ctx, o, isFinal)
-	case classType:
+	case description.ClassType:
 		err = r.createType(ctx, o)
 	default:
 		err = r.createStandalone(ctx, o)
@@ -384,9 +385,9 @@ func (r *reconciler) alterObject(ctx context.Context, o *object) error {
 	}
 	var err error
 	switch o.Class {
-	case classRelation:
+	case description.ClassRelation:
 		err = r.alterRelation(ctx, o)
-	case classType:
+	case description.ClassType:
 		err = cmp.Or(r.alterLabels(ctx, o), r.renameRangeParts(ctx, o))
 	default:
 		err = r.alterStandalone(ctx, o)

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // The primary does not describe an object again when the cause of its refusal, which lies in another one, ends.
@@ -16,7 +17,7 @@ import (
 func (r *reconciler) retryRefusedColumns(ctx context.Context) error {
 	var rowTypes []uint32
 	for _, o := range slices.Concat(r.changed, r.dropped) {
-		if o.Class == classColumn && o.previous != nil && (o.isDropped || o.previous.Generated != "" || !o.hasSameType(&o.previous.columnDefinition)) {
+		if o.Class == description.ClassColumn && o.previous != nil && (o.isDropped || o.previous.Generated != "" || !o.HasSameType(&o.previous.ColumnDefinition)) {
 			rowTypes = append(rowTypes, o.parent)
 		}
 	}
@@ -39,8 +40,8 @@ func (r *reconciler) retryRefusedColumns(ctx context.Context) error {
 }
 
 func (r *reconciler) retryColumn(ctx context.Context, column *object) error {
-	relation, err := r.findCreated(ctx, classRelation, column.parent)
-	if relation == nil || relation.failure != "" || relation.Kind == kindView {
+	relation, err := r.findCreated(ctx, description.ClassRelation, column.parent)
+	if relation == nil || relation.failure != "" || relation.Kind == description.KindView {
 		return err
 	}
 	touched := r.touchTable(relation.OID)
@@ -62,7 +63,7 @@ func (r *reconciler) retryColumn(ctx context.Context, column *object) error {
 		return err
 	}
 	touched.hasOutdatedValues = true
-	indexes, err := r.listChildren(ctx, relation.OID, classIndex)
+	indexes, err := r.listChildren(ctx, relation.OID, description.ClassIndex)
 	for _, index := range indexes {
 		index.setFailure("")
 	}
@@ -71,12 +72,14 @@ func (r *reconciler) retryColumn(ctx context.Context, column *object) error {
 
 // retryRefusedIndexes leaves each index to reconcileTables whose functions have become pure.
 func (r *reconciler) retryRefusedIndexes(ctx context.Context) error {
-	if !slices.ContainsFunc(r.changed, func(o *object) bool { return o.Class == classFunction && o.previous != nil && o.hasNewBody() }) {
+	if !slices.ContainsFunc(r.changed, func(o *object) bool {
+		return o.Class == description.ClassFunction && o.previous != nil && o.hasNewBody()
+	}) {
 		return nil
 	}
 	indexes, err := r.load(ctx, "class = 'index' AND error <> '' AND error LIKE $1", describeUserFunction("%").Error())
 	for _, index := range indexes {
-		table, findError := r.findCreated(ctx, classRelation, index.parent)
+		table, findError := r.findCreated(ctx, description.ClassRelation, index.parent)
 		if err = cmp.Or(err, findError); table != nil && err == nil {
 			err = r.retryIndex(ctx, table, index)
 		}

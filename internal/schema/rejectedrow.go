@@ -65,12 +65,6 @@ func (s session) guardMisroutingTables(ctx context.Context) error {
 	END $$`)
 }
 
-// EncodeCopyRequest returns the Payload of a change.OpSchema that makes replicas copy a table, because the log lacks one of its changes.
-func EncodeCopyRequest(table change.TableID) []byte {
-	// Transaction 1 has created no described object, so the change excludes the table's readers.
-	return encodeEvents(encodeEvent(classBusy, uint32(table), nil))
-}
-
 // RefuseTable moves a table to TableUnreplicated until its next schema change, and empties it.
 func RefuseTable(ctx context.Context, store *pgx.Conn, id change.TableID, reason string) error {
 	return session{store}.refuseTable(ctx, id, reason)

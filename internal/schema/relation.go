@@ -7,16 +7,17 @@ import (
 	"strings"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
 // isTable reports whether the store represents the relation as a table. A foreign table is one that refuses reads.
 func (o *object) isTable() bool {
-	return o.Kind == kindPartitioned || o.isLeaf()
+	return o.Kind == description.KindPartitioned || o.isLeaf()
 }
 
 func (o *object) isLeaf() bool {
-	return o.Kind == kindTable || o.Kind == kindMaterializedView || o.Kind == kindForeignTable
+	return o.Kind == description.KindTable || o.Kind == description.KindMaterializedView || o.Kind == description.KindForeignTable
 }
 
 const errHashedEnum = pgclient.UnsupportedError("it is hash-partitioned by an enum, whose hash values differ between servers")
@@ -37,12 +38,12 @@ func (r *reconciler) createRelation(ctx context.Context, o *object, isFinal bool
 		return err
 	}
 	switch o.Kind {
-	case kindView:
+	case description.KindView:
 		return r.replaceView(ctx, o, name)
-	case kindSequence:
+	case description.KindSequence:
 		return r.exec(ctx, "CREATE SEQUENCE %s %s", name, o.Parameters)
 	}
-	columns, err := r.listChildren(ctx, o.OID, classColumn)
+	columns, err := r.listChildren(ctx, o.OID, description.ClassColumn)
 	if err != nil {
 		return err
 	}
@@ -52,9 +53,9 @@ func (r *reconciler) createRelation(ctx context.Context, o *object, isFinal bool
 	}
 	clauses, dropStatement := addDroppedColumns(o, name, columns, clauses)
 	switch o.Kind {
-	case kindComposite:
+	case description.KindComposite:
 		return r.exec(ctx, "CREATE TYPE %s AS (%s)%s", name, strings.Join(clauses, ", "), dropStatement)
-	case kindPartitioned:
+	case description.KindPartitioned:
 		if o.HashesOIDs {
 			return errHashedEnum
 		}
@@ -74,7 +75,7 @@ func addDroppedColumns(relation *object, relationName string, columns []*object,
 		for int64(len(allClauses)) < count {
 			name := fmt.Sprintf(`"........pg.dropped.%d........"`, len(allClauses)+1) // It has this name on the primary, so no other column does.
 			allClauses = append(allClauses, name+" boolean")
-			actions = append(actions, choose(relation.Kind == kindComposite, " DROP ATTRIBUTE ", " DROP ")+name)
+			actions = append(actions, choose(relation.Kind == description.KindComposite, " DROP ATTRIBUTE ", " DROP ")+name)
 		}
 	}
 	for index, column := range columns {
@@ -85,7 +86,7 @@ func addDroppedColumns(relation *object, relationName string, columns []*object,
 	if len(actions) == 0 {
 		return clauses, ""
 	}
-	return allClauses, choose(relation.Kind == kindComposite, "; ALTER TYPE ", "; ALTER TABLE ") + relationName + strings.Join(actions, ",")
+	return allClauses, choose(relation.Kind == description.KindComposite, "; ALTER TYPE ", "; ALTER TABLE ") + relationName + strings.Join(actions, ",")
 }
 
 // finishRelation sets the properties of a new relation that its CREATE statement leaves out.
@@ -106,12 +107,12 @@ func (r *reconciler) finishRelation(ctx context.Context, o *object) error {
 	if err := r.setNotNull(ctx, o); err != nil {
 		return err
 	}
-	return r.setRowSecurity(ctx, o, &definition{})
+	return r.setRowSecurity(ctx, o, &description.Definition{})
 }
 
 func (r *reconciler) alterRelation(ctx context.Context, o *object) error {
 	r.touchTable(o.OID)
-	if o.Kind == kindSequence {
+	if o.Kind == description.KindSequence {
 		if o.Parameters == o.previous.Parameters {
 			return nil
 		}
@@ -120,7 +121,7 @@ func (r *reconciler) alterRelation(ctx context.Context, o *object) error {
 	if err := r.alterColumns(ctx, o); err != nil {
 		return err
 	}
-	if o.Kind == kindView {
+	if o.Kind == description.KindView {
 		return r.alterView(ctx, o)
 	}
 	if err := r.markMaterializedView(ctx, o); err != nil {
@@ -135,7 +136,7 @@ func (r *reconciler) alterRelation(ctx context.Context, o *object) error {
 }
 
 func (r *reconciler) checkPartitionKey(ctx context.Context, table *object) error {
-	if table.Kind != kindPartitioned || table.Member {
+	if table.Kind != description.KindPartitioned || table.Member {
 		return nil
 	}
 	// A placeholder is an ordinary table.
@@ -161,7 +162,7 @@ func (r *reconciler) dropConvertedTable(ctx context.Context, o *object) error {
 	return r.exec(ctx, "DELETE FROM slipstream.table_state WHERE id = %d", o.OID)
 }
 
-func (r *reconciler) setRowSecurity(ctx context.Context, o *object, previous *definition) error {
+func (r *reconciler) setRowSecurity(ctx context.Context, o *object, previous *description.Definition) error {
 	if o.RowSecurity == previous.RowSecurity && o.ForceRowSecurity == previous.ForceRowSecurity {
 		return nil
 	}
@@ -173,14 +174,14 @@ func (r *reconciler) setRowSecurity(ctx context.Context, o *object, previous *de
 }
 
 func (r *reconciler) setComment(ctx context.Context, comment *object) error {
-	relation, err := r.findCreatedParent(ctx, classRelation, comment.OID)
+	relation, err := r.findCreatedParent(ctx, description.ClassRelation, comment.OID)
 	if relation == nil {
 		return err
 	}
 	if comment.Sub == 0 {
 		return r.execOn(ctx, "COMMENT ON", relation, "IS "+sqltext.QuoteLiteral(comment.Text))
 	}
-	column, err := r.find(ctx, objectKey{classColumn, comment.OID, comment.Sub})
+	column, err := r.find(ctx, description.ObjectKey{Class: description.ClassColumn, OID: comment.OID, Sub: comment.Sub})
 	if column == nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // Deparsed text cannot name the operator of IS DISTINCT FROM, NULLIF, a simple CASE or JOIN USING, and names
@@ -56,12 +57,14 @@ func (r resolution) formatStatement(statement string) string {
 }
 
 // canNeedSearchPath reports whether b is a called operator that the fixed search path does not find.
-func (b binding) canNeedSearchPath() bool { return b.UseCount > 0 && b.Schema != catalogSchemaOID }
+func canNeedSearchPath(b description.Binding) bool {
+	return b.UseCount > 0 && b.Schema != catalogSchemaOID
+}
 
 // listResolutions returns the resolutions that can reproduce the bindings, the most likely first. The second is for
 // a row comparison with operators of several schemas, and the last for a definition that was created without their schemas in its search path.
-func (c *catalog) listResolutions(ctx context.Context, bindings []binding) ([]resolution, error) {
-	operators := slices.DeleteFunc(slices.Clone(bindings), func(b binding) bool { return !b.canNeedSearchPath() })
+func (c *catalog) listResolutions(ctx context.Context, bindings []description.Binding) ([]resolution, error) {
+	operators := slices.DeleteFunc(slices.Clone(bindings), func(b description.Binding) bool { return !canNeedSearchPath(b) })
 	if len(operators) == 0 {
 		return []resolution{{}}, nil
 	}
@@ -72,7 +75,7 @@ func (c *catalog) listResolutions(ctx context.Context, bindings []binding) ([]re
 	var storeOIDs []uint32
 	var names, extensions []string
 	for _, b := range operators {
-		if described := c.objects[b.objectKey]; described != nil {
+		if described := c.objects[b.ObjectKey]; described != nil {
 			storeOIDs = append(storeOIDs, described.storeOID)
 		} else {
 			names, extensions = append(names, b.Name), append(extensions, b.Extension)
@@ -98,7 +101,7 @@ func (r *reconciler) checkExpressions(ctx context.Context, expressions, fromClau
 
 // findTableResolution returns the resolution for a table's expressions. One suffices, because they cannot
 // contain a join, and their text shows each cast to the operand types of another operator.
-func (c *catalog) findTableResolution(ctx context.Context, bindings []binding) (resolution, error) {
+func (c *catalog) findTableResolution(ctx context.Context, bindings []description.Binding) (resolution, error) {
 	resolutions, err := c.listResolutions(ctx, bindings)
 	if err != nil {
 		return resolution{}, err
@@ -108,10 +111,10 @@ func (c *catalog) findTableResolution(ctx context.Context, bindings []binding) (
 
 // listUnnamedOperators returns the bindings from which an index gets its resolution: none if the text of its expressions qualifies
 // every call of an operator outside pg_catalog. That schema could otherwise capture a built-in name with a closer overload.
-func listUnnamedOperators(bindings []binding, expressions string) []binding {
+func listUnnamedOperators(bindings []description.Binding, expressions string) []description.Binding {
 	var unnamedCount int
 	for _, b := range bindings {
-		if b.canNeedSearchPath() {
+		if canNeedSearchPath(b) {
 			unnamedCount += b.UseCount
 		}
 	}
@@ -124,7 +127,7 @@ func listUnnamedOperators(bindings []binding, expressions string) []binding {
 }
 
 // runWithResolution runs action with the resolution of findTableResolution.
-func (r *reconciler) runWithResolution(ctx context.Context, bindings []binding, action func() error) (err error) {
+func (r *reconciler) runWithResolution(ctx context.Context, bindings []description.Binding, action func() error) (err error) {
 	if r.resolution, err = r.findTableResolution(ctx, bindings); err != nil {
 		return err
 	}

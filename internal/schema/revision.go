@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // A compatible change keeps a table's earlier rows valid: each column keeps its index in a tuple and its values, and a
@@ -23,7 +24,7 @@ func (c *object) isCompatibleColumnChange() bool {
 		hasBinaryFormat := c.Type.ID < firstUnstableOID && c.Type.ID != pgtype.ACLItemOID && c.Type.ID != pgtype.ACLItemArrayOID
 		return c.Generated == "" && choose(c.MissingValue == "", !c.NotNull, hasBinaryFormat)
 	}
-	return c.Generated == "" && c.previous.Generated == "" && c.hasSameType(&c.previous.columnDefinition) &&
+	return c.Generated == "" && c.previous.Generated == "" && c.HasSameType(&c.previous.ColumnDefinition) &&
 		(c.previous.NotNull || !c.NotNull) && c.Compression == c.previous.Compression
 }
 
@@ -37,7 +38,7 @@ func (r *reconciler) prepareColumnChanges(ctx context.Context, relation *object,
 
 // prepareCompatibleChange is prepareChange for a compatible change. isRevision is set for a new name or column.
 func (r *reconciler) prepareCompatibleChange(ctx context.Context, o *object, isRevision bool) error {
-	if o.Class != classRelation || !o.isLeaf() || r.isSeeding {
+	if o.Class != description.ClassRelation || !o.isLeaf() || r.isSeeding {
 		return r.prepareChange(ctx, o)
 	}
 	if status, err := r.loadStatus(ctx, o); err != nil {
@@ -46,7 +47,7 @@ func (r *reconciler) prepareCompatibleChange(ctx context.Context, o *object, isR
 		return r.prepareChange(ctx, o)
 	}
 	// The log cannot tell a row without columns from none.
-	columns, err := r.listChildren(ctx, o.OID, classColumn)
+	columns, err := r.listChildren(ctx, o.OID, description.ClassColumn)
 	if !slices.ContainsFunc(columns, func(c *object) bool { return c.previous != nil && c.Generated == "" }) {
 		return cmp.Or(err, r.prepareChange(ctx, o))
 	}

@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -31,7 +32,7 @@ func isBuiltinRole(oid uint32) bool { return oid != bootstrapRoleOID && oid < ch
 
 // getStoreRoleName returns the role's unquoted name on the store. A role with an empty definition is
 // a placeholder: it is referenced but not yet described, or it was dropped but still owns something.
-func getStoreRoleName(oid uint32, d *definition) string {
+func getStoreRoleName(oid uint32, d *description.Definition) string {
 	if slices.Contains([]string{"", "slipstream_store", ReaderRole, superusersRole}, d.Name) || strings.HasPrefix(d.Name, "slipstream_role_") || hasInvalidBytes(d.Name) {
 		return fmt.Sprint("slipstream_role_", oid)
 	}
@@ -46,22 +47,22 @@ func (r *reconciler) getRoleName(ctx context.Context, oid uint32) (string, error
 	if isBuiltinRole(oid) { // These have the same OID in every version.
 		return pgclient.QueryValue[string](ctx, r.conn, "SELECT $1::oid::regrole::text", oid)
 	}
-	role, err := r.find(ctx, objectKey{Class: classRole, OID: oid})
+	role, err := r.find(ctx, description.ObjectKey{Class: description.ClassRole, OID: oid})
 	if role == nil {
-		return "", cmp.Or(err, fmt.Errorf("%w: role %d of the primary is unknown", ErrReseed, oid))
+		return "", cmp.Or(err, fmt.Errorf("%w: role %d of the primary is unknown", description.ErrReseed, oid))
 	}
-	return sqltext.QuoteIdentifier(getStoreRoleName(oid, &role.definition)), nil
+	return sqltext.QuoteIdentifier(getStoreRoleName(oid, &role.Definition)), nil
 }
 
 // retireMissingRoles empties the definitions of dropped roles. Entries that describe the database
 // describe all roles.
-func (r *reconciler) retireMissingRoles(ctx context.Context, entries []entry) error {
-	if r.isSeeding || !slices.ContainsFunc(entries, func(e entry) bool { return e.Class == classDatabase }) {
+func (r *reconciler) retireMissingRoles(ctx context.Context, entries []description.Entry) error {
+	if r.isSeeding || !slices.ContainsFunc(entries, func(e description.Entry) bool { return e.Class == description.ClassDatabase }) {
 		return nil
 	}
 	described := []uint32{}
 	for _, e := range entries {
-		if e.Class == classRole {
+		if e.Class == description.ClassRole {
 			described = append(described, e.OID)
 		}
 	}
@@ -69,7 +70,7 @@ func (r *reconciler) retireMissingRoles(ctx context.Context, entries []entry) er
 		SELECT oid FROM slipstream.object WHERE class = 'role' EXCEPT SELECT unnest($1::oid[])))`, described)
 	for _, role := range roles {
 		if role.Name != "" {
-			role.definition, role.fields, role.dirty = definition{}, fields{}, true
+			role.Definition, role.fields, role.dirty = description.Definition{}, description.Fields{}, true
 			r.changed = append(r.changed, role)
 		}
 	}
@@ -93,13 +94,13 @@ func (r *reconciler) addPlaceholderRoles(ctx context.Context, objects []*object)
 			oids = append(oids, member.Role)
 		}
 		for _, oid := range slices.DeleteFunc(oids, isBuiltinRole) {
-			key := objectKey{Class: classRole, OID: oid}
+			key := description.ObjectKey{Class: description.ClassRole, OID: oid}
 			role, err := r.find(ctx, key)
 			if err != nil {
 				return err
 			}
 			if role == nil {
-				role = &object{objectKey: key, fields: fields{}, dirty: true}
+				role = &object{ObjectKey: key, fields: description.Fields{}, dirty: true}
 				r.add(role)
 				r.changed = append(r.changed, role)
 			}
@@ -117,7 +118,7 @@ func (r *reconciler) reconcileRoles(ctx context.Context) error {
 	if err := r.unlinkProxyRoles(ctx); err != nil {
 		return err
 	}
-	roles := slices.DeleteFunc(slices.Clone(r.changed), func(o *object) bool { return o.Class != classRole })
+	roles := slices.DeleteFunc(slices.Clone(r.changed), func(o *object) bool { return o.Class != description.ClassRole })
 	relinked := slices.DeleteFunc(slices.Clone(roles), (*object).hasOnlyNewLoginOptions)
 	for _, step := range []struct {
 		run   func(context.Context, []*object) error
@@ -143,7 +144,7 @@ func (o *object) hasOnlyNewSettings() bool {
 	}
 	previous := *o.previous
 	previous.Settings, previous.OwnSettingRange = o.Settings, o.OwnSettingRange
-	return reflect.DeepEqual(&previous, &o.definition)
+	return reflect.DeepEqual(&previous, &o.Definition)
 }
 
 // hasOnlyNewLoginOptions reports whether the role keeps its name, its memberships and every attribute that affects its privileges.
@@ -155,10 +156,12 @@ func (o *object) hasOnlyNewLoginOptions() bool {
 	previous.Settings, previous.Login, previous.ConnectionLimit = o.Settings, o.Login, o.ConnectionLimit
 	previous.CreateDatabase, previous.CreateRole, previous.Replication = o.CreateDatabase, o.CreateRole, o.Replication
 	previous.Password, previous.ValidUntil, previous.OwnSettingRange = o.Password, o.ValidUntil, o.OwnSettingRange
-	return reflect.DeepEqual(&previous, &o.definition)
+	return reflect.DeepEqual(&previous, &o.Definition)
 }
 
-func (o *object) getPlaceholderName() string { return getStoreRoleName(o.OID, &definition{}) }
+func (o *object) getPlaceholderName() string {
+	return getStoreRoleName(o.OID, &description.Definition{})
+}
 
 // createRoles creates the missing roles under their placeholder names. An interrupted seed can have left some behind.
 func (r *reconciler) createRoles(ctx context.Context, roles []*object) error {
@@ -167,7 +170,7 @@ func (r *reconciler) createRoles(ctx context.Context, roles []*object) error {
 		if role.storeOID == 0 {
 			role.dirty = true
 			batch.Queue("SELECT coalesce((SELECT max(oid) FROM (SELECT oid FROM pg_authid WHERE $3 AND rolname IN ($1, $2) OFFSET 0) r), slipstream.create_role($1))",
-				role.getPlaceholderName(), getStoreRoleName(role.OID, &role.definition), r.isSeeding).QueryRow(func(row pgx.Row) error { return row.Scan(&role.storeOID) })
+				role.getPlaceholderName(), getStoreRoleName(role.OID, &role.Definition), r.isSeeding).QueryRow(func(row pgx.Row) error { return row.Scan(&role.storeOID) })
 		}
 	}
 	return r.conn.SendBatch(ctx, &batch).Close()
@@ -200,7 +203,7 @@ func (r *reconciler) setRoleAttributes(ctx context.Context, roles []*object) err
 		batch.Queue(`
 			UPDATE pg_authid SET rolname = $2, rolcanlogin = $3, rolinherit = $4, rolbypassrls = $5, rolconnlimit = $6,
 				rolvaliduntil = nullif($7::text, '')::timestamptz, rolpassword = nullif($8::text, '') WHERE oid = $1`,
-			role.storeOID, getStoreRoleName(role.OID, &role.definition), role.Login && !hasInvalidBytes(role.Name), role.Inherit || role.Superuser,
+			role.storeOID, getStoreRoleName(role.OID, &role.Definition), role.Login && !hasInvalidBytes(role.Name), role.Inherit || role.Superuser,
 			role.BypassRowSecurity || role.Superuser, role.getConnectionLimit(), role.ValidUntil, role.Password)
 	}
 	return r.conn.SendBatch(ctx, &batch).Close()
@@ -219,7 +222,7 @@ func (r *reconciler) grantMemberships(ctx context.Context, roles []*object) erro
 	members := map[grant][]string{}
 	for _, role := range roles {
 		addMember := func(key grant) {
-			members[key] = append(members[key], sqltext.QuoteIdentifier(getStoreRoleName(role.OID, &role.definition)))
+			members[key] = append(members[key], sqltext.QuoteIdentifier(getStoreRoleName(role.OID, &role.Definition)))
 		}
 		for _, granted := range role.Memberships {
 			group, err := r.getRoleName(ctx, granted.Role)
@@ -247,7 +250,7 @@ func (r *reconciler) grantMemberships(ctx context.Context, roles []*object) erro
 func (r *reconciler) setRoleSettings(ctx context.Context, roles []*object) error {
 	settings := map[string][]string{}
 	for _, role := range roles {
-		settings[getStoreRoleName(role.OID, &role.definition)] = choose(role.Login, role.Settings, nil)
+		settings[getStoreRoleName(role.OID, &role.Definition)] = choose(role.Login, role.Settings, nil)
 	}
 	return r.storeRoleSettings(ctx, settings)
 }
@@ -255,7 +258,7 @@ func (r *reconciler) setRoleSettings(ctx context.Context, roles []*object) error
 // dropRetiredRoles drops the roles that the primary has dropped, unless an object still refers to them.
 func (r *reconciler) dropRetiredRoles(ctx context.Context) error {
 	return r.dropUnusedRoles(ctx, slices.DeleteFunc(slices.Clone(r.changed), func(o *object) bool {
-		return o.Class != classRole || o.Name != "" || o.previous == nil
+		return o.Class != description.ClassRole || o.Name != "" || o.previous == nil
 	}))
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -50,7 +51,7 @@ type expressionInput struct {
 // UnmarshalJSON keeps the bytes of strings in the database's encoding.
 func (i *expressionInput) UnmarshalJSON(encoded []byte) error {
 	type plainInput expressionInput
-	return decodeJSON(encoded, (*plainInput)(i))
+	return description.DecodeJSON(encoded, (*plainInput)(i))
 }
 
 // newRowComparison returns nil if an expression of columns has a function or type that is not built in.

@@ -3,49 +3,24 @@ package schema
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-
-	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
-
-// LacksSecrets reports whether a payload from the primary's WAL describes the database and all roles, and so needs AddSecrets.
-func LacksSecrets(payload []byte) bool {
-	// This is how PostgreSQL formats jsonb. Inside a string, the quotes would be escaped. Release d656498 wrote the verifiers.
-	return bytes.Contains(payload, []byte(`"class": "`+classDatabase+`"`)) && !bytes.Contains(payload, []byte(`"password": `))
-}
-
-// AddSecrets returns payload with the primary's present password verifiers. They are not written
-// to slipstream.schema_change, whose rows every logical slot of the database can decode.
-func AddSecrets(ctx context.Context, primary *pgx.Conn, payload []byte) ([]byte, error) {
-	secrets, err := pgclient.QueryValue[[]byte](ctx, primary, `
-		SELECT pg_catalog.convert_to(pg_catalog.string_agg(',' || e::text, ''), pg_catalog.getdatabaseencoding()) FROM slipstream.describe_secrets() e`)
-	if err != nil {
-		return nil, fmt.Errorf("read the password verifiers: %w", err)
-	}
-	var parts fields
-	if err := decodeJSON(payload, &parts); err != nil {
-		return nil, fmt.Errorf("decode a schema change of %d bytes: %w", len(payload), err)
-	}
-	parts["entries"] = slices.Concat(bytes.TrimSuffix(parts["entries"], []byte("]")), secrets, []byte("]"))
-	return parts.encode(), nil
-}
 
 // discardOutdatedPasswords removes the password of each role whose row of pg_authid has changed, unless entries have its new one.
 // A relay of release d656498 passes on a newer relay's capture without AddSecrets. A newer relay repeats the capture when it starts.
-func (r *reconciler) discardOutdatedPasswords(ctx context.Context, entries []entry) error {
-	if !slices.ContainsFunc(entries, func(e entry) bool { return e.Class == classDatabase }) {
+func (r *reconciler) discardOutdatedPasswords(ctx context.Context, entries []description.Entry) error {
+	if !slices.ContainsFunc(entries, func(e description.Entry) bool { return e.Class == description.ClassDatabase }) {
 		return nil
 	}
 	if err := r.loadDescribed(ctx, entries); err != nil {
 		return err
 	}
-	hasPasswords := slices.ContainsFunc(entries, func(e entry) bool { return e.Definition["password"] != nil })
+	hasPasswords := slices.ContainsFunc(entries, func(e description.Entry) bool { return e.Definition["password"] != nil })
 	for _, e := range entries {
-		role, version := r.objects[e.key()], e.Definition["rowVersion"]
-		if e.Class != classRole || role == nil || version == nil || bytes.Equal(version, role.fields["rowVersion"]) {
+		role, version := r.objects[e.Key()], e.Definition["rowVersion"]
+		if e.Class != description.ClassRole || role == nil || version == nil || bytes.Equal(version, role.fields["rowVersion"]) {
 			continue
 		}
 		if role.dirty = true; !hasPasswords && role.fields["rowVersion"] != nil {

@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/schema/script"
 )
 
@@ -47,7 +48,7 @@ func CreateObjects(ctx context.Context, source, store *pgx.Conn, options Options
 	}
 	plan := SeedPlan{IndexStatements: r.indexStatements}
 	for _, o := range r.changed {
-		if o.Class == classRelation && o.Member && o.isLeaf() {
+		if o.Class == description.ClassRelation && o.Member && o.isLeaf() {
 			plan.ExtensionTables = append(plan.ExtensionTables, change.TableID(o.OID))
 		}
 	}
@@ -55,7 +56,7 @@ func CreateObjects(ctx context.Context, source, store *pgx.Conn, options Options
 	return plan, err
 }
 
-func readDescriptions(ctx context.Context, source *pgx.Conn) ([]entry, error) {
+func readDescriptions(ctx context.Context, source *pgx.Conn) ([]description.Entry, error) {
 	isPeer, err := pgclient.QueryValue[bool](ctx, source, "SELECT pg_catalog.to_regclass('slipstream.object') IS NOT NULL")
 	if err != nil {
 		return nil, err
@@ -64,8 +65,8 @@ func readDescriptions(ctx context.Context, source *pgx.Conn) ([]entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	entries, err := pgclient.QueryRows(ctx, source, func(row pgx.CollectableRow) (e entry, err error) {
-		return e, decodeJSON(row.RawValues()[0], &e)
+	entries, err := pgclient.QueryRows(ctx, source, func(row pgx.CollectableRow) (e description.Entry, err error) {
+		return e, description.DecodeJSON(row.RawValues()[0], &e)
 	}, "SELECT "+choose(canEscape, "slipstream.escape_invalid_bytes", "")+"(e::text) FROM slipstream."+choose(isPeer, "export_objects", "describe_database")+"() e")
 	if err != nil || isPeer {
 		return entries, err
@@ -90,7 +91,7 @@ func FinishSeed(ctx context.Context, store *pgx.Conn, options Options) error {
 	}
 	r.isComplete = true
 	for _, o := range objects {
-		if o.Class == classIndex {
+		if o.Class == description.ClassIndex {
 			r.touchTable(o.parent)
 		}
 	}
@@ -99,7 +100,7 @@ func FinishSeed(ctx context.Context, store *pgx.Conn, options Options) error {
 	}
 	// A query that groups by a primary key is valid only now that the constraint exists.
 	for _, o := range objects {
-		if o.failure != "" && (o.Class == classRelation && o.Kind == kindView || slices.Contains([]class{classFunction, classPolicy}, o.Class)) {
+		if o.failure != "" && (o.Class == description.ClassRelation && o.Kind == description.KindView || slices.Contains([]description.Class{description.ClassFunction, description.ClassPolicy}, o.Class)) {
 			o.received = o.fields
 			r.changed = append(r.changed, o)
 		}

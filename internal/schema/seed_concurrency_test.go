@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/description"
 )
 
 func TestSeedHoldsNoLockWhileItWaitsForAMigration(t *testing.T) {
@@ -25,7 +26,7 @@ func TestSeedHoldsNoLockWhileItWaitsForAMigration(t *testing.T) {
 		p.must(err)
 		pgtest.Exec(t, source, "ROLLBACK AND CHAIN")
 		pgtest.Exec(t, migration, "BEGIN; LOCK second")
-		var actual []entry
+		var actual []description.Entry
 		result := make(chan error, 1)
 		go func() {
 			var err error

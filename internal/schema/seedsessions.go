@@ -7,6 +7,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
+
+	"slipstream/internal/schema/description"
 )
 
 // A seed spends most of its time on a schema of many tables in round trips, so it uses more sessions than the machine may have cores.
@@ -60,9 +62,9 @@ func (r *reconciler) runOnRelations(ctx context.Context, relations []*object, ru
 
 // isIndependent reports whether o is a new table or sequence whose CREATE statement has no expression, and names no other relation.
 func (r *reconciler) isIndependent(o *object) bool {
-	return o.Class == classRelation && (o.isLeaf() || o.Kind == kindSequence) && o.storeOID == 0 && !r.scripts.adoptable[o.OID] &&
-		!slices.ContainsFunc(r.children[childrenKey{o.OID, classColumn}], func(column *object) bool {
-			return column.Generated != "" || column.Type.Class == classRelation
+	return o.Class == description.ClassRelation && (o.isLeaf() || o.Kind == description.KindSequence) && o.storeOID == 0 && !r.scripts.adoptable[o.OID] &&
+		!slices.ContainsFunc(r.children[childrenKey{o.OID, description.ClassColumn}], func(column *object) bool {
+			return column.Generated != "" || column.Type.Class == description.ClassRelation
 		})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/schema/script"
 )
 
@@ -21,7 +22,7 @@ func ApplyOptions(ctx context.Context, store *pgx.Conn, options Options) error {
 			return err
 		}
 		r := newReconciler(store, options)
-		database, err := r.find(ctx, objectKey{Class: classDatabase})
+		database, err := r.find(ctx, description.ObjectKey{Class: description.ClassDatabase})
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/notify"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -26,25 +27,6 @@ type ConfigurationFile interface {
 	WriteConfiguration(added map[string]string) error
 }
 
-// configurationDefinition is the part of the database's description that capture/sql/primary_configuration.sql fills.
-// Its other fields are read only by sql/store_login.sql.
-type configurationDefinition struct {
-	ServerSettings []serverSetting
-	// MonitorRoles are the built-in roles that pg_monitor inherits.
-	MonitorRoles []uint32
-	// BuiltinMemberships omit those that initdb grants.
-	BuiltinMemberships  []builtinMembership
-	ParameterPrivileges []namedPrivileges
-	// BuiltinObjects is the description of classBuiltinPrivileges.
-	BuiltinObjects []builtinObject
-}
-
-type serverSetting struct {
-	Name string
-	// Value is nil if the primary could not determine it.
-	Value *string
-}
-
 // isStarting reports whether the reconciliation is that of ApplyOptions, which precedes the first reader of a started store.
 func (r *reconciler) isStarting() bool {
 	database := r.findChangedDatabase()
@@ -52,7 +34,7 @@ func (r *reconciler) isStarting() bool {
 }
 
 func (r *reconciler) findChangedDatabase() *object {
-	if database := r.objects[objectKey{Class: classDatabase}]; database != nil && slices.Contains(r.changed, database) {
+	if database := r.objects[description.ObjectKey{Class: description.ClassDatabase}]; database != nil && slices.Contains(r.changed, database) {
 		return database
 	}
 	return nil
@@ -119,7 +101,7 @@ func (r *reconciler) pinSuperuserSettings(ctx context.Context) error {
 }
 
 // setServerSettings is not undone by a rollback. Apply then repeats the change, or the store starts again with its own file.
-func (r *reconciler) setServerSettings(ctx context.Context, settings []serverSetting) error {
+func (r *reconciler) setServerSettings(ctx context.Context, settings []description.ServerSetting) error {
 	if r.options.ConfigurationFile == nil {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/schema/script"
 	"slipstream/internal/sqltext"
 )
@@ -90,20 +91,20 @@ func (b *shadowBuilder) predictColumns(ctx context.Context) (err error) {
 }
 
 // adoptLoadColumns replaces the columns by those of a load, whose command has not been described yet.
-func (t *predictedTable) adoptLoadColumns(loadColumns []LoadColumn) {
+func (t *predictedTable) adoptLoadColumns(loadColumns []description.LoadColumn) {
 	for _, column := range t.columns {
 		column.isDropped = true
 	}
 	for _, loaded := range loadColumns {
 		index := slices.IndexFunc(t.columns, func(column *object) bool { return column.Sub == loaded.Number })
 		if index < 0 {
-			index, t.columns = len(t.columns), append(t.columns, &object{objectKey: objectKey{Sub: loaded.Number}})
+			index, t.columns = len(t.columns), append(t.columns, &object{ObjectKey: description.ObjectKey{Sub: loaded.Number}})
 		}
 		column := t.columns[index]
 		if column.Type.ID != loaded.TypeID {
-			column.Collation, column.Compression = reference{}, ""
+			column.Collation, column.Compression = description.Reference{}, ""
 		}
-		column.Type = reference{ID: loaded.TypeID, SQL: pgx.Identifier{loaded.TypeSchema, loaded.TypeName}.Sanitize()}
+		column.Type = description.Reference{ID: loaded.TypeID, SQL: pgx.Identifier{loaded.TypeSchema, loaded.TypeName}.Sanitize()}
 		column.Name, column.Generated, column.isDropped = loaded.Name, "", false
 	}
 }
@@ -139,7 +140,7 @@ func (b *shadowBuilder) arrangeColumns(ctx context.Context) ([]*object, error) {
 	}
 	for index, column := range arranged {
 		if column == nil || column.isDropped {
-			arranged[index] = &object{isDropped: true, definition: definition{Name: fmt.Sprint("slipstream_dropped_", index), columnDefinition: columnDefinition{Type: reference{SQL: "boolean"}}}}
+			arranged[index] = &object{isDropped: true, Definition: description.Definition{Name: fmt.Sprint("slipstream_dropped_", index), ColumnDefinition: description.ColumnDefinition{Type: description.Reference{SQL: "boolean"}}}}
 		}
 	}
 	return arranged, err
@@ -150,13 +151,13 @@ func (b *shadowBuilder) createTable(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var bindings []binding
+	var bindings []description.Binding
 	for _, column := range columns {
 		bindings = append(bindings, column.Bindings...)
 	}
 	name := b.shadow.QualifiedName()
 	if err := b.runWithResolution(ctx, bindings, func() error {
-		clauses, _, err := b.formatColumns(ctx, &object{definition: definition{Name: b.shadow.Name}}, columns, false)
+		clauses, _, err := b.formatColumns(ctx, &object{Definition: description.Definition{Name: b.shadow.Name}}, columns, false)
 		if err != nil {
 			return err
 		}
@@ -199,7 +200,7 @@ type predictedIndex struct {
 	// KeyColumns is empty unless the index can be that of the key.
 	KeyColumns []string
 	IsRowIndex bool
-	bindings   []binding
+	bindings   []description.Binding
 }
 
 // templateIndexesSQL lists the indexes of the table $1.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // The release of a savepoint visits each relation, file and lock of its transaction, so one for each new table and index takes quadratic time.
@@ -16,9 +17,9 @@ const minSharedSavepointTables = 16
 var errSharedSavepointAborted = errors.New("a creation has failed under a shared savepoint")
 
 // writesManyTables reports whether p writes the definitions of at least minSharedSavepointTables tables.
-func (p *payload) writesManyTables() bool {
-	tables := slices.DeleteFunc(slices.Clone(p.Entries), func(e entry) bool {
-		return e.Class != classRelation || e.Mode != modeSet || string(e.Definition["kind"]) != `"r"`
+func writesManyTables(p *description.Payload) bool {
+	tables := slices.DeleteFunc(slices.Clone(p.Entries), func(e description.Entry) bool {
+		return e.Class != description.ClassRelation || e.Mode != description.ModeSet || string(e.Definition["kind"]) != `"r"`
 	})
 	return len(tables) >= minSharedSavepointTables
 }

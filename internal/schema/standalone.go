@@ -5,17 +5,18 @@ import (
 	"context"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
 // createStandalone creates a schema, an extension, or an object that has a Create statement.
 func (r *reconciler) createStandalone(ctx context.Context, o *object) error {
 	switch o.Class {
-	case classSchema:
+	case description.ClassSchema:
 		return r.exec(ctx, "CREATE SCHEMA %s", sqltext.QuoteIdentifier(o.Name))
-	case classExtension:
+	case description.ClassExtension:
 		return r.createExtension(ctx, o)
-	case classConfiguration:
+	case description.ClassConfiguration:
 		return r.exec(ctx, "%s; %s", o.Create, o.Parameters)
 	}
 	if o.received["create"] == nil || o.Create == "" {
@@ -32,7 +33,7 @@ func (r *reconciler) createStandalone(ctx context.Context, o *object) error {
 
 func (r *reconciler) alterStandalone(ctx context.Context, o *object) error {
 	switch {
-	case o.Class == classFunction && o.received["create"] != nil:
+	case o.Class == description.ClassFunction && o.received["create"] != nil:
 		if isMember, err := r.isExtensionMember(ctx, o); err != nil || isMember {
 			return err
 		}

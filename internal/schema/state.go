@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // tableStatus is the part of a row of slipstream.table_state that descriptions do not determine.
@@ -42,7 +43,7 @@ func (r *reconciler) truncateTable(ctx context.Context, table *object) error {
 // prepareChange precedes any change of o that older snapshots or a running copy must not see.
 // It discards the rows of an incomplete copy, which could make the change fail.
 func (r *reconciler) prepareChange(ctx context.Context, o *object) error {
-	if err := r.excludeReaders(ctx, o); err != nil || o.Class != classRelation || !o.isLeaf() || r.isSeeding {
+	if err := r.excludeReaders(ctx, o); err != nil || o.Class != description.ClassRelation || !o.isLeaf() || r.isSeeding {
 		return err
 	}
 	r.touchTable(o.OID).isAltered = true
@@ -79,7 +80,7 @@ func (r *reconciler) restartSelectedCopies(ctx context.Context, query string, ar
 // A table that has no rows at this point of the log has none on the primary, and stays ready.
 func (r *reconciler) checkRewrittenTables(ctx context.Context) error {
 	for oid, touched := range r.tables {
-		table, err := r.findCreated(ctx, classRelation, oid)
+		table, err := r.findCreated(ctx, description.ClassRelation, oid)
 		if err != nil {
 			return err
 		}
@@ -108,10 +109,10 @@ func (r *reconciler) reconcileTables(ctx context.Context) error {
 	}
 	var tables []*object
 	for _, oid := range slices.Sorted(maps.Keys(r.tables)) {
-		table, err := r.findCreated(ctx, classRelation, oid)
+		table, err := r.findCreated(ctx, description.ClassRelation, oid)
 		if err != nil {
 			return err
-		} else if table != nil && (table.isTable() || table.Kind == kindSequence) {
+		} else if table != nil && (table.isTable() || table.Kind == description.KindSequence) {
 			tables = append(tables, table)
 		}
 	}
@@ -139,7 +140,7 @@ type tableParts struct {
 }
 
 func (r *reconciler) loadParts(ctx context.Context, table *object) (parts tableParts, err error) {
-	for class, target := range map[class]*[]*object{classColumn: &parts.columns, classIndex: &parts.indexes} {
+	for class, target := range map[description.Class]*[]*object{description.ClassColumn: &parts.columns, description.ClassIndex: &parts.indexes} {
 		if *target, err = r.listChildren(ctx, table.OID, class); err != nil {
 			return parts, err
 		}
@@ -147,11 +148,11 @@ func (r *reconciler) loadParts(ctx context.Context, table *object) (parts tableP
 	if parts.hasInvalidName, err = r.hasInvalidName(ctx, table, parts.columns); err != nil {
 		return parts, err
 	}
-	parts.links = r.children[childrenKey{table.OID, classLink}]
+	parts.links = r.children[childrenKey{table.OID, description.ClassInheritance}]
 	if parts.generationRefusal, parts.rowCheck, err = r.findGenerationRefusal(ctx, table, parts.columns); err != nil {
 		return parts, err
 	}
-	if parts.replication, err = r.find(ctx, objectKey{Class: classReplication, OID: table.OID}); parts.replication != nil {
+	if parts.replication, err = r.find(ctx, description.ObjectKey{Class: description.ClassReplication, OID: table.OID}); parts.replication != nil {
 		parts.keyIndex = findKeyIndex(parts.indexes, parts.replication.Key)
 	}
 	return parts, err
@@ -160,7 +161,7 @@ func (r *reconciler) loadParts(ctx context.Context, table *object) (parts tableP
 // findRefusal returns why the relation cannot be replicated, or "".
 func (p *tableParts) findRefusal(table *object, isSelected bool) string {
 	switch {
-	case table.Kind == kindSequence:
+	case table.Kind == description.KindSequence:
 		return "sequence values are not replicated"
 	case table.isLeaf() && !isSelected:
 		return "this replica's table patterns exclude it"
@@ -217,7 +218,7 @@ func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus
 		return TableCopying, old.Reason // Its ancestors stay refused during the copy.
 	case old.State == "":
 		return TableCopying, unloggedRowsReason
-	case table.Kind == kindMaterializedView && touched.isRepublished:
+	case table.Kind == description.KindMaterializedView && touched.isRepublished:
 		return TableCopying, refreshedReason
 	case old.State == TableUnreplicated && r.isStarting(): // An open transaction can have rows whose busyReason was ignored.
 		return TableCopying, "it has become replicable at this replica's start"

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // statisticsKinds maps the elements of stxkind to SQL.
@@ -25,11 +26,11 @@ func (r *reconciler) reconcileStatistics(ctx context.Context) error {
 	hasChangedObjects := map[uint32]bool{}
 	for _, o := range slices.Concat(r.changed, r.dropped) {
 		if o.hasChangedStatistics() {
-			hasChangedObjects[o.parent] = hasChangedObjects[o.parent] || o.Class == classStatistics
+			hasChangedObjects[o.parent] = hasChangedObjects[o.parent] || o.Class == description.ClassStatistics
 		}
 	}
 	for oid, hasObjects := range hasChangedObjects {
-		table, err := r.findCreated(ctx, classRelation, oid)
+		table, err := r.findCreated(ctx, description.ClassRelation, oid)
 		if table != nil && table.isTable() {
 			err = r.reconcileTableStatistics(ctx, table, hasObjects)
 		}
@@ -41,18 +42,18 @@ func (r *reconciler) reconcileStatistics(ctx context.Context) error {
 }
 
 func (o *object) hasChangedStatistics() bool {
-	if o.Class != classStatistics && o.Class != classColumn {
+	if o.Class != description.ClassStatistics && o.Class != description.ClassColumn {
 		return false
 	}
-	previous := cmp.Or(o.previous, &definition{})
-	if o.Class == classColumn {
+	previous := cmp.Or(o.previous, &description.Definition{})
+	if o.Class == description.ClassColumn {
 		return !o.isDropped && (o.StatisticsTarget != previous.StatisticsTarget || !slices.Equal(o.Options, previous.Options))
 	}
 	return o.isDropped || o.Name != previous.Name || o.Schema != previous.Schema || o.StatisticsTarget != previous.StatisticsTarget
 }
 
 func (r *reconciler) reconcileTableStatistics(ctx context.Context, table *object, hasChangedObjects bool) error {
-	for _, column := range r.children[childrenKey{table.OID, classColumn}] {
+	for _, column := range r.children[childrenKey{table.OID, description.ClassColumn}] {
 		if !column.hasChangedStatistics() {
 			continue
 		}
@@ -81,7 +82,7 @@ func (r *reconciler) reconcileTableStatistics(ctx context.Context, table *object
 
 // replaceStatisticsObjects finds the store's objects by their names, because ALTER COLUMN TYPE gives them other OIDs on both sides.
 func (r *reconciler) replaceStatisticsObjects(ctx context.Context, table *object) error {
-	described, err := r.listChildren(ctx, table.OID, classStatistics)
+	described, err := r.listChildren(ctx, table.OID, description.ClassStatistics)
 	if err != nil {
 		return err
 	}
@@ -150,7 +151,7 @@ func (r *reconciler) dropUnsafeStatistics(ctx context.Context) error {
 		FROM (SELECT * FROM pg_statistic_ext WHERE stxnamespace <> $1 OFFSET 0) s JOIN slipstream.table_state ON store_oid = stxrelid,
 			slipstream.find_statistics_refusal(stxexprs) refusal WHERE refusal IS NOT NULL`, catalogSchemaOID)
 	for _, found := range unsafeObjects {
-		described, err := r.listChildren(ctx, found.TableID, classStatistics)
+		described, err := r.listChildren(ctx, found.TableID, description.ClassStatistics)
 		if err = cmp.Or(err, r.exec(ctx, "DROP STATISTICS %s", found.QualifiedName)); err != nil {
 			return err
 		}

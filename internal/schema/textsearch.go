@@ -5,13 +5,14 @@ import (
 	"fmt"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
 // reconcileTextSearch gives the store's dictionary the options of o, or its configuration the mappings of o.
 func (r *reconciler) reconcileTextSearch(ctx context.Context, o *object) error {
 	isEqual, err := pgclient.QueryValue[bool](ctx, r.conn, "SELECT $2 = coalesce("+
-		choose(o.Class == classDictionary, "(SELECT dictinitoption FROM pg_ts_dict WHERE oid = $1)", "slipstream.get_mapping_statements($1)")+", '')",
+		choose(o.Class == description.ClassDictionary, "(SELECT dictinitoption FROM pg_ts_dict WHERE oid = $1)", "slipstream.get_mapping_statements($1)")+", '')",
 		o.storeOID, o.Parameters)
 	if err != nil || isEqual {
 		return err
@@ -23,7 +24,7 @@ func (r *reconciler) reconcileTextSearch(ctx context.Context, o *object) error {
 	if err := r.invalidateTextSearchUsers(ctx, o); err != nil {
 		return err
 	}
-	if o.Class == classDictionary {
+	if o.Class == description.ClassDictionary {
 		return r.exec(ctx, "UPDATE pg_ts_dict SET dictinitoption = nullif(%s, '') WHERE oid = %d", sqltext.QuoteLiteral(o.Parameters), o.storeOID)
 	}
 	return r.exec(ctx, `DELETE FROM pg_ts_config_map WHERE mapcfg = %[1]d;
@@ -50,7 +51,7 @@ func (r *reconciler) invalidateTextSearchUsers(ctx context.Context, o *object) e
 }
 
 func (o *object) isTextSearch() bool {
-	return o.Class == classDictionary || o.Class == classConfiguration
+	return o.Class == description.ClassDictionary || o.Class == description.ClassConfiguration
 }
 
 // refuseBuiltinTextSearch renames the store's own dictionary or configuration, if it has one that could not be made
@@ -64,7 +65,7 @@ func (r *reconciler) refuseBuiltinTextSearch(ctx context.Context, o *object) (is
 		return false, choose(pgclient.DescribeFailure(err) == "", err, nil)
 	}
 	if !r.isSeeding { // Existing objects refer to it by its OID.
-		return false, fmt.Errorf("%w: %s", ErrReseed, o.failure)
+		return false, fmt.Errorf("%w: %s", description.ErrReseed, o.failure)
 	}
-	return true, r.execOn(ctx, "ALTER", &object{objectKey: o.objectKey, storeOID: oid}, fmt.Sprint("RENAME TO slipstream_refused_", oid))
+	return true, r.execOn(ctx, "ALTER", &object{ObjectKey: o.ObjectKey, storeOID: oid}, fmt.Sprint("RENAME TO slipstream_refused_", oid))
 }

@@ -9,6 +9,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 // EndTruncatedCopy makes a table in TableCopying ready, because the primary has truncated it. It runs inside the apply transaction, and returns what Apply does.
@@ -18,12 +19,12 @@ import (
 // A seed or RequestCopy can have replaced one of those while the truncating transaction was open. Then only a later transaction
 // ends the copy, because that has locked the table after this one's commit.
 func EndTruncatedCopy(ctx context.Context, store *pgx.Conn, id change.TableID, options Options, barrier change.Barrier) ([]change.TableID, error) {
-	// A table that was refused for a row is copied again. An entry of classAbsent only makes Apply reconsider it.
+	// A table that was refused for a row is copied again. An entry of ClassAbsent only makes Apply reconsider it.
 	const isRefusedSQL = "SELECT EXISTS (SELECT FROM slipstream.table_state WHERE id = $1 AND is_selected AND state = 'unreplicated')"
 	if isRefused, err := pgclient.QueryValue[bool](ctx, store, isRefusedSQL, uint32(id)); err != nil {
 		return nil, err
 	} else if isRefused {
-		return Apply(ctx, store, encodeEvents(encodeEvent(classAbsent, uint32(id), nil)), options, barrier)
+		return Apply(ctx, store, description.EncodeEvents(description.EncodeEvent(description.ClassAbsent, uint32(id), nil)), options, barrier)
 	}
 	reasons, err := pgclient.QueryRows(ctx, store, pgx.RowTo[string], `SELECT reason FROM slipstream.table_state
 		WHERE id = $1 AND is_leaf AND state = 'copying' AND reason <> ALL ($2) AND NOT starts_with(reason, $3) AND id <> ALL (coalesce($4::oid[], '{}'))
@@ -36,6 +37,6 @@ func EndTruncatedCopy(ctx context.Context, store *pgx.Conn, id change.TableID, o
 		_, err := store.Exec(ctx, "UPDATE slipstream.table_state SET reason = $3 WHERE id = $1 AND reason = $2", uint32(id), reasons[0], truncatedReason)
 		return nil, err
 	}
-	// classRewrite discards the copied rows before the missing indexes are built.
-	return Apply(ctx, store, encodeEvents(encodeEvent(classRewrite, uint32(id), nil), encodeEvent(classEmpty, uint32(id), nil)), options, barrier)
+	// ClassRewrite discards the copied rows before the missing indexes are built.
+	return Apply(ctx, store, description.EncodeEvents(description.EncodeEvent(description.ClassRewrite, uint32(id), nil), description.EncodeEvent(description.ClassEmpty, uint32(id), nil)), options, barrier)
 }

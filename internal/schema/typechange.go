@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+
+	"slipstream/internal/schema/description"
 )
 
 // Rows and SQL text have the attributes that a row type had when they were written, and the store computes generated values with its
@@ -19,11 +21,6 @@ func (r *reconciler) recordTypeChange(o *object) {
 	if o.creator != r.payload.XID || o.Member && o.isTextSearch() { // That can be older than its first description.
 		o.fields["typeWriter"], o.dirty = strconv.AppendUint(nil, r.payload.XID, 10), true
 	}
-}
-
-// getOldestXID returns a transaction ID before which the payload's snapshot includes all.
-func (p *payload) getOldestXID() uint64 {
-	return slices.Min(append([]uint64{p.snapshot.xmax}, p.snapshot.running...))
 }
 
 // rowTypeChange says how a payload changes the values of a row type. Each kind outdates what the previous one does.
@@ -42,18 +39,18 @@ func (r *reconciler) listRowTypeChanges(ctx context.Context) (map[*object]rowTyp
 	for _, column := range slices.Concat(r.changed, r.dropped) {
 		var kind rowTypeChange
 		switch {
-		case column.Class != classColumn || r.isSeeding:
+		case column.Class != description.ClassColumn || r.isSeeding:
 			continue
 		case column.previous == nil:
 			kind = attributeAdded
-		case column.isDropped || !column.hasSameType(&column.previous.columnDefinition):
+		case column.isDropped || !column.HasSameType(&column.previous.ColumnDefinition):
 			kind = attributeRemoved
 		case column.Name != column.previous.Name:
 			kind = attributeRenamed
 		default:
 			continue
 		}
-		relation, err := r.findCreated(ctx, classRelation, column.parent)
+		relation, err := r.findCreated(ctx, description.ClassRelation, column.parent)
 		if err != nil {
 			return nil, err
 		} else if relation != nil && relation.previous != nil {
@@ -69,9 +66,9 @@ func (r *reconciler) checkUnawaitedUsers(ctx context.Context, relation *object, 
 	if r.recordTypeChange(relation); len(users.relations) < 2 {
 		return nil
 	}
-	columns, err := r.load(ctx, "parent = ANY ($1) AND class = 'column' AND writer::text::bigint >= $2", users.relations, r.payload.getOldestXID())
+	columns, err := r.load(ctx, "parent = ANY ($1) AND class = 'column' AND writer::text::bigint >= $2", users.relations, r.payload.GetOldestXID())
 	for _, column := range columns {
-		if err == nil && column.parent != relation.OID && column.Type.OID != 0 && !r.payload.includes(column.writer) {
+		if err == nil && column.parent != relation.OID && column.Type.OID != 0 && !r.payload.Includes(column.writer) {
 			err = r.markRelationBusy(ctx, column.parent)
 		}
 	}
@@ -80,7 +77,7 @@ func (r *reconciler) checkUnawaitedUsers(ctx context.Context, relation *object, 
 
 // markRelationBusy has a relation copied, and the tables that contain its row type.
 func (r *reconciler) markRelationBusy(ctx context.Context, oid uint32) error {
-	users, err := r.findTypeUsers(ctx, classRelation, oid)
+	users, err := r.findTypeUsers(ctx, description.ClassRelation, oid)
 	r.markTablesBusy(users.relations)
 	return err
 }
@@ -88,10 +85,10 @@ func (r *reconciler) markRelationBusy(ctx context.Context, oid uint32) error {
 // checkOverlappedTypeChanges handles a payload that was written before a change of a row type or a text search object committed.
 func (r *reconciler) checkOverlappedTypeChanges(ctx context.Context) error {
 	changed, err := r.load(ctx, typeWriterSQL+` >= $1 AND (class <> 'relation' OR definition ->> 'kind' = 'c' OR oid = ANY ($2)
-		OR (SELECT `+isColumnTypeSQL+" FROM pg_class c WHERE c.oid = store_oid))", r.payload.getOldestXID(), r.listBoundRowTypes())
+		OR (SELECT `+isColumnTypeSQL+" FROM pg_class c WHERE c.oid = store_oid))", r.payload.GetOldestXID(), r.listBoundRowTypes())
 	for _, o := range changed {
 		switch {
-		case err != nil || r.payload.includes(o.getTypeWriter()):
+		case err != nil || r.payload.Includes(o.getTypeWriter()):
 		case o.isTextSearch():
 			err = r.copyTextSearchUsers(ctx, o, func(table *object) (bool, error) { return r.tables[table.OID] != nil, nil })
 		default:
@@ -111,7 +108,7 @@ func (r *reconciler) listBoundRowTypes() []uint32 {
 	oids := []uint32{}
 	for _, o := range r.changed {
 		for _, b := range o.Bindings {
-			if b.IsType && b.Class == classRelation {
+			if b.IsType && b.Class == description.ClassRelation {
 				oids = append(oids, b.OID)
 			}
 		}
@@ -120,7 +117,7 @@ func (r *reconciler) listBoundRowTypes() []uint32 {
 }
 
 func (r *reconciler) checkOverlappedRowTypeChange(ctx context.Context, relation *object) error {
-	users, err := r.findTypeUsers(ctx, classRelation, relation.OID)
+	users, err := r.findTypeUsers(ctx, description.ClassRelation, relation.OID)
 	if err != nil {
 		return err
 	}
@@ -131,17 +128,17 @@ func (r *reconciler) checkOverlappedRowTypeChange(ctx context.Context, relation 
 		case err != nil:
 			return err
 		case !isInBound && !r.hasConstant(o, users, "'", ")"):
-		case o.Class == classColumn && o.Generated == "":
+		case o.Class == description.ClassColumn && o.Generated == "":
 			o.Default, o.fields["default"] = "", []byte("null") // A default is only for display.
-		case o.Class == classIndex:
+		case o.Class == description.ClassIndex:
 			o.discardIndexText()
-		case o.Class == classRelation && o.Kind == kindView, o.Class == classPolicy, o.Class == classFunction && o.Kind != "a" && !o.Member:
+		case o.Class == description.ClassRelation && o.Kind == description.KindView, o.Class == description.ClassPolicy, o.Class == description.ClassFunction && o.Kind != "a" && !o.Member:
 			if err := r.requestDescription(ctx, o); err != nil {
 				return err
 			}
 		default:
 			return fmt.Errorf("%w: %s %q may have a value of type %q with the attributes that it had before a concurrent change",
-				ErrReseed, o.objectKey, o.Name, relation.Name)
+				description.ErrReseed, o.ObjectKey, o.Name, relation.Name)
 		}
 		if isPartOfUser && o.canAddTypeUser() {
 			if err := r.markRelationBusy(ctx, o.parent); err != nil {
@@ -166,11 +163,11 @@ func (r *reconciler) requestDescription(ctx context.Context, o *object) error {
 	o.fields["isChecked"] = []byte("false")
 	o.setFailure("a type in its definition was altered concurrently, and the replica is waiting for its present text")
 	switch {
-	case o.Class == classPolicy:
+	case o.Class == description.ClassPolicy:
 		return r.createPlaceholderPolicy(ctx, o)
-	case o.Class == classFunction && o.storeOID == 0:
+	case o.Class == description.ClassFunction && o.storeOID == 0:
 		return nil
-	case o.Class == classFunction:
+	case o.Class == description.ClassFunction:
 		return r.replaceFunctionByPlaceholder(ctx, o)
 	}
 	name, err := r.getQualifiedName(ctx, o)
@@ -182,5 +179,5 @@ func (r *reconciler) requestDescription(ctx context.Context, o *object) error {
 
 // canAddTypeUser reports whether o's change can give its parent replicated values of a type that it lacked.
 func (o *object) canAddTypeUser() bool {
-	return o.Class == classReplication || o.Class == classColumn && (o.previous == nil || o.Type.ID != o.previous.Type.ID)
+	return o.Class == description.ClassReplication || o.Class == description.ClassColumn && (o.previous == nil || o.Type.ID != o.previous.Type.ID)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/description"
 )
 
 // typeChangeCase commits fixture, leaves first open, commits second in another session, and then commits first.
@@ -124,7 +125,7 @@ func TestTypeChangesCopyOnlyAffectedTables(t *testing.T) {
 			fixture: "CREATE TYPE state AS ENUM ('open', 'held'); CREATE TABLE u (state state, fallback state) PARTITION BY LIST (" + key + ")",
 			first:   "CREATE TABLE u1 (LIKE u); ALTER TABLE u ATTACH PARTITION u1 FOR VALUES IN ('open')",
 			second:  renameLabel + "; ALTER TYPE state RENAME VALUE 'held' TO 'open'",
-		}); !errors.Is(err, ErrReseed) {
+		}); !errors.Is(err, description.ErrReseed) {
 			t.Errorf("%s: a bound with an earlier label gave the error %v, expected ErrReseed", name, err)
 		}
 	}

@@ -1,17 +1,10 @@
 package schema
 
 import (
-	"errors"
-
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
 )
-
-// ErrReseed is wrapped by an error of Apply when the primary could not capture a schema change,
-// or the store cannot follow it.
-// The replica has to seed again.
-var ErrReseed = errors.New("the replica has to seed again")
 
 // Options selects what a replica holds.
 type Options struct {

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 )
 
 const (
@@ -25,16 +26,16 @@ const (
 )
 
 // markChecked sets isChecked in the primary's entries that have reliable bindings.
-func markChecked(entries []entry) error {
+func markChecked(entries []description.Entry) error {
 	for _, e := range entries {
 		if e.Definition["bindings"] == nil {
 			continue
 		}
-		var bindings []binding
-		if err := decodeJSON(e.Definition["bindings"], &bindings); err != nil {
-			return fmt.Errorf("decode the bindings of %s: %w", e.key(), err)
+		var bindings []description.Binding
+		if err := description.DecodeJSON(e.Definition["bindings"], &bindings); err != nil {
+			return fmt.Errorf("decode the bindings of %s: %w", e.Key(), err)
 		}
-		e.Definition["isChecked"] = strconv.AppendBool(nil, !slices.ContainsFunc(bindings, func(b binding) bool { return b.IsRenamed }))
+		e.Definition["isChecked"] = strconv.AppendBool(nil, !slices.ContainsFunc(bindings, func(b description.Binding) bool { return b.IsRenamed }))
 	}
 	return nil
 }
@@ -46,14 +47,14 @@ func (o *object) wasUnchecked() bool { return o.previous != nil && !o.previous.I
 const movingAggregateClause = "MFINALFUNC_MODIFY"
 
 func (o *object) isIncompleteAggregate() bool {
-	return o.Class == classFunction && o.Kind == "a" && !strings.Contains(o.Create, movingAggregateClause)
+	return o.Class == description.ClassFunction && o.Kind == "a" && !strings.Contains(o.Create, movingAggregateClause)
 }
 
 // RequestUncheckedDefinitions has the primary describe again the objects that the store has not compared with its bindings:
 // those that release d656498 created, and those whose schema was renamed during deparsing. The descriptions arrive
 // through the change log, and Apply creates the objects again. It returns when ctx ends.
 func RequestUncheckedDefinitions(ctx context.Context, connectStore, connectPrimary func(context.Context) (*pgx.Conn, error), logger *slog.Logger) {
-	requester := &descriptionRequester{connectPrimary: connectPrimary, logger: logger, dueTimes: map[objectKey]time.Time{}}
+	requester := &descriptionRequester{connectPrimary: connectPrimary, logger: logger, dueTimes: map[description.ObjectKey]time.Time{}}
 	repeatTask(ctx, connectStore, logger, requester.requestDueObjects)
 }
 
@@ -61,12 +62,12 @@ type descriptionRequester struct {
 	connectPrimary func(context.Context) (*pgx.Conn, error)
 	logger         *slog.Logger
 	// dueTimes holds the earliest time of the next request for each object.
-	dueTimes    map[objectKey]time.Time
+	dueTimes    map[description.ObjectKey]time.Time
 	loggedError string
 }
 
 func (d *descriptionRequester) requestDueObjects(ctx context.Context, s session) error {
-	unchecked, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[objectKey], `
+	unchecked, err := pgclient.QueryRows(ctx, s.conn, pgx.RowToStructByPos[description.ObjectKey], `
 		SELECT DISTINCT CASE class WHEN 'column' THEN 'relation' ELSE class END, oid, 0 FROM slipstream.object
 		WHERE slipstream.is_unchecked(class, definition)
 		UNION SELECT class, oid, 0 FROM slipstream.object WHERE class = 'relation' AND definition ->> 'kind' = 'S' AND definition -> 'ownedBy' IS NULL
@@ -79,7 +80,7 @@ func (d *descriptionRequester) requestDueObjects(ctx context.Context, s session)
 	if len(unchecked) == 0 {
 		clear(d.dueTimes)
 	}
-	due := slices.DeleteFunc(unchecked, func(key objectKey) bool { return time.Now().Before(d.dueTimes[key]) })
+	due := slices.DeleteFunc(unchecked, func(key description.ObjectKey) bool { return time.Now().Before(d.dueTimes[key]) })
 	if len(due) == 0 {
 		return err
 	}
@@ -91,27 +92,27 @@ func (d *descriptionRequester) requestDueObjects(ctx context.Context, s session)
 	return nil
 }
 
-func (d *descriptionRequester) postpone(keys []objectKey, delay time.Duration) {
+func (d *descriptionRequester) postpone(keys []description.ObjectKey, delay time.Duration) {
 	for _, key := range keys {
 		d.dueTimes[key] = time.Now().Add(delay)
 	}
 }
 
 // requestDescriptions continues after a failed batch, and returns the first error.
-func (d *descriptionRequester) requestDescriptions(ctx context.Context, keys []objectKey) error {
+func (d *descriptionRequester) requestDescriptions(ctx context.Context, keys []description.ObjectKey) error {
 	primary, err := d.connectPrimary(ctx)
 	if err != nil {
 		return err
 	}
 	defer primary.Close(ctx)
 	for batch := range slices.Chunk(keys, repeatBatchSize) {
-		oids := map[class][]uint32{}
+		oids := map[description.Class][]uint32{}
 		for _, key := range batch {
 			oids[key.Class] = append(oids[key.Class], key.OID)
 		}
 		batchCtx, cancel := context.WithTimeout(ctx, repeatTimeout)
 		_, batchError := primary.Exec(batchCtx, "SELECT slipstream.repeat_descriptions($1, $2, $3), slipstream.complete_descriptions($4, $5)",
-			oids[classRelation], oids[classFunction], oids[classPolicy], oids[classType], oids[classExtension])
+			oids[description.ClassRelation], oids[description.ClassFunction], oids[description.ClassPolicy], oids[description.ClassType], oids[description.ClassExtension])
 		cancel()
 		if err = cmp.Or(err, batchError); batchError == nil {
 			d.postpone(batch, repeatTimeout)

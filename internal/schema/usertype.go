@@ -8,25 +8,26 @@ import (
 	"strings"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
 // resolveReference returns the store's name of a type or collation.
-func (r *reconciler) resolveReference(ctx context.Context, target reference) (string, error) {
+func (r *reconciler) resolveReference(ctx context.Context, target description.Reference) (string, error) {
 	if target.OID == 0 {
 		return target.SQL, nil
 	}
-	o, err := r.find(ctx, objectKey{Class: target.Class, OID: target.OID})
+	o, err := r.find(ctx, description.ObjectKey{Class: target.Class, OID: target.OID})
 	if err != nil {
 		return "", err
 	} else if o == nil {
 		return r.omitRejectedModifier(ctx, target)
 	}
-	if o.storeOID == 0 || o.failure != "" && o.Kind != kindView {
+	if o.storeOID == 0 || o.failure != "" && o.Kind != description.KindView {
 		return "", pgclient.UnsupportedError(fmt.Sprintf("%s is not replicated: %s", target.SQL, o.failure))
 	}
-	if o.Class == classRelation {
-		columns, err := r.listChildren(ctx, o.OID, classColumn)
+	if o.Class == description.ClassRelation {
+		columns, err := r.listChildren(ctx, o.OID, description.ClassColumn)
 		if reason := findColumnFailure(columns); reason != "" || err != nil {
 			return "", cmp.Or[error](err, pgclient.UnsupportedError(fmt.Sprintf("%s is not replicated: %s", target.SQL, reason)))
 		}
@@ -39,7 +40,7 @@ func (r *reconciler) resolveReference(ctx context.Context, target reference) (st
 }
 
 // formatType returns a type with its COLLATE clause.
-func (r *reconciler) formatType(ctx context.Context, d *columnDefinition) (string, error) {
+func (r *reconciler) formatType(ctx context.Context, d *description.ColumnDefinition) (string, error) {
 	typeName, err := r.resolveReference(ctx, d.Type)
 	if err != nil || d.Collation.ID == 0 {
 		return typeName, err
@@ -66,7 +67,7 @@ func (r *reconciler) createType(ctx context.Context, o *object) error {
 		}
 		return r.exec(ctx, "CREATE TYPE %s AS ENUM (%s)", name, strings.Join(literals, ", "))
 	case "d":
-		baseType, err := r.formatType(ctx, &o.columnDefinition)
+		baseType, err := r.formatType(ctx, &o.ColumnDefinition)
 		if err != nil {
 			return err
 		}
@@ -106,7 +107,7 @@ func (r *reconciler) adoptType(ctx context.Context, o *object) error {
 }
 
 func (r *reconciler) listLabels(ctx context.Context, enum *object) ([]*object, error) {
-	labels, err := r.listChildren(ctx, enum.OID, classLabel)
+	labels, err := r.listChildren(ctx, enum.OID, description.ClassLabel)
 	slices.SortFunc(labels, func(a, b *object) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	return labels, err
 }

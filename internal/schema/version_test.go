@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/description"
 )
 
 func TestStoreOfOlderMajorVersionIsRefused(t *testing.T) {
@@ -16,9 +17,9 @@ func TestStoreOfOlderMajorVersionIsRefused(t *testing.T) {
 		t.Errorf("the seed has recorded version %d, expected %d", version, p.getPrimaryVersion())
 	}
 	isRefusal := func(err error) bool { return err != nil && strings.Contains(err.Error(), "but the primary has 99") }
-	payload := encodeEvents(`{"mode":"set","class":"database","oid":0,"definition":{"majorVersion":99}}`)
+	payload := description.EncodeEvents(`{"mode":"set","class":"database","oid":0,"definition":{"majorVersion":99}}`)
 	pgtest.Exec(t, p.store, "BEGIN")
-	if _, err := Apply(t.Context(), p.store, payload, p.options, nil); !isRefusal(err) || !errors.Is(err, ErrReseed) {
+	if _, err := Apply(t.Context(), p.store, payload, p.options, nil); !isRefusal(err) || !errors.Is(err, description.ErrReseed) {
 		t.Errorf("a description by a newer primary gave the error %v, expected ErrReseed with its version", err)
 	}
 	pgtest.Exec(t, p.store, `ROLLBACK; UPDATE slipstream.object SET definition = definition || '{"majorVersion":99}' WHERE class = 'database'`)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/sqltext"
 )
 
@@ -23,7 +24,7 @@ func (r *reconciler) replaceView(ctx context.Context, o *object, name string) er
 	if o.Query == "" {
 		return pgclient.UnsupportedError("it was dropped while it was being described")
 	}
-	columns, err := r.listChildren(ctx, o.OID, classColumn)
+	columns, err := r.listChildren(ctx, o.OID, description.ClassColumn)
 	if err != nil {
 		return err
 	}
@@ -51,7 +52,7 @@ func (r *reconciler) replaceView(ctx context.Context, o *object, name string) er
 // restoreViewColumnTypes gives the primary's type to each column that a wrong binding has given a binary-coercible
 // one, such as text for citext. CREATE OR REPLACE VIEW cannot change a type.
 func (r *reconciler) restoreViewColumnTypes(ctx context.Context, view *object) error {
-	columns, err := r.listChildren(ctx, view.OID, classColumn)
+	columns, err := r.listChildren(ctx, view.OID, description.ClassColumn)
 	for _, column := range columns {
 		if column.Type.OID == 0 {
 			continue
@@ -72,7 +73,7 @@ func (r *reconciler) restoreViewColumnTypes(ctx context.Context, view *object) e
 }
 
 func (r *reconciler) replaceViewByPlaceholder(ctx context.Context, o *object, name string) error {
-	columns, err := r.listChildren(ctx, o.OID, classColumn)
+	columns, err := r.listChildren(ctx, o.OID, description.ClassColumn)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,7 @@ package source
 
 import (
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 )
 
 // replaceOversized returns c unless it has a tuple that no store would accept. It then returns
@@ -11,5 +11,5 @@ func replaceOversized(c *change.Change) *change.Change {
 	if max(len(c.Old), len(c.New)) <= change.MaxTupleBytes {
 		return c
 	}
-	return &change.Change{Op: change.OpSchema, Payload: schema.EncodeCopyRequest(c.Table)}
+	return &change.Change{Op: change.OpSchema, Payload: description.EncodeCopyRequest(c.Table)}
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 )
 
 func TestOversizedTupleBecomesACopyRequest(t *testing.T) {
@@ -15,7 +15,7 @@ func TestOversizedTupleBecomesACopyRequest(t *testing.T) {
 	}
 	for _, oversized := range []change.Change{{Op: change.OpInsert, Table: 7, New: tuple}, {Op: change.OpDelete, Table: 7, Old: tuple}} {
 		replacement := replaceOversized(&oversized)
-		if tables := schema.FindImpact(replacement.Payload).Tables; replacement.Op != change.OpSchema || !slices.Equal(tables, []change.TableID{7}) {
+		if tables := description.FindImpact(replacement.Payload).Tables; replacement.Op != change.OpSchema || !slices.Equal(tables, []change.TableID{7}) {
 			t.Errorf("operation %c became %c for tables %v; expected a schema change for table 7", oversized.Op, replacement.Op, tables)
 		}
 	}

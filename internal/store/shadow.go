@@ -12,6 +12,7 @@ import (
 	"slipstream/internal/apply/stream"
 	"slipstream/internal/change"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 )
 
 // PreviewSchemaChange of an auxiliary store finds no effect, because that ignores schema changes.
@@ -83,4 +84,4 @@ func (s *Store) DropShadows(ctx context.Context, names []string) error {
 }
 
 // IsLoadEnd implements apply.Store.
-func (s *Store) IsLoadEnd(payload []byte) bool { return schema.IsLoadEnd(payload) }
+func (s *Store) IsLoadEnd(payload []byte) bool { return description.IsLoadEnd(payload) }

@@ -7,8 +7,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/primary"
-	"slipstream/internal/schema"
 	"slipstream/internal/schema/capture"
+	"slipstream/internal/schema/description"
 )
 
 // maxSuspendedTime is the value of catalogChecker.suspendedTime at which marks pause.
@@ -51,7 +51,7 @@ func (c *catalogChecker) recordVersion(version string, now time.Time) {
 }
 
 func (c *catalogChecker) observeCapture(payload []byte) {
-	if c.markedXID != 0 && schema.CapturesCommit(payload, capture.ScopeObjects, c.markedXID) {
+	if c.markedXID != 0 && description.CapturesCommit(payload, capture.ScopeObjects, c.markedXID) {
 		c.markedXID = 0
 	}
 }

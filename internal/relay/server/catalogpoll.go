@@ -13,8 +13,8 @@ import (
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
 	"slipstream/internal/relay"
-	"slipstream/internal/schema"
 	"slipstream/internal/schema/capture"
+	"slipstream/internal/schema/description"
 )
 
 const (
@@ -167,11 +167,11 @@ func (p *catalogPoller) captureCommits(ctx context.Context, conn *pgx.Conn, scop
 // addSecrets is source.Config.CompletePayload.
 func (p *catalogPoller) addSecrets(ctx context.Context, payload []byte) (completed []byte, err error) {
 	p.roles.observePayload(payload)
-	if !schema.LacksSecrets(payload) {
+	if !description.LacksSecrets(payload) {
 		return payload, nil
 	}
 	err = p.secretsSession.Run(ctx, pollTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
-		completed, err = schema.AddSecrets(ctx, conn, payload)
+		completed, err = description.AddSecrets(ctx, conn, payload)
 		return err
 	})
 	return completed, err

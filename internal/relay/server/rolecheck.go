@@ -10,8 +10,8 @@ import (
 	"slipstream/internal/datadir"
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
-	"slipstream/internal/schema"
 	"slipstream/internal/schema/capture"
+	"slipstream/internal/schema/description"
 )
 
 const (
@@ -73,10 +73,10 @@ func (c *roleChecker) forgetSnapshot() {
 func (c *roleChecker) observePayload(payload []byte) {
 	switch {
 	case c == nil:
-	case schema.LacksSecrets(payload): // Replicas now have roles that no check may have seen, and a revocation can restore the earlier hash.
+	case description.LacksSecrets(payload): // Replicas now have roles that no check may have seen, and a revocation can restore the earlier hash.
 		c.hasChanged, c.needsMark, c.roles.Hash, c.savedHash = true, true, "", ""
 		datadir.WriteHint(c.hashPath, c.savedHash)
-	case schema.CanResumeSnapshots(payload): // It ends the effect of a mark, although it can precede the change.
+	case description.CanResumeSnapshots(payload): // It ends the effect of a mark, although it can precede the change.
 		c.needsMark = c.hasChanged || c.catalogs.hasChanged
 		c.catalogs.observeCapture(payload)
 	}
@@ -90,7 +90,9 @@ func (c *roleChecker) isCovered(xid uint32) bool {
 }
 
 // IsCheckedPayload implements source.CommitChecker. A membership can replace a revoked privilege.
-func (c *roleChecker) IsCheckedPayload(payload []byte) bool { return schema.ChangesPrivileges(payload) }
+func (c *roleChecker) IsCheckedPayload(payload []byte) bool {
+	return description.ChangesPrivileges(payload)
+}
 
 // NeedsCheck implements source.CommitChecker.
 func (c *roleChecker) NeedsCheck(xid uint32) bool { return c.needsMark || !c.isCovered(xid) }
@@ -106,12 +108,12 @@ func (c *roleChecker) CheckCommit(ctx context.Context, xid uint32) []byte {
 		return nil
 	}
 	c.needsMark = false
-	writes := schema.UndescribedWrites{}
+	writes := description.UndescribedWrites{}
 	if c.hasChanged {
-		writes[schema.CatalogWrite{Catalog: schema.SharedCatalogs}] = xid
+		writes[description.CatalogWrite{Catalog: description.SharedCatalogs}] = xid
 	}
 	if c.catalogs.hasChanged {
-		writes[schema.CatalogWrite{Catalog: "pg_class"}], c.catalogs.markedXID = xid, xid
+		writes[description.CatalogWrite{Catalog: "pg_class"}], c.catalogs.markedXID = xid, xid
 	}
 	scopes, payload := writes.EncodeCommit(xid)
 	isChangeVisible := map[capture.Scope]bool{capture.ScopeAccess: c.roles.Hash != "", capture.ScopeObjects: c.hasSnapshot && !c.roles.LacksCatalogWrite}

@@ -9,7 +9,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/postgis"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/source/wal/xlog"
 )
 
@@ -71,7 +71,7 @@ func (d *decoder) checkPoints(table *relation, sub uint32) (err error) {
 		d.row.Layout = change.InexactLayout
 	case stored == nil || !isEachSingleEmpty || nestedCount > 0 && len(d.row.New) > maxUncompressedRowBytes:
 		d.copyRequests[request] = true
-		return d.assembler.AddChange(d.top, sub, &change.Change{Op: change.OpSchema, Payload: schema.EncodeCopyRequest(table.id)})
+		return d.assembler.AddChange(d.top, sub, &change.Change{Op: change.OpSchema, Payload: description.EncodeCopyRequest(table.id)})
 	}
 	return nil
 }

@@ -2,7 +2,7 @@ package pgoutput
 
 import (
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 )
 
 // maxHistoryTables bounds the memory of a catalogHistory.
@@ -19,7 +19,7 @@ func newCatalogHistory(position change.Position) *catalogHistory {
 	return &catalogHistory{latest: position, unbounded: position}
 }
 
-func (h *catalogHistory) addImpact(commitLSN change.Position, impact schema.Impact) {
+func (h *catalogHistory) addImpact(commitLSN change.Position, impact description.Impact) {
 	h.latest = commitLSN
 	if impact.ChangesRowTypes {
 		h.rowTypes = commitLSN

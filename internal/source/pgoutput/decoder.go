@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/source"
 )
 
@@ -48,7 +48,7 @@ type stream struct {
 	// orphaned is set if the transaction is known to have aborted. Its changes are dropped.
 	orphaned bool
 	// impacts are those of its schema changes and truncations.
-	impacts  []schema.Impact
+	impacts  []description.Impact
 	snapshot snapshotState
 }
 
@@ -65,7 +65,7 @@ type decoder struct {
 	// rollbackLSN is that of the latest abort of a subtransaction.
 	rollbackLSN change.Position
 	// impacts is stream.impacts for the transaction between Begin and Commit.
-	impacts     []schema.Impact
+	impacts     []description.Impact
 	endPosition change.Position
 
 	state decoderState
@@ -357,12 +357,12 @@ func (d *decoder) addInternalRow(table *relation, sub uint32) (err error) {
 		}
 		d.assembler.SetHeartbeat(d.top, change.Nonce(value.Data()))
 	case d.row.Op == change.OpInsert && !value.IsNull():
-		return d.addCatalogChange(sub, &change.Change{Op: change.OpSchema, Payload: value.Data()}, schema.FindImpact(value.Data()))
+		return d.addCatalogChange(sub, &change.Change{Op: change.OpSchema, Payload: value.Data()}, description.FindImpact(value.Data()))
 	}
 	return nil
 }
 
-func (d *decoder) addCatalogChange(sub uint32, c *change.Change, impact schema.Impact) error {
+func (d *decoder) addCatalogChange(sub uint32, c *change.Change, impact description.Impact) error {
 	switch {
 	case !impact.ChangesCatalog:
 	case d.state == stateInChunk:
@@ -389,7 +389,7 @@ func (d *decoder) decodeTruncate(input *cursor, sub uint32, relations relationMa
 		table, err := d.findRelation(relations, binary.BigEndian.Uint32(oid))
 		if err == nil && table.role == roleUserTable {
 			err = d.addCatalogChange(sub, &change.Change{Op: change.OpTruncate, Table: table.id},
-				schema.Impact{ChangesCatalog: true, Tables: []change.TableID{table.id}})
+				description.Impact{ChangesCatalog: true, Tables: []change.TableID{table.id}})
 		}
 		if err != nil {
 			return err

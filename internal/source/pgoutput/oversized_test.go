@@ -10,7 +10,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/source"
 	"slipstream/internal/source/wal"
 )
@@ -34,7 +34,7 @@ func TestRowAboveTheMessageLimitBecomesACopyRequest(t *testing.T) {
 	}
 	h.exec(insertItems(1, 10))
 	h.assertTableMatches("items")
-	expected := schema.EncodeCopyRequest(pgtest.QueryValue[change.TableID](t, h.conn, "SELECT 'wide'::regclass::oid"))
+	expected := description.EncodeCopyRequest(pgtest.QueryValue[change.TableID](t, h.conn, "SELECT 'wide'::regclass::oid"))
 	if !slices.ContainsFunc(h.recorder.GetCommitted()[0].Changes, func(c change.Change) bool { return bytes.Equal(c.Payload, expected) }) {
 		t.Error("the first commit lacks the request to copy the table")
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 )
 
 // errStaleCatalog means that the walsender would decode a stream with an outdated catalog snapshot.
@@ -89,7 +89,7 @@ func (t *snapshotTracker) observeChunkEnd(end chunkEnd) error {
 
 // observeCommit also examines the chunks just before the commit. Queueing its snapshot can exceed the
 // server's memory limit, and the chunks that this causes are sent first.
-func (t *snapshotTracker) observeCommit(commitLSN change.Position, impacts []schema.Impact) error {
+func (t *snapshotTracker) observeCommit(commitLSN change.Position, impacts []description.Impact) error {
 	ends := t.recentEnds
 	t.recentEnds = t.recentEnds[:0]
 	if len(impacts) == 0 {

@@ -12,7 +12,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/primary"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/source"
 )
 
@@ -61,7 +61,7 @@ func (d *decoder) commitSummary(history change.History, summary source.Summary) 
 	}
 	d.top, d.impacts = summary.XID, nil
 	for _, payload := range summary.Payloads {
-		if err := d.addCatalogChange(d.top, &change.Change{Op: change.OpSchema, Payload: payload}, schema.FindImpact(payload)); err != nil {
+		if err := d.addCatalogChange(d.top, &change.Change{Op: change.OpSchema, Payload: payload}, description.FindImpact(payload)); err != nil {
 			return err
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"io/fs"
 
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/source/wal/catalog"
 	"slipstream/internal/source/wal/xlog"
 )
@@ -39,7 +39,7 @@ type savedTransaction struct {
 	Subtransactions           []xidGroup
 	IsPrepared, HasRows       bool
 	IsReplayed, PredatesSetup bool
-	Undescribed               schema.UndescribedWrites
+	Undescribed               description.UndescribedWrites
 }
 
 // getStart returns the position from which resuming reads the WAL.

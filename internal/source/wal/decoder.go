@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/source"
 	"slipstream/internal/source/wal/catalog"
 	"slipstream/internal/source/wal/datum"
@@ -35,7 +35,7 @@ type transaction struct {
 	predatesSetup bool
 	// hasCatalogChange is maintained only during the bootstrap.
 	hasCatalogChange bool
-	undescribed      schema.UndescribedWrites
+	undescribed      description.UndescribedWrites
 	loads            []load
 	// copyRequest is the latest one since the last schema change.
 	copyRequest copyRequest

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/source/wal/catalog"
 	"slipstream/internal/source/wal/xlog"
 )
@@ -14,7 +14,7 @@ import (
 type load struct {
 	Table   change.TableID
 	File    xlog.Locator
-	Columns []schema.LoadColumn
+	Columns []description.LoadColumn
 	// XID is the subtransaction that has begun it.
 	XID uint32
 }
@@ -46,7 +46,7 @@ func (d *decoder) decodeLoadRows(t *transaction, record *xlog.Record, target *ca
 	if len(heap.New) > 0 && heap.New[0].TID == firstTID {
 		t.dropLoad(target.ID)
 		t.loads = append(t.loads, load{target.ID, heap.Locator, target.Description, record.XID})
-		if err := d.addPayload(t, record, schema.EncodeLoadBegin(target.ID, target.Description)); err != nil {
+		if err := d.addPayload(t, record, description.EncodeLoadBegin(target.ID, target.Description)); err != nil {
 			return err
 		}
 	}
@@ -80,7 +80,7 @@ func (d *decoder) endLoads(t *transaction, record *xlog.Record, payload []byte) 
 	if len(t.loads) == 0 {
 		return nil
 	}
-	described := schema.ListDescribedTables(payload)
+	described := description.ListDescribedTables(payload)
 	for _, open := range slices.Clone(t.loads) {
 		if !slices.Contains(described, open.Table) {
 			continue
@@ -92,7 +92,7 @@ func (d *decoder) endLoads(t *transaction, record *xlog.Record, payload []byte) 
 		if t.dropLoad(open.Table); table.LoadTarget == nil || !open.adoptColumns(table.LoadTarget) {
 			continue
 		}
-		if err := d.addPayload(t, record, schema.EncodeLoadEnd(open.Table)); err != nil {
+		if err := d.addPayload(t, record, description.EncodeLoadEnd(open.Table)); err != nil {
 			return err
 		}
 	}

@@ -2,7 +2,7 @@ package wal
 
 import (
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/source/wal/catalog"
 	"slipstream/internal/source/wal/xlog"
 )
@@ -46,5 +46,5 @@ func (d *decoder) decodeMaterializedViewRows(t *transaction, record *xlog.Record
 		return d.assembler.AddChange(t.xid, record.XID, &d.row)
 	}
 	t.copyRequest = request
-	return d.addPayload(t, record, schema.EncodeRefresh(view.ID))
+	return d.addPayload(t, record, description.EncodeRefresh(view.ID))
 }

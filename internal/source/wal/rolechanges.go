@@ -2,7 +2,7 @@ package wal
 
 import (
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 )
 
 // A series has at least minSeriesLength role changes, each within maxSeriesGap microseconds of the previous one.
@@ -23,13 +23,13 @@ type roleChangeSeries struct {
 }
 
 func (s *roleChangeSeries) observePayload(xid uint32, payload []byte) {
-	if !schema.CanResumeSnapshots(payload) {
+	if !description.CanResumeSnapshots(payload) {
 		return
 	}
 	if s.isCaptureComplete == nil {
 		s.isCaptureComplete = map[uint32]bool{}
 	}
-	s.isCaptureComplete[xid] = schema.IsCompleteCapture(payload)
+	s.isCaptureComplete[xid] = description.IsCompleteCapture(payload)
 }
 
 // isIncompleteCapture takes each commit, and reports whether it is a capture that can lack a commit without a mark.

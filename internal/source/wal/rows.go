@@ -6,7 +6,7 @@ import (
 	"runtime"
 
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/source/wal/catalog"
 	"slipstream/internal/source/wal/datum"
 	"slipstream/internal/source/wal/xlog"
@@ -88,7 +88,7 @@ func (d *decoder) replayCatalog(record *xlog.Record) error {
 }
 
 func (d *decoder) replayHeap(t *transaction, record *xlog.Record, heap *xlog.Heap) error {
-	if err := d.catalog.ReplayHeap(t.xid, record, heap, func(write schema.CatalogWrite) { t.addWrite(write, record.XID) }); err != nil {
+	if err := d.catalog.ReplayHeap(t.xid, record, heap, func(write description.CatalogWrite) { t.addWrite(write, record.XID) }); err != nil {
 		return newUndecodableError(record.Start, err)
 	}
 	return nil
@@ -120,7 +120,7 @@ func (d *decoder) decodeRows(t *transaction, record *xlog.Record) error {
 	}
 	switch {
 	case table.Role == catalog.RoleRewrite:
-		t.addWrite(schema.CatalogWrite{Catalog: schema.RewrittenTables, OID: uint32(table.ID)}, record.XID)
+		t.addWrite(description.CatalogWrite{Catalog: description.RewrittenTables, OID: uint32(table.ID)}, record.XID)
 		fallthrough
 	case table.Role == catalog.RoleUnpublished:
 		if table.LoadTarget == nil || !d.logsLoads {
@@ -200,7 +200,7 @@ func (d *decoder) emitRow(t *transaction, record *xlog.Record, table *catalog.Ta
 	case table.Role == catalog.RoleSchemaChange && row.Op == change.OpInsert:
 		definition, err := d.findValue(table, row.New, "definition")
 		if t.checkError(record, err) && !definition.IsNull() {
-			if t.copyRequest = (copyRequest{}); d.logsLoads && schema.IsConcurrentRefresh(definition.Data()) {
+			if t.copyRequest = (copyRequest{}); d.logsLoads && description.IsConcurrentRefresh(definition.Data()) {
 				return nil
 			}
 			t.undescribed.RemoveDescribed(definition.Data())

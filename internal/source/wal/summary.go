@@ -13,7 +13,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/primary"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/source"
 	"slipstream/internal/source/wal/datum"
 	"slipstream/internal/source/wal/xlog"
@@ -258,7 +258,7 @@ func (s *summarizer) buildSummary() (source.Summary, error) {
 		}
 		for _, oid := range oids {
 			if !isRequested[oid] {
-				s.summary.Payloads, isRequested[oid] = append(s.summary.Payloads, schema.EncodeCopyRequest(change.TableID(oid))), true
+				s.summary.Payloads, isRequested[oid] = append(s.summary.Payloads, description.EncodeCopyRequest(change.TableID(oid))), true
 			}
 		}
 	}

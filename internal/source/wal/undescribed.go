@@ -6,8 +6,8 @@ import (
 	"math"
 
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
 	"slipstream/internal/schema/capture"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/source/wal/xlog"
 )
 
@@ -49,9 +49,9 @@ type catalogMonitor struct {
 	roleChanges   roleChangeSeries
 }
 
-func (t *transaction) addWrite(write schema.CatalogWrite, xid uint32) {
+func (t *transaction) addWrite(write description.CatalogWrite, xid uint32) {
 	if t.undescribed == nil {
-		t.undescribed = schema.UndescribedWrites{}
+		t.undescribed = description.UndescribedWrites{}
 	}
 	if _, isKnown := t.undescribed[write]; !isKnown {
 		t.undescribed[write] = xid
@@ -60,13 +60,13 @@ func (t *transaction) addWrite(write schema.CatalogWrite, xid uint32) {
 
 // dropWrites forgets the writes of the subtransaction xid and of its descendants.
 func (t *transaction) dropWrites(xid uint32) {
-	maps.DeleteFunc(t.undescribed, func(_ schema.CatalogWrite, writer uint32) bool { return !xlog.Precedes(writer, xid) })
+	maps.DeleteFunc(t.undescribed, func(_ description.CatalogWrite, writer uint32) bool { return !xlog.Precedes(writer, xid) })
 }
 
 // freezeWrites keeps the descriptions of later commands from removing the present writes.
 func (t *transaction) freezeWrites() {
 	for write, xid := range t.undescribed {
-		if write.Sub == frozenSub || !schema.IsAuditedCatalog(write.Catalog) {
+		if write.Sub == frozenSub || !description.IsAuditedCatalog(write.Catalog) {
 			continue
 		}
 		delete(t.undescribed, write)
@@ -89,13 +89,13 @@ func (d *decoder) monitorSharedCatalog(record *xlog.Record) {
 			return
 		}
 	}
-	d.openTransaction(record.XID).addWrite(schema.CatalogWrite{Catalog: schema.SharedCatalogs}, record.XID)
+	d.openTransaction(record.XID).addWrite(description.CatalogWrite{Catalog: description.SharedCatalogs}, record.XID)
 }
 
 // attributeSharedCatalogWrites closes the subtransactions of d.completion that monitorSharedCatalog has opened as top levels.
 // The decoder's start does not wait for other databases' transactions, so it can follow the record that names their top level.
 func (d *decoder) attributeSharedCatalogWrites() {
-	write := schema.CatalogWrite{Catalog: schema.SharedCatalogs}
+	write := description.CatalogWrite{Catalog: description.SharedCatalogs}
 	for index := range d.completion.CountSubtransactions() {
 		t := d.transactions[d.completion.GetSubtransaction(index)]
 		if t == nil || t.hasRows || len(t.undescribed) != 1 || t.undescribed[write] == 0 {
@@ -114,8 +114,8 @@ func (d *decoder) monitorUnreplayedFile(record *xlog.Record) {
 	if name == "pg_constraint" && d.isIgnoredConstraintWrite(record) {
 		return
 	}
-	if name != "" && schema.IsAuditedCatalog(name) && (name != "pg_proc" || !d.isIgnoredFunctionWrite(t, record)) {
-		t.addWrite(schema.CatalogWrite{Catalog: name}, record.XID)
+	if name != "" && description.IsAuditedCatalog(name) && (name != "pg_proc" || !d.isIgnoredFunctionWrite(t, record)) {
+		t.addWrite(description.CatalogWrite{Catalog: name}, record.XID)
 	}
 }
 
@@ -170,7 +170,7 @@ func (t *transaction) isUndescribed() bool {
 // markUndescribedCommit adds a change to t, which commits at position, if it has changed a catalog without a description.
 func (d *decoder) markUndescribedCommit(t *transaction, position change.Position) error {
 	if d.monitor.roleChanges.isIncompleteCapture(t.xid) {
-		t.addWrite(schema.CatalogWrite{Catalog: schema.SharedCatalogs}, t.xid)
+		t.addWrite(description.CatalogWrite{Catalog: description.SharedCatalogs}, t.xid)
 	}
 	if len(t.undescribed) == 0 || d.monitor.report == nil || position <= d.after {
 		return nil

@@ -7,7 +7,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/primary"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/source/wal/datum"
 )
 
@@ -15,7 +15,7 @@ import (
 type LoadTarget struct {
 	Table
 	// Description is not empty.
-	Description []schema.LoadColumn
+	Description []description.LoadColumn
 }
 
 // findLoadTarget returns nil unless the view's transaction has created the relation's file empty, and all values in it can be converted.
@@ -35,7 +35,7 @@ func (v *view) findLoadTarget(class *row) *LoadTarget {
 		if column.IsOmitted {
 			continue
 		}
-		described := schema.LoadColumn{Number: int64(index + 1), Name: column.Name, TypeID: column.TypeOID, RowTypeDigest: v.digestRowTypes(column.TypeOID)}
+		described := description.LoadColumn{Number: int64(index + 1), Name: column.Name, TypeID: column.TypeOID, RowTypeDigest: v.digestRowTypes(column.TypeOID)}
 		for columnType := range v.findRows(typeOID, column.TypeOID) {
 			for namespace := range v.findRows(namespaceOID, v.getOID(columnType, typeNamespace)) {
 				described.TypeSchema, described.TypeName = v.getName(namespace, namespaceName), v.getName(columnType, typeName)

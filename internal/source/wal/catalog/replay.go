@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"slices"
 
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/source/wal/datum"
 	"slipstream/internal/source/wal/xlog"
 )
 
 // ReplayHeap applies a heap record of the transaction top. heap is its parsed form, and
 // IsReplayed(heap.Locator) must be true. It calls report with each write that needs a description.
-func (c *Catalog) ReplayHeap(top uint32, record *xlog.Record, heap *xlog.Heap, report func(schema.CatalogWrite)) error {
+func (c *Catalog) ReplayHeap(top uint32, record *xlog.Record, heap *xlog.Heap, report func(description.CatalogWrite)) error {
 	if err := heap.RestoreTuples(record); err != nil {
 		return err
 	}

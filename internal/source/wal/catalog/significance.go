@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/description"
 	"slipstream/internal/source/wal/xlog"
 )
 
@@ -45,23 +45,23 @@ func (c *Catalog) isSignificantUpdate(old, updated *row) bool {
 }
 
 // findWrite returns what replacing old by updated means to replicas, if anything. One of the two can be nil.
-func (v *view) findWrite(old, updated *row) (write schema.CatalogWrite, isSignificant bool) {
+func (v *view) findWrite(old, updated *row) (write description.CatalogWrite, isSignificant bool) {
 	r := updated
 	if r == nil {
 		r = old
 	}
-	write = schema.CatalogWrite{Catalog: systemTables[r.Kind].name, OID: v.getOID(r, systemTables[r.Kind].keys[0])}
+	write = description.CatalogWrite{Catalog: systemTables[r.Kind].name, OID: v.getOID(r, systemTables[r.Kind].keys[0])}
 	const publicSchemaOID = 2200
 	if write.OID < change.FirstUserOID && write.OID != publicSchemaOID && slices.Contains([]kind{pgClass, pgAttribute, pgNamespace}, r.Kind) {
-		return schema.CatalogWrite{Catalog: schema.BuiltinPrivileges}, old != nil && updated != nil && v.isSignificantUpdate(old, updated)
+		return description.CatalogWrite{Catalog: description.BuiltinPrivileges}, old != nil && updated != nil && v.isSignificantUpdate(old, updated)
 	}
 	switch r.Kind {
 	case pgClass:
 		if v.getChar(r, classPersistence) == 't' {
-			return schema.CatalogWrite{Catalog: schema.TemporaryRelations}, true
+			return description.CatalogWrite{Catalog: description.TemporaryRelations}, true
 		} else if relationKind := v.getChar(r, classKind); relationKind == 'i' || relationKind == 'I' ||
 			v.getOID(r, classRewrite) != 0 && v.getOID(r, classRewrite) < change.FirstUserOID { // A catalog's rewrite need not write its indexes' rows.
-			return schema.CatalogWrite{Catalog: schema.Indexes}, true
+			return description.CatalogWrite{Catalog: description.Indexes}, true
 		}
 		isSignificant = v.isDescribedRelation(r)
 		// Every REFRESH writes an equal row. VACUUM FULL only changes the file.

@@ -1,4 +1,4 @@
-package schema
+package description
 
 import (
 	"bytes"
@@ -7,10 +7,6 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/sqltext"
 )
-
-// A load is a run of inserts that fills new storage of a table before the primary describes the result: CREATE TABLE AS, a table
-// that gets its key afterwards, or a rewrite. The WAL source logs those rows between entries of classLoad and classLoaded. Apply ignores
-// them and schedules a copy of the table, which a shadow table then makes unnecessary (shadow_install.go).
 
 // LoadColumn is a column of a load's rows. Generated columns count.
 type LoadColumn struct {
@@ -32,12 +28,12 @@ func EncodeLoadBegin(table change.TableID, columns []LoadColumn) []byte {
 		widened[index] = column
 	}
 	encoded, _ := json.Marshal(widened) // It has no field that can fail.
-	return encodeEvents(encodeEvent(classLoad, uint32(table), fields{"loadColumns": narrowText(string(encoded))}))
+	return EncodeEvents(EncodeEvent(ClassLoad, uint32(table), Fields{"loadColumns": NarrowText(string(encoded))}))
 }
 
 // EncodeLoadEnd returns the Payload that follows the description of a table which has exactly the rows of its load.
 func EncodeLoadEnd(table change.TableID) []byte {
-	return encodeEvents(encodeEvent(classLoaded, uint32(table), nil))
+	return EncodeEvents(EncodeEvent(ClassLoaded, uint32(table), nil))
 }
 
 var loadEndPrefix, _, _ = bytes.Cut(EncodeLoadEnd(0), []byte(`"oid"`))
@@ -47,12 +43,18 @@ func IsLoadEnd(encoded []byte) bool { return bytes.HasPrefix(encoded, loadEndPre
 
 // ListDescribedTables returns the tables whose replication a Payload describes, as it does at the end of each command on them.
 func ListDescribedTables(encoded []byte) (tables []change.TableID) {
-	if parsed, err := parsePayload(encoded); err == nil {
+	if parsed, err := ParsePayload(encoded); err == nil {
 		for _, e := range parsed.Entries {
-			if e.Class == classReplication {
+			if e.Class == ClassReplication {
 				tables = append(tables, change.TableID(e.OID))
 			}
 		}
 	}
 	return tables
+}
+
+// EncodeCopyRequest returns the Payload of a change.OpSchema that makes replicas copy a table, because the log lacks one of its changes.
+func EncodeCopyRequest(table change.TableID) []byte {
+	// Transaction 1 has created no described object, so the change excludes the table's readers.
+	return EncodeEvents(EncodeEvent(ClassCopyRequired, uint32(table), nil))
 }

@@ -1,4 +1,4 @@
-package schema
+package description
 
 import (
 	"slices"
@@ -23,7 +23,7 @@ type Impact struct {
 
 // FindImpact returns the impact of the Payload of a change.OpSchema.
 func FindImpact(encoded []byte) Impact {
-	p, err := parsePayload(encoded)
+	p, err := ParsePayload(encoded)
 	if err != nil {
 		return Impact{ChangesCatalog: true, IsUnbounded: true}
 	}
@@ -34,26 +34,26 @@ func FindImpact(encoded []byte) Impact {
 	return impact
 }
 
-func (i *Impact) addEntry(e *entry) {
-	if slices.Contains([]class{classRole, classDatabase, classAudit, classInventory, classCaptured}, e.Class) {
+func (i *Impact) addEntry(e *Entry) {
+	if slices.Contains([]Class{ClassRole, ClassDatabase, ClassAudit, ClassInventory, ClassCaptured}, e.Class) {
 		return
 	}
 	i.ChangesCatalog = true
-	if e.Mode == modeObserve {
+	if e.Mode == ModeObserve {
 		return
 	}
 	switch e.Class {
-	case classSchema, classCollation, classDictionary, classConfiguration, classFunction, classBuiltin, classOperator, classCast, classCheck, classPolicy, classComment, classStatistics:
-	case classIndex:
+	case ClassSchema, ClassCollation, ClassDictionary, ClassConfiguration, ClassFunction, ClassBuiltin, ClassOperator, ClassCast, ClassCheck, ClassPolicy, ClassComment, ClassStatistics:
+	case ClassIndex:
 		// The writer has put the key into the WAL. pgoutput reads an index only for flags that the source ignores.
-	case classExtension, classType, classLabel, classRelabel:
+	case ClassExtension, ClassType, ClassLabel, ClassRelabel:
 		i.ChangesUserTypes = true
-	case classRelation, classLink, classRewrite, classEmpty, classBusy:
+	case ClassRelation, ClassInheritance, ClassRewrite, ClassEmpty, ClassCopyRequired:
 		i.Tables = append(i.Tables, change.TableID(e.OID))
-	case classColumn:
+	case ClassColumn:
 		i.Tables, i.ChangesRowTypes = append(i.Tables, change.TableID(e.OID)), true
-	case classReplication:
-		d, err := e.Definition.decode()
+	case ClassReplication:
+		d, err := e.Definition.Decode()
 		i.Tables, i.IsUnbounded = append(i.Tables, change.TableID(e.OID)), i.IsUnbounded || err != nil || d.Reason == ""
 	default:
 		i.IsUnbounded = true
