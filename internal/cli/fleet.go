@@ -15,7 +15,7 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 const (
@@ -147,7 +147,7 @@ func fetchFleet(ctx context.Context, urls []string) *fleet {
 // isReplicaHealthy accepts tables that are not replicated, which is a lasting state by configuration or by design.
 func isReplicaHealthy(status admin.ReplicaStatus) bool {
 	return status.State == admin.ReplicaServing && status.StoreMedium.Error == "" &&
-		!slices.ContainsFunc(status.UnavailableTables, func(table admin.TableStatus) bool { return table.State == string(schema.TableCopying) })
+		!slices.ContainsFunc(status.UnavailableTables, func(table admin.TableStatus) bool { return table.State == string(tablestate.Copying) })
 }
 
 func (f *fleet) addNode(url string, document json.RawMessage, visit func(url string)) error {

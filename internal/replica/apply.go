@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/store"
 	"slipstream/internal/store/catalogscan"
 	"slipstream/internal/store/fillfactor"
@@ -295,7 +296,7 @@ func (n *node) recordFinalSizes(ctx context.Context) {
 
 // listUnavailableTables updates the status.
 func (n *node) listUnavailableTables(ctx context.Context, conn *pgx.Conn) error {
-	tables, err := schema.LoadUnavailableTables(ctx, conn)
+	tables, err := tablestate.LoadUnavailableTables(ctx, conn)
 	if err != nil {
 		return err
 	}
@@ -303,7 +304,7 @@ func (n *node) listUnavailableTables(ctx context.Context, conn *pgx.Conn) error 
 	for _, table := range tables {
 		unavailable = append(unavailable, admin.TableStatus{Name: table.FormatName(), State: string(table.State), Reason: table.Reason})
 	}
-	problems, err := schema.ListProblems(ctx, conn)
+	problems, err := tablestate.ListProblems(ctx, conn)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"slipstream/internal/notify"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 const (
@@ -72,7 +73,7 @@ func (q *backlogQueue) finishBacklog(backlog queuedBacklog) {
 }
 
 // hasBacklog reports whether an unfinished backlog will make the table ready.
-func (q *backlogQueue) hasBacklog(table schema.Table) bool {
+func (q *backlogQueue) hasBacklog(table tablestate.Table) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return slices.Contains(q.unfinished, table.Reason)
@@ -111,8 +112,8 @@ func (c *tableCopier) applyBacklogs(ctx context.Context, slot int) error {
 
 func (c *tableCopier) applyBacklog(ctx context.Context, conn *pgx.Conn, backlog queuedBacklog, slot int) error {
 	startTime := time.Now()
-	tables, err := schema.LoadUnavailableTables(ctx, conn)
-	if tables = slices.DeleteFunc(tables, func(table schema.Table) bool { return table.Reason != backlog.reason }); len(tables) == 0 {
+	tables, err := tablestate.LoadUnavailableTables(ctx, conn)
+	if tables = slices.DeleteFunc(tables, func(table tablestate.Table) bool { return table.Reason != backlog.reason }); len(tables) == 0 {
 		return err
 	}
 	hold, err := relay.Hold(ctx, c.newAuxiliaryRelayConfig("table copy"))

@@ -13,7 +13,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/crashpoint"
 	"slipstream/internal/relay"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/store"
 )
 
@@ -128,7 +128,7 @@ func markReady(ctx context.Context, guard *definitionGuard) error {
 	}
 	return changeTableStates(ctx, guard.conn, func() error {
 		for _, table := range guard.tables {
-			if err := schema.MarkReady(ctx, guard.conn, table.ID, table.Generation); err != nil {
+			if err := tablestate.MarkReady(ctx, guard.conn, table.ID, table.Generation); err != nil {
 				return err
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 // definitionGuard detects that the engine has changed what the names in a copy's SQL, or the enum
@@ -20,12 +21,12 @@ type definitionGuard struct {
 	// mutex serializes the checks of sessions that commit at the same time.
 	mutex      sync.Mutex
 	conn       *pgx.Conn
-	tables     []schema.Table
+	tables     []tablestate.Table
 	enumLabels map[uint32]string
 }
 
 // newDefinitionGuard guards those of noted whose definition has not changed since they were loaded.
-func newDefinitionGuard(ctx context.Context, conn *pgx.Conn, noted []schema.Table) (guard *definitionGuard, err error) {
+func newDefinitionGuard(ctx context.Context, conn *pgx.Conn, noted []tablestate.Table) (guard *definitionGuard, err error) {
 	guard = &definitionGuard{conn: conn, tables: noted}
 	if guard.enumLabels, err = readEnumLabels(ctx, conn); err != nil {
 		return nil, err
@@ -39,7 +40,7 @@ func (g *definitionGuard) acceptRevisions(ctx context.Context) (map[change.Table
 	revisedTables := map[change.TableID]schema.RevisedTable{}
 	for index, noted := range g.tables {
 		revised, err := schema.LoadRevisedTable(ctx, g.conn, noted)
-		if errors.Is(err, schema.ErrOutdatedCopy) {
+		if errors.Is(err, tablestate.ErrOutdatedCopy) {
 			return nil, errCopyOutdated
 		} else if err != nil {
 			return nil, err
@@ -51,13 +52,13 @@ func (g *definitionGuard) acceptRevisions(ctx context.Context) (map[change.Table
 	return revisedTables, nil
 }
 
-func (g *definitionGuard) listUnchangedTables(ctx context.Context) ([]schema.Table, error) {
-	noted := make(map[change.TableID]schema.Table, len(g.tables))
+func (g *definitionGuard) listUnchangedTables(ctx context.Context) ([]tablestate.Table, error) {
+	noted := make(map[change.TableID]tablestate.Table, len(g.tables))
 	for _, table := range g.tables {
 		noted[table.ID] = table
 	}
-	present, err := schema.LoadTablesByID(ctx, g.conn, slices.Collect(maps.Keys(noted)))
-	return slices.DeleteFunc(present, func(table schema.Table) bool { return !reflect.DeepEqual(noted[table.ID], table) }), err
+	present, err := tablestate.LoadTablesByID(ctx, g.conn, slices.Collect(maps.Keys(noted)))
+	return slices.DeleteFunc(present, func(table tablestate.Table) bool { return !reflect.DeepEqual(noted[table.ID], table) }), err
 }
 
 // check returns errCopyOutdated if a definition has changed.

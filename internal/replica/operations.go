@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/primary"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 	"slipstream/internal/store"
 	"slipstream/internal/verify"
@@ -71,8 +72,8 @@ func (n *node) connectApplyingStore(ctx context.Context) (*apply.Engine, *pgx.Co
 
 // selectTables returns the tables that names stand for, or all if there are no names. A
 // partitioned table stands for its leaf partitions.
-func selectTables(ctx context.Context, conn *pgx.Conn, names []string) (selected []schema.Table, err error) {
-	tables, err := schema.LoadTables(ctx, conn)
+func selectTables(ctx context.Context, conn *pgx.Conn, names []string) (selected []tablestate.Table, err error) {
+	tables, err := tablestate.LoadTables(ctx, conn)
 	if err != nil || len(names) == 0 {
 		return tables, err
 	}
@@ -113,7 +114,7 @@ func selectTables(ctx context.Context, conn *pgx.Conn, names []string) (selected
 		}
 		storeOIDs = append(storeOIDs, oids...)
 	}
-	return slices.DeleteFunc(tables, func(table schema.Table) bool { return !slices.Contains(storeOIDs, table.StoreOID) }), nil
+	return slices.DeleteFunc(tables, func(table tablestate.Table) bool { return !slices.Contains(storeOIDs, table.StoreOID) }), nil
 }
 
 func (n *node) verifyTables(ctx context.Context, request operator.TablesRequest) (response operator.VerifyResponse, err error) {
@@ -161,7 +162,7 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 		return response, err
 	}
 	defer primary.Close(conn)
-	var tables []schema.Table
+	var tables []tablestate.Table
 	if err := runBetweenCommits(engine, func(change.Position) error {
 		defer n.medium.RequireImage() // The log does not have the request.
 		return changeTableStates(ctx, conn, func() (err error) {
@@ -181,7 +182,7 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 	n.requestTableCopy()
 
 	for ; ; time.Sleep(resyncPollPeriod) {
-		present, err := schema.LoadTables(ctx, conn)
+		present, err := tablestate.LoadTables(ctx, conn)
 		if err != nil {
 			return response, fmt.Errorf("the copy was requested, but its end was not observed: %w", err)
 		}
@@ -197,25 +198,25 @@ func (n *node) resyncTables(ctx context.Context, request operator.TablesRequest)
 }
 
 // checkCopies reports whether all requested tables are ready. It fails for one that has been dropped or refused instead.
-func checkCopies(requested, present []schema.Table) (isComplete bool, err error) {
+func checkCopies(requested, present []tablestate.Table) (isComplete bool, err error) {
 	isComplete = true
 	for _, table := range requested {
-		index, exists := slices.BinarySearchFunc(present, table.ID, func(other schema.Table, id change.TableID) int { return cmp.Compare(other.ID, id) })
+		index, exists := slices.BinarySearchFunc(present, table.ID, func(other tablestate.Table, id change.TableID) int { return cmp.Compare(other.ID, id) })
 		switch {
 		case !exists:
 			return false, fmt.Errorf("table %s was dropped during its copy", table.FormatName())
-		case present[index].State == schema.TableUnreplicated:
+		case present[index].State == tablestate.Unreplicated:
 			return false, fmt.Errorf("table %s was not copied: %s", table.FormatName(), present[index].Reason)
 		}
-		isComplete = isComplete && present[index].State == schema.TableReady
+		isComplete = isComplete && present[index].State == tablestate.Ready
 	}
 	return isComplete, nil
 }
 
-func requestCopies(ctx context.Context, conn *pgx.Conn, tables []schema.Table, options schema.Options) error {
+func requestCopies(ctx context.Context, conn *pgx.Conn, tables []tablestate.Table, options schema.Options) error {
 	var ids []change.TableID
 	for _, table := range tables {
-		if table.State == schema.TableUnreplicated {
+		if table.State == tablestate.Unreplicated {
 			if refusal, err := schema.ReconsiderTable(ctx, conn, table.ID, options); err != nil {
 				return fmt.Errorf("check whether table %s can be copied: %w", table.FormatName(), err)
 			} else if refusal != "" {
@@ -224,5 +225,5 @@ func requestCopies(ctx context.Context, conn *pgx.Conn, tables []schema.Table, o
 		}
 		ids = append(ids, table.ID)
 	}
-	return schema.RequestCopies(ctx, conn, ids, resyncReason)
+	return tablestate.RequestCopies(ctx, conn, ids, resyncReason)
 }

@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 const (
@@ -125,11 +126,11 @@ func (s *supervisor) resolveRejectedRow(ctx context.Context, start commit.Decisi
 		return nil
 	}
 	return s.runWithLockPriority(ctx, copier.database, func(conn *pgx.Conn) error {
-		tables, err := schema.LoadTablesByID(ctx, conn, []change.TableID{rejected.Table})
+		tables, err := tablestate.LoadTablesByID(ctx, conn, []change.TableID{rejected.Table})
 		if err != nil {
 			return err
 		}
-		if alwaysCopied := &s.alwaysCopiedTables; (len(tables) == 0 || tables[0].State != schema.TableReady) && !slices.Contains(*alwaysCopied, rejected.Table) {
+		if alwaysCopied := &s.alwaysCopiedTables; (len(tables) == 0 || tables[0].State != tablestate.Ready) && !slices.Contains(*alwaysCopied, rejected.Table) {
 			*alwaysCopied = append(*alwaysCopied, rejected.Table)
 			return fmt.Errorf("apply starts again to copy table %d, which the failed transaction itself makes ready", rejected.Table)
 		}

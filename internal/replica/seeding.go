@@ -11,7 +11,7 @@ import (
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/datadir"
 	"slipstream/internal/relay"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed"
 	"slipstream/internal/seed/scan"
 	"slipstream/internal/store"
@@ -71,7 +71,7 @@ func (s *supervisor) fillStore(ctx context.Context, result *seed.Result) error {
 		config.MinimumPosition = max(config.MinimumPosition, s.reportedPosition)
 	}
 	headroom := fillfactor.NewHeadroom()
-	config.PrepareTable = func(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics seed.TableStatistics) error {
+	config.PrepareTable = func(ctx context.Context, conn *pgx.Conn, table tablestate.Table, statistics seed.TableStatistics) error {
 		return headroom.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics))
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -115,7 +115,7 @@ func (n *node) newSeedConfig() seed.Config {
 	return seed.Config{
 		PrimaryDSN: n.config.PrimaryDSN, Schema: n.config.Schema, ConnectStore: n.connectForCopy, Progress: &n.seedProgress, Logger: n.logger,
 		LocateSnapshot: n.newAuxiliaryRelayConfig("seed").LocateSnapshot,
-		PrepareTable: func(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics seed.TableStatistics) error {
+		PrepareTable: func(ctx context.Context, conn *pgx.Conn, table tablestate.Table, statistics seed.TableStatistics) error {
 			return fillfactor.PrepareTable(ctx, conn, table, getUpdateStatistics(statistics))
 		},
 	}

@@ -6,7 +6,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/primary"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 const (
@@ -30,8 +30,8 @@ type sizeClassifier struct {
 }
 
 // selectSmallTables returns none if the primary does not answer.
-func (s *sizeClassifier) selectSmallTables(ctx context.Context, primaryDSN string, tables []schema.Table) (small []schema.Table) {
-	previous, byID := s.measurementTimes, map[change.TableID]schema.Table{}
+func (s *sizeClassifier) selectSmallTables(ctx context.Context, primaryDSN string, tables []tablestate.Table) (small []tablestate.Table) {
+	previous, byID := s.measurementTimes, map[change.TableID]tablestate.Table{}
 	s.measurementTimes = map[change.TableID]time.Time{}
 	var oids []uint32
 	for _, table := range tables {

@@ -18,7 +18,7 @@ import (
 	"slipstream/internal/notify"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/relay"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed"
 	"slipstream/internal/watchdog"
 )
@@ -84,7 +84,7 @@ const (
 type slotState struct {
 	isBusy bool
 	// tables are those that it copies, or tries again after failure.
-	tables  []schema.Table
+	tables  []tablestate.Table
 	failure error
 }
 
@@ -99,7 +99,7 @@ func (n *node) requestTableCopy() {
 // watchTableStates requests a copy while a table needs one.
 func (c *tableCopier) watchTableStates(ctx context.Context, conn *pgx.Conn) error {
 	return notify.RepeatPeriodically(ctx, tableStatePollPeriod, func() error {
-		if hasCandidate, err := schema.HasCopyingTable(ctx, conn); !hasCandidate {
+		if hasCandidate, err := tablestate.HasCopyingTable(ctx, conn); !hasCandidate {
 			return err
 		}
 		tables, err := c.listUnclaimedTables(ctx, conn)
@@ -129,7 +129,7 @@ func (c *tableCopier) setSlotBusy(slot int, isBusy bool) {
 	c.updateSlot(slot, func(state *slotState) { state.isBusy = isBusy })
 }
 
-func (c *tableCopier) listClaimedTables() (tables []schema.Table) {
+func (c *tableCopier) listClaimedTables() (tables []tablestate.Table) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, state := range c.slots {
@@ -138,8 +138,8 @@ func (c *tableCopier) listClaimedTables() (tables []schema.Table) {
 	return tables
 }
 
-func (c *tableCopier) isClaimed(table schema.Table) bool {
-	return slices.ContainsFunc(c.listClaimedTables(), func(claimed schema.Table) bool { return claimed.ID == table.ID })
+func (c *tableCopier) isClaimed(table tablestate.Table) bool {
+	return slices.ContainsFunc(c.listClaimedTables(), func(claimed tablestate.Table) bool { return claimed.ID == table.ID })
 }
 
 // run copies tables and applies backlogs until ctx ends, or until a failure needsApplyRestart.
@@ -219,17 +219,17 @@ func (c *tableCopier) hasFreeCopySlot() bool {
 }
 
 // listUnclaimedTables returns the tables in schema.TableCopying for which no backlog is queued or running, and that no slot copies.
-func (c *tableCopier) listUnclaimedTables(ctx context.Context, conn *pgx.Conn) ([]schema.Table, error) {
-	tables, err := schema.LoadUnavailableTables(ctx, conn)
-	return slices.DeleteFunc(tables, func(table schema.Table) bool {
-		return table.State != schema.TableCopying || c.backlogs.hasBacklog(table) || c.isClaimed(table)
+func (c *tableCopier) listUnclaimedTables(ctx context.Context, conn *pgx.Conn) ([]tablestate.Table, error) {
+	tables, err := tablestate.LoadUnavailableTables(ctx, conn)
+	return slices.DeleteFunc(tables, func(table tablestate.Table) bool {
+		return table.State != tablestate.Copying || c.backlogs.hasBacklog(table) || c.isClaimed(table)
 	}), err
 }
 
 // listTablesToCopy includes a table that is catching up only if its backlog is lost.
-func (c *tableCopier) listTablesToCopy(ctx context.Context, conn *pgx.Conn) ([]schema.Table, error) {
+func (c *tableCopier) listTablesToCopy(ctx context.Context, conn *pgx.Conn) ([]tablestate.Table, error) {
 	earlier, err := c.listUnclaimedTables(ctx, conn)
-	if !slices.ContainsFunc(earlier, schema.Table.IsCatchingUp) {
+	if !slices.ContainsFunc(earlier, tablestate.Table.IsCatchingUp) {
 		return earlier, err
 	}
 	// The engine hands a backlog over only after its commit.
@@ -238,15 +238,15 @@ func (c *tableCopier) listTablesToCopy(ctx context.Context, conn *pgx.Conn) ([]s
 	}
 	earlier = slices.DeleteFunc(earlier, c.backlogs.hasBacklog)
 	tables, err := c.listUnclaimedTables(ctx, conn)
-	return slices.DeleteFunc(tables, func(table schema.Table) bool {
-		return table.IsCatchingUp() && !slices.ContainsFunc(earlier, func(other schema.Table) bool { return other.Reason == table.Reason })
+	return slices.DeleteFunc(tables, func(table tablestate.Table) bool {
+		return table.IsCatchingUp() && !slices.ContainsFunc(earlier, func(other tablestate.Table) bool { return other.Reason == table.Reason })
 	}), err
 }
 
 // copyAttempt is the work of one call of copyTables.
 type copyAttempt struct {
 	slot   int
-	tables []schema.Table
+	tables []tablestate.Table
 	// isConcurrent is set if another slot has tables. The status shows the progress of that one.
 	isConcurrent, prefersPrimary bool
 	// minOpenTime is the time for which openSourceUntilRequest ignores requests.
@@ -358,7 +358,7 @@ func (c *tableCopier) openSource(ctx context.Context, hold *relay.RetentionHold,
 	}
 	config.FilterByLog = c.newAuxiliaryRelayConfig("table copy").ListUnchangedTables
 	// An operator requests a copy when rows are in doubt, and a peer can have the same ones.
-	if !slices.ContainsFunc(tables, func(table schema.Table) bool { return table.Reason == resyncReason }) {
+	if !slices.ContainsFunc(tables, func(table tablestate.Table) bool { return table.Reason == resyncReason }) {
 		config.ListPeers = func(ctx context.Context) []string { return c.listPeers(ctx, hold.History) }
 		// GetCommitted can still precede the schema change that made the copy necessary.
 		if err := c.leader.runBetweenCommits(ctx, func(position change.Position) error {
@@ -409,7 +409,7 @@ func (n *node) newAuxiliaryRelayConfig(purpose string) relay.ClientConfig {
 	return config
 }
 
-func listTableNames(tables []schema.Table) []string {
+func listTableNames(tables []tablestate.Table) []string {
 	names := make([]string, len(tables))
 	for index, table := range tables {
 		names[index] = table.FormatName()

@@ -12,7 +12,7 @@ import (
 
 	"slipstream/internal/apply/commit"
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 // A backlog is applied after all DDL of its transaction, so a row can have a NULL in a column that is NOT NULL by then.
@@ -34,7 +34,7 @@ type transientNulls struct {
 	values        []change.Value
 }
 
-func newTransientNulls(ctx context.Context, conn *pgx.Conn, table schema.Table) (*transientNulls, error) {
+func newTransientNulls(ctx context.Context, conn *pgx.Conn, table tablestate.Table) (*transientNulls, error) {
 	var notNullNames []string
 	if err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = $1 AND attnotnull)", table.StoreOID).Scan(&notNullNames); err != nil {
 		return nil, fmt.Errorf("list the NOT NULL columns of table %s: %w", table.FormatName(), err)
@@ -100,7 +100,7 @@ func (n *transientNulls) replaceNulls(tuple change.Tuple) change.Tuple {
 }
 
 // findTransientNulls returns an entry for each of tables whose NULLs in blocks need to be, and may be, replaced.
-func findTransientNulls(ctx context.Context, conn *pgx.Conn, tables []schema.Table, blocks commit.Blocks) (map[change.TableID]*transientNulls, error) {
+func findTransientNulls(ctx context.Context, conn *pgx.Conn, tables []tablestate.Table, blocks commit.Blocks) (map[change.TableID]*transientNulls, error) {
 	found := map[change.TableID]*transientNulls{}
 	for _, table := range tables {
 		if nulls, err := newTransientNulls(ctx, conn, table); err != nil {

@@ -5,7 +5,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/testsupport"
 )
 
@@ -13,7 +13,7 @@ func TestLastingNullIsNotReplaced(t *testing.T) {
 	t.Parallel()
 	conn := pgtest.StartPrimary(t, nil).Open(t)
 	pgtest.Exec(t, conn, "CREATE TABLE item (id text PRIMARY KEY, note text NOT NULL)")
-	table := schema.Table{ID: 1, StoreOID: pgtest.QueryValue[uint32](t, conn, "SELECT 'item'::regclass::oid"), Columns: []string{"id", "note"}, KeyColumns: []string{"id"}}
+	table := tablestate.Table{ID: 1, StoreOID: pgtest.QueryValue[uint32](t, conn, "SELECT 'item'::regclass::oid"), Columns: []string{"id", "note"}, KeyColumns: []string{"id"}}
 	encodeKey := func(id string) change.Tuple { return change.Tuple{}.AppendData([]byte(id)) }
 	var block []byte
 	for index, step := range []struct {
@@ -27,7 +27,7 @@ func TestLastingNullIsNotReplaced(t *testing.T) {
 	} {
 		step.Table = table.ID
 		block = step.AppendTo(block)
-		found, err := findTransientNulls(t.Context(), conn, []schema.Table{table}, func(yield func([]byte, error) bool) { yield(block, nil) })
+		found, err := findTransientNulls(t.Context(), conn, []tablestate.Table{table}, func(yield func([]byte, error) bool) { yield(block, nil) })
 		if testsupport.RequireNoError(t, err); len(found) > 0 != step.isReplaceable {
 			t.Errorf("after change %d, the NULLs of %d tables are replaceable; isReplaceable is %t", index, len(found), step.isReplaceable)
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/sqltext"
 )
 
@@ -86,7 +87,7 @@ func TestUnreadablePasswordsAreReported(t *testing.T) {
 	source, err := p.connect(p.primaryServer.TCPDSN(), "managed")
 	p.must(err)
 	p.seed(source)
-	problems, err := ListProblems(t.Context(), p.store)
+	problems, err := tablestate.ListProblems(t.Context(), p.store)
 	if p.must(err); !strings.Contains(strings.Join(problems, "\n"), "role managed: its password is unknown") {
 		t.Errorf("problems %q do not explain the missing password", problems)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/tablestate"
 )
 
 // runExpectingSeed executes SQL on the primary that the store can follow only by a seed, and seeds it.
@@ -20,7 +21,7 @@ func (p *pair) runExpectingSeed(sql string) {
 
 func (p *pair) checkProblemCount(expectedCount int) {
 	p.t.Helper()
-	problems, err := ListProblems(p.t.Context(), p.store)
+	problems, err := tablestate.ListProblems(p.t.Context(), p.store)
 	p.must(err)
 	if len(problems) != expectedCount {
 		p.t.Errorf("expected %d problems, got:\n%s", expectedCount, strings.Join(problems, "\n"))

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/tablestate"
 )
 
 // repeatSQL returns count copies of template, in which # stands for the copy's number from 1 on.
@@ -35,7 +36,7 @@ func TestCommitBuildsNoIndexOnManyRows(t *testing.T) {
 	if actual, expected := pgtest.QueryValue[string](t, p.store, listIndexesSQL), "by_title document_pkey item_pkey with_code"; actual != expected {
 		t.Errorf("the commit has left the indexes %q, expected only those that need no build: %q", actual, expected)
 	}
-	if table := p.getTable("item"); table.State != TableReady {
+	if table := p.getTable("item"); table.State != tablestate.Ready {
 		t.Errorf("item is %s: %s", table.State, table.Reason)
 	}
 	p.exec("CREATE INDEX ON part (id)")

@@ -1,6 +1,10 @@
 package schema
 
-import "testing"
+import (
+	"testing"
+
+	"slipstream/internal/schema/tablestate"
+)
 
 func TestSeedHasCastsAndCFunctionsThatWereAddedToAnExtension(t *testing.T) {
 	t.Parallel()
@@ -15,7 +19,7 @@ func TestSeedHasCastsAndCFunctionsThatWereAddedToAnExtension(t *testing.T) {
 		CREATE TABLE account (name citext PRIMARY KEY, is_true bool GENERATED ALWAYS AS (name = true::citext) STORED); INSERT INTO account VALUES ('TRUE')`)
 	for range 2 {
 		p.checkSameResult("SELECT concat('open'::state::text, hash_name(name), negate(1), is_true) FROM account")
-		if problems, err := ListProblems(t.Context(), p.store); len(problems) > 0 || err != nil {
+		if problems, err := tablestate.ListProblems(t.Context(), p.store); len(problems) > 0 || err != nil {
 			t.Errorf("the problems are %q and the error is %v, expected none", problems, err)
 		}
 		p.seed(p.store)

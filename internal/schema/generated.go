@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/sqltext"
 )
 
@@ -25,7 +26,7 @@ const generationDependencySQL = `coalesce('the setting ' || slipstream.find_sett
 	slipstream.find_input_dependency(adbin::text, false))`
 
 // findGenerationRefusal returns why the store cannot compute one of the table's generated columns, or else "" and its RowCheck or nil.
-func (r *reconciler) findGenerationRefusal(ctx context.Context, table *object, columns []*object) (string, *RowCheck, error) {
+func (r *reconciler) findGenerationRefusal(ctx context.Context, table *object, columns []*object) (string, *tablestate.RowCheck, error) {
 	if !slices.ContainsFunc(columns, func(column *object) bool { return column.Generated == "s" }) {
 		return "", nil, nil
 	}
@@ -82,8 +83,8 @@ func (r *reconciler) copyTablesByExpression(ctx context.Context, isAffected func
 
 // mayHaveRows reports whether the store has rows of a leaf table, or is about to get them.
 func (r *reconciler) mayHaveRows(ctx context.Context, table *object) (bool, error) {
-	if status, err := r.loadStatus(ctx, table); err != nil || status.State != TableReady {
-		return status.State == TableCopying, err
+	if status, err := r.loadStatus(ctx, table); err != nil || status.State != tablestate.Ready {
+		return status.State == tablestate.Copying, err
 	}
 	name, err := r.getRelationName(ctx, table.storeOID)
 	if err != nil {
@@ -101,7 +102,7 @@ func (r *reconciler) mayChangeGeneratedValues(ctx context.Context, table, column
 	if keepsValues := column.keepsGeneratedValues(); keepsValues || !isWiderVarchar {
 		return !keepsValues, nil
 	}
-	if status, err := r.loadStatus(ctx, table); err != nil || status.State != TableReady {
+	if status, err := r.loadStatus(ctx, table); err != nil || status.State != tablestate.Ready {
 		return true, err
 	}
 	name, err := r.getRelationName(ctx, table.storeOID)

@@ -1,6 +1,10 @@
 package schema
 
-import "testing"
+import (
+	"testing"
+
+	"slipstream/internal/schema/tablestate"
+)
 
 func TestBackgroundIndexFindsOperatorsThatItsTextCannotName(t *testing.T) {
 	t.Parallel()
@@ -11,7 +15,7 @@ func TestBackgroundIndexFindsOperatorsThatItsTextCannotName(t *testing.T) {
 	p.waitForIndexes("t_pkey")
 	p.startMaintenance()
 	p.waitForStore(`SELECT bool_and(error <> '' OR to_regclass('public.' || (definition ->> 'name')) IS NOT NULL) FROM slipstream.object WHERE class = 'index'`)
-	if problems, err := ListProblems(t.Context(), p.store); err != nil || len(problems) > 0 {
+	if problems, err := tablestate.ListProblems(t.Context(), p.store); err != nil || len(problems) > 0 {
 		t.Fatalf("problems = %q, error = %v; expected none", problems, err)
 	}
 	p.checkMatch()

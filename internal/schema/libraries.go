@@ -3,7 +3,6 @@ package schema
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"regexp"
@@ -14,51 +13,13 @@ import (
 
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/sqltext"
 )
 
 // The store computes generated values with its own libraries and time zone abbreviations. If the primary's differ, apply has the primary
 // compute the values of the rows that this can affect (rowcomparison.go). Unless it confirms them, apply leaves the rows to a copy,
 // which compares the generated values with those that the primary has stored.
-
-// RowCheck selects the rows whose generated values the store may compute differently: those in which one of Columns matches Pattern.
-type RowCheck struct {
-	Columns []string
-	// Pattern has the syntax of package regexp.
-	Pattern string
-	// JSONInputs are those of Columns of which only parts have to be matched.
-	JSONInputs []JSONInput `json:",omitempty"`
-	// Comparison is nil if only a copy can verify those rows.
-	Comparison *RowComparison `json:",omitempty"`
-}
-
-// encode returns c as JSON in the database's encoding, or nil if c is nil.
-func (c *RowCheck) encode() []byte {
-	if c == nil {
-		return nil
-	}
-	widened := *c // Only these fields can have other characters than ASCII.
-	widened.Columns = widenTexts(c.Columns)
-	if c.Comparison != nil {
-		widened.Comparison = &RowComparison{widenTexts(c.Comparison.Columns), sqltext.WidenBytes(c.Comparison.SQL), c.Comparison.Settings}
-	}
-	encoded, _ := json.Marshal(widened) // It has no field that can fail.
-	return description.NarrowText(string(encoded))
-}
-
-func widenTexts(texts []string) []string {
-	widened := make([]string, len(texts))
-	for index, text := range texts {
-		widened[index] = sqltext.WidenBytes(text)
-	}
-	return widened
-}
-
-// UnmarshalJSON keeps the bytes of strings in the database's encoding.
-func (c *RowCheck) UnmarshalJSON(encoded []byte) error {
-	type plainRowCheck RowCheck
-	return description.DecodeJSON(encoded, (*plainRowCheck)(c))
-}
 
 // allRowsPattern is the Pattern for a difference that can affect any input.
 const allRowsPattern = "^"
@@ -129,7 +90,7 @@ const mayNeedRowCheckSQL = `(row_check IS NOT NULL OR slipstream.has_variable_zo
 	SELECT definition -> 'libraryDigests' FROM slipstream.object WHERE class = 'column' AND oid = id AND definition ->> 'name' = attname::text))`
 
 // compareLibraries takes a table with stored generated columns, and returns why the store can compute none of its rows, or else its RowCheck or nil.
-func (r *reconciler) compareLibraries(ctx context.Context, table *object, columns []*object) (refusal string, _ *RowCheck, _ error) {
+func (r *reconciler) compareLibraries(ctx context.Context, table *object, columns []*object) (refusal string, _ *tablestate.RowCheck, _ error) {
 	storeColumns, err := pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[generatedColumn], listGeneratedColumnsSQL, table.storeOID)
 	primaryDigests := map[string]description.LibraryDigests{}
 	for _, column := range columns {
@@ -153,7 +114,7 @@ func (r *reconciler) compareLibraries(ctx context.Context, table *object, column
 	}
 	comparison := newRowComparison(readers)
 	if comparison != nil && slices.ContainsFunc(readers, func(column generatedColumn) bool { return len(column.AmbiguousZones) > 0 }) {
-		if comparison.Settings, err = pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[ZoneSetting],
+		if comparison.Settings, err = pgclient.QueryRows(ctx, r.conn, pgx.RowToStructByPos[tablestate.ZoneSetting],
 			"SELECT name, value FROM slipstream.input_setting WHERE name IN ('timezone', 'timezone_abbreviations') ORDER BY 1, 2"); err != nil {
 			return "", nil, err
 		}
@@ -161,11 +122,11 @@ func (r *reconciler) compareLibraries(ctx context.Context, table *object, column
 	if refusal != "" && comparison == nil {
 		return refusal, nil, nil
 	} else if refusal != "" {
-		return "", &RowCheck{Columns: comparison.Columns, Pattern: allRowsPattern, Comparison: comparison}, nil
+		return "", &tablestate.RowCheck{Columns: comparison.Columns, Pattern: allRowsPattern, Comparison: comparison}, nil
 	}
 	slices.Sort(patterns)
 	slices.Sort(inputs)
-	check := &RowCheck{Columns: slices.Compact(inputs), Pattern: strings.Join(slices.Compact(patterns), "|"), Comparison: comparison}
+	check := &tablestate.RowCheck{Columns: slices.Compact(inputs), Pattern: strings.Join(slices.Compact(patterns), "|"), Comparison: comparison}
 	for _, name := range readers[0].JSONColumns {
 		if input, isPartial := findJSONInput(name, readers); isPartial && slices.Contains(check.Columns, name) {
 			check.JSONInputs = append(check.JSONInputs, input)
@@ -196,7 +157,7 @@ func (c generatedColumn) compareDigests(primaryDigests description.LibraryDigest
 }
 
 // copyUncheckedRows schedules a copy of a table whose rows have not passed check, unless the primary confirms them.
-func (r *reconciler) copyUncheckedRows(ctx context.Context, table *object, check *RowCheck) error {
+func (r *reconciler) copyUncheckedRows(ctx context.Context, table *object, check *tablestate.RowCheck) error {
 	if check == nil || table.previous == nil {
 		return nil
 	}
@@ -208,7 +169,7 @@ func (r *reconciler) copyUncheckedRows(ctx context.Context, table *object, check
 		return err
 	}
 	status, err := r.loadStatus(ctx, table)
-	if status.State == TableReady {
+	if status.State == tablestate.Ready {
 		var failure string
 		failure, err = r.attempt(ctx, func() error { return r.compareTable(ctx, r.options.RowComparer, table.storeOID, check) })
 		needsCopy = failure != ""

@@ -9,7 +9,7 @@ import (
 // step is a migration after which the store must match the primary.
 type step struct {
 	sql string
-	// copied lists the tables that the step must send to TableCopying.
+	// copied lists the tables that the step must send to Copying.
 	copied                         string
 	minimumVersion, maximumVersion int
 }

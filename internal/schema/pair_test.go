@@ -18,6 +18,7 @@ import (
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/capture"
 	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/sqltext"
 )
 
@@ -134,7 +135,7 @@ func (p *pair) seed(source *pgx.Conn) {
 	plan, err := CreateObjects(ctx, source, store, p.options)
 	p.must(err)
 	for _, table := range plan.Tables {
-		if table.State == TableReady {
+		if table.State == tablestate.Ready {
 			p.copyRows(source, table)
 			pgtest.Exec(t, store, strings.Join(plan.IndexStatements[table.ID], ";"))
 		}
@@ -144,9 +145,11 @@ func (p *pair) seed(source *pgx.Conn) {
 	p.reader = p.openStore("postgres")
 }
 
-func formatTableName(table Table) string { return pgx.Identifier{table.Schema, table.Name}.Sanitize() }
+func formatTableName(table tablestate.Table) string {
+	return pgx.Identifier{table.Schema, table.Name}.Sanitize()
+}
 
-func formatColumnList(table Table) string {
+func formatColumnList(table tablestate.Table) string {
 	names := make([]string, len(table.Columns))
 	for index, name := range table.Columns {
 		names[index] = sqltext.QuoteIdentifier(name)
@@ -154,7 +157,7 @@ func formatColumnList(table Table) string {
 	return choose(len(names) == 0, "", "("+strings.Join(names, ", ")+")")
 }
 
-func (p *pair) copyRows(source *pgx.Conn, table Table) {
+func (p *pair) copyRows(source *pgx.Conn, table tablestate.Table) {
 	p.t.Helper()
 	var rows bytes.Buffer
 	target := formatTableName(table) + formatColumnList(table)
@@ -165,14 +168,14 @@ func (p *pair) copyRows(source *pgx.Conn, table Table) {
 	p.must(err)
 }
 
-func (p *pair) loadTables() []Table {
+func (p *pair) loadTables() []tablestate.Table {
 	p.t.Helper()
-	tables, err := LoadTables(p.t.Context(), p.store)
+	tables, err := tablestate.LoadTables(p.t.Context(), p.store)
 	p.must(err)
 	return tables
 }
 
-func (p *pair) getTable(name string) Table {
+func (p *pair) getTable(name string) tablestate.Table {
 	p.t.Helper()
 	for _, table := range p.loadTables() {
 		if table.Name == name {
@@ -180,17 +183,17 @@ func (p *pair) getTable(name string) Table {
 		}
 	}
 	p.t.Fatalf("the store has no table %q", name)
-	return Table{}
+	return tablestate.Table{}
 }
 
 // copyTables copies the tables that need it, and returns their names.
 func (p *pair) copyTables() (names []string) {
 	p.t.Helper()
 	for _, table := range p.loadTables() {
-		if table.State == TableCopying {
+		if table.State == tablestate.Copying {
 			pgtest.Exec(p.t, p.store, "TRUNCATE ONLY "+formatTableName(table))
 			p.copyRows(p.primary, table)
-			p.must(MarkReady(p.t.Context(), p.store, table.ID, table.Generation))
+			p.must(tablestate.MarkReady(p.t.Context(), p.store, table.ID, table.Generation))
 			names = append(names, table.Name)
 		}
 	}
@@ -242,7 +245,7 @@ func (p *pair) replayLog() error {
 			relations[m.RelationID] = m
 		case *pglogrepl.TruncateMessage:
 			for _, table := range p.loadTables() {
-				if table.State == TableReady && slices.Contains(m.RelationIDs, uint32(table.ID)) {
+				if table.State == tablestate.Ready && slices.Contains(m.RelationIDs, uint32(table.ID)) {
 					pgtest.Exec(p.t, p.store, "TRUNCATE ONLY "+formatTableName(table))
 				}
 			}
@@ -280,7 +283,7 @@ func (p *pair) replayInsert(relation *pglogrepl.RelationMessage, tuple *pglogrep
 		values = append(values, choose(tuple.Columns[index].DataType == 'n', "NULL", sqltext.QuoteLiteral(string(tuple.Columns[index].Data))))
 	}
 	for _, table := range p.loadTables() {
-		if uint32(table.ID) != relation.RelationID || table.State != TableReady {
+		if uint32(table.ID) != relation.RelationID || table.State != tablestate.Ready {
 			continue
 		}
 		if expected := change.HashLayout(names, typeOIDs); table.Layout != expected {

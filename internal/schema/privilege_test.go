@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/tablestate"
 )
 
 func TestMembershipsOfBuiltinRoles(t *testing.T) {
@@ -76,7 +77,7 @@ func TestInvalidBytesCostOnlyTheirObject(t *testing.T) {
 		p.checkRefused("TABLE literal", string(errInvalidBytes))
 		p.checkRoleResult("visitor", `SELECT (md5(current_setting('app.label')) = md5('\303\251\\351caf\351'::bytea))::text`, "true")
 		for _, table := range p.loadTables() {
-			if (table.State == TableReady) != (table.Name == "t") {
+			if (table.State == tablestate.Ready) != (table.Name == "t") {
 				t.Errorf("table %q is %s, expected only t to be ready", table.Name, table.State)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/capture"
+	"slipstream/internal/schema/tablestate"
 )
 
 // skipGuardSQL lets a transaction alter the objects of set-up unnoticed, so that a later command fails to be captured.
@@ -27,8 +28,8 @@ func TestEligibilityChangeOverlapsRelayPoll(t *testing.T) {
 		t.Helper()
 		p.must(p.replay())
 		p.copyTables()
-		if table := p.getTable("t"); table.State != TableReady {
-			t.Fatalf("table t is %s (%s), expected %s", table.State, table.Reason, TableReady)
+		if table := p.getTable("t"); table.State != tablestate.Ready {
+			t.Fatalf("table t is %s (%s), expected %s", table.State, table.Reason, tablestate.Ready)
 		}
 		p.checkMatch()
 	}

@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/tablestate"
 )
 
 // PostGIS's immutable functions read spatial_ref_sys, and a session keeps the projections that it has used. So a trigger rejects
@@ -44,7 +45,7 @@ func (s session) discardReferenceSystemUsers(ctx context.Context) error {
 	}
 	ids, err := newReconciler(s.conn, Options{}).listTablesByExpression(ctx, "slipstream.uses_reference_systems(adbin::text)")
 	for index := 0; index < len(ids) && err == nil; index++ {
-		err = RequestCopy(ctx, s.conn, change.TableID(ids[index]), outdatedValuesReason)
+		err = tablestate.RequestCopy(ctx, s.conn, change.TableID(ids[index]), outdatedValuesReason)
 	}
 	return cmp.Or(err, s.setReferenceSystemTrigger(ctx, false))
 }

@@ -11,6 +11,7 @@ import (
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/capture"
+	"slipstream/internal/schema/tablestate"
 )
 
 // ineligibleTables each define a table t with a column a.
@@ -108,7 +109,7 @@ func TestUnreplicatedObjectsRefuseReads(t *testing.T) {
 		}
 		checkError(t, alice, "SELECT * FROM "+schema+".secured", `policy "p" is not replicated`)
 	}
-	problems, err := ListProblems(t.Context(), p.store)
+	problems, err := tablestate.ListProblems(t.Context(), p.store)
 	if p.must(err); len(problems) != 4 {
 		t.Errorf("problems %q, expected one view and one policy in each schema", problems)
 	}
@@ -129,10 +130,10 @@ func TestGuardFollowsEachSnapshot(t *testing.T) {
 	p.run("CREATE TABLE fresh (id int PRIMARY KEY); INSERT INTO fresh VALUES (1)")
 	checkError(t, beforeCreation, "SELECT * FROM fresh", "40001")
 
-	p.must(RequestCopy(ctx, p.store, p.getTable("t").ID, "first request"))
+	p.must(tablestate.RequestCopy(ctx, p.store, p.getTable("t").ID, "first request"))
 	outdated := p.getTable("t")
-	p.must(RequestCopy(ctx, p.store, outdated.ID, "a row is missing"))
-	if err := MarkReady(ctx, p.store, outdated.ID, outdated.Generation); !errors.Is(err, ErrOutdatedCopy) {
+	p.must(tablestate.RequestCopy(ctx, p.store, outdated.ID, "a row is missing"))
+	if err := tablestate.MarkReady(ctx, p.store, outdated.ID, outdated.Generation); !errors.Is(err, tablestate.ErrOutdatedCopy) {
 		t.Errorf("MarkReady of an old generation: %v, expected ErrOutdatedCopy", err)
 	}
 	p.checkRefused("EXECUTE cached", "a row is missing")
@@ -225,7 +226,7 @@ func TestKeyColumns(t *testing.T) {
 		CREATE TABLE full_deferrable (a int PRIMARY KEY DEFERRABLE); ALTER TABLE full_deferrable REPLICA IDENTITY FULL;
 		CREATE TABLE by_index (a int PRIMARY KEY, b int NOT NULL UNIQUE); ALTER TABLE by_index REPLICA IDENTITY USING INDEX by_index_b_key`)
 	for name, expected := range map[string][]string{"full_key": {"b", "a"}, "full_deferrable": nil, "by_index": {"b"}} {
-		if table := p.getTable(name); table.State != TableReady || !slices.Equal(table.KeyColumns, expected) {
+		if table := p.getTable(name); table.State != tablestate.Ready || !slices.Equal(table.KeyColumns, expected) {
 			t.Errorf("table %s is %s with key %q, expected ready with %q", name, table.State, table.KeyColumns, expected)
 		}
 	}

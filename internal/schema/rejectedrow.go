@@ -15,6 +15,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/script"
+	"slipstream/internal/schema/tablestate"
 )
 
 // RejectedRowError says that the store cannot write rows of one table: a receive function, an index or the table itself rejects them.
@@ -65,7 +66,7 @@ func (s session) guardMisroutingTables(ctx context.Context) error {
 	END $$`)
 }
 
-// RefuseTable moves a table to TableUnreplicated until its next schema change, and empties it.
+// RefuseTable moves a table to Unreplicated until its next schema change, and empties it.
 func RefuseTable(ctx context.Context, store *pgx.Conn, id change.TableID, reason string) error {
 	return session{store}.refuseTable(ctx, id, reason)
 }
@@ -137,7 +138,7 @@ func (s session) resolveRejectedRow(ctx context.Context, rejected *RejectedRowEr
 		return s.discardReferenceSystemUsers(ctx)
 	}
 	if IsPartitionViolation(rejected) {
-		return cmp.Or(RequestCopy(ctx, s.conn, rejected.Table, PartitionViolationPrefix+rejected.Error()), s.guardMisroutingTables(ctx))
+		return cmp.Or(tablestate.RequestCopy(ctx, s.conn, rejected.Table, PartitionViolationPrefix+rejected.Error()), s.guardMisroutingTables(ctx))
 	}
 	reason := rejected.Error()
 	if cause, isServerError := errors.AsType[*pgconn.PgError](rejected); isServerError && !rejected.IsDuplicateKey() {
@@ -148,7 +149,7 @@ func (s session) resolveRejectedRow(ctx context.Context, rejected *RejectedRowEr
 			return s.refuseTable(ctx, rejected.Table, "a value is too large for its key index with the store's compression: "+reason)
 		}
 	}
-	return RequestCopy(ctx, s.conn, rejected.Table, "a row could not be applied: "+reason)
+	return tablestate.RequestCopy(ctx, s.conn, rejected.Table, "a row could not be applied: "+reason)
 }
 
 // RetireSuspectIndexes is the step of ResolveRejectedRow that concerns indexes. It reports whether it has found one. store is inside a transaction.
@@ -208,7 +209,7 @@ func (s session) retireSuspectIndexes(ctx context.Context, table change.TableID,
 	return true, s.deleteForeignKeys(ctx, []uint32{uint32(table)}) // One can name an index.
 }
 
-// refuseTable moves a table to TableUnreplicated and empties it. It leaves an unreplicated or unknown table alone.
+// refuseTable moves a table to Unreplicated and empties it. It leaves an unreplicated or unknown table alone.
 func (s session) refuseTable(ctx context.Context, id change.TableID, reason string) error {
 	names, err := pgclient.QueryRows(ctx, s.conn, pgx.RowTo[string], `
 		WITH refused AS (

@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/tablestate"
 )
 
 // A compatible change keeps a table's earlier rows valid: each column keeps its index in a tuple and its values, and a
@@ -43,7 +44,7 @@ func (r *reconciler) prepareCompatibleChange(ctx context.Context, o *object, isR
 	}
 	if status, err := r.loadStatus(ctx, o); err != nil {
 		return err
-	} else if status.State != TableCopying {
+	} else if status.State != tablestate.Copying {
 		return r.prepareChange(ctx, o)
 	}
 	// The log cannot tell a row without columns from none.
@@ -59,9 +60,9 @@ func (r *reconciler) prepareCompatibleChange(ctx context.Context, o *object, isR
 	return err
 }
 
-// RevisedTable is a table in TableCopying after any number of compatible changes.
+// RevisedTable is a table in Copying after any number of compatible changes.
 type RevisedTable struct {
-	Table
+	tablestate.Table
 	// EarlierLayouts are those of rows that have a prefix of Columns.
 	EarlierLayouts []change.Layout
 	// MissingValues has the binary format of each column's value in such a row that lacks it, or nil for NULL. It is empty without EarlierLayouts.
@@ -77,7 +78,7 @@ SELECT revision, layouts, ARRAY(
 FROM slipstream.table_state, LATERAL (SELECT CASE WHEN layouts_generation = generation THEN earlier_layouts END) l(layouts) WHERE id = $1`
 
 // LoadRevisedTable returns the present definition of noted. Its error wraps ErrOutdatedCopy after any other than a compatible change.
-func LoadRevisedTable(ctx context.Context, store *pgx.Conn, noted Table) (RevisedTable, error) {
+func LoadRevisedTable(ctx context.Context, store *pgx.Conn, noted tablestate.Table) (RevisedTable, error) {
 	type revisionRow struct {
 		Revision       int64
 		EarlierLayouts []change.Layout
@@ -88,18 +89,18 @@ func LoadRevisedTable(ctx context.Context, store *pgx.Conn, noted Table) (Revise
 		if err != nil {
 			return RevisedTable{}, fmt.Errorf("read the earlier layouts of table %s: %w", noted.FormatName(), err)
 		}
-		tables, err := LoadTablesByID(ctx, store, []change.TableID{noted.ID})
+		tables, err := tablestate.LoadTablesByID(ctx, store, []change.TableID{noted.ID})
 		if err != nil {
 			return RevisedTable{}, err
-		} else if len(rows) == 0 || len(tables) == 0 || !tables[0].isRevisionOf(noted) {
-			return RevisedTable{}, fmt.Errorf("%w: table %s has changed", ErrOutdatedCopy, noted.FormatName())
+		} else if len(rows) == 0 || len(tables) == 0 || !isRevisionOf(tables[0], noted) {
+			return RevisedTable{}, fmt.Errorf("%w: table %s has changed", tablestate.ErrOutdatedCopy, noted.FormatName())
 		} else if tables[0].Revision == rows[0].Revision {
 			return RevisedTable{tables[0], rows[0].EarlierLayouts, rows[0].MissingValues}, nil
 		}
 	}
 }
 
-func (t Table) isRevisionOf(noted Table) bool {
+func isRevisionOf(t tablestate.Table, noted tablestate.Table) bool {
 	noted.Schema, noted.Name, noted.Layout, noted.Columns, noted.KeyColumns, noted.Revision = t.Schema, t.Name, t.Layout, t.Columns, t.KeyColumns, t.Revision
 	return reflect.DeepEqual(noted, t)
 }

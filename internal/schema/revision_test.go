@@ -1,6 +1,10 @@
 package schema
 
-import "testing"
+import (
+	"testing"
+
+	"slipstream/internal/schema/tablestate"
+)
 
 func TestOnlyIncompatibleChangesOutdateACopy(t *testing.T) {
 	t.Parallel()
@@ -28,7 +32,7 @@ func TestOnlyIncompatibleChangesOutdateACopy(t *testing.T) {
 		noted := p.getTable("item")
 		p.exec("ALTER TABLE item " + testCase.action)
 		p.must(p.replayLog())
-		if _, err := LoadRevisedTable(t.Context(), p.store, noted); noted.State != TableCopying || (err == nil) != testCase.isCompatible {
+		if _, err := LoadRevisedTable(t.Context(), p.store, noted); noted.State != tablestate.Copying || (err == nil) != testCase.isCompatible {
 			t.Errorf("after %s in state %s, the error is %v; isCompatible is %t", testCase.action, noted.State, err, testCase.isCompatible)
 		}
 	}

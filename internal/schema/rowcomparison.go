@@ -14,6 +14,7 @@ import (
 
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/sqltext"
 )
 
@@ -26,20 +27,6 @@ const (
 )
 
 const errNeedsComparingCopy = pgclient.UnsupportedError("only a copy compares its generated values with the primary's")
-
-// RowComparison evaluates a table's generation expressions for given rows, on the store or on the primary. It reads no table,
-// so its result does not depend on whether the primary has committed those rows, or still has them.
-type RowComparison struct {
-	// Columns are the inputs of the expressions.
-	Columns []string
-	// SQL takes an array of the values of FormatInputs, and returns a digest of the expressions' results.
-	SQL string
-	// Settings are those of the primary's sessions that can redefine a time zone abbreviation.
-	Settings []ZoneSetting `json:",omitempty"`
-}
-
-// ZoneSetting is a value of TimeZone or timezone_abbreviations.
-type ZoneSetting struct{ Name, Value string }
 
 // expressionInput is a column that a generation expression reads.
 type expressionInput struct {
@@ -56,8 +43,8 @@ func (i *expressionInput) UnmarshalJSON(encoded []byte) error {
 
 // newRowComparison returns nil if an expression of columns has a function or type that is not built in.
 // On the primary, its name could by now belong to a user's code, which must not run as Slipstream's role.
-func newRowComparison(columns []generatedColumn) *RowComparison {
-	var comparison RowComparison
+func newRowComparison(columns []generatedColumn) *tablestate.RowComparison {
+	var comparison tablestate.RowComparison
 	var expressions, values []string
 	for _, column := range columns {
 		if !column.IsBuiltIn || len(column.Inputs) == 0 {
@@ -79,15 +66,6 @@ func newRowComparison(columns []generatedColumn) *RowComparison {
 	return &comparison
 }
 
-// FormatInputs returns an expression that encodes a row's Columns as one text.
-func (c *RowComparison) FormatInputs() string {
-	values := make([]string, len(c.Columns))
-	for index, name := range c.Columns {
-		values[index] = fmt.Sprintf(`CASE num_nulls(%[1]s) WHEN 0 THEN concat(%[1]s) COLLATE "C" END`, sqltext.QuoteIdentifier(name))
-	}
-	return "ARRAY[" + strings.Join(values, ", ") + "]::text"
-}
-
 // RowComparer runs RowComparisons for all sessions of apply through one connection to the primary.
 type RowComparer struct {
 	connectPrimary func(context.Context) (*pgx.Conn, error)
@@ -105,7 +83,7 @@ func NewRowComparer(connectPrimary func(context.Context) (*pgx.Conn, error)) *Ro
 
 // CompareRows takes values of comparison.FormatInputs. It returns an error that satisfies IsDefinitionFailure
 // if the primary computes other generated values for them than store, or cannot be asked. c and comparison can be nil.
-func (c *RowComparer) CompareRows(ctx context.Context, store *pgx.Conn, comparison *RowComparison, rows []string) error {
+func (c *RowComparer) CompareRows(ctx context.Context, store *pgx.Conn, comparison *tablestate.RowComparison, rows []string) error {
 	if c == nil || comparison == nil {
 		return errNeedsComparingCopy
 	}
@@ -133,7 +111,7 @@ func (c *RowComparer) CompareRows(ctx context.Context, store *pgx.Conn, comparis
 }
 
 // queryPrimary returns the result of comparison.SQL under apply's settings, and under each of comparison.Settings.
-func (c *RowComparer) queryPrimary(ctx context.Context, comparison *RowComparison, rows []string) (digests []string, err error) {
+func (c *RowComparer) queryPrimary(ctx context.Context, comparison *tablestate.RowComparison, rows []string) (digests []string, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if time.Since(c.timeoutTime) < comparisonTimeout { // The timeouts of many sessions and tables would add up.
@@ -145,7 +123,7 @@ func (c *RowComparer) queryPrimary(ctx context.Context, comparison *RowCompariso
 		if err = c.openConnection(ctx); err != nil {
 			break
 		}
-		if digests, err = comparison.queryDigests(ctx, c.primary, rows); !c.primary.IsClosed() {
+		if digests, err = queryDigests(comparison, ctx, c.primary, rows); !c.primary.IsClosed() {
 			break
 		}
 	}
@@ -175,9 +153,9 @@ func (c *RowComparer) openConnection(ctx context.Context) error {
 	return nil
 }
 
-func (c *RowComparison) queryDigests(ctx context.Context, primary *pgx.Conn, rows []string) ([]string, error) {
+func queryDigests(c *tablestate.RowComparison, ctx context.Context, primary *pgx.Conn, rows []string) ([]string, error) {
 	var batch pgx.Batch
-	settings := append([]ZoneSetting{{"timezone", "UTC"}}, c.Settings...)
+	settings := append([]tablestate.ZoneSetting{{Name: "timezone", Value: "UTC"}}, c.Settings...)
 	digests := make([]string, len(settings))
 	for index, setting := range settings {
 		batch.Queue("SELECT set_config('timezone', 'UTC', true), set_config('timezone_abbreviations', 'Default', true), set_config('jit', 'off', true), set_config($1, $2, true)",
@@ -188,7 +166,7 @@ func (c *RowComparison) queryDigests(ctx context.Context, primary *pgx.Conn, row
 }
 
 // compareTable is CompareRows for those rows of the store's table with that OID that check selects. A large table fails, because apply would wait.
-func (s session) compareTable(ctx context.Context, comparer *RowComparer, oid uint32, check *RowCheck) error {
+func (s session) compareTable(ctx context.Context, comparer *RowComparer, oid uint32, check *tablestate.RowCheck) error {
 	var name string
 	var isLarge bool
 	if err := s.conn.QueryRow(ctx, "SELECT $1::oid::regclass::text, slipstream.is_large($1)", oid).Scan(&name, &isLarge); err != nil {

@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
 	"slipstream/internal/schema/script"
+	"slipstream/internal/schema/tablestate"
 )
 
 // ErrConcurrentDDL is wrapped by CreateObjects if an object of the primary was renamed after the
@@ -52,7 +53,7 @@ func CreateObjects(ctx context.Context, source, store *pgx.Conn, options Options
 			plan.ExtensionTables = append(plan.ExtensionTables, change.TableID(o.OID))
 		}
 	}
-	plan.Tables, err = LoadTables(ctx, store)
+	plan.Tables, err = tablestate.LoadTables(ctx, store)
 	return plan, err
 }
 

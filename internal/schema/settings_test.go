@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/tablestate"
 )
 
 func TestHiddenServerConfigurationIsReadOrReported(t *testing.T) {
@@ -28,7 +29,7 @@ func TestHiddenServerConfigurationIsReadOrReported(t *testing.T) {
 	pgtest.Exec(t, managed, "SELECT slipstream.refresh_server_configuration(true)")
 	p.seed(p.primary)
 	p.must(ApplyOptions(t.Context(), p.store, Options{ConfigurationFile: p.storeServer}))
-	problems, err := ListProblems(t.Context(), p.store)
+	problems, err := tablestate.ListProblems(t.Context(), p.store)
 	p.must(err)
 	for _, expected := range []string{"pg_hba.conf is unknown, because Slipstream's role cannot read it", "server setting timezone cannot be read"} {
 		if len(problems) != 2 || !strings.Contains(fmt.Sprint(problems), expected) {

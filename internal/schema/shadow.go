@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
 	"slipstream/internal/schema/script"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/sqltext"
 )
 
@@ -33,7 +34,7 @@ type ShadowRequest struct {
 
 // Shadow is a shadow table without a row index.
 type Shadow struct {
-	Table
+	tablestate.Table
 	// TemplateOID, unless it is zero, is the store's table whose indexes the transaction will probably create after its load.
 	TemplateOID uint32
 	// IsOwnTemplate is set if that is the table which the shadow table stands for.
@@ -44,7 +45,7 @@ type Shadow struct {
 // unique until FinishShadow. It fails if the store cannot have such a table before the commit.
 func CreateShadow(ctx context.Context, store *pgx.Conn, request ShadowRequest, options Options) (Shadow, error) {
 	b := shadowBuilder{reconciler: newReconciler(store, options), request: request}
-	b.shadow.Table = Table{Schema: shadowSchema, Name: fmt.Sprintf("shadow_%d_%s", request.Table, strings.ToLower(rand.Text()))}
+	b.shadow.Table = tablestate.Table{Schema: shadowSchema, Name: fmt.Sprintf("shadow_%d_%s", request.Table, strings.ToLower(rand.Text()))}
 	b.isReadOnly = true
 	if err := b.exec(ctx, "%s SET LOCAL lock_timeout = '500ms'", script.FormatSettings("SET LOCAL ", ";")); err != nil {
 		return Shadow{}, err
@@ -58,14 +59,14 @@ func CreateShadow(ctx context.Context, store *pgx.Conn, request ShadowRequest, o
 }
 
 // FinishShadow lets a shadow table take any rows: its key may be a wrong guess.
-func FinishShadow(ctx context.Context, store *pgx.Conn, shadow Table) error {
+func FinishShadow(ctx context.Context, store *pgx.Conn, shadow tablestate.Table) error {
 	return session{store}.exec(ctx, "UPDATE pg_index SET indisunique = false WHERE indrelid = %d AND indisunique", shadow.StoreOID)
 }
 
 // ListShadows returns the qualified names of all shadow tables.
 func ListShadows(ctx context.Context, store *pgx.Conn) ([]string, error) {
 	return pgclient.QueryRows(ctx, store, func(row pgx.CollectableRow) (string, error) {
-		shadow := Table{Schema: shadowSchema}
+		shadow := tablestate.Table{Schema: shadowSchema}
 		err := row.Scan(&shadow.Name)
 		return shadow.QualifiedName(), err
 	}, "SELECT relname::text FROM pg_class WHERE relname > 'shadow_' AND relname < 'shadow`' AND relnamespace = to_regnamespace($1) AND relkind = 'r'", shadowSchema)

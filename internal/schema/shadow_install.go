@@ -4,20 +4,20 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/script"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/sqltext"
 )
 
 // RowIndexPrefix starts the name of the index through which apply finds the rows of a keyless table.
 const RowIndexPrefix = "slipstream_row_"
 
-// Reasons for TableCopying.
+// Reasons for Copying.
 const (
 	unloggedRowsReason   = "it was created with rows that were not logged"
 	republishedReason    = "it has just become replicable"
@@ -26,7 +26,6 @@ const (
 	omittedRowsReason    = "a transaction wrote many of its rows between two changes of its definition"
 	busyReason           = "a type of its columns changed while it was being written, or a row exceeded 1000 MiB"
 	outdatedValuesReason = "a definition that its key or its generated columns depend on has changed"
-	catchUpReasonPrefix  = "it is catching up with the large transaction at "
 	truncatedReason      = "it was truncated during its copy"
 )
 
@@ -38,37 +37,34 @@ const GeneratedMismatchPrefix = "the primary's values of its generated columns"
 
 // FormatCatchUpReason returns the Reason of a table that lacks only what a change.TableAction with this CatchUpFrom has omitted, and later commits.
 func FormatCatchUpReason(position change.Position) string {
-	return catchUpReasonPrefix + position.String()
+	return tablestate.CatchUpReasonPrefix + position.String()
 }
-
-// IsCatchingUp reports whether the table's Reason is a result of FormatCatchUpReason.
-func (t Table) IsCatchingUp() bool { return strings.HasPrefix(t.Reason, catchUpReasonPrefix) }
 
 // ApplyTableAction runs inside the apply transaction, like Apply. It calls prepareTable before it gives a table the files of its shadow table.
 // Whatever it cannot do leaves the table to be copied.
-func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableAction, options Options, barrier change.Barrier, prepareTable func(Table) error) error {
+func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableAction, options Options, barrier change.Barrier, prepareTable func(tablestate.Table) error) error {
 	i := shadowInstaller{session: session{store}, action: action, barrier: barrier, prepareTable: prepareTable, comparer: options.RowComparer}
 	if err := i.exec(ctx, "%s SELECT FROM slipstream.table_state WHERE id = %d FOR UPDATE", script.FormatSettings("SET LOCAL ", ";"), action.Table); err != nil {
 		return err
 	}
-	tables, err := LoadTablesByID(ctx, store, []change.TableID{action.Table})
+	tables, err := tablestate.LoadTablesByID(ctx, store, []change.TableID{action.Table})
 	if len(tables) == 0 {
 		return err
 	}
-	if i.table = tables[0]; i.table.State != TableReady {
+	if i.table = tables[0]; i.table.State != tablestate.Ready {
 		if isComplete, err := i.completesTable(ctx); !isComplete || slices.Contains(options.AlwaysCopiedTables, action.Table) {
 			return err
 		}
 	}
 	if action.ReplacesRows {
-		if err := i.exec(ctx, "SELECT slipstream.check_reference_systems(%d) WHERE %t", i.table.StoreOID, i.table.State == TableReady); err != nil {
+		if err := i.exec(ctx, "SELECT slipstream.check_reference_systems(%d) WHERE %t", i.table.StoreOID, i.table.State == tablestate.Ready); err != nil {
 			return err
 		}
 		failure, err := i.attempt(ctx, func() error { return i.replaceRows(ctx) })
 		if err != nil {
 			return fmt.Errorf("install the shadow table of %s: %w", i.table.FormatName(), err)
 		} else if failure != "" {
-			return RequestCopy(ctx, store, action.Table, "its rows could not be applied before their commit: "+failure)
+			return tablestate.RequestCopy(ctx, store, action.Table, "its rows could not be applied before their commit: "+failure)
 		}
 	}
 	if i.hasExchangedFiles {
@@ -80,15 +76,15 @@ func ApplyTableAction(ctx context.Context, store *pgx.Conn, action change.TableA
 	if !action.LacksRows && !i.lacksIndexEntries {
 		return nil
 	}
-	return RequestCopy(ctx, store, action.Table, choose(action.CatchUpFrom != 0, FormatCatchUpReason(action.CatchUpFrom), omittedRowsReason))
+	return tablestate.RequestCopy(ctx, store, action.Table, choose(action.CatchUpFrom != 0, FormatCatchUpReason(action.CatchUpFrom), omittedRowsReason))
 }
 
 type shadowInstaller struct {
 	session
 	action       change.TableAction
-	table        Table
+	table        tablestate.Table
 	barrier      change.Barrier
-	prepareTable func(Table) error
+	prepareTable func(tablestate.Table) error
 	comparer     *RowComparer
 	// lacksIndexEntries is set if the index that apply needs is left to FillLookupIndex.
 	lacksIndexEntries bool
@@ -99,7 +95,7 @@ type shadowInstaller struct {
 func (i *shadowInstaller) completesTable(ctx context.Context) (bool, error) {
 	reason := i.table.Reason
 	isUnlogged := i.action.IsLoad && slices.Contains(unloggedReasons, reason)
-	if !i.action.ReplacesRows || i.table.State != TableCopying || !isUnlogged && reason != omittedRowsReason {
+	if !i.action.ReplacesRows || i.table.State != tablestate.Copying || !isUnlogged && reason != omittedRowsReason {
 		return false, nil
 	}
 	// The rows can precede a concurrent change of a label, a row type or a text search object that all descriptions of their transaction follow.
@@ -116,7 +112,7 @@ func (i *shadowInstaller) completesTable(ctx context.Context) (bool, error) {
 }
 
 func (i *shadowInstaller) replaceRows(ctx context.Context) error {
-	if i.table.State != TableReady {
+	if i.table.State != tablestate.Ready {
 		if err := i.endCopy(ctx); err != nil {
 			return err
 		}
@@ -149,13 +145,13 @@ func (i *shadowInstaller) replaceRows(ctx context.Context) error {
 
 // endCopy makes a table ready and empty, and a running copy of it invalid.
 func (i *shadowInstaller) endCopy(ctx context.Context) error {
-	if err := RequestCopy(ctx, i.conn, i.table.ID, ""); err != nil {
+	if err := tablestate.RequestCopy(ctx, i.conn, i.table.ID, ""); err != nil {
 		return err
 	}
 	if err := i.exec(ctx, "SELECT slipstream.truncate_table(%d); UPDATE slipstream.catalog_version SET version = version + 1", i.table.StoreOID); err != nil {
 		return err
 	}
-	return MarkReady(ctx, i.conn, i.table.ID, i.table.Generation+1)
+	return tablestate.MarkReady(ctx, i.conn, i.table.ID, i.table.Generation+1)
 }
 
 // exchangeFiles drops the indexes that the shadow table lacks, and RunMaintenance builds them again.
@@ -201,7 +197,7 @@ func ListUnindexedTables(ctx context.Context, store *pgx.Conn, ids []change.Tabl
 }
 
 // FillLookupIndex builds the index through which apply finds the rows of a table that IsCatchingUp, if that index is empty.
-func FillLookupIndex(ctx context.Context, store *pgx.Conn, table Table) error {
+func FillLookupIndex(ctx context.Context, store *pgx.Conn, table tablestate.Table) error {
 	return session{store}.exec(ctx, "SELECT slipstream.fill_lookup_index(%d)", table.StoreOID)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
+	"slipstream/internal/schema/tablestate"
 )
 
 // ErrSlowRows is the cause of a RejectedRowError for rows that all other tables have waited too long for.
@@ -28,7 +29,7 @@ func (s session) suspendSlowTable(ctx context.Context, id change.TableID, positi
 	if err != nil {
 		return false, err
 	}
-	if err := RequestCopy(ctx, s.conn, id, choose(canCatchUp, FormatSlowTableReason(position, id), ErrSlowRows.Error())); err != nil {
+	if err := tablestate.RequestCopy(ctx, s.conn, id, choose(canCatchUp, FormatSlowTableReason(position, id), ErrSlowRows.Error())); err != nil {
 		return false, err
 	}
 	// The row index of a large keyless table can lack newer columns. The catch-up builds a complete one.

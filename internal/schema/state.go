@@ -12,11 +12,12 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/tablestate"
 )
 
 // tableStatus is the part of a row of slipstream.table_state that descriptions do not determine.
 type tableStatus struct {
-	State      TableState
+	State      tablestate.State
 	Reason     string
 	Generation int64
 }
@@ -47,7 +48,7 @@ func (r *reconciler) prepareChange(ctx context.Context, o *object) error {
 		return err
 	}
 	r.touchTable(o.OID).isAltered = true
-	if status, err := r.loadStatus(ctx, o); err != nil || status.State != TableCopying {
+	if status, err := r.loadStatus(ctx, o); err != nil || status.State != tablestate.Copying {
 		return err
 	}
 	return r.truncateTable(ctx, o)
@@ -134,7 +135,7 @@ type tableParts struct {
 	keyIndex    *object
 	// generationRefusal and rowCheck are the results of findGenerationRefusal.
 	generationRefusal string
-	rowCheck          *RowCheck
+	rowCheck          *tablestate.RowCheck
 	// hasInvalidName is set if the name of the table, its schema or a column has invalid bytes.
 	hasInvalidName bool
 }
@@ -195,41 +196,41 @@ func (p *tableParts) findRefusal(table *object, isSelected bool) string {
 }
 
 // decideStatus returns the table's next state and reason.
-func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus) (TableState, string) {
+func (r *reconciler) decideStatus(table *object, refusal string, old tableStatus) (tablestate.State, string) {
 	touched := r.tables[table.OID]
 	switch {
 	case refusal != "":
-		return TableUnreplicated, refusal
+		return tablestate.Unreplicated, refusal
 	case table.isLeaf() && touched.isBusy:
-		return TableCopying, busyReason
+		return tablestate.Copying, busyReason
 	case table.isLeaf() && touched.hasOutdatedValues:
-		return TableCopying, outdatedValuesReason
+		return tablestate.Copying, outdatedValuesReason
 	case touched.isEmpty && slices.Contains(r.options.AlwaysCopiedTables, change.TableID(table.OID)):
-		return TableCopying, "the store has rejected one of its rows"
+		return tablestate.Copying, "the store has rejected one of its rows"
 	case !table.isLeaf(), touched.isEmpty, r.isSeeding && !touched.isAbsent:
-		return TableReady, ""
+		return tablestate.Ready, ""
 	case r.isSeeding:
-		return TableCopying, "the peer that seeded this replica lacked its rows"
-	case old.State == TableCopying && (old.Reason == busyReason || old.Reason == outdatedValuesReason):
+		return tablestate.Copying, "the peer that seeded this replica lacked its rows"
+	case old.State == tablestate.Copying && (old.Reason == busyReason || old.Reason == outdatedValuesReason):
 		return old.State, old.Reason // With one of the next reasons, a load would cancel the copy.
-	case old.State == TableUnreplicated && strings.HasPrefix(old.Reason, GeneratedMismatchPrefix):
-		return TableCopying, outdatedValuesReason
+	case old.State == tablestate.Unreplicated && strings.HasPrefix(old.Reason, GeneratedMismatchPrefix):
+		return tablestate.Copying, outdatedValuesReason
 	case strings.HasPrefix(old.Reason, PartitionViolationPrefix):
-		return TableCopying, old.Reason // Its ancestors stay refused during the copy.
+		return tablestate.Copying, old.Reason // Its ancestors stay refused during the copy.
 	case old.State == "":
-		return TableCopying, unloggedRowsReason
+		return tablestate.Copying, unloggedRowsReason
 	case table.Kind == description.KindMaterializedView && touched.isRepublished:
-		return TableCopying, refreshedReason
-	case old.State == TableUnreplicated && r.isStarting(): // An open transaction can have rows whose busyReason was ignored.
-		return TableCopying, "it has become replicable at this replica's start"
-	case old.State == TableUnreplicated, touched.isRepublished:
-		return TableCopying, republishedReason
+		return tablestate.Copying, refreshedReason
+	case old.State == tablestate.Unreplicated && r.isStarting(): // An open transaction can have rows whose busyReason was ignored.
+		return tablestate.Copying, "it has become replicable at this replica's start"
+	case old.State == tablestate.Unreplicated, touched.isRepublished:
+		return tablestate.Copying, republishedReason
 	case touched.isWrittenByScript:
-		return TableCopying, "an extension's script wrote it"
+		return tablestate.Copying, "an extension's script wrote it"
 	case touched.isRewritten:
-		return TableCopying, rewrittenReason
-	case touched.isAltered && strings.HasPrefix(old.Reason, catchUpReasonPrefix):
-		return TableCopying, omittedRowsReason
+		return tablestate.Copying, rewrittenReason
+	case touched.isAltered && strings.HasPrefix(old.Reason, tablestate.CatchUpReasonPrefix):
+		return tablestate.Copying, omittedRowsReason
 	}
 	return old.State, old.Reason
 }
@@ -265,18 +266,18 @@ func (r *reconciler) reconcileTable(ctx context.Context, table *object) error {
 			return err
 		}
 		state, _ := r.decideStatus(table, parts.findRefusal(table, isSelected), old)
-		isPlanned := r.isSeeding && table.isLeaf() && state == TableReady
+		isPlanned := r.isSeeding && table.isLeaf() && state == tablestate.Ready
 		if err := r.reconcileIndexes(ctx, table, name, parts.indexes, parts.keyIndex, isPlanned); err != nil {
 			return err
 		}
 	}
 	status, touched := old, r.tables[table.OID]
 	status.State, status.Reason = r.decideStatus(table, parts.findRefusal(table, isSelected), old)
-	isRestarted := status.State != old.State || status.State == TableCopying && (touched.isAltered || touched.isRepublished || touched.isBusy || touched.hasOutdatedValues) || touched.isEmpty
+	isRestarted := status.State != old.State || status.State == tablestate.Copying && (touched.isAltered || touched.isRepublished || touched.isBusy || touched.hasOutdatedValues) || touched.isEmpty
 	if isRestarted {
 		status.Generation++
 	}
-	if isRestarted && table.isLeaf() && (old.State == TableReady || old.State == TableCopying) {
+	if isRestarted && table.isLeaf() && (old.State == tablestate.Ready || old.State == tablestate.Copying) {
 		if err := r.excludeReaders(ctx, table); err != nil {
 			return err
 		}
@@ -284,8 +285,8 @@ func (r *reconciler) reconcileTable(ctx context.Context, table *object) error {
 			return err
 		}
 	}
-	isNewChild := r.newChildren[table.OID] != nil && status.State == TableReady
-	if err := r.saveTable(ctx, table, &parts, isSelected, status); err != nil || !isRestarted && !isNewChild || r.isSeeding && status.State == TableReady {
+	isNewChild := r.newChildren[table.OID] != nil && status.State == tablestate.Ready
+	if err := r.saveTable(ctx, table, &parts, isSelected, status); err != nil || !isRestarted && !isNewChild || r.isSeeding && status.State == tablestate.Ready {
 		return err
 	}
 	_, err = r.conn.Exec(ctx, "SELECT slipstream.install_guard($1, $2)", table.storeOID, choose(isNewChild, -status.Generation, status.Generation))
@@ -324,6 +325,6 @@ func (r *reconciler) saveTable(ctx context.Context, table *object, parts *tableP
 		ON CONFLICT (id) DO UPDATE SET (is_selected, state, reason, generation, layout, columns, key_columns, revision, row_check)
 			= ($4, $5, $6, $7, $8, $9, $10, t.revision + ($11 OR t.row_check IS DISTINCT FROM $12)::int, $12)`,
 		table.OID, table.storeOID, table.isLeaf(), isSelected, status.State, status.Reason, status.Generation,
-		int64(layout), names, keyNames, r.tables[table.OID].isAltered, parts.rowCheck.encode())
+		int64(layout), names, keyNames, r.tables[table.OID].isAltered, parts.rowCheck.Encode())
 	return err
 }

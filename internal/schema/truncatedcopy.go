@@ -10,9 +10,10 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/tablestate"
 )
 
-// EndTruncatedCopy makes a table in TableCopying ready, because the primary has truncated it. It runs inside the apply transaction, and returns what Apply does.
+// EndTruncatedCopy makes a table in Copying ready, because the primary has truncated it. It runs inside the apply transaction, and returns what Apply does.
 //
 // It leaves alone a table that is catching up or too slow for a commit, and one whose further rows the log may lack or have
 // in an outdated format: that is possible if the present transaction has requested the copy, and with two of the reasons.
@@ -29,7 +30,7 @@ func EndTruncatedCopy(ctx context.Context, store *pgx.Conn, id change.TableID, o
 	reasons, err := pgclient.QueryRows(ctx, store, pgx.RowTo[string], `SELECT reason FROM slipstream.table_state
 		WHERE id = $1 AND is_leaf AND state = 'copying' AND reason <> ALL ($2) AND NOT starts_with(reason, $3) AND id <> ALL (coalesce($4::oid[], '{}'))
 			AND age(xmin) > age(pg_current_xact_id()::xid)`,
-		uint32(id), []string{busyReason, outdatedValuesReason, ErrSlowRows.Error()}, catchUpReasonPrefix, options.AlwaysCopiedTables)
+		uint32(id), []string{busyReason, outdatedValuesReason, ErrSlowRows.Error()}, tablestate.CatchUpReasonPrefix, options.AlwaysCopiedTables)
 	if len(reasons) == 0 || strings.HasPrefix(reasons[0], PartitionViolationPrefix) { // That reason keeps the ancestors refused.
 		return nil, err
 	}

@@ -6,15 +6,16 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/tablestate"
 )
 
 func TestOnlyALaterTransactionEndsACopyWithAReplacedReason(t *testing.T) {
 	t.Parallel()
 	p := startPair(t, "CREATE TABLE item (id int PRIMARY KEY)")
 	id := p.loadTables()[0].ID
-	p.must(RequestCopy(t.Context(), p.store, id, busyReason))
-	p.must(RequestCopy(t.Context(), p.store, id, "an operator ran slipstream resync"))
-	for index, expected := range []TableState{TableCopying, TableReady} {
+	p.must(tablestate.RequestCopy(t.Context(), p.store, id, busyReason))
+	p.must(tablestate.RequestCopy(t.Context(), p.store, id, "an operator ran slipstream resync"))
+	for index, expected := range []tablestate.State{tablestate.Copying, tablestate.Ready} {
 		pgtest.Exec(t, p.store, "BEGIN")
 		for range 2 {
 			_, err := EndTruncatedCopy(t.Context(), p.store, id, p.options, func(context.Context, change.BarrierScope) error { return nil })

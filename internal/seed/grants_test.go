@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 	"slipstream/internal/testsupport"
 )
@@ -34,7 +34,7 @@ func TestScanSurvivesGrantsButNotAnExchangeOfSchemas(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer reader.Close()
-	table, err := reader.Describe(ctx, schema.Table{Schema: "a", Name: "item", Columns: []string{"id"}})
+	table, err := reader.Describe(ctx, tablestate.Table{Schema: "a", Name: "item", Columns: []string{"id"}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,6 +18,7 @@ import (
 	"slipstream/internal/primary"
 	"slipstream/internal/processors"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 )
 
@@ -84,7 +85,7 @@ type rangeTask struct {
 
 // load closes the snapshot as soon as every row is copied. It returns the tables that it
 // skipped because the source changed them meanwhile.
-func (l *loader) load(ctx context.Context, tables []schema.Table) (changed []schema.Table, err error) {
+func (l *loader) load(ctx context.Context, tables []tablestate.Table) (changed []tablestate.Table, err error) {
 	var loads []*tableLoad
 	// A table is sent to copied once, so a copy worker never waits for an index build.
 	copied := make(chan *tableLoad, len(tables))
@@ -137,7 +138,7 @@ func (l *loader) connectStore(ctx context.Context) (*pgx.Conn, error) {
 }
 
 // describeTables uses several connections for a large schema, because each table takes three round trips.
-func (l *loader) describeTables(ctx context.Context, tables []schema.Table) ([]*tableLoad, error) {
+func (l *loader) describeTables(ctx context.Context, tables []tablestate.Table) ([]*tableLoad, error) {
 	loads, readerCount := make([]*tableLoad, len(tables)), min(1+len(tables)/tablesPerReader, maxCopyWorkers)
 	group, readCtx := errgroup.WithContext(ctx)
 	for firstIndex := range readerCount {
@@ -164,7 +165,7 @@ func (l *loader) describeTables(ctx context.Context, tables []schema.Table) ([]*
 	return loads, l.snapshot.VisitChangedTables(ctx, described, func(index int) { loads[index].isChanged.Store(true) })
 }
 
-func (l *loader) describeTable(ctx context.Context, reader *scan.Reader, table schema.Table) (load *tableLoad, err error) {
+func (l *loader) describeTable(ctx context.Context, reader *scan.Reader, table tablestate.Table) (load *tableLoad, err error) {
 	load = &tableLoad{}
 	load.Table, err = reader.Describe(ctx, table)
 	isReplaced := l.isLive && (errors.Is(err, pgx.ErrNoRows) || err == nil && load.SourceOID != l.sourceOIDs[table.ID])
@@ -177,7 +178,7 @@ func (l *loader) describeTable(ctx context.Context, reader *scan.Reader, table s
 	return load, err
 }
 
-func (l *loader) prepareTables(ctx context.Context, tables []schema.Table) ([]*tableLoad, error) {
+func (l *loader) prepareTables(ctx context.Context, tables []tablestate.Table) ([]*tableLoad, error) {
 	loads, err := l.describeTables(ctx, tables)
 	if err != nil {
 		return nil, err

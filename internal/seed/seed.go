@@ -14,6 +14,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/primary"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 )
 
@@ -43,7 +44,7 @@ type Config struct {
 	// AdmitSnapshot, if set, is called by Run before it copies a snapshot. Its error ends the seed.
 	AdmitSnapshot func(*scan.Snapshot) error
 	// PrepareTable, if set, is called for each table while it is empty, one call at a time.
-	PrepareTable func(ctx context.Context, store *pgx.Conn, table schema.Table, statistics TableStatistics) error
+	PrepareTable func(ctx context.Context, store *pgx.Conn, table tablestate.Table, statistics TableStatistics) error
 	// Progress and Logger are optional.
 	Progress *Progress
 	Logger   *slog.Logger
@@ -171,9 +172,9 @@ func seedFrom(ctx context.Context, config Config, sourceName string, snapshot *s
 		return Result{}, fmt.Errorf("create the schema from the %s: %w", sourceName, err)
 	}
 
-	var tables []schema.Table
+	var tables []tablestate.Table
 	for _, table := range plan.Tables {
-		if table.State == schema.TableReady {
+		if table.State == tablestate.Ready {
 			tables = append(tables, table)
 		}
 	}
@@ -205,7 +206,7 @@ func createDatabase(ctx context.Context, config Config, snapshot *scan.Snapshot)
 	return database, useStore(ctx, config, schema.MaintenanceDatabase, func(store *pgx.Conn) error { return database.Create(ctx, store) })
 }
 
-func finishSeed(ctx context.Context, config Config, store *pgx.Conn, changed []schema.Table) error {
+func finishSeed(ctx context.Context, config Config, store *pgx.Conn, changed []tablestate.Table) error {
 	if err := schema.FinishSeed(ctx, store, config.Schema); err != nil {
 		return fmt.Errorf("finish the schema: %w", err)
 	}
@@ -214,7 +215,7 @@ func finishSeed(ctx context.Context, config Config, store *pgx.Conn, changed []s
 	}
 	for _, table := range changed {
 		config.Logger.Info("the table changed during the seed and will be copied again", "schema", table.Schema, "table", table.Name)
-		if err := schema.RequestCopy(ctx, store, table.ID, "it was truncated or altered during the seed"); err != nil {
+		if err := tablestate.RequestCopy(ctx, store, table.ID, "it was truncated or altered during the seed"); err != nil {
 			return err
 		}
 	}

@@ -19,7 +19,7 @@ import (
 	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 	"slipstream/internal/store"
 )
@@ -105,7 +105,7 @@ func TestCopiesEveryKindOfTable(t *testing.T) {
 		CREATE TABLE empty (id int PRIMARY KEY);
 		ALTER DATABASE postgres SET datestyle = 'SQL, DMY'; ALTER DATABASE postgres SET extra_float_digits = -3`, nil)
 	statistics := map[string]TableStatistics{}
-	f.config.PrepareTable = func(ctx context.Context, store *pgx.Conn, table schema.Table, tableStatistics TableStatistics) error {
+	f.config.PrepareTable = func(ctx context.Context, store *pgx.Conn, table tablestate.Table, tableStatistics TableStatistics) error {
 		statistics[table.Name] = tableStatistics
 		return nil
 	}
@@ -165,7 +165,7 @@ func TestPositionMatchesRowsUnderLoad(t *testing.T) {
 		})
 	}
 	pgtest.WaitUntil(t, "the load runs", func() bool { return pgtest.QueryValue[int](t, f.conn, "SELECT count(*) FROM event") > 50 })
-	f.config.PrepareTable = func(context.Context, *pgx.Conn, schema.Table, TableStatistics) error {
+	f.config.PrepareTable = func(context.Context, *pgx.Conn, tablestate.Table, TableStatistics) error {
 		pgtest.WaitUntil(t, "the seed's slot is dropped", func() bool {
 			return pgtest.QueryValue[int](t, f.conn, "SELECT count(*) FROM pg_replication_slots") == 1
 		})
@@ -241,7 +241,7 @@ func TestTableChangedAfterSnapshotIsLeftForAnotherCopy(t *testing.T) {
 	}
 	f := newFixture(t, sql, nil)
 	var once sync.Once
-	f.config.PrepareTable = func(context.Context, *pgx.Conn, schema.Table, TableStatistics) error {
+	f.config.PrepareTable = func(context.Context, *pgx.Conn, tablestate.Table, TableStatistics) error {
 		// The seed holds no lock that would make these statements wait.
 		once.Do(func() {
 			pgtest.Exec(t, f.conn, `SET lock_timeout = '30s'; TRUNCATE truncated; ALTER TABLE rewritten ALTER id TYPE bigint; DROP TABLE dropped;
@@ -252,12 +252,12 @@ func TestTableChangedAfterSnapshotIsLeftForAnotherCopy(t *testing.T) {
 		return nil
 	}
 	_, storeConn := f.runSeed(t)
-	tables, err := schema.LoadTables(t.Context(), storeConn)
+	tables, err := tablestate.LoadTables(t.Context(), storeConn)
 	if err != nil || len(tables) != len(changed)+1 {
 		t.Fatalf("the store has the tables %+v (%v)", tables, err)
 	}
 	for _, table := range tables {
-		if isReady := table.State == schema.TableReady; isReady != (table.Name == "untouched") {
+		if isReady := table.State == tablestate.Ready; isReady != (table.Name == "untouched") {
 			t.Errorf("table %s is %s", table.Name, table.State)
 		}
 	}
@@ -274,7 +274,7 @@ func TestTableTruncatedBeforeItsDescriptionIsNotTakenForEmpty(t *testing.T) {
 		return connectStore(ctx, database)
 	}
 	_, storeConn := f.runSeed(t)
-	if tables, err := schema.LoadTables(t.Context(), storeConn); err != nil || len(tables) != 1 || tables[0].State != schema.TableCopying {
+	if tables, err := tablestate.LoadTables(t.Context(), storeConn); err != nil || len(tables) != 1 || tables[0].State != tablestate.Copying {
 		t.Errorf("the store has the tables %+v (%v); expected one that waits for a copy", tables, err)
 	}
 }
@@ -283,7 +283,7 @@ func TestSwappedEnumLabelsRepeatTheSeed(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "CREATE TYPE mood AS ENUM ('a', 'b'); CREATE TABLE item (m mood PRIMARY KEY); INSERT INTO item VALUES ('a')", nil)
 	attemptCount := 0
-	f.config.PrepareTable = func(context.Context, *pgx.Conn, schema.Table, TableStatistics) error {
+	f.config.PrepareTable = func(context.Context, *pgx.Conn, tablestate.Table, TableStatistics) error {
 		if attemptCount++; attemptCount == 1 {
 			pgtest.Exec(t, f.conn, "ALTER TYPE mood RENAME VALUE 'a' TO 'c'; ALTER TYPE mood RENAME VALUE 'b' TO 'a'; ALTER TYPE mood RENAME VALUE 'c' TO 'b'")
 		}
@@ -369,7 +369,7 @@ func TestUnusablePeerFallsBackToPrimary(t *testing.T) {
 func TestSnapshotOutlastsServerTimeoutsWhileStoreIsSlow(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)", nil)
-	f.config.PrepareTable = func(ctx context.Context, store *pgx.Conn, _ schema.Table, _ TableStatistics) error {
+	f.config.PrepareTable = func(ctx context.Context, store *pgx.Conn, _ tablestate.Table, _ TableStatistics) error {
 		_, err := store.Exec(ctx, "SELECT pg_sleep(22)")
 		return err
 	}
@@ -380,7 +380,7 @@ func TestSnapshotOutlastsServerTimeoutsWhileStoreIsSlow(t *testing.T) {
 func TestStoppedPrimaryFailsTheSeed(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "CREATE TABLE item (id int PRIMARY KEY)", nil)
-	f.config.PrepareTable = func(context.Context, *pgx.Conn, schema.Table, TableStatistics) error {
+	f.config.PrepareTable = func(context.Context, *pgx.Conn, tablestate.Table, TableStatistics) error {
 		for _, pid := range pgtest.QueryValue[[]int](t, f.conn, "SELECT array_agg(pid) FROM pg_stat_activity WHERE application_name = $1", primary.ApplicationName) {
 			if err := syscall.Kill(pid, syscall.SIGSTOP); err != nil {
 				return err

@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 	"slipstream/internal/testsupport"
 )
@@ -44,7 +44,7 @@ func TestSeedContinuesAfterAConnectTimeout(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item SELECT generate_series(1, 100)", nil)
 	var isCopyStarting atomic.Bool
-	f.config.PrepareTable = func(context.Context, *pgx.Conn, schema.Table, TableStatistics) error {
+	f.config.PrepareTable = func(context.Context, *pgx.Conn, tablestate.Table, TableStatistics) error {
 		isCopyStarting.Store(true)
 		return nil
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 )
 
@@ -22,7 +22,7 @@ type TableCopy struct {
 	// Source names the primary or the peer.
 	Source string
 	// Tables are those of the requested tables that the snapshot can supply.
-	Tables []schema.Table
+	Tables []tablestate.Table
 
 	config   Config
 	snapshot *scan.Snapshot
@@ -32,7 +32,7 @@ type TableCopy struct {
 
 // BeginTableCopy takes the snapshot: that of a peer that has any of the tables, or one of the primary,
 // which has to wait for the writers of the tables.
-func BeginTableCopy(ctx context.Context, config Config, tables []schema.Table, prefersPrimary bool) (*TableCopy, error) {
+func BeginTableCopy(ctx context.Context, config Config, tables []tablestate.Table, prefersPrimary bool) (*TableCopy, error) {
 	config.setDefaults()
 	opened, err := sourceOpener{
 		openPrimary: func(ctx context.Context) (*source, error) { return openPrimaryTables(ctx, config, tables) },
@@ -45,12 +45,12 @@ func BeginTableCopy(ctx context.Context, config Config, tables []schema.Table, p
 	}
 	return &TableCopy{
 		History: opened.snapshot.History, Position: opened.snapshot.Position, PrimaryStartTime: opened.snapshot.PrimaryStartTime, Source: opened.name,
-		Tables: slices.DeleteFunc(slices.Clone(tables), func(table schema.Table) bool { return opened.tableOIDs[table.ID] == 0 }),
+		Tables: slices.DeleteFunc(slices.Clone(tables), func(table tablestate.Table) bool { return opened.tableOIDs[table.ID] == 0 }),
 		config: config, snapshot: opened.snapshot, sourceOIDs: opened.tableOIDs,
 	}, nil
 }
 
-func openPrimaryTables(ctx context.Context, config Config, tables []schema.Table) (*source, error) {
+func openPrimaryTables(ctx context.Context, config Config, tables []tablestate.Table) (*source, error) {
 	var ids []change.TableID
 	for _, table := range tables {
 		ids = append(ids, table.ID)
@@ -63,7 +63,7 @@ func openPrimaryTables(ctx context.Context, config Config, tables []schema.Table
 	return opened, err
 }
 
-func openPeerTables(ctx context.Context, config Config, address string, tables []schema.Table) (*source, error) {
+func openPeerTables(ctx context.Context, config Config, address string, tables []tablestate.Table) (*source, error) {
 	snapshot, err := scan.OpenPeer(ctx, config.PrimaryDSN, address, config.MinimumPosition)
 	if err != nil {
 		return nil, err
@@ -71,16 +71,16 @@ func openPeerTables(ctx context.Context, config Config, address string, tables [
 	opened := &source{snapshot: snapshot, tableOIDs: map[change.TableID]uint32{}}
 	err = snapshot.RunMonitored(ctx, func(ctx context.Context) error {
 		return snapshot.QueryCatalog(ctx, func(peer *pgx.Conn) error {
-			peerTables, err := schema.LoadTables(ctx, peer)
+			peerTables, err := tablestate.LoadTables(ctx, peer)
 			for _, table := range peerTables {
-				if table.State == schema.TableReady {
+				if table.State == tablestate.Ready {
 					opened.tableOIDs[table.ID] = table.StoreOID
 				}
 			}
 			return err
 		})
 	})
-	if err == nil && !slices.ContainsFunc(tables, func(table schema.Table) bool { return opened.tableOIDs[table.ID] != 0 }) {
+	if err == nil && !slices.ContainsFunc(tables, func(table tablestate.Table) bool { return opened.tableOIDs[table.ID] != 0 }) {
 		err = errors.New("the peer has none of the tables")
 	}
 	if err != nil {
@@ -91,14 +91,14 @@ func openPeerTables(ctx context.Context, config Config, address string, tables [
 
 // Run replaces the rows of tables, which apply and readers must be ignoring, with those at
 // c.Position. It returns the tables that it has copied: not those that the source has changed since.
-func (c *TableCopy) Run(ctx context.Context, database string, tables []schema.Table) ([]schema.Table, error) {
+func (c *TableCopy) Run(ctx context.Context, database string, tables []tablestate.Table) ([]tablestate.Table, error) {
 	changed, err := (&loader{config: c.config, database: database, snapshot: c.snapshot, isFromPrimary: c.IsFromPrimary(), isLive: true, sourceOIDs: c.sourceOIDs}).load(ctx, tables)
 	if err != nil {
 		return nil, err
 	}
 	c.config.Progress.setPhase(phaseCatchingUp)
-	return slices.DeleteFunc(slices.Clone(tables), func(table schema.Table) bool {
-		return slices.ContainsFunc(changed, func(other schema.Table) bool { return other.ID == table.ID })
+	return slices.DeleteFunc(slices.Clone(tables), func(table tablestate.Table) bool {
+		return slices.ContainsFunc(changed, func(other tablestate.Table) bool { return other.ID == table.ID })
 	}), nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 )
 
@@ -46,7 +47,7 @@ func (l *loader) lockTable(ctx context.Context, store *pgx.Conn, table *scan.Tab
 			err = runTransaction(store)
 		}
 	}
-	if errors.Is(err, schema.ErrOutdatedCopy) {
+	if errors.Is(err, tablestate.ErrOutdatedCopy) {
 		return scan.ErrTableChanged
 	}
 	return err
@@ -54,7 +55,7 @@ func (l *loader) lockTable(ctx context.Context, store *pgx.Conn, table *scan.Tab
 
 var errRenamed = errors.New("the table was renamed while its copy waited for its lock")
 
-func lockRevisedTable(ctx context.Context, conn *pgx.Conn, noted schema.Table) (schema.RevisedTable, error) {
+func lockRevisedTable(ctx context.Context, conn *pgx.Conn, noted tablestate.Table) (schema.RevisedTable, error) {
 	named, err := schema.LoadRevisedTable(ctx, conn, noted)
 	if err != nil {
 		return named, err

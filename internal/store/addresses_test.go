@@ -8,16 +8,16 @@ import (
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 // defineAccountTable returns the definition of a table account (id PRIMARY KEY, value).
 func (f *fixture) defineAccountTable(writer *session) *tableDefinition {
-	described := schema.Table{
+	described := tablestate.Table{
 		StoreOID: pgtest.QueryValue[uint32](f.t, f.conn, "SELECT 'account'::regclass::oid"),
 		Schema:   "public", Name: "account", Columns: []string{"id", "value"}, KeyColumns: []string{"id"},
 	}
-	columns, err := writer.loadColumns(f.t.Context(), []schema.Table{described})
+	columns, err := writer.loadColumns(f.t.Context(), []tablestate.Table{described})
 	f.require(err)
 	definition, err := newTableDefinition(described, columns[described.StoreOID])
 	f.require(err)

@@ -6,7 +6,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 func TestAuxiliaryStoreDetectsADeadlockWithASchemaChange(t *testing.T) {
@@ -31,7 +31,7 @@ func TestAuxiliaryStoreDetectsADeadlockWithASchemaChange(t *testing.T) {
 	writer.conn.PgConn().Exec(ctx, "INSERT INTO public.item VALUES (2)")
 	pgtest.WaitUntil(t, "the deadlock is reported", func() bool {
 		_, err := auxiliary.ListLockWaits(ctx)
-		return errors.Is(err, schema.ErrOutdatedCopy)
+		return errors.Is(err, tablestate.ErrOutdatedCopy)
 	})
 	f.require(DiscardAuxiliaryWork(ctx, config))
 	f.require(alteration.Close())

@@ -14,6 +14,7 @@ import (
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/sqltext"
 )
 
@@ -129,8 +130,8 @@ func (s *session) loadCatalog(ctx context.Context, previous rowset.Catalog, rowI
 	}
 	hasChangedTables := len(s.changedTables) > 0
 	s.changedTables = nil
-	tables = slices.DeleteFunc(tables, func(table schema.Table) bool {
-		if table.State != schema.TableReady && !s.store.isAuxiliary() {
+	tables = slices.DeleteFunc(tables, func(table tablestate.Table) bool {
+		if table.State != tablestate.Ready && !s.store.isAuxiliary() {
 			return true
 		}
 		if kept := previous[table.ID]; kept != nil && kept.Definition.(*tableDefinition).isCurrent(table) {
@@ -148,7 +149,7 @@ func (s *session) loadCatalog(ctx context.Context, previous rowset.Catalog, rowI
 }
 
 // defineChangedTables is defineTables for a transaction that all other tables wait for.
-func (s *session) defineChangedTables(ctx context.Context, tables []schema.Table, catalog rowset.Catalog) error {
+func (s *session) defineChangedTables(ctx context.Context, tables []tablestate.Table, catalog rowset.Catalog) error {
 	if err := s.defineTables(ctx, tables, possiblyEmptyRowIndex, catalog); err != nil || len(tables) == 0 {
 		return err
 	}
@@ -165,12 +166,12 @@ func (s *session) defineChangedTables(ctx context.Context, tables []schema.Table
 
 // listCandidateTables returns the part of previous that is known to be current, and the other tables. Inside a transaction,
 // only the session's own changes can have outdated previous: the engine reloads the catalog after any other one.
-func (s *session) listCandidateTables(ctx context.Context, previous rowset.Catalog, isInTransaction bool) (current rowset.Catalog, tables []schema.Table, err error) {
+func (s *session) listCandidateTables(ctx context.Context, previous rowset.Catalog, isInTransaction bool) (current rowset.Catalog, tables []tablestate.Table, err error) {
 	switch current = (rowset.Catalog{}); {
 	case s.store.isAuxiliary():
-		tables, err = schema.LoadTablesByID(ctx, s.conn, s.store.config.AuxiliaryTables)
+		tables, err = tablestate.LoadTablesByID(ctx, s.conn, s.store.config.AuxiliaryTables)
 	case !isInTransaction || len(previous) == 0:
-		tables, err = schema.LoadTables(ctx, s.conn)
+		tables, err = tablestate.LoadTables(ctx, s.conn)
 	case len(s.changedTables) == 0:
 		current = previous
 	default:
@@ -178,13 +179,13 @@ func (s *session) listCandidateTables(ctx context.Context, previous rowset.Catal
 		for _, id := range s.changedTables {
 			delete(current, id)
 		}
-		tables, err = schema.LoadTablesByID(ctx, s.conn, s.changedTables)
+		tables, err = tablestate.LoadTablesByID(ctx, s.conn, s.changedTables)
 	}
 	return current, tables, err
 }
 
 // defineTables adds tables to catalog.
-func (s *session) defineTables(ctx context.Context, tables []schema.Table, rowIndex rowIndexMode, catalog rowset.Catalog) error {
+func (s *session) defineTables(ctx context.Context, tables []tablestate.Table, rowIndex rowIndexMode, catalog rowset.Catalog) error {
 	if len(tables) == 0 {
 		return nil
 	}
@@ -205,7 +206,7 @@ func (s *session) defineTables(ctx context.Context, tables []schema.Table, rowIn
 	return nil
 }
 
-func (s *session) loadColumns(ctx context.Context, tables []schema.Table) (map[uint32][]column, error) {
+func (s *session) loadColumns(ctx context.Context, tables []tablestate.Table) (map[uint32][]column, error) {
 	storeOIDs := make([]uint32, len(tables))
 	for index, table := range tables {
 		storeOIDs[index] = table.StoreOID
@@ -233,7 +234,7 @@ func (s *session) loadColumns(ctx context.Context, tables []schema.Table) (map[u
 	return s.loadColumns(ctx, tables)
 }
 
-func newTableDefinition(table schema.Table, available []column) (*tableDefinition, error) {
+func newTableDefinition(table tablestate.Table, available []column) (*tableDefinition, error) {
 	definition := &tableDefinition{id: table.ID,
 		storeOID: table.StoreOID, name: table.QualifiedName(), layout: table.Layout, revision: table.Revision + table.Generation,
 		statements: map[statementKey]*rowStatement{},
@@ -266,7 +267,7 @@ func newTableDefinition(table schema.Table, available []column) (*tableDefinitio
 	return definition, err
 }
 
-func (d *tableDefinition) isCurrent(table schema.Table) bool {
+func (d *tableDefinition) isCurrent(table tablestate.Table) bool {
 	return d.storeOID == table.StoreOID && d.layout == table.Layout && d.revision == table.Revision+table.Generation
 }
 

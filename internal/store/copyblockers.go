@@ -6,7 +6,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 // ConnectForCopy is ConnectSuperuser for a session that empties, fills or indexes a table which is not ready.
@@ -34,7 +34,7 @@ func ListCopyBlockers(ctx context.Context, conn *pgx.Conn) ([]CopyBlocker, error
 }
 
 // TerminateMaintenance ends the sessions outside apply that vacuum or analyze one of tables, or build or drop one of its indexes. Their work starts again later.
-func TerminateMaintenance(ctx context.Context, conn *pgx.Conn, tables []schema.Table) error {
+func TerminateMaintenance(ctx context.Context, conn *pgx.Conn, tables []tablestate.Table) error {
 	var storeOIDs []uint32
 	for _, table := range tables {
 		storeOIDs = append(storeOIDs, table.StoreOID)

@@ -6,17 +6,17 @@ import (
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 func TestKeylessDeleteReadsFewIdenticalRows(t *testing.T) {
 	const rowCount, deletedCount = 20000, 100
 	f, ctx := newLookupFixture(t), t.Context()
 	pgtest.Exec(t, f.conn, "CREATE TABLE looked_up AS SELECT text 'equal' AS body FROM generate_series(1, 20000)")
-	catalog, described := rowset.Catalog{}, schema.Table{
+	catalog, described := rowset.Catalog{}, tablestate.Table{
 		ID: 1, StoreOID: pgtest.QueryValue[uint32](t, f.conn, "SELECT 'looked_up'::regclass::oid"), Schema: "public", Name: "looked_up", Columns: []string{"body"},
 	}
-	f.require(f.writer.defineTables(ctx, []schema.Table{described}, filledRowIndex, catalog))
+	f.require(f.writer.defineTables(ctx, []tablestate.Table{described}, filledRowIndex, catalog))
 	f.require(f.writer.runCommand(ctx, "COMMIT; SET lock_timeout = '30s'"))
 	pgtest.Exec(t, f.conn, "BEGIN; DELETE FROM looked_up WHERE ctid < '(5,0)'") // The delete must not wait for these rows.
 	deleteRows := func() {

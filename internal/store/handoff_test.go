@@ -17,6 +17,7 @@ import (
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 const (
@@ -31,7 +32,7 @@ var errHandoffsFinished = errors.New("the last commit is published")
 // one row per chunk, and gets its next chunk only when the previous one is in the store.
 type handoffDriver struct {
 	apply.Store
-	table           schema.Table
+	table           tablestate.Table
 	conn            *pgx.Conn
 	chunksPerStream int
 	deadline        time.Time
@@ -153,7 +154,7 @@ func (d *handoffDriver) Publish(ctx context.Context, position change.Position) e
 }
 
 // seedTable creates the table of createSQL in a store, from a primary's definition.
-func seedTable(f *fixture, createSQL string) schema.Table {
+func seedTable(f *fixture, createSQL string) tablestate.Table {
 	t, ctx := f.t, f.t.Context()
 	primaryServer := pgtest.StartPrimary(t, nil)
 	source := primaryServer.Open(t)

@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/apply"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 // listLockWaitsSQL leaves out the locks that are released within a statement, such as relation
@@ -42,7 +43,7 @@ func (s *Store) ListLockWaits(ctx context.Context) ([]apply.LockWait, error) {
 	if err := s.control.QueryRow(ctx, hasDeadlockSQL, s.name, deadlockTimeout).Scan(&hasDeadlock); !hasDeadlock {
 		return waits, err
 	}
-	return nil, fmt.Errorf("%w: it is deadlocked with a schema change", schema.ErrOutdatedCopy)
+	return nil, fmt.Errorf("%w: it is deadlocked with a schema change", tablestate.ErrOutdatedCopy)
 }
 
 var _ apply.BlockerPredictor = (*Store)(nil)

@@ -10,6 +10,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 const lookupRowCount = 200
@@ -40,11 +41,11 @@ func newLookupFixture(t *testing.T) lookupFixture {
 // checkReadCount applies an operation with all of the table's rows, and fails if the time for that is not linear.
 func (f lookupFixture) checkReadCount(description string, keyNames []string, operation rowset.Operation, isIndexed bool) {
 	t, ctx := f.t, f.t.Context()
-	catalog, described := rowset.Catalog{}, schema.Table{
+	catalog, described := rowset.Catalog{}, tablestate.Table{
 		ID: 1, StoreOID: pgtest.QueryValue[uint32](t, f.conn, "SELECT to_regclass('looked_up')::oid"), Schema: "public", Name: "looked_up", KeyColumns: keyNames,
 		Columns: pgtest.QueryValue[[]string](t, f.conn, "SELECT array_agg(attname::text ORDER BY attnum) FROM pg_attribute WHERE attrelid = to_regclass('looked_up') AND attnum > 0"),
 	}
-	f.require(f.writer.defineTables(ctx, []schema.Table{described}, filledRowIndex, catalog))
+	f.require(f.writer.defineTables(ctx, []tablestate.Table{described}, filledRowIndex, catalog))
 	f.writer.store.config.AmbiguousKeys = &AmbiguousKeys{}
 	f.require(f.writer.store.config.AmbiguousKeys.Refresh(ctx, f.conn))
 	operation.Table = catalog[1]

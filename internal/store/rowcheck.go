@@ -10,7 +10,7 @@ import (
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 // rowCheck is a compiled schema.RowCheck.
@@ -19,11 +19,11 @@ type rowCheck struct {
 	pattern       *regexp.Regexp
 	// textExtractors return the part of a value that has to be matched, for some of columnIndexes.
 	textExtractors map[int]func(value []byte) []byte
-	comparison     *schema.RowComparison
+	comparison     *tablestate.RowComparison
 }
 
 // compileRowCheck returns nil for a table without a RowCheck.
-func compileRowCheck(table schema.Table) (check *rowCheck, err error) {
+func compileRowCheck(table tablestate.Table) (check *rowCheck, err error) {
 	if table.RowCheck == nil {
 		return nil, nil
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 // maxHashedColumns keeps the row hash of a wide table within the size limit of a pg_index row.
@@ -50,13 +51,13 @@ func (s *session) describeRowIndex(ctx context.Context, storeOID uint32, needsSi
 
 // updateRowIndex keeps an index on the hash of a keyless table's rows. Without it, each deleted or updated row would cost
 // a scan of the table. A large table keeps an index that lacks its newer columns.
-func (s *session) updateRowIndex(ctx context.Context, table schema.Table, definition *tableDefinition, mode rowIndexMode) error {
+func (s *session) updateRowIndex(ctx context.Context, table tablestate.Table, definition *tableDefinition, mode rowIndexMode) error {
 	isKeyless := len(definition.key) == 0
 	existing, err := s.describeRowIndex(ctx, table.StoreOID, isKeyless)
 	if err != nil {
 		return err
 	} else if !existing.IsLarge.Valid { // The main engine can drop a table of an auxiliary store.
-		return fmt.Errorf("%w: table %s has been dropped", schema.ErrOutdatedCopy, table.FormatName())
+		return fmt.Errorf("%w: table %s has been dropped", tablestate.ErrOutdatedCopy, table.FormatName())
 	}
 	indexedCount := 0
 	for index, candidate := range definition.columns {

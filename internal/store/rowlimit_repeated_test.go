@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 func TestFurtherSlowTableHasALowerLimit(t *testing.T) {
@@ -27,8 +27,8 @@ func TestFurtherSlowTableHasALowerLimit(t *testing.T) {
 
 func TestDroppedKeylessTableOutdatesItsCopy(t *testing.T) {
 	f := newLookupFixture(t)
-	dropped := schema.Table{Schema: "public", Name: "dropped", StoreOID: 1 << 30}
-	if err := f.writer.updateRowIndex(t.Context(), dropped, &tableDefinition{}, filledRowIndex); !errors.Is(err, schema.ErrOutdatedCopy) {
+	dropped := tablestate.Table{Schema: "public", Name: "dropped", StoreOID: 1 << 30}
+	if err := f.writer.updateRowIndex(t.Context(), dropped, &tableDefinition{}, filledRowIndex); !errors.Is(err, tablestate.ErrOutdatedCopy) {
 		t.Errorf("the error is %v; expected ErrOutdatedCopy", err)
 	}
 }

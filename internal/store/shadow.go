@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/tablestate"
 )
 
 // PreviewSchemaChange of an auxiliary store finds no effect, because that ignores schema changes.
@@ -47,7 +48,7 @@ func (s *session) createShadow(ctx context.Context, request stream.ShadowRequest
 	}
 	created.ID = request.ShadowID
 	defined := rowset.Catalog{}
-	if err := s.defineTables(ctx, []schema.Table{created.Table}, noRowIndex, defined); err != nil {
+	if err := s.defineTables(ctx, []tablestate.Table{created.Table}, noRowIndex, defined); err != nil {
 		return nil, err
 	}
 	definition := defined[created.ID].Definition.(*tableDefinition)
@@ -63,8 +64,8 @@ func (s *session) ApplyTableAction(ctx context.Context, action change.TableActio
 		return err
 	}
 	s.changedTables = append(s.changedTables, action.Table)
-	return schema.ApplyTableAction(ctx, s.conn, action, s.store.config.Schema, barrier, func(table schema.Table) error {
-		return s.defineTables(ctx, []schema.Table{table}, filledRowIndex, rowset.Catalog{})
+	return schema.ApplyTableAction(ctx, s.conn, action, s.store.config.Schema, barrier, func(table tablestate.Table) error {
+		return s.defineTables(ctx, []tablestate.Table{table}, filledRowIndex, rowset.Catalog{})
 	})
 }
 

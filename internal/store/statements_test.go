@@ -8,7 +8,7 @@ import (
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 func TestRowsAreLookedUpAlthoughStatisticsShowNone(t *testing.T) {
@@ -32,11 +32,11 @@ func TestRowsAreLookedUpAlthoughStatisticsShowNone(t *testing.T) {
 		pgtest.Exec(t, f.conn, "VACUUM (ANALYZE) public."+name)
 		f.require(writer.runCommand(ctx, "COMMIT"))
 
-		described := schema.Table{
+		described := tablestate.Table{
 			StoreOID: pgtest.QueryValue[uint32](t, f.conn, "SELECT $1::text::regclass::oid", "public."+name),
 			Schema:   "public", Name: name, Columns: slices.Concat(keyNames, []string{"value"}), KeyColumns: keyNames,
 		}
-		columns, err := writer.loadColumns(ctx, []schema.Table{described})
+		columns, err := writer.loadColumns(ctx, []tablestate.Table{described})
 		f.require(err)
 		definition, err := newTableDefinition(described, columns[described.StoreOID])
 		f.require(err)

@@ -14,7 +14,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/processors"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 )
 
@@ -77,11 +77,11 @@ func (c *comparer) close() {
 	}
 }
 
-func (c *comparer) compareTable(ctx context.Context, table schema.Table, changes []change.Change) (TableResult, error) {
+func (c *comparer) compareTable(ctx context.Context, table tablestate.Table, changes []change.Change) (TableResult, error) {
 	switch table.State {
-	case schema.TableUnreplicated:
+	case tablestate.Unreplicated:
 		return TableResult{Outcome: OutcomeNotReplicated, Reason: table.Reason}, nil
-	case schema.TableCopying:
+	case tablestate.Copying:
 		return TableResult{Outcome: OutcomeUnverified, Reason: "it is being copied: " + table.Reason}, nil
 	}
 	result, err := (&comparison{comparer: c, changes: changes}).run(ctx, table)
@@ -96,7 +96,7 @@ func (c *comparer) compareTable(ctx context.Context, table schema.Table, changes
 	return result, err
 }
 
-func (c *comparison) run(ctx context.Context, table schema.Table) (result TableResult, err error) {
+func (c *comparison) run(ctx context.Context, table tablestate.Table) (result TableResult, err error) {
 	for side := range c.tables {
 		if c.tables[side], err = c.readers[side][0].Describe(ctx, table); err != nil {
 			return result, err

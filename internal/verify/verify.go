@@ -24,7 +24,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 )
 
@@ -44,7 +44,7 @@ type Config struct {
 	// Subscribe returns the log after a position.
 	Subscribe func(history change.History, after change.Position) Subscription
 	// Tables are the tables to compare.
-	Tables []schema.Table
+	Tables []tablestate.Table
 	// IsPartial limits the comparison of definitions to those of Tables.
 	IsPartial bool
 	// OverriddenSettings are the lower-case names of the settings that the replica does not take from the primary.
@@ -201,14 +201,14 @@ func (v *verification) comparePending(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var tables []schema.Table
+	var tables []tablestate.Table
 	if err := store.QueryCatalog(ctx, func(conn *pgx.Conn) error {
-		tables, err = schema.LoadTables(ctx, conn)
+		tables, err = tablestate.LoadTables(ctx, conn)
 		return err
 	}); err != nil {
 		return err
 	}
-	tables = slices.DeleteFunc(tables, func(table schema.Table) bool { return pending[table.ID] == nil })
+	tables = slices.DeleteFunc(tables, func(table tablestate.Table) bool { return pending[table.ID] == nil })
 
 	verdicts := map[change.TableID]TableResult{}
 	if err := primary.RunMonitored(ctx, func(ctx context.Context) error {

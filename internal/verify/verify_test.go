@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"slipstream/internal/change"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 )
 
@@ -91,7 +91,7 @@ func TestWindowRejectsWhatItCannotReplay(t *testing.T) {
 
 func newTestTable(columnTypes ...uint32) *scan.Table {
 	return &scan.Table{
-		Table:       schema.Table{Columns: []string{"id", "body", "version"}, KeyColumns: []string{"id"}},
+		Table:       tablestate.Table{Columns: []string{"id", "body", "version"}, KeyColumns: []string{"id"}},
 		ColumnTypes: columnTypes, HasBinaryFormat: []bool{true, true, true},
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 func TestUnreadableTableWaitsOnlyForItsOwnWork(t *testing.T) {
@@ -41,7 +41,7 @@ func TestUnreadableTableWaitsOnlyForItsOwnWork(t *testing.T) {
 	writer := c.ConnectPrimary(t)
 	pgtest.Exec(t, writer, "BEGIN; INSERT INTO written VALUES (1)")
 	id := pgtest.QueryValue[uint32](t, writer, "SELECT 'written'::regclass::oid")
-	if err := schema.RequestCopy(t.Context(), store, change.TableID(id), "the test has requested it"); err != nil {
+	if err := tablestate.RequestCopy(t.Context(), store, change.TableID(id), "the test has requested it"); err != nil {
 		t.Fatal(err)
 	}
 	waitForReplica(t, c.ConnectPrimary(t), "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walsender' AND wait_event = 'transactionid')")

@@ -15,7 +15,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/lab/checksum"
 	"slipstream/internal/notify"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 // verifyReplicas compares the tables of every target with the primary's. The load has stopped.
@@ -94,7 +94,7 @@ func (r *run) waitForTableCopies(marker int64) {
 		_ = retryUntilSuccess(r.ctx, reconnectInterval, r.options.CatchUpTimeout, func(ctx context.Context) error {
 			status, err := admin.GetStatus[admin.ReplicaStatus](ctx, target.adminURL)
 			for _, table := range status.UnavailableTables {
-				if table.State != string(schema.TableUnreplicated) {
+				if table.State != string(tablestate.Unreplicated) {
 					return errors.New(table.Reason)
 				}
 				r.result.UnreplicatedTables[table.Name] = table.Reason

@@ -8,7 +8,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/testsupport"
 )
 
@@ -24,7 +24,7 @@ func TestNaNPointSearchWaitsForAPing(t *testing.T) {
 	reader, err := snapshot.OpenReader(t.Context())
 	testsupport.RequireNoError(t, err)
 	defer reader.Close()
-	table, err := reader.Describe(t.Context(), schema.Table{Schema: "public", Name: "item", Columns: []string{"id"}})
+	table, err := reader.Describe(t.Context(), tablestate.Table{Schema: "public", Name: "item", Columns: []string{"id"}})
 	testsupport.RequireNoError(t, err)
 
 	pingResult := make(chan error, 1)

@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/pgclient"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 // rangeBytes is the amount of data, TOAST included, in one block range. It bounds how long a table
@@ -27,7 +27,7 @@ type Statistics struct {
 
 // Table is a replicated table as a snapshot has it.
 type Table struct {
-	schema.Table
+	tablestate.Table
 	// SourceOID is the table's OID on the server that is read.
 	SourceOID  uint32
 	Statistics Statistics
@@ -100,7 +100,7 @@ WHERE n.nspname = $1::text::name AND c.relname = $2::text::name`
 // Describe looks a table up by name in the snapshot and divides it into ranges. It returns an
 // error that wraps pgx.ErrNoRows if there is no such table, or ErrTableChanged. The sizes are
 // those of the present files, so they hold for the snapshot only if a later CopyRange or VisitChangedTables finds no change.
-func (r *Reader) Describe(ctx context.Context, table schema.Table) (*Table, error) {
+func (r *Reader) Describe(ctx context.Context, table tablestate.Table) (*Table, error) {
 	described := &Table{Table: table}
 	statistics := &described.Statistics
 	var blockSize int64

@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 // An update is heap-only, and costs about half, if the row's page has room for the new version.
@@ -64,7 +64,7 @@ func (s UpdateStatistics) chooseFillfactor(maxSparseBytes int64) int {
 
 // PrepareTable chooses the fillfactor of an empty table from the updates that its source has seen.
 // It loads even a hot table densely: a row moves to a sparse page with its first update.
-func PrepareTable(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics UpdateStatistics) error {
+func PrepareTable(ctx context.Context, conn *pgx.Conn, table tablestate.Table, statistics UpdateStatistics) error {
 	if !statistics.isRewritten() {
 		return nil
 	}
@@ -88,7 +88,7 @@ type Headroom struct {
 func NewHeadroom() *Headroom { return &Headroom{tables: map[string]int{}} }
 
 // PrepareTable is like the function PrepareTable.
-func (h *Headroom) PrepareTable(ctx context.Context, conn *pgx.Conn, table schema.Table, statistics UpdateStatistics) error {
+func (h *Headroom) PrepareTable(ctx context.Context, conn *pgx.Conn, table tablestate.Table, statistics UpdateStatistics) error {
 	heapBytes := statistics.HeapBytes
 	if statistics.isRewritten() || len(table.KeyColumns) == 0 || heapBytes < minHeadroomBytes {
 		return PrepareTable(ctx, conn, table, statistics)

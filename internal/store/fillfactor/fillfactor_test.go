@@ -6,7 +6,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/tablestate"
 )
 
 type fixture struct {
@@ -86,7 +86,7 @@ func TestHeadroomIsLimitedAndEndsWithTheLoad(t *testing.T) {
 	heapBytes := pgtest.QueryValue[int64](t, f.conn, "SELECT pg_size_bytes(current_setting('shared_buffers')) / 3")
 	headroom := NewHeadroom()
 	prepareTable := func(name string, statistics UpdateStatistics) {
-		f.require(headroom.PrepareTable(t.Context(), f.conn, schema.Table{Schema: "public", Name: name, KeyColumns: []string{"id"}}, statistics))
+		f.require(headroom.PrepareTable(t.Context(), f.conn, tablestate.Table{Schema: "public", Name: name, KeyColumns: []string{"id"}}, statistics))
 	}
 	assertOptions := func(expected string) {
 		t.Helper()

@@ -1,0 +1,57 @@
+package tablestate
+
+import (
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/change"
+)
+
+const (
+	CatchUpReasonPrefix = "it is catching up with the large transaction at "
+)
+
+// IsCatchingUp reports whether the table's Reason is a result of FormatCatchUpReason.
+func (t Table) IsCatchingUp() bool { return strings.HasPrefix(t.Reason, CatchUpReasonPrefix) }
+
+// State says whether the store holds a table's rows.
+type State string
+
+// The states of a table.
+const (
+	// Ready tables hold the primary's rows and receive row changes.
+	Ready State = "ready"
+	// Copying tables need their rows copied. Reading one is an error.
+	Copying State = "copying"
+	// Unreplicated tables cannot be replicated or are not selected. Reading one is an error.
+	Unreplicated State = "unreplicated"
+)
+
+// Table is a table or leaf partition of the primary, as the store has it.
+type Table struct {
+	ID           change.TableID
+	StoreOID     uint32
+	Schema, Name string
+	Layout       change.Layout
+	// Columns are the non-generated columns, in tuple order.
+	Columns []string
+	// KeyColumns have a unique index on the store. They are empty for a keyless table under
+	// REPLICA IDENTITY FULL.
+	KeyColumns []string
+	State      State
+	// Reason says why State is not Ready.
+	Reason string
+	// Generation increases whenever a running copy of the table becomes invalid.
+	Generation int64
+	// Revision increases whenever the table's name, columns or key, or the name of a type, may have changed.
+	Revision int64
+	// RowCheck is nil if the store computes the primary's generated values for every row.
+	RowCheck *RowCheck
+}
+
+// QualifiedName returns the table's name as SQL.
+func (t Table) QualifiedName() string { return pgx.Identifier{t.Schema, t.Name}.Sanitize() }
+
+// FormatName returns the unquoted name that messages and the status show.
+func (t Table) FormatName() string { return t.Schema + "." + t.Name }
