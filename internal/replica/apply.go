@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/relay"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/migration"
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/store"
 	"slipstream/internal/store/catalogscan"
@@ -181,7 +182,7 @@ func (s *supervisor) setUpStore(ctx context.Context, start commit.Decision, copi
 	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return s.fileGuard.CheckRelations(ctx, conn) }); err != nil {
 		return err
 	}
-	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return schema.MigrateStore(ctx, conn) }); errors.Is(err, schema.ErrNewerStore) {
+	if err := s.useDatabase(ctx, database, func(conn *pgx.Conn) error { return migration.MigrateStore(ctx, conn) }); errors.Is(err, migration.ErrNewerStore) {
 		return fmt.Errorf("%w: %w", errConfiguration, err)
 	} else if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/migration"
 )
 
 func TestScriptsThatAlterTheirExtension(t *testing.T) {
@@ -187,7 +188,7 @@ func TestUpgradeRepairsIncompleteDefinitions(t *testing.T) {
 		UPDATE slipstream.object SET error = 'column "driver.hours" must appear in the GROUP BY clause' WHERE definition ->> 'name' = 'summary';
 		UPDATE pg_class SET relhasindex = false WHERE relname = 'booking';
 		DELETE FROM slipstream.migration WHERE name = '066_incomplete_definitions'`)
-	p.must(MigrateStore(t.Context(), p.store))
+	p.must(migration.MigrateStore(t.Context(), p.store))
 	p.must(p.repeatUncheckedDefinitions())
 	p.checkSameResult(movingAggregateQuery)
 	p.checkSameResult(rangePartsQuery)

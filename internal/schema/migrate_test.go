@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/migration"
 )
 
 func TestReleasedStoreIsMigrated(t *testing.T) {
@@ -29,7 +30,7 @@ func TestReleasedStoreIsMigrated(t *testing.T) {
 	defer released.Close(t.Context())
 	pgtest.Exec(t, released, string(releasedSQL))
 
-	p.must(MigrateStore(t.Context(), released))
+	p.must(migration.MigrateStore(t.Context(), released))
 	describeSchema := func(conn *pgx.Conn) []string {
 		return p.queryLines(conn, `
 			SELECT pg_get_functiondef(oid) FROM pg_proc WHERE oid >= 16384 AND prokind <> 'a'
@@ -42,13 +43,13 @@ func TestReleasedStoreIsMigrated(t *testing.T) {
 
 	const rowVersionsSQL = "SELECT name || xmin FROM slipstream.migration"
 	before := p.queryLines(released, rowVersionsSQL)
-	p.must(MigrateStore(t.Context(), released))
+	p.must(migration.MigrateStore(t.Context(), released))
 	if after := p.queryLines(released, rowVersionsSQL); !slices.Equal(before, after) {
 		t.Errorf("a second call changed the migrations from %q to %q", before, after)
 	}
 
 	pgtest.Exec(t, released, "INSERT INTO slipstream.migration VALUES ('999_future')")
-	if err := MigrateStore(t.Context(), released); !errors.Is(err, ErrNewerStore) {
+	if err := migration.MigrateStore(t.Context(), released); !errors.Is(err, migration.ErrNewerStore) {
 		t.Errorf("error %v, expected ErrNewerStore", err)
 	}
 }

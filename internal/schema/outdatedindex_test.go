@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/migration"
 )
 
 const outdatedIndexFixture = `
@@ -65,7 +66,7 @@ func TestUpgradeRebuildsOutdatedIndexes(t *testing.T) {
 		DROP INDEX slipstream.object_type_writer; ALTER TABLE slipstream.catalog_version DROP may_have_outdated_indexes;
 		DELETE FROM slipstream.migration WHERE name = '050_type_changes'`)
 	start := func() {
-		p.must(MigrateStore(t.Context(), p.store))
+		p.must(migration.MigrateStore(t.Context(), p.store))
 		p.must(ApplyOptions(t.Context(), p.store, p.options))
 	}
 	p.checkRebuiltIndexes("the upgrade", start, "by_hash", "by_key", "by_lexemes", "by_location", "by_site", "if_located")

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/schema/migration"
 	"slipstream/internal/schema/tablestate"
 )
 
@@ -51,7 +52,7 @@ func TestProxiesAffectOnlyTheirTables(t *testing.T) {
 	p.run("REVOKE ALL ON t FROM app")
 	pgtest.Exec(t, p.reader, "TABLE t")
 	pgtest.Exec(t, p.store, "UPDATE pg_class SET relacl = '{}' WHERE oid = 'public.t'::regclass; DELETE FROM slipstream.migration WHERE name = '045_empty_acls'")
-	p.must(MigrateStore(t.Context(), p.store))
+	p.must(migration.MigrateStore(t.Context(), p.store))
 	pgtest.Exec(t, p.reader, "TABLE t")
 	p.run("GRANT SELECT ON t TO app")
 }

@@ -12,6 +12,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/schema/description"
+	"slipstream/internal/schema/migration"
 	"slipstream/internal/schema/script"
 	"slipstream/internal/schema/tablestate"
 )
@@ -33,7 +34,7 @@ func CreateObjects(ctx context.Context, source, store *pgx.Conn, options Options
 	if _, err := store.Exec(ctx, seedSettings); err != nil {
 		return SeedPlan{}, err
 	}
-	if err := MigrateStore(ctx, store); err != nil {
+	if err := migration.MigrateStore(ctx, store); err != nil {
 		return SeedPlan{}, err
 	}
 	r := newReconciler(store, options)

@@ -9,7 +9,7 @@ import (
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/schema"
+	"slipstream/internal/schema/migration"
 	"slipstream/internal/schema/tablestate"
 )
 
@@ -25,7 +25,7 @@ func newLookupFixture(t *testing.T) lookupFixture {
 	t.Parallel()
 	server := pgtest.Start(t, map[string]string{"autovacuum": "off"})
 	f := &fixture{t: t, server: server, conn: server.Open(t)}
-	f.require(schema.MigrateStore(t.Context(), f.conn))
+	f.require(migration.MigrateStore(t.Context(), f.conn))
 	f.require(Install(t.Context(), f.conn, seededDecision))
 	pgtest.Exec(t, f.conn, `CREATE SCHEMA public; SET search_path = public; CREATE EXTENSION citext; CREATE EXTENSION ltree VERSION '1.1';
 		CREATE TYPE pair AS (a int, b int); CREATE TYPE label AS ENUM ('x', 'y'); CREATE DOMAIN label_domain AS label; CREATE DOMAIN nested_label AS label_domain;
