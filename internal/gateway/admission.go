@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/hba"
 	"slipstream/internal/pgwire"
 )
@@ -51,7 +53,7 @@ func (s *session) selectMethod(database string) (hba.Method, *pgwire.Error) {
 	case primary == nil:
 		return hba.MethodMD5, nil
 	case primary.Failure != "":
-		return "", &pgwire.Error{Code: pgwire.CodeInvalidAuthorization, Message: "the primary's pg_hba.conf is unknown, because " + primary.Failure, Hint: hint}
+		return "", &pgwire.Error{Code: pgerrcode.InvalidAuthorizationSpecification, Message: "the primary's pg_hba.conf is unknown, because " + primary.Failure, Hint: hint}
 	default:
 		rules = primary.Rules
 	}
@@ -81,7 +83,7 @@ func (s *session) selectMethod(database string) (hba.Method, *pgwire.Error) {
 	default:
 		return rule.Method, nil
 	}
-	return "", &pgwire.Error{Code: pgwire.CodeInvalidAuthorization,
+	return "", &pgwire.Error{Code: pgerrcode.InvalidAuthorizationSpecification,
 		Message: fmt.Sprintf("%s for host %q, user %q, database %q, %s", refusal, client.Address, client.User, database, encryption), Hint: hint}
 }
 
@@ -89,7 +91,7 @@ func (s *session) selectMethod(database string) (hba.Method, *pgwire.Error) {
 func (l *login) checkSettings(rejected []rejectedSetting) *pgwire.Error {
 	for _, setting := range rejected {
 		if !slices.Contains(l.listStatedSettings(), setting.Name) {
-			return &pgwire.Error{Code: pgwire.CodeInvalidParameterValue, Message: setting.Reason, Hint: fmt.Sprintf(
+			return &pgwire.Error{Code: pgerrcode.InvalidParameterValue, Message: setting.Reason, Hint: fmt.Sprintf(
 				"Set %s in the connection, or restart the replica with --store-setting %[1]s=VALUE or after installing what the value needs.", setting.Name)}
 		}
 	}
@@ -99,12 +101,12 @@ func (l *login) checkSettings(rejected []rejectedSetting) *pgwire.Error {
 // checkAdmission applies the limits to an authenticated client. sessionCount includes its session.
 func (s *session) checkAdmission(sessionCount int64) bool {
 	if limit := s.server.config.MaxConnections; sessionCount > int64(limit) {
-		s.abort(pgwire.NewError(pgwire.CodeTooManyConnections, "sorry, too many clients already: the replica's limit is %d", limit))
+		s.abort(pgwire.NewError(pgerrcode.TooManyConnections, "sorry, too many clients already: the replica's limit is %d", limit))
 	} else if s.login.policy.RefusesConnections {
-		s.abort(pgwire.NewError(pgwire.CodeObjectNotInPrerequisiteState, "database %q is not currently accepting connections", s.login.store.Database))
+		s.abort(pgwire.NewError(pgerrcode.ObjectNotInPrerequisiteState, "database %q is not currently accepting connections", s.login.store.Database))
 	} else if limit := s.login.policy.ConnectionLimit; limit != nil && sessionCount > *limit && !s.login.policy.IsSuperuser {
 		// The store would count the sessions of apply too, and would not exempt the primary's superusers.
-		s.abort(pgwire.NewError(pgwire.CodeTooManyConnections, "too many connections for database %q", s.login.store.Database))
+		s.abort(pgwire.NewError(pgerrcode.TooManyConnections, "too many connections for database %q", s.login.store.Database))
 	} else if refusal := s.login.checkSettings(s.login.rejectedSettings); refusal != nil {
 		s.abort(refusal)
 	}
@@ -118,6 +120,6 @@ func (l *login) explainRoleError(errorBody []byte) *pgwire.Error {
 		!bytes.HasPrefix(message, []byte("permission denied to set session authorization")) {
 		return nil
 	}
-	return &pgwire.Error{Code: pgwire.CodeObjectNotInPrerequisiteState, Message: fmt.Sprintf("%s: %q is no superuser on a replica", message, l.name),
+	return &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState, Message: fmt.Sprintf("%s: %q is no superuser on a replica", message, l.name),
 		Hint: "It can use SET ROLE for the primary's roles, unless it has a member that is no superuser."}
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
@@ -21,7 +23,7 @@ const (
 	maxAnalysisTextSize = 2 << 20
 )
 
-var errOutdatedParameterTypes = &pgwire.Error{Code: pgwire.CodeSnapshotTooOld,
+var errOutdatedParameterTypes = &pgwire.Error{Code: pgerrcode.SnapshotTooOld,
 	Message: "the replica refuses the read: the statement's parameter types come from definitions that miss the demand", Hint: "Prepare the statement again."}
 
 // analysis identifies the definitions from which the store inferred a statement's parameter types, or on which it allowed

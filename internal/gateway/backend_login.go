@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
@@ -86,7 +88,7 @@ func (s *session) connectBackend() bool {
 // finishLogin completes the client's handshake.
 func (s *session) finishLogin() bool {
 	for _, warning := range s.login.policy.Warnings {
-		s.warn(&pgwire.Error{Code: pgwire.CodeWarning, Message: warning, Hint: "Install the primary's version of glibc or ICU on the replica's machine, and seed the replica again."})
+		s.warn(&pgwire.Error{Code: pgerrcode.Warning, Message: warning, Hint: "Install the primary's version of glibc or ICU on the replica's machine, and seed the replica again."})
 	}
 	if s.login.policy.HasLoginTriggers && !s.fireLoginTriggers() {
 		return false
@@ -123,7 +125,7 @@ func (s *session) relayStartupResponses() bool {
 		switch message[0] {
 		case 'R':
 			if fields.ReadInt32() != authenticationOK {
-				s.abort(pgwire.NewError(pgwire.CodeInternalError, "the store asked for a password on its private socket"))
+				s.abort(pgwire.NewError(pgerrcode.InternalError, "the store asked for a password on its private socket"))
 			}
 		case 'K':
 			b.processID, b.cancelKey = uint32(fields.ReadInt32()), string(fields.Rest)
@@ -144,7 +146,7 @@ func (s *session) relayStartupResponses() bool {
 func (s *session) readLoginSettings() bool {
 	values, ok := s.showSettings()
 	if !ok {
-		s.abort(pgwire.NewError(pgwire.CodeInternalError, "could not read the session's settings"))
+		s.abort(pgwire.NewError(pgerrcode.InternalError, "could not read the session's settings"))
 	} else if err := s.settings.update(values); err != nil {
 		s.abort(err)
 	}

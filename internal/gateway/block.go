@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
@@ -376,7 +378,7 @@ var snapshotIDPattern = regexp.MustCompile(`^([0-9A-F]{8})-([0-9A-F]{8})-[0-9]{1
 // gateway exported can be imported: its position and freshness are known, and barriers cover it.
 func (s *session) importClientSnapshot(snapshotID string) {
 	if s.block.Load().hasTransactionSnapshot() {
-		s.fail(pgwire.NewError(pgwire.CodeActiveTransaction, "SET TRANSACTION SNAPSHOT must be called before any query"))
+		s.fail(pgwire.NewError(pgerrcode.ActiveSQLTransaction, "SET TRANSACTION SNAPSHOT must be called before any query"))
 		return
 	}
 	if !s.readSettings() {
@@ -435,11 +437,11 @@ func (s *session) finishVerification() bool {
 	}
 	switch {
 	case transactionID != "" || readOnly != "on":
-		s.fail(pgwire.NewError(pgwire.CodeReadOnlyTransaction, "cannot write, assign a transaction ID or leave read-only mode on a replica"))
+		s.fail(pgwire.NewError(pgerrcode.ReadOnlySQLTransaction, "cannot write, assign a transaction ID or leave read-only mode on a replica"))
 	case current.lease != nil && isolation != "repeatable read":
 		s.fail(errIsolationChanged)
 	case !s.checkHeldCursors(heldCursors):
-		s.fail(pgwire.NewError(pgwire.CodeFeatureNotSupported, "a function cannot declare a WITH HOLD cursor on a replica"))
+		s.fail(pgwire.NewError(pgerrcode.FeatureNotSupported, "a function cannot declare a WITH HOLD cursor on a replica"))
 	default:
 		return s.check(s.settings.update(settings))
 	}
@@ -490,7 +492,7 @@ func (s *session) rollbackBlock() {
 	s.isRollingBack = true
 	for attempt := 0; s.backend.status != 'I' && s.fatalError == nil; attempt++ {
 		if attempt == maxRollbackAttempts {
-			s.abort(pgwire.NewError(pgwire.CodeInternalError, "the store did not roll back in %d attempts", attempt))
+			s.abort(pgwire.NewError(pgerrcode.InternalError, "the store did not roll back in %d attempts", attempt))
 			break
 		}
 		s.backend.queueBoundaryCommand("ROLLBACK")

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 )
@@ -16,11 +18,11 @@ const deniedFunctionWord = "slipstream_denied_function"
 
 var deniedFunctionMark = getNameWord(deniedFunctionWord)
 
-var errUnavailableFunction = &pgwire.Error{Code: pgwire.CodeObjectNotInPrerequisiteState,
+var errUnavailableFunction = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 	Message: "the query calls a function that this replica lacks or has in another version, and an exception handler could hide that",
 	Hint:    "slipstream status lists the function or its extension."}
 
-var errUnconvertibleTrace = &pgwire.Error{Code: pgwire.CodeObjectNotInPrerequisiteState,
+var errUnconvertibleTrace = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 	Message: untracedQueryMessage + "it has an exception handler, and client_encoding lacks a character of its functions or columns",
 	Hint:    "Set client_encoding to UTF8."}
 

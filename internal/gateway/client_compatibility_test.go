@@ -4,10 +4,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"slipstream/internal/pgwire"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
 )
@@ -26,7 +26,7 @@ func TestWriteIsPreparedButNotExecuted(t *testing.T) {
 		client.expect("EXECUTE write"+strings.Repeat("(2)", len(description.ParamOIDs)), "!25006 I")
 		client.expect("DEALLOCATE write; "+readCounter, "1 I")
 	}
-	if _, err := client.conn.Prepare(t.Context(), "", "banana", nil); pgtest.GetSQLState(err) != pgwire.CodeSyntaxError {
+	if _, err := client.conn.Prepare(t.Context(), "", "banana", nil); pgtest.GetSQLState(err) != pgerrcode.SyntaxError {
 		t.Errorf("the Parse of an unknown command returned %v, expected a syntax error", err)
 	}
 }

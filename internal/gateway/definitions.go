@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/semaphore"
 
@@ -265,7 +266,7 @@ func (c *definitionCache) loadIndex(ctx context.Context, catalogRevision uint64)
 }
 
 func describeLoadFailure(err error) *pgwire.Error {
-	return &pgwire.Error{Code: pgwire.CodeSnapshotTooOld, Message: fmt.Sprintf("the replica refuses the read: could not read its store's definitions: %v", err),
+	return &pgwire.Error{Code: pgerrcode.SnapshotTooOld, Message: fmt.Sprintf("the replica refuses the read: could not read its store's definitions: %v", err),
 		Hint: "Retry the transaction, here or on another replica."}
 }
 

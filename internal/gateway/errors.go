@@ -3,6 +3,8 @@ package gateway
 import (
 	"errors"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
 )
@@ -13,17 +15,17 @@ func convertError(err error) *pgwire.Error {
 		return converted
 	}
 	if refused, ok := errors.AsType[*snapshot.RefusedError](err); ok {
-		return &pgwire.Error{Code: pgwire.CodeSnapshotTooOld, Message: "the replica refuses the read: " + refused.Reason,
+		return &pgwire.Error{Code: pgerrcode.SnapshotTooOld, Message: "the replica refuses the read: " + refused.Reason,
 			Hint: "Retry the transaction, here or on another replica."}
 	}
 	if revoked, ok := errors.AsType[*snapshot.RevokedError](err); ok {
-		return &pgwire.Error{Code: pgwire.CodeSerializationFailure, Message: "canceling the transaction because its snapshot was revoked: " + revoked.Reason,
+		return &pgwire.Error{Code: pgerrcode.SerializationFailure, Message: "canceling the transaction because its snapshot was revoked: " + revoked.Reason,
 			Hint: "Retry the transaction."}
 	}
-	return pgwire.NewError(pgwire.CodeConnectionFailure, "%v", err)
+	return pgwire.NewError(pgerrcode.ConnectionFailure, "%v", err)
 }
 
 var (
-	errShutdown       = pgwire.NewError(pgwire.CodeAdminShutdown, "terminating connection because the replica is shutting down")
-	errStoreRestarted = pgwire.NewError(pgwire.CodeAdminShutdown, "terminating connection because the replica's store was restarted or seeded again")
+	errShutdown       = pgwire.NewError(pgerrcode.AdminShutdown, "terminating connection because the replica is shutting down")
+	errStoreRestarted = pgwire.NewError(pgerrcode.AdminShutdown, "terminating connection because the replica's store was restarted or seeded again")
 )

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 )
@@ -61,7 +63,7 @@ func (s *session) finishEarlierExecutions() bool {
 
 // hasGatewayError reports whether the group has an error that asks for a retry, or of which the store does not know.
 func (s *session) hasGatewayError() bool {
-	return s.hasError && (s.errorCode == pgwire.CodeSerializationFailure || s.errorCode == pgwire.CodeSnapshotTooOld || s.backend.status == 'T')
+	return s.hasError && (s.errorCode == pgerrcode.SerializationFailure || s.errorCode == pgerrcode.SnapshotTooOld || s.backend.status == 'T')
 }
 
 // discardLastingEffects follows a statement. After an error of the gateway, a retry must

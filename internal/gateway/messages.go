@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"slipstream/internal/change"
@@ -25,7 +26,7 @@ func (s *session) handleMessage(message []byte) {
 	case messageType == 'S':
 		s.finishGroup()
 	case !strings.Contains("QPBDECHFdcf", string(rune(messageType))):
-		s.abort(pgwire.NewError(pgwire.CodeProtocolViolation, "invalid frontend message type %d", messageType))
+		s.abort(pgwire.NewError(pgerrcode.ProtocolViolation, "invalid frontend message type %d", messageType))
 	case s.hasError: // Messages are skipped until Sync.
 	case (messageType == 'Q' || messageType == 'F') && !s.drain():
 	case messageType == 'Q':
@@ -45,7 +46,7 @@ func (s *session) handleMessage(message []byte) {
 		s.drain()
 		s.flushClient()
 	case messageType == 'F':
-		s.fail(pgwire.NewError(pgwire.CodeFeatureNotSupported, "fast-path function calls are not supported on a replica"))
+		s.fail(pgwire.NewError(pgerrcode.FeatureNotSupported, "fast-path function calls are not supported on a replica"))
 		s.finishGroup()
 	default: // PostgreSQL too ignores COPY messages outside COPY FROM.
 	}
@@ -58,7 +59,7 @@ func (s *session) checkFields(fields *pgwire.FieldReader, names ...[]byte) bool 
 	}
 	for _, name := range names {
 		if bytes.HasPrefix(name, []byte(reservedPrefix)) {
-			return s.check(pgwire.NewError(pgwire.CodeReservedName, "names that start with %q are reserved", reservedPrefix))
+			return s.check(pgwire.NewError(pgerrcode.ReservedName, "names that start with %q are reserved", reservedPrefix))
 		}
 	}
 	return true
@@ -140,10 +141,10 @@ func (s *session) handleParse(message []byte, fields *pgwire.FieldReader) {
 	scanner := statement.NewScanner(string(sql), s.dialect)
 	prepared := &preparedStatement{Statement: scanner.Next()}
 	if scanner.HasNext() {
-		s.fail(pgwire.NewError(pgwire.CodeSyntaxError, "cannot insert multiple commands into a prepared statement"))
+		s.fail(pgwire.NewError(pgerrcode.SyntaxError, "cannot insert multiple commands into a prepared statement"))
 	}
 	// As on a standby, a write can be prepared. Its Bind fails.
-	if (prepared.RefusalCode != pgwire.CodeReadOnlyTransaction || len(name) == 0 && s.isBindNext()) && !s.checkRefusal(&prepared.Statement) {
+	if (prepared.RefusalCode != pgerrcode.ReadOnlySQLTransaction || len(name) == 0 && s.isBindNext()) && !s.checkRefusal(&prepared.Statement) {
 		return
 	}
 	if prepared.ModifiesRows {
@@ -265,7 +266,7 @@ func (s *session) lookUpStatement(name []byte) *preparedStatement {
 	}
 	prepared := s.findStatement(name)
 	if prepared == unknownStatement && len(name) == 0 {
-		s.fail(pgwire.NewError(pgwire.CodeInvalidStatementName, "unnamed prepared statement does not exist"))
+		s.fail(pgwire.NewError(pgerrcode.InvalidSQLStatementName, "unnamed prepared statement does not exist"))
 	}
 	if s.hasError || !s.checkTransactionState(&prepared.Statement) {
 		return nil

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/notify"
 	"slipstream/internal/pgwire"
 )
@@ -42,7 +44,7 @@ func endDisconnectedSessions(sessions []*session) {
 				open.wake()
 			}
 		} else if open.checksClientConnection.Load() && open.socket.IsPeerClosed() {
-			open.terminate(pgwire.NewError(pgwire.CodeConnectionFailure, "connection to client lost"))
+			open.terminate(pgwire.NewError(pgerrcode.ConnectionFailure, "connection to client lost"))
 		}
 	}
 }
@@ -54,7 +56,7 @@ func (s *Server) endOldBlocks(sessions []*session) map[uint32]*block {
 		switch current := open.block.Load(); {
 		case current == nil:
 		case time.Since(current.startedAt) > s.config.MaxSnapshotAge:
-			current.Interrupt(pgwire.NewError(pgwire.CodeSnapshotTooOld,
+			current.Interrupt(pgwire.NewError(pgerrcode.SnapshotTooOld,
 				"canceling the transaction because it exceeded the replica's maximum snapshot age of %s", s.config.MaxSnapshotAge))
 		case time.Since(current.startedAt) > 2*retentionTime:
 			longBlocks[open.backend.processID] = current
@@ -78,7 +80,7 @@ func (s *Server) endRevokedSessions(sessions []*session) error {
 		if !open.login.storeStartedAt.Equal(storeStartedAt) {
 			open.terminate(errStoreRestarted)
 		} else if reason, isRevoked := reasons[open.login.roleOID]; isRevoked {
-			open.terminate(pgwire.NewError(pgwire.CodeInvalidAuthorization, "terminating connection because role %q %s", open.login.name, reason))
+			open.terminate(pgwire.NewError(pgerrcode.InvalidAuthorizationSpecification, "terminating connection because role %q %s", open.login.name, reason))
 		}
 	}
 	return nil
@@ -100,7 +102,7 @@ func (s *Server) endLockingBlocks(blocks map[uint32]*block) error {
 	processIDs, err := s.catalog.findStrongLockers()
 	for _, processID := range processIDs {
 		if locking := blocks[processID]; locking != nil {
-			locking.Interrupt(pgwire.NewError(pgwire.CodeReadOnlyTransaction, "canceling the transaction because it took a table lock that blocks replication"))
+			locking.Interrupt(pgwire.NewError(pgerrcode.ReadOnlySQLTransaction, "canceling the transaction because it took a table lock that blocks replication"))
 		}
 	}
 	return err

@@ -13,6 +13,8 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/hba"
 	"slipstream/internal/pgwire"
 )
@@ -60,7 +62,7 @@ func (s *session) checkPassword(database string) bool {
 	if !isCorrect && s.fatalError == nil {
 		s.server.metrics.failedLogins.Inc()
 		s.server.config.Logger.Info("password authentication failed", "role", s.login.name, "client", s.socket.RemoteAddr().String())
-		s.abort(pgwire.NewError(pgwire.CodeInvalidPassword, "password authentication failed for user %q", s.login.name))
+		s.abort(pgwire.NewError(pgerrcode.InvalidPassword, "password authentication failed for user %q", s.login.name))
 	}
 	return s.fatalError == nil
 }
@@ -69,7 +71,7 @@ func (s *session) checkPassword(database string) bool {
 func (s *session) requestPassword(code uint32, data ...string) []byte {
 	s.clientOutput = pgwire.AppendMessage(s.clientOutput, 'R', pgwire.EncodeUint32(code), strings.Join(data, ""))
 	if messageType := s.readHandshakeBytes(1)[0]; messageType != 'p' {
-		s.abort(pgwire.NewError(pgwire.CodeProtocolViolation, "expected a password response, got message type %d", messageType))
+		s.abort(pgwire.NewError(pgerrcode.ProtocolViolation, "expected a password response, got message type %d", messageType))
 	}
 	return s.readHandshakeBody()
 }
@@ -108,7 +110,7 @@ func (s *session) exchangeSCRAM() bool {
 	mechanism := string(fields.ReadCString())
 	first := scramFirstPattern.FindStringSubmatch(string(fields.ReadValue()))
 	if first == nil {
-		s.abort(pgwire.NewError(pgwire.CodeProtocolViolation, "malformed SCRAM message"))
+		s.abort(pgwire.NewError(pgerrcode.ProtocolViolation, "malformed SCRAM message"))
 		return false
 	}
 	bindingData, bindingFlag, clientFirst, nonce := first[1], first[2][0], first[3], first[4]+rand.Text()
@@ -117,7 +119,7 @@ func (s *session) exchangeSCRAM() bool {
 		bindingData += string(s.login.channelBinding)
 	case mechanism == scramMechanism && (bindingFlag == 'n' || bindingFlag == 'y' && !offersBinding):
 	default:
-		s.abort(pgwire.NewError(pgwire.CodeInvalidAuthorization, "SCRAM mechanism or channel binding negotiation error"))
+		s.abort(pgwire.NewError(pgerrcode.InvalidAuthorizationSpecification, "SCRAM mechanism or channel binding negotiation error"))
 		return false
 	}
 

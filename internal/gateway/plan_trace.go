@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/gateway/plantrace"
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
@@ -13,7 +15,7 @@ const endTraceSQL = "SELECT slipstream.end_trace()"
 
 const untracedQueryMessage = "a replica cannot tell whether the query reads xmin, xmax, cmin, cmax, large objects or a repeatable sample, because "
 
-var errHiddenTrace = &pgwire.Error{Code: pgwire.CodeObjectNotInPrerequisiteState,
+var errHiddenTrace = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 	Message: untracedQueryMessage + "it also sets client_min_messages",
 	Hint:    "Set client_min_messages in a statement of its own."}
 
@@ -95,7 +97,7 @@ func (s *session) consumeTraceNotice(body []byte, size int) (isConsumed bool) {
 		}
 		return true
 	case matches("DEBUG", "Async_Listen("), matches("DEBUG", "Async_Notify("):
-		s.fail(pgwire.NewError(pgwire.CodeReadOnlyTransaction, "cannot execute LISTEN or NOTIFY on a replica"))
+		s.fail(pgwire.NewError(pgerrcode.ReadOnlySQLTransaction, "cannot execute LISTEN or NOTIFY on a replica"))
 	case !slices.Contains(plantrace.NoticeSeverities[:s.planTrace.HiddenSeverityCount], string(severity)):
 		return false
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"slipstream/internal/pgwire"
@@ -147,7 +148,7 @@ func exchangeBytes(t *testing.T, conn net.Conn, input []byte) string {
 	if err != nil && !strings.Contains(err.Error(), "reset by peer") {
 		t.Fatal(err)
 	}
-	if strings.Contains(string(output), "SFATAL\x00VFATAL\x00C"+pgwire.CodeInternalError) {
+	if strings.Contains(string(output), "SFATAL\x00VFATAL\x00C"+pgerrcode.InternalError) {
 		t.Fatalf("internal error in %q", output)
 	}
 	return string(output)

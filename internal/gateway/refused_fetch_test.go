@@ -3,9 +3,8 @@ package gateway
 import (
 	"testing"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
-
-	"slipstream/internal/pgwire"
 )
 
 func TestRefusedFetchClosesItsCursor(t *testing.T) {
@@ -29,8 +28,8 @@ func TestRefusedFetchClosesItsCursor(t *testing.T) {
 		client.send(test.move...)
 		client.send(&pgproto3.Sync{})
 		client.lastError.Code = ""
-		if client.receive(false); client.lastError.Code != pgwire.CodeSnapshotTooOld {
-			t.Errorf("%s: got SQLSTATE %q, expected %s", describeGroup(test.move), client.lastError.Code, pgwire.CodeSnapshotTooOld)
+		if client.receive(false); client.lastError.Code != pgerrcode.SnapshotTooOld {
+			t.Errorf("%s: got SQLSTATE %q, expected %s", describeGroup(test.move), client.lastError.Code, pgerrcode.SnapshotTooOld)
 		}
 		client.expect("ROLLBACK TO first; FETCH numbers", "!34000 E")
 		client.expect("ROLLBACK", "I")

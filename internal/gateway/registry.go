@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 )
@@ -86,7 +88,7 @@ type registry[Entry interface{ getSize() int }] struct {
 
 func (r *registry[Entry]) checkCapacity(added Entry) *pgwire.Error {
 	if r.size+added.getSize() > maxRegistrySize {
-		return pgwire.NewError(pgwire.CodeProgramLimitExceeded, "the session's prepared statements or portals exceed %d bytes in the gateway", maxRegistrySize)
+		return pgwire.NewError(pgerrcode.ProgramLimitExceeded, "the session's prepared statements or portals exceed %d bytes in the gateway", maxRegistrySize)
 	}
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/pgwire"
 	"slipstream/internal/postgres"
 )
@@ -105,7 +107,7 @@ func (s *session) relayResponse(index int) int {
 		s.finishSnapshotCheck(pending, body)
 	case 'A': // Only LISTEN inside a function can cause a notification.
 	case 'G', 'W':
-		s.abort(pgwire.NewError(pgwire.CodeInternalError, "the store unexpectedly started COPY FROM"))
+		s.abort(pgwire.NewError(pgerrcode.InternalError, "the store unexpectedly started COPY FROM"))
 		return index
 	default:
 		isForwarded = s.shouldForward(pending, responseType)
@@ -175,7 +177,7 @@ func (s *session) fillBackendBuffer() bool {
 	}
 	if s.fatalError == nil {
 		if err := s.backend.reader.Fill(backendBufferSize); err != nil {
-			s.abort(pgwire.NewError(pgwire.CodeAdminShutdown, "terminating connection because the replica's store closed it: %v", err))
+			s.abort(pgwire.NewError(pgerrcode.AdminShutdown, "terminating connection because the replica's store closed it: %v", err))
 		}
 	}
 	return s.fatalError == nil
@@ -243,11 +245,11 @@ func (s *session) relayError(pending *request, prefix []byte, size int) {
 	}
 	s.planTrace.HiddenSeverityCount = 0
 	s.noteComputedNameError(string(code))
-	if s.checkInterruption() && pending.importingLease != nil && string(code) != pgwire.CodeQueryCanceled {
+	if s.checkInterruption() && pending.importingLease != nil && string(code) != pgerrcode.QueryCanceled {
 		message, _ := pgwire.FindErrorField(body, 'M')
-		s.fail(&pgwire.Error{Code: pgwire.CodeSerializationFailure, Message: fmt.Sprintf("could not import the published snapshot: %s", message), Hint: "Retry the transaction."})
+		s.fail(&pgwire.Error{Code: pgerrcode.SerializationFailure, Message: fmt.Sprintf("could not import the published snapshot: %s", message), Hint: "Retry the transaction."})
 	}
-	if string(code) == pgwire.CodeDeadlockDetected {
+	if string(code) == pgerrcode.DeadlockDetected {
 		s.reportDeadlock(body)
 	}
 	if message, _ := pgwire.FindErrorField(body, 'M'); postgres.IsCatalogRace(string(code), string(message)) && !s.hasError {

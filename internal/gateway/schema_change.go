@@ -10,6 +10,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
@@ -28,9 +30,9 @@ const (
 )
 
 var (
-	errChangedDefinition = &pgwire.Error{Code: pgwire.CodeSerializationFailure,
+	errChangedDefinition = &pgwire.Error{Code: pgerrcode.SerializationFailure,
 		Message: "canceling the transaction because a definition that it may use was changed after its snapshot", Hint: "Retry the transaction."}
-	errBlockingLock = &pgwire.Error{Code: pgwire.CodeSerializationFailure,
+	errBlockingLock = &pgwire.Error{Code: pgerrcode.SerializationFailure,
 		Message: "canceling the transaction because it holds a lock that a schema change or TRUNCATE needs", Hint: "Retry the transaction."}
 )
 
@@ -206,7 +208,7 @@ func (s *session) noteGuardError(code, body []byte) {
 	if constraint, _ := pgwire.FindErrorField(body, 'n'); string(constraint) != guardConstraint || s.hasError {
 		return
 	}
-	if s.attempt.conflict = conflictTableCopy; string(code) == pgwire.CodeSerializationFailure {
+	if s.attempt.conflict = conflictTableCopy; string(code) == pgerrcode.SerializationFailure {
 		s.attempt.conflict = conflictSchemaChange
 	}
 }
@@ -214,7 +216,7 @@ func (s *session) noteGuardError(code, body []byte) {
 // checkPrivilegeError takes a denied privilege for a conflict while the store lacks a part of a commit. It may have that
 // commit's REVOKE, but not yet the membership that replaces the privilege.
 func (s *session) checkPrivilegeError(code string) {
-	if code == pgwire.CodeInsufficientPrivilege && !s.hasError && s.block.Load().hasTransactionSnapshot() && s.server.config.Publisher.GetStatus().IsSuspended {
+	if code == pgerrcode.InsufficientPrivilege && !s.hasError && s.block.Load().hasTransactionSnapshot() && s.server.config.Publisher.GetStatus().IsSuspended {
 		s.attempt.conflict = conflictSchemaChange
 		s.fail(errChangedDefinition)
 	}

@@ -40,6 +40,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
@@ -347,6 +348,6 @@ func (s *Server) findExporterLease(snapshotID string) (*snapshot.Lease, error) {
 			}
 		}
 	}
-	return nil, pgwire.NewError(pgwire.CodeInvalidParameterValue,
+	return nil, pgwire.NewError(pgerrcode.InvalidParameterValue,
 		"invalid snapshot identifier %.64q: no open transaction of this replica's clients exported it", snapshotID)
 }

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/gateway/plantrace"
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/gateway/transport"
@@ -138,7 +140,7 @@ func (s *session) run() {
 func (s *session) recoverFromPanic() {
 	if recovered := recover(); recovered != nil {
 		s.server.config.Logger.Error("a gateway session panicked", "panic", recovered, "stack", string(debug.Stack()))
-		s.abort(pgwire.NewError(pgwire.CodeInternalError, "internal error in the gateway"))
+		s.abort(pgwire.NewError(pgerrcode.InternalError, "internal error in the gateway"))
 	}
 }
 
@@ -182,7 +184,7 @@ func (s *session) readMessage() (message []byte, shouldMove bool) {
 		size := pgwire.HeaderSize
 		if unread := reader.Unread(); len(unread) >= pgwire.HeaderSize {
 			if size = pgwire.GetMessageSize(unread); size < pgwire.HeaderSize || size > maxMessageSize {
-				s.abort(pgwire.NewError(pgwire.CodeProtocolViolation, "invalid message length %d: the limit is %d bytes", size-1, maxMessageSize))
+				s.abort(pgwire.NewError(pgerrcode.ProtocolViolation, "invalid message length %d: the limit is %d bytes", size-1, maxMessageSize))
 				break
 			}
 			if size <= len(unread) {
@@ -236,7 +238,7 @@ func (s *session) waitForClient(size int) bool {
 		s.isClientOutputClosed = true
 		return false
 	case s.reservedBytes > 0 && time.Now().After(s.largeMessageDeadline):
-		s.abort(pgwire.NewError(pgwire.CodeProtocolViolation, "the client sent nothing for %s in the middle of a message of %d bytes", largeMessageTimeout, size))
+		s.abort(pgwire.NewError(pgerrcode.ProtocolViolation, "the client sent nothing for %s in the middle of a message of %d bytes", largeMessageTimeout, size))
 	default:
 		s.handleWakeup()
 	}
@@ -315,7 +317,7 @@ func (s *session) finishGroup() {
 	}
 	s.restartIdleTimer()
 	if isOpen := s.block.Load() != nil; isOpen == (s.backend.status == 'I') {
-		s.abort(pgwire.NewError(pgwire.CodeInternalError, "the store's transaction status is %q, but the gateway's transaction block is open: %t", s.backend.status, isOpen))
+		s.abort(pgwire.NewError(pgerrcode.InternalError, "the store's transaction status is %q, but the gateway's transaction block is open: %t", s.backend.status, isOpen))
 	}
 	if s.fatalError != nil {
 		return

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/change"
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
@@ -105,7 +107,7 @@ func applySetting(demand *snapshot.Demand, name, value string) *pgwire.Error {
 		return checkSettingName(name)
 	}
 	if err != nil {
-		return &pgwire.Error{Code: pgwire.CodeInvalidParameterValue, Message: fmt.Sprintf("invalid value for parameter %q: %.64q", name, value), Hint: hint}
+		return &pgwire.Error{Code: pgerrcode.InvalidParameterValue, Message: fmt.Sprintf("invalid value for parameter %q: %.64q", name, value), Hint: hint}
 	}
 	return nil
 }
@@ -115,7 +117,7 @@ func checkSettingName(name string) *pgwire.Error {
 	if !strings.HasPrefix(name, settingPrefix) || slices.Contains(settingNames[:], name) {
 		return nil
 	}
-	return &pgwire.Error{Code: pgwire.CodeUndefinedObject, Message: fmt.Sprintf("unrecognized configuration parameter %.128q", name),
+	return &pgwire.Error{Code: pgerrcode.UndefinedObject, Message: fmt.Sprintf("unrecognized configuration parameter %.128q", name),
 		Hint: "The settings are " + strings.Join(settingNames[:], ", ") + "."}
 }
 
@@ -129,7 +131,7 @@ func checkAssignments(assignments []statement.Assignment) *pgwire.Error {
 		}
 		keepsMode := name == "transaction_read_only" && assignment.Value.IsKnown && booleanValues[statement.LowerASCII(assignment.Value.Value)]
 		if statement.IsTransactionMode(name) && !keepsMode {
-			err = pgwire.NewError(pgwire.CodeActiveTransaction, "parameter %q cannot be changed on a replica", name)
+			err = pgwire.NewError(pgerrcode.ActiveSQLTransaction, "parameter %q cannot be changed on a replica", name)
 		}
 		if err != nil {
 			return err

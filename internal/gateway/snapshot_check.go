@@ -1,6 +1,10 @@
 package gateway
 
-import "slipstream/internal/pgwire"
+import (
+	"github.com/jackc/pgerrcode"
+
+	"slipstream/internal/pgwire"
+)
 
 const (
 	// firstVersionWithoutReset is the first PostgreSQL in which nothing can RESET transaction_read_only or transaction_isolation.
@@ -9,9 +13,9 @@ const (
 	maxWithheldResultSize = 1 << 20
 )
 
-var errIsolationChanged = pgwire.NewError(pgwire.CodeActiveTransaction, "cannot change the isolation level of a transaction on a replica")
+var errIsolationChanged = pgwire.NewError(pgerrcode.ActiveSQLTransaction, "cannot change the isolation level of a transaction on a replica")
 
-var errUncheckedResult = pgwire.NewError(pgwire.CodeFeatureNotSupported,
+var errUncheckedResult = pgwire.NewError(pgerrcode.FeatureNotSupported,
 	"a query that may reset transaction_isolation cannot return more than %d bytes on a replica before PostgreSQL %d",
 	maxWithheldResultSize, firstVersionWithoutReset)
 

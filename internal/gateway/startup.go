@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
@@ -47,11 +49,11 @@ func (s *session) authenticate(ctx context.Context) bool {
 	_, isEncrypted := s.client.(*tls.Conn)
 	switch {
 	case name == "":
-		s.abort(pgwire.NewError(pgwire.CodeInvalidAuthorization, "no PostgreSQL user name specified in startup packet"))
+		s.abort(pgwire.NewError(pgerrcode.InvalidAuthorizationSpecification, "no PostgreSQL user name specified in startup packet"))
 	case s.server.certificate != nil && !isEncrypted && !isLoopback(s.socket.RemoteAddr()):
-		s.abort(pgwire.NewError(pgwire.CodeInvalidAuthorization, "the replica requires TLS for clients on other hosts"))
+		s.abort(pgwire.NewError(pgerrcode.InvalidAuthorizationSpecification, "the replica requires TLS for clients on other hosts"))
 	case !slices.Contains([]string{"", "false", "off", "no", "0"}, parameters["replication"]):
-		s.abort(pgwire.NewError(pgwire.CodeFeatureNotSupported, "a replica does not accept replication connections"))
+		s.abort(pgwire.NewError(pgerrcode.FeatureNotSupported, "a replica does not accept replication connections"))
 	case err != nil:
 		s.refuseConnection(err.Error())
 	case !status.Published:
@@ -69,13 +71,13 @@ func (s *session) authenticate(ctx context.Context) bool {
 		s.roleAnalysis = analysis{catalogRevision: s.server.config.Publisher.CatalogRevision(), startedAt: snapshot.Now()}
 	}
 	if s.fatalError == nil && s.checkPassword(database) && database != store.Database {
-		s.abort(pgwire.NewError(pgwire.CodeInvalidCatalogName, "database %q does not exist: this replica serves %q", database, store.Database))
+		s.abort(pgwire.NewError(pgerrcode.InvalidCatalogName, "database %q does not exist: this replica serves %q", database, store.Database))
 	}
 	return s.fatalError == nil
 }
 
 func (s *session) refuseConnection(reason string) {
-	s.abort(pgwire.NewError(pgwire.CodeCannotConnectNow, "the replica is not accepting connections: %s", reason))
+	s.abort(pgwire.NewError(pgerrcode.CannotConnectNow, "the replica is not accepting connections: %s", reason))
 }
 
 // readStartupParameters negotiates encryption and the protocol version, and serves cancel requests.
@@ -108,7 +110,7 @@ func (s *session) readStartupParameters() map[string]string {
 		case code>>16 == protocolVersion>>16:
 			return s.decodeStartupParameters(&fields, code)
 		default:
-			s.abort(pgwire.NewError(pgwire.CodeFeatureNotSupported, "unsupported frontend protocol %d.%d: the replica supports 3.0", code>>16, code&0xffff))
+			s.abort(pgwire.NewError(pgerrcode.FeatureNotSupported, "unsupported frontend protocol %d.%d: the replica supports 3.0", code>>16, code&0xffff))
 			return nil
 		}
 	}
@@ -127,7 +129,7 @@ func (s *session) acceptDirectTLS(prefix []byte) []byte {
 	s.startTLS(prefixedConn{s.socket, io.MultiReader(bytes.NewReader(prefix), s.socket)})
 	header := s.readHandshakeBytes(4)
 	if encrypted, ok := s.client.(*tls.Conn); !ok || encrypted.ConnectionState().NegotiatedProtocol == "" {
-		s.abort(pgwire.NewError(pgwire.CodeProtocolViolation, `a direct TLS connection requires the ALPN protocol "postgresql"`))
+		s.abort(pgwire.NewError(pgerrcode.ProtocolViolation, `a direct TLS connection requires the ALPN protocol "postgresql"`))
 	}
 	return header
 }
@@ -138,7 +140,7 @@ func (s *session) readHandshakeBody() []byte { return s.readAnnouncedBody(s.read
 func (s *session) readAnnouncedBody(header []byte) []byte {
 	length := binary.BigEndian.Uint32(header)
 	if length < 4 || length > maxHandshakeMessageSize {
-		s.abort(pgwire.NewError(pgwire.CodeProtocolViolation, "invalid length %d of a startup message: the limit is %d bytes", length, maxHandshakeMessageSize))
+		s.abort(pgwire.NewError(pgerrcode.ProtocolViolation, "invalid length %d of a startup message: the limit is %d bytes", length, maxHandshakeMessageSize))
 		return nil
 	}
 	return s.readHandshakeBytes(int(length) - 4)

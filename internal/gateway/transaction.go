@@ -4,6 +4,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/gateway/statement"
 	"slipstream/internal/pgwire"
 	"slipstream/internal/snapshot"
@@ -203,7 +205,7 @@ func (s *session) extendPrologue(executed command) {
 		return
 	}
 	if t.prologueSize += len(executed.sql) + len(executed.arguments) + entrySize; t.prologueSize > maxPrologueSize {
-		s.fail(pgwire.NewError(pgwire.CodeProgramLimitExceeded, "the settings and savepoints before a transaction's first query exceed %d bytes", maxPrologueSize))
+		s.fail(pgwire.NewError(pgerrcode.ProgramLimitExceeded, "the settings and savepoints before a transaction's first query exceed %d bytes", maxPrologueSize))
 		return
 	}
 	executed.sql = strings.Clone(executed.sql)
@@ -215,7 +217,7 @@ func (s *session) executeLocally(next *statement.Statement) {
 	t := &s.transaction
 	tag := next.Tag
 	if next.Serializable {
-		s.warn(pgwire.NewError(pgwire.CodeWarning, "a replica runs SERIALIZABLE transactions as REPEATABLE READ"))
+		s.warn(pgwire.NewError(pgerrcode.Warning, "a replica runs SERIALIZABLE transactions as REPEATABLE READ"))
 	}
 	switch next.Kind {
 	case statement.Empty:
@@ -223,7 +225,7 @@ func (s *session) executeLocally(next *statement.Statement) {
 		return
 	case statement.Begin:
 		if t.isExplicit {
-			s.warn(pgwire.NewError(pgwire.CodeActiveTransaction, "there is already a transaction in progress"))
+			s.warn(pgwire.NewError(pgerrcode.ActiveSQLTransaction, "there is already a transaction in progress"))
 		}
 		t.isExplicit = true
 	case statement.Commit, statement.Rollback:
@@ -231,7 +233,7 @@ func (s *session) executeLocally(next *statement.Statement) {
 			return
 		}
 		if !t.isExplicit {
-			s.warn(pgwire.NewError(pgwire.CodeNoActiveTransaction, "there is no transaction in progress"))
+			s.warn(pgwire.NewError(pgerrcode.NoActiveSQLTransaction, "there is no transaction in progress"))
 		}
 		if t.isFailed {
 			tag = "ROLLBACK"
@@ -252,7 +254,7 @@ func (s *session) executeLocally(next *statement.Statement) {
 
 func (s *session) requireExplicitTransaction(commandName string) bool {
 	if !s.transaction.isExplicit {
-		s.fail(pgwire.NewError(pgwire.CodeNoActiveTransaction, "%s can only be used in transaction blocks", commandName))
+		s.fail(pgwire.NewError(pgerrcode.NoActiveSQLTransaction, "%s can only be used in transaction blocks", commandName))
 	}
 	return !s.hasError
 }
@@ -283,7 +285,7 @@ func (s *session) executeSavepoint(next *statement.Statement) {
 
 func (s *session) discardAll() {
 	if s.transaction.isExplicit || s.transaction.hasStatement {
-		s.fail(pgwire.NewError(pgwire.CodeActiveTransaction, "DISCARD ALL cannot run inside a transaction block"))
+		s.fail(pgwire.NewError(pgerrcode.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block"))
 		return
 	}
 	s.rollbackBlock()

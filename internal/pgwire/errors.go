@@ -3,37 +3,8 @@ package pgwire
 import (
 	"fmt"
 	"strings"
-)
 
-// SQLSTATE codes.
-const (
-	CodeWarning                      = "01000"
-	CodeConnectionFailure            = "08006"
-	CodeProtocolViolation            = "08P01"
-	CodeFeatureNotSupported          = "0A000"
-	CodeInvalidParameterValue        = "22023"
-	CodeActiveTransaction            = "25001"
-	CodeReadOnlyTransaction          = "25006"
-	CodeNoActiveTransaction          = "25P01"
-	codeInFailedTransaction          = "25P02"
-	CodeInvalidStatementName         = "26000"
-	CodeInvalidAuthorization         = "28000"
-	CodeInvalidPassword              = "28P01"
-	CodeInvalidCatalogName           = "3D000"
-	CodeSerializationFailure         = "40001"
-	CodeDeadlockDetected             = "40P01"
-	CodeInsufficientPrivilege        = "42501"
-	CodeSyntaxError                  = "42601"
-	CodeUndefinedObject              = "42704"
-	CodeReservedName                 = "42939"
-	CodeTooManyConnections           = "53300"
-	CodeProgramLimitExceeded         = "54000"
-	CodeObjectNotInPrerequisiteState = "55000"
-	CodeQueryCanceled                = "57014"
-	CodeAdminShutdown                = "57P01"
-	CodeCannotConnectNow             = "57P03"
-	CodeSnapshotTooOld               = "72000"
-	CodeInternalError                = "XX000"
+	"github.com/jackc/pgerrcode"
 )
 
 // Error is an error or warning that the gateway itself sends to a client.
@@ -60,9 +31,9 @@ func (e *Error) AppendResponse(output []byte, severity string) []byte {
 }
 
 var (
-	ErrInFailedTransaction = NewError(codeInFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block")
-	ErrMalformedMessage    = NewError(CodeProtocolViolation, "invalid message format")
-	ErrCanceledByUser      = NewError(CodeQueryCanceled, "canceling statement due to user request")
+	ErrInFailedTransaction = NewError(pgerrcode.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
+	ErrMalformedMessage    = NewError(pgerrcode.ProtocolViolation, "invalid message format")
+	ErrCanceledByUser      = NewError(pgerrcode.QueryCanceled, "canceling statement due to user request")
 )
 
 // FindErrorField returns a field of an ErrorResponse body and the index of its value, or nil.

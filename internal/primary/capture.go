@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -49,7 +50,7 @@ func ReadCaptureState(ctx context.Context, conn *pgx.Conn) (state CaptureState, 
 // findInterruption interprets the outcome of a statement that contains capture.StateSQL.
 func findInterruption(reason *string, err error) error {
 	// A missing or altered object causes errors of these classes: unsupported feature, cardinality, data, constraint, schema, and syntax or access.
-	if serverErr, _ := errors.AsType[*pgconn.PgError](err); HasErrorCode(err, "0A", "21", "22", "23", "3F", "42", codeNotInPrerequisiteState) {
+	if serverErr, _ := errors.AsType[*pgconn.PgError](err); HasErrorCode(err, "0A", "21", "22", "23", "3F", "42", pgerrcode.ObjectNotInPrerequisiteState) {
 		reason = &serverErr.Message
 	}
 	if reason == nil {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
@@ -33,7 +34,7 @@ func ReadHistory(ctx context.Context, conn *pgconn.PgConn) (change.Lineage, erro
 	}
 
 	row, err := queryRow(ctx, conn, fmt.Sprintf("TIMELINE_HISTORY %d", history.Timeline), 2)
-	if HasErrorCode(err, CodeUndefinedFile) {
+	if HasErrorCode(err, pgerrcode.UndefinedFile) {
 		// A server restored without its history file has no known ancestor.
 		return lineage, nil
 	}

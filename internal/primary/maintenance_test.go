@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
 )
@@ -36,7 +38,7 @@ func TestUpgradeJoinsNoLockQueueBehindADump(t *testing.T) {
 		"ALTER TABLE slipstream.capture_state DROP staging_xid, DROP staging_versions, DROP older_slots;"+recordInstallationSQL, 1))
 	pgtest.Exec(t, conn, "BEGIN; LOCK slipstream.capture_state IN ACCESS SHARE MODE")
 	// A wait in the queue ends with "canceling statement due to lock timeout".
-	if _, err := server.Open(t).Exec(t.Context(), SetupSQL()); !HasErrorCode(err, codeLockNotAvailable) || !strings.Contains(err.Error(), "capture_state") {
+	if _, err := server.Open(t).Exec(t.Context(), SetupSQL()); !HasErrorCode(err, pgerrcode.LockNotAvailable) || !strings.Contains(err.Error(), "capture_state") {
 		t.Errorf("err = %v, expected the end of a poll for capture_state", err)
 	}
 	pgtest.Exec(t, conn, "COMMIT")

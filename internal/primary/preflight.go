@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 )
 
@@ -123,7 +124,7 @@ func checkReplicationAccess(ctx context.Context, conn *pgx.Conn, report *Report)
 			Close(replication)
 		case errors.Is(err, ErrSynchronousStandby):
 			// checkSettings reports it.
-		case !HasErrorCode(err, codeInvalidAuthorization, codeInsufficientPrivilege, codeTooManyConnections) && logical:
+		case !HasErrorCode(err, pgerrcode.InvalidAuthorizationSpecification, pgerrcode.InsufficientPrivilege, pgerrcode.TooManyConnections) && logical:
 			return err
 		case logical:
 			report.addProblem(SeverityError,

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -156,7 +157,7 @@ func TestSetupTimesOutOnALockedTable(t *testing.T) {
 	conn := server.Open(t)
 	pgtest.Exec(t, conn, "CREATE TABLE items (id int PRIMARY KEY)")
 	pgtest.Exec(t, conn, "BEGIN; LOCK items")
-	if err := Setup(t.Context(), server.TCPDSN()); !HasErrorCode(err, codeLockNotAvailable) {
+	if err := Setup(t.Context(), server.TCPDSN()); !HasErrorCode(err, pgerrcode.LockNotAvailable) {
 		t.Fatalf("Setup returned %v, expected a lock timeout", err)
 	}
 	// An open write transaction is no obstacle.

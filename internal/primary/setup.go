@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/notify"
@@ -71,7 +72,7 @@ func wrapInTransaction(statements string) string {
 func runScript(ctx context.Context, conn *pgx.Conn, script string) error {
 	for attempt := 1; ; attempt++ {
 		err := conn.PgConn().Exec(ctx, script).Close()
-		if !HasErrorCode(err, codeLockNotAvailable, codeDeadlockDetected) {
+		if !HasErrorCode(err, pgerrcode.LockNotAvailable, pgerrcode.DeadlockDetected) {
 			return err
 		}
 		if attempt == lockAttemptCount {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 )
 
@@ -26,10 +27,10 @@ func DropSlot(ctx context.Context, conn *pgx.Conn, name string) error {
 	defer cancel()
 	for {
 		_, err := conn.Exec(ctx, "SELECT pg_drop_replication_slot($1)", name)
-		if err == nil || HasErrorCode(err, codeUndefinedObject) {
+		if err == nil || HasErrorCode(err, pgerrcode.UndefinedObject) {
 			return nil
 		}
-		if HasErrorCode(err, codeObjectInUse) {
+		if HasErrorCode(err, pgerrcode.ObjectInUse) {
 			_, err = conn.Exec(ctx, "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = $1", name)
 		}
 		if err != nil {

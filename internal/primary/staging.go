@@ -28,7 +28,7 @@ func EnablePublications(ctx context.Context, conn *pgconn.PgConn, slotName strin
 	case err == nil && results[1].CommandTag.RowsAffected() > 0:
 		return capture.PublicationNames, nil
 	case err == nil || HasErrorCode(err, codeUndefinedFunction, codeInvalidSchemaName):
-		return []string{PublicationName}, nil
+		return []string{capture.PublicationName}, nil
 	}
 	return nil, fmt.Errorf("enable the staging publications for slot %s: %w", slotName, err)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
@@ -107,7 +108,7 @@ func (s *serverSlots) checkStandby(isLogical bool) error {
 // changeStandbySlot evaluates call for the slot $1, unless the server has been promoted or another relay has just used or dropped the slot.
 func changeStandbySlot(ctx context.Context, conn *pgx.Conn, call string, arguments ...any) error {
 	_, err := conn.Exec(ctx, "SELECT "+call+" FROM pg_replication_slots WHERE slot_name = $1 AND pg_is_in_recovery()", arguments...)
-	if err != nil && !HasErrorCode(err, codeObjectInUse, codeUndefinedObject) {
+	if err != nil && !HasErrorCode(err, pgerrcode.ObjectInUse, pgerrcode.UndefinedObject) {
 		return fmt.Errorf("change replication slot %s: %w", arguments[0], err)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/schema/capture"
@@ -170,7 +171,7 @@ func listForeignSlotClaims(ctx context.Context, conn *pgx.Conn, hasUnclaimedSlot
 		config := conn.Config()
 		config.Database = database
 		other, err := connectConfig(ctx, config)
-		if HasErrorCode(err, codeInvalidAuthorization, codeInsufficientPrivilege) || !hasUnclaimedSlot && HasErrorCode(err, codeTooManyConnections) {
+		if HasErrorCode(err, pgerrcode.InvalidAuthorizationSpecification, pgerrcode.InsufficientPrivilege) || !hasUnclaimedSlot && HasErrorCode(err, pgerrcode.TooManyConnections) {
 			continue
 		}
 		if err != nil {

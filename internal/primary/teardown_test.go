@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/testsupport"
 )
@@ -53,8 +55,8 @@ func TestTeardownBesideADatabaseAtItsConnectionLimit(t *testing.T) {
 	}
 	testsupport.RequireNoError(t, ClaimSlot(t.Context(), conn, "00000000000a"))
 	dsn := server.TCPDSN() + "&user=operator&password=secret"
-	if report, err := Teardown(t.Context(), dsn); !HasErrorCode(err, codeTooManyConnections) || len(report.DroppedSlots) > 0 {
-		t.Errorf("Teardown beside a slot of unknown owner returned %+v, %v; expected no dropped slot and SQLSTATE %s", report, err, codeTooManyConnections)
+	if report, err := Teardown(t.Context(), dsn); !HasErrorCode(err, pgerrcode.TooManyConnections) || len(report.DroppedSlots) > 0 {
+		t.Errorf("Teardown beside a slot of unknown owner returned %+v, %v; expected no dropped slot and SQLSTATE %s", report, err, pgerrcode.TooManyConnections)
 	}
 	pgtest.Exec(t, conn, "SELECT pg_drop_replication_slot('slipstream_00000000000b')")
 	if report, err := Teardown(t.Context(), dsn); err != nil || !slices.Equal(report.DroppedSlots, []string{"slipstream_00000000000a"}) {

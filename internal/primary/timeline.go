@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
@@ -158,7 +159,7 @@ func (g *TimelineGuard) admitConnection(ctx context.Context, conn *pgconn.PgConn
 		command = identifySystemCommand
 	}
 	history, err := queryTimeline(ctx, conn, command)
-	if HasErrorCode(err, codeInsufficientPrivilege) {
+	if HasErrorCode(err, pgerrcode.InsufficientPrivilege) {
 		return nil
 	} else if err != nil {
 		return err

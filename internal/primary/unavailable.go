@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"slipstream/internal/change"
@@ -17,7 +18,7 @@ func IsUnavailable(err error) bool {
 		return true
 	}
 	if _, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
-		return HasErrorCode(err, codeAdminShutdown, codeCrashShutdown, codeCannotConnectNow, codeTooManyConnections)
+		return HasErrorCode(err, pgerrcode.AdminShutdown, pgerrcode.CrashShutdown, pgerrcode.CannotConnectNow, pgerrcode.TooManyConnections)
 	}
 	_, isNetworkError := errors.AsType[net.Error](err)
 	return isNetworkError || pgconn.Timeout(err) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, pgconn.ErrConnClosed)

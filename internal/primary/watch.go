@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
@@ -42,7 +43,7 @@ func (f *Feedback) Watch(ctx context.Context, dsn string, getFlushed func() chan
 		switch {
 		case errors.Is(err, ErrSynchronousStandby):
 			return err
-		case HasErrorCode(err, codeCannotConnectNow):
+		case HasErrorCode(err, pgerrcode.CannotConnectNow):
 			if refusalCount++; refusalCount == shutdownCheckCount {
 				return fmt.Errorf("the primary is shutting down: %w", err)
 			}

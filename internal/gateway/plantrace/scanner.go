@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"strconv"
 
+	"github.com/jackc/pgerrcode"
+
 	"slipstream/internal/change"
 	"slipstream/internal/pgwire"
 )
@@ -11,13 +13,13 @@ import (
 // maxPlanTokenSize is longer than every token that Scanner looks for.
 const maxPlanTokenSize = 32
 
-var ErrTransactionColumn = &pgwire.Error{Code: pgwire.CodeObjectNotInPrerequisiteState,
+var ErrTransactionColumn = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 	Message: "cannot read the system columns xmin, xmax, cmin and cmax on a replica: the primary's transaction IDs are not replicated",
 	Hint:    "Read them on the primary."}
 
-var errLargeObjects = &pgwire.Error{Code: pgwire.CodeObjectNotInPrerequisiteState, Message: "large objects are not replicated", Hint: "Read them on the primary, or give pg_dump --no-blobs."}
+var errLargeObjects = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState, Message: "large objects are not replicated", Hint: "Read them on the primary, or give pg_dump --no-blobs."}
 
-var errRepeatableSample = &pgwire.Error{Code: pgwire.CodeObjectNotInPrerequisiteState,
+var errRepeatableSample = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 	Message: "TABLESAMPLE with REPEATABLE selects rows by their pages, which differ from the primary's", Hint: "Omit REPEATABLE, or select rows by a hash of their key."}
 
 // Trace is what a session has learned from the notices of queuePlanTracing.

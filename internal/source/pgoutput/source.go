@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
@@ -159,7 +160,7 @@ func (s *logicalSource) classifyFailure(delivered progress, err error) error {
 	}
 	serverErr, isServerErr := errors.AsType[*pgconn.PgError](err)
 	// A missing library is no property of the slot.
-	isFileMissing := isServerErr && serverErr.Code == primary.CodeUndefinedFile && serverErr.File != "dfmgr.c"
+	isFileMissing := isServerErr && serverErr.Code == pgerrcode.UndefinedFile && serverErr.File != "dfmgr.c"
 	if !isFileMissing && !primary.HasErrorCode(err, internalErrorCode) {
 		return err
 	}

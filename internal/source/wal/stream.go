@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -262,7 +263,7 @@ func (s *stream) handleMessage(messageType byte, body []byte) (bool, error) {
 
 func parseServerError(body []byte) error {
 	err := primary.ParseServerError(body)
-	if primary.HasErrorCode(err, primary.CodeUndefinedFile) {
+	if primary.HasErrorCode(err, pgerrcode.UndefinedFile) {
 		return fmt.Errorf("%w: %w", change.ErrGap, err)
 	}
 	return err
