@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 )
 
 func newPreflightCommand() *cobra.Command {
@@ -22,13 +22,13 @@ func newPreflightCommand() *cobra.Command {
 
 	command.RunE = func(*cobra.Command, []string) error {
 		if *printsSQL {
-			return printResult(command, map[string]string{"sql": primary.SetupSQL()}, func(output io.Writer) { fmt.Fprintln(output, primary.SetupSQL()) })
+			return printResult(command, map[string]string{"sql": setup.SetupSQL()}, func(output io.Writer) { fmt.Fprintln(output, setup.SetupSQL()) })
 		}
 		dsn, err := dsnFlags.readDSN()
 		if err != nil {
 			return err
 		}
-		report, err := primary.Preflight(command.Context(), dsn)
+		report, err := setup.Preflight(command.Context(), dsn)
 		if err != nil {
 			return err
 		}
@@ -40,7 +40,7 @@ func newPreflightCommand() *cobra.Command {
 	return command
 }
 
-func printPreflightReport(output io.Writer, report primary.Report) {
+func printPreflightReport(output io.Writer, report setup.Report) {
 	for _, problem := range report.Problems {
 		fmt.Fprintf(output, "%s: %s\n  fix: %s\n", problem.Severity, problem.Message, problem.Fix)
 	}
@@ -63,7 +63,7 @@ func newTeardownCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report, err := primary.Teardown(command.Context(), dsn)
+		report, err := setup.Teardown(command.Context(), dsn)
 		if err != nil {
 			return err
 		}
@@ -72,7 +72,7 @@ func newTeardownCommand() *cobra.Command {
 	return command
 }
 
-func printTeardownReport(output io.Writer, report primary.TeardownReport) {
+func printTeardownReport(output io.Writer, report setup.TeardownReport) {
 	for _, slot := range report.DroppedSlots {
 		fmt.Fprintf(output, "Dropped replication slot %s.\n", slot)
 	}

@@ -5,17 +5,17 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/testsupport"
 )
 
 func TestTeardownReportsPublicationsWithoutTheSchema(t *testing.T) {
 	t.Parallel()
 	server := pgtest.StartPrimary(t, nil)
-	testsupport.RequireNoError(t, primary.Setup(t.Context(), server.TCPDSN()))
+	testsupport.RequireNoError(t, setup.Setup(t.Context(), server.TCPDSN()))
 	pgtest.Exec(t, server.Open(t), "DROP SCHEMA slipstream CASCADE")
 	for _, expected := range []string{"Dropped Slipstream's publications.\n", "The database holds nothing of Slipstream's.\n"} {
-		report, err := primary.Teardown(t.Context(), server.TCPDSN())
+		report, err := setup.Teardown(t.Context(), server.TCPDSN())
 		testsupport.RequireNoError(t, err)
 		var output strings.Builder
 		if printTeardownReport(&output, report); output.String() != expected {

@@ -18,14 +18,14 @@ var (
 	// LogicalSlot excludes a slot that would take long to catch up, and one that can predate the publication:
 	// it would omit the earlier rows of a transaction that is still open.
 	LogicalSlot = SlotKind{`plugin = 'pgoutput' AND database = current_database() AND pg_current_wal_lsn() - confirmed_flush_lsn < 2 ^ 30
-		AND (SELECT bool_and(age(p.xmin) > age(s.catalog_xmin)) FROM pg_publication p WHERE ` + isOwnPublicationSQL + `)`,
+		AND (SELECT bool_and(age(p.xmin) > age(s.catalog_xmin)) FROM pg_publication p WHERE ` + IsOwnPublicationSQL + `)`,
 		"slot_name <> $1, restart_lsn DESC", "pg_copy_logical_replication_slot"}
 )
 
 // AdoptSlot makes name a free slot that covers the transactions that are open, as a new one would not. It keeps the
 // slot of that name or copies that of another running relay. If neither is usable it drops the slot and returns false.
 func AdoptSlot(ctx context.Context, conn *pgx.Conn, name string, kind SlotKind) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, dropSlotTimeout)
+	ctx, cancel := context.WithTimeout(ctx, DropSlotTimeout)
 	defer cancel()
 	var original string
 	for isActive := true; isActive; {

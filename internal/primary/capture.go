@@ -59,7 +59,7 @@ func findInterruption(reason *string, err error) error {
 	return fmt.Errorf("%w: %s", ErrCaptureInterrupted, *reason)
 }
 
-const findRestoreSQL = `
+const FindRestoreSQL = `
 	SELECT coalesce(min(format('%s (process %s)', application_name, pid)), '') FROM pg_stat_activity
 	WHERE datname = current_database() AND (application_name = 'pg_restore'
 	    OR application_name = 'psql' AND (state = 'active' OR state_change > now() - interval '1 s')
@@ -70,7 +70,7 @@ const findRestoreSQL = `
 // FindRestore names a session that seems to be restoring a dump into the database, or returns "". The dump contains
 // the objects of set-up, so the restore would fail if a relay created them first.
 func FindRestore(ctx context.Context, conn *pgx.Conn) (session string, err error) {
-	err = conn.QueryRow(ctx, findRestoreSQL).Scan(&session)
+	err = conn.QueryRow(ctx, FindRestoreSQL).Scan(&session)
 	return session, err
 }
 

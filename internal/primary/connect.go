@@ -27,7 +27,7 @@ const (
 	// A client must send status updates more often, also while it does not read.
 	WALSenderTimeout = 10 * time.Second
 
-	defaultConnectTimeout = 5 * time.Second
+	DefaultConnectTimeout = 5 * time.Second
 
 	databaseOIDKey = "slipstream.database_oid"
 )
@@ -61,14 +61,14 @@ var keepaliveSettings = map[string]string{"tcp_keepalives_idle": "5", "tcp_keepa
 // Connect opens an ordinary connection to the host of dsn that is not in recovery. The session
 // has search_path pg_catalog, no timeouts, and the database's encoding as its client encoding.
 func Connect(ctx context.Context, dsn string) (*pgx.Conn, error) {
-	config, err := parseDSN(dsn)
+	config, err := ParseDSN(dsn)
 	if err != nil {
 		return nil, err
 	}
-	return connectConfig(ctx, config)
+	return ConnectConfig(ctx, config)
 }
 
-func connectConfig(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, error) {
+func ConnectConfig(ctx context.Context, config *pgx.ConnConfig) (*pgx.Conn, error) {
 	conn, err := connectToPrimary(ctx, config, connectHost)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the primary: %w", err)
@@ -98,7 +98,7 @@ func ConnectReplication(ctx context.Context, dsn string, logical bool) (*pgconn.
 
 // ConnectReplication is the function ConnectReplication over a customized socket.
 func (t Transport) ConnectReplication(ctx context.Context, dsn string, logical bool) (*pgconn.PgConn, error) {
-	config, err := parseDSN(dsn)
+	config, err := ParseDSN(dsn)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +144,7 @@ func Close(conn interface{ Close(context.Context) error }) {
 	_ = conn.Close(ctx)
 }
 
-func parseDSN(dsn string) (*pgx.ConnConfig, error) {
+func ParseDSN(dsn string) (*pgx.ConnConfig, error) {
 	config, err := pgx.ParseConfig(dsn)
 	if err != nil {
 		// The parser's message quotes the DSN, and its password redaction is best effort.
@@ -154,7 +154,7 @@ func parseDSN(dsn string) (*pgx.ConnConfig, error) {
 		return nil, errors.New("invalid primary DSN: expected postgres://user@host:port/database or keyword=value pairs")
 	}
 	if config.ConnectTimeout == 0 {
-		config.ConnectTimeout = defaultConnectTimeout
+		config.ConnectTimeout = DefaultConnectTimeout
 	}
 	config.DialFunc = Transport{}.newDialFunc(config.ConnectTimeout)
 	config.ValidateConnect = validateSession
@@ -189,7 +189,7 @@ func disableEncodingConversion(ctx context.Context, conn *pgconn.PgConn) error {
 }
 
 func fetchDatabaseOID(ctx context.Context, config *pgx.ConnConfig) (uint32, error) {
-	conn, err := connectConfig(ctx, config)
+	conn, err := ConnectConfig(ctx, config)
 	if err != nil {
 		return 0, err
 	}

@@ -96,11 +96,11 @@ func (g *TimelineGuard) RejectFormerHost() error {
 
 // CheckSinglePrimary fails if two servers of dsn are primaries of one timeline. A scan could not tell which of them the relays follow.
 func CheckSinglePrimary(ctx context.Context, dsn string) error {
-	config, err := parseDSN(dsn)
+	config, err := ParseDSN(dsn)
 	if err != nil {
 		return err
 	}
-	hosts := splitHosts(config)
+	hosts := SplitHosts(config)
 	if len(hosts) < 2 {
 		return nil
 	}
@@ -110,7 +110,7 @@ func CheckSinglePrimary(ctx context.Context, dsn string) error {
 	var group sync.WaitGroup
 	for index, h := range hosts {
 		group.Go(func() {
-			session := newHostSession(h)
+			session := NewHostSession(h)
 			defer session.Close()
 			_ = session.Run(ctx, surveyTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) { // A silent host is no primary.
 				if err = conn.QueryRow(ctx, StartTimeSQL).Scan(&startTimes[index]); err == nil {
@@ -125,7 +125,7 @@ func CheckSinglePrimary(ctx context.Context, dsn string) error {
 	first := slices.Index(histories, latest)
 	for index, history := range histories {
 		if history.Timeline != 0 && history == latest && !startTimes[index].Equal(startTimes[first]) {
-			return fmt.Errorf("%s and %s are both primaries of timeline %d; stop the former one", hosts[first].address, hosts[index].address, latest.Timeline)
+			return fmt.Errorf("%s and %s are both primaries of timeline %d; stop the former one", hosts[first].Address, hosts[index].Address, latest.Timeline)
 		}
 	}
 	return nil

@@ -20,24 +20,24 @@ const connectStagger = 250 * time.Millisecond
 // surveyTimeout bounds the wait for the other hosts of a DSN at the first connection of a process.
 const surveyTimeout = time.Second
 
-// host is one of the servers that a DSN lists.
-type host struct {
-	address string
+// Host is one of the servers that a DSN lists.
+type Host struct {
+	Address string
 	config  *pgx.ConnConfig
 }
 
-// splitHosts returns a configuration for each host of config, with its own TLS alternatives.
-func splitHosts(config *pgx.ConnConfig) (hosts []host) {
+// SplitHosts returns a configuration for each host of config, with its own TLS alternatives.
+func SplitHosts(config *pgx.ConnConfig) (hosts []Host) {
 	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
 	for _, target := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
 		_, address := pgconn.NetworkAddress(target.Host, target.Port)
-		if index := slices.IndexFunc(hosts, func(h host) bool { return h.address == address }); index >= 0 {
+		if index := slices.IndexFunc(hosts, func(h Host) bool { return h.Address == address }); index >= 0 {
 			hosts[index].config.Fallbacks = append(hosts[index].config.Fallbacks, target)
 			continue
 		}
 		single := config.Copy()
 		single.Host, single.Port, single.TLSConfig, single.Fallbacks = target.Host, target.Port, target.TLSConfig, nil
-		hosts = append(hosts, host{address, single})
+		hosts = append(hosts, Host{address, single})
 	}
 	return hosts
 }
@@ -48,18 +48,18 @@ type connection interface{ Close(context.Context) error }
 // connectToPrimary returns a connection that connect opens to a host of config, other than a former primary.
 // It begins with the last known primary. The first call of a process asks every host, because the first that answers can be a former one.
 func connectToPrimary[Conn connection](ctx context.Context, config *pgx.ConnConfig, connect func(context.Context, *pgx.ConnConfig) (Conn, error)) (Conn, error) {
-	hosts := splitHosts(config)
+	hosts := SplitHosts(config)
 	guard := getTimelineGuard(hosts)
 	for _, h := range hosts {
 		h.config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 			if err := config.ValidateConnect(ctx, conn); err != nil {
 				return err
 			}
-			return guard.admitConnection(ctx, conn, h.address, config.RuntimeParams["replication"] != "")
+			return guard.admitConnection(ctx, conn, h.Address, config.RuntimeParams["replication"] != "")
 		}
 	}
 	last, hasConnected := guard.getLastPrimary()
-	if index := slices.IndexFunc(hosts, func(h host) bool { return h.address == last }); index > 0 {
+	if index := slices.IndexFunc(hosts, func(h Host) bool { return h.Address == last }); index > 0 {
 		hosts = slices.Concat(hosts[index:], hosts[:index])
 	}
 	conn, index, err := connectToFirst(ctx, hosts, connect)
@@ -68,13 +68,13 @@ func connectToPrimary[Conn connection](ctx context.Context, config *pgx.ConnConf
 		conn, index, err = connectToFirst(ctx, hosts, connect)
 	}
 	if err == nil {
-		guard.setLastPrimary(hosts[index].address)
+		guard.setLastPrimary(hosts[index].Address)
 	}
 	return conn, err
 }
 
 // hasPrimary connects to all of hosts, which records their timelines, and reports whether any has been accepted.
-func hasPrimary[Conn connection](ctx context.Context, hosts []host, connect func(context.Context, *pgx.ConnConfig) (Conn, error)) bool {
+func hasPrimary[Conn connection](ctx context.Context, hosts []Host, connect func(context.Context, *pgx.ConnConfig) (Conn, error)) bool {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	var group sync.WaitGroup
@@ -93,7 +93,7 @@ func hasPrimary[Conn connection](ctx context.Context, hosts []host, connect func
 
 // connectToFirst returns the first connection that opens, and its index in hosts. An unreachable host
 // delays it by connectStagger instead of the connection timeout.
-func connectToFirst[Conn connection](ctx context.Context, hosts []host, connect func(context.Context, *pgx.ConnConfig) (Conn, error)) (Conn, int, error) {
+func connectToFirst[Conn connection](ctx context.Context, hosts []Host, connect func(context.Context, *pgx.ConnConfig) (Conn, error)) (Conn, int, error) {
 	var pendingCount atomic.Int64
 	pendingCount.Store(int64(len(hosts)))
 	conn, index, errs := notify.RunStaggered(ctx, len(hosts), connectStagger, func(ctx context.Context, index int) (Conn, error) {

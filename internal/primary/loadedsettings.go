@@ -56,7 +56,7 @@ func (r *LoadedSettingsReader) CorrectSettings(ctx context.Context, conn *pgx.Co
 }
 
 func showServerSettings(ctx context.Context, dsn string, names []string) (values []string, _ error) {
-	config, err := parseDSN(dsn)
+	config, err := ParseDSN(dsn)
 	if err != nil {
 		return nil, err
 	}

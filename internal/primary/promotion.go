@@ -35,7 +35,7 @@ type PromotionMonitor struct {
 }
 
 type roleProber struct {
-	host    host
+	host    Host
 	wakeups chan struct{}
 	role    HostRole
 	// startTime is that of the latest completed probe.
@@ -46,11 +46,11 @@ type roleProber struct {
 
 // NewPromotionMonitor returns a monitor that probes nothing before Run, nor if dsn has a single host.
 func NewPromotionMonitor(dsn string) (*PromotionMonitor, error) {
-	config, err := parseDSN(dsn)
+	config, err := ParseDSN(dsn)
 	if err != nil {
 		return nil, err
 	}
-	hosts := splitHosts(config)
+	hosts := SplitHosts(config)
 	m := &PromotionMonitor{guard: getTimelineGuard(hosts)}
 	if len(hosts) > 1 {
 		for _, h := range hosts {
@@ -70,16 +70,16 @@ func (m *PromotionMonitor) Run(ctx context.Context) {
 }
 
 func (m *PromotionMonitor) runProber(ctx context.Context, prober *roleProber) {
-	session := newHostSession(prober.host)
+	session := NewHostSession(prober.host)
 	defer session.Close()
 	for {
 		startTime := time.Now()
 		var history change.History
-		err := session.Run(ctx, defaultConnectTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
+		err := session.Run(ctx, DefaultConnectTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) {
 			if history, err = queryTimeline(ctx, conn.PgConn(), readTimelineSQL); err != nil || history.Timeline == 0 {
 				return err
 			}
-			return m.guard.AdmitSource(prober.host.address, history)
+			return m.guard.AdmitSource(prober.host.Address, history)
 		})
 		if ctx.Err() != nil {
 			return
@@ -128,7 +128,7 @@ func (m *PromotionMonitor) GetRole(address string) HostRole {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, prober := range m.probers {
-		if prober.host.address == address {
+		if prober.host.Address == address {
 			return prober.role
 		}
 	}

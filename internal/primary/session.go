@@ -26,17 +26,17 @@ func NewSession(dsn string) *Session { return newSession(dsn, nil) }
 // newSession applies settings to each connection, in addition to those of Connect.
 func newSession(dsn string, settings map[string]string) *Session {
 	return &Session{connect: func(ctx context.Context) (*pgx.Conn, error) {
-		config, err := parseDSN(dsn)
+		config, err := ParseDSN(dsn)
 		if err != nil {
 			return nil, err
 		}
 		maps.Copy(config.RuntimeParams, settings)
-		return connectConfig(ctx, config)
+		return ConnectConfig(ctx, config)
 	}}
 }
 
-// newHostSession returns a Session on one host, which may be a standby.
-func newHostSession(h host) *Session {
+// NewHostSession returns a Session on one host, which may be a standby.
+func NewHostSession(h Host) *Session {
 	h.config.ValidateConnect = disableEncodingConversion
 	return &Session{connect: func(ctx context.Context) (*pgx.Conn, error) { return connectHost(ctx, h.config) }}
 }

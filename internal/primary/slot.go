@@ -12,18 +12,18 @@ import (
 // SlotPrefix begins the name of every replication slot that Slipstream creates.
 const SlotPrefix = "slipstream_"
 
-// relaySlotPattern matches the slots of relays, and no user's slot that only has SlotPrefix.
-const relaySlotPattern = "^" + SlotPrefix + "[0-9a-f]{12}(" + StandbySlotSuffix + ")?$"
+// RelaySlotPattern matches the slots of relays, and no user's slot that only has SlotPrefix.
+const RelaySlotPattern = "^" + SlotPrefix + "[0-9a-f]{12}(" + StandbySlotSuffix + ")?$"
 
 const (
-	dropSlotTimeout       = 30 * time.Second
+	DropSlotTimeout       = 30 * time.Second
 	dropSlotRetryInterval = 20 * time.Millisecond
 )
 
 // DropSlot drops a replication slot, after terminating the process that uses it. A missing slot
 // is not an error.
 func DropSlot(ctx context.Context, conn *pgx.Conn, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, dropSlotTimeout)
+	ctx, cancel := context.WithTimeout(ctx, DropSlotTimeout)
 	defer cancel()
 	for {
 		_, err := conn.Exec(ctx, "SELECT pg_drop_replication_slot($1)", name)

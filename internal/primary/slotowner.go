@@ -28,8 +28,8 @@ func ClaimSlot(ctx context.Context, conn *pgx.Conn, relayID string) error {
 	return nil
 }
 
-// slotClaim is one database's evidence that a slot belongs to it.
-type slotClaim struct {
+// SlotClaim is one database's evidence that a slot belongs to it.
+type SlotClaim struct {
 	SlotName    string
 	DatabaseOID uint32
 	// Position is that of ClaimSlot in this database, or zero. IsCopied is set if the claim is of another database that exists.
@@ -39,14 +39,14 @@ type slotClaim struct {
 	Watermark int64
 }
 
-func (c slotClaim) outranks(other slotClaim) bool {
+func (c SlotClaim) outranks(other SlotClaim) bool {
 	return cmp.Or(cmp.Compare(c.Position, other.Position), cmp.Compare(c.Watermark, other.Watermark), cmp.Compare(other.DatabaseOID, c.DatabaseOID)) > 0
 }
 
-// isForeignSlot reports whether the physical slot belongs to another database than that of the claims own.
-func isForeignSlot(name string, own, foreign []slotClaim) bool {
+// IsForeignSlot reports whether the physical slot belongs to another database than that of the claims own.
+func IsForeignSlot(name string, own, foreign []SlotClaim) bool {
 	name = strings.TrimSuffix(name, StandbySlotSuffix)
-	var ownClaim *slotClaim
+	var ownClaim *SlotClaim
 	for _, claim := range own {
 		if claim.SlotName == name {
 			ownClaim = &claim
@@ -60,8 +60,8 @@ func isForeignSlot(name string, own, foreign []slotClaim) bool {
 	return ownClaim != nil && ownClaim.IsCopied
 }
 
-// listSlotClaims returns a claim for each relay that has written to conn's database, or to the one that it was copied from.
-func listSlotClaims(ctx context.Context, conn *pgx.Conn) ([]slotClaim, error) {
+// ListSlotClaims returns a claim for each relay that has written to conn's database, or to the one that it was copied from.
+func ListSlotClaims(ctx context.Context, conn *pgx.Conn) ([]SlotClaim, error) {
 	// In another database a name could be that of a view that runs an ordinary user's code.
 	rows, _ := conn.Query(ctx, `
 		SELECT format('SELECT relay, %s FROM slipstream.%I', CASE relname WHEN 'watermark' THEN 'counter' ELSE '0' END, relname)
@@ -77,7 +77,7 @@ func listSlotClaims(ctx context.Context, conn *pgx.Conn) ([]slotClaim, error) {
 			coalesce(max(counter) FILTER (WHERE claimant = ''), 0)
 		FROM (`+strings.Join(queries, " UNION ALL ")+`) r(relay, counter), split_part(relay, '@', 2) claimant, pg_database d
 		WHERE datname = current_database() AND split_part(relay, '@', 3) IN ('', (SELECT system_identifier::text FROM pg_control_system())) GROUP BY 1, 2`, SlotPrefix)
-	return pgx.CollectRows(rows, pgx.RowToStructByPos[slotClaim])
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[SlotClaim])
 }
 
 const (

@@ -44,12 +44,12 @@ type HostReport struct {
 // The primary's slots are the only state: on a standby, any relay's slot is dropped once the primary lacks it.
 // Each host has its own goroutine, which calls report after each round. With a single host it returns at once.
 func SynchronizeSlots(ctx context.Context, dsn, slotName string, report func(HostReport)) error {
-	config, err := parseDSN(dsn)
+	config, err := ParseDSN(dsn)
 	if err != nil {
 		return err
 	}
 	config.RuntimeParams["idle_session_timeout"] = fmt.Sprint(temporarySlotTimeout.Milliseconds())
-	hosts := splitHosts(config)
+	hosts := SplitHosts(config)
 	if len(hosts) == 1 {
 		return nil
 	}
@@ -57,7 +57,7 @@ func SynchronizeSlots(ctx context.Context, dsn, slotName string, report func(Hos
 	defer primary.session.Close()
 	var group sync.WaitGroup
 	for _, h := range hosts {
-		s := &slotSynchronizer{slotName: slotName, host: h, report: report, primary: primary, standby: newHostSession(h)}
+		s := &slotSynchronizer{slotName: slotName, host: h, report: report, primary: primary, standby: NewHostSession(h)}
 		group.Go(func() { s.run(ctx) })
 	}
 	group.Wait()
@@ -79,7 +79,7 @@ func (s *sharedSession) run(ctx context.Context, query func(context.Context, *pg
 // slotSynchronizer maintains the slots of one host while that is a standby.
 type slotSynchronizer struct {
 	slotName string
-	host     host
+	host     Host
 	report   func(HostReport)
 	primary  *sharedSession
 	standby  *Session
@@ -106,7 +106,7 @@ func (s *slotSynchronizer) run(ctx context.Context) {
 		} else if result.Err = err; time.Since(successTime) > temporarySlotTimeout {
 			s.standby.Close()
 		}
-		if result.Address = s.host.address; ctx.Err() == nil {
+		if result.Address = s.host.Address; ctx.Err() == nil {
 			s.report(result)
 		}
 		if interval = syncInterval; s.advanceDuration > 0 {
@@ -117,19 +117,19 @@ func (s *slotSynchronizer) run(ctx context.Context) {
 
 func (s *slotSynchronizer) runRound(ctx context.Context) (HostReport, error) {
 	// The standby is read first, so that the original of each of its slots has been created when the primary is read.
-	var standby, primary serverSlots
-	if err := s.standby.Run(ctx, syncQueryTimeout, standby.read); err != nil {
+	var standby, primary ServerSlots
+	if err := s.standby.Run(ctx, syncQueryTimeout, standby.Read); err != nil {
 		return HostReport{}, err
 	}
 	if !standby.IsStandby {
 		s.wasPrimary = true
 		return HostReport{IsPrimary: true}, s.dropStandbySlot(ctx, &standby)
 	}
-	if err := s.primary.run(ctx, primary.read); err != nil {
+	if err := s.primary.run(ctx, primary.Read); err != nil {
 		return HostReport{}, err
 	}
 	if standby.SystemID != primary.SystemID {
-		return HostReport{}, errOtherSystem
+		return HostReport{}, ErrOtherSystem
 	}
 	own, obstacle := s.chooseOwnSlot(&standby, &primary)
 	if err := s.updateSlots(ctx, &standby, &primary, own.Name); err != nil || obstacle != nil {
@@ -137,7 +137,7 @@ func (s *slotSynchronizer) runRound(ctx context.Context) (HostReport, error) {
 	}
 	existing := standby.findValidSlot(own.Name)
 	if existing == nil || existing.Database != own.Database {
-		s.report(HostReport{Address: s.host.address, Err: ErrSlotPending})
+		s.report(HostReport{Address: s.host.Address, Err: ErrSlotPending})
 		return HostReport{Err: ErrSlotPending}, s.createSlot(ctx, own)
 	}
 	if existing.Position > own.Position {
@@ -150,7 +150,7 @@ func (s *slotSynchronizer) runRound(ctx context.Context) (HostReport, error) {
 var ErrSlotPending = errors.New("the relay's slot on it is new, and covers neither the open transactions nor the last seconds yet")
 
 // dropStandbySlot keeps the relay's slot with the suffix on a promoted host only until the source streams from its own slot there.
-func (s *slotSynchronizer) dropStandbySlot(ctx context.Context, promoted *serverSlots) error {
+func (s *slotSynchronizer) dropStandbySlot(ctx context.Context, promoted *ServerSlots) error {
 	name := s.slotName + StandbySlotSuffix
 	if promoted.findValidSlot(name) == nil {
 		return nil
@@ -165,7 +165,7 @@ func (s *slotSynchronizer) dropStandbySlot(ctx context.Context, promoted *server
 }
 
 // chooseOwnSlot returns the slot that the relay needs on the standby, with the position of the original, or why it can have none.
-func (s *slotSynchronizer) chooseOwnSlot(standby, primary *serverSlots) (relaySlot, error) {
+func (s *slotSynchronizer) chooseOwnSlot(standby, primary *ServerSlots) (relaySlot, error) {
 	original := primary.findValidSlot(s.slotName)
 	if original == nil {
 		original = primary.findValidSlot(s.slotName + StandbySlotSuffix)
@@ -192,14 +192,14 @@ func (s *slotSynchronizer) chooseOwnSlot(standby, primary *serverSlots) (relaySl
 }
 
 // updateSlots drops the standby's stale slots, and advances the physical ones and the relay's own, ownName.
-func (s *slotSynchronizer) updateSlots(ctx context.Context, standby, primary *serverSlots, ownName string) error {
+func (s *slotSynchronizer) updateSlots(ctx context.Context, standby, primary *ServerSlots, ownName string) error {
 	laggingSince := map[slotPosition]time.Time{}
 	var errs []error
 	for _, slot := range standby.Slots {
 		if slot.IsInUse || slot.IsSynchronized {
 			continue
 		}
-		original, isLogical := primary.findOriginal(slot), slot.Database != ""
+		original, isLogical := primary.FindOriginal(slot), slot.Database != ""
 		isStale := original == nil
 		switch {
 		case isStale || slot.Name == ownName:

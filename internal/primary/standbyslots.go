@@ -17,13 +17,13 @@ import (
 // slot name, a logical slot would stop PostgreSQL's slot synchronization, and a temporary one would be in use after a promotion.
 const StandbySlotSuffix = "_standby"
 
-// logicalStandbyMajorVersion is the first version that has logical slots on standbys.
-const logicalStandbyMajorVersion = 16
+// LogicalStandbyMajorVersion is the first version that has logical slots on standbys.
+const LogicalStandbyMajorVersion = 16
 
-var errOtherSystem = errors.New("it belongs to another database system")
+var ErrOtherSystem = errors.New("it belongs to another database system")
 
-// serverSlots is what a server's role, settings and relay slots were at one time.
-type serverSlots struct {
+// ServerSlots is what a server's role, settings and relay slots were at one time.
+type ServerSlots struct {
 	SystemID     string `json:"system_id"`
 	MajorVersion int    `json:"major_version"`
 	IsStandby    bool   `json:"is_standby"`
@@ -61,11 +61,11 @@ SELECT to_jsonb(server) FROM (
                 lsn IS NOT NULL AND wal_status <> 'lost' AND j ->> 'invalidation_reason' IS NULL AND (j ->> 'conflicting')::bool IS NOT TRUE AS is_valid,
                 active_pid <> pg_backend_pid() AS is_in_use
             FROM pg_replication_slots s, to_jsonb(s) j, LATERAL (SELECT CASE slot_type WHEN 'logical' THEN confirmed_flush_lsn ELSE restart_lsn END) p(lsn)
-            WHERE slot_name ~ '` + relaySlotPattern + `') slot) AS slots
+            WHERE slot_name ~ '` + RelaySlotPattern + `') slot) AS slots
     FROM pg_control_system()) server`
 
-func (s *serverSlots) read(ctx context.Context, conn *pgx.Conn) error {
-	*s = serverSlots{}
+func (s *ServerSlots) Read(ctx context.Context, conn *pgx.Conn) error {
+	*s = ServerSlots{}
 	if err := conn.QueryRow(ctx, readServerSlotsSQL).Scan(s); err != nil {
 		return fmt.Errorf("list replication slots: %w", err)
 	}
@@ -73,16 +73,16 @@ func (s *serverSlots) read(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // findValidSlot returns nil unless the slot exists and is valid.
-func (s *serverSlots) findValidSlot(name string) *relaySlot {
+func (s *ServerSlots) findValidSlot(name string) *relaySlot {
 	if index := slices.IndexFunc(s.Slots, func(slot relaySlot) bool { return slot.Name == name && slot.IsValid }); index >= 0 {
 		return &s.Slots[index]
 	}
 	return nil
 }
 
-// findOriginal returns the primary's slot that a standby's slot follows, or nil if the standby's slot is stale.
+// FindOriginal returns the primary's slot that a standby's slot follows, or nil if the standby's slot is stale.
 // The original still has the suffix if its relay has not run since the promotion.
-func (s *serverSlots) findOriginal(slot relaySlot) *relaySlot {
+func (s *ServerSlots) FindOriginal(slot relaySlot) *relaySlot {
 	name := strings.TrimSuffix(slot.Name, StandbySlotSuffix)
 	for _, original := range []*relaySlot{s.findValidSlot(name), s.findValidSlot(name + StandbySlotSuffix)} {
 		if original != nil && original.Database == slot.Database && slot.IsValid {
@@ -93,12 +93,12 @@ func (s *serverSlots) findOriginal(slot relaySlot) *relaySlot {
 }
 
 // checkStandby returns why a relay's slot of that kind cannot continue on the standby after its promotion.
-func (s *serverSlots) checkStandby(isLogical bool) error {
+func (s *ServerSlots) checkStandby(isLogical bool) error {
 	switch {
 	case !s.HasLogicalLevel:
 		return errors.New("its wal_level is not logical")
-	case isLogical && s.MajorVersion < logicalStandbyMajorVersion:
-		return fmt.Errorf("the pgoutput source needs a logical slot, which a standby can have from PostgreSQL %d", logicalStandbyMajorVersion)
+	case isLogical && s.MajorVersion < LogicalStandbyMajorVersion:
+		return fmt.Errorf("the pgoutput source needs a logical slot, which a standby can have from PostgreSQL %d", LogicalStandbyMajorVersion)
 	case isLogical && !s.IsBounded:
 		return errors.New("its max_slot_wal_keep_size is -1 (unlimited), so the logical slot of a dead relay would fill its disk")
 	}

@@ -14,13 +14,13 @@ import (
 // client cannot opt out of synchronous_standby_names, so Slipstream does not connect.
 var ErrSynchronousStandby = errors.New("synchronous_standby_names would make the relay a synchronous standby")
 
-const synchronousStandbyFix = "List your standbys by name in synchronous_standby_names, without * or " +
+const SynchronousStandbyFix = "List your standbys by name in synchronous_standby_names, without * or " +
 	ReplicationApplicationName + ", and reload the configuration."
 
 // standbyNamePattern matches a quoted or a bare name in synchronous_standby_names.
 var standbyNamePattern = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,()"]+`)
 
-func selectsRelay(standbyNames string) bool {
+func SelectsRelay(standbyNames string) bool {
 	for _, token := range standbyNamePattern.FindAllString(standbyNames, -1) {
 		if name := strings.Trim(token, `"`); name == "*" || strings.EqualFold(name, ReplicationApplicationName) {
 			return true
@@ -34,8 +34,8 @@ func checkSynchronousStandby(ctx context.Context, conn *pgconn.PgConn) error {
 	if err != nil {
 		return err
 	}
-	if standbyNames := string(row[0]); selectsRelay(standbyNames) {
-		return fmt.Errorf("%w: its value is %q. %s", ErrSynchronousStandby, standbyNames, synchronousStandbyFix)
+	if standbyNames := string(row[0]); SelectsRelay(standbyNames) {
+		return fmt.Errorf("%w: its value is %q. %s", ErrSynchronousStandby, standbyNames, SynchronousStandbyFix)
 	}
 	return nil
 }

@@ -51,14 +51,14 @@ const storedDataSource = "stored data"
 // timelineGuards maps the comma-separated addresses of a DSN to a *TimelineGuard.
 var timelineGuards sync.Map
 
-func listAddresses(hosts []host) (addresses []string) {
+func listAddresses(hosts []Host) (addresses []string) {
 	for _, h := range hosts {
-		addresses = append(addresses, h.address)
+		addresses = append(addresses, h.Address)
 	}
 	return addresses
 }
 
-func getTimelineGuard(hosts []host) *TimelineGuard {
+func getTimelineGuard(hosts []Host) *TimelineGuard {
 	guard, _ := timelineGuards.LoadOrStore(strings.Join(listAddresses(hosts), ","), &TimelineGuard{})
 	return guard.(*TimelineGuard)
 }
@@ -66,11 +66,11 @@ func getTimelineGuard(hosts []host) *TimelineGuard {
 // OpenTimelineGuard returns the guard of dsn, whose state it loads from and from now on saves in a node's data directory.
 // It forgets a timeline that only servers outside dsn and relayAddresses have reported: those can belong to a promoted clone.
 func OpenTimelineGuard(dsn, directory string, relayAddresses ...string) (*TimelineGuard, error) {
-	config, err := parseDSN(dsn)
+	config, err := ParseDSN(dsn)
 	if err != nil {
 		return nil, err
 	}
-	hosts := splitHosts(config)
+	hosts := SplitHosts(config)
 	g := getTimelineGuard(hosts)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -34,7 +34,7 @@ func (f *Feedback) Watch(ctx context.Context, dsn string, getFlushed func() chan
 	refusalCount := 0
 	return notify.RepeatPeriodically(ctx, watchInterval, func() error {
 		flushed := getFlushed()
-		err := session.Run(ctx, defaultConnectTimeout, func(ctx context.Context, conn *pgx.Conn) error {
+		err := session.Run(ctx, DefaultConnectTimeout, func(ctx context.Context, conn *pgx.Conn) error {
 			return checkSynchronousStandby(ctx, conn.PgConn())
 		})
 		if err == nil && flushed != 0 {

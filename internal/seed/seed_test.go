@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/schema/tablestate"
 	"slipstream/internal/seed/scan"
 	"slipstream/internal/store"
@@ -37,7 +38,7 @@ func newFixture(t *testing.T, sql string, settings map[string]string, initdbArgu
 	f := &fixture{primary: pgtest.StartPrimary(t, settings, initdbArguments...)}
 	f.conn = f.primary.Open(t)
 	pgtest.Exec(t, f.conn, sql)
-	if err := primary.Setup(t.Context(), f.primary.TCPDSN()); err != nil {
+	if err := setup.Setup(t.Context(), f.primary.TCPDSN()); err != nil {
 		t.Fatal(err)
 	}
 	var err error

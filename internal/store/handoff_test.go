@@ -15,7 +15,7 @@ import (
 	"slipstream/internal/apply/rowset"
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/schema"
 	"slipstream/internal/schema/tablestate"
 )
@@ -159,7 +159,7 @@ func seedTable(f *fixture, createSQL string) tablestate.Table {
 	primaryServer := pgtest.StartPrimary(t, nil)
 	source := primaryServer.Open(t)
 	pgtest.Exec(t, source, createSQL)
-	f.require(primary.Setup(ctx, primaryServer.TCPDSN()))
+	f.require(setup.Setup(ctx, primaryServer.TCPDSN()))
 	plan, err := schema.CreateObjects(ctx, source, f.conn, schema.Options{})
 	f.require(err)
 	for _, statement := range plan.IndexStatements[plan.Tables[0].ID] {

@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/testsupport"
 )
 
@@ -28,7 +29,7 @@ func TestOwnerDumpsDatabaseAfterSetup(t *testing.T) {
 		"DROP TABLE slipstream.watermark",
 	} {
 		pgtest.Exec(t, conn, sql)
-		testsupport.RequireNoError(t, primary.Setup(t.Context(), server.TCPDSN()))
+		testsupport.RequireNoError(t, setup.Setup(t.Context(), server.TCPDSN()))
 		output, err := exec.CommandContext(t.Context(), server.Installation().GetProgramPath("pg_dump"), ownerDSN).CombinedOutput()
 		if err != nil {
 			t.Fatalf("after %s, pg_dump failed: %v: %.1000s", sql, err, output)
@@ -56,7 +57,7 @@ func TestOwnerDumpsDatabaseAfterSetup(t *testing.T) {
 		}
 	}
 
-	_, err = primary.Teardown(t.Context(), server.TCPDSN())
+	_, err = setup.Teardown(t.Context(), server.TCPDSN())
 	testsupport.RequireNoError(t, err)
 	if pgtest.QueryValue[bool](t, conn, "SELECT EXISTS (SELECT FROM pg_class WHERE relname ~ 'slipstream')") {
 		t.Error("teardown has left a table")

@@ -7,7 +7,7 @@ import (
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/testsupport"
 )
 
@@ -58,11 +58,11 @@ func TestTeardownRemovesPublicationsWithoutTheSchema(t *testing.T) {
 	t.Parallel()
 	server := pgtest.StartPrimary(t, nil)
 	conn := server.Open(t)
-	testsupport.RequireNoError(t, primary.Setup(t.Context(), server.TCPDSN()))
+	testsupport.RequireNoError(t, setup.Setup(t.Context(), server.TCPDSN()))
 	// The second publication is the user's own.
 	for expectedCount, sql := range []string{"DROP SCHEMA slipstream CASCADE", "CREATE PUBLICATION slipstream"} {
 		pgtest.Exec(t, conn, sql)
-		_, err := primary.Teardown(t.Context(), server.TCPDSN())
+		_, err := setup.Teardown(t.Context(), server.TCPDSN())
 		testsupport.RequireNoError(t, err)
 		if count := pgtest.QueryValue[int](t, conn, "SELECT count(*) FROM pg_publication"); count != expectedCount {
 			t.Errorf("%s: teardown leaves %d publications, expected %d", sql, count, expectedCount)

@@ -9,7 +9,7 @@ import (
 
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/schema/capture"
 	"slipstream/internal/testsupport"
 )
@@ -81,7 +81,7 @@ func TestRelayIsUpgradedDuringADump(t *testing.T) {
 		testsupport.RequireNoError(t, c.Relays[0].Stop())
 		// Release 76adb19 lacks these objects.
 		const recordSQL = "DELETE FROM slipstream.installation RETURNING"
-		c.ExecPrimary(t, strings.Replace(primary.SetupSQL(), recordSQL, `DROP FUNCTION slipstream.probe_catalogs();
+		c.ExecPrimary(t, strings.Replace(setup.SetupSQL(), recordSQL, `DROP FUNCTION slipstream.probe_catalogs();
 			ALTER TABLE slipstream.capture_state DROP staging_xid, DROP staging_versions, DROP older_slots;
 			DROP PUBLICATION `+strings.Join(capture.PublicationNames[1:], ", ")+";"+recordSQL, 1))
 		dump := c.ConnectPrimary(t)

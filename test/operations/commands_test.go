@@ -11,7 +11,7 @@ import (
 	"slipstream/internal/admin"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/testsupport"
 )
 
@@ -87,7 +87,7 @@ func TestNodeLifecycle(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(replica.StoreDirectory(), "data", "postmaster.pid")); err == nil {
 			t.Error("the store was not shut down")
 		}
-		if report := runJSON[primary.TeardownReport](t, 0, "teardown", "--primary-file", dsnPath); !report.DroppedSchema || len(report.DroppedSlots) != 1 {
+		if report := runJSON[setup.TeardownReport](t, 0, "teardown", "--primary-file", dsnPath); !report.DroppedSchema || len(report.DroppedSlots) != 1 {
 			t.Errorf("teardown reported %+v", report)
 		}
 		expectOutput(t, []string{"teardown", "--primary-file", dsnPath}, 0, "holds nothing")

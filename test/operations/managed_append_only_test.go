@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/schema/capture"
 	"slipstream/internal/testsupport"
 )
@@ -14,7 +14,7 @@ func TestAppendOnlyTableIsPublishedWithoutSuperuser(t *testing.T) {
 	server := pgtest.StartPrimary(t, map[string]string{"autovacuum": "off"})
 	conn, writer := server.Open(t), server.Open(t)
 	pgtest.Exec(t, conn, managedFixture)
-	testsupport.RequireNoError(t, primary.Setup(t.Context(), server.TCPDSN()+"&user=administrator"))
+	testsupport.RequireNoError(t, setup.Setup(t.Context(), server.TCPDSN()+"&user=administrator"))
 	pgtest.Exec(t, conn, `CREATE ROLE auditor; CREATE SCHEMA logs AUTHORIZATION auditor CREATE TABLE plain (id int PRIMARY KEY) CREATE TABLE triggered (id int PRIMARY KEY);
 		CREATE TRIGGER unused BEFORE UPDATE ON logs.triggered FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
 		ALTER TABLE logs.triggered DISABLE TRIGGER unused;

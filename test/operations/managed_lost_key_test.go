@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/testsupport"
 )
 
@@ -14,7 +14,7 @@ func TestLostKeyFailsNoUpdateWithoutSuperuser(t *testing.T) {
 	conn, job := server.Open(t), server.Open(t)
 	pgtest.Exec(t, conn, managedFixture)
 	pgtest.Exec(t, conn, "SET ROLE app; CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY); CREATE TABLE c (id int PRIMARY KEY)")
-	testsupport.RequireNoError(t, primary.Setup(t.Context(), server.TCPDSN()+"&user=administrator"))
+	testsupport.RequireNoError(t, setup.Setup(t.Context(), server.TCPDSN()+"&user=administrator"))
 
 	pgtest.Exec(t, job, "BEGIN; SET ROLE app; CREATE TABLE staging (id int PRIMARY KEY)")
 	pgtest.Exec(t, conn, "ALTER TABLE a DROP CONSTRAINT a_pkey; UPDATE a SET id = 1")
@@ -34,7 +34,7 @@ func TestKnownIssueLostKeyInInaccessibleSchemaFailsUpdates(t *testing.T) {
 	conn := server.Open(t)
 	pgtest.Exec(t, conn, managedFixture)
 	pgtest.Exec(t, conn, "CREATE SCHEMA hidden AUTHORIZATION app CREATE TABLE a (id int PRIMARY KEY)")
-	testsupport.RequireNoError(t, primary.Setup(t.Context(), server.TCPDSN()+"&user=administrator"))
+	testsupport.RequireNoError(t, setup.Setup(t.Context(), server.TCPDSN()+"&user=administrator"))
 	pgtest.Exec(t, conn, "ALTER SCHEMA hidden OWNER TO CURRENT_USER")
 	_, err := conn.Exec(t.Context(), "ALTER TABLE hidden.a DROP CONSTRAINT a_pkey; UPDATE hidden.a SET id = 1")
 	testsupport.ExpectKnownIssue(t, "A few statements fail on the primary", "does not have a replica identity", err)

@@ -6,6 +6,7 @@ import (
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/testsupport"
 )
 
@@ -14,7 +15,7 @@ func TestCaptureWithoutSuperuserDelaysRoleChanges(t *testing.T) {
 	server := pgtest.StartPrimary(t, nil)
 	provider, dsn := server.Open(t), server.TCPDSN()+"&user=administrator"
 	pgtest.Exec(t, provider, managedFixture)
-	testsupport.RequireNoError(t, primary.Setup(t.Context(), dsn))
+	testsupport.RequireNoError(t, setup.Setup(t.Context(), dsn))
 	conn, err := primary.Connect(t.Context(), dsn)
 	testsupport.RequireNoError(t, err)
 	defer primary.Close(conn)

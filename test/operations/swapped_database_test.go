@@ -6,6 +6,7 @@ import (
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/testsupport"
 )
 
@@ -20,7 +21,7 @@ func TestNodesFollowADatabaseThatTakesTheName(t *testing.T) {
 			pgtest.Exec(t, conn, "CREATE TABLE origin (name text PRIMARY KEY); INSERT INTO origin VALUES (current_database())")
 			primary.Close(conn)
 		}
-		testsupport.RequireNoError(t, primary.Setup(t.Context(), server.TCPDSN()+"&dbname=replacement"))
+		testsupport.RequireNoError(t, setup.Setup(t.Context(), server.TCPDSN()+"&dbname=replacement"))
 		c := clustertest.Start(t, clustertest.Options{PrimaryDSN: server.TCPDSN() + "&dbname=shop", Source: source})
 
 		pgtest.Exec(t, maintenance, "ALTER DATABASE shop ALLOW_CONNECTIONS false")

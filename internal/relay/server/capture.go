@@ -15,6 +15,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/errorlog"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 )
 
 // repairDelay is the time from an interruption, or from the last sign of a restore, until its repair. It covers the
@@ -98,7 +99,7 @@ func (g *captureGuard) repairObjects(ctx context.Context, session *primary.Sessi
 		return errors.New("the relay is about to repair it")
 	}
 	g.logger.Warn("repairing the objects of set-up", "reason", g.state.Interruption)
-	return primary.RepeatSetup(ctx, g.primaryDSN)
+	return setup.RepeatSetup(ctx, g.primaryDSN)
 }
 
 // runSource calls run, which continues a log that ends at after, until runQuery notices an interruption.
@@ -157,7 +158,7 @@ func (g *captureGuard) checkObjects(ctx, setupCtx context.Context, conn *pgx.Con
 	g.isSetupRunning.Store(true)
 	g.setups.Go(func() {
 		defer g.isSetupRunning.Store(false)
-		if err := primary.RepeatSetup(setupCtx, g.primaryDSN); err != nil && setupCtx.Err() == nil {
+		if err := setup.RepeatSetup(setupCtx, g.primaryDSN); err != nil && setupCtx.Err() == nil {
 			g.setupFailures.Warn(g.logger, "cannot repeat the set-up after a harmless change of its objects", err)
 		}
 	})

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/testsupport"
 )
 
@@ -14,7 +14,7 @@ func TestRepeatedSetupOutlastsThePollThatStartsIt(t *testing.T) {
 	t.Parallel()
 	server := pgtest.StartPrimary(t, nil)
 	conn, blocker := server.Open(t), server.Open(t)
-	testsupport.RequireNoError(t, primary.Setup(t.Context(), server.TCPDSN()))
+	testsupport.RequireNoError(t, setup.Setup(t.Context(), server.TCPDSN()))
 	pgtest.Exec(t, conn, "GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA slipstream TO PUBLIC")
 	const setupLockKey = "8317138479132275309"
 	pgtest.Exec(t, blocker, "SELECT pg_advisory_lock("+setupLockKey+")")

@@ -20,6 +20,7 @@ import (
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema/capture"
 	"slipstream/internal/source"
@@ -109,7 +110,7 @@ func (o *primaryOrigin) prepare(ctx context.Context) error {
 	if err := o.checkPrimary(ctx); err != nil {
 		return err
 	}
-	if err := primary.Setup(ctx, o.config.PrimaryDSN); err != nil {
+	if err := setup.Setup(ctx, o.config.PrimaryDSN); err != nil {
 		return err
 	}
 	o.isChecked = true
@@ -121,12 +122,12 @@ func (o *primaryOrigin) prepare(ctx context.Context) error {
 }
 
 func (o *primaryOrigin) checkPrimary(ctx context.Context) error {
-	report, err := primary.Preflight(ctx, o.config.PrimaryDSN)
+	report, err := setup.Preflight(ctx, o.config.PrimaryDSN)
 	if err != nil {
 		return fmt.Errorf("check the primary: %w", err)
 	}
 	for _, problem := range report.Problems {
-		if problem.Severity == primary.SeverityWarning {
+		if problem.Severity == setup.SeverityWarning {
 			o.config.Logger.Warn("preflight", "problem", problem.Message, "fix", problem.Fix)
 		}
 	}
@@ -334,7 +335,7 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context, f *feed) {
 	// After a restart, set-up only brings the objects up to date, so streaming does not wait for its locks.
 	if !o.isChecked {
 		checkErr := o.checkPrimary(ctx)
-		setupErr := primary.Setup(ctx, o.config.PrimaryDSN)
+		setupErr := setup.Setup(ctx, o.config.PrimaryDSN)
 		if err := errors.Join(checkErr, setupErr); err != nil && ctx.Err() == nil {
 			o.config.Logger.Warn("cannot check or set up the primary: continuing with the earlier set-up", "error", err)
 		}

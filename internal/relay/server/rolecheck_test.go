@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/schema/capture"
 	"slipstream/internal/testsupport"
 )
@@ -17,7 +17,7 @@ func TestCatalogWriteThatAwaitsAStandbyIsMarked(t *testing.T) {
 	server := pgtest.StartPrimary(t, map[string]string{"synchronous_standby_names": "absent", "synchronous_commit": "local", "autovacuum": "off"})
 	conn, writer := server.Open(t), server.Open(t)
 	pgtest.Exec(t, conn, "CREATE TABLE note (id serial PRIMARY KEY); CREATE TYPE mood AS ENUM ('sad')")
-	testsupport.RequireNoError(t, primary.Setup(t.Context(), server.TCPDSN()))
+	testsupport.RequireNoError(t, setup.Setup(t.Context(), server.TCPDSN()))
 	poller := newCatalogPoller(Config{PrimaryDSN: server.TCPDSN(), Logger: slog.New(slog.DiscardHandler)})
 	defer poller.secretsSession.Close()
 	const conversionSQL = "ALTER TABLE note ALTER id TYPE int USING -id"

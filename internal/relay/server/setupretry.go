@@ -7,7 +7,7 @@ import (
 
 	"slipstream/internal/errorlog"
 	"slipstream/internal/notify"
-	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 )
 
 // setupRetryInterval is long, because DDL and other relays can queue behind the lock waits of an attempt.
@@ -19,7 +19,7 @@ var errSetupPending = errors.New("the relay has neither finished its set-up of t
 // retrySetup repeats a set-up that has ended with err, until it succeeds.
 func retrySetup(ctx context.Context, config Config, err error) {
 	for err != nil && notify.Sleep(ctx, setupRetryInterval) {
-		if err = primary.RepeatSetup(ctx, config.PrimaryDSN); err != nil && ctx.Err() == nil {
+		if err = setup.RepeatSetup(ctx, config.PrimaryDSN); err != nil && ctx.Err() == nil {
 			config.Logger.Warn("cannot repeat the set-up of the primary", "error", err)
 		}
 	}
@@ -29,7 +29,7 @@ func retrySetup(ctx context.Context, config Config, err error) {
 func completeSetup(ctx context.Context, config Config) {
 	var failures errorlog.Limiter
 	for {
-		err := primary.CompleteSetup(ctx, config.PrimaryDSN)
+		err := setup.CompleteSetup(ctx, config.PrimaryDSN)
 		if err == nil || !notify.Sleep(ctx, setupRetryInterval) {
 			return
 		}

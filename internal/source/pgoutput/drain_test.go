@@ -7,6 +7,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/source"
 )
 
@@ -40,7 +41,7 @@ func BenchmarkDrainBacklog(b *testing.B) {
 			server := pgtest.StartPrimary(b, nil)
 			conn := server.Open(b)
 			pgtest.Exec(b, conn, itemsDDL)
-			if err := primary.Setup(b.Context(), server.TCPDSN()); err != nil {
+			if err := setup.Setup(b.Context(), server.TCPDSN()); err != nil {
 				b.Fatal(err)
 			}
 			history, initial, err := New(source.Config{PrimaryDSN: server.TCPDSN(), SlotName: testSlot}).Initialize(b.Context())

@@ -13,6 +13,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 	"slipstream/internal/source"
 	"slipstream/internal/source/sourcetest"
 )
@@ -42,7 +43,7 @@ func newHarness(t *testing.T, ddl string, initdbArguments ...string) *harness {
 	server := pgtest.StartPrimary(t, nil, initdbArguments...)
 	h := &harness{T: t, server: server, conn: server.Open(t), recorder: &sourcetest.Recorder{}}
 	h.exec(ddl)
-	h.requireNoError(primary.Setup(t.Context(), server.TCPDSN()))
+	h.requireNoError(setup.Setup(t.Context(), server.TCPDSN()))
 	h.useDSN(server.TCPDSN() + smallChunks)
 	h.initialize()
 	t.Cleanup(func() {

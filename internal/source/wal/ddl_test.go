@@ -9,6 +9,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/setup"
 )
 
 const itemsSQL = `CREATE TABLE items (id int PRIMARY KEY, note text); CALL publish('items')`
@@ -189,7 +190,7 @@ func TestEventTriggersOfSetupEqualPgoutput(t *testing.T) {
 	server := pgtest.StartPrimary(t, nil)
 	f := &fixture{t: t, server: server, dsn: server.TCPDSN(), conn: server.Open(t)}
 	f.exec("CREATE TABLE items (id int PRIMARY KEY)")
-	if err := errors.Join(CheckSupport(t.Context(), f.dsn), primary.Setup(t.Context(), f.dsn)); err != nil {
+	if err := errors.Join(CheckSupport(t.Context(), f.dsn), setup.Setup(t.Context(), f.dsn)); err != nil {
 		t.Fatal(err)
 	}
 	f.startBoth()

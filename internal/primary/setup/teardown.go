@@ -1,4 +1,4 @@
-package primary
+package setup
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"slipstream/internal/primary"
 	"slipstream/internal/schema/capture"
 )
 
@@ -46,11 +47,11 @@ type slotEntry struct {
 // event triggers, the publication and the schema slipstream. It needs no relay and is idempotent.
 func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 	report := TeardownReport{DroppedSlots: []string{}, ActiveSlots: []string{}}
-	conn, err := Connect(ctx, dsn)
+	conn, err := primary.Connect(ctx, dsn)
 	if err != nil {
 		return report, err
 	}
-	defer Close(conn)
+	defer primary.Close(conn)
 
 	// Slots go first: they retain WAL, and dropping them needs no table lock.
 	slots, err := listOwnSlots(ctx, conn)
@@ -58,7 +59,7 @@ func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 		return report, fmt.Errorf("list replication slots: %w", err)
 	}
 	for _, slot := range slots {
-		if err := DropSlot(ctx, conn, slot.Name); err != nil {
+		if err := primary.DropSlot(ctx, conn, slot.Name); err != nil {
 			return report, err
 		}
 		report.DroppedSlots = append(report.DroppedSlots, slot.Name)
@@ -104,17 +105,17 @@ func dropStandbySlots(ctx context.Context, conn *pgx.Conn, dsn string) (results 
 	if err != nil || len(standbys) == 0 {
 		return nil, err
 	}
-	var primary serverSlots
-	if err := primary.read(ctx, conn); err != nil {
+	var primaryState primary.ServerSlots
+	if err := primaryState.Read(ctx, conn); err != nil {
 		return nil, err
 	}
 	for _, standby := range standbys {
-		result, session := StandbyTeardown{Address: standby.address, DroppedSlots: []string{}}, newHostSession(standby.host)
+		result, session := StandbyTeardown{Address: standby.Address, DroppedSlots: []string{}}, primary.NewHostSession(standby.Host)
 		for _, slot := range standby.Slots {
-			if standby.err != nil || slot.IsSynchronized || primary.findOriginal(slot) != nil {
+			if standby.err != nil || slot.IsSynchronized || primaryState.FindOriginal(slot) != nil {
 				continue
 			}
-			standby.err = session.Run(ctx, dropSlotTimeout, func(ctx context.Context, conn *pgx.Conn) error { return DropSlot(ctx, conn, slot.Name) })
+			standby.err = session.Run(ctx, primary.DropSlotTimeout, func(ctx context.Context, conn *pgx.Conn) error { return primary.DropSlot(ctx, conn, slot.Name) })
 			if standby.err == nil {
 				result.DroppedSlots = append(result.DroppedSlots, slot.Name)
 			}
@@ -133,7 +134,7 @@ func listOwnSlots(ctx context.Context, conn *pgx.Conn) ([]slotEntry, error) {
 	rows, _ := conn.Query(ctx, `
 		SELECT slot_name::text, active, slot_type = 'physical' FROM pg_replication_slots
 		WHERE (slot_name ~ $2 OR temporary AND starts_with(slot_name, $1 || 'seed_')) AND (database IS NULL OR database = current_database())
-		ORDER BY slot_name`, SlotPrefix, relaySlotPattern)
+		ORDER BY slot_name`, primary.SlotPrefix, primary.RelaySlotPattern)
 	slots, err := pgx.CollectRows(rows, pgx.RowToStructByPos[slotEntry])
 	if err != nil {
 		return nil, err
@@ -141,44 +142,44 @@ func listOwnSlots(ctx context.Context, conn *pgx.Conn) ([]slotEntry, error) {
 	if !slices.ContainsFunc(slots, func(slot slotEntry) bool { return slot.Physical }) {
 		return slots, nil
 	}
-	own, err := listSlotClaims(ctx, conn)
+	own, err := primary.ListSlotClaims(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
 	hasUnclaimedSlot := slices.ContainsFunc(slots, func(slot slotEntry) bool {
-		return slot.Physical && !slices.ContainsFunc(own, func(claim slotClaim) bool {
-			return claim.Position > 0 && claim.SlotName == strings.TrimSuffix(slot.Name, StandbySlotSuffix)
+		return slot.Physical && !slices.ContainsFunc(own, func(claim primary.SlotClaim) bool {
+			return claim.Position > 0 && claim.SlotName == strings.TrimSuffix(slot.Name, primary.StandbySlotSuffix)
 		})
 	})
 	foreign, err := listForeignSlotClaims(ctx, conn, hasUnclaimedSlot)
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(slots, func(slot slotEntry) bool { return slot.Physical && isForeignSlot(slot.Name, own, foreign) }), nil
+	return slices.DeleteFunc(slots, func(slot slotEntry) bool { return slot.Physical && primary.IsForeignSlot(slot.Name, own, foreign) }), nil
 }
 
-// listForeignSlotClaims is listSlotClaims for the other databases that the role can read.
+// listForeignSlotClaims is ListSlotClaims for the other databases that the role can read.
 // One at its connection limit is an error only with hasUnclaimedSlot, because it can own that slot.
-func listForeignSlotClaims(ctx context.Context, conn *pgx.Conn, hasUnclaimedSlot bool) ([]slotClaim, error) {
+func listForeignSlotClaims(ctx context.Context, conn *pgx.Conn, hasUnclaimedSlot bool) ([]primary.SlotClaim, error) {
 	// A connection limit of -2 marks the remains of an interrupted DROP DATABASE.
 	rows, _ := conn.Query(ctx, "SELECT datname::text FROM pg_database WHERE datallowconn AND datconnlimit <> -2 AND datname <> current_database()")
 	databases, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, err
 	}
-	var claims []slotClaim
+	var claims []primary.SlotClaim
 	for _, database := range databases {
 		config := conn.Config()
 		config.Database = database
-		other, err := connectConfig(ctx, config)
-		if HasErrorCode(err, pgerrcode.InvalidAuthorizationSpecification, pgerrcode.InsufficientPrivilege) || !hasUnclaimedSlot && HasErrorCode(err, pgerrcode.TooManyConnections) {
+		other, err := primary.ConnectConfig(ctx, config)
+		if primary.HasErrorCode(err, pgerrcode.InvalidAuthorizationSpecification, pgerrcode.InsufficientPrivilege) || !hasUnclaimedSlot && primary.HasErrorCode(err, pgerrcode.TooManyConnections) {
 			continue
 		}
 		if err != nil {
 			return nil, err
 		}
-		databaseClaims, err := listSlotClaims(ctx, other)
-		Close(other)
+		databaseClaims, err := primary.ListSlotClaims(ctx, other)
+		primary.Close(other)
 		if err != nil {
 			return nil, fmt.Errorf("read the relays of database %q: %w", database, err)
 		}

@@ -1,4 +1,4 @@
-package primary
+package setup
 
 import (
 	"cmp"
@@ -8,16 +8,18 @@ import (
 	"sync"
 
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/primary"
 )
 
 // inspectionTimeout bounds the delay of a relay's first start by an unreachable host.
-const inspectionTimeout = defaultConnectTimeout
+const inspectionTimeout = primary.DefaultConnectTimeout
 
 // listWALSendersSQL returns the physical replication connections other than those of relays and backup tools.
 const listWALSendersSQL = `
 SELECT r.application_name, coalesce(host(r.client_addr), 'a local socket'), coalesce(s.slot_name::text, '')
 FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid) LEFT JOIN pg_replication_slots s ON s.active_pid = r.pid
-WHERE a.datid IS NULL AND r.replay_lsn IS NOT NULL AND r.application_name <> '` + ReplicationApplicationName + `' ORDER BY 1, 2`
+WHERE a.datid IS NULL AND r.replay_lsn IS NOT NULL AND r.application_name <> '` + primary.ReplicationApplicationName + `' ORDER BY 1, 2`
 
 const hasLogicalSlotSQL = "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE starts_with(slot_name, $1) AND database = current_database() AND NOT temporary)"
 
@@ -29,8 +31,8 @@ type walSender struct{ Name, IPAddress, SlotName string }
 
 // listedHost is a host of the DSN as it describes itself.
 type listedHost struct {
-	host
-	serverSlots
+	primary.Host
+	primary.ServerSlots
 	ipAddress, slotName, receiverDSN string
 	err                              error
 }
@@ -47,7 +49,7 @@ func checkStandbys(ctx context.Context, conn *pgx.Conn, report *Report) error {
 		return err
 	}
 	var usesPgoutput bool
-	if err := conn.QueryRow(ctx, hasLogicalSlotSQL, SlotPrefix).Scan(&usesPgoutput); err != nil {
+	if err := conn.QueryRow(ctx, hasLogicalSlotSQL, primary.SlotPrefix).Scan(&usesPgoutput); err != nil {
 		return err
 	}
 	for _, standby := range standbys {
@@ -62,30 +64,30 @@ func checkStandbys(ctx context.Context, conn *pgx.Conn, report *Report) error {
 
 // inspectStandbys returns the hosts of dsn other than the primary, to which conn is connected.
 func inspectStandbys(ctx context.Context, conn *pgx.Conn, dsn string) ([]listedHost, error) {
-	config, err := parseDSN(dsn)
+	config, err := primary.ParseDSN(dsn)
 	if err != nil {
 		return nil, err
 	}
-	hosts := splitHosts(config)
+	hosts := primary.SplitHosts(config)
 	if len(hosts) == 1 {
 		return nil, nil
 	}
-	var primary serverSlots
-	if err := primary.read(ctx, conn); err != nil {
+	var primaryState primary.ServerSlots
+	if err := primaryState.Read(ctx, conn); err != nil {
 		return nil, err
 	}
 	listed := make([]listedHost, len(hosts))
 	var group sync.WaitGroup
 	for index, h := range hosts {
 		group.Go(func() {
-			l, session := &listed[index], newHostSession(h)
+			l, session := &listed[index], primary.NewHostSession(h)
 			defer session.Close()
-			l.host = h
+			l.Host = h
 			l.err = session.Run(ctx, inspectionTimeout, func(ctx context.Context, conn *pgx.Conn) error {
-				return cmp.Or(l.read(ctx, conn), conn.QueryRow(ctx, readWALReceiverSQL).Scan(&l.ipAddress, &l.slotName, &l.receiverDSN))
+				return cmp.Or(l.Read(ctx, conn), conn.QueryRow(ctx, readWALReceiverSQL).Scan(&l.ipAddress, &l.slotName, &l.receiverDSN))
 			})
-			if l.err == nil && l.SystemID != primary.SystemID {
-				l.err = errOtherSystem
+			if l.err == nil && l.SystemID != primaryState.SystemID {
+				l.err = primary.ErrOtherSystem
 			}
 		})
 	}
@@ -95,7 +97,7 @@ func inspectStandbys(ctx context.Context, conn *pgx.Conn, dsn string) ([]listedH
 
 func reportStandbySettings(standby listedHost, usesPgoutput bool, report *Report) {
 	warn := func(fix, problem string) {
-		report.addProblem(SeverityWarning, fix, "host %s of the DSN: %s", standby.address, problem)
+		report.addProblem(SeverityWarning, fix, "host %s of the DSN: %s", standby.Address, problem)
 	}
 	if standby.err != nil {
 		warn("Make it a standby that accepts Slipstream's connections (hot_standby, pg_hba.conf), or remove it from the DSN.", "relays keep no slot on it: "+standby.err.Error())
@@ -108,7 +110,7 @@ func reportStandbySettings(standby listedHost, usesPgoutput bool, report *Report
 		warn("Set max_slot_wal_keep_size there as on the primary.",
 			"its max_slot_wal_keep_size is -1 (unlimited), so a relay keeps a slot on it only while it runs, and none with the pgoutput source")
 	}
-	if usesPgoutput && !standby.HasFeedback && standby.MajorVersion >= logicalStandbyMajorVersion {
+	if usesPgoutput && !standby.HasFeedback && standby.MajorVersion >= primary.LogicalStandbyMajorVersion {
 		warn("ALTER SYSTEM SET hot_standby_feedback = on; SELECT pg_reload_conf(); there.",
 			"its hot_standby_feedback is off, so a vacuum of the catalogs invalidates the slots that the pgoutput source keeps on it")
 	}

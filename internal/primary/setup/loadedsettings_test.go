@@ -1,9 +1,10 @@
-package primary
+package setup
 
 import (
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/primary"
 	"slipstream/internal/testsupport"
 )
 
@@ -23,10 +24,10 @@ func TestOverriddenSettingsAreReadDespiteUnloadedEdits(t *testing.T) {
 		pgtest.Exec(t, administrator, sql)
 	}
 	testsupport.RequireNoError(t, Setup(t.Context(), server.TCPDSN()))
-	conn, err := Connect(t.Context(), server.TCPDSN())
+	conn, err := primary.Connect(t.Context(), server.TCPDSN())
 	testsupport.RequireNoError(t, err)
-	defer Close(conn)
-	testsupport.RequireNoError(t, new(LoadedSettingsReader).CorrectSettings(t.Context(), conn, server.TCPDSN()))
+	defer primary.Close(conn)
+	testsupport.RequireNoError(t, new(primary.LoadedSettingsReader).CorrectSettings(t.Context(), conn, server.TCPDSN()))
 	if actual := pgtest.QueryValue[string](t, conn,
 		"SELECT concat_ws(' ', settings ->> 'timezone', settings ->> 'xmlbinary') FROM slipstream.server_configuration"); actual != "Asia/Tokyo hex" {
 		t.Errorf("the captured timezone and xmlbinary are %q, expected Asia/Tokyo hex", actual)

@@ -1,4 +1,4 @@
-package primary
+package setup
 
 import (
 	"context"
@@ -10,12 +10,13 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/primary"
 	"slipstream/internal/testsupport"
 )
 
 const (
-	ownSlot   = SlotPrefix + "00000000000a"
-	otherSlot = SlotPrefix + "00000000000b"
+	ownSlot   = primary.SlotPrefix + "00000000000a"
+	otherSlot = primary.SlotPrefix + "00000000000b"
 )
 
 // startSynchronizing returns a function that waits until the error reported for a port contains a text.
@@ -24,7 +25,7 @@ func startSynchronizing(t *testing.T, dsn string) (waitForReport func(port int, 
 	var reports sync.Map
 	var group sync.WaitGroup
 	group.Go(func() {
-		if err := SynchronizeSlots(ctx, dsn, ownSlot, func(report HostReport) { reports.Store(report.Address, fmt.Sprint(report.Err)) }); err != nil {
+		if err := primary.SynchronizeSlots(ctx, dsn, ownSlot, func(report primary.HostReport) { reports.Store(report.Address, fmt.Sprint(report.Err)) }); err != nil {
 			t.Error(err)
 		}
 	})
@@ -71,11 +72,11 @@ func TestPhysicalSlotsOnStandbys(t *testing.T) {
 
 	const createSQL = "SELECT pg_create_physical_replication_slot(unnest($1::text[]), true)"
 	pgtest.Exec(t, conn, createSQL, []string{ownSlot, otherSlot})
-	pgtest.Exec(t, boundedConn, createSQL, []string{otherSlot, SlotPrefix + "00000000000c", "unrelated"})
-	pgtest.Exec(t, foreignConn, createSQL, []string{SlotPrefix + "00000000000c"})
+	pgtest.Exec(t, boundedConn, createSQL, []string{otherSlot, primary.SlotPrefix + "00000000000c", "unrelated"})
+	pgtest.Exec(t, foreignConn, createSQL, []string{primary.SlotPrefix + "00000000000c"})
 	waitForReport, stop := startSynchronizing(t, dsn)
 	waitForSlots(t, boundedConn, ownSlot, otherSlot, "unrelated")
-	waitForSlots(t, unboundedConn, ownSlot+StandbySlotSuffix)
+	waitForSlots(t, unboundedConn, ownSlot+primary.StandbySlotSuffix)
 	waitForReport(foreign.Port(), "another database system")
 	waitForReport(stopped.Port(), "connection refused")
 
@@ -98,7 +99,7 @@ func TestPhysicalSlotsOnStandbys(t *testing.T) {
 		t.Errorf("Teardown reports %+v, expected the stopped standby's error and the next one's slot", report.Standbys)
 	}
 	waitForSlots(t, boundedConn, "unrelated")
-	waitForSlots(t, foreignConn, SlotPrefix+"00000000000c")
+	waitForSlots(t, foreignConn, primary.SlotPrefix+"00000000000c")
 }
 
 // The logical slot of a former primary would hold back vacuum, and stop PostgreSQL from synchronizing any slot.
@@ -111,17 +112,17 @@ func TestLogicalSlotOfAFormerPrimaryIsAdvancedOrDropped(t *testing.T) {
 	pgtest.Exec(t, server.Open(t), createSQL, ownSlot)
 	waitForReport, _ := startSynchronizing(t, pgtest.FormatDSN(server.Port(), standby.Port()))
 	waitForReport(server.Port(), "<nil>")
-	if version < logicalStandbyMajorVersion {
+	if version < primary.LogicalStandbyMajorVersion {
 		waitForReport(standby.Port(), "from PostgreSQL 16")
 	} else {
-		waitForSlots(t, standby.Open(t), ownSlot+StandbySlotSuffix)
+		waitForSlots(t, standby.Open(t), ownSlot+primary.StandbySlotSuffix)
 	}
 	server.Stop()
 	standby.Promote(t)
 	position := pgtest.QueryValue[string](t, standby.Open(t), createSQL, ownSlot)
 	server.StartAsStandbyOf(t, standby)
 	conn := server.Open(t)
-	if version < logicalStandbyMajorVersion {
+	if version < primary.LogicalStandbyMajorVersion {
 		waitForSlots(t, conn)
 		return
 	}
@@ -133,10 +134,10 @@ func TestLogicalSlotOfAFormerPrimaryIsAdvancedOrDropped(t *testing.T) {
 	pgtest.WaitUntil(t, "preflight warns of hot_standby_feedback", func() bool {
 		return strings.Contains(fmt.Sprint(runPreflight(t, pgtest.FormatDSN(server.Port(), standby.Port())).Problems), "hot_standby_feedback is off")
 	})
-	if version > logicalStandbyMajorVersion {
+	if version > primary.LogicalStandbyMajorVersion {
 		pgtest.Exec(t, conn, "ALTER SYSTEM SET sync_replication_slots = on")
 		pgtest.Exec(t, conn, "SELECT pg_reload_conf()")
-		waitForSlots(t, conn, ownSlot+StandbySlotSuffix)
+		waitForSlots(t, conn, ownSlot+primary.StandbySlotSuffix)
 	}
 }
 

@@ -1,4 +1,4 @@
-package primary
+package setup
 
 import (
 	"context"
@@ -7,6 +7,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+
+	"slipstream/internal/primary"
 )
 
 // The supported major versions of the primary.
@@ -19,11 +21,11 @@ const (
 // The error is non-nil only if the inspection itself failed.
 func Preflight(ctx context.Context, dsn string) (Report, error) {
 	report := Report{Problems: []Problem{}}
-	conn, err := Connect(ctx, dsn)
+	conn, err := primary.Connect(ctx, dsn)
 	if err != nil {
 		return report, err
 	}
-	defer Close(conn)
+	defer primary.Close(conn)
 
 	var majorVersion int
 	err = conn.QueryRow(ctx, "SELECT current_setting('server_version'), current_setting('server_version_num')::int / 10000, current_database()::text").
@@ -62,8 +64,8 @@ func checkSettings(ctx context.Context, conn *pgx.Conn, report *Report) error {
 			"ALTER SYSTEM SET max_slot_wal_keep_size = '50GB'; SELECT pg_reload_conf(); choose a size that the WAL volume can spare.",
 			"max_slot_wal_keep_size is -1 (unlimited), so the slot of a dead relay would fill the primary's disk")
 	}
-	if selectsRelay(standbyNames) {
-		report.addProblem(SeverityError, synchronousStandbyFix,
+	if primary.SelectsRelay(standbyNames) {
+		report.addProblem(SeverityError, primary.SynchronousStandbyFix,
 			"synchronous_standby_names is %q, so commits would wait for a relay", standbyNames)
 	}
 	if fsync != "on" {
@@ -77,8 +79,8 @@ func checkSlots(ctx context.Context, conn *pgx.Conn, report *Report) error {
 	// A relay needs one slot and one walsender, and a replica that seeds from the primary another.
 	const requiredCount = 2
 	for _, resource := range []struct{ setting, usageSQL string }{
-		{"max_replication_slots", "SELECT count(*) FROM pg_replication_slots WHERE NOT starts_with(slot_name, '" + SlotPrefix + "')"},
-		{"max_wal_senders", "SELECT count(*) FROM pg_stat_replication WHERE application_name <> '" + ReplicationApplicationName + "'"},
+		{"max_replication_slots", "SELECT count(*) FROM pg_replication_slots WHERE NOT starts_with(slot_name, '" + primary.SlotPrefix + "')"},
+		{"max_wal_senders", "SELECT count(*) FROM pg_stat_replication WHERE application_name <> '" + primary.ReplicationApplicationName + "'"},
 	} {
 		var limit, usedCount int
 		if err := conn.QueryRow(ctx, "SELECT current_setting($1)::int, ("+resource.usageSQL+")", resource.setting).Scan(&limit, &usedCount); err != nil {
@@ -93,7 +95,7 @@ func checkSlots(ctx context.Context, conn *pgx.Conn, report *Report) error {
 	// A new relay can take over an inactive slot, and wait for a temporary one.
 	var limit, usedCount int
 	if err := conn.QueryRow(ctx, `SELECT current_setting('max_replication_slots')::int, count(*) FROM pg_replication_slots
-		WHERE NOT temporary AND (active OR NOT starts_with(slot_name, $1))`, SlotPrefix).Scan(&limit, &usedCount); err != nil {
+		WHERE NOT temporary AND (active OR NOT starts_with(slot_name, $1))`, primary.SlotPrefix).Scan(&limit, &usedCount); err != nil {
 		return err
 	}
 	if usedCount >= limit && report.Err() == nil {
@@ -103,7 +105,7 @@ func checkSlots(ctx context.Context, conn *pgx.Conn, report *Report) error {
 
 	rows, _ := conn.Query(ctx, `
 		SELECT slot_name::text, coalesce(pg_size_pretty(pg_current_wal_lsn() - restart_lsn), '0 bytes')
-		FROM pg_replication_slots WHERE starts_with(slot_name, $1) AND NOT active ORDER BY slot_name`, SlotPrefix)
+		FROM pg_replication_slots WHERE starts_with(slot_name, $1) AND NOT active ORDER BY slot_name`, primary.SlotPrefix)
 	var name, retainedSize string
 	_, err := pgx.ForEachRow(rows, []any{&name, &retainedSize}, func() error {
 		report.addProblem(SeverityWarning, fmt.Sprintf("Start its relay. If that relay is gone for good: SELECT pg_drop_replication_slot('%s');", name),
@@ -118,13 +120,13 @@ func checkSlots(ctx context.Context, conn *pgx.Conn, report *Report) error {
 func checkReplicationAccess(ctx context.Context, conn *pgx.Conn, report *Report) error {
 	dsn, role := conn.Config().ConnString(), pgx.Identifier{conn.Config().User}.Sanitize()
 	for _, logical := range []bool{true, false} {
-		replication, err := ConnectReplication(ctx, dsn, logical)
+		replication, err := primary.ConnectReplication(ctx, dsn, logical)
 		switch {
 		case err == nil:
-			Close(replication)
-		case errors.Is(err, ErrSynchronousStandby):
+			primary.Close(replication)
+		case errors.Is(err, primary.ErrSynchronousStandby):
 			// checkSettings reports it.
-		case !HasErrorCode(err, pgerrcode.InvalidAuthorizationSpecification, pgerrcode.InsufficientPrivilege, pgerrcode.TooManyConnections) && logical:
+		case !primary.HasErrorCode(err, pgerrcode.InvalidAuthorizationSpecification, pgerrcode.InsufficientPrivilege, pgerrcode.TooManyConnections) && logical:
 			return err
 		case logical:
 			report.addProblem(SeverityError,

@@ -1,4 +1,4 @@
-package primary
+package setup
 
 import (
 	"strings"
@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/primary"
 	"slipstream/internal/testsupport"
 )
 
@@ -22,7 +23,7 @@ func TestTriggerOfRepackInterruptsNoCapture(t *testing.T) {
 			ALTER TABLE slipstream.# ENABLE ALWAYS TRIGGER repack_trigger`, "#", table))
 	}
 	pgtest.Exec(t, conn, "INSERT INTO slipstream.heartbeat VALUES ('a', gen_random_uuid()); INSERT INTO slipstream.watermark VALUES ('a'); SET search_path = pg_catalog")
-	if state, err := ReadCaptureState(t.Context(), conn); err != nil || state.Interruption != nil {
+	if state, err := primary.ReadCaptureState(t.Context(), conn); err != nil || state.Interruption != nil {
 		t.Errorf("Interruption = %v, err = %v, expected neither", state.Interruption, err)
 	}
 	if actual := pgtest.QueryValue[string](t, conn, "SELECT string_agg(table_name, ' ') FROM public.repack_log"); actual != "watermark" {
@@ -38,7 +39,7 @@ func TestUpgradeJoinsNoLockQueueBehindADump(t *testing.T) {
 		"ALTER TABLE slipstream.capture_state DROP staging_xid, DROP staging_versions, DROP older_slots;"+recordInstallationSQL, 1))
 	pgtest.Exec(t, conn, "BEGIN; LOCK slipstream.capture_state IN ACCESS SHARE MODE")
 	// A wait in the queue ends with "canceling statement due to lock timeout".
-	if _, err := server.Open(t).Exec(t.Context(), SetupSQL()); !HasErrorCode(err, pgerrcode.LockNotAvailable) || !strings.Contains(err.Error(), "capture_state") {
+	if _, err := server.Open(t).Exec(t.Context(), SetupSQL()); !primary.HasErrorCode(err, pgerrcode.LockNotAvailable) || !strings.Contains(err.Error(), "capture_state") {
 		t.Errorf("err = %v, expected the end of a poll for capture_state", err)
 	}
 	pgtest.Exec(t, conn, "COMMIT")

@@ -1,10 +1,11 @@
-package primary
+package setup
 
 import (
 	"strings"
 	"testing"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/primary"
 	"slipstream/internal/testsupport"
 )
 
@@ -53,7 +54,7 @@ func TestFindRestoreRecognizesEachKindOfStatement(t *testing.T) {
 		pgtest.WaitUntil(t, "the statement waits", func() bool {
 			return pgtest.QueryValue[bool](t, observer, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND pid = $1)", restore.PgConn().PID())
 		})
-		if session, err := FindRestore(t.Context(), observer); err != nil || (session != "") != isRestore {
+		if session, err := primary.FindRestore(t.Context(), observer); err != nil || (session != "") != isRestore {
 			t.Errorf("%s: FindRestore returned %q, %v; expected a session: %t", sql, session, err, isRestore)
 		}
 		pgtest.Exec(t, observer, "COMMIT")

@@ -1,4 +1,4 @@
-package primary
+package setup
 
 import (
 	"errors"
@@ -7,6 +7,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/primary"
 	"slipstream/internal/testsupport"
 )
 
@@ -17,13 +18,13 @@ func TestTeardownInACopyKeepsTheSlotsOfTheOriginal(t *testing.T) {
 	getDSN := func(database string) string { return server.TCPDSN() + "&dbname=" + database }
 	runRelay := func(database, relayID string, claimsSlot bool) {
 		testsupport.RequireNoError(t, Setup(t.Context(), getDSN(database)))
-		relayConn, err := Connect(t.Context(), getDSN(database))
+		relayConn, err := primary.Connect(t.Context(), getDSN(database))
 		testsupport.RequireNoError(t, err)
-		defer Close(relayConn)
-		if _, err = AdvanceWatermark(t.Context(), relayConn, relayID, Watermark{}); claimsSlot {
-			err = errors.Join(err, ClaimSlot(t.Context(), relayConn, relayID))
+		defer primary.Close(relayConn)
+		if _, err = primary.AdvanceWatermark(t.Context(), relayConn, relayID, primary.Watermark{}); claimsSlot {
+			err = errors.Join(err, primary.ClaimSlot(t.Context(), relayConn, relayID))
 		}
-		testsupport.RequireNoError(t, errors.Join(err, WriteHeartbeat(t.Context(), relayConn, relayID, change.Nonce{1})))
+		testsupport.RequireNoError(t, errors.Join(err, primary.WriteHeartbeat(t.Context(), relayConn, relayID, change.Nonce{1})))
 	}
 	pgtest.Exec(t, conn, "CREATE DATABASE original")
 	runRelay("original", "00000000000a", true)
@@ -31,10 +32,10 @@ func TestTeardownInACopyKeepsTheSlotsOfTheOriginal(t *testing.T) {
 	runRelay("original", "00000000000c", true)
 	pgtest.Exec(t, conn, "CREATE DATABASE staging TEMPLATE original")
 	// A dump of another server has a claim with a later position and, by chance, the OID of the database that it is restored in.
-	staging, err := Connect(t.Context(), getDSN("staging"))
+	staging, err := primary.Connect(t.Context(), getDSN("staging"))
 	testsupport.RequireNoError(t, err)
-	defer Close(staging)
-	testsupport.RequireNoError(t, ClaimSlot(t.Context(), staging, "00000000000a"))
+	defer primary.Close(staging)
+	testsupport.RequireNoError(t, primary.ClaimSlot(t.Context(), staging, "00000000000a"))
 	pgtest.Exec(t, staging, `UPDATE slipstream.watermark SET relay = replace(relay, system_identifier::text, '1')
 		FROM pg_control_system(), pg_database WHERE datname = 'staging' AND split_part(relay, '@', 2) = oid::text`)
 	pgtest.Exec(t, conn, "CREATE DATABASE successor")

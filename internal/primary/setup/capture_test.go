@@ -1,4 +1,4 @@
-package primary
+package setup
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/primary"
 	"slipstream/internal/testsupport"
 )
 
@@ -38,31 +39,31 @@ func checkAlterations(t *testing.T, admin *pgx.Conn, dsn string, alterations []a
 	ctx := t.Context()
 	testsupport.RequireNoError(t, Setup(ctx, dsn))
 	pgtest.Exec(t, admin, "SELECT pg_create_physical_replication_slot('slipstream_test')")
-	relay, err := Connect(ctx, dsn)
+	relay, err := primary.Connect(ctx, dsn)
 	testsupport.RequireNoError(t, err)
-	defer Close(relay)
-	testsupport.RequireNoError(t, WriteHeartbeat(ctx, relay, "a", change.Nonce{}))
+	defer primary.Close(relay)
+	testsupport.RequireNoError(t, primary.WriteHeartbeat(ctx, relay, "a", change.Nonce{}))
 	expectedSummary := pgtest.QueryValue[string](t, admin, summarizeObjectsSQL)
 	for index, a := range alterations {
 		pgtest.Exec(t, admin, a.sql)
 		nonce := change.Nonce{byte(index + 1)}
-		err := WriteHeartbeat(ctx, relay, "a", nonce)
-		if a.reason == "" && err != nil || a.reason != "" && (!errors.Is(err, ErrCaptureInterrupted) || !strings.Contains(err.Error(), a.reason)) {
+		err := primary.WriteHeartbeat(ctx, relay, "a", nonce)
+		if a.reason == "" && err != nil || a.reason != "" && (!errors.Is(err, primary.ErrCaptureInterrupted) || !strings.Contains(err.Error(), a.reason)) {
 			t.Errorf("%s: the heartbeat's error is %v, expected the reason %q", a.sql, err, a.reason)
 		}
 		if err := Setup(ctx, dsn); err != nil {
 			t.Fatalf("%s: %v", a.sql, err)
 		}
-		err = WriteHeartbeat(ctx, relay, "a", nonce)
+		err = primary.WriteHeartbeat(ctx, relay, "a", nonce)
 		if isWritten := pgtest.QueryValue[bool](t, admin, "SELECT EXISTS (SELECT FROM slipstream.heartbeat WHERE nonce = $1)", [16]byte(nonce)); isWritten != (a.reason == "") {
 			t.Errorf("%s: a heartbeat was written before CloseGap: %t (%v)", a.sql, isWritten, err)
 		}
 		pgtest.WaitUntil(t, "the gap is closed", func() bool {
-			transaction, err := CloseGap(ctx, relay)
+			transaction, err := primary.CloseGap(ctx, relay)
 			testsupport.RequireNoError(t, err)
 			return transaction == ""
 		})
-		if state, err := ReadCaptureState(ctx, relay); err != nil || state.Interruption != nil || state.NeedsSetup {
+		if state, err := primary.ReadCaptureState(ctx, relay); err != nil || state.Interruption != nil || state.NeedsSetup {
 			t.Fatalf("%s: the state after the repair is %+v (error: %v)", a.sql, state, err)
 		}
 		if actual := pgtest.QueryValue[string](t, admin, summarizeObjectsSQL); actual != expectedSummary {
@@ -140,7 +141,7 @@ func TestGapLastsUntilItsWritersHaveEnded(t *testing.T) {
 	testsupport.RequireNoError(t, Setup(t.Context(), server.TCPDSN()))
 	expectBlocker := func(expected string) {
 		t.Helper()
-		if actual, err := CloseGap(t.Context(), admin); err != nil || !strings.HasPrefix(actual, expected) || expected == "" && actual != "" {
+		if actual, err := primary.CloseGap(t.Context(), admin); err != nil || !strings.HasPrefix(actual, expected) || expected == "" && actual != "" {
 			t.Fatalf("CloseGap waits for %q (error: %v), expected %q", actual, err, expected)
 		}
 	}
@@ -179,7 +180,7 @@ func TestSchemaChangeThatCannotBeSentStopsHeartbeats(t *testing.T) {
 	pgtest.Exec(t, admin, "BEGIN; LOCK TABLE slipstream.schema_change")
 	pgtest.Exec(t, user, "CREATE VIEW v AS SELECT 1")
 	pgtest.Exec(t, admin, "COMMIT")
-	if err := WriteHeartbeat(t.Context(), admin, "a", change.Nonce{}); !errors.Is(err, ErrCaptureInterrupted) || !strings.Contains(err.Error(), "CREATE VIEW") {
+	if err := primary.WriteHeartbeat(t.Context(), admin, "a", change.Nonce{}); !errors.Is(err, primary.ErrCaptureInterrupted) || !strings.Contains(err.Error(), "CREATE VIEW") {
 		t.Errorf("the heartbeat's error is %v, expected an interruption that names the command", err)
 	}
 }

@@ -1,4 +1,4 @@
-package primary
+package setup
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"slipstream/internal/postgres/pgtest"
+	"slipstream/internal/primary"
 	"slipstream/internal/testsupport"
 )
 
@@ -53,9 +54,9 @@ func TestTeardownBesideADatabaseAtItsConnectionLimit(t *testing.T) {
 	} {
 		pgtest.Exec(t, conn, sql)
 	}
-	testsupport.RequireNoError(t, ClaimSlot(t.Context(), conn, "00000000000a"))
+	testsupport.RequireNoError(t, primary.ClaimSlot(t.Context(), conn, "00000000000a"))
 	dsn := server.TCPDSN() + "&user=operator&password=secret"
-	if report, err := Teardown(t.Context(), dsn); !HasErrorCode(err, pgerrcode.TooManyConnections) || len(report.DroppedSlots) > 0 {
+	if report, err := Teardown(t.Context(), dsn); !primary.HasErrorCode(err, pgerrcode.TooManyConnections) || len(report.DroppedSlots) > 0 {
 		t.Errorf("Teardown beside a slot of unknown owner returned %+v, %v; expected no dropped slot and SQLSTATE %s", report, err, pgerrcode.TooManyConnections)
 	}
 	pgtest.Exec(t, conn, "SELECT pg_drop_replication_slot('slipstream_00000000000b')")
