@@ -113,7 +113,7 @@ func (t Transport) ConnectReplication(ctx context.Context, dsn string, logical b
 	config.RuntimeParams["replication"] = "true"
 	connect := connectPgConn
 	if logical {
-		config.RuntimeParams["replication"], connect = "database", connectLogical
+		config.RuntimeParams["replication"], connect = "database", ConnectLogical
 	}
 	maps.Copy(config.RuntimeParams, keepaliveSettings)
 	config.RuntimeParams["application_name"] = ReplicationApplicationName

@@ -23,7 +23,7 @@ const surveyTimeout = time.Second
 // Host is one of the servers that a DSN lists.
 type Host struct {
 	Address string
-	config  *pgx.ConnConfig
+	Config  *pgx.ConnConfig
 }
 
 // SplitHosts returns a configuration for each host of config, with its own TLS alternatives.
@@ -32,7 +32,7 @@ func SplitHosts(config *pgx.ConnConfig) (hosts []Host) {
 	for _, target := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
 		_, address := pgconn.NetworkAddress(target.Host, target.Port)
 		if index := slices.IndexFunc(hosts, func(h Host) bool { return h.Address == address }); index >= 0 {
-			hosts[index].config.Fallbacks = append(hosts[index].config.Fallbacks, target)
+			hosts[index].Config.Fallbacks = append(hosts[index].Config.Fallbacks, target)
 			continue
 		}
 		single := config.Copy()
@@ -51,7 +51,7 @@ func connectToPrimary[Conn connection](ctx context.Context, config *pgx.ConnConf
 	hosts := SplitHosts(config)
 	guard := getTimelineGuard(hosts)
 	for _, h := range hosts {
-		h.config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		h.Config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 			if err := config.ValidateConnect(ctx, conn); err != nil {
 				return err
 			}
@@ -81,7 +81,7 @@ func hasPrimary[Conn connection](ctx context.Context, hosts []Host, connect func
 	var found atomic.Bool
 	for _, h := range hosts {
 		group.Go(func() {
-			if conn, err := connect(ctx, h.config); err == nil {
+			if conn, err := connect(ctx, h.Config); err == nil {
 				found.Store(true)
 				Close(conn)
 			}
@@ -97,11 +97,11 @@ func connectToFirst[Conn connection](ctx context.Context, hosts []Host, connect 
 	var pendingCount atomic.Int64
 	pendingCount.Store(int64(len(hosts)))
 	conn, index, errs := notify.RunStaggered(ctx, len(hosts), connectStagger, func(ctx context.Context, index int) (Conn, error) {
-		conn, firstErr := connect(ctx, hosts[index].config)
+		conn, firstErr := connect(ctx, hosts[index].Config)
 		pendingCount.Add(-1)
 		// This host can become the primary while another one has not answered.
 		for firstErr != nil && pendingCount.Load() > 0 && notify.Sleep(ctx, connectStagger) {
-			if conn, err := connect(ctx, hosts[index].config); err == nil {
+			if conn, err := connect(ctx, hosts[index].Config); err == nil {
 				return conn, nil
 			}
 		}

@@ -37,8 +37,8 @@ func newSession(dsn string, settings map[string]string) *Session {
 
 // NewHostSession returns a Session on one host, which may be a standby.
 func NewHostSession(h Host) *Session {
-	h.config.ValidateConnect = disableEncodingConversion
-	return &Session{connect: func(ctx context.Context) (*pgx.Conn, error) { return connectHost(ctx, h.config) }}
+	h.Config.ValidateConnect = disableEncodingConversion
+	return &Session{connect: func(ctx context.Context) (*pgx.Conn, error) { return connectHost(ctx, h.Config) }}
 }
 
 // NewPeriodicSession is NewSession for statements that are repeated often and use several of Slipstream's tables. It plans each

@@ -55,8 +55,8 @@ func connectWithoutTimeouts[Conn any](ctx context.Context, config *pgx.ConnConfi
 	}
 }
 
-// connectLogical opens the logical replication connection that config describes.
-func connectLogical(ctx context.Context, config *pgx.ConnConfig) (*pgconn.PgConn, error) {
+// ConnectLogical opens the logical replication connection that config describes.
+func ConnectLogical(ctx context.Context, config *pgx.ConnConfig) (*pgconn.PgConn, error) {
 	return connectWithoutTimeouts(ctx, config, "", connectPgConn)
 }
 

@@ -8,7 +8,7 @@ import (
 	"slipstream/internal/cluster"
 	"slipstream/internal/cluster/clustertest"
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/primary"
+	"slipstream/internal/primary/slot"
 	"slipstream/internal/testsupport"
 )
 
@@ -62,9 +62,9 @@ func TestRelayRecoversBesideAnOpenTransaction(t *testing.T) {
 		restartWithEmptyDisk(t, c.Relays[0])
 		c.AwaitReady(t)
 		c.WaitUntilCaughtUp(t)
-		slot := c.GetRelayStatus(t, 1).Slot
+		replicationSlot := c.GetRelayStatus(t, 1).Slot
 		c.Relays[1].Kill()
-		testsupport.RequireNoError(t, primary.DropSlot(t.Context(), observer, slot))
+		testsupport.RequireNoError(t, slot.Drop(t.Context(), observer, replicationSlot))
 		restartWithEmptyDisk(t, c.Relays[1])
 		c.AwaitReady(t)
 		c.WaitUntilCaughtUp(t)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"slipstream/internal/primary"
+	"slipstream/internal/primary/slot"
 	"slipstream/internal/schema/capture"
 )
 
@@ -77,7 +77,7 @@ var catalogChecks = []struct {
 	{SeverityError, `
 		SELECT format('a publication named %s exists, but set-up did not create it', pubname),
 		       format('ALTER PUBLICATION %s RENAME TO another_name;', pubname)
-		FROM pg_publication WHERE ` + primary.IsOwnPublicationSQL + ` AND NOT ` + hasAllPublicationsSQL + ` AND NOT EXISTS (
+		FROM pg_publication WHERE ` + slot.IsOwnPublicationSQL + ` AND NOT ` + hasAllPublicationsSQL + ` AND NOT EXISTS (
 		    SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE n.nspname = 'slipstream' AND c.relname = 'heartbeat')`},
 	{SeverityWarning, `
 		SELECT format('publication %I is FOR ALL TABLES, so its subscribers will receive the tables of schema slipstream and can stop on them', pubname),

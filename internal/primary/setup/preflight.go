@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/slot"
 )
 
 // The supported major versions of the primary.
@@ -79,7 +80,7 @@ func checkSlots(ctx context.Context, conn *pgx.Conn, report *Report) error {
 	// A relay needs one slot and one walsender, and a replica that seeds from the primary another.
 	const requiredCount = 2
 	for _, resource := range []struct{ setting, usageSQL string }{
-		{"max_replication_slots", "SELECT count(*) FROM pg_replication_slots WHERE NOT starts_with(slot_name, '" + primary.SlotPrefix + "')"},
+		{"max_replication_slots", "SELECT count(*) FROM pg_replication_slots WHERE NOT starts_with(slot_name, '" + slot.Prefix + "')"},
 		{"max_wal_senders", "SELECT count(*) FROM pg_stat_replication WHERE application_name <> '" + primary.ReplicationApplicationName + "'"},
 	} {
 		var limit, usedCount int
@@ -95,7 +96,7 @@ func checkSlots(ctx context.Context, conn *pgx.Conn, report *Report) error {
 	// A new relay can take over an inactive slot, and wait for a temporary one.
 	var limit, usedCount int
 	if err := conn.QueryRow(ctx, `SELECT current_setting('max_replication_slots')::int, count(*) FROM pg_replication_slots
-		WHERE NOT temporary AND (active OR NOT starts_with(slot_name, $1))`, primary.SlotPrefix).Scan(&limit, &usedCount); err != nil {
+		WHERE NOT temporary AND (active OR NOT starts_with(slot_name, $1))`, slot.Prefix).Scan(&limit, &usedCount); err != nil {
 		return err
 	}
 	if usedCount >= limit && report.Err() == nil {
@@ -105,7 +106,7 @@ func checkSlots(ctx context.Context, conn *pgx.Conn, report *Report) error {
 
 	rows, _ := conn.Query(ctx, `
 		SELECT slot_name::text, coalesce(pg_size_pretty(pg_current_wal_lsn() - restart_lsn), '0 bytes')
-		FROM pg_replication_slots WHERE starts_with(slot_name, $1) AND NOT active ORDER BY slot_name`, primary.SlotPrefix)
+		FROM pg_replication_slots WHERE starts_with(slot_name, $1) AND NOT active ORDER BY slot_name`, slot.Prefix)
 	var name, retainedSize string
 	_, err := pgx.ForEachRow(rows, []any{&name, &retainedSize}, func() error {
 		report.addProblem(SeverityWarning, fmt.Sprintf("Start its relay. If that relay is gone for good: SELECT pg_drop_replication_slot('%s');", name),

@@ -8,6 +8,7 @@ import (
 	"slipstream/internal/change"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/slot"
 	"slipstream/internal/testsupport"
 )
 
@@ -22,7 +23,7 @@ func TestTeardownInACopyKeepsTheSlotsOfTheOriginal(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 		defer primary.Close(relayConn)
 		if _, err = primary.AdvanceWatermark(t.Context(), relayConn, relayID, primary.Watermark{}); claimsSlot {
-			err = errors.Join(err, primary.ClaimSlot(t.Context(), relayConn, relayID))
+			err = errors.Join(err, slot.Claim(t.Context(), relayConn, relayID))
 		}
 		testsupport.RequireNoError(t, errors.Join(err, primary.WriteHeartbeat(t.Context(), relayConn, relayID, change.Nonce{1})))
 	}
@@ -35,7 +36,7 @@ func TestTeardownInACopyKeepsTheSlotsOfTheOriginal(t *testing.T) {
 	staging, err := primary.Connect(t.Context(), getDSN("staging"))
 	testsupport.RequireNoError(t, err)
 	defer primary.Close(staging)
-	testsupport.RequireNoError(t, primary.ClaimSlot(t.Context(), staging, "00000000000a"))
+	testsupport.RequireNoError(t, slot.Claim(t.Context(), staging, "00000000000a"))
 	pgtest.Exec(t, staging, `UPDATE slipstream.watermark SET relay = replace(relay, system_identifier::text, '1')
 		FROM pg_control_system(), pg_database WHERE datname = 'staging' AND split_part(relay, '@', 2) = oid::text`)
 	pgtest.Exec(t, conn, "CREATE DATABASE successor")

@@ -10,13 +10,13 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/postgres/pgtest"
-	"slipstream/internal/primary"
+	"slipstream/internal/primary/slot"
 	"slipstream/internal/testsupport"
 )
 
 const (
-	ownSlot   = primary.SlotPrefix + "00000000000a"
-	otherSlot = primary.SlotPrefix + "00000000000b"
+	ownSlot   = slot.Prefix + "00000000000a"
+	otherSlot = slot.Prefix + "00000000000b"
 )
 
 // startSynchronizing returns a function that waits until the error reported for a port contains a text.
@@ -25,7 +25,7 @@ func startSynchronizing(t *testing.T, dsn string) (waitForReport func(port int, 
 	var reports sync.Map
 	var group sync.WaitGroup
 	group.Go(func() {
-		if err := primary.SynchronizeSlots(ctx, dsn, ownSlot, func(report primary.HostReport) { reports.Store(report.Address, fmt.Sprint(report.Err)) }); err != nil {
+		if err := slot.Synchronize(ctx, dsn, ownSlot, func(report slot.HostReport) { reports.Store(report.Address, fmt.Sprint(report.Err)) }); err != nil {
 			t.Error(err)
 		}
 	})
@@ -72,11 +72,11 @@ func TestPhysicalSlotsOnStandbys(t *testing.T) {
 
 	const createSQL = "SELECT pg_create_physical_replication_slot(unnest($1::text[]), true)"
 	pgtest.Exec(t, conn, createSQL, []string{ownSlot, otherSlot})
-	pgtest.Exec(t, boundedConn, createSQL, []string{otherSlot, primary.SlotPrefix + "00000000000c", "unrelated"})
-	pgtest.Exec(t, foreignConn, createSQL, []string{primary.SlotPrefix + "00000000000c"})
+	pgtest.Exec(t, boundedConn, createSQL, []string{otherSlot, slot.Prefix + "00000000000c", "unrelated"})
+	pgtest.Exec(t, foreignConn, createSQL, []string{slot.Prefix + "00000000000c"})
 	waitForReport, stop := startSynchronizing(t, dsn)
 	waitForSlots(t, boundedConn, ownSlot, otherSlot, "unrelated")
-	waitForSlots(t, unboundedConn, ownSlot+primary.StandbySlotSuffix)
+	waitForSlots(t, unboundedConn, ownSlot+slot.StandbySuffix)
 	waitForReport(foreign.Port(), "another database system")
 	waitForReport(stopped.Port(), "connection refused")
 
@@ -99,7 +99,7 @@ func TestPhysicalSlotsOnStandbys(t *testing.T) {
 		t.Errorf("Teardown reports %+v, expected the stopped standby's error and the next one's slot", report.Standbys)
 	}
 	waitForSlots(t, boundedConn, "unrelated")
-	waitForSlots(t, foreignConn, primary.SlotPrefix+"00000000000c")
+	waitForSlots(t, foreignConn, slot.Prefix+"00000000000c")
 }
 
 // The logical slot of a former primary would hold back vacuum, and stop PostgreSQL from synchronizing any slot.
@@ -112,17 +112,17 @@ func TestLogicalSlotOfAFormerPrimaryIsAdvancedOrDropped(t *testing.T) {
 	pgtest.Exec(t, server.Open(t), createSQL, ownSlot)
 	waitForReport, _ := startSynchronizing(t, pgtest.FormatDSN(server.Port(), standby.Port()))
 	waitForReport(server.Port(), "<nil>")
-	if version < primary.LogicalStandbyMajorVersion {
+	if version < slot.LogicalStandbyMajorVersion {
 		waitForReport(standby.Port(), "from PostgreSQL 16")
 	} else {
-		waitForSlots(t, standby.Open(t), ownSlot+primary.StandbySlotSuffix)
+		waitForSlots(t, standby.Open(t), ownSlot+slot.StandbySuffix)
 	}
 	server.Stop()
 	standby.Promote(t)
 	position := pgtest.QueryValue[string](t, standby.Open(t), createSQL, ownSlot)
 	server.StartAsStandbyOf(t, standby)
 	conn := server.Open(t)
-	if version < primary.LogicalStandbyMajorVersion {
+	if version < slot.LogicalStandbyMajorVersion {
 		waitForSlots(t, conn)
 		return
 	}
@@ -134,10 +134,10 @@ func TestLogicalSlotOfAFormerPrimaryIsAdvancedOrDropped(t *testing.T) {
 	pgtest.WaitUntil(t, "preflight warns of hot_standby_feedback", func() bool {
 		return strings.Contains(fmt.Sprint(runPreflight(t, pgtest.FormatDSN(server.Port(), standby.Port())).Problems), "hot_standby_feedback is off")
 	})
-	if version > primary.LogicalStandbyMajorVersion {
+	if version > slot.LogicalStandbyMajorVersion {
 		pgtest.Exec(t, conn, "ALTER SYSTEM SET sync_replication_slots = on")
 		pgtest.Exec(t, conn, "SELECT pg_reload_conf()")
-		waitForSlots(t, conn, ownSlot+primary.StandbySlotSuffix)
+		waitForSlots(t, conn, ownSlot+slot.StandbySuffix)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/slot"
 )
 
 // inspectionTimeout bounds the delay of a relay's first start by an unreachable host.
@@ -32,7 +33,7 @@ type walSender struct{ Name, IPAddress, SlotName string }
 // listedHost is a host of the DSN as it describes itself.
 type listedHost struct {
 	primary.Host
-	primary.ServerSlots
+	slot.ServerSlots
 	ipAddress, slotName, receiverDSN string
 	err                              error
 }
@@ -49,7 +50,7 @@ func checkStandbys(ctx context.Context, conn *pgx.Conn, report *Report) error {
 		return err
 	}
 	var usesPgoutput bool
-	if err := conn.QueryRow(ctx, hasLogicalSlotSQL, primary.SlotPrefix).Scan(&usesPgoutput); err != nil {
+	if err := conn.QueryRow(ctx, hasLogicalSlotSQL, slot.Prefix).Scan(&usesPgoutput); err != nil {
 		return err
 	}
 	for _, standby := range standbys {
@@ -72,7 +73,7 @@ func inspectStandbys(ctx context.Context, conn *pgx.Conn, dsn string) ([]listedH
 	if len(hosts) == 1 {
 		return nil, nil
 	}
-	var primaryState primary.ServerSlots
+	var primaryState slot.ServerSlots
 	if err := primaryState.Read(ctx, conn); err != nil {
 		return nil, err
 	}
@@ -87,7 +88,7 @@ func inspectStandbys(ctx context.Context, conn *pgx.Conn, dsn string) ([]listedH
 				return cmp.Or(l.Read(ctx, conn), conn.QueryRow(ctx, readWALReceiverSQL).Scan(&l.ipAddress, &l.slotName, &l.receiverDSN))
 			})
 			if l.err == nil && l.SystemID != primaryState.SystemID {
-				l.err = primary.ErrOtherSystem
+				l.err = slot.ErrOtherSystem
 			}
 		})
 	}
@@ -110,7 +111,7 @@ func reportStandbySettings(standby listedHost, usesPgoutput bool, report *Report
 		warn("Set max_slot_wal_keep_size there as on the primary.",
 			"its max_slot_wal_keep_size is -1 (unlimited), so a relay keeps a slot on it only while it runs, and none with the pgoutput source")
 	}
-	if usesPgoutput && !standby.HasFeedback && standby.MajorVersion >= primary.LogicalStandbyMajorVersion {
+	if usesPgoutput && !standby.HasFeedback && standby.MajorVersion >= slot.LogicalStandbyMajorVersion {
 		warn("ALTER SYSTEM SET hot_standby_feedback = on; SELECT pg_reload_conf(); there.",
 			"its hot_standby_feedback is off, so a vacuum of the catalogs invalidates the slots that the pgoutput source keeps on it")
 	}

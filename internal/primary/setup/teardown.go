@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/slot"
 	"slipstream/internal/schema/capture"
 )
 
@@ -58,13 +59,13 @@ func Teardown(ctx context.Context, dsn string) (TeardownReport, error) {
 	if err != nil {
 		return report, fmt.Errorf("list replication slots: %w", err)
 	}
-	for _, slot := range slots {
-		if err := primary.DropSlot(ctx, conn, slot.Name); err != nil {
+	for _, replicationSlot := range slots {
+		if err := slot.Drop(ctx, conn, replicationSlot.Name); err != nil {
 			return report, err
 		}
-		report.DroppedSlots = append(report.DroppedSlots, slot.Name)
-		if slot.Active {
-			report.ActiveSlots = append(report.ActiveSlots, slot.Name)
+		report.DroppedSlots = append(report.DroppedSlots, replicationSlot.Name)
+		if replicationSlot.Active {
+			report.ActiveSlots = append(report.ActiveSlots, replicationSlot.Name)
 		}
 	}
 
@@ -105,19 +106,19 @@ func dropStandbySlots(ctx context.Context, conn *pgx.Conn, dsn string) (results 
 	if err != nil || len(standbys) == 0 {
 		return nil, err
 	}
-	var primaryState primary.ServerSlots
+	var primaryState slot.ServerSlots
 	if err := primaryState.Read(ctx, conn); err != nil {
 		return nil, err
 	}
 	for _, standby := range standbys {
 		result, session := StandbyTeardown{Address: standby.Address, DroppedSlots: []string{}}, primary.NewHostSession(standby.Host)
-		for _, slot := range standby.Slots {
-			if standby.err != nil || slot.IsSynchronized || primaryState.FindOriginal(slot) != nil {
+		for _, replicationSlot := range standby.Slots {
+			if standby.err != nil || replicationSlot.IsSynchronized || primaryState.FindOriginal(replicationSlot) != nil {
 				continue
 			}
-			standby.err = session.Run(ctx, primary.DropSlotTimeout, func(ctx context.Context, conn *pgx.Conn) error { return primary.DropSlot(ctx, conn, slot.Name) })
+			standby.err = session.Run(ctx, slot.DropTimeout, func(ctx context.Context, conn *pgx.Conn) error { return slot.Drop(ctx, conn, replicationSlot.Name) })
 			if standby.err == nil {
-				result.DroppedSlots = append(result.DroppedSlots, slot.Name)
+				result.DroppedSlots = append(result.DroppedSlots, replicationSlot.Name)
 			}
 		}
 		if session.Close(); standby.err != nil {
@@ -134,7 +135,7 @@ func listOwnSlots(ctx context.Context, conn *pgx.Conn) ([]slotEntry, error) {
 	rows, _ := conn.Query(ctx, `
 		SELECT slot_name::text, active, slot_type = 'physical' FROM pg_replication_slots
 		WHERE (slot_name ~ $2 OR temporary AND starts_with(slot_name, $1 || 'seed_')) AND (database IS NULL OR database = current_database())
-		ORDER BY slot_name`, primary.SlotPrefix, primary.RelaySlotPattern)
+		ORDER BY slot_name`, slot.Prefix, slot.RelaySlotPattern)
 	slots, err := pgx.CollectRows(rows, pgx.RowToStructByPos[slotEntry])
 	if err != nil {
 		return nil, err
@@ -142,32 +143,34 @@ func listOwnSlots(ctx context.Context, conn *pgx.Conn) ([]slotEntry, error) {
 	if !slices.ContainsFunc(slots, func(slot slotEntry) bool { return slot.Physical }) {
 		return slots, nil
 	}
-	own, err := primary.ListSlotClaims(ctx, conn)
+	own, err := slot.ListOwners(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
-	hasUnclaimedSlot := slices.ContainsFunc(slots, func(slot slotEntry) bool {
-		return slot.Physical && !slices.ContainsFunc(own, func(claim primary.SlotClaim) bool {
-			return claim.Position > 0 && claim.SlotName == strings.TrimSuffix(slot.Name, primary.StandbySlotSuffix)
+	hasUnclaimedSlot := slices.ContainsFunc(slots, func(replicationSlot slotEntry) bool {
+		return replicationSlot.Physical && !slices.ContainsFunc(own, func(claim slot.Owner) bool {
+			return claim.Position > 0 && claim.SlotName == strings.TrimSuffix(replicationSlot.Name, slot.StandbySuffix)
 		})
 	})
 	foreign, err := listForeignSlotClaims(ctx, conn, hasUnclaimedSlot)
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(slots, func(slot slotEntry) bool { return slot.Physical && primary.IsForeignSlot(slot.Name, own, foreign) }), nil
+	return slices.DeleteFunc(slots, func(replicationSlot slotEntry) bool {
+		return replicationSlot.Physical && slot.IsForeign(replicationSlot.Name, own, foreign)
+	}), nil
 }
 
 // listForeignSlotClaims is ListSlotClaims for the other databases that the role can read.
 // One at its connection limit is an error only with hasUnclaimedSlot, because it can own that slot.
-func listForeignSlotClaims(ctx context.Context, conn *pgx.Conn, hasUnclaimedSlot bool) ([]primary.SlotClaim, error) {
+func listForeignSlotClaims(ctx context.Context, conn *pgx.Conn, hasUnclaimedSlot bool) ([]slot.Owner, error) {
 	// A connection limit of -2 marks the remains of an interrupted DROP DATABASE.
 	rows, _ := conn.Query(ctx, "SELECT datname::text FROM pg_database WHERE datallowconn AND datconnlimit <> -2 AND datname <> current_database()")
 	databases, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return nil, err
 	}
-	var claims []primary.SlotClaim
+	var claims []slot.Owner
 	for _, database := range databases {
 		config := conn.Config()
 		config.Database = database
@@ -178,7 +181,7 @@ func listForeignSlotClaims(ctx context.Context, conn *pgx.Conn, hasUnclaimedSlot
 		if err != nil {
 			return nil, err
 		}
-		databaseClaims, err := primary.ListSlotClaims(ctx, other)
+		databaseClaims, err := slot.ListOwners(ctx, other)
 		primary.Close(other)
 		if err != nil {
 			return nil, fmt.Errorf("read the relays of database %q: %w", database, err)

@@ -10,6 +10,7 @@ import (
 
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/slot"
 	"slipstream/internal/testsupport"
 )
 
@@ -54,7 +55,7 @@ func TestTeardownBesideADatabaseAtItsConnectionLimit(t *testing.T) {
 	} {
 		pgtest.Exec(t, conn, sql)
 	}
-	testsupport.RequireNoError(t, primary.ClaimSlot(t.Context(), conn, "00000000000a"))
+	testsupport.RequireNoError(t, slot.Claim(t.Context(), conn, "00000000000a"))
 	dsn := server.TCPDSN() + "&user=operator&password=secret"
 	if report, err := Teardown(t.Context(), dsn); !primary.HasErrorCode(err, pgerrcode.TooManyConnections) || len(report.DroppedSlots) > 0 {
 		t.Errorf("Teardown beside a slot of unknown owner returned %+v, %v; expected no dropped slot and SQLSTATE %s", report, err, pgerrcode.TooManyConnections)

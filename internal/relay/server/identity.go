@@ -19,6 +19,7 @@ import (
 	"slipstream/internal/changelog"
 	"slipstream/internal/datadir"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/slot"
 	"slipstream/internal/source/wal"
 )
 
@@ -36,7 +37,7 @@ type identity struct {
 
 var idPattern = regexp.MustCompile(`^[0-9a-f]{12}$`)
 
-func (i identity) getSlotName() string { return primary.SlotPrefix + i.ID }
+func (i identity) getSlotName() string { return slot.Prefix + i.ID }
 
 // readIdentity returns the stored identity, or a new one. A new id is derived from the host name and
 // the data directory, so that a relay whose disk was emptied takes over its slot and does not abandon it.
@@ -70,7 +71,7 @@ func findUnusedID(ctx context.Context, dsn, id string) (string, error) {
 	for ; ; id = deriveID(id) {
 		var isRunning bool
 		if err := session.Run(ctx, time.Minute, func(ctx context.Context, conn *pgx.Conn) (err error) {
-			isRunning, err = primary.IsRelayRunning(ctx, conn, id)
+			isRunning, err = slot.IsRelayRunning(ctx, conn, id)
 			return err
 		}); err != nil || !isRunning {
 			return id, err

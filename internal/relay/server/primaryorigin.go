@@ -21,6 +21,7 @@ import (
 	"slipstream/internal/notify"
 	"slipstream/internal/primary"
 	"slipstream/internal/primary/setup"
+	"slipstream/internal/primary/slot"
 	"slipstream/internal/relay"
 	"slipstream/internal/schema/capture"
 	"slipstream/internal/source"
@@ -366,13 +367,13 @@ func (o *primaryOrigin) pollPrimary(ctx context.Context, f *feed) {
 				return err
 			}
 			if !isClaimed {
-				if err := primary.ClaimSlot(ctx, conn, o.getIdentity().ID); err != nil {
+				if err := slot.Claim(ctx, conn, o.getIdentity().ID); err != nil {
 					return err
 				}
 				isClaimed = true
 			}
 			if o.getIdentity().Source == SourceWAL { // The decoder reads every publication, and pgoutput those of its connection.
-				if _, err := primary.EnablePublications(ctx, conn.PgConn(), o.getIdentity().getSlotName()); err != nil {
+				if _, err := slot.EnablePublications(ctx, conn.PgConn(), o.getIdentity().getSlotName()); err != nil {
 					return err
 				}
 			}

@@ -9,21 +9,22 @@ import (
 
 	"slipstream/internal/admin"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/slot"
 )
 
 // standbyMonitor keeps the relay's slot on the standbys, and the outcome for the status.
 type standbyMonitor struct {
 	mutex   sync.Mutex
-	reports map[string]primary.HostReport
+	reports map[string]slot.HostReport
 }
 
 // run returns when ctx ends. It logs each standby that becomes ready for its promotion, or ceases to be.
 func (m *standbyMonitor) run(ctx context.Context, config Config, slotName string) {
-	hasFailed := func(report primary.HostReport) bool {
-		return report.Err != nil && !errors.Is(report.Err, primary.ErrSlotPending)
+	hasFailed := func(report slot.HostReport) bool {
+		return report.Err != nil && !errors.Is(report.Err, slot.ErrPending)
 	}
 	// The source has connected with the DSN, so it is valid.
-	_ = primary.SynchronizeSlots(ctx, config.PrimaryDSN, slotName, func(report primary.HostReport) {
+	_ = slot.Synchronize(ctx, config.PrimaryDSN, slotName, func(report slot.HostReport) {
 		switch previous, found := m.swapReport(report); {
 		case report.IsPrimary:
 		case hasFailed(report) && !hasFailed(previous):
@@ -34,11 +35,11 @@ func (m *standbyMonitor) run(ctx context.Context, config Config, slotName string
 	})
 }
 
-func (m *standbyMonitor) swapReport(report primary.HostReport) (previous primary.HostReport, found bool) {
+func (m *standbyMonitor) swapReport(report slot.HostReport) (previous slot.HostReport, found bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.reports == nil {
-		m.reports = map[string]primary.HostReport{}
+		m.reports = map[string]slot.HostReport{}
 	}
 	previous, found = m.reports[report.Address]
 	m.reports[report.Address] = report

@@ -34,6 +34,7 @@ import (
 	"slipstream/internal/changelog"
 	"slipstream/internal/pgclient"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/slot"
 	"slipstream/internal/source"
 )
 
@@ -283,7 +284,7 @@ func (s *logicalSource) connect(ctx context.Context) (*pgconn.PgConn, change.Lin
 func (s *logicalSource) enablePublications(ctx context.Context, conn *pgconn.PgConn) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	return primary.EnablePublications(ctx, conn, s.config.SlotName)
+	return slot.EnablePublications(ctx, conn, s.config.SlotName)
 }
 
 // prepare checks that the server can deliver every commit after after, and leaves conn idle with

@@ -22,6 +22,7 @@ import (
 	"slipstream/internal/postgres"
 	"slipstream/internal/postgres/pgtest"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/slot"
 	"slipstream/internal/source"
 )
 
@@ -78,7 +79,7 @@ func TestGapsAndForeignHistories(t *testing.T) {
 		return pgtest.QueryValue[bool](t, h.conn, "SELECT wal_status = 'lost' FROM pg_replication_slots")
 	})
 	h.assertRunFails(h.history, position, change.ErrGap)
-	h.requireNoError(primary.DropSlot(t.Context(), h.conn, testSlot))
+	h.requireNoError(slot.Drop(t.Context(), h.conn, testSlot))
 	h.assertRunFails(h.history, position, change.ErrGap)
 	h.exec("SELECT pg_create_physical_replication_slot('" + testSlot + "')")
 	h.assertRunFails(h.history, position, change.ErrGap)

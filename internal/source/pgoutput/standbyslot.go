@@ -10,12 +10,13 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/slot"
 )
 
 // promoteStandbySlot replaces an unusable slot with the one that the relay kept while the primary was a standby, if that
 // can deliver every commit after after. It then drops the latter.
 func (s *logicalSource) promoteStandbySlot(ctx context.Context, replication *pgconn.PgConn, after change.Position) error {
-	name, standbyName := s.config.SlotName, s.config.SlotName+primary.StandbySlotSuffix
+	name, standbyName := s.config.SlotName, s.config.SlotName+slot.StandbySuffix
 	standbySlot, err := readSlotState(ctx, replication, standbyName)
 	if err != nil || standbySlot.invalidation == missingSlotReason {
 		return err
@@ -28,7 +29,7 @@ func (s *logicalSource) promoteStandbySlot(ctx context.Context, replication *pgc
 	defer session.Close()
 	return session.Run(ctx, startTimeout, func(ctx context.Context, conn *pgx.Conn) error {
 		if ownErr != nil && standbySlot.invalidation == "" && standbySlot.confirmed != 0 && standbySlot.confirmed <= after {
-			if err := primary.DropSlot(ctx, conn, name); err != nil {
+			if err := slot.Drop(ctx, conn, name); err != nil {
 				return err
 			}
 			if _, err := conn.Exec(ctx, "SELECT pg_copy_logical_replication_slot($1, $2)", standbyName, name); err != nil {
@@ -41,7 +42,7 @@ func (s *logicalSource) promoteStandbySlot(ctx context.Context, replication *pgc
 				return err
 			}
 		}
-		return primary.DropSlot(ctx, conn, standbyName)
+		return slot.Drop(ctx, conn, standbyName)
 	})
 }
 

@@ -9,13 +9,14 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/primary"
+	"slipstream/internal/primary/slot"
 )
 
 // prepareSlot returns the position from which the source's slot retains the WAL. It prefers a slot that covers the open
 // transactions already: its own from before the loss of a disk, or a copy of another relay's.
 func (s *physicalSource) prepareSlot(ctx context.Context, conn *pgx.Conn) (change.Position, error) {
 	name := s.config.SlotName
-	isAdopted, err := primary.AdoptSlot(ctx, conn, name, primary.PhysicalSlot)
+	isAdopted, err := slot.Adopt(ctx, conn, name, slot.PhysicalSlot)
 	if err != nil {
 		return 0, err
 	}
@@ -33,7 +34,7 @@ func (s *physicalSource) prepareSlot(ctx context.Context, conn *pgx.Conn) (chang
 
 // replaceSlot drops the source's slot and creates one that retains the WAL from the primary's last checkpoint.
 func (s *physicalSource) replaceSlot(ctx context.Context, conn *pgx.Conn) error {
-	if err := primary.DropSlot(ctx, conn, s.config.SlotName); err != nil {
+	if err := slot.Drop(ctx, conn, s.config.SlotName); err != nil {
 		return err
 	}
 	if _, err := conn.Exec(ctx, "SELECT pg_create_physical_replication_slot($1, true)", s.config.SlotName); err != nil {

@@ -1,4 +1,4 @@
-package primary
+package slot
 
 import (
 	"cmp"
@@ -11,13 +11,11 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/notify"
+	"slipstream/internal/primary"
 )
 
-// A physical slot has no database, and a copy of a database has its relays' rows too. So a relay claims its slot with
-// a further row of slipstream.watermark. Its key has the database's OID and the system id, and its counter is the WAL position of the claim.
-
-// ClaimSlot records that the relay uses its slot for the database of conn.
-func ClaimSlot(ctx context.Context, conn *pgx.Conn, relayID string) error {
+// Claim records that the relay uses its slot for the database of conn.
+func Claim(ctx context.Context, conn *pgx.Conn, relayID string) error {
 	if _, err := conn.Exec(ctx, `
 		INSERT INTO slipstream.watermark (relay, counter)
 		SELECT concat($1::text, '@', oid, '@', system_identifier), (pg_current_wal_insert_lsn() - '0/0'::pg_lsn)::bigint
@@ -28,25 +26,25 @@ func ClaimSlot(ctx context.Context, conn *pgx.Conn, relayID string) error {
 	return nil
 }
 
-// SlotClaim is one database's evidence that a slot belongs to it.
-type SlotClaim struct {
+// Owner is one database's evidence that a slot belongs to it.
+type Owner struct {
 	SlotName    string
 	DatabaseOID uint32
-	// Position is that of ClaimSlot in this database, or zero. IsCopied is set if the claim is of another database that exists.
+	// Position is that of Claim in this database, or zero. IsCopied is set if the claim is of another database that exists.
 	Position int64
 	IsCopied bool
 	// Watermark decides for a relay of an earlier release, which makes no claim. It does not advance in a copy.
 	Watermark int64
 }
 
-func (c SlotClaim) outranks(other SlotClaim) bool {
+func (c Owner) outranks(other Owner) bool {
 	return cmp.Or(cmp.Compare(c.Position, other.Position), cmp.Compare(c.Watermark, other.Watermark), cmp.Compare(other.DatabaseOID, c.DatabaseOID)) > 0
 }
 
-// IsForeignSlot reports whether the physical slot belongs to another database than that of the claims own.
-func IsForeignSlot(name string, own, foreign []SlotClaim) bool {
-	name = strings.TrimSuffix(name, StandbySlotSuffix)
-	var ownClaim *SlotClaim
+// IsForeign reports whether the physical slot belongs to another database than that of the claims own.
+func IsForeign(name string, own, foreign []Owner) bool {
+	name = strings.TrimSuffix(name, StandbySuffix)
+	var ownClaim *Owner
 	for _, claim := range own {
 		if claim.SlotName == name {
 			ownClaim = &claim
@@ -60,8 +58,8 @@ func IsForeignSlot(name string, own, foreign []SlotClaim) bool {
 	return ownClaim != nil && ownClaim.IsCopied
 }
 
-// ListSlotClaims returns a claim for each relay that has written to conn's database, or to the one that it was copied from.
-func ListSlotClaims(ctx context.Context, conn *pgx.Conn) ([]SlotClaim, error) {
+// ListOwners returns a claim for each relay that has written to conn's database, or to the one that it was copied from.
+func ListOwners(ctx context.Context, conn *pgx.Conn) ([]Owner, error) {
 	// In another database a name could be that of a view that runs an ordinary user's code.
 	rows, _ := conn.Query(ctx, `
 		SELECT format('SELECT relay, %s FROM slipstream.%I', CASE relname WHEN 'watermark' THEN 'counter' ELSE '0' END, relname)
@@ -76,8 +74,8 @@ func ListSlotClaims(ctx context.Context, conn *pgx.Conn) ([]SlotClaim, error) {
 			NOT bool_or(claimant = d.oid::text) AND bool_or(claimant IN (SELECT oid::text FROM pg_database)),
 			coalesce(max(counter) FILTER (WHERE claimant = ''), 0)
 		FROM (`+strings.Join(queries, " UNION ALL ")+`) r(relay, counter), split_part(relay, '@', 2) claimant, pg_database d
-		WHERE datname = current_database() AND split_part(relay, '@', 3) IN ('', (SELECT system_identifier::text FROM pg_control_system())) GROUP BY 1, 2`, SlotPrefix)
-	return pgx.CollectRows(rows, pgx.RowToStructByPos[SlotClaim])
+		WHERE datname = current_database() AND split_part(relay, '@', 3) IN ('', (SELECT system_identifier::text FROM pg_control_system())) GROUP BY 1, 2`, Prefix)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[Owner])
 }
 
 const (
@@ -96,14 +94,14 @@ func IsRelayRunning(ctx context.Context, conn *pgx.Conn, relayID string) (bool, 
 		switch err := conn.QueryRow(ctx, `
 			SELECT concat_ws(' ', active_pid, restart_lsn, confirmed_flush_lsn,
 				(SELECT reply_time FROM pg_stat_replication WHERE pid = active_pid), (SELECT nonce FROM slipstream.heartbeat WHERE relay = $2))
-			FROM pg_replication_slots WHERE slot_name = $1 AND active`, SlotPrefix+relayID, relayID).Scan(&activity); {
+			FROM pg_replication_slots WHERE slot_name = $1 AND active`, Prefix+relayID, relayID).Scan(&activity); {
 		case errors.Is(err, pgx.ErrNoRows):
 			return false, nil
 		case err != nil:
 			return false, fmt.Errorf("observe the slot of relay %s: %w", relayID, err)
 		case activity != previous:
 			previous, changeTime, changeCount = activity, time.Now(), changeCount+1
-		case time.Since(changeTime) > WALSenderTimeout:
+		case time.Since(changeTime) > primary.WALSenderTimeout:
 			return false, nil
 		}
 	}

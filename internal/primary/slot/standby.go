@@ -1,4 +1,4 @@
-package primary
+package slot
 
 import (
 	"context"
@@ -11,11 +11,12 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"slipstream/internal/change"
+	"slipstream/internal/primary"
 )
 
-// StandbySlotSuffix ends the name of a relay's logical or temporary slot on a standby. Under the relay's own
+// StandbySuffix ends the name of a relay's logical or temporary slot on a standby. Under the relay's own
 // slot name, a logical slot would stop PostgreSQL's slot synchronization, and a temporary one would be in use after a promotion.
-const StandbySlotSuffix = "_standby"
+const StandbySuffix = "_standby"
 
 // LogicalStandbyMajorVersion is the first version that has logical slots on standbys.
 const LogicalStandbyMajorVersion = 16
@@ -83,8 +84,8 @@ func (s *ServerSlots) findValidSlot(name string) *relaySlot {
 // FindOriginal returns the primary's slot that a standby's slot follows, or nil if the standby's slot is stale.
 // The original still has the suffix if its relay has not run since the promotion.
 func (s *ServerSlots) FindOriginal(slot relaySlot) *relaySlot {
-	name := strings.TrimSuffix(slot.Name, StandbySlotSuffix)
-	for _, original := range []*relaySlot{s.findValidSlot(name), s.findValidSlot(name + StandbySlotSuffix)} {
+	name := strings.TrimSuffix(slot.Name, StandbySuffix)
+	for _, original := range []*relaySlot{s.findValidSlot(name), s.findValidSlot(name + StandbySuffix)} {
 		if original != nil && original.Database == slot.Database && slot.IsValid {
 			return original
 		}
@@ -108,7 +109,7 @@ func (s *ServerSlots) checkStandby(isLogical bool) error {
 // changeStandbySlot evaluates call for the slot $1, unless the server has been promoted or another relay has just used or dropped the slot.
 func changeStandbySlot(ctx context.Context, conn *pgx.Conn, call string, arguments ...any) error {
 	_, err := conn.Exec(ctx, "SELECT "+call+" FROM pg_replication_slots WHERE slot_name = $1 AND pg_is_in_recovery()", arguments...)
-	if err != nil && !HasErrorCode(err, pgerrcode.ObjectInUse, pgerrcode.UndefinedObject) {
+	if err != nil && !primary.HasErrorCode(err, pgerrcode.ObjectInUse, pgerrcode.UndefinedObject) {
 		return fmt.Errorf("change replication slot %s: %w", arguments[0], err)
 	}
 	return nil

@@ -1,4 +1,4 @@
-package primary
+package slot
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 
 	"slipstream/internal/change"
 	"slipstream/internal/notify"
+	"slipstream/internal/primary"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 	abandonedSlotTimeout = 3 * time.Minute
 )
 
-// HostReport is the outcome of one round of SynchronizeSlots for one host.
+// HostReport is the outcome of one round of Synchronize for one host.
 type HostReport struct {
 	Address   string
 	IsPrimary bool
@@ -40,24 +41,24 @@ type HostReport struct {
 	Err error
 }
 
-// SynchronizeSlots keeps a slot at the position of the primary's slot slotName on each standby that dsn lists, until ctx ends.
+// Synchronize keeps a slot at the position of the primary's slot slotName on each standby that dsn lists, until ctx ends.
 // The primary's slots are the only state: on a standby, any relay's slot is dropped once the primary lacks it.
 // Each host has its own goroutine, which calls report after each round. With a single host it returns at once.
-func SynchronizeSlots(ctx context.Context, dsn, slotName string, report func(HostReport)) error {
-	config, err := ParseDSN(dsn)
+func Synchronize(ctx context.Context, dsn, slotName string, report func(HostReport)) error {
+	config, err := primary.ParseDSN(dsn)
 	if err != nil {
 		return err
 	}
 	config.RuntimeParams["idle_session_timeout"] = fmt.Sprint(temporarySlotTimeout.Milliseconds())
-	hosts := SplitHosts(config)
+	hosts := primary.SplitHosts(config)
 	if len(hosts) == 1 {
 		return nil
 	}
-	primary := &sharedSession{session: NewSession(dsn)}
-	defer primary.session.Close()
+	replicationSlot := &sharedSession{session: primary.NewSession(dsn)}
+	defer replicationSlot.session.Close()
 	var group sync.WaitGroup
 	for _, h := range hosts {
-		s := &slotSynchronizer{slotName: slotName, host: h, report: report, primary: primary, standby: NewHostSession(h)}
+		s := &slotSynchronizer{slotName: slotName, host: h, report: report, primary: replicationSlot, standby: primary.NewHostSession(h)}
 		group.Go(func() { s.run(ctx) })
 	}
 	group.Wait()
@@ -67,7 +68,7 @@ func SynchronizeSlots(ctx context.Context, dsn, slotName string, report func(Hos
 // sharedSession is a Session that is safe for concurrent use.
 type sharedSession struct {
 	mutex   sync.Mutex
-	session *Session
+	session *primary.Session
 }
 
 func (s *sharedSession) run(ctx context.Context, query func(context.Context, *pgx.Conn) error) error {
@@ -79,10 +80,10 @@ func (s *sharedSession) run(ctx context.Context, query func(context.Context, *pg
 // slotSynchronizer maintains the slots of one host while that is a standby.
 type slotSynchronizer struct {
 	slotName string
-	host     Host
+	host     primary.Host
 	report   func(HostReport)
 	primary  *sharedSession
-	standby  *Session
+	standby  *primary.Session
 	// wasPrimary is set from when the host was seen as the primary until its stale slots are dropped.
 	wasPrimary bool
 	// laggingSince has the time at which a logical slot without the suffix was first seen behind its original at a position.
@@ -137,21 +138,21 @@ func (s *slotSynchronizer) runRound(ctx context.Context) (HostReport, error) {
 	}
 	existing := standby.findValidSlot(own.Name)
 	if existing == nil || existing.Database != own.Database {
-		s.report(HostReport{Address: s.host.Address, Err: ErrSlotPending})
-		return HostReport{Err: ErrSlotPending}, s.createSlot(ctx, own)
+		s.report(HostReport{Address: s.host.Address, Err: ErrPending})
+		return HostReport{Err: ErrPending}, s.createSlot(ctx, own)
 	}
 	if existing.Position > own.Position {
-		return HostReport{Err: ErrSlotPending}, nil
+		return HostReport{Err: ErrPending}, nil
 	}
 	return HostReport{}, nil
 }
 
-// ErrSlotPending is the HostReport.Err until the primary's slot has reached the position at which the standby's was created.
-var ErrSlotPending = errors.New("the relay's slot on it is new, and covers neither the open transactions nor the last seconds yet")
+// ErrPending is the HostReport.Err until the primary's slot has reached the position at which the standby's was created.
+var ErrPending = errors.New("the relay's slot on it is new, and covers neither the open transactions nor the last seconds yet")
 
 // dropStandbySlot keeps the relay's slot with the suffix on a promoted host only until the source streams from its own slot there.
 func (s *slotSynchronizer) dropStandbySlot(ctx context.Context, promoted *ServerSlots) error {
-	name := s.slotName + StandbySlotSuffix
+	name := s.slotName + StandbySuffix
 	if promoted.findValidSlot(name) == nil {
 		return nil
 	}
@@ -160,7 +161,7 @@ func (s *slotSynchronizer) dropStandbySlot(ctx context.Context, promoted *Server
 		if err != nil || tag.RowsAffected() == 0 {
 			return cmp.Or(err, fmt.Errorf("replication slot %s is not in use", s.slotName))
 		}
-		return DropSlot(ctx, conn, name)
+		return Drop(ctx, conn, name)
 	})
 }
 
@@ -168,7 +169,7 @@ func (s *slotSynchronizer) dropStandbySlot(ctx context.Context, promoted *Server
 func (s *slotSynchronizer) chooseOwnSlot(standby, primary *ServerSlots) (relaySlot, error) {
 	original := primary.findValidSlot(s.slotName)
 	if original == nil {
-		original = primary.findValidSlot(s.slotName + StandbySlotSuffix)
+		original = primary.findValidSlot(s.slotName + StandbySuffix)
 	}
 	if original == nil {
 		return relaySlot{}, fmt.Errorf("the primary has no valid replication slot %s", s.slotName)
@@ -186,7 +187,7 @@ func (s *slotSynchronizer) chooseOwnSlot(standby, primary *ServerSlots) (relaySl
 	// The slot that a former primary still has is ready sooner than a new one.
 	isReused := hasLogicalSlot && !existing.IsSynchronized && !standby.SynchronizesSlots
 	if (isLogical || own.IsTemporary) && !isReused {
-		own.Name += StandbySlotSuffix
+		own.Name += StandbySuffix
 	}
 	return own, nil
 }
@@ -203,9 +204,9 @@ func (s *slotSynchronizer) updateSlots(ctx context.Context, standby, primary *Se
 		isStale := original == nil
 		switch {
 		case isStale || slot.Name == ownName:
-		case slot.Name == s.slotName+StandbySlotSuffix || slot.Name == s.slotName && !isLogical:
+		case slot.Name == s.slotName+StandbySuffix || slot.Name == s.slotName && !isLogical:
 			isStale = true
-		case isLogical && !strings.HasSuffix(slot.Name, StandbySlotSuffix):
+		case isLogical && !strings.HasSuffix(slot.Name, StandbySuffix):
 			// It remains from the host's time as the primary, unless a failover manager has copied it and advances it.
 			key := slotPosition{slot.Name, slot.Position}
 			since := cmp.Or(s.laggingSince[key], time.Now())
@@ -257,14 +258,14 @@ func (s *slotSynchronizer) createLogicalSlot(ctx context.Context, name string) e
 	defer s.startLoggingSnapshots(ctx)()
 	ctx, cancel := context.WithTimeout(ctx, logicalSlotTimeout)
 	defer cancel()
-	config := s.host.config.Copy()
+	config := s.host.Config.Copy()
 	config.ValidateConnect = nil
-	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "database", ReplicationApplicationName
-	conn, err := connectLogical(ctx, config)
+	config.RuntimeParams["replication"], config.RuntimeParams["application_name"] = "database", primary.ReplicationApplicationName
+	conn, err := primary.ConnectLogical(ctx, config)
 	if err != nil {
 		return err
 	}
-	defer Close(conn)
+	defer primary.Close(conn)
 	if conn.ParameterStatus("in_hot_standby") != "on" {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package primary
+package slot
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"slipstream/internal/primary"
 	"slipstream/internal/schema/capture"
 	"slipstream/internal/sqltext"
 )
@@ -23,7 +24,7 @@ func EnablePublications(ctx context.Context, conn *pgconn.PgConn, slotName strin
 	switch {
 	case err == nil && results[1].CommandTag.RowsAffected() > 0:
 		return capture.PublicationNames, nil
-	case err == nil || HasErrorCode(err, codeUndefinedFunction, codeInvalidSchemaName):
+	case err == nil || primary.HasErrorCode(err, codeUndefinedFunction, codeInvalidSchemaName):
 		return []string{capture.PublicationName}, nil
 	}
 	return nil, fmt.Errorf("enable the staging publications for slot %s: %w", slotName, err)
