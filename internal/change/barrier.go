@@ -17,8 +17,8 @@ type BarrierScope struct {
 // Barrier is called before the commit of such a change, and lasts until the next snapshot.
 type Barrier func(context.Context, BarrierScope) error
 
-// Addition is a new definition or privilege, which a statement on an older snapshot must not use. Unlike a barrier, it affects no other statement.
-type Addition struct {
+// VisibilityChange is a new definition or privilege, which a statement on an older snapshot must not use. Unlike a barrier, it affects no other statement.
+type VisibilityChange struct {
 	// Names are the unqualified names through which a statement can use it. An empty name stands for all.
 	Names []string
 	// IsRevocation is set if Roles lose a privilege instead. That counts only if snapshots are suspended for role changes before the next one: a missing membership may replace it.

@@ -20,7 +20,7 @@ var escapedValuePattern = regexp.MustCompile(`[\\&]|'\s+'|'\s*--`)
 // sessionResolution is what a session has ever done to its search path and its role.
 type sessionResolution struct {
 	// schemaWords holds the words of the assigned values, unless hasUnknownSchemas is set. A role's name is the schema $user.
-	schemaWords                   map[statement.Word]bool
+	schemaWords                   map[statement.TokenHash]bool
 	hasUnknownSchemas, hasSetRole bool
 	// roleOID is the result of the latest queueRoleLookup, or 0 if the role may have changed since. roleVersion counts those changes.
 	roleOID     uint32
@@ -71,7 +71,7 @@ func (u *roleUsage) usesAnyRole(roleOIDs []uint32) bool {
 // laterChanges is what a block knows of the additions since its snapshot.
 type laterChanges struct {
 	// additions are those that its queries could not use so far.
-	additions []change.Addition
+	additions []change.VisibilityChange
 	// hasBarrier is set if there are other changes too.
 	hasBarrier bool
 	// hasImplicitChange is set if an addition has IsImplicit.
@@ -102,7 +102,7 @@ func (s *session) noteTracedObject(oid uint32) {
 }
 
 // applyAddition makes the block conflict with each use of added.
-func (b *block) applyAddition(added change.Addition) {
+func (b *block) applyAddition(added change.VisibilityChange) {
 	for _, name := range added.Names {
 		mark := getNameMark(name)
 		if word, size := statement.HashLeadingRun(name); added.IsRowType && size == len(name) {
@@ -134,7 +134,7 @@ func (s *session) noteResolutionChanges(next *statement.Statement, assignments [
 			continue
 		}
 		if r.schemaWords == nil {
-			r.schemaWords = map[statement.Word]bool{}
+			r.schemaWords = map[statement.TokenHash]bool{}
 		}
 		words := statement.AppendWords(statement.AppendWords(nil, next.Text), assignment.Value.Value)
 		hasUnknownValue := !assignment.Value.IsKnown && (next.Kind == statement.Query || escapedValuePattern.MatchString(next.Text))
@@ -158,31 +158,31 @@ func (s *session) noteRoleChange(next *statement.Statement) {
 // hidesAssignments reports whether query can change a setting by other means than its own calls of set_config.
 func (s *session) hidesAssignments(query *statement.Statement) bool {
 	setConfig := getNameWord("set_config")
-	otherWords := slices.DeleteFunc(slices.Clone(query.Words), func(word statement.Word) bool { return word == setConfig })
+	otherWords := slices.DeleteFunc(slices.Clone(query.Words), func(word statement.TokenHash) bool { return word == setConfig })
 	return query.Command == statement.CommandDo || query.HidesNames || s.definitionIndex.getTraits(otherWords)&changesSettings != 0
 }
 
 // addReachableAdditions adds to the block's changed names those of the additions that apply to the session and to queries with words.
-func (s *session) addReachableAdditions(current *block, graph definitionGraph, words []statement.Word) {
+func (s *session) addReachableAdditions(current *block, graph definitionGraph, words []statement.TokenHash) {
 	if len(current.additions) == 0 {
 		return
 	}
 	r := &s.login.resolution
-	var loginWords []statement.Word
+	var loginWords []statement.TokenHash
 	for _, value := range s.login.parameters {
 		loginWords = statement.AppendWords(loginWords, value)
 	}
 	canUseSchema := map[string]bool{"": true}
 	wordsWithCursors := slices.AppendSeq(slices.Clone(words), maps.Keys(current.cursorWords))
 	hasPrivilegeCall := sync.OnceValue(func() bool {
-		return graph.canReach(wordsWithCursors, map[statement.Word]bool{statement.PrivilegeCallMark: true})
+		return graph.canReach(wordsWithCursors, map[statement.TokenHash]bool{statement.PrivilegeCallMark: true})
 	})
-	current.additions = slices.DeleteFunc(current.additions, func(added change.Addition) bool {
+	current.additions = slices.DeleteFunc(current.additions, func(added change.VisibilityChange) bool {
 		if added.PrivilegeChange != nil {
 			if !hasPrivilegeCall() {
 				return false
 			} else if hasOwnRole, hasOtherRole := graph.findPrivilegeCalls(wordsWithCursors, added.PrivilegeChange); hasOtherRole ||
-				hasOwnRole && slices.Contains(added.Roles, s.login.roleOID) && graph.canReach(wordsWithCursors, map[statement.Word]bool{statement.SessionUserCallMark: true}) {
+				hasOwnRole && slices.Contains(added.Roles, s.login.roleOID) && graph.canReach(wordsWithCursors, map[statement.TokenHash]bool{statement.SessionUserCallMark: true}) {
 				current.addChangedName("")
 				return true
 			} else if !hasOwnRole {
@@ -196,7 +196,7 @@ func (s *session) addReachableAdditions(current *block, graph definitionGraph, w
 		_, isMember := slices.BinarySearch(added.MemberRoles, s.login.roleOID)
 		hasRole = hasRole && (current.hasLoginRole || added.MemberRoles == nil) // A change of the login role also decides what SET ROLE accepts.
 		if isAffected := added.Roles == nil || hasRole || current.usesAnyRole(added.Roles) || current.hasUnknownRole && (isMember || s.login.policy.IsSuperuser); !isAffected {
-			var definerWords map[statement.Word]bool
+			var definerWords map[statement.TokenHash]bool
 			for _, name := range added.DefinerNames {
 				addToSet(&definerWords, getNameWord(name))
 			}
@@ -207,7 +207,7 @@ func (s *session) addReachableAdditions(current *block, graph definitionGraph, w
 		if _, isKnown := canUseSchema[added.Schema]; !isKnown {
 			word := getNameWord(added.Schema)
 			canUseSchema[added.Schema] = r.hasUnknownSchemas || r.schemaWords[word] || slices.Contains(loginWords, word) ||
-				current.latestTraits&computesSQL != 0 || graph.canReach(words, map[statement.Word]bool{word: true})
+				current.latestTraits&computesSQL != 0 || graph.canReach(words, map[statement.TokenHash]bool{word: true})
 		}
 		if !canUseSchema[added.Schema] {
 			return false

@@ -94,7 +94,7 @@ var writeWords = statement.AppendWords(nil, "insert update delete merge")
 // until the transaction ends. A staging block is dropped when the session is idle.
 func (s *session) mayKeepWriteLock(analyzed *statement.Statement) bool {
 	return s.block.Load().hasTransactionSnapshot() &&
-		slices.ContainsFunc(analyzed.Words, func(word statement.Word) bool { return slices.Contains(writeWords, word) })
+		slices.ContainsFunc(analyzed.Words, func(word statement.TokenHash) bool { return slices.Contains(writeWords, word) })
 }
 
 // isPreparingWrite is mayKeepWriteLock for a statement's execution, which is an analysis only for PREPARE.

@@ -47,7 +47,7 @@ type block struct {
 	isRetained bool
 	blockUsage
 	// changedWords holds the words of the names that have changed since the snapshot.
-	changedWords    map[statement.Word]bool
+	changedWords    map[statement.TokenHash]bool
 	areNamesChecked bool
 	laterChanges
 }
@@ -57,9 +57,9 @@ type blockUsage struct {
 	nameUsage
 	roleUsage
 	// traits is the union of the traits of its queries, and latestTraits holds those of the latest one.
-	traits, latestTraits traits
+	traits, latestTraits statementEffects
 	// preparedTraits holds those for which prepareForTraits has run in the current statement.
-	preparedTraits traits
+	preparedTraits statementEffects
 	hasNamedPortal bool
 	// needsCommitCheck is set if a Setting or Session since verifyBlock may have evaluated an expression.
 	needsCommitCheck bool
@@ -205,13 +205,13 @@ func (s *session) checkEffects(query *statement.Statement) {
 	}
 }
 
-func (s *session) isMinPositionConfirmed(demand snapshot.Demand) bool {
+func (s *session) isMinPositionConfirmed(demand snapshot.FreshnessRequirement) bool {
 	return demand.MinPosition == 0 || !demand.NeedsConfirmation || s.server.config.Publisher.IsHistoryConfirmed(s.settings.minPositionStatedAt)
 }
 
 // confirmMinPosition waits until demand.MinPosition is known to be on the store's timeline, once for
 // each assignment of it. It subtracts the waiting time from demand.WaitTimeout.
-func (s *session) confirmMinPosition(demand *snapshot.Demand) bool {
+func (s *session) confirmMinPosition(demand *snapshot.FreshnessRequirement) bool {
 	publisher, statedAt := s.server.config.Publisher, s.settings.minPositionStatedAt
 	if s.isMinPositionConfirmed(*demand) {
 		return true
@@ -248,7 +248,7 @@ func (s *session) noteRefusal(err error) *pgwire.Error {
 }
 
 // beginRead replaces the current block with one on the newest snapshot that meets demand.
-func (s *session) beginRead(demand snapshot.Demand) {
+func (s *session) beginRead(demand snapshot.FreshnessRequirement) {
 	// Earlier requests go first: they could fail, or delay the import until its exporter has ended.
 	if current := s.block.Load(); current != nil && !current.isRetained && !s.drain() {
 		return

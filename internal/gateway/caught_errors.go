@@ -36,7 +36,7 @@ func (s *session) isDenialHidden(oid uint32) bool {
 func (s *session) queueConversionCheck() {
 	words := s.block.Load().latestWords
 	s.backend.queueRowQuery("SELECT slipstream.list_unconvertible_names()", func(values []string) {
-		marks := map[statement.Word]bool{}
+		marks := map[statement.TokenHash]bool{}
 		for encodedName := range strings.FieldsSeq(values[0]) {
 			name, _ := hex.DecodeString(encodedName)
 			marks[getNameMark(string(name))] = true

@@ -14,14 +14,14 @@ import (
 
 // definitionDemand is a demand that views or functions raise.
 type definitionDemand struct {
-	demand snapshot.Demand
+	demand snapshot.FreshnessRequirement
 	// functionOIDs lists, with commas, the functions that have it in a SET clause. It is empty if their code assigns it.
 	functionOIDs string
 	// isTraceable is set if only calls of set_config assign it.
 	isTraceable bool
 	// erasingTraits holds those that can erase its SET commands.
-	erasingTraits traits
-	commandDemand snapshot.Demand
+	erasingTraits statementEffects
+	commandDemand snapshot.FreshnessRequirement
 }
 
 // isEquivalent disregards erasingTraits, commandDemand and the functions.
@@ -32,7 +32,7 @@ func (d definitionDemand) isEquivalent(other definitionDemand) bool {
 func (d definitionDemand) isInClause() bool { return d.functionOIDs != "" }
 
 // parseDemand returns the demand of one assignment to a lower-case name. An invalid max_staleness demands every commit.
-func parseDemand(name, value string) snapshot.Demand {
+func parseDemand(name, value string) snapshot.FreshnessRequirement {
 	demand := noDemand
 	if name == maxStalenessSetting || name == minLSNSetting {
 		_ = applySetting(&demand, name, value)
@@ -41,7 +41,7 @@ func parseDemand(name, value string) snapshot.Demand {
 }
 
 // parseClauseDemand reads the elements of pg_proc.proconfig.
-func parseClauseDemand(clauses [][]byte) snapshot.Demand {
+func parseClauseDemand(clauses [][]byte) snapshot.FreshnessRequirement {
 	demand := noDemand
 	for _, clause := range clauses {
 		name, value, _ := strings.Cut(string(clause), "=")
@@ -57,7 +57,7 @@ var demandSettingPattern = regexp.MustCompile(
 var demandCallPattern = regexp.MustCompile(`(?i)\bset_config\s*\(\s*'slipstream\.(max_staleness|min_lsn)'`)
 
 // findAssignedDemand returns the most that the source of a definition can assign.
-func findAssignedDemand(source string) snapshot.Demand {
+func findAssignedDemand(source string) snapshot.FreshnessRequirement {
 	demand := noDemand
 	if !strings.Contains(statement.LowerASCII(source), "slipstream") {
 		return demand
@@ -75,7 +75,7 @@ func findAssignedDemand(source string) snapshot.Demand {
 }
 
 var (
-	restoringTraits = makeTraitIndex(map[traits]string{restoresStaleness: "max_staleness", restoresMinLSN: "min_lsn"})
+	restoringTraits = makeTraitIndex(map[statementEffects]string{restoresStaleness: "max_staleness", restoresMinLSN: "min_lsn"})
 	// demandCommandPattern matches a SET command of a demand's setting, with its value if that demands nothing.
 	demandCommandPattern = regexp.MustCompile(`(?i)\bset\s+(?:local\s+|session\s+)?"?slipstream"?\."?(max_staleness|min_lsn)"?\s*(?:=|to\b)\s*(default|'*off|'+0/0'|''\s*;)?`)
 	resetAllPattern      = regexp.MustCompile(`(?i)\breset\s+all\b`)
@@ -83,8 +83,8 @@ var (
 
 // findRestorations returns the traits that can erase the SET commands of a definition, and those of them that it has.
 // Its code has none for a setting that it SETs itself, because the two commands can be alternatives.
-func findRestorations(source string, clauses [][]byte) (erasing, restoring traits) {
-	getTrait := func(text string) traits { return restoringTraits.getTraits(statement.AppendWords(nil, text)) }
+func findRestorations(source string, clauses [][]byte) (erasing, restoring statementEffects) {
+	getTrait := func(text string) statementEffects { return restoringTraits.getTraits(statement.AppendWords(nil, text)) }
 	lowered := statement.LowerASCII(source)
 	if strings.Contains(lowered, "slipstream") {
 		for _, match := range demandCommandPattern.FindAllStringSubmatch(source, -1) {
@@ -109,8 +109,8 @@ func findRestorations(source string, clauses [][]byte) (erasing, restoring trait
 }
 
 // addDemands fills i.demands in an order that depends only on bodies, and returns the traits that each definition gets from it.
-func (i *traitIndex) addDemands(bodies map[definitionVersion]definitionBody) map[definitionVersion]traits {
-	byVersion := map[definitionVersion]traits{}
+func (i *traitIndex) addDemands(bodies map[definitionVersion]definitionBody) map[definitionVersion]statementEffects {
+	byVersion := map[definitionVersion]statementEffects{}
 	for _, version := range slices.SortedFunc(maps.Keys(bodies), func(a, b definitionVersion) int { return cmp.Compare(a.OID, b.OID) }) {
 		if demand := bodies[version].clauseDemand; demand != noDemand {
 			byVersion[version] |= i.addDemand(definitionDemand{demand: demand, functionOIDs: strconv.FormatUint(uint64(version.OID), 10), commandDemand: noDemand})
@@ -123,7 +123,7 @@ func (i *traitIndex) addDemands(bodies map[definitionVersion]definitionBody) map
 	return byVersion
 }
 
-func (i *traitIndex) addDemand(added definitionDemand) traits {
+func (i *traitIndex) addDemand(added definitionDemand) statementEffects {
 	demandIndex := slices.IndexFunc(i.demands, func(entry definitionDemand) bool {
 		return entry.isEquivalent(added) && entry.erasingTraits == added.erasingTraits && entry.commandDemand == added.commandDemand
 	})

@@ -8,10 +8,10 @@ import (
 )
 
 // implicitWord stands for the name of a definition that a statement can use without a word.
-const implicitWord statement.Word = 0
+const implicitWord statement.TokenHash = 0
 
 // getNameWord returns a word that every statement with name has.
-func getNameWord(name string) statement.Word {
+func getNameWord(name string) statement.TokenHash {
 	if words := statement.AppendWords(nil, name); len(words) > 0 {
 		return words[0]
 	}
@@ -22,7 +22,7 @@ func getNameWord(name string) statement.Word {
 var commonReservedWords = strings.Fields("all case check column default desc end from group limit offset order select table to user when where")
 
 // getNameMark is getNameWord, but more selective for a name that needs quotes or has no word.
-func getNameMark(name string) statement.Word {
+func getNameMark(name string) statement.TokenHash {
 	word := getNameWord(name)
 	switch leading, size := statement.HashLeadingRun(name); {
 	case size > 0 && (name[0] <= '9' || name != statement.LowerASCII(name) || strings.ContainsAny(name, " -") || slices.Contains(commonReservedWords, name)):
@@ -38,18 +38,18 @@ func getNameMark(name string) statement.Word {
 
 // definitionGraph holds the store's definitions by their name's word and by their owner's OID.
 type definitionGraph struct {
-	byWord  map[statement.Word][]*definitionNode
+	byWord  map[statement.TokenHash][]*definitionNode
 	byOwner map[uint32][]*definitionNode
-	hasMark map[statement.Word]bool
+	hasMark map[statement.TokenHash]bool
 }
 
 type definitionNode struct {
-	nameWord, nameMark statement.Word
+	nameWord, nameMark statement.TokenHash
 	definitionBody
 }
 
 func buildDefinitionGraph(bodies map[definitionVersion]definitionBody) definitionGraph {
-	graph := definitionGraph{map[statement.Word][]*definitionNode{}, map[uint32][]*definitionNode{}, map[statement.Word]bool{}}
+	graph := definitionGraph{map[statement.TokenHash][]*definitionNode{}, map[uint32][]*definitionNode{}, map[statement.TokenHash]bool{}}
 	for version, body := range bodies {
 		node := &definitionNode{getNameWord(version.Name), getNameMark(version.Name), body}
 		graph.hasMark[node.nameMark] = true
@@ -60,8 +60,8 @@ func buildDefinitionGraph(bodies map[definitionVersion]definitionBody) definitio
 }
 
 // canReach reports whether a statement with words can use a name whose word is in targets.
-func (g definitionGraph) canReach(words []statement.Word, targets map[statement.Word]bool) bool {
-	pending := []*definitionNode{{definitionBody: definitionBody{words: append([]statement.Word{implicitWord}, words...)}}}
+func (g definitionGraph) canReach(words []statement.TokenHash, targets map[statement.TokenHash]bool) bool {
+	pending := []*definitionNode{{definitionBody: definitionBody{words: append([]statement.TokenHash{implicitWord}, words...)}}}
 	isVisited := map[*definitionNode]bool{}
 	for len(pending) > 0 && len(targets) > 0 {
 		node := pending[len(pending)-1]
@@ -91,10 +91,12 @@ func (g definitionGraph) canReach(words []statement.Word, targets map[statement.
 
 // canReachText reports whether text has words, and a statement with words can reach each of them.
 // With needsConstant, only those in string constants count.
-func (g definitionGraph) canReachText(words []statement.Word, text string, needsConstant bool) bool {
+func (g definitionGraph) canReachText(words []statement.TokenHash, text string, needsConstant bool) bool {
 	required := statement.AppendWords(nil, text)
 	for index := 0; needsConstant && index < len(required); index++ {
 		required[index] = required[index].ToConstant()
 	}
-	return len(required) > 0 && !slices.ContainsFunc(required, func(word statement.Word) bool { return !g.canReach(words, map[statement.Word]bool{word: true}) })
+	return len(required) > 0 && !slices.ContainsFunc(required, func(word statement.TokenHash) bool {
+		return !g.canReach(words, map[statement.TokenHash]bool{word: true})
+	})
 }

@@ -101,14 +101,14 @@ const describeDefinitionsSQL = `
 	WHERE oid = ANY ($1)`
 
 // sourceTraits holds the words that have further traits in the source of a function.
-var sourceTraits = makeTraitIndex(map[traits]string{
+var sourceTraits = makeTraitIndex(map[statementEffects]string{
 	changesSettings:                     "set reset",
 	changesSettings | computesSQL:       "execute",
 	changesSettings | usesNotifications: "listen notify",
 })
 
 // inlineCodeTraits replaces sourcePatterns for a DO block or a call of set_config, of which only the words are kept.
-var inlineCodeTraits = makeTraitIndex(map[traits]string{hidesTrace: "client_min_messages", hidesCalls: "exception"})
+var inlineCodeTraits = makeTraitIndex(map[statementEffects]string{hidesTrace: "client_min_messages", hidesCalls: "exception"})
 
 var escapedNamePattern = regexp.MustCompile(`(?i)\bu&"`)
 
@@ -119,7 +119,7 @@ var (
 )
 
 // sourcePatterns holds the traits that a single word of a function's source or SET clauses would give too often.
-var sourcePatterns = map[traits]*regexp.Regexp{
+var sourcePatterns = map[statementEffects]*regexp.Regexp{
 	hidesTrace:          regexp.MustCompile(`(?i)client_min_messages('\s*,|"?\s*=|"?\s+to\b)`),
 	hidesCalls:          regexp.MustCompile(`(?i)\bexception\s+(when\b|--|/\*)`),
 	namesIsolationLevel: regexp.MustCompile(`(?i)\breset\s+transaction\b`),
@@ -134,8 +134,8 @@ type definitionVersion struct {
 
 // definitionBody is what a definition does and uses.
 type definitionBody struct {
-	traits         traits
-	words          []statement.Word
+	traits         statementEffects
+	words          []statement.TokenHash
 	referencedOIDs []uint32
 	// isRelation is set for a view or a policy.
 	isFunction, isRelation bool
@@ -148,13 +148,13 @@ type definitionBody struct {
 	// setsOnlySession is the result of statement.SetsOnlySession.
 	setsOnlySession bool
 	// clauseDemand is from the SET clauses of a function, and assignedDemand from its code.
-	clauseDemand, assignedDemand snapshot.Demand
+	clauseDemand, assignedDemand snapshot.FreshnessRequirement
 	// isDemandTraceable is set if only calls of set_config assign assignedDemand.
 	isDemandTraceable bool
 	// erasingTraits holds those that can erase one of its SET commands.
-	erasingTraits traits
+	erasingTraits statementEffects
 	// commandDemand is from its constant SET commands, if assignedDemand is not noDemand.
-	commandDemand snapshot.Demand
+	commandDemand snapshot.FreshnessRequirement
 }
 
 // inspectSource derives the traits and demands of a user's definition.
@@ -170,7 +170,7 @@ func (b *definitionBody) inspectSource(source string, clauses [][]byte) {
 	if b.assignedDemand != noDemand {
 		b.commandDemand = findCommandDemand(source)
 	}
-	var restoring traits
+	var restoring statementEffects
 	b.erasingTraits, restoring = findRestorations(source, clauses)
 	b.traits |= restoring
 	if b.words = append(b.words, statement.ListPrivilegeMarks(source, b.words)...); informationSchemaPattern.MatchString(source) {
@@ -326,8 +326,8 @@ func (c *definitionCache) loadBodies(ctx context.Context, conn *pgx.Conn, versio
 }
 
 // addCallTraits gives found to the marks of the texts that can run the definition name, and reports whether all such texts have one.
-func (i *traitIndex) addCallTraits(name string, body definitionBody, found traits) (hasMark bool) {
-	addMark := func(mark statement.Word, isEncoded bool) bool {
+func (i *traitIndex) addCallTraits(name string, body definitionBody, found statementEffects) (hasMark bool) {
+	addMark := func(mark statement.TokenHash, isEncoded bool) bool {
 		if mark != implicitWord {
 			i.byWord[mark] |= found
 		}
@@ -353,8 +353,8 @@ func (i *traitIndex) addCallTraits(name string, body definitionBody, found trait
 // buildTraitIndex gives each name the traits of everything that its definitions can reach.
 func buildTraitIndex(bodies map[definitionVersion]definitionBody) *traitIndex {
 	index := &traitIndex{byWord: maps.Clone(builtinTraits.byWord), graph: buildDefinitionGraph(bodies)}
-	byOwner, demandsByVersion := map[uint32]traits{}, index.addDemands(bodies)
-	var global traits
+	byOwner, demandsByVersion := map[uint32]statementEffects{}, index.addDemands(bodies)
+	var global statementEffects
 	for isChanged := true; isChanged; {
 		isChanged = false
 		for version, body := range bodies {

@@ -30,10 +30,10 @@ var (
 func (s *session) drawsSeededNumbers(next *statement.Statement) bool {
 	s.hasRandomSeed = s.hasRandomSeed || slices.Contains(next.Words, setSeedWord) ||
 		slices.ContainsFunc(next.Assignments, func(assignment statement.Assignment) bool { return assignment.Name.Value == "seed" })
-	return s.hasRandomSeed && slices.ContainsFunc(next.Words, func(word statement.Word) bool { return slices.Contains(randomWords, word) })
+	return s.hasRandomSeed && slices.ContainsFunc(next.Words, func(word statement.TokenHash) bool { return slices.Contains(randomWords, word) })
 }
 
-func (s *session) findLastingEffects(next *statement.Statement, found traits) (effects lastingEffects) {
+func (s *session) findLastingEffects(next *statement.Statement, found statementEffects) (effects lastingEffects) {
 	effects.isPossible = s.drawsSeededNumbers(next)
 	switch name := truncateName(next.Name); {
 	case next.Kind != statement.Query:

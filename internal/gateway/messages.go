@@ -236,7 +236,7 @@ func isSingleExecution(message, unread []byte) bool {
 	bindCount := 0
 	for message[0] != 'S' {
 		if message[0] == 'B' {
-			var buffer [16]statement.Word
+			var buffer [16]statement.TokenHash
 			if bindCount++; builtinTraits.getTraits(statement.AppendWords(buffer[:0], message))&dependsOnTransaction != 0 {
 				return false
 			}

@@ -41,7 +41,7 @@ func TestRevocationWaitsForTheRestOfItsCommit(t *testing.T) {
 	client := r.connect(longWaitKeywords)
 	const privilegeSQL = "SELECT has_table_privilege('item', 'SELECT')"
 	revokePrivilege := func() {
-		r.publisher.RecordAdditions([]change.Addition{{Names: []string{"item"}, IsRevocation: true}})
+		r.publisher.RecordAdditions([]change.VisibilityChange{{Names: []string{"item"}, IsRevocation: true}})
 		r.exec("REVOKE SELECT ON item FROM reader")
 	}
 	for sql, expected := range map[string]string{privilegeSQL: "t I", "PREPARE listing AS TABLE item": "I"} {

@@ -22,11 +22,11 @@ var errHiddenTrace = &pgwire.Error{Code: pgerrcode.ObjectNotInPrerequisiteState,
 // tracedTraits are those of the queries that need queuePlanTracing.
 const tracedTraits = readsUnreplicatedData | computesSQL | hasUnknownPlan | usesNotifications
 
-var transactionColumnMarks = map[statement.Word]bool{getNameWord(transactionColumnWord): true}
+var transactionColumnMarks = map[statement.TokenHash]bool{getNameWord(transactionColumnWord): true}
 
 // queuePlanTracing makes the store report the statement's new query trees, and its LISTEN and NOTIFY commands. Nothing else
 // tells a system column from an alias or a variable of the same name, in functions too, or shows the objects of computed SQL.
-func (s *session) queuePlanTracing(found traits) {
+func (s *session) queuePlanTracing(found statementEffects) {
 	if found&readsUnreplicatedData != 0 && found&hidesTrace != 0 {
 		s.fail(errHiddenTrace)
 		return

@@ -85,7 +85,7 @@ func deparseArgument(node string) string {
 }
 
 // findPrivilegeCalls reports whether queries with words can ask about the changed privileges, for their session's role or for another.
-func (g definitionGraph) findPrivilegeCalls(words []statement.Word, changed *change.PrivilegeChange) (hasOwnRole, hasOtherRole bool) {
+func (g definitionGraph) findPrivilegeCalls(words []statement.TokenHash, changed *change.PrivilegeChange) (hasOwnRole, hasOtherRole bool) {
 	canPass := func(hasOtherRole bool, kind statement.PrivilegeArgumentKind, names []string) bool {
 		return g.canReach(words, statement.PrivilegeArgument{Class: changed.Class, HasOtherRole: hasOtherRole, Kind: kind}.ListMarks(names))
 	}

@@ -16,9 +16,9 @@ import (
 )
 
 var (
-	noDemand = snapshot.Demand{MaxStaleness: snapshot.AnyStaleness}
+	noDemand = snapshot.FreshnessRequirement{MaxStaleness: snapshot.AnyStaleness}
 	// latestDemand implies every demand for a write that precedes the statement.
-	latestDemand = snapshot.Demand{MaxStaleness: 0}
+	latestDemand = snapshot.FreshnessRequirement{MaxStaleness: 0}
 )
 
 // queryDemands holds the demands that the current statement may raise itself, also in views and functions.
@@ -26,23 +26,23 @@ var (
 // Words cannot prove that a function runs, so they only cause a wait. The store's call counters prove it.
 type queryDemands struct {
 	// required is what the statement is known to demand.
-	required snapshot.Demand
+	required snapshot.FreshnessRequirement
 	// expected is what the SET clauses of the functions that it appears to call demand.
-	expected snapshot.Demand
+	expected snapshot.FreshnessRequirement
 	// afterError is what its snapshot must meet if it fails. An error erases the counters and the assigned settings.
-	afterError snapshot.Demand
+	afterError snapshot.FreshnessRequirement
 	// untraceable is the part of afterError that it can assign without a call of set_config.
-	untraceable snapshot.Demand
+	untraceable snapshot.FreshnessRequirement
 	// restorable is the part of untraceable after which it may restore the setting.
-	restorable snapshot.Demand
+	restorable snapshot.FreshnessRequirement
 	// assigned is what its calls of set_config and its computed SET commands have demanded so far.
-	assigned snapshot.Demand
+	assigned snapshot.FreshnessRequirement
 	// commandDemand is from the constant SET commands that it appears to reach.
-	commandDemand snapshot.Demand
+	commandDemand snapshot.FreshnessRequirement
 	// These are set once a computed command has assigned or reset that setting.
 	computesStaleness, computesMinLSN bool
 	// possible is the most that it can demand.
-	possible snapshot.Demand
+	possible snapshot.FreshnessRequirement
 
 	// counted holds the demands whose functions' counters were read before the statement, and callCounters the values.
 	counted      []definitionDemand
@@ -63,14 +63,14 @@ func newQueryDemands() *queryDemands {
 }
 
 // addAssignment records the demand of an assignment that the store has reported.
-func (d *queryDemands) addAssignment(demand snapshot.Demand) {
+func (d *queryDemands) addAssignment(demand snapshot.FreshnessRequirement) {
 	d.assigned.Raise(demand)
 	d.afterError.Raise(demand)
 	d.possible.Raise(demand)
 }
 
 // addQuery raises the demands by those of a query with the traits found.
-func (d *queryDemands) addQuery(query *statement.Statement, found traits, index *traitIndex) {
+func (d *queryDemands) addQuery(query *statement.Statement, found statementEffects, index *traitIndex) {
 	if d.addTraits(found, index); namesDemandSetting(query.Words) {
 		d.untraceable.Raise(findVisibleDemand(query.Assignments))
 		d.afterError.Raise(d.untraceable)
@@ -90,7 +90,7 @@ func (d *queryDemands) addErrorContext(errorContext string, dialect statement.Di
 
 var contextFunctionPattern = regexp.MustCompile(`(?m)^\S+ function (?:"([^"]+)" |([^(\n]+)\()`)
 
-func (d *queryDemands) addTraits(found traits, index *traitIndex) {
+func (d *queryDemands) addTraits(found statementEffects, index *traitIndex) {
 	for demandIndex, entry := range index.demands {
 		isNamed := found&(firstNamedDemand<<demandIndex) != 0
 		isCalled := found&(firstCalledDemand<<demandIndex) != 0 || isNamed && found&computesSQL != 0
@@ -119,12 +119,12 @@ func (d *queryDemands) addTraits(found traits, index *traitIndex) {
 
 var demandSettingWords = statement.AppendWords(nil, "max_staleness min_lsn")
 
-func namesDemandSetting(words []statement.Word) bool {
-	return slices.ContainsFunc(words, func(word statement.Word) bool { return slices.Contains(demandSettingWords, word) })
+func namesDemandSetting(words []statement.TokenHash) bool {
+	return slices.ContainsFunc(words, func(word statement.TokenHash) bool { return slices.Contains(demandSettingWords, word) })
 }
 
 // findVisibleDemand returns the most that a query with assignments can demand, given that it names a demand's setting.
-func findVisibleDemand(assignments []statement.Assignment) snapshot.Demand {
+func findVisibleDemand(assignments []statement.Assignment) snapshot.FreshnessRequirement {
 	demand, isVisible := noDemand, false
 	for _, assignment := range assignments {
 		name := statement.LowerASCII(assignment.Name.Value)
@@ -160,7 +160,7 @@ func (s *session) finishStatement() {
 }
 
 // noteQueryDemands adds a query with the traits found to the current statement. It returns nil if that raises no demand.
-func (s *session) noteQueryDemands(query *statement.Statement, found traits) *queryDemands {
+func (s *session) noteQueryDemands(query *statement.Statement, found statementEffects) *queryDemands {
 	if found&changesSettings != 0 {
 		if s.backend.demands == nil {
 			s.backend.demands = newQueryDemands()
@@ -195,7 +195,7 @@ func (s *session) waitForExpectedDemand(query *statement.Statement) bool {
 
 // waitForDemand waits, in a transaction without a snapshot, until the store meets demand. It returns the refusal after a timeout.
 // Any other error fails the group.
-func (s *session) waitForDemand(demand snapshot.Demand) (refusal error) {
+func (s *session) waitForDemand(demand snapshot.FreshnessRequirement) (refusal error) {
 	publisher, statedAt := s.server.config.Publisher, s.settings.minPositionStatedAt
 	isConfirmed := s.isMinPositionConfirmed(demand)
 	if publisher.IsDemandMet(demand, s.getStatementStart()) && isConfirmed {
@@ -279,7 +279,7 @@ func (s *session) setsOnlySession(query *statement.Statement) bool {
 
 // requireErasedDemand follows a statement that began with the demand previous. A caught error or a later assignment
 // may have erased one of its demands. The store reports those of set_config and of computed SQL, but not those of a constant SET.
-func (s *session) requireErasedDemand(previous snapshot.Demand) {
+func (s *session) requireErasedDemand(previous snapshot.FreshnessRequirement) {
 	demands, current := s.backend.demands, s.settings.demand
 	if demands == nil {
 		return

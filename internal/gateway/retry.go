@@ -124,7 +124,7 @@ func canRepeatRequests(requests []request) bool {
 
 // repeatAttempt discards the responses to a repeatable attempt, and queues it again on a snapshot that meets demand.
 // wait is optional, and runs in between while the session has no block.
-func (s *session) repeatAttempt(demand snapshot.Demand, wait func()) bool {
+func (s *session) repeatAttempt(demand snapshot.FreshnessRequirement, wait func()) bool {
 	a, b, previous := &s.attempt, &s.backend, s.block.Load()
 	a.state, s.hasError, b.values, b.unreportedStatements = attemptFinal, false, nil, nil
 	s.clientOutput, s.withheldCompletion = s.clientOutput[:a.clientOutputIndex], s.withheldCompletion[:0]
@@ -156,7 +156,7 @@ func (s *session) repeatAttempt(demand snapshot.Demand, wait func()) bool {
 }
 
 // reopenBlock opens the successor of the block previous for a repeated attempt.
-func (s *session) reopenBlock(previous *block, demand snapshot.Demand) bool {
+func (s *session) reopenBlock(previous *block, demand snapshot.FreshnessRequirement) bool {
 	if previous.lease == nil {
 		s.ensureBlock()
 	} else if s.confirmMinPosition(&demand) {
@@ -184,7 +184,7 @@ func (s *session) reopenBlock(previous *block, demand snapshot.Demand) bool {
 
 // addGainedTraits precedes the repetition of a query whose new definitions have the traits found. It reports false
 // if they imply lasting effects, or if the attempt is too large for a trace or does not end with the verification of checkEffects.
-func (s *session) addGainedTraits(query *statement.Statement, found traits) bool {
+func (s *session) addGainedTraits(query *statement.Statement, found statementEffects) bool {
 	a, current := &s.attempt, s.block.Load()
 	if found&(preparesStatement|movesCursor) != 0 || len(a.output) > maxQueuedBytes ||
 		!slices.ContainsFunc(a.requests, func(sent request) bool { return sent.precedesDemandCheck }) {

@@ -78,11 +78,11 @@ func (s *session) reportDeadlock(errorBody []byte) {
 
 // nameUsage holds the words of a block's queries, for the comparison with the names that change later.
 type nameUsage struct {
-	latestWords []statement.Word
+	latestWords []statement.TokenHash
 	// earlierWords holds those words of the earlier queries that name a definition. A cursor can still use it.
-	earlierWords map[statement.Word]bool
+	earlierWords map[statement.TokenHash]bool
 	// cursorWords holds all words of the queries that may have opened a cursor themselves, or have a named portal.
-	cursorWords map[statement.Word]bool
+	cursorWords map[statement.TokenHash]bool
 	// hasFailedLookup is set by an error of class 42.
 	hasFailedLookup bool
 	// readsDefinitions is set if a query since the backend was last idle has that trait.
@@ -113,15 +113,15 @@ func (s *session) noteQueryWords(query *statement.Statement) {
 	current.latestWords, current.identifierHash, current.hasQuery, current.areNamesChecked = query.Words, query.IdentifierHash, true, false
 }
 
-func (u *nameUsage) addCursorWords(words []statement.Word) {
+func (u *nameUsage) addCursorWords(words []statement.TokenHash) {
 	for _, word := range words {
 		addToSet(&u.cursorWords, word)
 	}
 }
 
-func (b *block) addEarlierWord(word statement.Word) {
+func (b *block) addEarlierWord(word statement.TokenHash) {
 	if b.earlierWords == nil {
-		b.earlierWords = map[statement.Word]bool{}
+		b.earlierWords = map[statement.TokenHash]bool{}
 	}
 	if !b.earlierWords[word] {
 		b.earlierWords[word], b.areNamesChecked = true, false
@@ -130,7 +130,7 @@ func (b *block) addEarlierWord(word statement.Word) {
 
 func (b *block) addChangedName(name string) {
 	if b.changedWords == nil {
-		b.changedWords = map[statement.Word]bool{}
+		b.changedWords = map[statement.TokenHash]bool{}
 	}
 	b.changedWords[getNameMark(name)], b.areNamesChecked = true, false
 }
@@ -170,7 +170,7 @@ func (s *session) checkChangedNames() {
 	additions, hasBarrier := current.lease.TakeAdditions()
 	if hasBarrier && !current.hasBarrier || len(additions) > 0 {
 		current.additions, current.hasBarrier, current.areNamesChecked = append(current.additions, additions...), current.hasBarrier || hasBarrier, false
-		current.hasImplicitChange = current.hasImplicitChange || slices.ContainsFunc(additions, func(added change.Addition) bool { return added.IsImplicit })
+		current.hasImplicitChange = current.hasImplicitChange || slices.ContainsFunc(additions, func(added change.VisibilityChange) bool { return added.IsImplicit })
 	}
 	index := s.server.definitions.getIndex(0)
 	if current.areNamesChecked || index == nil {

@@ -15,7 +15,7 @@ const connectionCheckSetting = "client_connection_check_interval"
 // The backend is the authority, which gives them PostgreSQL's scoping and rollback rules.
 type sessionSettings struct {
 	values settingValues
-	demand snapshot.Demand
+	demand snapshot.FreshnessRequirement
 	// isCurrent is cleared by anything that may have changed the backend's values.
 	isCurrent bool
 	// minPositionStatedAt follows the write behind demand.MinPosition.
@@ -24,7 +24,7 @@ type sessionSettings struct {
 
 // update stores values that were read from the backend.
 func (s *sessionSettings) update(values settingValues) *pgwire.Error {
-	var demand snapshot.Demand
+	var demand snapshot.FreshnessRequirement
 	for index, name := range settingNames {
 		if err := applySetting(&demand, name, values[index]); err != nil {
 			s.isCurrent = false
@@ -77,7 +77,7 @@ func (s *session) showSettings() (settingValues, bool) {
 }
 
 // getDemand returns the demand of the current settings and statement, with defaultMaxStaleness unless the settings state one.
-func (s *session) getDemand(defaultMaxStaleness time.Duration) snapshot.Demand {
+func (s *session) getDemand(defaultMaxStaleness time.Duration) snapshot.FreshnessRequirement {
 	demand := s.settings.demand
 	if s.settings.values[0] == unstatedStaleness {
 		demand.MaxStaleness = defaultMaxStaleness

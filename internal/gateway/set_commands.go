@@ -19,7 +19,7 @@ var (
 )
 
 // findCommandDemand returns the demand of the SET commands with constant values in source.
-func findCommandDemand(source string) snapshot.Demand {
+func findCommandDemand(source string) snapshot.FreshnessRequirement {
 	demand := noDemand
 	for _, match := range constantCommandPattern.FindAllStringSubmatch(source, -1) {
 		demand.Raise(parseDemand(settingPrefix+statement.LowerASCII(match[1]), match[2]+match[3]))
@@ -46,7 +46,7 @@ func (d *queryDemands) addTracedCommand(traceContext string) {
 }
 
 // getErasedCommands returns the demand of those of the statement's constant SET commands that a computed one may have replaced.
-func (d *queryDemands) getErasedCommands() snapshot.Demand {
+func (d *queryDemands) getErasedCommands() snapshot.FreshnessRequirement {
 	erased := noDemand
 	if d.computesStaleness {
 		erased.MaxStaleness = d.commandDemand.MaxStaleness

@@ -82,7 +82,7 @@ func parseDuration(text string) (time.Duration, error) {
 }
 
 // applySetting validates one of the gateway's settings and stores it in demand.
-func applySetting(demand *snapshot.Demand, name, value string) *pgwire.Error {
+func applySetting(demand *snapshot.FreshnessRequirement, name, value string) *pgwire.Error {
 	var err error
 	var hint string
 	switch name {
@@ -127,7 +127,7 @@ func checkAssignments(assignments []statement.Assignment) *pgwire.Error {
 		name := statement.LowerASCII(assignment.Name.Value)
 		err := checkSettingName(name)
 		if assignment.Value.IsKnown {
-			err = applySetting(&snapshot.Demand{}, name, assignment.Value.Value)
+			err = applySetting(&snapshot.FreshnessRequirement{}, name, assignment.Value.Value)
 		}
 		keepsMode := name == "transaction_read_only" && assignment.Value.IsKnown && booleanValues[statement.LowerASCII(assignment.Value.Value)]
 		if statement.IsTransactionMode(name) && !keepsMode {

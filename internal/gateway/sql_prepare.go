@@ -11,7 +11,7 @@ import (
 const listStatementsSQL = "SELECT * FROM slipstream.list_prepared_statements()"
 
 // makeSQLStatement returns the record of a statement that PREPARE created.
-func makeSQLStatement(words []statement.Word, commands statement.CodeCommands, hidesNames bool) *preparedStatement {
+func makeSQLStatement(words []statement.TokenHash, commands statement.CodeCommands, hidesNames bool) *preparedStatement {
 	return &preparedStatement{Statement: statement.Statement{Kind: statement.Query, HasEffects: true, Words: words, HidesNames: hidesNames,
 		CodeCommands: commands}, isFromSQL: true}
 }

@@ -7,13 +7,13 @@ import (
 	"slipstream/internal/gateway/statement"
 )
 
-// traits is the set of things that a statement may do, by itself or through the definitions that it names.
+// statementEffects is the set of things that a statement may do, by itself or through the definitions that it names.
 // They are derived from its words. A trait that the statement does not really have costs only time.
-type traits uint64
+type statementEffects uint64
 
 const (
 	// dependsOnTransaction is set if it may read a value that is fixed per transaction, such as now().
-	dependsOnTransaction traits = 1 << iota
+	dependsOnTransaction statementEffects = 1 << iota
 	changesSettings
 	// readsUnreplicatedData is set if it may read a system column, a catalog or a sample that Scanner refuses.
 	readsUnreplicatedData
@@ -64,17 +64,17 @@ const maxDemandCount = 21
 
 // traitIndex holds the traits that a word gives a statement.
 type traitIndex struct {
-	byWord  map[statement.Word]traits
-	byOwner map[uint32]traits
+	byWord  map[statement.TokenHash]statementEffects
+	byOwner map[uint32]statementEffects
 	// global holds the traits of operators, casts and other definitions that a statement can use without a word.
-	global traits
+	global statementEffects
 	// encoded holds the callTraits of the names whose mark depends on the text's encoding.
-	encoded traits
+	encoded statementEffects
 	demands []definitionDemand
 	graph   definitionGraph
 }
 
-var builtinTraits = makeTraitIndex(map[traits]string{
+var builtinTraits = makeTraitIndex(map[statementEffects]string{
 	// A cast to a date or time type can evaluate 'now'.
 	dependsOnTransaction: `now today tomorrow yesterday transaction_timestamp age current_timestamp current_time current_date
 		localtime localtimestamp timestamp timestamptz time timetz date tsrange tstzrange daterange tsmultirange tstzmultirange datemultirange`,
@@ -97,8 +97,8 @@ var builtinTraits = makeTraitIndex(map[traits]string{
 	callsDeniedFunction: deniedFunctionWord,
 })
 
-func makeTraitIndex(wordLists map[traits]string) *traitIndex {
-	index := &traitIndex{byWord: map[statement.Word]traits{}}
+func makeTraitIndex(wordLists map[statementEffects]string) *traitIndex {
+	index := &traitIndex{byWord: map[statement.TokenHash]statementEffects{}}
 	for trait, wordList := range wordLists {
 		for _, word := range statement.AppendWords(nil, wordList) {
 			index.byWord[word] |= trait
@@ -107,7 +107,7 @@ func makeTraitIndex(wordLists map[traits]string) *traitIndex {
 	return index
 }
 
-func (i *traitIndex) getTraits(words []statement.Word) traits {
+func (i *traitIndex) getTraits(words []statement.TokenHash) statementEffects {
 	found := i.global
 	for _, word := range words {
 		found |= i.byWord[word]
@@ -116,7 +116,7 @@ func (i *traitIndex) getTraits(words []statement.Word) traits {
 }
 
 // getRelationTraits returns the callTraits of the relations that computed SQL can read by one of words.
-func (i *traitIndex) getRelationTraits(words []statement.Word) (found traits) {
+func (i *traitIndex) getRelationTraits(words []statement.TokenHash) (found statementEffects) {
 	for _, word := range words {
 		found |= i.byWord[word.ToRelation()]
 	}
@@ -124,12 +124,12 @@ func (i *traitIndex) getRelationTraits(words []statement.Word) (found traits) {
 }
 
 // hasDefinitionWithTrait reports whether words get trait from a definition, and not only as built-in names.
-func (i *traitIndex) hasDefinitionWithTrait(words []statement.Word, trait traits) bool {
+func (i *traitIndex) hasDefinitionWithTrait(words []statement.TokenHash, trait statementEffects) bool {
 	return i.global&trait != 0 ||
-		slices.ContainsFunc(words, func(word statement.Word) bool { return i.byWord[word]&trait != 0 && i.graph.byWord[word] != nil })
+		slices.ContainsFunc(words, func(word statement.TokenHash) bool { return i.byWord[word]&trait != 0 && i.graph.byWord[word] != nil })
 }
 
-func getCommandTraits(commands statement.CodeCommands) (found traits) {
+func getCommandTraits(commands statement.CodeCommands) (found statementEffects) {
 	for command, trait := range commandTraits {
 		if commands&command != 0 {
 			found |= trait
@@ -138,7 +138,7 @@ func getCommandTraits(commands statement.CodeCommands) (found traits) {
 	return found
 }
 
-var commandTraits = map[statement.CodeCommands]traits{
+var commandTraits = map[statement.CodeCommands]statementEffects{
 	statement.PreparesStatement: preparesStatement | changesSettings,
 	statement.MovesCursor:       movesCursor,
 	statement.RunsDirectly:      runsCommandDirectly,
@@ -163,7 +163,7 @@ func (s *session) loadDefinitionIndex() bool {
 }
 
 // findTraits returns the traits of a query, and updates s.definitionIndex.
-func (s *session) findTraits(query *statement.Statement) traits {
+func (s *session) findTraits(query *statement.Statement) statementEffects {
 	if !s.loadDefinitionIndex() || s.evaluatesNothing(query) {
 		return 0
 	}
@@ -201,7 +201,7 @@ func (s *session) findTraits(query *statement.Statement) traits {
 }
 
 // refineStaticTraits adjusts the traits found of a query that computes no SQL.
-func (i *traitIndex) refineStaticTraits(query *statement.Statement, found traits) traits {
+func (i *traitIndex) refineStaticTraits(query *statement.Statement, found statementEffects) statementEffects {
 	if found &^= hasUnknownPlan; found&runsCommandDirectly == 0 {
 		found &^= preparesStatement | movesCursor
 	}
@@ -219,7 +219,7 @@ func (s *session) evaluatesNothing(query *statement.Statement) bool {
 }
 
 // prepareForTraits queues what must precede the planning of a query in the current block, once for each statement.
-func (s *session) prepareForTraits(found traits) {
+func (s *session) prepareForTraits(found statementEffects) {
 	current := s.block.Load()
 	added := found &^ current.preparedTraits
 	current.preparedTraits |= found

@@ -104,7 +104,7 @@ func CheckSinglePrimary(ctx context.Context, dsn string) error {
 	if len(hosts) < 2 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, hostProbeTimeout)
 	defer cancel()
 	histories, startTimes := make([]change.History, len(hosts)), make([]time.Time, len(hosts))
 	var group sync.WaitGroup
@@ -112,7 +112,7 @@ func CheckSinglePrimary(ctx context.Context, dsn string) error {
 		group.Go(func() {
 			session := NewHostSession(h)
 			defer session.Close()
-			_ = session.Run(ctx, surveyTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) { // A silent host is no primary.
+			_ = session.Run(ctx, hostProbeTimeout, func(ctx context.Context, conn *pgx.Conn) (err error) { // A silent host is no primary.
 				if err = conn.QueryRow(ctx, StartTimeSQL).Scan(&startTimes[index]); err == nil {
 					histories[index], err = queryTimeline(ctx, conn.PgConn(), readTimelineSQL)
 				}

@@ -17,8 +17,8 @@ import (
 // connectStagger is the time after which the next host of a DSN is tried although the previous one has not failed.
 const connectStagger = 250 * time.Millisecond
 
-// surveyTimeout bounds the wait for the other hosts of a DSN at the first connection of a process.
-const surveyTimeout = time.Second
+// hostProbeTimeout bounds the wait for the other hosts of a DSN at the first connection of a process.
+const hostProbeTimeout = time.Second
 
 // Host is one of the servers that a DSN lists.
 type Host struct {
@@ -75,7 +75,7 @@ func connectToPrimary[Conn connection](ctx context.Context, config *pgx.ConnConf
 
 // hasPrimary connects to all of hosts, which records their timelines, and reports whether any has been accepted.
 func hasPrimary[Conn connection](ctx context.Context, hosts []Host, connect func(context.Context, *pgx.ConnConfig) (Conn, error)) bool {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, hostProbeTimeout)
 	defer cancel()
 	var group sync.WaitGroup
 	var found atomic.Bool

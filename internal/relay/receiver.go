@@ -49,7 +49,7 @@ func (r *receiver) run(ctx context.Context) (string, error) {
 			continue
 		}
 		group.Go(func() error {
-			suspicion := r.waitUntilOutperformed(ctx, address)
+			suspicion := r.waitForFresherRelay(ctx, address)
 			if suspicion != nil {
 				alternative.CompareAndSwap(nil, &address)
 				return fmt.Errorf("%w, and relay %s is current", suspicion, address)
@@ -226,9 +226,9 @@ func (r *receiver) watchSilence(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// waitUntilOutperformed returns the suspicion against the relay once the one at address has proven
+// waitForFresherRelay returns the suspicion against the relay once the one at address has proven
 // itself current in the meantime. It returns nil when ctx ends.
-func (r *receiver) waitUntilOutperformed(ctx context.Context, address string) error {
+func (r *receiver) waitForFresherRelay(ctx context.Context, address string) error {
 	s := r.subscription
 	for notify.Sleep(ctx, monitorInterval) {
 		if r.getSuspicion() == nil {

@@ -31,7 +31,7 @@ const (
 var errHandoverTimeout = errors.New("the copied tables did not reach the replica's position in time")
 
 // catchUp applies the backlog of the guarded tables and their later changes, and hands the tables over to c.leader.
-func (c *tableCopier) catchUp(ctx context.Context, guard *definitionGuard, backlog apply.Backlog, slot int) error {
+func (c *tableCopier) catchUp(ctx context.Context, guard *definitionValidator, backlog apply.Backlog, slot int) error {
 	revisedTables, err := guard.acceptRevisions(ctx)
 	if err != nil {
 		return err
@@ -122,7 +122,7 @@ func changeTableStates(ctx context.Context, conn *pgx.Conn, update func() error)
 	})
 }
 
-func markReady(ctx context.Context, guard *definitionGuard) error {
+func markReady(ctx context.Context, guard *definitionValidator) error {
 	if err := guard.check(ctx); err != nil {
 		return err
 	}

@@ -15,9 +15,9 @@ import (
 	"slipstream/internal/schema/tablestate"
 )
 
-// definitionGuard detects that the engine has changed what the names in a copy's SQL, or the enum
+// definitionValidator detects that the engine has changed what the names in a copy's SQL, or the enum
 // labels in its rows, stand for.
-type definitionGuard struct {
+type definitionValidator struct {
 	// mutex serializes the checks of sessions that commit at the same time.
 	mutex      sync.Mutex
 	conn       *pgx.Conn
@@ -26,8 +26,8 @@ type definitionGuard struct {
 }
 
 // newDefinitionGuard guards those of noted whose definition has not changed since they were loaded.
-func newDefinitionGuard(ctx context.Context, conn *pgx.Conn, noted []tablestate.Table) (guard *definitionGuard, err error) {
-	guard = &definitionGuard{conn: conn, tables: noted}
+func newDefinitionGuard(ctx context.Context, conn *pgx.Conn, noted []tablestate.Table) (guard *definitionValidator, err error) {
+	guard = &definitionValidator{conn: conn, tables: noted}
 	if guard.enumLabels, err = readEnumLabels(ctx, conn); err != nil {
 		return nil, err
 	}
@@ -36,7 +36,7 @@ func newDefinitionGuard(ctx context.Context, conn *pgx.Conn, noted []tablestate.
 }
 
 // acceptRevisions guards the tables' present definitions if they have had only compatible changes, and returns those with earlier layouts.
-func (g *definitionGuard) acceptRevisions(ctx context.Context) (map[change.TableID]schema.RevisedTable, error) {
+func (g *definitionValidator) acceptRevisions(ctx context.Context) (map[change.TableID]schema.RevisedTable, error) {
 	revisedTables := map[change.TableID]schema.RevisedTable{}
 	for index, noted := range g.tables {
 		revised, err := schema.LoadRevisedTable(ctx, g.conn, noted)
@@ -52,7 +52,7 @@ func (g *definitionGuard) acceptRevisions(ctx context.Context) (map[change.Table
 	return revisedTables, nil
 }
 
-func (g *definitionGuard) listUnchangedTables(ctx context.Context) ([]tablestate.Table, error) {
+func (g *definitionValidator) listUnchangedTables(ctx context.Context) ([]tablestate.Table, error) {
 	noted := make(map[change.TableID]tablestate.Table, len(g.tables))
 	for _, table := range g.tables {
 		noted[table.ID] = table
@@ -62,7 +62,7 @@ func (g *definitionGuard) listUnchangedTables(ctx context.Context) ([]tablestate
 }
 
 // check returns errCopyOutdated if a definition has changed.
-func (g *definitionGuard) check(ctx context.Context) error {
+func (g *definitionValidator) check(ctx context.Context) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	unchanged, err := g.listUnchangedTables(ctx)

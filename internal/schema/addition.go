@@ -25,7 +25,7 @@ const selectAdditionsSQL = `SELECT names, slipstream.get_explicit_schema((SELECT
 // additionFinder collects the additions of one reconciliation.
 type additionFinder struct {
 	*reconciler
-	additions []change.Addition
+	additions []change.VisibilityChange
 }
 
 func (r *reconciler) recordAdditions(ctx context.Context) error {
@@ -49,7 +49,7 @@ func (r *reconciler) recordAdditions(ctx context.Context) error {
 
 // addSelected adds the names that query selects for roles. Its arguments start at $2.
 func (f *additionFinder) addSelected(ctx context.Context, roles []uint32, query string, arguments ...any) error {
-	selected, err := pgclient.QueryRows(ctx, f.conn, pgx.RowToStructByNameLax[change.Addition], fmt.Sprintf(selectAdditionsSQL, query), append([]any{roles}, arguments...)...)
+	selected, err := pgclient.QueryRows(ctx, f.conn, pgx.RowToStructByNameLax[change.VisibilityChange], fmt.Sprintf(selectAdditionsSQL, query), append([]any{roles}, arguments...)...)
 	f.additions = append(f.additions, selected...)
 	return err
 }
@@ -61,7 +61,7 @@ func (f *additionFinder) addUsers(ctx context.Context, storeOID uint32) error {
 
 func (f *additionFinder) addImplicitChanges(ctx context.Context) error {
 	for storeOID := range f.implicitChanges {
-		f.additions = append(f.additions, change.Addition{IsImplicit: true})
+		f.additions = append(f.additions, change.VisibilityChange{IsImplicit: true})
 		if err := f.addUsers(ctx, storeOID); err != nil {
 			return err
 		}
@@ -120,7 +120,7 @@ func (f *additionFinder) addNames(ctx context.Context) error {
 	err = cmp.Or(err, f.addSelected(ctx, nil, "SELECT * FROM unnest($2::oid[], $3::text[])", schemaOIDs, names))
 	for schemaName, droppedNames := range namesByDroppedSchema {
 		explicitName, lookupErr := pgclient.QueryValue[string](ctx, f.conn, "SELECT slipstream.get_explicit_schema($1)", schemaName)
-		f.additions, err = append(f.additions, change.Addition{Names: droppedNames, Schema: explicitName}), cmp.Or(err, lookupErr)
+		f.additions, err = append(f.additions, change.VisibilityChange{Names: droppedNames, Schema: explicitName}), cmp.Or(err, lookupErr)
 	}
 	for index := firstIndex; index < len(f.additions); index++ {
 		f.additions[index].ObjectOIDs = append(f.additions[index].ObjectOIDs, uncoveredOIDs...)
@@ -224,10 +224,10 @@ func (f *additionFinder) addBuiltinGrants(context.Context) error {
 		}
 	}
 	if len(names) > 0 {
-		f.additions = append(f.additions, change.Addition{Names: names})
+		f.additions = append(f.additions, change.VisibilityChange{Names: names})
 	}
 	if hasTypeChange {
-		f.additions = append(f.additions, change.Addition{Names: []string{""}, PrivilegeChange: &change.PrivilegeChange{Class: change.PrivilegeClassType}})
+		f.additions = append(f.additions, change.VisibilityChange{Names: []string{""}, PrivilegeChange: &change.PrivilegeChange{Class: change.PrivilegeClassType}})
 	}
 	return nil
 }
@@ -465,7 +465,7 @@ func (f *additionFinder) addRoleChanges(ctx context.Context) error {
 			return err
 		}
 	}
-	f.additions = append(f.additions, change.Addition{Names: []string{""}, Roles: roles}, change.Addition{PrivilegeChange: changed})
+	f.additions = append(f.additions, change.VisibilityChange{Names: []string{""}, Roles: roles}, change.VisibilityChange{PrivilegeChange: changed})
 	return f.addSelected(ctx, nil, definerFunctionsSQL+` UNION ALL SELECT relnamespace, relname FROM pg_shdepend JOIN pg_class c ON c.oid = objid
 		WHERE refclassid = 'pg_authid'::regclass AND refobjid = ANY ($2) AND deptype = 'o' AND relkind = 'v' AND relowner = refobjid
 		UNION ALL SELECT relnamespace, relname FROM pg_class WHERE 16384 > ANY ($2) AND relkind = 'v' AND relowner = ANY ($2)`, roles) // pg_shdepend omits built-in roles.

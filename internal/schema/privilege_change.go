@@ -92,7 +92,7 @@ func (f *additionFinder) addPrivilegeChanges(ctx context.Context) error {
 			}
 		}
 	}
-	byGrantees := map[string]change.Addition{}
+	byGrantees := map[string]change.VisibilityChange{}
 	for _, group := range groups {
 		key := fmt.Sprint(group.grantees)
 		added, isKnown := byGrantees[key]
@@ -148,7 +148,7 @@ func (f *additionFinder) groupPrivilegeChanges(ctx context.Context, groups map[s
 }
 
 // describeGrantees returns an addition for the sessions and the calls that have the privileges of grantees, which are roles of the primary.
-func (f *additionFinder) describeGrantees(ctx context.Context, grantees []uint32) (added change.Addition, err error) {
+func (f *additionFinder) describeGrantees(ctx context.Context, grantees []uint32) (added change.VisibilityChange, err error) {
 	added.Names, added.PrivilegeChange = []string{""}, &change.PrivilegeChange{}
 	if added.Roles, err = f.listGainingRoles(ctx, grantees, nil); err != nil {
 		return added, err

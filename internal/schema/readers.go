@@ -25,7 +25,7 @@ type readerExclusion struct {
 	changedNames  []string
 	// implicitChanges holds the catalog of each object of excludeImplicitUsers, by its OID in the store. formerUsers are its users before the change.
 	implicitChanges map[uint32]string
-	formerUsers     []change.Addition
+	formerUsers     []change.VisibilityChange
 	// newChildren holds, by OID, the new tables that older snapshots may scan through a parent, where they find no rows.
 	newChildren map[uint32]*object
 }

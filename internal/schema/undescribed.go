@@ -17,7 +17,7 @@ import (
 
 // SnapshotControl keeps readers from seeing the store while it lacks the changes of an undescribed commit, and from using additions on older snapshots.
 type SnapshotControl interface {
-	RecordAdditions([]change.Addition)
+	RecordAdditions([]change.VisibilityChange)
 	Suspend(lacksRoleChanges bool)
 	Resume()
 }

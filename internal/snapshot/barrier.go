@@ -22,7 +22,7 @@ const (
 type barrierRecord struct {
 	names []string
 	// additions is set if the record is from RecordAdditions.
-	additions []change.Addition
+	additions []change.VisibilityChange
 	next      atomic.Pointer[barrierRecord]
 }
 
@@ -70,10 +70,10 @@ func (p *Publisher) recordBarrier(scope change.BarrierScope) <-chan struct{} {
 }
 
 // RecordAdditions precedes the commit of additions. Leases learn of them through TakeAdditions.
-func (p *Publisher) RecordAdditions(additions []change.Addition) {
+func (p *Publisher) RecordAdditions(additions []change.VisibilityChange) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	var effective []change.Addition
+	var effective []change.VisibilityChange
 	for _, added := range additions {
 		if added.IsRevocation {
 			p.revocations = append(p.revocations, added)
@@ -94,7 +94,7 @@ func (p *Publisher) appendBarrierRecord(added *barrierRecord) {
 }
 
 // TakeAdditions returns the additions since the snapshot or the previous call, and whether a barrier has begun in that time.
-func (l *Lease) TakeAdditions() (additions []change.Addition, hasBarrier bool) {
+func (l *Lease) TakeAdditions() (additions []change.VisibilityChange, hasBarrier bool) {
 	for next := cmp.Or(l.takenAddition, l.snapshot.lastBarrier).next.Load(); next != nil; next = next.next.Load() {
 		additions, hasBarrier, l.takenAddition = append(additions, next.additions...), hasBarrier || next.additions == nil, next
 	}

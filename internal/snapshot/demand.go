@@ -11,8 +11,8 @@ import (
 // AnyStaleness is the value of Demand.MaxStaleness that accepts any prefix.
 const AnyStaleness = time.Duration(math.MaxInt64)
 
-// Demand is what a read requires of its snapshot.
-type Demand struct {
+// FreshnessRequirement is what a read requires of its snapshot.
+type FreshnessRequirement struct {
 	// MaxStaleness is also met by a snapshot that holds everything committed before the read
 	// arrived, so zero and other values below one heartbeat round trip can be satisfied.
 	MaxStaleness time.Duration
@@ -23,11 +23,11 @@ type Demand struct {
 }
 
 // Raise makes d require the freshness of other too.
-func (d *Demand) Raise(other Demand) {
+func (d *FreshnessRequirement) Raise(other FreshnessRequirement) {
 	d.MaxStaleness, d.MinPosition = min(d.MaxStaleness, other.MaxStaleness), max(d.MinPosition, other.MinPosition)
 }
 
-func (d Demand) isMetBy(position change.Position, freshAsOf, arrivedAt, now Instant) bool {
+func (d FreshnessRequirement) isMetBy(position change.Position, freshAsOf, arrivedAt, now Instant) bool {
 	if position < d.MinPosition {
 		return false
 	}
@@ -36,7 +36,7 @@ func (d Demand) isMetBy(position change.Position, freshAsOf, arrivedAt, now Inst
 }
 
 // explainRefusal describes a snapshot that does not meet the demand.
-func (d Demand) explainRefusal(position change.Position, freshAsOf, now Instant) *RefusedError {
+func (d FreshnessRequirement) explainRefusal(position change.Position, freshAsOf, now Instant) *RefusedError {
 	switch {
 	case position < d.MinPosition:
 		return &RefusedError{CauseMinPosition, fmt.Sprintf("the snapshot's position %s is before slipstream.min_lsn = %s", position, d.MinPosition)}

@@ -27,7 +27,7 @@ func (p *Publisher) isConfirmed(current *state, statedAt Instant) bool {
 // positions that the store has passed in the lost history. A relay answers heartbeats only for a
 // subscriber that is on the primary's history, so the answer makes the two positions comparable.
 // If roles are polled, it also waits for that heartbeat's snapshot, which has the role changes before MinPosition.
-func (p *Publisher) ConfirmHistory(ctx context.Context, demand Demand, statedAt Instant) error {
+func (p *Publisher) ConfirmHistory(ctx context.Context, demand FreshnessRequirement, statedAt Instant) error {
 	arrivedAt := Now()
 	p.demandHeartbeat()
 	for {

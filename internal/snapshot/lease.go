@@ -46,7 +46,7 @@ type Lease struct {
 }
 
 // TryAcquire returns a lease on the newest snapshot, or nil if Acquire would wait or refuse.
-func (p *Publisher) TryAcquire(demand Demand, reader Reader) *Lease {
+func (p *Publisher) TryAcquire(demand FreshnessRequirement, reader Reader) *Lease {
 	now := Now()
 	lease, _ := p.grantLease(demand, reader, now, now)
 	return lease
@@ -54,7 +54,7 @@ func (p *Publisher) TryAcquire(demand Demand, reader Reader) *Lease {
 
 // Acquire waits until the newest snapshot meets demand and returns a lease on it.
 // The error is a *RefusedError, or the cause of the end of ctx.
-func (p *Publisher) Acquire(ctx context.Context, demand Demand, reader Reader) (*Lease, error) {
+func (p *Publisher) Acquire(ctx context.Context, demand FreshnessRequirement, reader Reader) (*Lease, error) {
 	arrivedAt := Now()
 	hasDemandedHeartbeat := false
 	for now := arrivedAt; ; now = Now() {
@@ -88,13 +88,13 @@ func (p *Publisher) Acquire(ctx context.Context, demand Demand, reader Reader) (
 }
 
 // IsDemandMet reports whether the newest snapshot meets the demand of a read that arrived at arrivedAt.
-func (p *Publisher) IsDemandMet(demand Demand, arrivedAt Instant) bool {
+func (p *Publisher) IsDemandMet(demand FreshnessRequirement, arrivedAt Instant) bool {
 	current := p.state.Load()
 	return current.snapshot != nil && demand.isMetBy(current.position, current.freshAsOf, arrivedAt, arrivedAt)
 }
 
 // WaitForDemand is Acquire for a caller that reads no snapshot.
-func (p *Publisher) WaitForDemand(ctx context.Context, demand Demand) error {
+func (p *Publisher) WaitForDemand(ctx context.Context, demand FreshnessRequirement) error {
 	lease, err := p.Acquire(ctx, demand, idleReader{})
 	if err == nil {
 		lease.Release()
@@ -107,7 +107,7 @@ type idleReader struct{}
 func (idleReader) Interrupt(error) {}
 
 // grantLease returns the state that it tested, and a lease if that state meets demand.
-func (p *Publisher) grantLease(demand Demand, reader Reader, arrivedAt, now Instant) (*Lease, *state) {
+func (p *Publisher) grantLease(demand FreshnessRequirement, reader Reader, arrivedAt, now Instant) (*Lease, *state) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	current := p.state.Load()
@@ -157,7 +157,7 @@ func (l *Lease) FinishImport() {
 
 // Renew reports whether TryAcquire(demand) would return the leased snapshot again.
 // If so, the lease counts as granted now.
-func (l *Lease) Renew(demand Demand) bool {
+func (l *Lease) Renew(demand FreshnessRequirement) bool {
 	// It needs no mutex: the lease stays registered, so a later barrier or withdrawal finds it.
 	now := Now()
 	current := l.publisher.state.Load()
@@ -171,7 +171,7 @@ func (l *Lease) Renew(demand Demand) bool {
 
 // CheckDemand returns a *RefusedError unless the snapshot meets the demand of a statement that arrived at arrivedAt.
 // A MaxStaleness that AcceptDemand has accepted, or a higher one, stays met while the snapshot ages.
-func (l *Lease) CheckDemand(demand Demand, arrivedAt Instant) error {
+func (l *Lease) CheckDemand(demand FreshnessRequirement, arrivedAt Instant) error {
 	if demand.MaxStaleness >= time.Duration(l.acceptedStaleness.Load()) {
 		demand.MaxStaleness = AnyStaleness
 	}
@@ -183,7 +183,7 @@ func (l *Lease) CheckDemand(demand Demand, arrivedAt Instant) error {
 }
 
 // AcceptDemand is CheckDemand for a demand that applies to the rest of the transaction.
-func (l *Lease) AcceptDemand(demand Demand, arrivedAt Instant) error {
+func (l *Lease) AcceptDemand(demand FreshnessRequirement, arrivedAt Instant) error {
 	err := l.CheckDemand(demand, arrivedAt)
 	if err == nil {
 		l.acceptedStaleness.Store(min(l.acceptedStaleness.Load(), int64(demand.MaxStaleness)))
@@ -194,7 +194,7 @@ func (l *Lease) AcceptDemand(demand Demand, arrivedAt Instant) error {
 // Share returns another lease on the same snapshot, for a reader that imports it from the holder's
 // transaction. The snapshot must meet demand now, unless the holder has accepted it.
 // The error is a *RefusedError or a *RevokedError.
-func (l *Lease) Share(demand Demand, reader Reader) (*Lease, error) {
+func (l *Lease) Share(demand FreshnessRequirement, reader Reader) (*Lease, error) {
 	p, now := l.publisher, Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -99,7 +99,7 @@ type Publisher struct {
 	lastBarrier     *barrierRecord
 	suspension      suspension
 	// revocations are those since the newest snapshot of which leases have not learned.
-	revocations []change.Addition
+	revocations []change.VisibilityChange
 	// catalogHistory holds the last freshAsOf of each superseded catalog revision, as a ring buffer.
 	catalogHistory [catalogHistorySize]Instant
 	leases         map[*Lease]struct{}

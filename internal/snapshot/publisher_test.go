@@ -22,7 +22,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 const exporterCondition = " FROM pg_stat_activity WHERE application_name = 'exporter'"
 
-var anyPrefix = Demand{MaxStaleness: AnyStaleness}
+var anyPrefix = FreshnessRequirement{MaxStaleness: AnyStaleness}
 
 type fixture struct {
 	*Publisher
@@ -74,7 +74,7 @@ func (f *fixture) waitForToken() uint64 {
 	return f.lastToken.Load()
 }
 
-func (f *fixture) expectRefusal(demand Demand, expected RefusalCause) {
+func (f *fixture) expectRefusal(demand FreshnessRequirement, expected RefusalCause) {
 	f.t.Helper()
 	_, err := f.Acquire(f.t.Context(), demand, nil)
 	if refused, ok := errors.AsType[*RefusedError](err); !ok || refused.Cause != expected {
@@ -173,7 +173,7 @@ func TestFreshnessNeedsAPublishedConfirmation(t *testing.T) {
 	f.expectRefusal(anyPrefix, CauseWithdrawn)
 	earlyToken := f.waitForToken()
 	f.commit(1)
-	withinAnHour := Demand{MaxStaleness: time.Hour}
+	withinAnHour := FreshnessRequirement{MaxStaleness: time.Hour}
 	f.ConfirmFresh(earlyToken, 1)
 	f.ConfirmFresh(uint64(Now())+uint64(time.Hour), 1)
 	token := f.waitForToken()
@@ -187,8 +187,8 @@ func TestFreshnessNeedsAPublishedConfirmation(t *testing.T) {
 		t.Errorf("got %+v, expected position 3 and a staleness of at least %s", status, minStaleness)
 	}
 	checkImport(t, f.admin, f.TryAcquire(withinAnHour, newReader()))
-	f.expectRefusal(Demand{MaxStaleness: minStaleness}, CauseStaleness)
-	f.expectRefusal(Demand{MaxStaleness: time.Hour, MinPosition: 4}, CauseMinPosition)
+	f.expectRefusal(FreshnessRequirement{MaxStaleness: minStaleness}, CauseStaleness)
+	f.expectRefusal(FreshnessRequirement{MaxStaleness: time.Hour, MinPosition: 4}, CauseMinPosition)
 
 	f.Withdraw("seeding")
 	if status := f.GetStatus(); status != (Status{Reason: "seeding"}) {
@@ -206,7 +206,7 @@ func TestWaitingReaderGetsTheFirstSnapshotThatMeetsItsDemand(t *testing.T) {
 	f.commit(1)
 	acquired := make(chan *Lease, 1)
 	go func() {
-		lease, _ := f.Acquire(t.Context(), Demand{MinPosition: 3, WaitTimeout: time.Hour}, newReader())
+		lease, _ := f.Acquire(t.Context(), FreshnessRequirement{MinPosition: 3, WaitTimeout: time.Hour}, newReader())
 		acquired <- lease
 	}()
 	f.ConfirmFresh(f.waitForToken(), 1)

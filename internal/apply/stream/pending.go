@@ -13,8 +13,8 @@ import (
 // copyFactor times Limits.MaxPendingChanges is the size from which pending rows that cannot be postponed are worse than a copy of their table.
 const copyFactor = 4
 
-// sparedDivisor gives the part of an exceeded limit that a commit still applies.
-const sparedDivisor = 4
+// appliedRowDivisor gives the part of an exceeded limit that a commit still applies.
+const appliedRowDivisor = 4
 
 // pendingKey identifies pending rows that are applied or postponed together. It is zero for catalog changes and for workerRows.
 type pendingKey struct {
@@ -174,7 +174,7 @@ func (p *pendingPlan) omitLargest(limit uint64, getWeight func(*treatment) uint6
 	for _, next := range slices.SortedFunc(maps.Values(p.treatments), func(a, b *treatment) int {
 		return cmp.Or(cmp.Compare(getWeight(a), getWeight(b)), cmp.Compare(a.index, b.index))
 	}) {
-		if sum += getWeight(next); sum > limit/sparedDivisor {
+		if sum += getWeight(next); sum > limit/appliedRowDivisor {
 			largest = append(largest, next)
 		}
 	}

@@ -24,8 +24,8 @@ const (
 	bytesPerParallelChange = 256
 	// These give the parts of Limits.MaxWorkers up to which a light stream gets one, and one whose tables are not measured.
 	lightWorkerDivisor, unmeasuredWorkerDivisor = 128, 8
-	// Streams that together wait with crowdFactor times Limits.ParallelChanges may all commit at once. They begin at a weight that is as many times lower.
-	crowdFactor = 4
+	// Streams that together wait with concurrentStreamFactor times Limits.ParallelChanges may all commit at once. They begin at a weight that is as many times lower.
+	concurrentStreamFactor = 4
 	// From slowChangeWeight on, a stream gets more workers even if many are busy. A lack of CPU time alone causes lower weights.
 	slowChangeWeight = 50
 )
@@ -84,7 +84,7 @@ func (s *Stream) mayTakeWorker() bool {
 	case weight < rowset.Weight(shared.sealedCount)*shared.getWeightLimit(sealedStreamDivisor):
 		return false
 	case weight >= shared.getWeightLimit(lightDivisor):
-	case weight >= shared.getWeightLimit(lightDivisor*crowdFactor) && shared.waitingWeight >= crowdFactor*shared.getWeightLimit(1):
+	case weight >= shared.getWeightLimit(lightDivisor*concurrentStreamFactor) && shared.waitingWeight >= concurrentStreamFactor*shared.getWeightLimit(1):
 	case s.summary.HasUnmeasuredChanges():
 		return shared.transactionCount <= shared.MaxWorkers/unmeasuredWorkerDivisor
 	default: // Only a step reveals that a table has become slow.

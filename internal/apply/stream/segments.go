@@ -19,8 +19,8 @@ const (
 	MaxResumeFactor = 3
 )
 
-// segment is a prepared transaction with the effects of the chunks in [first, end) on buckets.
-type segment struct {
+// preparedTransaction is a prepared transaction with the effects of the chunks in [first, end) on buckets.
+type preparedTransaction struct {
 	id         commit.PreparedID
 	buckets    bucketRange
 	first, end int
@@ -88,7 +88,7 @@ func (w *Worker) isIntervalOver() bool {
 
 func (w *Worker) finishPrepare(id commit.PreparedID) {
 	s := w.stream
-	s.segments = append(s.segments, segment{id, w.buckets, w.getTransactionStart(), w.writtenEnd})
+	s.segments = append(s.segments, preparedTransaction{id, w.buckets, w.getTransactionStart(), w.writtenEnd})
 	s.shared.transactionCount--
 	w.savepoints, w.segmentTarget = savepointList{w.writtenEnd}, 0
 	w.discardSegments(w.rewindTarget) // A request may have arrived meanwhile.
@@ -98,7 +98,7 @@ func (w *Worker) finishPrepare(id commit.PreparedID) {
 // for the worker's buckets. Every worker that depends on one rewinds to its start.
 func (w *Worker) discardSegments(sequence int) {
 	for s := w.stream; ; {
-		index := slices.IndexFunc(s.segments, func(prepared segment) bool {
+		index := slices.IndexFunc(s.segments, func(prepared preparedTransaction) bool {
 			return prepared.end > sequence && prepared.buckets.containsRange(w.buckets)
 		})
 		if index < 0 {

@@ -45,6 +45,6 @@ func (w *Worker) DescribeWait() string {
 	case failed:
 		return "nothing: it has failed"
 	default:
-		return w.findObstacle()
+		return w.findBlockReason()
 	}
 }

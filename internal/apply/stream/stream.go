@@ -124,7 +124,7 @@ type Stream struct {
 	latestStep uint64
 	// segments hold, for each bucket, the effects of a prefix of the chunks.
 	// One that must be undone moves to discarded at once, and stays there until it is rolled back.
-	segments    []segment
+	segments    []preparedTransaction
 	discarded   []commit.PreparedID
 	discardTask *Task
 	// conflictStart is the first chunk from which a conflict with a segment has made rows pending, or never.

@@ -114,14 +114,14 @@ func (w *Worker) beginTask() *Task {
 		w.state = preparing
 		w.stream.shared.segmentCount++
 		return &Task{Kind: Prepare, Stream: w.stream, Worker: w}
-	case w.findObstacle() == "":
+	case w.findBlockReason() == "":
 		return w.beginStep()
 	}
 	return nil
 }
 
-// findObstacle returns what keeps an idle worker from a step, or "".
-func (w *Worker) findObstacle() string {
+// findBlockReason returns what keeps an idle worker from a step, or "".
+func (w *Worker) findBlockReason() string {
 	switch s := w.stream; {
 	case s.phase == Aborted || s.hasJoinedBatch || s.isCutOff:
 		return "nothing: the transaction has ended"

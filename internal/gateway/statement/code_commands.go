@@ -23,7 +23,7 @@ var (
 )
 
 // FindPossibleCommands returns the commands that a string with words can hold, whatever its syntax.
-func FindPossibleCommands(words []Word) (found CodeCommands) {
+func FindPossibleCommands(words []TokenHash) (found CodeCommands) {
 	for _, word := range words {
 		switch {
 		case slices.Contains(prepareWords, word):

@@ -6,35 +6,35 @@ import (
 )
 
 // NonASCIIMark is the mark of a text with a character outside ASCII.
-const NonASCIIMark Word = 1
+const NonASCIIMark TokenHash = 1
 
 // markedSymbols are the operator characters that no keyword stands for, as LIKE does for ~~ and IN for =.
 const markedSymbols = "+-*/%^&|#@?`"
 
 // GetSymbolMark returns a mark of every text that contains name, if name has one of markedSymbols.
-func GetSymbolMark(name string) (mark Word, ok bool) {
+func GetSymbolMark(name string) (mark TokenHash, ok bool) {
 	if index := strings.IndexAny(name, markedSymbols); index >= 0 {
-		return Word(name[index]), true
+		return TokenHash(name[index]), true
 	}
 	return 0, false
 }
 
 // ToQuoted returns the mark of a text in which w follows a double quote or a period, where even a reserved word is an identifier.
-func (w Word) ToQuoted() Word { return w ^ 0x55555555 }
+func (w TokenHash) ToQuoted() TokenHash { return w ^ 0x55555555 }
 
 // ToType returns the mark of a text in which w stands where a type's name can.
-func (w Word) ToType() Word { return w ^ 0x33333333 }
+func (w TokenHash) ToType() TokenHash { return w ^ 0x33333333 }
 
 // ToConstant returns the mark of a text in which w may be part of a string constant.
-func (w Word) ToConstant() Word { return w ^ 0x0f0f0f0f }
+func (w TokenHash) ToConstant() TokenHash { return w ^ 0x0f0f0f0f }
 
 const fnvOffsetBasis, fnvPrime = 2166136261, 16777619
 
 // HashLeadingRun returns the hash and the size of the run of ASCII letters, digits and underscores with which text starts.
-func HashLeadingRun[Text string | []byte](text Text) (hash Word, size int) {
+func HashLeadingRun[Text string | []byte](text Text) (hash TokenHash, size int) {
 	for hash = fnvOffsetBasis; size < len(text) && text[size] < 0x80 && (isLetter(text[size]) || isDigit(text[size])); size++ {
 		if size < maxWordSize {
-			hash = (hash ^ Word(lowerByte(text[size]))) * fnvPrime
+			hash = (hash ^ TokenHash(lowerByte(text[size]))) * fnvPrime
 		}
 	}
 	return hash, size
@@ -50,12 +50,12 @@ var (
 )
 
 // AppendNameMarks appends the marks of text, which tell some uses of a name from a keyword or a column with the same word.
-func AppendNameMarks(words []Word, text string) []Word {
-	var previous Word
+func AppendNameMarks(words []TokenHash, text string) []TokenHash {
+	var previous TokenHash
 	var separator byte // the last character since the previous run, other than white space and double quotes
 	var isDoubleColon, followsCastOperator, followsAs, hasCast, hasDeclare, hasNonASCII bool
 	var hasSymbol [len(markedSymbols)]bool
-	var declaredTypes []Word // These count only if a BEGIN follows.
+	var declaredTypes []TokenHash // These count only if a BEGIN follows.
 	for index := 0; index < len(text); {
 		word, size := HashLeadingRun(text[index:])
 		if size == 0 {
@@ -63,7 +63,7 @@ func AppendNameMarks(words []Word, text string) []Word {
 				separator, hasNonASCII = character, hasNonASCII || character >= 0x80
 				isDoubleColon = strings.HasSuffix(text[:index+1], "::")
 				if symbolIndex := strings.IndexByte(markedSymbols, character); symbolIndex >= 0 && !hasSymbol[symbolIndex] {
-					words, hasSymbol[symbolIndex] = append(words, Word(character)), true
+					words, hasSymbol[symbolIndex] = append(words, TokenHash(character)), true
 				}
 			}
 			index++
@@ -96,7 +96,7 @@ func AppendNameMarks(words []Word, text string) []Word {
 }
 
 // appendConstantMarks appends the marks of the words in string constants. From the first quote that only a lexer could interpret, it marks all words.
-func appendConstantMarks(words []Word, text string) []Word {
+func appendConstantMarks(words []TokenHash, text string) []TokenHash {
 	firstIndex := len(words)
 	var isInIdentifier, hasComment bool
 	for index := 0; index < len(text); index++ {

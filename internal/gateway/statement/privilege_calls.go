@@ -9,10 +9,10 @@ import (
 )
 
 // PrivilegeCallMark is the mark of a text that names a privilege function.
-const PrivilegeCallMark Word = 2
+const PrivilegeCallMark TokenHash = 2
 
 // SessionUserCallMark is the mark of a text that passes session_user to a privilege function.
-const SessionUserCallMark Word = 3
+const SessionUserCallMark TokenHash = 3
 
 // privilegeFunctionClasses holds the built-in functions that report a privilege. Those of change.PrivilegeClassRole follow only the changes of roles.
 var privilegeFunctionClasses = map[string]change.PrivilegeClass{
@@ -24,7 +24,7 @@ var privilegeFunctionClasses = map[string]change.PrivilegeClass{
 }
 
 var (
-	privilegeFunctionWords = func() (words []Word) {
+	privilegeFunctionWords = func() (words []TokenHash) {
 		for name := range privilegeFunctionClasses {
 			words = append(words, hashName(name))
 		}
@@ -40,7 +40,7 @@ var (
 	anyValueWord, unknownValueWord = hashName("slipstream_any_value"), hashName("slipstream_unknown_value")
 )
 
-func hashName(name string) Word {
+func hashName(name string) TokenHash {
 	word, _ := HashLeadingRun(name)
 	return word
 }
@@ -64,7 +64,7 @@ const (
 )
 
 // getBaseMark returns the word whose exclusive or with that of a value is the mark of a call with that value.
-func (a PrivilegeArgument) getBaseMark() Word {
+func (a PrivilegeArgument) getBaseMark() TokenHash {
 	if a.HasOtherRole {
 		return hashName(string(a.Kind) + "_other_" + string(a.Class))
 	}
@@ -72,9 +72,9 @@ func (a PrivilegeArgument) getBaseMark() Word {
 }
 
 // ListMarks returns marks of which each call has one if its argument can be one of names. Nil stands for all names.
-func (a PrivilegeArgument) ListMarks(names []string) map[Word]bool {
+func (a PrivilegeArgument) ListMarks(names []string) map[TokenHash]bool {
 	base := a.getBaseMark()
-	marks := map[Word]bool{base ^ unknownValueWord: true, base ^ anyValueWord: names == nil}
+	marks := map[TokenHash]bool{base ^ unknownValueWord: true, base ^ anyValueWord: names == nil}
 	for _, name := range names {
 		marks[base^append(AppendWords(nil, name), anyValueWord)[0]] = true
 	}
@@ -82,8 +82,8 @@ func (a PrivilegeArgument) ListMarks(names []string) map[Word]bool {
 }
 
 // appendMarks appends the marks of a call whose argument has the given text. pattern captures its value if it is a constant.
-func (a PrivilegeArgument) appendMarks(marks []Word, text string, pattern *regexp.Regexp) []Word {
-	var values []Word
+func (a PrivilegeArgument) appendMarks(marks []TokenHash, text string, pattern *regexp.Regexp) []TokenHash {
+	var values []TokenHash
 	if match := pattern.FindStringSubmatch(text); match != nil {
 		values = AppendWords(nil, match[1])
 	}
@@ -97,8 +97,8 @@ func (a PrivilegeArgument) appendMarks(marks []Word, text string, pattern *regex
 }
 
 // ListPrivilegeMarks returns the marks of the calls of privilege functions in text, whose words are given.
-func ListPrivilegeMarks(text string, words []Word) (marks []Word) {
-	if !slices.ContainsFunc(words, func(word Word) bool { return slices.Contains(privilegeFunctionWords, word) }) {
+func ListPrivilegeMarks(text string, words []TokenHash) (marks []TokenHash) {
+	if !slices.ContainsFunc(words, func(word TokenHash) bool { return slices.Contains(privilegeFunctionWords, word) }) {
 		return nil
 	}
 	text = LowerASCII(text)

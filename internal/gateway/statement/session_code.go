@@ -27,7 +27,7 @@ func SetsOnlySession(code string) bool {
 }
 
 // findSoleCall returns the name's word if the rest of the statement is one call on constants and parameters, or zero.
-func (s *Scanner) findSoleCall() Word {
+func (s *Scanner) findSoleCall() TokenHash {
 	lookahead := *s
 	if name, _ := lookahead.acceptPlainCall(); lookahead.current.endsStatement() {
 		if words := AppendWords(nil, name.text); len(words) == 1 {

@@ -75,7 +75,7 @@ type Statement struct {
 	// TakesNoSnapshot is set for SET, RESET and SHOW, which can precede the import of a snapshot.
 	TakesNoSnapshot bool
 	// Words holds the words of a Query.
-	Words []Word
+	Words []TokenHash
 	// CodeCommands is the result of FindCommands for a Query.
 	CodeCommands CodeCommands
 	// HidesNames is set for a Query that may spell a name with escapes, so that Words lacks it.
@@ -83,7 +83,7 @@ type Statement struct {
 	// IdentifierHash is equal for two queries with the same sequence of identifiers and keywords.
 	IdentifierHash uint64
 	// SoleCall is the word of the function or procedure if a Query is nothing but one call of it on constants and parameters.
-	SoleCall Word
+	SoleCall TokenHash
 	// SetsOnlySession is that function's result for the code of a DO block.
 	SetsOnlySession bool
 	// IsRepeatable is set for a Setting or Session that returns rows. Its portal can be opened again in another block.
@@ -154,7 +154,7 @@ func (s *Scanner) Next() Statement {
 	}
 	if statement.Kind == Query {
 		text := s.masked[offset:s.current.offset]
-		statement.Words = CompactWords(AppendNameMarks(AppendWords(make([]Word, 0, 16), text), text))
+		statement.Words = CompactWords(AppendNameMarks(AppendWords(make([]TokenHash, 0, 16), text), text))
 		statement.Words = append(statement.Words, ListPrivilegeMarks(text, statement.Words)...)
 		if statement.Command == CommandPrepare {
 			statement.CodeCommands = s.dialect.FindPreparedCommands(s.input[offset:s.current.offset])

@@ -5,7 +5,7 @@ import "slices"
 // These marks tell a call of a function, or a read of a relation, from another use of the same word.
 
 // ToRelation returns the mark of a text in which w stands where a relation's name can.
-func (w Word) ToRelation() Word { return w ^ 0x66666666 }
+func (w TokenHash) ToRelation() TokenHash { return w ^ 0x66666666 }
 
 var (
 	// A relation's name follows one of clauseWords, and directly follows one of relationPrefixWords, a comma, a parenthesis, a period or a comment.
@@ -14,19 +14,19 @@ var (
 )
 
 // hashNonASCIIRun is HashLeadingRun for the bytes outside ASCII. Its result depends on the text's encoding.
-func hashNonASCIIRun(text string) (hash Word, size int) {
+func hashNonASCIIRun(text string) (hash TokenHash, size int) {
 	for hash = fnvOffsetBasis; size < len(text) && text[size] >= 0x80; size++ {
 		if size < maxWordSize {
-			hash = (hash ^ Word(text[size])) * fnvPrime
+			hash = (hash ^ TokenHash(text[size])) * fnvPrime
 		}
 	}
 	return hash, size
 }
 
 // appendUseMarks appends the marks of relations, and those of the runs of bytes outside ASCII.
-func appendUseMarks(words []Word, text string) []Word {
+func appendUseMarks(words []TokenHash, text string) []TokenHash {
 	var hasClause, hasComment, isRelationNext bool
-	var adjacent Word // the run of ASCII characters that ends at index, or 0
+	var adjacent TokenHash // the run of ASCII characters that ends at index, or 0
 	for index := 0; index < len(text); {
 		word, size := HashLeadingRun(text[index:])
 		preceding := adjacent
@@ -57,7 +57,7 @@ func appendUseMarks(words []Word, text string) []Word {
 }
 
 // GetCallMark returns a mark of every text that calls the function name, or 0. With isEncoded, the text must have name's encoding.
-func GetCallMark(name string) (mark Word, isEncoded bool) {
+func GetCallMark(name string) (mark TokenHash, isEncoded bool) {
 	if name != "" && name[len(name)-1] >= 0x80 {
 		marks := appendUseMarks(nil, name+"(")
 		return marks[len(marks)-1], true
@@ -68,7 +68,7 @@ func GetCallMark(name string) (mark Word, isEncoded bool) {
 }
 
 // GetRelationMark is GetCallMark for a text that reads the relation name.
-func GetRelationMark(name string) (mark Word, isEncoded bool) {
+func GetRelationMark(name string) (mark TokenHash, isEncoded bool) {
 	if word, size := HashLeadingRun(name); size > 0 {
 		return word.ToRelation(), false
 	}
@@ -76,7 +76,7 @@ func GetRelationMark(name string) (mark Word, isEncoded bool) {
 }
 
 // GetFieldMark is GetCallMark for a text that calls the function name as a field of its argument.
-func GetFieldMark(name string) (mark Word, isEncoded bool) {
+func GetFieldMark(name string) (mark TokenHash, isEncoded bool) {
 	if word, size := HashLeadingRun(name); size > 0 {
 		return word.ToQuoted(), false
 	}
@@ -84,7 +84,7 @@ func GetFieldMark(name string) (mark Word, isEncoded bool) {
 }
 
 // getAnyMark is GetCallMark for a text that contains name.
-func getAnyMark(name string) (mark Word, isEncoded bool) {
+func getAnyMark(name string) (mark TokenHash, isEncoded bool) {
 	for index := range len(name) {
 		if word, size := hashNonASCIIRun(name[index:]); size > 0 {
 			return word, true

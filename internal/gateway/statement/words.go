@@ -5,15 +5,15 @@ import "slices"
 // maxWordSize is below the length at which PostgreSQL truncates an identifier.
 const maxWordSize = 32
 
-// Word is the case-insensitive hash of a run of ASCII letters, digits and underscores that does not start with a digit.
-type Word uint32
+// TokenHash is the case-insensitive hash of a run of ASCII letters, digits and underscores that does not start with a digit.
+type TokenHash uint32
 
 // ToCall returns the further word of a text in which an opening parenthesis follows w.
-func (w Word) ToCall() Word { return ^w }
+func (w TokenHash) ToCall() TokenHash { return ^w }
 
 // AppendWords appends the words of text, including those in strings and comments. A text that contains
 // an identifier in any quoting style has the identifier's first word.
-func AppendWords[Text string | []byte](words []Word, text Text) []Word {
+func AppendWords[Text string | []byte](words []TokenHash, text Text) []TokenHash {
 	for index := 0; index < len(text); index++ {
 		start := index
 		hash, size := HashLeadingRun(text[start:])
@@ -56,7 +56,7 @@ func startsWithParenthesis[Text string | []byte](text Text) bool {
 }
 
 // CompactWords removes the duplicates of a long list.
-func CompactWords(words []Word) []Word {
+func CompactWords(words []TokenHash) []TokenHash {
 	if len(words) <= 64 {
 		return words
 	}
@@ -65,7 +65,7 @@ func CompactWords(words []Word) []Word {
 }
 
 // ListWords returns the words of a text in the client's encoding.
-func (d Dialect) ListWords(text string) []Word {
+func (d Dialect) ListWords(text string) []TokenHash {
 	text = d.Encoding.maskTrailBytes(text)
 	words := AppendWords(nil, text)
 	return CompactWords(append(ListPrivilegeMarks(text, words), words...))

@@ -17,7 +17,7 @@ const (
 // checkLiveness checks P3:
 //   - every relay and replica recovers within RecoveryBound after its faults heal;
 //   - a replica's visible position never stands still for StallBound while commits are pending,
-//     also during a recovery, except in the periods of listExcusedPeriods;
+//     also during a recovery, except in the periods of listExcludedIntervals;
 //   - the watchdog fires only during a fault, and no process exits by itself.
 //
 // A fault of a relay that the replica does not use permits neither a stall nor the watchdog.

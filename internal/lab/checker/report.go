@@ -11,7 +11,7 @@ import (
 
 const (
 	maxPrintedViolationsPerNode = 3
-	hangAftermath               = 5 * time.Second
+	hangGracePeriod             = 5 * time.Second
 )
 
 // FaultSummary holds the worst times of one kind of fault.
@@ -131,7 +131,7 @@ func (r *Report) addEpisode(episode episode, nextStart Time, samples []Sample, s
 	// The work that a hang has lost can stall a commit that follows the recovery.
 	end, isHang := episode.recovered, episode.faults[0].StallsApply
 	if isHang {
-		end += hangAftermath
+		end += hangGracePeriod
 	}
 	measure := func(p period) time.Duration {
 		if p.start < end && episode.start < p.end && p.end < nextStart {

@@ -47,7 +47,7 @@ func listStalls(history *History, oracle *oracle, node string, episodes []episod
 		var excused []period
 		for _, episode := range episodes {
 			if episode.start < whole.end && whole.start < episode.recovered && !episode.isOnlyHangs() {
-				excused = append(excused, listExcusedPeriods(history, node, whole, episode, samplesByNode)...)
+				excused = append(excused, listExcludedIntervals(history, node, whole, episode, samplesByNode)...)
 			}
 		}
 		for _, part := range whole.subtract(excused) {
@@ -71,9 +71,9 @@ func listStalls(history *History, oracle *oracle, node string, episodes []episod
 	return stalls
 }
 
-// listExcusedPeriods returns the periods of an episode in which a stalled replica could not apply:
+// listExcludedIntervals returns the periods of an episode in which a stalled replica could not apply:
 // a fault other than a stall of apply was in force, the replica was seeding or restoring, or none of its relays had a later position.
-func listExcusedPeriods(history *History, node string, stalled stall, during episode, samplesByNode map[string][]Sample) (excused []period) {
+func listExcludedIntervals(history *History, node string, stalled stall, during episode, samplesByNode map[string][]Sample) (excused []period) {
 	var hangs []period
 	for _, fault := range during.faults {
 		if fault.StallsApply {

@@ -32,7 +32,7 @@ type loadOrigin struct {
 	started          chan struct{}
 }
 
-func (o *loadOrigin) runBackground(context.Context, *feed) {}
+func (o *loadOrigin) runBackground(context.Context, *logGeneration) {}
 
 func (o *loadOrigin) getDueTime(position change.Position) time.Time {
 	return o.startTime.Add(time.Duration(position-logtest.StartPosition) * bookingInterval)

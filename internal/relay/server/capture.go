@@ -22,9 +22,9 @@ import (
 // reconnections of a parallel pg_restore, and lets a script that alters several objects cause one seed.
 const repairDelay = time.Second
 
-// captureGuard keeps a relay from streaming, and from writing on the primary, unless capture is known to work.
+// captureMonitor keeps a relay from streaming, and from writing on the primary, unless capture is known to work.
 // The primary records each interruption (sql/primary_guard.sql in package capture), so the guard keeps no file.
-type captureGuard struct {
+type captureMonitor struct {
 	primaryDSN    string
 	logger        *slog.Logger
 	setupFailures errorlog.Limiter
@@ -42,7 +42,7 @@ type captureGuard struct {
 }
 
 // repair takes the next step of a repair, if one is needed. It returns nil once capture works, and else what it waits for.
-func (g *captureGuard) repair(ctx context.Context) error {
+func (g *captureMonitor) repair(ctx context.Context) error {
 	session := primary.NewSession(g.primaryDSN)
 	defer session.Close()
 	if err := session.Run(ctx, lineageTimeout, g.readState); err != nil || g.state.Interruption == nil {
@@ -65,7 +65,7 @@ func (g *captureGuard) repair(ctx context.Context) error {
 	})
 }
 
-func (g *captureGuard) readState(ctx context.Context, conn *pgx.Conn) (err error) {
+func (g *captureMonitor) readState(ctx context.Context, conn *pgx.Conn) (err error) {
 	if g.state, err = primary.ReadCaptureState(ctx, conn); err != nil {
 		return err
 	}
@@ -78,7 +78,7 @@ func (g *captureGuard) readState(ctx context.Context, conn *pgx.Conn) (err error
 	return nil
 }
 
-func (g *captureGuard) repairObjects(ctx context.Context, session *primary.Session) error {
+func (g *captureMonitor) repairObjects(ctx context.Context, session *primary.Session) error {
 	if !g.state.NeedsSetup {
 		return nil
 	}
@@ -104,7 +104,7 @@ func (g *captureGuard) repairObjects(ctx context.Context, session *primary.Sessi
 
 // runSource calls run, which continues a log that ends at after, until runQuery notices an interruption.
 // The error wraps change.ErrGap if the log ends before the end of the last one.
-func (g *captureGuard) runSource(ctx context.Context, after change.Position, run func(context.Context) error) error {
+func (g *captureMonitor) runSource(ctx context.Context, after change.Position, run func(context.Context) error) error {
 	if after < g.state.GapEnd {
 		return fmt.Errorf("%w: %w until %s: %s", change.ErrGap, primary.ErrCaptureInterrupted, g.state.GapEnd, g.state.GapReason)
 	}
@@ -120,14 +120,14 @@ func (g *captureGuard) runSource(ctx context.Context, after change.Position, run
 }
 
 // disconnectSource ends the present runSource with cause.
-func (g *captureGuard) disconnectSource(cause error) {
+func (g *captureMonitor) disconnectSource(cause error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.stopSource(cause)
 }
 
 // runQuery is session.Run, except during an interruption. It stops the source if query reveals one, or a restored primary.
-func (g *captureGuard) runQuery(ctx context.Context, session *primary.Session, timeout time.Duration, query func(context.Context, *pgx.Conn) error) error {
+func (g *captureMonitor) runQuery(ctx context.Context, session *primary.Session, timeout time.Duration, query func(context.Context, *pgx.Conn) error) error {
 	g.mutex.Lock()
 	err := g.interruption
 	g.mutex.Unlock()
@@ -146,7 +146,7 @@ func (g *captureGuard) runQuery(ctx context.Context, session *primary.Session, t
 // checkObjects returns the interruption of capture, if there is one. After a harmless change of an object it repeats the set-up,
 // which revokes other roles' privileges, finds the tables that await publication, and makes the next comparisons cheap again.
 // The set-up can take longer than a poll may, so it runs in the background until setupCtx ends.
-func (g *captureGuard) checkObjects(ctx, setupCtx context.Context, conn *pgx.Conn) error {
+func (g *captureMonitor) checkObjects(ctx, setupCtx context.Context, conn *pgx.Conn) error {
 	wasSetupRunning := g.isSetupRunning.Load()
 	state, err := primary.ReadCaptureState(ctx, conn)
 	if err != nil || state.Interruption != nil || !state.NeedsSetup || wasSetupRunning {

@@ -19,7 +19,7 @@ func TestRepeatedSetupOutlastsThePollThatStartsIt(t *testing.T) {
 	const setupLockKey = "8317138479132275309"
 	pgtest.Exec(t, blocker, "SELECT pg_advisory_lock("+setupLockKey+")")
 
-	guard := &captureGuard{primaryDSN: server.TCPDSN(), logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	guard := &captureMonitor{primaryDSN: server.TCPDSN(), logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
 	t.Cleanup(guard.setups.Wait)
 	pollCtx, endPoll := context.WithCancel(t.Context())
 	defer endPoll()

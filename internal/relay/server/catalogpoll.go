@@ -254,7 +254,7 @@ func (p *catalogPoller) waitForAudit(ctx context.Context, reportDelay func(error
 }
 
 // runAudits audits the catalogs periodically and after each undescribed commit, until ctx ends.
-func (p *catalogPoller) runAudits(ctx context.Context, guard *captureGuard) {
+func (p *catalogPoller) runAudits(ctx context.Context, guard *captureMonitor) {
 	session := primary.NewPeriodicSession(p.config.PrimaryDSN)
 	defer session.Close()
 	for isFirst := true; ctx.Err() == nil; isFirst = false {

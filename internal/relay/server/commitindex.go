@@ -101,7 +101,7 @@ func (x *commitIndex) findPosition(snapshot *change.Snapshot) (change.Position, 
 }
 
 // locateSnapshot answers wire.PurposeLocate.
-func (f *feed) locateSnapshot(ctx context.Context, hello *wire.Hello) (*wire.Reply, error) {
+func (f *logGeneration) locateSnapshot(ctx context.Context, hello *wire.Hello) (*wire.Reply, error) {
 	if hello.Snapshot == nil {
 		return nil, &wire.Refusal{Code: wire.RefusalDenied, Message: "the request has no snapshot"}
 	}

@@ -15,12 +15,12 @@ import (
 	"slipstream/internal/relay/wire"
 )
 
-// feed is one opening of the log, with what decides whether it may be served. Sessions and heartbeat
+// logGeneration is one opening of the log, with what decides whether it may be served. Sessions and heartbeat
 // proofs belong to one feed and end with it, so nothing carries over to a rewound or replaced log.
 //
 // Frames are served only while the source is streaming. At such a time the whole log has been
 // checked against the lineage of the primary that the source is connected to.
-type feed struct {
+type logGeneration struct {
 	log              *changelog.Log
 	heartbeats       *heartbeatTracker
 	counters         *counters
@@ -59,7 +59,7 @@ type counters struct {
 	commits, chunks, changeBytes, sentBytes, heartbeats, sourceFailures, logRestarts atomic.Uint64
 }
 
-func (f *feed) startStreaming(lineage change.Lineage) {
+func (f *logGeneration) startStreaming(lineage change.Lineage) {
 	_, end := f.log.GetAppended()
 	f.commits.reset(end)
 	f.mutex.Lock()
@@ -69,7 +69,7 @@ func (f *feed) startStreaming(lineage change.Lineage) {
 	f.heartbeats.request(true) // An earlier write may have been lost with the primary.
 }
 
-func (f *feed) stopStreaming() {
+func (f *logGeneration) stopStreaming() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isStreaming {
@@ -77,23 +77,23 @@ func (f *feed) stopStreaming() {
 	}
 }
 
-func (f *feed) getLineage() (lineage change.Lineage, isStreaming bool) {
+func (f *logGeneration) getLineage() (lineage change.Lineage, isStreaming bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.lineage, f.isStreaming
 }
 
-func (f *feed) waitUntilStreaming(ctx context.Context) error {
+func (f *logGeneration) waitUntilStreaming(ctx context.Context) error {
 	return f.streamingSignal.WaitUntil(ctx, &f.mutex, func() bool { return f.isStreaming })
 }
 
 // getDelay returns how long the feed has been unable to prove that it is current.
-func (f *feed) getDelay() time.Duration {
+func (f *logGeneration) getDelay() time.Duration {
 	return max(f.heartbeats.getDelay(), f.getOutage())
 }
 
 // getOutage returns how long ago the source stopped streaming, or zero if it has not.
-func (f *feed) getOutage() time.Duration {
+func (f *logGeneration) getOutage() time.Duration {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isStreaming || f.stopTime.IsZero() {
@@ -103,7 +103,7 @@ func (f *feed) getOutage() time.Duration {
 }
 
 // openCursor checks that the subscriber's position is in the primary's history and in the log.
-func (f *feed) openCursor(ctx context.Context, hello *wire.Hello) (*changelog.Cursor, *wire.Reply, error) {
+func (f *logGeneration) openCursor(ctx context.Context, hello *wire.Hello) (*changelog.Cursor, *wire.Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, relay.AdmissionTimeout)
 	defer cancel()
 	lineage, _ := f.getLineage()

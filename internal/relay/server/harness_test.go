@@ -175,7 +175,7 @@ func (o *fakeOrigin) Run(ctx context.Context, _ change.History, after change.Pos
 	return err
 }
 
-func (o *fakeOrigin) runBackground(ctx context.Context, f *feed) {
+func (o *fakeOrigin) runBackground(ctx context.Context, f *logGeneration) {
 	f.heartbeats.run(ctx, slog.New(slog.DiscardHandler), primaryPacing, func(_ context.Context, write heartbeat) (err error) {
 		f.counters.heartbeats.Add(1)
 		if write.isUrgent {

@@ -17,8 +17,8 @@ import (
 	"slipstream/internal/source"
 )
 
-// origin is where a relay's changes and heartbeats come from.
-type origin interface {
+// changeSource is where a relay's changes and heartbeats come from.
+type changeSource interface {
 	source.Source
 	// prepare runs before any other method but describe. Its error ends the relay, unless the primary is unavailable.
 	prepare(ctx context.Context) error
@@ -26,7 +26,7 @@ type origin interface {
 	describe(status *admin.RelayStatus)
 	readLineage(ctx context.Context) (change.Lineage, error)
 	// runBackground writes the heartbeats of one feed, and does any other periodic work, until ctx ends.
-	runBackground(ctx context.Context, f *feed)
+	runBackground(ctx context.Context, f *logGeneration)
 }
 
 // forkError means that the log holds commits after the position at which the primary left its timeline.
@@ -126,7 +126,7 @@ func (n *node) runFeed(ctx context.Context, log *changelog.Log) error {
 	ctx = log.Context()
 	var described admin.RelayStatus
 	n.origin.describe(&described)
-	f := &feed{log: log, heartbeats: newHeartbeatTracker(), counters: &n.counters, restart: n.restart, marksRoleChanges: described.Source == SourceWAL}
+	f := &logGeneration{log: log, heartbeats: newHeartbeatTracker(), counters: &n.counters, restart: n.restart, marksRoleChanges: described.Source == SourceWAL}
 	if described.Source == sourceUpstream {
 		f.cycles = newCycleDetector()
 	}
@@ -168,7 +168,7 @@ func (n *node) runFeed(ctx context.Context, log *changelog.Log) error {
 }
 
 // runSource checks the log against the primary's lineage, and streams one connection into it.
-func (n *node) runSource(ctx context.Context, f *feed) error {
+func (n *node) runSource(ctx context.Context, f *logGeneration) error {
 	lineage, err := n.origin.readLineage(ctx)
 	if err != nil {
 		return err
@@ -211,7 +211,7 @@ func (n *node) runSource(ctx context.Context, f *feed) error {
 	return err
 }
 
-func (n *node) setFeed(f *feed) {
+func (n *node) setFeed(f *logGeneration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.feed = f

@@ -75,7 +75,7 @@ func (c Config) validate() error {
 type node struct {
 	config       Config
 	logDirectory string
-	origin       origin
+	origin       changeSource
 	server       *server
 	admin        *admin.Server
 	counters     counters
@@ -83,7 +83,7 @@ type node struct {
 	restoreFormat func() error
 
 	mutex sync.Mutex
-	feed  *feed // nil while no log is open
+	feed  *logGeneration // nil while no log is open
 	// phase and failure explain why no feed is streaming.
 	phase   admin.RelayState
 	failure error

@@ -46,7 +46,7 @@ type primaryOrigin struct {
 	fallbackReason string
 	// isChecked is set once preflight and set-up have run in this process.
 	isChecked  bool
-	capture    *captureGuard
+	capture    *captureMonitor
 	catalogs   *catalogPoller
 	standbys   standbyMonitor
 	timelines  *primary.TimelineGuard
@@ -80,7 +80,7 @@ func newPrimaryOrigin(config Config, directory string) (*primaryOrigin, error) {
 		return nil, err
 	}
 	stored, err := readIdentity(directory, config.Logger)
-	capture := &captureGuard{primaryDSN: config.PrimaryDSN, logger: config.Logger}
+	capture := &captureMonitor{primaryDSN: config.PrimaryDSN, logger: config.Logger}
 	watermark := datadir.ReadHint[primary.Watermark](filepath.Join(directory, watermarkFileName))
 	return &primaryOrigin{
 		config: config, directory: directory, capture: capture, catalogs: newCatalogPoller(config), timelines: timelines, promotions: promotions,
@@ -257,7 +257,7 @@ func (o *primaryOrigin) readLineage(ctx context.Context) (_ change.Lineage, err 
 	return primary.ReadHistory(ctx, conn)
 }
 
-func (o *primaryOrigin) runBackground(ctx context.Context, f *feed) {
+func (o *primaryOrigin) runBackground(ctx context.Context, f *logGeneration) {
 	var polling sync.WaitGroup
 	defer polling.Wait()
 	o.catalogs.startFeed(f.heartbeats)
@@ -304,7 +304,7 @@ func explainCaptureError(ctx context.Context, conn *pgx.Conn, err error) error {
 }
 
 // checkPromotions stops the source if it streams from a former primary, whose heartbeat would prove nothing.
-func (o *primaryOrigin) checkPromotions(ctx context.Context, f *feed) error {
+func (o *primaryOrigin) checkPromotions(ctx context.Context, f *logGeneration) error {
 	o.promotions.ProbeStandbys(ctx)
 	lineage, isStreaming := f.getLineage()
 	if !isStreaming {
@@ -318,7 +318,7 @@ func (o *primaryOrigin) checkPromotions(ctx context.Context, f *feed) error {
 }
 
 // checkStreamedDatabase stops the source if another database has taken the name of the one that it decodes. A rename ends no physical replication connection.
-func (o *primaryOrigin) checkStreamedDatabase(ctx context.Context, conn *pgx.Conn, f *feed) error {
+func (o *primaryOrigin) checkStreamedDatabase(ctx context.Context, conn *pgx.Conn, f *logGeneration) error {
 	lineage, isStreaming := f.getLineage()
 	databaseOID, err := primary.ReadDatabaseOID(ctx, conn.PgConn())
 	if err != nil || databaseOID == lineage.DatabaseOID {
@@ -332,7 +332,7 @@ func (o *primaryOrigin) checkStreamedDatabase(ctx context.Context, conn *pgx.Con
 }
 
 // pollPrimary captures the catalog changes that fire no event trigger, measures the slot and advances the watermark.
-func (o *primaryOrigin) pollPrimary(ctx context.Context, f *feed) {
+func (o *primaryOrigin) pollPrimary(ctx context.Context, f *logGeneration) {
 	// After a restart, set-up only brings the objects up to date, so streaming does not wait for its locks.
 	if !o.isChecked {
 		checkErr := o.checkPrimary(ctx)

@@ -35,7 +35,7 @@ type server struct {
 	token    string
 	logger   *slog.Logger
 	// getFeed returns the feed if it is streaming, and else the reason.
-	getFeed func() (*feed, error)
+	getFeed func() (*logGeneration, error)
 	// upstream is nil if this relay reads the primary.
 	upstream  *upstreamOrigin
 	failures  errorlog.Limiter

@@ -22,7 +22,7 @@ type session struct {
 	conn   *wire.Conn
 	socket net.Conn
 	hello  *wire.Hello
-	feed   *feed
+	feed   *logGeneration
 	cursor *changelog.Cursor // nil for a hold
 	pin    *changelog.Pin    // nil unless it is a hold
 

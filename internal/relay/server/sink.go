@@ -20,7 +20,7 @@ type rewindError struct {
 
 // feedSink is the source.ResumableSink of one connection of the source.
 type feedSink struct {
-	feed       *feed
+	feed       *logGeneration
 	lineage    change.Lineage // the log was checked against it before the source connected
 	lastCommit changelog.Commit
 }

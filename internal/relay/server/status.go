@@ -16,7 +16,7 @@ import (
 )
 
 // getStreamingFeed returns the feed if it may be served, and else the reason.
-func (n *node) getStreamingFeed() (*feed, error) {
+func (n *node) getStreamingFeed() (*logGeneration, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.feed != nil {

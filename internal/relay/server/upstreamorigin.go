@@ -169,7 +169,7 @@ func (o *upstreamOrigin) Confirm(durable change.Position) {
 
 // runBackground turns each heartbeat into a request upstream, with its number as the token.
 // The tracker and the subscriptions of one feed end before those of the next begin.
-func (o *upstreamOrigin) runBackground(ctx context.Context, f *feed) {
+func (o *upstreamOrigin) runBackground(ctx context.Context, f *logGeneration) {
 	o.mutex.Lock()
 	o.heartbeats = f.heartbeats
 	o.mutex.Unlock()
